@@ -42,6 +42,24 @@ func (w workplace) held(client int, folders, script string) (id string) {
 	return w.by(client, "exec", append(strings.Fields(folders), "--detach", "sh", "-c", "read line; "+script)...)
 }
 
+// ran returns once a job has run its script. Its files stay on the chip until it is attached to.
+func (w workplace) ran(client int, folders, script string) (id string) {
+	w.t.Helper()
+	id = w.by(client, "exec", append(strings.Fields(folders), "--detach", "sh", "-c", script+"; touch /tmp/ran")...)
+	w.job(client, "", "until rm /tmp/ran 2>/dev/null; do sleep 0.02; done")
+	return id
+}
+
+// withoutAttributes moves p to a file system that holds no extended attributes.
+func (w workplace) withoutAttributes() {
+	w.sh("mv p was; mkdir p")
+	if err := unix.Mount("ramfs", w.dir+"/p", "ramfs", 0, "mode=700"); err != nil {
+		w.t.Skip(err)
+	}
+	w.t.Cleanup(func() { _ = unix.Unmount(w.dir+"/p", unix.MNT_DETACH) })
+	w.sh("cp was/* p")
+}
+
 // builds wants make to leave both targets with that text, and then to have nothing to do.
 func (w workplace) builds(client int, folders, want string) {
 	w.t.Helper()
@@ -58,6 +76,8 @@ func TestNoEditIsLostToMake(t *testing.T) {
 	const backdate = "echo new >p/a.c; touch -d '1 hour ago' p/a.c"
 	const outOfTree = "mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile"
 	const elf, compiled = "\x7fELF", `sed -i "s,cat .<,(printf '\\\\177ELF'; &)," p/Makefile`
+	const outOfDate, putBack = "make -sC p; sleep 0.02; echo later >p/a.c", "echo old >p/one; touch -d yesterday p/one"
+	const generator = "echo 'cat text >a.c' >p/generate; echo new >p/text"
 	during := func(w workplace, folders, edit string) {
 		id := w.held(0, folders, "make -s")
 		w.sh(edit)
@@ -237,15 +257,69 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.builds(1, p, elf+"new")
 		},
 		"another store with no extended attributes": func(w workplace) {
-			w.sh("mv p was; mkdir p")
-			if err := unix.Mount("ramfs", w.dir+"/p", "ramfs", 0, "mode=700"); err != nil {
-				w.t.Skip(err)
-			}
-			defer func() { _ = unix.Unmount(w.dir+"/p", unix.MNT_DETACH) }()
-			w.sh("cp was/* p")
+			w.withoutAttributes()
 			during(w, p, "echo new >p/a.c")
 			w.builds(1, p, "new")
 			w.builds(0, p, "new")
+		},
+		"a3 with a product that is not compiled": func(w workplace) {
+			w.sh(outOfDate)
+			w.job(0, p, "sed -i s/later/older/ a.c; make -s")
+			w.sh(backdate)
+			w.builds(0, p, "new")
+		},
+		"a3 with a product that is put back, whose source a job added late": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.job(0, p, "echo new >b.c; sed -i s/a.c/b.c/ Makefile; make -s")
+			w.sh(putBack)
+			w.builds(0, p, "new")
+		},
+		"e23 with a product that is not compiled": func(w workplace) {
+			w.sh(generator + "; " + outOfDate)
+			id := w.held(0, p, "make -s")
+			w.job(0, p, "sh generate")
+			w.by(0, "attach", id)
+			w.builds(0, p, "new")
+		},
+		"e23 with a build in another folder that gives the same bytes": func(w workplace) {
+			const top = "--dir . --cwd p"
+			w.builds(0, top, "old")
+			id := w.ran(0, top, "echo new >a.c")
+			w.job(0, p, "make -sB")
+			w.by(0, "attach", id)
+			w.builds(0, top, "new")
+		},
+		"n5 with a product that is not compiled": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.job(0, p, "sed -i s/old/new/ a.c; make -s")
+			w.sh(putBack)
+			w.builds(1, p, "new")
+		},
+		"n7 with a product that is not compiled": func(w workplace) {
+			w.withoutAttributes()
+			w.sh(outOfDate)
+			during(w, p, "echo new >p/a.c")
+			w.builds(1, p, "new")
+		},
+		"n8 with a product that is not compiled": func(w workplace) {
+			w.sh(generator + "; make -sC p")
+			w.job(0, p, "sh generate")
+			w.sh("echo two >p/notes; touch -d '1 hour ago' p/notes")
+			w.builds(1, p, "new")
+		},
+		"another store does not take a stale product of the host's for an edit": func(w workplace) {
+			w.sh(outOfDate)
+			id := w.ran(1, p, "make -s")
+			w.sh("echo new >p/a.c")
+			w.job(0, p, "true")
+			w.by(1, "attach", id)
+			w.builds(0, p, "new")
+		},
+		"what was read on any kernel, or in a mount, counts": func(w workplace) {
+			w.sh(outOfTree + "; echo host | tee build/one >build/two; touch -d yesterday build/one build/two")
+			w.job(0, apart, "taskset -c 1 cat /src/a.c >one; taskset -c 2 cat /src/a.c >two")
+			w.sh(backdate)
+			w.builds(1, apart, "new")
 		},
 		"nothing is built twice": func(w workplace) {
 			const inside = "--dir p/build --mount p:/src:ro"

@@ -104,7 +104,7 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	s.withHistory(m.Time, func() { failures = s.install(m) })
+	s.withHistory(m, func() { failures = s.install(m) })
 	failures = errors.Join(failures, s.syncTops(), unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)

@@ -61,7 +61,10 @@ func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outpu
 	for i, host := range hostTimes(st.changes, taken, shown, ended, present) {
 		c := &st.changes[i]
 		kind, size := c.Mode.Type(), max(c.Size, int64(len(c.Target)))
-		outputs = append(outputs, store.Output{Path: c.Path, Type: kind, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended})
+		outputs = append(outputs, store.Output{
+			Path: c.Path, Type: kind, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended,
+			Changed: max(c.Mtime, c.Ctime), Moved: c.Origin != "",
+		})
 		if host != c.Mtime && (kind == image.Regular || kind == image.Symlink) {
 			err = setMtime(unix.AT_FDCWD, st.path(i), host)
 		}
@@ -100,8 +103,8 @@ func (s *session) retime(f *folder, ended int64) error {
 }
 
 // withHistory calls install, and lets later jobs tell what this one wrote, and what has changed since it was given its folders.
-func (s *session) withHistory(ended int64, install func()) {
-	job, failure := store.Job{Began: s.start.TakenAt, Ended: ended}, error(nil)
+func (s *session) withHistory(done message.Done, install func()) {
+	job, failure := store.Job{Began: s.start.TakenAt, Ended: done.Time, Watched: done.Watched, Reads: done.Reads}, error(nil)
 	if s.diverted != nil || len(s.changedFolders()) == 0 {
 		install()
 		return

@@ -16,4 +16,7 @@ That first fix left three holes, and made one:
 **Cost.** Putting back an old output rebuilds the later ones too. See also [e2](e2-edit-in-another-folder-is-missed.md).
 An old time on a source that a job once wrote rebuilds all that is compiled, if any of that is newer and has the older name.
 
-Still open: a product that is no ELF file or library, and whose name is older than the source's, stays stale, as on Linux. It cannot be told from a source that a job has edited since an output was made which is now put back, and that needs the opposite order.
+A product that is no ELF file or library, and whose name is older than the source's, stayed stale too, as on Linux. It now sinks if its job had read the source and the source's had not read it. And a source that a job added late
+no longer sinks beneath a product that is put back (`kinOf`). See [e2](e2-edit-in-another-folder-is-missed.md).
+
+Still open: the same where the source's job had read the product too, or the product's job more than 64 names. The proof is in e2. A product that no job has written stays stale, as on Linux.

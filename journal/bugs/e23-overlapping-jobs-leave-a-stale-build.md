@@ -12,5 +12,6 @@ No order of times can make each of two files newer than the other, so where the 
 
 **Cost.** After jobs that overlapped in a folder, make may build some of their outputs again. See also [e2](e2-edit-in-another-folder-is-missed.md).
 
-Still open: if two overlapping jobs rewrite a source and a file that is made from it, and the file's name is the older, the source is shown as the older, and make leaves the file stale.
-That is mended for an ELF file or a library that the host built. For the rest, the two jobs look alike from outside, and only a record of what each has read could tell.
+If two overlapping jobs rewrote a source and a file that is made from it, and the file's name was the older, the source was shown as the older. Now what each job had read goes before the age of the names (`sourcesFirst`): see [e2](e2-edit-in-another-folder-is-missed.md).
+
+Still open: the same for a product that is not compiled, where the job that edits has read that product too. The proof is in e2.

@@ -10,4 +10,9 @@
 
 **Cost.** A prebuilt library that is replaced by one with an old time rebuilds all that jobs have compiled. What the host built from it is left as Linux would leave it.
 
-Still open: any other output that is put back so is still taken for an edited source. To keep every such file old would lose edits that are built today, or rebuild all after each `cp -p` of a source.
+Still open: any other output that is put back so is still taken for an edited source.
+
+No order of times mends it. Take two files that no job has read or written, A dated before B, and give B other bytes and a time before A's. Either B is an old product of A, and must stay the older,
+or B is a source that had been edited since A was built and is now put back, and must become the newer. Names, bytes, times and ctimes can be the same in both, and so can birth times, since editors save by a rename. The new bytes may be earlier ones in both.
+The attempt was to keep old every file whose time has gone back. That built n4, and left the second story stale, which is built today (`twin` in the reproducer). It was undone.
+To refuse the job would refuse every `mv a.c.orig a.c`, and every older release that is unpacked over a newer.

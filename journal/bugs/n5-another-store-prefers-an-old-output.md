@@ -10,4 +10,6 @@
 
 **Cost.** When a seal raises a doubt in a folder whose sources jobs have rewritten, the first bytes of its files are read, and the host's objects are built again too.
 
-Still open: an output that is no ELF file or library. It cannot be told from an edited source of a product that the host made and a job remade, which needs the opposite order.
+For an output that is no ELF file or library, the seal now lists what the rewritten source was made from, and that goes only beneath those of them that have changed (`spare`): see [e2](e2-edit-in-another-folder-is-missed.md).
+
+Still open: the same where the job had read the product before it rewrote the source, or a file that has since got other bytes and an old time, or more than the seal has room for. The proof is in e2.

@@ -10,4 +10,7 @@
 
 **Cost.** On such a file system those outputs have earlier times than the job gave them.
 
-Still open: a product that the host first made and that is no ELF file or library; and a copy that is made without the attributes of a folder that has them. An edit with an old time is left as Linux would leave it.
+A product that the host first made, and that is no ELF file or library, is now dated so too if the job had read the edited file: see [e2](e2-edit-in-another-folder-is-missed.md).
+
+Still open: a copy that is made without the attributes of a folder that has them, and is given to another store. It holds no trace of the job, so only the host's times could tell.
+The attempt was to date the outputs before the edit on every file system. That moves their ctimes after the seal, and many seeds of `TestTheLastMakeIsACleanBuild` then ended stale. An edit with an old time is left as Linux would leave it.

@@ -6,4 +6,4 @@
 
 **Test.** `TestNoEditIsLostToMake/another_store_leaves_a_job's_edit_newer_than_what_the_host_compiled`.
 
-Still open: a product of the host's that is no ELF file or library, for the same reason.
+Still open: a product of the host's that is no ELF file or library, in the cases that n5 leaves open.

@@ -62,6 +62,8 @@ type workshop struct {
 	// Without its history, a source that a job has edited cannot be told from an output, nor an old output from a source.
 	// So only jobs that always have the same history get both.
 	jobsEdit, outputsReturn bool
+	// watched says that jobs tell what they have read.
+	watched bool
 }
 
 // tick waits until the file system's clock has passed the present.
@@ -130,7 +132,7 @@ func (w *workshop) read() map[string]item {
 
 func (w *workshop) begin(goal string) *standIn {
 	which, folders := w.IntN(len(w.stores)), w.layouts[w.IntN(len(w.layouts))]
-	j := &standIn{job: Job{Began: time.Now().UnixNano()}, folders: folders, given: w.read(), goal: goal}
+	j := &standIn{job: Job{Began: time.Now().UnixNano(), Watched: w.watched}, folders: folders, given: w.read(), goal: goal}
 	var places []Place
 	for _, f := range folders {
 		places = append(places, Place{filepath.Join(w.top, f), "/" + f})
@@ -153,6 +155,19 @@ func (w *workshop) begin(goal string) *standIn {
 func (j *standIn) write(name, text string) {
 	time.Sleep(time.Microsecond)
 	j.files[name], j.changed = item{text: text, mtime: time.Now().UnixNano()}, append(j.changed, name)
+}
+
+func (j *standIn) read(names []string) {
+	for _, name := range names {
+		time.Sleep(time.Microsecond)
+		read := image.Read{Name: image.NameOf(path.Base(name)), At: time.Now().UnixNano()}
+		if j.files[name].dir {
+			read.Name = image.Listing
+		}
+		if j.job.Watched {
+			j.job.Reads = image.Reads{}.With(append(j.job.Reads, read))
+		}
+	}
 }
 
 func madeOf(files map[string]item, from []string) (text string) {
@@ -179,6 +194,7 @@ func (w *workshop) run(j *standIn) {
 		target, made := j.files[r.target]
 		newer := func(name string) bool { return j.files[name].mtime > target.mtime }
 		if (j.goal == "all" || j.goal == r.target && r.target != "build/prog") && (!made || slices.ContainsFunc(r.from, newer)) {
+			j.read(r.from)
 			j.write(r.target, madeOf(j.files, r.from))
 		}
 	}
@@ -198,7 +214,7 @@ func (w *workshop) collect(j *standIn, cutOff bool) {
 		in := slices.IndexFunc(j.folders, func(f string) bool { return f == "." || strings.HasPrefix(name, f+"/") })
 		f, visit := j.files[name], &j.job.Visits[in]
 		rest := must(filepath.Rel(j.folders[in], name))
-		visit.Outputs = append(visit.Outputs, Output{Path: rest, Type: image.Regular, Size: int64(len(f.text)), Host: f.mtime, Shown: f.mtime})
+		visit.Outputs = append(visit.Outputs, Output{Path: rest, Type: image.Regular, Size: int64(len(f.text)), Host: f.mtime, Shown: f.mtime, Changed: f.mtime})
 	}
 	check(w, w.stores[which].Expect(j.job))
 	now := w.read()
@@ -244,45 +260,58 @@ func (w *workshop) step() {
 }
 
 func TestTheLastMakeIsACleanBuild(t *testing.T) {
-	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
-		t.Skip(err)
-	}
 	all := slices.Collect(seeds.Each(36))
 	if _, only := seeds.Only(); !only {
 		all = append(all, 3479, 4613, 7851, 9322, 10785) // where seals of several folders and stores disagree
 	}
 	for _, seed := range all {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := &workshop{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), top: must(filepath.EvalSymlinks(t.TempDir())), aside: t.TempDir()}
-			if w.layouts, w.jobsEdit, w.outputsReturn = layouts, seed%6 >= 2, seed%6 < 2; seed%6 == 4 {
-				w.layouts, w.outputsReturn = layouts[seed/6%3:][:1], true
-			}
-			for range 1 + seed%2 {
-				w.stores = append(w.stores, must(Open(t.TempDir())))
-			}
-			check(t, os.MkdirAll(w.top+"/src/lib", 0o700))
-			check(t, os.Mkdir(w.top+"/build", 0o700))
-			for _, name := range sources {
-				w.put(name, w.version(), w.longAgo())
-			}
-			if w.jobsEdit && w.outputsReturn { // a history cannot tell which of the names that it begins with came first
-				w.begin("")
-			}
-			for range 4 + w.IntN(12) {
-				w.step()
-			}
-			for _, j := range w.running {
-				w.collect(j, false)
-				w.tick()
-			}
-			w.collect(w.begin("all"), false)
-			files := w.read()
-			for _, r := range rules {
-				if clean := madeOf(files, r.from); files[r.target].text != clean {
-					t.Errorf("%s is %s, and a clean build makes %s", r.target, files[r.target].text, clean)
-				}
-			}
-		})
+		for name, watched := range map[string]bool{"": false, " watched": true} {
+			t.Run(fmt.Sprint(seed, name), func(t *testing.T) {
+				t.Parallel()
+				w := newWorkshop(t, seed)
+				w.watched = watched
+				w.play()
+			})
+		}
+	}
+}
+
+func newWorkshop(t *testing.T, seed uint64) *workshop {
+	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
+		t.Skip(err)
+	}
+	w := &workshop{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), top: must(filepath.EvalSymlinks(t.TempDir())), aside: t.TempDir()}
+	if w.layouts, w.jobsEdit, w.outputsReturn = layouts, seed%6 >= 2, seed%6 < 2; seed%6 == 4 {
+		w.layouts, w.outputsReturn = layouts[seed/6%3:][:1], true
+	}
+	for range 1 + seed%2 {
+		w.stores = append(w.stores, must(Open(t.TempDir())))
+	}
+	check(t, os.MkdirAll(w.top+"/src/lib", 0o700))
+	check(t, os.Mkdir(w.top+"/build", 0o700))
+	for _, name := range sources {
+		w.put(name, w.version(), w.longAgo())
+	}
+	if w.jobsEdit && w.outputsReturn { // a history cannot tell which of the names that it begins with came first
+		w.begin("")
+	}
+	return w
+}
+
+// play takes some steps, and wants the make that follows to leave what a clean build would.
+func (w *workshop) play() {
+	for range 4 + w.IntN(12) {
+		w.step()
+	}
+	for _, j := range w.running {
+		w.collect(j, false)
+		w.tick()
+	}
+	w.collect(w.begin("all"), false)
+	files := w.read()
+	for _, r := range rules {
+		if clean := madeOf(files, r.from); files[r.target].text != clean {
+			w.Errorf("%s is %s, and a clean build makes %s", r.target, files[r.target].text, clean)
+		}
 	}
 }

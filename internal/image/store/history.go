@@ -35,6 +35,8 @@ type record struct {
 	// born orders the names as they were first made, those of the host before those of jobs. A file is made after what it is made from.
 	born  int64
 	flags recordFlags
+	// inputs are those of all that jobs have written under this name.
+	inputs inputs
 }
 
 // hostBorn is added to the time of a name that no job made.
@@ -78,14 +80,15 @@ func (v *view) placeOf(other *view) uint64 {
 
 func keyOf(path string) uint64 { return xxh3.HashString(strings.TrimPrefix(path, "./")) }
 
-// historyFormat ends the name of each history. One of the first format has no such end, and those of any other are passed over.
-const historyFormat = "-3"
+// historyFormat ends the name of each history. One of the first format has no such end, and one from before there were inputs
+// has formatWithoutInputs. Those of any other are passed over.
+const historyFormat, formatWithoutInputs = "-4", "-3"
 
 // historyName is for a real path.
 func historyName(dir string) string { return image.Sum([]byte(dir)).String() + historyFormat }
 
 // A history's file has the folder's path, a zero byte, and then words: the floor, the counts of seals and of
-// neighbours, those, and a key and a record for each file.
+// neighbours, those, and a key and a record for each file, which ends with its inputs. Their length is in the upper half of its flags.
 func (h *history) encode(dir string) []byte {
 	data := append([]byte(dir), 0)
 	add := func(words ...uint64) {
@@ -99,7 +102,8 @@ func (h *history) encode(dir string) []byte {
 		add(key, n.Dirs, n.Sum, uint64(n.setBack))
 	}
 	for key, r := range h.files {
-		add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags))
+		add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags)|uint64(len(r.inputs))<<32)
+		data = append(data, r.inputs...)
 	}
 	return data
 }
@@ -123,7 +127,10 @@ func decodeHistory(file []byte) *history {
 	}
 	for len(data) >= 8 {
 		key := word()
-		h.files[key] = record{word(), int64(word()), int64(word()), int64(word()), recordFlags(word())}
+		r := record{word(), int64(word()), int64(word()), int64(word()), recordFlags(word()), unwritten}
+		size := min(int(r.flags>>32), len(data))
+		r.flags, r.inputs, data = r.flags&(1<<32-1), inputs(data[:size]), data[size:]
+		h.files[key] = r
 	}
 	return h
 }
@@ -151,8 +158,10 @@ func decodeFirstHistory(file []byte) *history {
 // removes what it has taken over. Without it, the first job after an upgrade would miss an edit that has an old time.
 func (s Store) latestHistory(dir string) string {
 	first := strings.TrimSuffix(historyName(dir), historyFormat)
-	if _, err := os.Lstat(s.path("histories", first)); err == nil {
-		return first
+	for _, name := range []string{first + formatWithoutInputs, first} {
+		if _, err := os.Lstat(s.path("histories", name)); err == nil {
+			return name
+		}
 	}
 	return historyName(dir)
 }
@@ -160,7 +169,7 @@ func (s Store) latestHistory(dir string) string {
 // loadHistory returns an empty one for a name that it does not know.
 func (s Store) loadHistory(name string) *history {
 	switch {
-	case strings.HasSuffix(name, historyFormat):
+	case strings.HasSuffix(name, historyFormat), strings.HasSuffix(name, formatWithoutInputs):
 		return decodeHistory(s.readHistory(name))
 	case !strings.Contains(name, "-"):
 		return decodeFirstHistory(s.readHistory(name))
@@ -199,7 +208,7 @@ func (s Store) writeHistory(dir string, was, h *history) error {
 	if err := hostfile.Write(s.path("histories", name), h.encode(dir)); err != nil {
 		return s.writeError(err)
 	}
-	if taken := s.latestHistory(dir); taken != name {
+	for taken := s.latestHistory(dir); taken != name; taken = s.latestHistory(dir) {
 		if err := errors.Join(os.Remove(s.path("histories", taken)), hostfile.SyncDir(s.path("histories"))); err != nil {
 			return err
 		}

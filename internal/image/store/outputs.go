@@ -32,6 +32,9 @@ type Output struct {
 	Host, Shown int64
 	// Future says that the job dated it after its own clock.
 	Future bool
+	// Changed is when the job last changed it, by its clock, and Moved says that it was given it under another name.
+	Changed int64
+	Moved   bool
 }
 
 // Visit is what a job saw and did in one folder.
@@ -47,11 +50,14 @@ type Job struct {
 	Visits []Visit
 	// Began is when they were taken in, by the host's clock, and Ended is the date that the job's clock had reached.
 	Began, Ended int64
+	// Watched says that Reads has what it read in its folders, in order.
+	Watched bool
+	Reads   []image.Read
 }
 
 // record is for an output whose name was born so.
 func (o *Output) record(born int64) record {
-	r := record{digest: uint64(o.Size), host: o.Host, shown: o.Shown, born: born, flags: output | written | unread}
+	r := record{digest: uint64(o.Size), host: o.Host, shown: o.Shown, born: born, flags: output | written | unread, inputs: pending}
 	if o.Future {
 		r.flags |= future
 	}
@@ -97,7 +103,9 @@ func (visit *Visit) expect(h *history) {
 		case !known:
 			h.files[keyOf(o.Path)] = o.record(o.Shown)
 		case old.is(gone) || given && old.host == visit.Taken.Mtime(node): // otherwise there will be a conflict
-			h.files[keyOf(o.Path)] = o.record(old.born)
+			r := o.record(old.born)
+			r.inputs += old.inputs
+			h.files[keyOf(o.Path)] = r
 		}
 	}
 }
@@ -187,24 +195,45 @@ func (e *ending) note() {
 	e.place(slices.Concat(own...), missed)
 	e.redateUnsealed(own, missed)
 	markOvertaken(e.views.files())
+	// A store that knows such a name as the host's takes its new bytes for an edit, and may raise them past what the job missed.
+	stale := e.madeFrom(missed)
+	for _, f := range slices.Concat(own...) {
+		if f.is(output) && f.born < 0 && stale(f) {
+			f.flags |= overtaken
+		}
+	}
 	for i, v := range e.views {
 		if len(e.Visits[i].Outputs) > 0 && slices.ContainsFunc(own[i], func(f *file) bool { return f.is(output) }) {
-			if l, done := v.seal(e.scanned, e.blind); done {
+			if l, done := v.seal(e.views, e.scanned, e.blind); done {
 				v.seals = append(v.seals, l)
 			}
 		}
 	}
 }
 
+// madeFrom returns a test of whether the job had read one of those files when it wrote one of its own.
+func (e *ending) madeFrom(files []*file) func(own *file) bool {
+	names := map[image.Name]bool{}
+	for _, f := range files {
+		names[f.lastName()] = !f.is(directory)
+	}
+	first := slices.IndexFunc(e.Reads, func(r image.Read) bool { return names[r.Name] })
+	return func(own *file) bool {
+		return first >= 0 && first < len(e.readBefore(e.outputs[filepath.Join(own.top, own.path)]))
+	}
+}
+
 // redateUnsealed is for a file system that holds no seal, where another store has only the host's times to go by.
-// It dates the job's outputs there before the edits that were made while it ran, but for those that may be sources.
+// It dates the job's outputs there before the edits that were made while it ran, but for those that may be sources and were not made from those.
 func (e *ending) redateUnsealed(own [][]*file, missed []*file) {
+	var edits []*file
 	oldestEdit := int64(math.MaxInt64)
 	for _, f := range missed {
 		if !f.is(output) && f.host >= e.Began-int64(coarseTick) {
-			oldestEdit = min(oldestEdit, f.host)
+			oldestEdit, edits = min(oldestEdit, f.host), append(edits, f)
 		}
 	}
+	madeFromEdit := e.madeFrom(edits)
 	var late []*file
 	for i, v := range e.views {
 		if _, err := readSeal(v.dir); err == unix.EOPNOTSUPP {
@@ -212,7 +241,7 @@ func (e *ending) redateUnsealed(own [][]*file, missed []*file) {
 		}
 	}
 	late = slices.DeleteFunc(late, func(f *file) bool {
-		return !f.is(output) || f.is(future) || f.host < oldestEdit || f.born < 0 && !f.isCompiled()
+		return !f.is(output) || f.is(future) || f.host < oldestEdit || f.born < 0 && !madeFromEdit(f) && !f.isCompiled()
 	})
 	times := make([]*int64, len(late))
 	for i, f := range late {
@@ -270,9 +299,11 @@ func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
 			if !f.is(unread) {
 				r.digest, r.flags = f.digest, r.flags&^unread
 			}
-			if f.record = r; given { // the history's own record has given way to Expect's
+			if given { // the history's own record has given way to Expect's
 				f.old = recordAt(visit, node)
 			}
+			r.inputs = e.inputsOf(f, o, given && f.old.digest == f.digest)
+			f.record = r
 		default:
 			if given && !f.known && !f.is(directory) {
 				f.known, f.old = true, recordAt(visit, node)
@@ -339,6 +370,12 @@ func (e *ending) place(own, missed []*file) {
 		}
 		floor = max(floor, e.views[i].history.floor)
 	}
+	isOwn := setOf(own)
+	for _, f := range e.views.files() { // a job that had other folders has left no floor in these
+		if f.is(output) && !f.is(future) && !isOwn[f] {
+			floor = max(floor, f.shown)
+		}
+	}
 	var wrote, byClock, backdated []*file
 	var latest int64
 	for _, f := range own {
@@ -392,7 +429,7 @@ func (e *ending) putAfter(missed, wrote []*file) {
 	}
 	sinkBeneath(unsure, e.views.files())
 	if len(rivals) > 0 {
-		interleave(wrote, rivals, e.views.files())
+		interleave(wrote, rivals, missed, e.views.files())
 	}
 	for _, v := range e.views {
 		v.history.floor = max(v.history.floor, newest)
@@ -402,8 +439,16 @@ func (e *ending) putAfter(missed, wrote []*file) {
 // interleave is for the outputs of two jobs that overlapped. Neither saw the other's, so each would have to be newer than
 // the other, which no times can say. But a file can only be made from one that was born before it. So each is shown as
 // older than those of the other job that were, and all that was born after it goes down with it.
-func interleave(ours, theirs, all []*file) {
+// Where it is known what the files were made from, that goes before their births.
+func interleave(ours, theirs, missed, all []*file) {
 	const us, them, neither = 0, 1, 2
+	// An old file is put first only if one of the others has read it, since it may take a source down past what the host has built from that.
+	newestOfHost, wasMissed := int64(math.MinInt64), setOf(missed)
+	for _, f := range all {
+		if !f.is(output|future|directory) && !wasMissed[f] {
+			newestOfHost = max(newestOfHost, f.shown)
+		}
+	}
 	side := map[*file]int{}
 	all = slices.DeleteFunc(all, func(f *file) bool { side[f] = neither; return !f.is(output) || f.is(future) })
 	for i, files := range [...][]*file{us: ours, them: theirs} {
@@ -418,7 +463,14 @@ func interleave(ours, theirs, all []*file) {
 			births[f] = (f.born - hostBorn/2) / 4 // after the host's others, and before those of jobs
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *file) int { return cmp.Compare(births[a], births[b]) })
+	byBirths := func(a, b *file) int { return cmp.Compare(births[a], births[b]) }
+	slices.SortStableFunc(all, byBirths)
+	read := readBy(slices.Concat(ours, theirs))
+	tooOld := func(f *file) bool { return side[f] != neither && f.shown <= newestOfHost && !read[f.lastName()] }
+	for i, f := range sourcesFirst(all, tooOld) {
+		births[f] = math.MinInt64 + int64(i)
+	}
+	slices.SortStableFunc(all, byBirths)
 	ceilings := [...]int64{math.MaxInt64, math.MaxInt64, math.MaxInt64}
 	for _, f := range all {
 		if ceiling := ceilings[side[f]]; f.shown >= ceiling {

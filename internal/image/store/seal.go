@@ -22,7 +22,8 @@ import (
 // an extended attribute that each job with outputs leaves on its folder. That is too small to name files, so a file that
 // has changed and has an old time may be an edited source or an old output that was put back, which need opposite times.
 // But it can tell the outputs that are still in place, by their times.
-// Those are then shown as older than all else, so that make builds them again, which is right in both cases.
+// Those are then shown as older than all else, so that make builds them again, which is right in both cases. But one that may be a source
+// has to stay newer than what the host has built, so it goes only beneath those of its inputs that have changed, if the seal has room for them.
 //
 // Invariant: a seal is heeded until all of a job's histories have, and before it is replaced. So a seal says all that those before it said.
 
@@ -34,6 +35,14 @@ type seal struct {
 	outputs []period
 	// beside is that of the folder's history.
 	beside []mountedAt
+	// read has the inputs of the periods.
+	read []sumOfName
+}
+
+// sumOfName stands for the paths and bytes of all files of one Name, in all of the job's folders.
+type sumOfName struct {
+	Name image.Name
+	Sum  uint32
 }
 
 type mountedAt struct {
@@ -53,11 +62,22 @@ type sealHead struct {
 }
 
 type period struct {
+	span
+	periodInputs
+}
+
+type span struct {
 	First, Last int64
 	// Mixed says that it covers a source too, as it must if a job has copied one with its time.
 	Mixed bool
 	// These say that its outputs may be sources of others: their names were the host's, or they have overtaken those.
 	HostBorn, Ahead bool
+}
+
+type periodInputs struct {
+	// Listed says that the inputs of its outputs are known. They are those of the seal's that have a bit in Inputs.
+	Listed bool
+	Inputs uint32
 }
 
 // mostPeriods keeps a seal well within the one block that ext4 has for all of a folder's attributes. The last takes in all that would follow.
@@ -66,11 +86,20 @@ const mostPeriods = 100
 // mostNeighbours does so too. A folder that has had more is always doubted.
 const mostNeighbours = 32
 
+// mostNames is how many bits a period's Inputs has.
+const mostNames = 32
+
 func (l *seal) encode() []byte {
 	l.Periods, l.Neighbours = uint8(len(l.outputs)), uint8(len(l.beside))
+	spans, listed := make([]span, l.Periods), make([]periodInputs, l.Periods)
+	for i, p := range l.outputs {
+		spans[i], listed[i] = p.span, p.periodInputs
+	}
 	data, _ := binary.Append(nil, binary.LittleEndian, l.sealHead) // all sizes are fixed
-	data, _ = binary.Append(data, binary.LittleEndian, l.outputs)
+	data, _ = binary.Append(data, binary.LittleEndian, spans)
 	data, _ = binary.Append(data, binary.LittleEndian, l.beside)
+	data, _ = binary.Append(data, binary.LittleEndian, listed)
+	data, _ = binary.Append(data, binary.LittleEndian, l.read)
 	return data
 }
 
@@ -81,8 +110,15 @@ func (l *seal) decode(data []byte) bool {
 	if !read(&l.sealHead) {
 		return false
 	}
-	l.outputs, l.beside = make([]period, l.Periods), make([]mountedAt, l.Neighbours)
-	return read(l.outputs) && read(l.beside) && in.Len() == 0 && l.Periods > 0
+	spans, listed := make([]span, l.Periods), make([]periodInputs, l.Periods)
+	if l.beside = make([]mountedAt, l.Neighbours); !read(spans) || !read(l.beside) || in.Len() > 0 && !read(listed) { // an earlier build's lists no inputs
+		return false
+	}
+	for i := range spans {
+		l.outputs = append(l.outputs, period{spans[i], listed[i]})
+	}
+	l.read = make([]sumOfName, in.Len()/binary.Size(sumOfName{}))
+	return read(l.read) && in.Len() == 0 && l.Periods > 0
 }
 
 // readSeal is for a real path.
@@ -92,7 +128,7 @@ func readSeal(dir string) ([]byte, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	data := make([]byte, binary.Size(sealHead{})+mostPeriods*binary.Size(period{})+mostNeighbours*binary.Size(mountedAt{}))
+	data := make([]byte, binary.Size(sealHead{})+mostPeriods*binary.Size(period{})+mostNeighbours*binary.Size(mountedAt{})+mostNames*binary.Size(sumOfName{}))
 	size, err := unix.Fgetxattr(int(folder.Fd()), sealName, data)
 	return data[:max(size, 0)], err
 }
@@ -128,13 +164,14 @@ func (v *view) findSeals() (seals []placedSeal) {
 const coarseTick = 10 * time.Millisecond
 
 // seal seals the view's folder, which was scanned at that time. Without a seal, the next store takes it as Linux would.
-func (v *view) seal(at time.Time, unsure bool) (_ placedSeal, done bool) {
+func (v *view) seal(vs views, at time.Time, unsure bool) (_ placedSeal, done bool) {
 	l := placedSeal{seal: seal{sealHead: sealHead{Folder: v.scan.found[0].stamp.number, At: at.UnixNano(), Overtaken: unsure}}, dir: v.dir}
 	h := history{files: make(map[uint64]record, len(v.files))}
 	for _, f := range v.files {
 		h.files[f.key] = f.record
 	}
 	l.summarize(&h)
+	l.sumInputs(v, vs)
 	l.Directories = sumOfDirectories(v.scan.found)
 	for _, key := range slices.Sorted(maps.Keys(v.history.beside)) {
 		l.beside = append(l.beside, mountedAt{key, v.history.beside[key].mounted})
@@ -150,6 +187,53 @@ func (v *view) seal(at time.Time, unsure bool) (_ placedSeal, done bool) {
 	}
 	defer folder.Close()
 	return l, unix.Fsetxattr(int(folder.Fd()), sealName, data, 0) == nil
+}
+
+// sumInputs gives each of the seal's Names the sum of its files, or a wrong one if an output is out of date with them.
+func (l *placedSeal) sumInputs(v *view, vs views) {
+	named := vs.named(l.read)
+	for i, r := range l.read {
+		newest := int64(math.MinInt64)
+		for _, f := range named[r.Name] {
+			if !f.is(directory) { // which is as new as the last name that a job has made in it
+				newest = max(newest, f.shown)
+			}
+		}
+		behind := func(f *file) bool {
+			return f.is(output) && f.inputs.has(r.Name) && (f.shown < newest || r.Name == image.Listing && f.is(overtaken))
+		}
+		if l.read[i].Sum = l.sumOf(named[r.Name]); slices.ContainsFunc(v.files, behind) {
+			l.read[i].Sum++
+		}
+	}
+}
+
+// named returns the files of those Names.
+func (vs views) named(names []sumOfName) map[image.Name][]*file {
+	named := map[image.Name][]*file{}
+	if len(names) == 0 {
+		return named
+	}
+	for _, n := range names {
+		named[n.Name] = []*file{}
+	}
+	for _, f := range vs.files() {
+		if files, wanted := named[f.lastName()]; wanted {
+			named[f.lastName()] = append(files, f)
+		}
+	}
+	return named
+}
+
+// sumOf is the same for a job that has the files in other folders, or in two.
+func (l *placedSeal) sumOf(files []*file) (sum uint32) {
+	counted := map[string]bool{}
+	for _, f := range files {
+		if name, _ := filepath.Rel(l.dir, filepath.Join(f.top, f.path)); !counted[name] {
+			counted[name], sum = true, sum+uint32(xxh3.HashStringSeed(name, f.digest))
+		}
+	}
+	return sum
 }
 
 func sumOfDirectories(files []found) (sum uint64) {
@@ -202,7 +286,11 @@ func (l *seal) summarize(h *history) {
 			continue
 		}
 		l.Overtaken = l.Overtaken || r.is(overtaken)
-		l.cover(period{r.host, r.host, sourceAt[r.host], r.born < 0, r.is(ahead)}, afterSource)
+		next := period{span: span{r.host, r.host, sourceAt[r.host], r.born < 0, r.is(ahead)}}
+		if r.born < 0 || len(r.inputs) <= len(noInputs.with(0)) { // the room is for what may be a source: the host's, or made from itself at most
+			next.Inputs, next.Listed = l.list(r.inputs)
+		}
+		l.cover(next, afterSource)
 		afterSource = false
 	}
 	for key, r := range h.files {
@@ -212,11 +300,33 @@ func (l *seal) summarize(h *history) {
 	}
 }
 
+// list adds inputs to those of the seal and returns their bits, if they are known and there is room.
+func (l *seal) list(in inputs) (bits uint32, listed bool) {
+	read := l.read
+	for name := range in.names() {
+		i := slices.Index(read, sumOfName{Name: name})
+		if i < 0 {
+			i, read = len(read), append(read, sumOfName{Name: name})
+		}
+		bits |= 1 << i
+	}
+	if !in.known() || len(read) > mostNames {
+		return 0, false
+	}
+	l.read = read
+	return bits, true
+}
+
 // cover adds the time of the next output, which a source may share, or may part from the one before.
 func (l *seal) cover(next period, parted bool) {
 	if n := len(l.outputs); n > 0 {
 		last := &l.outputs[n-1]
-		if last.Last == next.Last || n == mostPeriods || !parted && last.Mixed == next.Mixed && last.HostBorn == next.HostBorn && last.Ahead == next.Ahead {
+		alike := last.Mixed == next.Mixed && last.HostBorn == next.HostBorn && last.Ahead == next.Ahead
+		if n < mostPeriods/4 { // inputs must leave room for the rest
+			alike = alike && last.Listed == next.Listed && last.Inputs == next.Inputs
+		}
+		if last.Last == next.Last || n == mostPeriods || !parted && alike {
+			last.Listed, last.Inputs = last.Listed && next.Listed, last.Inputs|next.Inputs
 			last.Last, last.Mixed = next.Last, last.Mixed || next.Mixed || parted
 			last.HostBorn, last.Ahead = last.HostBorn || next.HostBorn, last.Ahead || next.Ahead
 			return
@@ -257,18 +367,66 @@ func (vs views) heedSeals() (doubt string) {
 	if why == "" {
 		return doubt
 	}
-	sinkOutputs(vs.files(), covered)
+	sinkOutputs(vs.files(), covered, vs.spare(covered))
 	return why + ", so the job sees all of that build's outputs as out of date"
 }
 
-// sinkOutputs shows all outputs as older than all sources. What may be a source goes between the sources and the sure outputs,
+// changedInputs has, for each output whose inputs a seal lists, those of them that may have changed since it was made.
+func (vs views) changedInputs() map[*file][]*file {
+	changed := map[*file][]*file{}
+	for _, v := range vs {
+		for _, l := range v.seals {
+			named, copied := vs.named(l.read), l.isCopy()
+			for _, r := range l.read {
+				if l.sumOf(named[r.Name]) == r.Sum {
+					delete(named, r.Name)
+				}
+			}
+			for _, f := range v.files {
+				in := l.periodOf(f.host)
+				if in == nil || !in.Listed || in.Mixed || !f.is(output) || !l.holds(v, f) || !copied && f.stamp.ctime > l.At {
+					continue
+				}
+				var files []*file
+				for name := range l.inputsOf(in).names() {
+					files = append(files, named[name]...)
+				}
+				files = slices.DeleteFunc(files, func(input *file) bool { return input == f })
+				if byOther, is := changed[f]; !is || len(files) < len(byOther) {
+					changed[f] = files
+				}
+			}
+		}
+	}
+	return changed
+}
+
+// spare returns the outputs that need only be older than their changed inputs, since those stay where they are, and makes them so.
+func (vs views) spare(covered map[*file]bool) map[*file]bool {
+	spared, changed := map[*file]bool{}, vs.changedInputs()
+	moves := func(f *file) bool {
+		_, isCovered := covered[f]
+		inputs, listed := changed[f]
+		return (isCovered || f.is(output)) && (!listed || len(inputs) > 0)
+	}
+	for f, inputs := range changed {
+		if spared[f] = !slices.ContainsFunc(inputs, moves); spared[f] && len(inputs) > 0 {
+			image.LowerTimes([]*int64{&f.shown}, slices.MinFunc(inputs, byShown).shown)
+		}
+	}
+	return spared
+}
+
+// sinkOutputs shows all outputs as older than all sources, among which it counts the spared. What may be a source goes between the sources and the sure outputs,
 // and so does an output that has overtaken others.
-func sinkOutputs(all []*file, covered map[*file]bool) {
-	var sources, either, compiled, sure []*file
+func sinkOutputs(all []*file, covered, isSpared map[*file]bool) {
+	var sources, spared, either, compiled, sure []*file
 	oldestOther := int64(math.MaxInt64)
 	for _, f := range all {
 		switch changed, is := covered[f]; {
 		case f.is(future):
+		case isSpared[f]:
+			spared = append(spared, f)
 		case !is && !f.is(output):
 			sources = append(sources, f)
 		case !changed && !(f.is(output) && (f.born < 0 || f.is(ahead))):
@@ -282,10 +440,15 @@ func sinkOutputs(all []*file, covered map[*file]bool) {
 	// A source that a job has rewritten stays newer than what the host compiled from it, or has put back.
 	var onHost []*file
 	rewritten := map[string]int64{}
-	for _, f := range either {
-		rewritten[f.top] = max(rewritten[f.top], f.shown)
+	for _, f := range slices.Concat(either, spared) {
+		if !isSpared[f] || f.born < 0 {
+			rewritten[f.top] = max(rewritten[f.top], f.shown)
+		}
 	}
 	ceiling := int64(math.MaxInt64)
+	if len(spared) > 0 {
+		ceiling = slices.MinFunc(spared, byShown).shown
+	}
 	for _, f := range sources {
 		switch newest, is := rewritten[f.top]; {
 		case is && f.shown < newest && f.isCompiled():
@@ -309,6 +472,11 @@ func (l *placedSeal) holds(v *view, f *file) bool {
 	return hostfile.Within(v.dir+f.path[1:], l.dir)
 }
 
+func (l *placedSeal) isCopy() bool {
+	var st unix.Stat_t
+	return unix.Lstat(l.dir, &st) != nil || st.Ino != l.Folder
+}
+
 // heed marks the outputs that the seal tells of, and returns its doubt. It adds to covered each file that has an output's
 // time, and whether that has changed since all the seals that say so.
 func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
@@ -317,8 +485,7 @@ func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 			v.history.beside[at.Key] = neighbour{at.Mounted, v.history.beside[at.Key].setBack}
 		}
 	}
-	var st unix.Stat_t
-	copied, some := unix.Lstat(l.dir, &st) != nil || st.Ino != l.Folder, false
+	copied, some := l.isCopy(), false
 	for _, f := range v.files {
 		in := l.periodOf(f.host)
 		if in == nil || f.is(future|directory) || !l.holds(v, f) {
@@ -327,7 +494,7 @@ func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 		changed := !copied && f.stamp.ctime > l.At
 		changedForOthers, is := covered[f]
 		if some, covered[f] = true, changed && (changedForOthers || !is); !changed && !in.Mixed {
-			f.becomeOutput(in)
+			f.becomeOutput(in, l.inputsOf(in))
 		}
 	}
 	if !some {
@@ -336,7 +503,23 @@ func (l *placedSeal) heed(v *view, vs views, covered map[*file]bool) string {
 	return l.doubt(v, vs, copied)
 }
 
-func (f *file) becomeOutput(in *period) {
+func (l *seal) inputsOf(p *period) inputs {
+	if !p.Listed {
+		return unlisted
+	}
+	in := noInputs
+	for i, r := range l.read {
+		if p.Inputs&(1<<i) != 0 {
+			in = in.with(r.Name)
+		}
+	}
+	return in
+}
+
+func (f *file) becomeOutput(in *period, from inputs) {
+	if !f.kept || !f.is(output) {
+		f.inputs = from
+	}
 	if !in.HostBorn && !f.is(written) {
 		f.born = f.host
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,4 +121,19 @@ func TestACopyWithNoSealIsTakenAsLinuxTakesIt(t *testing.T) {
 	if said, err := exec.Command("make", "-q", "-C", f.dir, "a.o").CombinedOutput(); err != nil {
 		t.Errorf("the host's make does not take a.o for up to date: %v %s", err, said)
 	}
+}
+
+func TestTracesFromBeforeThereWereInputsStillCount(t *testing.T) {
+	f := builtFolder(t)
+	var l seal
+	data := must(readSeal(f.dir))
+	l.decode(data)
+	check(t, unix.Setxattr(f.dir, sealName, data[:len(data)-len(l.outputs)*binary.Size(periodInputs{})], 0))
+	f.write("a.c", "two", -time.Hour)
+	f.inAnotherStore().begin("a.o b.o a.c b.c now")
+
+	name := f.store.path("histories", historyName(f.dir))
+	check(t, os.Rename(name, strings.TrimSuffix(name, historyFormat)+formatWithoutInputs))
+	check(t, unix.Removexattr(f.dir, sealName))
+	f.begin("a.o b.c b.o a.c now")
 }

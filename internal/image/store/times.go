@@ -244,13 +244,21 @@ func timesOf(files []*file) []*int64 {
 	return times
 }
 
+func setOf(files []*file) map[*file]bool {
+	set := make(map[*file]bool, len(files))
+	for _, f := range files {
+		set[f] = true
+	}
+	return set
+}
+
 // raiseFrom shows the files that the host dates at or after oldest as newer than floor.
 func raiseFrom(files []*file, oldest, floor int64) {
 	image.RaiseTimes(timesOf(slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.host < oldest })), floor)
 }
 
 // sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later,
-// and the compiled. It returns the oldest of the changed, unless that was so already.
+// the compiled, and those whose jobs had read them. It spares those that are known to be only their sources. It returns the oldest of the changed, unless that was so already.
 func sinkBeneath(changed, all []*file) (cause *file) {
 	if len(changed) == 0 {
 		return nil
@@ -259,13 +267,16 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 	// The birth of what a job has compiled tells what can be made from it. A source may have been added late, or edited before the first job.
 	anyBirth := slices.ContainsFunc(changed, func(f *file) bool { return f.born < 0 || !f.isCompiled() })
 	var made, rest []*file
-	remake, isChanged := false, map[*file]bool{}
-	for _, f := range changed {
-		isChanged[f] = true
+	remake, isChanged := false, setOf(changed)
+	products, sources := kinOf(changed, all)
+	for f := range products {
+		first = min(first, f.born-1) // what is made from that must stay older than it
 	}
 	for _, f := range all {
 		switch candidate := f.kept && f.is(output); {
 		case f.is(future|directory) || isChanged[f]:
+		case sources[f]:
+			rest = append(rest, f)
 		case candidate && f.born > first:
 			made = append(made, f)
 		case candidate && anyBirth && f.shown >= oldest.shown && f.isCompiled():

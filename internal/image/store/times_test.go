@@ -54,7 +54,7 @@ func (f folder) end(job Folder, output string) {
 	outputs := []Output{{Path: output, Type: image.Regular, Size: 3, Host: must(os.Stat(f.dir + "/" + output)).ModTime().UnixNano(), Shown: shown}}
 	disk := f.store.Disk()
 	visit := Visit{Place{f.dir, "/job"}, must(disk.OpenTree(job.Taken)), must(disk.OpenTree(job.Shown)), outputs}
-	check(f, f.store.NoteJob(Job{[]Visit{visit}, f.taken.UnixNano(), shown}))
+	check(f, f.store.NoteJob(Job{Visits: []Visit{visit}, Began: f.taken.UnixNano(), Ended: shown}))
 }
 
 func TestAChangedSourceIsNewerThanTheOutputs(t *testing.T) {

@@ -154,7 +154,7 @@ func (v *view) describe() {
 		f.found, f.key, f.top, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), v.dir, f
 		f.record = record{digest: digestOf(*e), host: e.Mtime, shown: e.Mtime, born: bornOnHost(e.Mtime)}
 		if f.old, f.known = v.history.files[f.key]; f.known {
-			f.born, f.flags = f.old.born, f.old.flags&written
+			f.born, f.flags, f.inputs = f.old.born, f.old.flags&written, f.old.inputs
 		} else if len(v.history.files) > 0 { // it came after all that is known, however it is dated
 			f.born = bornOnHost(f.stamp.ctime)
 		}

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"rookery/internal/abi"
+	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
@@ -37,6 +38,17 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return ticket, err
 		}
 	}
+}
+
+// Read returns what an Open with those flags has let its caller read, if that is in one of a job's folders.
+func (p *Path) Read(flags uint32) (_ image.Name, is bool) {
+	if flags&abi.O_ACCMODE == abi.O_WRONLY || flags&(abi.O_TRUNC|abi.O_PATH) != 0 || !p.found.Volume.IsFolder() {
+		return 0, false
+	}
+	if p.found.Type != abi.S_IFREG {
+		return image.Listing, true
+	}
+	return image.NameOf(p.name), true
 }
 
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }

@@ -52,6 +52,9 @@ func (r *Ref) isRoot() bool {
 	return *r == Ref{}
 }
 
+// IsFolder reports whether it is a job's /job, or one of its mounts.
+func (v Volume) IsFolder() bool { return v.Number != 0 && v.Number&rootNumber == 0 }
+
 func (v Volume) writable() bool { return v.Kind == Shared || v.Kind == Job || v.Kind == Anonymous }
 func (v Volume) computed() bool { return v.Kind >= Dev }
 

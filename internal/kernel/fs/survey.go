@@ -26,6 +26,7 @@ type Change struct {
 	UID, GID uint32
 	Xattrs   image.Xattrs
 	Mtime    int64
+	Ctime    int64
 	Size     int64
 	Target   string
 	// A regular file's bytes are the immutable Content, if that is set. Otherwise Read them from File.
@@ -110,7 +111,7 @@ func (r *surveyFile) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		r.found.Change = Change{
-			Path: r.found.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Size: a.Size, Target: r.File.Target,
+			Path: r.found.Path, Mode: image.Mode(a.Mode), Mtime: a.Mtime, Ctime: a.Ctime, Size: a.Size, Target: r.File.Target,
 			Content: a.Content, File: r.File.Ref, UID: a.UID, GID: a.GID,
 		}
 		r.listed, r.present = r.File.Type != abi.S_IFDIR, map[image.Node]bool{}

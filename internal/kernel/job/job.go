@@ -177,14 +177,15 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
+	j.tally.WantsReads = len(j.results()) > 0 && !j.outlived && !j.discarded // what outlives it may read more
 	j.streams.orphan(t.Node)
 	return nil
 }
 
-// count closes the job's accounts. Only a job whose counters are wanted waits for that, since it
-// needs every kernel that the job has been on.
+// count closes the job's accounts. Only a job whose counters are wanted, or the reads that went into its files, waits for that,
+// since it needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
-	if !j.start.Count {
+	if !j.tally.WantsReads && !j.start.Count {
 		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived})
 		return nil
 	}

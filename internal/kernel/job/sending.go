@@ -162,7 +162,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		c.Mtime = unfinishedTime
 		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
-	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content}
+	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Ctime: c.Ctime, Size: c.Size, Target: c.Target, Content: c.Content}
 	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link
 	return m
 }

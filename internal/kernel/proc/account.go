@@ -1,10 +1,13 @@
 package proc
 
 import (
+	"maps"
+	"path"
 	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -22,6 +25,7 @@ type Account struct {
 	ToldOfDryPool bool
 	sent          node.Set
 	left, came    uint64 // threads
+	reads         image.Reads
 	// held keeps its threads from their next instruction, until they are released: see Census.
 	held     bool
 	released node.Queue
@@ -40,6 +44,17 @@ func (k *Table) account(job node.Name) *Account {
 		k.accounts[job] = a
 	}
 	return a
+}
+
+// NoteRead is for a file of the job's folders that one of its processes is about to read.
+func (a *Account) NoteRead(n *node.Node, name image.Name) {
+	a.reads.Note(image.Read{Name: name, At: n.Date()})
+}
+
+func (a *Account) noteRun(n *node.Node, program *loaded) {
+	if program.exeFile.Volume.IsFolder() {
+		a.NoteRead(n, image.NameOf(path.Base(program.exe)))
+	}
 }
 
 // A tour visits every kernel that a job has been on, from its anchor.
@@ -81,14 +96,18 @@ type Tally struct {
 	// Keep leaves the accounts open, for a Census. Another Tally must follow.
 	Keep     bool
 	Counters machine.Counters
+	// Reads is filled in only if WantsReads is set.
+	WantsReads bool
+	Reads      []image.Read
 
 	tour tour
 }
 
 // Serve returns ErrWait or nil.
 func (r *Tally) Serve(t *node.Task) (any, error) {
-	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep} }, func(answer any) node.Set {
+	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep, r.WantsReads} }, func(answer any) node.Set {
 		r.add(answer.(Account).Counters)
+		r.Reads = answer.(Account).reads.With(r.Reads)
 		return answer.(Account).sent
 	})
 }
@@ -103,8 +122,8 @@ func (r *Tally) add(c machine.Counters) {
 
 // audit is a Tally's visit. It answers with the Account.
 type audit struct {
-	Job        node.Name
-	Kill, Keep bool
+	Job                    node.Name
+	Kill, Keep, WantsReads bool
 }
 
 func (r audit) Serve(t *node.Task) (any, error) {
@@ -123,5 +142,9 @@ func (r audit) Serve(t *node.Task) (any, error) {
 	if !a.doomed && !r.Keep { // a thread of a doomed job may still be on its way here
 		delete(k.accounts, r.Job)
 	}
-	return Account{Counters: a.Counters, sent: slices.Clone(a.sent)}, nil
+	answer := Account{Counters: a.Counters, sent: slices.Clone(a.sent)}
+	if r.WantsReads {
+		answer.reads = maps.Clone(a.reads)
+	}
+	return answer, nil
 }

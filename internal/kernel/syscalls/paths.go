@@ -125,13 +125,24 @@ func sysOpenat(c *Call) (uint64, error) {
 		return s.openToChange(c, flags)
 	}
 	if s.ticket.Cap == (caps.Cap{}) {
-		ticket, err := s.path.Open(c.Task, flags, uint32(c.Args[3]))
+		ticket, err := s.open(c, flags)
 		if err != nil {
 			return 0, err
 		}
 		s.ticket = ticket
 	}
 	return c.InstallOne(&c.Ask, flags, s.ticket)
+}
+
+func (s *openState) open(c *Call, flags uint32) (caps.Ticket, error) {
+	ticket, err := s.path.Open(c.Task, flags, uint32(c.Args[3]))
+	if err != nil {
+		return ticket, err
+	}
+	if name, is := s.path.Read(flags); is {
+		c.Thread.Process.Account.NoteRead(c.Node, name)
+	}
+	return ticket, nil
 }
 
 // openToChange sets the descriptor aside first, so that an open which fails for want of one has made or emptied nothing.
@@ -145,7 +156,7 @@ func (s *openState) openToChange(c *Call, flags uint32) (uint64, error) {
 		return 0, err
 	}
 	if !s.opened {
-		if s.ticket, err = s.path.Open(c.Task, flags, uint32(c.Args[3])); err == node.ErrWait {
+		if s.ticket, err = s.open(c, flags); err == node.ErrWait {
 			return 0, err
 		}
 		s.opened, s.failure = true, err

@@ -241,6 +241,8 @@ type Change struct {
 	Mode  image.Mode
 	Mtime int64
 	Size  int64
+	// Ctime is by the job's clock, whatever Mtime the job has given.
+	Ctime int64
 	// UID and GID are kept only in a saved image.
 	UID, GID uint32
 	Xattrs   image.Xattrs
@@ -277,6 +279,9 @@ type Done struct {
 	Again bool
 	// Input is how many bytes of stdin the job's processes have read.
 	Input int64
+	// Watched says that Reads has what the job read in its folders, in order.
+	Watched bool
+	Reads   []image.Read
 }
 
 // List asks for the chip's processes.

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"path"
+	"slices"
+	"sort"
+	"strings"
+
+	"rookery/internal/image"
+)
+
+// Only make knows which file is made from which. But a file cannot be made from one that its job had not read by then,
+// and the kernels note what a job reads. That tells a source which a job has edited from what is made of it.
+//
+// Invariant: a file's inputs, if they are known, have the Name of every file that a job had read before it wrote that one.
+// They may have more. Where they are not known, it may be made from anything.
+
+// inputs are a set of Names, packed so that records can be compared.
+type inputs string
+
+const (
+	// unwritten is for a file whose bytes no job has written, and unlisted for one with more than mostInputs.
+	unwritten inputs = ""
+	unlisted  inputs = "?"
+	// pending is put before the inputs of a file that is being replaced, until the job has been noted. They are not known meanwhile.
+	pending inputs = "+"
+	// noInputs begins every set that is known.
+	noInputs inputs = "="
+)
+
+// mostInputs keeps a history small. An edit reads few files.
+const mostInputs = 64
+
+func (in inputs) known() bool { return strings.HasPrefix(string(in), string(noInputs)) }
+
+func (in inputs) names() iter.Seq[image.Name] {
+	return func(yield func(image.Name) bool) {
+		for at := len(noInputs); in.known() && at+4 <= len(in); at += 4 {
+			if !yield(image.Name(binary.LittleEndian.Uint32([]byte(in[at : at+4])))) {
+				return
+			}
+		}
+	}
+}
+
+// has is false for inputs that are not known.
+func (in inputs) has(name image.Name) bool {
+	for n := range in.names() {
+		if n == name {
+			return true
+		}
+	}
+	return false
+}
+
+// with adds a Name.
+func (in inputs) with(name image.Name) inputs {
+	switch {
+	case !in.known() || in.has(name):
+		return in
+	case len(in) > 4*mostInputs:
+		return unlisted
+	}
+	return in + inputs(binary.LittleEndian.AppendUint32(nil, uint32(name)))
+}
+
+func (f *file) lastName() image.Name {
+	if f.entry.Mode.Type() != image.Regular {
+		return image.Listing
+	}
+	return image.NameOf(path.Base(f.path))
+}
+
+// readBy has all the inputs of the files, as far as those are known.
+func readBy(files []*file) map[image.Name]bool {
+	read := map[image.Name]bool{}
+	for _, f := range files {
+		for name := range f.inputs.names() {
+			read[name] = true
+		}
+	}
+	return read
+}
+
+// readBefore returns what the job had read when it last changed an output.
+func (job *Job) readBefore(o *Output) []image.Read {
+	return job.Reads[:sort.Search(len(job.Reads), func(i int) bool { return job.Reads[i].At > o.Changed })]
+}
+
+// inputsOf is for a file that the job has left. What an earlier job read for it still counts, since this one may only have amended it.
+func (job *Job) inputsOf(f *file, o *Output, sameBytes bool) inputs {
+	read, in := job.readBefore(o), inputs(strings.TrimPrefix(string(f.inputs), string(pending)))
+	switch {
+	case sameBytes:
+		return in
+	case !job.Watched || len(read) > mostInputs || o.Moved || o.Type != image.Regular || f.entry.Inode != 0:
+		return unlisted
+	case in == unwritten && f.given && f.isCompiled(): // the host has made it, from who knows what
+		return unlisted
+	case in == unwritten:
+		in = noInputs
+	}
+	for _, r := range read {
+		in = in.with(r.Name)
+	}
+	return in
+}
+
+// sourcesFirst returns as many of the files as it can, each after all the others that it may be made from. It leaves out
+// those that are doubted, and so all that may be made from them.
+func sourcesFirst(files []*file, doubted func(*file) bool) (order []*file) {
+	left := map[image.Name]int{}
+	for _, f := range files {
+		left[f.lastName()]++
+	}
+	files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return !f.inputs.known() || doubted(f) })
+	for before := -1; before < len(order); {
+		before = len(order)
+		files = slices.DeleteFunc(files, func(f *file) bool {
+			own := f.lastName()
+			for name := range f.inputs.names() {
+				if left[name] > 1 || left[name] > 0 && name != own {
+					return false
+				}
+			}
+			order = append(order, f)
+			left[own]--
+			return true
+		})
+	}
+	return order
+}
+
+// kinOf returns those of the unchanged outputs that were made from one of the changed files and are not its source,
+// and those that are a source of one and were made from none, not even by way of others.
+func kinOf(changed, all []*file) (products, sources map[*file]bool) {
+	isChanged, byName, read, readAnything := setOf(changed), map[image.Name][]*file{}, readBy(changed), false
+	for _, f := range changed {
+		if f.lastName() == image.Listing { // a read through a link is noted as one of its target
+			return nil, nil
+		}
+		byName[f.lastName()] = append(byName[f.lastName()], f)
+		readAnything = readAnything || !f.inputs.known() && f.is(written)
+	}
+	outputs := slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.kept || !f.is(output) || f.is(future) || isChanged[f] })
+	products, sources = map[*file]bool{}, map[*file]bool{}
+	lastRead := int64(math.MinInt64) // all that is born after a product sinks with it, and a source must not
+	for _, f := range all {
+		if read[f.lastName()] && !f.is(directory) && !isChanged[f] {
+			lastRead = max(lastRead, f.born)
+		}
+	}
+	for _, f := range outputs {
+		notFromIt := func(source *file) bool { return source.inputs.known() && !source.inputs.has(f.lastName()) }
+		for name := range f.inputs.names() {
+			if f.born > lastRead && !readAnything && slices.ContainsFunc(byName[name], notFromIt) {
+				products[f] = true
+			}
+		}
+	}
+	for _, f := range sourcesFirst(append(outputs, changed...), func(f *file) bool { return isChanged[f] }) {
+		sources[f] = readAnything || read[f.lastName()]
+	}
+	return products, sources
+}
