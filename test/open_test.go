@@ -30,6 +30,7 @@ var openBugs = []struct {
 	{id: "k27", symptom: "that is called sound", racy: true},
 	{id: "k26", symptom: "sysinfo counts [0-9]", racy: true},
 	{id: "a7", symptom: "no job ran"},
+	{id: "n33", symptom: "of mode 700 has 755"},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

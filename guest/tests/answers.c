@@ -756,3 +756,60 @@ CHIP_CASE(only_one_thread_gets_the_last_of_a_limit) {
     pthread_barrier_wait(&together);
     CHECK_EQ(join_thread(first) + join_thread(second), 1);
 }
+
+static int udp_at(struct sockaddr_in *at) {
+    socklen_t size = sizeof *at;
+    int fd = OK(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+    OK(setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int)));
+    OK(bind(fd, (struct sockaddr *)at, size));
+    OK(getsockname(fd, (struct sockaddr *)at, &size));
+    return fd;
+}
+
+static void expect_datagram(int sender, struct sockaddr_in *to, int receiver) {
+    CHECK_EQ(sendto(sender, "x", 1, 0, (struct sockaddr *)to, sizeof *to), 1);
+    CHECK_EQ(poll(&(struct pollfd){receiver, POLLIN, 0}, 1, 60000), 1);
+    CHECK_EQ(recv(receiver, bytes, 2, 0), 1);
+}
+
+CASE(a_connected_socket_takes_only_its_peers_datagrams) {
+    struct sockaddr_in port = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}}, known = port, unknown = port;
+    int peer = udp_at(&known), stranger = udp_at(&unknown), first = udp_at(&port);
+    on_cpu(1);
+    int connected = udp_at(&port);
+    OK(connect(connected, (struct sockaddr *)&known, sizeof known));
+    expect_datagram(stranger, &port, first);
+    on_cpu(0);
+    int last = udp_at(&port);
+    expect_datagram(peer, &port, connected);
+    expect_datagram(stranger, &port, last);
+}
+
+CASE(a_shared_mapping_of_a_file_may_be_larger_than_the_memory) {
+    int fd = OK(open("sparse", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(fd, PAGE));
+    char *p = mmap(NULL, 100L << 30, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    CHECK(p != MAP_FAILED);
+    *p = 'x';
+    CHECK_EQ(read(fd, bytes, 1), 1);
+    CHECK_EQ(bytes[0], 'x');
+}
+
+CASE(a_directory_that_is_open_outlives_its_name) {
+    for (int cpu = 0; cpu < 2; cpu++) {
+        struct stat st;
+        on_cpu(0);
+        OK(mkdir("listed", 0700)), OK(mkdir("named", 0710));
+        on_cpu(cpu);
+        int listed = OK(open("listed", O_RDONLY)), named = OK(open("named", O_PATH));
+        OK(rmdir("listed")), OK(rmdir("named"));
+        OK(fstat(named, &st));
+        CHECK_EQ(st.st_mode, S_IFDIR | 0710);
+        OK(fchmod(listed, 0750));
+        OK(fstat(listed, &st));
+        CHECK_EQ(st.st_mode, S_IFDIR | 0750);
+        CHECK_ERR(openat(listed, "new", O_CREAT | O_WRONLY, 0600), ENOENT);
+        CHECK_ERR(mkdirat(named, "new", 0700), ENOENT);
+        OK(close(listed)), OK(close(named));
+    }
+}

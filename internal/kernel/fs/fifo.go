@@ -18,16 +18,7 @@ func (f *FIFOName) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) { return f
 
 // Close undoes Hold, and tells the watchers. It may return ErrWait, and then keeps its progress in c.
 func (f *FIFOName) Close(t *node.Task, c *caps.Call, writes bool) error {
-	drop := dropHold{File: f.handle.opened.Ref}
-	if !t.Node.Watching && c.State == nil {
-		drop.apply(t.Node)
-		return nil
-	}
-	mask := uint32(abi.IN_CLOSE_NOWRITE)
-	if writes {
-		mask = abi.IN_CLOSE_WRITE
-	}
-	return f.handle.closeWatched(t, c, mask, t.Node.ID, &drop)
+	return f.handle.closeHeld(t, c, closeEvent(writes))
 }
 
 // fifoOf returns nil for a file that is no FIFO.

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*handle)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Inspect{}, Inspected{})
+	codec.Register((*pathOnly)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Inspect{}, Inspected{})
 }
 
 // opened tells what a capability opens.
@@ -23,11 +23,14 @@ type opened struct {
 	Path string
 }
 
-// A handle is what every open file of the tree has. By itself it is what O_PATH opens.
+// A handle is what every open file of the tree has.
 type handle struct {
 	caps.Inert
 	opened opened
 }
+
+// pathOnly is what O_PATH opens, unless that is a regular file.
+type pathOnly struct{ handle }
 
 func (h *handle) base() *handle { return h }
 

@@ -135,9 +135,9 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFREG && !p.found.Volume.computed():
 		return p.openRegular(t, flags)
 	case flags&abi.O_PATH != 0:
-		return p.ticket(t.Node, &handle{opened: p.opened()}, flags), nil
+		return p.ticket(t.Node, &pathOnly{p.held(t.Node)}, flags), nil
 	case kind == abi.S_IFDIR:
-		return p.ticket(t.Node, &listing{handle: handle{opened: p.opened()}, context: p.caller.Context}, flags), nil
+		return p.ticket(t.Node, &listing{handle: p.held(t.Node), context: p.caller.Context}, flags), nil
 	case kind == abi.S_IFLNK:
 		return caps.Ticket{}, abi.ELOOP
 	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
@@ -149,6 +149,12 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 }
 
 func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
+
+// held keeps what was found alive, as an open file does on Linux, until closeHeld.
+func (p *Path) held(n *node.Node) handle {
+	part.Of(n).hold(n, p.found.Ref)
+	return handle{opened: p.opened()}
+}
 
 func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.opened()}} }
 

@@ -370,8 +370,17 @@ func closeEvent(writes bool) uint32 {
 }
 
 func (l *listing) Close(t *node.Task, c *caps.Call) error {
-	if t.Node.Watching || c.State != nil {
-		return l.closeWatched(t, c, abi.IN_CLOSE_NOWRITE, 0, nil)
+	return l.closeHeld(t, c, abi.IN_CLOSE_NOWRITE)
+}
+
+func (p *pathOnly) Close(t *node.Task, c *caps.Call) error { return p.closeHeld(t, c, 0) }
+
+// closeHeld is Close for a file that has held its inode, and has never left this kernel.
+func (h *handle) closeHeld(t *node.Task, c *caps.Call, mask uint32) error {
+	drop := dropHold{File: h.opened.Ref}
+	if !t.Node.Watching && c.State == nil {
+		drop.apply(t.Node)
+		return nil
 	}
-	return nil
+	return h.closeWatched(t, c, mask, t.Node.ID, &drop)
 }

@@ -122,7 +122,7 @@ func planMmap(c *Call, change *vm.Change, limits *memoryLimits) error {
 		return abi.ENOMEM
 	case fixed && addr < vm.Bottom:
 		return abi.EPERM
-	case change.Prot&riscv.Write != 0 && flags&abi.MAP_NORESERVE == 0 && size > c.Node.MostMapped():
+	case change.Prot&riscv.Write != 0 && flags&abi.MAP_NORESERVE == 0 && (anonymous || !change.Shared) && size > c.Node.MostMapped():
 		return abi.ENOMEM
 	}
 	change.Start, change.End, limits.locks = addr, end, flags&abi.MAP_LOCKED != 0

@@ -126,9 +126,11 @@ type find struct {
 	key    key
 	ip     ip
 	sender node.Name
+	from   Address // of a UDP datagram
 
 	listed     bool
 	candidates []node.Name // that are still to be tried
+	fallback   *found      // the first UDP socket that takes anybody's datagrams
 }
 
 type found struct {
@@ -142,14 +144,15 @@ type found struct {
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
 	k := keyOf(to, s.kind)
-	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip, sender: s.name})
+	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip, sender: s.name, from: s.source(to)})
 	if err == nil && other.kind != s.kind {
 		err = abi.EPROTOTYPE
 	}
 	return other, err
 }
 
-// Serve passes over the sockets that share a port and do not listen on it.
+// Serve passes over the sockets that share a port and do not listen on it. Of UDP sockets, one that is connected to the
+// sender comes first, and those that are connected to others do not count.
 func (f *find) Serve(t *node.Task) (any, error) {
 	state := part.Of(t.Node)
 	if !f.listed {
@@ -160,9 +163,20 @@ func (f *find) Serve(t *node.Task) (any, error) {
 		if name.Home != t.Node.ID {
 			return nil, t.Forward(name.Home)
 		}
-		if s := state.sockets[name]; s != nil && (s.listening || s.datagram() || len(f.candidates) == 1) {
-			return found{s.name, s.kind, s.own, s.listening, s.identity, s.options.clone()}, nil
+		s := state.sockets[name]
+		if s == nil {
+			continue
 		}
+		this := found{s.name, s.kind, s.own, s.listening, s.identity, s.options.clone()}
+		switch udp := s.datagram() && !s.unix(); {
+		case udp && s.connected && s.peerAddress == f.from.seenBy(s.family), !udp && (s.listening || s.datagram() || len(f.candidates) == 1):
+			return this, nil
+		case udp && !s.connected && f.fallback == nil:
+			f.fallback = &this
+		}
+	}
+	if f.fallback != nil {
+		return *f.fallback, nil
 	}
 	return nil, abi.ECONNREFUSED
 }
