@@ -104,6 +104,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 
 ## Knowing that it works
+- [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
 - [checking-the-models.md](checking-the-models.md): the page model outgrew the memory, and had fallen behind its code.
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [users.md](users.md): credentials go with the thread, a directory's mode is granted by itself, and root pays one comparison.
