@@ -94,3 +94,17 @@ func TestConnect(t *testing.T) {
 	run(t, outside("down"))
 	running[0].ends(0)
 }
+
+// Or else it would not hear of new hosts before the old ones have gone.
+func TestAnIdlePageKeepsInTouch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	address, sent := meter(t, c.addresses[0])
+	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	begin(t, laptop.Command(within(t, 1), "web", "--connect", address, "--key", c.root+"/chip.toml.key")).await("token")
+	const aCall = 1000 // bytes: more than it takes to end the first
+	before := sent.Load()
+	if !eventually(func() bool { return sent.Load() > before+aCall }) {
+		t.Error("it has not called again")
+	}
+}

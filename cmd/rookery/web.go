@@ -40,6 +40,7 @@ It also serves Go's profiles of each instance, as /debug/pprof/profile, goroutin
 		if err != nil {
 			return fmt.Errorf("%w: choose another --port, or none", err)
 		}
+		go c.FollowHosts(cmd.Context())
 		page := web.New(c)
 		if token := os.Getenv(tokenVariable); token != "" {
 			page.Token = token

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
@@ -90,6 +91,14 @@ func (c *Chip) catchUp(ctx context.Context) {
 		c.Instances().Knowing(o.Greeting.Decrees)
 		return err
 	})
+}
+
+// FollowHosts is for a command that may ask nothing for long. All the hosts that it knew could leave meanwhile.
+func (c *Chip) FollowHosts(ctx context.Context) {
+	const askEvery = 3 * time.Second
+	for c.IsOutside() && sleep(ctx, askEvery) {
+		c.catchUp(ctx)
+	}
 }
 
 // faults returns those in force. Every host has them all.
