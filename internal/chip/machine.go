@@ -23,6 +23,9 @@ func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk()) }
 func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
 	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
 	if os.Getenv(EngineVariable) != "interpreter" {
+		if each := c.memoryForTranslations(); each != 0 {
+			jit.LimitPrivateMemory(int64(each))
+		}
 		host.Engine, host.Vouch = jit.New(c.Store.Translations()), jit.Vouch
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)

@@ -35,6 +35,13 @@ func (c *Chip) memoryHere() Bytes {
 	return c.HostMemory[0]
 }
 
+// memoryForTranslations is what each instance may keep of those that the store cannot take, or 0 if that is not known.
+func (c *Chip) memoryForTranslations() Bytes {
+	const part = 8
+	hosts := max(1, len(c.HostMemory))
+	return c.memoryHere() / part / Bytes((c.Layout().Instances()+hosts-1)/hosts)
+}
+
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
 func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
 	instances := (d.Layout().Instances() + hosts - 1) / hosts

@@ -86,6 +86,7 @@ func unmap(memory []byte) {
 	if len(memory) == 0 {
 		return
 	}
+	releasePrivate(memory)
 	if _, file := unguard(memory); file != nil {
 		file.Close()
 	}

@@ -104,6 +104,10 @@ func (e cacheEntry) copyImage(file *os.File, size int) image {
 	if err != nil {
 		return nil
 	}
+	if !claimPrivate(memory) {
+		unmap(memory)
+		return nil
+	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only advice
 	sum, written := e.newChecksum(), make([]byte, checksumSize)
 	_, imageErr := file.ReadAt(memory, 0)

@@ -169,7 +169,7 @@ func build(src *source, entry cacheEntry) image {
 	_ = unix.Madvise(room[min(len(room), hugePage):], unix.MADV_HUGEPAGE) // only advice
 	var shared image
 	if d, err := translateOnAllCores(src, room); err == nil {
-		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) {
+		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) && claimPrivate(room[:d.size()]) {
 			built := room[:0]
 			for part := range d.parts {
 				built = append(built, part...)

@@ -53,14 +53,15 @@ func (e *engine) Keep(pages []*[riscv.PageSize]byte) *riscv.Text {
 		e.recent = slices.Delete(e.recent, i, i+1)
 	} else if e.weight.Load() < maxWeight {
 		k = e.newKeeper(name, pages)
-	} else {
+	}
+	if k == nil {
 		return nil
 	}
 	e.remember(k)
 	return &riscv.Text{File: name, Content: k.content, End: uint64(len(k.content)), Keeper: k}
 }
 
-// newKeeper puts the copy in the cache if it can, so that the host has it only once.
+// newKeeper puts the copy in the cache if it can, so that the host has it only once. It returns nil if there is no room anywhere.
 func (e *engine) newKeeper(name disk.Hash, pages []*[riscv.PageSize]byte) *keeper {
 	entry := e.cache.entry(sha256.Sum256(append(name[:], "copy"...))) // no guest can make this the name of an image
 	k := &keeper{name: name, weight: int64(len(pages)) * riscv.PageSize, translations: translations{}}
@@ -72,11 +73,15 @@ func (e *engine) newKeeper(name disk.Hash, pages []*[riscv.PageSize]byte) *keepe
 		}
 		mapped = entry.store(k.content)
 	}
-	if mapped == nil {
-		k.weight *= unsharedWeight
-	} else {
+	switch {
+	case mapped != nil:
 		k.content = mapped
 		runtime.AddCleanup(k, unmap, k.content)
+	case claimPrivate(k.content):
+		k.weight *= unsharedWeight
+		runtime.AddCleanup(k, releasePrivate, k.content)
+	default:
+		return nil
 	}
 	k.weight = max(k.weight, leastWeight)
 	total := e.weight

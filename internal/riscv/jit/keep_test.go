@@ -2,6 +2,7 @@ package jit
 
 import (
 	"encoding/binary"
+	"math"
 	"os"
 	"runtime"
 	"strings"
@@ -92,5 +93,31 @@ func TestACopyWithOneFrameTwice(t *testing.T) {
 	copy(f.Bytes[:], adder(2))
 	if step := laps(t, engine, s, nearCode, dataAt, 0); step != 2 || engine.copies == 0 {
 		t.Errorf("the mean step is %v, after %d copies", step, engine.copies)
+	}
+}
+
+// It is not parallel, since the limit is the whole process's.
+func TestWhatNoCacheTakesIsBounded(t *testing.T) {
+	e := newEngine(t, "").Engine
+	text := keepMany(e, 0, 1)[0]
+	translate := func() image { return build(textSource(text, riscv.NoSlot, false), "") }
+	built := translate()
+	if built == nil {
+		t.Fatal("nothing was translated")
+	}
+	unmap(built[:cap(built)])
+	private.Lock()
+	if private.sizes[&built[0]] != 0 {
+		t.Error("a translation that has been freed still counts")
+	}
+	private.Unlock()
+
+	defer LimitPrivateMemory(math.MaxInt64)
+	LimitPrivateMemory(0)
+	if translate() != nil {
+		t.Error("a translation was kept beyond the limit")
+	}
+	if len(keepMany(e, 1, 1)) != 0 {
+		t.Error("a copy was kept beyond the limit")
 	}
 }

@@ -155,6 +155,7 @@ func (l *lease) move() error {
 		return err
 	}
 	entry, file := unguard(spare)
+	releasePrivate(spare) // its address is about to be free for others
 	size := uintptr(len(l.memory))
 	if _, err := unix.MremapPtr(unsafe.Pointer(&spare[0]), size, unsafe.Pointer(&l.memory[0]), size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED); err != nil {
 		return err
