@@ -802,3 +802,72 @@ CHIP_CASE(unix_streams_have_urgent_data) {
     CHECK_EQ(read(pair[1], buffer, 9), 3);
     CHECK(!memcmp(buffer, "abc", 3));
 }
+
+/* tcp_pair connects pair[0] to pair[1], which is accepted on another CPU. */
+static void tcp_pair(void) {
+    int server = listener(SOCK_STREAM, loopback(AF_INET, 0));
+    pair[0] = OK(dial(SOCK_STREAM, name_of(server)));
+    on_cpu(1);
+    pair[1] = OK(accept(server, NULL, NULL));
+    close(server);
+}
+
+CASE(shutdown_stops_a_udp_reader) {
+    int fd = bound(SOCK_DGRAM, loopback(AF_INET, 0));
+    CHECK_ERR(shutdown(fd, SHUT_RD), ENOTCONN);
+    CHECK(await(fd, POLLIN, 0) & POLLIN);
+    CHECK_EQ(recv(fd, buffer, 1, 0), 0);
+    CHECK_ERR(recv(fd, buffer, 1, MSG_DONTWAIT), EAGAIN);
+}
+
+CASE(tcp_that_is_shut_both_ways_resets_a_sender) {
+    tcp_pair();
+    OK(shutdown(pair[1], SHUT_RDWR));
+    CHECK_EQ(write(pair[0], "x", 1), 1);
+    CHECK(await(pair[0], 0, 20000) & POLLHUP);
+    CHECK_EQ(read(pair[0], buffer, 1), 0);
+    CHECK_ERR(send(pair[0], "x", 1, MSG_NOSIGNAL), EPIPE);
+    CHECK_ERR(getpeername(pair[0], (struct sockaddr *)buffer, &(socklen_t){99}), ENOTCONN);
+    CHECK_ERR(shutdown(pair[0], SHUT_WR), ENOTCONN);
+}
+
+CASE(a_connection_that_nobody_accepts_is_reset) {
+    struct address places[] = {loopback(AF_INET, 0), named("socket")};
+    for (int i = 0; i < COUNT(places); i++) {
+        int server = listener(SOCK_STREAM, places[i]);
+        on_cpu(i + 1);
+        int fd = OK(dial(SOCK_STREAM, name_of(server)));
+        await(server, POLLIN, -1);
+        close(server);
+        CHECK_ERR(read(fd, buffer, 1), ECONNRESET);
+    }
+}
+
+CASE(tcp_peeks_for_all_and_discards) {
+    tcp_pair();
+    CHECK_EQ(write(pair[0], "abc", 3), 3);
+    pid_t writer = CHILD(2, sleep_ms(100); CHECK_EQ(write(pair[0], "def", 3), 3));
+    CHECK_EQ(recv(pair[1], buffer, 6, MSG_PEEK | MSG_WAITALL), 6);
+    CHECK_EQ(syscall(SYS_recvfrom, pair[1], NULL, 4, MSG_TRUNC | MSG_WAITALL, NULL, NULL), 4);
+    CHECK_EQ(read(pair[1], buffer, 9), 2);
+    CHECK_EQ(*buffer, 'e');
+    EXITS(writer, 0);
+}
+
+CASE(only_one_listens_of_those_that_reuse_an_address) {
+    struct address at = loopback(AF_INET, 0);
+    int fds[3];
+    for (int i = 0; i < COUNT(fds); i++) {
+        on_cpu(i);
+        fds[i] = OK(socket(AF_INET, SOCK_STREAM, 0));
+        OK(setsockopt(fds[i], SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int)));
+    }
+    OK(bind(fds[0], &at.any, at.size));
+    at = name_of(fds[0]);
+    OK(bind(fds[1], &at.any, at.size));
+    OK(listen(fds[0], 1));
+    CHECK_ERR(listen(fds[1], 1), EADDRINUSE);
+    CHECK_ERR(bind(fds[2], &at.any, at.size), EADDRINUSE);
+    OK(dial(SOCK_STREAM, at));
+    OK(accept(fds[0], NULL, NULL));
+}

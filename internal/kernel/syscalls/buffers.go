@@ -68,6 +68,15 @@ func (b *buffers) skip(count int) {
 	}
 }
 
+// pass uses up the front of the buffers, and leaves it as it is.
+func (b *buffers) pass(size int) {
+	for size > 0 {
+		count := int(min(uint64(size), (*b)[0].size))
+		b.skip(count)
+		size -= count
+	}
+}
+
 // scatter fills the front of the buffers.
 func (b *buffers) scatter(c *Call, data []byte) {
 	for len(data) > 0 {

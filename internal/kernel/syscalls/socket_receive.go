@@ -167,7 +167,9 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 	}
 	r.left.scatter(c, got.Bytes)
 	count := len(got.Bytes)
-	if got.Length > count {
+	if got.Discarded {
+		r.left.pass(got.Length)
+	} else if got.Length > count {
 		r.flags |= abi.MSG_TRUNC
 	}
 	if got.Urgent {

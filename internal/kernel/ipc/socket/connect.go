@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*Bind)(nil), (*Listen)(nil), (*Connect)(nil), (*knock)(nil), (*Accept)(nil), Accepted{})
+	codec.Register((*Bind)(nil), (*Listen)(nil), (*Connect)(nil), (*knock)(nil), (*Accept)(nil), Accepted{}, turnAway{})
 }
 
 // maxBacklog is SOMAXCONN.
@@ -54,6 +54,7 @@ type Listen struct {
 	By      Identity
 
 	binder binder
+	claim  node.Ask
 }
 
 // Apply implements caps.Operation.
@@ -71,6 +72,11 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !s.bound || s.connected || s.connecting {
 		return nil, abi.EINVAL
 	}
+	if k := keyOf(s.own, s.kind); s.reuses && s.tcp() {
+		if err := op.claim.Do(t, k.home(t.Node), listenOnKey{k, s.name}); err != nil {
+			return nil, err
+		}
+	}
 	s.listening, s.identity, s.backlog = true, op.By, int(min(op.Backlog, maxBacklog))
 	s.activity.Departed()
 	return nil, nil
@@ -78,11 +84,25 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
 	for _, a := range s.arrivals {
+		if away := (turnAway{a.name}); a.name.Home == n.ID {
+			away.Deliver(n, n.ID)
+		} else {
+			n.Tell(a.name.Home, away)
+		}
 		closing.Add(n, a.Socket)
 	}
 	s.listening, s.arrivals = false, nil
 	s.inbox.taken++
 	s.activity.Changed()
+}
+
+// turnAway comes before the close of a server's end that nobody has accepted, so that its client sees no clean end.
+type turnAway struct{ server node.Name }
+
+func (a turnAway) Deliver(n *node.Node, _ node.ID) {
+	if s := part.Of(n).sockets[a.server]; s != nil {
+		s.unaccepted = true
+	}
 }
 
 // Connect is the Operation of connect.
@@ -219,7 +239,7 @@ func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Acce
 	client.join(server)
 	server.join(client)
 	server.peerAddress = client.source(op.To).seenBy(server.family)
-	return Accepted{server.root(n, 0), server.peerAddress}
+	return Accepted{server.root(n, 0), server.peerAddress, server.name}
 }
 
 // knock queues a connection at its listener. If it fails, the ticket is still the asker's.
@@ -249,6 +269,8 @@ type Accept struct{ patience patience }
 type Accepted struct {
 	Socket caps.Ticket
 	From   Address
+
+	name node.Name
 }
 
 // Apply implements caps.Operation.

@@ -12,7 +12,9 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*bindKey)(nil), key{}, unbindKey{}, (*find)(nil), found{}) }
+func init() {
+	codec.Register((*bindKey)(nil), key{}, unbindKey{}, listenOnKey{}, (*find)(nil), found{})
+}
 
 // A key is a name that sockets can be bound to.
 type key struct {
@@ -49,6 +51,7 @@ type binding struct {
 	reusePort    bool
 	owner        uint32 // only one user's sockets share a port that way
 	outgoing     bool   // it was made by connect, and takes no connections
+	listening    bool   // known only if it has reuseAddress
 }
 
 func (b binding) covers(a ip) bool {
@@ -59,7 +62,7 @@ func (b binding) conflicts(old binding, k key) bool {
 	switch {
 	case k.port == 0:
 		return true
-	case b.reusePort && old.reusePort && b.owner == old.owner, b.reuseAddress && (old.outgoing || old.reuseAddress && k.kind == abi.SOCK_DGRAM):
+	case b.reusePort && old.reusePort && b.owner == old.owner, b.reuseAddress && (old.outgoing || old.reuseAddress && !old.listening):
 		return false
 	}
 	return b.covers(old.ip) || old.covers(b.ip)
@@ -104,6 +107,27 @@ func (c *bindKey) choosePort(n *node.Node) bool {
 		}
 	}
 	return false
+}
+
+// listenOnKey lets only one listen, of the TCP sockets that share a port by SO_REUSEADDR.
+type listenOnKey struct {
+	key    key
+	socket node.Name
+}
+
+func (r listenOnKey) Serve(t *node.Task) (any, error) {
+	bindings := part.Of(t.Node).names[r.key]
+	own := slices.IndexFunc(bindings, func(b binding) bool { return b.socket == r.socket })
+	if own < 0 {
+		return nil, abi.EINVAL
+	}
+	for i, old := range bindings {
+		if i != own && old.listening && bindings[own].conflicts(old, r.key) {
+			return nil, abi.EADDRINUSE
+		}
+	}
+	bindings[own].listening = true
+	return nil, nil
 }
 
 // unbindKey undoes a bindKey.
@@ -243,7 +267,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 	k, err := node.Do[key](t, &b.ask, home, c)
 	if err == nil {
 		a.port = k.port
-		s.own, s.bound, s.outgoing = a, true, c.binding.outgoing
+		s.own, s.bound, s.outgoing, s.reuses = a, true, c.binding.outgoing, c.binding.reuseAddress
 	}
 	return err
 }

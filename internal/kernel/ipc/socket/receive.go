@@ -28,7 +28,9 @@ type Received struct {
 	Length int
 	Stream bool
 	Urgent bool
-	From   Address
+	// Discarded says that TCP has dropped Length bytes, as MSG_TRUNC asks, and gives none.
+	Discarded bool
+	From      Address
 	// Rights are the receiver's to use up.
 	Rights []caps.Ticket
 	// Sender is zero unless the socket has SO_PASSCRED.
@@ -71,31 +73,43 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		s.passOver(t.Node, hidden)
 		hidden = 0
 	}
+	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
+	op.patience.begin(s, nonblocking, receiveTimeout)
 	switch {
 	case s.failure != 0 && s.kind == abi.SOCK_SEQPACKET:
 		return Received{}, s.takeFailure()
 	case len(s.inbox.messages) > hidden:
+		if op.peeksForMore(s) && op.patience.wait(t, s) == node.ErrWait {
+			return Received{}, node.ErrWait
+		}
 		return op.take(t.Node, s, hidden), nil
-	case s.failure != 0:
+	case s.failure != 0 && !s.gotEnd:
 		return Received{}, s.takeFailure()
-	case s.readShut, op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
+	case s.readShut && !(s.datagram() && nonblocking), op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
 		return Received{}, nil
 	case s.unix() && s.kind == abi.SOCK_STREAM && !s.connected:
 		return Received{}, abi.EINVAL
 	case !s.datagram() && !s.connected:
 		return Received{}, abi.ENOTCONN
 	}
-	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, receiveTimeout)
 	err := op.patience.wait(t, s)
 	s.async.awaitsData = err == node.ErrWait && s.kind == abi.SOCK_STREAM
 	return Received{}, err
+}
+
+// peeksForMore is MSG_WAITALL for a peek, which cannot be made in pieces. Only TCP has that.
+func (op *Receive) peeksForMore(s *socket) bool {
+	const both = abi.MSG_PEEK | abi.MSG_WAITALL
+	return op.Flags&both == both && s.tcp() && s.inbox.data.Len() < op.Size && !s.readShut && !s.inbox.urgent && s.room() > 0
 }
 
 // take leaves the inbox as it is if it begins with hidden marks.
 func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 	first, credentials := s.inbox.messages[hidden], s.unix() && s.options.on(passCredentials)
 	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from, Controls: s.controlsFor(first)}
-	if r.Stream {
+	if r.Discarded = s.tcp() && op.Flags&abi.MSG_TRUNC != 0; r.Discarded {
+		r.Length = min(op.Size, stretch(s.inbox.messages[hidden:], false))
+	} else if r.Stream {
 		r.Length = min(op.Size-op.Unwritable, stretch(s.inbox.messages[hidden:], credentials))
 	}
 	if r.Stream && r.Length == 0 && op.Size > 0 {
@@ -104,7 +118,9 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 	if credentials {
 		r.Sender = first.by
 	}
-	r.Bytes = s.inbox.data.Bytes()[hidden:][:min(op.Size, r.Length)]
+	if !r.Discarded {
+		r.Bytes = s.inbox.data.Bytes()[hidden:][:min(op.Size, r.Length)]
+	}
 	n.Charge(len(r.Bytes))
 	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
 		r.Rights = s.inbox.consume(n, r.Length)

@@ -116,9 +116,11 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 			ticket.Drop(t.Node)
 		}
 		return nil
-	case other == nil: // TCP takes the data, and is answered by a reset
+	case other == nil || other.readShut && other.writeShut && s.tcp(): // TCP takes the data, and is answered by a reset
 		op.sent = len(op.Bytes)
-		s.shut(true, true)
+		if s.reset(); other != nil {
+			other.reset()
+		}
 		return nil
 	case s.roomIn(other) <= 0:
 		return op.patience.wait(t, s)
@@ -181,7 +183,7 @@ func (op *Send) aim(s *socket) (err error) {
 	switch {
 	case s.failure != 0:
 		return s.takeFailure()
-	case s.writeShut:
+	case s.writeShut && (s.unix() || s.connected || op.To != nil):
 		return ErrShut
 	case s.cork != nil:
 		op.to = s.cork.to

@@ -49,6 +49,7 @@ type socket struct {
 	own      Address
 	bound    bool // it is bound to own
 	outgoing bool // and did so in order to connect
+	reuses   bool // or with SO_REUSEADDR
 	binding  coherence.Line
 
 	connecting, connected bool
@@ -71,6 +72,8 @@ type socket struct {
 	inspected           inspect // the last that it has answered in full
 	cork                *cork
 	readShut, writeShut bool
+	gotEnd, wasReset    bool      // of TCP: the other end has finished sending, or the connection was broken off
+	unaccepted          bool      // its listener has stopped without accepting it
 	failure             abi.Errno // to be reported once
 	closing             caps.Closing
 }
@@ -166,8 +169,8 @@ func of(d *caps.Description, need caps.Rights) (*socket, error) {
 }
 
 func (s *socket) unix() bool     { return s.family == abi.AF_UNIX }
-func (s *socket) tcp() bool      { return !s.unix() && s.kind == abi.SOCK_STREAM }
 func (s *socket) datagram() bool { return s.kind == abi.SOCK_DGRAM }
+func (s *socket) tcp() bool      { return !s.unix() && !s.datagram() }
 func (s *socket) only6() bool    { return s.options.on(only6) }
 
 // other is the peer, if that is open and on this kernel.
@@ -184,6 +187,20 @@ func (s *socket) takeFailure() error {
 func (s *socket) shut(read, write bool) {
 	s.readShut, s.writeShut = s.readShut || read, s.writeShut || write
 	s.activity.Changed()
+}
+
+// over reports that a TCP connection has been reset, or that both ends have finished sending.
+func (s *socket) over() bool { return s.wasReset || s.gotEnd && s.writeShut }
+
+// reset breaks a connection off. One whose other end had finished reads that end all the same, and fails only to send.
+func (s *socket) reset() {
+	if s.over() {
+		return
+	}
+	if s.failure, s.wasReset = abi.ECONNRESET, s.tcp(); s.gotEnd {
+		s.failure = abi.EPIPE
+	}
+	s.shut(true, true)
 }
 
 func (s *socket) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat, nil }
@@ -268,10 +285,10 @@ func (s *socket) hangUp(n *node.Node) {
 	case other == nil:
 	case s.datagram():
 		other.activity.Departed()
-	case s.leavesUnread() || !s.unix() && s.options.abortive():
-		other.failure = abi.ECONNRESET
-		other.shut(true, true)
+	case s.leavesUnread() || s.unaccepted || !s.unix() && s.options.abortive():
+		other.reset()
 	default:
+		other.gotEnd = s.tcp() && (other.gotEnd || !other.wasReset)
 		other.shut(true, s.unix()) // TCP learns that nobody reads only by sending
 	}
 }
@@ -312,7 +329,10 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 		s.stopListening(t.Node, closing)
 		t.Node.Spawn(closing)
 		return nil, nil
-	case !s.unix() && !s.connected && !s.listening:
+	case !s.unix() && s.datagram() && !s.connected: // Linux refuses it and does it, and programs stop their readers so
+		s.shut(read, write)
+		return nil, abi.ENOTCONN
+	case !s.unix() && !s.connected && !s.listening, s.over():
 		return nil, abi.ENOTCONN
 	}
 	if write {
@@ -320,6 +340,7 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	s.shut(read, write)
 	if other := s.other(t.Node); other != nil && !s.datagram() {
+		other.gotEnd = other.gotEnd || write && s.tcp()
 		other.shut(write, read && s.unix())
 	}
 	return nil, nil
@@ -334,7 +355,7 @@ func (op Name) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case op.Peer && (!s.connected || s.retrying):
+	case op.Peer && (!s.connected || s.retrying || s.over()):
 		return nil, abi.ENOTCONN
 	case op.Peer:
 		return s.peerAddress, nil
