@@ -132,3 +132,16 @@ func TestAHangUpReachesTheCommandOfAShell(t *testing.T) {
 	s.ends(129)
 	expect(t, "the hang-up", onHost(t, dir, "cat told"), "yes\n")
 }
+
+func TestAnEndThatIsTypedAheadEndsTheInput(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "pause", "0-2")) // so that the job starts only after the keys
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo $(timeout --foreground 30 wc -c) bytes."))
+	s.enter("one\rtwo\x04\x04")
+	s.await("two")
+	run(t, on(t, chip, "fault", "resume", "0-2"))
+	s.await("bytes.")
+	s.await("7 bytes.")
+	s.ends(0)
+}

@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"os/signal"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +31,14 @@ func lendTerminal(job *client.Job) (restore func()) {
 		return func() {}
 	}
 	var saved *term.State
-	take := sync.OnceFunc(func() { saved, _ = term.MakeRaw(int(os.Stdin.Fd())) })
+	take := func() (typed []byte) {
+		if fd := int(os.Stdin.Fd()); saved == nil {
+			saved, _ = term.GetState(fd)
+			typed = readTypedLines(fd)
+			_, _ = term.MakeRaw(fd) // it fails if the terminal has gone
+		}
+		return typed
+	}
 	changed, resized := make(chan os.Signal, 1), make(chan message.Size)
 	signal.Notify(changed, syscall.SIGWINCH)
 	go func() {
@@ -46,6 +52,35 @@ func lendTerminal(job *client.Job) (restore func()) {
 			_ = term.Restore(int(os.Stdin.Fd()), saved) // it fails if the terminal has gone
 		}
 	}
+}
+
+// readTypedLines returns the keys of the lines that wait in a terminal. Linux keeps an end of file as a zero byte, which would
+// pass for input once the terminal is raw. So those that are there are read as lines, and any later one stays the key that it was.
+func readTypedLines(fd int) (keys []byte) {
+	const endOfFile, queueSize = 4, 4096
+	modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
+	if err != nil || modes.Lflag&unix.ICANON == 0 {
+		return nil
+	}
+	if modes.Cc[unix.VEOF] = 0; unix.IoctlSetTermios(fd, unix.TCSETS, modes) != nil {
+		return nil
+	}
+	for line := make([]byte, queueSize); len(keys) < queueSize; {
+		waiting := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		if _, err := unix.Poll(waiting, 0); err == unix.EINTR {
+			continue
+		} else if waiting[0].Revents != unix.POLLIN {
+			break
+		}
+		n, err := unix.Read(fd, line)
+		if err != nil {
+			break
+		}
+		if keys = append(keys, line[:n]...); n == 0 || line[n-1] != '\n' {
+			keys = append(keys, endOfFile)
+		}
+	}
+	return keys
 }
 
 func terminalSize() message.Size {

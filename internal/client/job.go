@@ -97,8 +97,9 @@ type Terminal struct {
 	Resized <-chan message.Size
 	// StderrApart keeps stderr a pipe.
 	StderrApart bool
-	// Take, if set, makes the terminal raw. It is called once the job has started, and perhaps again.
-	Take func()
+	// Take, if set, makes the terminal raw. It is called once the job has started, and perhaps again. It returns
+	// the keys that it had to read in order to do so.
+	Take func() []byte
 }
 
 // Result tells how a job went.

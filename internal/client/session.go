@@ -191,7 +191,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 // takeTerminal is for a job that has started. Until then nobody reads keys, so Ctrl-C must stay a signal.
 func (s *session) takeTerminal() {
 	if t := s.job.Terminal; t != nil && t.Take != nil {
-		t.Take()
+		s.input.add(t.Take())
 	}
 }
 

@@ -152,6 +152,13 @@ func (in *input) update(ctx context.Context, change func()) (room int) {
 	return in.credit
 }
 
+// add is for input that was read before the first credit.
+func (in *input) add(early []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.recent = append(in.recent, early...)
+}
+
 func (in *input) grant(ctx context.Context, credit int) {
 	in.update(ctx, func() { in.credit += credit })
 	nudge(in.granted)
