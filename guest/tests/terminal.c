@@ -193,3 +193,77 @@ CASE(a_bad_buffer_is_found_only_when_there_is_input) {
     READS("kept\n");
     EXITS(typist, 0);
 }
+
+/* The foreground hears of a hang-up when the leader ends, and no sooner. */
+CASE(a_hang_up_reaches_the_foreground_through_the_leader) {
+    for (int own_group = 0; own_group < 2; own_group++) {
+        int told[2];
+        open_terminal();
+        OK(pipe(told));
+        sigset_t hang_up = block(SIGHUP);
+        pid_t leader = CHILD(2, {
+            take_over();
+            pid_t own = getpid(), job = CHILD(3, {
+                CHECK_EQ(sigtimedwait(&hang_up, NULL, &(struct timespec){20, 0}), SIGHUP);
+                CHECK_EQ(write(told[1], "!", 1), 1);
+            });
+            if (own_group) OK(setpgid(job, job));
+            OK(tcsetpgrp(slave, own_group ? job : own));
+            CHECK_EQ(write(slave, "$", 1), 1);
+            while (sigwaitinfo(&hang_up, NULL) != SIGHUP) {}
+            CHECK_EQ(poll(&(struct pollfd){told[0], POLLIN, 0}, 1, 100), 0);
+        });
+        close(told[1]);
+        SHOWS("$");
+        close(master);
+        EXITS(leader, 0);
+        CHECK_EQ(read(told[0], buffer, 1), 1);
+    }
+}
+
+CASE(a_process_that_gives_its_terminal_up_has_no_job_control) {
+    open_terminal();
+    EXITS(CHILD(2, take_over(); EXITS(CHILD(3, OK(ioctl(slave, TIOCNOTTY)); CHECK_ERR(tcgetpgrp(slave), ENOTTY)), 0)), 0);
+}
+
+CASE(a_child_that_has_ended_can_be_given_a_group) {
+    pid_t first = CHILD(1, {}), second = CHILD(2, for (;;) pause());
+    OK(waitid(P_PID, first, &(siginfo_t){0}, WEXITED | WNOWAIT));
+    OK(setpgid(first, first));
+    CHECK_EQ(getpgid(first), first);
+    OK(setpgid(second, first));
+    CHECK_EQ(waitpid(-first, NULL, 0), first);
+    OK(kill(-first, SIGKILL));
+    DIES(second, SIGKILL);
+}
+
+CASE(each_mode_has_its_effect) {
+    static const struct {
+        tcflag_t input, output, local; /* those that differ from the default */
+        const char *typed, *shown, *read;
+    } scenes[] = {
+        {0, XTABS, 0, "a\tb\n", "a       b\r\n", "a\tb\n"},
+        {0, OLCUC, 0, "a\n", "A\r\n", "a\n"},
+        {ICRNL, ONOCR, ECHOCTL, "\ra\r\n", "a\r\r\n", "\ra\r\n"},
+        {IUCLC, 0, 0, "A\n", "a\r\n", "a\n"},
+        {PARMRK, 0, 0, "\377\n", "\377\r\n", "\377\377\n"},
+        {0, 0, 0, "a\t\177\n", "a\t\b\b\b\b\b\b\b\r\n", "a\n"},
+        {0, 0, 0, "a.b\027\n", "a.b\b \b\r\n", "a.\n"},
+        {0, 0, 0, "\026\n\n", "^\b^J\r\n", "\n\n"},
+        {0, 0, ECHOE, "a\177\n", "a^?\r\n", "\n"},
+        {0, 0, ECHOKE, "a\025\n", "a^U\r\n\r\n", "\n"},
+        {0, 0, ECHOPRT, "ab\177c\n", "ab\\b/c\r\n", "ac\n"},
+        {0, 0, ECHO | ECHONL, "\022\n", "\r\n", "\022\n"},
+        {0, 0, ICANON, "\n", "^J", "\n"},
+    };
+    for (int i = 0; i < COUNT(scenes); i++) {
+        struct termios t;
+        open_terminal();
+        OK(tcgetattr(slave, &t));
+        t.c_iflag ^= scenes[i].input, t.c_oflag ^= scenes[i].output, t.c_lflag ^= scenes[i].local;
+        OK(tcsetattr(slave, TCSANOW, &t));
+        type(scenes[i].typed);
+        READS(scenes[i].read);
+        SHOWS(scenes[i].shown);
+    }
+}

@@ -58,10 +58,12 @@ const (
 
 // Flags of Termios.Input.
 const (
+	PARMRK = 0x8
 	ISTRIP = 0x20
 	INLCR  = 0x40
 	IGNCR  = 0x80
 	ICRNL  = 0x100
+	IUCLC  = 0x200
 	IXON   = 0x400
 	IXANY  = 0x800
 	IUTF8  = 0x4000
@@ -69,9 +71,13 @@ const (
 
 // Flags of Termios.Output.
 const (
-	OPOST = 0x1
-	ONLCR = 0x4
-	OCRNL = 0x8
+	OPOST  = 0x1
+	OLCUC  = 0x2
+	ONLCR  = 0x4
+	OCRNL  = 0x8
+	ONOCR  = 0x10
+	ONLRET = 0x20
+	XTABS  = 0x1800
 )
 
 // Flags of Termios.Control.
@@ -92,6 +98,7 @@ const (
 	NOFLSH  = 0x80
 	TOSTOP  = 0x100
 	ECHOCTL = 0x200
+	ECHOPRT = 0x400
 	ECHOKE  = 0x800
 	IEXTEN  = 0x8000
 )

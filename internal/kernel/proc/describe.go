@@ -47,6 +47,7 @@ type Description struct {
 	Pending abi.SigSet
 
 	rooted bool    // of a zombie: its group lists it
+	execed bool    // of a zombie
 	end    *report // of a zombie: what its parent is told
 }
 

@@ -196,7 +196,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	delete(k.processes, p.PID)
 	remains := p.describe()
 	remains.State, remains.Attributes.Command, remains.Attributes.Actions = Zombie, nil, nil
-	remains.rooted = p.rooted
+	remains.rooted, remains.execed = p.rooted, p.execed
 	k.node.Tell(k.maker(p.PID), &bury{Report: p.report(p.status), Remains: remains})
 	p.visited.Remove(k.maker(p.PID))
 	k.forgetAll(traveller{ID: p.PID}, p.visited, false)

@@ -261,9 +261,15 @@ type SetGroup struct {
 // Serve lists the process in its new group before it leaves the old, so no signal can miss it.
 func (r *SetGroup) Serve(t *node.Task) (_ any, err error) {
 	if r.process == nil {
+		if Of(t.Node).zombies[r.PID] != nil || r.joining.Begun() {
+			return nil, r.moveZombie(t)
+		}
 		p, err := Of(t.Node).find(t, r.PID)
 		if err != nil {
 			return nil, err
+		}
+		if p.Dying() && p.PID != r.Caller && p.attributes.Parent == r.Caller { // it is about to be a zombie, which wakes nobody here
+			return nil, t.WakeAt(t.Node.Now() + node.Millisecond)
 		}
 		if p.anchors > 0 {
 			return nil, p.changed.Wait(t) // a shell and its child both ask
@@ -280,6 +286,38 @@ func (r *SetGroup) Serve(t *node.Task) (_ any, err error) {
 		r.process.changed.WakeAll()
 	}
 	return nil, err
+}
+
+// moveZombie is for a child that has ended before its parent could give it a group, which others are to join. The zombie may be reaped meanwhile.
+func (r *SetGroup) moveZombie(t *node.Task) error {
+	k := Of(t.Node)
+	z := k.zombies[r.PID]
+	switch {
+	case r.joining.Begun():
+	case z.Attributes.Parent != r.Caller:
+		return abi.ESRCH
+	case z.Attributes.Session != r.CallerSession || z.Attributes.Session == r.PID:
+		return abi.EPERM
+	case z.execed:
+		return abi.EACCES
+	case z.Attributes.Group == r.Group:
+		return nil
+	}
+	if !r.moved {
+		join := enrol{Group: r.Group, Session: r.CallerSession, Create: r.Group == r.PID, Add: []PID{r.PID}}
+		if err := r.joining.Do(t, k.maker(r.Group), join); err != nil {
+			return err
+		}
+		if z == nil {
+			k.unlist(r.PID, r.Group)
+			return abi.ESRCH
+		}
+		if z.rooted && z.Attributes.Group != r.Group {
+			k.unlist(r.PID, z.Attributes.Group)
+		}
+		r.moved, z.rooted, z.Attributes.Group = true, true, r.Group
+	}
+	return r.tip.Do(t, k.node.ID, regroupChild{r.Caller, r.PID, r.Group})
 }
 
 func (r *SetGroup) check(p *Process) error {

@@ -36,6 +36,9 @@ func (c *Call) jobControl() (caps.Caller, error) {
 		return caps.Caller{}, err
 	}
 	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session, Credentials: c.Thread.Credentials}
+	if a.Terminal == (node.Name{}) && a.Session != caller.PID { // its session may have one, but it has no part in that
+		caller.Session = 0
+	}
 	for _, signal := range [...]abi.Signal{abi.SIGTTIN, abi.SIGTTOU} {
 		if c.Thread.Mask.Has(signal) || a.Action(signal).Handler == abi.SIG_IGN {
 			caller.Deaf |= signal.Set()

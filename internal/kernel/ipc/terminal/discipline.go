@@ -2,6 +2,8 @@ package terminal
 
 import (
 	"bytes"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"rookery/internal/abi"
@@ -11,8 +13,11 @@ import (
 // maxLine is the longest line that can be typed, less its end.
 const maxLine = 4095
 
+const tabWidth = 8
+
 func (tty *terminal) local(flags uint32) bool    { return tty.modes.Local&flags == flags }
 func (tty *terminal) incoming(flags uint32) bool { return tty.modes.Input&flags == flags }
+func (tty *terminal) outgoing(flags uint32) bool { return tty.modes.Output&flags == flags }
 
 // is reports whether a key has this role. Zero stands for none.
 func (tty *terminal) is(key byte, role int) bool { return key != 0 && tty.modes.Keys[role] == key }
@@ -35,6 +40,12 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 	if tty.incoming(abi.ISTRIP) {
 		key &= 0x7f
 	}
+	if tty.incoming(abi.IUCLC) && tty.local(abi.IEXTEN) && 'A' <= key && key <= 'Z' {
+		key += 'a' - 'A'
+	}
+	if tty.stopped && tty.incoming(abi.IXON|abi.IXANY) {
+		tty.setStopped(false) // unless this is the key that stops it
+	}
 	signal := tty.signalOf(key)
 	switch {
 	case tty.literal:
@@ -49,6 +60,9 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 		tty.setStopped(false)
 		tty.echo(n, key)
 	case key == '\r' && tty.incoming(abi.IGNCR):
+	case key == '\r' && tty.incoming(abi.ICRNL) && !tty.local(abi.ICANON):
+		tty.input.Put(n, []byte{'\n'})
+		tty.echoAsIs(n, "\n") // only a line feed that was typed as such is spelled out
 	case key == '\r' && tty.incoming(abi.ICRNL):
 		tty.take(n, '\n')
 	case key == '\n' && tty.incoming(abi.INLCR):
@@ -66,28 +80,36 @@ func (tty *terminal) setStopped(stopped bool) {
 
 // take deals with a key that is input, or edits it.
 func (tty *terminal) take(n *node.Node, key byte) {
-	if tty.stopped && tty.incoming(abi.IXON|abi.IXANY) {
-		tty.setStopped(false)
-	}
 	switch extended := tty.local(abi.IEXTEN); {
 	case !tty.local(abi.ICANON):
-		tty.input.Put(n, []byte{key})
+		tty.input.Put(n, tty.marked(key))
 		tty.echo(n, key)
 	case tty.is(key, abi.VERASE):
-		tty.eraseTo(n, tty.lastCharacter())
+		tty.erase(n)
 	case tty.is(key, abi.VKILL):
-		tty.eraseTo(n, 0)
+		tty.kill(n)
 	case extended && tty.is(key, abi.VWERASE):
-		tty.eraseTo(n, bytes.LastIndexAny(bytes.TrimRight(tty.editing, " \t"), " \t")+1)
+		tty.eraseTo(n, tty.lastWord())
 	case extended && tty.is(key, abi.VLNEXT):
 		tty.literal = true
-	case extended && tty.is(key, abi.VREPRINT):
-		tty.echo(n, key, '\n')
+		if tty.finishErasing(n); tty.local(abi.ECHOCTL) {
+			tty.echoAsIs(n, "^\b")
+		}
+	case tty.local(abi.IEXTEN|abi.ECHO) && tty.is(key, abi.VREPRINT):
+		tty.finishErasing(n)
+		tty.echo(n, key)
+		tty.echoAsIs(n, "\n")
 		tty.echo(n, tty.editing...)
+	case key == '\n':
+		tty.editing = append(tty.editing, key)
+		if tty.echoAsIs(n, "\n"); !tty.local(abi.ECHO) && tty.local(abi.ECHONL) && tty.watched() {
+			tty.show(n, []byte{key})
+		}
+		tty.endLine(n)
 	case tty.is(key, abi.VEOF):
 		tty.endLine(n)
-	case key == '\n' || tty.is(key, abi.VEOL) || extended && tty.is(key, abi.VEOL2):
-		tty.editing = append(tty.editing, key)
+	case tty.is(key, abi.VEOL) || extended && tty.is(key, abi.VEOL2):
+		tty.editing = append(tty.editing, tty.marked(key)...)
 		tty.echo(n, key)
 		tty.endLine(n)
 	default:
@@ -95,11 +117,23 @@ func (tty *terminal) take(n *node.Node, key byte) {
 	}
 }
 
-func (tty *terminal) add(n *node.Node, key byte) {
-	if len(tty.editing) < maxLine {
-		tty.editing = append(tty.editing, key)
-		tty.echo(n, key)
+// marked is a key as it is read. With PARMRK one byte announces an error, and so is doubled.
+func (tty *terminal) marked(key byte) []byte {
+	if key == 0xff && tty.incoming(abi.PARMRK) {
+		return []byte{key, key}
 	}
+	return []byte{key}
+}
+
+func (tty *terminal) add(n *node.Node, key byte) {
+	if len(tty.editing) >= maxLine {
+		return
+	}
+	if tty.finishErasing(n); len(tty.editing) == 0 {
+		tty.lineColumn = tty.column
+	}
+	tty.editing = append(tty.editing, tty.marked(key)...)
+	tty.echo(n, key)
 }
 
 func (tty *terminal) endLine(n *node.Node) {
@@ -107,66 +141,187 @@ func (tty *terminal) endLine(n *node.Node) {
 	tty.lines, tty.editing = append(tty.lines, len(tty.editing)), nil
 }
 
-// lastCharacter is where the last character of the line starts.
-func (tty *terminal) lastCharacter() int {
-	if !tty.incoming(abi.IUTF8) {
-		return max(len(tty.editing)-1, 0)
+// continues reports whether a byte is a later one of its character.
+func (tty *terminal) continues(b byte) bool { return tty.incoming(abi.IUTF8) && !utf8.RuneStart(b) }
+
+// characterBefore is where the character starts that ends at a place in the line. It is that place if there is no whole one.
+func (tty *terminal) characterBefore(end int) int {
+	for start := end - 1; start >= 0; start-- {
+		if !tty.continues(tty.editing[start]) {
+			return start
+		}
 	}
-	_, size := utf8.DecodeLastRune(tty.editing)
-	return len(tty.editing) - size
+	return end
 }
 
-// eraseTo shortens the line, on the screen too. A tab is taken to be one column wide.
+// lastWord is where the last run of letters, digits and underscores starts.
+func (tty *terminal) lastWord() int {
+	for end, inWord := len(tty.editing), false; ; {
+		start := tty.characterBefore(end)
+		if start == end {
+			return end
+		}
+		first := rune(tty.editing[start])
+		wordy := first == '_' || unicode.IsDigit(first) || unicode.IsUpper(first) || unicode.IsLower(first)
+		if inWord && !wordy {
+			return end
+		}
+		end, inWord = start, wordy
+	}
+}
+
+func (tty *terminal) erase(n *node.Node) {
+	switch last := tty.characterBefore(len(tty.editing)); {
+	case tty.local(abi.ECHOE) || tty.local(abi.ECHOPRT):
+		tty.eraseTo(n, last)
+	case last < len(tty.editing):
+		tty.editing = tty.editing[:last]
+		tty.echo(n, tty.modes.Keys[abi.VERASE])
+	}
+}
+
+func (tty *terminal) kill(n *node.Node) {
+	switch {
+	case tty.local(abi.ECHO | abi.ECHOE | abi.ECHOK | abi.ECHOKE):
+		tty.eraseTo(n, 0)
+	case len(tty.editing) > 0:
+		tty.editing = nil
+		tty.finishErasing(n)
+		if tty.echo(n, tty.modes.Keys[abi.VKILL]); tty.local(abi.ECHOK) {
+			tty.echoAsIs(n, "\n")
+		}
+	}
+}
+
+// eraseTo shortens the line, on the screen too.
 func (tty *terminal) eraseTo(n *node.Node, length int) {
 	for len(tty.editing) > length {
-		last := tty.lastCharacter()
-		if tty.local(abi.ECHO|abi.ECHOE) && tty.output.Len() < 2*queueSize {
-			tty.show(n, bytes.Repeat([]byte("\b \b"), len(tty.spell(tty.editing[last]))))
+		last := tty.characterBefore(len(tty.editing))
+		erased := tty.editing[last:]
+		if len(erased) == 0 {
+			return
 		}
-		tty.editing = tty.editing[:last]
+		switch tty.editing = tty.editing[:last]; {
+		case tty.local(abi.ECHO | abi.ECHOPRT):
+			if !tty.erasing {
+				tty.erasing = true
+				tty.echoAsIs(n, `\`)
+			}
+			tty.echo(n, erased...)
+		case erased[0] == '\t':
+			tty.echoAsIs(n, strings.Repeat("\b", tabWidth-tty.pastTabStop()))
+		default:
+			tty.echoAsIs(n, strings.Repeat("\b \b", tty.width(erased[0])))
+		}
+	}
+	if len(tty.editing) == 0 {
+		tty.finishErasing(n)
 	}
 }
 
-// spell is how a key is echoed.
-func (tty *terminal) spell(key byte) []byte {
-	if tty.local(abi.ECHOCTL) && (key < ' ' && key != '\t' && key != '\n' || key == control('?')) {
-		return []byte{'^', control(key)}
+func (tty *terminal) finishErasing(n *node.Node) {
+	if tty.erasing && tty.local(abi.ECHO) {
+		tty.erasing = false
+		tty.echoAsIs(n, "/")
 	}
-	return []byte{key}
 }
 
-// echo shows keys, unless nobody has been reading the screen.
+// pastTabStop is how far the end of the line is from the tab stop before it.
+func (tty *terminal) pastTabStop() (columns int) {
+	tab := bytes.LastIndexByte(tty.editing, '\t')
+	if tab < 0 {
+		columns = tty.lineColumn
+	}
+	for _, key := range tty.editing[tab+1:] {
+		columns += tty.width(key)
+	}
+	return columns % tabWidth
+}
+
+func isControl(b byte) bool { return b < ' ' || b == control('?') }
+
+// width is how many columns the echo of a key has taken, unless that is a tab.
+func (tty *terminal) width(key byte) int {
+	switch {
+	case isControl(key) && tty.local(abi.ECHOCTL):
+		return len("^C")
+	case isControl(key) || tty.continues(key):
+		return 0
+	}
+	return 1
+}
+
+// echo shows keys.
 func (tty *terminal) echo(n *node.Node, keys ...byte) {
 	for _, key := range keys {
-		if (tty.local(abi.ECHO) || key == '\n' && tty.local(abi.ICANON|abi.ECHONL)) && tty.output.Len() < 2*queueSize {
-			tty.show(n, tty.spell(key))
+		if tty.local(abi.ECHOCTL) && isControl(key) && key != '\t' {
+			tty.echoAsIs(n, string([]byte{'^', control(key)}))
+		} else {
+			tty.echoAsIs(n, string([]byte{key}))
 		}
 	}
 }
+
+func (tty *terminal) echoAsIs(n *node.Node, text string) {
+	if tty.local(abi.ECHO) && tty.watched() {
+		tty.show(n, []byte(text))
+	}
+}
+
+// watched is false if nobody has been reading the screen. Echoes are then dropped.
+func (tty *terminal) watched() bool { return tty.output.Len() < 2*queueSize }
 
 // show adds to the output.
 func (tty *terminal) show(n *node.Node, data []byte) {
-	modes := tty.modes.Output
-	if modes&abi.OPOST == 0 {
+	if !tty.outgoing(abi.OPOST) {
 		tty.output.Put(n, data)
 		return
 	}
 	shown := make([]byte, 0, len(data))
 	for _, b := range data {
-		switch {
-		case b == '\n' && modes&abi.ONLCR != 0:
-			shown = append(shown, '\r')
-		case b == '\r' && modes&abi.OCRNL != 0:
-			b = '\n'
-		}
-		shown = append(shown, b)
+		shown = tty.appendShown(shown, b)
 	}
 	tty.output.Put(n, shown)
 }
 
+// appendShown appends what the screen gets for a byte, and moves the cursor.
+func (tty *terminal) appendShown(shown []byte, b byte) []byte {
+	switch {
+	case b == '\n':
+		if tty.outgoing(abi.ONLCR) {
+			shown = append(shown, '\r')
+		}
+		if tty.outgoing(abi.ONLCR) || tty.outgoing(abi.ONLRET) {
+			tty.column = 0
+		}
+		tty.lineColumn = tty.column
+	case b == '\r' && tty.outgoing(abi.ONOCR) && tty.column == 0:
+		return shown
+	case b == '\r':
+		if tty.outgoing(abi.OCRNL) {
+			b = '\n'
+		}
+		if b == '\r' || tty.outgoing(abi.ONLRET) {
+			tty.column, tty.lineColumn = 0, 0
+		}
+	case b == '\t':
+		spaces := tabWidth - tty.column%tabWidth
+		if tty.column += spaces; tty.outgoing(abi.XTABS) {
+			return append(shown, strings.Repeat(" ", spaces)...)
+		}
+	case b == '\b':
+		tty.column = max(tty.column-1, 0)
+	case !isControl(b) && !tty.continues(b):
+		if tty.column++; tty.outgoing(abi.OLCUC) && 'a' <= b && b <= 'z' {
+			b -= 'a' - 'A'
+		}
+	}
+	return append(shown, b)
+}
+
 func (tty *terminal) flushInput(n *node.Node) {
 	tty.input.Clear(n)
-	tty.lines, tty.editing = nil, nil
+	tty.lines, tty.editing, tty.erasing = nil, nil, false
 	tty.activity.Departed()
 }
 
@@ -174,7 +329,7 @@ func (tty *terminal) flushInput(n *node.Node) {
 func (tty *terminal) setModes(n *node.Node, modes abi.Termios) {
 	if (tty.modes.Local^modes.Local)&abi.ICANON != 0 {
 		tty.input.Put(n, tty.editing)
-		tty.lines, tty.editing, tty.literal = nil, nil, false
+		tty.lines, tty.editing, tty.literal, tty.erasing = nil, nil, false, false
 		if modes.Local&abi.ICANON != 0 && tty.input.Len() > 0 {
 			tty.lines = []int{tty.input.Len()}
 		}

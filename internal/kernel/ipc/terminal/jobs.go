@@ -131,7 +131,12 @@ func (r *Release) Serve(t *node.Task) (any, error) {
 		if tty.lent && tty.foreground == tty.session { // another group is a command of a shell that has been killed
 			tty.foreground = 0
 		}
-		tty.release(t, &r.signals, abi.SIGHUP)
+		if tty.hungUp {
+			delete(part.Of(t.Node).named, tty.name)
+			tty.release(t, &r.signals, abi.SIGHUP, abi.SIGCONT)
+		} else {
+			tty.release(t, &r.signals, abi.SIGHUP)
+		}
 	}
 	return nil, r.signals.Wait()
 }

@@ -77,14 +77,15 @@ func (m *master) Close(t *node.Task, c *caps.Call) error {
 	if !tty.hungUp {
 		tty.hungUp = true
 		delete(s.numbered, tty.number)
-		delete(s.named, tty.name)
 		tty.flushInput(t.Node)
 		tty.output.Clear(t.Node)
 		tty.activity.Changed()
 		tty.send(t, signals, tty.session, abi.SIGHUP, abi.SIGCONT)
-		// The leader's exit will find no terminal, so its jobs are told now.
-		if tty.foreground != tty.session {
+		if tty.lent && tty.foreground != tty.session { // as the user's shell would
 			tty.send(t, signals, -tty.foreground, abi.SIGHUP, abi.SIGCONT)
+		}
+		if tty.lent || tty.session == 0 { // any other stays for its leader's Release, which tells the foreground
+			delete(s.named, tty.name)
 		}
 	}
 	return signals.Wait()

@@ -24,7 +24,7 @@ func init() {
 	}
 }
 
-// state is this package's part of a kernel: the terminals whose master is open.
+// state is this package's part of a kernel: the terminals whose master is open. One stays named while its session has a leader.
 type state struct {
 	numbered map[int]*terminal
 	named    map[node.Name]*terminal
@@ -66,8 +66,11 @@ type terminal struct {
 	lines   []int      // in canonical mode, the lengths into which input is cut. An empty line is the end of the file
 	editing []byte     // the line that is being typed
 	literal bool       // the next key has no special meaning
+	erasing bool       // erased keys are being shown, for ECHOPRT
 	output  ipc.Buffer
-	stopped bool // by VSTOP or TCOOFF
+	// column is where the cursor is, and lineColumn where the line that is being typed begins.
+	column, lineColumn int
+	stopped            bool // by VSTOP or TCOOFF
 }
 
 func control(key byte) byte { return key ^ 0x40 }
@@ -183,7 +186,7 @@ type Opened struct {
 func (o Open) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if o.Name != (node.Name{}) {
-		if tty := s.named[o.Name]; tty != nil && tty.session == o.Session {
+		if tty := s.named[o.Name]; tty != nil && tty.session == o.Session && !tty.hungUp {
 			return Opened{Ticket: tty.openSlave(t.Node, o.Flags)}, nil
 		}
 		return nil, abi.ENXIO
