@@ -195,6 +195,17 @@ func TestHardLinksOfAnImageStayOneFile(t *testing.T) {
 	}
 }
 
+func TestAHardLinkBetweenTwoMountsIsSaidToBeACopy(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	for _, outside := range []string{"a", "z"} { // either name may come first
+		job := runInImage(t, "--dir", ".", "sh", "-ec", "mkdir $0; echo new >sub/f; ln sub/f $0/f", outside)
+		cmd := exec.CommandContext(within(t, 1), "unshare", append([]string{"-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs none sub; "$@"; cat */f`, "sh"}, job.Args...)...)
+		cmd.Dir = t.TempDir()
+		expect(t, "the files", begin(t, cmd).ends(0, "is a copy"), "new\nnew\n")
+	}
+}
+
 func TestHardLinksComeBackToAnotherMount(t *testing.T) {
 	t.Parallel()
 	needMounts(t)

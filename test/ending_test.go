@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -236,4 +237,42 @@ func TestInputThatAJobDoesNotReadIsLeft(t *testing.T) {
 	expect(t, "the rest of a file", onHost(t, dir, "seq 4 >input; { read a; "+exec+" sh -c 'read b'; cat; "+exec+" cat; } <input"), "3\n4\n")
 	const glance = `perl -MIO::Poll -e 'IO::Poll::_poll(0, my $fd = 0, my $events = 0); sleep 1'`
 	expect(t, "a pipe that was only checked", onHost(t, dir, "seq 2 | { "+exec+" "+glance+"; cat; }"), "1\n2\n")
+}
+
+func TestAFileThatOthersReadTooIsReadOnce(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "seq 4 >input")
+	input := must(os.Open(dir + "/input"))(t)
+	defer input.Close()
+	with := func(cmd *exec.Cmd) *exec.Cmd {
+		cmd.Stdin = input
+		return cmd
+	}
+	hostsLine := func() string { return run(t, with(exec.Command("sh", "-c", "read x; echo $x"))) }
+
+	// As in `while read x; do rookery exec ... & done <input`.
+	s := begin(t, with(on(t, chip, "exec", "sh", "-c", "echo ready; exec sleep 1000")))
+	s.await("ready")
+	expect(t, "the line beside a job", hostsLine(), "1\n")
+	must(0, s.cmd.Process.Signal(syscall.SIGTERM))(t)
+	s.ends(128 + int(syscall.SIGTERM))
+	expect(t, "the line after it", hostsLine(), "2\n")
+
+	id := strings.TrimSpace(run(t, on(t, chip, "exec", "--detach", "sh", "-c", "read x; echo $x")))
+	expect(t, "the line of attach", run(t, with(on(t, chip, "attach", id))), "3\n")
+	s = begin(t, with(on(t, chip, "exec", "sh", "-c", "cat; echo ready; exec sleep 1000")))
+	s.await("ready")
+	expect(t, "the rest", s.stdout.String(), "4\nready\n")
+	expect(t, "a second job's share", run(t, with(on(t, chip, "exec", "cat"))), "")
+}
+
+// These are the signals of `timeout`.
+func TestAJobThatHasStoppedItselfIsContinued(t *testing.T) {
+	t.Parallel()
+	s := begin(t, runInImage(t, "sh", "-c", `(until grep -q stopped /proc/$$/status; do :; done; echo ready) & kill -STOP $$; exec sleep 1000`))
+	s.await("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGTERM))(t)
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	s.ends(128 + int(syscall.SIGTERM))
 }

@@ -114,6 +114,15 @@ func TestStatsGoToAStream(t *testing.T) {
 	}
 }
 
+func TestAProgramBehindALinkToAMountComesFirst(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	run(t, runInImage(t, "--dir", dir, "sh", "-ec", "mkdir job tools bin; ln -s /opt/tools job/bin; cp /bin/true tools/p; cp /bin/false bin/p"))
+	cmd := runInImage(t, "--dir", "job", "--mount", "tools:/opt/tools", "bin/p")
+	cmd.Dir = dir
+	begin(t, cmd).ends(0)
+}
+
 func TestAProgramBehindALinkOfTheFolderComesFirst(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

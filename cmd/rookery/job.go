@@ -169,8 +169,8 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // it is the guest that must get this one
-	signals := make(chan os.Signal, 8)
-	job.Signals = signals
+	signals, continued := make(chan os.Signal, 8), make(chan os.Signal, 1)
+	job.Signals, job.Continued = signals, continued
 	takeBack := func() {}
 	job.Prepared = func(job *client.Job, terminal bool) { // until then there is nothing to lose by just dying
 		for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
@@ -178,6 +178,7 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 				signal.Notify(signals, sig)
 			}
 		}
+		signal.Notify(continued, syscall.SIGCONT)
 		if terminal && allowTerminal {
 			takeBack = lendTerminal(job)
 		}

@@ -169,14 +169,18 @@ func (c *Chip) holdTrees(trees []image.Hash) error {
 }
 
 func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
-	if err := c.pullFiles(ctx, c.Store, []image.Hash{tree}, c.others(from)); err != nil {
+	var into store.Receiver = store.ForFolders{Store: c.Store}
+	if tree == c.Image {
+		into = c.Store
+	}
+	if err := c.pullFiles(ctx, into, []image.Hash{tree}, c.others(from)); err != nil {
 		return err
 	}
 	contents, err := c.Store.Contents(tree)
 	if err != nil {
 		return err
 	}
-	return c.pullFiles(ctx, c.Store, contents, c.others(from))
+	return c.pullFiles(ctx, into, contents, c.others(from))
 }
 
 // pullFiles looks among the spares, and then asks one host after another, for what is still missing.

@@ -157,6 +157,27 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 	}
 }
 
+func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
+	disk := disktest.Small(t, "16m")
+	if disk == "" {
+		return
+	}
+	small, err := store.Open(disk + "/store")
+	check(t, err)
+	chips := offices(t, 2, 2, func(c *Chip) {
+		if c.Here == 1 {
+			c.Store = small
+		}
+	})
+	taken := 0
+	for chips[0].secureHere(t.Context(), []image.Hash{noise(t, chips[0], 1)}) == nil {
+		taken++
+	}
+	if err := os.WriteFile(disk+"/log", make([]byte, 3<<20), 0o600); err != nil || taken < 8 {
+		t.Errorf("after %d folders, writing a log gave %v", taken, err)
+	}
+}
+
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
 	chips := offices(t, 3, 2, func(c *Chip) { c.entry = 2 })
 	silent.Clear()

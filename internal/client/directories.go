@@ -55,13 +55,18 @@ func openDirectories(in *installer) (*directories, error) {
 	return &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
 }
 
+// mountOf is 0 if the mount cannot be told.
 func mountOf(dir int) uint64 {
 	var st unix.Statx_t
-	_ = unix.Statx(dir, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st) // without it, the rename tells
+	_ = unix.Statx(dir, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st)
 	return st.Mnt_id
 }
 
-func (d *directories) sameMount(fd int) bool { return mountOf(fd) == d.mount }
+// sameMount reports whether a directory is on the mount of the staging folder. If that cannot be told, the rename tells.
+func (d *directories) sameMount(fd int) bool {
+	mount := mountOf(fd)
+	return mount == d.mount || mount == 0 && idOf(fd, ".").device == idOf(int(d.in.folder.Fd()), ".").device
+}
 
 func (d *directories) close() {
 	d.shorten(0)

@@ -240,14 +240,10 @@ func (s *session) openFolders() (err error) {
 
 // inFolder returns the folder that has a path of the guest's, and the rest of the path. The root layer has all that no other does.
 func (s *session) inFolder(name string) (in *folder, rest string) {
-	for _, dir := range []string{s.start.Cwd, "/job"} {
-		if !path.IsAbs(name) {
-			name = path.Join(dir, name)
-		}
-	}
-	in, rest = s.folders[message.RootLayer], path.Clean(name)
+	name = path.Clean(s.absolute(name))
+	in, rest = s.folders[message.RootLayer], name
 	for _, f := range s.folders {
-		if below, is := strings.CutPrefix(path.Clean(name), f.guest+"/"); is && len(f.guest) > len(in.guest) {
+		if below, is := strings.CutPrefix(name, f.guest+"/"); is && len(f.guest) > len(in.guest) {
 			in, rest = f, below
 		}
 	}
@@ -256,12 +252,32 @@ func (s *session) inFolder(name string) (in *folder, rest string) {
 
 // wasTakenIn reports whether a path of the guest's names something that came with one of its folders.
 func (s *session) wasTakenIn(name string) bool {
-	f, rest := s.inFolder(name)
-	node, found := f.base.Find(rest)
-	if !found { // there may be a link on the way
-		if real, err := image.BuilderOf(f.base, image.Root).Resolve(rest); err == nil {
-			node, found = f.base.Find(real)
+	const mostLinks = 40
+	// A link on the way may lead into another folder, so no one tree can resolve it.
+	dir, rest := "/", s.absolute(name)
+	for links := 0; links <= mostLinks; {
+		first, after, more := strings.Cut(rest, "/")
+		f, local := s.inFolder(path.Join(dir, first))
+		switch node, found := f.base.Find(local); {
+		case !more:
+			return found && node != image.Root
+		case found && f.base.Mode(node).Type() == image.Symlink:
+			if links, rest = links+1, f.base.Target(node)+"/"+after; path.IsAbs(rest) {
+				dir = "/"
+			}
+		default:
+			dir, rest = path.Join(dir, first), after
 		}
 	}
-	return found && node != image.Root
+	return false
+}
+
+// absolute does not clean the path, since ".." may follow a link.
+func (s *session) absolute(name string) string {
+	for _, dir := range []string{s.start.Cwd, "/job"} {
+		if dir != "" && !path.IsAbs(name) {
+			name = dir + "/" + name
+		}
+	}
+	return name
 }

@@ -219,6 +219,9 @@ func unlessAbsent(err error) error {
 // bringNear returns a name for a staged file on the file system of dir, where a rename can reach.
 func (in *installer) bringNear(staged string, dir int, c message.Change) (string, error) {
 	if in.dirs.sameMount(dir) {
+		if _, apart := in.brought[c.Link]; apart {
+			in.copies = append(in.copies, c.Path)
+		}
 		return staged, nil
 	}
 	name := path.Base(in.dir) + "-" + path.Base(staged)

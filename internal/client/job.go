@@ -59,6 +59,8 @@ type Job struct {
 	Terminal *Terminal
 	// Signals are passed on to the job.
 	Signals <-chan os.Signal
+	// Continued has SIGCONT, which is passed on too. Unlike those, it does not end a wait for the chip or for the output's reader.
+	Continued <-chan os.Signal
 	// Timeout ends the job, with status 124.
 	Timeout time.Duration
 	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.

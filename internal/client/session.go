@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"syscall"
 	"time"
@@ -54,6 +53,7 @@ type session struct {
 	resuming  bool // the link has expired, and Attached has not come on another
 
 	input     *input
+	inputFile *inputFile // or nil
 	outputs   [message.Streams]*output
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
@@ -229,6 +229,11 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 		s.signal(ctx, message.Signal{Group: true}, syscall.SIGINT)
 	case sig := <-s.job.Signals:
 		s.pass(ctx, sig.(syscall.Signal))
+	case <-s.job.Continued:
+		for len(s.job.Signals) > 0 { // `timeout` sends it after SIGTERM, so that a job which is stopped can act on that
+			s.pass(ctx, (<-s.job.Signals).(syscall.Signal))
+		}
+		s.pass(ctx, syscall.SIGCONT)
 	case <-timeout:
 		if s.overdue = !s.exited; s.overdue {
 			s.heardAt = time.Now()
@@ -355,8 +360,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case event.Receipt:
 		s.link.send(ctx, m)
 	case message.Done:
-		if file := s.inputFile(); file != nil {
-			_, _ = file.Seek(s.start.Input.Offset+m.Input, io.SeekStart) // a regular file allows any offset
+		if s.inputFile != nil {
+			s.inputFile.giveBack(m.Input)
 		}
 		return s.finish(ctx, m)
 	default:

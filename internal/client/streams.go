@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -35,8 +34,11 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		stdin := s.job.Stdin
-		if file := s.inputFile(); file != nil {
-			stdin = io.NewSectionReader(file, s.start.Input.Offset, math.MaxInt64)
+		if describeInput(stdin).Size > 0 {
+			s.inputFile = &inputFile{file: stdin.(*os.File)}
+			if stdin = s.inputFile; greeting != nil {
+				s.inputFile.supplied = greeting.EarlierInput
+			}
 		}
 		go s.input.run(ctx, stdin)
 	}
@@ -47,13 +49,51 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 	}
 }
 
-// inputFile returns stdin if that is a regular file, and this client has started the job. It is read ahead of the job, so its
-// offset, which the next command of a script shares, is moved only in the end: past what the job has taken.
-func (s *session) inputFile() *os.File {
-	if s.stranger || s.start.Input.Size == 0 {
-		return nil
+// An inputFile is a stdin that is a regular file. Other commands share its offset: the next of a script, and any that run beside
+// this one. So it is read as stdio would: ahead of the job, and what the job has not taken is given back in the end.
+//
+// Invariant: the offset never goes back over a byte that another command has read.
+type inputFile struct {
+	mu       sync.Mutex
+	file     *os.File
+	supplied int64 // to the job, by all its clients
+	// What lies between from and to has been read by this client alone.
+	from, to  int64
+	givenBack bool
+}
+
+var errGivenBack = errors.New("the job has ended")
+
+func (f *inputFile) Read(b []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.givenBack {
+		return 0, errGivenBack
 	}
-	return s.job.Stdin.(*os.File)
+	n, err := f.file.Read(b)
+	if n > 0 {
+		now := f.offset()
+		if now != f.to+int64(n) {
+			f.from = now - int64(n)
+		}
+		f.to, f.supplied = now, f.supplied+int64(n)
+	}
+	return n, err
+}
+
+func (f *inputFile) offset() int64 {
+	offset, _ := f.file.Seek(0, io.SeekCurrent) // it cannot fail on a regular file
+	return offset
+}
+
+// giveBack is told how many bytes the job has taken in all.
+func (f *inputFile) giveBack(taken int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if unread := min(f.supplied-taken, f.to-f.from); unread > 0 && !f.givenBack && f.offset() == f.to {
+		_, _ = f.file.Seek(-unread, io.SeekCurrent)
+	}
+	f.givenBack = true
 }
 
 // inOrder reports whether this client must join stdout and stderr. One that starts a job has the kernel do that.
@@ -210,6 +250,7 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 		case errors.Is(err, syscall.EAGAIN):
 			time.Sleep(retryPause)
 			continue
+		case err == errGivenBack:
 		case err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
 			in.update(ctx, func() { in.cutBy = err.Error() })
 		case in.unfinished && !some:

@@ -5,7 +5,7 @@
 
 **Cause.** Any poll of stdin asked the client for 1 MiB, and nothing of that was ever given back.
 
-**Fix.** A poll that neither asks for input nor waits fetches none (`caps.Fetcher`). A regular file is read without moving its offset, which is set in the end to what the job has taken.
+**Fix.** A poll that neither asks for input nor waits fetches none (`caps.Fetcher`). What the job has not taken of a regular file is given back in the end ([n58](n58-shared-input-is-read-twice.md)).
 What was read ahead from a pipe cannot be put back, here as with `ssh`.
 
 **Test.** `TestInputThatAJobDoesNotReadIsLeft`. **Cost.** A new field in `Done`.

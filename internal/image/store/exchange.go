@@ -79,11 +79,25 @@ func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
 //
 // A chip's logs may need the same disk. So it leaves a quarter of the room that it finds, and keeps nothing if that is not
 // enough: otherwise each new try would take more.
-func (s Store) Receive(r io.Reader, hashes []image.Hash) (err error) {
+func (s Store) Receive(r io.Reader, hashes []image.Hash) error { return s.receive(r, hashes, 0) }
+
+// ForFolders is a store that receives the folders of jobs. Those keep coming, and stay for as long as their chip does. A share
+// of the room that each finds would come to nothing, so it also leaves the chip's logs a fixed amount.
+type ForFolders struct{ Store }
+
+// Receive implements Receiver.
+func (s ForFolders) Receive(r io.Reader, hashes []image.Hash) error {
+	const mostReserved = 128 << 20
+	var disk unix.Statfs_t
+	_ = unix.Statfs(string(s.Store), &disk) // or else nothing is reserved
+	return s.receive(r, hashes, min(disk.Blocks*uint64(disk.Bsize)/4, mostReserved))
+}
+
+func (s Store) receive(r io.Reader, hashes []image.Hash, reserved uint64) (err error) {
 	if err := s.makeParts("objects", "tmp"); err != nil { // it may have been cleaned away
 		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
 	}
-	source := &watchedReader{Reader: r, store: s, floor: s.room() / 4}
+	source := &watchedReader{Reader: r, store: s, floor: max(s.room()/4, reserved)}
 	in := bufio.NewReaderSize(source, 256<<10)
 	failure := s.inBatch(func(b *batch) error {
 		for i := 0; i < len(hashes) && err == nil; i++ {
