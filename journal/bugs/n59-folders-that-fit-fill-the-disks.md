@@ -8,3 +8,5 @@
 **Fix.** A job's folder from another machine must also leave 128 MiB, or a quarter of the disk if that is less. Otherwise the job is refused, and those that run go on.
 
 **Test.** `TestFoldersThatEachFitLeaveRoomForTheLogs`. **Cost.** A host with less room than that takes no new folder.
+
+A client on a host puts its own folders in that host's store with no such bound, as it might write any file there. If that fills the disk of the logs, those instances stop until room is made, and lose nothing ([c11](c11-no-restart-when-room-is-back.md)).
