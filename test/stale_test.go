@@ -321,6 +321,48 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.sh(backdate)
 			w.builds(1, apart, "new")
 		},
+		"n63 what the host built stays older than an edit by a job that had only the sources": func(w workplace) {
+			w.sh(outOfTree + "; echo old | tee build/one >build/two")
+			w.job(0, p, "sed -i s/old/new/ a.c")
+			w.builds(0, apart, "new")
+		},
+		"n64 a source that a job added stays newer than what the host compiled": func(w workplace) {
+			w.sh(compiled + "; rm p/a.c")
+			w.job(0, p, "echo 1 >log; sleep 0.02; echo old >a.c")
+			w.sh("sleep 0.02; make -sC p")
+			w.job(0, p, "cat log one >/dev/null; echo new >a.c")
+			w.job(0, p, "echo 2 >log; touch -t 200101010000 log")
+			w.builds(0, p, elf+"new")
+		},
+		"n64 with a product that is not compiled": func(w workplace) {
+			w.sh("rm p/a.c")
+			w.job(0, p, "echo 1 >log; sleep 0.02; echo old >a.c")
+			w.sh("sleep 0.02; make -sC p")
+			w.job(0, p, "echo new >a.c")
+			w.job(0, p, "echo 2 >log; touch -t 200101010000 log")
+			w.builds(0, p, "new")
+		},
+		"n64 the source of a file that stays does not sink": func(w workplace) {
+			w.sh("echo 1 >p/log; touch -d '2 hours ago' p/log")
+			w.job(0, p, "cat a.c >one; cat a.c >two")
+			w.job(0, p, "cat one two >log")
+			w.job(0, p, "echo new >a.c")
+			w.sh("echo 2 >p/log; touch -d yesterday p/log")
+			w.builds(0, p, "new")
+		},
+		"n65 a new input counts though it has left the bytes the same": func(w workplace) {
+			w.sh("echo host | tee p/one >p/two; : >p/b.c; sleep 0.02; echo later >p/a.c")
+			w.job(0, p, "cat a.c >one; cat a.c >two")
+			w.sh("sed -i 's/: a.c/: b.c/' p/Makefile; echo later >p/b.c")
+			w.job(0, p, "cat b.c >one; cat b.c >two")
+			w.sh("echo new >p/b.c; touch -d yesterday p/b.c")
+			w.builds(1, p, "new")
+		},
+		"n66 a file that an idle server has open is newer than what the host built": func(w workplace) {
+			w.sh("make -sC p")
+			w.job(0, p, "mkfifo /tmp/idle$$; exec >a.c 2>&1; echo new; cat /tmp/idle$$ &")
+			w.builds(0, p, "new")
+		},
 		"nothing is built twice": func(w workplace) {
 			const inside = "--dir p/build --mount p:/src:ro"
 			w.sh(outOfTree + "; mv build p")

@@ -148,8 +148,9 @@ func TestAHalfMadeFileDoesNotPassForFinished(t *testing.T) {
 		eachSeed(t, 1, func(seed uint64) error {
 			e, err := straggle(guest, seed, message.Start{Args: []string{how}, CopyBack: true}, nil)
 			isOld := func(c message.Change) bool { return c.Path != "" && time.Unix(0, c.Mtime).Year() == 1970 }
-			if err == nil && (e.status != status || !slices.ContainsFunc(e.changes, isOld) || !strings.Contains(e.notes, "dated 1970")) {
-				return fmt.Errorf("%s: the job gave %+v, and not status %d and a file that is dated 1970", how, e, status)
+			halfMade := status != 0 // an idle server's file is not
+			if err == nil && (e.status != status || slices.ContainsFunc(e.changes, isOld) != halfMade || strings.Contains(e.notes, "dated 1970") != halfMade) {
+				return fmt.Errorf("%s: the job gave %+v, and not status %d with a file that is dated 1970: %v", how, e, status, halfMade)
 			}
 			return err
 		})

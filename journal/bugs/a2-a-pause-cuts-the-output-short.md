@@ -12,9 +12,9 @@ Waiting until nobody holds the output, as `ssh` does, would need no patience at 
 So a stage that works for over a minute after the first process has ended, or sleeps for over ten seconds, is still cut.
 
 At first that left a note and status 0, and a file that the stage had half made passed for finished in the next make. Now the status is 125 if any of the processes could have gone on: it ran, had a time to wake at, or waited for stdin.
-Only those that wait for something else from outside the job, as an idle server does, leave it 0. And whatever the status, a file that is open for writing when the job's files are listed comes back dated 1970, with a note.
+Only those that wait for something else from outside the job, as an idle server does, leave it 0. A file that is open for writing when the job's files are listed comes back dated 1970, with a note, unless it is such a server's ([n66](n66-idle-servers-file-is-dated-1970.md)).
 
 **Tests.** `TestAJobWaitsForItsLastStage`, `TestAHalfMadeFileDoesNotPassForFinished` and `TestAServerDoesNotHoldItsJob` in internal/kernel; `TestTheLastStageOfALogIsWhole` on a real chip.
 
 **Cost.** A job with a folder ends two rounds of messages later, and only when every kernel that it has been on runs. One that leaves a server on its output ends 1 to 60 s later, and not 0.25 s. `jobs` shows it as running meanwhile.
-If that server has a timer, the job ends with 125 and saves no image, unless the server writes only to `/tmp` or `/dev/null`. A server's log in a folder of the job is dated 1970 too, and if it replaces an earlier one, make builds again as in [a3](a3-backdated-edit-is-not-built.md).
+If that server has a timer, the job ends with 125 and saves no image, unless the server writes only to `/tmp` or `/dev/null`. So does a script that leaves a long `sleep` on its output, as a watchdog does. Such a server's log in a folder of the job is dated 1970 too, and if it replaces an earlier one, make builds again as in [a3](a3-backdated-edit-is-not-built.md).

@@ -31,6 +31,8 @@ And a store raised another store's stale output, as if it were an edit, past the
 A product of the host's that is not compiled, and that a job has only amended, now counts as a source: another store leaves it as Linux would.
 Of 10,000 random stories on folders that the host had mostly built, with jobs that edit, 582 ended stale without reads and 421 with. Most have an edit with an old time under a product that no job has written, which Linux misses too.
 But 16 are stale only with reads. In those that were looked into, the editing job had also read the product, or a needless rebuild used to cover a wrong guess.
+Of 3,000 other stories, all of which Linux builds, 341 ended stale without reads and 20 with, one of them only with. So the record stays. That one and most of the 20 were [n63](n63-hosts-product-is-raised-past-an-edit.md).
+The record had two holes of its own: [n64](n64-old-time-sinks-a-jobs-source.md) and [n65](n65-input-that-changed-nothing.md).
 
 Still open: all of n4, and the other five where the inputs cannot tell. That is where the job that edits the source has also read the product, as `grep -r` or an earlier `make` does, or more than 64 names, or leaves a process running.
 Then each of the two files was written by a job that had read the other, and the story with their roles swapped has the same reads, bytes and times, and needs the opposite order.

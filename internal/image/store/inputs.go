@@ -91,10 +91,11 @@ func (job *Job) readBefore(o *Output) []image.Read {
 }
 
 // inputsOf is for a file that the job has left. What an earlier job read for it still counts, since this one may only have amended it.
+// What this one read counts even if the bytes are the same: they may depend on a new input from now on.
 func (job *Job) inputsOf(f *file, o *Output, sameBytes bool) inputs {
 	read, in := job.readBefore(o), inputs(strings.TrimPrefix(string(f.inputs), string(pending)))
 	switch {
-	case sameBytes:
+	case sameBytes && in == unwritten:
 		return in
 	case !job.Watched || len(read) > mostInputs || o.Moved || o.Type != image.Regular || f.entry.Inode != 0:
 		return unlisted
@@ -135,7 +136,7 @@ func sourcesFirst(files []*file, doubted func(*file) bool) (order []*file) {
 }
 
 // kinOf returns those of the unchanged outputs that were made from one of the changed files and are not its source,
-// and those that are a source of one and were made from none, not even by way of others.
+// and those that were made from none, not even by way of others, and are a source of one or perhaps of what the host has built.
 func kinOf(changed, all []*file) (products, sources map[*file]bool) {
 	isChanged, byName, read, readAnything := setOf(changed), map[image.Name][]*file{}, readBy(changed), false
 	for _, f := range changed {
@@ -161,8 +162,31 @@ func kinOf(changed, all []*file) (products, sources map[*file]bool) {
 			}
 		}
 	}
-	for _, f := range sourcesFirst(append(outputs, changed...), func(f *file) bool { return isChanged[f] }) {
-		sources[f] = readAnything || read[f.lastName()]
+	// No job can have read a file that was not there, so then the inputs do not show all that depends on it.
+	wereThere := !slices.ContainsFunc(changed, func(f *file) bool { return !f.known || f.old.is(gone) })
+	hostWroteBetween := hostsWrites(all)
+	for _, f := range slices.Backward(sourcesFirst(append(outputs, changed...), func(f *file) bool { return isChanged[f] })) {
+		if readAnything || read[f.lastName()] || wereThere && f.born > 0 && hostWroteBetween(f.born, f.shown) && !f.isCompiled() {
+			sources[f] = true
+			for name := range f.inputs.names() { // its own sources must not sink beneath it
+				read[name] = true
+			}
+		}
 	}
 	return products, sources
+}
+
+// hostsWrites returns a test of whether one of the files that are no outputs is dated between two times.
+func hostsWrites(all []*file) func(after, before int64) bool {
+	var times []int64
+	for _, f := range all {
+		if f.kept && !f.is(output|directory) {
+			times = append(times, f.shown)
+		}
+	}
+	slices.Sort(times)
+	return func(after, before int64) bool {
+		i, _ := slices.BinarySearch(times, after)
+		return i < len(times) && times[i] < before
+	}
 }

@@ -142,13 +142,13 @@ type ordering struct {
 	// unsure are those of altered that may be edited sources, or old outputs that were put back.
 	unsure []*file
 	copies []copied
-	// The host's times of the oldest edit, and of the oldest known file that the clock has dated anew.
-	oldestEdit, oldestWrite int64
+	// edits are those of altered that are sure to be new, and writes the known files that the clock has dated anew.
+	edits, writes []*file
 }
 
 // order gives each file the time that a job is to see whose clock has reached now. It returns what the user is to be told, or "".
 func (vs views) order(now int64) (doubt string) {
-	o := ordering{now: now, oldestEdit: math.MaxInt64, oldestWrite: math.MaxInt64}
+	o := ordering{now: now}
 	newestOutput, newestKept := int64(math.MinInt64), int64(math.MinInt64)
 	for _, v := range vs {
 		moved := movedDirectories(v.scan.found)
@@ -171,8 +171,10 @@ func (vs views) order(now int64) (doubt string) {
 	}
 	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
 	// changed, since any of that may be the output of a build that this store never saw.
-	raiseFrom(o.altered, min(o.oldestEdit, o.oldestWrite), newestOutput)
-	raiseFrom(o.altered, o.oldestWrite, max(newestOutput, newestKept))
+	inPlace := vs.inPlace(all, now)
+	oldestWrite := oldestBut(o.writes, inPlace)
+	raiseFrom(o.altered, min(oldestBut(o.edits, inPlace), oldestWrite), newestOutput)
+	raiseFrom(o.altered, oldestWrite, max(newestOutput, newestKept))
 	image.RaiseTimes(o.listings, newestOutput)
 	cause := sinkBeneath(o.unsure, all)
 	doubt = cmp.Or(vs.heedSeals(), setBackDoubt(cause))
@@ -224,9 +226,9 @@ func (o *ordering) add(f *file, moved moves) {
 	}
 	switch {
 	case byClock && present:
-		o.oldestWrite = min(o.oldestWrite, f.host)
+		o.writes = append(o.writes, f)
 	case byClock || source && !sameBytes:
-		o.oldestEdit = min(o.oldestEdit, f.host)
+		o.edits = append(o.edits, f)
 	case sameBytes && f.old.is(output):
 		f.flags |= output
 		return
@@ -234,6 +236,44 @@ func (o *ordering) add(f *file, moved moves) {
 		o.unsure, f.flags = append(o.unsure, f), f.flags|setBack
 	}
 	o.altered = append(o.altered, f)
+}
+
+// inPlace returns a test of whether a changed file may stay where the host's clock has put it, though other folders have newer files.
+// Jobs that were not given its folder have written those, and one may be its source: raised above that, it would pass for up to date.
+func (vs views) inPlace(all []*file, now int64) func(*file) bool {
+	if len(vs) == 1 {
+		return func(*file) bool { return false }
+	}
+	floors := map[string]int64{}
+	for _, v := range vs {
+		floors[v.dir] = v.history.floor
+	}
+	raisedFrom, raisedTo := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, f := range all {
+		if !f.is(output) && !f.kept || f.is(directory) {
+			continue
+		}
+		if f.host > now { // the clock has been set back
+			return func(*file) bool { return false }
+		}
+		if floors[f.top] = max(floors[f.top], f.shown); f.shown > f.host {
+			raisedFrom, raisedTo = min(raisedFrom, f.host), max(raisedTo, f.shown)
+		}
+	}
+	return func(f *file) bool {
+		return f.host > floors[f.top] && f.stamp.ctime-f.host < setByClock && (f.host < raisedFrom || f.host > raisedTo)
+	}
+}
+
+// oldestBut returns the host's time of the oldest file that is not spared.
+func oldestBut(files []*file, spared func(*file) bool) int64 {
+	oldest := int64(math.MaxInt64)
+	for _, f := range files {
+		if f.host < oldest && !spared(f) {
+			oldest = f.host
+		}
+	}
+	return oldest
 }
 
 func timesOf(files []*file) []*int64 {
@@ -300,13 +340,21 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 // the host built from it before must stay older. It returns those of the rest that may be so, which count as outputs from now on.
 func madeOnHost(sinking, rest []*file, ceiling int64) (made []*file) {
 	first, newest := int64(math.MaxInt64), int64(math.MinInt64)
+	firstOfJobs, newestOfJobs := first, newest
 	for _, f := range sinking {
-		if f.born < 0 && f.shown >= ceiling && !f.isCompiled() {
+		switch {
+		case f.shown < ceiling || f.isCompiled():
+		case f.born < 0:
 			first, newest = min(first, f.born), max(newest, f.shown)
+		default: // most of these are products, so only what is compiled is taken to be made from them
+			firstOfJobs, newestOfJobs = min(firstOfJobs, f.born), max(newestOfJobs, f.shown)
 		}
 	}
 	for _, f := range rest {
-		if f.kept && !f.is(output) && f.born > first && f.shown < newest {
+		if !f.kept || f.is(output) {
+			continue
+		}
+		if f.born > first && f.shown < newest || f.shown > firstOfJobs && f.shown < newestOfJobs && f.isCompiled() {
 			made, f.flags = append(made, f), f.flags|output|written
 		}
 	}

@@ -70,6 +70,8 @@ type lingering struct {
 	// cutBy is a signal by which the user has asked for the wait to end.
 	cutBy abi.Signal
 	over  bool
+	// restedAt is the date at which the job was a success though it left a file open for writing, or 0.
+	restedAt int64
 }
 
 // step returns nil once the job has all that it is going to get.
@@ -144,6 +146,8 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	case !gone && unfinished && j.exited.Status() == 0:
 		j.exited.Code = message.Failure
 		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
+	case j.exited.Status() == 0:
+		l.restedAt = n.Date()
 	}
 }
 

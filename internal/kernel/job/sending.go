@@ -19,6 +19,7 @@ import (
 const readers = 32
 
 // unfinishedTime is given to a file that is still being written. It is older than any source, so make builds that file again.
+// An idle server's file is as finished as its job, and keeps its time: dated so, it would hide its change from all that is made of it.
 const unfinishedTime = 24 * 60 * 60 * node.Second
 
 // sending streams what a job has changed to its client.
@@ -31,6 +32,7 @@ type sending struct {
 	begun     bool
 	left      []result
 	written   []node.Name // see standstill
+	restedAt  int64       // see lingering
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -61,7 +63,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 		if err := s.noteUnkept(t, j); err != nil {
 			return err
 		}
-		s.begun, s.left, s.written = true, j.results(), j.standstill.written
+		s.begun, s.left, s.written, s.restedAt = true, j.results(), j.standstill.written, j.lingering.restedAt
 	}
 	for len(s.left) > 0 {
 		if err := s.sendVolume(t, c); err != nil {
@@ -158,7 +160,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 	case c.Path == ".":
 		c.Path = ""
 	}
-	if c.Mode.Type() == image.Regular && slices.Contains(s.written, c.File.Inode) {
+	if c.Mode.Type() == image.Regular && c.Ctime >= s.restedAt && slices.Contains(s.written, c.File.Inode) {
 		c.Mtime = unfinishedTime
 		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
