@@ -43,6 +43,7 @@ func (s *session) redial(ctx context.Context) {
 // resume asks for the job again.
 func (s *session) resume(ctx context.Context, l link) {
 	request := message.Attach{Job: s.id, Resumes: s.first, Nonce: s.nonce, Latest: s.latest, InOrder: s.inOrder(), Output: s.received}
+	request.Sums, request.Exited, request.InputGone = s.sums, s.end, s.input.gone()
 	l.send(ctx, request)
 	s.link.Store(&l)
 	s.listen(ctx, l)
@@ -78,6 +79,7 @@ func (s *session) goOn(ctx context.Context, m message.Attached) {
 
 // skip notes output that the chip no longer has.
 func (s *session) skip(m message.Attached) {
+	s.sums = m.Sums
 	for stream, name := range [...]string{message.Stdout: "stdout", message.Stderr: "stderr"} {
 		if missing := m.Output[stream] - s.received[stream]; missing > 0 {
 			s.note("the first %d bytes of the job's %s are left out: an earlier client has written them, and the chip keeps at most %d MiB",

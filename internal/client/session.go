@@ -57,6 +57,7 @@ type session struct {
 	outputs   [message.Streams]*output
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
+	sums      [message.Streams]message.Sum
 	filling   *folder  // that had the last change
 	owed      int      // credit for changes
 	diverted  error    // why the files go to another folder than the job's
@@ -64,6 +65,7 @@ type session struct {
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
 	debugger  *debugger
+	end       *message.Exited // as the kernel has told it
 	result    Result
 
 	exited       bool
@@ -338,6 +340,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.Data:
 		if m.Stream != message.Files {
 			s.received[m.Stream] += int64(len(m.Bytes))
+			s.sums[m.Stream] = s.sums[m.Stream].With(m.Bytes)
 			s.outputs[m.Stream].add(m)
 			if s.job.Terminal != nil && s.ending == syscall.SIGINT && s.insisted && !s.isEcho(m) {
 				s.ending = 0 // a shell or an editor has answered the key
@@ -374,6 +377,7 @@ func (s *session) exit(m message.Exited) {
 	if s.exited {
 		return // it is told again after a resumption
 	}
+	s.end = new(m)
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)
 	}

@@ -211,6 +211,13 @@ func (in *input) suspend() {
 	in.suspended, in.credit = true, 0
 }
 
+// gone counts the bytes that can no longer be sent again.
+func (in *input) gone() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.offset
+}
+
 // resume goes on after the bytes that the kernel has had.
 func (in *input) resume(ctx context.Context, received int64) {
 	in.update(ctx, func() { in.suspended, in.sent, in.endSent = false, received, false })

@@ -122,6 +122,44 @@ func TestAJobOutlivesClientsAndInstances(t *testing.T) {
 	})
 }
 
+// A backup may have a client's very attachment. The client must not go on with what it has had of the history that was given up.
+func TestAJobIsResumedOnlyFromWhatItHasDone(t *testing.T) {
+	t.Parallel()
+	chip := sim.New(sim.Options{Kernels: 1, Seed: 1, Factory: compile(t, "testdata/talker.c").factory(1, 0)})
+	defer chip.Close()
+	first, _, err := ask(chip, message.Start{Args: []string{"/guest", "2"}, Lasting: true})
+	if err := errors.Join(err, chip.RunFor(time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	resumes := func(stdout string, m message.Attach) bool {
+		m.Job, m.Resumes = message.JobOf(first.Peer(), 0, 1), first.Peer()
+		m.Output[message.Stdout], m.Sums[message.Stdout] = int64(len(stdout)), message.Sum(0).With([]byte(stdout))
+		_, answer, err := ask(chip, m)
+		if refusal, refused := answer.(message.Refused); err != nil || refused && !strings.Contains(refusal.Reason, "backup") {
+			t.Fatalf("the answer is %+v (%v)", answer, err)
+		}
+		greeting, attached := answer.(message.Attached)
+		if attached && greeting.Sums != m.Sums {
+			t.Errorf("after %d bytes the sums are %v, and not %v", len(stdout), greeting.Sums, m.Sums)
+		}
+		return attached
+	}
+	written := fmt.Sprintf("0\n%01001d\n", 1) // it now waits for input
+	for what, wrong := range map[string]bool{
+		"none of the output":  !resumes("", message.Attach{}),
+		"some of it":          !resumes(written[:5], message.Attach{}),
+		"all of it":           !resumes(written, message.Attach{}),
+		"other output":        resumes("1\n", message.Attach{}),
+		"more output":         resumes(written+"2\n", message.Attach{}),
+		"an end":              resumes(written, message.Attach{Exited: &message.Exited{Code: 7}}),
+		"input that was lost": resumes(written, message.Attach{InputGone: 1}),
+	} {
+		if wrong {
+			t.Errorf("a client that has had %s gets the wrong answer", what)
+		}
+	}
+}
+
 // No finished job is dropped to make room. The new one is refused.
 func TestFinishedJobsAreBounded(t *testing.T) {
 	t.Parallel()

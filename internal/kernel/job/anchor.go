@@ -151,7 +151,7 @@ func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {
 		refuse(n, from, "job %d belongs to the command that started it, and cannot be attached to", j.id)
 	case m.Resumes != 0 && m.Resumes != j.owner:
 		n.TellClient(from, j.displaced())
-	case m.Resumes != 0 && (m.Nonce != j.nonce || m.Latest > j.latest):
+	case m.Resumes != 0 && !j.continues(m):
 		refuse(n, from, "the job was lost: the chip has been put back to a backup, and its job %d is not as this client knew it", j.id)
 	default:
 		j.attach(n, from, m).stranger = m.Resumes == 0

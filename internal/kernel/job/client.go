@@ -49,6 +49,13 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 	return j.client
 }
 
+// continues reports whether the job can go on from all that a client which resumes has had of it. Only a backup makes it otherwise.
+func (j *job) continues(m message.Attach) bool {
+	sameEnd := m.Exited == nil || j.stage > draining && *m.Exited == j.exited
+	return m.Nonce == j.nonce && m.Latest <= j.latest && sameEnd &&
+		m.InputGone <= j.streams.stdin.received && j.streams.transcript.beginsWith(m.Output, m.Sums)
+}
+
 func (j *job) displaced() message.Refused {
 	return message.Refused{Status: message.Failure, Reason: fmt.Sprintf("another client has attached to job %d, and gets its results", j.id)}
 }
@@ -141,7 +148,8 @@ func (c *client) step(t *node.Task) error {
 
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
-	answer := message.Attached{Output: s.transcript.open(c), Input: s.stdin.received, Signals: j.signals}
+	answer := message.Attached{Input: s.stdin.received, Signals: j.signals}
+	answer.Output, answer.Sums = s.transcript.open(c)
 	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
 		answer.Start = &j.start

@@ -35,12 +35,14 @@ type streamLog struct {
 	first, next uint64
 	// Offsets in the stream: start <= confirmed <= end.
 	start, confirmed, end int64
+	sum                   message.Sum // up to end
 }
 
 // A chunk is bytes that were written to one stream with none to the other in between.
 type chunk struct {
 	order  uint64 // among those of both streams
 	offset int64
+	before message.Sum // up to offset
 	bytes  []byte
 }
 
@@ -67,14 +69,34 @@ func newTranscript(lasting bool) *transcript {
 }
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
-func (tr *transcript) open(c *client) (from [message.Streams]int64) {
+func (tr *transcript) open(c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
 	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder}
 	for _, stream := range outputStreams {
 		log := tr.logs[stream]
 		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
 		tr.reader.cursors[stream] = cursor{offset: from[stream], chunk: log.first, credit: message.Window}
+		sums[stream] = log.sumTo(from[stream])
 	}
-	return from
+	return from, sums
+}
+
+// beginsWith reports whether what a client has had is of this transcript, as far as that is still kept.
+func (tr *transcript) beginsWith(had [message.Streams]int64, sums [message.Streams]message.Sum) bool {
+	for _, stream := range outputStreams {
+		if log, size := tr.logs[stream], had[stream]; size > log.end || size >= log.start && log.sumTo(size) != sums[stream] {
+			return false
+		}
+	}
+	return true
+}
+
+// sumTo is for an offset from start to end.
+func (log *streamLog) sumTo(offset int64) message.Sum {
+	if offset == log.end {
+		return log.sum
+	}
+	c := log.seek(&cursor{offset: offset})
+	return c.before.With(c.bytes[:offset-c.offset])
 }
 
 // room is how many bytes may be written to a stream now. A client that is there sets the pace, as a pipe's reader does.
@@ -119,12 +141,13 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
 		last := log.chunks.Get(log.next - 1)
 		if last == nil || last.order != tr.chunks || len(last.bytes) == chunkSize {
 			tr.chunks++
-			last = &chunk{order: tr.chunks, offset: log.end}
+			last = &chunk{order: tr.chunks, offset: log.end, before: log.sum}
 			log.chunks.Set(log.next, last)
 			log.next++
 			tr.grow(n, chunkCost)
 		}
 		size := min(len(data), chunkSize-len(last.bytes))
+		log.sum = log.sum.With(data[:size])
 		last.bytes, data = append(last.bytes, data[:size]...), data[size:]
 		log.end += int64(size)
 		tr.grow(n, size)

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"hash/crc32"
+
 	"rookery/internal/codec"
 	"rookery/internal/machine"
 )
@@ -42,17 +44,29 @@ type Attach struct {
 	Latest machine.Peer
 	// Output is how much of each stream the client has already.
 	Output [Streams]int64
+	// A backup may also have the very attachment, and the job as it was earlier. That shows in the Sum of each stream up to Output, in
+	// the end that the client has been told of, if any, or in that the job lacks some of the input that the client can no longer send again.
+	Sums      [Streams]Sum
+	Exited    *Exited
+	InputGone int64
 	// InOrder has stdout and stderr sent in the order in which they were written, so each may hold up the other.
 	InOrder bool
 }
+
+// A Sum is the checksum of a stream from its start.
+type Sum uint32
+
+// With is the Sum after more bytes.
+func (s Sum) With(data []byte) Sum { return Sum(crc32.Update(uint32(s), crc32.IEEETable, data)) }
 
 // Attached answers Start, once the program has started, and Attach.
 type Attached struct {
 	// Start is how the job was asked for. It is sent only to a client that cannot know.
 	Start *Start
 	// Output is where each stream goes on. What lies between that and what was asked for has been written out
-	// by another client, and is no longer kept.
+	// by another client, and is no longer kept. Sums go up to there.
 	Output [Streams]int64
+	Sums   [Streams]Sum
 	// Input and Signals count the bytes of stdin and the signals that have come from this client.
 	Input   int64
 	Signals int
