@@ -18,5 +18,6 @@ So a seat now notes the round of each fence, and only an epoch that nobody has h
 Still open: with three seats, which is any chip of three kernels or of more than seven, a kernel that has lost its quorum to restarts waits for all three. So does one with a bare majority of five or seven. No fix is possible while one disk may be an old copy.
 Let A be absent, and B have restarted. In one history, A and B confirmed a write while C was cut off, and B's disk was then put back to before it. In another there was no such write, and B's disk is good. B and C hold the same bytes and hear the same in both.
 So if they go on in the second they do in the first, and lose a confirmed write to one bad disk. With five or seven, A and C stand for several seats each. `TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy` plays the first history, and `spec/recovery -variant two-reports` finds it.
+The proof needs all that knew of B's log to have ended, as when its host restarts. Where only the instance does, as in the reproducer, its supervisor could vouch for the disk, if it were told of each entry before that is acknowledged. That was not built.
 
 It also waits if the absent seats and the disks that are known to be bad leave no room for an old one, as with one of each among five. That is caution and not need: a disk that cannot be read for a while counts as bad, and is not the one bad disk of the promise.
