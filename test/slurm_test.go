@@ -90,10 +90,15 @@ func TestSlurm(t *testing.T) {
 	expect(t, "the log, in a batch job", onHost(t, job, "cat log"), counted(2))
 }
 
-func TestABatchJobOutlivesAHost(t *testing.T)         { signalAHostOfABatchJob(t, syscall.SIGKILL) }
-func TestABatchJobEndsBesideAFrozenHost(t *testing.T) { signalAHostOfABatchJob(t, syscall.SIGSTOP) }
+func TestABatchJobOutlivesAHost(t *testing.T)         { signalAHostOfABatchJob(t, 2, syscall.SIGKILL) }
+func TestABatchJobEndsBesideAFrozenHost(t *testing.T) { signalAHostOfABatchJob(t, 2, syscall.SIGSTOP) }
 
-func signalAHostOfABatchJob(t *testing.T, sig syscall.Signal) {
+// `down` does not fail for that one.
+func TestABatchJobEndsThoughItsFirstHostIsFrozen(t *testing.T) {
+	signalAHostOfABatchJob(t, 0, syscall.SIGSTOP)
+}
+
+func signalAHostOfABatchJob(t *testing.T, host int, sig syscall.Signal) {
 	t.Parallel()
 	debian(t)
 	env, shared := startSlurm(t), t.TempDir()
@@ -108,7 +113,7 @@ func signalAHostOfABatchJob(t *testing.T, sig syscall.Signal) {
 	}) {
 		t.Fatal("the job does not start")
 	}
-	pid := status(t, chip).Instances[2].PID
+	pid := status(t, chip).Instances[host].PID
 	for range 2 { // its supervisor, and that one's `rookery host`
 		stat := must(os.ReadFile(fmt.Sprint("/proc/", pid, "/stat")))(t)
 		pid = must(strconv.Atoi(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')'):]))[2]))(t)

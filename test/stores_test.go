@@ -292,3 +292,55 @@ func TestARemovalThatIsOvertakenFails(t *testing.T) {
 	removal.ends(125, "asked for the opposite")
 	addition.ends(0)
 }
+
+func TestAFileThatTheStoresHaveLostComesBackFromTheFolder(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := &rig.Chip{Binary: rookery(t).With(store.HomeVariable, home), State: t.TempDir() + "/state"}
+	t.Cleanup(func() { _ = chip.Down() })
+	run(t, on(t, chip, "up", "--kernels", "1", "--image", must(rig.Unpacked(debian(t)))(t)))
+	onHost(t, dir, "for f in closed moved edited; do printf $f >$f; done")
+	lose := func(script string, contents ...string) *session {
+		s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "echo ready; read x; "+script))
+		s.await("ready")
+		for _, content := range contents {
+			must(0, errors.Join(os.Remove(objectIn(home, content)), os.RemoveAll(objectIn(chip.State+"/files", content))))(t)
+		}
+		return s
+	}
+	s := lose("chmod 600 closed; mv moved new", "closed", "moved")
+	s.enter("\n")
+	s.ends(0)
+	expect(t, "the files", onHost(t, dir, "stat -c %a closed; cat closed new"), "600\nclosedmoved")
+
+	s = lose("mv edited other", "edited")
+	onHost(t, dir, "printf EDITED >edited")
+	s.enter("\n")
+	s.ends(125, "nothing there was changed")
+}
+
+// Each client has another anchor. Only one of those has its leader on the clients' host.
+func TestClientsOfAHostEndWhenItsChipIsFoundedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	var clients []*session
+	for kernel := range 3 {
+		job := strings.TrimSpace(run(t, on(t, c.hosts[0], "exec", "--detach", "--via", fmt.Sprint(kernel), "cat")))
+		s := begin(t, on(t, c.hosts[0], "attach", job))
+		s.enter("ready\n")
+		s.await("ready")
+		clients = append(clients, s)
+	}
+	for host := range c.hosts {
+		c.stop(host)
+		must(0, os.Rename(c.hosts[host].State, c.hosts[host].State+".old"))(t) // the clients may still write there
+	}
+	for host := range c.hosts {
+		c.start(host)
+	}
+	for _, s := range clients {
+		if s.ends(125, "another"); strings.Contains(s.stderr.String(), "rookery kill") {
+			t.Errorf("the client said: %s", &s.stderr)
+		}
+	}
+}

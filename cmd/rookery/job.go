@@ -100,6 +100,7 @@ func watch(ctx context.Context, c *chip.Chip, via *int) (_ context.Context, stop
 			say("warning: %v", err)
 		}
 	}()
+	go func() { abort(c.AwaitAnother(ctx)) }() // whose instances on this host would neither serve the client nor refuse it
 	return ctx, func() { abort(nil) }
 }
 

@@ -31,6 +31,7 @@ package chip
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
@@ -346,6 +348,17 @@ func (c *Chip) CheckUsable() error {
 	return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
 }
 
+// ErrAnotherChip is in the error of CheckSame.
+var ErrAnotherChip = errors.New("another is there now")
+
+// AwaitAnother returns the error of CheckSame as soon as there is one, or nil when ctx is done.
+func (c *Chip) AwaitAnother(ctx context.Context) (err error) {
+	for err == nil && sleep(ctx, time.Second) {
+		err = c.CheckSame()
+	}
+	return err
+}
+
 // CheckSame fails if the folder has been given to another chip since it was opened. That one numbers its jobs in the same way.
 func (c *Chip) CheckSame() error {
 	if c.IsOutside() {
@@ -355,7 +368,7 @@ func (c *Chip) CheckSame() error {
 	if err != nil || slices.Equal(now.Founders, c.Founders) && (c.Founders != nil || now.Birth == c.Birth) {
 		return nil
 	}
-	return fmt.Errorf("the chip in %s has been removed, and another is there now", c.State)
+	return fmt.Errorf("the chip in %s has been removed, and %w", c.State, ErrAnotherChip)
 }
 
 func (c *Chip) checkBuild() error {

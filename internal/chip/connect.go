@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,6 +89,9 @@ func (c *Chip) catchUp(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 		defer cancel()
 		o, err := c.ask(ctx, host, errand{Verb: greet})
+		if err == nil && !slices.Equal(o.Greeting.Founders, c.Founders) { // any office greets
+			return errors.New("it belongs to another chip")
+		}
 		c.Instances().Knowing(o.Greeting.Decrees)
 		return err
 	})
@@ -114,6 +118,18 @@ func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
 		return err
 	})
 	return f, err
+}
+
+// askAboutImage is CheckImageIsWhole from outside. If no host answers, the job waits for the chip like any other.
+func (c *Chip) askAboutImage() (lost error) {
+	_ = c.onAnyHost(func(host int) error {
+		o, err := c.ask(context.Background(), host, errand{Verb: checkImage})
+		if o.ImageLost != "" {
+			lost = fmt.Errorf("host %s: %s", c.hostName(host), o.ImageLost)
+		}
+		return err
+	})
+	return lost
 }
 
 // push is Secure from outside. It sends one host the files that it lacks, and has that one secure them.

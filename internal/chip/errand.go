@@ -46,6 +46,7 @@ const (
 	lacks      verb = "lacks"
 	receive    verb = "receive" // is followed by the files
 	secure     verb = "secure"
+	checkImage verb = "check image"
 	disks      verb = "disks" // is answered with an archive, and no outcome
 	look       verb = "look"
 	kill       verb = "kill"
@@ -82,6 +83,8 @@ type outcome struct {
 	Detours map[int]int
 	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
 	Unstocked string `json:",omitempty"`
+	// ImageLost is why no job can start on the chip's image, if none can.
+	ImageLost string `json:",omitempty"`
 }
 
 // sighting is an InstanceStatus with nothing left out.
@@ -116,10 +119,15 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
 			return o, err
 		}
-		if err := errors.Join(c.Store.Sync(), c.CheckImageIsWhole()); err != nil {
+		if err := c.Store.Sync(); err != nil {
 			return o, err
 		}
 		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
+	case checkImage:
+		if err := c.CheckImageIsWhole(); err != nil {
+			o.ImageLost = err.Error()
+		}
+		return o, nil
 	case listTrees:
 		if trees := c.notedTrees(); !slices.Contains(e.Hashes, sumOfTrees(trees)) {
 			o.Trees = trees
@@ -174,13 +182,21 @@ func (c *Chip) askOffice(ctx context.Context, host int, e errand) (o outcome, er
 	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
 }
 
-// askWith has an errand done on another host, and writes what is to follow it.
+// askWith has an errand done on another host, and writes what is to follow it. The host may refuse before it has read all that.
 func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.Conn) error) (o outcome, err error) {
 	err = c.call(ctx, host, e, func(conn net.Conn) error {
-		if err := write(conn); err != nil {
-			return err
+		failed := make(chan error, 1)
+		go func() { // it ends with the connection
+			if err := write(conn); err != nil {
+				failed <- err
+				conn.Close()
+			}
+		}()
+		err := json.NewDecoder(impatient{conn}).Decode(&o)
+		if err != nil && len(failed) > 0 {
+			return <-failed
 		}
-		return json.NewDecoder(impatient{conn}).Decode(&o)
+		return err
 	})
 	if err == nil && o.Error != "" {
 		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)

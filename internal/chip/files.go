@@ -264,7 +264,9 @@ func (c *Chip) imageReceipt() string { return c.path("image-whole") }
 // CheckImageIsWhole fails if the store has lost any of the image and cannot make it again, since a kernel would halt for that. Where
 // there are other hosts, it fails only if they all say that they have lost it too.
 func (c *Chip) CheckImageIsWhole() error {
-	if c.IsOutside() || c.IsTemporary() {
+	if c.IsOutside() {
+		return c.askAboutImage()
+	} else if c.IsTemporary() {
 		return nil
 	}
 	receipt, began := c.imageReceipt(), time.Now()

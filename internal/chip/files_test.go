@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -237,5 +238,35 @@ func TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage(t *testing.T) {
 	}
 	if client.CheckImageIsWhole() == nil {
 		t.Error("it passes for whole")
+	}
+}
+
+// outsider is a host's chip as a machine sees it that has connected to the first host.
+func outsider(t *testing.T, host *Chip) *Chip {
+	c := *host
+	s, err := store.Open(t.TempDir())
+	check(t, err)
+	c.Here, c.State, c.Store, c.owner = instance.Outside, t.TempDir(), s, nil
+	return &c
+}
+
+func TestALostImageIsKnownFromOutside(t *testing.T) {
+	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName, c.Image = "named", image.Sum([]byte("lost")) })
+	if err := outsider(t, chips[0]).CheckImageIsWhole(); err == nil || !strings.Contains(err.Error(), "has lost") {
+		t.Errorf("it says: %v", err)
+	}
+}
+
+func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
+	disk := disktest.Small(t, "1m")
+	if disk == "" {
+		return
+	}
+	small, err := store.Open(disk + "/store")
+	check(t, err)
+	caller := outsider(t, offices(t, 2, 2, func(c *Chip) { c.Store = small })[0])
+	// It is more than the sockets hold. A host that is unreachable would be tried for minutes.
+	if err := caller.push(t.Context(), []image.Hash{noise(t, caller, 40)}); err == nil || isUnreachable(err) || !strings.Contains(err.Error(), "is full") {
+		t.Errorf("it says: %v", err)
 	}
 }

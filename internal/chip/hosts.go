@@ -259,7 +259,8 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.roster()
-		return r.Layout().IsMember(host) == member || r.Wish(host).Wanted != member || c.isDown()
+		// A plan that was made for the opposite wish may still be finished.
+		return r.Layout().IsMember(host) == member && !r.Layout().Planning() || r.Wish(host).Wanted != member || c.isDown()
 	})
 	if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list --state %s`): %w", c.State, err)

@@ -236,3 +236,48 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 		}
 	}
 }
+
+// The plan to take the host in was made before it was asked to leave, and may yet be finished.
+func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
+	c := offices(t, 3, 0, func(c *Chip) { c.Cores[0].Count = 6 })[0]
+	check(t, instance.SaveRoster(c.Instances(), []members.Decree{
+		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1", Wanted: true}},
+		{Change: replica.Change{Kind: replica.PlanAdd, Host: 3}},
+		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1"}},
+	}))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := c.AwaitHost(ctx, "d", false); err == nil || !strings.Contains(err.Error(), "goes on with it") {
+		t.Errorf("it takes the host for gone: %v", err)
+	}
+}
+
+func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
+	chips := offices(t, 3, 3)
+	for _, c := range chips {
+		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
+	}
+	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+		t.Error("it goes on")
+	}
+}
+
+func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
+	chips := offices(t, 4, 4, func(c *Chip) {
+		if c.Here == 0 {
+			c.Founders = []string{"of another chip"}
+		}
+	})
+	for host, c := range chips {
+		lost := 3
+		if host == 0 {
+			lost = 2
+		}
+		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
+	}
+	silent.Clear()
+	caller := outsider(t, chips[1])
+	if caller.catchUp(t.Context()); !slices.Equal(caller.Layout().Members(), []int{0, 1, 2}) {
+		t.Errorf("the members are %v", caller.Layout().Members())
+	}
+}

@@ -54,6 +54,9 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		stop := showLife(conn, s)
 		err = c.receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
 		stop()
+		if err != nil { // to hang up on what is unread would reset the connection, and lose the answer
+			defer io.Copy(io.Discard, impatient{conn})
+		}
 	case e.Verb == disks:
 		if err := c.packDisks(conn, e.Prefix); err != nil {
 			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)

@@ -17,6 +17,7 @@ import (
 
 	"rookery/internal/hostfile"
 	"rookery/internal/instance"
+	"rookery/internal/members"
 	"rookery/internal/parallel"
 )
 
@@ -145,16 +146,21 @@ func (c *Chip) Down(ctx context.Context) error {
 	r, relays := c.roster(), c.relays(ctx)
 	errs := make([]error, r.Hosts())
 	takeDown := func(host int) {
-		ask := c.ask
+		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && touch(c.path("down")) != nil { // `rookery host` has no other way to learn of it
 			ask = c.askOffice
 		}
-		if !r.Layout().IsMember(host) {
-			ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+		if !member { // it may be gone for good
+			var cancel context.CancelFunc
+			asking, cancel = context.WithTimeout(ctx, hostTimeout)
 			defer cancel()
-			_, _ = ask(ctx, host, errand{Verb: down}) // it may be gone for good
-		} else if _, err := ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
+		}
+		_, err := ask(asking, host, errand{Verb: down})
+		if member && !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
 			errs[host] = err
+		}
+		if err != nil && host != c.Here {
+			errs[host] = errors.Join(errs[host], c.downAtFormerAddresses(ctx, r, host))
 		}
 	}
 	var first sync.WaitGroup
@@ -168,6 +174,31 @@ func (c *Chip) Down(ctx context.Context) error {
 		takeDown(host)
 	}
 	return errors.Join(errs...)
+}
+
+// downAtFormerAddresses is for a host that `hosts add` has given another address. It runs on where it was until it is started again.
+func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, host int) (failures error) {
+	former := map[string]bool{}
+	if host < len(c.Hosts) {
+		former[c.Hosts[host].Address] = true
+	}
+	for _, d := range r.Decrees() {
+		if d.Wish.Host == host && d.Wish.Address != "" {
+			former[d.Wish.Address] = true
+		}
+	}
+	delete(former, c.addressOf(host))
+	for address := range former {
+		if c.whoAnswers(ctx, address) != c.hostName(host) {
+			continue
+		}
+		caller := *c
+		caller.Moves = map[int]instance.Move{host: {Address: address, After: c.roster().Len()}}
+		if _, err := caller.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
 }
 
 // relays lists the hosts that calls to other members go through, in an order in which they can be done without.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"rookery/internal/hostfile"
 	"rookery/internal/image"
@@ -40,6 +41,7 @@ func (s *session) beginStaging(f *folder, volume message.Volume) (err error) {
 	}
 	if f.staging, err = newClaimedStaging(f.dir, s.disk, job); err == nil {
 		f.staging.refuge = func() (string, error) { return s.chip.Store.PlaceForDisplaced(f.dir, f.taken) }
+		f.staging.originals = sync.OnceValue(func() map[image.Hash][]string { return pathsByContent(f.base) })
 		f.staging.lastResort = s.diverted != nil
 	}
 	return err

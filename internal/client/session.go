@@ -290,7 +290,7 @@ func (s *session) close(ctx context.Context, err error) error {
 
 // withAdvice gives none where another chip may have taken this one's place: there the id is another job's.
 func (s *session) withAdvice(err error) error {
-	if advice := s.kept(); advice != "" && !errors.Is(err, chip.ErrNoChip) && !errors.Is(err, instance.ErrRefused) {
+	if advice := s.kept(); advice != "" && !errors.Is(err, chip.ErrNoChip) && !errors.Is(err, chip.ErrAnotherChip) && !errors.Is(err, instance.ErrRefused) {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return err

@@ -3,11 +3,14 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,6 +46,8 @@ type staging struct {
 	claimed    *os.File // see abandoned.go
 	// refuge, if it is set, makes a folder out of the user's way for old files (retire.go).
 	refuge func() (string, error)
+	// originals, if it is set, lists the paths at which the folder had each content when it was taken in.
+	originals func() map[image.Hash][]string
 }
 
 // stagingPrefix starts the name of a staging folder.
@@ -164,8 +169,41 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 	data, err := st.disk.Read(c.Content)
 	if err == nil {
 		_, err = hostfile.CopySparse(st.open, bytes.NewReader(data))
+	} else if st.originals != nil && slices.ContainsFunc(st.originals()[c.Content], func(name string) bool { return st.copyOriginal(name, c.Content) }) {
+		return nil
 	}
 	return err
+}
+
+// copyOriginal is for content that the stores have lost. It fills the open file from one of the user's, and reports whether
+// that has given the same bytes.
+func (st *staging) copyOriginal(name string, want image.Hash) bool {
+	dir, err := hostfile.OpenBeneath(st.topDir, parentOf(name), unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	from, err := hostfile.OpenRegular(at(dir, filepath.Base(name)), os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer from.Close()
+	if st.open.Truncate(0) != nil {
+		return false
+	}
+	sum := sha256.New()
+	_, err = hostfile.CopySparse(st.open, io.TeeReader(from, sum))
+	return err == nil && image.Hash(sum.Sum(nil)) == want
+}
+
+func pathsByContent(t *image.Tree) map[image.Hash][]string {
+	paths := map[image.Hash][]string{}
+	for n := range image.Node(t.Len()) {
+		if t.Mode(n).Type() == image.Regular {
+			paths[t.Content(n)] = append(paths[t.Content(n)], t.Path(n))
+		}
+	}
+	return paths
 }
 
 // withdraw forgets the last change.

@@ -6,7 +6,7 @@
 
 **Cause.** The check of [e10](e10-missing-store-file-halts-for-good.md) was left out on many hosts. The image's index came back from the spares ([n22](n22-replaced-host-takes-the-spares.md)), so nothing else stopped a job.
 
-**Fix.** The check is made there too. It fetches what is missing, and refuses the job if every member says that it has lost it. A client with `--connect` has it made by the host that secures its files. If it brings none, its job still gets `EIO`, as in [e15](e15-damaged-store-file-kills-the-chip.md).
+**Fix.** The check is made there too. It fetches what is missing, and refuses the job if every member says that it has lost it. A client with `--connect` has it made by a host ([n72](n72-connect-starts-on-a-lost-image.md)).
 
 **Test.** `TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage`.
 

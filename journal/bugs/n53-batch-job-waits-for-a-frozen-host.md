@@ -6,7 +6,7 @@
 
 **Cause.** `down` gives up on a frozen host, and the script then waited for all hosts to end.
 
-**Fix.** If `down` fails, the script ends the step.
+**Fix.** If `down` fails, the script ends the step. [n70](n70-batch-job-waits-though-down-succeeds.md) has the rest.
 
 **Test.** `TestABatchJobEndsBesideAFrozenHost`.
 

@@ -25,6 +25,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -61,14 +62,25 @@ func Default() (Store, error) {
 // signName names the empty folder by which a store is known. It is made first.
 const signName = ".is-a-rookery-store"
 
-// isFree reports whether a folder has nothing in it but empty folders, and what a new file system has.
+// isFree reports whether a folder has nothing in it but empty folders, and what a new file system has. Or it is what is left of a
+// store that was removed under a running command: the identity that that has given it again, and files that it was putting in.
 func isFree(dir string) bool {
 	entries, _ := os.ReadDir(dir)
+	identity, _ := os.Readlink(dir + "/identity")
+	wasStore := identityForm.MatchString(identity)
 	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
 		inside, err := os.ReadDir(dir + "/" + e.Name())
-		return e.Name() != "lost+found" && (err != nil || len(inside) > 0)
+		switch name := e.Name(); {
+		case name == "lost+found", wasStore && name == "identity":
+			return false
+		case wasStore && (name == "objects" || name == "tmp"):
+			inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return ownNames[name].MatchString(e.Name()) })
+		}
+		return err != nil || len(inside) > 0
 	})
 }
+
+var identityForm = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // parts are the folders of a store.
 var parts = append([]string{"images"}, pruned...)

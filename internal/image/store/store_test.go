@@ -372,3 +372,17 @@ func TestPruneFreesWhatWasUnpacked(t *testing.T) {
 		t.Errorf("freed %d bytes, and left %v", freed, must(os.ReadDir(s.path("rig"))))
 	}
 }
+
+// A command that still runs can get in between the removal of all that is in the store and that of its folder.
+func TestAStoreThatWasEmptiedUnderACommandIsMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Chmod(dir, 0o700))
+	t.Setenv(HomeVariable, dir)
+	check(t, errors.Join(os.Mkdir(dir+"/objects", 0o700), os.WriteFile(Store(dir).object(image.Sum([]byte("late"))), []byte("late"), 0o400)))
+	if _, err := Default(); err == nil {
+		t.Fatal("a folder with no identity is taken for a store")
+	}
+	Store(dir).Identity()
+	_, err := Default()
+	check(t, err)
+}
