@@ -139,7 +139,7 @@ func (n *Node) catch() {
 		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.error)
 	n.cfg.Host.Logf("%v", n.failure)
 	for _, g := range n.groups {
-		g.removeHalfChain()
+		g.giveBackRoom(err.error)
 	}
 	journalled := n.journal.live()
 	n.journal, n.held = nil, nil

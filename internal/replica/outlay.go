@@ -5,8 +5,8 @@ package replica
 // budget is what a saver knows of that.
 type budget struct {
 	room room
-	// queued is the bytes of messages that a checkpoint would hold, and owed what the backups on this host lack of the last.
-	queued, owed int64
+	// queued is the bytes of messages that a checkpoint would hold. owed and awaited are what the backups on this host lack of the last.
+	queued, owed, awaited int64
 	// reserved is for the checkpoint that is next, or is being saved.
 	reserved outlay
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at retryAt.
@@ -28,7 +28,8 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	if v.room.host == nil {
 		return
 	}
-	v.queued, v.owed, v.room.famine = queued, t.owedHere(), t.famine()
+	v.queued, v.room.famine = queued, t.famine()
+	v.owed, v.awaited = t.owedHere()
 	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
 		v.lacks, v.hopelessSince = 0, 0 // it is no longer due
 	}
@@ -41,7 +42,7 @@ func (v *saver) claim(p *progress) Claim {
 	seats := v.room.seats
 	c := Claim{
 		Files: seats * (min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting),
-		Owed:  v.owed, Spare: min(v.live, p.hints.Size), Wanted: v.lacks,
+		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
 		c.Logs = seats * v.entered
@@ -55,19 +56,23 @@ func (v *saver) claim(p *progress) Claim {
 	return c
 }
 
+// beside is what a checkpoint must fit beside: the host's other claims, and what this kernel's own backups lack of the last.
+func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) }
+
 // owedHere is how much more the backups on this host will hold when they have the checkpoint. One that is away may come back with nothing.
-func (t *tracker) owedHere() (bytes int64) {
+// awaited is the size of the chain if any lacks it, since that one may have to pull it whole beside its own.
+func (t *tracker) owedHere() (bytes, awaited int64) {
 	layout, size := &t.n.cfg.Layout, t.g.store.log.base.size
 	for _, b := range t.backups {
 		switch {
 		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
 		case b.lost || b.checkpoint == 0:
-			bytes += size
+			bytes, awaited = bytes+size, size
 		case b.checkpoint < t.g.store.log.base.index:
-			bytes += max(0, size-b.chainSize)
+			bytes, awaited = bytes+max(0, size-b.chainSize), size
 		}
 	}
-	return bytes
+	return bytes, awaited
 }
 
 // garbage is how much smaller a new chain would be, or may be, since the machine has shrunk. It leaves out what is never worth one.
@@ -88,7 +93,7 @@ func (v *saver) wasteful(p *progress) bool {
 
 // couldDropGarbage reports that it is wasteful, and that a new chain fits.
 func (v *saver) couldDropGarbage(p *progress) bool {
-	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.room.others)
+	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.beside())
 }
 
 // couldSaveFiles reports that new files wait to grow, and that a checkpoint would show how little room they take.
@@ -96,7 +101,7 @@ func (v *saver) couldSaveFiles(p *progress) bool {
 	if !v.room.short() || p.hints.Lasting <= p.hints.Files/leastLasting {
 		return false
 	}
-	_, fits := v.choose(p, v.room.others)
+	_, fits := v.choose(p, v.beside())
 	return fits
 }
 
@@ -111,6 +116,7 @@ func (v *saver) outlay(p *progress, whole bool) outlay {
 		o.growth = o.bytes
 	}
 	o.pays, o.wanted = o.growth <= v.entered/2, v.wanted
+	o.lastResort = v.overrunAt > v.orderedAt && v.n.now > v.overrunAt+roomWatch/2
 	return o
 }
 
@@ -134,7 +140,7 @@ func (v *saver) fits(p *progress) bool {
 	if !v.n.reached(v.retryAt) {
 		return false
 	}
-	o, fits := v.choose(p, v.room.others)
+	o, fits := v.choose(p, v.beside())
 	if !fits {
 		v.refuse(p, o)
 	}
@@ -143,12 +149,12 @@ func (v *saver) fits(p *progress) bool {
 
 // reserve claims room for a checkpoint of the next window, and only then looks whether there is any. It sets next if so.
 func (v *saver) reserve(p *progress) {
-	v.reserved, v.next = v.choose(p, v.room.others)
+	v.reserved, v.next = v.choose(p, v.beside())
 	if v.room.host == nil {
 		return
 	}
 	v.lacks = 0
-	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.room.others) {
+	if v.room.read(v.claim(p)); v.next && v.room.admits(v.reserved, v.beside()) {
 		v.hopelessSince = 0
 		return
 	}
@@ -211,12 +217,20 @@ func (g *group) giveUpChain() {
 	g.store.sweep()
 }
 
-// removeHalfChain is for a Node that has failed, and will need room to start again. No log names a chain that was never finished.
-func (g *group) removeHalfChain() {
-	s, f := g.store, &g.fetch
+// giveBackRoom is for a Node that has failed, and will need room to start again.
+func (g *group) giveBackRoom(why error) {
+	s, f, room := g.store, &g.fetch, g.n.cfg.Room
+	if room == nil || len(s.kept) > 0 {
+		return
+	}
+	if g.n.journal == nil && room.Lacked(why) {
+		_ = s.shed(g.mustHold != 0) // the disk may be past that
+		return
+	}
+	// No log names a chain that was never finished.
 	pulling := f.offer != nil && f.size < f.offer.checkpoint.size
 	saving := g.lead != nil && g.lead.saver.saving != nil && g.lead.saver.syncing == nil
-	if g.n.cfg.Room != nil && (pulling || saving) && s.growing != s.log.base.chain && s.old == nil && len(s.kept) == 0 {
-		_ = g.n.realDisk().Remove(s.chainName(s.growing)) // the disk may be past that
+	if (pulling || saving) && s.growing != s.log.base.chain && s.old == nil {
+		_ = g.n.realDisk().Remove(s.chainName(s.growing)) // likewise
 	}
 }

@@ -159,24 +159,29 @@ type outlay struct {
 	bytes, growth, live int64
 	// pays says that it frees far more of log, and forFiles that the claim for files has provided for it. wanted is the saver's.
 	pays, forFiles, wanted bool
+	// lastResort says that the machine has been told to shrink, and has done all that it can.
+	lastResort bool
 }
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
 // if they must, and each drops its old one before the next begins.
 func (r *room) admits(o outlay, others Claim) bool {
 	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
-	twice := o.bytes - o.growth
+	// Whatever grows leaves the spare copy alone, or a seat with an old chain could never take the new one.
+	afterwards := left - others.Owed - max(o.live, others.Spare)
 	switch {
 	case r.slight(r.seats*o.bytes) && (o.pays || o.wanted || r.free > logs):
 		return true
 	case o.growth == 0:
-		return left-twice >= r.leastFree()
+		return left-o.bytes >= r.leastFree()
+	case o.pays && o.lastResort:
+		return left-(o.bytes-o.growth) >= logs/4
 	case o.pays:
-		return left-twice >= logs/4
+		return afterwards >= logs/4
 	case o.forFiles:
-		return left-twice-others.Owed >= logs/2
+		return afterwards >= logs/2
 	}
-	return left-others.Owed-others.Logs-others.Files/2 >= max(o.live, others.Spare)+logs
+	return afterwards-others.Logs-others.Files/2 >= logs
 }
 
 // forLogs is what is free, but for the spare copy and for writing long logs again. A log that took those could keep from a seat

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -66,6 +67,34 @@ func TestALogThatCannotBeCutIsBoundedByMemory(t *testing.T) {
 		l.saver.entered, l.saver.logged = logged, logged+1<<30 // the rest has been sent, and takes no memory
 		if l.weigh(); l.saver.overrun() != (logged > 64<<20) {
 			t.Errorf("a log of %d MiB is misjudged", logged>>20)
+		}
+	}
+}
+
+// freeRoom is a disk with so much free, on which nobody else claims any.
+type freeRoom int64
+
+func (r freeRoom) Free() int64          { return int64(r) }
+func (freeRoom) Claim(int, Claim) Claim { return Claim{} }
+func (freeRoom) Lacked(error) bool      { return false }
+
+// A heap beside as many files, or one that grows more slowly than its log, may take no more than any other.
+func TestNoCheckpointGrowsIntoTheRoomOfABackup(t *testing.T) {
+	const mib, chain, growth = 1 << 20, 40 << 20, 4 << 20
+	for _, c := range []struct {
+		files, entered, free, owed int64
+		fits                       bool
+	}{
+		{files: chain, free: 100 * mib, fits: true}, {files: chain, free: 60 * mib}, {files: chain, free: 100 * mib, owed: chain},
+		{entered: 2 * growth, free: 80 * mib, fits: true}, {entered: 2 * growth, free: 50 * mib}, {entered: 2 * growth, free: 80 * mib, owed: chain},
+	} {
+		n := &Node{now: second, cfg: Config{Layout: Layout{Kernels: 3}, LogSpace: 48 * mib, Room: freeRoom(c.free), Rand: rand.New(rand.NewPCG(0, 0))}}
+		v := saver{n: n, store: &store{log: emptyLog(checkpoint{size: chain})}, chain: &chainWriter{}, live: chain}
+		v.budget = budget{room: newRoom(&group{n: n, seats: []int{0, 1, 2}}), entered: c.entered, owed: c.owed}
+		p := &progress{unsaved: growth}
+		p.hints.Size, p.hints.Files = chain+growth, c.files
+		if v.room.read(v.claim(p)); v.fits(p) != c.fits {
+			t.Errorf("%+v is misjudged", c)
 		}
 	}
 }

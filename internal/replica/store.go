@@ -182,14 +182,21 @@ func (s *store) writeStanding() {
 // create gives l a file. Its checkpoint must be on disk already.
 func (s *store) create(l *log) *log {
 	s.generation++
-	l.name, l.size, l.sum, l.blanks = fmt.Sprintf("%slog.%d", s.prefix, s.generation), 0, 0, blanks{}
+	name, done := fmt.Sprintf("%slog.%d", s.prefix, s.generation), false
+	defer func() {
+		if _, journalled := s.disk.(*journal); !done && !journalled {
+			_ = s.disk.Remove(name) // nobody has heard of it, and it may have taken the last of the room
+		}
+	}()
+	l.size, l.sum, l.blanks = 0, 0, blanks{}
 	var err error
-	l.file, err = s.disk.Open(l.name)
+	l.file, err = s.disk.Open(name)
 	must(err)
 	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.chip, base: l.base, entries: l.since(l.base.index)})
 	if s.syncs() {
 		must(s.disk.Sync())
 	}
+	l.name, done = name, true
 	return l
 }
 
@@ -230,6 +237,18 @@ func (s *store) merge() {
 	must(s.old.file.Close())
 	s.old = nil
 	s.sweep()
+}
+
+// shed is the last use of a store. It removes all that the next process would have no use for, which that could do only once it had
+// found room to write its log again. A learner has acknowledged nothing that counts, so what it has beside a further log goes too.
+func (s *store) shed(learner bool) (err error) {
+	defer catchDisk(&err)
+	if learner && s.old != nil && !s.log.last().after(s.old.last()) {
+		s.log, s.old = s.old, nil
+	}
+	s.growing = 0
+	s.sweep()
+	return nil
 }
 
 // trust notes that the log is known to have all that the seat has acknowledged. The standing is yet to be written.

@@ -180,6 +180,26 @@ func TestTheRoomOfAWipedKeeperIsKeptForIt(t *testing.T) {
 	c.unharmed()
 }
 
+// It could not start again with two chains, and would remove one only after it had started.
+func TestAnInstanceThatFailsAsItCatchesUpKeepsOneChain(t *testing.T) {
+	t.Parallel()
+	const size = 2 * mib
+	c := beginCramped(t, sim.Options{Capacity: 64 * mib})
+	c.grow(size, 0)
+	c.Kill(0)
+	c.stream(0, mib)
+	c.Restart(0)
+	c.must(c.RunUntil(func() bool { return c.DiskUse(0) > 2*size+crampedLog })) // it has the whole of both
+	c.SetFull(0, true)
+	c.must(c.RunUntil(func() bool { return c.Status(0).State == replica.Failed }))
+	if use := c.DiskUse(0); use > size*3/2 {
+		t.Errorf("it keeps %d bytes", use)
+	}
+	c.SetFull(0, false)
+	c.restart(0)
+	c.unharmed()
+}
+
 // No kill helps this machine, as none helps one whose memory is all files.
 func TestALogThatCannotBeCutSlowsDown(t *testing.T) {
 	t.Parallel()
