@@ -1,9 +1,11 @@
 package test
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -197,4 +199,42 @@ func TestManySmallFilesCannotTakeTheDisksInodes(t *testing.T) {
 	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
 	cmd.Dir = dir
 	expect(t, "the output", run(t, cmd), "1\n500\n")
+}
+
+// No kill gives back what these take.
+func TestWhatOutlivesProcessesCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	small := func(t *testing.T) *rig.Chip {
+		t.Parallel()
+		chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+		t.Cleanup(func() { must(0, chip.Down())(t) })
+		const smallDisk = "mkdir instances; mount -t tmpfs -o size=100m none instances"
+		run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "2g"))
+		return chip
+	}
+	// stream needs the kernel's log to be cut, and so a checkpoint of all that it has.
+	stream := func(t *testing.T, chip *rig.Chip) {
+		before := status(t, chip)
+		cmd := on(t, chip, "exec", "--via", "0", "cat")
+		cmd.Stdin, cmd.Stdout = bytes.NewReader(make([]byte, 40<<20)), io.Discard
+		must(0, cmd.Run())(t)
+		unharmed(t, chip, before)
+	}
+	for _, kind := range []string{"links", "attributes"} {
+		t.Run(kind, func(t *testing.T) {
+			chip := small(t)
+			run(t, on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/long_links.c"), kind))
+			stream(t, chip)
+		})
+	}
+	t.Run("output", func(t *testing.T) {
+		chip := small(t)
+		id := detach(t, chip, "--via", "0", compile(t, crossCompiler, "testdata/loud.c"))
+		awaitJob(t, chip, "blocked")
+		stream(t, chip)
+		if out := must(on(t, chip, "attach", id).Output())(t); len(out) != 60<<20 {
+			t.Errorf("%d bytes have come", len(out))
+		}
+	})
 }

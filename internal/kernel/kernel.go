@@ -112,8 +112,8 @@ func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
 func (k *Kernel) Hints() machine.Hints {
 	h := k.sched.Hints()
 	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
-	h.Size, h.Spare = int64(k.memory.Charged()), k.node.Core.Spare()
-	h.Files, h.Lasting = int64(k.memory.FileBytes()), k.memory.NewInFiles()
+	h.Size, h.Spare = int64(k.memory.Charged())+k.memory.Kept(), k.node.Core.Spare()
+	h.Files, h.Lasting = int64(k.memory.FileBytes())+k.memory.Kept(), k.memory.NewInFiles()
 	h.Crowded = k.memory.Crowded()
 	return h
 }

@@ -183,6 +183,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 		}
 		if in.xattrs != nil {
 			caps.Unreserve(n, in.xattrs.bytes)
+			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
 		s.inodes.Delete(name)
 	}

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // The requests that change one name, at its shard.
@@ -58,8 +59,13 @@ func (r *addName) step(t *node.Task) (added, error) {
 	if c.slot.entry.exists() {
 		return added{Old: c.slot.entry}, nil
 	}
-	if c.class == nil && part.Of(t.Node).names >= capacity(t.Node) {
-		return added{}, abi.ENOSPC
+	if c.class == nil {
+		if part.Of(t.Node).names >= capacity(t.Node) {
+			return added{}, abi.ENOSPC
+		}
+		if err := vm.Of(t.Node).AwaitKeep(t, uint64(r.Entry.weight())*weightOnDisk); err != nil {
+			return added{}, err
+		}
 	}
 	if err := c.prepare(t, true); err != nil {
 		return added{}, err

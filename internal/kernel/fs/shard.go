@@ -10,6 +10,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // A shard orders the changes to a directory's names, or to its share of them if it is spread.
@@ -191,10 +192,14 @@ func (sh *shard) put(n *node.Node, sl *slot, e Entry) {
 // weight is the room that an entry takes with its name, in units of somewhat less than 2 KiB.
 func (e Entry) weight() int { return count(e.exists()) + len(e.Target)/1024 }
 
+// weightOnDisk is about the most that such a unit takes of a checkpoint.
+const weightOnDisk = 1 << 10
+
 func (sh *shard) weigh(n *node.Node, more int) {
 	if sh.phase != removed {
 		sh.weight += more
 		part.Of(n).names += more
+		vm.Of(n).Keep(int64(more) * weightOnDisk)
 	}
 }
 

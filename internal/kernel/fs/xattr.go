@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
 // Extended attributes are kept with the inode, and are not granted. Attributes.Extended is, so that asking a file which has
@@ -106,9 +107,15 @@ func (e SetXattr) apply(t *node.Task, in *inode) (any, error) {
 	for _, x := range next.list {
 		next.bytes += x.cost()
 	}
+	if next.bytes > old && next.bytes <= mostXattrBytes {
+		if err := vm.Of(t.Node).AwaitKeep(t, uint64(next.bytes-old)); err != nil {
+			return nil, err
+		}
+	}
 	if next.bytes > mostXattrBytes || !caps.Reserve(t.Node, next.bytes-old) {
 		return nil, abi.ENOSPC
 	}
+	vm.Of(t.Node).Keep(int64(next.bytes - old))
 	in.xattrs, in.Extended = &next, len(next.list) > 0
 	in.changed(t.Node)
 	return nil, nil

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
 
@@ -150,9 +151,16 @@ func (out *output) orphan() {
 
 // room is how much may be written now. If that is less than wanted, the task is woken when another job leaves more.
 func (out *output) room(t *node.Task, wanted int) int {
+	if out.transcript.reader == nil && vm.Of(t.Node).KeptMuch() {
+		_ = t.WakeAt(t.Node.Now() + node.Millisecond)
+		return 0
+	}
 	room := out.transcript.room(t.Node, out.which)
 	if room < wanted && out.transcript.reader == nil {
 		_ = part.Of(t.Node).outputFreed.Wait(t)
+		if vm.Of(t.Node).DiskIsShort() { // only a later window tells that it has room again
+			_ = t.WakeAt(t.Node.Now() + node.Second)
+		}
 	}
 	return room
 }

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 )
 
@@ -112,6 +113,9 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 
 // limit is the size that the transcript may grow to.
 func (tr *transcript) limit(n *node.Node) int64 {
+	if vm.Of(n).DiskIsShort() {
+		return message.LeastOutput
+	}
 	others := part.Of(n).output - tr.size
 	return min(max(int64(n.Self().Memory/8)-others, message.LeastOutput), message.MostOutput)
 }
@@ -159,6 +163,7 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
 func (tr *transcript) grow(n *node.Node, size int) {
 	tr.size += int64(size)
 	part.Of(n).output += int64(size)
+	vm.Of(n).Keep(int64(size))
 }
 
 // send gives the reader all that it has credit for, oldest first.
@@ -226,8 +231,7 @@ func (tr *transcript) trim(n *node.Node, grown message.Stream) {
 
 // release gives the transcript's room to other jobs.
 func (tr *transcript) release(n *node.Node) {
-	s := part.Of(n)
-	s.output -= tr.size
+	tr.grow(n, -int(tr.size))
 	*tr = *newTranscript(false)
-	s.outputFreed.WakeAll()
+	part.Of(n).outputFreed.WakeAll()
 }

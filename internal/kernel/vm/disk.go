@@ -16,18 +16,47 @@ const diskRetry = 20 * node.Millisecond
 func (m *Memory) NoteDisk(disk machine.Disk) {
 	if m.disk == machine.DiskHasRoom && disk != machine.DiskHasRoom {
 		m.DropCopies()
-		m.mostOnDisk = m.FileBytes()
+		m.mostOnDisk = m.onDisk()
 	}
-	m.disk = disk
+	m.disk, m.keptBefore = disk, m.kept
 }
+
+// Keep notes that another package holds so many more bytes, or fewer, which no kill would give back: names, attributes, or a job's output.
+// Whoever adds to them asks AwaitKeep or DiskIsShort first.
+func (m *Memory) Keep(bytes int64) {
+	m.kept, m.newKept = m.kept+bytes, max(0, m.newKept+bytes)
+}
+
+// Kept is the sum of those.
+func (m *Memory) Kept() int64 { return m.kept }
+
+// KeptMuch reports that no more should be kept until another window has told of the disk. One is long enough to fill a small one.
+func (m *Memory) KeptMuch() bool {
+	const most = 1 << 20
+	return m.kept-m.keptBefore >= most
+}
+
+func (m *Memory) onDisk() uint64 { return m.FileBytes() + uint64(m.kept) }
+
+// DiskIsShort reports that writes wait for room there, or are refused.
+func (m *Memory) DiskIsShort() bool { return m.disk != machine.DiskHasRoom }
 
 // DiskIsFull reports that writes are being refused for want of it.
 func (m *Memory) DiskIsFull() bool { return m.disk >= machine.DiskIsFull }
 
+// AwaitKeep is awaitDisk for what is to be kept. Little by little, no window could add much.
+func (m *Memory) AwaitKeep(t *node.Task, bytes uint64) error {
+	const little = 1 << 10
+	if bytes > little && m.KeptMuch() {
+		return t.WakeAt(m.node.Now() + node.Millisecond)
+	}
+	return m.awaitDisk(t, bytes)
+}
+
 // awaitDisk returns nil if files may take so many more bytes of the disk, or ErrWait, or ENOSPC.
 func (m *Memory) awaitDisk(t *node.Task, bytes uint64) error {
 	switch {
-	case m.disk == machine.DiskHasRoom || m.FileBytes()+bytes <= m.mostOnDisk:
+	case m.disk == machine.DiskHasRoom || m.onDisk()+bytes <= m.mostOnDisk:
 		return nil
 	case m.DiskIsFull():
 		return abi.ENOSPC

@@ -149,11 +149,11 @@ func (m *Memory) dirty(f *frame) {
 	}
 }
 
-// Unsaved is how many bytes of frames have changed since the last checkpoint.
-func (m *Memory) Unsaved() int64 { return int64(m.unsaved) * PageSize }
+// Unsaved is how many bytes of frames have changed since the last checkpoint, with what has been newly kept.
+func (m *Memory) Unsaved() int64 { return int64(m.unsaved)*PageSize + m.newKept }
 
-// NewInFiles is how many of those are pages of files that no checkpoint has had.
-func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles) * PageSize }
+// NewInFiles is how many of those count as files, and have been in no checkpoint.
+func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles)*PageSize + m.newKept }
 
 // Saving is the codec's context while a kernel is saved. Frames go to its Saver as blocks.
 type Saving struct {
@@ -168,7 +168,7 @@ func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
-	s.memory.unsaved, s.memory.newInFiles, s.memory.lastKey = 0, 0, s.LastKey
+	s.memory.unsaved, s.memory.newInFiles, s.memory.newKept, s.memory.lastKey = 0, 0, 0, s.LastKey
 	s.memory.node.Core.ProtectAll()
 }
 

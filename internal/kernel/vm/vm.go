@@ -30,6 +30,9 @@ type Memory struct {
 	// disk is what this window says, and mostOnDisk what files may take unless that has room: see disk.go.
 	disk       machine.Disk
 	mostOnDisk uint64
+	// kept is the bytes that other packages hold, that outlive every process and so count as files on the disk.
+	// It was keptBefore when this window began.
+	kept, keptBefore int64
 	// records is the bytes of the address spaces' own tables. A guest can make those large with no frames.
 	records uint64
 	// expected is the bytes that are kept for processes on their way here.
@@ -50,6 +53,7 @@ type Memory struct {
 	viewers    map[ObjectID][]*Space `codec:"-"`
 	unsaved    int                   `codec:"-"` // frames changed since the last checkpoint
 	newInFiles int                   `codec:"-"` // those of them that are new, and belong to files
+	newKept    int64                 `codec:"-"` // by how much kept has grown since
 	lastKey    uint64                `codec:"-"`
 	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).
 	archive  machine.Archive `codec:"-"`

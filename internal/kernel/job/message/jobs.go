@@ -13,7 +13,7 @@ func init() { codec.Register(Attach{}, Attached{}, Collected{}, Kill{}, Killed{}
 const (
 	// MostOutput is how much of stdout and stderr together is kept for one job.
 	MostOutput = 64 << 20
-	// LeastOutput is how much it may have once the output of all jobs takes an eighth of the kernel's memory.
+	// LeastOutput is how much it may have once the output of all jobs takes an eighth of the kernel's memory, or the disk is short.
 	LeastOutput = Window
 	// MostFinished is how many jobs may wait on one kernel to be collected.
 	MostFinished = 256
