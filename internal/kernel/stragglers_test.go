@@ -202,3 +202,24 @@ func TestAJobThatIsStoppedMayRemoveWhatIsHalfMade(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultTakesNothingOfTheTimeToCleanUp(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/stragglers.c")
+	for _, how := range []string{"making", "making apart"} {
+		t.Run(how, func(t *testing.T) {
+			job := message.Start{Args: []string{how}, CopyBack: true, Timeout: int64(2 * time.Second)}
+			eachSeed(t, 2, func(seed uint64) error {
+				e, err := straggle(guest, seed, job, func(chip *sim.Chip, _ *sim.Client, m any) {
+					if _, ok := m.(message.Attached); ok {
+						chip.After(1900*time.Millisecond, func() { chip.Pause(2) })
+					}
+				})
+				if err == nil && (e.files != "" || e.status == 0) {
+					return fmt.Errorf("the job gave %+v", e)
+				}
+				return err
+			})
+		})
+	}
+}

@@ -15,7 +15,8 @@ func init() {
 	codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil), (*warnGroup)(nil), (*killing)(nil))
 }
 
-// stopGrace is how long a job has between SIGTERM and SIGKILL.
+// stopGrace is how long a job has between SIGTERM and SIGKILL. Like the patience of linger.go, it is spent only between
+// two censuses, and so not while one of the job's kernels does not run: a make there could not remove what is half made.
 const stopGrace = node.Second
 
 // signalling delivers a client's signal.
@@ -73,9 +74,8 @@ func (s *signalling) ending() abi.Signal {
 // stop ends every process of a job, whatever group or session it has gone to.
 type stop struct {
 	job      *job
-	deadline int64
+	grace    int64 // what is left of it
 	warned   bool
-	obeyed   bool // none is left to kill
 	kill     proc.Tally
 	finished bool
 }
@@ -83,7 +83,7 @@ type stop struct {
 // stop does nothing to a job that has ended: what that left running was meant to stay.
 func (j *job) stop(n *node.Node, grace int64) {
 	if j.stopping == nil && j.stage <= draining {
-		j.stopping = &stop{job: j, deadline: n.Now() + grace}
+		j.stopping = &stop{job: j, grace: grace}
 		n.Spawn(j.stopping)
 		if j.stage == draining {
 			j.cutShort(abi.SIGKILL)
@@ -137,14 +137,12 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 	}
 	if j.root != nil && !s.kill.Kill {
 		// The first process may be a shell that dies at once, while a make below it has yet to remove what is half made.
-		if !s.obeyed && t.Node.Now() < s.deadline {
-			// The warning has a task of its own, so a member that is cut off does not spare the others.
+		if s.grace > 0 {
 			if !s.warned {
 				t.Node.Spawn(&warning{stop: s})
 				s.warned = true
 			}
-			_ = j.changed.Wait(t)
-			return nil, t.WakeAt(s.deadline)
+			return nil, j.changed.Wait(t)
 		}
 		s.kill = proc.Tally{Job: j.root.Job, Kill: true}
 	}
@@ -169,20 +167,20 @@ type warning struct {
 func (w *warning) Serve(t *node.Task) (any, error) {
 	j := w.stop.job
 	w.warn(t.Node, j.root.PID)
-	for !w.stop.kill.Kill || w.lookout.census != nil {
+	for w.stop.grace > 0 {
 		now, before, err := w.lookout.look(t, j, false)
 		if err != nil {
 			return nil, err
 		}
 		w.warn(t.Node, now.Groups...)
 		if now.Threads > 0 || now.Travelling() {
+			w.stop.grace -= w.lookout.pause
 			w.lookout.rest(t.Node)
 		} else if now.Presence == before {
-			w.stop.obeyed = true
-			j.changed.WakeAll()
-			break
+			w.stop.grace = 0
 		}
 	}
+	j.changed.WakeAll()
 	return nil, nil
 }
 
