@@ -586,6 +586,31 @@ CHIP_CASE(revoke_wakes_an_open_through_a_directory) {
     EXITS(writer, 0);
 }
 
+CHIP_CASE(revoke_wakes_an_open_that_has_gone_on_through_another_directory) {
+    OK(mkfifo("fifo", 0600));
+    int roots[2], derived[2];
+    for (int i = 0; i < 2; i++) on_cpu(i), roots[i] = OK(open(".", O_RDONLY)), derived[i] = OK(cap_derive(roots[i], cap_rights(roots[i])));
+    sprintf(bytes, "/proc/self/fd/%d/fifo", derived[1]);
+    OK(symlink(bytes, "link"));
+    pid_t reader = CHILD(2, CHECK_ERR(openat(derived[0], "link", O_RDONLY), EKEYREVOKED));
+    sleep_ms(500);
+    OK(cap_revoke(roots[0]));
+    CHECK_ERR(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
+    EXITS(reader, 0);
+}
+
+static void take_signal(int signal) { (void)signal; }
+
+CASE(a_signal_does_not_cost_a_sleeper_the_futex_of_an_owner_that_has_ended) {
+    atomic_uint *word = shared_memory(PAGE);
+    signal(SIGCHLD, take_signal);
+    pid_t owner = CHILD(1, *word = gettid(); AWAIT(*word & FUTEX_WAITERS));
+    AWAIT(*word);
+    CHECK_EQ(syscall(SYS_futex, word, FUTEX_LOCK_PI, 0, NULL), 0);
+    CHECK_EQ(*word & ~FUTEX_WAITERS, gettid() | FUTEX_OWNER_DIED);
+    EXITS(owner, 0);
+}
+
 HELPER(stay) { return pause(); }
 
 CASE(an_owned_futex_is_given_up_at_exec) {

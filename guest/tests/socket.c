@@ -871,3 +871,54 @@ CASE(only_one_listens_of_those_that_reuse_an_address) {
     OK(dial(SOCK_STREAM, at));
     OK(accept(fds[0], NULL, NULL));
 }
+
+static const struct sockaddr nobody = {AF_UNSPEC};
+
+CASE(tcp_is_dissolved_and_connects_anew) {
+    int server = listener(SOCK_STREAM, loopback(AF_INET, 0));
+    struct address at = name_of(server);
+    on_cpu(1);
+    int fd = OK(dial(SOCK_STREAM, at)), first = OK(accept(server, NULL, NULL));
+    CHECK_EQ(write(first, "old", 3), 3);
+    await(fd, POLLIN, -1);
+    OK(connect(fd, &nobody, sizeof nobody));
+    CHECK_ERR(read(first, buffer, 9), ECONNRESET);
+    CHECK_ERR(read(fd, buffer, 9), ECONNRESET);
+    CHECK_ERR(read(fd, buffer, 9), ENOTCONN);
+    OK(connect(fd, &at.any, at.size));
+    close(first);
+    CHECK_EQ(write(OK(accept(server, NULL, NULL)), "n", 1), 1);
+    CHECK_EQ(read(fd, buffer, 9), 1);
+    OK(connect(server, &nobody, sizeof nobody));
+    CHECK_ERR(accept(server, NULL, NULL), EINVAL);
+}
+
+CASE(udp_that_is_dissolved_gives_up_a_port_that_it_did_not_name) {
+    int fd = OK(dial(SOCK_DGRAM, name_of(bound(SOCK_DGRAM, loopback(AF_INET, 0)))));
+    OK(connect(fd, &nobody, sizeof nobody));
+    CHECK_EQ(name_of(fd).in.sin_port, 0);
+    struct address any = loopback(AF_INET, 0);
+    OK(bind(fd, &any.any, any.size));
+}
+
+CASE(a_port_is_reused_once_its_listener_is_shut) {
+    int server = bound(SOCK_STREAM, loopback(AF_INET, 0)), heir = OK(socket(AF_INET, SOCK_STREAM, 0)), late = OK(socket(AF_INET, SOCK_STREAM, 0));
+    struct address at = name_of(server);
+    on_cpu(1);
+    for (int i = 0; i < 3; i++) OK(setsockopt((int[]){server, heir, late}[i], SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int)));
+    OK(bind(heir, &at.any, at.size));
+    OK(listen(server, 1));
+    CHECK_ERR(listen(heir, 1), EADDRINUSE);
+    OK(shutdown(server, SHUT_RDWR));
+    OK(bind(late, &at.any, at.size));
+    OK(listen(heir, 1));
+}
+
+/* How much Linux takes depends on the host's settings. */
+CHIP_CASE(tcp_takes_a_large_write_that_nobody_reads) {
+    tcp_pair();
+    CHECK_EQ(write(pair[0], buffer, sizeof buffer), sizeof buffer);
+    CHECK_EQ(recv(pair[1], buffer, sizeof buffer, MSG_WAITALL), sizeof buffer);
+    OK(setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &(int){200000}, sizeof(int)));
+    CHECK_EQ(send(pair[0], buffer, 400000, MSG_DONTWAIT), 400000);
+}

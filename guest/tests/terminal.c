@@ -226,6 +226,36 @@ CASE(a_process_that_gives_its_terminal_up_has_no_job_control) {
     EXITS(CHILD(2, take_over(); EXITS(CHILD(3, OK(ioctl(slave, TIOCNOTTY)); CHECK_ERR(tcgetpgrp(slave), ENOTTY)), 0)), 0);
 }
 
+CASE(a_terminal_that_is_retaken_is_the_leaders_alone) {
+    int go[2];
+    open_terminal();
+    EXITS(CHILD(2, {
+        take_over();
+        signal(SIGHUP, SIG_IGN);
+        OK(pipe(go));
+        pid_t member = CHILD(3, OK(read(go[0], buffer, 1)); CHECK_ERR(open("/dev/tty", O_RDWR), ENXIO); CHECK_ERR(tcgetpgrp(slave), ENOTTY));
+        OK(ioctl(slave, TIOCNOTTY));
+        OK(ioctl(slave, TIOCSCTTY, 0));
+        CHECK_EQ(tcgetpgrp(slave), getpid());
+        OK(write(go[1], "x", 1));
+        EXITS(member, 0);
+    }), 0);
+}
+
+CASE(a_leader_that_was_hung_up_takes_another_terminal) {
+    EXITS(CHILD(2, {
+        OK(setsid());
+        signal(SIGHUP, SIG_IGN);
+        for (int i = 0; i < 4; i++) {
+            open_terminal();
+            on_cpu(i);
+            OK(i % 2 ? ioctl(slave, TIOCSCTTY, 0) : open(name, O_RDWR));
+            CHECK_EQ(tcgetpgrp(OK(open("/dev/tty", O_RDWR))), getpid());
+            close(master);
+        }
+    }), 0);
+}
+
 CASE(a_child_that_has_ended_can_be_given_a_group) {
     pid_t first = CHILD(1, {}), second = CHILD(2, for (;;) pause());
     OK(waitid(P_PID, first, &(siginfo_t){0}, WEXITED | WNOWAIT));

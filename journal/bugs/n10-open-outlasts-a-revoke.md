@@ -4,8 +4,10 @@
 
 **Cause.** The walk used the capability only to learn which directory it opens. The wait was elsewhere, where no revoke looks.
 
-**Fix.** A walk remembers the last derived capability that it has gone by, as a `dirfd` or in `/proc/PID/fd`. Both waits are then made from inside an operation on that capability (`Cap.Revocably`), so a revoke interrupts them, and returns only when they have ended. `exec` and `truncate` wait for leases in the same way.
+**Fix.** A walk remembers each derived capability that it has gone by, as a `dirfd` or in `/proc/PID/fd`. Both waits are then made from inside an operation on each of those (`Cap.Revocably`), so a revoke interrupts them, and returns only when they have ended. `exec` and `truncate` wait for leases in the same way.
 
-**Test.** `revoke_wakes_an_open_through_a_directory`, in guest/tests/answers.c, which `TestEachCase` simulates.
+At first it remembered only the last, so a link into another derived directory hid the wait from a revoke of the first (**found by** a second tester).
 
-**Cost.** One more round trip for such an open, on derived capabilities only. A new kind of message.
+**Test.** `revoke_wakes_an_open_through_a_directory` and `revoke_wakes_an_open_that_has_gone_on_through_another_directory`, in guest/tests/answers.c, which `TestEachCase` simulates.
+
+**Cost.** One more round trip for each derived capability on the way of such an open. A new kind of message.

@@ -96,12 +96,9 @@ func (a attendGuard) Serve(t *node.Task) (any, error) {
 	return nil, g.attendant.Wait(t)
 }
 
-// Revocably is for a call that has used c, which may be the zero Cap, and goes on to wait in one request. It returns what to
+// Revocably is for a call that has used c, which is derived, and goes on to wait in one request. It returns what to
 // ask and where, so that a revoke of c interrupts the request and waits for it.
 func (c Cap) Revocably(to node.ID, request node.Request) (node.ID, node.Request) {
-	if !c.Derived {
-		return to, request
-	}
 	return c.Home, c.Request(&onBehalf{to: to, request: request})
 }
 

@@ -165,7 +165,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
-		to, open := p.through().Revocably(p.found.Inode.Home, OpenFIFO(special))
+		to, open := p.revocably(p.found.Inode.Home, OpenFIFO(special))
 		return node.Do[caps.Ticket](t, &m.second, to, open)
 	case p.found.Type != abi.S_IFCHR:
 	case a.Device == zerosDevice:

@@ -88,6 +88,14 @@ func TestATableOfMounts(t *testing.T) {
 				t.Errorf("got %v, want %v", err, want)
 			}
 		}
+		for want, a := range map[error]action{
+			nil: c.path("a/b").renaming(c.path("a/b"), 0), abi.EBUSY: c.path("a/b").renaming(c.path("free"), 0),
+			abi.ENOENT: c.path("missing").renaming(c.path("a/b"), 0), abi.EEXIST: c.path("a/b").renaming(c.path("a"), abi.RENAME_NOREPLACE),
+		} {
+			if _, err := c.try(2, a); err != want {
+				t.Errorf("a rename of a mount point gave %v, want %v", err, want)
+			}
+		}
 		c.must(1, c.path("a").renaming(c.path("moved"), 0))
 		c.must(2, c.path("moved/b/d/new").writing(0, "text"))
 		c.checkReleased()

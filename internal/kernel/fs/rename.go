@@ -58,7 +58,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	case !p.dir.Volume.writable():
 		return abi.EROFS
 	case p.caller.Mounts.covers(p.dir, p.name), p.caller.Mounts.covers(to.dir, to.name):
-		return abi.EBUSY
+		return p.renameMountPoint(t, to, flags)
 	case p.tooLong() || to.tooLong():
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 		if err == nil && old.Type == 0 {
@@ -94,6 +94,29 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	}
 	p.progress().renamed = new(done)
 	return p.finishRename(t)
+}
+
+// renameMountPoint is a rename in which either name has something mounted on it, so that nothing can change.
+func (p *Path) renameMountPoint(t *node.Task, to *Path, flags uint32) error {
+	moved, err := p.lookAtLast(t)
+	if err != nil {
+		return err
+	}
+	old, err := to.lookAtLast(t)
+	exchange := flags&abi.RENAME_EXCHANGE != 0
+	switch {
+	case err != nil:
+		return err
+	case moved.Type == 0, old.Type == 0 && exchange:
+		return abi.ENOENT
+	case old.Type != 0 && flags&abi.RENAME_NOREPLACE != 0:
+		return abi.EEXIST
+	case p.dir == to.dir && p.name == to.name:
+		return nil
+	case old.Type == 0 || exchange:
+		return abi.EBUSY
+	}
+	return cmp.Or[error](mayReplace(Entry{Type: old.Type}, moved.Type == abi.S_IFDIR), abi.EBUSY)
 }
 
 // renamed has the files that a rename has given another name, and the one that it has left with one less.

@@ -70,11 +70,11 @@ type progress struct {
 	open        opened // where a link of /proc leads
 	namer       Namer
 	backoff     backoff
-	seen        *place   // see NameTurn.Forgo
-	through     caps.Cap // the last derived capability that the walk has gone by
-	followed    bool     // open is set
-	opensAtHome bool     // the file has turned out to be a program
-	holdsMoves  bool     // the rename has met errMoves
+	seen        *place     // see NameTurn.Forgo
+	through     []caps.Cap // the derived capabilities that the walk has gone by
+	followed    bool       // open is set
+	opensAtHome bool       // the file has turned out to be a program
+	holdsMoves  bool       // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {
@@ -141,17 +141,19 @@ func (p *Path) start(t *node.Task) error {
 }
 
 func (p *Path) goBy(c caps.Cap) {
-	if c.Derived {
-		p.progress().through = c
+	if c.Derived && !slices.Contains(p.progress().through, c) {
+		p.more.through = append(p.more.through, c)
 	}
 }
 
-// through is the capability whose revoke must end a wait for the file, or the zero Cap.
-func (p *Path) through() caps.Cap {
-	if p.more == nil {
-		return caps.Cap{}
+// revocably wraps a request that waits for the file, so that a revoke of any capability on the way to it ends the wait.
+func (p *Path) revocably(to node.ID, request node.Request) (node.ID, node.Request) {
+	if p.more != nil {
+		for _, c := range p.more.through {
+			to, request = c.Revocably(to, request)
+		}
 	}
-	return p.more.through
+	return to, request
 }
 
 // enter goes on along a path that is not empty, from dir or from the root.

@@ -29,6 +29,13 @@ func Spare(n *node.Node) error {
 	return nil
 }
 
+// Plentiful reports whether so little is in Buffers that one may take more than its usual bound, and nobody be refused for that.
+func Plentiful(n *node.Node) bool {
+	const most = 16 << 20
+	limit, buffered := n.Self().MostBuffered(), part.Of(n).buffered
+	return buffered < most && (limit == 0 || buffered < limit/4)
+}
+
 // Buffered is the bytes in all Buffers.
 func Buffered(n *node.Node) uint64 { return part.Of(n).buffered }
 

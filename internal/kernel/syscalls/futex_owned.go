@@ -47,6 +47,9 @@ type futexLocking struct {
 	// holder has had the word, with FUTEX_WAITERS, at each look since that time.
 	holder proc.PID
 	since  int64
+	// ending is the outcome after a signal or the deadline, unless a last look finds that the owner has gone meanwhile.
+	// A later call could not take such a lock.
+	ending error
 }
 
 var lockingFutex = stateOf[futexLocking]()
@@ -69,11 +72,14 @@ func (s *futexLocking) lock(c *Call, op int) (err error) {
 			s.heir, err = node.Do[bool](c.Task, &c.Ask, 0, nil)
 			switch {
 			case err == abi.ERESTARTSYS:
-				return abi.ERESTARTNOINTR
-			case err == abi.ETIMEDOUT && !s.last:
-				s.owner, s.search = 0, node.Ask{}
-			case err != nil && err != vm.ErrOvertaken:
+				s.ending = abi.ERESTARTNOINTR
+			case err == abi.ETIMEDOUT && s.last:
+				s.ending = err
+			case err != nil && err != abi.ETIMEDOUT && err != vm.ErrOvertaken:
 				return err
+			}
+			if err == abi.ETIMEDOUT || s.ending != nil {
+				s.owner, s.search = 0, node.Ask{}
 			}
 			c.Ask = node.Ask{}
 		}
@@ -111,6 +117,8 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return true, nil
 	case owner == c.Thread.TID:
 		return false, abi.EDEADLK
+	case s.ending != nil && owner != s.holder:
+		return false, s.ending
 	case owner != s.owner:
 		s.owner, s.search = owner, node.Ask{}
 		_ = s.search.Do(c.Task, c.Node.ID, proc.MayOwn{TID: owner, Key: key, Since: s.since})
@@ -122,6 +130,8 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 		return false, absent
 	case try:
 		return false, abi.EAGAIN
+	case s.ending != nil:
+		return false, s.ending
 	}
 	binary.LittleEndian.PutUint32(word, value|abi.FUTEX_WAITERS)
 	s.holder, s.since = owner, cmp.Or(s.since, c.Node.Now())

@@ -246,7 +246,7 @@ func sysSetsockopt(c *Call) (uint64, error) {
 	if c.Int(4) < 0 {
 		return 0, abi.EINVAL
 	}
-	op := socket.SetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Value: make([]byte, min(c.Int(4), longestOption))}
+	op := &socket.SetOption{Option: socket.Option{Level: c.Int(1), Name: c.Int(2)}, Value: make([]byte, min(c.Int(4), longestOption))}
 	if !c.Ask.Begun() {
 		if err := c.Mem.Read(c.Args[3], op.Value); err != nil {
 			return 0, err

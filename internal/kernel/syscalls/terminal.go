@@ -35,10 +35,7 @@ func (c *Call) jobControl() (caps.Caller, error) {
 	if err != nil {
 		return caps.Caller{}, err
 	}
-	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session, Credentials: c.Thread.Credentials}
-	if a.Terminal == (node.Name{}) && a.Session != caller.PID { // its session may have one, but it has no part in that
-		caller.Session = 0
-	}
+	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session, Terminal: a.Terminal, Credentials: c.Thread.Credentials}
 	for _, signal := range [...]abi.Signal{abi.SIGTTIN, abi.SIGTTOU} {
 		if c.Thread.Mask.Has(signal) || a.Action(signal).Handler == abi.SIG_IGN {
 			caller.Deaf |= signal.Set()
@@ -57,6 +54,33 @@ func (s setTerminal) Apply(a *proc.Attributes) (uint64, error) {
 
 var secondAsk = stateOf[node.Ask]()
 
+// A takeover is what a leader must do about its last terminal in order to take one.
+type takeover struct {
+	last                node.Name
+	kept, forget, adopt node.Ask
+}
+
+var takingOver = stateOf[takeover]()
+
+// barred reports whether the leader still has that terminal.
+func (o *takeover) barred(t *node.Task, last node.Name) (bool, error) {
+	if !o.kept.Begun() {
+		o.last = last
+	}
+	if o.last == (node.Name{}) {
+		return false, nil
+	}
+	return node.Do[bool](t, &o.kept, o.last.Home, terminal.Kept{Terminal: o.last})
+}
+
+// finish follows the taking of a terminal.
+func (o *takeover) finish(t *node.Task, taken node.Name) error {
+	if o.last == (node.Name{}) || o.last == taken {
+		return nil
+	}
+	return o.forget.Do(t, o.last.Home, terminal.Forget{Terminal: o.last})
+}
+
 func ioctlTerminal(c *Call) (uint64, error) {
 	op := &terminal.Control{Command: uint32(c.Args[1])}
 	if !c.Ask.Begun() {
@@ -69,7 +93,10 @@ func ioctlTerminal(c *Call) (uint64, error) {
 	case err != nil:
 		return 0, err
 	case op.Command == abi.TIOCSCTTY:
-		return c.Edit(secondAsk(c), setTerminal{reply.Terminal})
+		if err := takingOver(c).finish(c.Task, reply.Terminal); err != nil {
+			return 0, err
+		}
+		return c.Edit(&takingOver(c).adopt, setTerminal{reply.Terminal})
 	case op.Command == abi.TIOCNOTTY:
 		return c.Edit(secondAsk(c), setTerminal{})
 	}
@@ -77,14 +104,13 @@ func ioctlTerminal(c *Call) (uint64, error) {
 	return 0, nil
 }
 
-func loadTerminalControl(c *Call, op *terminal.Control) error {
-	a, err := c.Attributes()
-	if err != nil {
+func loadTerminalControl(c *Call, op *terminal.Control) (err error) {
+	if op.Caller, err = c.jobControl(); err != nil {
 		return err
 	}
-	op.Caller, _ = c.jobControl()
-	op.HasTerminal = a.Terminal != node.Name{}
 	switch op.Command {
+	case abi.TIOCSCTTY:
+		op.HasTerminal, err = takingOver(c).barred(c.Task, op.Caller.Terminal)
 	case abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2: // the speeds mean nothing
 		op.Command -= abi.TCSETS2 - abi.TCSETS
 		fallthrough
@@ -101,7 +127,7 @@ func loadTerminalControl(c *Call, op *terminal.Control) error {
 		return loadForeground(c, op)
 	}
 	op.Number = int32(c.Args[2])
-	return nil
+	return err
 }
 
 // loadForeground finds the session of the group that is named. As on Linux, a process may stand for the group that it is yet to lead.
@@ -126,7 +152,8 @@ func ioctlOpenPeer(c *Call) (uint64, error) {
 // openTerminal opens /dev/ptmx, /dev/tty or /dev/pts/N. Its answer is a caps.Ticket.
 type openTerminal struct {
 	fs.Special
-	describe, open, adopt node.Ask
+	describe, open node.Ask
+	takeover       takeover
 }
 
 func (o *openTerminal) Serve(t *node.Task) (any, error) {
@@ -140,7 +167,13 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	a, none := opener.Attributes, node.Name{}
 	_, number := abi.SplitDevice(o.Stat.Rdev)
 	open := terminal.Open{Number: int(number), Flags: o.Flags, Session: a.Session}
-	open.Adopt = o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && a.Terminal == none
+	if o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && o.Stat.Rdev != fs.TTYDevice {
+		barred, err := o.takeover.barred(t, a.Terminal)
+		if err != nil {
+			return nil, err
+		}
+		open.Adopt = !barred
+	}
 	home := terminal.Home(t.Node, open.Number)
 	if o.Stat.Rdev == fs.TTYDevice {
 		if open.Name, home = a.Terminal, a.Terminal.Home; a.Terminal == none {
@@ -149,7 +182,10 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	}
 	opened, err := node.Do[terminal.Opened](t, &o.open, home, open)
 	if err == nil && opened.Adopted != none {
-		_, err = proc.Change(t, &o.adopt, o.PID, setTerminal{opened.Adopted})
+		if err := o.takeover.finish(t, opened.Adopted); err != nil {
+			return nil, err
+		}
+		_, err = proc.Change(t, &o.takeover.adopt, o.PID, setTerminal{opened.Adopted})
 	}
 	return opened.Ticket, err
 }

@@ -72,8 +72,8 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !s.bound || s.connected || s.connecting {
 		return nil, abi.EINVAL
 	}
-	if k := keyOf(s.own, s.kind); s.reuses && s.tcp() {
-		if err := op.claim.Do(t, k.home(t.Node), listenOnKey{k, s.name}); err != nil {
+	if s.reuses && s.tcp() {
+		if err := s.amend(t, &op.claim, true); err != nil {
 			return nil, err
 		}
 	}
@@ -94,6 +94,17 @@ func (s *socket) stopListening(n *node.Node, closing *caps.Closing) {
 	s.listening, s.arrivals = false, nil
 	s.inbox.taken++
 	s.activity.Changed()
+}
+
+// resign stops a listener that stays open.
+func (s *socket) resign(t *node.Task, amend *node.Ask) error {
+	closing := new(caps.Closing)
+	s.stopListening(t.Node, closing)
+	t.Node.Spawn(closing)
+	if s.reuses && s.tcp() {
+		return s.amend(t, amend, false)
+	}
+	return nil
 }
 
 // turnAway comes before the close of a server's end that nobody has accepted, so that its client sees no clean end.
@@ -127,9 +138,8 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.datagram() && op.To.Family == abi.AF_UNSPEC {
-		s.connected, s.peer = false, node.Name{}
-		return nil, nil
+	if op.To.Family == abi.AF_UNSPEC && (s.datagram() || s.tcp()) {
+		return nil, op.dissolve(t, s)
 	}
 	nonblocking := d.Flags&abi.O_NONBLOCK != 0
 	if op.following || !op.begun && s.unreported {
@@ -161,6 +171,48 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		s.unreported, err = true, abi.EINPROGRESS // it has completed, but programs expect to have to ask
 	}
 	return nil, err
+}
+
+// dissolve is a connect to AF_UNSPEC, which leaves the socket free to connect anew. It keeps only a port that it has named.
+func (op *Connect) dissolve(t *node.Task, s *socket) error {
+	switch {
+	case op.release.Begun():
+		return op.release.Do(t, 0, nil)
+	case s.connecting:
+		return s.abandon(t)
+	case s.listening:
+		return s.resign(t, &op.release)
+	case s.tcp() && s.connected:
+		if err := s.activity.AwaitSplice(t); err != nil {
+			return err
+		}
+		s.breakOff(t.Node)
+	}
+	s.connected, s.peer, s.unreported = false, node.Name{}, false
+	if s.bound && s.anyPort {
+		return s.unbind(t, &op.release)
+	}
+	return nil
+}
+
+// breakOff resets both ends of a TCP connection, and drops what this one has not read or sent.
+func (s *socket) breakOff(n *node.Node) {
+	if other := s.other(n); other != nil {
+		other.reset()
+		other.peer = node.Name{}
+	}
+	if !s.over() {
+		s.failure = abi.ECONNRESET
+	}
+	if s.cork != nil {
+		s.takeCork(n)
+	}
+	s.inbox.discard(n, &s.closing)
+	s.readShut, s.writeShut, s.gotEnd, s.wasReset = false, false, false, false
+	if !s.bound { // it was accepted, and the port is its listener's
+		s.own.port = 0
+	}
+	s.activity.Changed()
 }
 
 func (op *Connect) begin(s *socket) (err error) {

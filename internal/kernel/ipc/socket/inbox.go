@@ -14,6 +14,8 @@ const (
 	messageCost = 256
 	// maxQueued bounds the descriptors that wait in one kernel's inboxes.
 	maxQueued = 1 << 14
+	// grownBuffer is about what TCP's send buffer grows to on Linux's loopback.
+	grownBuffer = 2 << 20
 )
 
 // An inbox is what a socket has been sent. The lengths of its messages add up to that of its data.
@@ -49,12 +51,19 @@ func (s *socket) waiting() int {
 }
 
 // roomIn is how much more the socket may send to the other end. All that waits there for a unix connection counts against
-// the sender's SO_SNDBUF.
-func (s *socket) roomIn(other *socket) int {
-	if size := s.options.number(sendBuffer); size < bufferSize && s.unix() && !s.datagram() {
+// the sender's SO_SNDBUF. TCP has that buffer on top of the receiver's while memory is plentiful, and unless it has been set,
+// it is as large as Linux lets it grow.
+func (s *socket) roomIn(n *node.Node, other *socket) int {
+	switch size := s.options.number(sendBuffer); {
+	case size < bufferSize && s.unix() && !s.datagram():
 		return size - other.waiting()
+	case !s.tcp() || !ipc.Plentiful(n):
+		return other.room()
+	case s.options[sendBuffer] == nil:
+		return other.room() + grownBuffer
+	default:
+		return other.room() + size
 	}
-	return other.room()
 }
 
 // put adds a message to the socket's inbox.

@@ -13,7 +13,7 @@ import (
 )
 
 func init() {
-	codec.Register((*bindKey)(nil), key{}, unbindKey{}, listenOnKey{}, (*find)(nil), found{})
+	codec.Register((*bindKey)(nil), key{}, unbindKey{}, amendKey{}, (*find)(nil), found{})
 }
 
 // A key is a name that sockets can be bound to.
@@ -51,7 +51,7 @@ type binding struct {
 	reusePort    bool
 	owner        uint32 // only one user's sockets share a port that way
 	outgoing     bool   // it was made by connect, and takes no connections
-	listening    bool   // known only if it has reuseAddress
+	listening    bool   // known only if it has had reuseAddress
 }
 
 func (b binding) covers(a ip) bool {
@@ -109,24 +109,32 @@ func (c *bindKey) choosePort(n *node.Node) bool {
 	return false
 }
 
-// listenOnKey lets only one listen, of the TCP sockets that share a port by SO_REUSEADDR.
-type listenOnKey struct {
-	key    key
-	socket node.Name
+// amendKey tells a port's home what has changed about a socket since its bind. It lets only one listen, of the TCP sockets that
+// share a port by SO_REUSEADDR.
+type amendKey struct {
+	key                                key
+	socket                             node.Name
+	reuseAddress, reusePort, listening bool
 }
 
-func (r listenOnKey) Serve(t *node.Task) (any, error) {
+// amend waits until the home of the socket's port knows its options, and whether it is to listen.
+func (s *socket) amend(t *node.Task, ask *node.Ask, listening bool) error {
+	k := keyOf(s.own, s.kind)
+	return ask.Do(t, k.home(t.Node), amendKey{k, s.name, s.options.on(reuseAddress), s.options.on(reusePort), listening})
+}
+
+func (r amendKey) Serve(t *node.Task) (any, error) {
 	bindings := part.Of(t.Node).names[r.key]
 	own := slices.IndexFunc(bindings, func(b binding) bool { return b.socket == r.socket })
 	if own < 0 {
 		return nil, abi.EINVAL
 	}
-	for i, old := range bindings {
-		if i != own && old.listening && bindings[own].conflicts(old, r.key) {
-			return nil, abi.EADDRINUSE
-		}
+	b := &bindings[own]
+	b.reuseAddress, b.reusePort = b.reuseAddress || r.reuseAddress, b.reusePort || r.reusePort // on Linux too, a port stays reusable
+	if r.listening && !b.listening && slices.ContainsFunc(bindings, func(old binding) bool { return old.listening && b.conflicts(old, r.key) }) {
+		return nil, abi.EADDRINUSE
 	}
-	bindings[own].listening = true
+	b.listening = r.listening
 	return nil, nil
 }
 
@@ -266,7 +274,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 	}
 	k, err := node.Do[key](t, &b.ask, home, c)
 	if err == nil {
-		a.port = k.port
+		a.port, s.anyPort = k.port, c.anyPort
 		s.own, s.bound, s.outgoing, s.reuses = a, true, c.binding.outgoing, c.binding.reuseAddress
 	}
 	return err
@@ -282,13 +290,17 @@ func (b *binder) ensure(t *node.Task, s *socket) error {
 
 // giveUpPort frees the port that a failed connect was given. It takes no connections, so a listen needs another.
 func (s *socket) giveUpPort(t *node.Task, ask *node.Ask) error {
-	if !s.outgoing {
+	if !s.outgoing && !ask.Begun() {
 		return nil
 	}
+	return s.unbind(t, ask)
+}
+
+// unbind leaves the socket with no port at once, and waits until the port is free.
+func (s *socket) unbind(t *node.Task, ask *node.Ask) error {
 	k := keyOf(s.own, s.kind)
-	err := ask.Do(t, k.home(t.Node), unbindKey{k, s.name})
-	if err == nil {
-		s.own.port, s.bound, s.outgoing = 0, false, false
+	if !ask.Begun() {
+		s.own.port, s.bound, s.outgoing, s.reuses = 0, false, false, false
 	}
-	return err
+	return ask.Do(t, k.home(t.Node), unbindKey{k, s.name})
 }

@@ -12,7 +12,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(SetOption{}, GetOption{}) }
+func init() { codec.Register((*SetOption)(nil), GetOption{}) }
 
 // An Option is a level and a name, as setsockopt takes them.
 type Option struct{ Level, Name int }
@@ -117,10 +117,15 @@ func (s *socket) hasLevel(level int) error {
 type SetOption struct {
 	Option Option
 	Value  []byte
+
+	amend node.Ask
 }
 
 // Apply implements caps.Operation.
-func (op SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
+func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if op.amend.Begun() {
+		return nil, op.told(t)
+	}
 	s, err := of(d, 0)
 	if err == nil {
 		err = s.hasLevel(op.Option.Level)
@@ -164,7 +169,20 @@ func (op SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if op.Option == tcpCork && !s.options.on(tcpCork) || op.Option == noDelay && s.options.on(noDelay) {
 		s.uncork(t.Node)
 	}
+	if (op.Option == reuseAddress || op.Option == reusePort) && s.bound && !s.unix() && !s.netlink() {
+		s.reuses = s.reuses || s.options.on(reuseAddress)
+		_ = s.amend(t, &op.amend, s.listening)
+		return nil, op.told(t)
+	}
 	return nil, nil
+}
+
+// told waits for the port's home. The option is set whatever that says.
+func (op *SetOption) told(t *node.Task) error {
+	if op.amend.Do(t, 0, nil) == node.ErrWait {
+		return node.ErrWait
+	}
+	return nil
 }
 
 // GetOption is the Operation of getsockopt. Its answer is the value, a []byte.

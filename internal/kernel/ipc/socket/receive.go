@@ -134,7 +134,7 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 // MadeRoom wakes senders. Those of a connection wait on their own socket, and others on this one.
 func (s *socket) MadeRoom(n *node.Node) {
 	if other := s.other(n); other != nil {
-		if other.roomIn(s) > 0 {
+		if other.roomIn(n, s) > 0 {
 			other.async.noteRoom()
 		}
 		if s.tcp() {
@@ -151,7 +151,7 @@ func (s *socket) MadeRoom(n *node.Node) {
 // noteRoom is ipc.Activity.NoteRoom.
 func (s *socket) noteRoom(n *node.Node) {
 	if other := s.other(n); other != nil && s.tcp() {
-		s.activity.NoteRoom(s.roomIn(other) > 0)
+		s.activity.NoteRoom(s.roomIn(n, other) > 0)
 	}
 }
 

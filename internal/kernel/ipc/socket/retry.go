@@ -52,6 +52,16 @@ func (r *retry) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// abandon ends the retry, if there is one, and waits for the socket to change.
+func (s *socket) abandon(t *node.Task) error {
+	if s.retrying && !s.abandoned {
+		s.abandoned = true
+		s.activity.Departed()
+	}
+	s.activity.Report(t, 0)
+	return node.ErrWait
+}
+
 // follow reports the outcome of a connection that was begun earlier, or returns unfinished if it may not wait for that.
 func (op *Connect) follow(t *node.Task, s *socket, nonblocking bool, unfinished abi.Errno) error {
 	if !op.following {

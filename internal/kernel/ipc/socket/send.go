@@ -122,7 +122,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 			other.reset()
 		}
 		return nil
-	case s.roomIn(other) <= 0:
+	case s.roomIn(t.Node, other) <= 0:
 		return op.patience.wait(t, s)
 	}
 	if err := other.ahead.Settle(t); err != nil {
@@ -135,11 +135,11 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		op.sent = len(op.Bytes)
 		return nil
 	}
-	if s.roomIn(other) <= 0 { // the cork has filled it
+	if s.roomIn(t.Node, other) <= 0 { // the cork has filled it
 		return op.patience.wait(t, s)
 	}
 	if s.kind == abi.SOCK_STREAM {
-		data = data[:min(len(data), s.roomIn(other))]
+		data = data[:min(len(data), s.roomIn(t.Node, other))]
 	}
 	if err := op.put(t.Node, s, other, data); err != nil {
 		return err

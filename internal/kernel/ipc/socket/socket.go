@@ -49,7 +49,8 @@ type socket struct {
 	own      Address
 	bound    bool // it is bound to own
 	outgoing bool // and did so in order to connect
-	reuses   bool // or with SO_REUSEADDR
+	anyPort  bool // its port was chosen for it
+	reuses   bool // it has had SO_REUSEADDR while bound
 	binding  coherence.Line
 
 	connecting, connected bool
@@ -229,7 +230,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|
 		ipc.If(s.inbox.urgent, abi.POLLPRI)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|
-		ipc.If(!s.connecting && (other == nil || s.writeShut || s.roomIn(other) > 0), abi.POLLOUT)|
+		ipc.If(!s.connecting && (other == nil || s.writeShut || s.roomIn(t.Node, other) > 0), abi.POLLOUT)|
 		ipc.If(s.readShut && s.writeShut || !s.datagram() && !s.connected && !s.connecting, abi.POLLHUP)|
 		ipc.If(s.failure != 0, abi.POLLERR))
 }
@@ -302,6 +303,7 @@ type Shutdown struct {
 	How int
 
 	abandons bool
+	amend    node.Ask
 }
 
 // Apply implements caps.Operation.
@@ -313,22 +315,16 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	case op.How < abi.SHUT_RD || op.How > abi.SHUT_RDWR:
 		return nil, abi.EINVAL
+	case op.amend.Begun():
+		return nil, s.amend(t, &op.amend, false)
 	case s.retrying:
-		if !s.abandoned {
-			s.abandoned = true
-			s.activity.Departed()
-		}
 		op.abandons = true
-		s.activity.Report(t, 0)
-		return nil, node.ErrWait
+		return nil, s.abandon(t)
 	case op.abandons && !s.connected: // nothing is shut, and it may connect again
 		s.unreported = false
 		return nil, nil
 	case s.listening && read:
-		closing := new(caps.Closing)
-		s.stopListening(t.Node, closing)
-		t.Node.Spawn(closing)
-		return nil, nil
+		return nil, s.resign(t, &op.amend)
 	case !s.unix() && s.datagram() && !s.connected: // Linux refuses it and does it, and programs stop their readers so
 		s.shut(read, write)
 		return nil, abi.ENOTCONN

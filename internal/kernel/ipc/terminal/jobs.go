@@ -7,7 +7,9 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil)) }
+func init() {
+	codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil), Kept{}, Forget{})
+}
 
 // Kill sends a signal to a process, or to a group if target is negative. The package above, which
 // knows processes, sets it. A terminal's signals are the kernel's, and need no right. So it spares a group of another
@@ -57,7 +59,7 @@ func (s *suspension) Serve(t *node.Task) (any, error) {
 }
 
 func (tty *terminal) controls(c caps.Caller) bool {
-	return tty.session != 0 && tty.session == c.Session
+	return tty.session != 0 && tty.name == c.Terminal
 }
 
 // admit returns nil if the caller may use the terminal. A group in the background gets a signal
@@ -91,6 +93,7 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 		if !leader || op.HasTerminal || tty.session != 0 && (op.Number != 1 || !op.Caller.Credentials.Capable(abi.CAP_SYS_ADMIN)) {
 			return abi.EPERM
 		}
+		tty.disown(t.Node)
 		Assign(t.Node, tty.name, op.Caller.PID)
 	case !controls:
 		return abi.ENOTTY
@@ -114,7 +117,34 @@ func (op *Control) changeSession(t *node.Task, tty *terminal) error {
 
 func (tty *terminal) release(t *node.Task, round *node.Round, signals ...abi.Signal) {
 	tty.send(t, round, -tty.foreground, signals...)
-	tty.session, tty.foreground = 0, 0
+	tty.disown(t.Node)
+}
+
+// disown takes the terminal from its session. It gets a new name, so that every process that has the old one has lost it for good.
+func (tty *terminal) disown(n *node.Node) {
+	named := part.Of(n).named
+	delete(named, tty.name)
+	if tty.name, tty.session, tty.foreground = n.NewName(), 0, 0; !tty.hungUp {
+		named[tty.name] = tty
+	}
+}
+
+// Kept is the Request, for a terminal's home, whose answer is whether those who were given that name still have the terminal, a bool.
+type Kept struct{ Terminal node.Name }
+
+// Serve implements node.Request.
+func (k Kept) Serve(t *node.Task) (any, error) {
+	tty := part.Of(t.Node).named[k.Terminal]
+	return tty != nil && !tty.hungUp, nil
+}
+
+// Forget tells the home of a terminal which was not Kept that its leader has taken another, and so will send no Release.
+type Forget struct{ Terminal node.Name }
+
+// Serve implements node.Request.
+func (f Forget) Serve(t *node.Task) (any, error) {
+	delete(part.Of(t.Node).named, f.Terminal)
+	return nil, nil
 }
 
 // Release is the Request, for the terminal's home, that says that its session's leader has exited.
@@ -132,7 +162,6 @@ func (r *Release) Serve(t *node.Task) (any, error) {
 			tty.foreground = 0
 		}
 		if tty.hungUp {
-			delete(part.Of(t.Node).named, tty.name)
 			tty.release(t, &r.signals, abi.SIGHUP, abi.SIGCONT)
 		} else {
 			tty.release(t, &r.signals, abi.SIGHUP)

@@ -45,7 +45,7 @@ const (
 )
 
 type terminal struct {
-	name     node.Name
+	name     node.Name // for one session: see disown
 	number   int
 	stat     abi.Stat // of the slave
 	modes    abi.Termios

@@ -1,0 +1,13 @@
+# n80: each rename of a mount point, or onto one, gave `EBUSY`
+
+**How it showed.** It did so even onto itself, for a source that did not exist, and under `RENAME_NOREPLACE`, where programs expect `EEXIST`.
+
+**Found by** a tester of the core.
+
+**Cause.** That was looked at first.
+
+**Fix.** Both names are looked up, and their absence, presence, sameness and types come first, as on Linux. Where Linux would refuse for want of permission or for an ancestor, it is still `EBUSY`, which is as true.
+
+**Test.** The last table of errors in internal/kernel/fs/mounts_test.go.
+
+**Cost.** None.
