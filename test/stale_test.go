@@ -358,6 +358,12 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.sh("echo new >p/b.c; touch -d yesterday p/b.c")
 			w.builds(1, p, "new")
 		},
+		"n65 so does one that was read after the last write": func(w workplace) {
+			w.sh("echo host | tee p/one >p/two; : >p/a.c; echo first >p/b.c")
+			w.job(0, p, "(cat b.c; cat b.c >&3; sleep 0.2; taskset -c 2 cat a.c) >one 3>two")
+			w.sh(backdate)
+			w.builds(1, p, "new")
+		},
 		"n66 a file that an idle server has open is newer than what the host built": func(w workplace) {
 			w.sh("make -sC p")
 			w.job(0, p, "mkfifo /tmp/idle$$; exec >a.c 2>&1; echo new; cat /tmp/idle$$ &")

@@ -32,7 +32,7 @@ type Output struct {
 	Host, Shown int64
 	// Future says that the job dated it after its own clock.
 	Future bool
-	// Changed is when the job last changed it, by its clock, and Moved says that it was given it under another name.
+	// Changed is when the job last changed it or had it open for writing, by its clock, and Moved says that it was given it under another name.
 	Changed int64
 	Moved   bool
 }

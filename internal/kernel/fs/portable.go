@@ -89,7 +89,8 @@ func (r dropHold) Serve(t *node.Task) (any, error) {
 
 func (r dropHold) apply(n *node.Node) {
 	s := part.Of(n)
-	if s.countAccess(r.File, r.Access, -1); !r.Stays {
+	s.countAccess(r.File, r.Access, -1)
+	if s.closed(n, r.File); !r.Stays {
 		s.letGo(n, r.File)
 	}
 }

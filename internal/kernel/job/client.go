@@ -129,6 +129,9 @@ func (c *client) step(t *node.Task) error {
 			return node.ErrWait
 		}
 	}
+	if j.stage == counting && j.tally.WantsReads && !c.gone { // the files are described with their Closes
+		return node.ErrWait
+	}
 	if err := c.sending.step(t, c); err != nil || c.gone {
 		return err
 	}

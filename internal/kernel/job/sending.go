@@ -33,6 +33,7 @@ type sending struct {
 	left      []result
 	written   []node.Name // see standstill
 	restedAt  int64       // see lingering
+	closes    fs.Closes
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -64,6 +65,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 			return err
 		}
 		s.begun, s.left, s.written, s.restedAt = true, j.results(), j.standstill.written, j.lingering.restedAt
+		s.closes.Add(&j.tally.Closes)
 	}
 	for len(s.left) > 0 {
 		if err := s.sendVolume(t, c); err != nil {
@@ -164,7 +166,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		c.Mtime = unfinishedTime
 		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
-	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Ctime: c.Ctime, Size: c.Size, Target: c.Target, Content: c.Content}
+	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Changed: max(c.Ctime, s.closes.Of(c.File)), Size: c.Size, Target: c.Target, Content: c.Content}
 	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link
 	return m
 }

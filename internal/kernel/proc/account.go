@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -26,6 +27,7 @@ type Account struct {
 	sent          node.Set
 	left, came    uint64 // threads
 	reads         image.Reads
+	closes        *fs.Closes
 	// held keeps its threads from their next instruction, until they are released: see Census.
 	held     bool
 	released node.Queue
@@ -46,14 +48,26 @@ func (k *Table) account(job node.Name) *Account {
 	return a
 }
 
-// NoteRead is for a file of the job's folders that one of its processes is about to read.
-func (a *Account) NoteRead(n *node.Node, name image.Name) {
+// NoteOpen is for a file that one of the job's processes has opened with those flags.
+func (a *Account) NoteOpen(n *node.Node, p *fs.Path, flags uint32) {
+	if name, is := p.Read(flags); is {
+		a.noteRead(n, name)
+	}
+	if flags&abi.O_ACCMODE != abi.O_RDONLY {
+		if a.closes == nil {
+			a.closes = new(fs.Closes)
+		}
+		p.NoteClose(n, a.closes)
+	}
+}
+
+func (a *Account) noteRead(n *node.Node, name image.Name) {
 	a.reads.Note(image.Read{Name: name, At: n.Date()})
 }
 
 func (a *Account) noteRun(n *node.Node, program *loaded) {
 	if program.exeFile.Volume.IsFolder() {
-		a.NoteRead(n, image.NameOf(path.Base(program.exe)))
+		a.noteRead(n, image.NameOf(path.Base(program.exe)))
 	}
 }
 
@@ -96,9 +110,10 @@ type Tally struct {
 	// Keep leaves the accounts open, for a Census. Another Tally must follow.
 	Keep     bool
 	Counters machine.Counters
-	// Reads is filled in only if WantsReads is set.
+	// Reads and Closes are filled in only if WantsReads is set.
 	WantsReads bool
 	Reads      []image.Read
+	Closes     fs.Closes
 
 	tour tour
 }
@@ -108,6 +123,7 @@ func (r *Tally) Serve(t *node.Task) (any, error) {
 	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep, r.WantsReads} }, func(answer any) node.Set {
 		r.add(answer.(Account).Counters)
 		r.Reads = answer.(Account).reads.With(r.Reads)
+		r.Closes.Add(answer.(Account).closes)
 		return answer.(Account).sent
 	})
 }
@@ -144,7 +160,8 @@ func (r audit) Serve(t *node.Task) (any, error) {
 	}
 	answer := Account{Counters: a.Counters, sent: slices.Clone(a.sent)}
 	if r.WantsReads {
-		answer.reads = maps.Clone(a.reads)
+		answer.reads, answer.closes = maps.Clone(a.reads), new(fs.Closes)
+		answer.closes.Add(a.closes)
 	}
 	return answer, nil
 }

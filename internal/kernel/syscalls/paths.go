@@ -139,9 +139,7 @@ func (s *openState) open(c *Call, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return ticket, err
 	}
-	if name, is := s.path.Read(flags); is {
-		c.Thread.Process.Account.NoteRead(c.Node, name)
-	}
+	c.Thread.Process.Account.NoteOpen(c.Node, &s.path.Path, flags)
 	return ticket, nil
 }
 

@@ -241,8 +241,8 @@ type Change struct {
 	Mode  image.Mode
 	Mtime int64
 	Size  int64
-	// Ctime is by the job's clock, whatever Mtime the job has given.
-	Ctime int64
+	// Changed is when the job last changed it or had it open for writing, by its clock, whatever Mtime it has given.
+	Changed int64
 	// UID and GID are kept only in a saved image.
 	UID, GID uint32
 	Xattrs   image.Xattrs
