@@ -223,3 +223,21 @@ func TestAFaultTakesNothingOfTheTimeToCleanUp(t *testing.T) {
 		})
 	}
 }
+
+// The simulator's kernels take no time to count, so a slow network stands in for that.
+func TestACrowdDoesNotLengthenItsOwnGrace(t *testing.T) {
+	t.Parallel()
+	var began time.Time
+	var took time.Duration
+	e, err := straggle(compile(t, "testdata/crowd.c"), 1, message.Start{}, func(chip *sim.Chip, client *sim.Client, m any) {
+		if d, ok := m.(message.Data); ok && len(d.Bytes) > 0 {
+			began = chip.Now()
+			chip.Delay(40 * time.Millisecond)
+			client.Send(codec.Append(nil, message.Stop{}))
+		}
+		took = chip.Now().Sub(began)
+	})
+	if err != nil || e.status != message.TimedOut || took < time.Second || took > 3*time.Second {
+		t.Errorf("the job gave %+v, %v after the stop: %v", e, took, err)
+	}
+}

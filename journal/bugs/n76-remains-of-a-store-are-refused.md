@@ -7,6 +7,7 @@
 **Cause.** The sign by which a store is known had gone, and the folder was not empty.
 
 **Fix.** A folder counts as free if it has only such an identity, and files with the store's own names in `objects/` and `tmp/`.
+If the removal failed on such a file and no identity was put back, the folder is still refused, with an error that says what to do. Nothing then tells it from a user's own `objects/`, which a prune would empty.
 
 **Test.** `TestAStoreThatWasEmptiedUnderACommandIsMadeAgain`.
 

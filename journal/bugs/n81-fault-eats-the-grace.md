@@ -10,4 +10,4 @@
 
 **Test.** `TestAFaultTakesNothingOfTheTimeToCleanUp`.
 
-**Cost.** A stop takes up to about twenty rounds of messages more. While one of a job's kernels is blocked, none of its processes gets SIGKILL, and only the first one's group gets SIGTERM.
+**Cost.** A stop takes up to about twenty rounds of messages more (but see [n87](n87-fork-bomb-stretches-its-grace.md)). While one of a job's kernels is blocked, none of its processes gets SIGKILL, and only the first one's group gets SIGTERM.

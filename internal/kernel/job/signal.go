@@ -15,9 +15,12 @@ func init() {
 	codec.Register((*signalling)(nil), (*stop)(nil), (*warning)(nil), (*warnGroup)(nil), (*killing)(nil))
 }
 
-// stopGrace is how long a job has between SIGTERM and SIGKILL. Like the patience of linger.go, it is spent only between
+// stopGrace is how long a job has between SIGTERM and SIGKILL. Like the patience of linger.go, it is spent between
 // two censuses, and so not while one of the job's kernels does not run: a make there could not remove what is half made.
 const stopGrace = node.Second
+
+// A census of a fork bomb is slow with no fault at all. So its own time counts too, up to this much for each thread that it finds.
+const censusPerThread = node.Millisecond / 40
 
 // signalling delivers a client's signal.
 type signalling struct {
@@ -139,7 +142,7 @@ func (s *stop) Serve(t *node.Task) (any, error) {
 		// The first process may be a shell that dies at once, while a make below it has yet to remove what is half made.
 		if s.grace > 0 {
 			if !s.warned {
-				t.Node.Spawn(&warning{stop: s})
+				t.Node.Spawn(&warning{stop: s, lookout: lookout{next: t.Node.Now()}})
 				s.warned = true
 			}
 			return nil, j.changed.Wait(t)
@@ -174,7 +177,7 @@ func (w *warning) Serve(t *node.Task) (any, error) {
 		}
 		w.warn(t.Node, now.Groups...)
 		if now.Threads > 0 || now.Travelling() {
-			w.stop.grace -= w.lookout.pause
+			w.stop.grace -= w.lookout.pause + min(t.Node.Now()-w.lookout.next, int64(now.Threads)*censusPerThread)
 			w.lookout.rest(t.Node)
 		} else if now.Presence == before {
 			w.stop.grace = 0
