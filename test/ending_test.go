@@ -276,3 +276,22 @@ func TestAJobThatHasStoppedItselfIsContinued(t *testing.T) {
 	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
 	s.ends(128 + int(syscall.SIGTERM))
 }
+
+func TestDetachDropsNoInputThatIsYetToCome(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	script := `exec 2>said; on() { verb=$1; shift; ` + chip.Binary.Path + ` $verb --state ` + chip.State + ` "$@"; }
+		mkfifo open; exec 3<>open
+		for input in open /dev/zero /proc/version; do on attach $(on exec --detach wc -l <$input) </dev/null || echo $?; done
+		on attach $(on exec --detach echo unread <open) </dev/null
+		on attach $(true | { cat; on exec --detach wc -l; }) </dev/null`
+	expect(t, "the results", onHost(t, t.TempDir(), script), "0\n125\n0\n125\n0\n125\nunread\n0\n")
+}
+
+func TestTheLastStageOfAJobCanOpenItsTerminal(t *testing.T) {
+	t.Parallel()
+	// The reader has its end of file only when the first process has ended.
+	s, _ := beginOnTerminal(t, runInImage(t, "bash", "-c", "exec 3> >(cat; exec 4>/dev/tty && echo opened >&4); true"))
+	s.ends(0)
+	s.await("opened")
+}

@@ -238,3 +238,22 @@ func TestWhatOutlivesProcessesCannotFillTheDisk(t *testing.T) {
 		}
 	})
 }
+
+// The disk is large, and others have left little of it. That must not bar the first folders, nor may the last take all.
+func TestAHostsOwnFoldersLeaveRoomForTheLogs(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	dir := t.TempDir()
+	const script = `mkdir disk job; mount -t tmpfs -o size=256m,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
+		fallocate -l 192M disk/others
+		trap '"$0" down --state disk/chip' EXIT
+		"$0" up --state disk/chip --kernels 3
+		taken=0
+		while head -c 4M /dev/urandom >job/noise; "$0" exec --state disk/chip --dir job true 2>said; do taken=$((taken+1)); done
+		grep -o "is full" said
+		test $taken -ge 4 || echo only $taken folders were taken
+		test $(df --output=avail -k disk | tail -1) -ge 8000 || echo no room is left`
+	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+	cmd.Dir = dir
+	expect(t, "the output", run(t, cmd), "is full\n")
+}

@@ -131,3 +131,14 @@ func TestAProgramBehindALinkOfTheFolderComesFirst(t *testing.T) {
 	cmd.Dir = dir
 	begin(t, cmd).ends(0)
 }
+
+func TestAProgramBehindALinkOfTheImageToAMountComesFirst(t *testing.T) {
+	t.Parallel()
+	for target, mount := range map[string]string{"/lib/tools": "/usr/lib/tools", "/usr/lib/tools": "/lib/tools"} {
+		dir := t.TempDir()
+		run(t, runInImage(t, "--dir", dir, "sh", "-ec", "mkdir job tools bin; ln -s "+target+" job/bin; cp /bin/true tools/p; cp /bin/false bin/p"))
+		cmd := runInImage(t, "--dir", "job", "--mount", "tools:"+mount, "bin/p")
+		cmd.Dir = dir
+		begin(t, cmd).ends(0)
+	}
+}

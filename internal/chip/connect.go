@@ -155,5 +155,5 @@ func (c *Chip) receiveFiles(rest io.Reader, files []image.Hash) error {
 	if _, err := io.CopyN(io.Discard, rest, 1); err != nil {
 		return err
 	}
-	return store.ForFolders{Store: c.Store}.Receive(rest, files)
+	return c.ForFolders().Receive(rest, files)
 }

@@ -10,8 +10,11 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
@@ -168,8 +171,32 @@ func (c *Chip) holdTrees(trees []image.Hash) error {
 	return c.noteTrees(trees)
 }
 
+// ForFolders is the store, for the folders of jobs. It leaves the logs as much as they may have set aside: a quarter of the room
+// that the disk had when this host's instances were started. Guests leave that free too, so they do not bar a small folder.
+func (c *Chip) ForFolders() store.ForFolders {
+	const mostReserved = 128 << 20
+	if c.IsOutside() || c.IsTemporary() { // there are no logs here, or there is no later job
+		return store.ForFolders{Store: c.Store}
+	}
+	var disk unix.Statfs_t
+	_ = unix.Statfs(string(c.Store), &disk) // or else nothing is reserved
+	had := disk.Blocks * uint64(disk.Bsize)
+	text, _ := os.ReadFile(c.roomFile())
+	if noted, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		had = min(had, noted)
+	}
+	return store.ForFolders{Store: c.Store, Reserved: min(had/4, mostReserved)}
+}
+
+func (c *Chip) roomFile() string { return c.path("room") }
+
+// noteRoom is for ForFolders, which otherwise takes the whole disk to have been free.
+func (c *Chip) noteRoom() {
+	_ = os.WriteFile(c.roomFile(), strconv.AppendUint(nil, c.Store.Room(), 10), 0o600)
+}
+
 func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
-	var into store.Receiver = store.ForFolders{Store: c.Store}
+	var into store.Receiver = c.ForFolders()
 	if tree == c.Image {
 		into = c.Store
 	}

@@ -105,6 +105,7 @@ func supervise(state string, flags []string) error {
 		// Without it they are only slower.
 		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
 	}()
+	s.chip.noteRoom()
 	s.version = -1
 	s.follow()
 	widenFileTable(len(s.local))

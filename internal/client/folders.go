@@ -126,7 +126,7 @@ func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Fol
 		removeEmpty(p.Dir)
 	}
 	date := func() (time.Time, error) { return s.chip.Date(ctx) }
-	folders, err := s.chip.Store.TakeInForJob(places, date, s.skipped(places)...)
+	folders, err := s.chip.ForFolders().TakeInForJob(places, date, s.skipped(places)...)
 	for i, f := range folders {
 		s.start.Newest = max(s.start.Newest, f.Newest)
 		s.noteSuspectTimes(f)
@@ -252,24 +252,49 @@ func (s *session) inFolder(name string) (in *folder, rest string) {
 
 // wasTakenIn reports whether a path of the guest's names something that came with one of its folders.
 func (s *session) wasTakenIn(name string) bool {
-	const mostLinks = 40
-	// A link on the way may lead into another folder, so no one tree can resolve it.
-	dir, rest := "/", s.absolute(name)
-	for links := 0; links <= mostLinks; {
-		first, after, more := strings.Cut(rest, "/")
-		f, local := s.inFolder(path.Join(dir, first))
-		switch node, found := f.base.Find(local); {
-		case !more:
-			return found && node != image.Root
-		case found && f.base.Mode(node).Type() == image.Symlink:
-			if links, rest = links+1, f.base.Target(node)+"/"+after; path.IsAbs(rest) {
-				dir = "/"
-			}
-		default:
-			dir, rest = path.Join(dir, first), after
+	trees := mounted{"/": s.folders[message.RootLayer].base}
+	if root, err := s.disk.OpenTree(s.chip.Image); err == nil { // or else the job does not start
+		trees["/"] = root
+	}
+	for _, f := range s.folders { // a mount comes after those that it is in
+		if f.guest != "/" {
+			trees[trees.follow(f.guest)] = f.base
 		}
 	}
-	return false
+	dir, last := path.Split(s.absolute(name))
+	at, node, found := trees.find(path.Join(trees.follow(dir), last))
+	return found && at != "/" && node != image.Root
+}
+
+// mounted has the image and a job's folders, by the real paths at which the job sees them. A link may lead from any of
+// them into another, so no one tree can resolve it.
+type mounted map[string]*image.Tree
+
+// find is for a real path. at is where its tree is mounted.
+func (m mounted) find(name string) (at string, _ image.Node, found bool) {
+	for at = name; m[at] == nil; {
+		at = path.Dir(at)
+	}
+	node, found := m[at].Find(strings.TrimPrefix(name[len(at):], "/"))
+	return at, node, found
+}
+
+// follow returns the real path of an absolute one. In a loop of links it stops following them.
+func (m mounted) follow(name string) string {
+	const mostLinks = 40
+	real := "/"
+	for links := 0; name != ""; {
+		first, rest, _ := strings.Cut(name, "/")
+		next := path.Join(real, first)
+		if at, node, found := m.find(next); found && m[at].Mode(node).Type() == image.Symlink && links < mostLinks {
+			if links, name = links+1, m[at].Target(node)+"/"+rest; path.IsAbs(name) {
+				real = "/"
+			}
+		} else {
+			real, name = next, rest
+		}
+	}
+	return real
 }
 
 // absolute does not clean the path, since ".." may follow a link.

@@ -136,8 +136,8 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		job.Prepared(&s.job, true)
 	}
 	s.start.OneOutput, s.start.Input = s.job.OneOutput, describeInput(s.job.Stdin)
-	if job.Detach && s.start.Input.Size == 0 {
-		s.start.Input.Some = holdsBytes(s.job.Stdin)
+	if job.Detach && hasEnded(s.job.Stdin) {
+		s.start.Input.Some = false
 	}
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart

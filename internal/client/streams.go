@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
 	"rookery/internal/kernel/job/message"
 )
@@ -131,21 +132,40 @@ func describeInput(r io.Reader) message.Source {
 		return message.Source{Some: r != nil}
 	}
 	info, err := f.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return message.Source{Some: err == nil && info.Mode()&fs.ModeCharDevice == 0}
+	switch {
+	case err != nil:
+		return message.Source{}
+	case info.Mode()&fs.ModeCharDevice != 0:
+		return message.Source{Some: info.Sys().(*syscall.Stat_t).Rdev != nullDevice && !term.IsTerminal(int(f.Fd()))}
+	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
+		return message.Source{Some: true}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
 	return message.Source{Some: info.Size() > offset, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
 }
 
-// holdsBytes reports whether r is a pipe or a socket with something in it. Many a command inherits an empty one that is not meant for it.
-func holdsBytes(r io.Reader) bool {
+// nullDevice is the number of /dev/null.
+const nullDevice = 1<<8 | 3
+
+// isOfProc reports whether f is in /proc, whose files have no size, whatever they hold.
+func isOfProc(f *os.File) bool {
+	var system unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &system) == nil && system.Type == unix.PROC_SUPER_MAGIC
+}
+
+// hasEnded reports whether r is a pipe or a socket that is empty, and that nobody can write to any more.
+func hasEnded(r io.Reader) bool {
 	f, isFile := r.(*os.File)
-	if !isFile || !describeInput(f).Some {
+	if !isFile {
+		return false
+	}
+	// The writers are looked at first, or the last one could write and leave in between.
+	fds := []unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLRDHUP}}
+	if _, err := unix.Poll(fds, 0); err != nil || fds[0].Revents&(unix.POLLHUP|unix.POLLRDHUP) == 0 {
 		return false
 	}
 	size, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCINQ)
-	return err == nil && size > 0
+	return err == nil && size == 0
 }
 
 // inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.

@@ -9,4 +9,4 @@
 
 **Test.** `TestFoldersThatEachFitLeaveRoomForTheLogs`. **Cost.** A host with less room than that takes no new folder.
 
-A client on a host puts its own folders in that host's store with no such bound, as it might write any file there. If that fills the disk of the logs, those instances stop until room is made, and lose nothing ([c11](c11-no-restart-when-room-is-back.md)).
+[n83](n83-own-folders-fill-the-disk.md) gave the same bound to a host's own clients, and [n85](n85-small-folders-are-refused.md) lowered it on a disk that was nearly full from the start.

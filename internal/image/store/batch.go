@@ -25,6 +25,8 @@ type batch struct {
 	store   Store
 	mu      sync.Mutex
 	pending map[image.Hash]string // temporary names
+	// reserved is the room that it must leave on the disk.
+	reserved uint64
 }
 
 // inBatch calls fill, syncs what it has put, and only then gives those files their names.
@@ -130,6 +132,9 @@ func (b *batch) copyIn(r io.Reader) (image.Hash, int64, error) {
 	tmp, err := os.CreateTemp(b.store.path("tmp"), "")
 	if err != nil {
 		return image.Hash{}, 0, err
+	}
+	if b.reserved > 0 {
+		r = &watchedReader{Reader: r, store: b.store, floor: b.reserved}
 	}
 	var h image.Hash
 	sum := sha256.New()

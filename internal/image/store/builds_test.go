@@ -138,7 +138,7 @@ func (w *workshop) begin(goal string) *standIn {
 		places = append(places, Place{filepath.Join(w.top, f), "/" + f})
 	}
 	s := w.stores[which]
-	taken := must(s.TakeInForJob(places, func() (time.Time, error) { return time.Now(), nil }))
+	taken := must(ForFolders{Store: s}.TakeInForJob(places, func() (time.Time, error) { return time.Now(), nil }))
 	j.files = maps.Clone(j.given)
 	for i, f := range slices.Backward(taken) {
 		visit := Visit{Place: places[i], Taken: must(s.Disk().OpenTree(f.Taken)), Shown: must(s.Disk().OpenTree(f.Shown))}

@@ -81,23 +81,23 @@ func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
 // enough: otherwise each new try would take more.
 func (s Store) Receive(r io.Reader, hashes []image.Hash) error { return s.receive(r, hashes, 0) }
 
-// ForFolders is a store that receives the folders of jobs. Those keep coming, and stay for as long as their chip does. A share
+// ForFolders is a store that takes the folders of jobs. Those keep coming, and stay for as long as their chip does. A share
 // of the room that each finds would come to nothing, so it also leaves the chip's logs a fixed amount.
-type ForFolders struct{ Store }
+type ForFolders struct {
+	Store
+	Reserved uint64
+}
 
 // Receive implements Receiver.
 func (s ForFolders) Receive(r io.Reader, hashes []image.Hash) error {
-	const mostReserved = 128 << 20
-	var disk unix.Statfs_t
-	_ = unix.Statfs(string(s.Store), &disk) // or else nothing is reserved
-	return s.receive(r, hashes, min(disk.Blocks*uint64(disk.Bsize)/4, mostReserved))
+	return s.receive(r, hashes, s.Reserved)
 }
 
 func (s Store) receive(r io.Reader, hashes []image.Hash, reserved uint64) (err error) {
 	if err := s.makeParts("objects", "tmp"); err != nil { // it may have been cleaned away
 		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
 	}
-	source := &watchedReader{Reader: r, store: s, floor: max(s.room()/4, reserved)}
+	source := &watchedReader{Reader: r, store: s, floor: max(s.Room()/4, reserved)}
 	in := bufio.NewReaderSize(source, 256<<10)
 	failure := s.inBatch(func(b *batch) error {
 		for i := 0; i < len(hashes) && err == nil; i++ {
@@ -114,8 +114,8 @@ func (s Store) receive(r io.Reader, hashes []image.Hash, reserved uint64) (err e
 	return fmt.Errorf("%w: %w", ErrCannotKeep, cmp.Or(failure, s.writeError(err)))
 }
 
-// room is how many bytes are free on the store's disk, or 0 if that cannot be told.
-func (s Store) room() uint64 {
+// Room is how many bytes are free on the store's disk, or 0 if that cannot be told.
+func (s Store) Room() uint64 {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(s.path("objects"), &disk)
 	return disk.Bavail * uint64(disk.Bsize)
@@ -130,7 +130,7 @@ type watchedReader struct {
 }
 
 func (r *watchedReader) Read(b []byte) (int, error) {
-	if r.store.room() < r.floor {
+	if r.store.Room() < r.floor {
 		return 0, unix.ENOSPC
 	}
 	n, err := r.Reader.Read(b)

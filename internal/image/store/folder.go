@@ -42,6 +42,8 @@ type scan struct {
 	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
 	owners         bool
 	topUID, topGID uint32
+	// reserved is ForFolders'.
+	reserved uint64
 }
 
 // TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
@@ -81,7 +83,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 	}
 	defer top.Close()
 	unknown := s.readStamps(sc.top).fill(s, sc.found)
-	if err := s.copyAll(top, unknown); err != nil {
+	if err := s.copyAll(top, unknown, sc.reserved); err != nil {
 		return h, err
 	}
 	sc.found = slices.DeleteFunc(sc.found, func(f found) bool { return f.entry.Mode == 0 }) // removed before it could be read
@@ -232,8 +234,9 @@ func unlessGone(err error, path string) error {
 }
 
 // copyAll puts files in the store, and fills in their size and content.
-func (s Store) copyAll(top *os.File, files []*found) error {
+func (s Store) copyAll(top *os.File, files []*found, reserved uint64) error {
 	return s.inBatch(func(b *batch) error {
+		b.reserved = reserved
 		return parallel.Each(len(files), copiers, func(i int) error { return files[i].copy(b, top) })
 	})
 }

@@ -207,8 +207,9 @@ func (s Store) Put(data []byte) (h image.Hash, err error) {
 }
 
 // PutFile keeps a copy of the regular file at path, and describes it.
-func (s Store) PutFile(path string) (e image.Entry, err error) {
+func (s ForFolders) PutFile(path string) (e image.Entry, err error) {
 	err = s.inBatch(func(b *batch) error {
+		b.reserved = s.Reserved
 		e, err = b.putFile(path)
 		return err
 	})

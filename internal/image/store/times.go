@@ -50,7 +50,7 @@ type Folder struct {
 }
 
 // TakeInForJob is TakeIn for all of a job's folders. date returns a time that the job's clock will have reached.
-func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip ...string) ([]Folder, error) {
+func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error), skip ...string) ([]Folder, error) {
 	folders, vs := make([]Folder, len(places)), make(views, len(places))
 	for i, p := range places {
 		vs[i] = &view{dir: p.Dir, guest: p.Guest}
@@ -58,7 +58,7 @@ func (s Store) TakeInForJob(places []Place, date func() (time.Time, error), skip
 	var now, asked time.Time
 	look := func() (err error) {
 		for i, v := range vs {
-			v.scan = scan{}
+			v.scan = scan{reserved: s.Reserved}
 			if folders[i].Taken, err = s.takeIn(&v.scan, v.dir, skip); err != nil {
 				return err
 			}

@@ -36,7 +36,7 @@ func (f folder) begin(order string) Folder {
 	f.Helper()
 	now := time.Now()
 	*f.taken = now
-	job := must(f.store.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) { return now, nil }))[0]
+	job := must(ForFolders{Store: f.store}.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) { return now, nil }))[0]
 	tree, times, names := must(f.store.Disk().OpenTree(job.Shown)), map[string]int64{"now": now.UnixNano()}, []string{"now"}
 	for node := image.Root + 1; int(node) < tree.Len(); node++ {
 		times[tree.Name(node)], names = tree.Mtime(node), append(names, tree.Name(node))
@@ -106,7 +106,7 @@ func TestAScanDoesNotUndoWhatAJobHasNotedMeanwhile(t *testing.T) {
 	f.end(f.begin("a.c now"), "earlier.o")
 	job := f.begin("a.c earlier.o now")
 	f.sh("echo two >a.c")
-	must(f.store.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) {
+	must(ForFolders{Store: f.store}.TakeInForJob([]Place{{f.dir, "/job"}}, func() (time.Time, error) {
 		f.end(job, "a.o") // after the scan, and before the history is written
 		return time.Now(), nil
 	}))

@@ -124,7 +124,7 @@ func (tty *terminal) release(t *node.Task, round *node.Round, signals ...abi.Sig
 func (tty *terminal) disown(n *node.Node) {
 	named := part.Of(n).named
 	delete(named, tty.name)
-	if tty.name, tty.session, tty.foreground = n.NewName(), 0, 0; !tty.hungUp {
+	if tty.name, tty.session, tty.foreground, tty.leaderless = n.NewName(), 0, 0, 0; !tty.hungUp {
 		named[tty.name] = tty
 	}
 }
@@ -161,9 +161,13 @@ func (r *Release) Serve(t *node.Task) (any, error) {
 		if tty.lent && tty.foreground == tty.session { // another group is a command of a shell that has been killed
 			tty.foreground = 0
 		}
-		if tty.hungUp {
+		switch {
+		case tty.hungUp:
 			tty.release(t, &r.signals, abi.SIGHUP, abi.SIGCONT)
-		} else {
+		case tty.lent: // it keeps its name, until another session takes it
+			tty.send(t, &r.signals, -tty.foreground, abi.SIGHUP)
+			tty.leaderless, tty.session, tty.foreground = tty.session, 0, 0
+		default:
 			tty.release(t, &r.signals, abi.SIGHUP)
 		}
 	}

@@ -6,6 +6,7 @@
 package terminal
 
 import (
+	"cmp"
 	"strconv"
 
 	"rookery/internal/abi"
@@ -61,6 +62,8 @@ type terminal struct {
 	// lent says that it is a job's, and stands for the user's own. There the shell leads the session and outlives the job. So the
 	// end of the job's first process does not hang its own group up, and a process that outlives the job does not fail for writing to it.
 	lent bool
+	// leaderless is the session of a lent terminal, once its leader has ended. It still finds the terminal as /dev/tty.
+	leaderless int32
 
 	input   ipc.Buffer // ready to be read
 	lines   []int      // in canonical mode, the lengths into which input is cut. An empty line is the end of the file
@@ -186,7 +189,7 @@ type Opened struct {
 func (o Open) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	if o.Name != (node.Name{}) {
-		if tty := s.named[o.Name]; tty != nil && tty.session == o.Session && !tty.hungUp {
+		if tty := s.named[o.Name]; tty != nil && cmp.Or(tty.session, tty.leaderless) == o.Session && !tty.hungUp {
 			return Opened{Ticket: tty.openSlave(t.Node, o.Flags)}, nil
 		}
 		return nil, abi.ENXIO
@@ -203,6 +206,9 @@ func (o Open) open(n *node.Node, tty *terminal) (any, error) {
 	}
 	opened := Opened{Ticket: tty.openSlave(n, o.Flags)}
 	if o.Adopt && tty.session == 0 && opened.Ticket.Cap.Rights.Has(caps.MayRead) {
+		if tty.leaderless != 0 {
+			tty.disown(n)
+		}
 		Assign(n, tty.name, o.Session)
 		opened.Adopted = tty.name
 	}
