@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -89,8 +90,11 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 
 // Two hosts with one store are one copy.
 func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
-	chips := offices(t, 2, 2)
-	chips[1].Store = chips[0].Store
+	var one store.Store
+	chips := offices(t, 2, 2, func(c *Chip) {
+		one = cmp.Or(one, c.Store)
+		c.Store = one
+	})
 	tree, err := chips[0].Store.TakeIn(t.TempDir())
 	check(t, err)
 	check(t, chips[0].Secure(context.Background(), tree))

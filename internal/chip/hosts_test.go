@@ -115,8 +115,11 @@ func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
 }
 
 func TestARemovedHostsMachineMayServeAnotherChip(t *testing.T) {
-	chips := offices(t, 4, 1)
-	chips[0].Founders = []string{"of another chip"}
+	chips := offices(t, 4, 1, func(c *Chip) {
+		if c.Here == 0 {
+			c.Founders = []string{"of another chip"}
+		}
+	})
 	check(t, instance.SaveRoster(chips[1].Instances(), []members.Decree{
 		{Change: replica.Change{Kind: replica.Lose, Host: 0}}, {Wish: members.Wish{Host: 0, Name: "a"}},
 	}))

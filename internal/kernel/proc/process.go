@@ -248,6 +248,7 @@ type join struct{ Address }
 func (j join) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[j.PID]
 	if p == nil || p.Space.Name() != j.Space {
+		vm.Withdraw(t, j.Space)
 		return nil, abi.ESRCH
 	}
 	if err := p.Space.Admit(t); err != nil {

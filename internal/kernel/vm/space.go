@@ -77,6 +77,14 @@ func (s *Space) Admit(t *node.Task) error {
 	return s.members.Grant(t)
 }
 
+// Withdraw is for a task that gives up, and may have been waiting in Admit. A space can outlive the process that the task
+// came for, and a place that was left in its line would hold up every later fork.
+func Withdraw(t *node.Task, space node.Name) {
+	if s := Of(t.Node).spaces[space]; s != nil {
+		s.members.Unlock(t)
+	}
+}
+
 // Name names the space.
 func (s *Space) Name() node.Name { return s.name }
 
