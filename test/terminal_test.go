@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -125,6 +126,9 @@ func cookedModes(t *testing.T) *unix.Termios {
 
 func TestAHangUpReachesTheCommandOfAShell(t *testing.T) {
 	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) { // under nohup. The client would inherit that, and does not inherit a handler
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	dir := t.TempDir()
 	s, _ := beginOnTerminal(t, runInImage(t, "--dir", dir, "sh", "-mc", `sh -c 'trap "echo yes >told; exit" HUP; echo ready; sleep 1000 & wait'; true`))
 	s.await("ready")
