@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, with `power`, all instances lost power while a call was being written. In a quarter of the runs the chip said that two disks of three were bad, and never started.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** An instance's own log was appended to, so a torn write could leave zeros, as damage does. All seats write the same entry at the same moment, so one loss of power tore a majority.
 
 **Fix.** Own logs are written over blanks that have been synced, as journals are. A last write with a piece that is still blank was never acknowledged, and is dropped. The records are not padded to

@@ -2,6 +2,8 @@
 
 **How it showed.** A process of `nobody` drew 8 bytes, and computed the key that root had just drawn on that kernel.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** Guests were given the outputs of SplitMix64, which can be inverted, and has a state of 64 bits.
 
 **Fix.** They have a generator of their own (node/random.go): AES-256 in counter mode, whose key is replaced by each draw. The log's seeds go into the key four at a time, through SHA-256.

@@ -2,6 +2,8 @@
 
 **How it showed.** On a store where `F_SETLEASE` fails, another program changed a file of the cache in place. A running guest then printed wrong sums, with status 0.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** A file for which no lease could be held, or which came after `mostLeases`, stayed mapped with no guard.
 
 **Fix.** Such a file is read into private memory. The checksum is taken of that copy, and the copy is what runs.

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread that unlocked a `PTHREAD_PRIO_INHERIT` mutex and locked it again never let a waiter on another kernel in. A waiter slept on after an owner with no robust list had ended.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** An unlock cleared the word and woke all, and the old owner was quickest. The owner's absence was looked for only before a sleep.
 
 **Fix.** An unlock asks the futex's home for the sleeper whose call is oldest, writes its id into the word, and wakes it alone. From being chosen until that wake, the heir heeds no timeout and no signal, so it cannot own the lock unawares.

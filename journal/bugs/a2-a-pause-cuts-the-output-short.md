@@ -2,6 +2,8 @@
 
 **How it showed.** A script logged itself with `exec > >(cat | tee build.log)`, and the instance of `tee` was paused just before the script's last 1,000 lines. Both stdout and the log had one line, with status 0 and no word.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** Once the first process had ended, the others got 250 ms by the anchor's clock, whether or not their kernels could run.
 
 **Fix.** The anchor takes a census of the job (`proc.Census`), again and again, while the output is held or a file of its folders is open for writing. A census has no end while one of the job's kernels does not run,

@@ -2,6 +2,8 @@
 
 **How it showed.** After a job's `chmod`, `touch` or `sed -i`, other bytes with an old time were not built. Nor were they after the file had been absent for a job, or in a mount.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** Such a file passed for an old output that was put back, which must stay old.
 
 **Fix.** It keeps its time, and all outputs that were first made after it are shown as older still (`sinkBeneath`), which is right whichever it is. So too if a job gives it the old time. A history remembers names that have gone.

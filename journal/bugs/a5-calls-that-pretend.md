@@ -3,6 +3,8 @@
 **How it showed.** `getrusage` and `wait4` gave no faults and no sleeps. Pages to which a mapping had stored zeros were holes. `MADV_POPULATE_READ`, `MADV_POPULATE_WRITE` and `MAP_POPULATE` did nothing, and the first two never failed.
 A long write was cut short if another thread closed its descriptor. `SO_SNDBUF` and `SO_BROADCAST` bound nothing, and options took any value.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Cause.** None of these was built, but for the holes: a store to a mapped file gave frames to the next pages too, and those that held only zeros later were taken for untouched.
 
 **Fix.** Faults and sleeps are counted where the kernel serves them, and travel with CPU time. A file gets no frames ahead. Populating touches each page as the guest would, in steps, and gives way to a signal that ends or stops the process, and to another thread's `exec`.

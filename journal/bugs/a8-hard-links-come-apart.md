@@ -3,6 +3,8 @@
 
 **Cause:** a tree had an entry for each name, and nothing that said that two were one file.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **Fix:** the records of a regular file's names are joined in the tree's index, in fields that only directories used. On the chip all of them lead to the inode of the first, which counts them.
 Before its first change, every name is marked as differing from the base, since a kernel may take it to be unchanged under any. The survey lists all the names of a file that it lists at all,
 so the client replaces them together, also after an earlier client was killed half-way. All the names are shown with one time. Archives, folders that are images and `--save-image` keep links too.

@@ -2,6 +2,8 @@
 
 **How it showed.** Twelve processes filled 150 MB each with noise, on a disk of 1 GB. Within seconds both keepers had failed, and after `down` the chip could not be started again.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A checkpoint of a heap was only compared with the free space. Kernels that are alike passed that test at the same moment, and backups pulled their copies with no test at all. Any ENOSPC stopped an instance.
 
 **Fix.** This is one design with [c2](c2-removed-files-and-logs-fill-the-disk.md), [b3](b3-guests-fill-a-small-disk.md) and [p4](p4-take-over-needs-a-whole-checkpoint.md) (`replica/room.go`, `outlay.go`, `starved.go`).

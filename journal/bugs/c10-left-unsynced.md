@@ -2,6 +2,8 @@
 
 **How it showed.** The next reboot ended a chip that had been resumed from a fresh copy with `power`, one with `crash` whose store had a new program, and one with `crash` that `down` had found with dead keepers.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A start did not sync the chains that it found, nor chip.json. `down` did not sync the store, and looked neither at dead instances nor at how the others ended.
 
 **Fix.** With `power` a start syncs its chains, and `up` syncs chip.json. `down` syncs the store's names. An instance that stops cleanly leaves `processes/N.sealed`, and `down` opens and closes the logs of

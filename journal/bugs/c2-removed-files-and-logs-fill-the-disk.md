@@ -2,6 +2,8 @@
 
 **How it showed.** A file of 14 MB was written and removed on each of 16 kernels, which left 385 MB of chains on a disk of 500 MB. Pipes then filled the rest with journals, and the chip stopped. This was the open finding of docs/promises.md.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A kernel dropped its garbage only if more than 16 MB had gone, or if its own claim made the disk short. The idle kernels that held it had no claim, and never looked again. The room for logs was a share of what was left.
 
 **Fix.** A leader with garbage goes on reading the host's claims, and begins a new chain as soon as anybody there lacks room. A seat that is refused says so in its claim. Logs have a fixed amount set aside: eight times `MaxLog`

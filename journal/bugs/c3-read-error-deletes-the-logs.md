@@ -3,6 +3,8 @@
 **How it showed.** Reads failed with EIO during one `up`, or the files were read-only. Every later `up` said that three disks of three were bad, and `salvage` found nothing. A running chip did the same
 when a guest read a page that had been shed.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** An error of `open` or `read` was taken for a wrong checksum, and whatever was damaged was removed at once.
 
 **Fix.** A failed call is told from a short or wrong file (`readFull`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Kernel 0's three seats were killed at once, and its own disk came back old or empty. The last 200 ms of confirmed writes were gone in silence, or the chip was refused for good.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A posted entry is on one disk and in two sockets, and the sockets die with the keepers.
 
 **Fix.** Entries are posted only on a chip that ends with its command (`run`, `demo`, `check`). Nobody has an old copy of its disks, and its results are confirmed only once they are copied back:

@@ -2,6 +2,8 @@
 
 **How it showed.** An instance came back with the folder that it had had in an earlier chip. Seconds later the chip held that one's files, and all that it had confirmed was gone.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Logs did not say whose they were. The stranger's epoch was higher, so it forced a recovery and won it.
 
 **Fix.** The head of every log names its chip: by `Birth`, or on several hosts by its first founder. A log of another is not read any further, not even for its fence. Its disk counts as bad (`another chip's`),

@@ -2,6 +2,8 @@
 
 **How it showed.** The files of a running keeper were removed, or a few of their bytes changed. `status` showed every instance `up`, so the next disk was emptied, and the chip was refused for good.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A disk was read only when a process started. Writes and syncs succeed on a file that has no name any more.
 
 **Fix.** An instance looks for its files before it gives a status, and reads back as many as fit in 1 MiB. It reads them all back every 30 to 45 s, plus a second for each 2 MiB. It reads its logs back at a clean stop too (`replica/scrub.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Under a limit of 160 open files, 160 clients came and went. Both keepers said that their disks had failed with "too many open files", and stayed so.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Clients could take every descriptor, and an instance started again by itself only after a full disk.
 
 **Fix.** A client whose socket has one of the highest descriptors is hung up on, and tries again or goes through another seat. Those are kept for the chip: twelve for each instance and 64 more, or half of all.

@@ -2,6 +2,8 @@
 
 **How it showed.** One bit of one host's members.json was flipped. The host ran by another placement, and after a restart four kernels stayed leaderless.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** members.json, vote.json and chip.json had no checksum, and rosters are compared by length.
 
 **Fix.** Each has a checksum (`hostfile.WithSum`). The decrees are kept twice, and a damaged copy is passed over and written anew; with no good copy the host refuses to start. A damaged vote counts as lost, and is recalled. A damaged chip.json is not believed (see [n9](n9-one-bit-of-the-description.md)).

@@ -2,6 +2,8 @@
 
 **How it showed.** `flock` by `nobody` on a state folder or store of mode 755 hung `down` and `run`.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** The folders themselves were locked, which needs only the right to read them.
 
 **Fix.** The locks are on `processes/` and `users/` within them, which have mode 700.

@@ -2,6 +2,8 @@
 
 **How it showed.** Host a had two of four instances, so its loss left no majority.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Promise 4 counts the kernels' instances, so no placement helps, and the shape was accepted.
 
 **Fix.** The first host refuses to found such a chip, and says what to change.

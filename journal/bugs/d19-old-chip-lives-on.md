@@ -2,6 +2,8 @@
 
 **How it showed.** After `rm -rf DIR; rookery up --state DIR`, the old processes ran for ever.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** The supervisor asked only whether some chip.json existed, and adopted instances were never killed.
 
 **Fix.** The supervisor and each instance end when their own lock has lost its name. An instance checks the build.

@@ -2,6 +2,8 @@
 
 **How it showed.** Past 16,384 files, each job's new files stayed in the instance's anonymous memory for ever.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A Disk never forgets a file, and copied those beyond its share of mappings into anonymous chunks.
 
 **Fix.** The chunks are files with no name in the store, which Linux can evict. Memory is used only where that disk has less than 4 GiB free, or is itself memory.

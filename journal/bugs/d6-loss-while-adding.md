@@ -2,6 +2,8 @@
 
 **How it showed.** A fourth host was being added to three when one was killed. The plan was cancelled, and three kernels stayed leaderless.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A vacated seat gave up its Raft id. After Cancel it had to be admitted again, by a quorum that the loss had taken away.
 
 **Fix.** A vacated seat is only silent, and keeps its id, term and vote; a leader steps down. Cancel gives it its vote back. spec/seats has the same rule.

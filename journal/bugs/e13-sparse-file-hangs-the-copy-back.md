@@ -3,6 +3,8 @@
 
 **Cause:** the kernel read every piece of a file, and the store and the client wrote every byte.
 
+**Found by** the search for bugs at a93e484.
+
 **Fix:** after a file's first piece of zeros, the kernel asks its home for the next data before each piece (`skipHole` in internal/kernel/job/sending.go). So the time goes by the data, which
 memory bounds. The store and the client leave runs of zeros unwritten. A file is named by all its bytes, so one with more than 64 GiB of holes is not taken in: the error names it.
 

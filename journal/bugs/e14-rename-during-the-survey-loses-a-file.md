@@ -2,6 +2,8 @@
 
 **How it showed.** A job left a process that moved a file between two directories. In a third of the runs the host then had it under neither name, with status 0.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Each directory is listed at another moment, while the job's other processes went on. Besides, a listing that failed counted as an empty directory.
 
 **Fix.** If the census at a job's end finds processes left, its accounts stay open, and a client's reading begins with a *standstill* (`internal/kernel/job/linger.go`): every thread of the job is held before its next instruction,

@@ -2,6 +2,8 @@
 
 **How it showed.** One byte of a job's source went bad in the store. A kernel halted, also after `down` and `up`, and another job's results were out of reach.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Logs are kept three times, and the folders that they name were kept once, in a cache. The damaged file was deleted too.
 
 **Fix.** Before a job starts on a lasting chip, its trees are checked and copied into `files/` in the state folder (`store.Spare`), unless a host with another store has them. A file that the store cannot give is restored from there. A damaged one is put aside.

@@ -2,6 +2,8 @@
 
 **How it showed.** When make was run by a script, the file that it was writing was copied back, and the next make took it for up to date. So it was after SIGTERM to the client.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** The second between SIGTERM and SIGKILL ended with the first process, and only that one's group got SIGTERM. A client's SIGTERM reached the first process alone.
 
 **Fix.** A stop sends SIGTERM once to every process group of the job, and kills only when all have gone or the second is over (job/signal.go). A job is stopped so, too, if its first process

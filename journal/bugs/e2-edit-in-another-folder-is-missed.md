@@ -2,6 +2,8 @@
 
 **How it showed.** A source in a mount, or in a subfolder that the next job was given alone, was saved while a job ran. Every later make said "up to date".
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** An edit was raised only above the outputs of its own folder, as found by that folder's exact path.
 
 **Fix.** One rule, for all of this family: what differs from what a job was shown is newer than all that it wrote. A job's folders are ordered together (store/times.go).

@@ -2,6 +2,8 @@
 
 **How it showed.** One job rewrote a source while another built from its old copy. Or a second job was taking the folder in when the first ended.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A missed change counted only if no job had made it. And a scan replaced a history that had been written since it began.
 
 **Fix.** The outputs of two jobs that missed each other are ordered by when their names were first made, sources last (`interleave`). A scan is made again if a history or seal has changed meanwhile, the third time under the lock (`review`).

@@ -9,5 +9,7 @@
 
 **Tests:** `TestOddFilesComeBackAsTheyWereLeft`, `TestADirectoryThatIsReplacedAlreadyIsNoConflict`. **Cost:** a file that gets another name is written anew on the host.
 
+**Found by** the search for bugs at a93e484.
+
 **Later:** a file of 2400 that the job renamed, or whose mode it changed, came back as of 2262. It now gets the exact time of the file that it was (`giveExactTime`).
 **Test:** `TestATimeThatTheChipCannotHoldComesBack`.

@@ -3,6 +3,8 @@
 
 **Cause:** any error in staging ended the session, and with it a temporary chip. Only a full disk had the files go elsewhere.
 
+**Found by** the search for bugs at a93e484.
+
 **Fix:** a hard link that is refused becomes a copy, with a note. On a temporary chip every other error of staging sends the files to `$TMPDIR`. If that refuses a file too, only that file is lost,
 and the command names it. The status is 125.
 

@@ -3,6 +3,8 @@
 
 **Cause:** it stood for the top of the job's folder, and was given its mode.
 
+**Found by** the search for bugs at a93e484.
+
 **Fix:** it keeps the mode 700.
 
 **Test:** `TestRunKeepsWhatItsFolderRefuses`. **Cost:** none.

@@ -3,6 +3,8 @@
 
 **Cause:** those folders were left out when taking in, but the copy-back knew nothing of them.
 
+**Found by** the search for bugs at a93e484.
+
 **Fix:** the installer enters no state folder and no store. It knows its own by their inodes, and any other by what it holds (internal/client/limits.go). The job's directory is put beside it,
 with a note. A link on the way to them cannot be replaced. A writable folder that is inside one is refused. The states of the store's other chips are not taken in, and the files at the
 top of a state folder are opened with no link followed.

@@ -3,6 +3,8 @@
 
 **Cause:** any private folder was taken for a store.
 
+**Found by** the search for bugs at a93e484.
+
 **Fix:** a store has a sign, the empty folder `.is-a-rookery-store`, which is made before its parts. A folder with no sign is refused if it has any file in it.
 One of an earlier build is known by its parts, and is given the sign.
 

@@ -3,6 +3,8 @@
 **How it showed.** A thread stored 42 and ended, and after `pthread_join` a thread on another kernel loaded 0. The page had been read while its
 anonymous mapping was read-only, and was made writable later.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A mapping that has never been writable shows zeros whoever holds its pages, and a guess can take a page for writing whatever its mapping allows.
 `arena.protect` flushed nothing when an anonymous mapping only gained rights: it counted on a recall of the page, which had already left.
 

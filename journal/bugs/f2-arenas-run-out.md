@@ -2,6 +2,8 @@
 
 **How it showed.** Reserving 64 GiB failed with ENOMEM. Reserving and freeing 1 TiB failed at round 127. After either, a thread on another kernel could map nothing.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A size that fits an arena but not its gap made `place` take one new arena after another. An arena counted as used for ever, and a kernel with none of its own had nowhere else to look.
 
 **Fix.** A size that no gap can hold goes at the start of its new arenas. Once all arenas have homes, the root asks those for a gap or a run of empty arenas, for `mmap` and `mremap` alike, and the mapping is made

@@ -2,6 +2,8 @@
 
 **How it showed.** A process with a large heap wrote a file until the chip was full. The chip said that it had killed it, and it was still there minutes later.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** The write waited for room, the borrower waited for the victim's memory, and the victim could not end before its write did. It was the same if the victim was queued
 behind another process's write.
 

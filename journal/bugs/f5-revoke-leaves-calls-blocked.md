@@ -2,6 +2,8 @@
 
 **How it showed.** A `read` of a signalfd, `waitid` on a pidfd, and `sendfile` or `splice` from a file into a full pipe stayed blocked after `cap_revoke`, and later succeeded.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** They do not wait inside an operation at the capability's home, and a revoke interrupts only those.
 
 **Fix.** Such a call has a `caps.Guard`: an operation that waits at the home in its stead. A revoke interrupts the call through it, and returns only when the call has ended, so nothing that happens after the revoke can reach it.

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight threads on eight kernels read one table of 200 MiB, on a chip of 590 MiB, and the process was killed. So was one of 400 MiB that forked while its heap was at another kernel than its root.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Each kernel that reads a private page keeps a copy, and only copies of files were dropped before a kill. A fork took a copy of every page to the root.
 
 **Fix.** Read copies of private pages are dropped too, before a kill for the chip's memory and before one for `--memory`. A wait for a page that was dropped counts as a fight, so threads that

@@ -2,6 +2,8 @@
 
 **How it showed.** A job stored to a sparse file in `/tmp` through `MAP_SHARED` until it was killed. The next job was killed at once, even one that only called `unlink`.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A store that gave a file's page a frame could not be refused, and so took the eighth that is kept for programs. The kill freed none of it.
 
 **Fix.** A store to a hole of a file or a System V segment asks for room as a write does, on the disk too, and raises SIGBUS if there is none, as on tmpfs. The job is told why. A call that

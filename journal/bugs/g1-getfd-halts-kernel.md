@@ -2,6 +2,8 @@
 
 **How it showed.** `pidfd_getfd` of a descriptor that its owner was reading from afar halted the owner's kernel.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** `Table.Summon` takes the slot's only reference, and leaves the name there until the answer comes. It took the one thread for the table's only user.
 
 **Fix.** Whoever looks in from outside (`share` and `list`) waits for the summons to end.

@@ -2,6 +2,8 @@
 
 **How it showed.** A group was sent SIGTERM while a member was forking. The parent died, and the child lived on.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Signals were kept for the child only while memory was copied. One that came while the call waited for a quota or went home stayed pending in the parent, and the fork went on.
 
 **Fix.** A fork has one moment (`beginFork`), as in Linux. If the thread has a signal to take then, or must stop or end, the call starts again afterwards. From then on the group's signals are kept for the child, also after `vfork`.

@@ -2,6 +2,8 @@
 
 **How it showed.** A process with a timer of 1 ms used up the chip's memory. The chip said that it had killed it, and it never ended.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A task is interrupted only once in a trap. The first signal used that up, the thread went back to waiting for memory in the same trap, and the kill did not wake it.
 
 **Fix.** `Thread.poke` wakes a thread that is on its way back from a call or a fault, whether it was interrupted before or not. That covers all the waits of `trap.leave`.

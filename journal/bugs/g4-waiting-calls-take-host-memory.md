@@ -2,6 +2,8 @@
 
 **How it showed.** One `epoll_wait` on nested epolls, or a few threads in `poll` or `mq_timedsend` on one shared buffer, took gigabytes in a job of 64 MiB.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** What a waiting call keeps was charged to nobody. Nor were record locks, or the watches of inotify.
 
 **Fix.** All these are paid for from the share of a kernel's memory that open files use (`caps.Bill`). A call pays for what it keeps beyond 64 KiB, and fails with ENOMEM if there is no room. An epoll's items pay for one wait, and each other that is under way pays for its own copy.

@@ -3,6 +3,8 @@
 **How it showed.** An `open` that failed with EMFILE had emptied or made its file. `copy_file_range` to a file's own end copied what it had just written. `select(getdtablesize(), ...)` read far beyond its sets.
 A file that was renamed and then removed had its events told under the name that it was opened by. `waitpid(WCONTINUED|WNOHANG)` could miss a SIGCONT whose `kill` had returned.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** `open` looked for a descriptor last. The copy cut its length only for its checks. `select` was bounded by the greatest limit. Nobody kept a removed file's last name. The report of a continuation was only posted.
 
 **Fix.** An open that may create or truncate sets its descriptor aside first. A copy within one file is cut once, at the start. Above 1,024, `select` goes only as far as the table's extent.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a scalar loop, a loop of `vfrsqrt7.v` held an alarm of one second up for minutes at vlen 1024. After a kill at vlen 128, the heir would have replayed for about twenty.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Every instruction was one tick, though one may cost 100,000 times another. Slices and windows are counted in ticks at the rate that was last measured, and an heir must run the last window in full.
 
 **Fix.** Both engines count the worst that each vector instruction may cost, as they complete it. A thread is gauged at intervals of its own instructions, and until the next gauging each of them moves the kernel's position on by the mean of the last interval. If the interval turns out dearer, the position jumps by the rest, at its end or at a trap. Scalar arithmetic in a rounding mode that the host lacks is estimated, by reading the loop that the thread is at. Nothing else sees any of it: not the clock, the scheduler, `instret` or a report. A window has at most 2^31 ticks, so an heir runs blind for some seconds.

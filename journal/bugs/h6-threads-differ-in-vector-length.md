@@ -2,6 +2,8 @@
 
 **How it showed.** On a chip with two lengths, a pool of threads that shared one `vlenb` left out a third of its elements, with no message.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** The length was bound to each thread, at its own first vector instruction.
 
 **Fix.** It is one of the process's attributes. The first thread that needs vector registers fixes it at the home. Any other moves to a core of that length, or gets SIGILL if its affinity has none. `fork` keeps it, and `exec` forgets it.

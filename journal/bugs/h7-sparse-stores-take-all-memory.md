@@ -2,6 +2,8 @@
 
 **How it showed.** One byte in each 256 KiB of a mapping of 2 GiB made 1,924 MiB resident, where Linux has 32, and the program was killed under `--memory 512MiB`.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** `isUsed` judged a range to be filled by eight samples at even steps, all of which such a stride hit. `isFilling` likewise took any stride of up to five pages for a range that is being filled.
 
 **Fix.** `isUsed` counts the pages that hold data. `isFilling` wants two of the written pages to be neighbours. So stores at any stride take one page each. After MADV_NOHUGEPAGE no page of the range

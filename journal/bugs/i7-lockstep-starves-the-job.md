@@ -2,6 +2,8 @@
 
 **How it showed.** Beside a child that read /dev/zero in pieces of 16 MiB, a job of 2 s had done 1% after 120 s under `--report`.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A quantum counted only the thread's own instructions, of which the child executed about twenty for each call. So its round lasted for minutes.
 
 **Fix.** The ticks that a kernel is charged for long work on a thread's behalf come out of that thread's quantum too. They are deterministic.

@@ -2,6 +2,8 @@
 
 All three were **found by** the authors, on real hosts, and written down as limits.
 
+**Found by** a reading of what the documents and the journal admitted at a93e484.
+
 **k29 is no bug.** A process that writes a few bytes at a time to a pipe on another host pays a round trip for each, since each write must be saved before it returns. That is slow, and every write ends and is right ([large-heaps.md](../large-heaps.md)).
 
 **k30 is no bug.** A take-over beside a large heap, a replay from far back and a program that `--least-moves` keeps moving are delays, which the brief allows. Nothing was lost, and each is among the misses in [performance.md](../../docs/performance.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** After `mv lib ../v1; mv ../v2 lib`, make through another store did nothing.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Only a file's own ctime raised a doubt, and the rename of its directory does not move that.
 
 **Fix.** A seal has a sum of the directories' names and inodes. If that and the sum of the sources both differ, all is built again.

@@ -2,6 +2,8 @@
 
 **How it showed.** Jobs saw empty directories there, and `--save-image` cut the links.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Anything but a directory at those names was covered by one.
 
 **Fix.** The links stay. Such a job has a root of its own, with `/var/tmp` and its copy of `/root` mounted where they lead (client/root.go).

@@ -2,6 +2,8 @@
 
 **How it showed.** The host built a folder, and a job ran in it. An object was put back from a copy, with its old time. Linux's make builds that again, and the job's did not.
 
+**Found by** a tester of the fixes for stale builds.
+
 **Cause.** A file that no job had written passed for a source, and a source with other bytes is raised above all outputs. So did the output of another store's job whose copy-back was cut off.
 
 **Fix.** A compiled file, an ELF file or a library, keeps its old time, and the outputs sink beneath it, as in [a3](a3-backdated-edit-is-not-built.md). That is right if it is a prebuilt source, too.

@@ -2,6 +2,8 @@
 
 **How it showed.** A job edited a source and built it. An old output was put back, and the next job came through another store. Its make did nothing.
 
+**Found by** a tester of the fixes for stale builds.
+
 **Cause.** A seal knows the source as an output, and not the file that was put back. All outputs were shown as older than all else.
 
 **Fix.** A compiled file that the seal does not cover goes beneath the outputs that may be sources, and above the rest (`sinkOutputs`).

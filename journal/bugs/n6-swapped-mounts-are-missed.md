@@ -2,6 +2,8 @@
 
 **How it showed.** A build folder was given another source folder at the same path, and make did nothing: if the job came through another store, if the new folder had been renamed to the old one's name, or if it was mounted over a directory of the old.
 
+**Found by** a tester of the fixes for stale builds.
+
 **Cause.** Only the store's history knew which folders had been mounted beside a folder, by their paths, and it knew nothing of one inside another.
 
 **Fix.** A path of the job's stands for all folders at and beneath it, with their inodes (`meetNeighbours`). The seal carries that to other stores.

@@ -2,6 +2,8 @@
 
 **How it showed.** On such a file system, a source was saved while a job ran. A make through another store then said "up to date".
 
+**Found by** a tester of the fixes for stale builds.
+
 **Cause.** The outputs were dated after the edit, and only the first store's history said otherwise, since no seal could be set.
 
 **Fix.** There the outputs are dated before the edit on the host, so that its times alone are right (`redateUnsealed`). A file that may be a source keeps its time: one that was the host's, and is not compiled.

@@ -2,6 +2,8 @@
 
 **How it showed.** One blank of a stopped chip's chip.json was changed. `up` and `salvage` both refused the folder, though every log was whole.
 
+**Found by** a tester of the fixes for disks and hosts.
+
 **Cause.** The checksum of d10 made any damage fatal, and the file was kept once. Nobody could mend it by hand either.
 
 **Fix.** A lasting chip keeps it twice. A damaged copy is passed over, and is made anew at the next start. A job can no more bring back a chip.copy.json than a chip.json.

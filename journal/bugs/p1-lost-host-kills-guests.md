@@ -2,6 +2,8 @@
 
 **How it showed.** Three guests on three hosts each held 61% of one, and only took again what they had given back. When a host was lost or drained, one was killed or got ENOSPC.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Kernels that move share the pool of their new host, and what does not fit is a debt. Whatever came free went to that debt, and the borrower then took the dry pool for a full one.
 
 **Fix.** Two rules come before any refusal or kill.

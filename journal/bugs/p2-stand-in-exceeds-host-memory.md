@@ -2,6 +2,8 @@
 
 **How it showed.** With `--host-memory 1g` and guests that held 85% of what they were offered, a host held 1,100 to 1,660 MiB once an instance was paused or killed, or a host lost. By default that limit is all that the host has.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A backup loaded a kernel without a look at its host's memory: as a standby, while the silent leader still had its own copy, and as the new leader.
 
 **Fix.** Each window and each checkpoint says how much the kernel's processes hold. Each instance tells its host what its machines hold, by the length of a file that counts while it is locked, so a

@@ -2,6 +2,8 @@
 
 **How it showed.** A job slept on a host that it nearly filled. The balancer, or `sched_setaffinity`, moved other processes there, and the sleeper was killed with the chip more than half free.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A kernel promised room on the strength of a loan that it had not asked for. That is sound within a pool, where the source has the memory to give, and not between pools. A thread that went without its
 process asked for no room at all.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A process with 250 MiB of noise, on a disk of 1.5 GB, read a long stream. With no fault it ended well. After one restart of its instance it was killed.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** A new leader's first checkpoint begins a new chain. It wanted room for three more copies beside the three that were there, and nobody had claimed any.
 
 **Fix.** Seats take turns at a new chain if they must, and each drops its old one before the next begins, so one more copy is enough. The host keeps room for one copy of its largest machine. Files and heaps may not grow into that,

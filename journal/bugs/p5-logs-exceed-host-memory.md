@@ -2,6 +2,8 @@
 
 **How it showed.** With `--host-memory 1g` and no fault, a process read 501 MiB from another kernel, and the chip's processes held 1,850 MiB.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Every seat keeps its log in memory, and a log could grow to half of the heap, or more while a backup was copying or the last checkpoint had been slow. Go's collector let as much garbage lie,
 and measured what it could afford by the whole machine.
 

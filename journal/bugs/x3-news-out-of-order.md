@@ -2,6 +2,8 @@
 
 **How it showed.** In simulation, a CREATE came out of order with a DELETE of its name, and `waitpid(WNOHANG)` gave 0 after the child's pidfd had been readable.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** An open with `O_CREAT` gives up its directory's turn if the name is there, since it may then wait for a guest. If the name went meanwhile, it made the file with no turn.
 The kernel that made a pid shows its end at once, and only then passes the report on to the parent, which may be elsewhere.
 

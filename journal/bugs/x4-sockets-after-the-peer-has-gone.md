@@ -2,6 +2,8 @@
 
 **How it showed.** A probe of 72 sequences of calls on the three kinds of unix socket differed from Linux in most of those of these two. The worst was a SIGPIPE, which killed programs that Linux lets go on.
 
+**Found by** the search for bugs at a93e484.
+
 **Cause.** Every EPIPE raised the signal. A datagram socket stayed connected to a closed peer. A seqpacket socket told of a reset only after its messages.
 
 **Fix.** Only a stream raises SIGPIPE. A datagram socket that finds its peer closed forgets it, and what it had sent. A seqpacket socket tells of a reset at its next call. The probe now agrees with Linux throughout.

@@ -2,6 +2,8 @@
 
 Both were **found by** a tester of memory, whose programs and seeds were not kept. Neither has been explained, so neither is shown to be gone, and no reproducer could be written.
 
+**Found by** the search for bugs at a93e484.
+
 **x5.** Two of about 13,000 simulated runs of random memory calls left a grant behind.
 A new guest was tried for 13,000 seeds. Its four threads and their children derive, revoke, map, remap, unmap, truncate, touch and move at random on two to four kernels, and in half of the seeds the process ends in the midst of that. No capability, grant or frame was left.
 Nor did reading find a way: a kernel is listed before its grant is sent, and a recall or a `forgetGrant` follows on the same channel (caps/grant.go).
