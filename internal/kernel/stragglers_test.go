@@ -149,6 +149,10 @@ func TestAHalfMadeFileDoesNotPassForFinished(t *testing.T) {
 			e, err := straggle(guest, seed, message.Start{Args: []string{how}, CopyBack: true}, nil)
 			isOld := func(c message.Change) bool { return c.Path != "" && time.Unix(0, c.Mtime).Year() == 1970 }
 			halfMade := status != 0 // an idle server's file is not
+			keptItsTime := func(c message.Change) bool { return c.Path == "log" && c.Mode != 0 && c.Mtime == c.Changed }
+			if err == nil && !halfMade && !slices.ContainsFunc(e.changes, keptItsTime) {
+				return fmt.Errorf("%s: the job gave %+v, and not the log with its own time", how, e)
+			}
 			if err == nil && (e.status != status || slices.ContainsFunc(e.changes, isOld) != halfMade || strings.Contains(e.notes, "dated 1970") != halfMade) {
 				return fmt.Errorf("%s: the job gave %+v, and not status %d with a file that is dated 1970: %v", how, e, status, halfMade)
 			}
