@@ -922,3 +922,17 @@ CHIP_CASE(tcp_takes_a_large_write_that_nobody_reads) {
     OK(setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &(int){200000}, sizeof(int)));
     CHECK_EQ(send(pair[0], buffer, 400000, MSG_DONTWAIT), 400000);
 }
+
+/* A write that a reset cuts short returns its count, and leaves the error for the next call. */
+CASE(a_reset_outlasts_the_write_that_it_cuts_short) {
+    const size_t size = 16 << 20;
+    char *much = calloc(size, 1);
+    for (int i = 0; i < 2; i++) {
+        tcp_pair();
+        pid_t closer = CHILD(1, await(pair[1], POLLIN, -1));
+        close(pair[1]);
+        CHECK((i ? send(pair[0], much, size, 0) : write(pair[0], much, size)) > 0);
+        CHECK_ERR(read(pair[0], buffer, 1), ECONNRESET);
+        EXITS(closer, 0);
+    }
+}

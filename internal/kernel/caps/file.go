@@ -43,6 +43,8 @@ type Call struct {
 	Offset int64
 	// Spliced tells a stream to take what fits of a write, and not to wait for room.
 	Spliced bool
+	// Continues tells a stream that the guest's call has written some already, and so cannot report an error.
+	Continues bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Series is for an Excluder.

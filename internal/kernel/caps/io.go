@@ -116,15 +116,16 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,
 // which is all of them unless an error stopped it part of the way.
 type Write struct {
-	At       Position
-	Bytes    []byte
-	Flags    uint32 // status flags for this call alone
-	Caller   Caller
-	Limit    SizeLimit
-	Once     bool // stop as soon as the File has taken some
-	Spliced  bool
-	Series   Series // if it has a Rest, the answer may be Unfinished
-	MayBreak bool   // the answer may be Broken
+	At        Position
+	Bytes     []byte
+	Flags     uint32 // status flags for this call alone
+	Caller    Caller
+	Limit     SizeLimit
+	Once      bool // stop as soon as the File has taken some
+	Spliced   bool
+	Series    Series // if it has a Rest, the answer may be Unfinished
+	MayBreak  bool   // the answer may be Broken
+	Continues bool   // it is a later chunk
 
 	transfer transfer
 	written  int
@@ -147,6 +148,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
+		x.call.Continues = w.Continues || w.written > 0
 		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
 			return nil, err
 		} else if err == nil {

@@ -237,7 +237,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true}
+	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true, Continues: x.done > 0}
 	if len(x.data) == caps.MaxTransfer && x.cap.Rights.Has(caps.MayMap) {
 		write.Series.Rest = x.left.size(abi.MAX_RW_COUNT)
 	}

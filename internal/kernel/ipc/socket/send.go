@@ -29,6 +29,8 @@ type Send struct {
 	// Rights are used up if the answer is not an error.
 	Rights   []caps.Ticket
 	Controls []Control
+	// Continues is as in caps.Call.
+	Continues bool
 
 	patience patience
 	sent     int // of a stream
@@ -55,7 +57,7 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 
 func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if c.State == nil {
-		send := &Send{Bytes: data, By: Sending(c.Caller.PID, c.Caller.Credentials)}
+		send := &Send{Bytes: data, By: Sending(c.Caller.PID, c.Caller.Credentials), Continues: c.Continues}
 		if c.Spliced && !s.datagram() { // only the home of a datagram's receiver knows of its room
 			send.Flags = abi.MSG_DONTWAIT
 		}
@@ -105,6 +107,8 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return abi.ENOTCONN
 	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
 		return abi.EISCONN
+	case s.tcp() && s.failure != 0 && op.Continues: // this call returns its count, and the next must still find the failure
+		return s.failure
 	case (!s.unix() || s.kind != abi.SOCK_STREAM) && s.failure != 0 && op.sent == 0:
 		return s.takeFailure()
 	case s.writeShut && s.kind != abi.SOCK_STREAM:
