@@ -8,7 +8,7 @@
 
 **Fix.** A TCP socket keeps both facts, and the calls go by them. A listener that stops tells those that it has not accepted. A `listen` after `SO_REUSEADDR` asks the port's home.
 
-Of 12,000 random sequences of calls, those that differ from Linux now shut a TCP socket that was never connected, ask a listener for `FIONREAD`, or are told the outcome of a non-blocking `connect` by another call.
+Of 12,000 random sequences of calls, those that differ from Linux now shut a TCP socket that was never connected, ask a listener for `FIONREAD`, or are told the outcome of a non-blocking `connect` by another call. Those are [n93](n93-corners-of-tcp.md).
 
 **Test.** The five cases from `shutdown_stops_a_udp_reader` on, in guest/tests/socket.c.
 
