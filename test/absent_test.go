@@ -184,3 +184,11 @@ func TestAClientOfARemovedChipLeavesTheNextAlone(t *testing.T) {
 	next.stdin.Close()
 	expect(t, "the new job's output", next.ends(0), "first\n")
 }
+
+func TestAChipRunsOnWithOneCopyOfItsDescription(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	must(0, os.Remove(chip.State+"/chip.json"))(t)
+	run(t, on(t, chip, "fault", "restart", "0"))
+	expect(t, "the output", run(t, on(t, chip, "exec", "echo", "alive")), "alive\n")
+}

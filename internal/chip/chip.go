@@ -148,6 +148,11 @@ func readDescription(state, name string) (*Chip, error) {
 
 const descriptionCopy = "chip.copy.json"
 
+// isDescribed reports that the state has not been removed. To lose one copy of the description is no sign of that.
+func (c *Chip) isDescribed() bool {
+	return exists(c.path("chip.json")) || exists(c.path(descriptionCopy))
+}
+
 // mendDescription makes a damaged or missing copy anew from a good one.
 func (c *Chip) mendDescription() error {
 	paths := [2]string{c.path("chip.json"), c.path(descriptionCopy)}

@@ -121,7 +121,7 @@ func (c *Chip) trouble() error {
 		return errors.New(string(what))
 	}
 	switch {
-	case exists(c.path("chip.json")):
+	case c.isDescribed():
 		return checkDisk(c.State)
 	case len(c.Hosts) > 1:
 		return fmt.Errorf("this host's state in %s has been removed; the chip goes on if the other hosts can carry it", c.State)

@@ -217,7 +217,7 @@ func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 		if st != nil && st.isReplaced() {
 			err = errors.Join(c.replacedError(), touch(c.replacedFile()))
 		}
-		return err != nil || c.isDown() || !exists(c.path("chip.json"))
+		return err != nil || c.isDown() || !c.isDescribed()
 	})
 	return err
 }

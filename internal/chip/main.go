@@ -114,7 +114,7 @@ func (c *Chip) keepSupervised(ctx context.Context, isDisowned func() bool) {
 }
 
 func (c *Chip) replaceSupervisor(ctx context.Context) error {
-	if c.isDown() || ctx.Err() != nil || !exists(c.path("chip.json")) {
+	if c.isDown() || ctx.Err() != nil || !c.isDescribed() {
 		return nil
 	}
 	if os.Getenv("GOMAXPROCS") == "1" { // which the last one gave to this instance

@@ -163,7 +163,7 @@ func (s *supervisor) noteFailure(id int, how string) {
 // nothing happens, and whether the supervisor's work is over.
 func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool) {
 	wait = time.Second
-	if !exists(s.chip.path("chip.json")) || s.isDisowned() {
+	if !s.chip.isDescribed() || s.isDisowned() {
 		log.Print("the state folder has been removed: killing the instances")
 		s.killChildren()
 		return 0, true

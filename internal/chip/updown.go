@@ -251,7 +251,7 @@ func (c *Chip) downHere(ctx context.Context) error {
 // seal syncs what a stopped chip has left unsynced: the names in its store, and the disks of the instances that did not stop cleanly.
 // The logs of another build are left as they are.
 func (c *Chip) seal() error {
-	if c.Durability == instance.Power || c.Fleeting || c.checkBuild() != nil || !exists(c.path("chip.json")) {
+	if c.Durability == instance.Power || c.Fleeting || c.checkBuild() != nil || !c.isDescribed() {
 		return nil
 	}
 	chip, ids := c.Instances(), c.local()
