@@ -99,6 +99,9 @@ func (s Store) Prune() (freed int64, err error) {
 	} else if len(left) > 0 {
 		return 0, fmt.Errorf("a chip that may need any file of the store has been moved from %s; stop and remove it first", strings.Join(left, " or "))
 	}
+	if err := s.checkUnwitnessed(); err != nil {
+		return 0, err
+	}
 	if err := s.checkDisplaced(); err != nil {
 		return 0, err
 	}
@@ -171,6 +174,20 @@ func (s Store) findUsers() (dirs, left []string) {
 		return dirs, nil
 	}
 	return dirs, left
+}
+
+// checkUnwitnessed fails for the links of earlier builds, which led to chip.json. They have no witness and name no trees, so only
+// the user can tell whether a chip that is not found has been moved.
+func (s Store) checkUnwitnessed() (err error) {
+	links, _ := os.ReadDir(s.path("users"))
+	for _, link := range links {
+		path := s.path("users", link.Name())
+		if target, _ := os.Readlink(path); filepath.Base(target) == "chip.json" {
+			err = errors.Join(err, fmt.Errorf("the chip of an earlier build in %s may have been moved, and need any file of the store; "+
+				"if it has been removed, remove %s too", filepath.Dir(target), path))
+		}
+	}
+	return err
 }
 
 // OrphansPrefix starts the names that nameOrphans gives.
