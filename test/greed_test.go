@@ -239,6 +239,22 @@ func TestWhatOutlivesProcessesCannotFillTheDisk(t *testing.T) {
 	})
 }
 
+func TestAHostsOwnFoldersLeaveInodesForTheLogs(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	const script = `mkdir disk job; mount -t tmpfs -o size=256m,nr_inodes=600,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
+		trap '"$0" down --state disk/chip' EXIT
+		"$0" up --state disk/chip --kernels 3
+		taken=0
+		while for i in $(seq 20); do echo $taken $i >job/$i; done; "$0" exec --state disk/chip --dir job true 2>said; do taken=$((taken+1)); done
+		grep -o "is full" said
+		test $taken -ge 4 || echo only $taken folders were taken
+		test $(df --output=iavail disk | tail -1) -ge 50 || echo no inodes are left`
+	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+	cmd.Dir = t.TempDir()
+	expect(t, "the output", run(t, cmd), "is full\n")
+}
+
 // The disk is large, and others have left little of it. That must not bar the first folders, nor may the last take all.
 func TestAHostsOwnFoldersLeaveRoomForTheLogs(t *testing.T) {
 	t.Parallel()

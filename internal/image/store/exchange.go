@@ -114,11 +114,16 @@ func (s Store) receive(r io.Reader, hashes []image.Hash, reserved uint64) (err e
 	return fmt.Errorf("%w: %w", ErrCannotKeep, cmp.Or(failure, s.writeError(err)))
 }
 
-// Room is how many bytes are free on the store's disk, or 0 if that cannot be told.
+// Room is how many bytes are free on the store's disk, or 0 if that cannot be told. If a smaller part of its inodes is free,
+// it is that part of the disk, so that one bound serves for both.
 func (s Store) Room() uint64 {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(s.path("objects"), &disk)
-	return disk.Bavail * uint64(disk.Bsize)
+	blocks := disk.Bavail
+	if disk.Files > 0 {
+		blocks = min(blocks, uint64(float64(disk.Blocks)*float64(disk.Ffree)/float64(disk.Files)))
+	}
+	return blocks * uint64(disk.Bsize)
 }
 
 // A watchedReader notes whether its source has failed, and stops when the store's room is below a floor.
