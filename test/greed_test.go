@@ -1,8 +1,10 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -237,6 +239,25 @@ func TestWhatOutlivesProcessesCannotFillTheDisk(t *testing.T) {
 			t.Errorf("%d bytes have come", len(out))
 		}
 	})
+}
+
+// They are saved in a checkpoint's root, which was taken to be as large as the last.
+func TestFullPipesCannotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+	t.Cleanup(func() { must(0, chip.Down())(t) })
+	const smallDisk = "mkdir instances; mount -t tmpfs -o size=100m none instances"
+	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
+	holder := on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/full_pipes.c"))
+	said := bufio.NewReader(must(holder.StdoutPipe())(t))
+	must(0, holder.Start())(t)
+	_, _ = said.ReadString('\n') // it may be killed before that
+	cmd := on(t, chip, "exec", "--via", "0", "cat")
+	cmd.Stdin, cmd.Stdout = io.LimitReader(rand.Reader, 40<<20), io.Discard
+	must(0, cmd.Run())(t)
+	_ = holder.Process.Kill()
+	_ = holder.Wait()
 }
 
 func TestAHostsOwnFoldersLeaveInodesForTheLogs(t *testing.T) {

@@ -11,7 +11,9 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/image"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -47,6 +49,7 @@ type Kernel struct {
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
+	queued   int // of its bytes, those that were in pipes, sockets and the like
 	// archive is the last that Shed was given.
 	archive machine.Archive
 }
@@ -143,6 +146,7 @@ func (k *Kernel) Counters() machine.Counters { return k.node.Counters }
 
 // Save implements machine.Machine. Pages and the records of files are in blocks, and everything else is the root.
 func (k *Kernel) Save(w machine.Saver, whole bool) {
+	k.queued = queued(k.node) // first, since it may make parts, and a root must not show whether Unsaved has been called
 	saving := k.memory.Save(w, whole)
 	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)
 	w.Root(root)
@@ -151,7 +155,14 @@ func (k *Kernel) Save(w machine.Saver, whole bool) {
 }
 
 // Unsaved implements machine.Machine.
-func (k *Kernel) Unsaved() int64 { return k.memory.Unsaved() + int64(k.rootSize+k.blocks*keepCost) }
+func (k *Kernel) Unsaved() int64 {
+	// Attributes are both queued and kept. Counted twice, those that were granted room would seem not to fit.
+	grown := max(0, int64(queued(k.node)-k.queued)-k.memory.NewlyKept())
+	return k.memory.Unsaved() + grown + int64(k.rootSize+k.blocks*keepCost)
+}
+
+// queued is what pipes, sockets, message queues and semaphores hold. That is saved in the root, which it can make far larger than the last.
+func queued(n *node.Node) int { return int(ipc.Buffered(n) + caps.Overhead(n)) }
 
 // keepCost is about what naming a block costs a checkpoint, in bytes.
 const keepCost = 24
@@ -169,7 +180,7 @@ func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
 	}
 	n.Host = k.node.Host
 	k.adopt(n)
-	k.rootSize = len(root)
+	k.rootSize, k.queued = len(root), queued(n)
 	loading.Done(k.memory)
 	fs.Loaded(n)
 	return nil

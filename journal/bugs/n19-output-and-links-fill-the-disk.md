@@ -10,4 +10,4 @@ and beyond that its writer waits for a client. Such output, long links and attri
 **Test.** `TestWhatOutlivesProcessesCannotFillTheDisk` in test.
 
 **Cost.** On a small disk a job without a client blocks sooner, `attach` finds less of the output that was already written, and kept output takes room from files. A name counts as 1 KiB until it has been saved. A checkpoint has one more number.
-Queued messages and the bytes in pipes and sockets are still bounded by memory alone. Pipes that held 280 MB did no harm to a disk of 300 MB.
+For queued messages and the bytes in pipes and sockets, see [n88](n88-full-pipes-fill-the-disk.md).

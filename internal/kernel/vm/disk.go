@@ -30,6 +30,9 @@ func (m *Memory) Keep(bytes int64) {
 // Kept is the sum of those.
 func (m *Memory) Kept() int64 { return m.kept }
 
+// NewlyKept is how much of that no checkpoint has had.
+func (m *Memory) NewlyKept() int64 { return m.newKept }
+
 // KeptMuch reports that no more should be kept until another window has told of the disk. One is long enough to fill a small one.
 func (m *Memory) KeptMuch() bool {
 	const most = 1 << 20
