@@ -1,6 +1,11 @@
 package fs
 
-import "rookery/internal/kernel/node"
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
 
 // Closes has the dates until which a job had the files of its folders open for writing. All that it had read by then may
 // have gone into them, whatever their times say: `grep x a b >out` need not write after it has read b, and a store
@@ -24,8 +29,8 @@ func (c *Closes) Add(more *Closes) {
 	if c.at == nil {
 		c.at = map[node.Name]int64{}
 	}
-	for file, date := range more.at {
-		c.at[file] = max(c.at[file], date)
+	for _, file := range slices.SortedFunc(maps.Keys(more.at), compareInodes) {
+		c.at[file] = max(c.at[file], more.at[file])
 	}
 	c.others = max(c.others, more.others)
 }
