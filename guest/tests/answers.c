@@ -838,3 +838,19 @@ CASE(a_directory_that_is_open_outlives_its_name) {
         OK(close(listed)), OK(close(named));
     }
 }
+
+/* The reader begins after the first message has timed out, and before a second would. */
+CASE(a_batch_ends_at_a_message_that_is_cut_short) {
+    enum { MUCH = 1 << 20 };
+    int ends[2];
+    char *much = private_memory(MUCH);
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    struct iovec x[] = {{"x", 1}, {"", 0}};
+    struct mmsghdr batch[] = {{{.msg_iov = x, .msg_iovlen = 2}, 0}, {{.msg_iov = &(struct iovec){much, MUCH}, .msg_iovlen = 1}, 0}, {{.msg_iov = x, .msg_iovlen = 1}, 0}};
+    OK(setsockopt(ends[0], SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){0, 400000}, sizeof(struct timeval)));
+    pid_t reader = CHILD(0, OK(close(ends[0])); sleep_ms(600); while (read(ends[1], much, MUCH) > 0) {});
+    int sent = OK(sendmmsg(ends[0], batch, 3, 0));
+    CHECK_EQ(sent, batch[1].msg_len < MUCH ? 2 : 3);
+    OK(close(ends[0]));
+    EXITS(reader, 0);
+}

@@ -67,7 +67,7 @@ func sysRecvmmsg(c *Call) (uint64, error) {
 		if err == nil && timeoutAddr != 0 {
 			left := max(b.deadline-c.Node.Now(), 0)
 			c.Store(timeoutAddr, abi.NewTimespec(left))
-			b.expired = left == 0
+			b.over = left == 0
 		}
 		return length, err
 	})

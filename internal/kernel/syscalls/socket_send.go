@@ -204,7 +204,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 type batch struct {
 	done      int
 	deadline  int64 // or 0
-	expired   bool
+	over      bool  // after this message
 	sending   sending
 	receiving receiving
 }
@@ -213,7 +213,7 @@ var batchState = stateOf[batch]()
 
 // each moves the messages one after another, given the address of each header.
 func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, error) {
-	for !b.expired && b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
+	for !b.over && b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
 		addr := c.Args[1] + uint64(b.done)*abi.MmsghdrSize
 		length, err := move(addr)
 		if err == node.ErrWait {
@@ -231,5 +231,10 @@ func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, e
 
 func sysSendmmsg(c *Call) (uint64, error) {
 	b := batchState(c)
-	return b.each(c, func(addr uint64) (uint64, error) { return b.sending.sendmsg(c, addr, uint32(c.Args[3])) })
+	return b.each(c, func(addr uint64) (uint64, error) {
+		s := &b.sending
+		length, err := s.sendmsg(c, addr, uint32(c.Args[3]))
+		b.over = err == nil && len(s.data)+len(s.left) > 0 // the next would land in the middle of this one
+		return length, err
+	})
 }
