@@ -12,4 +12,7 @@ That covers every caller of `AwaitRoom`, wherever the victim is. A process that 
 
 **Test.** `TestAFullChipGoesOn/killed_writer_10` (internal/kernel).
 
+The program that first showed it allows the large process 30 s from its start, and on a crowded host it often reports the bug still: 6 runs of 7. Its second writer is on another kernel than the file, and
+fills the chip at about 4.5 MB a second, which takes 35 s. Given 150 s, the large process was killed and ended in 4 runs of 4.
+
 **Cost.** Such a victim takes a second to end. If one is held up for longer, by a paused kernel on another host, other writes on the full host can get ENOSPC.
