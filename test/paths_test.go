@@ -132,6 +132,22 @@ func TestAProgramBehindALinkOfTheFolderComesFirst(t *testing.T) {
 	begin(t, cmd).ends(0)
 }
 
+// Only the chip can follow these links.
+func TestAProgramBehindALinkOfTheChipComesFirst(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "mkdir -p job/tools bin; cp /bin/true job/tools/p; cp /bin/false bin/p; ln -s /job/tools /tmp/tools; cp /bin/true /tmp/p"))
+	for target, status := range map[string]int{
+		"/proc/self/cwd/tools": 0, "/proc/thread-self/root/job/tools": 0, "/dev/fd/../cwd/tools": 0, "/tmp/tools": 0,
+		"/tmp": 1, "/proc/self/cwd/missing": 1, // these lead to no file of the job's
+	} {
+		onHost(t, dir, "ln -sfn "+target+" job/bin")
+		cmd := on(t, chip, "exec", "--dir", "job", "bin/p")
+		cmd.Dir = dir
+		begin(t, cmd).ends(status)
+	}
+}
+
 func TestAProgramBehindALinkOfTheImageToAMountComesFirst(t *testing.T) {
 	t.Parallel()
 	for target, mount := range map[string]string{"/lib/tools": "/usr/lib/tools", "/usr/lib/tools": "/lib/tools"} {

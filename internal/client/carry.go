@@ -14,7 +14,7 @@ import (
 )
 
 // carry returns a tree that holds the job's program, if that is a riscv64 file of the host.
-// A file of the job's own folders comes first, and so needs no carrying.
+// A file of the job's own folders comes first, and so needs no carrying. Where the way to it cannot be followed from here, the kernel finds it.
 func (s *session) carry() (image.Hash, error) {
 	program := s.job.Args[0]
 	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV || strings.Contains(program, "/") && s.wasTakenIn(program) {

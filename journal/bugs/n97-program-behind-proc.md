@@ -1,11 +1,14 @@
-# n97: the wrong program runs, if the job's own lies behind a link through `/proc`
+# n97: the wrong program ran, if the job's own lay behind a link through `/proc`
 
-**How it shows.** `rookery run --dir job bin/p`, where `job/bin` is a link to `/proc/self/cwd/tools`, runs the host's `./bin/p` if that is a riscv64 program. `sh -c bin/p` runs the job's.
+**How it showed.** `rookery run --dir job bin/p`, where `job/bin` is a link to `/proc/self/cwd/tools`, ran the host's `./bin/p` if that is a riscv64 program. `sh -c bin/p` ran the job's.
+So it went with a link that an earlier job had left in the chip's `/tmp`.
 
 **Found by** a tester of the fix of [n86](n86-program-behind-a-link-of-the-image.md).
 
-**Cause.** The client decides whether to carry a program in, and follows only the links of the image and the folders (`mounted.follow`). Those of `/proc` are the kernel's.
+**Cause.** The client decided which program runs, and can follow only the links of the image and the folders. And while the first program was looked for there was no process, so `/proc/self` led nowhere.
 
-Still open: a fix is possible, and was not tried. The sure one is to let the kernel look for the program first, and carry it only if that fails.
+**Fix.** The kernel walks the path first, and runs what was carried in only if that leads into none of the job's folders (`fs.FolderSearch`). Meanwhile `/proc/self` has the working directory and the root that the process will have (`fs.Unborn`).
 
-**Test.** test/open/n97-program-behind-proc, which is expected to fail.
+**Test.** `TestAProgramBehindALinkOfTheChipComesFirst`.
+
+**Cost.** One more walk for a program that is carried in. The greatest PID is not given out.

@@ -51,6 +51,9 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 func (f *finder) begin(c *Caller) *Query {
 	if f.query == nil {
 		f.query = &Query{PID: c.PID, TID: c.TID, Files: c.Files, Job: c.Job, Credentials: c.Credentials}
+		if c.PID == Unborn {
+			f.query.Unborn = new(c.Context)
+		}
 	}
 	return f.query
 }

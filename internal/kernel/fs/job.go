@@ -147,6 +147,37 @@ func (c *Chdir) Step(t *node.Task, ctx Context, by *cred.Credentials, path strin
 	return ctx, err
 }
 
+// FolderSearch tells whether a path leads to something in one of a job's folders. Its zero value is ready.
+type FolderSearch struct {
+	path    *Path
+	follows bool // the last name is outside them, but may be a link into one
+}
+
+// Step returns no error but ErrWait.
+func (s *FolderSearch) Step(t *node.Task, ctx Context, by *cred.Credentials, path string) (bool, error) {
+	for {
+		if s.path == nil {
+			flags := abi.AT_SYMLINK_NOFOLLOW
+			if s.follows {
+				flags = 0
+			}
+			s.path = new(NewPath(Caller{Context: ctx, PID: Unborn, TID: Unborn, Credentials: by}, abi.AT_FDCWD, path, flags))
+		}
+		err := s.path.find(t, wantName)
+		switch found := s.path.found; {
+		case err == node.ErrWait:
+			return false, err
+		case s.path.stale(err):
+		case err != nil:
+			return false, nil
+		case found.Type == abi.S_IFLNK && !found.Volume.IsFolder() && !s.follows:
+			s.path, s.follows = nil, true
+		default:
+			return found.Volume.IsFolder() && found.Ref != found.Volume.root(), nil
+		}
+	}
+}
+
 // Read reads a file that a Survey found. Its zero value is ready, and so it is after each answer.
 type Read struct{ ask node.Ask }
 

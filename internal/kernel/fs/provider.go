@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
@@ -28,6 +29,10 @@ type Provider interface {
 	Link(t *node.Task, q *Query, file uint64) (Link, error)
 }
 
+// Unborn stands for the PID of a job's first process while its program is looked for, so that /proc/self/cwd and
+// /proc/self/root lead where they will once it runs. No process has it.
+const Unborn = abi.FUTEX_TID_MASK
+
 // A Query is one call of a Provider.
 type Query struct {
 	// These say who is looking. List is not told, and Read and Write are told who opened the file, without Files.
@@ -35,6 +40,8 @@ type Query struct {
 	PID, TID    int32
 	Files       *caps.Table
 	Job         Volume
+	// Unborn is the caller's view, if its PID is Unborn.
+	Unborn *Context
 	// The rest is the Provider's to use. State holds a registered type.
 	Asks  [2]node.Ask
 	Round node.Round

@@ -24,6 +24,7 @@ const carriedDir = "/host/"
 type launch struct {
 	mounting fs.Mounting
 	chdir    fs.Chdir
+	search   fs.FolderSearch
 	program  proc.Program // has Files once the working directory is found
 	untried  []string
 	spawn    proc.Spawn
@@ -87,6 +88,14 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	} else if err != nil {
 		return fmt.Errorf("--cwd %s cannot be entered (%w); give a folder of the chip's, from / or from /job", start.Cwd, err)
 	}
+	carried := start.Carried != image.Hash{}
+	if name := start.Args[0]; carried && strings.Contains(name, "/") { // the client cannot follow the links of /proc or /tmp
+		own, err := l.search.Step(t, view, account.credentials, name)
+		if err != nil {
+			return err
+		}
+		carried = !own
+	}
 	tickets, tty, err := j.streams.open(t.Node, start)
 	if err != nil {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
@@ -106,12 +115,12 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	for _, ticket := range tickets {
 		l.program.Files.Add(ticket, false)
 	}
-	l.untried = candidates(start)
+	l.untried = candidates(start, carried)
 	return nil
 }
 
 // candidates lists where the program may be, in order.
-func candidates(start *message.Start) (paths []string) {
+func candidates(start *message.Start, carried bool) (paths []string) {
 	name := start.Args[0]
 	if name != "" && !strings.Contains(name, "/") {
 		for _, pair := range start.Env {
@@ -123,7 +132,7 @@ func candidates(start *message.Start) (paths []string) {
 		}
 	}
 	switch {
-	case start.Carried != image.Hash{}:
+	case carried:
 		return append(paths, carriedDir+path.Base(name))
 	case strings.Contains(name, "/"):
 		return []string{name}

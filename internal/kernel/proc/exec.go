@@ -214,7 +214,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
 	var err error
-	e.loader.by = program.Credentials
+	e.loader.pid, e.loader.by = fs.Unborn, program.Credentials
 	if e.loaded, err = e.loader.step(t, a, program.Files); err != node.ErrWait {
 		s.exec = nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -93,7 +94,7 @@ func (k *Table) maker(pid PID) node.ID {
 func (k *Table) newPID() PID {
 	for {
 		pid := firstPID + k.serial*k.node.Kernels() + int(k.node.ID)
-		if k.serial++; pid > MaxPID {
+		if k.serial++; pid >= fs.Unborn {
 			k.serial = 0
 		} else if !k.taken[PID(pid)] && k.groups[PID(pid)] == nil {
 			k.taken[PID(pid)] = true

@@ -41,7 +41,9 @@ func withThread(text func(*proc.Description, *proc.ThreadDescription) string) pr
 }
 
 // hasProgram is false of a process with no memory and no descriptors.
-func hasProgram(d *proc.Description) bool { return d.State != proc.Zombie && d.PID != proc.Init }
+func hasProgram(d *proc.Description) bool {
+	return d.State != proc.Zombie && d.PID != proc.Init && d.PID != fs.Unborn
+}
 
 func command(d *proc.Description) proc.Command {
 	if d.Attributes.Command == nil || d.State == proc.Zombie {

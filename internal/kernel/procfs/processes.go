@@ -186,6 +186,9 @@ func lookupProcess(t *node.Task, q *fs.Query, pid proc.PID) (_ fs.Entry, err err
 }
 
 func describe(t *node.Task, q *fs.Query, pid proc.PID) (proc.Description, error) {
+	if pid == q.PID && q.Unborn != nil {
+		return proc.Description{PID: pid, Threads: []proc.PID{pid}, Attributes: proc.Attributes{FS: *q.Unborn}}, nil
+	}
 	d, err := proc.Describe(t, &q.Asks[0], pid)
 	if err == abi.ESRCH {
 		err = abi.ENOENT

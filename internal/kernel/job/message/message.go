@@ -75,7 +75,7 @@ type Start struct {
 	Memory uint64
 	PIDs   int
 	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
-	// has a slash, and otherwise if the PATH has no such name.
+	// has a slash and leads into none of the job's folders, or has none and is not on the PATH.
 	Carried image.Hash
 	// Terminal, if set, makes stdin and stdout a terminal of this size, and stderr too unless it is
 	// to be kept apart.
