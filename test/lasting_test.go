@@ -325,6 +325,29 @@ func TestAClientDoesNotResumeAnotherJobOfItsNumber(t *testing.T) {
 	expect(t, "the new client's output", fresh.ends(0), "ready\nnew\n")
 }
 
+func TestABackupIsPutBackUnderALiveClient(t *testing.T) {
+	t.Parallel()
+	chip, backup := up(t, 3), t.TempDir()
+	restart := func(script string) {
+		run(t, on(t, chip, "down"))
+		onHost(t, chip.State, script)
+		run(t, on(t, chip, "up"))
+	}
+	s := begin(t, on(t, chip, "exec", "--via", "0", "cat"))
+	s.enter("before\n")
+	s.await("before\n")
+	restart("cp -a instances " + backup)
+	s.enter("after\n")
+	s.await("after\n")
+	restart("rm -r instances; cp -a " + backup + "/instances .")
+	s.ends(125, "lost")
+	id := strings.Fields(strings.Split(run(t, on(t, chip, "jobs")), "\n")[1])[0]
+	s = begin(t, on(t, chip, "attach", id))
+	s.await("before\n")
+	s.enter("anew\n")
+	s.await("before\nanew\n")
+}
+
 // One client lives through the loss of all that its host had. Another's job is collected on a host that never had its folder.
 func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	t.Parallel()

@@ -34,7 +34,6 @@ var openBugs = []struct {
 	{id: "k26", symptom: "sysinfo counts [0-9]", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "n33", symptom: "of mode 700 has 755"},
-	{id: "n94", symptom: "has halted a kernel", racy: true},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n93", symptom: "unlike on Linux"},
 	{id: "n96", symptom: "unlike on Linux"},

@@ -17,7 +17,8 @@ const (
 // attachment is the part of a link that only a client's has.
 type attachment struct {
 	token     uint64
-	located   bool // this leader has heard from the client, so the route is known
+	epoch     uint64 // in which it was issued
+	located   bool   // this leader has heard from the client, so the route is known
 	expiresAt int64
 	warned    bool // its last call has begun
 	closing   bool // its detachment is on its way into the log
@@ -52,13 +53,13 @@ func clientPeer(kernel int, n uint64) machine.Peer {
 }
 
 // attach issues an attachment. Its entry is committed.
-func (s *sessions) attach(token uint64) {
+func (s *sessions) attach(token, epoch uint64) {
 	if s.byToken[token] != nil {
 		return
 	}
 	s.issued++
 	c := s.post.addLink(clientPeer(s.post.kernel, s.issued))
-	s.anchor(c, token)
+	s.anchor(c, token, epoch)
 	if i := slices.IndexFunc(s.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
 		c.route.instance, c.located, c.owed = s.applicants[i].instance, true, flagRewind
 		s.applicants = slices.Delete(s.applicants, i, i+1)
@@ -66,8 +67,8 @@ func (s *sessions) attach(token uint64) {
 	}
 }
 
-func (s *sessions) anchor(c *link, token uint64) {
-	c.token, s.byToken[token] = token, c
+func (s *sessions) anchor(c *link, token, epoch uint64) {
+	c.token, c.epoch, s.byToken[token] = token, epoch, c
 	s.setExpiry(c, silenceLimit, false)
 }
 
@@ -88,11 +89,30 @@ func (s *sessions) detach(c *link) {
 	s.post.links = slices.DeleteFunc(s.post.links, func(other *link) bool { return other == c })
 }
 
-func (s *sessions) close(c *link) {
+func (p *post) close(c *link) {
 	if !c.closing {
 		c.closing = true
-		s.post.inbox.arrive(input{kind: inputDetach, from: c.peer})
+		p.inbox.arrive(input{kind: inputDetach, from: c.peer})
 	}
+}
+
+// outlivedRecovery reports whether c is a client's from before the last recovery. The chip may then have been put back to a backup, and such
+// a client may know of things that have not happened here. That harms no other peer, and none but the client can tell whether it matters.
+//
+// Invariant: nothing is taken from it while its word contradicts the log.
+func (p *post) outlivedRecovery(c *link) bool { return c.peer.IsClient() && c.epoch < epochOf(p.term) }
+
+// contradicted is for a peer that has proved to know of another history. It returns why the kernel must halt, unless it is
+// enough to end an attachment.
+func (p *post) contradicted(c *link, why string) (breach string) {
+	if !p.outlivedRecovery(c) {
+		return why
+	}
+	if !c.closing {
+		p.n.cfg.Host.Logf("kernel %d ends an attachment, as it must if the chip was put back to a backup: %s", p.kernel, why)
+	}
+	p.close(c)
+	return ""
 }
 
 func (s *sessions) onBatch(from int, b *batch) {
@@ -110,7 +130,7 @@ func (s *sessions) onBatch(from int, b *batch) {
 		}
 		s.post.absorb(c, from, b)
 		if b.flags&flagClose != 0 && c.got+1 == b.first+uint64(len(b.messages)) {
-			s.close(c)
+			s.post.close(c)
 		}
 	case b.peer == 0:
 		if !slices.ContainsFunc(s.applicants, func(a applicant) bool { return a.token == b.token }) {
@@ -151,7 +171,7 @@ func (s *sessions) step() {
 		case s.n.now < c.expiresAt:
 			s.expireAt = min(s.expireAt, c.expiresAt)
 		case c.warned && s.n.now-c.expiresAt < lastCall:
-			s.close(c)
+			s.post.close(c)
 		default:
 			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}

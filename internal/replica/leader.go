@@ -243,7 +243,7 @@ func (l *leader) take(w *Window) []machine.Input {
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputAttach:
-			l.sessions.attach(in.number)
+			l.sessions.attach(in.number, epochOf(w.Term))
 		case inputDetach:
 			if c := l.post.link(in.from); c != nil {
 				l.sessions.detach(c)

@@ -10,10 +10,10 @@ type ledger struct {
 }
 
 type ledgerLine struct {
-	peer        machine.Peer
-	token       uint64
-	taken, sent uint64
-	queue       [][]byte // the last messages sent, which were not known to be committed
+	peer         machine.Peer
+	token, epoch uint64
+	taken, sent  uint64
+	queue        [][]byte // the last messages sent, which were not known to be committed
 	// ofTaken is the digest of the messages taken, and made of those that were sent before the queue.
 	ofTaken, made digest
 }
@@ -26,6 +26,7 @@ func (g *ledger) code(c *coder) {
 	list(c, &g.lines, func(line *ledgerLine) {
 		number(c, &line.peer)
 		c.uint(&line.token)
+		c.uint(&line.epoch)
 		c.uint(&line.taken)
 		c.uint(&line.sent)
 		list(c, &line.queue, c.bytes)
@@ -38,7 +39,7 @@ func (g *ledger) code(c *coder) {
 func (l *leader) ledgerOfInputs() *ledger {
 	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued, lastReason: l.lastReason}
 	for _, c := range l.post.links {
-		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, taken: c.taken, ofTaken: c.ofTaken})
+		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, epoch: c.epoch, taken: c.taken, ofTaken: c.ofTaken})
 	}
 	return g
 }
@@ -66,7 +67,7 @@ func (l *leader) restore(g *ledger) {
 		}
 		l.post.queued += c.queued
 		if c.peer.IsClient() {
-			l.sessions.anchor(c, line.token)
+			l.sessions.anchor(c, line.token, line.epoch)
 		}
 	}
 }

@@ -168,9 +168,14 @@ func (p *post) absorb(c *link, from int, b *batch) {
 		c.escorts.gone = 0
 	}
 	p.queued += c.queued
-	if b.taken > c.sent || b.acked > c.taken {
+	ahead := b.taken > c.sent || b.acked > c.taken
+	if ahead {
 		p.claims = slices.DeleteFunc(p.claims, func(k claim) bool { return k.link == c })
 		p.claims = append(p.claims, claim{c, b.taken, b.acked})
+	}
+	if p.outlivedRecovery(c) && (ahead || c.forked()) {
+		p.touch(c)
+		return // its messages come again, if it is only the replay that is behind
 	}
 	if p.n.cfg.FarApart && !c.peer.IsClient() {
 		c.keepOvertakers(b)
@@ -213,8 +218,8 @@ func (p *post) stakeClaims() {
 func (p *post) testClaims() (breach string) {
 	for _, k := range p.staked {
 		if c := k.link; breach == "" && (k.sent > c.sent || k.taken > c.taken) && p.byPeer[c.peer] == c {
-			breach = fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
-				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken)
+			breach = p.contradicted(c, fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
+				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken))
 		}
 	}
 	for _, s := range p.stakedStrays {
@@ -246,7 +251,7 @@ func (p *post) flush(manner flags) (breach string) {
 	for _, c := range p.dirty {
 		c.isDirty = false
 		if c.forked() && breach == "" {
-			breach = fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer)
+			breach = p.contradicted(c, fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer))
 		}
 		if !c.reachable() || c.forked() {
 			continue

@@ -24,7 +24,7 @@ func samples() []coded {
 		&label{1, 2, true, position{3, 4}},
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1}, &handshake{1, 2, 3, 4}, &posted{position{1, 2}, 3, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
-		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 6, 7, [][]byte{{8}}, 9, 10}}},
+		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 6, 7, [][]byte{{8}}, 9, 10}}},
 		&starvation{true},
 	}
 }

@@ -317,3 +317,35 @@ func TestAClientOfAHistoryThatWasGivenUpExpires(t *testing.T) {
 		t.Errorf("the client is told %v", err)
 	}
 }
+
+// The backup has the client's very attachment. Since then the client has been told more: of a job that it has sent, or of one that
+// the backup has too, and answers otherwise.
+func TestAClientThatOutlivesABackupHaltsNoKernel(t *testing.T) {
+	t.Parallel()
+	for _, inBackup := range []bool{false, true} {
+		s := begin(t, sim.Options{Kernels: 3})
+		s.Unwatch() // the shadow knows of one history
+		client := s.attach(0, sim.AnyInstance)
+		job := toy.Job{Sleep: int64(time.Minute)}.Encode()
+		if inBackup {
+			client.Send(job)
+		}
+		s.must(s.RunFor(time.Second))
+		var backup []sim.Image
+		s.each(func(id int) { backup = append(backup, s.Image(id)) })
+		s.call(s.attach(0, sim.AnyInstance), toy.Job{}) // which counts in the answer
+		if !inBackup {
+			client.Send(job)
+		}
+		s.must(s.RunFor(2 * time.Minute))
+		if _, ok := client.TryRecv(); !ok {
+			t.Fatal("the client has no answer")
+		}
+		s.each(func(id int) { s.Restore(id, backup[id]) })
+		s.each(s.Restart)
+		if _, err := client.Recv(); err == nil || !strings.Contains(err.Error(), "expired") {
+			t.Fatalf("the client is told %v", err)
+		}
+		s.call(s.attach(0, sim.AnyInstance), toy.Job{Hops: 5})
+	}
+}

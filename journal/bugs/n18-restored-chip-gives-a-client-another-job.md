@@ -7,7 +7,7 @@
 **Fix.** Each client has a random number, which its job keeps, with its last attachment. A client that resumes with another number, or that was answered on a later attachment than the job knows, is told that its job was lost. The discard with which a client
 lets go of its job after an expiry names that number too. A leader that hears from an attachment which it has not issued commits a window, which shows that there is no later leader, and then says that it has expired.
 
-If the backup has the client's very attachment, and the client has had more on it since, the kernel halts as before with "history is lost": see [n94](n94-backup-under-a-live-client.md).
+If the backup has the client's very attachment, and the client has had more on it since, the kernel still halted with "history is lost": see [n94](n94-backup-under-a-live-client.md).
 
 **Test.** `TestAClientDoesNotResumeAnotherJobOfItsNumber` in test, and `TestAClientOfAHistoryThatWasGivenUpExpires` in internal/sim.
 

@@ -1,12 +1,18 @@
-# n94: a client that outlives a restore halts its kernel
+# n94: a client that outlived a restore halted its kernel
 
-**How it shows.** A backup is taken while a job has a client. The job says more, and the chip is put back while that client still waits. Its kernel halts with "history is lost", the client ends with 125, and no new job starts there.
-Nothing is answered wrongly, and `down` and `up` cure it, since the client has gone by then. [survival.md](../../docs/survival.md) says that such a chip goes on.
+**How it showed.** A backup was taken while a job had a client. The job said more, and the chip was put back while that client still waited. Its kernel halted with "history is lost", and no new job started there.
+If the job went on to say as much again, but other things, it halted with "diverged".
 
 **Found by** the author of the fix of [n18](n18-restored-chip-gives-a-client-another-job.md), and repeated by a tester.
 
-**Cause.** The client has had more messages on its attachment than the log accounts for (`post.testClaims`). That is also how a kernel learns that several old disks have cost it a part of its log.
+**Cause.** The client had had more messages on its attachment than the log accounts for (`post.testClaims`), or other ones (`channel.forked`). Either halted the kernel, whoever the peer was.
 
-Still open: the kernel cannot tell the two apart from that claim. To end only the attachment would let a kernel that has lost confirmed work go on, wherever a client is the only witness. A fix needs the operator's word that the chip was put back, and was not tried.
+**Fix.** A backup comes into use only by a recovery. So an attachment notes its epoch, and one from before the last recovery that contradicts the log is ended, with a line in the instance's log. Nothing is taken from it meanwhile.
+The client then resumes as after any expiry, and is told that its job was lost unless that can go on from all that it has had ([n67](n67-restored-job-joins-two-histories.md)). `attach` gets the job as the backup has it.
+A kernel's word still halts, and so does a client's within one epoch.
 
-**Test.** test/open/n94-backup-under-a-live-client, which is expected to fail.
+**Test.** `TestAClientThatOutlivesABackupHaltsNoKernel` in internal/sim, and `TestABackupIsPutBackUnderALiveClient`.
+
+**Cost.** A checkpoint has one more number for each channel. What a client sends while a recovered kernel is replayed may have to be sent again, 0.4 s later.
+If more than one disk was old ([k12](k12-two-old-disks.md)), or a replay after a recovery diverges, and only a client can tell, that client fails and the kernel goes on. To all other kernels that is a chip which was put back whole,
+and the halt lasted only until the next restart.
