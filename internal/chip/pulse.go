@@ -245,7 +245,13 @@ func compute() error {
 func (s *steward) examine(ctx context.Context) {
 	var disk, processor probe
 	var health members.Health
-	go disk.repeat(ctx, diskEvery, func() error { return instance.ProbeDisk(s.chip.Instances()) })
+	var room atomic.Int64
+	room.Store(instance.Room(s.chip.Instances()))
+	reserve := instance.Reserve(s.chip.Instances())
+	go disk.repeat(ctx, diskEvery, func() error {
+		room.Store(instance.Room(s.chip.Instances()))
+		return instance.ProbeDisk(s.chip.Instances())
+	})
 	go processor.repeat(ctx, pulseEvery, compute)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
@@ -255,7 +261,7 @@ func (s *steward) examine(ctx context.Context) {
 			}
 		}
 		usual, complaints := s.judgeNetworks()
-		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual}
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Room: room.Load(), Reserve: reserve}
 		s.update(func() { own.Full, own.Broken = diskTrouble(cmp.Or(disk.lastError(), s.cannotKeep)) })
 		health.Judge(time.Now(), own, others)
 		s.update(func() {

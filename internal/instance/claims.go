@@ -58,9 +58,14 @@ func (c *claims) stands(name string) bool {
 }
 
 func (c *claims) Free() int64 {
-	const unknown = math.MaxInt64 / 4
 	var st unix.Statfs_t
-	if rawStatfs(int(c.disk.dir.Fd()), &st) != 0 || st.Blocks == 0 {
+	return freeIn(&st, rawStatfs(int(c.disk.dir.Fd()), &st) == 0)
+}
+
+// freeIn takes a disk that does not say for a vast one.
+func freeIn(st *unix.Statfs_t, read bool) int64 {
+	const unknown = math.MaxInt64 / 4
+	if !read || st.Blocks == 0 {
 		return unknown
 	}
 	return int64(min(st.Bavail*uint64(st.Bsize), unknown))
@@ -98,10 +103,10 @@ func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
 const logsEach = 8
 
 // sizeLogs returns replica.Config's MaxLog and LogSpace. Logs get at most a quarter of what the disk has for the chip.
-func (c *claims) sizeLogs(chip Chip) (most, space int64) {
+func sizeLogs(chip Chip, free int64) (most, space int64) {
 	const part, least = 4, 256 << 10
 	hosts := max(1, len(chip.Hosts))
-	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), c.Free()
+	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), free
 	if most = maxLog(chip.Kernels); has/part < logs*most {
 		for id := range chip.Size() {
 			has += sizeOf(chip.Dir(id), "*")

@@ -73,6 +73,19 @@ func ProbeDisk(chip Chip) error {
 	return tryWriting(filepath.Join(chip.State, "probe"), &d)
 }
 
+// Room is what is free on the disk of the state folder.
+func Room(chip Chip) int64 {
+	var st unix.Statfs_t
+	return freeIn(&st, unix.Statfs(chip.State, &st) == nil)
+}
+
+// Reserve is what instances that start now keep of that for their logs. With less they refuse files and checkpoints, long before
+// a write fails. It is no less than one kernel would like, since the disk may be nearly full already.
+func Reserve(chip Chip) int64 {
+	_, space := sizeLogs(chip, Room(chip))
+	return max(space, logsEach*maxLog(chip.Kernels))
+}
+
 // tryWriting gives the file's block back and takes a new one each time, or it would never find the disk full.
 func tryWriting(path string, d *diskFaults) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -64,7 +64,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
 		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
-	config.MaxLog, config.LogSpace = room.sizeLogs(cfg.Chip)
+	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
 	// A test that stops at breakpoints needs a chip that lasts, to place its faults among the posts.
 	if cfg.Chip.Durability == Instance && !farApart && (cfg.Chip.Temporary || config.Breakpoint != nil) {
 		config.OpenQueue = s.openQueue

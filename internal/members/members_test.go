@@ -339,3 +339,21 @@ func TestAHostRecoversThoughASyncIsLateNowAndThen(t *testing.T) {
 		t.Error("it still ails")
 	}
 }
+
+func TestAHostAilsOnlyIfItAloneIsNearlyFull(t *testing.T) {
+	const reserve = 64 << 20
+	with := func(room int64) Vitals { return Vitals{Room: room, Reserve: reserve} }
+	for name, c := range map[string]struct {
+		own, others int64
+		ails        bool
+	}{
+		"nearly full":     {reserve / 8, 10 * reserve, true},
+		"all nearly full": {reserve / 8, reserve / 2, false},
+		"only smaller":    {2 * reserve, 1000 * reserve, false},
+	} {
+		var h Health
+		if h.Judge(time.Unix(0, 0), with(c.own), []Vitals{with(c.others), with(c.others)}); (h.Ailment != "") != c.ails {
+			t.Errorf("%s: its ailment is %q", name, h.Ailment)
+		}
+	}
+}

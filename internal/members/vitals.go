@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Vitals are how long a host has lately taken over three small tasks, which are the same on every host.
+// Vitals are how long a host has lately taken over three small tasks, which are the same on every host, and how its disk is.
 type Vitals struct {
 	// Disk is a write and a sync, Processor a fixed sum, and Network the median round trip to the other hosts. That one
 	// is only for people: see reach.go.
@@ -16,6 +16,9 @@ type Vitals struct {
 	// Full says that the write found no room, and Broken how else it failed.
 	Full   bool   `json:"full,omitempty"`
 	Broken string `json:"broken,omitempty"`
+	// Room is the bytes that are free there, and Reserve those that its kernels cannot do without.
+	Room    int64 `json:"room"`
+	Reserve int64 `json:"reserve"`
 }
 
 const (
@@ -84,7 +87,8 @@ type Health struct {
 
 // Judge takes this host's vitals, and those of the other members that it hears.
 func (h *Health) Judge(now time.Time, own Vitals, others []Vitals) {
-	h.verdict.update(now, own.Full || own.Broken != "", func(times time.Duration) string { return own.complaint(others, times) })
+	sudden := own.Full || own.Broken != "" || own.lackOfRoom(others, slowTimes) != ""
+	h.verdict.update(now, sudden, func(times time.Duration) string { return own.complaint(others, times) })
 	h.Ailment = h.verdict.ailment
 }
 
@@ -95,6 +99,9 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 	}
 	if v.Broken != "" {
 		return "its disk fails: " + v.Broken
+	}
+	if lack := v.lackOfRoom(others, times); lack != "" {
+		return lack
 	}
 	for _, part := range []struct {
 		name string
@@ -115,10 +122,23 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 	return ""
 }
 
+// lackOfRoom complains of a disk that is down to its reserve, where the median host has so many times the room. If most are
+// nearly full, the kernels are as well here as anywhere. It takes more than the reserve to be well again.
+func (v Vitals) lackOfRoom(others []Vitals, times time.Duration) string {
+	all := []int64{v.Room}
+	for _, other := range others {
+		all = append(all, other.Room)
+	}
+	if usual := Median(all); v.Room < v.Reserve*slowTimes/int64(times) && v.Room < usual/int64(times) {
+		return fmt.Sprintf("its disk is nearly full, and has %d MiB free where the median host has %d", v.Room>>20, usual>>20)
+	}
+	return ""
+}
+
 // Median is the lesser one where two are in the middle, and zero of none.
-func Median(times []time.Duration) time.Duration {
-	if len(times) == 0 {
+func Median[T ~int64](all []T) T {
+	if len(all) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(times))[(len(times)-1)/2]
+	return slices.Sorted(slices.Values(all))[(len(all)-1)/2]
 }

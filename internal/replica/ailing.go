@@ -10,8 +10,12 @@ import (
 // A slow leader is better than none, so they first replay its log, for a while at most, and stand when they have caught up.
 // This is only advice, on which no safety rests. Where no other seat can be elected, an ailing one still is.
 
-// ailingElections is how many elections an ailing seat leaves to the others.
-const ailingElections = 4
+const (
+	// ailingElections is how many elections an ailing seat leaves to the others.
+	ailingElections = 4
+	// longestWarmUp is how long they replay before they stand.
+	longestWarmUp = 3 * second
+)
 
 // SetAiling says which hosts should run no kernels.
 func (n *Node) SetAiling(hosts []int) {
@@ -41,7 +45,6 @@ func (g *group) ousts() bool { return g.leaderAils() && !g.n.ails(g.n.cfg.ID) &&
 
 func (g *group) stepOusting() {
 	const firstWait, longestWait = 20 * millisecond, second
-	const longestWarmUp = 3 * second
 	n, o := g.n, &g.ousting
 	if !g.ousts() || !n.reached(o.due) || !g.couldRun() {
 		return

@@ -47,6 +47,7 @@ type group struct {
 	// vacant says that the seat is about to move, and takes no part meanwhile.
 	vacant  bool
 	ousting ousting
+	retreat retreat
 	// weight is what the seat holds of its host's memory. It looks for no room before crampedUntil.
 	weight       uint64
 	crampedUntil int64
@@ -306,6 +307,12 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameStarved:
 		if g.lead != nil {
 			handle(body, func(s *starvation) { g.lead.tracker.onStarved(seat, s) })
+		}
+	case frameAskRoom:
+		handle(body, func(a *askRoom) { g.onAskRoom(seat, a) })
+	case frameTellRoom:
+		if g.lead != nil {
+			handle(body, func(r *tellRoom) { g.lead.tracker.onTellRoom(seat, r) })
 		}
 	case frameHeld:
 		if g.lead != nil {

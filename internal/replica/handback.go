@@ -43,7 +43,9 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	if h.keptUpSince == 0 {
 		h.keptUpSince = n.now
 	}
-	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven {
+	room, known := t.roomOf(home, v, p)
+	unwilling := !known || room.gaveUp && !room.fits // see refuge.go
+	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven || unwilling && !stopped {
 		return
 	}
 	if v.wanted || v.saving != nil || home.checkpoint < log.base.index {

@@ -54,6 +54,7 @@ type leader struct {
 	hang     hangWatch
 	trimmer  trimmer
 	handback handback
+	refuge   refuge
 }
 
 // newReplayer returns as much of a leader as it takes to replay the log.
@@ -125,11 +126,13 @@ func (l *leader) step() {
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
+	proven := l.caughtUp() && !l.windows.unproven && len(l.unlogged.made) == 0
+	l.refuge.step(&l.tracker, &l.saver, &l.progress, proven && l.halted == "")
 	if g.seat != 0 && l.halted == "" && !l.cramped {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
 			l.tracker.yield(&l.progress)
 		}
-		l.handback.step(&l.tracker, &l.saver, &l.progress, l.caughtUp() && !l.windows.unproven && len(l.unlogged.made) == 0)
+		l.handback.step(&l.tracker, &l.saver, &l.progress, proven)
 	}
 	l.maybePropose()
 	shed := l.trimmer.shedDue(l.n, &l.progress, l.windows.proposedAt)
@@ -283,7 +286,7 @@ func (l *leader) collect() {
 	if l.saver.syncing.isDone() {
 		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
-		l.g.shyFor = 0
+		l.g.shyFor, l.g.retreat = 0, retreat{}
 		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed()) // a seat that is spared has a longer log
 	}
 	clear(outputs)
@@ -319,7 +322,7 @@ func (l *leader) emit(out output) {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
+	if l.halted != "" || l.handback.leaving || l.refuge.to != nil || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {

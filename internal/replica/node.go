@@ -46,6 +46,8 @@ const (
 	framePassOver      // passOver
 	frameRotten        // held
 	frameStarved       // starvation
+	frameAskRoom       // askRoom
+	frameTellRoom      // tellRoom
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {

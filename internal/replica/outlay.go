@@ -17,6 +17,8 @@ type budget struct {
 	overrunAt, overrunSize, refusedSize int64
 	// overweight says that the host has no memory for a log which no checkpoint can cut.
 	overweight bool
+	// reprieved says that another host may yet save the machine.
+	reprieved bool
 	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
 	shyFor int64
 	// entered is the bytes of log since the last checkpoint was ordered. Mail is held back until restUntil.
@@ -167,21 +169,26 @@ func (v *saver) refuse(p *progress, o outlay) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
 	v.refusedSize = p.hints.Size
 	v.n.reached(v.retryAt) // so that the Node steps then
-	if _, later := v.choose(p, Claim{Files: v.room.others.Files, Spare: v.room.others.Spare, Logs: v.room.others.Logs}); later {
+	if _, later := v.choose(p, v.room.others.lasting()); later {
 		v.hopelessSince = 0
 	} else if v.hopelessSince == 0 {
 		v.hopelessSince = v.n.now
 	}
 }
 
-// overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint fits though the others have had time to drop their garbage.
+// isHopeless reports that no checkpoint fits, though the others have had time to drop their garbage.
+func (v *saver) isHopeless() bool {
+	return v.hopelessSince != 0 && v.refusedAt > v.hopelessSince+roomGrace
+}
+
+// overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.
 // Once the machine has been told, it gets a moment to shrink, and if it does not there is no hurry to tell it again.
 func (v *saver) overrun() bool {
 	again := v.overrunAt + roomGrace
 	if v.refusedSize < v.overrunSize && !v.room.famine.cramped {
 		again = v.overrunAt + roomFresh
 	}
-	here := v.hopelessSince != 0 && v.refusedAt > max(v.hopelessSince+roomGrace, again) && (v.room.cramps(v.entered) || v.overweight)
+	here := v.isHopeless() && !v.reprieved && v.refusedAt > again && (v.room.cramps(v.entered) || v.overweight)
 	return here || v.room.famine.cramped && v.n.now > again
 }
 
@@ -206,6 +213,9 @@ func (v *saver) brake(bytes int) {
 func (v *saver) takesMail() bool {
 	if r := &v.room; v.saving != nil && r.claimed && v.reserved.whole && r.free-v.reserved.bytes < v.n.cfg.LogSpace/2 {
 		return false
+	}
+	if v.overweight && v.reprieved {
+		return false // nothing else keeps the log within the host's memory meanwhile
 	}
 	return !v.room.cramps(v.entered) || v.n.reached(v.restUntil) && !v.room.exhausted()
 }

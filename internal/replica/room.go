@@ -16,7 +16,8 @@ import (
 // tell the machine to let them grow no more. That is an input like any other, so a replay refuses the same writes.
 //
 // A checkpoint that would not fit is put off, whatever has made it large. That costs a longer replay, and no work, until
-// the log is about to fill the disk instead. Then the machine's mail is held back, and if waiting cannot help the machine is told to get smaller.
+// the log is about to fill the disk instead. Then the machine's mail is held back, and if waiting cannot help the machine is told to get smaller,
+// unless another host has the room (refuge.go).
 
 // Room is the free space of a host's disk, and the claims on it.
 type Room interface {
@@ -47,6 +48,9 @@ type Claim struct {
 func (c Claim) Join(d Claim) Claim {
 	return Claim{c.Files + d.Files, c.Provisional + d.Provisional, c.Writing + d.Writing, c.Owed + d.Owed, max(c.Spare, d.Spare), c.Logs + d.Logs, c.Wanted + d.Wanted}
 }
+
+// lasting leaves out what is over once the chains that are being copied have been.
+func (c Claim) lasting() Claim { return Claim{Files: c.Files, Spare: c.Spare, Logs: c.Logs} }
 
 func (c Claim) total() int64 { return c.Files + c.Writing + c.Owed + c.Spare + c.Logs + c.Wanted }
 
@@ -236,6 +240,8 @@ func (r *room) verdict() machine.Disk {
 	patience := roomGrace
 	if r.need.Provisional > 0 || r.excess() <= r.others.Provisional {
 		patience = roomPatience
+	} else if r.n.ails(r.n.cfg.ID) {
+		patience += 2 * longestWarmUp // another host is about to take over
 	}
 	if r.n.now < r.shortSince+patience {
 		return machine.DiskIsShort

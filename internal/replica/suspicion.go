@@ -23,7 +23,7 @@ const (
 	disconnected evidence = "closed a connection, or its host refused one"
 	restarted    evidence = "had started again"
 	ailing       evidence = "is on a host that ails"
-	outrun       evidence = "stood in for it, and had more to replay"
+	outrun       evidence = "gave way, for it had more to replay or less room"
 	reseated     evidence = "had its seat moved to another host"
 )
 

@@ -39,6 +39,7 @@ type backup struct {
 	checkpoint uint64 // the index of the one that it has
 	chainSize  int64  // when it last had the newest
 	hunger     hunger
+	lodging    lodging
 	damaged    uint64 // the last chain that it could not copy
 	pulledAt   int64
 	arrears    arrears
