@@ -7,8 +7,9 @@
 **Cause.** The sign by which a store is known had gone, and the folder was not empty.
 
 **Fix.** A folder counts as free if it has only such an identity, and files with the store's own names in `objects/` and `tmp/`.
-If the removal failed on such a file and no identity was put back, the folder is still refused, with an error that says what to do. Nothing then tells it from a user's own `objects/`, which a prune would empty.
+If the removal failed on a file and no identity was put back, nothing told what was left from a user's own `objects/`, which a prune would empty. So a store now makes its parts with mode 1700, which stays for as long as they do, and such parts count as free too.
+The remains of a store that an earlier build made, or on a file system with no sticky bit, are refused as before, with an error that says what to do.
 
-**Test.** `TestAStoreThatWasEmptiedUnderACommandIsMadeAgain`.
+**Test.** `TestAStoreThatWasEmptiedUnderACommandIsMadeAgain`, `TestAStoreThatWasHalfRemovedIsMadeAgain`.
 
-**Cost.** None.
+**Cost.** The folders of a new store have the sticky bit.

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -63,7 +64,7 @@ func Default() (Store, error) {
 const signName = ".is-a-rookery-store"
 
 // isFree reports whether a folder has nothing in it but empty folders, and what a new file system has. Or it is what is left of a
-// store that was removed under a running command: the identity that that has given it again, and files that it was putting in.
+// store that was removed under a running command: the identity that that has given it again, and parts that it was putting files in.
 func isFree(dir string) bool {
 	entries, _ := os.ReadDir(dir)
 	identity, _ := os.Readlink(dir + "/identity")
@@ -71,13 +72,22 @@ func isFree(dir string) bool {
 	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
 		inside, err := os.ReadDir(dir + "/" + e.Name())
 		switch name := e.Name(); {
-		case name == "lost+found", wasStore && name == "identity":
+		case name == "lost+found", wasStore && name == "identity", slices.Contains(parts, name) && hasPartMode(e):
 			return false
 		case wasStore && (name == "objects" || name == "tmp"):
 			inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return ownNames[name].MatchString(e.Name()) })
 		}
 		return err != nil || len(inside) > 0
 	})
+}
+
+// partMode is that of the parts which a store has made itself. The sticky bit means nothing in a private folder. It is a mark
+// that, unlike the sign, no removal can take while it leaves a file.
+const partMode = fs.ModeSticky | 0o700
+
+func hasPartMode(e os.DirEntry) bool {
+	info, err := e.Info()
+	return err == nil && info.Mode() == fs.ModeDir|partMode
 }
 
 var identityForm = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
@@ -97,8 +107,8 @@ func Open(dir string) (Store, error) {
 	if err := Store(dir).makeParts(parts...); err != nil {
 		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
-	_ = os.Chmod(Store(dir).path("users"), 0o700) // it is the lock
-	_ = Store(dir).lock(unix.LOCK_SH)             // where it cannot be had, Prune cannot have its own
+	_ = os.Chmod(Store(dir).path("users"), partMode) // it is the lock
+	_ = Store(dir).lock(unix.LOCK_SH)                // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }
 
@@ -145,6 +155,7 @@ func (s Store) makeParts(names ...string) error {
 				return err
 			}
 		}
+		_ = os.Chmod(s.path(name), partMode) // not every file system has that
 	}
 	return nil
 }

@@ -386,3 +386,18 @@ func TestAStoreThatWasEmptiedUnderACommandIsMadeAgain(t *testing.T) {
 	_, err := Default()
 	check(t, err)
 }
+
+// A removal fails on a part into which a command has just put a file, and takes all the rest.
+func TestAStoreThatWasHalfRemovedIsMadeAgain(t *testing.T) {
+	for _, left := range parts {
+		dir := t.TempDir() + "/store"
+		t.Setenv(HomeVariable, dir)
+		_, err := Default()
+		check(t, errors.Join(err, os.WriteFile(dir+"/"+left+"/late", nil, 0o600)))
+		for _, name := range append([]string{signName}, parts...) {
+			os.Remove(dir + "/" + name)
+		}
+		_, err = Default()
+		check(t, err)
+	}
+}
