@@ -239,6 +239,22 @@ func TestInputThatAJobDoesNotReadIsLeft(t *testing.T) {
 	expect(t, "a pipe that was only checked", onHost(t, dir, "seq 2 | { "+exec+" "+glance+"; cat; }"), "1\n2\n")
 }
 
+func TestUnreadInputIsLeftThoughTheFilesCannotComeBack(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "seq 4 >input; mkdir job")
+	input := must(os.Open(dir + "/input"))(t)
+	defer input.Close()
+	cmd := on(t, chip, "exec", "--dir", dir+"/job", "sh", "-c", "read x; echo ready; until [ -e /tmp/go ]; do sleep 0.1; done; echo $x >made")
+	cmd.Stdin = input
+	s := begin(t, cmd)
+	s.await("ready")
+	onHost(t, dir, "rm -r job")
+	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+	s.ends(125, "copying the job's files back")
+	expect(t, "the rest of the input", string(must(io.ReadAll(input))(t)), "2\n3\n4\n")
+}
+
 func TestAFileThatOthersReadTooIsReadOnce(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()

@@ -363,9 +363,6 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case event.Receipt:
 		s.link.send(ctx, m)
 	case message.Done:
-		if s.inputFile != nil {
-			s.inputFile.giveBack(m.Input)
-		}
 		return s.finish(ctx, m)
 	default:
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
@@ -378,6 +375,9 @@ func (s *session) exit(m message.Exited) {
 		return // it is told again after a resumption
 	}
 	s.end = new(m)
+	if s.inputFile != nil { // now, since the copying of its files may fail
+		s.inputFile.giveBack(m.Input)
+	}
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)
 	}

@@ -141,7 +141,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial, Time: sent.time,
-		Again: j.delivered, Input: j.streams.stdin.taken, Watched: j.tally.WantsReads, Reads: j.tally.Reads,
+		Again: j.delivered, Watched: j.tally.WantsReads, Reads: j.tally.Reads,
 	})
 	if j.delivered = true; !j.start.Lasting {
 		j.discard(n, 0)

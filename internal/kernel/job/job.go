@@ -179,6 +179,7 @@ func (j *job) drain(t *node.Task) error {
 	j.exitTime = t.Node.Now()
 	j.tally.WantsReads = len(j.results()) > 0 && !j.outlived && !j.discarded // what outlives it may read more
 	j.streams.orphan(t.Node)
+	j.exited.Input = j.streams.stdin.taken
 	return nil
 }
 

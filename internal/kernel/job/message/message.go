@@ -219,6 +219,8 @@ type Exited struct {
 	Code     int
 	Signal   int
 	TimedOut bool
+	// Input is how many bytes of stdin the job's processes have read.
+	Input int64
 }
 
 // Status is the exit status of the command that ran the job.
@@ -277,8 +279,6 @@ type Done struct {
 	Partial bool
 	// Again says that an earlier client has been sent all this too, and may have put some of it in place.
 	Again bool
-	// Input is how many bytes of stdin the job's processes have read.
-	Input int64
 	// Watched says that Reads has what the job read in its folders, in order.
 	Watched bool
 	Reads   []image.Read
