@@ -21,7 +21,6 @@ var openBugs = []struct {
 	racy bool
 }{
 	{id: "e2", symptom: "left a stale product"},
-	{id: "n102", symptom: "recvmmsg gave"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "c4", symptom: "one empty disk ended the command", racy: true},

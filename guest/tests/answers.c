@@ -854,3 +854,100 @@ CASE(a_batch_ends_at_a_message_that_is_cut_short) {
     OK(close(ends[0]));
     EXITS(reader, 0);
 }
+
+/* before_a_fault gives memory whose first so many bytes are good. It is new and shared, so a kernel has to fetch it. */
+static char *before_a_fault(int good) {
+    char *pages = shared_memory(2 * PAGE);
+    OK(mprotect(pages + PAGE, PAGE, PROT_NONE));
+    return pages + PAGE - good;
+}
+
+static void send_each(int fd, const char *letters) {
+    for (; *letters; letters++) CHECK_EQ(send(fd, letters, 1, 0), 1);
+}
+
+CASE(a_bad_buffer_costs_a_batch_one_datagram) {
+    for (int bad = 0; bad < 3; bad++) {
+        int ends[2];
+        char *got = before_a_fault(5);
+        struct iovec buffers[5];
+        struct mmsghdr batch[5];
+        on_cpu(0);
+        OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+        send_each(ends[0], "abcde");
+        on_cpu(bad);
+        for (int i = 0; i < 5; i++) {
+            buffers[i] = (struct iovec){got + (i == bad ? 5 : i), 1};
+            batch[i] = (struct mmsghdr){{.msg_iov = buffers + i, .msg_iovlen = 1}, 0};
+        }
+        if (bad) CHECK_EQ(recvmmsg(ends[1], batch, 5, 0, NULL), bad);
+        CHECK_ERR(recvmmsg(ends[1], batch, 5, 0, NULL), EFAULT); /* after a count, it has been kept for this call */
+        buffers[bad].iov_base = got + bad;
+        CHECK_EQ(recvmmsg(ends[1], batch, 5, 0, NULL), 4 - bad);
+        CHECK_EQ(memcmp(got, "abcde" + bad + 1, 4 - bad), 0);
+    }
+}
+
+CASE(a_batch_ends_at_a_length_that_cannot_be_stored) {
+    int ends[2];
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+    char *pages = shared_memory(2 * PAGE);
+    struct mmsghdr *batch = (struct mmsghdr *)(pages + PAGE) - 1;
+    struct iovec buffer = {bytes, 1};
+    for (int i = 0; i < 3; i++) batch[i] = (struct mmsghdr){{.msg_iov = &buffer, .msg_iovlen = 1}, 0};
+    OK(mprotect(pages + PAGE, PAGE, PROT_READ));
+    on_cpu(1);
+    CHECK_EQ(sendmmsg(ends[0], batch, 3, 0), 1);
+    for (int i = 0; i < 2; i++) CHECK_EQ(recv(ends[1], bytes, 1, 0), 1);
+    CHECK_ERR(recv(ends[1], bytes, 1, 0), EAGAIN);
+}
+
+CASE(a_part_of_a_buffer_is_no_datagram) {
+    int ends[2];
+    OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends));
+    char *half = before_a_fault(2);
+    CHECK_ERR(write(ends[0], half, 4), EFAULT);
+    CHECK_ERR(read(ends[1], bytes, 4), EAGAIN);
+    CHECK_EQ(write(ends[0], "abcd", 4), 4);
+    CHECK_EQ(write(ends[0], "ef", 2), 2);
+    CHECK_ERR(read(ends[1], half, 4), EFAULT);
+    CHECK_EQ(read(ends[1], half, 4), 2);
+}
+
+CASE(a_bad_buffer_loses_no_event_and_no_name) {
+    int epoll = OK(epoll_create1(0)), ends[2], watch = OK(inotify_init1(IN_NONBLOCK)), dir = OK(open(".", O_RDONLY));
+    struct epoll_event *one = (struct epoll_event *)before_a_fault(sizeof *one), all[4];
+    char *none = before_a_fault(0), names[256];
+    OK(pipe(ends));
+    for (int i = 0; i < 3; i++) OK(epoll_ctl(epoll, EPOLL_CTL_ADD, OK(dup(ends[1])), &(struct epoll_event){.events = EPOLLOUT | EPOLLONESHOT}));
+    OK(inotify_add_watch(watch, ".", IN_CREATE));
+    OK(mkdir("a", 0700)), OK(mkdir("b", 0700));
+    on_cpu(1);
+    CHECK_ERR(epoll_wait(epoll, one + 1, 4, 0), EFAULT);
+    CHECK_EQ(epoll_wait(epoll, one, 4, 0), 1);
+    CHECK_EQ(epoll_wait(epoll, all, 4, 0), 2);
+    CHECK_EQ(epoll_wait(epoll, one + 1, 4, 0), 0);
+    CHECK_ERR(syscall(SYS_getdents64, dir, none, PAGE), EFAULT);
+    CHECK_EQ(syscall(SYS_getdents64, dir, none - 24, PAGE), 24);
+    CHECK_EQ(syscall(SYS_getdents64, dir, names, sizeof names), 3 * 24);
+    CHECK_ERR(read(watch, none, PAGE), EFAULT);
+    CHECK_EQ(read(watch, names, sizeof names), 2 * sizeof(struct inotify_event));
+    CHECK_EQ(syscall(SYS_getrandom, none - 64, 128, 0), 64);
+}
+
+CASE(a_bad_buffer_leaves_no_descriptor_behind) {
+    struct sockaddr_in at = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof at;
+    int server = OK(socket(AF_INET, SOCK_STREAM, 0)), client = OK(socket(AF_INET, SOCK_STREAM, 0)), ends[2];
+    OK(bind(server, (struct sockaddr *)&at, size)), OK(getsockname(server, (struct sockaddr *)&at, &size)), OK(listen(server, 1));
+    OK(connect(client, (struct sockaddr *)&at, size));
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
+    struct { struct cmsghdr header; int fd; } right = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, server};
+    struct msghdr message = {.msg_iov = &(struct iovec){bytes, 1}, .msg_iovlen = 1, .msg_control = &right, .msg_controllen = sizeof right};
+    CHECK_EQ(sendmsg(ends[0], &message, 0), 1);
+    on_cpu(1);
+    CHECK_ERR(accept(server, message.msg_control = before_a_fault(0), &size), EFAULT);
+    CHECK_EQ(recvmsg(ends[1], &message, 0), 1);
+    CHECK_EQ(message.msg_flags, MSG_CTRUNC);
+    CHECK_EQ(dup(server), ends[1] + 1);
+}

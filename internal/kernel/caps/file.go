@@ -45,6 +45,8 @@ type Call struct {
 	Spliced bool
 	// Continues tells a stream that the guest's call has written some already, and so cannot report an error.
 	Continues bool
+	// Faults says that the guest's buffer has a bad address, at the latest where this read or write ends.
+	Faults bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Series is for an Excluder.

@@ -77,6 +77,7 @@ type Read struct {
 	Size   int
 	Flags  uint32 // status flags for this call alone
 	Caller Caller
+	Faults bool // as in Call
 
 	transfer transfer
 }
@@ -97,7 +98,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var data []byte
 	var err error
 	if r.Size > 0 {
-		x.call.Caller = r.Caller
+		x.call.Caller, x.call.Faults = r.Caller, r.Faults
 		if data, err = d.File().Read(t, &x.call, r.Size); err == node.ErrWait {
 			return nil, err
 		}
@@ -126,6 +127,7 @@ type Write struct {
 	Series    Series // if it has a Rest, the answer may be Unfinished
 	MayBreak  bool   // the answer may be Broken
 	Continues bool   // it is a later chunk
+	Faults    bool   // as in Call
 
 	transfer transfer
 	written  int
@@ -148,7 +150,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
-		x.call.Continues = w.Continues || w.written > 0
+		x.call.Continues, x.call.Faults = w.Continues || w.written > 0, w.Faults
 		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
 			return nil, err
 		} else if err == nil {

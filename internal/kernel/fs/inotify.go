@@ -129,6 +129,8 @@ func (in *inotify) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return nil, in.readers.WaitInterruptibly(t)
 	case len(in.queue[0]) > size:
 		return nil, abi.EINVAL
+	case c.Faults: // Linux loses one event to a bad buffer, and not all
+		size = len(in.queue[0])
 	}
 	return in.takeAll(t.Node, size), nil
 }

@@ -57,8 +57,8 @@ type Event struct {
 	Data   uint64
 }
 
-// EventSize is its size in guest memory.
-const EventSize = 16
+// EventSize is its size in guest memory, and MostEvents as many as one wait can find.
+const EventSize, MostEvents = 16, maxItems
 
 // NewEpoll makes an epoll that is homed on n.
 func NewEpoll(n *node.Node) caps.Ticket {
@@ -228,7 +228,8 @@ func (w *watch) list(e *Epoll, wait *Wait) {
 func (it *item) wanted() uint32 { return it.event.Events&0xffff | abi.POLLERR | abi.POLLHUP }
 
 // Collect returns the caps.Operation of epoll_wait. Its answer is up to most Events, as a slice, which
-// is empty at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND.
+// is empty at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND. With no room for an event
+// that it has found, it keeps that and fails with EFAULT.
 func Collect(most int, deadline int64, waiter caps.Waiter) caps.Operation {
 	return &collect{most: most, wait: Wait{Deadline: deadline, Waiter: waiter}}
 }
@@ -253,6 +254,8 @@ func (c *collect) step(t *node.Task, e *Epoll) (_ []Event, err error) {
 		var found []Found
 		switch found, err = c.watch.step(t, e, &c.wait); {
 		case err != nil:
+		case len(found) > 0 && c.most == 0:
+			err = abi.EFAULT
 		case len(found) > 0:
 			return c.deliver(e, found), nil
 		case t.Node.Now() >= c.wait.Deadline:

@@ -129,3 +129,15 @@ func (b buffers) probe(c *Call, good *int, most int) error {
 	}
 	return nil
 }
+
+// measure counts in room how many bytes at addr can be written, up to size. A call that takes something for the guest asks
+// first, and takes no more. It returns nil, or ErrWait to be called again.
+func (c *Call) measure(addr, size uint64, room *int) error {
+	if err := (buffers{{addr, size}}).probe(c, room, int(size)); err == node.ErrWait {
+		return err
+	}
+	return nil
+}
+
+// roomState is that count, for a call with no other state.
+var roomState = stateOf[int]()

@@ -98,12 +98,21 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 	if most <= 0 || most > math.MaxInt32/poll.EventSize {
 		return 0, abi.EINVAL
 	}
+	size, room := uint64(min(most, poll.MostEvents)*poll.EventSize), roomState(c)
 	if !c.Ask.Begun() {
 		if err := c.maskWhileWaiting(c.Args[4], c.Args[5]); err != nil {
 			return 0, err
 		}
+		if err := c.measure(c.Args[1], size, room); err != nil {
+			return 0, err
+		}
 	}
-	events, err := apply[[]poll.Event](c, poll.Collect(most, deadline, c.waiter()))
+	events, err := apply[[]poll.Event](c, poll.Collect(*room/poll.EventSize, deadline, c.waiter()))
+	if err == abi.EFAULT { // the buffer may have been mapped during the wait
+		if err = c.Mem.Writable(c.Args[1], poll.EventSize); err == nil {
+			c.Ask, err = node.Ask{}, c.Task.WakeAt(c.Node.Now()+1)
+		}
+	}
 	if len(events) > 0 {
 		c.Store(c.Args[1], events)
 	}

@@ -231,9 +231,17 @@ func sysReadlinkat(c *Call) (uint64, error) {
 }
 
 func sysGetdents(c *Call) (uint64, error) {
-	records, err := apply[[]byte](c, &fs.List{Size: int(min(uint32(c.Args[2]), caps.MaxTransfer))})
+	size, room := min(uint32(c.Args[2]), caps.MaxTransfer), roomState(c)
+	if !c.Ask.Begun() {
+		if err := c.measure(c.Args[1], uint64(size), room); err != nil {
+			return 0, err
+		}
+	}
+	records, err := apply[[]byte](c, &fs.List{Size: *room})
 	if err == nil {
 		c.Mem.Write(c.Args[1], records)
+	} else if err == abi.EINVAL && *room < int(size) {
+		err = abi.EFAULT
 	}
 	return uint64(len(records)), err
 }

@@ -51,6 +51,7 @@ type transfer struct {
 	long    *longWrite // if it is to a file, and has several chunks
 
 	refusal *caps.Refuse // if the arguments are bad
+	doomed  bool         // after caps.ReadAnyway
 }
 
 var transferState = stateOf[transfer]()
@@ -106,7 +107,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 func (x *transfer) refuse(c *Call) error {
 	_, err := caps.DoCap[any](c.Task, &c.Ask, x.cap, x.refusal)
 	if _, anyway := err.(caps.ReadAnyway); anyway {
-		x.room = x.left.size(caps.MaxTransfer)
+		x.room, x.doomed = x.left.size(caps.MaxTransfer), true
 	} else if err != abi.EFAULT || !x.refusal.Late {
 		return err
 	} else if err := x.left.probe(c, &x.room, 1); err != nil {
@@ -213,7 +214,8 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller}))
+	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
+	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults}))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, x.cap, wanted)
 	}
@@ -238,6 +240,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 		}
 	}
 	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true, Continues: x.done > 0}
+	write.Faults = len(x.data) < caps.MaxTransfer && len(x.left) > 0
 	if len(x.data) == caps.MaxTransfer && x.cap.Rights.Has(caps.MayMap) {
 		write.Series.Rest = x.left.size(abi.MAX_RW_COUNT)
 	}

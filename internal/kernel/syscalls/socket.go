@@ -167,7 +167,7 @@ func sysConnect(c *Call) (uint64, error) {
 type accepting struct {
 	listener           caps.Cap
 	aside, flags, fill node.Ask
-	ended              bool
+	told, ended        bool
 	socket             caps.Ticket // zero after a failure
 	failure            error
 }
@@ -214,8 +214,12 @@ func (a *accepting) take(c *Call, flags uint32) (caps.Ticket, error) {
 	if flags&abi.O_NONBLOCK != 0 {
 		_, err = caps.DoCap[any](c.Task, &a.flags, accepted.Socket.Cap, caps.SetFlags{Flags: flags, Mask: abi.O_NONBLOCK})
 	}
-	if err == nil && c.Args[1] != 0 {
+	if err == nil && c.Args[1] != 0 && !a.told {
 		err = c.storeAddress(c.Args[1], c.Args[2], accepted.From)
+		a.told = err == nil
+	}
+	if err == nil {
+		err = c.Mem.Flush() // a call that fails must leave no descriptor
 	}
 	if err == nil {
 		return accepted.Socket, nil

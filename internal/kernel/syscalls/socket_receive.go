@@ -28,6 +28,9 @@ type receiving struct {
 	control  []byte
 	trimmed  bool // last.Rights are those that there is room for
 	install  node.Ask
+
+	controlSize  int  // how much of the guest's buffer for control data is writable
+	failureFirst bool // as in socket.Receive
 }
 
 var receivingState = stateOf[receiving]()
@@ -58,19 +61,29 @@ func sysRecvmmsg(c *Call) (uint64, error) {
 		}
 		b.deadline = c.Deadline(timeout)
 	}
-	return b.each(c, func(addr uint64) (uint64, error) {
+	count, err := b.each(c, func(addr uint64) (uint64, error) {
 		flags := uint32(c.Args[3])
 		if flags&abi.MSG_WAITFORONE != 0 && b.done > 0 {
 			flags |= abi.MSG_DONTWAIT
 		}
-		length, err := b.receiving.recvmsg(c, addr, flags)
+		r := &b.receiving
+		r.failureFirst = b.done == 0
+		length, err := r.recvmsg(c, addr, flags)
+		b.over = err == nil && r.last.Urgent
 		if err == nil && timeoutAddr != 0 {
 			left := max(b.deadline-c.Node.Now(), 0)
 			c.Store(timeoutAddr, abi.NewTimespec(left))
-			b.over = left == 0
+			b.over = b.over || left == 0
 		}
 		return length, err
 	})
+	// A call that returns a count cannot tell what has ended it, so the socket keeps that for the next.
+	if errno, ok := b.failure.(abi.Errno); ok && count > 0 && errno != abi.EAGAIN && errno != abi.EINTR && errno != abi.ERESTARTSYS {
+		if _, err := apply[any](c, socket.KeepFailure(errno)); err == node.ErrWait {
+			return 0, err
+		}
+	}
+	return count, err
 }
 
 func (r *receiving) recvmsg(c *Call, addr uint64, flags uint32) (uint64, error) {
@@ -107,6 +120,10 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 		}
 	}
 	if !r.trimmed {
+		// Control data that cannot be stored is cut off, and the message is still received.
+		if err := c.measure(r.header.Control, min(r.header.ControlLen, maxControl), &r.controlSize); err != nil {
+			return err
+		}
 		r.trim(c)
 	}
 	if len(r.last.Rights) == 0 {
@@ -154,7 +171,8 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 		}
 	}
 	size := r.left.size(caps.MaxTransfer)
-	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0})
+	op := &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0, FailureFirst: r.failureFirst && r.done == 0}
+	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, op)
 	if err != nil {
 		return err
 	}
@@ -206,9 +224,7 @@ func (r *receiving) dropRights(c *Call, keep int) {
 	r.last.Rights, r.flags = r.last.Rights[:keep], r.flags|abi.MSG_CTRUNC
 }
 
-func (r *receiving) controlRoom() int {
-	return int(min(r.header.ControlLen, maxControl)) - len(r.control)
-}
+func (r *receiving) controlRoom() int { return r.controlSize - len(r.control) }
 
 // addControl cuts a message short if only its header fits whole, as Linux does.
 func (r *receiving) addControl(level, kind int, body []byte) {

@@ -205,28 +205,46 @@ type batch struct {
 	done      int
 	deadline  int64 // or 0
 	over      bool  // after this message
+	moved     bool  // this message has been, and only its writes to memory are left
+	cut       bool  // it ended with errCutShort
+	failure   error // that has ended the batch
 	sending   sending
 	receiving receiving
 }
 
 var batchState = stateOf[batch]()
 
-// each moves the messages one after another, given the address of each header.
+// each moves the messages one after another, given the address of each header. A message counts once all that the guest
+// is told of it is in memory, and only then is the next begun. So a bad address costs one datagram, as on Linux.
 func (b *batch) each(c *Call, move func(addr uint64) (uint64, error)) (uint64, error) {
-	for !b.over && b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX)) {
+	for b.failure == nil && (b.moved || !b.over && b.done < int(min(uint32(c.Args[2]), abi.IOV_MAX))) {
+		if err := b.next(c, move); err == node.ErrWait {
+			return 0, err
+		} else if err == errCutShort {
+			return uint64(b.done + 1), err
+		} else if b.failure = err; err == nil {
+			b.done++
+		}
+		b.sending, b.receiving, c.Ask = sending{}, receiving{}, node.Ask{}
+	}
+	return partial(b.done, b.failure)
+}
+
+func (b *batch) next(c *Call, move func(addr uint64) (uint64, error)) error {
+	if !b.moved {
 		addr := c.Args[1] + uint64(b.done)*abi.MmsghdrSize
 		length, err := move(addr)
-		if err == node.ErrWait {
-			return 0, err
-		} else if err != nil && err != errCutShort {
-			return partial(b.done, err)
+		if err != nil && err != errCutShort {
+			return err
 		}
-		if c.Store(addr+abi.MmsghdrLen, uint32(length)); err != nil {
-			return uint64(b.done + 1), err
-		}
-		b.done, b.sending, b.receiving, c.Ask = b.done+1, sending{}, receiving{}, node.Ask{}
+		c.Store(addr+abi.MmsghdrLen, uint32(length))
+		b.moved, b.cut = true, err == errCutShort
 	}
-	return uint64(b.done), nil
+	err := c.Mem.Flush()
+	if b.moved = err == node.ErrWait; err == nil && b.cut {
+		return errCutShort
+	}
+	return err
 }
 
 func sysSendmmsg(c *Call) (uint64, error) {

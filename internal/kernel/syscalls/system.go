@@ -59,7 +59,13 @@ func sysGetrandom(c *Call) (uint64, error) {
 	if err := c.Task.AwaitRandom(); err != nil {
 		return 0, err
 	}
-	b := make([]byte, min(c.Args[1], most))
+	room := roomState(c)
+	if err := c.measure(c.Args[0], min(c.Args[1], most), room); err != nil {
+		return 0, err
+	} else if *room == 0 && c.Args[1] != 0 {
+		return 0, abi.EFAULT
+	}
+	b := make([]byte, *room)
 	c.Node.FillRandom(b)
 	c.Mem.Write(c.Args[0], b)
 	return uint64(len(b)), nil

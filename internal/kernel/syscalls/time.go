@@ -347,6 +347,11 @@ func sysTimerCreate(c *Call) (uint64, error) {
 	case event.How != abi.SIGEV_SIGNAL && event.How != abi.SIGEV_THREAD: // starting the thread is for libc
 		return 0, abi.EINVAL
 	}
+	if !c.Ask.Begun() { // a call that fails must leave no timer
+		if err := c.Mem.Writable(c.Args[2], 4); err != nil {
+			return 0, err
+		}
+	}
 	r.Timer.Info = abi.SigInfo{Signal: abi.Signal(event.Signal), Value: event.Value}
 	id, err := node.Do[int](c.Task, &c.Ask, c.Thread.Process.Home, r)
 	if err == nil {

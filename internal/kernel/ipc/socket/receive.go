@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Receive)(nil), Received{}, AtMark{}) }
+func init() { codec.Register((*Receive)(nil), Received{}, AtMark{}, KeepFailure(0)) }
 
 // Receive is the Operation of recvmsg. Its answer is Received.
 type Receive struct {
@@ -17,6 +17,8 @@ type Receive struct {
 	Flags            uint32
 	// Continued says that the call has some bytes already, and so ends at a mark (urgent.go).
 	Continued bool
+	// FailureFirst has a stream report a failure before the bytes that came ahead of it, as recvmmsg does.
+	FailureFirst bool
 
 	patience patience
 }
@@ -56,6 +58,8 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return Received{}, err
 	}
 	switch {
+	case op.FailureFirst && s.failure != 0 && !op.patience.begun && op.Flags&abi.MSG_ERRQUEUE == 0:
+		return Received{}, s.takeFailure()
 	case op.Flags&abi.MSG_OOB != 0 && s.kind == abi.SOCK_STREAM:
 		return op.takeUrgent(s)
 	case op.Flags&abi.MSG_OOB != 0 && s.unix():
@@ -76,7 +80,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
 	op.patience.begin(s, nonblocking, receiveTimeout)
 	switch {
-	case s.failure != 0 && s.kind == abi.SOCK_SEQPACKET:
+	case s.failure != 0 && s.kind != abi.SOCK_STREAM:
 		return Received{}, s.takeFailure()
 	case len(s.inbox.messages) > hidden:
 		if op.peeksForMore(s) && op.patience.wait(t, s) == node.ErrWait {
@@ -95,6 +99,19 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	err := op.patience.wait(t, s)
 	s.async.awaitsData = err == node.ErrWait && s.kind == abi.SOCK_STREAM
 	return Received{}, err
+}
+
+// KeepFailure is the Operation that leaves an error for the socket's next call.
+type KeepFailure abi.Errno
+
+// Apply implements caps.Operation.
+func (op KeepFailure) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayRead)
+	if err == nil {
+		s.failure = abi.Errno(op)
+		s.activity.Changed()
+	}
+	return nil, err
 }
 
 // peeksForMore is MSG_WAITALL for a peek, which cannot be made in pieces. Only TCP has that.
@@ -162,6 +179,9 @@ func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
 	for _, ticket := range r.Rights {
 		ticket.Drop(t.Node)
+	}
+	if c.Faults && r.Length > len(r.Bytes) { // a part must not pass for the datagram
+		return nil, abi.EFAULT
 	}
 	return r.Bytes, err
 }

@@ -56,6 +56,9 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (s *socket) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if c.Faults && s.kind != abi.SOCK_STREAM { // a part must not pass for the datagram
+		return 0, abi.EFAULT
+	}
 	if c.State == nil {
 		send := &Send{Bytes: data, By: Sending(c.Caller.PID, c.Caller.Credentials), Continues: c.Continues}
 		if c.Spliced && !s.datagram() { // only the home of a datagram's receiver knows of its room
@@ -107,9 +110,9 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return abi.ENOTCONN
 	case s.unix() && op.To != nil && s.kind == abi.SOCK_STREAM:
 		return abi.EISCONN
-	case s.tcp() && s.failure != 0 && op.Continues: // this call returns its count, and the next must still find the failure
+	case (s.tcp() || !s.writeShut) && s.failure != 0 && op.Continues: // this call returns its count, and the next must still find the failure
 		return s.failure
-	case (!s.unix() || s.kind != abi.SOCK_STREAM) && s.failure != 0 && op.sent == 0:
+	case (!s.unix() || s.kind != abi.SOCK_STREAM || !s.writeShut) && s.failure != 0 && op.sent == 0:
 		return s.takeFailure()
 	case s.writeShut && s.kind != abi.SOCK_STREAM:
 		return ErrShut
