@@ -951,3 +951,88 @@ CASE(a_bad_buffer_leaves_no_descriptor_behind) {
     CHECK_EQ(message.msg_flags, MSG_CTRUNC);
     CHECK_EQ(dup(server), ends[1] + 1);
 }
+
+static int tcp_socket(int flags) { return OK(socket(AF_INET, SOCK_STREAM | flags, 0)); }
+
+/* tcp_port gives a socket that is bound, and its address. */
+static int tcp_port(struct sockaddr *at) {
+    int fd = tcp_socket(0);
+    *(struct sockaddr_in *)at = (struct sockaddr_in){.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    OK(bind(fd, at, sizeof *at)), OK(getsockname(fd, at, &(socklen_t){sizeof *at}));
+    return fd;
+}
+
+static int await_events(int fd, short events) {
+    struct pollfd p = {fd, events, 0};
+    OK(poll(&p, 1, -1));
+    return p.revents;
+}
+
+CASE(a_connect_that_may_not_block_is_refused_later) {
+    struct sockaddr at;
+    int server = tcp_port(&at), count;
+    on_cpu(1);
+    int client = tcp_socket(SOCK_NONBLOCK);
+    CHECK_ERR(connect(client, &at, sizeof at), EINPROGRESS);
+    CHECK_EQ(await_events(client, POLLIN | POLLOUT), POLLIN | POLLOUT | POLLERR | POLLHUP);
+    CHECK_ERR(connect(client, &at, sizeof at), ECONNREFUSED);
+    OK(listen(server, 1));
+    CHECK_ERR(ioctl(server, FIONREAD, &count), EINVAL);
+    CHECK_ERR(connect(server, &at, sizeof at), EISCONN);
+    CHECK_ERR(connect(client, &at, sizeof at), EINPROGRESS);
+    CHECK_EQ(await_events(client, POLLIN | POLLOUT), POLLOUT);
+    OK(connect(OK(accept(server, NULL, NULL)), &(struct sockaddr){.sa_family = AF_UNSPEC}, sizeof at));
+    await_events(client, 0);
+    CHECK_ERR(connect(client, &at, sizeof at), ECONNRESET);
+}
+
+CASE(a_tcp_socket_keeps_an_early_shutdown_and_shows_its_last_port) {
+    struct sockaddr at, own[2];
+    int server = tcp_port(&at), client = tcp_socket(0);
+    OK(listen(server, 1));
+    CHECK_ERR(shutdown(client, SHUT_WR), ENOTCONN);
+    OK(connect(client, &at, sizeof at));
+    CHECK_ERR(send(client, "x", 1, MSG_NOSIGNAL), EPIPE);
+    int accepted = OK(accept(server, NULL, NULL));
+    OK(shutdown(accepted, SHUT_WR));
+    CHECK_EQ(recv(client, bytes, 1, 0), 0);
+    OK(getsockname(client, own, &(socklen_t){sizeof at}));
+    OK(shutdown(client, SHUT_WR));
+    CHECK_EQ(recv(accepted, bytes, 1, 0), 0);
+    OK(connect(client, &(struct sockaddr){.sa_family = AF_UNSPEC}, sizeof at));
+    OK(getsockname(client, own + 1, &(socklen_t){sizeof at}));
+    CHECK_EQ(memcmp(own[0].sa_data, own[1].sa_data, sizeof(in_port_t)), 0);
+}
+
+/* doomed_client gives a connection that its peer resets soon after the first byte. */
+static int doomed_client(pid_t *peer) {
+    struct sockaddr at;
+    int server = tcp_port(&at), client = tcp_socket(0);
+    OK(listen(server, 1));
+    *peer = CHILD(1, await_events(OK(accept(server, NULL, NULL)), POLLIN); sleep_ms(50));
+    OK(connect(client, &at, sizeof at));
+    return client;
+}
+
+CASE(splice_tells_of_a_reset) {
+    pid_t peer;
+    int client = doomed_client(&peer), ends[2];
+    OK(pipe(ends));
+    CHECK_EQ(write(client, "x", 1), 1), CHECK_EQ(write(ends[1], "y", 1), 1);
+    await_events(client, 0);
+    CHECK_ERR(splice(ends[0], NULL, client, NULL, 1, 0), ECONNRESET);
+    EXITS(peer, 0);
+}
+
+/* On Linux it depends on where the call was waiting. */
+CHIP_CASE(a_reset_outlasts_the_sendfile_that_it_cuts_short) {
+    pid_t peer;
+    int client = doomed_client(&peer), file = OK(open("file", O_RDWR | O_CREAT, 0600));
+    OK(ftruncate(file, 64 << 20));
+    int received, piece = 256 << 10; /* the buffers take just one piece of the call, so the next waits with nothing sent */
+    OK(getsockopt(client, SOL_SOCKET, SO_RCVBUF, &received, &(socklen_t){sizeof received}));
+    OK(setsockopt(client, SOL_SOCKET, SO_SNDBUF, &(int){(piece - received) / 2}, sizeof(int)));
+    CHECK_EQ(sendfile(client, file, NULL, 64 << 20), piece);
+    CHECK_ERR(sendfile(client, file, NULL, 1), ECONNRESET);
+    EXITS(peer, 0);
+}

@@ -936,3 +936,12 @@ CASE(a_reset_outlasts_the_write_that_it_cuts_short) {
         EXITS(closer, 0);
     }
 }
+
+/* How much Linux takes depends on its settings. */
+CHIP_CASE(many_connections_take_large_writes_that_nobody_reads) {
+    enum { MUCH = 1 << 20 };
+    char *much = private_memory(MUCH);
+    int server = bound(SOCK_STREAM, loopback(AF_INET, 0));
+    OK(listen(server, 64));
+    for (int i = 0; i < 24; i++) CHECK_EQ(send(OK(dial(SOCK_STREAM, name_of(server))), much, MUCH, MSG_DONTWAIT), MUCH);
+}

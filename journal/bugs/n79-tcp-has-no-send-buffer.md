@@ -6,7 +6,7 @@
 
 **Cause.** A sender had only the room of the receiver's buffer.
 
-**Fix.** It has its own on top: what it has set, or else 2 MiB. As Linux does when memory is short, it does without while its kernel holds 16 MiB in pipes and sockets, or a quarter of what it may.
+**Fix.** It has its own on top: what it has set, or else 2 MiB. As Linux does when memory is short, it does without while its kernel holds 16 MiB in pipes and sockets, or a quarter of what it may. ([n93](n93-corners-of-tcp.md) has since dropped the 16 MiB.)
 
 **Test.** `tcp_takes_a_large_write_that_nobody_reads`, in guest/tests/socket.c.
 

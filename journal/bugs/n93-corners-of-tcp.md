@@ -1,13 +1,20 @@
-# n93: five corners of TCP differ from Linux
+# n93: corners of TCP differed from Linux
 
-**How it shows.** A non-blocking `connect` to a closed port gives `ECONNREFUSED` at once, where Linux gives `EINPROGRESS` and tells the outcome later. A listener answers `FIONREAD` with 0, and not `EINVAL`.
-A `shutdown` before a `connect` fails on both, but on Linux it shuts the socket all the same. After a `connect` to `AF_UNSPEC`, `getsockname` gives port 0. And once a kernel holds 16 MiB in pipes and sockets, a sender has only the receiver's
-buffer, so a program that writes 1 MiB to each of 17 connections before it reads any hangs. No byte is lost in any of them.
+**How it showed.** A non-blocking `connect` to a closed port gave `ECONNREFUSED` at once, where Linux gives `EINPROGRESS` and tells the outcome later. A listener answered `FIONREAD` with 0, and not `EINVAL`.
+A `shutdown` before a `connect` fails on both, but on Linux it shuts the socket all the same. After a `connect` to `AF_UNSPEC`, `getsockname` gave port 0. And once a kernel held 16 MiB in pipes and sockets, a sender had only the receiver's
+buffer, so a program that wrote 1 MiB to each of 17 connections before it read any hung.
 
-**Found by** the authors of the fixes of n29, n78 and n79, and repeated by a tester of those.
+Beside those, a second `connect` gave 0 for a connection that had been reset since the first, and `splice` gave `EPIPE` for `ECONNRESET`. `sendfile` could swallow a reset, as `write` did in [n92](n92-long-write-swallows-a-reset.md).
 
-**Cause.** A connection is made or refused within the call, a socket that is not connected keeps no state of one, and the bound keeps checkpoints small.
+**Found by** the authors of the fixes of n29, n78 and n79. The others came from 20,000 random sequences of nine calls on one connection, run on Linux and here.
 
-Still open: all five. A fix is possible for the first four, and was not tried. The last is the price of [n79](n79-tcp-has-no-send-buffer.md)'s bound. Linux has such a bound too, but a far higher one.
+**Cause.** A connection is made or refused within the call, a socket that was not connected kept no state of one, and the bound was a constant.
 
-**Test.** test/open/n93-corners-of-tcp, which is expected to fail.
+**Fix.** A refused socket is shut, and keeps its error until a `connect` reports it. To be shut for writing and to have sent the end are two things now. The constant is gone: a sender has a buffer of its own
+until its kernel holds a sixteenth of its memory in buffers, as with Linux's `tcp_mem`. That is 256 MiB on the default chip, and less on a host that is short of memory.
+
+Those sequences still differ in two ways, both left on purpose. Linux holds small segments back for a moment. It refuses with `EINVAL` to use a socket again after some failures, where Rookery allows it.
+
+**Test.** `a_connect_that_may_not_block_is_refused_later` and the three cases after it, in guest/tests/answers.c; `many_connections_take_large_writes_that_nobody_reads`, in guest/tests/socket.c.
+
+**Cost.** A kernel whose readers are slow can hold that much more, and so can its checkpoints.

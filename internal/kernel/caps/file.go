@@ -172,7 +172,7 @@ type Readiness struct {
 
 // Buffered is a File that is not Sized and answers FIONREAD.
 type Buffered interface {
-	Unread() int
+	Unread() (int, error)
 }
 
 // Awaiter is a File that is not Sized, and keeps its data when a read has a bad buffer. It waits as Read does

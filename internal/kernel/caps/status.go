@@ -55,7 +55,8 @@ func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
 		if err := d.settle(t); err != nil {
 			return nil, err
 		}
-		return int64(file.Unread()), nil
+		count, err := file.Unread()
+		return int64(count), err
 	case Sized:
 		size, err := file.Size(t, &u.call)
 		return size - d.Offset, err

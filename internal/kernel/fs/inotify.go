@@ -135,7 +135,7 @@ func (in *inotify) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return in.takeAll(t.Node, size), nil
 }
 
-func (in *inotify) Unread() int { return in.unread }
+func (in *inotify) Unread() (int, error) { return in.unread, nil }
 
 func (in *inotify) Poll(t *node.Task) caps.Readiness {
 	_ = in.readers.Wait(t)

@@ -30,10 +30,10 @@ func Spare(n *node.Node) error {
 }
 
 // Plentiful reports whether so little is in Buffers that one may take more than its usual bound, and nobody be refused for that.
+// That is up to a sixteenth of the kernel's memory, as with Linux's tcp_mem.
 func Plentiful(n *node.Node) bool {
-	const most = 16 << 20
-	limit, buffered := n.Self().MostBuffered(), part.Of(n).buffered
-	return buffered < most && (limit == 0 || buffered < limit/4)
+	limit := n.Self().MostBuffered()
+	return limit == 0 || part.Of(n).buffered < limit/4
 }
 
 // Buffered is the bytes in all Buffers.

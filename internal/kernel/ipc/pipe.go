@@ -191,7 +191,7 @@ func (e *pipeEnd) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 // Inode implements fs.Unnamed.
 func (e *pipeEnd) Inode() *abi.Stat { return &e.pipe.stat }
 
-func (e *pipeEnd) Unread() int { return e.pipe.data.Len() }
+func (e *pipeEnd) Unread() (int, error) { return e.pipe.data.Len(), nil }
 
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	p := e.pipe

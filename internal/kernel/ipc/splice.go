@@ -137,10 +137,14 @@ func (a awaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return true, nil
 	}
 	nonblocking := (d.Flags|a.Flags)&abi.O_NONBLOCK != 0
+	_, socket := file.(caps.Framed)
+	if l, ok := file.(interface{ Listening() bool }); ok && l.Listening() { // it never has room, and its write fails
+		return nonblocking, nil
+	}
 	switch events := file.Poll(t).Events; {
-	case events&(abi.POLLERR|abi.POLLHUP) != 0:
+	case events&(abi.POLLERR|abi.POLLHUP) != 0 && !socket: // which has more errors than one, and its write tells them
 		return nil, abi.EPIPE
-	case events&abi.POLLOUT != 0:
+	case events&(abi.POLLOUT|abi.POLLERR|abi.POLLHUP) != 0:
 		return nonblocking, nil
 	case nonblocking:
 		return nil, abi.EAGAIN

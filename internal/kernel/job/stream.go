@@ -112,7 +112,7 @@ func (in *input) Rewind(n *node.Node, data []byte) {
 // MadeRoom has nobody to wake: the client is given credit by the next read or poll.
 func (in *input) MadeRoom(*node.Node) {}
 
-func (in *input) Unread() int { return in.data.Len() }
+func (in *input) Unread() (int, error) { return in.data.Len(), nil }
 
 func (in *input) Poll(t *node.Task) caps.Readiness {
 	in.want(t.Node)

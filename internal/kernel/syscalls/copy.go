@@ -274,7 +274,7 @@ func (x *copier) moveChunk(c *Call, a copyArguments) (more bool, err error) {
 		x.data, c.Ask = slices.Clone(data.Bytes), node.Ask{}
 	}
 	// As on Linux, a copy into a pipe waits for some room, and not for all of it.
-	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Limit: x.limit, Once: x.out.is(abi.S_IFIFO)}
+	write := &caps.Write{At: x.out.at, Bytes: x.data, Flags: a.flags, Limit: x.limit, Once: x.out.is(abi.S_IFIFO), Continues: x.done > 0}
 	write.Caller.Credentials = c.Thread.Credentials
 	count, err := writeTo(c, &c.Ask, x.out.cap, write)
 	if err != nil {

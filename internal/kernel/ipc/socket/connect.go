@@ -66,10 +66,10 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if s.datagram() {
 		return nil, abi.EOPNOTSUPP
 	}
-	if err := op.binder.ensure(t, s); err != nil {
+	if err := op.binder.ensure(t, s); err == node.ErrWait || err != nil && !s.connected {
 		return nil, err
 	}
-	if !s.bound || s.connected || s.connecting {
+	if !s.bound || s.connected || s.connecting || s.unreported {
 		return nil, abi.EINVAL
 	}
 	if s.reuses && s.tcp() {
@@ -101,6 +101,9 @@ func (s *socket) resign(t *node.Task, amend *node.Ask) error {
 	closing := new(caps.Closing)
 	s.stopListening(t.Node, closing)
 	t.Node.Spawn(closing)
+	if s.tcp() {
+		s.reopen()
+	}
 	if s.reuses && s.tcp() {
 		return s.amend(t, amend, false)
 	}
@@ -167,8 +170,15 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	s.connecting = false
 	s.activity.Changed()
-	if err == nil && nonblocking && !s.unix() {
-		s.unreported, err = true, abi.EINPROGRESS // it has completed, but programs expect to have to ask
+	switch {
+	case s.unix():
+	case nonblocking && (err == nil || err == abi.ECONNREFUSED): // it has completed, but programs expect to have to ask
+		if err != nil {
+			s.failToConnect(abi.ECONNREFUSED)
+		}
+		s.unreported, err = true, abi.EINPROGRESS
+	case err == abi.ECONNREFUSED:
+		s.reopen()
 	}
 	return nil, err
 }
@@ -187,6 +197,9 @@ func (op *Connect) dissolve(t *node.Task, s *socket) error {
 			return err
 		}
 		s.breakOff(t.Node)
+	}
+	if s.tcp() {
+		s.reopen()
 	}
 	s.connected, s.peer, s.unreported = false, node.Name{}, false
 	if s.bound && s.anyPort {
@@ -208,17 +221,15 @@ func (s *socket) breakOff(n *node.Node) {
 		s.takeCork(n)
 	}
 	s.inbox.discard(n, &s.closing)
-	s.readShut, s.writeShut, s.gotEnd, s.wasReset = false, false, false, false
 	if !s.bound { // it was accepted, and the port is its listener's
-		s.own.port = 0
+		s.dropPort()
 	}
-	s.activity.Changed()
 }
 
 func (op *Connect) begin(s *socket) (err error) {
 	switch {
 	case s.datagram():
-	case s.connected:
+	case s.connected, s.listening && s.tcp():
 		return abi.EISCONN
 	case s.connecting:
 		return abi.EALREADY

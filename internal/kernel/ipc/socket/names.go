@@ -300,7 +300,15 @@ func (s *socket) giveUpPort(t *node.Task, ask *node.Ask) error {
 func (s *socket) unbind(t *node.Task, ask *node.Ask) error {
 	k := keyOf(s.own, s.kind)
 	if !ask.Begun() {
-		s.own.port, s.bound, s.outgoing, s.reuses = 0, false, false, false
+		s.dropPort()
+		s.bound, s.outgoing, s.reuses = false, false, false
 	}
 	return ask.Do(t, k.home(t.Node), unbindKey{k, s.name})
+}
+
+func (s *socket) dropPort() {
+	if s.tcp() {
+		s.formerPort = s.own.port
+	}
+	s.own.port = 0
 }

@@ -80,6 +80,8 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
 	op.patience.begin(s, nonblocking, receiveTimeout)
 	switch {
+	case s.listening && s.tcp():
+		return Received{}, abi.ENOTCONN
 	case s.failure != 0 && s.kind != abi.SOCK_STREAM:
 		return Received{}, s.takeFailure()
 	case len(s.inbox.messages) > hidden:

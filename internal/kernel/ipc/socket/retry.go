@@ -41,15 +41,21 @@ func (r *retry) Serve(t *node.Task) (any, error) {
 		s.dropServer(t.Node, r.server)
 		switch err {
 		case abi.EAGAIN:
-			s.failure = abi.ETIMEDOUT
+			s.failToConnect(abi.ETIMEDOUT)
 		case abi.EINTR:
 			s.failure = abi.ECONNRESET
 		default:
-			s.failure = abi.ECONNREFUSED
+			s.failToConnect(abi.ECONNREFUSED)
 		}
 	}
 	s.activity.Changed()
 	return nil, nil
+}
+
+// failToConnect leaves a socket shut until a connect has reported the outcome.
+func (s *socket) failToConnect(failure abi.Errno) {
+	s.failure = failure
+	s.shut(true, true)
 }
 
 // abandon ends the retry, if there is one, and waits for the socket to change.
@@ -75,8 +81,15 @@ func (op *Connect) follow(t *node.Task, s *socket, nonblocking bool, unfinished 
 		return op.outcome
 	}
 	s.unreported = false
-	if s.connected {
+	if s.connected && !s.over() {
 		return nil
+	} else if s.connected {
+		if err := s.activity.AwaitSplice(t); err != nil {
+			return err
+		}
+		s.breakOff(t.Node)
+		s.connected, s.peer = false, node.Name{}
 	}
+	s.reopen()
 	return cmp.Or(s.takeFailure(), error(abi.ECONNABORTED))
 }

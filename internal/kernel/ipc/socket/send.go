@@ -123,7 +123,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 			ticket.Drop(t.Node)
 		}
 		return nil
-	case other == nil || other.readShut && other.writeShut && s.tcp(): // TCP takes the data, and is answered by a reset
+	case other == nil || other.readShut && other.sentEnd: // TCP takes the data, and is answered by a reset
 		op.sent = len(op.Bytes)
 		if s.reset(); other != nil {
 			other.reset()

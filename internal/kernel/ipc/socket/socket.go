@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -52,6 +53,8 @@ type socket struct {
 	anyPort  bool // its port was chosen for it
 	reuses   bool // it has had SO_REUSEADDR while bound
 	binding  coherence.Line
+	// formerPort is what a TCP socket goes on showing after it has lost its port.
+	formerPort uint16
 
 	connecting, connected bool
 	// retrying says that its listener was full (retry.go), and unreported that no connect has told the outcome yet.
@@ -74,6 +77,7 @@ type socket struct {
 	cork                *cork
 	readShut, writeShut bool
 	gotEnd, wasReset    bool      // of TCP: the other end has finished sending, or the connection was broken off
+	sentEnd             bool      // of TCP: it has told the other end so, which a shutdown before the connect does not
 	unaccepted          bool      // its listener has stopped without accepting it
 	failure             abi.Errno // to be reported once
 	closing             caps.Closing
@@ -190,8 +194,14 @@ func (s *socket) shut(read, write bool) {
 	s.activity.Changed()
 }
 
+// reopen forgets how a TCP connection, or a try at one, has ended.
+func (s *socket) reopen() {
+	s.readShut, s.writeShut, s.gotEnd, s.sentEnd, s.wasReset = false, false, false, false, false
+	s.activity.Changed()
+}
+
 // over reports that a TCP connection has been reset, or that both ends have finished sending.
-func (s *socket) over() bool { return s.wasReset || s.gotEnd && s.writeShut }
+func (s *socket) over() bool { return s.wasReset || s.gotEnd && s.sentEnd }
 
 // reset breaks a connection off. One whose other end had finished reads that end all the same, and fails only to send.
 func (s *socket) reset() {
@@ -209,11 +219,17 @@ func (s *socket) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.stat,
 // Inode implements fs.Unnamed.
 func (s *socket) Inode() *abi.Stat { return &s.stat }
 
-func (s *socket) Unread() int {
-	if s.datagram() && len(s.inbox.messages) > 0 {
-		return s.inbox.messages[0].length
+// Listening is for ipc.Splice.
+func (s *socket) Listening() bool { return s.listening }
+
+func (s *socket) Unread() (int, error) {
+	switch {
+	case s.listening:
+		return 0, abi.EINVAL
+	case s.datagram() && len(s.inbox.messages) > 0:
+		return s.inbox.messages[0].length, nil
 	}
-	return s.unreadOfStream()
+	return s.unreadOfStream(), nil
 }
 
 func (s *socket) Poll(t *node.Task) caps.Readiness {
@@ -325,14 +341,15 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, nil
 	case s.listening && read:
 		return nil, s.resign(t, &op.amend)
-	case !s.unix() && s.datagram() && !s.connected: // Linux refuses it and does it, and programs stop their readers so
+	case s.listening && s.tcp():
+		return nil, nil
+	case !s.unix() && !s.connected, s.over(): // Linux refuses it and does it, and programs stop their readers so
 		s.shut(read, write)
 		return nil, abi.ENOTCONN
-	case !s.unix() && !s.connected && !s.listening, s.over():
-		return nil, abi.ENOTCONN
 	}
-	if write {
+	if s.unreported = false; write {
 		s.uncork(t.Node)
+		s.sentEnd = s.tcp()
 	}
 	s.shut(read, write)
 	if other := s.other(t.Node); other != nil && !s.datagram() {
@@ -358,5 +375,7 @@ func (op Name) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	case s.connected:
 		return s.source(s.peerAddress), nil
 	}
-	return s.own, nil
+	own := s.own
+	own.port = cmp.Or(own.port, s.formerPort)
+	return own, nil
 }

@@ -63,7 +63,7 @@ func (m *master) Stat(*node.Task, *caps.Call) (abi.Stat, error) {
 	return abi.Stat{Mode: abi.S_IFCHR | 0o666, Nlink: 1, Rdev: fs.PtmxDevice}, nil
 }
 
-func (m *master) Unread() int { return m.tty.output.Len() }
+func (m *master) Unread() (int, error) { return m.tty.output.Len(), nil }
 
 func (m *master) Poll(t *node.Task) caps.Readiness {
 	tty := m.tty
@@ -164,7 +164,7 @@ func (s *slave) Stat(*node.Task, *caps.Call) (abi.Stat, error) { return s.tty.st
 // Inode implements fs.Unnamed.
 func (s *slave) Inode() *abi.Stat { return &s.tty.stat }
 
-func (s *slave) Unread() int { return s.tty.input.Len() }
+func (s *slave) Unread() (int, error) { return s.tty.input.Len(), nil }
 
 func (s *slave) Poll(t *node.Task) caps.Readiness {
 	tty, least := s.tty, 1
