@@ -33,7 +33,6 @@ var openBugs = []struct {
 	{id: "a7", symptom: "no job ran"},
 	{id: "n33", symptom: "of mode 700 has 755"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
-	{id: "n96", symptom: "unlike on Linux"},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

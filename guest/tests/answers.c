@@ -1036,3 +1036,46 @@ CHIP_CASE(a_reset_outlasts_the_sendfile_that_it_cuts_short) {
     CHECK_ERR(sendfile(client, file, NULL, 1), ECONNRESET);
     EXITS(peer, 0);
 }
+
+/* A small process moves whole, and a large one leaves its pages to be fetched. */
+CASE(a_store_to_an_inherited_page_is_a_fault_on_any_cpu) {
+    for (long pages = 32; pages <= 2048; pages *= 64) {
+        on_cpu(0);
+        volatile char *memory = private_memory(pages * PAGE);
+        madvise((char *)memory, pages * PAGE, MADV_NOHUGEPAGE);
+        memset((char *)memory, 1, pages * PAGE);
+        for (int reads = 0; reads < 2; reads++) EXITS(CHILD(1, {
+            struct rusage before, after;
+            for (long i = 0; reads && i < pages; i++) CHECK_EQ(memory[i * PAGE], 1);
+            OK(getrusage(RUSAGE_SELF, &before));
+            for (long i = 0; i < pages; i++) memory[i * PAGE] = 2;
+            OK(getrusage(RUSAGE_SELF, &after));
+            CHECK(after.ru_minflt - before.ru_minflt >= pages && after.ru_minflt - before.ru_minflt < pages + 32);
+        }), 0);
+    }
+}
+
+struct shown { int terminal, foreground; long faults, child_faults; };
+
+static struct shown own_stat(void) {
+    struct shown s;
+    FILE *file = fopen("/proc/self/stat", "r");
+    CHECK_EQ(fscanf(file, "%*d %*s %*s %*d %*d %*d %d %d %*u %ld %ld", &s.terminal, &s.foreground, &s.faults, &s.child_faults), 4);
+    fclose(file);
+    return s;
+}
+
+CASE(proc_shows_the_terminal_and_the_faults) {
+    int master = OK(posix_openpt(O_RDWR | O_NOCTTY));
+    OK(unlockpt(master));
+    EXITS(CHILD(1, {
+        struct stat st;
+        OK(setsid());
+        CHECK(own_stat().terminal == 0 && own_stat().foreground == -1);
+        OK(fstat(OK(open(ptsname(master), O_RDWR)), &st));
+        CHECK(own_stat().terminal == (int)st.st_rdev && own_stat().foreground == getpid());
+        memset(private_memory(16 * PAGE), 1, 16 * PAGE);
+        CHECK(own_stat().faults >= 16);
+    }), 0);
+    CHECK(own_stat().child_faults >= 16);
+}

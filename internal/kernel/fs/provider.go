@@ -43,7 +43,7 @@ type Query struct {
 	// Unborn is the caller's view, if its PID is Unborn.
 	Unborn *Context
 	// The rest is the Provider's to use. State holds a registered type.
-	Asks  [2]node.Ask
+	Asks  [3]node.Ask
 	Round node.Round
 	State any
 }

@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -80,12 +81,25 @@ func dispositions(d *proc.Description) (ignored, caught abi.SigSet) {
 	return ignored, caught
 }
 
-// stat has the 52 fields of proc_pid_stat(5). Those that mean nothing here are zero.
-func stat(d *proc.Description, thread *proc.ThreadDescription) string {
+func stat(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (_ string, err error) {
+	tty := terminal.None
+	if name := d.Attributes.Terminal; name != (node.Name{}) {
+		if tty, err = node.Do[terminal.Description](t, &q.Asks[2], name.Home, terminal.Describe{Terminal: name}); err != nil {
+			return "", err
+		}
+	}
+	return withThread(func(d *proc.Description, thread *proc.ThreadDescription) string {
+		return statText(d, thread, tty)
+	})(t, q, d, f)
+}
+
+// statText has the 52 fields of proc_pid_stat(5). Those that mean nothing here are zero.
+func statText(d *proc.Description, thread *proc.ThreadDescription, tty terminal.Description) string {
 	a := &d.Attributes
 	ignored, caught := dispositions(d)
 	fields := [53]any{
-		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session, 8: -1,
+		1: thread.TID, 2: "(" + thread.Name + ")", 3: string(thread.State), 4: a.Parent, 5: a.Group, 6: a.Session,
+		7: tty.Device, 8: tty.Foreground, 10: thread.Time.Faults, 11: d.ChildTime.Faults,
 		14: clockTicks(thread.Time.User), 15: clockTicks(thread.Time.System), 16: clockTicks(d.ChildTime.User), 17: clockTicks(d.ChildTime.System),
 		18: 20 + thread.Settings.Nice, 19: thread.Settings.Nice, 20: max(1, len(d.Threads)), 22: clockTicks(d.Started),
 		23: d.Size, 24: (d.Resident + d.Shared) / vm.PageSize, 25: a.Limits[abi.RLIMIT_RSS].Cur,

@@ -50,7 +50,7 @@ var kinds = [...]struct {
 	descriptors: {name: "fd", ownerOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true},
 	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
 	firstText: {name: "comm", text: withThread(comm), writable: true},
-	{name: "stat", text: measured(withThread(stat))},
+	{name: "stat", text: measured(stat)},
 	{name: "status", text: status},
 	firstOfProcess: {name: "cmdline", text: described(cmdline)},
 	{name: "environ", text: described(environ), private: true, ownerOnly: true},
@@ -206,7 +206,7 @@ func descriptorsOf(t *node.Task, q *fs.Query, pid proc.PID) ([]caps.Entry, error
 		if err != abi.EBADF || q.State == d.Files {
 			return entries, notFound(err)
 		}
-		q.Asks, q.State = [2]node.Ask{}, d.Files // the process has moved or ended
+		q.Asks, q.State = [len(q.Asks)]node.Ask{}, d.Files // the process has moved or ended
 	}
 }
 

@@ -153,7 +153,7 @@ func (x *Accessor) Pinning() bool { return len(x.pins) > 0 }
 
 // countNew goes before a private page is owned for writing.
 func (x *Accessor) countNew(p page) {
-	if p.frame == nil || p.frame.refs > 1 {
+	if p.frame == nil || p.copiesOnWrite() {
 		x.Faults++
 	}
 }

@@ -169,7 +169,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	listed := p.line.Holders().Has(t.From)
 	owns := listed && p.line.exclusive()
 	if grant.Held = owns || listed && r.Keeps; !grant.Held {
-		if grant.Data = p.frame.data(); p.frame == nil && r.Page.Index < o.basePages {
+		if grant.Data, grant.Forked = p.frame.data(), p.copiesOnWrite(); p.frame == nil && r.Page.Index < o.basePages {
 			grant.Data = slices.Clone(significant(o.beneath(r.Page.Index)))
 		}
 	}
@@ -212,6 +212,7 @@ type pageGrant struct {
 	Data    []byte
 	Held    bool
 	Follows bool
+	Forked  bool // as in a page
 	// Crowded says that several others wait for the page.
 	Crowded bool
 	Central bool
@@ -244,6 +245,7 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	if g.Data != nil && p.mode == absent {
 		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
+		p.forked = g.Forked
 		if n.Counters.PageTransfers++; o.space != nil {
 			o.space.fetched++
 		}

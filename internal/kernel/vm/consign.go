@@ -41,6 +41,7 @@ type passedPage struct {
 	// Diffed says that Data is a diff against zeros. A page is written to three logs at its home, and to three more
 	// at its destination, and that is most of what a move costs.
 	Diffed bool
+	Forked bool // as in a page
 	// For a file: the owner's time of its last store, and whether the next owner's must ask first.
 	StoredAt  int64
 	Protected bool
@@ -79,7 +80,7 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 func (m *Memory) wrap(key pageKey) passedPage {
 	o := m.object(key.Object)
 	p := o.pages.get(key.Index)
-	passed := passedPage{Page: key, Tenure: p.tenure, StoredAt: o.storedAt}
+	passed := passedPage{Page: key, Tenure: p.tenure, StoredAt: o.storedAt, Forked: p.copiesOnWrite()}
 	if p.frame != nil || key.Index < o.basePages {
 		passed.fill(o.bytes(key.Index))
 	}
@@ -194,7 +195,7 @@ func (d *delivery) Deliver(n *node.Node, _ node.ID) {
 	}
 	var buffer [PageSize]byte
 	for _, p := range d.Pages {
-		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.bytes(&buffer), Follows: true, Protected: p.Protected}.Install(n)
+		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.bytes(&buffer), Follows: true, Forked: p.Forked, Protected: p.Protected}.Install(n)
 	}
 	Of(n).meet(d.Name)
 }

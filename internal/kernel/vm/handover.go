@@ -110,7 +110,7 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 }
 
 func (h *handOver) grant(p *page) pageGrant {
-	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Central: h.Central, Data: p.frame.data()}
+	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Central: h.Central, Data: p.frame.data(), Forked: p.copiesOnWrite()}
 }
 
 // awaitTenure returns ErrWait while the page has yet to arrive for a tenure of this kernel.

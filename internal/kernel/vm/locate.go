@@ -78,7 +78,7 @@ func (s *Space) Watch(on bool) {
 
 // ready reports whether the core may use a page with no help from the kernel.
 func (o *Object) ready(p page, write bool) bool {
-	return !p.unproven && o.modeOf(p) >= modeFor(write) && (!write || p.frame != nil && p.frame.refs == 1 && !p.guessed)
+	return !p.unproven && o.modeOf(p) >= modeFor(write) && (!write || p.frame != nil && !p.copiesOnWrite() && !p.guessed)
 }
 
 func (m *Memory) show(f *frame, write bool) riscv.Page {

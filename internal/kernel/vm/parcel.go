@@ -25,7 +25,7 @@ func (p *parcel) packPages(a *arena, pages span) {
 	p.Touched = a.touched.appendRuns(p.Touched, pages)
 	for index, page := range a.pages.pages.each(pages) {
 		if page.frame != nil {
-			p.Pages = append(p.Pages, a.packPage(index, page.frame))
+			p.Pages = append(p.Pages, a.packPage(index, page))
 		}
 	}
 }
@@ -90,8 +90,8 @@ func (a *arena) beneath(index uint64) *[PageSize]byte {
 	return &zeros
 }
 
-func (a *arena) packPage(index uint64, f *frame) movedPage {
-	return movedPage{index, f.diffFrom(a.beneath(index)), f.refs > 1}
+func (a *arena) packPage(index uint64, p *page) movedPage {
+	return movedPage{index, p.frame.diffFrom(a.beneath(index)), p.copiesOnWrite()}
 }
 
 // unpackPage is the reverse of packPage, in an arena that has the page's mapping.
@@ -103,7 +103,9 @@ func (a *arena) unpackPage(moved movedPage) {
 	} else {
 		f = o.patchedFrame(moved, base)
 	}
-	o.setFrame(o.pages.at(moved.index), f)
+	p := o.pages.at(moved.index)
+	o.setFrame(p, f)
+	p.forked = moved.forked
 }
 
 // patchedFrame returns a new frame with the bytes of a page that has moved.

@@ -40,8 +40,14 @@ type page struct {
 	kept bool
 	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
 	dirty bool
+	// forked marks a private page whose frame a fork had shared on the kernel that it came from. It is a copy already, and
+	// its first store faults only to be counted.
+	forked bool
 	hints
 }
+
+// copiesOnWrite reports whether Linux would have to copy the page at the next store.
+func (p *page) copiesOnWrite() bool { return p.forked || p.frame != nil && p.frame.refs > 1 }
 
 // hints decide only how soon a page is asked for, and in which mode. No answer depends on them.
 type hints struct {

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil), Kept{}, Forget{})
+	codec.Register((*signalling)(nil), (*suspension)(nil), (*Release)(nil), Kept{}, Describe{}, Description{}, Forget{})
 }
 
 // Kill sends a signal to a process, or to a group if target is negative. The package above, which
@@ -136,6 +136,26 @@ type Kept struct{ Terminal node.Name }
 func (k Kept) Serve(t *node.Task) (any, error) {
 	tty := part.Of(t.Node).named[k.Terminal]
 	return tty != nil && !tty.hungUp, nil
+}
+
+// Describe is the Request, for a terminal's home, whose answer is its Description.
+type Describe struct{ Terminal node.Name }
+
+// A Description is what /proc/PID/stat shows of a controlling terminal.
+type Description struct {
+	Device     uint64
+	Foreground int32
+}
+
+// None is that of a process that has no terminal, or has lost it.
+var None = Description{Foreground: -1}
+
+// Serve implements node.Request.
+func (d Describe) Serve(t *node.Task) (any, error) {
+	if tty := part.Of(t.Node).named[d.Terminal]; tty != nil && !tty.hungUp {
+		return Description{tty.stat.Rdev, tty.foreground}, nil
+	}
+	return None, nil
 }
 
 // Forget tells the home of a terminal which was not Kept that its leader has taken another, and so will send no Release.
