@@ -17,12 +17,15 @@ const (
 	doubtPlacement
 	// doubtUnseen is the one whose steps are only guesses, and are normally left out.
 	doubtUnseen
+	// doubtMemory is a further guess, which is tried only on top of that: see memory.go.
+	doubtMemory
+	guesses = doubtUnseen | doubtMemory
 
 	// leastTime are those that give it, when they are taken the other way.
 	leastTime = doubtUnseen - 1
 )
 
-// explanations are in the order of the bits.
+// explanations are in the order of the bits, up to doubtUnseen.
 var explanations = []struct{ cause, why string }{
 	{"order", "threads serve each other, or hold locks for long, in the order that the host gave them"},
 	{"sleeps", "threads sleep again and again while others work, perhaps for as long as the host took"},
@@ -69,7 +72,10 @@ func (s *script) doubted() doubts {
 func unsound(present doubts, timeWith func(flipped doubts) float64) (list []Doubt) {
 	time := timeWith(0)
 	otherwise := func(flipped doubts) float64 { return timeWith(flipped & present) }
-	if otherwise(doubtUnseen) <= otherwise(leastTime)*(1+tolerance) {
+	if allowed := otherwise(leastTime) * (1 + tolerance); otherwise(doubtUnseen) <= allowed {
+		if most := otherwise(guesses); most > allowed {
+			return []Doubt{{"memory", "threads share memory, and one that is ahead on the chip may have to wait there for another, with no call", most / 1e9}}
+		}
 		return nil
 	}
 	// Two causes can hide each other, so one counts if it matters alone, or once the others are gone.

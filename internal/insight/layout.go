@@ -13,6 +13,7 @@ import (
 type layout struct {
 	path    string
 	program *Program
+	company *company
 	opened  map[uint64]opened // by descriptor
 	files   []MappedFile      // none is ever overwritten
 }
@@ -25,14 +26,17 @@ type opened struct {
 const mostMapped = 512
 
 func (s *script) newLayout(program string) *layout {
-	return &layout{program, s.usage.program(path.Base(program)), map[uint64]opened{}, []MappedFile{{Path: program}}}
+	return &layout{program, s.usage.program(path.Base(program)), new(company), map[uint64]opened{}, []MappedFile{{Path: program}}}
 }
 
 func (l *layout) fork() *layout {
-	return &layout{l.path, l.program, maps.Clone(l.opened), slices.Clip(l.files)}
+	return &layout{l.path, l.program, new(company), maps.Clone(l.opened), slices.Clip(l.files)}
 }
 
 func (s *script) noteLayout(t *thread, e *event.Event) {
+	if l := t.layout; e.Errno == 0 && l.sharesMemory(e) {
+		l.company = &s.sharers
+	}
 	switch l, name := t.layout, nameOf(e); {
 	case e.Kind == event.Fault:
 		s.usage.countFault(l, e)

@@ -74,6 +74,9 @@ func (s *script) fork(t *thread, e *event.Event) {
 	if early := s.byTID[id]; early == nil || early.since < e.Began {
 		child := s.newThread(t.layout.fork(), t.sofar())
 		child.creator, child.allowed, child.since = t, t.allowed, e.Began
+		if t.layout.company == &s.sharers || nameOf(e) == "clone" && e.Args[0]&(abi.CLONE_VM|abi.CLONE_VFORK) == abi.CLONE_VM {
+			child.layout.company = t.layout.company
+		}
 		s.byTID[id] = child
 		s.processes.remove(id) // an id may be used again
 	}

@@ -44,7 +44,7 @@ func (s *script) takePart(last bool) *part {
 	for _, tally := range p.tallies {
 		tally.first, p.marks = p.marks, p.marks+tally.total-tally.played
 	}
-	p.doubts, s.active = s.doubts, nil
+	p.doubts, s.active, s.parts = s.doubts, nil, s.parts+1
 	s.lulls = slices.DeleteFunc(s.lulls, func(l lull) bool { return l.step < l.thread.progress.total })
 	for _, t := range p.threads {
 		if t.active = false; t.progress.total < t.sofar().count {
@@ -95,7 +95,7 @@ type playing struct {
 
 // playings are all that the report may need.
 var playings = func() []playing {
-	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}}
+	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, guesses}}
 	for bit := range explanations {
 		all = append(all, playing{byModel, 1 << bit})
 		if one := doubts(1) << bit; one != doubtUnseen {

@@ -33,8 +33,9 @@ type player struct {
 	passed   []bool    // by mark
 	waiting  []*actor  // the last to wait for each
 	cores    []core
-	fastest  []int    // the cores, in that order
-	ready    []*actor // for more cores than one
+	fastest  []int                // the cores, in that order
+	ready    []*actor             // for more cores than one
+	convoys  map[*company]*convoy // if it has doubtMemory
 }
 
 // A counter is how often a tally has been counted in this part, and when last.
@@ -63,16 +64,23 @@ type actor struct {
 	turn       uint64
 	due        float64
 	before     *actor // among those that wait for one mark
+
+	convoy  *convoy // that it is in, if any
+	lap     int
+	lapLeft uint64 // instructions
 }
 
 func (s *stage) play(part *part, playing int) *player {
 	how, before := playings[playing], s.ends[playing]
 	p := &player{
-		playing: playing, placement: how.placement, omitted: (how.flipped ^ doubtUnseen) &^ doubtOrder,
+		playing: playing, placement: how.placement, omitted: (how.flipped ^ guesses) &^ doubtOrder,
 		counters: make([]counter, len(part.tallies)), passed: make([]bool, part.marks), waiting: make([]*actor, part.marks),
 	}
 	if how.placement == asRun {
 		p.usage = s.usage
+	}
+	if how.flipped&doubtMemory != 0 {
+		p.convoys = map[*company]*convoy{}
 	}
 	p.ending.cores = make([]float64, s.chip.Kernels())
 	for id := range s.chip.Kernels() {
@@ -141,12 +149,16 @@ func (p *player) advance(a *actor) {
 		case p.awaits(a, s.after):
 			return
 		case s.delay > 0 && !a.delayed && (s.unless == mark{} || !p.reached(s.unless)):
-			p.leaveCore(a)
+			if p.leaveCore(a); s.sleeps {
+				p.leaveConvoy(a)
+			}
 			a.delayed = true
 			p.resumeAt(a, p.now+s.delay)
 			return
 		case a.done < s.instructions:
-			p.seekCore(a, s)
+			if p.mayRun(a, s.company) {
+				p.seekCore(a, s)
+			}
 			return
 		case p.usage == nil:
 		case s.call != nil:
@@ -160,6 +172,7 @@ func (p *player) advance(a *actor) {
 		}
 	}
 	p.leaveCore(a)
+	p.leaveConvoy(a)
 }
 
 // locate returns a mark's place in this part, or else -1 and its time in an earlier one. A mark of a later part stands for the
@@ -185,6 +198,7 @@ func (p *player) awaits(a *actor, m mark) bool {
 		return false
 	}
 	p.leaveCore(a)
+	p.leaveConvoy(a)
 	if place, time := p.locate(m); place < 0 {
 		p.resumeAt(a, time)
 	} else {
@@ -281,9 +295,9 @@ func (p *player) fill(id int) {
 // compute runs a thread on its core, to the end of its step or of its slice.
 func (p *player) compute(a *actor) {
 	s := &a.steps[a.next]
-	count := min(s.instructions-a.done, a.credit)
+	count, cycles := p.inConvoy(a, min(s.instructions-a.done, a.credit))
 	a.done, a.computed, a.credit = a.done+count, a.computed+count, a.credit-count
-	end := p.now + float64(count)*p.cores[a.core].cycle
+	end := p.now + float64(count)*cycles*p.cores[a.core].cycle
 	p.resumeAt(a, end)
 	if p.usage != nil {
 		p.usage.countSpan(a.core, count, span{p.now, end, a.thread, s.program})

@@ -25,8 +25,10 @@ type script struct {
 	futexes   recent[futexKey, *futex]
 	coreSets  recent[event.Kernels, *coreSet]
 	latest    latest
-	executed  uint64 // instructions, by all threads
-	lulls     []lull // in the order of their ends
+	executed  uint64  // instructions, by all threads
+	lulls     []lull  // in the order of their ends
+	sharers   company // the processes that have shared mappings
+	parts     int     // how many have been taken
 
 	// doubts are those of the steps that have been played, of which so many were doubted sleeps.
 	doubts doubts
@@ -59,6 +61,7 @@ type step struct {
 	counts       *tally // another that counts it, besides its thread's progress
 	allowed      *coreSet
 	program      *Program
+	company      *company
 	call         *Call  // that it holds up
 	kernel       uint16 // on which it computed
 	leaves       bool   // that kernel afterwards
@@ -71,6 +74,7 @@ type thread struct {
 	progress tally
 	computed uint64 // the instructions of those that have
 	active   bool
+	part     int // in which it was last heard of
 	trail    trail
 
 	pid, tid     int32
@@ -115,7 +119,7 @@ func (s *script) add(e *event.Event, ends bool) {
 		s.cause(t, e)
 		return
 	}
-	t.call = s.usage.countCall(e)
+	t.call, t.part = s.usage.countCall(e), s.parts
 	s.effect(t, e)
 	t.last, t.since, t.allowed, t.call = e, e.Ended, s.coreSet(e.Allowed), nil
 	if e.Kind == event.End {
@@ -130,7 +134,7 @@ func (s *script) activate(t *thread) {
 }
 
 func (s *script) newThread(l *layout, after mark) *thread {
-	t := &thread{layout: l, steps: []step{{after: after}}}
+	t := &thread{layout: l, steps: []step{{after: after}}, part: s.parts}
 	t.progress.owner = t
 	s.activate(t)
 	return t
@@ -177,7 +181,10 @@ func (s *script) compute(t *thread, e *event.Event) {
 	count := e.Instructions - min(t.instructions, e.Instructions)
 	t.instructions += count
 	s.noteMissedWake(t)
-	t.steps = append(t.steps, step{instructions: count, allowed: t.allowed, program: t.layout.program, kernel: e.Kernel, leaves: e.Kind == event.Leave})
+	s.keepBehind(t, count)
+	l := t.layout
+	t.steps = append(t.steps, step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel, leaves: e.Kind == event.Leave})
+	s.noteCompany(t)
 	t.noteLook(e)
 	s.noteWork(t.since, count)
 	t.executedBefore = s.executed

@@ -1,8 +1,18 @@
-# k27: a report can call a wrong modelled time sound
+# k27: a report could call a wrong modelled time sound
 
-**How it shows.** A thread on a fast core waits for a flag that one on a slow core sets. On the host both run at one pace, so the flag is set when it is first read. A job of 2 s is modelled at 1.3 s, with no mark.
+**How it showed.** A thread on a fast core waits for a flag that one on a slow core sets. On the host both run at one pace, so the flag is set when it is first read. A job of 2 s was modelled at 1.3 s, with no mark.
+
 **Found by** its author, who had written it down as a limit.
 
-Still open: no fix is possible that keeps the mark's use. Change that job so that it does something else, and does not wait, if the flag is clear. It then takes 1.3 s on the chip. On the host the two execute the same instructions, touch the same pages and make the same calls,
-since they differ only in a branch that neither takes. So nothing that is recorded of a run can give both their right time. Only to mark every job that shares memory would be safe, and that is every job with threads.
-Work that a runtime such as Go's hands out by the host's clock is of the same kind: what it would have done on the chip is not in the run. [reports.md](../../docs/reports.md) says so.
+**Cause.** The wait makes no call. Change that job so that it does something else if the flag is clear, and it does take 1.3 s, with the same run on the host. So the right time cannot be known, and to mark every job with threads had seemed the only safe way.
+
+**Fix.** But a run does bound it. In lockstep no thread got far ahead of another, so the job is possible on the chip at that pace whoever waits for whom. The script is played once more with the threads that share memory held to it (internal/insight/memory.go),
+and is unsound if that takes a tenth longer than the least. Those are a process's threads, and all processes that have a shared mapping. Within one quantum the host ran them in any order, so the first that they spend together counts twice.
+
+It is a test and no proof. Threads that could only have run one after another, many times over and each time within one quantum, are still taken to run side by side for the rest of a long stretch together.
+Work that a runtime such as Go's hands out by the host's clock is another matter: [reports.md](../../docs/reports.md) says that it can be modelled too slow.
+
+**Test.** `TestAnUnseenWaitIsUnsoundWhereItWouldMatter`, in internal/insight.
+
+**Cost.** One more playing for a job with threads. Some right times are now called unsound: those of threads on cores of different speeds where the faster decides the time, and of threads that run together only briefly.
+The six static jobs of `TestModelledTime` are still sound on big and little cores. `rookery bench modelled-cargo`, which fails on an unsound time, was not run again.

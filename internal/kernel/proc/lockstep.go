@@ -32,6 +32,9 @@ const (
 	freeRound = math.MaxUint64
 )
 
+// Quantum is that of a round which follows so many instructions.
+func Quantum(elapsed uint64) uint64 { return min(max(elapsed/quantaInJob, leastQuantum), mostQuantum) }
+
 // A round of a job in lockstep.
 type round struct{ Number, Quantum uint64 }
 
@@ -260,7 +263,7 @@ func (m roundNews) Deliver(n *node.Node, from node.ID) {
 	}
 	if r.working.Remove(from); len(r.working) == 0 && len(r.stopped) > 0 {
 		r.elapsed += r.round.Quantum
-		r.begin(n, round{r.round.Number + 1, min(max(r.elapsed/quantaInJob, leastQuantum), mostQuantum)})
+		r.begin(n, round{r.round.Number + 1, Quantum(r.elapsed)})
 	}
 }
 

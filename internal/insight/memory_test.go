@@ -1,0 +1,65 @@
+package insight
+
+import (
+	"slices"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/chip"
+	"rookery/internal/kernel/event"
+)
+
+// A producer on core 1 sets a flag, and a consumer on core 0 may have waited for it. No call shows whether it has.
+func TestAnUnseenWaitIsUnsoundWhereItWouldMatter(t *testing.T) {
+	const thread, mapping, neither = "a thread", "a shared mapping", "no common memory"
+	for _, c := range []struct {
+		shares             string
+		slowClock          chip.Hertz
+		producer, consumer uint64 // instructions
+		part               int
+		sound              bool
+	}{
+		{thread, 1e7, 1e6, 130e6, partEvents, false},
+		{thread, 1e7, 1e4, 130e4, partEvents, false},
+		{thread, 1e7, 1e6, 130e6, 2, false},
+		{thread, 5e8, 200e6, 400e6, partEvents, false},
+		{mapping, 1e7, 1e6, 130e6, partEvents, false},
+		{thread, 1e9, 3e6, 3e6, partEvents, false}, // within a quantum
+		{thread, 1e9, 200e6, 400e6, partEvents, true},
+		{thread, 5e8, 400e6, 400e6, partEvents, true},
+		{neither, 1e7, 1e6, 130e6, partEvents, true},
+	} {
+		var s story
+		call := func(tid int32, instructions uint64, name string, e event.Event) {
+			if s.executed != nil {
+				s.executed[tid] += instructions
+			}
+			e.Allowed, e.Kernel = event.Kernels([]byte{byte(tid)}), uint16(tid-1)
+			if s.call(tid, 0, name, e); c.shares == thread {
+				s.events[len(s.events)-1].PID = 1
+			}
+		}
+		call(1, 0, "sched_setaffinity", event.Event{})
+		if c.shares == mapping {
+			call(1, 0, "mmap", event.Event{Args: [6]uint64{2: abi.PROT_WRITE, 3: abi.MAP_SHARED | abi.MAP_ANONYMOUS}})
+		}
+		call(1, 1, "clone", event.Event{Result: 2})
+		call(2, 0, "sched_setaffinity", event.Event{})
+		for range 20 {
+			call(2, c.producer/20, "getpid", event.Event{})
+		}
+		for range 20 {
+			call(2, 0, "getpid", event.Event{})
+		}
+		call(1, c.consumer, "exit_group", event.Event{})
+		call(2, 0, "exit", event.Event{})
+		m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 1, Clock: 1e9}, {Count: 1, Clock: c.slowClock}}}, "job", nil)
+		m.setPart(c.part)
+		for one := range slices.Chunk(s.events, 1) {
+			m.Add(one)
+		}
+		if err := m.Finish(); err != nil || c.sound != (len(m.Unsound) == 0) || !c.sound && m.Unsound[0].Cause != "memory" {
+			t.Errorf("%+v takes %.1f ms, and is unsound for %v (%v)", c, m.WellPlaced/1e6, m.Unsound, err)
+		}
+	}
+}
