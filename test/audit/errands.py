@@ -199,6 +199,14 @@ class Errands:
         id = self.history.begin("stunt", name=name, number=(number := number or random.getrandbits(24)), flags=flags)
         self.history.end(id, **await self._run(self.anywhere(), *flags, "/stunts", name, number))
 
+    async def _guest(self, name, rounds):
+        id = self.history.begin("stunt", name=name, number=(number := random.getrandbits(24)), flags=())
+        self.history.end(id, **await self._run(self.anywhere(), f"/{name}", number, rounds))
+
+    async def maps(self): await self._guest("maps", 8)
+    async def lives(self): await self._guest("lives", 2)
+    async def swaps(self): await self._guest("swaps", 4)
+    async def corners(self): await self._stunt(random.choice(["records", "once", "joined"])), await sleep(1)
     async def ps(self): await self._stunt("ps")
     async def modes(self): await self._stunt("modes")
     async def getfd(self): await self._stunt("getfd")

@@ -192,6 +192,55 @@ static void missing(void) {
 	}
 }
 
+// Workers on three kernels take long records from one open file.
+static void records(void) {
+	enum { SIZE = 1 << 20 };
+	static char record[SIZE];
+	int file = OK(memfd_create("", 0));
+	pid_t workers[3];
+	for (int n = 0; n < 9; n++) OK(write(file, memset(record, n, SIZE), SIZE));
+	OK(lseek(file, 0, SEEK_SET));
+	for (int i = 0; i < 3; i++) {
+		if ((workers[i] = OK(fork()))) continue;
+		pin(i);
+		for (long n; (n = OK(read(file, record, SIZE)));)
+			if (n != SIZE || memcmp(record, record + 1, SIZE - 1)) fail("a read gave parts of records, in bytes", n);
+		_exit(0);
+	}
+	for (int i = 0; i < 3; i++) reap(workers[i], 0);
+}
+
+// Three threads get a signal at once, whose handler is to run only once.
+static _Atomic int runs;
+static void count_run(int sig) { runs++; }
+static void *raiser(void *n) { return pin((long)n), meet(1), raise(SIGWINCH), n; }
+static void once(void) {
+	pthread_t threads[3];
+	pin(0), pthread_barrier_init(&turn, 0, 3);
+	for (int round = 0; round < 20; round++) {
+		runs = 0, sigaction(SIGWINCH, &(struct sigaction){.sa_handler = count_run, .sa_flags = SA_RESETHAND}, 0);
+		for (long i = 0; i < 3; i++) pthread_create(&threads[i], 0, raiser, (void *)(i + 1));
+		for (int i = 0; i < 3; i++) pthread_join(threads[i], 0);
+		if (runs != 1) fail("a one-shot handler's runs", runs);
+	}
+}
+
+// A thread ends its whole process from afar, so whoever joins it never returns.
+static void *idler(void *unused) { for (;;) pause(); return 0; }
+static void *nobody(void *unused) { return usleep(2000), unused; }
+static void *quitter(void *sig) { pin(1 + rand() % 2), usleep(2000), sig && raise((long)sig), _exit(3); }
+static void joined(void) {
+	for (long round = 0; round < 8; round++) {
+		pthread_t thread;
+		pid_t child = OK(fork());
+		if (child) { reap(child, round % 2 ? SIGTERM : 3 << 8), rand(); continue; }
+		pin(0), pthread_create(&thread, 0, idler, 0), pin(1);
+		for (int warm = 1; warm >= 0; warm--) // the first turn fetches all that the second needs
+			pthread_create(&thread, 0, warm ? nobody : quitter, (void *)(round % 2 * SIGTERM)), pthread_join(thread, 0), write(1, "pthread_join returned\n", warm ? 0 : 22);
+		_exit(0);
+	}
+}
+
 // Has exactly so many processes at most, all over the chip.
 static void forks(int most) {
 	pid_t children[100];
@@ -229,6 +278,9 @@ int main(int argc, char **argv) {
 	else if (!strcmp(name, "execs")) execs();
 	else if (!strcmp(name, "vectors")) vectors();
 	else if (!strcmp(name, "missing")) missing();
+	else if (!strcmp(name, "records")) records();
+	else if (!strcmp(name, "once")) once();
+	else if (!strcmp(name, "joined")) joined();
 	else if (!strcmp(name, "forks")) forks(n);
 	else if (!strcmp(name, "hog")) hog();
 	else fail("no such stunt", 0);
