@@ -19,7 +19,7 @@ Most fixes were the order of checks. These needed state, and each time the quest
 | who waits for a priority-inheriting futex | as plain sleepers, all woken at an unlock | as a queue with a hand-over, which would need the word's page and the queue's home in one step |
 | `O_ASYNC` | as a task that polls the description at its home | as a hook in each kind of file |
 
-`sysinfo` still asks no other kernel, since every run of a compiler calls it. So its load can differ from `/proc/loadavg`, and one test says so.
+`sysinfo` still asks no other kernel, since every run of a compiler calls it. So its load can differ from `/proc/loadavg`, and one test says so. (It has [asked them since](bugs/k26-old-bytes-and-old-figures.md).)
 
 **Wrong guesses.**
 - `sigwait` 6-1 hangs, which looked like a lost signal. Its threads do `n++` with no lock. It hung in ten runs of ten, and passed in ten with an atomic counter. Linux has the same

@@ -36,7 +36,7 @@ since two processes that end at once both find nothing. With nothing watched, an
 ## `sysinfo`
 It counted one kernel's memory, because every run of a compiler calls it. Asking all kernels each time would cost 512 messages a call on 256 kernels, and stop a compiler whenever one
 of them is down. Figures that ride on messages would tax every message, and figures that are pushed would wake idle kernels. Now the last kernel surveys the others when it is asked, at
-most every two seconds. Each kernel keeps the answer and renews it in the background, so in a steady build nobody waits.
+most every two seconds. Each kernel keeps the answer and renews it in the background, so in a steady build nobody waits. That gave old figures, and [k26](bugs/k26-old-bytes-and-old-figures.md) has replaced it.
 
 ## `kill(-1)`, and the search for a program's runners
 Both asked each kernel once, and a process that forks, moves and ends can stay ahead of any number of such rounds. `kill(-1)` now holds up births everywhere first, as Linux's lock does.

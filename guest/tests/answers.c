@@ -17,6 +17,7 @@
 #include <sys/shm.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/sysinfo.h>
 #include <termios.h>
 
 CASE(open_with_no_descriptor_left_changes_nothing) {
@@ -1078,4 +1079,23 @@ CASE(proc_shows_the_terminal_and_the_faults) {
         CHECK(own_stat().faults >= 16);
     }), 0);
     CHECK(own_stat().child_faults >= 16);
+}
+
+/* Others on the host would change Linux's figures. glibc's count of free pages is from a buffer on its own stack. */
+CHIP_CASE(sysinfo_counts_what_has_just_happened) {
+    enum { CHILDREN = 4, PAGES = 1024 };
+    pid_t children[CHILDREN];
+    on_cpu(0);
+    for (int i = 0; i < CHILDREN; i++) {
+        struct sysinfo before, after;
+        OK(sysinfo(&before));
+        long free_pages = get_avphys_pages();
+        children[i] = CHILD(1, memset(private_memory(PAGES * PAGE), 1, PAGES * PAGE); raise(SIGSTOP));
+        OK(waitpid(children[i], NULL, WUNTRACED));
+        CHECK(get_avphys_pages() <= free_pages - PAGES / 2);
+        OK(sysinfo(&after));
+        CHECK_EQ(after.procs, before.procs + 1);
+        CHECK_EQ(get_phys_pages(), after.totalram / PAGE);
+    }
+    for (int i = 0; i < CHILDREN; i++) kill(children[i], SIGKILL), wait_status(children[i]);
 }

@@ -111,3 +111,17 @@ func TestLoadIsAnAverage(t *testing.T) {
 	defer chip.Close()
 	runSilent(t, chip)
 }
+
+// To learn the total memory asks nobody, and a kernel that is silent is waited for once.
+func TestSysinfoNeedsNoBystander(t *testing.T) {
+	t.Parallel()
+	s := stageJob(t, compile(t, "testdata/sysinfo.c"), 1<<30, message.Start{Args: []string{"/guest"}})
+	s.Held[nodetest.Link{From: 0, To: 3}] = true
+	for range 500 {
+		s.pass(10 * node.Millisecond)
+		s.Settle()
+	}
+	if s.exited == nil || *s.exited != (message.Exited{}) {
+		t.Fatalf("the guest ended with %+v", s.exited)
+	}
+}

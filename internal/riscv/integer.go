@@ -12,7 +12,7 @@ func bit(b bool) uint64 {
 	return 0
 }
 
-// compute does the base arithmetic that interpret does not do itself. b is the second register or
+// compute does the base arithmetic, of which interpret does the commonest itself. b is the second register or
 // the immediate.
 func compute(op Op, a, b uint64) uint64 {
 	switch op {
@@ -22,17 +22,21 @@ func compute(op Op, a, b uint64) uint64 {
 		return bit(a < b)
 	case XOR, XORI:
 		return a ^ b
-	case ANDI:
+	case ADD, ADDI:
+		return a + b
+	case SUB:
+		return a - b
+	case AND, ANDI:
 		return a & b
-	case ORI:
+	case OR, ORI:
 		return a | b
-	case SLL:
+	case SLL, SLLI:
 		return a << (b & 63)
-	case SRL:
+	case SRL, SRLI:
 		return a >> (b & 63)
 	case SRA, SRAI:
 		return uint64(int64(a) >> (b & 63))
-	case ADDW:
+	case ADDW, ADDIW:
 		return word32(a + b)
 	case SUBW:
 		return word32(a - b)

@@ -1,4 +1,4 @@
-# k26: a private mapping showed old bytes, and `sysinfo` shows old figures
+# k26: a private mapping showed old bytes, and `sysinfo` showed old figures
 
 **How it showed.** A private mapping of a file that had come with the job's folder did not show later writes, and could still be read after a truncate, which promise 2 forbids. One of a new file did as on Linux. **Found by** its author, who had written it down as a limit.
 
@@ -10,6 +10,16 @@
 
 **Cost.** A program that maps such a file, as clang does with large sources, fetches its pages from the job's anchor, where it read them from its own host's store. Files of a root that cannot be written are as before.
 
-Still open: `sysinfo` counts the memory and processes of other kernels as they were up to 8 s ago. A fix was built, in which each call is answered by a survey of all kernels that began after it, and calls that come together share one. Its answers were right.
-But every run of a compiler calls `sysinfo`. On 256 kernels, 96 small compiles then took 89,000 to 100,000 messages for 6,300, and 18 s for 4.7 on a crowded host, and any compiler would wait for any kernel that is blocked.
-That breaks the promise to hold the brief's day, which is worse than the bug, so it was undone. `/proc/meminfo` and `/proc/loadavg` are exact.
+## `sysinfo`
+**How it showed.** It counted the memory and processes of other kernels as they were up to 8 s ago.
+
+**Cause.** Every run of a compiler calls it, so its figures were kept and renewed in the background. A first fix asked all kernels at each call. On 256 kernels, 96 small compiles then took 89,000 to 100,000 messages for 6,300,
+and 18 s for 4.7, and any compiler would wait for any kernel that is blocked. It was undone.
+
+**Fix.** Those callers want only the total memory, and that can be seen. The kernel follows the caller's next instructions on a copy of its registers (`riscv.Discards`). If they pop the buffer off the stack without having loaded
+the load, the free memory or the count of processes, nobody is asked. Any other call asks every kernel (`proc.Poll`). It waits three seconds for one that is silent, and later calls do not wait for that one again.
+Such a kernel counts with the figures that it last gave the caller's kernel: the right ones cannot be had.
+
+**Test.** `sysinfo_counts_what_has_just_happened`, in guest/tests/answers.c; `TestSysinfoNeedsNoBystander`, in internal/kernel; internal/riscv/discard_test.go.
+
+**Cost.** A call whose figures are read takes two messages for each kernel, as `/proc/meminfo` does. `make -l` makes one for each job that it starts. A compiler's call takes none: eight small compiles on 32 kernels took 908 messages, for 1,029.

@@ -2,24 +2,18 @@ package proc
 
 import (
 	"rookery/internal/codec"
-	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
 
-// What sysinfo tells of the whole chip. Every run of a compiler calls it, so it cannot ask every kernel each time.
-// Instead the last kernel surveys the others when it is asked, at most once in a surveyLife. Each kernel keeps that
-// answer, and renews it in the background. A chip on which nobody calls sysinfo sends nothing for it.
+// What sysinfo tells of the whole chip.
+//
+// Invariant: a Poll has each kernel's figures as they were after it began, unless that kernel has been silent for pollPatience.
+// Then it has its last, since no job is to hang for a kernel that it has nothing else to do with.
 
-func init() { codec.Register(Statistics{}, askStatistics{}, (*askSurvey)(nil), (*renewSurvey)(nil)) }
+func init() { codec.Register(Statistics{}, askStatistics{}, (*question)(nil)) }
 
-const (
-	surveyLife = 2 * node.Second
-	// A caller waits for a new answer if its kernel's is older than surveyTooOld, but for surveyPatience at most:
-	// it does not need every kernel to be up.
-	surveyTooOld   = 3 * surveyLife
-	surveyPatience = 250 * node.Millisecond
-)
+const pollPatience = 3 * node.Second
 
 // Statistics are those of one kernel, or their sum.
 type Statistics struct {
@@ -42,78 +36,73 @@ func OwnStatistics(n *node.Node) Statistics {
 	return Statistics{min(vm.Of(n).Used(), vm.Of(n).Allowance()), len(k.threads) + len(k.zombies), k.load.averages}
 }
 
-type survey struct {
-	// others is the sum over all other kernels, as it was learnt at that time.
-	others   Statistics
-	learnt   int64
-	renewing int64 // since when, or 0
-	renewed  node.Queue
-
-	// The rest is kept at the last kernel.
-	each  []Statistics
-	taken int64
-	line  coherence.Line
+// polls is what a kernel has asked the others. Each has one question at a time, which serves all Polls that began before it.
+type polls struct {
+	begun    uint64  // how many
+	heard    []heard // by kernel
+	answered node.Queue
 }
 
-var surveyPart = node.NewPart(func(*node.Node) *survey { return new(survey) })
+type heard struct {
+	Statistics
+	serves  uint64 // the last Poll that began before they were asked for
+	asking  bool
+	askedAt int64
+}
 
-// ChipStatistics has this kernel's share as it is now, and the others' as it was a few seconds ago. It may return ErrWait.
-func ChipStatistics(t *node.Task) (Statistics, error) {
-	n, s := t.Node, surveyPart.Of(t.Node)
-	now, sum := n.Now(), OwnStatistics(n)
-	if n.Kernels() == 1 {
-		return sum, nil
+var pollsPart = node.NewPart(func(*node.Node) *polls { return new(polls) })
+
+// A Poll adds up the Statistics of all kernels. Its zero value is ready.
+type Poll struct{ number uint64 }
+
+// Begun reports whether Step has been called.
+func (p *Poll) Begun() bool { return p.number != 0 }
+
+// Step may return ErrWait.
+func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
+	n, s := t.Node, pollsPart.Of(t.Node)
+	if s.heard == nil {
+		s.heard = make([]heard, n.Kernels())
 	}
-	if s.renewing == 0 && (s.learnt == 0 || now >= s.learnt+surveyLife) {
-		s.renewing = now
-		n.Spawn(new(renewSurvey))
+	if !p.Begun() {
+		s.begun++
+		p.number = s.begun
 	}
-	if (s.learnt == 0 || now >= s.learnt+surveyTooOld) && now < s.renewing+surveyPatience {
-		_ = s.renewed.Wait(t)
-		return sum, t.WakeAt(s.renewing + surveyPatience)
+	s.heard[n.ID] = heard{Statistics: OwnStatistics(n), serves: s.begun}
+	var until int64
+	for id := range s.heard {
+		h := &s.heard[id]
+		if sum.Add(h.Statistics); h.serves >= p.number {
+			continue
+		}
+		if !h.asking {
+			h.asking, h.askedAt = true, n.Now()
+			n.Spawn(&question{to: node.ID(id), serves: s.begun})
+		}
+		until = max(until, h.askedAt+pollPatience)
 	}
-	sum.Add(s.others)
+	if n.Now() < until {
+		_ = s.answered.Wait(t)
+		return sum, t.WakeAt(until)
+	}
 	return sum, nil
 }
 
-type renewSurvey struct{ ask node.Ask }
+// A question outlives the Polls that give up on it.
+type question struct {
+	to     node.ID
+	serves uint64
+	ask    node.Ask
+}
 
-func (r *renewSurvey) Serve(t *node.Task) (any, error) {
-	others, err := node.Do[Statistics](t, &r.ask, node.ID(t.Node.Kernels()-1), new(askSurvey))
+func (q *question) Serve(t *node.Task) (any, error) {
+	theirs, err := node.Do[Statistics](t, &q.ask, q.to, askStatistics{})
 	if err == nil {
-		s := surveyPart.Of(t.Node)
-		s.others, s.learnt, s.renewing = others, t.Node.Now(), 0
-		s.renewed.WakeAll()
+		s := pollsPart.Of(t.Node)
+		s.heard[q.to] = heard{Statistics: theirs, serves: q.serves}
+		s.answered.WakeAll()
 	}
 	return nil, err
-}
-
-// askSurvey answers with the sum over all kernels but the asker.
-type askSurvey struct{ round node.Round }
-
-func (r *askSurvey) Serve(t *node.Task) (any, error) {
-	n, s := t.Node, surveyPart.Of(t.Node)
-	if err := s.line.Lock(t); err != nil {
-		return nil, err
-	}
-	if s.each == nil || n.Now() >= s.taken+surveyLife {
-		if err := r.round.AskAll(t, n.Everyone(), askStatistics{}); err != nil {
-			return nil, err
-		}
-		s.each, s.taken = make([]Statistics, n.Kernels()), n.Now()
-		for id := range s.each {
-			answer, _ := r.round.Answer(id)
-			s.each[id] = answer.(Statistics)
-		}
-	}
-	s.line.Unlock(t)
-	var sum Statistics
-	for id, one := range s.each {
-		if node.ID(id) != t.From {
-			sum.Add(one)
-		}
-	}
-	return sum, nil
 }
 
 type askStatistics struct{}

@@ -7,11 +7,12 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/riscv"
 )
 
 func init() {
 	declare(
-		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "what it counts of other kernels is a few seconds old"},
+		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "a kernel that is silent for three seconds counts as it last did"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "whoever can read the chip's logs can work the bytes out"},
 		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
@@ -27,11 +28,32 @@ func init() {
 	)
 }
 
+var pollOfChip = stateOf[proc.Poll]()
+
+// sysSysinfo asks every kernel, unless the guest is sure to throw their figures away. Every run of a compiler does: glibc
+// calls it for the total memory alone, into a buffer on the stack.
 func sysSysinfo(c *Call) (uint64, error) {
-	chip, err := proc.ChipStatistics(c.Task)
-	if err != nil {
-		return 0, err
+	addr, poll := c.Args[0], pollOfChip(c)
+	if !poll.Begun() {
+		storeSysinfo(c, proc.OwnStatistics(c.Node))
+		if err := c.Mem.Flush(); err != nil {
+			return 0, err
+		}
+		after := c.Thread.Registers
+		after.X[abi.RegA0] = 0
+		polled := []riscv.Range{{Start: addr + 8, End: addr + 32}, {Start: addr + 40, End: addr + 48}, {Start: addr + 80, End: addr + 82}} // Loads, Free, Processes
+		if unread, err := riscv.Discards(after, polled, c.Mem.Read); unread || err == node.ErrWait {
+			return 0, err
+		}
 	}
+	chip, err := poll.Step(c.Task)
+	if err == nil {
+		storeSysinfo(c, chip)
+	}
+	return 0, err
+}
+
+func storeSysinfo(c *Call, chip proc.Statistics) {
 	var info struct {
 		Uptime      int64
 		Loads       [3]uint64
@@ -48,7 +70,6 @@ func sysSysinfo(c *Call) (uint64, error) {
 	info.Uptime, info.Loads, info.Free = c.Node.Now()/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
 	info.Processes, info.Unit = uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)
-	return 0, nil
 }
 
 func sysGetrandom(c *Call) (uint64, error) {
