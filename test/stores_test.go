@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -221,6 +222,95 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	run(t, on(t, chip, "down"))
 	run(t, on(t, chip, "up"))
 	expect(t, "another job's output", run(t, on(t, chip, "attach", other)), "kept\n")
+}
+
+// Kernel 0 has all that the job needs, and no disk has. First another kernel wants it, and then replays do.
+func TestWhatAnInstanceHasReadIsPutBack(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
+	onHost(t, dir, "printf one >a")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "taskset", "-c", "0", "sh", "-c", pinned+`
+		for k in 0 2 1 0; do pinned $k cat a /dev/null; echo " on $k"; read x; done`))
+	said := ""
+	goOn := func(keys, kernel string) {
+		s.enter(keys)
+		said += "one on " + kernel + "\n"
+		s.await(said)
+	}
+	lose := func() { onHost(t, home, "rm -f objects/* "+chip.State+"/files/objects/*") }
+	goOn("", "0")
+	lose()
+	goOn("\n", "2")
+
+	lose()
+	run(t, on(t, chip, "down"))
+	run(t, on(t, chip, "up"))
+	goOn("\n", "1")
+
+	must(0, os.Remove(objectIn(home, "one")))(t)
+	if !eventually(func() bool { return store.Store(home).Has(image.Sum([]byte("one"))) }) {
+		t.Fatal("the file is not put back unasked")
+	}
+	run(t, on(t, chip, "fault", "kill", "0,1,2"))
+	run(t, on(t, chip, "up"))
+	goOn("\n", "0")
+	s.enter("\n")
+	s.ends(0)
+}
+
+// No instance has the index any more, and no replay needs it: the job has not touched its folders since the last checkpoint.
+func TestALostIndexFailsOnlyItsJob(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t), "--durability", "crash")
+	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
+	onHost(t, dir, "mkdir -p job/d shown; for f in job/telltale job/b job/d/c shown/telltale; do echo $f >$f; done")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir+"/job", "--mount", dir+"/shown:/shown:ro", "taskset", "-c", "0", "sh", "-c", pinned+`
+		echo made >made; exec 4<telltale 5>>b 6<d 7</shown/telltale; cd d; echo ready
+		until [ -e /tmp/rest ]; do :; done; echo resting; read x
+		for try in 'cat c' 'cat /job/b' 'cat /shown/telltale' 'cat <&4' 'cat <&7' 'echo >&5' 'echo >new' 'pinned 2 cat c' 'cd /proc/self/fd/6'; do
+			(eval "$try") >/dev/null 2>&1 && echo "$try"
+		done; echo * /job/* /shown/*; pwd -P 2>/dev/null; echo tried`))
+	s.await("ready")
+	logs := func() []string { return must(filepath.Glob(chip.State + "/instances/*/k0.log.*"))(t) }
+	for range 2 { // the first checkpoint may have been begun too soon
+		old := logs()
+		if !eventually(func() bool {
+			return !slices.ContainsFunc(logs(), func(log string) bool { return slices.Contains(old, log) })
+		}) {
+			t.Fatalf("no checkpoint has replaced %q", old)
+		}
+	}
+	run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", ": >/tmp/rest"))
+	s.await("resting")
+	run(t, on(t, chip, "fault", "kill", "0,1,2"))
+	onHost(t, home, "rm $(grep -l ^rktree1 $(grep -rl telltale objects "+chip.State+"/files/objects))")
+	run(t, on(t, chip, "up"))
+	s.enter("\n")
+	if out := s.ends(125, "has lost the index"); !regexp.MustCompile(`resting\n\* /job/\* /shown/\*\n(.*\n)?tried\n$`).MatchString(out) {
+		t.Errorf("the job printed:\n%s", out)
+	}
+	expect(t, "the folder", onHost(t, dir, "ls job | xargs"), "b d telltale\n")
+	run(t, on(t, chip, "down"))
+	run(t, on(t, chip, "up"))
+	expect(t, "another job's output", run(t, on(t, chip, "attach", other)), "kept\n")
+}
+
+func TestAJobWhoseIndexIsLostOnItsWayIsRefused(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
+	onHost(t, dir, ": >telltale")
+	run(t, on(t, chip, "fault", "pause", "0"))
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "telltale"))
+	if !eventually(func() bool { return len(must(filepath.Glob(chip.State+"/files/objects/*"))(t)) > 0 }) {
+		t.Fatal("there is no second copy")
+	}
+	onHost(t, home, "rm $(grep -rl telltale objects "+chip.State+"/files/objects)")
+	run(t, on(t, chip, "fault", "resume", "0"))
+	s.ends(125, "run it again")
+	run(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "telltale"))
 }
 
 func TestADamagedFileOfTheImageHaltsNoKernel(t *testing.T) {

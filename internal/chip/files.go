@@ -253,9 +253,17 @@ func (r impatient) Read(b []byte) (int, error) {
 }
 
 // Disk returns a new view of the chip's files, which finds another copy of any that this host's store lacks.
-func (c *Chip) Disk() *store.Disk {
+func (c *Chip) Disk() *store.Disk { return c.diskOf(noInstance) }
+
+func (c *Chip) diskOf(id int) *store.Disk {
 	disk := c.Store.Disk()
-	disk.Fetch = c.fetch
+	disk.Fetch = func(h image.Hash, into store.Receiver) error {
+		err := c.fetch(h, into)
+		if errors.Is(err, errNoCopy) && c.askInstancesFor(h, id) {
+			return c.Store.CopyTo(into, []image.Hash{h})
+		}
+		return err
+	}
 	return disk
 }
 

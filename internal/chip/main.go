@@ -88,7 +88,14 @@ func serve(state string, args []string) error {
 	if err := remove(c.process(id).sealMark()); err != nil {
 		return err
 	}
-	if err := instance.Serve(ctx, cfg, c.factory()); err != nil || ctx.Err() == nil {
+	disk := c.diskOf(id)
+	cfg.PutBack = func(file [32]byte) { c.putBack(disk, file) }
+	go c.keepStored(ctx, disk)
+	err = instance.Serve(ctx, cfg, c.factoryOn(disk))
+	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
+		c.putBack(disk, disk.Unstored()...)
+	}
+	if err != nil || ctx.Err() == nil {
 		return err
 	}
 	_ = touch(c.process(id).sealMark()) // without it, `down` only does the same again

@@ -7,7 +7,7 @@ package image
 // A kernel's behaviour must not depend on the host, so Tree and Content never fail: a hash that is in a log
 // and not on the disk is a panic, which halts the kernel with a report. A call that can fail asks Node.CanRead first.
 type Disk interface {
-	// CanGive reports whether Content would succeed. Once it has said so, that holds for ever.
+	// CanGive reports whether Content would succeed, or Tree for an index. Once it has said so, that holds for ever.
 	CanGive(Hash) bool
 
 	// Tree returns the tree whose index has this hash, or an empty one for the zero Hash.

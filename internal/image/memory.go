@@ -64,7 +64,7 @@ func (d *MemoryDisk) Tree(h Hash) *Tree {
 }
 
 // CanGive implements Disk.
-func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil }
+func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil || d.trees[h] != nil }
 
 // Content implements Disk.
 func (d *MemoryDisk) Content(h Hash) []byte {

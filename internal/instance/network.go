@@ -302,6 +302,8 @@ func (n *network) deliver(c *conn, frame []byte) {
 		n.fromFar(frame)
 	case roleQueue:
 		n.acceptQueue(c, frame)
+	case rolePutBack:
+		n.servePutBack(c, frame)
 	case roleProfile:
 		n.serveProfile(c, frame)
 	case roleClient:

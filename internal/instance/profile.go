@@ -11,8 +11,6 @@ import (
 	"runtime/pprof"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // CPUProfile is the name of the profile that takes time. The others are runtime/pprof's, such as "goroutine".
@@ -54,20 +52,13 @@ func stopSamplingHeap() {
 	}
 }
 
-// serveProfile takes a connection away from the event loop, which must not wait, and answers on a goroutine.
 func (n *network) serveProfile(c *conn, frame []byte) {
-	defer n.drop(c)
 	var request profileRequest
-	if json.Unmarshal(frame, &request) != nil || n.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0) != nil {
+	if json.Unmarshal(frame, &request) != nil {
+		n.drop(c)
 		return
 	}
-	fd, err := unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	go func() {
-		caller := os.NewFile(uintptr(fd), "profile")
-		defer caller.Close()
+	n.answerAside(c, func(caller *os.File) []byte {
 		var data bytes.Buffer
 		var answer profileAnswer
 		if err := request.take(&data, caller); err != nil {
@@ -75,8 +66,8 @@ func (n *network) serveProfile(c *conn, frame []byte) {
 		}
 		answer.Data = data.Bytes()
 		text, _ := json.Marshal(answer)
-		_, _ = caller.Write(appendFrame(nil, text)) // it fails only if the caller has left
-	}()
+		return text
+	})
 }
 
 func (r profileRequest) take(data *bytes.Buffer, caller *os.File) error {

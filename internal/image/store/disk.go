@@ -35,6 +35,7 @@ type Disk struct {
 
 	store  Store
 	missed sync.Map // has the files whose loss has been logged
+	spoilt sync.Map // has those that cannot be put back (putback.go)
 
 	mu       sync.RWMutex
 	contents map[image.Hash][]byte

@@ -401,3 +401,20 @@ func TestAStoreThatWasHalfRemovedIsMadeAgain(t *testing.T) {
 		check(t, err)
 	}
 }
+
+func TestADiskPutsBackOnlyWhatIsWhole(t *testing.T) {
+	s, err := Open(t.TempDir() + "/store")
+	check(t, err)
+	disk := s.Disk()
+	read := func(letter string) image.Hash {
+		h, err := s.Put(bytes.Repeat([]byte(letter), 3*image.PageSize))
+		check(t, errors.Join(err, os.Chmod(s.object(h), 0o600)))
+		disk.Content(h)
+		return h
+	}
+	whole, cut, changed := read("a"), read("b"), read("c")
+	check(t, errors.Join(os.Truncate(s.object(cut), 1), os.WriteFile(s.object(changed), make([]byte, 3*image.PageSize), 0), os.RemoveAll(string(s))))
+	if disk.PutBack(0, disk.Unstored()...) == nil || !s.Has(whole) || s.Has(cut) || s.Has(changed) || len(disk.Unstored()) > 0 {
+		t.Errorf("the store lacks %v, and %v are to be tried again", s.Lacking([]image.Hash{whole, cut, changed}), disk.Unstored())
+	}
+}

@@ -83,6 +83,9 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	if f.Volume.computed() {
 		return s.computedAttributes(t, ask, f)
 	}
+	if !ask.Begun() && f.Volume.checkIndex(t.Node) != nil {
+		return Attributes{}, abi.EIO
+	}
 	// The home has no grant that a writer would recall, so an exec there takes its turn.
 	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
 		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {

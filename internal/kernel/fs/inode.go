@@ -103,6 +103,9 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 	case r.isTop():
 		in = newInode(n, abi.S_IFDIR|tops[r.node()].mode)
 	case r.inBase() && s.job(n, r.Volume) != nil:
+		if err := r.Volume.checkIndex(n); err != nil {
+			return nil, err
+		}
 		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r), kept: true}
 		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
 			in.directory = &directoryState{subdirs: int32(in.Links - 2)}

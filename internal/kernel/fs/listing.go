@@ -80,6 +80,8 @@ func (l *listing) take(size int) (records []byte) {
 func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error) {
 	n, s, dir := t.Node, part.Of(t.Node), l.opened.Ref
 	switch {
+	case !op.waiting && dir.Volume.checkIndex(n) != nil:
+		err = abi.EIO
 	case dir.Volume.writable():
 		p, err = s.listWritable(t, &op.query.Round, dir, after)
 	case dir.Volume.computed():

@@ -28,6 +28,9 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 		m.begun, m.at = true, dir
 	}
 	for !m.at.isRoot() && (m.Root == nil || m.at != *m.Root) {
+		if !m.finder.ask.Begun() && m.at.Volume.checkIndex(t.Node) != nil {
+			return "", abi.EIO
+		}
 		up, err := m.finder.lookup(t, &Caller{Context: Context{Mounts: m.Mounts}}, m.at, "..", wantName)
 		switch {
 		case err != nil:
@@ -70,6 +73,9 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 func (s *state) knownParent(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 	if up, ok := s.mountPoint(n, table, dir); ok || dir.Volume.computed() {
 		return up, ok
+	}
+	if dir.Volume.checkIndex(n) != nil {
+		return Node{}, false
 	}
 	e, how := Entry{}, asInBase
 	if dir.Volume.writable() {

@@ -71,6 +71,9 @@ func (f *regular) Trace(n *node.Node, into *footprint.Footprint) {
 // Invariant: all the bytes are taken in one step, so no write falls between them.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
 	if !c.Ask.Begun() {
+		if err := file.Volume.checkIndex(t.Node); err != nil {
+			return nil, err
+		}
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
@@ -83,6 +84,15 @@ func (s *state) tree(n *node.Node, v Volume) *image.Tree {
 		s.base, s.baseHash = n.Disk.Tree(v.Base), v.Base
 	}
 	return s.base
+}
+
+// checkIndex fails with EIO if every copy of the tree of one of a job's volumes is lost. Whatever is going to use the tree asks
+// first, while it has nothing to undo. The home of a file need not ask again: its instance can get what that of the caller has.
+func (v *Volume) checkIndex(n *node.Node) error {
+	if !n.CanRead(v.Base) {
+		return abi.EIO
+	}
+	return nil
 }
 
 // Leftovers counts what a kernel keeps of files, beside grants. It is zero once every job has ended and

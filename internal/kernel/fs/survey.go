@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"errors"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/image"
@@ -43,6 +45,9 @@ const (
 	deepestPath = abi.PATH_MAX / 2
 )
 
+// errIndexLost is Survey's name for the failure of checkIndex.
+var errIndexLost = errors.New("the store has lost the index of its folder, and there is no other copy")
+
 // A Survey lists what a job has changed, at its anchor. Its zero value is ready.
 //
 // No path is listed twice. A directory comes before what is in it, and what replaces one comes after the removals of
@@ -58,6 +63,9 @@ func (s *Survey) Step(t *node.Task, top Ref) (Findings, error) {
 	if !s.ask.Begun() {
 		if !part.Of(t.Node).job(t.Node, top.Volume).touched[image.Root] {
 			return Findings{}, nil
+		}
+		if top.Volume.checkIndex(t.Node) != nil {
+			return Findings{}, errIndexLost
 		}
 		s.top = &finding{Change: Change{Path: "."}}
 	}

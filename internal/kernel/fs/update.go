@@ -60,6 +60,9 @@ func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, er
 	}
 	var request node.Request
 	if !ask.Begun() {
+		if file.inBase() && file.Volume.checkIndex(t.Node) != nil {
+			return none, abi.EIO
+		}
 		s := part.Of(t.Node)
 		s.dropAttributes(t.Node, file.Inode)
 		request = &update{File: file, Edit: e, Dropped: s.asking == 0}

@@ -127,6 +127,9 @@ func (p *Path) start(t *node.Task) error {
 		}
 	}
 	switch {
+	case p.caller.Root != nil && p.caller.Root.Volume.checkIndex(t.Node) != nil,
+		!strings.HasPrefix(p.whole, "/") && from.Volume.checkIndex(t.Node) != nil:
+		return abi.EIO
 	case p.whole == "":
 		p.found, p.stage = from, atEnd
 	case from.Type != abi.S_IFDIR:
@@ -251,6 +254,9 @@ func (p *Path) skim(n *node.Node) bool {
 // pass looks the next name up.
 func (p *Path) pass(t *node.Task, follow bool, w want) error {
 	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, w)
+	if err == nil && found.Volume.Base != p.dir.Volume.Base {
+		err = found.Volume.checkIndex(t.Node)
+	}
 	if err != nil {
 		return err
 	}
@@ -285,13 +291,13 @@ func (p *Path) follow(t *node.Task) error {
 		return err
 	case link.File.Type != 0:
 		p.dir, p.name = Ref{}, trimSlashes(link.Path)
-		return p.jump(link.File)
+		return p.jump(t.Node, link.File)
 	case link.Path != "":
 		p.enter(link.Path + p.rest)
 		return nil
 	case link.Cap == caps.Cap{}:
 		p.name = "."
-		return p.jump(directory(link.Dir))
+		return p.jump(t.Node, directory(link.Dir))
 	}
 	open, err := p.identify(t, link.Cap)
 	if err != nil {
@@ -302,13 +308,16 @@ func (p *Path) follow(t *node.Task) error {
 	}
 	p.goBy(link.Cap)
 	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
-	return p.jump(open.Node)
+	return p.jump(t.Node, open.Node)
 }
 
 // jump goes on from where a link of /proc has led.
-func (p *Path) jump(to Node) error {
+func (p *Path) jump(n *node.Node, to Node) error {
 	if !p.caller.admits(&to.Volume) {
 		return abi.EACCES
+	}
+	if err := to.Volume.checkIndex(n); err != nil {
+		return err
 	}
 	return p.arrive(to, false)
 }

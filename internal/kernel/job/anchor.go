@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/image"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -135,6 +136,10 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	if start.Detached && uncollected > 0 && vm.Of(n).DiskIsFull() { // each may keep LeastOutput whatever the disk says
 		refuse(n, from, "the disk that holds the chip's state has no room for the results of more jobs: "+
 			"see `rookery jobs`, and use `rookery attach` or `rookery kill --discard`")
+		return
+	}
+	if slices.ContainsFunc(start.Trees(), func(tree image.Hash) bool { return !n.CanRead(tree) }) {
+		refuse(n, from, "the store has just lost the index of one of the job's folders, so it was not started: run it again")
 		return
 	}
 	if start.Observe {

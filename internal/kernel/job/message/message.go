@@ -101,6 +101,15 @@ type Start struct {
 	Crashes bool
 }
 
+// Trees lists those that kernels read. Some may be zero.
+func (s *Start) Trees() []image.Hash {
+	trees := []image.Hash{s.Folder, s.Carried, s.Root}
+	for _, m := range s.Mounts {
+		trees = append(trees, m.Folder)
+	}
+	return trees
+}
+
 // A Mount is a folder that appears at Guest, which is clean and absolute. Folder, Taken and Dir are as in Start.
 // With no Dir, it comes from the image and goes nowhere.
 type Mount struct {

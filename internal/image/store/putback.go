@@ -1,0 +1,68 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime/debug"
+	"slices"
+
+	"rookery/internal/image"
+)
+
+// A file that a Disk has read outlives its name in the store, for as long as that process does. The process may have the last
+// copy, and a kernel that has used a file cannot do without it, on whichever instance it runs next.
+
+// Unstored lists the files that the Disk has read, and that the store has lost since.
+func (d *Disk) Unstored() []image.Hash {
+	d.mu.RLock()
+	held := slices.Collect(maps.Keys(d.contents))
+	d.mu.RUnlock()
+	return slices.DeleteFunc(held, func(h image.Hash) bool {
+		_, spoilt := d.spoilt.Load(h)
+		return spoilt || d.store.Has(h)
+	})
+}
+
+// PutBack gives the store those of some files that it lacks and the Disk has read, and returns when they are on the disk.
+// It leaves so much room there, as ForFolders does.
+func (d *Disk) PutBack(reserved uint64, files ...image.Hash) (failure error) {
+	some := false
+	for _, h := range files {
+		d.mu.RLock()
+		data := d.contents[h]
+		d.mu.RUnlock()
+		if data == nil || d.store.Has(h) {
+			continue
+		}
+		size := binary.LittleEndian.AppendUint64(nil, uint64(len(data)))
+		err := d.store.receive(io.MultiReader(bytes.NewReader(size), mapping{bytes.NewReader(data)}), []image.Hash{h}, reserved)
+		if errors.Is(err, errCameWrong) { // the file was damaged in place, which its mapping shows
+			d.spoilt.Store(h, true)
+		}
+		if some = some || err == nil; err != nil {
+			failure = cmp.Or(failure, fmt.Errorf("putting file %v back in the store: %w", h, err))
+		}
+	}
+	if some {
+		return errors.Join(failure, d.store.Sync())
+	}
+	return failure
+}
+
+// A mapping reads memory that faults if its file has been cut short, or cannot be read.
+type mapping struct{ from io.Reader }
+
+func (m mapping) Read(b []byte) (n int, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			n, err = 0, errCameWrong
+		}
+	}()
+	return m.from.Read(b)
+}

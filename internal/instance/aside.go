@@ -1,0 +1,43 @@
+package instance
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// answerAside takes a connection away from the event loop, which must not wait, and answers on a goroutine.
+func (n *network) answerAside(c *conn, answer func(caller *os.File) []byte) {
+	defer n.drop(c)
+	if n.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0) != nil {
+		return
+	}
+	fd, err := unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	go func() {
+		caller := os.NewFile(uintptr(fd), "caller")
+		defer caller.Close()
+		_, _ = caller.Write(appendFrame(nil, answer(caller))) // it fails only if the caller has left
+	}()
+}
+
+// AskToPutBack returns when instance id has put a file back in its host's store, if it has that and can.
+func AskToPutBack(ctx context.Context, chip Chip, id int, file [32]byte) error {
+	_, err := chip.ask(ctx, id, rolePutBack, file[:])
+	return err
+}
+
+func (n *network) servePutBack(c *conn, frame []byte) {
+	var file [32]byte
+	if copy(file[:], frame) != len(file) || n.cfg.PutBack == nil {
+		n.drop(c)
+		return
+	}
+	n.answerAside(c, func(*os.File) []byte {
+		n.cfg.PutBack(file)
+		return file[:]
+	})
+}
