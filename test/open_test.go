@@ -29,7 +29,6 @@ var openBugs = []struct {
 	{id: "d6", symptom: "kernels still do not run", racy: true},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
-	{id: "n33", symptom: "of mode 700 has 755"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 }
 

@@ -1099,3 +1099,51 @@ CHIP_CASE(sysinfo_counts_what_has_just_happened) {
     }
     for (int i = 0; i < CHILDREN; i++) kill(children[i], SIGKILL), wait_status(children[i]);
 }
+
+CASE(a_working_directory_outlives_its_name_and_knows_its_parents) {
+    struct stat top, st;
+    char link[PATH_MAX] = "";
+    int start = OK(open(".", O_PATH));
+    OK(fstat(start, &top));
+    on_cpu(0), OK(mkdir("outer", 0710));
+    on_cpu(1), OK(mkdir("outer/inner", 0700));
+    on_cpu(2), OK(chdir("outer/inner"));
+    int ends[2];
+    OK(pipe(ends));
+    pid_t child = CHILD(3, {
+        CHECK_EQ(read(ends[0], bytes, 1), 1);
+        OK(chmod(".", 0750)), OK(stat(".", &st));
+        CHECK(st.st_mode == (S_IFDIR | 0750) && st.st_mtime > 0);
+        OK(stat("..", &st));
+        CHECK_EQ(st.st_mode, S_IFDIR | 0710);
+        CHECK_ERR(syscall(SYS_getcwd, link, sizeof link), ENOENT);
+        CHECK_ERR(mkdir("../new", 0700), ENOENT);
+        OK(readlink("/proc/self/cwd", link, sizeof link));
+        CHECK_STR(strstr(link, "/outer/"), "/outer/inner (deleted)");
+        OK(chdir("..")), OK(chdir("..")), OK(stat(".", &st));
+        CHECK_EQ(st.st_ino, top.st_ino);
+    });
+    OK(fchdir(start)), OK(rmdir("outer/inner")), OK(rmdir("outer"));
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    EXITS(child, 0);
+}
+
+CASE(a_removed_directory_is_gone_when_the_last_process_leaves_it) {
+    struct inotify_event event;
+    int watch = OK(inotify_init1(IN_NONBLOCK));
+    OK(mkdir("old", 0700)), OK(mkdir("new", 0700));
+    OK(inotify_add_watch(watch, "old", IN_DELETE_SELF));
+    EXITS(CHILD(1, OK(chdir("old")); OK(rename("../new", "../old")); OK(access("../old", F_OK)); CHECK_ERR(read(watch, &event, sizeof event), EAGAIN)), 0);
+    CHECK_EQ(read(watch, &event, sizeof event), sizeof event);
+    CHECK_EQ(event.mask, IN_DELETE_SELF);
+}
+
+/* A host may allow no devices in this folder. */
+CHIP_CASE(a_device_that_is_open_outlives_its_name) {
+    struct stat null, st;
+    OK(stat("/dev/null", &null)), OK(mknod("null", S_IFCHR | 0600, null.st_rdev));
+    on_cpu(1);
+    int fd = OK(open("null", O_WRONLY));
+    OK(unlink("null")), OK(fchmod(fd, 0640)), OK(fstat(fd, &st));
+    CHECK(st.st_mode == (S_IFCHR | 0640) && st.st_rdev == null.st_rdev && st.st_nlink == 0);
+}

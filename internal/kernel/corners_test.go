@@ -37,6 +37,21 @@ func TestLeasesAndWatchesOfFilesThatNobodyCounts(t *testing.T) {
 	runFromFolder(t, compile(t, "testdata/leases.c"), 4)
 }
 
+func TestADirectoryOfAFolderIsGoneAtItsLastClose(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/removed.c")
+	folder := guest.disk.PutFiles(map[string][]byte{"kept/file": nil})
+	eachSeed(t, 2, func(seed uint64) error {
+		chip := sim.New(sim.Options{Kernels: 4, Seed: seed, Factory: guest.factory(4, 0)})
+		defer chip.Close()
+		finish, err := startJob(chip, "", message.Start{Args: []string{"/guest"}, Folder: folder})
+		if err != nil {
+			return err
+		}
+		return finish()
+	})
+}
+
 // runFromFolder runs a guest whose job's folder is a copy of its image.
 func runFromFolder(t *testing.T, guest *program, seeds int, args ...string) {
 	eachSeed(t, seeds, func(seed uint64) error {

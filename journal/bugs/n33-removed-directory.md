@@ -8,10 +8,15 @@
 
 **Fix.** So now is a directory, and whatever `O_PATH` opens.
 
-Still open: a working directory that has been removed, and a device node that has been removed while open, still show those made-up attributes. A working directory is a plain value that is copied at each fork and move, and has no count. Giving it one has not been tried.
-And `..` in any removed directory gives `ENOENT`, where Linux leads to its last parent (**found by** a tester of the fix). That entry goes with the directory's names. To keep it in the inode would serve only an open directory, and not a working one, which is the case that users meet, so that has not been tried either.
-A directory that came with a folder has no count, so a watcher gets its `IN_DELETE_SELF` at the `rmdir`, and not at the last close.
+A working directory that had been removed, and a device node that was removed while open, still showed those made-up attributes. `..` in any removed directory gave `ENOENT`, where Linux leads to its last parent
+(**found by** a tester of the fix). And a directory that came with a folder gave `IN_DELETE_SELF` at the `rmdir`, and not at the last close.
 
-**Test.** `a_directory_that_is_open_outlives_its_name`, in guest/tests/answers.c.
+So a device now holds its inode too, and a process holds its working directory and its root, by a reference that forks and moves as a descriptor's does (proc/directories.go). A removed directory remembers its last parent,
+and keeps that alive (fs/removed.go). That also gives `/proc/PID/cwd` its "(deleted)". Each kernel counts its own opens of a folder's directories, and is asked only about one that is removed and watched.
 
-**Cost.** Two more messages, for which nobody waits, to open and close a directory that a job has made on another kernel.
+A directory that came with a folder does not keep its last parent alive. So if it was moved into a new directory, and both are removed, that parent shows made-up attributes.
+
+**Test.** `a_directory_that_is_open_outlives_its_name`, and `a_working_directory_outlives_its_name_and_knows_its_parents` with the two cases after it, in guest/tests/answers.c; `TestADirectoryOfAFolderIsGoneAtItsLastClose`, in internal/kernel.
+
+**Cost.** Two more messages, for which nobody waits, to open and close or to enter and leave a directory that a job has made on another kernel. One more when a process ends on another kernel than that of its last `chdir`,
+unless it works in the top of a folder or in the image.

@@ -162,16 +162,15 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, err
 	}
 	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.caller.Mounts, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
-	file := device{handle: handle{opened: p.opened()}, number: a.Device}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
 		to, open := p.revocably(p.found.Inode.Home, OpenFIFO(special))
 		return node.Do[caps.Ticket](t, &m.second, to, open)
 	case p.found.Type != abi.S_IFCHR:
 	case a.Device == zerosDevice:
-		return caps.NewRoot(n, &zeroDevice{file}, flags, special.Path), nil
+		return caps.NewRoot(n, &zeroDevice{device{p.held(n), a.Device}}, flags, special.Path), nil
 	case slices.Contains([]uint64{nullDevice, fullDevice, randomDevice, urandomDevice}, a.Device):
-		return caps.NewRoot(n, &file, flags, special.Path), nil
+		return caps.NewRoot(n, &device{p.held(n), a.Device}, flags, special.Path), nil
 	case (a.Device == TTYDevice || a.Device == PtmxDevice || major == PtsMajor) && OpenTerminal != nil:
 		return node.Do[caps.Ticket](t, &m.second, n.ID, OpenTerminal(special))
 	}
@@ -186,6 +185,10 @@ type device struct {
 
 func (d *device) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 func (d *device) Endless()                                   {}
+
+func (d *device) Close(t *node.Task, c *caps.Call) error {
+	return d.closeHeld(t, c, closeEvent(writes(c.Flags)))
+}
 
 func (d *device) random() bool { return d.number == randomDevice || d.number == urandomDevice }
 

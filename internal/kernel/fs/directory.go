@@ -2,6 +2,7 @@ package fs
 
 import (
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
@@ -40,6 +41,9 @@ type directoryState struct {
 	// subdirs is the sum of what the shards have told. It may be below zero until all have, for a directory that was
 	// counted at one shard may be removed at another. Links must not follow it there: none means removed.
 	subdirs int32
+	// lastParent is its "..", once it has been removed (removed.go).
+	lastParent Entry
+	parentHold caps.Ticket
 }
 
 // collect brings the attributes up to date with every change that has returned.

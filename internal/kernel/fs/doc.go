@@ -24,7 +24,7 @@
 // An inode is homed where it was made, and its attributes are granted, with its bytes if they are few.
 // A file of the base has no inode until it is wanted: while the grant of its name shows no change, any
 // kernel reads it from the base. An inode lives while it has a link, is open anywhere, or is granted to
-// a kernel, which may therefore open it without a word.
+// a kernel, which may therefore open it without a word. A working directory counts as open (removed.go).
 //
 // # Where to read
 //

@@ -7,8 +7,9 @@ import (
 
 // A finder is what a lookup remembers while it waits.
 type finder struct {
-	ask   node.Ask
-	query *Query
+	ask     node.Ask
+	query   *Query
+	removed bool // ask is for the last parent of a directory that is
 }
 
 // lookup finds one name in any directory. What is not there is no error, but a Node without a Type.

@@ -189,5 +189,8 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
 		s.inodes.Delete(name)
+		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {
+			d.parentHold.Drop(n)
+		}
 	}
 }

@@ -16,14 +16,24 @@ type Namer struct {
 	// Mounts are those of the job that asks.
 	Mounts *Mounts
 
-	finder finder
-	begun  bool
-	at     Ref
-	path   string
+	finder  finder
+	begun   bool
+	at      Ref
+	path    string
+	removed bool
 }
 
 // Step returns the path. It fails with ENOENT if the directory has been removed.
 func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
+	path, err := m.lastPath(t, dir)
+	if err != node.ErrWait && m.removed {
+		return "", abi.ENOENT
+	}
+	return path, err
+}
+
+// lastPath is Step, but gives the path that a removed directory had.
+func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
 	if !m.begun {
 		m.begun, m.at = true, dir
 	}
@@ -31,7 +41,7 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 		if !m.finder.ask.Begun() && m.at.Volume.checkIndex(t.Node) != nil {
 			return "", abi.EIO
 		}
-		up, err := m.finder.lookup(t, &Caller{Context: Context{Mounts: m.Mounts}}, m.at, "..", wantName)
+		up, removed, err := m.finder.lookupEvenIfRemoved(t, &Caller{Context: Context{Mounts: m.Mounts}}, m.at, "..", wantName)
 		switch {
 		case err != nil:
 			return "", err
@@ -40,7 +50,7 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 		case len(up.Target)+len(m.path)+1 >= abi.PATH_MAX:
 			return "", abi.ENAMETOOLONG
 		}
-		m.at, m.path = up.Ref, "/"+up.Target+m.path
+		m.at, m.path, m.removed = up.Ref, "/"+up.Target+m.path, m.removed || removed
 	}
 	if m.path == "" {
 		return "/", nil
@@ -97,12 +107,17 @@ func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
 	case name == "" || strings.HasPrefix(name, standIn):
 		return o.Path, nil
 	}
-	path, err := namer.Step(t, dir)
+	path, err := namer.lastPath(t, dir)
 	switch {
 	case err == abi.ENOENT && o.Path != "":
 		return o.Path + " (deleted)", nil
-	case err != nil || name == "":
-		return path, err
+	case err != nil:
+		return "", err
+	case name != "":
+		path = strings.TrimSuffix(path, "/") + "/" + name
 	}
-	return strings.TrimSuffix(path, "/") + "/" + name, nil
+	if namer.removed {
+		path += " (deleted)"
+	}
+	return path, nil
 }

@@ -122,7 +122,7 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	}
 	if old.isDir() {
 		dir := Ref{r.At.Dir.Volume, old.Inode}
-		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: r.At}); err != nil {
 			return old, err
 		}
 	}

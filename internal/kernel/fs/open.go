@@ -151,9 +151,13 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
 
 // held keeps what was found alive, as an open file does on Linux, until closeHeld.
-func (p *Path) held(n *node.Node) handle {
-	part.Of(n).hold(n, p.found.Ref)
-	return handle{opened: p.opened()}
+func (p *Path) held(n *node.Node) handle { return part.Of(n).held(n, p.opened()) }
+
+func (s *state) held(n *node.Node, o opened) handle {
+	if s.hold(n, o.Ref); o.Type == abi.S_IFDIR && o.Volume.writable() && o.inBase() {
+		s.openOfBase[o.Inode]++
+	}
+	return handle{opened: o}
 }
 
 func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.opened()}} }

@@ -141,7 +141,7 @@ type Node struct {
 func (v Volume) node(e Entry) Node { return Node{Ref{v, e.Inode}, e.Type, e.Target} }
 func directory(r Ref) Node         { return Node{Ref: r, Type: abi.S_IFDIR} }
 
-// Context is a process's view of the tree. It is a plain value, with nothing to release.
+// Context is a process's view of the tree. It is a plain value, with nothing to release: the process holds its directories apart.
 type Context struct {
 	// Job is what appears at /job. Without one, nothing does.
 	Job Volume

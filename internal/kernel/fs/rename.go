@@ -334,7 +334,7 @@ func (r *moveTo) replace(t *node.Task) error {
 		return err
 	} else if r.old.isDir() && !m.exchange() {
 		dir := Ref{m.To.Dir.Volume, r.old.Inode}
-		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir}); err != nil {
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: m.To}); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // How what a call has done becomes events, and gets to the watchers.
 
 func init() {
-	codec.Register(askGone{}, noteLost{}, lastName{}, askSubject{}, Subject{}, (*watchedClose)(nil))
+	codec.Register((*askGone)(nil), noteLost{}, lastName{}, askSubject{}, Subject{}, (*watchedClose)(nil))
 }
 
 // A Subject is a file, and the name by which a call came to it. Either may be unknown.
@@ -189,7 +189,7 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 		if !r.gone.Begun() && !(known && d.file.Volume.writable() && w.wants(d.file.Ref, mask)) {
 			return nil
 		}
-		if gone, err := node.Do[bool](t, &r.gone, d.file.Inode.Home, askGone{d.file.Ref}); !gone {
+		if gone, err := node.Do[bool](t, &r.gone, d.file.Inode.Home, &askGone{File: d.file.Ref}); !gone {
 			return err
 		}
 	}
@@ -303,11 +303,17 @@ func (r lastName) Serve(t *node.Task) (any, error) {
 }
 
 // askGone answers whether a file has lost its last name and is open nowhere.
-type askGone struct{ File Ref }
+type askGone struct {
+	File Ref
 
-func (r askGone) Serve(t *node.Task) (any, error) {
+	everyone node.Round
+}
+
+func (r *askGone) Serve(t *node.Task) (any, error) {
 	const recallTime = node.Millisecond
 	switch in := part.Of(t.Node).inodes.Look(r.File.Inode); {
+	case r.everyone.Len() > 0 || in != nil && in.kept && in.Links == 0 && in.directory != nil:
+		return r.openNowhere(t)
 	case in == nil:
 		return !r.File.inBase() && !r.File.isTop(), nil
 	case in.Links > 0 || in.opens > 0 || len(in.users) > 0:
@@ -316,6 +322,19 @@ func (r askGone) Serve(t *node.Task) (any, error) {
 		return true, nil
 	}
 	return nil, t.WakeAt(t.Node.Now() + recallTime) // its grants are being recalled, which shows who has it open
+}
+
+// openNowhere is for a directory of the base.
+func (r *askGone) openNowhere(t *node.Task) (bool, error) {
+	if err := r.everyone.AskAll(t, t.Node.Everyone(), askOpenOfBase{r.File.Inode}); err != nil {
+		return false, err
+	}
+	for i := range r.everyone.Len() {
+		if open, _ := r.everyone.Answer(i); open.(bool) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 type watchedClose struct {

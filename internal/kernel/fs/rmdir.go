@@ -18,6 +18,7 @@ func init() {
 // a task that holds the directory's name, and so it never waits for a name.
 type removeDirectory struct {
 	Dir Ref
+	At  place
 
 	loans         reclaim
 	homes         node.Set
@@ -52,13 +53,20 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 		}
 		return nil, refusal
 	}
+	s := part.Of(n)
+	if r.verdict.Len() == 0 {
+		if in, err := s.inode(n, r.Dir); err == nil {
+			in.directory.lastParent = Entry{r.At.Dir.Inode, abi.S_IFDIR, r.At.Name}
+		}
+	}
 	for i := r.verdict.Len(); i < len(r.homes); i++ {
 		r.verdict.Ask(t, r.homes[i], &removeShard{Dir: r.Dir})
 	}
-	if r.unlink.Do(t, n.ID, &update{File: r.Dir, Edit: dropAllLinks{}}) == node.ErrWait {
+	if r.unlink.Do(t, n.ID, &update{File: r.Dir, Edit: dropAllLinks{}}) == node.ErrWait || r.verdict.Wait() != nil {
 		return nil, node.ErrWait
 	}
-	return nil, r.verdict.Wait()
+	s.holdParent(n, r.Dir)
+	return nil, nil
 }
 
 func (r *removeDirectory) refusal() (refusal error) {

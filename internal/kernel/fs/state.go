@@ -47,6 +47,8 @@ type state struct {
 
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
+	// openOfBase counts the opens here of directories of a base, of which no home is told.
+	openOfBase map[node.Name]int32
 	// accesses are the writers and runners of files that were opened here.
 	accesses map[node.Name]accesses
 	// volumeWriters adds up those writers for each volume of a job.
@@ -68,7 +70,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 		volumeWriters: map[node.Name]int32{}, closes: map[node.Name]*Closes{}, stakes: map[stake]int{},
-		reliances: map[node.Name]*reliance{},
+		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{},
 	}
 })
 
@@ -99,7 +101,7 @@ func (v *Volume) checkIndex(n *node.Node) error {
 // the shared volume is empty.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
+	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.closes) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
 	for which := range tops {
 		dir := top(n, which).Inode

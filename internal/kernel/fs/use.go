@@ -57,7 +57,11 @@ func (s *state) hold(n *node.Node, r Ref) {
 
 func (s *state) letGo(n *node.Node, r Ref) {
 	switch u := s.uses[r.Inode]; {
-	case !r.Volume.writable() || r.inBase():
+	case !r.Volume.writable():
+	case r.inBase() && s.openOfBase[r.Inode] > 1:
+		s.openOfBase[r.Inode]--
+	case r.inBase():
+		delete(s.openOfBase, r.Inode)
 	case r.Inode.Home == n.ID:
 		if in := s.inodes.Get(r.Inode); in != nil {
 			in.opens--

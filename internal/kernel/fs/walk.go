@@ -253,7 +253,7 @@ func (p *Path) skim(n *node.Node) bool {
 
 // pass looks the next name up.
 func (p *Path) pass(t *node.Task, follow bool, w want) error {
-	found, err := p.finder.lookup(t, &p.caller, p.dir, p.name, w)
+	found, _, err := p.finder.lookupEvenIfRemoved(t, &p.caller, p.dir, p.name, w)
 	if err == nil && found.Volume.Base != p.dir.Volume.Base {
 		err = found.Volume.checkIndex(t.Node)
 	}

@@ -264,7 +264,7 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
 	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
-	p.mood.Covers = parent.mood.Covers
+	p.mood.Covers, p.directories = parent.mood.Covers, parent.directories.fork()
 	p.setQuota(parent.quota)
 	if parent.children == nil {
 		parent.children = map[PID]*child{}

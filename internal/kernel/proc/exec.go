@@ -227,6 +227,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
+	p.directories.cwd = fs.Hold(t.Node, a.FS.Cwd)
 	p.Account.noteRun(t.Node, e.loaded)
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
@@ -122,6 +123,7 @@ type threadEnded struct {
 	members  node.Round
 	hangUp   node.Ask
 	released bool
+	holds    caps.Closing
 	leaving  node.Ask
 	heirs    []PID     // the children that it listed in its group
 	orphans  *handOver // if it has children
@@ -171,6 +173,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		sysv.Attribute(k.node, p.PID)
 		p.setTimers(nil)
 		p.releaseVfork()
+	}
+	if err := p.directories.release(t, &r.holds); err != nil {
+		return err
 	}
 	if p.anchors > 0 {
 		return p.changed.Wait(t)

@@ -139,7 +139,8 @@ type estate struct {
 	peak, childPeak uint64
 	visited         node.Set
 	// undoLists are those that its threads have.
-	undoLists []undoList
+	undoLists   []undoList
+	directories directories
 }
 
 // mood is what every thread must heed. The home tells the members whenever it changes.

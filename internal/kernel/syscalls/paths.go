@@ -13,7 +13,7 @@ import (
 // The calls that look at the file tree.
 
 func init() {
-	codec.Register(setCwd{}, setUmask(0))
+	codec.Register(setUmask(0))
 	declare(
 		Syscall{Name: "openat", Run: sysOpenat, Changes: true, Gap: "few files of /proc, and none of /sys, can be written; /proc/PID/fd/N gives no more rights than N has"},
 		Syscall{Name: "newfstatat", Run: sysNewfstatat, Gap: "reading a file does not change its time of access"},
@@ -246,13 +246,6 @@ func sysGetdents(c *Call) (uint64, error) {
 	return uint64(len(records)), err
 }
 
-type setCwd struct{ dir fs.Ref }
-
-func (e setCwd) Apply(a *proc.Attributes) (uint64, error) {
-	a.FS.Cwd = e.dir
-	return 0, nil
-}
-
 type setUmask uint32
 
 func (e setUmask) Apply(a *proc.Attributes) (uint64, error) {
@@ -270,7 +263,7 @@ func chdir(c *Call, how target) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return c.Edit(&c.Ask, setCwd{dir})
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, false)
 }
 
 var naming = stateOf[fs.Namer]()

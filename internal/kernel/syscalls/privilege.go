@@ -6,13 +6,12 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	codec.Register(setDumpable(false), setRoot{})
+	codec.Register(setDumpable(false))
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
 		Syscall{Name: "capset", Run: sysCapset},
@@ -36,14 +35,7 @@ func sysChroot(c *Call) (uint64, error) {
 	} else if !c.Thread.Capable(abi.CAP_SYS_CHROOT) {
 		return 0, abi.EPERM
 	}
-	return c.Edit(&c.Ask, setRoot{dir})
-}
-
-type setRoot struct{ dir fs.Ref }
-
-func (e setRoot) Apply(a *proc.Attributes) (uint64, error) {
-	a.FS.Root = new(e.dir)
-	return 0, nil
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, true)
 }
 
 // capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.
