@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,8 @@ import (
 type disk struct {
 	dir *os.File
 	// rooted says that the names which lead to the folder from Chip.State have been synced.
-	rooted bool
+	rooted  bool
+	touches *touches
 }
 
 // syncDir is a variable so that a test can see it called.
@@ -35,7 +37,7 @@ func openDisk(path string) (*disk, error) {
 	// A process that was killed holds its lock until Linux has freed its memory.
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(2 * time.Millisecond) {
 		if err = unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return &disk{dir: dir}, nil
+			return &disk{dir: dir, touches: newTouches(int(dir.Fd()))}, nil
 		}
 		if err != unix.EWOULDBLOCK || time.Now().After(deadline) {
 			dir.Close()
@@ -63,7 +65,7 @@ func (d *disk) Open(name string) (replica.File, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.Path(name), Err: err}
 	}
-	return &file{File: os.NewFile(uintptr(fd), d.Path(name))}, nil
+	return &file{File: os.NewFile(uintptr(fd), d.Path(name)), name: name, touches: d.touches}, nil
 }
 
 // Remove leaves the freeing of the file's pages, which can take long, to another goroutine.
@@ -74,6 +76,7 @@ func (d *disk) Remove(name string) error {
 	if err := unix.Unlinkat(int(d.dir.Fd()), name, 0); err != nil {
 		return &fs.PathError{Op: "remove", Path: d.Path(name), Err: err}
 	}
+	d.touches.forget(name)
 	return nil
 }
 
@@ -91,7 +94,11 @@ func (d *disk) Sync() error {
 	return d.dir.Sync()
 }
 
-type file struct{ *os.File }
+type file struct {
+	*os.File
+	name    string // in the folder
+	touches *touches
+}
 
 func (f *file) Size() (int64, error) {
 	info, err := f.Stat()
@@ -114,19 +121,28 @@ func (f *file) Sync() error {
 	return nil
 }
 
-// WriteAt writes an entry or a chunk by a raw call, for the reason given at poller. All else, and
-// every error, goes the usual way.
-func (f *file) WriteAt(data []byte, at int64) (int, error) {
+func (f *file) WriteAt(data []byte, at int64) (written int, err error) {
 	if err := injected.beforeWrite(f.Name()); err != nil {
 		return 0, err
 	}
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := conn.Control(func(fd uintptr) {
+		f.touches.around(int(fd), f.name, func() { written, err = f.write(int(fd), data, at) })
+	})
+	return written, cmp.Or(closed, err)
+}
+
+// write writes an entry or a chunk by a raw call, for the reason given at poller. All else, and
+// every error, goes the usual way.
+func (f *file) write(fd int, data []byte, at int64) (int, error) {
 	written := 0
-	if conn, err := f.SyscallConn(); err == nil && len(data) > 0 && len(data) <= 1<<20 {
-		_ = conn.Control(func(fd uintptr) {
-			if n, errno := raw(unix.SYS_PWRITE64, int(fd), data, at); errno == 0 {
-				written = n
-			}
-		})
+	if len(data) > 0 && len(data) <= 1<<20 {
+		if n, errno := raw(unix.SYS_PWRITE64, fd, data, at); errno == 0 {
+			written = n
+		}
 	}
 	if written == len(data) {
 		return written, nil

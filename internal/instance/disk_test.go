@@ -1,6 +1,8 @@
 package instance
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -29,5 +31,33 @@ func TestSyncCoversTheFoldersThatWereMade(t *testing.T) {
 	}
 	if want := []string{filepath.Dir(chip.Dir(3)), chip.State}; !slices.Equal(synced, want) {
 		t.Errorf("two calls of Sync covered %q, and should have covered %q", synced, want)
+	}
+}
+
+func TestAnothersWriteShowsAmidTheInstancesOwn(t *testing.T) {
+	d, err := openDisk(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close()
+	if !d.touches.shows {
+		t.Skip("the file system is not known to keep dates")
+	}
+	log, err := d.Open("log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	for at := range int64(100) {
+		touches := at%3 == 2
+		if touches {
+			err = os.WriteFile(d.Path("log"), make([]byte, at), 0o600)
+		}
+		if _, own := log.WriteAt([]byte{1}, at); errors.Join(err, own) != nil {
+			t.Fatal(err, own)
+		}
+		if got := d.touched("log", at+1); got != touches {
+			t.Fatalf("after write %d, touched is %v", at, got)
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	scrubRest = 30 * time.Second
 	scrubRate = 2 << 20 // bytes a second
-	// lookGap is the least time from one look for the files to the next.
+	// lookGap is the least time from one look that reads files back to the next.
 	lookGap = int64(200 * time.Millisecond)
 	// lookBytes is how much a look reads back. It holds up the loop.
 	lookBytes = 1 << 20
@@ -30,15 +30,18 @@ func (s *server) scrubLater(bytes int64) {
 
 // lookForFiles also comes before each status, since whoever sees every instance up may take the next disk.
 func (s *server) lookForFiles() {
-	if now() < s.lookedAt+lookGap || s.failed {
+	if s.failed {
 		return
 	}
-	s.lookedAt = now()
 	if s.disk.isDisplaced() {
 		s.node.Fail(errDisplaced)
 		return
 	}
-	s.node.LookForFiles(lookBytes)
+	var bytes int64
+	if now() >= s.lookedAt+lookGap {
+		s.lookedAt, bytes = now(), lookBytes
+	}
+	s.node.LookForFiles(bytes)
 }
 
 var errDisplaced = errors.New("its folder has been removed, or another has taken its place")

@@ -62,7 +62,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
-		Date: s.readDate, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
+		Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
 	// A test that stops at breakpoints needs a chip that lasts, to place its faults among the posts.

@@ -58,6 +58,8 @@ type Config struct {
 	// Date, if set, says how far the date is ahead of Host.Now, unless that is not known yet: see date.go.
 	// set is how much of that comes of setting clocks.
 	Date func() (ahead, set int64, known bool)
+	// Touched, if set, reports whether another program seems to have changed the first size bytes of a file since this was last asked: see scrub.go.
+	Touched func(name string, size int64) bool
 	// Room, if set, keeps the machines from filling the disk, of which LogSpace is kept free for the host's logs: see room.go.
 	Room     Room
 	LogSpace int64

@@ -84,7 +84,9 @@ type Node struct {
 	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	ailing   []int // hosts
-	failure  error // of the disk: all groups have stopped
+	// touched names the files that are being read back because another program has written to them.
+	touched []string
+	failure error // of the disk: all groups have stopped
 
 	// These are for a keeper.
 	journal  *journal

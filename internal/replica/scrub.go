@@ -3,7 +3,8 @@ package replica
 import "slices"
 
 // A file may be removed or damaged under a Node that has it open, or that will not read it until it is needed. The seat would
-// count as a good disk, and be none. So its files are looked for often, and read back now and then. A log is all in memory, and is
+// count as a good disk, and be none. So its files are looked for often, and read back now and then, and
+// as soon as another program is seen to have written to one. A log is all in memory, and is
 // written anew. For a chain the leader takes a whole checkpoint, and the seat is catching up until it has that.
 
 // remindEvery is how often a seat whose chain has rotted asks for another.
@@ -59,6 +60,7 @@ func (n *Node) mend(h *holding, why string) {
 }
 
 // LookForFiles mends those that have been removed. It reads back there and then as many as fit in so many bytes.
+// Those that have been touched are read in the background, and the Node is not up meanwhile.
 func (n *Node) LookForFiles(bytes int64) {
 	defer n.catch()
 	if n.groups == nil {
@@ -70,11 +72,26 @@ func (n *Node) LookForFiles(bytes int64) {
 	for _, h := range n.holdings() {
 		if _, found := slices.BinarySearch(names, h.name); !found {
 			n.mend(&h, "is gone")
+		} else if n.isTouched(&h) {
+			n.scrubTouched(h.name)
 		} else if h.size <= bytes {
 			bytes -= h.size
 			n.scrubNow(&h)
 		}
 	}
+}
+
+// isTouched leaves news of a file that is being read back for the next look, since the read may be past the place.
+func (n *Node) isTouched(h *holding) bool {
+	return n.cfg.Touched != nil && h.needed() && !slices.Contains(n.touched, h.name) && n.cfg.Touched(h.name, h.size)
+}
+
+// scrubTouched reads back all that is held of one file: a chain may be both in use and growing.
+func (n *Node) scrubTouched(name string) {
+	n.touched = append(n.touched, name)
+	n.scrub(slices.DeleteFunc(n.holdings(), func(h holding) bool { return h.name != name }), 0, func(int64) {
+		n.touched = slices.DeleteFunc(n.touched, func(other string) bool { return other == name })
+	})
 }
 
 // Scrub reads the files back in the background, one by one, and mends those that are not as they were written. Then it calls done

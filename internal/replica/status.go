@@ -54,6 +54,9 @@ func (n *Node) Status() Status {
 		return Status{State: Failed, Reason: n.failure.Error()}
 	}
 	s := Status{State: Up, Detours: n.detours.list(), Seating: n.seating()}
+	if len(n.touched) > 0 {
+		s.State = CatchingUp
+	}
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
