@@ -23,7 +23,6 @@ var openBugs = []struct {
 	{id: "e2", symptom: "left a stale product"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
-	{id: "c4", symptom: "one empty disk ended the command", racy: true},
 	{id: "p2", symptom: "MiB of a --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "d6", symptom: "kernels still do not run", racy: true},

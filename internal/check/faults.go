@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"rookery/internal/instance"
 	"rookery/internal/rig"
 )
 
@@ -252,9 +251,6 @@ func (b *breaker) spoil(kind string, id int, ruin func(id int) error) {
 	f, restart := Fault{Kind: kind, What: fmt.Sprint(kind, " the disk of ", id)}, []int{id}
 	if b.random.IntN(2) == 0 {
 		restart = append(restart, b.withKeepers(b.some(pick(b.random, 1, 2, b.chip.Kernels())))...)
-		if layout := b.chip.Layout(); b.chip.Durability == instance.Instance && layout.Keepers() > 0 && !layout.IsKeeper(id) {
-			restart = without(restart, []int{pick(b.random, layout.Seats(id)[1:]...)}) // no more is promised
-		}
 		f.What += fmt.Sprint(", and kill ", restart[1:])
 		b.try(b.chip.Kill(restart[1:]...))
 	}

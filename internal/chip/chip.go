@@ -308,7 +308,7 @@ func (c *Chip) claimStore(trees ...image.Hash) error {
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
 	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, EntryAddress: c.entryAddress, Key: c.Key, Build: c.Build}
-	chip.Birth, chip.Temporary, chip.Moves = c.Birth, c.Fleeting, c.Moves
+	chip.Birth, chip.Moves = c.Birth, c.Moves
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}

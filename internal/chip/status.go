@@ -97,7 +97,7 @@ func (c *Chip) status(ctx context.Context) Status {
 	go func() { hosts <- c.feelHosts(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
-	if s.Durability == instance.Instance && (!c.Fleeting || len(s.Keepers) == 0) {
+	if s.Durability == instance.Instance {
 		s.Durability = instance.Crash
 	}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read

@@ -15,12 +15,12 @@ import (
 )
 
 // Temporary starts a chip that lasts until Close, or until this process ends. Its durability is
-// "instance" unless opts says otherwise. It takes work at once; Ready tells when all of it is up.
+// "crash" unless opts says otherwise. It takes work at once; Ready tells when all of it is up.
 func Temporary(opts Options) (*Chip, error) {
 	if len(opts.Description.Hosts) > 0 {
 		return nil, errHasHosts
 	}
-	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Instance)
+	c, err := plan(filepath.Join(os.TempDir(), "rookery-"+rand.Text()[:12]), opts, instance.Crash)
 	if err != nil {
 		return nil, err
 	}

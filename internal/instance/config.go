@@ -23,9 +23,8 @@ const (
 	Power Durability = "power"
 	// Crash only writes it: it survives the end of every process, but not a reboot.
 	Crash Durability = "crash"
-	// Instance writes it to one disk, and to sockets that the keepers read later. It survives the end of every process
-	// too, and a bad disk, but not both at once. So it is only for a Temporary chip, whose loss is an error of its one command and
-	// of whose disks nobody has a copy. On any other, and with no keepers, it is Crash.
+	// Instance is Crash. It once wrote to one disk, and to sockets that the keepers read later, which does not survive the end of
+	// three processes and a bad disk at once. Only an instance with a breakpoint still does so.
 	Instance Durability = "instance"
 )
 
@@ -45,8 +44,6 @@ type Chip struct {
 	// Kernels is the number of kernels. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`
 	Durability Durability `json:"durability"`
-	// Temporary says that the chip ends with the command that made it.
-	Temporary bool `json:"temporary,omitempty"`
 
 	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
 	Hosts []string `json:"hosts,omitempty"`

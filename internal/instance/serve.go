@@ -65,8 +65,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
-	// A test that stops at breakpoints needs a chip that lasts, to place its faults among the posts.
-	if cfg.Chip.Durability == Instance && !farApart && (cfg.Chip.Temporary || config.Breakpoint != nil) {
+	// No user's chip posts its entries: see Instance.
+	if cfg.Chip.Durability == Instance && !farApart && config.Breakpoint != nil {
 		config.OpenQueue = s.openQueue
 	}
 	s.node = replica.NewNode(config)

@@ -6,12 +6,12 @@
 
 **Cause.** A posted entry is on one disk and in two sockets, and the sockets die with the keepers.
 
-**Fix.** Entries are posted only on a chip that ends with its command (`run`, `demo`, `check`). Nobody has an old copy of its disks, and its results are confirmed only once they are copied back:
-if it loses three processes and a disk at once, the command fails and says so. On a chip of `up`, `instance` means `crash`, and `status --json` says so. The test that kills at every step still has its chips post, by way of its breakpoints.
+**Fix.** No chip posts its entries any more: `instance` means `crash`, and `status --json` says so. While they are posted no fix is possible, since the last ones are on that disk and in the memory of those processes, and nowhere else.
+A first fix left them to chips that end with their command (`run`, `demo`, `check`). There the same faults ended the command with an error, and its work was lost.
+`rookery check` now kills both keepers beside a bad disk with every durability.
 
-Still open: on such a temporary chip, three seats that are killed at once and an emptied or damaged own disk end the command, with an error. While entries are posted no fix is possible: the last ones were then on that disk and in
-the memory of those processes, and nowhere else. `--durability crash` is the fix, at its price in speed.
+The code that posts has not been removed. The simulator still runs it, and so does the test that kills at every step, by way of its breakpoints.
 
-**Test.** `TestALastingChipOutlivesThreeKillsAndABadDisk` in test.
+**Test.** `TestALastingChipOutlivesThreeKillsAndABadDisk` and `TestATemporaryChipOutlivesThreeKillsAndABadDisk` in test.
 
-**Cost.** `up --durability instance`, and so what `bench` measures on such a chip, now has the speed of `crash`: see the row "by durability" in docs/performance.md.
+**Cost.** Every chip has at best the speed of `crash`. Builds alone were as fast with that, and beside the day a third slower in one run: see docs/performance.md.
