@@ -215,3 +215,16 @@ func TestHardLinksComeBackToAnotherMount(t *testing.T) {
 	cmd.Dir = t.TempDir()
 	expect(t, "the folder", run(t, cmd), "a\nb\nd\n")
 }
+
+// The disk has inodes for the job's files, and for half of its directories.
+func TestRunKeepsWhatCannotBePutInPlace(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	debian(t)
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o nr_inodes=34 none $small
+		$rookery run --kernels 3 --image `+imageName+` --dir $small sh -ec 'for i in $(seq 20); do mkdir d$i; echo $i >d$i/f; done; mkdir -m 750 empty' || echo $?
+		cd $small; (cat d*/f; sed -n 's/.*\td\(.*\).f$/\1/p' .rookery-incoming-*/names) | sort -u | wc -l
+		cd $TMPDIR/rookery-results-*; cat d*/f | sort -u | wc -l; stat -c %a empty`)
+	cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+rookery(t).Path, "TMPDIR="+t.TempDir())
+	expect(t, "run", begin(t, cmd).ends(0, "no space left", "/rookery-results-"), "125\n20\n20\n750\n")
+}

@@ -90,6 +90,11 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 		if err == nil {
 			err = cmp.Or(f.staging.takeAccess(f.base), f.staging.sync(), f.staging.listStaged(f.base))
 		}
+		if err == nil && s.chip.IsTemporary() { // now, since the directories that are yet to be made may take the last of the room
+			if unlisted := f.staging.writeNames(); s.mayDivert() {
+				err = unlisted
+			}
+		}
 		if err != nil {
 			return s.cannotStage(ctx, f, err)
 		}
@@ -106,8 +111,12 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	s.withHistory(m, func() { failures = s.install(m) })
-	failures = errors.Join(failures, s.syncTops(), unsaved)
+	var stranded bool
+	s.withHistory(m, func() { stranded, failures = s.install(m) })
+	if failures = errors.Join(failures, s.syncTops()); stranded && s.mayDivert() {
+		return s.askAgain(ctx, failures)
+	}
+	failures = errors.Join(failures, unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)
 }
@@ -118,8 +127,8 @@ func (s *session) droppedAny() bool {
 	return slices.ContainsFunc(s.folders, func(f *folder) bool { return f.staging != nil && len(f.staging.dropped) > 0 })
 }
 
-// install puts all that has been collected in place.
-func (s *session) install(m message.Done) (failures error) {
+// install puts all that has been collected in place. stranded says that some of it is not.
+func (s *session) install(m message.Done) (stranded bool, failures error) {
 	folders, limits := s.changedFolders(), s.limits()
 	var all []*installer
 	for _, f := range folders {
@@ -128,7 +137,7 @@ func (s *session) install(m message.Done) (failures error) {
 			for _, in := range all {
 				in.dirs.close()
 			}
-			return f.copyError(err, "nothing there was changed")
+			return true, f.copyError(err, "nothing there was changed")
 		}
 		in.partial, in.again = m.Partial, m.Again
 		all = append(all, in)
@@ -139,6 +148,7 @@ func (s *session) install(m message.Done) (failures error) {
 		s.result.Notes = slices.Concat(s.result.Notes, in.notes, in.xattrNotes(), in.copyNotes())
 		switch err := errors.Join(in.failures...); {
 		case err != nil && in.folder != nil:
+			stranded = true
 			failures = errors.Join(failures, f.copyError(err, "the job's files that are not in place yet are in "+in.keep()))
 		case err != nil:
 			failures = errors.Join(failures, f.copyError(err, "the job's files are in place, but not all modes may be"))
@@ -152,7 +162,7 @@ func (s *session) install(m message.Done) (failures error) {
 	if failures != nil && s.diverted != nil {
 		failures = errors.Join(s.diverted, failures, fmt.Errorf("the other files that the job made or changed are in %s", s.refuge))
 	}
-	return failures
+	return stranded, failures
 }
 
 // syncTops comes last: the staging folders are gone and the seals are set, and the chip is about to forget the job.
@@ -171,16 +181,27 @@ func (s *session) syncTops() (failures error) {
 	return failures
 }
 
-// cannotStage ends the session, and the chip keeps the files for another try. But a temporary chip is about to end. So
-// then the files are asked for again and put in a new folder elsewhere.
+// mayDivert reports whether files that their folder refuses are to go elsewhere, since the chip is about to end.
+func (s *session) mayDivert() bool {
+	return s.start.Lasting && s.chip.IsTemporary() && s.diverted == nil
+}
+
+// cannotStage ends the session, unless the files may be diverted. A chip that lasts keeps them for another try.
 func (s *session) cannotStage(ctx context.Context, full *folder, cause error) error {
 	failure := full.copyError(cause, "nothing there was changed")
-	if !s.start.Lasting || !s.chip.IsTemporary() {
-		return failure
-	}
-	if s.dropStaging(); s.diverted != nil {
+	switch {
+	case s.mayDivert():
+		return s.askAgain(ctx, failure)
+	case s.diverted != nil:
+		s.dropStaging()
 		return errors.Join(s.diverted, failure, os.RemoveAll(s.refuge))
 	}
+	return failure
+}
+
+// askAgain has the chip send all the job's files once more, for a new folder elsewhere.
+func (s *session) askAgain(ctx context.Context, failure error) error {
+	s.dropStaging()
 	if err := s.divert(); err != nil {
 		return errors.Join(failure, err)
 	}

@@ -306,14 +306,27 @@ func (st *staging) sync() error {
 func (st *staging) keep() string {
 	st.kept = true
 	st.unclaim()
+	_ = st.writeNames() // if the files have no other copy, a list was written before they began to leave
+	return st.dir
+}
+
+// writeNames lists the staged files with their paths. If it fails, an earlier list stays.
+func (st *staging) writeNames() error {
 	var list []byte
 	for i, c := range st.changes {
 		if _, err := os.Lstat(st.path(i)); err == nil {
 			list = fmt.Appendf(list, "%d\t%s\n", i, c.Path)
 		}
 	}
-	_ = os.WriteFile(at(st.folder, "names"), list, 0o600) // the files matter more
-	return st.dir
+	draft := at(st.folder, "names.new")
+	err := os.WriteFile(draft, list, 0o600)
+	if err == nil {
+		err = os.Rename(draft, at(st.folder, "names"))
+	}
+	if err != nil {
+		os.Remove(draft)
+	}
+	return withoutPath(err)
 }
 
 // discard removes the folder, unless it is kept. It may be called again.
