@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"rookery/internal/rig"
@@ -43,4 +44,18 @@ func TestAnImagesNameIsTheUsers(t *testing.T) {
 		by(first, "down", "--state", root+"/state").ends(0)
 		host.ends(0, words)
 	}
+}
+
+func TestAJobWhoseInputWasCutSavesNoImage(t *testing.T) {
+	t.Parallel()
+	own := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	job := func(args ...string) *exec.Cmd {
+		return own.Command(within(t, 1), append([]string{"run", "--kernels", "3", "--image"}, args...)...)
+	}
+	run(t, job(smallImage(t), "--save-image", "mine", "sh", "-c", "echo good >/conf"))
+	cut, unreadable := job("mine", "--save-image", "mine", "sh", "-c", "cat >/conf"), must(os.Open(t.TempDir()))(t)
+	defer unreadable.Close()
+	cut.Stdin = unreadable
+	begin(t, cut).ends(125, "do not trust", "mine was not saved")
+	expect(t, "the image", run(t, job("mine", "cat", "/conf")), "good\n")
 }

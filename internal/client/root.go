@@ -111,6 +111,10 @@ func (s *session) saveImage(ctx context.Context) error {
 		s.note("the image %s was not saved, since the job's status is %d", s.start.SaveImage, s.result.Status)
 		return nil
 	}
+	if s.start.Terminal == nil && s.input.failure() != nil { // close will make the status 125
+		s.note("the image %s was not saved, since the job's input was cut short", s.start.SaveImage)
+		return nil
+	}
 	var edits []store.Edit
 	if st := s.folders[message.RootLayer].staging; st != nil {
 		if err := st.closeFile(); err != nil {
