@@ -220,14 +220,28 @@ func (d *directories) set(c message.Change) error {
 	case d.in.exposes(fd, k.theirs, c.Mode):
 		d.in.notes = append(d.in.notes, fmt.Sprintf("%s keeps its mode, since it leads to a state folder or a store", path.Join(d.in.top, c.Path)))
 	default:
-		k.mode = uint32(c.Mode)
+		k.mode, err = uint32(c.Mode), narrow(fd, c.Mode)
 	}
 	var taken image.Xattrs
 	if known && d.in.base.Mode(node).Type() == image.Dir {
 		taken = d.in.base.Xattrs(node)
 	}
 	d.in.setXattrs(fd, c.Path, taken, c.Xattrs)
-	return nil
+	return err
+}
+
+// narrow takes from the group and from others whatever they will not have once an open directory has its last mode.
+// It returns when that is on the disk, since the job's files come next, and may rely on it.
+func narrow(dir int, last image.Mode) error {
+	seen, err := look(dir, ".", false)
+	mode := seen.Mode&^(0o077&^last) | last&unix.S_ISVTX
+	if err != nil || mode == seen.Mode {
+		return err
+	}
+	if unix.Fchmod(dir, hostPerm(mode)) != nil {
+		return nil // the user may not, and so the job could not have on the host: settle tells of it
+	}
+	return hostfile.SyncAll(1, func(int) (*os.File, error) { return os.Open(hostfile.At(dir, ".")) })
 }
 
 // forget is for a directory that is about to be removed.

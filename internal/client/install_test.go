@@ -347,3 +347,27 @@ func TestAnAttributeThatTheHostSetsMeanwhileIsKept(t *testing.T) {
 		}
 	}
 }
+
+// The client may be killed at any moment before it settles the modes.
+func TestADirectoryIsClosedBeforeItIsFilled(t *testing.T) {
+	for job, want := range map[image.Mode]string{0o700: "700", 0o500: "700", 0o770: "750", 0o1755: "1755"} {
+		dir, disk, base := takeIn(t, "mkdir d")
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		changes := []message.Change{{Path: "d", Mode: image.Dir | job}, {Path: "d/secret", Mode: image.Regular | 0o644}}
+		for _, c := range changes {
+			check(t, st.add(c))
+		}
+		check(t, st.sync())
+		in, err := newInstaller(st, base, newLimits(nil, nil))
+		check(t, err)
+		in.applyAll(false)
+		in.dirs.close()
+		st.discard()
+		shell(t, dir, "stat -c %a d; test -e d/secret; test $(stat -c %a d) = "+want)
+		if notes := installing(t, dir, disk, base, true, changes...); len(notes) > 0 {
+			t.Errorf("the next client says %q", notes)
+		}
+		shell(t, dir, fmt.Sprintf("test $(stat -c %%a d) = %o; chmod 700 d", job))
+	}
+}
