@@ -108,15 +108,6 @@ type folder struct {
 	outputs      []store.Output
 }
 
-// skipped lists what is left out of a job's folders.
-func (s *session) skipped(places []store.Place) []string {
-	skip := ownFolders(s.chip)
-	for _, p := range places {
-		skip = append(skip, stagingFolders(p.Dir)...)
-	}
-	return skip
-}
-
 // takeIn returns the trees of the job's folders.
 func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Folder, error) {
 	if len(places) == 0 {
@@ -126,7 +117,7 @@ func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Fol
 		removeEmpty(p.Dir)
 	}
 	date := func() (time.Time, error) { return s.chip.Date(ctx) }
-	folders, err := s.chip.ForFolders().TakeInForJob(places, date, s.skipped(places)...)
+	folders, err := s.chip.ForFolders().TakeInForJob(places, date, ownFolders(s.chip)...)
 	for i, f := range folders {
 		s.start.Newest = max(s.start.Newest, f.Newest)
 		s.noteSuspectTimes(f)

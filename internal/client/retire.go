@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
+	"rookery/internal/image/store"
 )
 
 // Of some files the host cannot tell whether a program is about to write them. Treating each as a conflict would leave
@@ -18,7 +19,7 @@ import (
 // to a folder of its own, where such a write still reaches it.
 
 // oldPrefix starts the name of that folder.
-const oldPrefix = ".rookery-old-"
+const oldPrefix = store.OldPrefix
 
 // oldFiles is what one installer has kept.
 type oldFiles struct {

@@ -51,7 +51,7 @@ type staging struct {
 }
 
 // stagingPrefix starts the name of a staging folder.
-const stagingPrefix = ".rookery-incoming-"
+const stagingPrefix = store.StagingPrefix
 
 // ownFoldersIn lists the names in an open folder that are directories and begin with a prefix.
 func ownFoldersIn(top *os.File, prefix string) (names []string) {

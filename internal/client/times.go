@@ -109,7 +109,6 @@ func (s *session) withHistory(done message.Done, install func()) {
 		install()
 		return
 	}
-	var places []store.Place
 	for volume, f := range s.folders {
 		if f.dir == "" || message.Volume(volume) == message.RootLayer {
 			continue
@@ -118,12 +117,11 @@ func (s *session) withHistory(done message.Done, install func()) {
 		if failure = cmp.Or(failure, err); err == nil {
 			place := store.Place{Dir: f.dir, Guest: f.guest}
 			job.Visits = append(job.Visits, store.Visit{Place: place, Taken: f.base, Shown: shown, Outputs: f.outputs})
-			places = append(places, place)
 		}
 	}
 	_ = s.chip.Store.Expect(job) // NoteJob does the same and more, and tells of what fails
 	install()
-	if err := cmp.Or(failure, s.chip.Store.NoteJob(job, s.skipped(places)...)); err != nil {
+	if err := cmp.Or(failure, s.chip.Store.NoteJob(job, ownFolders(s.chip)...)); err != nil {
 		s.note("the next job will know this one's files only by their times: %v", err)
 	}
 }

@@ -20,6 +20,12 @@ import (
 // copiers is how many files are read at once. More would only queue for the store's folders.
 const copiers = 8
 
+// These begin the names of what clients keep in a job's folder: what they are copying back, and folders of old files.
+const (
+	StagingPrefix = ".rookery-incoming-"
+	OldPrefix     = ".rookery-old-"
+)
+
 // found is one name in a folder.
 type found struct {
 	path  string // from the top of the folder
@@ -47,13 +53,13 @@ type scan struct {
 }
 
 // TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
-// dir, and leaves out devices, sockets and FIFOs, the store itself, and the folders in skip. It reads
+// dir, and leaves out devices, sockets and FIFOs, what clients keep there, the store itself, and the folders in skip. It reads
 // only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 	return s.resolveAndTakeIn(new(scan), dir, skip)
 }
 
-// TakeInImage is TakeIn for a root file system, whose files keep their owners.
+// TakeInImage is TakeIn for a root file system, whose files keep their owners, and in which no client keeps anything.
 func (s Store) TakeInImage(dir string) (image.Hash, error) {
 	return s.resolveAndTakeIn(&scan{owners: true}, dir, nil)
 }
@@ -131,6 +137,10 @@ func (sc *scan) visit(parent int, name, path string) error {
 	var st unix.Stat_t
 	if err := unix.Fstatat(parent, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return unlessGone(err, path)
+	}
+	// Clients come and go while a folder is listed, at any depth, so only the name can tell what is theirs.
+	if !sc.owners && (strings.HasPrefix(name, StagingPrefix) || strings.HasPrefix(name, OldPrefix) && st.Mode&unix.S_IFMT == unix.S_IFDIR) {
+		return nil
 	}
 	f := found{path: path, stamp: stampOf(&st)}
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
@@ -214,8 +224,10 @@ func (sc *scan) visitChildren(parent int, name, path string) error {
 	dir := os.NewFile(uintptr(fd), path)
 	defer dir.Close()
 	names, err := dir.Readdirnames(0)
-	if err != nil {
+	if err != nil && path == "." {
 		return err
+	} else if err != nil {
+		return unlessGone(err, path)
 	}
 	for _, name := range names {
 		if err := sc.visit(fd, name, path+"/"+name); err != nil {

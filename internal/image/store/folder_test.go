@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
 )
 
 // The swap comes after the scan, when the first files have been read.
@@ -43,5 +45,28 @@ func TestADirectoryThatIsSwappedWhileItIsTakenInIsNotRemembered(t *testing.T) {
 		if wrong := strings.Count(describe(s, must(s.TakeIn(root+"/p"))), "theirs"); wrong > 0 {
 			t.Errorf("after a swap with %s, %d files have the bytes of another", other, wrong)
 		}
+	}
+}
+
+func TestADirectoryMayBeRemovedAsItIsListed(t *testing.T) {
+	dir := t.TempDir()
+	open := must(os.Open(dir))
+	defer open.Close()
+	check(t, os.Remove(dir))
+	check(t, new(scan).visitChildren(int(open.Fd()), ".", "./d"))
+	if new(scan).visitChildren(int(open.Fd()), ".", ".") == nil {
+		t.Error("a folder that has gone passes for an empty one")
+	}
+}
+
+// A client may make these at any moment, and its own folder may be further down.
+func TestWhatClientsAreCopyingBackIsLeftOut(t *testing.T) {
+	dir, s := t.TempDir(), must(Open(t.TempDir()))
+	for _, name := range []string{".rookery-incoming-1", "d/.rookery-incoming-2", "d/.rookery-old-3"} {
+		check(t, os.MkdirAll(dir+"/"+name, 0o700))
+	}
+	check(t, os.WriteFile(dir+"/d/.rookery-incoming-1-old-1", nil, 0o600))
+	if tree := s.Disk().Tree(must(s.TakeIn(dir))); tree.Len() != 2 {
+		t.Errorf("%d names were taken in, and the last is %s", tree.Len(), tree.Path(image.Node(tree.Len()-1)))
 	}
 }
