@@ -397,10 +397,15 @@ func (s *session) noteTimeout() {
 // timeoutPrecision hides the moment that a job's first client spent of its timeout in reaching the chip.
 const timeoutPrecision = 100 * time.Millisecond
 
+// asksToEnd reports whether a signal is one by which a user wants a job over.
+func asksToEnd(sig syscall.Signal) bool {
+	return sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP
+}
+
 // pass sends a signal on as a terminal or kill would have.
 func (s *session) pass(ctx context.Context, sig syscall.Signal) {
 	var ending syscall.Signal
-	if sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP {
+	if asksToEnd(sig) {
 		ending = sig
 	}
 	s.signal(ctx, message.Signal{Number: int(sig), Group: sig != syscall.SIGTERM && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2}, ending)
@@ -475,16 +480,8 @@ func (s *session) flush(ctx context.Context) (whole bool, _ error) {
 	s.heardAt = time.Now()
 	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
 		out := s.outputs[stream]
-		select {
-		case <-out.finish():
-		case <-ctx.Done():
-			return false, context.Cause(ctx)
-		case sig := <-s.job.Signals:
-			s.result.Status = 128 + int(sig.(syscall.Signal))
-			return false, nil
-		case <-s.silence():
-			s.result.Status = cmp.Or(s.result.Status, 128+int(s.ending)) // output that is cut short is no success
-			return false, nil
+		if written, err := s.awaitWritten(ctx, out); !written {
+			return false, err
 		}
 		switch left := readerLeft(out.err); {
 		case left && s.stranger: // as after `attach | head`, which should not cost the job anything
@@ -495,6 +492,26 @@ func (s *session) flush(ctx context.Context) (whole bool, _ error) {
 		}
 	}
 	return true, nil
+}
+
+// awaitWritten sets the status if it gives up.
+func (s *session) awaitWritten(ctx context.Context, out *output) (bool, error) {
+	for {
+		select {
+		case <-out.finish():
+			return true, nil
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		case sig := <-s.job.Signals:
+			if sig := sig.(syscall.Signal); asksToEnd(sig) { // any other was for the job, which has ended before it
+				s.result.Status = 128 + int(sig)
+				return false, nil
+			}
+		case <-s.silence():
+			s.result.Status = cmp.Or(s.result.Status, 128+int(s.ending)) // output that is cut short is no success
+			return false, nil
+		}
+	}
 }
 
 func (s *session) note(format string, args ...any) {

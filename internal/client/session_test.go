@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -26,5 +27,24 @@ func TestASecondSignalEndsTheWaitForFiles(t *testing.T) {
 	}
 	if err := s.await(ctx, nil); err != errOver || s.result.Status != 128+int(syscall.SIGTERM) {
 		t.Errorf("it ends with %v and the status %d", err, s.result.Status)
+	}
+}
+
+// The job has ended, but for all that the user can see it is still writing.
+func TestAUsersSignalDoesNotCutTheOutput(t *testing.T) {
+	signals := make(chan os.Signal)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	s := &session{job: Job{Signals: signals}, exited: true}
+	out := s.startOutput(t.Context(), message.Stdout, writer)
+	s.outputs[message.Stdout], s.outputs[message.Stderr] = out, out
+	out.add(message.Data{Stream: message.Stdout, Bytes: []byte("x")})
+	go func() {
+		signals <- syscall.SIGUSR1
+		signals <- syscall.SIGUSR2
+		_, _ = reader.Read(make([]byte, 1))
+	}()
+	if whole, err := s.flush(t.Context()); !whole || err != nil || s.result.Status != 0 {
+		t.Errorf("whole: %v, with %v and the status %d", whole, err, s.result.Status)
 	}
 }
