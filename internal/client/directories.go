@@ -30,6 +30,7 @@ type directories struct {
 	chain []openDirectory
 	// setting is the last directory that was set.
 	setting message.Change
+	changed map[string]bool // the job's paths
 }
 
 type directory struct {
@@ -39,6 +40,8 @@ type directory struct {
 	mode   uint32 // to be set in the end, if not zero
 	mtime  *int64 // likewise, if not nil
 	theirs image.Mode
+	// redated is the time that it was found with, if it is sure that the host has given it that since it was taken in.
+	redated *int64
 }
 
 type openDirectory struct {
@@ -52,7 +55,11 @@ func openDirectories(in *installer) (*directories, error) {
 		return nil, err
 	}
 	seen, err := look(int(top.Fd()), ".", false)
-	return &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}}, err
+	d := &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}, changed: map[string]bool{}}
+	for _, c := range in.changes {
+		d.changed[c.Path] = true
+	}
+	return d, err
 }
 
 // mountOf is 0 if the mount cannot be told.
@@ -145,6 +152,9 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	if d.known[dir] == nil {
 		seen, _ := look(fd, ".", false)
 		d.known[dir], k.theirs = k, seen.Mode
+		if node, known := d.in.base.Find(dir); known && !k.made && !d.in.again && seen.Mtime != d.in.base.Mtime(node) {
+			k.redated = &seen.Mtime
+		}
 	}
 	return fd, nil
 }
@@ -293,11 +303,51 @@ func (d *directories) settle() (err error) {
 			continue
 		}
 		if k.dirty = k.mtime != nil || k.mode != 0; k.mtime != nil {
-			_ = setMtime(fd, ".", *k.mtime) // only its owner may, and a folder can be shared
+			_ = setMtime(fd, ".", d.lastTime(dir, fd)) // only its owner may, and a folder can be shared
 		}
 		if k.mode != 0 {
 			err = errors.Join(err, unix.Fchmod(fd, hostPerm(image.Mode(k.mode))))
 		}
 	}
 	return errors.Join(err, d.sync())
+}
+
+// lastTime is the job's time for an open directory, unless that would hide a change of the host's from make.
+func (d *directories) lastTime(dir string, fd int) int64 {
+	k := d.known[dir]
+	if k.redated != nil {
+		return max(*k.mtime, *k.redated)
+	}
+	// Its time may have been moved by a staging folder, by an earlier client or by this one. So only its names can tell.
+	if now, err := look(fd, ".", false); err == nil && !d.in.lastResort && d.hostChangedNames(dir, fd) {
+		return max(*k.mtime, now.Mtime)
+	}
+	return *k.mtime
+}
+
+// hostChangedNames reports whether an open directory has gained or lost a name that the job has left alone.
+func (d *directories) hostChangedNames(dir string, fd int) bool {
+	entries, err := os.ReadDir(hostfile.At(fd, "."))
+	if err != nil {
+		return false
+	}
+	missing := 0
+	if node, known := d.in.base.Find(dir); known {
+		first, count := d.in.base.Children(node)
+		for n := first; n < first+image.Node(count); n++ {
+			if !d.changed[path.Join(dir, d.in.base.Name(n))] {
+				missing++
+			}
+		}
+	}
+	for _, e := range entries {
+		switch full := path.Join(dir, e.Name()); {
+		case d.changed[full]:
+		case inTree(d.in.base, full):
+			missing--
+		case e.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 && !d.in.isClosed(fd, e.Name()): // it would have been taken in
+			return true
+		}
+	}
+	return missing > 0
 }

@@ -371,3 +371,32 @@ func TestADirectoryIsClosedBeforeItIsFilled(t *testing.T) {
 		shell(t, dir, fmt.Sprintf("test $(stat -c %%a d) = %o; chmod 700 d", job))
 	}
 }
+
+func TestTheTimeOfADirectoryThatTheHostHasChangedIsNotSetBack(t *testing.T) {
+	for _, c := range []struct {
+		name, meanwhile string
+		again           bool
+		later           string // the directories that are not to have the job's time
+	}{
+		{"the host does nothing", ":", false, ""},
+		{"the host adds a file", "echo >d/new", false, "d"},
+		{"the host replaces a file", "echo >d/new; mv d/new d/b", false, "d"},
+		{"the host adds to the top", "echo >new", false, "."},
+		{"a killed client has begun", "touch . d d/made", true, ""},
+		{"a killed client has begun, and the host removes a file", "touch d/made; rm d/b", true, "d"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, "mkdir d; touch d/b d/old; mkfifo d/fifo; touch -d @5 . d")
+			shell(t, dir, c.meanwhile)
+			installing(t, dir, disk, base, c.again, message.Change{Mode: image.Dir | 0o755, Mtime: jobTime},
+				message.Change{Path: "d", Mode: image.Dir | 0o755, Mtime: jobTime},
+				message.Change{Path: "d/made", Mode: image.Regular | 0o644}, message.Change{Path: "d/old"})
+			for _, name := range []string{".", "d"} {
+				info, err := os.Stat(dir + "/" + name)
+				if check(t, err); info.ModTime().UnixNano() > jobTime != (name == c.later) {
+					t.Errorf("%s has the time %v", name, info.ModTime())
+				}
+			}
+		})
+	}
+}
