@@ -59,3 +59,24 @@ func TestAJobWhoseInputWasCutSavesNoImage(t *testing.T) {
 	begin(t, cut).ends(125, "do not trust", "mine was not saved")
 	expect(t, "the image", run(t, job("mine", "cat", "/conf")), "good\n")
 }
+
+func TestAccountsAreFoundThroughLinks(t *testing.T) {
+	t.Parallel()
+	dir := smallImage(t)
+	onHost(t, dir, `chmod 755 .; mkdir -p usr/etc; echo b:x:1000:50::/home/b:/bin/sh >usr/users; echo staff:x:60: >usr/groups
+		ln -s usr/etc etc; ln -s /usr/users etc/passwd; ln -s ../../../usr/groups etc/group`)
+	job := rookery(t).With("ROOKERY_HOME", t.TempDir()).Command(within(t, 1), "run", "--kernels", "3", "--image", dir, "--user", "b:staff", "sh", "-c", "echo $HOME")
+	expect(t, "the home", run(t, job), "/home/b\n")
+}
+
+func TestASavedImageHasTheWayToAMount(t *testing.T) {
+	t.Parallel()
+	own := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	job := func(args ...string) string {
+		return run(t, own.Command(within(t, 1), append([]string{"run", "--kernels", "3", "--image"}, args...)...))
+	}
+	outer := t.TempDir()
+	onHost(t, outer, "mkdir -p a/b")
+	job(smallImage(t), "--mount", outer+":/opt/app/src", "--mount", t.TempDir()+":/opt/app/src/a/b", "--save-image", "mine", "sh", "-c", "test -d /opt/app")
+	expect(t, "the saved image", job("mine", "sh", "-c", "echo /opt/* /opt/*/*"), "/opt/app /opt/*/*\n")
+}

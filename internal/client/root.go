@@ -105,6 +105,30 @@ func holdsFiles(tree *image.Tree, dir image.Node) bool {
 	return false
 }
 
+// waysToMounts adds to the image the directories that makeRoot has made above mount points. The job has found
+// them there, so it may rely on them, and its mkdir -p has changed nothing.
+func (s *session) waysToMounts() (edits []store.Edit, _ error) {
+	if len(s.start.Mounts) == 0 {
+		return nil, nil
+	}
+	tree, err := s.disk.OpenTree(s.chip.Image)
+	if err != nil {
+		return nil, err
+	}
+	b, points := image.BuilderOf(tree, image.Root), []string{"var/tmp"}
+	for _, m := range s.start.Mounts { // each comes after those that it is in
+		point, err := b.Resolve(m.Guest)
+		if err != nil || isHidden(point) || slices.ContainsFunc(points, func(outer string) bool { return strings.HasPrefix(point, outer+"/") }) {
+			continue
+		}
+		points = append(points, point)
+		if above := path.Dir(point); !inTree(tree, above) {
+			edits = append(edits, store.Edit{Path: above, Entry: image.Entry{Mode: image.Dir | 0o755}})
+		}
+	}
+	return edits, nil
+}
+
 // saveImage keeps the chip's image, with what the job changed in its root, under the name that was asked for.
 func (s *session) saveImage(ctx context.Context) error {
 	if s.result.Status != 0 {
@@ -115,7 +139,13 @@ func (s *session) saveImage(ctx context.Context) error {
 		s.note("the image %s was not saved, since the job's input was cut short", s.start.SaveImage)
 		return nil
 	}
-	var edits []store.Edit
+	if err := s.chip.BringImage(ctx); err != nil {
+		return fmt.Errorf("fetching the chip's image: %w", err)
+	}
+	edits, err := s.waysToMounts()
+	if err != nil {
+		return err
+	}
 	if st := s.folders[message.RootLayer].staging; st != nil {
 		if err := st.closeFile(); err != nil {
 			return err
@@ -124,9 +154,6 @@ func (s *session) saveImage(ctx context.Context) error {
 			entry := image.Entry{Mode: c.Mode, Mtime: c.Mtime, Target: c.Target, UID: c.UID, GID: c.GID, Xattrs: c.Xattrs}
 			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i), Link: c.Link})
 		}
-	}
-	if err := s.chip.BringImage(ctx); err != nil {
-		return fmt.Errorf("fetching the chip's image: %w", err)
 	}
 	h, err := s.chip.Store.Derive(s.chip.Image, edits)
 	if err != nil {

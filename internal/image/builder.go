@@ -155,6 +155,21 @@ const mostLinks = 40
 // Resolve follows the links in a path as a program would whose root is the tree. Names that are not there
 // stay as they are. It fails if the links make a loop, or lead above the root.
 func (b *Builder) Resolve(path string) (string, error) {
+	real, above, err := Follow(path, func(name string) string {
+		if e, _ := b.Get(name); e.Mode.Type() == Symlink {
+			return e.Target
+		}
+		return ""
+	})
+	if above {
+		return "", fmt.Errorf("%q leaves the root", path)
+	}
+	return real, err
+}
+
+// Follow follows the links in a path of a root file system, and fails if they make a loop. target reads the link at a
+// real path, and gives "" for all else. As on Linux, ".." of the root is the root: above says that this was needed.
+func Follow(path string, target func(real string) string) (real string, above bool, _ error) {
 	var passed []string
 	for links, rest := 0, path; rest != ""; {
 		var name string
@@ -162,25 +177,22 @@ func (b *Builder) Resolve(path string) (string, error) {
 		case "", ".":
 			continue
 		case "..":
-			if len(passed) == 0 {
-				return "", fmt.Errorf("%q leaves the root", path)
-			}
-			passed = passed[:len(passed)-1]
+			above, passed = above || len(passed) == 0, passed[:max(0, len(passed)-1)]
 			continue
 		}
-		e, _ := b.Get(strings.Join(append(passed, name), "/"))
-		if e.Mode.Type() != Symlink {
+		to := target(strings.Join(append(passed, name), "/"))
+		if to == "" {
 			passed = append(passed, name)
 			continue
 		}
 		if links++; links > mostLinks {
-			return "", fmt.Errorf("%q leads through a loop of symbolic links", path)
+			return "", above, fmt.Errorf("%q leads through a loop of symbolic links", path)
 		}
-		if rest = e.Target + "/" + rest; rest[0] == '/' {
+		if rest = to + "/" + rest; rest[0] == '/' {
 			passed = nil
 		}
 	}
-	return strings.Join(passed, "/"), nil
+	return strings.Join(passed, "/"), above, nil
 }
 
 // MakeDirectories is mkdir -p. It does nothing if a file is in the way.

@@ -206,6 +206,18 @@ func (t *Tree) Find(path string) (n Node, ok bool) {
 	return n, true
 }
 
+// Reach is Find for a program whose root is the tree: it follows links.
+func (t *Tree) Reach(path string) (Node, bool) {
+	real, _, err := Follow(path, func(name string) string {
+		if n, ok := t.Find(name); ok && t.Mode(n).Type() == Symlink {
+			return t.Target(n)
+		}
+		return ""
+	})
+	n, ok := t.Find(real)
+	return n, ok && err == nil
+}
+
 // Path is the way from Root to n, with no slash at either end.
 func (t *Tree) Path(n Node) string {
 	names := []string{t.Name(n)}

@@ -46,13 +46,27 @@ func importFolder(ctx context.Context, s store.Store, dir string) (h image.Hash,
 		return h, err
 	}
 	defer root.Close()
-	switch c, err := find(func(path string) (io.ReadCloser, error) { return root.Open(path) }); {
+	switch c, err := find(folderOpener(root)); {
 	case err != nil:
 		return h, err
 	case c != nil:
 		return c.keep(ctx, s)
 	}
 	return s.TakeInImage(dir)
+}
+
+// folderOpener follows links as a program would whose root is the folder. os.Root refuses those that are absolute.
+func folderOpener(root *os.Root) opener {
+	return func(path string) (io.ReadCloser, error) {
+		real, _, err := image.Follow(path, func(name string) string {
+			target, _ := root.Readlink(name)
+			return target
+		})
+		if err != nil {
+			return nil, err
+		}
+		return root.Open(real)
+	}
 }
 
 func importArchive(ctx context.Context, d *store.Draft, r io.Reader) error {

@@ -185,6 +185,13 @@ func TestBadImagesLeaveNothing(t *testing.T) {
 	refuses(t, pack(t, root), "another architecture")
 }
 
+func TestAShellIsFoundThroughAnAbsoluteLink(t *testing.T) {
+	root := t.TempDir()
+	must(exec.Command("install", "-D", "/bin/sh", root+"/bin/busybox").Output())
+	must(0, os.Symlink("/bin/busybox", root+"/bin/sh"))
+	refuses(t, root, "another architecture")
+}
+
 func TestAWhiteoutGoesThroughLinks(t *testing.T) {
 	s := must(store.Open(t.TempDir()))
 	img := build("riscv64", compression.GZip, "u/old=1 u/kept=1 v/old=1 lib->u all->v real->u",

@@ -91,8 +91,7 @@ func accountOf(n *node.Node, user string) (account, error) {
 	tree := n.Disk.Tree(n.Config.Image)
 	var texts [2]string
 	for i, name := range []string{"passwd", "group"} {
-		etc, found := tree.Lookup(image.Root, "etc")
-		if file, listed := tree.Lookup(etc, name); found && listed && tree.Content(file) != (image.Hash{}) {
+		if file, found := tree.Reach("etc/" + name); found && tree.Content(file) != (image.Hash{}) {
 			if !n.CanRead(tree.Content(file)) {
 				return account{}, fmt.Errorf("--user %s: the store has lost the image's /etc/%s: import the same image again", user, name)
 			}
