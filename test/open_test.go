@@ -25,7 +25,6 @@ var openBugs = []struct {
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "p2", symptom: "MiB of a --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
-	{id: "d6", symptom: "kernels still do not run", racy: true},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},

@@ -119,10 +119,17 @@ func (s *steward) endOfPlan(ctx context.Context, r *members.Roster, overdue bool
 	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
 		return replica.Change{Kind: replica.Cancel}
 	}
-	if s.census(ctx, layout, next).Permits(layout, finish) {
-		return finish
+	if census := s.census(ctx, layout, next); census.Permits(layout, finish) {
+		return census.Finish(layout, func(host int) replica.MemoName { return s.pulseOf(host).Memo })
 	}
 	return replica.Change{}
+}
+
+func (s *steward) pulseOf(host int) pulse {
+	if host == s.chip.Here {
+		return s.pulse(s.chip.roster().Len())
+	}
+	return s.peer(host).pulse
 }
 
 // census asks the instances of those of some hosts that are heard.

@@ -12,16 +12,18 @@ import (
 	"time"
 
 	"rookery/internal/instance"
+	"rookery/internal/replica"
 )
 
 // The hidden commands, and their flags. They skip the command line's parser, since a chip starts
 // a thousand of them.
 const (
-	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N]
-	supervisorCommand = "_supervisor" // STATE [--first] [--tied|--temporary]
+	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
+	supervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
 	firstFlag         = "--first"
 	arrivedFlag       = "--arrived"
 	relapsesFlag      = "--relapses"
+	memoFlag          = "--memo"
 	tiedFlag          = "--tied"
 	temporaryFlag     = "--temporary"
 )
@@ -78,13 +80,13 @@ func serve(state string, args []string) error {
 	for _, cores := range c.Cores {
 		cfg.CoreMemory = max(cfg.CoreMemory, int64(cores.Memory))
 	}
-	for flag, value := range map[string]*int{arrivedFlag: &cfg.Arrived, relapsesFlag: &cfg.Relapses} {
-		if i := slices.Index(args[:len(args)-1], flag); i >= 0 {
-			if *value, err = strconv.Atoi(args[i+1]); err != nil {
-				return err
-			}
+	var memo int
+	for flag, value := range map[string]*int{arrivedFlag: &cfg.Arrived, relapsesFlag: &cfg.Relapses, memoFlag: &memo} {
+		if *value, err = flagValue(flag, args); err != nil {
+			return err
 		}
 	}
+	cfg.Memo = mapMemo(replica.MemoName(memo), cfg.Chip.Layout(), id)
 	if err := remove(c.process(id).sealMark()); err != nil {
 		return err
 	}
@@ -100,6 +102,14 @@ func serve(state string, args []string) error {
 	}
 	_ = touch(c.process(id).sealMark()) // without it, `down` only does the same again
 	return nil
+}
+
+// flagValue returns 0 if the flag is not there.
+func flagValue(flag string, args []string) (int, error) {
+	if i := slices.Index(args, flag); i >= 0 && i+1 < len(args) {
+		return strconv.Atoi(args[i+1])
+	}
+	return 0, nil
 }
 
 // keepSupervised is an instance's watch over what it depends on. It ends the process once the state folder has been removed,

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"fmt"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -14,7 +15,8 @@ type owner struct {
 	tie            string // tiedFlag or temporaryFlag
 	reader, writer *os.File
 	used, closing  atomic.Bool
-	down           atomic.Bool // stands in for the file of that name, where that cannot be made
+	down           atomic.Bool   // stands in for the file of that name, where that cannot be made
+	memo           atomic.Uint32 // the name that its supervisor has been given
 	gone           chan struct{}
 }
 
@@ -35,8 +37,10 @@ func newOwner(state, tie string, flags ...string) (o *owner, err error) {
 }
 
 func (o *owner) startSupervisor(flags ...string) (int, error) {
+	name := newMemoName(flags)
+	o.memo.Store(uint32(name))
 	return launch{
-		args:  append([]string{supervisorCommand, o.state, o.tie}, flags...),
+		args:  append([]string{supervisorCommand, o.state, o.tie, memoFlag, fmt.Sprint(name)}, flags...),
 		stdin: o.reader, output: os.DevNull,
 		sys: syscall.SysProcAttr{Setsid: true},
 	}.start()

@@ -104,6 +104,7 @@ func (p process) lastWords() string {
 type launch struct {
 	args   []string
 	stdin  *os.File // nil for none
+	memos  *os.File // or nil. It becomes memosFD
 	output string   // a file to append to
 	env    []string // besides this process's own, which win
 	sys    syscall.SysProcAttr
@@ -123,9 +124,12 @@ func (l launch) start() (int, error) {
 		}
 		defer l.stdin.Close()
 	}
+	files := []uintptr{l.stdin.Fd(), output.Fd(), output.Fd()}
+	if l.memos != nil {
+		files = append(files, l.memos.Fd())
+	}
 	pid, err := syscall.ForkExec(self, append([]string{"rookery"}, l.args...), &syscall.ProcAttr{
-		Dir: "/", Env: append(os.Environ(), l.env...), Sys: &l.sys,
-		Files: []uintptr{l.stdin.Fd(), output.Fd(), output.Fd()},
+		Dir: "/", Env: append(os.Environ(), l.env...), Sys: &l.sys, Files: files,
 	})
 	if err != nil {
 		return 0, fmt.Errorf("starting a process: %w", err)

@@ -17,6 +17,7 @@ import (
 	"rookery/internal/hostfile"
 	"rookery/internal/instance"
 	"rookery/internal/members"
+	"rookery/internal/replica"
 )
 
 const (
@@ -47,6 +48,8 @@ type pulse struct {
 	Stocked bool
 	// Memory is what it has for the chip.
 	Memory Bytes
+	// Memo is the name of its supervisor's memos.
+	Memo replica.MemoName
 }
 
 // A hearing counts the pulses that have come from one process.
@@ -92,7 +95,7 @@ func (s *steward) update(change func()) {
 // pulse is for one who knows so many decrees.
 func (s *steward) pulse(known int) pulse {
 	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
-	p.Process, p.Known, p.Hears = s.process, r.Len(), map[int]hearing{}
+	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
 	s.update(func() {
 		for host, other := range s.peers {
 			p.Hears[host] = other.heard

@@ -38,8 +38,8 @@ const (
 	relapseWithin = 90 * time.Second
 )
 
-// supervisor restarts instances that die. Its only other duty is to have them take turns at the
-// host's cores. It keeps no state that matters, so another can take its place at any time.
+// supervisor restarts instances that die. Its only other duties are to have them take turns at the
+// host's cores, and to keep their memos. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
 	chip     *Chip
 	tied     bool // to an owner
@@ -47,6 +47,7 @@ type supervisor struct {
 	local    []int
 	wards    []ward      // by instance
 	children map[int]int // instances by pid
+	memos    memos
 	// isDisowned reports that the state folder has been removed, even if there is another in its place.
 	isDisowned func() bool
 }
@@ -85,7 +86,11 @@ func supervise(state string, flags []string) error {
 	}
 	events := make(chan os.Signal, 1)
 	signal.Notify(events, syscall.SIGCHLD, lookAgain)
-	var err error
+	memo, err := flagValue(memoFlag, flags)
+	if err != nil {
+		return err
+	}
+	s.memos = newMemos(replica.MemoName(memo))
 	if s.chip, err = Open(state); err != nil {
 		return err
 	}
@@ -226,6 +231,9 @@ func (s *supervisor) start(id int) {
 	if w.relapses > 0 {
 		l.args = append(l.args, relapsesFlag, strconv.Itoa(w.relapses))
 	}
+	if l.memos = s.memos.file; l.memos != nil {
+		l.args = append(l.args, memoFlag, fmt.Sprint(s.memos.name))
+	}
 	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL
 	}
@@ -245,6 +253,7 @@ func (s *supervisor) follow() {
 	if layout.Version() == s.version {
 		return
 	}
+	s.memos.grow(layout)
 	s.wards, s.local = append(s.wards, make([]ward, layout.Instances()-len(s.wards))...), nil
 	for id := range s.wards {
 		w, here := &s.wards[id], layout.Exists(id) && chip.IsLocal(id)

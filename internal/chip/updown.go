@@ -328,7 +328,7 @@ func (c *Chip) wakeSupervisor(ctx context.Context) error {
 func (c *Chip) startSupervisor(ctx context.Context, flags ...string) error {
 	p := c.supervisor()
 	pid, err := launch{
-		args: append([]string{supervisorCommand, c.State}, flags...), output: p.log(),
+		args: append([]string{supervisorCommand, c.State, memoFlag, fmt.Sprint(newMemoName(flags))}, flags...), output: p.log(),
 		sys: syscall.SysProcAttr{Setsid: true},
 	}.start()
 	if err != nil {

@@ -97,6 +97,8 @@ type Config struct {
 	First bool `json:"first"`
 	// Arrived is replica.Config's. Like First, it is given to one process only.
 	Arrived int `json:"arrived,omitempty"`
+	// Memo is replica.Config's.
+	Memo replica.Memo `json:"-"`
 	// Relapses counts the processes just before this one that each ended soon, to be started again.
 	Relapses int `json:"relapses,omitempty"`
 	// Memory is the bytes that this host has for the whole chip, or 0 if they are not known.

@@ -58,7 +58,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	farApart := len(cfg.Chip.Hosts) > 1
 	room := newClaims(cfg, disk)
 	config := replica.Config{
-		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Memo: cfg.Memo, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,

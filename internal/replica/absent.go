@@ -5,11 +5,12 @@ import (
 	"slices"
 )
 
-// A recovery of more than three seats need not wait for all. One that has long been silent is left out, and counts as a bad disk. It may be
+// A recovery need not wait for all. One that has long been silent is left out, and counts as a bad disk. It may be
 // alive, and leading. But those that are left out are no quorum, so they commit nothing once the rest are fenced, and they
 // leave their group at the first word from the new one (onRaft). spec/recovery checks this with -absent.
 //
 // Invariant: a round leaves seats out only if the bad disks would still be no majority with one more, which is old and passes for good.
+// Or else if the rest are a majority, and sure that none of theirs is old (memo.go).
 
 const (
 	// absentAfter is how long a seat must have been asked in vain, unless the Config says otherwise.
@@ -31,7 +32,7 @@ type absences struct {
 }
 
 // mostAbsent is how many seats a round can do without at best. So one of the first so many and one is there to coordinate it.
-func (g *group) mostAbsent() int { return max(0, len(g.seats)/2-1) }
+func (g *group) mostAbsent() int { return (len(g.seats) - 1) / 2 }
 
 func (a *absences) ask(seat int, now int64) {
 	if a.asked[seat] == 0 {
@@ -64,6 +65,9 @@ func (g *group) mayGoOn() bool {
 		return true
 	}
 	l, reports := g.n.cfg.Layout, g.round.reports
+	if areSure(reports) {
+		return reports[0].doubt == "" || !postsAreLost(reports)
+	}
 	forks := forksAmong(reports)
 	for old := range reports {
 		bad := 0

@@ -81,10 +81,12 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 		} else if g.store.doubt != "" {
 			g.logf("the log here is %s, and will be replaced", g.store.doubt)
 		}
+		g.openMark(covered)
 		g.leave()
 		return g
 	}
 	g.store, g.id = newStore(&n.cfg, prefix), firstID(seat)
+	g.openMark(true)
 	ids := make([]uint64, len(seats))
 	for i := range ids {
 		ids[i] = firstID(i)
@@ -93,6 +95,7 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 		g.found(firstEpoch, ids)
 	} else {
 		g.follow(foundingTerm(firstEpoch), ids[0], members{voters: ids})
+		g.takeNames()
 		g.watch = watch{due: never, unborn: true}
 	}
 	return g
@@ -193,13 +196,9 @@ func (g *group) leave() {
 	g.store.flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy, g.ahead = nil, 0, 0, 0, 0
-	g.id = g.n.newID(g.seat)
+	g.id = g.newID(g.seat, g.n.cfg.Memo.Name)
 	g.store.merge()
 	g.join = join{due: g.n.now}
-}
-
-func (n *Node) newID(seat int) uint64 {
-	return n.cfg.Rand.Uint64()>>1&^(1<<seatBits-1) | 1<<62 | uint64(seat)
 }
 
 func (g *group) resign() {
@@ -418,6 +417,9 @@ func (g *group) handleReady(rd *raft.Ready) {
 	if len(rd.Entries) > 0 {
 		g.storeEntries(rd.Entries)
 		g.checkCaughtUp()
+		if rd.Entries[0].GetIndex() <= g.members.index {
+			g.takeNames()
+		}
 	}
 	for _, m := range rd.Messages {
 		if m.GetType() != pb.MsgApp {
@@ -433,6 +435,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 
 func (g *group) storeEntries(entries []*pb.Entry) {
 	cfg := &g.n.cfg
+	g.noteSwaps(entries)
 	if g.lead == nil {
 		g.trustLeader(0)
 		g.store.append(entries)
@@ -461,6 +464,7 @@ func (g *group) changeMembers(e *pb.Entry) {
 	}
 	cs := g.raft.ApplyConfChange(&change)
 	g.members = members{e.GetIndex(), cs.Voters, cs.VotersOutgoing, cs.Learners}
+	g.takeNames()
 	if g.lead != nil {
 		g.lead.tracker.membersChanged()
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Unborn bool
 	// Arrived, unless zero, is a version of the Layout since which no other process has been this instance on this host.
 	Arrived int
+	// Memo, if set, lets a majority recover without the other seats: see memo.go.
+	Memo Memo
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
 	// that was left unsynced in another boot counts as old.
 	Boot string

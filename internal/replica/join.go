@@ -30,8 +30,9 @@ type report struct {
 	last     position // final from passRead on
 	doubt    string
 	reach    position // with doubtZeroed
-	queued   bool
+	queued   bool     // and the queue is lost
 	lineage  lineage
+	names    [maxSeats]MemoName
 }
 
 func (r *report) code(c *coder) {
@@ -50,6 +51,9 @@ func (r *report) code(c *coder) {
 	r.reach.code(c)
 	c.bool(&r.queued)
 	r.lineage.code(c)
+	for seat := range r.names {
+		number(c, &r.names[seat])
+	}
 }
 
 // welcome lets the process with id to into the group. The change that named it is committed.

@@ -34,7 +34,8 @@ type journal struct {
 	data       []byte // of the pending writes
 	syncWanted bool
 	commits    uint64
-	renamed    bool // files of the real disk may have come or gone since its last Sync
+	unmarked   []*store // whose marks wait for the commit
+	renamed    bool     // files of the real disk may have come or gone since its last Sync
 	buf        []byte
 }
 
@@ -215,6 +216,10 @@ func (j *journal) commit() error {
 	}
 	j.syncWanted = false
 	j.commits++
+	for _, s := range j.unmarked {
+		s.publishMark()
+	}
+	j.unmarked = slices.Delete(j.unmarked, 0, len(j.unmarked))
 	return nil
 }
 

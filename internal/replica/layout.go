@@ -100,7 +100,7 @@ func (l Layout) Seats(kernel int) []int {
 	return seats
 }
 
-// A Raft id is random but for its low bits, which are its seat. A Raft term has the epoch in its
+// A Raft id is random but for its low bits, which are its seat, and its holder (memo.go). A Raft term has the epoch in its
 // high bits, so that Raft's own order on (term, index) is the order on (epoch, term, index).
 const (
 	seatBits   = 3

@@ -49,16 +49,26 @@ func (m *mover) moveOwn(kernel, host int) {
 	m.count(kernel, -1)
 	m.placement.hostOf[kernel] = host
 	m.count(kernel, 1)
-	m.placement.tenures[kernel][0] = m.begins
+	m.begin(kernel, 0)
 	for other := 0; m.Keepers() == 0 && other < m.Kernels; other++ {
-		m.placement.tenures[other][slices.Index(m.Seats(other), kernel)] = m.begins
+		m.begin(other, slices.Index(m.Seats(other), kernel))
 	}
 }
+
+// begin gives a seat a new tenure, unless it has just got one.
+func (m *mover) begin(kernel, seat int) {
+	if t := &m.placement.tenures[kernel][seat]; !m.hasBegun(*t) {
+		*t = tenure{since: m.begins.since, covered: m.begins.covered, moves: t.moves + 1}
+	}
+}
+
+func (m *mover) hasBegun(t tenure) bool { return t.since == m.begins.since }
 
 func (m *mover) moveBackup(kernel, seat, host int) {
 	keeper := slices.MinFunc(m.keepersOn(host), func(a, b int) int { return m.logs[a] - m.logs[b] })
 	m.count(kernel, -1)
-	m.placement.seats[kernel][seat], m.placement.tenures[kernel][seat] = keeper, m.begins
+	m.placement.seats[kernel][seat] = keeper
+	m.begin(kernel, seat)
 	m.count(kernel, 1)
 }
 
@@ -96,7 +106,7 @@ func (m *mover) add(host int) {
 func (m *mover) level() (moved bool) {
 	// The kernels are gone through in steps of a prime, so that a host gets its share of every type of core.
 	const stride = 7919
-	members, untouched := m.Members(), func(kernel int) bool { return !slices.Contains(m.placement.tenures[kernel], m.begins) }
+	members, untouched := m.Members(), func(kernel int) bool { return !slices.ContainsFunc(m.placement.tenures[kernel], m.hasBegun) }
 	byKernels := func(a, b int) int { return m.kernels[a] - m.kernels[b] }
 	for i, last := 0, 0; i < last+m.Kernels; i++ {
 		kernel := i * stride % m.Kernels

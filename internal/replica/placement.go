@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
 
 // The hosts of a chip change one at a time, and each Change makes the next version of the Layout. Every process that
 // applies the same changes gets the same Layout.
@@ -15,6 +19,22 @@ const LeastHosts = usualSeats
 type Change struct {
 	Kind ChangeKind `json:"kind"`
 	Host int        `json:"host"`
+	// Memos is for Finish: see Census.Finish.
+	Memos Memos `json:"memos,omitempty"`
+}
+
+// Memos lists a MemoName for each host, in decimal and with spaces between. It is text so that Changes can be compared.
+type Memos string
+
+// byHost has no name for a host that is not listed.
+func (m Memos) byHost() map[int]MemoName {
+	names := map[int]MemoName{}
+	for host, text := range strings.Fields(string(m)) {
+		if name, err := strconv.ParseUint(text, 10, nameBits); err == nil {
+			names[host] = MemoName(name)
+		}
+	}
+	return names
 }
 
 // ChangeKind says what a Change does. reseat.go says why a planned one takes two steps.
@@ -47,6 +67,10 @@ type tenure struct {
 	since int // a version
 	// covered says that the other seats held all that was committed when it began.
 	covered bool
+	// moves counts the seat's earlier tenures.
+	moves int
+	// names has the memos under which Finish took each of the group's seats to be held.
+	names [maxSeats]MemoName
 }
 
 // Version counts the changes that have been made.
@@ -128,15 +152,32 @@ func (l Layout) Apply(c Change) Layout {
 		next.plan().level()
 	case Finish:
 		next.placement = l.placement.planned
+		next = next.withNames(c.Memos.byHost())
 	}
 	return next
+}
+
+// withNames returns a copy in which the tenures that begin with this version have their names.
+func (l Layout) withNames(byHost map[int]MemoName) Layout {
+	named := l.successor()
+	named.placement.version = l.Version()
+	for kernel, tenures := range named.placement.tenures {
+		for seat := range tenures {
+			for other, id := range l.Seats(kernel) {
+				if tenures[seat].since == l.Version() {
+					tenures[seat].names[other] = byHost[l.HostOf(id)]
+				}
+			}
+		}
+	}
+	return named
 }
 
 // plan begins what Finish is to make of a new Layout.
 func (l Layout) plan() *mover {
 	planned := l.successor()
 	l.placement.planned = planned.placement
-	return newMover(planned, tenure{planned.Version(), true})
+	return newMover(planned, tenure{since: planned.Version(), covered: true})
 }
 
 // successor is a copy with the next version, and nothing planned.

@@ -13,7 +13,7 @@ func TestChangesMoveAMinorityAndKeepTheLoadEven(t *testing.T) {
 		for hosts := LeastHosts; hosts <= min(kernels, 16); hosts++ {
 			l := Layout{Kernels: kernels, Hosts: hosts}
 			for range 60 {
-				change := Change{[]ChangeKind{Lose, PlanAdd, PlanRemove}[random.IntN(3)], random.IntN(hosts + 3)}
+				change := Change{Kind: []ChangeKind{Lose, PlanAdd, PlanRemove}[random.IntN(3)], Host: random.IntN(hosts + 3)}
 				if level := (Change{Kind: PlanLevel}); l.Allows(level) {
 					change = level
 				} else if !l.Allows(change) {

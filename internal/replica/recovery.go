@@ -51,7 +51,7 @@ type order struct {
 	epoch   uint64
 	refusal string
 	winner  uint64   // passLead
-	ids     []uint64 // passLead
+	ids     []uint64 // passLead; and for passFence, those that answered the survey
 	lineage lineage  // passLead
 }
 
@@ -65,12 +65,22 @@ func (o *order) code(c *coder) {
 	o.lineage.code(c)
 }
 
+// expects reports whether a process has the holder whom the seats have noted as they were fenced.
+func (o *order) expects(id uint64) bool {
+	return slices.ContainsFunc(o.ids, func(surveyed uint64) bool {
+		return seatOf(surveyed) == seatOf(id) && holderOf(surveyed) == holderOf(id)
+	})
+}
+
 func (g *group) onOrder(coordinator int, o *order) {
 	switch {
 	case g.store.unread != nil && g.n.now < g.n.rereading.since+rereadPatience:
 		return
 	case o.pass == passFence && o.epoch > g.store.fence:
 		g.leave()
+		for _, id := range o.ids {
+			g.noteHolder(id)
+		}
 		g.store.fence, g.store.lineage = o.epoch, merged(g.store.lineage, lineage{{epoch: o.epoch, round: o.round}})
 		g.store.writeStanding()
 		g.round.fencedBy, g.round.refusal = o.round, ""
@@ -92,7 +102,7 @@ func (g *group) onOrder(coordinator int, o *order) {
 	r := g.report()
 	r.round, r.pass = o.round, o.pass
 	r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
-	r.queued, r.lineage = g.store.queued, g.store.lineage
+	r.queued, r.lineage, r.names = g.store.queued && g.queue.reader == nil, g.store.lineage, g.names()
 	g.send(coordinator, frameReport, r)
 }
 
@@ -126,7 +136,7 @@ func (g *group) coordinate(seat int, r *report) {
 		if seat == seatOf(rd.order.winner) {
 			rd.order, rd.abandoned = order{}, 0
 		}
-	case r.pass != passSurvey && r.fencedBy != r.round:
+	case r.pass != passSurvey && (r.fencedBy != r.round || !rd.order.expects(r.id)):
 		rd.order = order{}
 	default:
 		if rd.reports[seat] = r; !slices.Contains(rd.reports, nil) {
@@ -138,7 +148,7 @@ func (g *group) coordinate(seat int, r *report) {
 func (g *group) startPass(o order) {
 	g.round.order, g.round.reports = o, make([]*report, len(g.seats))
 	for _, seat := range g.round.leftOut {
-		g.round.reports[seat] = &report{id: g.n.newID(seat), doubt: doubtAbsent} // no process has that id, so none votes by it
+		g.round.reports[seat] = &report{id: g.newID(seat, 0), doubt: doubtAbsent} // no process has that id, so none votes by it
 	}
 	g.sendOrder()
 }
@@ -167,6 +177,9 @@ func (g *group) endPass() {
 		}
 		for _, r := range rd.reports {
 			o.epoch = max(o.epoch, r.fence+1, firstEpoch+1)
+			if r.doubt != doubtAbsent {
+				o.ids = append(o.ids, r.id)
+			}
 		}
 	case passRead:
 		if o.refusal != "" {
@@ -186,6 +199,7 @@ func (g *group) endPass() {
 			g.startPass(o)
 			return
 		}
+		o.ids = nil
 		for _, r := range rd.reports {
 			o.ids = append(o.ids, r.id)
 		}
@@ -232,11 +246,16 @@ func (r *report) mayLack(best position) bool {
 	return r.doubt != ""
 }
 
+// postsAreLost reports whether what was posted may be on the first seat's disk alone.
+func postsAreLost(reports []*report) bool {
+	return len(reports) > 1 && !slices.ContainsFunc(reports[1:], func(r *report) bool { return !r.queued })
+}
+
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
 // majority of the disks, so it is still on a good one unless a majority is bad. Or it was posted: then it is on
 // the first seat's disk, and with every other seat that has not died with a queue open.
 func (g *group) refusal(best position) string {
-	if reports := g.round.reports; len(reports) > 1 && reports[0].mayLack(best) && !slices.ContainsFunc(reports[1:], func(r *report) bool { return !r.queued }) {
+	if reports := g.round.reports; reports[0].mayLack(best) && postsAreLost(reports) {
 		return fmt.Sprintf("kernel %d cannot be recovered, because instance %d's disk is %s, and its keepers %v ended before they had written "+
 			"all that it sent them; put the good disk back and restart its instance, or start a new chip", g.kernel, g.seats[0], reports[0].doubt, g.seats[1:])
 	}

@@ -147,6 +147,8 @@ type Seating struct {
 	// and whose vacant seats may move.
 	Sound   []int `json:"sound,omitempty"`
 	Covered []int `json:"covered,omitempty"`
+	// Stayers has, by host, the name under which the other seats of those are held, or none if they differ.
+	Stayers map[int]MemoName `json:"stayers,omitempty"`
 }
 
 func (n *Node) seating() Seating {
@@ -157,13 +159,48 @@ func (n *Node) seating() Seating {
 		}
 		if g.lead != nil && g.lead.tracker.covers() {
 			s.Covered = append(s.Covered, g.kernel)
+			for _, id := range g.members.voters {
+				if l := n.cfg.Layout; !l.vacant(g.kernel, seatOf(id)) {
+					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), holderOf(id).name())
+				}
+			}
 		}
 	}
 	return s
 }
 
+func (s *Seating) noteStayer(host int, name MemoName) {
+	if s.Stayers == nil {
+		s.Stayers = map[int]MemoName{}
+	}
+	if other, noted := s.Stayers[host]; noted && other != name {
+		name = 0
+	}
+	s.Stayers[host] = name
+}
+
 // A Census has the Status of each instance that answered.
 type Census map[int]Status
+
+// Finish returns the change that ends a plan. It names the memo under which each host's seats have covered those that move, so that
+// no other that claims to be that host can recover with these. For a host that has had no such seat it takes what it is told.
+func (c Census) Finish(l Layout, told func(host int) MemoName) Change {
+	var all Seating
+	for _, s := range c {
+		for host, name := range s.Seating.Stayers {
+			all.noteStayer(host, name)
+		}
+	}
+	var names []string
+	for host := range l.Apply(Change{Kind: Finish}).everHosts() {
+		name, stays := all.Stayers[host]
+		if !stays {
+			name = told(host)
+		}
+		names = append(names, fmt.Sprint(name))
+	}
+	return Change{Kind: Finish, Memos: Memos(strings.Join(names, " "))}
+}
 
 // Permits reports whether a change is allowed, and safe.
 func (c Census) Permits(l Layout, change Change) bool {

@@ -355,6 +355,7 @@ func (g *group) stepFetch() {
 		g.startRaft()
 		g.leaderID = 0
 		g.checkCaughtUp()
+		g.takeNames()
 	}
 	g.confirm(o)
 }
@@ -381,5 +382,6 @@ func (g *group) discard(why error) {
 		s.doubt = doubtForked
 	}
 	s.replace(emptyLog(checkpoint{}))
+	g.openMark(false)
 	g.n.again = true
 }

@@ -36,10 +36,13 @@ type store struct {
 	// growing is a chain that no log names yet, but that is being written.
 	growing    uint64
 	generation uint64
-	buf        []byte    // scratch
-	record     logRecord // scratch
-	labelBuf   []byte    // scratch
-	label      label     // scratch
+	// mark is copied to slot, which is the seat's part of the Memo, or nil.
+	mark     mark
+	slot     []byte
+	buf      []byte    // scratch
+	record   logRecord // scratch
+	labelBuf []byte    // scratch
+	label    label     // scratch
 }
 
 // standing is what a seat must remember besides its entries.
@@ -125,6 +128,7 @@ func (s *store) write(l *log, r *logRecord) {
 		must(l.file.Sync())
 		l.blanks.synced = l.blanks.written
 	}
+	s.markWrite(r)
 }
 
 // reuse returns a scratch buffer for next time, unless one large item has bloated it.

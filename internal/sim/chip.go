@@ -89,6 +89,7 @@ type Chip struct {
 	now    int64
 	events eventQueue
 	serial uint64
+	memos  uint64 // that have been named
 	err    error
 
 	layout    replica.Layout

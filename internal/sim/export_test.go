@@ -105,3 +105,30 @@ func (c *Chip) LosePowerLeavingZeros(id int) {
 	}
 	c.LosePower(id)
 }
+
+// SetAside ends a host's processes, and has an empty machine take its name. What it returns puts the first machine back, memos and all.
+func (c *Chip) SetAside(h int) (putBack func()) {
+	host, kept := *c.hosts[h], map[int]instance{}
+	c.eachOn(h, func(in *instance) { kept[in.id] = *in })
+	c.LoseHost(h, true)
+	c.MendHost(h)
+	return func() {
+		c.LoseHost(h, true)
+		c.hosts[h].memo, c.hosts[h].layout = host.memo, host.layout
+		c.eachOn(h, func(in *instance) {
+			if old, was := kept[in.id]; was {
+				in.disk, in.memo = old.disk, old.memo
+			}
+		})
+		c.MendHost(h)
+	}
+}
+
+// ImageHost copies a host's folder. What it returns starts the host again with that copy.
+func (c *Chip) ImageHost(h int) (putBack func()) {
+	image := c.imageOfHost(h)
+	return func() {
+		c.restoreHost(h, image)
+		c.MendHost(h)
+	}
+}

@@ -12,6 +12,7 @@ import (
 type host struct {
 	occupied  int64 // see Occupy
 	layout    replica.Layout
+	memo      replica.MemoName
 	instances map[int]*instance // all that it has ever run
 	off, cut  bool
 }
@@ -21,7 +22,7 @@ func (c *Chip) Layout() replica.Layout { return c.layout }
 
 func (c *Chip) hostAt(h int) *host {
 	for len(c.hosts) <= h {
-		c.hosts = append(c.hosts, &host{layout: c.layout, instances: map[int]*instance{}})
+		c.hosts = append(c.hosts, &host{layout: c.layout, memo: replica.FirstMemo, instances: map[int]*instance{}})
 	}
 	return c.hosts[h]
 }
@@ -67,8 +68,12 @@ func (c *Chip) Census() replica.Census {
 
 // Change changes the hosts, if the census permits it.
 func (c *Chip) Change(change replica.Change) bool {
-	if !c.Census().Permits(c.layout, change) {
+	census := c.Census()
+	if !census.Permits(c.layout, change) {
 		return false
+	}
+	if change.Kind == replica.Finish {
+		change = census.Finish(c.layout, func(h int) replica.MemoName { return c.hostAt(h).memo })
 	}
 	c.logf("change: %v", change)
 	c.hostAt(change.Host)
@@ -108,11 +113,13 @@ func (c *Chip) learn(h int) {
 	})
 }
 
-// LoseHost ends all of a host's processes with no word to anybody. If it is for good, its disks are emptied too.
+// LoseHost ends all of a host's processes with no word to anybody, and its memos with them. If it is for good, its disks are emptied too.
 func (c *Chip) LoseHost(h int, forGood bool) {
-	c.hosts[h].off = true
+	c.memos++
+	c.hosts[h].off, c.hosts[h].memo = true, replica.NewMemoName(c.memos)
 	c.eachOn(h, func(in *instance) {
 		c.end(in)
+		in.memo = nil
 		if forGood {
 			in.disk = newDisk()
 		}

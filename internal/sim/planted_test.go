@@ -54,6 +54,16 @@ var plantedBugs = []struct {
 	{"leaving out a seat whatever the other disks are like", "TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy", "has two histories|history is lost|went on without", []edit{
 		{"absent.go", "if bad > len(reports)/2 {", "if false {"},
 	}},
+	{"believing a memo whatever the disk holds", "TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy", "has two histories|history is lost|went on without", []edit{
+		{"memo.go", " && !old.reach.after(s.mark.reach)", ""},
+	}},
+	{"taking a seat's own word that its memo counts", "TestTheMemoOfAReplacedMachineDoesNotCount", "has two histories|history is lost|went on without", []edit{
+		{"memo.go", "r.names[seat] != name", "other.names[seat] != name"},
+	}},
+	{"taking a moved seat for new under any name", "TestAMovedSeatIsSureOnlyOnce", "has two histories|history is lost|went on without", []edit{
+		{"memo.go", "r.names[seat] != name", "r.names[seat] == 0"},
+		{"recovery.go", "g.noteHolder(id)", "_ = id"},
+	}},
 	{"forgetting the round of a fence", "TestAWinnerThatIsLeftOutKeepsItsDisk", "other of two histories", []edit{
 		{"recovery.go", "lineage{{epoch: o.epoch, round: o.round}}", "nil"},
 	}},

@@ -17,6 +17,7 @@ type instance struct {
 	room     *room // of its last process, if there is an Options.Capacity
 	id, host int
 	disk     *disk
+	memo     []byte
 	boots    int
 	skew     time.Duration
 	handled  int      // events
@@ -55,7 +56,10 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		Crowd: func() int { return c.opts.Crowd },
 		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },
 	}
-	cfg.Failed = p.diskFailed
+	if in.memo == nil {
+		in.memo = make([]byte, c.layout.MemoSize())
+	}
+	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
 	if c.opts.Unsynced {
 		cfg.Boot = fmt.Sprint("boot ", in.boots)
 	}

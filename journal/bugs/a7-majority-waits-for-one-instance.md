@@ -15,9 +15,33 @@ So a seat now notes the round of each fence, and only an epoch that nobody has h
 
 **Cost.** Two old disks of five, which are outside the promise, used to do no harm. With a third seat absent they now can. A lineage has the rounds that failed too, among its 256. While a seat rejoins, up to three seats survey the group, where one did.
 
-Still open: with three seats, which is any chip of three kernels or of more than seven, a kernel that has lost its quorum to restarts waits for all three. So does one with a bare majority of five or seven. No fix is possible while one disk may be an old copy.
-Let A be absent, and B have restarted. In one history, A and B confirmed a write while C was cut off, and B's disk was then put back to before it. In another there was no such write, and B's disk is good. B and C hold the same bytes and hear the same in both.
-So if they go on in the second they do in the first, and lose a confirmed write to one bad disk. With five or seven, A and C stand for several seats each. `TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy` plays the first history, and `spec/recovery -variant two-reports` finds it.
-The proof needs all that knew of B's log to have ended, as when its host restarts. Where only the instance does, as in the reproducer, its supervisor could vouch for the disk, if it were told of each entry before that is acknowledged. That was not built.
+## Memos
+**How it showed.** On three kernels, one instance stayed down and another was restarted. No job ran until the first was back. So it was for any kernel with three seats, and for a bare majority of five or seven.
 
-It also waits if the absent seats and the disks that are known to be bad leave no room for an old one, as with one of each among five. That is caution and not need: a disk that cannot be read for a while counts as bad, and is not the one bad disk of the promise.
+**Cause.** The restarted seat could not tell its disk from an old copy. This was taken for a proof that nothing could be done, but the proof below needs all that knew of the disk to have ended, and the supervisor had not.
+
+**Fix.** The supervisor gives each instance some shared memory, its *memo*, in which each seat notes how far its disk has got before it acknowledges anything (internal/replica/memo.go). A seat whose disk has all of that is sure of it, and a majority that is sure recovers without the rest.
+
+A memo alone is not enough: that of a machine which has been replaced, and wakes, agrees with its disk too (`spec/memos -variant own-word`). So each Raft id has the name of its memo, each seat notes under which name the others are held, and all of the majority must know each other by their present names.
+
+**Test.** `TestABareMajorityRecoversByItsMemos`, `TestMemosDoNotStandForLostQueues`, `TestTheMemoOfAReplacedMachineDoesNotCount` and `TestChaosWithHastyMajorities` in internal/sim, two planted bugs, `TestTwoInstancesOfThreeRecover` on real processes, and spec/memos.
+
+**Cost.** About 60 bytes are copied to memory with each write to a log, and each instance uses a page or more. Reports and fences are longer. A Raft id has 33 random bits besides the 24 of its memo's name, where it had 59. While a seat rejoins, a second one surveys a group of three.
+
+## Still open
+A bare majority waits if the supervisor of one of its seats has restarted, and that seat has not been in a quorum since: for one, if a host of three is lost and another restarts. For a machine that has restarted, no fix is possible.
+
+Take three seats, and any protocol that (1) confirms a write that two seats have saved while the third is cut off, and (2) loses no confirmed write to one disk that is put back to an old copy. The promises ask for both. Compare two histories, which agree until C is cut off:
+
+| | A | B | C |
+|---|---|---|---|
+| first | confirms a write with B, as by (1) it must, and is lost | its machine restarts, with its disk put back to the moment of the cut | hears nothing |
+| second | is lost | its machine loses power at the moment of the cut, and restarts with its own disk | hears nothing |
+
+Then the cut ends. B has the same bytes on its disk in both and nothing else, C has the same memory and disk, the clocks may agree, and A is silent. So whatever B and C do in the second history they can do in the first, by induction on their steps. If they ever confirm
+anything without A, they do so in the first without the write, against (2). So in the second they must wait for A, though no disk is bad. It does not help that C has lived throughout. With five or seven seats, A and C stand for two or three each.
+Only something on B that a restart keeps and a copy does not bring back, such as a counter in hardware, would tell the two apart. `TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy` plays the first history, and `spec/recovery -variant two-reports` finds it.
+
+The proof does not cover a supervisor or a `rookery host` that restarts on a machine that stays up. Memos in `/dev/shm` would outlast those. But a file there can be copied and put back with the folder, or be shared by two supervisors, so that was not built.
+
+Seats that are not sure also wait if the absent ones and the disks that are known to be bad leave no room for an old one, as with one of each among five. That is caution and not need: a disk that cannot be read for a while counts as bad, and is not the one bad disk of the promise.

@@ -12,8 +12,17 @@
 
 **Cost.** None.
 
-Still open: a loss just after Finish, before the seats that moved have caught up, still stops their kernels: until `lost_after` if four members are left, and until the host is back on three. Nothing is lost. A fix is possible, and was not built. Two ways were worked through on paper:
-- **Recover from the two seats that are left,** as [a7](a7-majority-waits-for-one-instance.md) does from four of five. The new seat has acknowledged nothing, so the one that stayed has all that is committed. That fails if the new seat's host is put back
-  to a copy from before Finish: it then takes the seat for new a second time. A and the new seat recover while C is cut off, and confirm a write; the host is put back and A is lost; C and the "new" seat recover, and the write is gone, to one bad disk.
-  It would be sure only if a host could prove to its instances that its process is older than the decree.
-- **Let the new seat catch up as a fourth** before the old one leaves. That is sure, but a kernel's own instance keeps its number as it moves, so the two cannot both be addressed, and every quorum and recovery counts a fixed number of seats.
+## A loss just after Finish
+**How it showed.** One of four hosts was drained, and another killed before the seats that moved had caught up. Their kernels stood still: until `lost_after` if four members were left, and on three until the host was back.
+
+**Cause.** Such a group has one voter left. The new seat cannot be admitted without a quorum, and a recovery of three seats needed all three.
+
+**Fix.** The seat that stayed and the new one recover without the third, once that has been silent for 10 s, by the [memos of a7](a7-majority-waits-for-one-instance.md#memos). The new seat must prove that it is new. Its empty disk is no proof: A and the new seat recover while C is cut off, and confirm a write;
+the new seat's host is put back to before Finish, and A is lost; C and the "new" seat recover, and the write is gone, to one bad disk. So Finish names the memo of each host, and only a seat whose memo has that name, and has never held it, is sure.
+The names of the seats that stay are taken from the Raft ids that covered the move, and not from the hosts' pulses, which a copy of a host could have answered (`spec/memos -variant stayers-by-ear`).
+
+To let the new seat catch up as a fourth was dropped on paper: a kernel's own instance keeps its number as it moves, so the two cannot both be addressed.
+
+**Test.** `TestAHostIsLostJustAfterAMove` and `TestAMovedSeatIsSureOnlyOnce` in internal/sim, a planted bug, `TestAHostIsLostJustAfterADrain` on real processes, and spec/memos.
+
+**Cost.** Such a loss holds the kernels up for about 10 s, where any other takes about 2. The decree of a Finish has one more field, and so has an instance's status.

@@ -5,4 +5,4 @@
 **It is no bug.** The brief has a call survive the crash of any one instance, and lets a kernel that is cut off from a majority delay its calls. One seat of three cannot go on: it cannot tell two that are dead from two that are cut off from it and are
 confirming writes, and what it confirmed would be on one disk. The same holds for two hosts that are lost together, so neither is removed while the other is silent (`TestASecondLostHostIsWaitedFor`).
 
-Five seats would move the bound to three processes, and need five hosts. The cases in which fewer than two seats are down and a kernel waits are a7 and d6.
+Five seats would move the bound to three processes, and need five hosts. The cases in which fewer than two seats are down and a kernel waits are a7's.

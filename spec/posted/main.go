@@ -9,7 +9,7 @@
 // refuse. And it never refuses while the disks are intact, nor for one bad disk while a keeper lived to read its queue.
 //
 // Raft is reduced as in ../windows. A restart and a recovery are single steps, which ../recovery justifies:
-// a seat that has restarted has no vote until it has caught up, and a recovery reads all the disks.
+// a seat that has restarted has no vote until it has caught up, and a recovery reads all the disks, or two that are sure to be good.
 package main
 
 import (
@@ -22,6 +22,7 @@ var variants = map[string]string{
 	"vote-unread":    "a keeper votes or stands without reading its queue",
 	"vote-unshut":    "it reads its queue first, but leaves it open",
 	"recover-unread": "a recovery takes a keeper's log without its queue",
+	"sure-unread":    "keepers that have both lost their queues recover without seat 0",
 	"one-queue":      "an entry is committed once it is in one keeper's queue",
 	"no-own-disk":    "a posted entry is not written to the leader's disk",
 	"unmarked":       "a keeper does not note on its disk that it has a queue open",

@@ -17,6 +17,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-variant vote-unread",
 		"-variant vote-unshut",
 		"-variant recover-unread",
+		"-variant sure-unread",
 		"-variant one-queue",
 		"-variant no-own-disk",
 		"-variant unmarked",

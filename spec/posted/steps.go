@@ -19,6 +19,9 @@ func next(of *search.Stepper[state]) {
 	}
 	x.post()
 	x.recover()
+	for i := range uint8(3) {
+		x.recoverWithout(i)
+	}
 }
 
 func (x stepper) do(format string, a, b uint8, fault string) {
@@ -243,4 +246,23 @@ func (x stepper) recover() {
 		t.s[i] = seat{log: seats[best].log, written: seats[best].log.last, term: term + 1}
 	}
 	x.do("%d wins a recovery for term %d", uint8(best), term+1, t.appoint(uint8(best)))
+}
+
+// recoverWithout is recover for two seats that are sure of their disks, as ../memos has it. The third stays as it is.
+func (x stepper) recoverWithout(absent uint8) {
+	t, a, b := x.Begin(), (absent+1)%3, (absent+2)%3
+	p, q := &t.s[a], &t.s[b]
+	p.fence()
+	q.fence()
+	postsAreLost := absent == 0 && p.marked && q.marked && !is("sure-unread")
+	if p.bad || q.bad || postsAreLost || int(t.newest) >= maxTerm {
+		return
+	}
+	if !p.log.atLeast(&q.log) {
+		a = b
+	}
+	*p = seat{log: t.s[a].log, written: t.s[a].log.last, term: t.newest + 1}
+	*q = *p
+	t.s[absent].leads, t.s[absent].outside = false, true // it has no quorum, and its id is in no later one
+	x.do("%d wins a recovery without %d", a, absent, t.appoint(a))
 }

@@ -21,6 +21,8 @@
 //   - Only the seats that were fenced before any log was asked for may report.
 //   - A seat that was left out joins as after a restart.
 //
+// A bare majority can thus bear no bad disk. ../memos checks how it knows that it has none.
+//
 // With -forks the chip is one that was put back whole to a backup, and a bad disk may also be of the history
 // that was given up. It comes while every seat votes, after a recovery. That is checked for one bad disk: with more, the code
 // also goes by which disks it can tell to be bad. The rule then has more to it:

@@ -12,6 +12,7 @@ func TestDesignHolds(t *testing.T) {
 		"-images=false",
 		"-terms 1",
 		"-forks -images=false -terms 1",
+		"-absent 1 -images=false -terms 1",
 		"-seats 4 -images=false -terms 1 -rounds 1",
 		"-seats 5 -images=false -terms 1 -rounds 1",
 		"-seats 5 -absent 1 -images=false -terms 1 -rounds 1",

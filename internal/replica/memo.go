@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// An old copy of a disk cannot be told from a good one by what is on it. So each seat also notes how far its disk has got in a Memo, which
+// outlasts its process, and which no copy brings back. Seats that can show by their memos that their disks are good are sure, and
+// a majority that is sure may recover without the others (absent.go). spec/memos is the model.
+//
+// A memo knows nothing of what is done in its seat's name under another: on a machine that has replaced its host, or by a copy of
+// its folder. So each Raft id has the name of its memo in it, and a seat notes under which name it knows each seat to be held:
+//   - When it is settled, it takes the names of the voters. Its log then has all that earlier holders acknowledged.
+//   - It strikes a name out before it stores an entry that makes a voter of another, or is fenced along with another.
+//   - A seat that is moved by Finish is held under the name that the Change gives its host. It begins with the Change's names for the others.
+//
+// Invariant: if a majority all know each other and themselves by their present names, one of them has each committed entry, and
+// no quorum is left without them. The one that took its names last has all from before then, and no other holder has been let in since,
+// because that needs a majority too.
+
+// A MemoName is drawn at random for each Memo. Zero is none.
+type MemoName uint32
+
+// FirstMemo is the name that the processes which are First must have. No later memo has it.
+const FirstMemo MemoName = 1
+
+// NewMemoName makes a name of a random number.
+func NewMemoName(random uint64) MemoName {
+	const reserved = uint64(FirstMemo) + 1
+	return MemoName(reserved + random%(1<<nameBits-reserved))
+}
+
+// A Memo is memory that the processes of an instance have in turn. The memos of a host's instances share one name, and
+// begin and end together. A process that has none leaves this zero.
+type Memo struct {
+	Name MemoName
+	// Bytes is MemoSize long, and all zeros at first.
+	Bytes []byte
+}
+
+// markSize is more than the record of a mark can take.
+const markSize = 128
+
+// MemoSize is how many bytes each instance needs.
+func (l Layout) MemoSize() int { return l.Kernels * markSize }
+
+// A holder is who has a seat: the name of a memo, and above that how often the seat has moved, modulo four. It is part of each Raft id.
+type holder uint32
+
+const (
+	nameBits, holderBits = 24, 26
+	holderShift          = 62 - holderBits
+)
+
+func (t tenure) heldBy(name MemoName) holder { return holder(t.moves%4)<<nameBits | holder(name) }
+
+func (h holder) name() MemoName { return MemoName(h & (1<<nameBits - 1)) }
+
+func holderOf(id uint64) holder {
+	if id == firstID(seatOf(id)) {
+		return tenure{}.heldBy(FirstMemo)
+	}
+	return holder(id >> holderShift & (1<<holderBits - 1))
+}
+
+// newID is random but for its holder and its seat.
+func (g *group) newID(seat int, name MemoName) uint64 {
+	h := g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(name)
+	return 1<<62 | uint64(h)<<holderShift | g.n.cfg.Rand.Uint64()>>1&(1<<holderShift-1<<seatBits) | uint64(seat)
+}
+
+// A mark is what a memo has for one seat.
+type mark struct {
+	since int // of the tenure
+	// The disk has been given at least this fence and this entry, and the lineage whose rounds have this sum.
+	fence, rounds uint64
+	reach         position
+	holders       [maxSeats]holder
+}
+
+func (m *mark) code(c *coder) {
+	number(c, &m.since)
+	c.uint(&m.fence)
+	c.uint(&m.rounds)
+	m.reach.code(c)
+	for seat := range m.holders {
+		number(c, &m.holders[seat])
+	}
+}
+
+func (l lineage) sumOfRounds() (sum uint64) {
+	for _, f := range l {
+		sum += f.round
+	}
+	return sum
+}
+
+// openMark believes the memo if the disk has all that it tells of. begins says that the store is new, and lacks nothing.
+func (g *group) openMark(begins bool) {
+	s, memo, t := g.store, g.n.cfg.Memo, g.n.cfg.Layout.tenure(g.kernel, g.seat)
+	if memo.Name == 0 {
+		return
+	}
+	s.slot = memo.Bytes[g.kernel*markSize:][:markSize]
+	s.mark = mark{since: t.since, fence: s.fence, rounds: s.lineage.sumOfRounds(), reach: s.log.last()}
+	for seat := range g.seats {
+		s.mark.holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
+	}
+	var old mark
+	_, state := readRecord(s.slot, &old)
+	switch whole := state == recordWhole; {
+	case begins && (whole && old.since < t.since || allZero(s.slot)):
+		for seat := range g.seats {
+			if other := g.n.cfg.Layout.tenure(g.kernel, seat); other.since <= t.since {
+				s.mark.holders[seat] = other.heldBy(t.names[seat])
+			}
+		}
+	case whole && s.doubt == "" && old.since == t.since && old.fence <= s.fence && old.rounds == s.mark.rounds && !old.reach.after(s.mark.reach):
+		s.mark.holders = old.holders
+	}
+	s.publishMark()
+}
+
+// markWrite follows each write to a log, whose label says how far that goes.
+func (s *store) markWrite(r *logRecord) {
+	if r.kind != recordEntries {
+		s.mark.fence, s.mark.rounds = s.fence, s.lineage.sumOfRounds()
+	}
+	if s.label.reach.after(s.mark.reach) {
+		s.mark.reach = s.label.reach
+	}
+	s.publishMark()
+}
+
+// publishMark puts the mark in the memo as soon as the disk has all that it tells of, and so before any frame that relies on that.
+// A process that dies in the middle leaves a record that is not whole.
+func (s *store) publishMark() {
+	if j, ok := s.disk.(*journal); ok && j.dirty() && s.slot != nil {
+		if !slices.Contains(j.unmarked, s) {
+			j.unmarked = append(j.unmarked, s)
+		}
+	} else if s.slot != nil {
+		s.labelBuf = appendRecord(s.labelBuf[:0], &s.mark)
+		copy(s.slot, s.labelBuf)
+	}
+}
+
+// nameIn returns the name under which a seat is held, given the last holder that is known, who may be of an earlier tenure.
+func (g *group) nameIn(seat int, h holder) MemoName {
+	t := g.n.cfg.Layout.tenure(g.kernel, seat)
+	if t.heldBy(h.name()) != h {
+		return t.names[seat]
+	}
+	return h.name()
+}
+
+// names lists those under which this seat knows each to be held.
+func (g *group) names() (names [maxSeats]MemoName) {
+	for seat := range g.seats {
+		names[seat] = g.nameIn(seat, g.store.mark.holders[seat])
+	}
+	return names
+}
+
+// takeNames is called whenever the seat may have become settled, or its log may have got as far as its members.
+func (g *group) takeNames() {
+	log := g.store.log
+	if !g.settled() || log.lastIndex() < g.members.index {
+		return
+	}
+	for _, id := range g.members.voters {
+		g.store.mark.holders[seatOf(id)] = holderOf(id)
+	}
+	g.noteSwaps(log.since(max(log.base.index, g.members.index)))
+	g.store.publishMark()
+}
+
+// noteHolder strikes out the name of a seat, if another may be about to hold it. The mark is yet to be published.
+func (g *group) noteHolder(id uint64) {
+	seat, known := seatOf(id), &g.store.mark.holders
+	if seat < len(g.seats) && g.nameIn(seat, holderOf(id)) != g.nameIn(seat, known[seat]) {
+		known[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
+	}
+}
+
+// noteSwaps is noteHolder for each id that entries make a voter.
+func (g *group) noteSwaps(entries []*pb.Entry) {
+	for _, e := range entries {
+		if e.GetType() != pb.EntryConfChangeV2 || e.GetIndex() <= g.members.index {
+			continue
+		}
+		var change pb.ConfChangeV2
+		if err := proto.Unmarshal(e.Data, &change); err != nil {
+			panic(err)
+		}
+		for _, c := range change.Changes {
+			if c.GetType() == pb.ConfChangeAddNode {
+				g.noteHolder(c.GetNodeId())
+			}
+		}
+	}
+}
+
+// areSure reports whether the seats that have answered all know each other and themselves by their present names.
+func areSure(reports []*report) bool {
+	for _, r := range reports {
+		for seat, other := range reports {
+			name := holderOf(other.id).name()
+			if r.doubt != doubtAbsent && other.doubt != doubtAbsent && (r.doubt != "" || name == 0 || r.names[seat] != name) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// One instance stays away, as a broken machine would, and another crashes. Their supervisor's memos show that its disk is good.
+func TestTwoInstancesOfThreeRecover(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "kill", "2"))
+	run(t, on(t, chip, "exec", "sh", "-c", "echo kept >/tmp/a"))
+	run(t, on(t, chip, "fault", "restart", "1"))
+	expect(t, "the file", run(t, on(t, chip, "exec", "cat", "/tmp/a")), "kept\n")
+	run(t, on(t, chip, "fault", "restart", "2"))
+	awaitWhole(t, chip)
+}
+
+// Three hosts are left, so the lost one is never removed.
+func TestAHostIsLostJustAfterADrain(t *testing.T) {
+	t.Parallel()
+	hosts, _, _ := startMembers(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
+	run(t, on(t, hosts[0], "exec", "sh", "-c", "echo kept >/tmp/a"))
+	victims := processesNaming("\x00host\x00--state\x00" + hosts[2].State + "\x00")
+	if len(victims) != 1 {
+		t.Fatalf("the host has the processes %v", victims)
+	}
+	run(t, on(t, hosts[0], "fault", "delay", "20ms")) // so that the seats which move take a while to catch up
+	begin(t, on(t, hosts[0], "hosts", "remove", "h3"))
+	if !eventually(func() bool {
+		decrees, _ := os.ReadFile(hosts[0].State + "/members.json")
+		return strings.Contains(string(decrees), `"finish"`)
+	}) {
+		t.Fatal("the host was not drained")
+	}
+	must(0, syscall.Kill(victims[0], syscall.SIGKILL))(t)
+	script := pinned + "for core in 0 1 2 3 4 5 6 7; do pinned $core cat /tmp/a; done"
+	expect(t, "what the kernels read", run(t, on(t, hosts[0], "exec", "sh", "-c", script)), strings.Repeat("kept\n", 8))
+}
