@@ -73,6 +73,10 @@ func TestGDBDoesOnlyWhatItIsAsked(t *testing.T) {
 	t.Run("it gives and withholds signals", func(t *testing.T) {
 		debugCommand(t, scene("signals"), 0, `(?s)received signal SIGTERM.*exited normally`, "tbreak marker", "continue", "signal SIGUSR1", "signal 0")
 	})
+	t.Run("the one thread that it has resumed ends", func(t *testing.T) {
+		debugCommand(t, scene("brief"), 0, `(?s)No unwaited-for children left.*exited normally`,
+			"tbreak marker", "continue", "set scheduler-locking on", "continue", "thread 1", "set scheduler-locking off", "continue")
+	})
 	t.Run("a thread stops where its breakpoint is", func(t *testing.T) {
 		debugCommand(t, scene("busy"), 0, `exited normally`, "break marker", "ignore 1 1000", "continue")
 	})

@@ -49,8 +49,11 @@ func Serve(conn io.ReadWriter, target Target) {
 	for {
 		select {
 		case s.halted = <-target.Halted:
-			s.reported[s.halted.TID] = s.halted.Signal
-			if s.thread = s.halted.TID; requests != nil {
+			if s.thread = s.halted.TID; s.halted.Signal == 0 {
+				writePacket(conn, "N") // no thread that was resumed is left
+				continue
+			}
+			if s.reported[s.halted.TID] = s.halted.Signal; requests != nil {
 				writePacket(conn, s.why())
 			}
 			requests = packets
@@ -188,7 +191,7 @@ func (s *stub) query(packet string) string {
 	name, rest, _ := strings.Cut(packet, ":")
 	switch name {
 	case "qSupported":
-		return fmt.Sprintf("PacketSize=%x;qXfer:features:read+;qXfer:auxv:read+;qXfer:exec-file:read+;qXfer:threads:read+", longestPacket)
+		return fmt.Sprintf("PacketSize=%x;qXfer:features:read+;qXfer:auxv:read+;qXfer:exec-file:read+;qXfer:threads:read+;no-resumed+", longestPacket)
 	case "vCont?":
 		return "vCont;c;C"
 	case "qC":

@@ -49,6 +49,8 @@ int main(int argc, char **argv) {
         on_cpu(0);
         while (passed < 2) kill(getpid(), SIGUSR1), usleep(200);
         join_thread(threads[0]), join_thread(threads[1]);
+    } else if (!strcmp(argv[1], "brief")) {
+        join_thread(start_thread(pass_markers, (void *)1));
     } else if (!strcmp(argv[1], "input")) {
         char byte;
         dprintf(1, "reading\n");

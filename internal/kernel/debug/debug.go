@@ -65,7 +65,8 @@ type Answer struct {
 
 // Halted says that the process has halted, and for what.
 type Halted struct {
-	TID    int32
+	TID int32
+	// Signal is 0 if the only thread that was resumed has ended. TID is then any other.
 	Signal int
 	// Watched is set if the thread is about to touch that address, which has a watchpoint.
 	Watched *uint64

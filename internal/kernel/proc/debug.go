@@ -139,6 +139,13 @@ func (p *Process) halt(why debug.Halted) {
 	}
 }
 
+// haltIfNoneRuns tells the debugger if the one thread that it has resumed is gone, or it would wait for ever.
+func (p *Process) haltIfNoneRuns() {
+	if m := p.mood; m.Only != 0 && !m.Dying && !slices.Contains(p.tids, m.Only) {
+		p.halt(debug.Halted{TID: p.tids[0]})
+	}
+}
+
 type tellDebugger struct {
 	Debugger machine.Peer
 	Halted   debug.Halted
@@ -181,6 +188,7 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 			m.Watchpoints = new(d.Watchpoints)
 		}
 		p.setMood(m)
+		p.haltIfNoneRuns()
 	case debug.Detach:
 		m.tracing = tracing{}
 		p.setMood(m)

@@ -145,6 +145,7 @@ func (r *threadEnded) Serve(t *node.Task) (any, error) {
 		}
 		if p.changed.WakeAll(); len(p.tids) > 0 {
 			p.noteStill(r.TID)
+			p.haltIfNoneRuns()
 			return nil, nil
 		}
 		p.terminate(p.status)
