@@ -77,7 +77,8 @@ type Read struct {
 	Size   int
 	Flags  uint32 // status flags for this call alone
 	Caller Caller
-	Faults bool // as in Call
+	Faults bool   // as in Call
+	Series Series // if it has a Rest, the answer may be Unfinished
 
 	transfer transfer
 }
@@ -87,6 +88,10 @@ type Data struct {
 	Bytes []byte
 	// Sized says that a further Read would not wait for a guest.
 	Sized bool
+	// Unfinished says that the Read's series keeps the description's offset, which is now Next. The caller must
+	// see the series through, or send ReleaseOffset.
+	Unfinished bool
+	Next       int64
 }
 
 // Apply implements Operation.
@@ -106,12 +111,18 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	} else if _, refuses := d.File().(Directory); refuses {
 		err = abi.EISDIR
 	}
+	if r.Series.ID.Serial != 0 {
+		_, endless := d.File().(Endless)
+		if x.endInSeries(t, d, r.Series.ID, len(data) > 0, !endless && r.Series.Rest > 0 && len(data) == r.Size) {
+			return Data{Bytes: data, Sized: true, Unfinished: true, Next: d.Offset}, nil
+		}
+	}
 	x.end(t, d, len(data) > 0)
 	if err != nil && len(data) == 0 {
 		return nil, err
 	}
 	_, sized := d.File().(Sized)
-	return Data{data, sized}, nil
+	return Data{Bytes: data, Sized: sized}, nil
 }
 
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,

@@ -7,14 +7,14 @@ import (
 
 func init() { codec.Register((*Unfinished)(nil), ReleaseOffset{}) }
 
-// A Series is the Writes that one call is made of. The zero Series is a call that needs only one.
+// A Series is the Reads or Writes that one call is made of. The zero Series is a call that needs only one.
 //
-// If its first Write is at the description's offset, the series keeps that to its end, and the other Writes say where they go.
+// If the first is at the description's offset, the series keeps that to its end, and the others say where they go.
 //
-// Invariant: the offset is never past a byte that has not been written.
+// Invariant: the offset is never past a byte that has not been read or written.
 type Series struct {
 	ID node.Name
-	// Rest is how many bytes are to follow this Write.
+	// Rest is how many bytes are to follow this one.
 	Rest int
 }
 
@@ -38,23 +38,30 @@ type heldOffsets struct{ bySeries map[node.Name]*node.Task }
 
 var heldPart = node.NewPart(func(*node.Node) *heldOffsets { return &heldOffsets{map[node.Name]*node.Task{}} })
 
-// endInSeries follows a Write that is one of a series. It returns nil unless the series goes on.
-func (w *Write) endInSeries(t *node.Task, d *Description) (answer *Unfinished) {
-	x, held, id := &w.transfer, heldPart.Of(t.Node).bySeries, w.Series.ID
-	if (x.holds || held[id] != nil) && w.written > 0 {
+// endInSeries follows a Read or Write that is one of a series, and reports whether the series still keeps the offset.
+func (x *transfer) endInSeries(t *node.Task, d *Description, id node.Name, moved, goesOn bool) bool {
+	held := heldPart.Of(t.Node).bySeries
+	if (x.holds || held[id] != nil) && moved {
 		d.Offset = x.call.Offset
 	}
-	file, excludes := d.File().(Excluder)
-	if !excludes || w.Series.Rest == 0 || w.written < len(w.Bytes) {
+	if !goesOn {
 		_, _ = ReleaseOffset{d.Cap, id}.Serve(t)
-		return nil
-	}
-	if x.holds {
+	} else if x.holds {
 		held[id] = t.Node.NewTask()
 		d.Position.HandOver(held[id])
 	}
-	answer = &Unfinished{Offset: x.call.Offset}
-	answer.Home, answer.End = file.EndSeries(id)
+	return held[id] != nil
+}
+
+// endInSeries follows a Write that is one of a series. It returns nil unless the series goes on.
+func (w *Write) endInSeries(t *node.Task, d *Description) (answer *Unfinished) {
+	file, excludes := d.File().(Excluder)
+	goesOn := excludes && w.Series.Rest > 0 && w.written == len(w.Bytes)
+	if w.transfer.endInSeries(t, d, w.Series.ID, w.written > 0, goesOn); !goesOn {
+		return nil
+	}
+	answer = &Unfinished{Offset: w.transfer.call.Offset}
+	answer.Home, answer.End = file.EndSeries(w.Series.ID)
 	return answer
 }
 

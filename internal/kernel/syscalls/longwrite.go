@@ -36,9 +36,15 @@ func (l *longWrite) end(c *Call) {
 // endLong returns the result of a write that has stopped early, once the description's offset is free.
 func (x *transfer) endLong(c *Call) (uint64, error) {
 	if x.long.holdsOffset {
-		if err := c.Ask.Do(c.Task, x.cap.Home, caps.ReleaseOffset{Cap: x.cap, Series: x.long.id}); err != nil {
-			return 0, err
-		}
+		return x.releaseOffset(c, x.long.id)
+	}
+	return uint64(x.done), nil
+}
+
+// releaseOffset ends a series early, and returns the call's result.
+func (x *transfer) releaseOffset(c *Call, series node.Name) (uint64, error) {
+	if err := c.Ask.Do(c.Task, x.cap.Home, caps.ReleaseOffset{Cap: x.cap, Series: series}); err != nil {
+		return 0, err
 	}
 	return uint64(x.done), nil
 }

@@ -49,6 +49,7 @@ type transfer struct {
 	// exposed says that it has several chunks, and that another thread could close the descriptor between them.
 	exposed bool
 	long    *longWrite // if it is to a file, and has several chunks
+	reading longRead
 
 	refusal *caps.Refuse // if the arguments are bad
 	doomed  bool         // after caps.ReadAnyway
@@ -72,6 +73,8 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 		for x.refusal == nil {
 			if x.long != nil && x.long.ended {
 				return x.endLong(c)
+			} else if x.reading.ended {
+				return x.releaseOffset(c, x.reading.id)
 			}
 			count, more, err := move(c, x)
 			if err == node.ErrWait {
@@ -88,6 +91,9 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			x.done, x.at.Offset = x.done+count, x.at.Offset+int64(count)
 			if !more && x.long != nil && x.long.unfinished != nil {
 				x.long.end(c)
+				continue
+			} else if !more && x.reading.holdsOffset {
+				x.reading.ended, c.Ask = true, node.Ask{}
 				continue
 			} else if len(x.data) > 0 && c.cutShort(x.done, err) {
 				return uint64(x.done), errCutShort
@@ -209,13 +215,19 @@ func transferFlags(rwf int) (flags uint32, err error) {
 
 // readChunk takes no more from the file than the guest has room for, so a bad address loses nothing.
 func readChunk(c *Call, x *transfer) (int, bool, error) {
+	if x.exposed && (x.cap.Rights.Has(caps.MayMap) || x.done > 0) { // a stream is read in one chunk
+		if err := c.holdOpen(x.cap); err != nil {
+			return 0, false, err
+		}
+	}
 	if !c.Ask.Begun() && x.cap.Rights.Has(caps.MayRead) {
 		if err := x.left.probe(c, &x.room, caps.MaxTransfer); err != nil {
 			return 0, false, err
 		}
 	}
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
-	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults}))
+	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults, Series: x.readSeries(c)}
+	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, read))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, x.cap, wanted)
 	}
@@ -225,6 +237,9 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 	x.left.scatter(c, data.Bytes)
 	x.room, c.Ask = 0, node.Ask{} // the bytes were good only in this step
 	count := len(data.Bytes)
+	if x.reading.holdsOffset = data.Unfinished; data.Unfinished {
+		x.at = caps.Position{Explicit: true, Offset: data.Next - int64(count)}
+	}
 	return count, data.Sized && count == caps.MaxTransfer && len(x.left) > 0, nil
 }
 
