@@ -47,8 +47,8 @@ kernels send nothing and no ticket exceeds 64 bytes.
 
 A kernel where only a thread of the process runs has copies of table slots, and those are names alone. Had they been references,
 an exit would have had to collect them from every such kernel before a pipe could end. A call holds no reference on the caller's
-side either: the home keeps the file open for calls that wait there. A request that finds the file gone fails with EBADF, as if
-the close had come first.
+side either: the home keeps the file open for calls that wait there. A call whose request finds the file gone starts again, as if
+the close or the `dup2` had come first ([n117](bugs/n117-dup2-makes-ebadf.md)).
 
 A write of more than 256 KiB is several operations, and another thread could close the last descriptor between them. So in a process
 with several threads it keeps the file open with one more, which only waits ([a5](bugs/a5-calls-that-pretend.md)).

@@ -43,3 +43,56 @@ CASE(read_that_ends_early_leaves_the_offset_there_and_free) {
     CHECK_EQ(read(fd, private_memory(RECORD), RECORD), 512 * 1024);
     CHECK_EQ(lseek(fd, 0, SEEK_CUR), 3 * 512 * 1024 + PAGE);
 }
+
+static int replaced, source;
+static atomic_int over, rounds;
+
+static void *use_the_log(void *cpu) {
+    char path[40], line[] = "0\n";
+    sprintf(path, "/proc/self/fd/%d", replaced);
+    for (on_cpu((long)cpu); !over; rounds++) {
+        CHECK_EQ(write(replaced, line, 2), 2);
+        OK(fstat(replaced, &(struct stat){0}));
+        CHECK_EQ(sendfile(replaced, source, &(off_t){0}, 1), 1);
+        OK(stat(path, &(struct stat){0}));
+    }
+    return NULL;
+}
+
+CASE(descriptor_is_never_closed_while_dup2_replaces_it) {
+    on_cpu(0);
+    replaced = OK(creat("log", 0644)), source = OK(open("log", O_RDONLY));
+    OK(write(replaced, "0", 1));
+    pthread_t threads[] = {start_thread(use_the_log, 1), start_thread(use_the_log, 2)};
+    AWAIT(rounds > 1);
+    for (int round = 0; round < 60; round++) {
+        int new = OK(open("log", O_WRONLY));
+        OK(dup2(new, replaced));
+        OK(close(new));
+        sleep_ms(1);
+    }
+    over = 1;
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}
+
+static void *await_input(void *cpu) {
+    struct pollfd wanted = {replaced, POLLIN};
+    on_cpu((long)cpu), rounds++;
+    CHECK_EQ(poll(&wanted, 1, -1), 1);
+    CHECK_EQ(wanted.revents, POLLIN);
+    return NULL;
+}
+
+CASE(poll_outlasts_a_dup2) {
+    int old[2], new[2];
+    on_cpu(0);
+    OK(pipe(old)), OK(pipe(new)), replaced = old[0];
+    pthread_t threads[] = {start_thread(await_input, 0), start_thread(await_input, 1)};
+    AWAIT(rounds == 2);
+    sleep_ms(100);
+    OK(dup2(new[0], replaced));
+    OK(write(new[1], "x", 1));
+    signal(SIGPIPE, SIG_IGN);
+    (void)!write(old[1], "x", 1); /* Linux still waits for the old pipe */
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}

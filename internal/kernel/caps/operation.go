@@ -47,7 +47,13 @@ func DoAny[Answer any](t *node.Task, ask *node.Ask, table *Table, fd int, op Ope
 	return DoCap[Answer](t, ask, c, op)
 }
 
-// DoCap is Do for a capability that has been looked up. If it has been closed since, the error is EBADF.
+// ErrGone is the error of an Operation that never started, because its capability was closed after it was looked up.
+// That does not mean that the descriptor is closed: dup2 replaces one, and leaves no moment at which it is not open.
+// So the system call starts again, and finds what the descriptor names now, or EBADF. One that has done a part of
+// its work returns that instead, as after any other error.
+const ErrGone = abi.ERESTARTNOINTR
+
+// DoCap is Do for a capability that has been looked up. If it has been closed since, the error is ErrGone.
 func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer, error) {
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, c.Home, nil)
@@ -71,7 +77,9 @@ func (u *use) Serve(t *node.Task) (any, error) {
 		return u.resume(t, u.waiting)
 	}
 	d, err := Find(t.Node, u.cap)
-	if err != nil {
+	if err == abi.EBADF {
+		return nil, ErrGone
+	} else if err != nil {
 		return nil, err
 	}
 	answer, err := u.op.Apply(t, d)

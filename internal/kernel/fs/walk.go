@@ -341,9 +341,6 @@ func (p *Path) identify(t *node.Task, c caps.Cap) (opened, error) {
 	if err != node.ErrWait {
 		p.finder.ask = node.Ask{}
 	}
-	if err == abi.EBADF {
-		err = abi.ENOENT
-	}
 	return open, err
 }
 

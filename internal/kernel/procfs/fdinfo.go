@@ -29,7 +29,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	}
 	answer, err := q.Round.Answer(0)
 	if err != nil {
-		return "", notFound(err)
+		return "", err
 	}
 	status := answer.(caps.Status)
 	if e.CloseOnExec {

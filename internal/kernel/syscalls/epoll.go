@@ -108,7 +108,9 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 		}
 	}
 	events, err := apply[[]poll.Event](c, poll.Collect(*room/poll.EventSize, deadline, c.waiter()))
-	if err == abi.EFAULT { // the buffer may have been mapped during the wait
+	if err == caps.ErrGone { // a handler that ran meanwhile must still end the wait
+		err = abi.ERESTARTNOHAND
+	} else if err == abi.EFAULT { // the buffer may have been mapped during the wait
 		if err = c.Mem.Writable(c.Args[1], poll.EventSize); err == nil {
 			c.Ask, err = node.Ask{}, c.Task.WakeAt(c.Node.Now()+1)
 		}

@@ -2,6 +2,7 @@ package syscalls
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -99,6 +100,10 @@ func (p *polling) await(c *Call, timeout uint64) ([]poll.Found, error) {
 	left := max(0, p.wait.Deadline-c.Node.Now())
 	if p.timed && len(p.closed) == 0 {
 		c.Store(timeout, abi.NewTimespec(left))
+	}
+	// As with caps.ErrGone, a file that has been closed may have been replaced, so the descriptors are looked up again.
+	if slices.ContainsFunc(found, func(f poll.Found) bool { return f.Err == abi.EBADF }) {
+		return nil, abi.ERESTARTNOHAND
 	}
 	for _, key := range p.closed {
 		found = append(found, poll.Found{Key: key, Err: abi.EBADF})
