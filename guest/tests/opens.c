@@ -96,3 +96,50 @@ CASE(poll_outlasts_a_dup2) {
     (void)!write(old[1], "x", 1); /* Linux still waits for the old pipe */
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
 }
+
+enum letting_go { UNMAP, MAP_OVER, REMAP_OVER, EXIT, EXEC, FAR_EXIT };
+
+static void *map_and_lock(void *cpu) {
+    on_cpu((long)cpu);
+    int fd = OK(open("f", O_RDWR));
+    OK(flock(fd, LOCK_EX));
+    char *map = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0);
+    CHECK(map != MAP_FAILED);
+    OK(close(fd));
+    return map;
+}
+
+static void file_is_closed(int notify) {
+    struct inotify_event event;
+    CHECK_EQ(read(notify, &event, sizeof event), sizeof event);
+    OK(flock(OK(open("f", O_RDONLY)), LOCK_EX | LOCK_NB));
+}
+
+HELPER(closed) {
+    file_is_closed(atoi(getenv("NOTIFY")));
+    return 0;
+}
+
+static void let_go(enum letting_go how) {
+    on_cpu(0);
+    int fd = OK(creat("f", 0644)), notify = OK(inotify_init1(IN_NONBLOCK));
+    OK(write(fd, "x", 1)), OK(close(fd));
+    OK(inotify_add_watch(notify, "f", IN_CLOSE_WRITE));
+    EXITS(CHILD(1, {
+        char number[12], *map = how == FAR_EXIT ? (char *)join_thread(start_thread(map_and_lock, 2)) : map_and_lock((void *)1);
+        sprintf(number, "%d", notify), setenv("NOTIFY", number, 1);
+        if (how == UNMAP) OK(munmap(map, PAGE));
+        if (how == MAP_OVER) CHECK(mmap(map, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == map);
+        if (how == REMAP_OVER) CHECK(mremap(private_memory(PAGE), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, map) == map);
+        if (how == EXEC) exec_helper("closed");
+        if (how < EXIT) file_is_closed(notify);
+    }), 0);
+    if (how == EXIT || how == FAR_EXIT) file_is_closed(notify);
+}
+
+CASE(mapped_file_is_closed_when_munmap_returns) { let_go(UNMAP); }
+CASE(mapped_file_is_closed_when_mmap_has_replaced_it) { let_go(MAP_OVER); }
+CASE(mapped_file_is_closed_when_mremap_has_replaced_it) { let_go(REMAP_OVER); }
+CASE(mapped_file_is_closed_when_wait_returns) { let_go(EXIT); }
+CASE(mapped_file_is_closed_when_exec_returns) { let_go(EXEC); }
+CASE(mapped_file_of_a_far_thread_is_closed_when_wait_returns) { let_go(FAR_EXIT); }

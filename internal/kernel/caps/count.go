@@ -118,6 +118,15 @@ func (c Cap) Release(n *node.Node) {
 	closing.abandon(n)
 }
 
+// LetGo is Release for a caller that waits: it must have the request served on n, unless that is nil.
+func (c Cap) LetGo(n *node.Node) node.Request {
+	var closing Closing
+	if closing.release(n, c); len(closing.tickets)+len(closing.unlocks)+len(closing.files) == 0 {
+		return nil
+	}
+	return new(closing)
+}
+
 // Export makes a ticket on a kernel that has a reference.
 func (c Cap) Export(n *node.Node) vm.Ticket { return c.share(n) }
 

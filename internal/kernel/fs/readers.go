@@ -49,10 +49,11 @@ func (o origin) MappingArrived(n *node.Node) {
 }
 
 // MappingLeft implements vm.Origin.
-func (o origin) MappingLeft(n *node.Node) {
-	if o.closeIsWanted(n) {
-		n.Post(o.Open.Home, &tellIfClosed{Origin: o})
+func (o origin) MappingLeft(n *node.Node) (node.ID, node.Request) {
+	if !o.closeIsWanted(n) {
+		return n.ID, nil
 	}
+	return o.Open.Home, &tellIfClosed{Origin: o}
 }
 
 // tellIfClosed tells the watchers of a close, unless a mapping or a descriptor is left. Whatever goes last begins one after it has gone,

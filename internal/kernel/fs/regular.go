@@ -189,10 +189,14 @@ func (f *regular) source(a *Attributes) vm.Source {
 }
 
 func (f *regular) Close(t *node.Task, c *caps.Call) error {
-	if t.Node.Watching || c.State != nil {
+	if t.Node.Watching && !c.Ask.Begun() || c.State != nil {
 		return f.closeWatched(t, c)
 	}
-	f.release(t.Node, dropHold{File: f.opened.Ref, Access: f.access})
+	drop := dropHold{File: f.opened.Ref, Access: f.access}
+	if f.moved { // a lease that is asked for after the close must not find the file open
+		return c.Ask.Do(t, f.holder, drop)
+	}
+	drop.apply(t.Node)
 	return nil
 }
 

@@ -28,6 +28,9 @@ type Exec struct {
 	alone    bool // the other threads have been told to end
 	members  node.Round
 	closed   bool
+
+	committed bool
+	unmapped  vm.Aftermath
 }
 
 // NewExec prepares an execveat.
@@ -53,6 +56,9 @@ func (e *Exec) Step(t *Thread) error {
 }
 
 func (e *Exec) step(t *Thread) (err error) {
+	if e.committed {
+		return e.unmapped.Wait(t.Task)
+	}
 	p := t.Process
 	if e.loaded == nil {
 		e.loader.pid, e.loader.affinity, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Affinity, t.Credentials, t.NoNewPrivileges
@@ -88,7 +94,8 @@ func (e *Exec) step(t *Thread) (err error) {
 		return err
 	}
 	e.commit(t)
-	return nil
+	e.committed = true
+	return e.unmapped.Wait(t.Task)
 }
 
 // endOthers returns nil once t is the only thread.
@@ -145,7 +152,7 @@ func (e *Exec) commit(t *Thread) {
 	if p.Space.Sole() { // what a child of vfork has borrowed is not its own
 		p.peak = p.peakMemory()
 	}
-	p.Space.Release()
+	p.Space.Leave(&e.unmapped)
 	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
 	p.Settled, p.Gatherings, p.Score = 0, 0, Score{}

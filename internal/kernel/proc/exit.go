@@ -123,6 +123,7 @@ type threadEnded struct {
 	members  node.Round
 	hangUp   node.Ask
 	released bool
+	unmapped vm.Aftermath
 	holds    caps.Closing
 	leaving  node.Ask
 	heirs    []PID     // the children that it listed in its group
@@ -169,11 +170,14 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 			return err
 		}
 		r.released, p.peak = true, p.peakMemory()
-		p.Space.Release()
+		p.Space.Leave(&r.unmapped)
 		p.Space = vm.NoSpace(k.node) // others can find the process for as long as it waits below
 		sysv.Attribute(k.node, p.PID)
 		p.setTimers(nil)
 		p.releaseVfork()
+	}
+	if err := r.unmapped.Wait(t); err != nil {
+		return err
 	}
 	if err := p.directories.release(t, &r.holds); err != nil {
 		return err

@@ -151,12 +151,15 @@ func (a *arena) delimit(start, end uint64) (first, last int) {
 }
 
 // remove takes the mappings out of [start, end), and leaves the pages.
-func (a *arena) remove(start, end uint64) {
+func (a *arena) remove(start, end uint64) { a.unmap(start, end, nil) }
+
+// unmap is remove at the home, for a call that waits until the files that were mapped are closed.
+func (a *arena) unmap(start, end uint64, after *Aftermath) {
 	first, last := a.isolate(start, end)
 	for _, m := range a.mappings[first:last] {
 		a.countCode(m, -1)
 		if m.Source != nil && a.pages.atHome() {
-			m.release(a.node())
+			m.release(a.node(), after)
 		}
 	}
 	a.untouch(spanOf(start, end))

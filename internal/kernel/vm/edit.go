@@ -20,10 +20,14 @@ type edit struct {
 	travelling
 
 	cleaning node.Round
+	after    Aftermath
 }
 
 // Serve takes its turn, checks, recalls, and only then applies. The turn keeps new grants out meanwhile.
 func (e *edit) Serve(t *node.Task) (any, error) {
+	if e.after.begun() {
+		return nil, e.after.Wait(t)
+	}
 	a := Of(t.Node).arena(e.Arena)
 	if e.Ended != nil {
 		a.takeBack(e.Ended)
@@ -54,9 +58,12 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 		}
 		a.recountAtTimes()
 	} else if e.Ticket != nil {
-		m.release(t.Node)
+		m.release(t.Node, nil)
 	}
 	a.pages.line.Unlock(t)
+	if e.after.Wait(t) != nil { // only an Unmap or a Replace, which have no answer
+		return nil, node.ErrWait
+	}
 	return answer, err
 }
 
@@ -163,7 +170,7 @@ func (e *edit) apply(a *arena, m *Mapping) {
 		}
 		a.mark(floor, StackTop, GrowsDown, 0)
 	default:
-		a.remove(m.Start, m.End)
+		a.unmap(m.Start, m.End, &e.after)
 		a.pages.drop(spanOf(m.Start, m.End))
 		if e.Action != Unmap {
 			m.setProt(m.Prot)

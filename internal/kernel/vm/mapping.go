@@ -96,11 +96,15 @@ func (m *Mapping) retain(n *node.Node) *Mapping {
 	return m
 }
 
-func (m *Mapping) release(n *node.Node) {
-	if right := m.right(); right != nil {
+func (m *Mapping) release(n *node.Node, after *Aftermath) {
+	right := m.right()
+	if file, ok := right.(closableRight); ok && after != nil && !m.Source.Transient {
+		after.add(n, n.ID, file.LetGo(n))
+	} else if right != nil {
 		right.Release(n)
 	} else if origin := m.watchedOrigin(n); origin != nil {
-		origin.MappingLeft(n)
+		home, request := origin.MappingLeft(n)
+		after.add(n, home, request)
 	}
 }
 

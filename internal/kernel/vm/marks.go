@@ -81,7 +81,7 @@ func (s *Space) heedMarks() {
 			}
 			if m.Marks &^= Locked | OnFault; m.Marks&DontFork != 0 {
 				a.countCode(m, -1)
-				m.release(a.node())
+				m.release(a.node(), nil)
 				a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
 			}
 		}

@@ -56,7 +56,7 @@ func (p *parcel) unload(n *node.Node, start, end uint64) (front parcel) {
 		if m.End > end {
 			break
 		}
-		m.release(n)
+		m.release(n, nil)
 		p.Mappings = p.Mappings[1:]
 	}
 	for len(p.Pages) > 0 && p.Pages[0].index < end>>pageShift {

@@ -154,6 +154,7 @@ type exchange struct {
 	Load       parcel
 
 	reach uint64 // where it will end, once it has its turn
+	after Aftermath
 }
 
 // collected is what a range held, up to End.
@@ -163,6 +164,9 @@ type collected struct {
 }
 
 func (x *exchange) Serve(t *node.Task) (answer any, err error) {
+	if x.after.begun() {
+		return nil, x.after.Wait(t)
+	}
 	a := Of(t.Node).arena(x.Arena)
 	if err := a.pages.line.Lock(t); err != nil {
 		return nil, err
@@ -180,6 +184,9 @@ func (x *exchange) Serve(t *node.Task) (answer any, err error) {
 	}
 	if err != node.ErrWait {
 		a.pages.line.Unlock(t)
+	}
+	if err == nil {
+		err = x.after.Wait(t)
 	}
 	return answer, err
 }
@@ -200,8 +207,10 @@ func (x *exchange) replace(t *node.Task, a *arena) (taken any, err error) {
 		c := &collected{End: x.reach}
 		c.pack(a, x.Start, x.reach)
 		taken = c
+		a.remove(x.Start, x.reach)
+	} else {
+		a.unmap(x.Start, x.reach, &x.after)
 	}
-	a.remove(x.Start, x.reach)
 	a.pages.drop(pages)
 	x.Load.unpack(a.pages.space)
 	return taken, nil

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(remap{}, errNoRoom{}) }
+func init() { codec.Register((*remap)(nil), errNoRoom{}) }
 
 // Remap resizes or moves a range, and returns where it is then.
 type Remap struct {
@@ -23,7 +23,7 @@ func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 		return 0, err
 	}
 	if r.Start+r.Size <= a.end() && (r.To == 0 || r.To>>arenaShift == a.number && r.To+r.NewSize <= a.end()) {
-		if to, err := node.Do[uint64](t, ask, a.home(), remap{a.pages.id, r}); err != (errNoRoom{}) {
+		if to, err := node.Do[uint64](t, ask, a.home(), &remap{Arena: a.pages.id, Remap: r}); err != (errNoRoom{}) {
 			return to, err
 		}
 		*ask = node.Ask{}
@@ -40,9 +40,15 @@ func (errNoRoom) Error() string { return "the arena has no room for the range" }
 type remap struct {
 	Arena ObjectID
 	Remap
+
+	to    uint64
+	after Aftermath
 }
 
-func (r remap) Serve(t *node.Task) (any, error) {
+func (r *remap) Serve(t *node.Task) (any, error) {
+	if r.after.begun() {
+		return r.to, r.after.Wait(t)
+	}
 	a := Of(t.Node).arena(r.Arena)
 	if err := a.lockToChange(t); err != nil {
 		return nil, err
@@ -57,10 +63,13 @@ func (r remap) Serve(t *node.Task) (any, error) {
 	if err != node.ErrWait {
 		a.pages.line.Unlock(t)
 	}
+	if r.to = to; err == nil {
+		err = r.after.Wait(t)
+	}
 	return to, err
 }
 
-func (r remap) destination(a *arena) (uint64, error) {
+func (r *remap) destination(a *arena) (uint64, error) {
 	end, newEnd := r.Start+r.Size, r.Start+r.NewSize
 	switch {
 	case !a.covers(r.Start, end):
@@ -80,7 +89,7 @@ func (r remap) destination(a *arena) (uint64, error) {
 	return 0, errNoRoom{}
 }
 
-func (r remap) move(t *node.Task, a *arena, to uint64) error {
+func (r *remap) move(t *node.Task, a *arena, to uint64) error {
 	end, kept := r.Start+r.Size, min(r.Size, r.NewSize)
 	recall := recallRange{Object: r.Arena, Pages: returnPages, Mappings: true}
 	// What is left behind, and what is newly covered. Either may be empty.
@@ -93,12 +102,12 @@ func (r remap) move(t *node.Task, a *arena, to uint64) error {
 		return err
 	}
 	if to != r.Start {
-		a.remove(to, to+r.NewSize)
+		a.unmap(to, to+r.NewSize, &r.after)
 		a.pages.drop(recall.Spans[1])
 		a.shift(r.Start, r.Start+kept, to)
 	}
 	if left < end {
-		a.remove(left, end)
+		a.unmap(left, end, &r.after)
 		a.pages.drop(recall.Spans[0])
 	}
 	if r.NewSize > kept {

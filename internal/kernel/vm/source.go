@@ -94,8 +94,9 @@ func (x *Accessor) SourceAt(addr uint64) (*Source, uint64, error) {
 // Its methods are called at the mapping's home, and only while some file is watched.
 type Origin interface {
 	MappingArrived(n *node.Node)
-	// MappingLeft is for one that has been removed, or has gone to another kernel.
-	MappingLeft(n *node.Node)
+	// MappingLeft is for one that has been removed, or has gone to another kernel. It returns what must be
+	// asked and where, or no request.
+	MappingLeft(n *node.Node) (node.ID, node.Request)
 }
 
 // MapsFrom reports whether the Origin of some mapping that is homed on n passes a test.

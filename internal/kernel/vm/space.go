@@ -10,7 +10,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(findArena{}, arenaGrant{}, dropSpace{}) }
+func init() { codec.Register(findArena{}, arenaGrant{}, (*dropSpace)(nil)) }
 
 // A Space is an address space, as one kernel knows it.
 //
@@ -146,26 +146,34 @@ func (s *Space) ExchangeRights(exchange func(Right) Right) {
 }
 
 // Release takes a user away, at the root. No thread of that user may be left anywhere.
-func (s *Space) Release() {
+func (s *Space) Release() { s.Leave(nil) }
+
+// Leave is Release for an exit or an exec, which waits until the files that were mapped are closed, on every kernel.
+func (s *Space) Leave(after *Aftermath) {
 	if s.users--; s.users > 0 {
 		return
 	}
 	for _, id := range s.members.Abandon() {
-		s.memory.node.Tell(id, dropSpace{s.name})
+		after.add(s.memory.node, id, &dropSpace{Space: s.name})
 	}
-	s.free()
+	s.free(after)
 }
 
-type dropSpace struct{ Space node.Name }
+type dropSpace struct {
+	Space node.Name
 
-func (d dropSpace) Deliver(n *node.Node, _ node.ID) {
-	if s := Of(n).spaces[d.Space]; s != nil {
-		s.free()
+	after Aftermath
+}
+
+func (d *dropSpace) Serve(t *node.Task) (any, error) {
+	if s := Of(t.Node).spaces[d.Space]; s != nil {
+		s.free(&d.after)
 	}
+	return nil, d.after.Wait(t)
 }
 
 // free wakes the requests that are left over, which are guesses that nobody waits for.
-func (s *Space) free() {
+func (s *Space) free(after *Aftermath) {
 	if s.view != nil {
 		s.view.Close()
 		s.view = nil
@@ -173,7 +181,7 @@ func (s *Space) free() {
 	s.memory.unview(s)
 	s.memory.records -= s.records
 	for _, a := range s.arenas {
-		a.remove(0, Top)
+		a.unmap(0, Top, after)
 		a.pages.eachLine(recallRange{Spans: [2]span{everything}, Pages: discardPages}, func(_ uint64, p *page) { p.line.Abandon() })
 		a.pages.arrivals.WakeAll()
 		if a.loans != nil {
