@@ -143,3 +143,19 @@ CASE(mapped_file_is_closed_when_mremap_has_replaced_it) { let_go(REMAP_OVER); }
 CASE(mapped_file_is_closed_when_wait_returns) { let_go(EXIT); }
 CASE(mapped_file_is_closed_when_exec_returns) { let_go(EXEC); }
 CASE(mapped_file_of_a_far_thread_is_closed_when_wait_returns) { let_go(FAR_EXIT); }
+
+/* Linux tells of no write to a memory file. */
+CHIP_CASE(watch_on_a_memory_file_outlasts_a_move) {
+    char path[40];
+    struct inotify_event event;
+    on_cpu(0);
+    int fd = OK(memfd_create("", 0)), notify = OK(inotify_init1(IN_NONBLOCK));
+    sprintf(path, "/proc/self/fd/%d", fd);
+    OK(inotify_add_watch(notify, path, IN_MODIFY));
+    for (int cpu = 0; cpu < 3; cpu++) {
+        on_cpu(cpu);
+        OK(write(fd, "x", 1));
+        CHECK_EQ(read(notify, &event, sizeof event), sizeof event);
+        CHECK_EQ(event.mask, IN_MODIFY);
+    }
+}

@@ -21,7 +21,8 @@ type luggage struct {
 
 // Pack implements caps.Portable. A file of an immutable tree can be read anywhere. So can one
 // that has a name, by grants, and its hold on the inode stays behind. A memory file has
-// no name, so its inode can go along if nothing else has ever been told of it.
+// no name, so its inode can go along if nothing else has ever been told of it. A watch or a lease may have been,
+// and would be lost with the inode's old name.
 func (f *regular) Pack(n *node.Node) caps.Luggage {
 	s, r := part.Of(n), f.opened.Ref
 	if !r.Volume.writable() || r.inBase() && f.access == onlyReads {
@@ -39,7 +40,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 		return packed
 	}
 	in := s.inodes.Get(r.Inode)
-	if in == nil || f.access != onlyReads || in.opens > 1 || in.Extended || len(in.users) > 0 || !in.line.Unused() ||
+	if in == nil || n.Watching || f.access != onlyReads || in.opens > 1 || in.Extended || len(in.users) > 0 || !in.line.Unused() ||
 		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
 		return nil
 	}
