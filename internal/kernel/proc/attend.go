@@ -40,7 +40,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		return false, t.act()
 	case t.taking.Begun():
 	case p.mood.Dying && p.mood.Survivor != t.TID:
-		t.exit = new(threadExit)
+		t.exit = &threadExit{withOthers: true}
 		return false, nil
 	case t.held():
 		return false, t.park()

@@ -45,7 +45,7 @@ func (a *autopsy) step(t *Thread) error {
 		return node.ErrWait
 	}
 	t.autopsy = nil
-	t.Exit(abi.StatusKilled(a.crash.Signal))
+	t.ExitGroup(abi.StatusKilled(a.crash.Signal))
 	return nil
 }
 

@@ -10,9 +10,9 @@ import (
 // orders the two: a stop signal for a thread first learns there how many SIGCONTs have come before it. Wherever the
 // thread is, it drops the signal when its process's mood shows more.
 //
-// Invariant: a call that sends SIGCONT returns only when every member has that mood, and the parent has heard that a stop has ended.
+// Invariant: a call that sends SIGCONT returns only when every member has that mood (effect.go), and the parent has heard that a stop has ended.
 
-func init() { codec.Register(announceStop{}, heedMood{}, (*continuation)(nil), awaitContinuation{}) }
+func init() { codec.Register(announceStop{}, (*continuation)(nil), awaitContinuation{}) }
 
 // announceStop discards a pending SIGCONT, and answers with the count of them, a uint32.
 type announceStop struct{ PID PID }
@@ -43,11 +43,6 @@ func (t *Thread) dropStops(continues uint32) {
 	}
 }
 
-// heedMood does nothing, but is answered after the mood that was sent before it.
-type heedMood struct{}
-
-func (heedMood) Serve(*node.Task) (any, error) { return nil, nil }
-
 // A continuation tells the parent that a stop has ended.
 type continuation struct {
 	report  report
@@ -72,17 +67,4 @@ func (r awaitContinuation) Serve(t *node.Task) (any, error) {
 		return nil, r.of.senders.Wait(t)
 	}
 	return nil, nil
-}
-
-// awaitEffect adds to a round what the sender of a signal must wait for.
-func (p *Process) awaitEffect(t *node.Task, round *node.Round, signal abi.Signal) {
-	if signal != abi.SIGCONT {
-		return
-	}
-	for _, id := range p.members {
-		round.Ask(t, id, heedMood{})
-	}
-	if c := p.continuation; c != nil && !c.told {
-		round.Ask(t, t.Node.ID, awaitContinuation{c})
-	}
 }

@@ -24,6 +24,7 @@ func (t *Thread) Exit(status abi.WaitStatus) {
 // ExitGroup ends the thread, and has the home end all the others.
 func (t *Thread) ExitGroup(status abi.WaitStatus) {
 	t.Exit(status)
+	t.exit.withOthers = true
 	t.Process.Terminate(status)
 }
 
@@ -57,9 +58,12 @@ func (p *Process) Dying() bool { return p.mood.Dying && p.mood.Survivor == 0 }
 
 // threadExit is the end of a thread, where it is.
 type threadExit struct {
-	status   abi.WaitStatus
-	robust   robustWalk
-	clearing tidClearing
+	status abi.WaitStatus
+	// withOthers says that the other threads end too. None of them may see that this one has: see effect.go.
+	withOthers bool
+	others     node.Ask
+	robust     robustWalk
+	clearing   tidClearing
 }
 
 // A tidClearing tells the others that use a thread's memory that it has done with it, through the word at ClearTID.
@@ -86,6 +90,11 @@ func (c *tidClearing) step(t *Thread, seen bool) error {
 
 func (e *threadExit) step(t *Thread) error {
 	p := t.Process
+	if e.withOthers {
+		if err := e.others.Do(t.Task, p.Home, &effect{PID: p.PID}); err != nil {
+			return err
+		}
+	}
 	if err := e.robust.step(t); err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (r *killVia) Serve(t *node.Task) (any, error) {
 			if err := r.By.permit(signal, thread.Process.PID, 0, thread.Credentials); err != nil {
 				return nil, err
 			}
-			return nil, thread.Signal(r.Info)
+			return nil, thread.signalFrom(t, &r.home, r.Info)
 		default:
 			r.PID = thread.Process.PID
 		}
@@ -172,7 +172,7 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
-	return nil, thread.Signal(r.Info)
+	return nil, thread.signalFrom(t, &r.home, r.Info)
 }
 
 // KillAll sends a signal to every process on the chip but one.

@@ -42,6 +42,7 @@ type Process struct {
 
 	estate
 	members      node.Set
+	moods        moodCount
 	line         coherence.Line // of the attributes
 	childChanged node.Queue
 	alarm        *node.Task
@@ -198,6 +199,7 @@ func (p *Process) setMood(m mood) {
 		return
 	}
 	p.mood = m
+	p.moods.sent++
 	for _, id := range p.members {
 		p.table.node.Tell(id, moodChanged{p.PID, m})
 	}

@@ -1,0 +1,143 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// The mood goes to each member on a channel of its own, and a guest's news of its cause may find a shorter way.
+//
+// Invariant: a call that sends a signal returns, and a thread that ends with the others shows any sign of that, only when every
+// member has the mood. No guest has a part in that wait, so it ends whenever the members' kernels run.
+
+func init() { codec.Register((*effect)(nil), heedMood{}, findExposed{}) }
+
+// moodCount is how far the members are known to have followed the home.
+type moodCount struct {
+	sent, heeded uint64
+	// asking says that a round of heedMood is out. All who wait share it, or each of 256 threads would ask 256 kernels.
+	asking  bool
+	waiters node.Queue
+}
+
+// moodUnderWay reports, at the home, whether some member may have an older mood.
+func (p *Process) moodUnderWay() bool { return len(p.members) > 0 && p.moods.heeded < p.moods.sent }
+
+// awaitEffect adds to a round what the sender of a signal must wait for.
+func (p *Process) awaitEffect(t *node.Task, round *node.Round, signal abi.Signal) {
+	if signal != 0 && (p.moodUnderWay() || p.mayDieOf(signal)) {
+		round.Ask(t, t.Node.ID, &effect{Signal: signal, process: p})
+	}
+	if c := p.continuation; signal == abi.SIGCONT && c != nil && !c.told {
+		round.Ask(t, t.Node.ID, awaitContinuation{c})
+	}
+}
+
+// effect is served at the home, and answered when every member has the mood of that moment.
+//
+// As in Linux, a fatal Signal that some thread does not block ends them all before its sender goes on. Left to the thread
+// that is to take it, it would let the others run meanwhile.
+type effect struct {
+	PID    PID
+	Signal abi.Signal
+
+	process        *Process // kept, since it may end meanwhile
+	members, heeds node.Round
+	begun          bool
+	wanted, asked  uint64
+}
+
+func (e *effect) Serve(t *node.Task) (any, error) {
+	if e.process == nil {
+		e.process = Of(t.Node).processes[e.PID]
+	}
+	p := e.process
+	if p == nil {
+		return nil, nil
+	}
+	if !e.begun {
+		if err := e.endIfFatal(t, p); err != nil {
+			return nil, err
+		}
+		e.begun, e.wanted = true, p.moods.sent
+	}
+	count := &p.moods
+	if e.heeds.Len() == 0 {
+		if !p.moodUnderWay() || count.heeded >= e.wanted {
+			return nil, nil
+		} else if count.asking {
+			return nil, count.waiters.Wait(t)
+		}
+		count.asking, e.asked = true, count.sent
+	}
+	if err := e.heeds.AskAll(t, p.members, heedMood{}); err != nil {
+		return nil, err
+	}
+	count.asking, count.heeded = false, e.asked
+	count.waiters.WakeAll()
+	return nil, nil
+}
+
+func (e *effect) endIfFatal(t *node.Task, p *Process) error {
+	if e.members.Len() == 0 && p.mayDieOf(e.Signal) && !p.anyExposedTo(e.Signal) {
+		for _, id := range p.members {
+			e.members.Ask(t, id, findExposed{p.PID, e.Signal})
+		}
+	}
+	if err := e.members.Wait(); err != nil {
+		return err
+	}
+	if p.mayDieOf(e.Signal) && (p.anyExposedTo(e.Signal) || anyTrue(&e.members)) {
+		p.terminate(abi.StatusKilled(e.Signal))
+	}
+	return nil
+}
+
+// endsOthers reports whether a signal that a thread does not block must end the process without waiting for that thread.
+// The only thread needs no such help, since it takes the signal before its next instruction.
+func (p *Process) endsOthers(signal abi.Signal) bool {
+	return signal != 0 && !p.Solitary() && !p.mood.Dying && !p.mood.Stopped && p.endsAtOnce(signal)
+}
+
+// mayDieOf is endsOthers at the home, for a signal that is still pending.
+func (p *Process) mayDieOf(signal abi.Signal) bool {
+	return p.endsOthers(signal) && p.signals.set.Has(signal)
+}
+
+// exposedTo leaves out a thread that is observed, which must take the signal so that its observer sees it.
+func (t *Thread) exposedTo(signal abi.Signal) bool {
+	return t.exit == nil && t.Observer == 0 && !t.Mask.Has(signal)
+}
+
+func (p *Process) anyExposedTo(signal abi.Signal) bool {
+	return slices.ContainsFunc(p.threads, func(t *Thread) bool { return t.exposedTo(signal) })
+}
+
+// findExposed answers with a member's anyExposedTo.
+type findExposed struct {
+	PID    PID
+	Signal abi.Signal
+}
+
+func (r findExposed) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	return p != nil && p.anyExposedTo(r.Signal), nil
+}
+
+// signalFrom is Signal for a sender, who waits on the Ask if that ends the process.
+func (t *Thread) signalFrom(sender *node.Task, ask *node.Ask, info abi.SigInfo) error {
+	p := t.Process
+	if !p.endsOthers(info.Signal) || !t.exposedTo(info.Signal) {
+		return t.Signal(info)
+	}
+	p.Terminate(abi.StatusKilled(info.Signal))
+	return ask.Do(sender, p.Home, &effect{PID: p.PID})
+}
+
+// heedMood does nothing, but is answered after the mood that was sent before it.
+type heedMood struct{}
+
+func (heedMood) Serve(*node.Task) (any, error) { return nil, nil }

@@ -1,0 +1,131 @@
+// Calls whose effect must be in force on every kernel by the time that anybody can know of them. Each case writes a byte
+// to its output when all is in place, and TestEffectsComeFirst then breaks the link between HOME and AWAY for a while.
+#include "../../../guest/tests/check.h"
+
+enum { CALLER, HOME, AWAY, THIRD };
+
+static int work[2], done[2], ready[2];
+static atomic_int handled;
+static char byte;
+
+static void count(int signal) { handled++; }
+static void put(int fd) { CHECK_EQ(write(fd, "x", 1), 1); }
+static void get(int fd) { CHECK_EQ(TEMP_FAILURE_RETRY(read(fd, &byte, 1)), 1); }
+static void break_link(void) { sleep_ms(20), put(1), sleep_ms(20); }
+
+static void *idle(void *unused) {
+    for (;;) pause();
+    return NULL;
+}
+
+// Forks a process whose home stays at HOME, with a thread there that blocks every signal.
+static pid_t fork_anchored(void) {
+    sigset_t all, old;
+    on_cpu(AWAY);
+    OK(pipe(work)), OK(pipe(done)), OK(pipe(ready));
+    on_cpu(HOME);
+    pid_t pid = OK(fork());
+    if (pid) {
+        close(done[1]), on_cpu(CALLER);
+        return pid;
+    }
+    OK(setpgid(0, 0));
+    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, &old);
+    start_thread(idle, 0);
+    sigprocmask(SIG_SETMASK, &old, NULL);
+    return 0;
+}
+
+// Answers a piece of work, unless a handler has run. The first piece only fetches all that it needs.
+__attribute__((noreturn)) static void *worker(void *blocked) {
+    on_cpu(AWAY);
+    if (blocked) block((long)blocked);
+    for (;;) {
+        get(work[0]);
+        if (handled) _exit(0);
+        put(done[1]);
+    }
+}
+
+static void check_no_work_after(pid_t pid, int (*send)(pid_t, int), int signal) {
+    put(work[1]), get(done[0]);
+    break_link();
+    OK(send(pid, signal));
+    put(work[1]);
+    if (signal == SIGSTOP) OK(waitpid(pid, NULL, WUNTRACED)), OK(kill(pid, SIGKILL));
+    CHECK_EQ(read(done[0], &byte, 1), 0);
+    wait_status(pid);
+}
+
+static void signal_worker(int (*send)(pid_t, int), int number) {
+    pid_t pid = fork_anchored();
+    if (!pid) signal(SIGUSR1, count), worker(NULL);
+    check_no_work_after(pid, send, number);
+}
+
+CASE(killed) { signal_worker(kill, SIGKILL); }
+CASE(terminated) { signal_worker(kill, SIGTERM); }
+CASE(stopped) { signal_worker(kill, SIGSTOP); }
+CASE(handler_runs) { signal_worker(kill, SIGUSR1); }
+CASE(group_is_signalled) { signal_worker(killpg, SIGUSR1); }
+
+// The worker is not the thread to take the signal.
+static void terminate_sibling(int (*send)(pid_t, int), int cpu) {
+    pid_t pid = fork_anchored();
+    if (!pid) on_cpu(cpu), put(ready[1]), start_thread(worker, SIGTERM), idle(NULL);
+    get(ready[0]);
+    check_no_work_after(pid, send, SIGTERM);
+}
+
+static int kill_first_thread(pid_t pid, int signal) { return tgkill(pid, pid, signal); }
+
+CASE(sibling_is_terminated) { terminate_sibling(kill, THIRD); }
+CASE(sibling_is_terminated_alone) { terminate_sibling(kill_first_thread, HOME); }
+
+static void *quitter(void *signal) {
+    on_cpu(AWAY);
+    put(ready[1]), get(work[0]);
+    if (signal) raise((long)signal);
+    _exit(3);
+}
+
+static pid_t join_quitter(int cpu, int signal) {
+    pid_t pid = fork_anchored();
+    if (!pid) on_cpu(cpu), join_thread(start_thread(quitter, signal)), put(done[1]), _exit(0);
+    get(ready[0]);
+    break_link();
+    put(work[1]);
+    CHECK_EQ(read(done[0], &byte, 1), 0);
+    return pid;
+}
+
+CASE(exit_is_not_joined) { EXITS(join_quitter(AWAY, 0), 3); }
+CASE(exit_is_not_joined_from_afar) { EXITS(join_quitter(THIRD, 0), 3); }
+CASE(crash_is_not_joined) { DIES(join_quitter(AWAY, SIGABRT), SIGABRT); }
+
+static pid_t doomed;
+
+static void *watcher(void *unused) {
+    on_cpu(AWAY);
+    put(ready[1]);
+    while (tgkill(getpid(), doomed, 0) == 0) sleep_ms(1);
+    put(done[1]);
+    return NULL;
+}
+
+static void *bystander(void *unused) {
+    on_cpu(THIRD);
+    doomed = gettid();
+    start_thread(watcher, 0);
+    return idle(NULL);
+}
+
+CASE(killed_thread_is_not_missed) {
+    pid_t pid = fork_anchored();
+    if (!pid) on_cpu(AWAY), start_thread(bystander, 0), idle(NULL);
+    get(ready[0]);
+    break_link();
+    OK(kill(pid, SIGKILL));
+    CHECK_EQ(read(done[0], &byte, 1), 0);
+    DIES(pid, SIGKILL);
+}
