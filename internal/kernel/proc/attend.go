@@ -36,6 +36,8 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		return false, t.finishFrame()
 	case t.exit != nil && !t.taking.Begun():
 		return false, t.exit.step(t)
+	case t.claiming.Begun():
+		return false, t.claimHandler()
 	case t.taken != nil:
 		return false, t.act()
 	case t.taking.Begun():
@@ -105,6 +107,10 @@ func (t *Thread) act() error {
 	if t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && !(harmless|stoppers).Has(info.Signal)) {
 		return nil
 	}
+	if isOneShot(action) {
+		t.taken = &info
+		return t.claimHandler()
+	}
 	t.Record(event.Event{Kind: event.Signal, Number: uint64(info.Signal)})
 	switch {
 	case action.Handler > abi.SIG_IGN:
@@ -114,6 +120,22 @@ func (t *Thread) act() error {
 		t.askHome(&stop{PID: p.PID, Signal: info.Signal, Continues: t.continues})
 	default:
 		t.die(info, attributes)
+	}
+	return nil
+}
+
+// claimHandler enters a handler that has SA_RESETHAND, once the home has reset it for this thread and no other. If the action
+// has changed by then, the thread still has the signal, and acts on it afresh.
+func (t *Thread) claimHandler() error {
+	p, info := t.Process, *t.taken
+	action, err := node.Do[abi.SigAction](t.Task, &t.claiming, p.Home, resetHandler{p.PID, info.Signal})
+	if err == node.ErrWait {
+		return err
+	}
+	if t.claiming = (node.Ask{}); err == nil {
+		t.taken = nil
+		t.Record(event.Event{Kind: event.Signal, Number: uint64(info.Signal)})
+		t.enterHandler(info, action)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	codec.Register(fetchAttributes{}, attributesGrant{}, recallAttributes{}, (*change)(nil), (*SetAction)(nil), (*SetLimit)(nil), (*Thread)(nil),
-		abi.SigAction{}, abi.Rlimit{})
+		resetHandler{}, abi.SigAction{}, abi.Rlimit{})
 }
 
 // Attributes are what the threads of a process share and seldom change. They are never written in
@@ -64,6 +64,15 @@ func (a *Attributes) Action(signal abi.Signal) abi.SigAction {
 		return abi.SigAction{}
 	}
 	return a.Actions[signal-1]
+}
+
+// setAction leaves the old table to those who share it.
+func (a *Attributes) setAction(signal abi.Signal, action abi.SigAction) {
+	actions := new([abi.MaxSignal]abi.SigAction)
+	if a.Actions != nil {
+		*actions = *a.Actions
+	}
+	actions[signal-1], a.Actions = action, actions
 }
 
 // DataLimit is RLIMIT_DATA. Linux takes zero to be about brk alone, for Valgrind's sake.
@@ -199,12 +208,8 @@ func (r *SetAction) Serve(t *node.Task) (any, error) {
 // replace discards a signal that it makes ignored, wherever that is pending.
 func (r *SetAction) replace(t *node.Task, p *Process) error {
 	err := p.edit(t, func(a *Attributes) error {
-		actions := new([abi.MaxSignal]abi.SigAction)
-		if a.Actions != nil {
-			*actions = *a.Actions
-		}
-		r.old = new(actions[r.Signal-1])
-		actions[r.Signal-1], a.Actions = r.Action, actions
+		r.old = new(a.Action(r.Signal))
+		a.setAction(r.Signal, r.Action)
 		return nil
 	})
 	if err != nil {
@@ -221,6 +226,36 @@ func (r *SetAction) replace(t *node.Task, p *Process) error {
 		}
 	}
 	return nil
+}
+
+func isOneShot(action abi.SigAction) bool {
+	return action.Handler > abi.SIG_IGN && action.Flags&abi.SA_RESETHAND != 0
+}
+
+// resetHandler answers with a signal's one-shot action, and puts the default in its place. It fails with EAGAIN if the signal
+// has another kind of action. It is served at the home.
+type resetHandler struct {
+	PID    PID
+	Signal abi.Signal
+}
+
+func (r resetHandler) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	var old abi.SigAction
+	err := p.edit(t, func(a *Attributes) error {
+		if old = a.Action(r.Signal); !isOneShot(old) {
+			return abi.EAGAIN
+		}
+		reset := old
+		reset.Handler = abi.SIG_DFL
+		a.setAction(r.Signal, reset)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.publishPending()
+	return old, nil
 }
 
 // SetLimit is prlimit. It answers with the old limit.

@@ -93,10 +93,6 @@ func (t *Thread) enterHandler(info abi.SigInfo, action abi.SigAction) {
 	}
 	t.savedMask = nil
 	t.SetMask(t.Mask | action.Mask)
-	if action.Flags&abi.SA_RESETHAND != 0 {
-		action.Handler = abi.SIG_DFL
-		t.askHome(&SetAction{PID: t.Process.PID, Signal: info.Signal, Action: action})
-	}
 }
 
 func (t *Thread) frame(info abi.SigInfo, stack abi.SignalStack) []byte {

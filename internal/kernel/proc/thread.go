@@ -87,6 +87,7 @@ type Thread struct {
 	taking      node.Ask
 	deferred    bool         // it has asked for the process's signals since the mood or its mask changed, and got none
 	taken       *abi.SigInfo // a signal that is on its way to a handler
+	claiming    node.Ask     // for that handler, if it may run only once
 	continues   uint32       // the mood's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
 	passed      *abi.SigInfo // one that the debugger has given it

@@ -129,3 +129,43 @@ CASE(killed_thread_is_not_missed) {
     CHECK_EQ(read(done[0], &byte, 1), 0);
     DIES(pid, SIGKILL);
 }
+
+static pthread_barrier_t together;
+
+static void handle_once(int signal) { OK(sigaction(signal, &(struct sigaction){.sa_handler = count, .sa_flags = SA_RESETHAND}, NULL)); }
+
+static void *raiser(void *cpu) {
+    on_cpu((long)cpu);
+    for (;;) {
+        pthread_barrier_wait(&together);
+        sigaction(SIGWINCH, NULL, &(struct sigaction){0}); // this kernel now has a copy
+        pthread_barrier_wait(&together);
+        raise(SIGWINCH);
+        pthread_barrier_wait(&together);
+    }
+    return NULL;
+}
+
+CASE(one_shot_handler_runs_once) {
+    pthread_barrier_init(&together, NULL, 4);
+    for (int cpu = 1; cpu <= 3; cpu++) start_thread(raiser, cpu);
+    for (int round = 0; round < 20; round++) {
+        handled = 0;
+        handle_once(SIGWINCH);
+        for (int step = 0; step < 3; step++) pthread_barrier_wait(&together);
+        CHECK_EQ(handled, 1);
+    }
+}
+
+CASE(one_shot_handler_undoes_no_sigaction) {
+    pthread_barrier_init(&together, NULL, 2);
+    start_thread(raiser, AWAY);
+    for (int round = 0; round < 100; round++) {
+        handle_once(SIGWINCH);
+        pthread_barrier_wait(&together), pthread_barrier_wait(&together);
+        usleep(round * 20);
+        signal(SIGWINCH, count);
+        pthread_barrier_wait(&together);
+        CHECK(signal(SIGWINCH, SIG_DFL) == count);
+    }
+}
