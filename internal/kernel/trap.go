@@ -37,6 +37,7 @@ type trap struct {
 	returning   bool
 	result      uint64
 	err         error
+	aftermath   node.Round
 	departure   sched.Departure
 	observation *observation // if the thread is observed
 }
@@ -229,6 +230,9 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 			return nil
 		}
 		tr.returning = true
+	}
+	if err := proc.AwaitAftermath(t.Task, &tr.aftermath); err != nil {
+		return err
 	}
 	if err := t.Mem.Flush(); err == node.ErrWait {
 		return err

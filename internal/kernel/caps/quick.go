@@ -73,7 +73,7 @@ func (tb *Table) QuickRevoke(fd int) bool {
 	var room [4]*Description
 	victims := d.object.family.descendants(d, room[:0])
 	for _, victim := range victims {
-		if victim.revoked != nil || len(victim.calls)+len(victim.grants) > 0 || victim.lockName != (node.Name{}) {
+		if victim.revoked != nil || len(victim.calls)+len(victim.grants) > 0 || victim.lockName != (node.Name{}) || victim.Async != nil {
 			return false
 		}
 	}

@@ -29,6 +29,10 @@ type Task struct {
 	Crossed bool
 	// Asked is the other kernel that it last sent a request to.
 	Asked ID
+	// Aftermath are the kernels on which its request has left work behind: see aftermath.go.
+	Aftermath Set
+	// Consequent says that what it does when it is woken is such work, of the task that woke it.
+	Consequent bool
 	// Footprint, if it is set, is prefetched when the task is woken.
 	Footprint *footprint.Footprint `codec:"-"`
 
@@ -72,6 +76,9 @@ func (t *Task) Request() Request { return t.request }
 
 // Wake has the task stepped again, after the current step.
 func (t *Task) Wake() {
+	if t.Consequent {
+		t.Node.NoteAftermath()
+	}
 	if t.request != nil && !t.woken {
 		if t.Footprint != nil {
 			t.Footprint.Prefetch()
@@ -118,6 +125,7 @@ func (t *Task) finish(answer any, err error) {
 	t.request, t.interrupted = nil, false
 	t.turn++
 	t.clearAlarm()
+	t.passOnAftermath()
 	if t.question == (Name{}) {
 		if to, ok := err.(forward); ok {
 			n.pose(ID(to), Name{}, request, false)

@@ -10,6 +10,7 @@ import (
 )
 
 // Signal-driven I/O. While a description has O_ASYNC, a task at its home polls it, and signals its owner at each edge.
+// The call that made the edge waits for that: see sending.go.
 
 func init() {
 	codec.Register(SetAsync{}, Async{}, StartAsync{}, watchAsync{})
@@ -63,6 +64,7 @@ func (op StartAsync) Apply(t *node.Task, d *caps.Description) (any, error) {
 		a.FD, a.Seen = op.FD, pollEdges(t, file)
 		if a.Watcher == nil {
 			a.Watcher = t.Node.Spawn(watchAsync{d.Cap})
+			a.Watcher.Consequent = true
 		}
 	}
 	return op.SetFlags.Apply(t, d)
@@ -106,14 +108,16 @@ func (w watchAsync) Serve(t *node.Task) (any, error) {
 
 func signalOwner(n *node.Node, a *caps.Async, code, band int32) {
 	if home, request := ownersSignal(n, a, code, band); request != nil {
-		n.Post(home, request)
+		Of(n).send(0, home, request)
+		n.NoteAftermath()
 	}
 }
 
 // signalUrgent is caps.SignalUrgent. SIGURG needs no O_ASYNC, and takes the place of a plain SIGIO.
 func signalUrgent(n *node.Node, d *caps.Description) {
 	if home, request := signalFor(n, d.Async, abi.SigInfo{Signal: abi.SIGURG, Code: abi.SI_KERNEL}); request != nil {
-		n.Post(home, request)
+		Of(n).send(0, home, request)
+		n.NoteAftermath()
 	}
 	if d.Flags&abi.O_ASYNC != 0 && d.Async.Signal != 0 {
 		signalOwner(n, d.Async, abi.POLL_PRI, abi.POLLPRI|abi.POLLRDBAND)

@@ -46,6 +46,8 @@ type Table struct {
 
 	load   loadAverages
 	births births
+	// sendings are the signals that this kernel has sent of itself, and that are still on their way.
+	sendings []*sending
 
 	// ledgers are those of the jobs that are anchored here, and tenants the jobs that are measured here (quota.go).
 	ledgers map[node.Name]*ledger

@@ -3,11 +3,12 @@ package proc
 import (
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(setThreadTimer{}) }
+func init() { codec.Register(setThreadTimer{}, threadTimerDue{}) }
 
 // A timer on a thread's CPU clock is named at the process's home, like any other. While it is set, a copy
 // travels with the thread, which is the only one that knows that clock.
@@ -48,7 +49,22 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 		thread.timers = append(thread.timers, timer)
 		thread.fireTimers()
 	}
+	thread.Process.settleSignals()
 	return old, nil
+}
+
+// threadTimerDue takes a signal that is not for the clock's own thread to the home, which knows whether the timer is still there.
+type threadTimerDue struct {
+	PID  PID
+	ID   int
+	Info abi.SigInfo
+}
+
+func (r threadTimerDue) Deliver(n *node.Node, _ node.ID) {
+	p := Of(n).processes[r.PID]
+	if timer := p.timer(r.ID); timer != nil {
+		p.sendTimerSignal(timer, r.Info, 0)
+	}
 }
 
 // fireTimers sends the signals of the timers on the thread's clock.

@@ -125,13 +125,13 @@ func (p *Process) sendTimerSignal(timer *Timer, info abi.SigInfo, running PID) {
 	case timer.Owner != 0:
 		n.Post(n.ID, foreignTimerDue{*timer, info})
 	case timer.ID < 0 && running != 0:
-		n.Post(n.ID, &killVia{PID: p.PID, TID: running, Info: info})
+		p.table.send(p.PID, n.ID, &killVia{PID: p.PID, TID: running, Info: info})
+	case !p.atHome() && timer.Thread != running:
+		n.Tell(p.Home, threadTimerDue{p.PID, timer.ID, info})
 	case timer.Thread != 0:
-		n.Post(n.ID, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
-	case p.atHome():
-		p.signal(info)
+		p.table.send(p.PID, n.ID, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
 	default:
-		n.Post(p.Home, kill{PID: p.PID, Info: info})
+		p.signal(info)
 	}
 }
 
@@ -205,6 +205,14 @@ type SetTimer struct {
 // Serve implements node.Request.
 func (r *SetTimer) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
+	old, err := r.serve(t, p)
+	if err == nil {
+		p.settleSignals()
+	}
+	return old, err
+}
+
+func (r *SetTimer) serve(t *node.Task, p *Process) (any, error) {
 	timer := p.timer(r.ID)
 	if r.ask.Begun() || timer != nil && (timer.Clock != 0 || timer.Watched != 0) {
 		return r.serveAtClock(t, timer)
@@ -276,9 +284,10 @@ func (r DeleteTimer) Serve(t *node.Task) (any, error) {
 		return nil, abi.EINVAL
 	}
 	if p.setTimers(remove(p.timers, timer)); timer.Clock != 0 {
-		t.Node.Post(p.Home, setThreadTimer{*timer, SetTimer{To: new(TimerState)}})
+		p.table.send(p.PID, p.Home, setThreadTimer{*timer, SetTimer{To: new(TimerState)}})
 	} else if timer.Watched != 0 {
 		t.Node.Post(p.Home, newSetForeignTimer(p.PID, *timer, SetTimer{To: new(TimerState)}))
 	}
+	p.settleSignals()
 	return nil, nil
 }

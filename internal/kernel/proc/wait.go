@@ -164,7 +164,11 @@ func (w *Wait) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if w.found.PID == 0 {
-		if reaped := w.take(p); w.found.PID != 0 && !reaped {
+		reaped := w.take(p)
+		if w.found.PID != 0 {
+			p.settleSignals() // SIGCHLD
+		}
+		if w.found.PID != 0 && !reaped {
 			return w.found, nil
 		}
 	}

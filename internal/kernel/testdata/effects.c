@@ -2,6 +2,8 @@
 // to its output when all is in place, and TestEffectsComeFirst then breaks the link between HOME and AWAY for a while.
 #include "../../../guest/tests/check.h"
 
+#include <sys/socket.h>
+
 enum { CALLER, HOME, AWAY, THIRD };
 
 static int work[2], done[2], ready[2];
@@ -157,15 +159,81 @@ CASE(one_shot_handler_runs_once) {
     }
 }
 
+static void *late_raiser(void *unused) {
+    on_cpu(AWAY);
+    for (int round = 0; round < 2; round++) { // the first only fetches all that it needs
+        sigaction(SIGWINCH, NULL, &(struct sigaction){0});
+        put(ready[1]), get(work[0]);
+        raise(round ? SIGWINCH : SIGURG);
+    }
+    return NULL;
+}
+
 CASE(one_shot_handler_undoes_no_sigaction) {
-    pthread_barrier_init(&together, NULL, 2);
-    start_thread(raiser, AWAY);
-    for (int round = 0; round < 100; round++) {
-        handle_once(SIGWINCH);
-        pthread_barrier_wait(&together), pthread_barrier_wait(&together);
-        usleep(round * 20);
+    pid_t pid = fork_anchored();
+    if (!pid) {
+        signal(SIGURG, count), handle_once(SIGWINCH);
+        pthread_t thread = start_thread(late_raiser, 0);
+        get(ready[0]), put(work[1]), get(ready[0]);
+        if (!OK(fork())) on_cpu(THIRD), sleep_ms(100), put(work[1]), _exit(0);
+        break_link();
+        sleep_ms(100);
         signal(SIGWINCH, count);
-        pthread_barrier_wait(&together);
+        join_thread(thread);
         CHECK(signal(SIGWINCH, SIG_DFL) == count);
+        _exit(0);
+    }
+    EXITS(pid, 0);
+}
+
+// The owner's pid is made on one kernel, its home is on a second, and what it watches is on a third.
+static void check_signal_of(void (*open_ends)(int[2]), int signal_number, void (*cause)(int[2])) {
+    int ends[2];
+    on_cpu(AWAY);
+    open_ends(ends);
+    on_cpu(THIRD);
+    pid_t pid = OK(fork());
+    if (pid) {
+        EXITS(pid, 0);
+        return;
+    }
+    on_cpu(HOME);
+    signal(SIGIO, SIG_IGN), signal(signal_number, count);
+    OK(fcntl(ends[0], F_SETOWN, getpid()));
+    OK(fcntl(ends[0], F_SETFL, O_ASYNC));
+    for (int round = 1; round <= 5; round++) {
+        cause(ends);
+        CHECK_EQ(handled, round);
+    }
+    _exit(0);
+}
+
+static void open_pipe(int ends[2]) { OK(pipe(ends)); }
+static void open_sockets(int ends[2]) { OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)); }
+static void write_byte(int ends[2]) { put(ends[1]); }
+static void send_urgent(int ends[2]) { OK(send(ends[1], "x", 1, MSG_OOB)); }
+
+CASE(sigio_of_a_pipe) { check_signal_of(open_pipe, SIGIO, write_byte); }
+CASE(sigio_of_a_socket) { check_signal_of(open_sockets, SIGIO, write_byte); }
+CASE(sigurg) { check_signal_of(open_sockets, SIGURG, send_urgent); }
+
+// The signal follows the thread's trail, and the answer to the call comes straight.
+static void check_timer_ends(int deleted) {
+    signal(SIGUSR1, count);
+    start_thread(idle, 0);
+    for (int cpu = 1; cpu <= 5; cpu++) on_cpu(cpu);
+    for (int round = 0; round < 10; round++) {
+        timer_t timer;
+        struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR1, ._sigev_un._tid = gettid()};
+        OK(timer_create(CLOCK_MONOTONIC, &event, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){{0, 500000}, {0, 500000}}, NULL));
+        usleep(round * 200);
+        OK(deleted ? timer_delete(timer) : timer_settime(timer, 0, &(struct itimerspec){0}, NULL));
+        int before = handled;
+        sleep_ms(20);
+        CHECK_EQ(handled, before);
     }
 }
+
+CASE(deleted_timer_is_silent) { check_timer_ends(1); }
+CASE(disarmed_timer_is_silent) { check_timer_ends(0); }
