@@ -8,7 +8,7 @@ enum { CALLER, HOME, AWAY, THIRD };
 
 static int work[2], done[2], ready[2];
 static atomic_int handled;
-static char byte;
+static __thread char byte;
 
 static void count(int signal) { handled++; }
 static void put(int fd) { CHECK_EQ(write(fd, "x", 1), 1); }
@@ -175,14 +175,15 @@ CASE(one_shot_handler_undoes_no_sigaction) {
         signal(SIGURG, count), handle_once(SIGWINCH);
         pthread_t thread = start_thread(late_raiser, 0);
         get(ready[0]), put(work[1]), get(ready[0]);
-        if (!OK(fork())) on_cpu(THIRD), sleep_ms(100), put(work[1]), _exit(0);
-        break_link();
-        sleep_ms(100);
+        put(done[1]), sleep_ms(35);
         signal(SIGWINCH, count);
         join_thread(thread);
         CHECK(signal(SIGWINCH, SIG_DFL) == count);
         _exit(0);
     }
+    get(done[0]);
+    break_link();
+    put(work[1]);
     EXITS(pid, 0);
 }
 
