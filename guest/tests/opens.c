@@ -159,3 +159,46 @@ CHIP_CASE(watch_on_a_memory_file_outlasts_a_move) {
         CHECK_EQ(event.mask, IN_MODIFY);
     }
 }
+
+static void link_says(const char *link, const char *name) {
+    char got[PATH_MAX] = "", want[PATH_MAX + 40];
+    CHECK(getcwd(want, PATH_MAX));
+    strcat(strcat(want, "/"), name);
+    OK(readlink(link, got, sizeof got - 1));
+    CHECK_STR(got, want);
+}
+
+/* The file is called "a" at first. */
+static void link_follows(const char *link) {
+    link_says(link, "a");
+    EXITS(CHILD(1, OK(rename("a", "b")); OK(creat("a", 0644))), 0);
+    link_says(link, "b");
+    EXITS(CHILD(2, OK(mkdir("d", 0755)); OK(rename("b", "d/c"))), 0);
+    link_says(link, "d/c");
+    OK(renameat2(AT_FDCWD, "a", AT_FDCWD, "d/c", RENAME_EXCHANGE));
+    link_says(link, "a");
+    OK(rename("a", "e"));
+    EXITS(CHILD(1, OK(rename("d/c", "e"))), 0);
+    link_says(link, "e (deleted)");
+}
+
+CASE(link_to_an_open_file_follows_its_name) {
+    char link[40];
+    on_cpu(0);
+    sprintf(link, "/proc/self/fd/%d", OK(creat("a", 0644)));
+    link_follows(link);
+}
+
+HELPER(renamed) {
+    find_cpus();
+    link_follows("/proc/self/exe");
+    return 0;
+}
+
+/* An emulator answers for /proc/self/exe itself. */
+CHIP_CASE(link_to_a_program_follows_its_name) {
+    int from = OK(open(self, O_RDONLY)), to = OK(creat("a", 0755));
+    while (OK(sendfile(to, from, NULL, 1 << 20))) continue;
+    OK(close(to));
+    EXITS(CHILD(0, OK(execl("a", "a", "renamed", NULL))), 0);
+}

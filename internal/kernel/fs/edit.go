@@ -284,12 +284,16 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	return in.Links, nil
 }
 
-// stamp moves the ctime of a file that has been renamed.
-type stamp struct{}
+// stamp moves the ctime of a file that has been renamed, and notes its new name.
+type stamp struct{ To Location }
 
-func (stamp) apply(t *node.Task, in *inode) (any, error) {
-	in.Ctime = t.Node.ChangeTime()
+func (e stamp) apply(t *node.Task, in *inode) (any, error) {
+	in.noteRename(t.Node, e.To)
 	return nil, nil
+}
+
+func (in *inode) noteRename(n *node.Node, to Location) {
+	in.Ctime, in.renamedTo = n.ChangeTime(), &to
 }
 
 // dropAllLinks is for a directory that has been removed, and for the end of a job.

@@ -76,6 +76,7 @@ type inode struct {
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 	xattrs    *xattrs
+	renamedTo *Location // see locate.go
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
 	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.

@@ -97,8 +97,8 @@ func (s *state) knownParent(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 	return dir.Volume.node(e), e.exists()
 }
 
-// path names an open file. A directory is followed through renames; any other file is said to be under
-// the name by which it was opened.
+// path names an open file. A directory is followed through renames; any other file is said to be at
+// its Dir and Name, which a locator can bring up to date.
 func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
 	dir, name := o.Dir, o.Name
 	switch {

@@ -60,17 +60,27 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 	m := p.progress()
 	if !m.followed {
 		link, err := p.link(t)
-		if err != nil || link.Path != "" {
-			return link.Path, err
-		}
-		if m.open = (opened{Node: directory(link.Dir)}); link.Cap != (caps.Cap{}) {
+		switch {
+		case err != nil:
+			return "", err
+		case link.At.Dir.Volume.writable() && p.caller.admits(&link.At.Dir.Volume):
+			m.open = opened{Node: link.File, Dir: link.At.Dir, Name: link.At.Name, Path: link.Path}
+		case link.Path != "":
+			return link.Path, nil
+		case link.Cap == caps.Cap{}:
+			m.open = opened{Node: directory(link.Dir)}
+		default:
 			if m.open, err = p.identify(t, link.Cap); err != nil {
 				return "", err
 			}
 		}
 		m.followed = true
 	}
+	if err := m.locator.step(t, &m.open); err != nil {
+		return "", err
+	}
 	m.namer.Root, m.namer.Mounts = p.caller.Root, p.caller.Mounts
+	m.namer.removed = m.namer.removed || m.locator.lost
 	return m.open.path(t, &m.namer)
 }
 

@@ -31,6 +31,12 @@ type move struct {
 
 func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
 
+// newName is that of renamed.Moved[i].
+func (m *move) newName(i int) Location {
+	to := [...]place{m.To, m.From}[i]
+	return Location{to.Dir, to.Name}
+}
+
 // Rename moves the file to another name, with the flags of renameat2.
 func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 	for {
@@ -71,7 +77,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		Flags: flags, FromDir: p.rest != "", ToDir: to.rest != "", OwnStake: p.caller.Mounts.hasStaked(p.dir, p.name),
 	}
 	if p.more != nil && p.more.renamed != nil {
-		return p.finishRename(t)
+		return p.finishRename(t, &what)
 	}
 	err = p.rely(t, to, func() (err error) {
 		what.Clearance, err = p.mayRename(t, to, &what)
@@ -85,7 +91,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return err
 	}
 	for i, file := range done.Moved {
-		if part.Of(t.Node).stampHere(t.Node, file) {
+		if part.Of(t.Node).stampHere(t.Node, file, what.newName(i)) {
 			done.Moved[i] = node.Name{}
 		}
 	}
@@ -93,7 +99,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return nil
 	}
 	p.progress().renamed = new(done)
-	return p.finishRename(t)
+	return p.finishRename(t, &what)
 }
 
 // renameMountPoint is a rename in which either name has something mounted on it, so that nothing can change.
@@ -135,23 +141,23 @@ func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
 }
 
 // stampHere moves a file's ctime if that takes no message, as for one that this kernel has just made.
-func (s *state) stampHere(n *node.Node, file node.Name) bool {
+func (s *state) stampHere(n *node.Node, file node.Name, to Location) bool {
 	in := s.alone(file)
 	if in != nil {
-		in.Ctime = n.ChangeTime()
+		in.noteRename(n, to)
 	}
 	return in != nil
 }
 
 // finishRename tells the inodes, side by side. One that has gone meanwhile need not know.
-func (p *Path) finishRename(t *node.Task) error {
+func (p *Path) finishRename(t *node.Task, what *move) error {
 	m := p.more
 	waiting := dropLink(t, &m.second, p.dir.Volume.node(m.renamed.Replaced))
 	for i, file := range m.renamed.Moved {
 		if file == (node.Name{}) {
 			continue
 		}
-		if _, err := edit[any](t, &m.stamps[i], Ref{p.dir.Volume, file}, stamp{}); err == node.ErrWait {
+		if _, err := edit[any](t, &m.stamps[i], Ref{p.dir.Volume, file}, stamp{what.newName(i)}); err == node.ErrWait {
 			waiting = err
 		}
 	}

@@ -68,6 +68,7 @@ type progress struct {
 	second      node.Ask
 	round       node.Round
 	open        opened // where a link of /proc leads
+	locator     locator
 	namer       Namer
 	backoff     backoff
 	seen        *place     // see NameTurn.Forgo

@@ -46,6 +46,7 @@ type Attributes struct {
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
 	ExeFile   fs.Node
+	ExeAt     fs.Location
 	Command   *Command
 	// Actions is nil while all are the default.
 	Actions *[abi.MaxSignal]abi.SigAction

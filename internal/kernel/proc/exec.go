@@ -119,7 +119,7 @@ func (e *Exec) endOthers(t *Thread) error {
 // describe gives the attributes the new program's name, and the default for each signal that was caught.
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
-	a.Exe, a.ExeFile, a.Command = e.loaded.exe, e.loaded.exeFile, new(l.Command)
+	a.Exe, a.ExeFile, a.ExeAt, a.Command = e.loaded.exe, e.loaded.exeFile, e.loaded.exeAt, new(l.Command)
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
 	a.Credentials, a.Undumpable = e.loaded.credentials, e.loaded.secure || e.loaded.unreadable

@@ -55,6 +55,7 @@ type loaded struct {
 	dynamic     bool
 	exe         string
 	exeFile     fs.Node
+	exeAt       fs.Location
 	credentials *cred.Credentials
 	// secure says that it has more privilege than its caller, and unreadable that the caller may only execute it.
 	secure, unreadable bool
@@ -152,7 +153,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 	if err != nil {
 		return nil, err
 	}
-	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File}
+	result := &loaded{space: vm.NewSpace(t.Node), dynamic: helper != nil, exe: l.program.Source.Path, exeFile: l.program.File, exeAt: l.program.At}
 	result.credentials, result.secure = credentials, secure
 	result.unreadable = l.by.Permit(l.program.Ownership, abi.R_OK) != nil
 	if err := l.build(t.Node, result, main, helper, a); err != nil {

@@ -324,7 +324,7 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 	case f.kind == cwd:
 		return fs.Link{Dir: d.Attributes.FS.Cwd}, nil
 	case f.kind == exe:
-		return fs.Link{Path: d.Attributes.Exe, File: d.Attributes.ExeFile}, nil
+		return fs.Link{Path: d.Attributes.Exe, File: d.Attributes.ExeFile, At: d.Attributes.ExeAt}, nil
 	case d.Attributes.FS.Job != q.Job: // its root has another /job than the caller's
 		return fs.Link{}, abi.EACCES
 	case d.Attributes.FS.Root != nil:
