@@ -14,6 +14,8 @@ const (
 	// A steward that waits for the chip to be fit for a change looks at it every censusEvery, and at a plan every planEvery.
 	censusEvery = time.Second
 	planEvery   = 50 * time.Millisecond
+	// markEvery is for one that waits for a mark. It leaves time to hear of a member that needs none.
+	markEvery = pulseEvery / 2
 	// A plan is soon given up, since the vacant seats leave no room for a fault. Each that is doubles how long the next
 	// may take, and how long it waits: the chip may just be slow.
 	shortestPlan, longestPlan = 2 * time.Second, 32 * time.Second
@@ -27,7 +29,7 @@ func (s *steward) makeChanges(ctx context.Context) {
 	var seen *members.Roster
 	var seenAt, votedAt, planAt time.Time
 	planLasts := shortestPlan
-	for wait := censusEvery; sleep(ctx, wait); {
+	for wait := markEvery; sleep(ctx, wait); {
 		r, vote, _ := s.acceptor.State()
 		if r != seen {
 			seen, seenAt = r, time.Now()
@@ -36,21 +38,29 @@ func (s *steward) makeChanges(ctx context.Context) {
 			votedAt = time.Now()
 		}
 		var change replica.Change
-		wait = censusEvery
+		var mark string
+		if wait = censusEvery; s.checkMarked() != nil {
+			wait = markEvery
+		}
 		switch {
 		case s.chip.isDown() || !s.presides(r):
+		case s.needsMark(r):
+			mark = s.process
 		case r.Layout().Planning():
 			change, wait = s.endOfPlan(ctx, r, time.Since(seenAt) > planLasts), planEvery
 		default:
 			change = s.due(ctx, r, time.Now().After(planAt))
 		}
 		// A vote that is left pending may be all that remains of a decree whose proposer died.
-		if change.Kind == "" && time.Since(votedAt) < members.AskTime {
+		if change.Kind == "" && mark == "" && time.Since(votedAt) < members.AskTime {
 			continue
 		}
-		next, err := proposer.Propose(ctx, r, members.Decree{Change: change})
+		next, err := proposer.Propose(ctx, r, members.Decree{Change: change, Mark: mark})
 		if err != nil {
 			wait = censusEvery
+			if mark != "" {
+				wait = markEvery
+			}
 			continue
 		}
 		s.chip.proclaim(ctx, next)

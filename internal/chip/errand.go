@@ -211,7 +211,11 @@ func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.C
 func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn) error) error {
 	chip := c.Instances()
 	e.Identity = chip.Identity
-	conn, err := instance.CallOffice(ctx, chip, host)
+	var history members.History
+	if e.Verb != greet && !c.IsOutside() {
+		history = chip.Roster().History()
+	}
+	conn, err := instance.CallOffice(ctx, chip, host, history)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

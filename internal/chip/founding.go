@@ -51,13 +51,8 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 		if heard, silent, err = o.greetAll(ctx); err != nil {
 			return true
 		}
-		if i := slices.IndexFunc(heard, func(g greeting) bool { return g.Founders != nil }); i >= 0 {
-			record = heard[i]
-			for _, g := range heard {
-				if len(g.Decrees) > len(record.Decrees) {
-					record = g
-				}
-			}
+		if founded := slices.DeleteFunc(slices.Clone(heard), func(g greeting) bool { return g.Founders == nil }); len(founded) > 0 {
+			record, _ = mostAgreed(founded)
 		} else if len(silent) == 0 && c.Here == 0 {
 			record, err = newRecord(heard), c.checkSpread()
 		} else if len(silent) > 0 {

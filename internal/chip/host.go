@@ -51,21 +51,33 @@ func (s Share) Serve(ctx context.Context, state string) error {
 			s.Say(err.Error())
 		}
 	}()
-	if c, err = s.join(ctx, open, o); err == errEnrolled {
+	beginAgain := func() (err error) {
 		closeOffice()
 		<-closed
 		if s.Listener, err = net.Listen("tcp", s.Listener.Addr().String()); err != nil {
 			return err
 		}
 		return s.Serve(ctx, state)
+	}
+	if c, err = s.join(ctx, open, o); err == errEnrolled {
+		return beginAgain()
 	} else if err != nil {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Close()
 	err = s.watch(ctx, c, o.steward.Load())
-	err = errors.Join(err, c.downHere(context.WithoutCancel(ctx)))
+	stopErr := c.downHere(context.WithoutCancel(ctx))
 	o.busy.Lock() // for good
-	return err
+	if theirs, is := err.(outvoted); is && stopErr == nil {
+		closeOffice() // which ends the steward
+		c.Close()
+		if err := c.giveWay(theirs); err != nil {
+			return err
+		}
+		s.Say(theirs.Error() + ", and starts again in that of the others")
+		return beginAgain()
+	}
+	return errors.Join(err, stopErr)
 }
 
 func unlessStopped(ctx context.Context, err error) error {
@@ -193,7 +205,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 		}
 	}
 	if len(c.Hosts) > 1 {
-		go c.keepStocked(open, st.noteStock)
+		go c.keepStocked(open, st)
 	}
 	return &c, nil
 }
@@ -216,6 +228,8 @@ func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 	_ = until(ctx, func() bool { // both ends are good ones
 		if st != nil && st.isReplaced() {
 			err = errors.Join(c.replacedError(), touch(c.replacedFile()))
+		} else if st != nil {
+			err = st.checkHistory(ctx)
 		}
 		return err != nil || c.isDown() || !c.isDescribed()
 	})

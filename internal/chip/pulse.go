@@ -40,12 +40,15 @@ type pulse struct {
 	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
 	Known   int
 	Decrees []members.Decree `json:",omitempty"`
+	History members.History  `json:",omitempty"`
 	Vitals  members.Vitals
 	Ailment string `json:",omitempty"`
 	// Complaints has, by host, those that it finds slow to answer.
 	Complaints map[int]string `json:",omitempty"`
 	// Stocked says that it has the image and the jobs' files, and can start instances.
 	Stocked bool
+	// Marked says that its decrees are known to go on from the present disks: see history.go.
+	Marked bool
 	// Memory is what it has for the chip.
 	Memory Bytes
 	// Memo is the name of its supervisor's memos.
@@ -68,6 +71,8 @@ type peer struct {
 	heard          hearing
 	// rival is the first that it told of another process in this host's place.
 	rival hearing
+	// estranged says that it refused the last call, for decrees that have parted ways.
+	estranged bool
 }
 
 func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
@@ -96,6 +101,7 @@ func (s *steward) update(change func()) {
 func (s *steward) pulse(known int) pulse {
 	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
 	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
+	p.History = r.History()
 	s.update(func() {
 		for host, other := range s.peers {
 			p.Hears[host] = other.heard
@@ -148,7 +154,8 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
 		address := s.chip.addressOf(host)
-		_ = s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
+		err := s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
+			s.update(func() { p.estranged = false })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
 			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
@@ -156,7 +163,7 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 				asked := time.Now()
 				s.update(func() { p.reach.Ask(asked) })
 				_ = conn.SetDeadline(asked.Add(pulsePatience))
-				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil {
+				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.roster().History()) {
 					break
 				}
 				s.update(func() {
@@ -181,6 +188,11 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 			}
 			return nil
 		})
+		estranged := errors.Is(err, members.ErrOtherHistory)
+		if estranged && !s.peer(host).estranged {
+			s.say(err.Error())
+		}
+		s.update(func() { p.estranged = estranged })
 		for waited := time.Duration(0); sleep(ctx, pulseEvery) && waited < seldom && !s.chip.roster().Concerns(host); {
 			waited += pulseEvery
 		}

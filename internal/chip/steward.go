@@ -45,7 +45,7 @@ func (c *Chip) voteFile() string { return c.path("vote.json") }
 // newSteward reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
 func newSteward(c *Chip, process string, first bool, memory Bytes, say func(string)) (*steward, error) {
 	s := &steward{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
-	s.own.Memory = memory
+	s.own.Memory, s.own.Marked = memory, first
 	if c.Here < len(c.HostMemory) {
 		s.own.Memory = c.ownMemory()
 	}

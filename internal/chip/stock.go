@@ -213,9 +213,9 @@ func (v *inventory) keepSpares() error {
 	return nil
 }
 
-// keepStocked begins when the host has the image, and a supervisor. After each round it tells whether the host is stocked,
-// and what has failed.
-func (c *Chip) keepStocked(ctx context.Context, tell func(stocked bool, err error)) {
+// keepStocked begins when the host has the image, and a supervisor. After each round it tells the steward, if there is one, whether the host is stocked,
+// and what has failed. It is not stocked before it is marked (history.go).
+func (c *Chip) keepStocked(ctx context.Context, st *steward) {
 	const (
 		lookEvery = 100 * time.Millisecond
 		// A round is this long after the last, if that has left the host stocked, and if not.
@@ -238,7 +238,7 @@ func (c *Chip) keepStocked(ctx context.Context, tell func(stocked bool, err erro
 		err := v.refill(ctx, func() { stocked = -1; write("") })
 		rest := max(routine, min(restShare*time.Since(began), time.Minute))
 		apart, missed := c.stock(ctx)
-		if err = errors.Join(err, missed); err == nil && !apart {
+		if err = errors.Join(err, missed, st.checkMarked()); err == nil && !apart {
 			err = v.keepSpares()
 		}
 		switch {
@@ -254,7 +254,7 @@ func (c *Chip) keepStocked(ctx context.Context, tell func(stocked bool, err erro
 		} else {
 			write(strings.ReplaceAll(err.Error(), "\n", "; "))
 		}
-		tell(stocked == version, err)
+		st.noteStock(stocked == version, err)
 		hadImage := c.Store.Has(c.Image)
 		for ended := time.Now(); time.Since(ended) < rest && c.Layout().Version() == version && c.Store.Has(c.Image) == hadImage && sleep(ctx, lookEvery); {
 		}

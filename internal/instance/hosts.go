@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/members"
 	"rookery/internal/replica"
 )
 
@@ -54,6 +55,8 @@ const (
 type request struct {
 	Build    string
 	Identity string
+	// History is that of the decrees which the caller knows. One who only greets has none, and nor has a client, which keeps no state.
+	History  members.History
 	Instance int
 	Client   bool // the tunnel is an attachment's
 	Office   bool // the connection is for the host's Office, and there is no tunnel
@@ -136,6 +139,9 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	var answer reply
 	req.Build, req.Identity, req.To = c.Build, c.Identity, host
+	if req.Trunk {
+		req.History = c.Roster().History()
+	}
 	if err = writeJSON(conn, req); err == nil {
 		err = readJSON(conn, &answer)
 	}
@@ -146,6 +152,8 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 		err = errNotJoined
 	case answer.Error == errAnotherHost.Error():
 		err = errAnotherHost
+	case answer.Error == members.ErrOtherHistory.Error():
+		err = members.ErrOtherHistory
 	case answer.Error != "":
 		err = hostError{host, answer.Error}
 	}
@@ -221,9 +229,9 @@ type Office interface {
 	Answer(context.Context, net.Conn)
 }
 
-// CallOffice connects to the Office of another host, which has the same key and build.
-func CallOffice(ctx context.Context, chip Chip, host int) (net.Conn, error) {
-	return chip.callHost(ctx, host, request{Office: true})
+// CallOffice connects to the Office of another host, which has the same key and build, and decrees that agree with the history.
+func CallOffice(ctx context.Context, chip Chip, host int, history members.History) (net.Conn, error) {
+	return chip.callHost(ctx, host, request{Office: true, History: history})
 }
 
 // ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its Office through a
@@ -306,6 +314,8 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 		return
 	case req.Identity == c.Identity && c.Identity != "" && req.To != c.Here: // until then, places are only those of a chip file
 		err = errAnotherHost
+	case req.Identity == c.Identity && !req.History.Agrees(c.Roster().History()):
+		err = members.ErrOtherHistory
 	case req.Office:
 		defer office.Answer(ctx, far)
 	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):

@@ -18,7 +18,7 @@ import (
 	"rookery/internal/replica"
 )
 
-// A host keeps the decrees that it has learned in a file, which only ever grows. Its instances, its exchange and its
+// A host keeps the decrees that it has learned in a file, which only grows unless the host is found to be of a history that was given up. Its instances, its exchange and its
 // clients all read that. A host that was added does not know its own place without them, so it keeps the file twice.
 
 // rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
@@ -29,19 +29,21 @@ var rosters = struct {
 
 type knownRoster struct {
 	*members.Roster
-	fileSizes [2]int64
+	files [2]fileStamp // as they were when they were last read
 }
+
+type fileStamp struct{ size, changed int64 }
 
 func (c Chip) rosterFiles() [2]string {
 	return [2]string{filepath.Join(c.State, "members.copy.json"), filepath.Join(c.State, "members.json")}
 }
 
-func readDecrees(path string) (decrees []members.Decree, size int64, err error) {
+func readDecrees(path string) (decrees []members.Decree, err error) {
 	text, err := os.ReadFile(path)
 	if err == nil {
 		err = hostfile.UnmarshalSummed(text, &decrees)
 	}
-	return decrees, int64(len(text)), err
+	return decrees, err
 }
 
 // Roster is the one that c was made with: see Current.
@@ -69,9 +71,16 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 	}
 	// What cannot be read leaves the host behind the others, which is as safe as being late.
 	for i, path := range c.rosterFiles() {
-		if info, err := os.Stat(path); err == nil && info.Size() != known.fileSizes[i] {
-			if saved, size, err := readDecrees(path); err == nil {
-				known.Roster, known.fileSizes[i] = known.With(saved), size
+		info, err := os.Stat(path)
+		if err != nil {
+			continue
+		}
+		if stamp := (fileStamp{info.Size(), info.ModTime().UnixNano()}); stamp != known.files[i] {
+			if saved, err := readDecrees(path); err == nil {
+				if !members.Agree(known.Decrees(), saved) {
+					known.Roster = members.Found(c.Kernels, known.Layout().Hosts)
+				}
+				known.Roster, known.files[i] = known.With(saved), stamp
 			}
 		}
 	}
@@ -79,7 +88,7 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 	if known.Len() == 0 {
 		return c
 	}
-	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, known.Hosts()-len(c.Hosts))...)
+	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
 	for host := range c.Hosts {
 		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
 		if move, moved := c.Moves[host]; moved && move.holds(known.Roster, host) {
@@ -133,7 +142,7 @@ func SaveRoster(chip Chip, decrees []members.Decree) error {
 // CheckRoster fails if the decrees are damaged, and there is no good copy.
 func CheckRoster(chip Chip) (damage error) {
 	for _, path := range chip.rosterFiles() {
-		switch _, _, err := readDecrees(path); {
+		switch _, err := readDecrees(path); {
 		case err == nil:
 			return nil
 		case !errors.Is(err, fs.ErrNotExist):

@@ -2,6 +2,7 @@ package members
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -104,6 +105,9 @@ func (a *Acceptor) Learn(decrees []Decree) error {
 }
 
 func (a *Acceptor) learn(decrees []Decree) error {
+	if !Agree(a.roster.decrees, decrees) {
+		return ErrOtherHistory
+	}
 	next := a.roster.With(decrees)
 	if next == a.roster {
 		return nil
@@ -145,10 +149,12 @@ func (a *Acceptor) Recall(answers map[int]Answer) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, answer := range answers {
-		if err := a.learn(answer.Decrees); err != nil {
+		if err := a.learn(answer.Decrees); err != nil && err != ErrOtherHistory {
 			return err
 		}
 	}
+	answers = maps.Clone(answers)
+	maps.DeleteFunc(answers, func(_ int, answer Answer) bool { return !Agree(a.roster.decrees, answer.Decrees) })
 	members, v, heard := a.roster.layout.Members(), a.vote, 0
 	for _, host := range members {
 		answer, answered := answers[host]

@@ -81,7 +81,7 @@ func (p *Proposer) poll(ctx context.Context, r *Roster, req Request, counts func
 	for _, host := range members {
 		go func() {
 			answer, err := p.Ask(ctx, host, req)
-			if err != nil {
+			if err != nil || !Agree(r.decrees, answer.Decrees) {
 				answer = Answer{}
 			}
 			answers <- answer

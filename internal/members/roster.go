@@ -21,6 +21,8 @@ type Decree struct {
 	Change replica.Change `json:"change,omitzero"`
 	// Wish is what a person has asked for. Changes then bring it about.
 	Wish Wish `json:"wish,omitzero"`
+	// Mark is the random name of a process. It changes nothing, and is in no other history: see history.go.
+	Mark string `json:"mark,omitempty"`
 }
 
 // A Wish says whether a host is wanted as a member. Hosts are known by their place, which they keep for good.
@@ -35,6 +37,7 @@ type Wish struct {
 // A Roster is never altered.
 type Roster struct {
 	decrees []Decree
+	history History
 	layout  replica.Layout
 	wishes  map[int]Wish // the last for each host
 }
@@ -73,16 +76,16 @@ func (r *Roster) Wish(host int) Wish {
 // Concerns reports whether a host is a member or is to become one.
 func (r *Roster) Concerns(host int) bool { return r.layout.IsMember(host) || r.Wish(host).Wanted }
 
-// With returns the roster that has these decrees, counted from the first. One that has them all is returned itself.
+// With returns the roster that has these decrees, counted from the first. One that has them all, or others in their places, is returned itself.
 func (r *Roster) With(decrees []Decree) *Roster {
-	if len(decrees) <= r.Len() {
+	if len(decrees) <= r.Len() || !Agree(r.decrees, decrees) {
 		return r
 	}
-	next := &Roster{slices.Clone(decrees), r.layout, maps.Clone(r.wishes)}
+	next := &Roster{slices.Clone(decrees), r.History(), r.layout, maps.Clone(r.wishes)}
 	for _, d := range decrees[r.Len():] {
-		if d.Change.Kind != "" {
+		if next.history = next.history.with(d); d.Change.Kind != "" {
 			next.layout = next.layout.Apply(d.Change)
-		} else {
+		} else if d.Mark == "" {
 			next.wishes[d.Wish.Host] = d.Wish
 		}
 	}
