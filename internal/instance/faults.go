@@ -143,7 +143,7 @@ func (n *network) loadFaults() {
 		return
 	}
 	n.filter = filter{Delay: faults.Delay, skew: faults.Skew[n.cfg.Chip.Here], broken: faults.Links}
-	injected.load(faults, n.cfg.Chip.Here)
+	injected.load(faults, n.cfg.Chip)
 	if len(faults.Cuts)+len(faults.Mute)+len(faults.Links)+len(n.advice.Shunned) == 0 {
 		return
 	}

@@ -69,7 +69,7 @@ func hasRoom(dir string, need int64) bool {
 func ProbeDisk(chip Chip) error {
 	faults, _ := CurrentFaults(chip) // instances cannot apply what cannot be read
 	var d diskFaults
-	d.load(faults, chip.Here)
+	d.load(faults, chip)
 	return tryWriting(filepath.Join(chip.State, "probe"), &d)
 }
 
@@ -101,14 +101,16 @@ func tryWriting(path string, d *diskFaults) error {
 type diskFaults struct {
 	full  atomic.Bool
 	delay atomic.Int64
+	chip  atomic.Pointer[Chip] // whose they are
 }
 
 // injected is for all the files of an instance, which its engines write too.
 var injected diskFaults
 
-func (d *diskFaults) load(f Faults, host int) {
-	d.full.Store(slices.Contains(f.FullDisks, host))
-	d.delay.Store(int64(f.SlowDisks[host]))
+func (d *diskFaults) load(f Faults, chip Chip) {
+	d.chip.Store(&chip)
+	d.full.Store(slices.Contains(f.FullDisks, chip.Here))
+	d.delay.Store(int64(f.SlowDisks[chip.Here]))
 }
 
 func (d *diskFaults) beforeWrite(path string) error {
@@ -118,4 +120,16 @@ func (d *diskFaults) beforeWrite(path string) error {
 	return nil
 }
 
-func (d *diskFaults) beforeSync() { time.Sleep(time.Duration(d.delay.Load())) }
+// beforeSync reads the faults again as it waits, since its caller may be the very loop that would hear of their end.
+func (d *diskFaults) beforeSync() {
+	const lookEvery = 100 * time.Millisecond
+	left := time.Duration(d.delay.Load())
+	for began := time.Now(); left > lookEvery; left -= lookEvery {
+		time.Sleep(lookEvery)
+		chip := d.chip.Load()
+		if f, err := CurrentFaults(*chip); err == nil {
+			left = min(left, f.SlowDisks[chip.Here]-time.Since(began)+lookEvery)
+		}
+	}
+	time.Sleep(left)
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,5 +50,27 @@ func TestAnInstanceThatStaysDownClaimsNothing(t *testing.T) {
 	unix.Close(one.roll)
 	if others := two.Claim(1, replica.Claim{}); others != (replica.Claim{Writing: 20}) {
 		t.Errorf("the others are %+v", others)
+	}
+}
+
+func TestASlowSyncEndsWithItsFault(t *testing.T) {
+	chip := Chip{State: t.TempDir()}
+	if err := replaceJSON(chip.faultsFile(), Faults{SlowDisks: map[int]time.Duration{0: time.Hour}}); err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- ProbeDisk(chip) }()
+	select {
+	case <-ended:
+		t.Fatal("the sync is not slow")
+	case <-time.After(500 * time.Millisecond):
+	}
+	if err := replaceJSON(chip.faultsFile(), Faults{}); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-ended:
+	case <-time.After(30 * time.Second):
+		t.Fatal("the sync outlasts its fault")
 	}
 }
