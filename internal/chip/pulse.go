@@ -24,6 +24,9 @@ const (
 	pulseEvery = 500 * time.Millisecond
 	// diskEvery is how often the disk is tried, and judgeEvery health judged. Clients of other hosts wait until that says it ails.
 	diskEvery, judgeEvery = pulseEvery / 2, pulseEvery / 4
+	// The store may be on another disk, which is tried every storeEvery. That may well be a slower one, so it counts only from
+	// diskHangs on: a kernel that wants a file stands still with it.
+	storeEvery, diskHangs = time.Second, 5 * time.Second
 	// secondLook is the gap between pulses after a slow answer. It is for all hosts while a complaint is brewing, since theirs are too.
 	secondLook = pulseEvery / 5
 	// pulsePatience is how long a host has to answer before its connection is made anew.
@@ -258,7 +261,7 @@ func compute() error {
 
 // examine keeps the host's vitals up to date, and its verdicts on them and on the other hosts' networks.
 func (s *steward) examine(ctx context.Context) {
-	var disk, processor probe
+	var disk, store, processor probe
 	var health members.Health
 	var room atomic.Int64
 	room.Store(instance.Room(s.chip.Instances()))
@@ -267,6 +270,7 @@ func (s *steward) examine(ctx context.Context) {
 		room.Store(instance.Room(s.chip.Instances()))
 		return instance.ProbeDisk(s.chip.Instances())
 	})
+	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
 	go processor.repeat(ctx, pulseEvery, compute)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
@@ -277,6 +281,9 @@ func (s *steward) examine(ctx context.Context) {
 		}
 		usual, complaints := s.judgeNetworks()
 		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Room: room.Load(), Reserve: reserve}
+		if took := store.reading(); took >= diskHangs {
+			own.Disk = max(own.Disk, took)
+		}
 		s.update(func() { own.Full, own.Broken = diskTrouble(cmp.Or(disk.lastError(), s.cannotKeep)) })
 		health.Judge(time.Now(), own, others)
 		s.update(func() {

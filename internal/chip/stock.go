@@ -26,7 +26,7 @@ import (
 //
 // Invariant: a host's instances are shown as up only while it is stocked. That is, since it started and since the members
 // last changed, it has heard from every other member, and got all that they had. So a host that is taken away while all
-// are up never has the only copy of a folder.
+// are up never has the only copy of a folder. One that is leaving with a disk that hangs counts as lost: it has no copy to give.
 
 func (c *Chip) noteTrees(trees []image.Hash) error {
 	err := os.MkdirAll(c.path("trees"), 0o700)
@@ -78,6 +78,9 @@ func (c *Chip) unstocked() string {
 // apart says that one of them has another store.
 func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 	for _, host := range c.others(c.Here) {
+		if c.isLeavingHung(ctx, host) {
+			continue
+		}
 		have := c.notedTrees()
 		asking, cancel := context.WithTimeout(ctx, hostTimeout)
 		o, err := c.ask(asking, host, errand{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
@@ -97,6 +100,18 @@ func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 		failures = errors.Join(failures, err)
 	}
 	return apart, failures
+}
+
+// isLeavingHung takes the host's own word. One that is only silent may have what nobody else has, and is waited for until it is lost.
+func (c *Chip) isLeavingHung(ctx context.Context, host int) bool {
+	r := c.roster()
+	if r.Wish(host).Wanted {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	o, err := c.askOffice(ctx, host, errand{Verb: feel, Known: r.Len()})
+	return err == nil && o.Pulse.Vitals.Disk >= diskHangs
 }
 
 // stockUp is stock, and fails too while the host is not stocked for another reason.

@@ -162,9 +162,18 @@ func (s Store) makeParts(names ...string) error {
 
 // Identity is the same for hosts that share the store, and for no others. It is empty if it cannot be had.
 func (s Store) Identity() string {
-	_ = os.Symlink(rand.Text(), s.path("identity")) // the first one stays
-	identity, _ := os.Readlink(s.path("identity"))
+	identity, err := os.Readlink(s.path("identity")) // first, since even a write that must fail waits for a disk that hangs
+	if err != nil {
+		_ = os.Symlink(rand.Text(), s.path("identity")) // the first one stays
+		identity, _ = os.Readlink(s.path("identity"))
+	}
 	return identity
+}
+
+// Probe returns when the store's disk has taken a write. It makes no name, which would be in the way of whoever empties the store.
+func (s Store) Probe() error {
+	now := time.Now()
+	return errors.Join(os.Chtimes(s.Scratch(), now, now), hostfile.SyncDir(s.Scratch()))
 }
 
 // ChangedSince reports whether a file may have come or gone since then.
