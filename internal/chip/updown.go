@@ -50,6 +50,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 		if err != nil {
 			return fmt.Errorf("writing the chip's state: %w", err)
 		}
+		c.countStart()
 		return c.startSupervisor(ctx, firstFlag)
 	})
 	if err != nil {
@@ -100,11 +101,14 @@ func (c *Chip) Up(ctx context.Context) error {
 	}
 	wasRunning := c.running()
 	if !wasRunning {
-		if err := cmp.Or(checkLimits(c.Description), c.syncDescription()); err != nil {
+		if err := cmp.Or(checkLimits(c.Description), c.checkUnmixed(), c.syncDescription()); err != nil {
 			return err
 		}
 	}
 	err := c.exclusively(func() error {
+		if !wasRunning {
+			c.countStart()
+		}
 		if err := errors.Join(instance.SetFaults(c.Instances(), instance.Faults{}), c.resumeHere(c.All()), c.liftHolds()); err != nil {
 			return err
 		}
@@ -142,6 +146,13 @@ func (c *Chip) Down(ctx context.Context) error {
 	if len(c.Hosts) == 0 {
 		return c.downHere(ctx)
 	}
+	pulses, refusing := c.survey(ctx)
+	if !c.IsOutside() && !c.Layout().IsMember(c.Here) && !slices.ContainsFunc(c.others(c.Here), func(host int) bool { return pulses[host] != nil }) {
+		err := fmt.Errorf("the host in %s has left the chip, and none of the members that it knows of answers: there may be others by now, so use the state of a member", c.State)
+		_, own := c.ask(ctx, c.Here, errand{Verb: down})
+		return errors.Join(err, own)
+	}
+	hidden := c.stillHeard(ctx, pulses, refusing)
 	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
 	r, relays := c.roster(), c.relays(ctx)
 	errs := make([]error, r.Hosts())
@@ -156,7 +167,10 @@ func (c *Chip) Down(ctx context.Context) error {
 			defer cancel()
 		}
 		_, err := ask(asking, host, errand{Verb: down})
-		if member && !errors.Is(err, syscall.ECONNREFUSED) { // which is down enough
+		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
+		case refused && slices.Contains(hidden, host):
+			errs[host] = fmt.Errorf("host %s still runs, but takes no new connection, as behind a firewall: stop it there (%w)", c.hostName(host), err)
+		case member && !refused:
 			errs[host] = err
 		}
 		if err != nil && host != c.Here {
@@ -174,6 +188,50 @@ func (c *Chip) Down(ctx context.Context) error {
 		takeDown(host)
 	}
 	return errors.Join(errs...)
+}
+
+// survey returns by host the pulses of those that answer, and lists those that refuse the connection. It learns their decrees, and
+// asks whom those bring in: the folder of a host that has stopped knows nothing of later members.
+func (c *Chip) survey(ctx context.Context) (pulses []*pulse, refusing []int) {
+	for known := -1; known != c.roster().Len(); {
+		r := c.roster()
+		known, pulses, refusing = r.Len(), make([]*pulse, r.Hosts()), nil
+		errs := make([]error, len(pulses))
+		asking, cancel := context.WithTimeout(ctx, queryTimeout)
+		_ = parallel.Each(len(pulses), len(pulses), func(host int) error {
+			o, err := c.askOffice(asking, host, errand{Verb: feel, Known: known})
+			if errs[host] = err; err == nil {
+				pulses[host] = &o.Pulse
+				c.Instances().Knowing(o.Pulse.Decrees)
+			}
+			return nil
+		})
+		cancel()
+		for host, err := range errs {
+			if errors.Is(err, syscall.ECONNREFUSED) && r.Layout().IsMember(host) {
+				refusing = append(refusing, host)
+			}
+		}
+	}
+	return pulses, refusing
+}
+
+// stillHeard lists those of some hosts that go on answering others. A firewall refuses a connection just as a host that has stopped does.
+func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []int {
+	const pulses = 2 // more than can have been on their way
+	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *pulse) bool { return p != nil && len(p.Hears) > 0 }) {
+		return nil
+	}
+	sleep(ctx, (pulses+1)*pulseEvery)
+	after, _ := c.survey(ctx)
+	return slices.DeleteFunc(hosts, func(host int) bool {
+		for other, p := range before {
+			if p != nil && after[other] != nil && after[other].Hears[host].Pulses >= p.Hears[host].Pulses+pulses {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // downAtFormerAddresses is for a host that `hosts add` has given another address. It runs on where it was until it is started again.
@@ -223,6 +281,7 @@ func (c *Chip) relays(ctx context.Context) []int {
 
 func (c *Chip) downHere(ctx context.Context) error {
 	return c.exclusively(func() error {
+		maybeCopied := c.owner == nil && c.office().pid() == 0 && !c.running()
 		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
 		if unmarked := touch(c.path("down")) != nil; unmarked && c.owner != nil {
 			c.owner.down.Store(true)
@@ -243,6 +302,9 @@ func (c *Chip) downHere(ctx context.Context) error {
 			if err := stop(ctx, []process{c.supervisor()}, lookAgain); err != nil {
 				return err
 			}
+		}
+		if maybeCopied {
+			return errors.Join(c.seal(), c.syncFolder())
 		}
 		return c.seal()
 	})
@@ -268,6 +330,27 @@ func (c *Chip) seal() error {
 		failures = append(failures, err)
 	}
 	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("the chip has stopped, but may not outlive a reboot until `rookery down` has succeeded: %w", err)
+	}
+	return nil
+}
+
+// syncFolder is for one in which nothing ran. It may be a fresh copy, whose marks say that all has been synced.
+func (c *Chip) syncFolder() error {
+	if c.Fleeting || !c.isDescribed() {
+		return nil
+	}
+	err := filepath.WalkDir(c.State+"/.", func(path string, e fs.DirEntry, err error) error {
+		// Closing a lock file would release a lock that this process has, and none of that folder is worth keeping but names.
+		if err == nil && (e.IsDir() || e.Type().IsRegular() && filepath.Dir(path) != c.path("processes")) {
+			err = hostfile.SyncDir(path) // which serves for a file too
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	if err = errors.Join(err, hostfile.SyncDir(filepath.Dir(c.State))); err != nil {
 		return fmt.Errorf("the chip has stopped, but may not outlive a reboot until `rookery down` has succeeded: %w", err)
 	}
 	return nil

@@ -1,0 +1,110 @@
+package test
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/image/store"
+	"rookery/internal/rig"
+)
+
+func TestDownInTheFolderOfAHostThatHasLeftFindsLaterMembers(t *testing.T) {
+	t.Parallel()
+	c := backedUp{cluster: newCluster(t, 3, "[[cores]]\ntype = 'a'\ncount = 5\n")}
+	c.replace(0)
+	c.replace(1)
+	run(t, on(t, c.hosts[0], "down"))
+	for _, host := range []int{2, 3, 4} {
+		if !isThere(c.hosts[host].State + "/down") {
+			t.Fatalf("host %d goes on", host)
+		}
+		c.running[host].ends(0)
+	}
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "state of a member")
+}
+
+// The others reach one host through a forwarder, which stops listening and keeps the connections that it has.
+func TestDownSaysThatAHostRunsBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	for host := range 3 {
+		c.stop(host)
+	}
+	inside, file := freeAddress(t), string(must(os.ReadFile(c.root+"/chip.toml"))(t))
+	must(0, os.WriteFile(c.root+"/inside.toml", []byte(strings.Replace(file, c.addresses[2], inside, 1)), 0o600))(t)
+	firewall := must(net.Listen("tcp", c.addresses[2]))(t)
+	defer firewall.Close()
+	go func() {
+		for far, err := firewall.Accept(); err == nil; far, err = firewall.Accept() {
+			near, err := net.Dial("tcp", inside)
+			if err != nil {
+				far.Close()
+				continue
+			}
+			go func() { _, _ = io.Copy(near, far); near.Close() }()
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+		}
+	}()
+	c.start(2, "--chip", c.root+"/inside.toml", "--key", c.root+"/chip.toml.key")
+	c.start(1)
+	c.start(0).awaitSaid("ready")
+	firewall.Close()
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "h2 still runs")
+}
+
+func stoppedChip(t *testing.T) *rig.Chip {
+	chip := &rig.Chip{Binary: rookery(t).With(store.HomeVariable, t.TempDir()), State: t.TempDir() + "/state"}
+	t.Cleanup(func() { _ = chip.Down() })
+	run(t, on(t, chip, "up", "--kernels", "3"))
+	run(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/letters.c"), "1"))
+	run(t, on(t, chip, "down"))
+	return chip
+}
+
+func TestDownSyncsACopyThatWasNeverStarted(t *testing.T) {
+	t.Parallel()
+	disk, file := ownDisk(t)
+	chip := stoppedChip(t)
+	run(t, exec.Command("cp", "-a", chip.State, disk+"/state"))
+	chip.State = disk + "/state"
+	run(t, on(t, chip, "down"))
+
+	const shutDown, withoutFlushing = 0x8004587d, 2
+	f := must(os.Open(disk))(t)
+	must(0, unix.IoctlSetPointerInt(int(f.Fd()), shutDown, withoutFlushing))(t)
+	f.Close()
+	if !eventually(func() bool { return unix.Unmount(disk, 0) == nil }) { // a child of another test may have f for a moment
+		t.Fatal("the disk stays busy")
+	}
+	run(t, exec.Command("mount", "-o", "loop", file, disk))
+	run(t, on(t, chip, "up"))
+	expect(t, "the files", run(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/letters.c"), "2")), "12 12 12 ")
+	run(t, on(t, chip, "down"))
+}
+
+func TestABackupThatIsCopiedOverALaterStateIsRefused(t *testing.T) {
+	t.Parallel()
+	chip, backup, letters := stoppedChip(t), filepath.Join(t.TempDir(), "backup"), compile(t, crossCompiler, "testdata/letters.c")
+	copyOver := func(from, to string) { run(t, exec.Command("cp", "-a", from+"/.", to)) }
+	write := func(all string) {
+		run(t, on(t, chip, "up"))
+		expect(t, "the files", run(t, on(t, chip, "exec", letters, all[len(all)-1:])), strings.Repeat(all+" ", 3))
+		run(t, on(t, chip, "down"))
+	}
+	copyOver(chip.State, backup)
+	write("12")
+	copyOver(chip.State, backup) // a later copy over an earlier one is a good backup
+	write("12x")
+	copyOver(backup, chip.State)
+	begin(t, on(t, chip, "up")).ends(125, "empty folder")
+	must(0, os.RemoveAll(chip.State))(t)
+	copyOver(backup, chip.State)
+	write("123")
+}
