@@ -18,6 +18,7 @@
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/sysinfo.h>
+#include <sys/time.h>
 #include <termios.h>
 
 CASE(open_with_no_descriptor_left_changes_nothing) {
@@ -1146,4 +1147,29 @@ CHIP_CASE(a_device_that_is_open_outlives_its_name) {
     int fd = OK(open("null", O_WRONLY));
     OK(unlink("null")), OK(fchmod(fd, 0640)), OK(fstat(fd, &st));
     CHECK(st.st_mode == (S_IFCHR | 0640) && st.st_rdev == null.st_rdev && st.st_nlink == 0);
+}
+
+static volatile int wants_count;
+static void change_mind(int signal) { wants_count = !wants_count; }
+
+__attribute__((noinline)) static int count_if_wanted(void) {
+    struct sysinfo info;
+    sysinfo(&info);
+    return wants_count ? info.procs : -1;
+}
+
+/* Whether the count is read is not yet decided when the call is made. */
+CHIP_CASE(sysinfo_is_right_for_a_caller_that_changes_its_mind) {
+    on_cpu(0);
+    pid_t children[2];
+    for (int i = 0; i < COUNT(children); i++) children[i] = CHILD(1, raise(SIGSTOP)), OK(waitpid(children[i], NULL, WUNTRACED));
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = change_mind, .sa_flags = SA_RESTART}, NULL));
+    for (int round = 0; round < 40; round++) {
+        int count;
+        wants_count = 0;
+        OK(setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 500}, NULL));
+        while ((count = count_if_wanted()) < 0) {}
+        CHECK(count > COUNT(children));
+    }
+    for (int i = 0; i < COUNT(children); i++) kill(children[i], SIGKILL), wait_status(children[i]);
 }

@@ -248,6 +248,10 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 		explainFailure(t, "a call", tr.err)
 	}
 	t.Return(tr.result, tr.err)
+	if s := tr.call.Sequel; s != nil {
+		t.Registers = s.Registers
+		countInTrap(t, s.Executed)
+	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
 	return nil
 }
@@ -329,15 +333,20 @@ func (tr *trap) reachPage(t *proc.Thread) error {
 	if tr.observation == nil { // a debugger's step must end at a trap
 		done, err := t.Mem.RunErrand(&tr.outing, &t.Registers, tr.fault)
 		if done {
-			t.Ticks++
-			t.Task.Node.Counters.Instructions++
-			t.Process.Account.Counters.Instructions++
+			countInTrap(t, 1)
 		}
 		if done || err != nil {
 			return err
 		}
 	}
 	return t.Mem.Fault(tr.fault.Addr, tr.fault.Access)
+}
+
+// countInTrap counts instructions that a trap has executed for the thread.
+func countInTrap(t *proc.Thread, executed uint64) {
+	t.Ticks += executed
+	t.Task.Node.Counters.Instructions += executed
+	t.Process.Account.Counters.Instructions += executed
 }
 
 // leave does what is due before the next instruction: signals, stopping, ending, or moving.

@@ -5,31 +5,33 @@ import "encoding/binary"
 // longestDiscard is how many instructions Discards follows.
 const longestDiscard = 256
 
-// Discards reports whether a thread is sure to pop some bytes off its stack without having loaded any of them. They are
-// in order. It follows the next instructions on a copy of the registers, and says no at the first that is more than a load, a jump
-// or arithmetic on integers. Its only errors are those of read, which fills a buffer from the thread's memory.
-func Discards(r Registers, bytes []Range, read func(addr uint64, into []byte) error) (bool, error) {
+// Discards runs a thread's next instructions, on r, to see whether they pop some bytes off its stack without having loaded any of them.
+// The bytes are in order. It returns how many instructions that took, or 0 at the first that is more than a load, a jump or arithmetic on
+// integers. Its only errors are those of read, which fills a buffer from the thread's memory.
+//
+// That holds only for this run: in another, they might load other values. So whoever relies on it must have the thread go on from r.
+func Discards(r *Registers, bytes []Range, read func(addr uint64, into []byte, access Access) error) (executed uint64, _ error) {
 	const sp = 2
 	x, le := &r.X, binary.LittleEndian
 	if bytes[0].Start < x[sp] || r.IgnoredBits != 0 {
-		return false, nil
+		return 0, nil
 	}
-	for range longestDiscard {
+	for executed = 1; executed <= longestDiscard; executed++ {
 		var word, data [8]byte
-		err := read(r.PC, word[:2])
+		err := read(r.PC, word[:2], Execute)
 		length := uint64(Length(le.Uint32(word[:])))
 		if err == nil && length > 2 {
-			err = read(r.PC+2, word[2:4])
+			err = read(r.PC+2, word[2:4], Execute)
 		}
 		if err != nil {
-			return false, err
+			return 0, err
 		}
 		in := Decode(le.Uint32(word[:]))
 		a, b, imm := x[in.Rs1&31], x[in.Rs2&31], uint64(in.Imm)
 		result, next := r.PC+length, r.PC+length
 		switch op := in.Op; {
 		case in.Rd == sp && (op != ADDI || in.Rs1 != sp): // it may change stacks, and come back
-			return false, nil
+			return 0, nil
 		case op == LUI:
 			result = imm
 		case op == AUIPC:
@@ -46,11 +48,11 @@ func Discards(r Registers, bytes []Range, read func(addr uint64, into []byte) er
 			size := uint64(op.Size())
 			for _, some := range bytes {
 				if a+imm < some.End && some.Start < a+imm+size {
-					return false, nil
+					return 0, nil
 				}
 			}
-			if err := read(a+imm, data[:size]); err != nil {
-				return false, err
+			if err := read(a+imm, data[:size], Read); err != nil {
+				return 0, err
 			}
 			if result = le.Uint64(data[:]); op <= LD {
 				result = uint64(int64(result<<(64-8*size)) >> (64 - 8*size))
@@ -58,13 +60,13 @@ func Discards(r Registers, bytes []Range, read func(addr uint64, into []byte) er
 		case ADDI <= op && op <= REMUW:
 			result = compute(op, a, b|imm)
 		default:
-			return false, nil
+			return 0, nil
 		}
 		if x[in.Rd&31], x[0], r.PC = result, 0, next; x[sp] >= bytes[len(bytes)-1].End {
-			return true, nil
+			return executed, nil
 		}
 	}
-	return false, nil
+	return 0, nil
 }
 
 func branches(op Op, a, b uint64) bool {

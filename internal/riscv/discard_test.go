@@ -16,7 +16,7 @@ const (
 // discards asks about the second word on the stack. All data is zeros, and it also returns where the last was loaded from.
 func discards(r riscv.Registers, program riscvtest.Program) (sure bool, loaded uint64) {
 	r.PC, r.X[sp] = codeAt, stackAt
-	sure, _ = riscv.Discards(r, []riscv.Range{{Start: stackAt + 8, End: stackAt + 16}}, func(addr uint64, into []byte) error {
+	executed, _ := riscv.Discards(&r, []riscv.Range{{Start: stackAt + 8, End: stackAt + 16}}, func(addr uint64, into []byte, _ riscv.Access) error {
 		if len(into) == 8 {
 			loaded = addr
 		} else {
@@ -24,7 +24,7 @@ func discards(r riscv.Registers, program riscvtest.Program) (sure bool, loaded u
 		}
 		return nil
 	})
-	return sure, loaded
+	return executed > 0, loaded
 }
 
 func TestOnlyWhatIsPoppedUnreadIsDiscarded(t *testing.T) {

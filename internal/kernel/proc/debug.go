@@ -26,6 +26,9 @@ type tracing struct {
 	Watchpoints *[]riscv.Watchpoint
 }
 
+// Debugged reports whether the process has a debugger.
+func (p *Process) Debugged() bool { return p.mood.Debugger != 0 }
+
 // Watchpoints are those of the process's debugger, if it has one.
 func (p *Process) Watchpoints() []riscv.Watchpoint {
 	if p.mood.Watchpoints == nil {

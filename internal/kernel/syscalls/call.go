@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/riscv"
 )
 
 // Call is one system call in progress.
@@ -30,12 +31,20 @@ type Call struct {
 	Yielded bool
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
+	// Sequel is set by a handler that has also run the instructions which follow the call.
+	Sequel *Sequel
 
 	state   any
 	watched *watchedCall
 	guarded *guardedCall
 	bill    caps.Bill // see keep
 	sofar   uint64    // the result, while it is not known whether errCutShort ends the call
+}
+
+// A Sequel is some instructions that have only read memory, and the registers that they have left.
+type Sequel struct {
+	Registers riscv.Registers
+	Executed  uint64
 }
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level

@@ -30,11 +30,11 @@ func init() {
 
 var pollOfChip = stateOf[proc.Poll]()
 
-// sysSysinfo asks every kernel, unless the guest is sure to throw their figures away. Every run of a compiler does: glibc
-// calls it for the total memory alone, into a buffer on the stack.
+// sysSysinfo asks every kernel, unless the guest throws their figures away. Every run of a compiler does: glibc
+// calls it for the total memory alone, into a buffer on the stack. A debugger could still look at them, or stop on the way.
 func sysSysinfo(c *Call) (uint64, error) {
 	addr, poll := c.Args[0], pollOfChip(c)
-	if !poll.Begun() {
+	if !poll.Begun() && !c.Thread.Process.Debugged() {
 		storeSysinfo(c, proc.OwnStatistics(c.Node))
 		if err := c.Mem.Flush(); err != nil {
 			return 0, err
@@ -42,8 +42,11 @@ func sysSysinfo(c *Call) (uint64, error) {
 		after := c.Thread.Registers
 		after.X[abi.RegA0] = 0
 		polled := []riscv.Range{{Start: addr + 8, End: addr + 32}, {Start: addr + 40, End: addr + 48}, {Start: addr + 80, End: addr + 82}} // Loads, Free, Processes
-		if unread, err := riscv.Discards(after, polled, c.Mem.Read); unread || err == node.ErrWait {
+		if executed, err := riscv.Discards(&after, polled, c.Mem.ReadFor); err == node.ErrWait {
 			return 0, err
+		} else if executed > 0 {
+			c.Sequel = &Sequel{after, executed}
+			return 0, nil
 		}
 	}
 	chip, err := poll.Step(c.Task)

@@ -35,9 +35,12 @@ func (x *Accessor) failure(addr uint64, err error) error {
 }
 
 // Read fills buf, or returns ErrWait or EFAULT. For more than a few pages, use ReadSome.
-func (x *Accessor) Read(addr uint64, buf []byte) error {
+func (x *Accessor) Read(addr uint64, buf []byte) error { return x.ReadFor(addr, buf, riscv.Read) }
+
+// ReadFor is Read with the rights that an access needs: Read, or Execute.
+func (x *Accessor) ReadFor(addr uint64, buf []byte, access riscv.Access) error {
 	for len(buf) > 0 {
-		from, err := x.rest(addr, riscv.Read)
+		from, err := x.rest(addr, access)
 		if err != nil {
 			return err
 		}
