@@ -63,3 +63,23 @@ func TestAnUnseenWaitIsUnsoundWhereItWouldMatter(t *testing.T) {
 		}
 	}
 }
+
+// Threads that keep each other's pace lose nothing by it, if each can have a fast core.
+func TestEqualThreadsOnEqualCoresAreSound(t *testing.T) {
+	var s story
+	call := func(tid int32, instructions uint64, name string, e event.Event) {
+		if s.executed != nil {
+			s.executed[tid] += instructions
+		}
+		s.call(tid, 0, name, e)
+		s.events[len(s.events)-1].PID = 1
+	}
+	call(1, 0, "clone", event.Event{Result: 2})
+	call(2, 1e9, "exit", event.Event{})
+	call(1, 1e9, "exit_group", event.Event{})
+	m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 2e9}, {Count: 2, Clock: 1e9}}}, "job", nil)
+	m.Add(s.events)
+	if err := m.Finish(); err != nil || len(m.Unsound) > 0 {
+		t.Errorf("it takes %.1f ms, and is unsound for %v (%v)", m.WellPlaced/1e6, m.Unsound, err)
+	}
+}

@@ -244,10 +244,11 @@ func (p *player) seekCore(a *actor, s *step) {
 
 // coreFor chooses an idle core. The fastest are for the threads that have computed most: if it were
 // first come, first served, a microsecond could decide whether a long compile takes twice as long.
+// Those of one convoy overtake each other in every lap, and so would for ever keep a fast core idle for each other.
 func (p *player) coreFor(a *actor) (best int, found bool) {
 	elders := 0
 	for _, c := range p.cores {
-		if c.runs != nil && c.runs.computed > a.computed {
+		if c.runs != nil && c.runs.computed > a.computed && (a.convoy == nil || c.runs.convoy != a.convoy) {
 			elders++
 		}
 	}
