@@ -69,9 +69,6 @@ func (w workplace) builds(client int, folders, want string) {
 
 func TestNoEditIsLostToMake(t *testing.T) {
 	t.Parallel()
-	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
-		t.Skip(err)
-	}
 	const p, apart = "--dir p", "--dir build --mount p:/src:ro"
 	const backdate = "echo new >p/a.c; touch -d '1 hour ago' p/a.c"
 	const outOfTree = "mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile"
@@ -379,6 +376,160 @@ func TestNoEditIsLostToMake(t *testing.T) {
 			w.job(0, inside, "make -q one two")
 			w.job(0, "--mount p:/src --cwd /src/build", "make -q one two")
 		},
+	}
+	playStories(t, stories)
+}
+
+// In these no product is compiled, so only what the jobs have read can tell it from a source.
+func TestNoEditIsTakenForAProduct(t *testing.T) {
+	t.Parallel()
+	const p, backdate = "--dir p", "echo new >p/a.c; touch -d '1 hour ago' p/a.c"
+	const outOfDate, putBack = "make -sC p; sleep 0.02; echo later >p/a.c", "echo old >p/one; touch -d yesterday p/one"
+	stories := map[string]func(w workplace){
+		"a3 with a product that is made from a hundred files": func(w workplace) {
+			w.sh("mkdir p/d; (cd p/d; seq 100 | xargs touch); sed -i 's,cat .<,& d/*,' p/Makefile; " + outOfDate)
+			w.job(0, p, "sed -i s/later/older/ a.c; make -s")
+			w.sh(backdate)
+			w.builds(0, p, "new")
+		},
+		"the host builds while a job edits": func(w workplace) {
+			const apart = "--dir build --mount p:/src"
+			w.sh("mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile")
+			w.job(0, apart, "make -s")
+			id := w.ran(0, apart, "echo new >/src/a.c")
+			w.sh("echo host | tee build/one >build/two")
+			w.by(0, "attach", id)
+			w.builds(1, apart, "new")
+		},
+		"a product that a job first made by an exit status": func(w workplace) {
+			w.job(0, p, "grep -q old a.c && echo old >one && echo old >two")
+			w.sh(backdate)
+			w.builds(1, p, "new")
+		},
+		"n137 a source that sinks along stays newer than what the host compiled": func(w workplace) {
+			w.sh(`cd p; echo 0 >log; sleep 0.02; printf '\177ELF' | tee one >two; sleep 0.02; echo 1 >list; sleep 0.02; echo new >a.c`)
+			w.job(0, p, "echo 1 >log; cat log >>list")
+			w.sh("echo 2 >p/log; touch -d yesterday p/log")
+			w.builds(0, p, "new")
+		},
+		"n139 a recipe's edit stays newer than what the host compiled in another folder": func(w workplace) {
+			const apart = "--dir build --mount p:/src"
+			w.sh(`mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile; printf '\177ELF' | tee build/one >build/two`)
+			w.job(0, apart, "seq 40 | xargs touch; cat [1-9]*; test -f one; sed -i s/old/new/ /src/a.c; true")
+			w.sh("echo two >p/notes; touch -d yesterday p/notes")
+			w.builds(1, apart, "new")
+		},
+		"n8 with a job that leaves a server": func(w workplace) {
+			w.sh("make -sC p")
+			w.job(0, p, "sed -i s/old/new/ a.c; mkfifo /tmp/idle$$; cat /tmp/idle$$ &")
+			w.sh("echo two >p/notes; touch -d '1 hour ago' p/notes")
+			w.builds(1, p, "new")
+		},
+	}
+	const pipeline = "a pipeline"
+	// The job that edits has read the products too, and a hundred files more.
+	for how, edit := range map[string]string{
+		"the shell": "echo new >a.c", "a child on another kernel": "taskset -c 2 cat text >a.c", pipeline: "echo a.c | xargs sed -i 1cnew",
+	} {
+		edit = "grep -r . . >/dev/null; " + edit
+		for name, story := range map[string]func(w workplace){
+			"a3": func(w workplace) {
+				w.sh(outOfDate)
+				w.job(0, p, edit+"; make -s")
+				w.sh(strings.Replace(backdate, "new", "newer", 1))
+				w.builds(0, p, "newer")
+			},
+			"e23": func(w workplace) {
+				w.sh(outOfDate)
+				id := w.held(0, p, "make -s")
+				w.job(0, p, edit)
+				w.by(0, "attach", id)
+				w.builds(0, p, "new")
+			},
+			"n5": func(w workplace) {
+				w.job(0, p, "make -s")
+				w.job(0, p, edit+"; make -s")
+				w.sh(putBack)
+				w.builds(1, p, "new")
+			},
+			"n8": func(w workplace) {
+				w.sh("make -sC p")
+				w.job(0, p, edit)
+				w.sh("echo two >p/notes; touch -d yesterday p/notes")
+				w.builds(1, p, "new")
+			},
+			"n64": func(w workplace) {
+				w.sh("rm p/a.c")
+				w.job(0, p, "echo 1 >log; sleep 0.02; echo old >a.c")
+				w.sh("sleep 0.02; make -sC p")
+				w.job(0, p, edit)
+				w.job(0, p, "echo 2 >log; touch -t 200101010000 log")
+				w.builds(0, p, "new")
+			},
+		} {
+			if how == pipeline && name == "n64" { // to the store a.c is a product of the log: test/open/e2-stale-product
+				continue
+			}
+			stories[name+" after a search and an edit by "+how] = func(w workplace) {
+				if w.sh("echo new >p/text"); how != pipeline || name == "n8" {
+					w.sh("cd p; seq 100 | xargs touch")
+				}
+				story(w)
+			}
+		}
+	}
+	// However the bytes of a.c get into a product, that must not pass for an edit which is made from nothing.
+	for how, build := range map[string]string{
+		"a pipe":                   "cat a.c | cat >$f",
+		"a variable":               "x=$(cat a.c); echo $x >$f",
+		"a temporary file":         "cp a.c /tmp/x$$; cp /tmp/x$$ $f",
+		"a file that has gone":     "cp a.c x; cp x $f; rm x",
+		"a file that was given":    "cp a.c Makefile; cp Makefile $f; cp was Makefile",
+		"the shell's own read":     "read x <a.c; /bin/echo $x >$f",
+		"a descriptor that's open": "exec 3>$f; echo x >/dev/null; taskset -c 1 cat a.c >&3; exec 3>&-",
+		"an exit status in make":   "make -sf by-status $f",
+	} {
+		stories["a product that is made by way of "+how] = func(w workplace) {
+			w.sh(`cd p; cp Makefile was; printf 'one two: a.c\n\tgrep -q old a.c && echo old >$@\n' >by-status; echo host | tee one >two; touch -d yesterday one two`)
+			w.job(0, p, "for f in one two; do ("+build+"); done")
+			w.sh(backdate)
+			w.builds(1, p, "new")
+		}
+	}
+	playStories(t, stories)
+}
+
+func TestTheHostsOwnTimesHideNoEdit(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	during := func(w workplace, edit string) {
+		id := w.held(0, p, "make -s")
+		w.sh(edit)
+		w.by(0, "attach", id)
+	}
+	playStories(t, map[string]func(w workplace){
+		"n7 a copy with no attributes, of a folder that was edited during a job": func(w workplace) {
+			during(w, "echo new >p/a.c")
+			w.sh("cp -r --preserve=timestamps p q")
+			w.builds(1, "--dir q", "new")
+		},
+		"n7 the host's own make builds an edit that a job has missed": func(w workplace) {
+			during(w, "echo new >p/a.c")
+			w.sh("make -sC p; grep -qx new p/one")
+			w.builds(0, p, "new")
+		},
+		"n7 an edit that the job has not read leaves its times alone": func(w workplace) {
+			w.sh("touch p/log")
+			during(w, "echo more >p/log")
+			w.sh("test p/one -nt p/log")
+		},
+	})
+}
+
+// playStories gives each story a new workplace, all on one chip.
+func playStories(t *testing.T, stories map[string]func(w workplace)) {
+	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
+		t.Skip(err)
 	}
 	debian(t)
 	root, address := t.TempDir(), freeAddress(t)

@@ -63,7 +63,7 @@ func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outpu
 		kind, size := c.Mode.Type(), max(c.Size, int64(len(c.Target)))
 		outputs = append(outputs, store.Output{
 			Path: c.Path, Type: kind, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended,
-			Changed: max(c.Mtime, c.Changed), Moved: c.Origin != "",
+			Changed: max(c.Mtime, c.Changed), Moved: c.Origin != "", Built: c.Built, Late: c.Late, Traced: c.Traced, Inputs: c.Inputs,
 		})
 		if host != c.Mtime && (kind == image.Regular || kind == image.Symlink) {
 			err = setMtime(unix.AT_FDCWD, st.path(i), host)

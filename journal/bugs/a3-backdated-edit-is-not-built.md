@@ -21,4 +21,6 @@ An old time on a source that a job once wrote rebuilds all that is compiled, if 
 A product that is no ELF file or library, and whose name is older than the source's, stayed stale too, as on Linux. It now sinks if its job had read the source and the source's had not read it. And a source that a job added late
 no longer sinks beneath a product that is put back (`kinOf`). See [e2](e2-edit-in-another-folder-is-missed.md).
 
-Still open: the same where the source's job had read the product too, or the product's job more than 64 names. The proof is in e2. A product that no job has written stays stale, as on Linux.
+Reads by thread have mended the same where the source's job had read the product too, or the product's job more than 64 names: see [e2](e2-edit-in-another-folder-is-missed.md#reads-by-thread).
+
+Still open: a product that no job has written stays stale, as on Linux. It is the second of the pair in [n4](n4-hosts-old-output-is-shown-as-new.md), with no job's output to be raised above.

@@ -36,6 +36,35 @@ But 16 are stale only with reads. In those that were looked into, the editing jo
 Of 3,000 other stories, all of which Linux builds, 341 ended stale without reads and 20 with, one of them only with. So the record stays. That one and most of the 20 were [n63](n63-hosts-product-is-raised-past-an-edit.md).
 The record had two holes of its own: [n64](n64-old-time-sinks-a-jobs-source.md) and [n65](n65-input-that-changed-nothing.md).
 
-Still open: all of n4, and the other five where the inputs cannot tell. That is where the job that edits the source has also read the product, as `grep -r` or an earlier `make` does, or more than 64 names, or leaves a process running.
-Then each of the two files was written by a job that had read the other, and the story with their roles swapped has the same reads, bytes and times, and needs the opposite order.
-Reads by process, followed through pipes and temporary files, would part more of these, though not `sed -i` over both. That was not tried. To refuse such a job would refuse every `git pull` in a folder that the host has built.
+## Reads by thread
+Five stories stayed stale where the job that edits the source had also read the product, as `grep -r` or an earlier `make` does, or more than 64 names, or had left a process running.
+
+**Fix.**
+- Each thread carries the names that it has read, and a child begins with its parent's (proc/lore.go). The inputs of a file that the job was given are those of its writers. A thread that can get bytes from others, by a pipe, a socket or a file that a guest has written,
+  or that was started by a program which had looked at files' times, as a recipe is, may know all that the job has read, as before.
+- Of two files that are each among the other's inputs, one that such a recipe has written is the product, if the other is not (`dropProducts`).
+- The limit of 64 is gone: a job's outputs share 262,144 names, and one may have 4,095.
+- A job that leaves a process running tells its reads too. They count for the files that it had closed by then.
+- See also [n136](n136-a-history-raises-what-it-has-not-seen.md) to [n139](n139-edit-by-a-pipeline-sinks.md), which the new seeds found.
+
+**Test.** `TestNoEditIsTakenForAProduct`, whose stories "by way of" hold that no product passes for an edit, and `TestTheLastMakeIsACleanBuildOfWhatTheHostBegan`.
+
+**Cost.** A thread carries up to 16 names when it moves, and each kernel keeps up to 4,096 more notes for a job that writes in its folders. `Change` has five more fields. Histories have one more flag, in the same format, and may be a megabyte larger for each job.
+A job that leaves a process running waits for the round of messages that others did.
+What an exit status tells is not followed outside a recipe: see the last pair below.
+
+## Still open
+A job's times are fixed when it begins, and its rules may come later, as with `make -f -`. So for one history of the folder there is one order of times, whatever the rules are. Each pair below has one history, down to the system calls,
+and two sets of rules that need opposite orders. To rebuild in both would take each of two files to be newer than the other. Equal times build nothing, and a file that is hidden fails the make for which it is a source.
+To refuse would refuse the everyday half of each pair.
+1. [n4](n4-hosts-old-output-is-shown-as-new.md), which has its pair.
+2. An edit by a pipeline, in a job that has read `notes`, which then gets other bytes and an old time (`n8` and `n64` in the reproducer). With `out: src`, `src` must stay newer than the host's `out`. With `src: notes`, it must be older than `notes`.
+   Both hold only if `notes` is made newer than `out`, and that is wrong for `notes: out`, where it is an old product that was put back. Rookery sinks `src`. If the job has read more than 32 names and the host first made the file, it does not ([n139](n139-edit-by-a-pipeline-sinks.md)),
+   and then it is `src: notes` that can stay stale, as on Linux. A recipe that edits, as `make format` does, always sinks.
+3. The host writes `out` while a job edits `src`, and `out` is not compiled and has never been built by a job (`race`). With `out: src` the edit must be the newer. With `src: out`, where the job ran `touch` or the like, rule 1 wants `out` to be.
+   And if `out` is only the log of the command, to date edits after it would leave the second make with work after every job that edits and builds.
+4. `grep -q old src && echo old >out`, outside any recipe, over an `out` that the host has built, and then an old time on `src` and another store (`status`). It makes the calls of `grep -r old .; echo new >src`, with the names swapped.
+   That edit is now built, as on Linux, and this product is not, as on Linux. Before, it was the other way round.
+
+Of 3,900 seeds of `TestTheLastMakeIsACleanBuildOfWhatTheHostBegan`, each played in three ways, twelve ended stale. They are neither mended nor shown to be beyond mending. In eleven, such as 757, jobs edit by pipelines and the folder is then copied with no attributes.
+In 2962 the products are compiled, and the host builds during three jobs that overlap and have different folders.

@@ -16,4 +16,4 @@ No order of times can make each of two files newer than the other, so where the 
 
 If two overlapping jobs rewrote a source and a file that is made from it, and the file's name was the older, the source was shown as the older. Now what each job had read goes before the age of the names (`sourcesFirst`): see [e2](e2-edit-in-another-folder-is-missed.md).
 
-Still open: the same for a product that is not compiled, where the job that edits has read that product too. The proof is in e2.
+That left it stale where the job that edits had read the product too. See [e2](e2-edit-in-another-folder-is-missed.md#reads-by-thread) for the fix.

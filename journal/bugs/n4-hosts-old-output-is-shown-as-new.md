@@ -18,3 +18,6 @@ No order of times mends it. Take two files that no job has read or written, A da
 or B is a source that had been edited since A was built and is now put back, and must become the newer. Names, bytes, times and ctimes can be the same in both, and so can birth times, since editors save by a rename. The new bytes may be earlier ones in both.
 The attempt was to keep old every file whose time has gone back. That built n4, and left the second story stale, which is built today (`twin` in the reproducer). It was undone.
 To refuse the job would refuse every `mv a.c.orig a.c`, and every older release that is unpacked over a newer.
+
+The Makefile cannot part the two. A job's times are fixed when it begins, and the rules may come after that, as with `make -f -`, so the two stories can be the same in every byte. Reads by thread add nothing, since no job has read either file.
+To rebuild in both, B would have to be both older and newer than A.

@@ -14,4 +14,4 @@
 
 For an output that is no ELF file or library, the seal now lists what the rewritten source was made from, and that goes only beneath those of them that have changed (`spare`): see [e2](e2-edit-in-another-folder-is-missed.md).
 
-Still open: the same where the job had read the product before it rewrote the source, or a file that has since got other bytes and an old time, or more than the seal has room for. The proof is in e2.
+That left it stale where the job had read the product before it rewrote the source. See [e2](e2-edit-in-another-folder-is-missed.md#reads-by-thread) for the fix, and for an edit by a pipeline, which is still open.

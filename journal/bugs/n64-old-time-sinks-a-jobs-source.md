@@ -13,5 +13,6 @@ And the inputs of a file that is spared are spared too (`kinOf`).
 
 **Cost.** After an old time, make may build more of the host's objects again.
 
-Still open: a product of the host's that is no ELF file or library, where the job that edited the source had read the file that gets the old time, or more than 64 names. The edited file may then be a product of that one,
-and the host's file a source that was added late, which must not sink beneath an output that is put back. The proof is in [e2](e2-edit-in-another-folder-is-missed.md).
+That left stale a product of the host's that is not compiled, where the job that edited the source had read the file that gets the old time. See [e2](e2-edit-in-another-folder-is-missed.md#reads-by-thread) for the fix.
+
+Still open: the same for an edit by a pipeline. The proof is there.

@@ -14,5 +14,12 @@
 
 A product that the host first made, and that is no ELF file or library, is now dated so too if the job had read the edited file: see [e2](e2-edit-in-another-folder-is-missed.md).
 
-Still open: a copy that is made without the attributes of a folder that has them, and is given to another store. It holds no trace of the job, so only the host's times could tell.
-The attempt was to date the outputs before the edit on every file system. That moves their ctimes after the seal, and many seeds of `TestTheLastMakeIsACleanBuild` then ended stale. An edit with an old time is left as Linux would leave it.
+A copy that was made without the attributes of a folder that has them stayed stale in another store, and so did the folder itself for the host's own make. Only the host's times can tell those.
+So on every file system, what may have been made from the edit is now dated before it (`redate`). A first attempt had failed because that moves ctimes past the seal. The seal is now set after another scan,
+and says that the outputs were overtaken, since histories still show them with their first times. The edits of a job that overlapped count too.
+
+**Test.** `TestTheHostsOwnTimesHideNoEdit`, and the seeds of `TestTheLastMakeIsACleanBuildOfWhatTheHostBegan` that end with such a copy.
+
+**Cost.** A job that has missed an edit of a file that it read, or a new name, scans its folders once more, and those outputs have earlier times on the host than it gave them.
+
+Still open: in such a copy, an edit with an old time is left as Linux would leave it. The copy is the same as that of a folder in which nothing was edited, where make must have nothing to do.

@@ -8,4 +8,4 @@
 
 **Test.** `TestNoEditIsLostToMake/another_store_leaves_a_job's_edit_newer_than_what_the_host_compiled`.
 
-Still open: a product of the host's that is no ELF file or library, in the cases that n5 leaves open.
+For a product of the host's that is no ELF file or library, see [e2](e2-edit-in-another-folder-is-missed.md#reads-by-thread). An edit by a pipeline is still open, in a job that has read the file with the old time.

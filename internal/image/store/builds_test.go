@@ -64,6 +64,12 @@ type workshop struct {
 	jobsEdit, outputsReturn bool
 	// watched says that jobs tell what they have read.
 	watched bool
+	// nosy says that they first read all that they are given, as `grep -r` does, and a hundred files more. piped says that their edits cannot be traced.
+	nosy, piped bool
+	// head begins each product, and may make it compiled.
+	head string
+	// byClock says that no source is given an old time, which Linux too would miss beneath what the host has built.
+	byClock bool
 }
 
 // tick waits until the file system's clock has passed the present.
@@ -104,6 +110,9 @@ func (w *workshop) edit() {
 		w.Log("save by a rename", name)
 		w.put(name, w.version(), 0)
 	case 3:
+		if w.byClock {
+			break
+		}
 		w.Log("replace with an old time", name)
 		w.put(name, w.version(), w.longAgo())
 	case 4:
@@ -187,6 +196,12 @@ func (w *workshop) run(j *standIn) {
 	if j.ran {
 		return
 	}
+	if w.nosy {
+		j.read(slices.Sorted(maps.Keys(j.files)))
+		for i := range 100 {
+			j.job.Reads = append(j.job.Reads, image.Read{Name: image.NameOf(fmt.Sprint(i)), At: time.Now().UnixNano()})
+		}
+	}
 	if w.jobsEdit && slices.Contains(sources, j.goal) {
 		j.write(j.goal, w.version())
 	}
@@ -195,7 +210,7 @@ func (w *workshop) run(j *standIn) {
 		newer := func(name string) bool { return j.files[name].mtime > target.mtime }
 		if (j.goal == "all" || j.goal == r.target && r.target != "build/prog") && (!made || slices.ContainsFunc(r.from, newer)) {
 			j.read(r.from)
-			j.write(r.target, madeOf(j.files, r.from))
+			j.write(r.target, w.head+madeOf(j.files, r.from))
 		}
 	}
 	j.ran, j.job.Ended = true, time.Now().UnixNano()
@@ -214,7 +229,13 @@ func (w *workshop) collect(j *standIn, cutOff bool) {
 		in := slices.IndexFunc(j.folders, func(f string) bool { return f == "." || strings.HasPrefix(name, f+"/") })
 		f, visit := j.files[name], &j.job.Visits[in]
 		rest := must(filepath.Rel(j.folders[in], name))
-		visit.Outputs = append(visit.Outputs, Output{Path: rest, Type: image.Regular, Size: int64(len(f.text)), Host: f.mtime, Shown: f.mtime, Changed: f.mtime})
+		o := Output{Path: rest, Type: image.Regular, Size: int64(len(f.text)), Host: f.mtime, Shown: f.mtime, Changed: f.mtime}
+		if w.nosy {
+			if o.Built = !slices.Contains(sources, name); !o.Built && !w.piped {
+				o.Traced, o.Inputs = true, []image.Name{image.NameOf(path.Base(name))}
+			}
+		}
+		visit.Outputs = append(visit.Outputs, o)
 	}
 	check(w, w.stores[which].Expect(j.job))
 	now := w.read()
@@ -303,14 +324,23 @@ func (w *workshop) play() {
 	for range 4 + w.IntN(12) {
 		w.step()
 	}
+	w.finish()
+	w.lastMake()
+}
+
+func (w *workshop) finish() {
 	for _, j := range w.running {
 		w.collect(j, false)
 		w.tick()
 	}
+	w.running = nil
+}
+
+func (w *workshop) lastMake() {
 	w.collect(w.begin("all"), false)
 	files := w.read()
 	for _, r := range rules {
-		if clean := madeOf(files, r.from); files[r.target].text != clean {
+		if clean := w.head + madeOf(files, r.from); files[r.target].text != clean {
 			w.Errorf("%s is %s, and a clean build makes %s", r.target, files[r.target].text, clean)
 		}
 	}

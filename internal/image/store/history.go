@@ -56,6 +56,7 @@ const (
 	overtaken                         // it is an output, and shown as older than a file that the host dates no later
 	ahead                             // it is an output, and has overtaken another
 	setBack                           // it came with other bytes and an old time, and kept that time
+	built                             // make or the like has had a job write it, or an earlier file of its name
 )
 
 func (r *record) is(flag recordFlags) bool { return r.flags&flag != 0 }

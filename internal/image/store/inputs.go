@@ -15,14 +15,14 @@ import (
 // Only make knows which file is made from which. But a file cannot be made from one that its job had not read by then,
 // and the kernels note what a job reads. That tells a source which a job has edited from what is made of it.
 //
-// Invariant: a file's inputs, if they are known, have the Name of every file that a job had read before it wrote that one.
-// They may have more. Where they are not known, it may be made from anything.
+// Invariant: a file's inputs, if they are known, have the Name of every file that a job had read before it wrote that one, or
+// of all that can have gone into it if the kernels have traced that. They may have more. Where they are not known, it may be made from anything.
 
 // inputs are a set of Names, packed so that records can be compared.
 type inputs string
 
 const (
-	// unwritten is for a file whose bytes no job has written, and unlisted for one with more than mostInputs.
+	// unwritten is for a file whose bytes no job has written, and unlisted for one whose inputs are not known.
 	unwritten inputs = ""
 	unlisted  inputs = "?"
 	// pending is put before the inputs of a file that is being replaced, until the job has been noted. They are not known meanwhile.
@@ -31,8 +31,8 @@ const (
 	noInputs inputs = "="
 )
 
-// mostInputs keeps a history small. An edit reads few files.
-const mostInputs = 64
+// namesForAJob keeps a history small: the outputs of a job share so many inputs, though each may have leastInputs.
+const namesForAJob, leastInputs = 1 << 18, 64
 
 func (in inputs) known() bool { return strings.HasPrefix(string(in), string(noInputs)) }
 
@@ -56,16 +56,18 @@ func (in inputs) has(name image.Name) bool {
 	return false
 }
 
-// with adds a Name.
-func (in inputs) with(name image.Name) inputs {
-	switch {
-	case !in.known() || in.has(name):
-		return in
-	case len(in) > 4*mostInputs:
-		return unlisted
+// with adds Names to inputs that are known.
+func (in inputs) with(more ...image.Name) inputs {
+	all := slices.AppendSeq(slices.Clone(more), in.names())
+	slices.Sort(all)
+	packed := []byte(noInputs)
+	for _, name := range slices.Compact(all) {
+		packed = binary.LittleEndian.AppendUint32(packed, uint32(name))
 	}
-	return in + inputs(binary.LittleEndian.AppendUint32(nil, uint32(name)))
+	return inputs(packed)
 }
+
+func (in inputs) count() int { return len(in) / 4 }
 
 func (f *file) lastName() image.Name {
 	if f.entry.Mode.Type() != image.Regular {
@@ -92,22 +94,58 @@ func (job *Job) readBefore(o *Output) []image.Read {
 
 // inputsOf is for a file that the job has left. What an earlier job read for it still counts, since this one may only have amended it.
 // What this one read counts even if the bytes are the same: they may depend on a new input from now on.
-func (job *Job) inputsOf(f *file, o *Output, sameBytes bool) inputs {
-	read, in := job.readBefore(o), inputs(strings.TrimPrefix(string(f.inputs), string(pending)))
+func (e *ending) inputsOf(f *file, o *Output, sameBytes bool) inputs {
+	in, names := inputs(strings.TrimPrefix(string(f.inputs), string(pending))), slices.Clip(o.Inputs)
+	room := min(max(namesForAJob/len(e.outputs), leastInputs), image.MostReads-1)
 	switch {
 	case sameBytes && in == unwritten:
 		return in
-	case !job.Watched || len(read) > mostInputs || o.Moved || o.Type != image.Regular || f.entry.Inode != 0:
+	case !e.Watched || o.Late || o.Moved || o.Type != image.Regular || f.entry.Inode != 0:
 		return unlisted
 	case in == unwritten && f.given && f.isCompiled(): // the host has made it, from who knows what
 		return unlisted
 	case in == unwritten:
 		in = noInputs
+	case !in.known():
+		return in
 	}
-	for _, r := range read {
-		in = in.with(r.Name)
+	if !o.Traced || !f.given { // a new file is no edit, and may be made from what an exit status has told
+		read := e.readBefore(o)
+		switch {
+		case len(read) > mostNames && f.born < 0 && !f.is(built) && !o.Built:
+			// So many reads say nothing, and no seal could list them. Taken for a product, an edit would sink beneath what the host has built.
+			return in
+		case len(read) > room:
+			return unlisted
+		}
+		for _, r := range read {
+			names = append(names, r.Name)
+		}
 	}
-	return in
+	if more := in.with(names...); more.count() <= max(room, in.count()) {
+		return more
+	}
+	return unlisted
+}
+
+// dropProducts is for two outputs that each have the other among their inputs, as after `grep -rl old . | xargs sed -i`.
+// If make has built just one of them, that is taken for the product, and out of the other's inputs.
+func dropProducts(all []*file) {
+	products := map[image.Name][]*file{}
+	for _, f := range all {
+		if f.is(built) && !f.is(directory) {
+			products[f.lastName()] = append(products[f.lastName()], f)
+		}
+	}
+	for _, f := range all {
+		if !f.is(output) || f.is(built) || !f.inputs.known() || len(products) == 0 {
+			continue
+		}
+		own := f.lastName()
+		f.inputs = noInputs.with(slices.DeleteFunc(slices.Collect(f.inputs.names()), func(name image.Name) bool {
+			return name != own && slices.ContainsFunc(products[name], func(p *file) bool { return p.inputs.has(own) })
+		})...)
+	}
 }
 
 // sourcesFirst returns as many of the files as it can, each after all the others that it may be made from. It leaves out

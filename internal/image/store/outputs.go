@@ -35,6 +35,11 @@ type Output struct {
 	// Changed is when the job last changed it or had it open for writing, by its clock, and Moved says that it was given it under another name.
 	Changed int64
 	Moved   bool
+	// Built says that a program like make had it written.
+	Built bool
+	// Late says that the job's Reads may not have all that went into it, and Traced that only Inputs did.
+	Late, Traced bool
+	Inputs       []image.Name
 }
 
 // Visit is what a job saw and did in one folder.
@@ -61,6 +66,9 @@ func (o *Output) record(born int64) record {
 	if o.Future {
 		r.flags |= future
 	}
+	if o.Built {
+		r.flags |= built
+	}
 	return r
 }
 
@@ -86,13 +94,20 @@ func (s Store) Expect(job Job) (failures error) {
 			}
 		}
 		if len(visit.Outputs) > 0 {
-			failures = errors.Join(failures, s.changeHistory(visit.Dir, visit.expect))
+			failures = errors.Join(failures, s.changeHistory(visit.Dir, func(h *history) { visit.expect(h, job.Ended) }))
 		}
 	}
 	return failures
 }
 
-func (visit *Visit) expect(h *history) {
+func (visit *Visit) expect(h *history, ended int64) {
+	// If the job was begun through another store, the rest would pass for edits, and what the host has built be raised past the job's.
+	for node := range image.Node(visit.Taken.Len()) {
+		key := keyOf(visit.Taken.Path(node))
+		if _, known := h.files[key]; !known && visit.Taken.Mode(node).Type() != image.Dir && visit.Shown.Mtime(node) <= ended {
+			h.files[key] = recordAt(visit, node)
+		}
+	}
 	for _, o := range visit.Outputs {
 		node, given := visit.Taken.Find(o.Path)
 		old, known := h.files[keyOf(o.Path)]
@@ -104,7 +119,7 @@ func (visit *Visit) expect(h *history) {
 			h.files[keyOf(o.Path)] = o.record(o.Shown)
 		case old.is(gone) || given && old.host == visit.Taken.Mtime(node): // otherwise there will be a conflict
 			r := o.record(old.born)
-			r.inputs += old.inputs
+			r.inputs, r.flags = r.inputs+old.inputs, r.flags|old.flags&built
 			h.files[keyOf(o.Path)] = r
 		}
 	}
@@ -119,6 +134,9 @@ type ending struct {
 	scanned time.Time
 	// blind says that one of its folders cannot be looked at from here.
 	blind bool
+	// wroteIn has the views that are to be sealed, and redated says that some of their files have been changed since they were scanned.
+	wroteIn views
+	redated bool
 }
 
 // NoteJob adds to the histories of a job's folders what it wrote and what it missed, and seals those that it wrote in.
@@ -137,7 +155,16 @@ func (s Store) NoteJob(job Job, skip ...string) error {
 			e.outputs[filepath.Join(visit.Dir, o.Path)] = &visit.Outputs[i]
 		}
 	}
-	return s.review(e.views, func() error { return e.look(s, skip) }, e.note)
+	look := func() error { return e.look(s, skip) }
+	if err := s.review(e.views, look, e.note); err != nil || !e.redated {
+		return err
+	}
+	// A seal must be from a scan that came after the job's last change, or it would take that for somebody else's.
+	return s.review(e.views, look, func() {
+		e.views.order(max(e.Ended, time.Now().UnixNano()))
+		markOvertaken(e.views.files())
+		e.seal()
+	})
 }
 
 func (e *ending) outputAt(v *view, name string) *Output { return e.outputs[filepath.Join(v.dir, name)] }
@@ -192,11 +219,12 @@ func (e *ending) note() {
 		missed = append(missed, e.missed(v, &e.Visits[i], own[i])...)
 		v.files = append(v.files, own[i]...)
 	}
+	dropProducts(e.views.files())
 	e.place(slices.Concat(own...), missed)
-	e.redateUnsealed(own, missed)
-	markOvertaken(e.views.files())
+	markOvertaken(e.views.files()) // first, since a history shows the outputs with the times that they had before redate
+	e.redate(own, missed)
 	// A store that knows such a name as the host's takes its new bytes for an edit, and may raise them past what the job missed.
-	stale := e.madeFrom(missed)
+	stale := e.madeFrom(slices.DeleteFunc(missed, func(f *file) bool { return f.is(directory) }))
 	for _, f := range slices.Concat(own...) {
 		if f.is(output) && f.born < 0 && stale(f) {
 			f.flags |= overtaken
@@ -204,57 +232,76 @@ func (e *ending) note() {
 	}
 	for i, v := range e.views {
 		if len(e.Visits[i].Outputs) > 0 && slices.ContainsFunc(own[i], func(f *file) bool { return f.is(output) }) {
-			if l, done := v.seal(e.views, e.scanned, e.blind); done {
-				v.seals = append(v.seals, l)
-			}
+			e.wroteIn = append(e.wroteIn, v)
+		}
+	}
+	if !e.redated {
+		e.seal()
+	}
+}
+
+func (e *ending) seal() {
+	for _, v := range e.wroteIn {
+		if l, done := v.seal(e.views, e.scanned, e.blind); done {
+			v.seals = append(v.seals, l)
 		}
 	}
 }
 
-// madeFrom returns a test of whether the job had read one of those files when it wrote one of its own.
+// madeFrom returns a test of whether one of those files may have gone into one of the job's own, as far as its reads are known.
 func (e *ending) madeFrom(files []*file) func(own *file) bool {
 	names := map[image.Name]bool{}
 	for _, f := range files {
-		names[f.lastName()] = !f.is(directory)
+		names[f.lastName()] = true
 	}
 	first := slices.IndexFunc(e.Reads, func(r image.Read) bool { return names[r.Name] })
 	return func(own *file) bool {
-		return first >= 0 && first < len(e.readBefore(e.outputs[filepath.Join(own.top, own.path)]))
+		o := e.outputs[filepath.Join(own.top, own.path)]
+		if o.Traced {
+			return slices.ContainsFunc(o.Inputs, func(name image.Name) bool { return names[name] })
+		}
+		return first >= 0 && first < len(e.readBefore(o))
 	}
 }
 
-// redateUnsealed is for a file system that holds no seal, where another store has only the host's times to go by.
-// It dates the job's outputs there before the edits that were made while it ran, but for those that may be sources and were not made from those.
-func (e *ending) redateUnsealed(own [][]*file, missed []*file) {
-	var edits []*file
+// redate is for whoever has only the host's times to go by: the host's own make, and another store that is given a copy with no seal.
+// It dates before the edits that were made while the job ran all that may be made from them. Where the file system holds
+// no seal, or the job's reads are not known, that is all its outputs but those that may be sources.
+func (e *ending) redate(own [][]*file, missed []*file) {
+	var edits, late []*file
 	oldestEdit := int64(math.MaxInt64)
 	for _, f := range missed {
-		if !f.is(output) && f.host >= e.Began-int64(coarseTick) {
+		if (!f.is(output) || !f.is(built) && !f.isCompiled()) && f.host >= e.Began-int64(coarseTick) {
 			oldestEdit, edits = min(oldestEdit, f.host), append(edits, f)
 		}
 	}
 	madeFromEdit := e.madeFrom(edits)
-	var late []*file
 	for i, v := range e.views {
-		if _, err := readSeal(v.dir); err == unix.EOPNOTSUPP {
-			late = append(late, own[i]...)
+		_, err := readSeal(v.dir)
+		for _, f := range own[i] {
+			if !f.is(output) || f.is(future) || f.host < oldestEdit {
+				continue
+			}
+			doubted := err == unix.EOPNOTSUPP || !e.Watched || e.outputAt(v, f.path).Late || len(e.Reads) == image.MostReads
+			if madeFromEdit(f) || doubted && (f.born >= 0 || f.isCompiled()) {
+				late = append(late, f)
+			}
 		}
 	}
-	late = slices.DeleteFunc(late, func(f *file) bool {
-		return !f.is(output) || f.is(future) || f.host < oldestEdit || f.born < 0 && !madeFromEdit(f) && !f.isCompiled()
-	})
+	e.redated = e.redated || len(late) > 0
 	times := make([]*int64, len(late))
 	for i, f := range late {
 		mtime := f.host
 		times[i] = &mtime
 	}
-	image.LowerTimes(slices.Clone(times), oldestEdit)
+	// Two jobs may have missed one edit. A seal tells files apart by their times, so theirs should differ.
+	image.LowerTimes(slices.Clone(times), oldestEdit-e.Ended%997)
 	for i, f := range late {
 		f.redate(*times[i])
 	}
 }
 
-// redate gives a file an earlier time on the host, unless it has changed since it was scanned.
+// redate gives a file another time on the host, unless it has changed since it was scanned.
 func (f *file) redate(mtime int64) {
 	dir, name := filepath.Split(filepath.Join(f.top, f.path))
 	parent, err := hostfile.OpenReal(filepath.Clean(dir), unix.O_PATH|unix.O_DIRECTORY)
@@ -303,6 +350,7 @@ func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
 				f.old = recordAt(visit, node)
 			}
 			r.inputs = e.inputsOf(f, o, given && f.old.digest == f.digest)
+			r.flags |= f.flags & built
 			f.record = r
 		default:
 			if given && !f.known && !f.is(directory) {
@@ -424,6 +472,7 @@ func (e *ending) putAfter(missed, wrote []*file) {
 		}
 	}
 	image.RaiseTimes(edits, newest)
+	e.keepEditsAhead(wrote, missed)
 	for _, f := range wrote {
 		f.kept = true // from here on they are outputs like any other
 	}
@@ -433,6 +482,44 @@ func (e *ending) putAfter(missed, wrote []*file) {
 	}
 	for _, v := range e.views {
 		v.history.floor = max(v.history.floor, newest)
+	}
+}
+
+// keepEditsAhead is for a host, or another job, that has built while this one edited. It makes the edits newer than those products, on the host too.
+// They count as outputs from now on, or a job that overlaps would raise them again. Other files that the job has missed stay newer:
+// if a log did not, no job would leave make with nothing to do.
+func (e *ending) keepEditsAhead(wrote, missed []*file) {
+	var products, others []*file
+	for _, f := range missed {
+		switch {
+		case f.is(directory):
+		case f.is(built) || f.isCompiled():
+			products = append(products, f)
+		default:
+			others = append(others, f)
+		}
+	}
+	if len(products) == 0 {
+		return
+	}
+	stale := e.madeFrom(others)
+	edits := slices.DeleteFunc(slices.Clone(wrote), func(f *file) bool {
+		return !f.given || f.is(built) || !f.inputs.known() || f.digest == f.old.digest || stale(f) ||
+			slices.ContainsFunc(products, func(p *file) bool { return f.inputs.has(p.lastName()) }) || f.isCompiled()
+	})
+	if len(edits) == 0 {
+		return
+	}
+	image.RaiseTimes(timesOf(edits), slices.MaxFunc(products, byShown).shown)
+	newest := int64(math.MinInt64)
+	for _, f := range products {
+		newest, f.flags = max(newest, f.host), f.flags|output|written|overtaken
+	}
+	for _, f := range edits {
+		if f.host <= newest && newest < e.scanned.UnixNano() {
+			f.redate(e.scanned.UnixNano())
+			e.redated = true
+		}
 	}
 }
 

@@ -287,7 +287,7 @@ func (l *seal) summarize(h *history) {
 		}
 		l.Overtaken = l.Overtaken || r.is(overtaken)
 		next := period{span: span{r.host, r.host, sourceAt[r.host], r.born < 0, r.is(ahead)}}
-		if r.born < 0 || len(r.inputs) <= len(noInputs.with(0)) { // the room is for what may be a source: the host's, or made from itself at most
+		if r.born < 0 || r.inputs.count() <= 1 { // the room is for what may be a source: the host's, or made from itself at most
 			next.Inputs, next.Listed = l.list(r.inputs)
 		}
 		l.cover(next, afterSource)
@@ -302,6 +302,9 @@ func (l *seal) summarize(h *history) {
 
 // list adds inputs to those of the seal and returns their bits, if they are known and there is room.
 func (l *seal) list(in inputs) (bits uint32, listed bool) {
+	if !in.known() || in.count() > mostNames {
+		return 0, false
+	}
 	read := l.read
 	for name := range in.names() {
 		i := slices.Index(read, sumOfName{Name: name})
@@ -310,7 +313,7 @@ func (l *seal) list(in inputs) (bits uint32, listed bool) {
 		}
 		bits |= 1 << i
 	}
-	if !in.known() || len(read) > mostNames {
+	if len(read) > mostNames {
 		return 0, false
 	}
 	l.read = read
@@ -439,10 +442,13 @@ func sinkOutputs(all []*file, covered, isSpared map[*file]bool) {
 	}
 	// A source that a job has rewritten stays newer than what the host compiled from it, or has put back.
 	var onHost []*file
-	rewritten := map[string]int64{}
+	rewritten, anywhere := map[string]int64{}, int64(math.MinInt64)
 	for _, f := range slices.Concat(either, spared) {
 		if !isSpared[f] || f.born < 0 {
 			rewritten[f.top] = max(rewritten[f.top], f.shown)
+		}
+		if !isSpared[f] { // that sinks beneath the files of all the folders
+			anywhere = max(anywhere, f.shown)
 		}
 	}
 	ceiling := int64(math.MaxInt64)
@@ -451,7 +457,7 @@ func sinkOutputs(all []*file, covered, isSpared map[*file]bool) {
 	}
 	for _, f := range sources {
 		switch newest, is := rewritten[f.top]; {
-		case is && f.shown < newest && f.isCompiled():
+		case (is && f.shown < newest || f.shown < anywhere) && f.isCompiled():
 			onHost, f.flags = append(onHost, f), f.flags|output|written
 		case f.is(written):
 			oldestOther = min(oldestOther, f.shown)

@@ -250,13 +250,13 @@ func (vs views) inPlace(all []*file, now int64) func(*file) bool {
 	}
 	raisedFrom, raisedTo := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, f := range all {
-		if !f.is(output) && !f.kept || f.is(directory) {
+		if !f.kept || f.is(directory) {
 			continue
 		}
 		if f.host > now { // the clock has been set back
 			return func(*file) bool { return false }
 		}
-		if floors[f.top] = max(floors[f.top], f.shown); f.shown > f.host {
+		if floors[f.top] = max(floors[f.top], f.shown); f.shown > f.host && f.is(output) {
 			raisedFrom, raisedTo = min(raisedFrom, f.host), max(raisedTo, f.shown)
 		}
 	}
@@ -343,7 +343,7 @@ func madeOnHost(sinking, rest []*file, ceiling int64) (made []*file) {
 	firstOfJobs, newestOfJobs := first, newest
 	for _, f := range sinking {
 		switch {
-		case f.shown < ceiling || f.isCompiled():
+		case f.shown < ceiling || f.inputs == unwritten || f.isCompiled():
 		case f.born < 0:
 			first, newest = min(first, f.born), max(newest, f.shown)
 		default: // most of these are products, so only what is compiled is taken to be made from them
@@ -354,7 +354,8 @@ func madeOnHost(sinking, rest []*file, ceiling int64) (made []*file) {
 		if !f.kept || f.is(output) {
 			continue
 		}
-		if f.born > first && f.shown < newest || f.shown > firstOfJobs && f.shown < newestOfJobs && f.isCompiled() {
+		// What sinks along may be a source too, so all that was compiled before goes with it.
+		if f.born > first && f.shown < newest || (f.shown >= ceiling && f.shown < newest || f.shown > firstOfJobs && f.shown < newestOfJobs) && f.isCompiled() {
 			made, f.flags = append(made, f), f.flags|output|written
 		}
 	}

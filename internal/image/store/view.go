@@ -154,7 +154,7 @@ func (v *view) describe() {
 		f.found, f.key, f.top, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), v.dir, f
 		f.record = record{digest: digestOf(*e), host: e.Mtime, shown: e.Mtime, born: bornOnHost(e.Mtime)}
 		if f.old, f.known = v.history.files[f.key]; f.known {
-			f.born, f.flags, f.inputs = f.old.born, f.old.flags&written, f.old.inputs
+			f.born, f.flags, f.inputs = f.old.born, f.old.flags&(written|built), f.old.inputs
 		} else if len(v.history.files) > 0 { // it came after all that is known, however it is dated
 			f.born = bornOnHost(f.stamp.ctime)
 		}
@@ -178,7 +178,7 @@ const mostGone, mostSeals = 1 << 16, 256
 func (v *view) remember(vs views) {
 	h := v.history
 	for key, r := range h.files {
-		r.flags = r.flags&written | gone
+		r.flags = r.flags&(written|built) | gone
 		h.files[key] = r
 	}
 	for _, f := range v.files {

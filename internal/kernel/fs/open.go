@@ -51,6 +51,28 @@ func (p *Path) Read(flags uint32) (_ image.Name, is bool) {
 	return image.NameOf(p.name), true
 }
 
+// Unwritten follows an Open. It reports whether the file is sure to hold no bytes from any guest.
+func (p *Path) Unwritten(n *node.Node) bool {
+	s, f := part.Of(n), p.found
+	switch {
+	case p.via != caps.Cap{}:
+		return false
+	case f.Volume.Kind == Dev:
+		return f.Inode.Serial < firstTerminal && devFiles[f.Inode.Serial].device != PtmxDevice
+	case !f.Volume.writable() || f.Type == abi.S_IFDIR:
+		return true
+	case f.Type != abi.S_IFREG || !f.inBase():
+		return false
+	}
+	now, known := s.peekAttributes(n, f)
+	return known && !now.Mapped && now.Ctime == s.tree(n, f.Volume).Mtime(f.node())
+}
+
+// NamesFileOfFolder follows a Stat. It reports whether that was by name, and of a regular file in one of a job's folders.
+func (p *Path) NamesFileOfFolder() bool {
+	return p.via == caps.Cap{} && p.found.Type == abi.S_IFREG && p.found.Volume.IsFolder()
+}
+
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }
 
 func accessOf(flags uint32) access {

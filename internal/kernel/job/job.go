@@ -61,7 +61,9 @@ type job struct {
 	outlived   bool
 	standstill standstill
 	tally      proc.Tally
-	notes      notes
+	// talliedAt is a date until which the tally has all that was read.
+	talliedAt int64
+	notes     notes
 }
 
 type stage uint8
@@ -177,7 +179,8 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
-	j.tally.WantsReads = len(j.results()) > 0 && !j.outlived && !j.discarded // what outlives it may read more
+	j.tally.WantsReads = len(j.results()) > 0 && !j.discarded
+	j.talliedAt = t.Node.Date()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.taken
 	return nil

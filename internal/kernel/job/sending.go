@@ -33,7 +33,6 @@ type sending struct {
 	left      []result
 	written   []node.Name // see standstill
 	restedAt  int64       // see lingering
-	closes    fs.Closes
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -65,7 +64,6 @@ func (s *sending) step(t *node.Task, c *client) error {
 			return err
 		}
 		s.begun, s.left, s.written, s.restedAt = true, j.results(), j.standstill.written, j.lingering.restedAt
-		s.closes.Add(&j.tally.Closes)
 	}
 	for len(s.left) > 0 {
 		if err := s.sendVolume(t, c); err != nil {
@@ -97,7 +95,7 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 			s.changes, s.next = fs.Findings{}, nil // the reads that have begun are still seen through
 		}
 		for len(s.pieces) < readers && s.next != nil && s.skipHole(t) {
-			s.cut(t.Node)
+			s.cut(t.Node, c.job)
 		}
 		if len(s.pieces) == 0 && s.next == nil {
 			return nil
@@ -134,11 +132,11 @@ func (s *sending) skipHole(t *node.Task) bool {
 }
 
 // cut makes the next piece.
-func (s *sending) cut(n *node.Node) {
+func (s *sending) cut(n *node.Node, j *job) {
 	c := *s.next
 	p := &piece{path: c.Path, file: c.File, offset: s.offset}
 	if s.offset == 0 {
-		p.change = s.describe(c)
+		p.change = s.describe(j, c)
 	}
 	if m := p.change; s.offset > 0 || m != nil && m.Mode.Type() == image.Regular && m.Link == "" && m.Content == (image.Hash{}) {
 		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
@@ -149,7 +147,7 @@ func (s *sending) cut(n *node.Node) {
 	s.pieces = append(s.pieces, p)
 }
 
-func (s *sending) describe(c fs.Change) *message.Change {
+func (s *sending) describe(j *job, c fs.Change) *message.Change {
 	if c.Skipped != "" {
 		s.notes.add("%q was not copied back: %s", path.Join(s.left[0].path, c.Path), c.Skipped)
 		s.partial = s.partial || c.Skipped == fs.TooLong
@@ -166,8 +164,12 @@ func (s *sending) describe(c fs.Change) *message.Change {
 		c.Mtime = unfinishedTime
 		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
-	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Changed: max(c.Ctime, s.closes.Of(c.File)), Size: c.Size, Target: c.Target, Content: c.Content}
+	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Changed: max(c.Ctime, j.tally.Closes.Of(c.File)), Size: c.Size, Target: c.Target, Content: c.Content}
 	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link
+	m.Built = j.tally.Closes.Built(c.File)
+	if m.Late = j.outlived && (m.Changed >= j.talliedAt || j.tally.Closes.MayBeOpen(c.File)); !m.Late {
+		m.Inputs, m.Traced = j.tally.InputsOf(c.File, m.Changed)
+	}
 	return m
 }
 

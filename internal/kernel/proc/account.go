@@ -2,7 +2,6 @@ package proc
 
 import (
 	"maps"
-	"path"
 	"slices"
 
 	"rookery/internal/abi"
@@ -28,6 +27,7 @@ type Account struct {
 	left, came    uint64 // threads
 	reads         image.Reads
 	closes        *fs.Closes
+	lessons       []lesson
 	// held keeps its threads from their next instruction, until they are released: see Census.
 	held     bool
 	released node.Queue
@@ -48,27 +48,8 @@ func (k *Table) account(job node.Name) *Account {
 	return a
 }
 
-// NoteOpen is for a file that one of the job's processes has opened with those flags.
-func (a *Account) NoteOpen(n *node.Node, p *fs.Path, flags uint32) {
-	if name, is := p.Read(flags); is {
-		a.noteRead(n, name)
-	}
-	if flags&abi.O_ACCMODE != abi.O_RDONLY {
-		if a.closes == nil {
-			a.closes = new(fs.Closes)
-		}
-		p.NoteClose(n, a.closes)
-	}
-}
-
 func (a *Account) noteRead(n *node.Node, name image.Name) {
 	a.reads.Note(image.Read{Name: name, At: n.Date()})
-}
-
-func (a *Account) noteRun(n *node.Node, program *loaded) {
-	if program.exeFile.Volume.IsFolder() {
-		a.noteRead(n, image.NameOf(path.Base(program.exe)))
-	}
 }
 
 // A tour visits every kernel that a job has been on, from its anchor.
@@ -110,10 +91,13 @@ type Tally struct {
 	// Keep leaves the accounts open, for a Census. Another Tally must follow.
 	Keep     bool
 	Counters machine.Counters
-	// Reads and Closes are filled in only if WantsReads is set.
+	// Reads, Closes and the lessons are filled in only if WantsReads is set.
 	WantsReads bool
 	Reads      []image.Read
 	Closes     fs.Closes
+	lessons    []lesson // in order
+	// fullAt is the date from which some are missing, or 0.
+	fullAt int64
 
 	tour tour
 }
@@ -124,6 +108,7 @@ func (r *Tally) Serve(t *node.Task) (any, error) {
 		r.add(answer.(Account).Counters)
 		r.Reads = answer.(Account).reads.With(r.Reads)
 		r.Closes.Add(answer.(Account).closes)
+		r.addLessons(answer.(Account).lessons)
 		return answer.(Account).sent
 	})
 }
@@ -160,7 +145,7 @@ func (r audit) Serve(t *node.Task) (any, error) {
 	}
 	answer := Account{Counters: a.Counters, sent: slices.Clone(a.sent)}
 	if r.WantsReads {
-		answer.reads, answer.closes = maps.Clone(a.reads), new(fs.Closes)
+		answer.reads, answer.lessons, answer.closes = maps.Clone(a.reads), slices.Clone(a.lessons), new(fs.Closes)
 		answer.closes.Add(a.closes)
 	}
 	return answer, nil

@@ -67,7 +67,7 @@ func (e *Exec) step(t *Thread) (err error) {
 		} else if err != nil {
 			return err.(*LoadError).Errno
 		}
-		p.Account.noteRun(t.Task.Node, e.loaded)
+		t.noteRun(e.loaded)
 	}
 	if err := e.endOthers(t); err != nil {
 		if err != node.ErrWait {
@@ -235,7 +235,6 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	p.directories.cwd = fs.Hold(t.Node, a.FS.Cwd)
-	p.Account.noteRun(t.Node, e.loaded)
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials = a.Credentials
@@ -246,7 +245,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 		first.Sampler = &Sampler{program: a.Exe}
 	}
 	p.undoList(first.UndoList).threads++
-	k.Queue.Yield(p.addThread(first))
+	thread := p.addThread(first)
+	thread.noteRun(e.loaded)
+	k.Queue.Yield(thread)
 	p.mood.Debugger = program.Debugger
 	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	return root, nil

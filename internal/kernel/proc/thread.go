@@ -58,6 +58,7 @@ type Context struct {
 	deadline  int64
 	visited   node.Set
 	ownership ownership
+	lore      lore
 }
 
 // A Thread is on exactly one kernel, or in exactly one message.

@@ -139,7 +139,7 @@ func (s *openState) open(c *Call, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return ticket, err
 	}
-	c.Thread.Process.Account.NoteOpen(c.Node, &s.path.Path, flags)
+	c.Thread.NoteOpen(&s.path.Path, flags)
 	return ticket, nil
 }
 
@@ -175,7 +175,11 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	if err != nil {
 		return abi.Stat{}, err
 	}
-	return p.Stat(c.Task)
+	stat, err := p.Stat(c.Task)
+	if err == nil {
+		c.Thread.NoteStat(&p.Path)
+	}
+	return stat, err
 }
 
 func sysNewfstatat(c *Call) (uint64, error) {

@@ -254,6 +254,12 @@ type Change struct {
 	Size  int64
 	// Changed is when the job last changed it or had it open for writing, by its clock, whatever Mtime it has given.
 	Changed int64
+	// Built says that a program like make had it written.
+	Built bool
+	// Late says that a process which outlived the job may have put more into it than the job's Reads tell.
+	// Traced says that only Inputs, of those, have gone into it.
+	Late, Traced bool
+	Inputs       []image.Name
 	// UID and GID are kept only in a saved image.
 	UID, GID uint32
 	Xattrs   image.Xattrs
@@ -269,7 +275,7 @@ type Change struct {
 
 // Cost is the credit that a Change takes.
 func (c Change) Cost() int {
-	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs)
+	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs) + 4*len(c.Inputs)
 }
 
 // Withdrawn takes back the last Change, whose file could not be read whole.
