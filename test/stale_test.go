@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,6 +35,16 @@ func (w workplace) by(client int, command string, args ...string) string {
 func (w workplace) job(client int, folders, script string) string {
 	w.t.Helper()
 	return w.by(client, "exec", append(strings.Fields(folders), "sh", "-ec", script)...)
+}
+
+// fails runs a job that leaves a process at work.
+func (w workplace) fails(folders, script string) {
+	w.t.Helper()
+	cmd := w.client(w.stores[0], "exec", append(strings.Fields(folders), "sh", "-c", script)...)
+	cmd.Dir = w.dir
+	if said, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 125 {
+		w.t.Fatalf("the job ended with %d: %s", cmd.ProcessState.ExitCode(), said)
+	}
 }
 
 // held gives a job its folders. It runs when it is attached to.
@@ -522,6 +533,36 @@ func TestTheHostsOwnTimesHideNoEdit(t *testing.T) {
 			w.sh("touch p/log")
 			during(w, "echo more >p/log")
 			w.sh("test p/one -nt p/log")
+		},
+	})
+}
+
+func TestAnUnfinishedFileHidesNothingFromMake(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	playStories(t, map[string]func(w workplace){
+		"n66 a half-written source does not hide beneath what the host built": func(w workplace) {
+			w.sh("make -sC p")
+			w.fails(p, "(echo half; exec sleep 100) >a.c 2>&1 &")
+			w.builds(0, p, "old")
+			w.sh("grep -qx old p/a.c; grep -qx half p/a.c.rookery")
+		},
+		"n66 nor does a half-made product pass for finished": func(w workplace) {
+			w.sh("make -sC p; sleep 0.02; echo new >p/a.c")
+			w.fails(p, "(echo half; exec sleep 100) >one 2>&1 &")
+			w.builds(0, p, "new")
+		},
+		"n66 nor one that an idle server has written since its job ended": func(w workplace) {
+			const server = "mkfifo /tmp/go /tmp/done /tmp/never; exec >one 2>&1; (read x </tmp/go; echo half; echo >/tmp/done; read x </tmp/never) &"
+			id := w.by(0, "exec", "--dir", "p", "--detach", "sh", "-c", server)
+			ended := regexp.MustCompile(`(?m)^` + id + ` +finished`)
+			if !eventually(func() bool { return ended.MatchString(w.by(0, "jobs")) }) {
+				w.t.Fatal("the job does not end")
+			}
+			w.job(0, "", "echo >/tmp/go; read x </tmp/done; rm /tmp/go /tmp/done")
+			w.by(0, "attach", id)
+			expect(w.t, "the file", onHost(w.t, w.dir, "cat p/one; date -ur p/one +%Y"), "half\n1970\n")
+			w.builds(0, p, "old")
 		},
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"path"
 
@@ -51,6 +52,28 @@ func hostTimes(changes []message.Change, taken, shown *image.Tree, ended, presen
 	image.RaiseTimes(written, newestTaken)
 	image.LowerTimes(past, present)
 	return times
+}
+
+// setUnfinishedAside gives another name to each file that was still being written and would replace one of the host's, and returns
+// what the user is to be told. No time is right for it: a product would have to be older than its sources, and a source newer than its products.
+func (st *staging) setUnfinishedAside(base *image.Tree) (notes []string) {
+	for i := range st.changes {
+		c := &st.changes[i]
+		if node, given := base.Find(c.Path); !c.Unfinished || !given || base.Mode(node).Type() == image.Dir {
+			continue
+		}
+		dir, was := parentOf(c.Path), c.Path
+		_, _ = firstFree(path.Base(was), func(name string) error { // a name that the host has taken since makes a conflict
+			c.Path = path.Join(dir, name)
+			_, given := base.Find(c.Path)
+			if _, staged := st.indexes[c.Path]; given || staged {
+				return unix.EEXIST
+			}
+			return nil
+		})
+		notes = append(notes, fmt.Sprintf("%s is left as it was: the job's, which is unfinished, is %s", path.Join(st.top, was), path.Join(st.top, c.Path)))
+	}
+	return notes
 }
 
 // retime gives the staged changes their times on the host, and lists them.

@@ -11,5 +11,9 @@
 
 **Cost.** A stage that nobody waits for, and that itself waits for another job with no timeout, leaves its file with the time of its last write. The user is told that the file was still open.
 
-Still open: after a job that has failed with 125, a file that is dated 1970 is older than what the host has built from it. Nothing tells such a source from a half-made product, which needs that date,
-and to take a half-made product for finished is the worse of the two. The job's status and its note say that the file is not to be trusted.
+After a job that had failed, a source that was dated 1970 was older than what the host had built from it. Nothing tells such a source from a half-made product, which needs that date.
+So a file that is still being written no longer replaces one that the job was given. It is put beside that, as `NAME.rookery`, and the user is told (`setUnfinishedAside`). The folder keeps the old file, which is whole and has its place in the order.
+
+**Test.** `TestAnUnfinishedFileHidesNothingFromMake`. Its third story is the server that has written since.
+
+**Cost.** After such a job the new end of an old log is in `log.rookery`, and each further one leaves another.

@@ -160,12 +160,13 @@ func (s *sending) describe(j *job, c fs.Change) *message.Change {
 	case c.Path == ".":
 		c.Path = ""
 	}
-	if c.Mode.Type() == image.Regular && c.Ctime >= s.restedAt && slices.Contains(s.written, c.File.Inode) {
+	unfinished := c.Mode.Type() == image.Regular && c.Ctime >= s.restedAt && slices.Contains(s.written, c.File.Inode)
+	if unfinished {
 		c.Mtime = unfinishedTime
 		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
 	}
 	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Changed: max(c.Ctime, j.tally.Closes.Of(c.File)), Size: c.Size, Target: c.Target, Content: c.Content}
-	m.UID, m.GID, m.Xattrs, m.Origin, m.Link = c.UID, c.GID, c.Xattrs, c.Origin, c.Link
+	m.UID, m.GID, m.Xattrs, m.Origin, m.Link, m.Unfinished = c.UID, c.GID, c.Xattrs, c.Origin, c.Link, unfinished
 	m.Built = j.tally.Closes.Built(c.File)
 	if m.Late = j.outlived && (m.Changed >= j.talliedAt || j.tally.Closes.MayBeOpen(c.File)); !m.Late {
 		m.Inputs, m.Traced = j.tally.InputsOf(c.File, m.Changed)

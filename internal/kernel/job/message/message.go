@@ -254,8 +254,8 @@ type Change struct {
 	Size  int64
 	// Changed is when the job last changed it or had it open for writing, by its clock, whatever Mtime it has given.
 	Changed int64
-	// Built says that a program like make had it written.
-	Built bool
+	// Unfinished says that it was still being written, and Built that a program like make had it written.
+	Unfinished, Built bool
 	// Late says that a process which outlived the job may have put more into it than the job's Reads tell.
 	// Traced says that only Inputs, of those, have gone into it.
 	Late, Traced bool
