@@ -178,10 +178,10 @@ func (s *steward) recall(ctx context.Context) {
 			continue
 		}
 		var mu sync.Mutex
-		answers, hosts := map[int]members.Answer{}, r.Layout().Members()
+		answers, hosts, claim := map[int]members.Answer{}, r.Layout().Members(), s.acceptor.Claim()
 		asking, cancel := context.WithTimeout(ctx, members.AskTime)
 		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
-			if answer, err := s.chip.askAcceptor(asking, hosts[i], members.Request{Decrees: r.Decrees()}); err == nil {
+			if answer, err := s.chip.askAcceptor(asking, hosts[i], claim); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[hosts[i]] = answer

@@ -100,10 +100,10 @@ func (c cluster) recall(ctx context.Context, host int) {
 	if votes {
 		return
 	}
-	answers := map[int]Answer{}
+	answers, claim := map[int]Answer{}, acceptor.Claim()
 	for _, other := range r.Layout().Members() {
 		ctx, cancel := context.WithTimeout(ctx, AskTime)
-		if answer, err := c.ask(ctx, other, Request{Decrees: r.Decrees()}); err == nil {
+		if answer, err := c.ask(ctx, other, claim); err == nil {
 			answers[other] = answer
 		}
 		cancel()
@@ -197,8 +197,8 @@ func TestAGrantEndsWithItsProcess(t *testing.T) {
 
 			c[0].start(0, &disk{roster: founding}, false)
 			recalled := map[int]Answer{}
-			recalled[1], _ = answer(1, Request{})
-			recalled[2], _ = answer(2, Request{})
+			recalled[1], _ = answer(1, c[0].acceptor.Claim())
+			recalled[2], _ = answer(2, c[0].acceptor.Claim())
 			if err := c[0].acceptor.Recall(recalled); err != nil {
 				t.Fatal(err)
 			}

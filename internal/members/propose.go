@@ -43,6 +43,8 @@ func (p *Proposer) Propose(ctx context.Context, r *Roster, d Decree) (*Roster, e
 		return r, ErrNoMajority
 	case consenting(promises) < r.majority():
 		return r, errHeard
+	default:
+		req.Decree.Claims = claimsAmong(promises)
 	}
 	req.Accept = true
 	votes, later := p.gather(ctx, r, req)
@@ -55,18 +57,27 @@ func (p *Proposer) Propose(ctx context.Context, r *Roster, d Decree) (*Roster, e
 	return r.With(append(r.Decrees(), req.Decree)), nil
 }
 
+func claimsAmong(answers []Answer) (all Claims) {
+	for _, a := range answers {
+		all = all.and(a.Vote.Claims)
+	}
+	return all
+}
+
 func consenting(answers []Answer) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Objects }))
 }
 
 // gather returns the answers that grant a request, or else a later roster that one has. It asks twice, and counts only the processes
 // that grant both: there was then a moment at which they all had. A host that has started again in between may have recalled
-// from others who had yet to hear of the request, and so go back on its word.
+// from others who had yet to hear of the request, and so go back on its word. A process that has been
+// superseded, but lives, hears of that in the second request.
 func (p *Proposer) gather(ctx context.Context, r *Roster, req Request) (granted []Answer, later *Roster) {
 	first, later := p.poll(ctx, r, req, func(Answer) bool { return true })
 	if len(first) < r.majority() {
 		return first, later
 	}
+	req.Claims = claimsAmong(first)
 	return p.poll(ctx, r, req, func(again Answer) bool {
 		return slices.ContainsFunc(first, func(a Answer) bool { return a.Process == again.Process })
 	})

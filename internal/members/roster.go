@@ -15,7 +15,7 @@ import (
 // MostInvited is how many hosts a chip can know of besides those that founded it.
 const MostInvited = 64
 
-// A Decree has one of its fields set.
+// A Decree has a Change, a Wish or a Mark.
 type Decree struct {
 	// Change makes the next version of the Layout.
 	Change replica.Change `json:"change,omitzero"`
@@ -23,6 +23,8 @@ type Decree struct {
 	Wish Wish `json:"wish,omitzero"`
 	// Mark is the random name of a process. It changes nothing, and is in no other history: see history.go.
 	Mark string `json:"mark,omitempty"`
+	// Claims is filled in by the Proposer: see claims.go.
+	Claims Claims `json:"claims,omitempty"`
 }
 
 // A Wish says whether a host is wanted as a member. Hosts are known by their place, which they keep for good.
@@ -39,12 +41,13 @@ type Roster struct {
 	decrees []Decree
 	history History
 	layout  replica.Layout
-	wishes  map[int]Wish // the last for each host
+	wishes  map[int]Wish  // the last for each host
+	claims  map[int]claim // the greatest to each host
 }
 
 // Found returns the roster of a new chip.
 func Found(kernels, hosts int) *Roster {
-	return &Roster{layout: replica.Layout{Kernels: kernels, Hosts: hosts}, wishes: map[int]Wish{}}
+	return &Roster{layout: replica.Layout{Kernels: kernels, Hosts: hosts}, wishes: map[int]Wish{}, claims: map[int]claim{}}
 }
 
 // Decrees lists all that have been made.
@@ -81,8 +84,11 @@ func (r *Roster) With(decrees []Decree) *Roster {
 	if len(decrees) <= r.Len() || !Agree(r.decrees, decrees) {
 		return r
 	}
-	next := &Roster{slices.Clone(decrees), r.History(), r.layout, maps.Clone(r.wishes)}
+	next := &Roster{slices.Clone(decrees), r.History(), r.layout, maps.Clone(r.wishes), maps.Clone(r.claims)}
 	for _, d := range decrees[r.Len():] {
+		for host, made := range d.Claims.byHost() {
+			next.claims[host] = max(next.claims[host], made)
+		}
 		if next.history = next.history.with(d); d.Change.Kind != "" {
 			next.layout = next.layout.Apply(d.Change)
 		} else if d.Mark == "" {

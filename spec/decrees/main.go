@@ -6,6 +6,10 @@
 // take any time: nothing is assumed of clocks. A proposer that has a majority of grants asks again, and counts only the processes that
 // answer both times. So a grant does not count if its host has started again before the last one was given. One host at a time is without its vote. The step from one decree to the next, at which the
 // members change, is left to the tests of internal/members.
+//
+// With -claims, host 0 has a second process, with a copy of its folder that has no vote. That is the one bad disk, so no host starts again. Either
+// process may recall at any time, under a claim that the others note. A process votes only if it has heard of no greater claim than its own, and a
+// proposer that asks again tells of all that were in the first answers.
 package main
 
 import (
@@ -19,6 +23,7 @@ var variants = map[string]string{
 	"trusts-disk": "a host votes as soon as it starts",
 	"asks-once":   "a proposer counts the grant of a process that has since ended",
 	"too-few":     "it recalls from as many hosts as make a majority with itself",
+	"no-claims":   "with -claims: a process that has recalled goes on voting, whatever other has since",
 	"no-promise":  "it recalls the others' votes, and not their promises",
 }
 
@@ -26,6 +31,7 @@ var variants = map[string]string{
 var (
 	variant                    string
 	hosts, rounds, maxRestarts int
+	maxClaims                  int
 )
 
 // A vote names rounds by their number from 1, and a decree by the round that thought of it.
@@ -37,14 +43,49 @@ type round struct {
 	promises, votes uint8
 	best            vote
 	decree          uint8 // once it has asked for votes
+	// Of those that it is gathering, by is the claim under which host 0 has granted, and seen the greatest that any has heard of.
+	by, seen uint8
 }
 
 type state struct {
-	h [5]vote
+	h [6]vote
 	r [3]round
 	// A host that has started again is recalling, counted from 1. heard has a bit for each host that it has recalled from.
 	recalling, heard  uint8
 	restarts, learned uint8
+	// known has the greatest claim that each process has heard of.
+	known [6]uint8
+	twins [2]twin
+}
+
+// A twin is one of host 0's processes. The second has the place after the last host.
+type twin struct {
+	claim, heard uint8
+	recalled     bool
+}
+
+func (s *state) twinAt(p uint8) *twin {
+	if p%uint8(hosts) != 0 {
+		return nil
+	}
+	return &s.twins[min(p, 1)]
+}
+
+func (s *state) mayGrant(p uint8) bool {
+	t := s.twinAt(p)
+	return s.recalling != p+1 && (t == nil || t.recalled && (t.claim >= s.known[p] || is("no-claims")))
+}
+
+// count adds a process's grant to a set, and reports whether that is a majority when it is asked again.
+func (s *state) count(r *round, set *uint8, p uint8) bool {
+	*set, r.seen = *set|1<<(p%uint8(hosts)), max(r.seen, s.known[p])
+	if t := s.twinAt(p); t != nil {
+		r.by = t.claim
+	}
+	if r.by < r.seen && !is("no-claims") {
+		*set &^= 1
+	}
+	return majority(*set)
 }
 
 func is(v string) bool { return variant == v }
@@ -57,8 +98,8 @@ func next(of *search.Stepper[state]) {
 	x := stepper{of}
 	for r := range uint8(rounds) {
 		x.propose(r)
-		for h := range uint8(hosts) {
-			if x.From.r[r].begun && x.From.recalling != h+1 && x.From.h[h].promised <= r+1 {
+		for h := range uint8(hosts + 1) {
+			if x.From.r[r].begun && x.From.mayGrant(h) && x.From.h[h].promised <= r+1 {
 				x.promise(r, h)
 				x.accept(r, h)
 			}
@@ -68,6 +109,8 @@ func next(of *search.Stepper[state]) {
 		x.restart(h)
 		x.recall(h)
 	}
+	x.claim(0)
+	x.claim(uint8(hosts))
 }
 
 func (x stepper) do(format string, a, b uint8, fault string) {
@@ -89,13 +132,13 @@ func (x stepper) promise(r, h uint8) {
 	t := x.Begin()
 	t.h[h].promised = r + 1
 	if p := &t.r[r]; !p.over && p.decree == 0 {
-		p.promises |= 1 << h
+		enough := t.count(p, &p.promises, h)
 		if t.h[h].accepted > p.best.accepted {
 			p.best = t.h[h]
 		}
-		if majority(p.promises) && p.best.accepted > 0 {
+		if enough && p.best.accepted > 0 {
 			*p = round{begun: true, decree: p.best.decree}
-		} else if majority(p.promises) {
+		} else if enough {
 			*p = round{begun: true, decree: r + 1}
 		}
 	}
@@ -109,10 +152,7 @@ func (x stepper) accept(r, h uint8) {
 	t, fault := x.Begin(), ""
 	p := &t.r[r]
 	t.h[h] = vote{r + 1, r + 1, p.decree}
-	if !p.over {
-		p.votes |= 1 << h
-	}
-	if majority(p.votes) {
+	if !p.over && t.count(p, &p.votes, h) {
 		if t.learned != 0 && t.learned != p.decree {
 			fault = "two decrees take one place"
 		}
@@ -123,7 +163,7 @@ func (x stepper) accept(r, h uint8) {
 
 // restart empties the disk. Recalling only raises a vote, so an old one does no more harm.
 func (x stepper) restart(h uint8) {
-	if x.From.recalling != 0 || int(x.From.restarts) == maxRestarts {
+	if x.From.recalling != 0 || maxClaims > 0 || int(x.From.restarts) == maxRestarts {
 		return
 	}
 	t := x.Begin()
@@ -145,7 +185,14 @@ func (x stepper) recall(from uint8) {
 		return
 	}
 	t := x.Begin()
-	v, other := &t.h[s.recalling-1], s.h[from]
+	t.h[s.recalling-1].takeOver(s.h[from])
+	if t.heard |= 1 << from; hasRecalled(t.heard) {
+		t.recalling, t.heard = 0, 0
+	}
+	x.do("%d recalls from %d", s.recalling-1, from, "")
+}
+
+func (v *vote) takeOver(other vote) {
 	if other.accepted > v.accepted {
 		v.accepted, v.decree = other.accepted, other.decree
 	}
@@ -153,11 +200,34 @@ func (x stepper) recall(from uint8) {
 	if !is("no-promise") {
 		v.promised = max(v.promised, other.promised)
 	}
-	t.heard |= 1 << from
-	if heard := bits.OnesCount8(t.heard); heard > hosts-(hosts/2+1) || is("too-few") && heard == hosts/2 {
-		t.recalling, t.heard = 0, 0
+}
+
+func hasRecalled(from uint8) bool {
+	heard := bits.OnesCount8(from)
+	return heard > hosts-(hosts/2+1) || is("too-few") && heard == hosts/2
+}
+
+// claim has a twin make a greater claim than it has, which is never one of the other's, or recall under it.
+func (x stepper) claim(p uint8) {
+	s, now := &x.From, x.From.twinAt(p)
+	for claim := now.claim + 1; int(claim) <= maxClaims; claim++ {
+		if claim%2 == min(p, 1) {
+			*x.Begin().twinAt(p) = twin{claim: claim}
+			x.do("%d makes claim %d", p, claim, "")
+		}
 	}
-	x.do("%d recalls from %d", s.recalling-1, from, "")
+	for from := uint8(1); int(from) < hosts; from++ {
+		if now.claim == 0 || now.recalled || s.known[from] > now.claim {
+			continue
+		}
+		t := x.Begin()
+		t.known[from], t.known[p] = now.claim, now.claim
+		t.h[p].takeOver(s.h[from])
+		own := t.twinAt(p)
+		own.heard |= 1 << from
+		own.recalled = hasRecalled(own.heard)
+		x.do("%d recalls from %d", p, from, "")
+	}
 }
 
 // check visits every state within the bounds that args give.
@@ -167,8 +237,9 @@ func check(args []string) search.Result {
 	flags.IntVar(&hosts, "hosts", 3, "members, at most 5")
 	flags.IntVar(&rounds, "rounds", 3, "rounds, at most 3")
 	flags.IntVar(&maxRestarts, "restarts", 2, "restarts")
+	flags.IntVar(&maxClaims, "claims", 0, "claims of the two processes of host 0")
 	_ = flags.Parse(args) // which exits on an error
-	return (&search.Model[state]{Next: next}).Check()
+	return (&search.Model[state]{Start: state{twins: [2]twin{{recalled: true}}}, Next: next}).Check()
 }
 
 func main() { search.Main(check) }
