@@ -23,7 +23,6 @@ var openBugs = []struct {
 	{id: "e2", symptom: "left a stale product"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
-	{id: "p2", symptom: "MiB of a --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},

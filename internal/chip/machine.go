@@ -3,7 +3,6 @@ package chip
 import (
 	"os"
 
-	"rookery/internal/image"
 	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
@@ -18,10 +17,10 @@ import (
 const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
-func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk()) }
+func (c *Chip) factory() machine.Factory { return c.factoryOn(kernel.Host{Disk: c.Disk()}) }
 
-func (c *Chip) factoryOn(disk image.Disk) machine.Factory {
-	config, host := c.kernelConfig(), kernel.Host{Disk: disk}
+func (c *Chip) factoryOn(host kernel.Host) machine.Factory {
+	config := c.kernelConfig()
 	if os.Getenv(EngineVariable) != "interpreter" {
 		if each := c.memoryForTranslations(); each != 0 {
 			jit.LimitPrivateMemory(int64(each))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rookery/internal/instance"
+	"rookery/internal/kernel"
 	"rookery/internal/replica"
 )
 
@@ -93,7 +94,7 @@ func serve(state string, args []string) error {
 	disk := c.diskOf(id)
 	cfg.PutBack = func(file [32]byte) { c.putBack(disk, file) }
 	go c.keepStored(ctx, disk)
-	err = instance.Serve(ctx, cfg, c.factoryOn(disk))
+	err = instance.Serve(ctx, cfg, c.factoryOn(kernel.Host{Disk: disk, Overflow: instance.NewOverflow(cfg)}))
 	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
 		c.putBack(disk, disk.Unstored()...)
 	}

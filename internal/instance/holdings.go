@@ -21,7 +21,7 @@ type holdings struct {
 
 // newHoldings returns nil if the host's memory is not known, or the file cannot be made. Nothing then waits for room.
 func newHoldings(cfg Config) replica.Memory {
-	dir := filepath.Join(cfg.Chip.State, "holdings")
+	dir := holdingsDir(cfg)
 	if cfg.Memory == 0 {
 		return nil
 	}
@@ -31,25 +31,31 @@ func newHoldings(cfg Config) replica.Memory {
 		return nil
 	}
 	_ = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
-	// An eighth is left for the instances themselves, their logs and their garbage.
-	return &holdings{file: file, byKernel: map[int]int64{}, most: cfg.Memory / 8 * 7}
+	return &holdings{file: file, byKernel: map[int]int64{}, most: mostHeld(cfg)}
 }
+
+func holdingsDir(cfg Config) string { return filepath.Join(cfg.Chip.State, "holdings") }
+
+// mostHeld leaves an eighth for the instances themselves, their logs and their garbage.
+func mostHeld(cfg Config) int64 { return cfg.Memory / 8 * 7 }
 
 func (h *holdings) Hold(kernel int, bytes int64) {
 	h.sum, h.byKernel[kernel] = h.sum-h.byKernel[kernel]+bytes, bytes
 	_ = h.file.Truncate(h.sum)
 }
 
-func (h *holdings) Fits() bool {
-	dir, own := filepath.Split(h.file.Name())
+func (h *holdings) Fits() bool { return h.sum+heldBeside(h.file.Name()) <= h.most }
+
+// heldBeside adds up the other files of a folder.
+func heldBeside(path string) (all int64) {
+	dir, own := filepath.Split(path)
 	entries, _ := os.ReadDir(dir)
-	all := h.sum
 	for _, e := range entries {
 		if e.Name() != own {
 			all += heldIn(filepath.Join(dir, e.Name()))
 		}
 	}
-	return all <= h.most
+	return all
 }
 
 func heldIn(path string) int64 {

@@ -29,6 +29,8 @@ type Host struct {
 	Disk image.Disk
 	// Engine runs guest code. With nil, the interpreter does.
 	Engine riscv.Engine
+	// Overflow, if set, takes the memory that the host has no room for.
+	Overflow riscv.Overflow
 	// Vouch, if set, is called when guests have run, before anything can come of that. It ends the process if their code may have been damaged.
 	Vouch func()
 	// NoQuickPaths sends every trap the general way, so that tests can compare the two.
@@ -58,6 +60,7 @@ type Kernel struct {
 func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 	k := &Kernel{noQuickPaths: host.NoQuickPaths, vouch: host.Vouch}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
+	core.SetOverflow(host.Overflow)
 	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
 	if k.memory.Pooled() {
 		k.node.Spawn(new(borrower))

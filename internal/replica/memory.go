@@ -12,7 +12,8 @@ import (
 // much memory its machine holds, and a backup loads a machine only if the most that the replay will come to fits its host. One that
 // has been elected all the same leads with no machine. It lets seats rejoin, and offers the kernel to the others, until one has room.
 //
-// The kernel's own instance never waits, so that there is an end to this: when it is back, or has been given another host.
+// The kernel's own instance never waits, so that there is an end to this: when it is back, or has been given another host. What
+// does not fit then is for the machine to put on the disk.
 
 // Memory is what the machines of a host hold of it.
 type Memory interface {

@@ -120,14 +120,16 @@ func (p *framePool) spareBlock() *block {
 	if last := len(p.spare) - 1; last >= 0 {
 		b := p.spare[last]
 		p.spare = p.spare[:last]
+		if p.mayOverflow(b.first) {
+			p.idle -= b.backed.count()
+			*b = block{first: b.first}
+		}
 		return b
 	}
 	for ; p.touched%blockPages != 0; p.touched++ {
 		p.trimmed.add(p.touched)
 	}
-	if p.touched == len(p.extents)*extentPages {
-		p.grow()
-	}
+	p.beginBlock()
 	b := &block{first: p.touched}
 	p.blocks = append(append(p.blocks, make([]*block, p.touched/blockPages-len(p.blocks))...), b)
 	p.touched += blockPages
@@ -171,7 +173,7 @@ var zeroRun [writeAround]byte
 func (p *framePool) back(b *block, first int) {
 	end := first + 1
 	goesOn := first == 0 && b.layout.isDense() || first > 0 && b.taken.has(first-1)
-	if goesOn && b.layout.inBlocks >= blockPages/2 && b.first < p.inFile {
+	if goesOn && b.layout.inBlocks >= blockPages/2 && p.isInFile(b.first) {
 		for end%(writeAround/PageSize) != 0 && !b.backed.has(end) {
 			end++
 		}

@@ -69,6 +69,7 @@ type framePool struct {
 	trimmed numberSet // free, and given back to the host, so zero
 	touched int       // the pages from here on have never been handed out
 	blockPool
+	overflow overflow
 
 	// If the pool is to serve windows, its first pages are in a file that no other process has.
 	wantsFile bool
@@ -83,11 +84,19 @@ func (p *framePool) take() (number int, used bool) {
 	if number = p.trimmed.takeLeast(); number >= 0 {
 		return number, false
 	}
-	if p.touched == len(p.extents)*extentPages {
-		p.grow()
+	if p.touched%blockPages == 0 {
+		p.beginBlock()
 	}
 	p.touched++
 	return p.touched - 1, false
+}
+
+// beginBlock comes before the first page of each block is touched.
+func (p *framePool) beginBlock() {
+	if p.touched == len(p.extents)*extentPages {
+		p.grow()
+	}
+	p.mayOverflow(p.touched)
 }
 
 // from returns the memory from a page to the end of its extent.
@@ -153,7 +162,7 @@ func (p *framePool) trim() {
 	}
 	for next := p.used.takeLeast(); next >= 0; {
 		first, count := next, 0
-		for ; next == first+count && (count == 0 || next%extentPages != 0); next = p.used.takeLeast() {
+		for ; next == first+count && (count == 0 || next%blockPages != 0); next = p.used.takeLeast() {
 			p.trimmed.add(next)
 			count++
 		}
@@ -162,9 +171,11 @@ func (p *framePool) trim() {
 	p.trimBlocks()
 }
 
-// discard zeroes some pages of one extent.
+// discard zeroes some pages of one block.
 func (p *framePool) discard(first, count int) {
-	if first < p.inFile {
+	if p.overflow.has(first) {
+		clear(p.from(first)[:count*PageSize])
+	} else if first < p.inFile {
 		discard(p.from(first)[:count*PageSize], unix.MADV_REMOVE)
 	} else {
 		discard(p.from(first)[:count*PageSize], unix.MADV_DONTNEED)
@@ -179,6 +190,7 @@ func (p *framePool) close() {
 	if p.inFile > 0 {
 		unix.Close(p.file)
 	}
+	p.overflow.close()
 	*p = framePool{}
 }
 

@@ -36,7 +36,7 @@ func (p *framePool) affordsHuge(l *Layout) bool {
 
 // makeHuge leaves b as it is if the host refuses.
 func (p *framePool) makeHuge(b *block) {
-	if b.huge || b.first >= p.inFile {
+	if b.huge || !p.isInFile(b.first) {
 		return
 	}
 	if p.refusals > 0 {

@@ -26,16 +26,17 @@ func (p *framePool) takeReady() (b *block) {
 		b = p.receive(<-p.ready)
 	}
 	for p.ordered < p.worthOrdering() && p.refusals == 0 && p.wantsFile {
-		p.order(p.spareBlock())
+		next := p.spareBlock()
+		if !p.isInFile(next.first) {
+			p.spare = append(p.spare, next)
+			break
+		}
+		p.order(next)
 	}
 	return b
 }
 
 func (p *framePool) order(b *block) {
-	if b.first >= p.inFile {
-		p.spare = append(p.spare, b)
-		return
-	}
 	if p.ready == nil {
 		p.ready = make(chan readyBlock, mostReady)
 	}

@@ -197,7 +197,7 @@ func (v *View) Extended(start, end uint64) {
 		return
 	}
 	b, first := v.blocks[end/blockSize], int(end>>PageShift%blockPages)
-	if b == nil || b.first >= s.core.frames.inFile {
+	if b == nil || !s.core.frames.isInFile(b.first) {
 		return
 	}
 	next := first
@@ -289,7 +289,7 @@ func (s *space) usable(addr uint64, access Access) (Page, bool) {
 		}
 		f.exposed = true
 	}
-	return page, int(f.number) < s.core.frames.inFile
+	return page, s.core.frames.isInFile(int(f.number))
 }
 
 // adjoin reports whether one mapping of the host's can show a and then b.

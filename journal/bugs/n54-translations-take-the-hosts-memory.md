@@ -6,7 +6,7 @@
 
 **Cause.** What the cache refused was kept in private memory, with no bound that knew of the host. The fix of n17 made that common.
 
-**Fix.** The instances of a host keep at most an eighth of its `--host-memory` so, in equal parts. That counts translations, copies of programs, and images that are copied for want of a lease. A text that finds no room is translated page by page, in its core's arena of at most 128 MiB, which is not counted.
+**Fix.** The instances of a host keep at most an eighth of its `--host-memory` so, in equal parts. That counts translations, copies of programs, and images that are copied for want of a lease. A text that finds no room is translated page by page, in its core's arena of at most 128 MiB. [p2](p2-stand-in-exceeds-host-memory.md#heirs-and-stand-ins-that-grow) has bounded those since.
 
 **Test.** `TestWhatNoCacheTakesIsBounded`, in internal/riscv/jit.
 

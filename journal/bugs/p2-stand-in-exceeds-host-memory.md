@@ -19,5 +19,19 @@ given back an eighth of its host is now saved, however short its replay.
 What must fit is the most that the kernel has had since its last checkpoint. Speed: one more checkpoint when a process that large ends.
 Format: a window and a checkpoint's record have one more number.
 
-Still open: a kernel's own instance never waits for room, so after a host has been removed for good, the one that inherits its kernels can go past the limit. The other choices are to wait for ever, or to kill a guest for a fault: guests that fitted four hosts need not fit three, so for that no fix is possible, short of keeping a host empty.
-A kernel that stands in for a dead instance of a living host keeps its pool, and so can grow past the limit after it was loaded. That could be mended by moving its pool too, and was not tried.
+## Heirs, and stand-ins that grow
+**How it showed.** Four hosts of 512 MiB each had a guest of 270, and one host was lost and removed. Its heir held more than its limit, and where a control group enforced that, Linux killed processes there three times in 9 s. A kernel that stood in for a dead instance of a living host, and then grew, took its host to 656 MiB.
+
+**Cause.** A kernel's own instance never waits for room, and a stand-in was checked only as it was loaded. Guests that fitted four hosts need not fit three. To wait could be for ever, since the guests that would have to end may need that kernel, and no guest may be killed for a fault.
+Nor were the arenas counted, of up to 128 MiB for each core, in which single pages are translated.
+
+**Fix.** While the kernels of a host hold too much, each 2 MiB of frames that a core begins to use is mapped from a file with no name on the host's disk, which Linux can page out (internal/riscv/overflow.go). Too much is seven eighths of `--host-memory` less 64 MiB, and at least three quarters. Guests have five eighths, so only a fault brings that about.
+The room is allocated beforehand, so no store can fail, and only while as much stays free as the kernels hold. The kernel sees none of it. Under the same control groups nothing was killed, and each guest found its memory as it had left it.
+
+The arenas of an instance keep to the same bound as its [private translations](n54-translations-take-the-hosts-memory.md), but for 4 MiB each.
+
+**Test.** `TestAHostWithTooManyGuestsKeepsToItsMemory` on real processes, `TestAFullHostBacksNoMoreFrames` and `TestFramesThatOverflowAreZeroAndKeepTheirBytes` (internal/riscv), and `TestArenasKeepToTheLimit` (internal/riscv/jit).
+
+**Cost.** Frames on the disk are shown in no window, and stay there until the kernel is next loaded. Under those control groups, a pass over all the guests' pages took 1 to 7 s. A core that grows looks at a small file for each 2 MiB. On a host with little memory for each instance, arenas are begun anew more often, which was not timed.
+
+**Limits.** A host whose state folder is in memory, or whose disk lacks that room, has nowhere to put the guests, and goes past its limit as before. Only pages go to the disk, and not a kernel's tables, pipes and sockets.

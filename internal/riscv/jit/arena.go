@@ -12,6 +12,17 @@ import (
 // arenaSize holds the translations of some 4 MiB of guest code. The host backs only what is used.
 const arenaSize = 128 << 20
 
+// The arenas of a process together keep to the limit of LimitPrivateMemory, but each may have leastArena. One that is full is begun anew.
+const leastArena = 4 << 20
+
+var inArenas atomic.Int64
+
+func arenasMayGrow() bool {
+	private.Lock()
+	defer private.Unlock()
+	return inArenas.Load() < private.limit
+}
+
 // An arena is one core's private code. Only that core runs it, and never while it translates, so part of
 // it can be made writable for a moment.
 type arena struct {
@@ -37,7 +48,7 @@ func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *risc
 	}
 	built := draft.front
 	start, end := a.used, a.used+len(built)
-	if end > len(a.memory) {
+	if end > len(a.memory) || end > leastArena && !arenasMayGrow() {
 		return nil
 	}
 	pages := a.memory[start&^(riscv.PageSize-1) : roundUp(end, riscv.PageSize)]
@@ -48,12 +59,16 @@ func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *risc
 	if unix.Mprotect(pages, executable) != nil {
 		return nil
 	}
+	inArenas.Add(int64(end - start))
 	a.used = end
 	return image(a.memory[start:end])
 }
 
 // Close implements riscv.Arena.
-func (a *arena) Close() { unmap(a.memory) }
+func (a *arena) Close() {
+	inArenas.Add(-int64(a.used))
+	unmap(a.memory)
+}
 
 // untranslated is an image without entries.
 var untranslated = make(image, 4*headerWords)

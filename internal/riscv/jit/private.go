@@ -13,7 +13,7 @@ var private = struct {
 	sizes       map[*byte]int64 // by the first byte
 }{limit: math.MaxInt64, sizes: map[*byte]int64{}}
 
-// LimitPrivateMemory bounds what this process keeps of translations and copies that it cannot share through a cache.
+// LimitPrivateMemory bounds what this process keeps of translations and copies that it cannot share through a cache. Its arenas may have as much again.
 func LimitPrivateMemory(bytes int64) {
 	private.Lock()
 	defer private.Unlock()

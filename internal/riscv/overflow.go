@@ -1,0 +1,75 @@
+package riscv
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A fault can leave a host with more guests than it has memory for, and none of them may be killed or stopped for that. So while the host
+// is full, each block that the pool begins to use is put in a file on a disk, from where the host pages it in and out. No window shows those.
+//
+// Invariant: the disk has room for all of such a block for as long as the pool lasts, so no store to it can fail.
+
+// An Overflow is where frames go that the host has no memory for. It changes nothing but speed.
+type Overflow interface {
+	// Wanted reports whether more frames should go there now, for a core that has at least so many bytes of them.
+	Wanted(has int64) bool
+	// Open returns the descriptor of an empty file that no other process has.
+	Open() (int, error)
+}
+
+// SetOverflow is for a core that has no frames yet.
+func (c *Core) SetOverflow(o Overflow) { c.frames.overflow.to = o }
+
+// overflow is the part of a framePool that is on a disk.
+type overflow struct {
+	to     Overflow // or nil
+	file   int      // unless blocks is nil
+	blocks map[int]bool
+}
+
+func (o *overflow) has(number int) bool { return len(o.blocks) > 0 && o.blocks[number/blockPages] }
+
+// isInFile reports whether a frame is in the file that windows show.
+func (p *framePool) isInFile(number int) bool { return number < p.inFile && !p.overflow.has(number) }
+
+// mayOverflow takes the first page of a block that is all free. If it moves that to the disk it reports so, and the block is then all zeros.
+// Where the disk refuses, the block stays in memory.
+func (p *framePool) mayOverflow(first int) bool {
+	o := &p.overflow
+	if o.to == nil || o.has(first) || !o.to.Wanted(int64(p.taken)*PageSize) {
+		return false
+	}
+	if o.blocks == nil {
+		file, err := o.to.Open()
+		if err != nil {
+			return false
+		}
+		o.file, o.blocks = file, map[int]bool{}
+	}
+	at := int64(first) * PageSize
+	if unix.Fallocate(o.file, 0, at, blockSize) != nil {
+		return false
+	}
+	// A mapping that failed in place could leave a hole.
+	mapped, err := unix.MmapPtr(o.file, at, nil, blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	if p.isInFile(first) {
+		_ = unix.Fallocate(p.file, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, blockSize) // a failure only wastes memory
+	}
+	if _, err := unix.MremapPtr(mapped, blockSize, unsafe.Pointer(&p.from(first)[0]), blockSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED); err != nil {
+		_ = unix.MunmapPtr(mapped, blockSize) // a failure only wastes address space
+		return false
+	}
+	o.blocks[first/blockPages] = true
+	return true
+}
+
+func (o *overflow) close() {
+	if o.blocks != nil {
+		unix.Close(o.file)
+	}
+}

@@ -1,0 +1,87 @@
+package riscv
+
+import (
+	"encoding/binary"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/seeds"
+)
+
+type testOverflow struct {
+	dir    string
+	wanted bool
+}
+
+func (o *testOverflow) Wanted(int64) bool { return o.wanted }
+
+func (o *testOverflow) Open() (int, error) {
+	return unix.Open(o.dir+"/overflow", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+func TestFramesThatOverflowAreZeroAndKeepTheirBytes(t *testing.T) {
+	for _, inFile := range []bool{false, true} {
+		c, r, o := NewCore(0, nil), seeds.Rand(7, 8), &testOverflow{dir: t.TempDir()}
+		c.frames.wantsFile = inFile
+		c.SetOverflow(o)
+		layout, frames := c.NewLayout(), make([]Frame, 20*blockPages)
+		for step := range 200 {
+			o.wanted = r.IntN(4) == 0
+			first := r.IntN(len(frames) - 2*blockPages)
+			for i, frees := first, r.IntN(2) == 0; i < first+2*blockPages; i++ {
+				switch f := &frames[i]; {
+				case f.Bytes == nil && !frees:
+					if first%3 == 0 {
+						c.Alloc(f, true)
+					} else {
+						layout.Alloc(f, uint64(i)*PageSize, true)
+					}
+					if *f.Bytes != [PageSize]byte{} {
+						t.Fatalf("step %d: frame %d is not zero", step, f.number)
+					}
+					binary.LittleEndian.PutUint64(f.Bytes[:], uint64(i+1))
+				case f.Bytes != nil && binary.LittleEndian.Uint64(f.Bytes[:]) != uint64(i+1):
+					t.Fatalf("step %d: frame %d has lost its bytes", step, f.number)
+				case f.Bytes != nil && frees:
+					c.Free(f)
+				}
+			}
+			if r.IntN(10) == 0 {
+				c.Trim()
+			}
+		}
+		if len(c.frames.overflow.blocks) == 0 {
+			t.Error("nothing has overflowed")
+		}
+		c.Close()
+	}
+}
+
+// The pool is large enough to have huge blocks made ahead, and has had as much before.
+func TestAFullHostBacksNoMoreFrames(t *testing.T) {
+	c, o := NewCore(0, nil), &testOverflow{dir: t.TempDir()}
+	defer c.Close()
+	c.frames.wantsFile = true
+	c.SetOverflow(o)
+	layout, frames := c.NewLayout(), make([]Frame, 40*blockPages)
+	fill := func(from, to int) {
+		for i := from; i < to; i++ {
+			layout.Alloc(&frames[i], uint64(i)*PageSize, true)
+			frames[i].Bytes[0] = 1
+		}
+	}
+	const kept = 20 * blockPages
+	fill(0, 30*blockPages)
+	for i := kept; i < 30*blockPages; i++ {
+		c.Free(&frames[i])
+	}
+	c.Trim()
+	o.wanted = true
+	fill(kept, len(frames))
+	var info unix.Stat_t
+	if err := unix.Fstat(c.frames.file, &info); err != nil || info.Blocks*512/PageSize > kept+blockPages {
+		t.Errorf("the host backs %d pages, and had room for %d (%v)", info.Blocks*512/PageSize, kept, err)
+	}
+}
