@@ -100,7 +100,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	k.sched.EndWindowInputs()
 	n.FireTimers()
 	k.settle()
-	if disk == machine.DiskIsOverrun {
+	if growth, _ := disk.Parts(); growth == machine.DiskIsOverrun {
 		k.relieveDisk()
 	}
 	k.reviewMemory()
@@ -120,6 +120,8 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
 	h.Size, h.Spare = int64(k.memory.Charged())+k.memory.Kept(), k.node.Core.Spare()
 	h.Files, h.Lasting = int64(k.memory.FileBytes())+k.memory.Kept(), k.memory.NewInFiles()
+	h.Rewritten, h.InRoot = k.memory.RewrittenInFiles(), ipc.Lasting(k.node)
+	h.Size = max(h.Files, h.Size-h.InRoot) // that is both charged and kept
 	h.Crowded = k.memory.Crowded()
 	return h
 }

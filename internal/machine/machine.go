@@ -44,6 +44,18 @@ const (
 	DiskIsOverrun
 )
 
+// One of these may be added to any of those, where files could soon take more than the disk has.
+const (
+	// DiskSlowsWrites asks that little be written to them in this window.
+	DiskSlowsWrites Disk = (1 + iota) << 2
+	// DiskHoldsRewrites asks that too, and that writes over what they have wait, and DiskRefusesRewrites that those be refused.
+	DiskHoldsRewrites
+	DiskRefusesRewrites
+)
+
+// Parts returns what d says of growth, and what has been added to that.
+func (d Disk) Parts() (growth, writes Disk) { return d % DiskSlowsWrites, d - d%DiskSlowsWrites }
+
 // Send takes a message from a machine, during Apply or Run. The payload is valid only during the
 // call. A machine never sends to itself. A payload is at most MaxPayload bytes.
 type Send func(to Peer, payload []byte)
@@ -168,8 +180,11 @@ type Hints struct {
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
 	Size, Spare int64
-	// Files is how much of the Size will probably stay as it is, and Lasting how much of that is Unsaved.
-	Files, Lasting int64
+	// Files is how much of the Size will probably stay as it is, and Lasting how much of that no checkpoint has had.
+	// Rewritten is how much of the rest has changed since the last.
+	Files, Lasting, Rewritten int64
+	// InRoot is how much of Files is written anew by every checkpoint, which therefore cannot count on it to compress.
+	InRoot int64
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

@@ -35,9 +35,12 @@ func (l *leader) runsAhead() bool {
 }
 
 // mayRun reports whether a window with these inputs may run before it commits, and if so counts them as given to the engine.
-// Only a kernel's next message is sure to be taken when the window does commit.
+// Of messages, only a kernel's next is sure to be taken when the window does commit.
 func (p *post) mayRun(inputs []input) bool {
 	for _, in := range inputs {
+		if in.kind == inputDisk {
+			continue
+		}
 		c := p.link(in.from)
 		if in.from.IsClient() || in.kind != inputMessage || in.number != max(c.taken, c.foreseen)+1 {
 			return false
@@ -52,6 +55,9 @@ func (a *ahead) run(e *Engine, w *Window) {
 	inputs := make([]machine.Input, len(w.inputs))
 	for i, in := range w.inputs {
 		inputs[i] = machine.Input{From: in.from, Payload: in.payload}
+		if in.kind == inputDisk {
+			inputs[i] = machine.Input{Disk: machine.Disk(in.number)}
+		}
 	}
 	a.last = w.Index
 	e.feed(job{window: w, inputs: inputs, early: true, firstRun: true}, true)

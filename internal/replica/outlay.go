@@ -19,6 +19,8 @@ type budget struct {
 	overweight bool
 	// reprieved says that another host may yet save the machine.
 	reprieved bool
+	// Its files took atMargin when they last had room to swell, and have had none since swollenSince, unless that is zero.
+	atMargin, swollenSince int64
 	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
 	shyFor int64
 	// entered is the bytes of log since the last checkpoint was ordered. Mail is held back until restUntil.
@@ -37,13 +39,14 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	}
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
+	v.judgeWrites(p)
 }
 
 // claim is enough to save the machine's new files and then to copy all its files to a new chain, and to get its checkpoints to every seat.
 func (v *saver) claim(p *progress) Claim {
 	seats := v.room.seats
 	c := Claim{
-		Files: seats * (min(v.live, p.hints.Files-p.hints.Lasting) + 2*p.hints.Lasting),
+		Files: seats * (v.savedFiles(p) + 2*v.unproven(p)),
 		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
@@ -98,9 +101,9 @@ func (v *saver) couldDropGarbage(p *progress) bool {
 	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.beside())
 }
 
-// couldSaveFiles reports that new files wait to grow, and that a checkpoint would show how little room they take.
+// couldSaveFiles reports that files wait to grow or to be written over, and that a checkpoint would show how little room they take.
 func (v *saver) couldSaveFiles(p *progress) bool {
-	if !v.room.short() || p.hints.Lasting <= p.hints.Files/leastLasting {
+	if worthwhile := v.unproven(p) > p.hints.Files/leastLasting || v.swollenSince != 0 && v.swelling(p) > 0; !v.room.short() || !worthwhile {
 		return false
 	}
 	_, fits := v.choose(p, v.beside())

@@ -82,8 +82,8 @@ type room struct {
 	watching   bool
 	shortSince int64 // or zero
 	famine     famine
-	// told is what the last window said.
-	told machine.Disk
+	// told is what the last window said of growth, and writes what the next is to add: see swelling.go.
+	told, writes machine.Disk
 }
 
 func newRoom(g *group) room {
@@ -237,16 +237,21 @@ func (r *room) verdict() machine.Disk {
 	} else if !r.short() {
 		return machine.DiskHasRoom
 	}
-	patience := roomGrace
-	if r.need.Provisional > 0 || r.excess() <= r.others.Provisional {
-		patience = roomPatience
-	} else if r.n.ails(r.n.cfg.ID) {
-		patience += 2 * longestWarmUp // another host is about to take over
-	}
-	if r.n.now < r.shortSince+patience {
+	if r.n.now < r.shortSince+r.patience(r.excess()) {
 		return machine.DiskIsShort
 	}
 	return machine.DiskIsFull
+}
+
+// patience is how long writes wait before they are refused, where so many bytes are lacking.
+func (r *room) patience(lack int64) int64 {
+	switch {
+	case r.need.Provisional > 0 || lack <= r.others.Provisional:
+		return roomPatience
+	case r.n.ails(r.n.cfg.ID):
+		return roomGrace + 2*longestWarmUp // another host is about to take over
+	}
+	return roomGrace
 }
 
 // tell adds the verdict to a window's inputs.
@@ -255,10 +260,10 @@ func (r *room) tell(inputs []input, overrun bool) []input {
 	if overrun {
 		r.told = machine.DiskIsOverrun
 	}
-	if r.told == machine.DiskHasRoom {
+	if r.told+r.writes == machine.DiskHasRoom {
 		return inputs
 	}
-	return append(slices.Clip(inputs), input{kind: inputDisk, number: uint64(r.told)})
+	return append(slices.Clip(inputs), input{kind: inputDisk, number: uint64(r.told + r.writes)})
 }
 
 // hasNews reports that an idle machine should be told, so that it drops what it can.

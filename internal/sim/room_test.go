@@ -58,7 +58,8 @@ func (b bulky) Hints() machine.Hints {
 
 func (b bulky) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	if last := len(inputs) - 1; last >= 0 && inputs[last].Disk != machine.DiskHasRoom {
-		b.disk, inputs = max(b.disk, inputs[last].Disk), inputs[:last]
+		growth, _ := inputs[last].Disk.Parts()
+		b.disk, inputs = max(b.disk, growth), inputs[:last]
 	}
 	b.Machine.Apply(now, set, seed, inputs)
 }

@@ -3,9 +3,25 @@
 **How it showed.** On a disk of 500 MB a guest wrote a file of 400 MB that compresses well, and then wrote noise over it. A later job on that kernel did not get 200 MB of input in a minute.
 So it is with 180 MB in message queues, semaphores, or the sockets of a tiny process, on a disk of 200 MB. **Found by** a tester of the operator's tools, and repeated by another.
 
-**Cause.** Only what makes files longer is refused for want of disk, and only processes with memory of their own are killed for it. No checkpoint fits, so the log cannot be cut, and the kernel's mail is slowed down to spare the disk.
+**Cause.** No checkpoint fits, so the log cannot be cut, and the kernel's mail is slowed down to spare the disk. There were four ways to get there.
+- Only what makes files longer was refused for want of disk, and not what is written over them.
+- Even that was refused only from the next window on, and one window is long enough to write 40 MB. On a disk of 100 MB a plain, fast writer was enough.
+- Queued messages and semaphores were not counted at all.
+- Only processes with memory of their own were killed.
 
-**Still open.** [n88](n88-full-pipes-fill-the-disk.md) stopped such a checkpoint from filling the disk, but not the growth itself. That needs a refusal of writes to pages that exist, which a store through a mapping cannot be given, and was not tried.
+**Fix.**
+- Pages that are written over count as new until a checkpoint shows what they take. A margin past the point at which files may no longer grow, such writes wait for that checkpoint, and then fail with `ENOSPC`, as on btrfs (`replica/swelling.go`).
+  Files that did not compress, or that still do, can be written over as before.
+- Where the disk has less than about 1.5 GB to spare, a window lets files grow by 1 MiB, and as much be written over.
+- Queued messages and semaphores count as files (`ipc/lasting.go`). Beyond 256 KiB on a kernel they are refused with `ENOMEM` when those are.
+- What pipes and sockets hold counts for the processes that have them open, when one is to be killed for want of disk.
+
+**Test.** `TestGuestsCannotMakeAKernelTooLargeToSave`, in test.
+
+**Cost.** On such a disk writes to a kernel's files pause for a millisecond after each MiB, and each window has three bytes more. A window's word on the disk has new values.
+
+**Still open.** Stores through a shared mapping are not held back. The core makes them with no step of the kernel, so each page would have to fault again in every such window, and get `SIGBUS`. That was not tried.
+Nor is a process killed for pipes or sockets whose home is another kernel.
 Nothing was seen to be lost. Small jobs still run, and once the file was cut short the kernel was as fast as before. After 90 s or more of input on a disk of 100 MB, `up` found no room to write the long logs again; where it was tried a second time it succeeded.
 
 **Reproducer.** test/open/n89-unsaveable-kernel-crawls.

@@ -12,6 +12,7 @@ import (
 // state is this package's part of a kernel.
 type state struct {
 	buffered uint64 // bytes in all Buffers
+	lasting  int    // bytes that Hold has paid for
 	fifos    map[fifoKey]*pipe
 }
 

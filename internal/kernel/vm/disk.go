@@ -12,13 +12,17 @@ import (
 // diskRetry is how often a write looks again while the disk is short.
 const diskRetry = 20 * node.Millisecond
 
+// mostEachWindow is about what one window may add to a small disk.
+const mostEachWindow = 1 << 20
+
 // NoteDisk takes what a window says.
 func (m *Memory) NoteDisk(disk machine.Disk) {
+	disk, m.writes = disk.Parts()
 	if m.disk == machine.DiskHasRoom && disk != machine.DiskHasRoom {
 		m.DropCopies()
 		m.mostOnDisk = m.onDisk()
 	}
-	m.disk, m.keptBefore = disk, m.kept
+	m.disk, m.keptBefore, m.onDiskBefore, m.overwritten = disk, m.kept, m.onDisk(), 0
 }
 
 // Keep notes that another package holds so many more bytes, or fewer, which no kill would give back: names, attributes, or a job's output.
@@ -35,8 +39,7 @@ func (m *Memory) NewlyKept() int64 { return m.newKept }
 
 // KeptMuch reports that no more should be kept until another window has told of the disk. One is long enough to fill a small one.
 func (m *Memory) KeptMuch() bool {
-	const most = 1 << 20
-	return m.kept-m.keptBefore >= most
+	return m.kept-m.keptBefore >= mostEachWindow
 }
 
 func (m *Memory) onDisk() uint64 { return m.FileBytes() + uint64(m.kept) }
@@ -59,10 +62,28 @@ func (m *Memory) AwaitKeep(t *node.Task, bytes uint64) error {
 // awaitDisk returns nil if files may take so many more bytes of the disk, or ErrWait, or ENOSPC.
 func (m *Memory) awaitDisk(t *node.Task, bytes uint64) error {
 	switch {
+	case m.writes != 0 && m.onDisk() >= m.onDiskBefore+mostEachWindow:
+		return t.WakeAt(m.node.Now() + node.Millisecond)
 	case m.disk == machine.DiskHasRoom || m.onDisk()+bytes <= m.mostOnDisk:
 		return nil
 	case m.DiskIsFull():
 		return abi.ENOSPC
 	}
 	return t.WakeAt(m.node.Now() + diskRetry)
+}
+
+// awaitRewrite returns nil if so many bytes of pages that files already have may be written over, or ErrWait, or ENOSPC. They may have compressed well.
+func (m *Memory) awaitRewrite(t *node.Task, bytes uint64) error {
+	switch {
+	case m.writes == 0 || bytes == 0:
+		return nil
+	case m.writes == machine.DiskRefusesRewrites:
+		return abi.ENOSPC
+	case m.writes == machine.DiskHoldsRewrites:
+		return t.WakeAt(m.node.Now() + diskRetry)
+	case m.overwritten >= mostEachWindow:
+		return t.WakeAt(m.node.Now() + node.Millisecond)
+	}
+	m.overwritten += bytes
+	return nil
 }

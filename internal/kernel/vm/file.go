@@ -105,6 +105,9 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 	if err := o.gatherWithRoom(t, spanOf(at, at+uint64(len(data)))); err != nil {
 		return err
 	}
+	if err := o.memory.awaitRewrite(t, uint64(max(0, min(int64(len(data)), o.size-offset)))); err != nil {
+		return err
+	}
 	o.put(data, at)
 	return nil
 }

@@ -131,6 +131,8 @@ func (m *Memory) release(f *frame) {
 	}
 	if f.file != nil && f.key == 0 {
 		m.newInFiles--
+	} else if f.file != nil && !f.saved {
+		m.rewritten--
 	}
 	m.frames--
 	if f.file = nil; f.core.Bytes != nil {
@@ -146,6 +148,9 @@ func (m *Memory) dirty(f *frame) {
 	if f.saved {
 		f.saved = false
 		m.unsaved++
+		if f.file != nil {
+			m.rewritten++
+		}
 	}
 }
 
@@ -154,6 +159,9 @@ func (m *Memory) Unsaved() int64 { return int64(m.unsaved)*PageSize + m.newKept 
 
 // NewInFiles is how many of those count as files, and have been in no checkpoint.
 func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles)*PageSize + m.newKept }
+
+// RewrittenInFiles is how many count as files, and had other contents in the last checkpoint.
+func (m *Memory) RewrittenInFiles() int64 { return int64(max(0, m.rewritten)) * PageSize }
 
 // Saving is the codec's context while a kernel is saved. Frames go to its Saver as blocks.
 type Saving struct {
@@ -168,7 +176,7 @@ func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
-	s.memory.unsaved, s.memory.newInFiles, s.memory.newKept, s.memory.lastKey = 0, 0, 0, s.LastKey
+	s.memory.unsaved, s.memory.newInFiles, s.memory.rewritten, s.memory.newKept, s.memory.lastKey = 0, 0, 0, 0, s.LastKey
 	s.memory.node.Core.ProtectAll()
 }
 

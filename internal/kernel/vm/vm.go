@@ -30,6 +30,9 @@ type Memory struct {
 	// disk is what this window says, and mostOnDisk what files may take unless that has room: see disk.go.
 	disk       machine.Disk
 	mostOnDisk uint64
+	// writes is what it adds to that. Files took onDiskBefore when it began, and so many bytes have been overwritten since.
+	writes                    machine.Disk
+	onDiskBefore, overwritten uint64
 	// kept is the bytes that other packages hold, that outlive every process and so count as files on the disk.
 	// It was keptBefore when this window began.
 	kept, keptBefore int64
@@ -53,6 +56,7 @@ type Memory struct {
 	viewers    map[ObjectID][]*Space `codec:"-"`
 	unsaved    int                   `codec:"-"` // frames changed since the last checkpoint
 	newInFiles int                   `codec:"-"` // those of them that are new, and belong to files
+	rewritten  int                   `codec:"-"` // those that belong to files, and are not new
 	newKept    int64                 `codec:"-"` // by how much kept has grown since
 	lastKey    uint64                `codec:"-"`
 	// archive reads the last checkpoint, or is nil. resident has the frames that might be shed, and some that are free (shed.go).

@@ -70,7 +70,7 @@ func (q *queue) reap(n *node.Node) {
 		return
 	}
 	for _, m := range q.messages {
-		caps.Unreserve(n, len(m.Text)+overhead)
+		ipc.Release(n, len(m.Text)+overhead)
 	}
 	caps.Unreserve(n, overhead)
 	charged := part.Of(n).charged
@@ -155,7 +155,11 @@ func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {
 			err = abi.ENOMEM
 		}
 		return nil, err
-	case !caps.Reserve(t.Node, len(op.Text)+overhead):
+	}
+	if err := ipc.AwaitHold(t, len(op.Text)+overhead); err != nil {
+		return nil, err
+	}
+	if !ipc.Hold(t.Node, len(op.Text)+overhead) {
 		return nil, abi.ENOMEM
 	}
 	at := len(q.messages)
@@ -200,7 +204,7 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	m := q.messages[0]
 	q.messages[0], q.messages = Message{}, q.messages[1:]
-	caps.Unreserve(t.Node, len(m.Text)+overhead)
+	ipc.Release(t.Node, len(m.Text)+overhead)
 	q.activity.Departed()
 	return m, nil
 }

@@ -9,6 +9,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -175,6 +176,11 @@ func (c *create) Serve(t *node.Task) (any, error) {
 	}
 	if c.next >= 0 && c.next.Home(n) != n.ID {
 		return nil, t.Forward(c.next.Home(n))
+	}
+	if c.kind == Set {
+		if err := ipc.AwaitHold(t, int(c.size)*semaphoreCost); err != nil {
+			return nil, err
+		}
 	}
 	id, free := c.next, false
 	if c.next >= 0 {

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -51,7 +52,7 @@ func (q *queue) describe(_ *node.Node, into *Status) {
 
 func (q *queue) remove(n *node.Node) {
 	unlist(n, Queue, q)
-	caps.Unreserve(n, int(q.bytes)+len(q.messages)*messageCost)
+	ipc.Release(n, int(q.bytes)+len(q.messages)*messageCost)
 	q.senders.WakeAll()
 	q.receivers.WakeAll()
 }
@@ -111,7 +112,10 @@ func (s *Send) Serve(t *node.Task) (any, error) {
 		}
 		return nil, err
 	}
-	if !caps.Reserve(t.Node, size+messageCost) {
+	if err := ipc.AwaitHold(t, size+messageCost); err != nil {
+		return nil, err
+	}
+	if !ipc.Hold(t.Node, size+messageCost) {
 		return nil, abi.ENOMEM
 	}
 	t.Node.Charge(size)
@@ -146,7 +150,7 @@ func (r *Receive) Serve(t *node.Task) (any, error) {
 		return nil, abi.EINVAL
 	case r.Flags&abi.MSG_COPY == 0:
 		q.messages, q.bytes, q.received = slices.Delete(q.messages, i, i+1), q.bytes-size, stamp{r.PID, seconds(t.Node)}
-		caps.Unreserve(t.Node, len(m.Text)+messageCost)
+		ipc.Release(t.Node, len(m.Text)+messageCost)
 		q.senders.WakeAll()
 	}
 	t.Node.Charge(len(m.Text) + len(q.messages))

@@ -5,8 +5,8 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
 
@@ -34,7 +34,7 @@ type semaphore struct {
 }
 
 func newSet(n *node.Node, c *create) (object, error) {
-	if !caps.Reserve(n, int(c.size)*semaphoreCost) {
+	if !ipc.Hold(n, int(c.size)*semaphoreCost) {
 		return nil, abi.ENOMEM
 	}
 	return &set{semaphores: make([]semaphore, c.size)}, nil
@@ -48,7 +48,7 @@ func (s *set) describe(_ *node.Node, into *Status) {
 
 func (s *set) remove(n *node.Node) {
 	unlist(n, Set, s)
-	caps.Unreserve(n, len(s.semaphores)*semaphoreCost)
+	ipc.Release(n, len(s.semaphores)*semaphoreCost)
 	for len(s.undos) > 0 {
 		s.takeUndo(n, s.undos[0].list)
 	}

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"crypto/rand"
+	"io"
+	"os"
+	"testing"
+
+	"rookery/internal/rig"
+)
+
+// Whatever a guest leaves behind, a checkpoint must still fit, or the log could never be cut.
+func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	swell := compile(t, crossCompiler, "testdata/swell.c")
+	for _, kind := range []string{"file", "rewrite", "messages", "semaphores", "pipes"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+			t.Cleanup(func() { must(0, chip.Down())(t) })
+			const smallDisk = "mkdir instances; mount -t tmpfs -o size=100m none instances"
+			run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
+			before := status(t, chip)
+			guest := begin(t, on(t, chip, "exec", "--via", "0", swell, kind))
+			if kind == "pipes" {
+				guest.await("ready")
+			} else if guest.ends(0); t.Failed() {
+				return
+			}
+			cmd := on(t, chip, "exec", "--via", "0", "cat")
+			cmd.Stdin, cmd.Stdout = io.LimitReader(rand.Reader, 60<<20), io.Discard
+			must(0, cmd.Run())(t)
+			if kind == "pipes" {
+				guest.ends(137, "no room to save process")
+			}
+			unharmed(t, chip, before)
+		})
+	}
+}

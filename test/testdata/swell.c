@@ -1,0 +1,53 @@
+/* swell KIND: puts up to 80 MiB of noise where the kernel has to keep it, until it is refused. It ends with 0 only if it was refused in time. */
+#include "../../guest/base.h"
+#include <sys/msg.h>
+#include <sys/sem.h>
+
+static struct {
+    long type;
+    unsigned long words[1 << 17];
+} block = {1};
+
+static void *noise(size_t bytes) {
+    static unsigned long seed = 1;
+    for (size_t i = 0; i < bytes / 8; i++) seed ^= seed << 13, seed ^= seed >> 7, block.words[i] = seed ^= seed << 17;
+    return block.words;
+}
+
+int main(int argc, char **argv) {
+    const long most = 80 << 20, piece = sizeof block.words;
+    long done = 0;
+    if (!strcmp(argv[1], "file")) { /* as fast as can be */
+        int file = creat("/tmp/file", 0600);
+        noise(piece);
+        while (done < most && write(file, block.words, piece) > 0) done += piece;
+        return errno != ENOSPC;
+    }
+    if (!strcmp(argv[1], "rewrite")) { /* over a file that compresses, and so fits */
+        int file = creat("/tmp/file", 0600);
+        memset(block.words, 1, piece);
+        for (int pass = 0; pass < 2; pass++)
+            for (long at = 0; at < most; at += piece) OK(pwrite(file, block.words, piece, at));
+        while (done < most && pwrite(file, noise(piece), piece, done) > 0) done += piece;
+        return errno != ENOSPC;
+    }
+    if (!strcmp(argv[1], "messages")) {
+        for (int queue = -1; done < most; done += 8192) {
+            if (done % 16384 == 0) OK(queue = msgget(IPC_PRIVATE, 0600));
+            if (noise(8192), msgsnd(queue, &block, 8192, IPC_NOWAIT) < 0) break;
+        }
+        return errno != ENOMEM;
+    }
+    if (!strcmp(argv[1], "semaphores")) {
+        while (done < most && semget(IPC_PRIVATE, 32000, 0600) >= 0) done += 8 * 32000;
+        return errno != ENOMEM;
+    }
+    for (int ends[2]; done < most; done += 1 << 18) { /* pipes, of a process that is next to nothing itself */
+        OK(pipe(ends));
+        OK(fcntl(ends[1], F_SETPIPE_SZ, 1 << 18));
+        for (int i = 0; i < 64; i++) OK(write(ends[1], noise(4096), 4096));
+    }
+    puts("ready");
+    fflush(stdout);
+    pause();
+}
