@@ -102,3 +102,13 @@ func (l *log) FirstIndex() (uint64, error) { return l.before.index + 1, nil }
 
 // Snapshot never gives Raft one: a backup that needs one is offered it anyway (ship.go).
 func (l *log) Snapshot() (*pb.Snapshot, error) { return nil, raft.ErrSnapshotTemporarilyUnavailable }
+
+// bytesAfter is what the log would write again, were it cut at p.
+func (l *log) bytesAfter(p position) (bytes int64) {
+	if l.holds(p) {
+		for _, e := range l.since(p.index) {
+			bytes += int64(len(e.Data)) + entryOverhead
+		}
+	}
+	return bytes
+}

@@ -21,6 +21,8 @@ type budget struct {
 	reprieved bool
 	// Its files took atMargin when they last had room to swell, and have had none since swollenSince, unless that is zero.
 	atMargin, swollenSince int64
+	// lentSince is when other seats were first seen to have borrowed most of the logs' room for their chains, or zero.
+	lentSince int64
 	// shyFor puts off the term's first checkpoint from when it is due, so that the kernel gets on between two that find no room.
 	shyFor int64
 	// entered is the bytes of log since the last checkpoint was ordered. Mail is held back until restUntil.
@@ -40,6 +42,11 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	const times = 4 // garbage that is not watched takes at most a quarter of what is left unclaimed
 	v.room.update(v.claim(p), !v.room.slight(times*v.room.seats*v.garbage(p)))
 	v.judgeWrites(p)
+	if r := &v.room; r.others.Writing == 0 || r.free-r.others.Writing >= v.n.cfg.LogSpace/2 {
+		v.lentSince = 0
+	} else if v.lentSince == 0 {
+		v.lentSince = v.n.now
+	}
 }
 
 // claim is enough to save the machine's new files and then to copy all its files to a new chain, and to get its checkpoints to every seat.
@@ -215,6 +222,10 @@ func (v *saver) brake(bytes int) {
 // takesMail reports whether the next window may have any. It waits for a checkpoint that has borrowed most of the logs' room.
 func (v *saver) takesMail() bool {
 	if r := &v.room; v.saving != nil && r.claimed && v.reserved.whole && r.free-v.reserved.bytes < v.n.cfg.LogSpace/2 {
+		return false
+	}
+	// So it does for another seat's, but not for long, since that one may be paused.
+	if v.lentSince != 0 && v.n.now < v.lentSince+roomWatch && !v.n.reached(v.room.readAt+roomFresh) {
 		return false
 	}
 	if v.overweight && v.reprieved {

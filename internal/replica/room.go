@@ -219,6 +219,9 @@ func (r *room) reserve(bytes, since int64) bool {
 	if r.n.now > since+roomWatch/2 {
 		least /= lastPart
 	}
+	if r.others.Writing > 0 && r.n.now < since+roomGrace { // that will soon be over, and the logs grow meanwhile
+		least = r.n.cfg.LogSpace / 2
+	}
 	if !r.claimed || bytes+r.others.Writing <= r.free-least {
 		return true
 	}

@@ -241,13 +241,14 @@ func (g *group) pull() {
 	}
 }
 
-// reserveFetch asks for room for the rest of the chain. What an earlier leader's offer has left in the file is only written over.
+// reserveFetch asks for room for the rest of the chain, and for the end of the log, which is written again before the old chain goes.
+// What an earlier leader's offer has left in the file is only written over.
 func (g *group) reserveFetch() {
 	f, size := &g.fetch, g.fetch.offer.checkpoint.size
 	var err error
 	f.occupied, err = f.file.Size()
 	must(err)
-	if f.room.reserve(max(0, size-f.occupied), f.pulledAt) {
+	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.position), f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
 		f.retryAt = f.room.retryAt()

@@ -12,6 +12,10 @@ ended with no byte free, every instance `failed`, and `up` refused. **Found by**
 shrink and cannot, or its kernel would crawl for ever. An instance that finds no room removes what its next process has no use for (`store.shed`).
 
 **Test.** `TestNoCheckpointGrowsIntoTheRoomOfABackup` (internal/replica) and `TestAnInstanceThatFailsAsItCatchesUpKeepsOneChain` (internal/sim). The first case was run 14 times, on 3 to 8 kernels, and the chip went on each time.
-In two of those runs instances still found the disk full for a moment, and started again by themselves. Why was not found out.
 
-**Cost.** On a disk that is nearly full a heap beside files is saved less often, and so is killed sooner. While a seat is away there, more checkpoints are put off.
+**A moment without room.** In two of those runs instances still found the disk full, and started again by themselves. With streams at full speed that came within about a minute, three times in three.
+Backups that pulled a new chain beside their old ones left the logs an eighth of their room, or less. The logs grew at full speed meanwhile, and each backup then had to write the end of its log again, which it had not claimed.
+Now it claims that too. It pulls beside another seat only if half of the logs' room is left, unless it has waited 2.5 s. And while other seats' chains leave less than that, a leader takes no mail, for 2 s at most.
+`TestBackupsThatPullLeaveRoomForTheLogs` (internal/sim) shows it. What an instance writes when it starts is still not claimed, so this is not proof that no log can find the disk full.
+
+**Cost.** On a disk that is nearly full a heap beside files is saved less often, and so is killed sooner. While a seat is away there, more checkpoints are put off. Input pauses there while backups pull a chain.
