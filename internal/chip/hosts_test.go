@@ -265,6 +265,23 @@ func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
 	}
 }
 
+// The third host hears of the address last, and so has become the way round to the second. It now calls the wrong address too.
+func TestDownFindsAHostWhoseWrongAddressIsGoneRound(t *testing.T) {
+	wrong := []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}
+	chips := offices(t, 3, 3, func(c *Chip) {
+		if c.Here != 2 {
+			check(t, instance.SaveRoster(c.Instances(), wrong))
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check(t, until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
+	check(t, instance.SaveRoster(chips[2].Instances(), wrong))
+	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+		t.Error("it goes on")
+	}
+}
+
 func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
 	chips := offices(t, 4, 4, func(c *Chip) {
 		if c.Here == 0 {

@@ -174,7 +174,10 @@ func (c *Chip) Down(ctx context.Context) error {
 			errs[host] = err
 		}
 		if err != nil && host != c.Here {
-			errs[host] = errors.Join(errs[host], c.downAtFormerAddresses(ctx, r, host))
+			told, err := c.downAtFormerAddresses(ctx, r, host)
+			if errs[host] = errors.Join(errs[host], err); told {
+				errs[host] = err
+			}
 		}
 	}
 	var first sync.WaitGroup
@@ -235,7 +238,7 @@ func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []i
 }
 
 // downAtFormerAddresses is for a host that `hosts add` has given another address. It runs on where it was until it is started again.
-func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, host int) (failures error) {
+func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, host int) (told bool, failures error) {
 	former := map[string]bool{}
 	if host < len(c.Hosts) {
 		former[c.Hosts[host].Address] = true
@@ -251,12 +254,15 @@ func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, hos
 			continue
 		}
 		caller := *c
+		if !c.IsOutside() { // or it would take this host's way round, whose relay calls the new address
+			caller.Here, caller.entry = instance.Outside, c.Here
+		}
 		caller.Moves = map[int]instance.Move{host: {Address: address, After: c.roster().Len()}}
 		if _, err := caller.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) {
-			failures = errors.Join(failures, err)
+			told, failures = true, errors.Join(failures, err)
 		}
 	}
-	return failures
+	return told, failures
 }
 
 // relays lists the hosts that calls to other members go through, in an order in which they can be done without.
