@@ -4,7 +4,7 @@ import "math"
 
 // doubts is a set of the ways in which the host's timing can be left in a script. A step has at most one.
 // The script is played again without the doubted steps, and if that changes little, the host did too.
-type doubts uint8
+type doubts uint16
 
 const (
 	// doubtOrder is for a wait that the thread may have ended sooner on the chip, if what came before it on the host
@@ -17,9 +17,10 @@ const (
 	doubtPlacement
 	// doubtUnseen is the one whose steps are only guesses, and are normally left out.
 	doubtUnseen
-	// doubtMemory is a further guess, which is tried only on top of that: see memory.go.
+	// doubtMemory is a further guess, which is tried only on top of that, and doubtRelay one that is tried alone: see memory.go.
 	doubtMemory
-	guesses = doubtUnseen | doubtMemory
+	doubtRelay
+	guesses = doubtUnseen | doubtMemory | doubtRelay
 
 	// leastTime are those that give it, when they are taken the other way.
 	leastTime = doubtUnseen - 1
@@ -73,7 +74,7 @@ func unsound(present doubts, timeWith func(flipped doubts) float64) (list []Doub
 	time := timeWith(0)
 	otherwise := func(flipped doubts) float64 { return timeWith(flipped & present) }
 	if allowed := otherwise(leastTime) * (1 + tolerance); otherwise(doubtUnseen) <= allowed {
-		if most := otherwise(guesses); most > allowed {
+		if most := max(otherwise(doubtUnseen|doubtMemory), otherwise(doubtRelay)); most > allowed {
 			return []Doubt{{"memory", "threads share memory, and one that is ahead on the chip may have to wait there for another, with no call", most / 1e9}}
 		}
 		return nil

@@ -11,12 +11,49 @@ import (
 // A thread that finds a flag set in memory makes no call, and its run cannot be told from that of one which never looks.
 // All that is known is that it got no further ahead of whoever set the flag than lockstep allows. So in one playing
 // threads that share memory keep that pace, and the job is unsound if this makes it much longer.
+//
+// A thread that waits keeps no pace, but what it hears it may relay through memory. So in another playing, what the others
+// ran after it was woken on the host must wait until it is woken on the chip.
 
 // A company is the threads that may have memory in common.
 type company struct {
 	// latest has their last steps, and played has those that were the last before the script's nth part.
 	latest, played latest
 	part           int
+	news           []news // the last few, in order
+}
+
+// news is the end of a thread's wait for something outside its company.
+type news struct {
+	heard mark
+	time  int64 // on the host
+}
+
+// noteNews follows an event's end. Whoever wakes a futex is of the same company.
+func (t *thread) noteNews(e *event.Event) {
+	const mostNews = 4
+	if c := t.layout.company; e.Waited && e.Kind == event.Call && nameOf(e) != "futex" {
+		c.news = append(c.news[max(len(c.news)+1-mostNews, 0):], news{t.sofar(), e.Ended})
+	}
+}
+
+// followNews cuts a thread's work, which ended at a time of the host's, wherever another had news. It adds all but the last
+// piece, and returns that. The host is taken to have run it at an even pace.
+func (t *thread) followNews(work step, ended int64) step {
+	from := t.since
+	for _, n := range work.company.news {
+		if n.heard.tally == &t.progress || n.time <= min(t.since, t.last.Began) || n.time >= ended || work.instructions == 0 {
+			continue
+		}
+		if n.time > from && work.instructions >= longCompute {
+			piece := work
+			piece.instructions = uint64(float64(work.instructions) * float64(n.time-from) / float64(ended-from))
+			t.steps = append(t.steps, piece)
+			work.instructions, from = work.instructions-piece.instructions, n.time
+		}
+		t.steps = append(t.steps, step{after: n.heard, doubt: doubtRelay})
+	}
+	return work
 }
 
 // several reports whether it has had more than one thread.

@@ -83,3 +83,31 @@ func TestEqualThreadsOnEqualCoresAreSound(t *testing.T) {
 		t.Errorf("it takes %.1f ms, and is unsound for %v (%v)", m.WellPlaced/1e6, m.Unsound, err)
 	}
 }
+
+// Process 3 works on a slow core, and writes to a pipe. Thread 2 reads that, and may set a flag for thread 1.
+func TestNewsThatMayBeRelayedThroughMemoryIsUnsound(t *testing.T) {
+	for _, shares := range []bool{true, false} {
+		var s story
+		call := func(tid int32, milliseconds uint64, name string, e event.Event) {
+			e.Allowed, e.Kernel, e.Files[0].Serial = event.Kernels([]byte{1 << (tid - 1)}), uint16(tid-1), 1
+			if s.call(tid, milliseconds, name, e); shares && tid == 2 {
+				s.events[len(s.events)-1].PID = 1
+			}
+		}
+		call(1, 0, "pipe2", event.Event{Files: [2]event.File{1: {Serial: 2}}})
+		for tid := int32(2); tid <= 3; tid++ {
+			call(1, 0, "clone", event.Event{Result: uint64(tid)})
+			call(tid, 0, "sched_setaffinity", event.Event{})
+		}
+		call(3, 1, "write", event.Event{Result: 1})
+		s.events[len(s.events)-1].Files[0].Serial = 2
+		call(2, 0, "read", event.Event{Result: 1, Waited: true})
+		s.told += 100 // thread 1 runs for long after that
+		call(1, 1300, "exit_group", event.Event{})
+		m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}}}, "job", nil)
+		m.Add(s.events)
+		if err := m.Finish(); err != nil || shares != (len(m.Unsound) > 0) {
+			t.Errorf("if they share memory (%v), it takes %.1f ms, and is unsound for %v (%v)", shares, m.WellPlaced/1e6, m.Unsound, err)
+		}
+	}
+}

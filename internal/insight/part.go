@@ -95,7 +95,7 @@ type playing struct {
 
 // playings are all that the report may need.
 var playings = func() []playing {
-	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, guesses}}
+	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}}
 	for bit := range explanations {
 		all = append(all, playing{byModel, 1 << bit})
 		if one := doubts(1) << bit; one != doubtUnseen {

@@ -121,6 +121,7 @@ func (s *script) add(e *event.Event, ends bool) {
 	}
 	t.call, t.part = s.usage.countCall(e), s.parts
 	s.effect(t, e)
+	t.noteNews(e)
 	t.last, t.since, t.allowed, t.call = e, e.Ended, s.coreSet(e.Allowed), nil
 	if e.Kind == event.End {
 		s.end(t)
@@ -183,7 +184,9 @@ func (s *script) compute(t *thread, e *event.Event) {
 	s.noteMissedWake(t)
 	s.keepBehind(t, count)
 	l := t.layout
-	t.steps = append(t.steps, step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel, leaves: e.Kind == event.Leave})
+	work := t.followNews(step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}, e.Began)
+	work.leaves = e.Kind == event.Leave
+	t.steps = append(t.steps, work)
 	s.noteCompany(t)
 	t.noteLook(e)
 	s.noteWork(t.since, count)

@@ -15,4 +15,5 @@ Work that a runtime such as Go's hands out by the host's clock is another matter
 **Test.** `TestAnUnseenWaitIsUnsoundWhereItWouldMatter`, in internal/insight.
 
 **Cost.** One more playing for a job with threads. Some right times are now called unsound: those of threads on cores of different speeds where the faster decides the time, and of threads that run together only briefly.
-The six static jobs of `TestModelledTime` are still sound on big and little cores. `rookery bench modelled-cargo`, which fails on an unsound time, was not run again.
+The six static jobs of `TestModelledTime` are still sound on big and little cores.
+Testers found that it called too much unsound, `rookery bench modelled-cargo` included ([n143](n143-equal-threads-are-called-unsound.md)), and that it missed a flag whose setter had itself waited ([n146](n146-relayed-wait-is-called-sound.md)).

@@ -15,6 +15,7 @@ So a device now holds its inode too, and a process holds its working directory a
 and keeps that alive (fs/removed.go). That also gives `/proc/PID/cwd` its "(deleted)". Each kernel counts its own opens of a folder's directories, and is asked only about one that is removed and watched.
 
 A directory that came with a folder does not keep its last parent alive. So if it was moved into a new directory, and both are removed, that parent shows made-up attributes.
+A lookup holds nothing either: `..` in a removed working directory can still give `ENOENT` if another thread calls `chdir` at that very moment.
 
 **Test.** `a_directory_that_is_open_outlives_its_name`, and `a_working_directory_outlives_its_name_and_knows_its_parents` with the two cases after it, in guest/tests/answers.c; `TestADirectoryOfAFolderIsGoneAtItsLastClose`, in internal/kernel.
 
