@@ -87,7 +87,7 @@ func serve(state string, args []string) error {
 			return err
 		}
 	}
-	cfg.Memo = mapMemo(replica.MemoName(memo), cfg.Chip.Layout(), id)
+	cfg.Memo = mapMemo(replica.MemoName(memo), cfg.Chip.Layout())
 	if err := remove(c.process(id).sealMark()); err != nil {
 		return err
 	}

@@ -15,11 +15,13 @@ import (
 // An instance that gets none runs all the same: a recovery then waits for every seat, as it does after a restart of the supervisor.
 type memos struct {
 	name replica.MemoName
-	file *os.File // or nil
+	// files has one for each instance that has been started, so that no two share memory. Each is made once, and stays nil
+	// if that failed: a later one would be blank, and say that the instance had never run.
+	files map[int]*os.File
 }
 
-// memosFD is where an instance finds the file.
-const memosFD = 3
+// memoFD is where an instance finds its file.
+const memoFD = 3
 
 // newMemoName is for a supervisor that is to be started with these flags.
 func newMemoName(flags []string) replica.MemoName {
@@ -29,40 +31,36 @@ func newMemoName(flags []string) replica.MemoName {
 	return replica.NewMemoName(rand.Uint64())
 }
 
-func newMemos(name replica.MemoName) memos {
-	fd, err := unix.MemfdCreate("memos", unix.MFD_CLOEXEC)
+// of returns the file of an instance, or nil.
+func (m memos) of(id int, l replica.Layout) *os.File {
+	if _, tried := m.files[id]; !tried {
+		var err error
+		if m.files[id], err = newMemoFile(l.MemoSize()); err != nil {
+			log.Printf("instance %d gets no memo: %v", id, err)
+		}
+	}
+	return m.files[id]
+}
+
+func newMemoFile(size int) (*os.File, error) {
+	fd, err := unix.MemfdCreate("memo", unix.MFD_CLOEXEC)
 	if err != nil {
-		log.Printf("the instances get no memos: %v", err)
-		return memos{}
+		return nil, err
 	}
-	return memos{name, os.NewFile(uintptr(fd), "memos")}
+	if err := unix.Ftruncate(fd, int64(size)); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "memo"), nil
 }
 
-// memoAt is where that of an instance begins. Only the pages that are used take memory.
-func memoAt(l replica.Layout, id int) int64 {
-	page := os.Getpagesize()
-	return int64(id) * int64((l.MemoSize()+page-1)/page*page)
-}
-
-// grow makes room for the instances of a Layout, which never has fewer than the last.
-func (m *memos) grow(l replica.Layout) {
-	if m.file == nil {
-		return
-	}
-	if err := m.file.Truncate(memoAt(l, l.Instances())); err != nil {
-		log.Printf("the instances get no more memos: %v", err)
-		m.file.Close()
-		m.file = nil
-	}
-}
-
-// mapMemo is for an instance that has been given a name, and so the file, or else zero.
-func mapMemo(name replica.MemoName, l replica.Layout, id int) replica.Memo {
+// mapMemo is for an instance that has been given a name, and so a file, or else zero.
+func mapMemo(name replica.MemoName, l replica.Layout) replica.Memo {
 	if name == 0 {
 		return replica.Memo{}
 	}
-	defer unix.Close(memosFD)
-	bytes, err := unix.Mmap(memosFD, memoAt(l, id), l.MemoSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	defer unix.Close(memoFD)
+	bytes, err := unix.Mmap(memoFD, 0, l.MemoSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		log.Printf("this process has no memo: %v", err)
 		return replica.Memo{}

@@ -104,7 +104,7 @@ func (p process) lastWords() string {
 type launch struct {
 	args   []string
 	stdin  *os.File // nil for none
-	memos  *os.File // or nil. It becomes memosFD
+	memo   *os.File // or nil. It becomes memoFD
 	output string   // a file to append to
 	env    []string // besides this process's own, which win
 	sys    syscall.SysProcAttr
@@ -125,8 +125,8 @@ func (l launch) start() (int, error) {
 		defer l.stdin.Close()
 	}
 	files := []uintptr{l.stdin.Fd(), output.Fd(), output.Fd()}
-	if l.memos != nil {
-		files = append(files, l.memos.Fd())
+	if l.memo != nil {
+		files = append(files, l.memo.Fd())
 	}
 	pid, err := syscall.ForkExec(self, append([]string{"rookery"}, l.args...), &syscall.ProcAttr{
 		Dir: "/", Env: append(os.Environ(), l.env...), Sys: &l.sys, Files: files,

@@ -90,7 +90,7 @@ func supervise(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
-	s.memos = newMemos(replica.MemoName(memo))
+	s.memos = memos{replica.MemoName(memo), map[int]*os.File{}}
 	if s.chip, err = Open(state); err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func (s *supervisor) start(id int) {
 	if w.relapses > 0 {
 		l.args = append(l.args, relapsesFlag, strconv.Itoa(w.relapses))
 	}
-	if l.memos = s.memos.file; l.memos != nil {
+	if l.memo = s.memos.of(id, s.chip.Instances().Layout()); l.memo != nil {
 		l.args = append(l.args, memoFlag, fmt.Sprint(s.memos.name))
 	}
 	if s.tied {
@@ -253,7 +253,6 @@ func (s *supervisor) follow() {
 	if layout.Version() == s.version {
 		return
 	}
-	s.memos.grow(layout)
 	s.wards, s.local = append(s.wards, make([]ward, layout.Instances()-len(s.wards))...), nil
 	for id := range s.wards {
 		w, here := &s.wards[id], layout.Exists(id) && chip.IsLocal(id)
