@@ -1,6 +1,7 @@
 package hostfile
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 	if vouched() {
 		return true
 	}
-	f, err := OpenRegular(path, os.O_WRONLY|os.O_CREATE)
+	f, err := OpenRegular(path, os.O_RDONLY|os.O_CREATE)
 	if err != nil {
 		return check()
 	}
@@ -40,10 +41,21 @@ func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 	if !check() {
 		return false
 	}
-	if f.Truncate(0) == nil {
-		_, _ = f.Write(receipt) // without it, the next process checks too
-	}
+	leave(path, receipt)
 	return true
+}
+
+// leave replaces the file, since others may have it open, and instances share none that they can write.
+// If that fails, the next process checks too.
+func leave(path string, receipt []byte) {
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
+	if err != nil {
+		return
+	}
+	_, err = f.Write(receipt)
+	if errors.Join(err, f.Close()) != nil || os.Rename(f.Name(), path) != nil {
+		os.Remove(f.Name())
+	}
 }
 
 const (

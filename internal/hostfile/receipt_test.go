@@ -40,3 +40,19 @@ func TestAStoppedCheckerHoldsNobodyUpAndVouchesForNothing(t *testing.T) {
 		t.Error("a bad file was accepted")
 	}
 }
+
+func TestAReceiptThatOthersHaveOpenIsNotWritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "receipt")
+	held, err := OpenRegular(path, os.O_RDONLY|os.O_CREATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	Intact(new(unix.Stat_t), path, func() bool { return true })
+	if n, _ := held.Read(make([]byte, 1)); n > 0 {
+		t.Error("it was written in place")
+	}
+	if len(ReadUpTo(path, 1)) == 0 {
+		t.Error("none was left")
+	}
+}
