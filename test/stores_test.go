@@ -259,6 +259,37 @@ func TestWhatAnInstanceHasReadIsPutBack(t *testing.T) {
 	s.ends(0)
 }
 
+// The job has files mapped when it moves to a kernel that has not seen them.
+func TestAFileIsPutBackByAnotherHost(t *testing.T) {
+	t.Parallel()
+	c, dir := newCluster(t, 3, threeKernels), t.TempDir()
+	onHost(t, dir, "printf one >a")
+	s := begin(t, on(t, c.hosts[0], "exec", "--via", "0", "--dir", dir, compile(t, crossCompiler, "testdata/mapper.c"), "a"))
+	s.await("one")
+	onHost(t, c.root, "rm -f */store/objects/* */state/files/objects/*")
+	s.enter("\n")
+	expect(t, "the output", s.ends(0), "oneone")
+}
+
+func TestAnHeirWaitsForTheFileOfAPausedInstance(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3")
+	onHost(t, dir, "printf one >a")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, compile(t, crossCompiler, "testdata/mapper.c"), "a"))
+	s.await("one")
+	must(0, errors.Join(os.Remove(objectIn(home, "one")), os.Remove(objectIn(chip.State+"/files", "one"))))(t)
+	run(t, on(t, chip, "fault", "pause", "0"))
+	if !eventually(func() bool { // on a slow host the file may be back before the pause
+		return store.Store(home).Has(image.Sum([]byte("one"))) || onHost(t, chip.State, "grep -rIls 'cannot give file' instances processes || true") != ""
+	}) {
+		t.Error("the heir does not miss the file")
+	}
+	run(t, on(t, chip, "fault", "resume", "0"))
+	s.enter("\n")
+	expect(t, "the output", s.ends(0), "oneone")
+}
+
 // No instance has the index any more, and no replay needs it: the job has not touched its folders since the last checkpoint.
 func TestALostIndexFailsOnlyItsJob(t *testing.T) {
 	t.Parallel()

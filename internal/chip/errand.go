@@ -44,6 +44,7 @@ const (
 	pull       verb = "pull"
 	bring      verb = "bring" // is pull, with no promise to keep them
 	lacks      verb = "lacks"
+	putBack    verb = "put back"
 	receive    verb = "receive" // is followed by the files
 	secure     verb = "secure"
 	checkImage verb = "check image"
@@ -115,6 +116,11 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case lacks:
 		o.Lacking = c.Store.Lacking(e.Hashes)
 		return o, nil
+	case putBack:
+		for _, h := range e.Hashes {
+			err = errors.Join(err, c.askInstancesFor(h, c.local()))
+		}
+		return o, err
 	case secure:
 		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
 			return o, err

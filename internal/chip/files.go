@@ -259,8 +259,8 @@ func (c *Chip) diskOf(id int) *store.Disk {
 	disk := c.Store.Disk()
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
 		err := c.fetch(h, into)
-		if errors.Is(err, errNoCopy) && c.askInstancesFor(h, id) {
-			return c.Store.CopyTo(into, []image.Hash{h})
+		if errors.Is(err, errNoCopy) {
+			return c.fetchFromInstances(h, into, id)
 		}
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/replica"
@@ -92,11 +93,11 @@ func serve(state string, args []string) error {
 		return err
 	}
 	disk := c.diskOf(id)
-	cfg.PutBack = func(file [32]byte) { c.putBack(disk, file) }
+	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.putBack(disk, file), store.ErrCannotKeep) }
 	go c.keepStored(ctx, disk)
 	err = instance.Serve(ctx, cfg, c.factoryOn(kernel.Host{Disk: disk, Overflow: instance.NewOverflow(cfg)}))
 	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
-		c.putBack(disk, disk.Unstored()...)
+		_ = c.putBack(disk, disk.Unstored()...) // it has logged why
 	}
 	if err != nil || ctx.Err() == nil {
 		return err

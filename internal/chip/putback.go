@@ -1,7 +1,10 @@
 package chip
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log"
 	"slices"
 	"time"
@@ -13,26 +16,53 @@ import (
 )
 
 // An instance still has each file that it has read (store/putback.go). So it puts back whatever of those the store loses: when
-// another process wants one, soon after the loss, and before it ends.
+// a process of any host wants one, soon after the loss, and before it ends.
 //
 // Invariant: a file that a kernel has used is lost only if every instance that has read it is killed within seconds of the loss.
 
 // noInstance is the asker in a process that is none.
 const noInstance = -1
 
-// askInstancesFor reports whether the store has a file, once this host's other instances have been asked for it.
-func (c *Chip) askInstancesFor(h image.Hash, asker int) bool {
+// fetchFromInstances is for a file that no store has. It fails with store.ErrNotYet while an instance may still bring it back.
+func (c *Chip) fetchFromInstances(h image.Hash, into store.Receiver, asker int) error {
+	instance.Await(fmt.Sprintf("file %v, which the store has lost and an instance may still have", h))
+	defer instance.Await("")
+	doubt := c.askInstancesFor(h, slices.DeleteFunc(c.local(), func(id int) bool { return id == asker }))
+	if !c.Store.Has(h) {
+		hosts := c.sources()
+		doubts := make([]error, len(hosts))
+		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
+			_, doubts[i] = c.ask(context.Background(), hosts[i], errand{Verb: putBack, Hashes: []image.Hash{h}})
+			return nil
+		})
+		doubt = errors.Join(doubt, errors.Join(doubts...))
+	}
+	if c.Store.Has(h) {
+		return c.Store.CopyTo(into, []image.Hash{h})
+	}
+	err := c.fetch(h, into)
+	if errors.Is(err, errNoCopy) && doubt != nil {
+		return fmt.Errorf("%w: %w", store.ErrNotYet, doubt)
+	}
+	return err
+}
+
+// askInstancesFor has some of this host's instances put a file back. If it fails, one that has not done so may yet.
+func (c *Chip) askInstancesFor(h image.Hash, ids []int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 	defer cancel()
 	const atOnce = 8 // each may write a copy of its own
-	others := slices.DeleteFunc(c.local(), func(id int) bool { return id == asker })
-	_ = parallel.Each(len(others), atOnce, func(i int) error {
-		if instance.AskToPutBack(ctx, c.Instances(), others[i], h) == nil && c.Store.Has(h) {
+	doubts := make([]error, len(ids))
+	_ = parallel.Each(len(ids), atOnce, func(i int) error {
+		if doubts[i] = instance.AskToPutBack(ctx, c.Instances(), ids[i], h); c.Store.Has(h) {
 			cancel()
 		}
 		return ctx.Err()
 	})
-	return c.Store.Has(h)
+	if c.Store.Has(h) {
+		return nil
+	}
+	return cmp.Or(cmp.Or(doubts...), ctx.Err())
 }
 
 // keepStored is an instance's watch over the files that it has read.
@@ -48,7 +78,7 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 		if rest = lookEvery; !c.Store.ChangedSince(whole) {
 			continue
 		}
-		if !c.putBack(disk, lost...) { // only now, since whoever was emptying the store would have stumbled over them
+		if c.putBack(disk, lost...) != nil { // only now, since whoever was emptying the store would have stumbled over them
 			rest = time.Minute
 		}
 		began := time.Now()
@@ -58,13 +88,13 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 	}
 }
 
-func (c *Chip) putBack(disk *store.Disk, files ...image.Hash) (ok bool) {
+func (c *Chip) putBack(disk *store.Disk, files ...image.Hash) error {
 	if len(files) == 0 {
-		return true
+		return nil
 	}
 	err := disk.PutBack(c.ForFolders().Reserved, files...)
 	if err != nil {
 		log.Print(err)
 	}
-	return err == nil
+	return err
 }

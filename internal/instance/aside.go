@@ -1,7 +1,10 @@
 package instance
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -24,11 +27,21 @@ func (n *network) answerAside(c *conn, answer func(caller *os.File) []byte) {
 	}()
 }
 
-// AskToPutBack returns when instance id has put a file back in its host's store, if it has that and can.
+// AskToPutBack returns when instance id has put a file back in its host's store, or has no such file, as one that is dead has not.
+// If it fails, the instance may have the file still.
 func AskToPutBack(ctx context.Context, chip Chip, id int, file [32]byte) error {
-	_, err := chip.ask(ctx, id, rolePutBack, file[:])
-	return err
+	answer, err := chip.ask(ctx, id, rolePutBack, file[:])
+	switch {
+	case err == nil && bytes.Equal(answer, stillHeld):
+		return fmt.Errorf("instance %d has it, but the store cannot take it", id)
+	case ctx.Err() != nil, errors.Is(err, unix.EAGAIN): // it is paused, and in the end so many wait that no more can
+		return err
+	}
+	return nil
 }
+
+// stillHeld is one answer to AskToPutBack. The other is the file's hash.
+var stillHeld = []byte("held")
 
 func (n *network) servePutBack(c *conn, frame []byte) {
 	var file [32]byte
@@ -37,7 +50,9 @@ func (n *network) servePutBack(c *conn, frame []byte) {
 		return
 	}
 	n.answerAside(c, func(*os.File) []byte {
-		n.cfg.PutBack(file)
+		if n.cfg.PutBack(file) {
+			return stillHeld
+		}
 		return file[:]
 	})
 }

@@ -105,8 +105,8 @@ type Config struct {
 	Memory int64 `json:"memory,omitempty"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
-	// PutBack, if it is set, answers AskToPutBack. It may take long.
-	PutBack func(file [32]byte) `json:"-"`
+	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.
+	PutBack func(file [32]byte) (held bool) `json:"-"`
 }
 
 func (c Config) check() error {

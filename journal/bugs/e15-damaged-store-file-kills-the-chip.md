@@ -10,7 +10,7 @@
 
 If no copy is left, the call that reads, maps, runs or changes the file fails with `EIO`, as for a bad sector. That depends on the host, so the leader's engine notes the miss, the next window logs it, and nothing that the kernel has made since is shown before that commits (internal/replica/losses.go, spec/losses). A replay goes by the log alone, even if the file has come back. This also covers the image, which has no second copy on one host.
 
-A file that was in use, and an index, still halted a kernel, even while the instance beside it had the file mapped. Now an instance puts back what it has read and the store has lost: when another process of its host wants it, unasked within seconds, and before it stops (internal/chip/putback.go).
+A file that was in use, and an index, still halted a kernel, even while the instance beside it had the file mapped. Now an instance puts back what it has read and the store has lost: when another process wants it ([n144](n144-living-holder-is-not-asked.md)), unasked within seconds, and before it stops (internal/chip/putback.go).
 The anchor reads a job's indexes before it takes the job, and refuses it if one is lost. If one is lost later, calls on that folder fail with `EIO` by the same means as for a file (`Volume.checkIndex`), and the client ends with 125 if there were changes to copy back.
 
 **Test.** `TestCallsFailOnAFileOfWhichEveryCopyIsLost`, `TestADamagedFileOfTheImageHaltsNoKernel`, `TestAJobOutlivesTheStoresCopyOfItsFolder`, `TestSparesMakeWayForNewOnes`, `TestWhatAnInstanceHasReadIsPutBack`, `TestADiskPutsBackOnlyWhatIsWhole`, `TestALostIndexFailsOnlyItsJob`, `TestAJobWhoseIndexIsLostOnItsWayIsRefused`.

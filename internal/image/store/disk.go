@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,12 +54,23 @@ func (s Store) Disk() *Disk {
 }
 
 // Content implements image.Disk.
-func (d *Disk) Content(h image.Hash) []byte {
-	data, err := d.Read(h)
-	if err != nil {
-		panic(err)
+func (d *Disk) Content(h image.Hash) []byte { return insist(d.Read, h) }
+
+// ErrNotYet is in the error of a Fetch that may succeed later.
+var ErrNotYet = errors.New("it has yet to be put back")
+
+// insist is for a kernel that has no way to do without a file. It waits while there is hope, and otherwise halts.
+func insist[T any](get func(image.Hash) (T, error), h image.Hash) T {
+	for {
+		got, err := get(h)
+		if err == nil {
+			return got
+		} else if !errors.Is(err, ErrNotYet) {
+			panic(err)
+		}
+		log.Printf("waiting, since %v", err)
+		time.Sleep(time.Second)
 	}
-	return data
 }
 
 // CanGive implements image.Disk.
@@ -86,13 +98,7 @@ func (d *Disk) Read(h image.Hash) ([]byte, error) {
 }
 
 // Tree implements image.Disk.
-func (d *Disk) Tree(h image.Hash) *image.Tree {
-	t, err := d.OpenTree(h)
-	if err != nil {
-		panic(err)
-	}
-	return t
-}
+func (d *Disk) Tree(h image.Hash) *image.Tree { return insist(d.OpenTree, h) }
 
 // OpenTree is Tree for callers that can handle an error.
 func (d *Disk) OpenTree(h image.Hash) (*image.Tree, error) {
