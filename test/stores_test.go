@@ -290,19 +290,27 @@ func TestAnHeirWaitsForTheFileOfAPausedInstance(t *testing.T) {
 	expect(t, "the output", s.ends(0), "oneone")
 }
 
+func TestALostIndexFailsOnlyItsJob(t *testing.T) { loseIndexUnder(t) }
+
+// The closing of a file there cannot fail, and looks for its name.
+func TestALostIndexOfAWatchedFolderHaltsNoKernel(t *testing.T) {
+	loseIndexUnder(t, compile(t, crossCompiler, "testdata/watching.c"), "/job")
+}
+
 // No instance has the index any more, and no replay needs it: the job has not touched its folders since the last checkpoint.
-func TestALostIndexFailsOnlyItsJob(t *testing.T) {
+func loseIndexUnder(t *testing.T, wrapper ...string) {
 	t.Parallel()
 	home, dir := t.TempDir(), t.TempDir()
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t), "--durability", "crash")
 	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
 	onHost(t, dir, "mkdir -p job/d shown; for f in job/telltale job/b job/d/c shown/telltale; do echo $f >$f; done")
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir+"/job", "--mount", dir+"/shown:/shown:ro", "taskset", "-c", "0", "sh", "-c", pinned+`
+	flags := append([]string{"--via", "0", "--dir", dir + "/job", "--mount", dir + "/shown:/shown:ro"}, wrapper...)
+	s := begin(t, on(t, chip, "exec", append(flags, "taskset", "-c", "0", "sh", "-c", pinned+`
 		echo made >made; exec 4<telltale 5>>b 6<d 7</shown/telltale; cd d; echo ready
 		until [ -e /tmp/rest ]; do :; done; echo resting; read x
 		for try in 'cat c' 'cat /job/b' 'cat /shown/telltale' 'cat <&4' 'cat <&7' 'echo >&5' 'echo >new' 'pinned 2 cat c' 'cd /proc/self/fd/6'; do
 			(eval "$try") >/dev/null 2>&1 && echo "$try"
-		done; echo * /job/* /shown/*; pwd -P 2>/dev/null; echo tried`))
+		done; echo * /job/* /shown/*; pwd -P 2>/dev/null; echo tried`)...))
 	s.await("ready")
 	logs := func() []string { return must(filepath.Glob(chip.State + "/instances/*/k0.log.*"))(t) }
 	for range 2 { // the first checkpoint may have been begun too soon

@@ -219,6 +219,8 @@ func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ erro
 	case file.Type == abi.S_IFDIR && (mounted || !file.Volume.writable()):
 		subject.at = place{}
 		return false, nil
+	case !r.name.Begun() && !r.searching && file.Volume.checkIndex(t.Node) != nil: // a close cannot fail, so the old name must do
+		return false, nil
 	case file.Type == abi.S_IFDIR:
 		up, err := s.lookupWritable(t, &r.name, file.Ref, "..", wantName)
 		if err == node.ErrWait {
