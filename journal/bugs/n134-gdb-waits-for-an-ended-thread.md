@@ -8,3 +8,5 @@
 **Fix.** When that thread ends, or is gone already when it is resumed, the process halts with no signal, and the stub sends gdb's `N`.
 
 **Test.** `TestGDBDoesOnlyWhatItIsAsked`, "the one thread that it has resumed ends". **Cost.** None: a `Halted` with signal 0 is new, in the same format.
+
+**Not changed.** If the thread ends as gdb 13 steps it past a breakpoint on the `exit` call itself, gdb says the same, but sends nothing for the next `continue`. It hangs so on Linux too, with `set displaced-stepping off`.
