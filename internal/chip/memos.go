@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,7 @@ import (
 // An instance that gets none runs all the same: a recovery then waits for every seat, as it does after a restart of the supervisor.
 type memos struct {
 	name replica.MemoName
+	mu   sync.Mutex // instances are started side by side
 	// files has one for each instance that has been started, so that no two share memory. Each is made once, and stays nil
 	// if that failed: a later one would be blank, and say that the instance had never run.
 	files map[int]*os.File
@@ -32,7 +34,9 @@ func newMemoName(flags []string) replica.MemoName {
 }
 
 // of returns the file of an instance, or nil.
-func (m memos) of(id int, l replica.Layout) *os.File {
+func (m *memos) of(id int, l replica.Layout) *os.File {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if _, tried := m.files[id]; !tried {
 		var err error
 		if m.files[id], err = newMemoFile(l.MemoSize()); err != nil {

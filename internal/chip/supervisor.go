@@ -90,7 +90,7 @@ func supervise(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
-	s.memos = memos{replica.MemoName(memo), map[int]*os.File{}}
+	s.memos.name, s.memos.files = replica.MemoName(memo), map[int]*os.File{}
 	if s.chip, err = Open(state); err != nil {
 		return err
 	}
