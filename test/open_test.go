@@ -26,6 +26,7 @@ var openBugs = []struct {
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
+	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 }
 

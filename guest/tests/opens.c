@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/sendfile.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 enum { RECORD = 1024 * 1024 + 8, READERS = 4 };
@@ -97,6 +98,40 @@ CASE(poll_outlasts_a_dup2) {
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
 }
 
+static int file_of_a_byte(const char *name) {
+    int fd = OK(creat(name, 0644));
+    CHECK_EQ(write(fd, "x", 1), 1);
+    return fd;
+}
+
+static void *truncate_it(void *go) {
+    char path[40];
+    sprintf(path, "/proc/self/fd/%d", replaced);
+    on_cpu(1);
+    CHECK_EQ(write((long)go, "x", 1), 1);
+    OK(close(OK(open(path, O_WRONLY | O_TRUNC))));
+    return NULL;
+}
+
+CASE(open_that_races_a_dup2_truncates_one_file) {
+    struct stat a, b;
+    int go[2];
+    on_cpu(0);
+    OK(pipe(go));
+    for (int round = 0; round < 60; round++) {
+        int new = file_of_a_byte("b");
+        replaced = file_of_a_byte("a");
+        pthread_t thread = start_thread(truncate_it, go[1]);
+        CHECK_EQ(read(go[0], &(char){0}, 1), 1);
+        usleep(round * round * 3);
+        OK(dup2(new, replaced));
+        join_thread(thread);
+        OK(stat("a", &a)), OK(stat("b", &b));
+        CHECK_EQ(a.st_size + b.st_size, 1);
+        OK(close(new)), OK(close(replaced));
+    }
+}
+
 enum letting_go { UNMAP, MAP_OVER, REMAP_OVER, EXIT, EXEC, FAR_EXIT };
 
 static void *map_and_lock(void *cpu) {
@@ -144,6 +179,59 @@ CASE(mapped_file_is_closed_when_wait_returns) { let_go(EXIT); }
 CASE(mapped_file_is_closed_when_exec_returns) { let_go(EXEC); }
 CASE(mapped_file_of_a_far_thread_is_closed_when_wait_returns) { let_go(FAR_EXIT); }
 
+static int watch_for_close(void) {
+    on_cpu(0);
+    int notify = OK(inotify_init1(IN_NONBLOCK));
+    OK(close(OK(creat("f", 0644))));
+    OK(inotify_add_watch(notify, "f", IN_CLOSE_WRITE));
+    return notify;
+}
+
+static void *await_lock(void *notify) {
+    on_cpu(1);
+    replaced = OK(open("f", O_RDWR));
+    on_cpu(0), rounds++;
+    if (flock(replaced, LOCK_EX) == 0) file_is_closed((long)notify); /* or else the close came first */
+    return NULL;
+}
+
+CASE(file_of_a_blocked_call_is_closed_when_that_returns) {
+    int notify = watch_for_close(), holder = OK(open("f", O_RDONLY));
+    OK(flock(holder, LOCK_EX));
+    pthread_t thread = start_thread(await_lock, notify);
+    AWAIT(rounds == 1);
+    sleep_ms(200);
+    OK(close(replaced));
+    OK(flock(holder, LOCK_UN));
+    join_thread(thread);
+}
+
+enum discarding { BY_READ, FOR_NO_ROOM, FOR_NO_DESCRIPTOR };
+
+static void discard_unread(enum discarding how) {
+    int notify = watch_for_close(), ends[2];
+    union { struct cmsghdr head; char room[CMSG_SPACE(sizeof(int))]; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
+    char byte = 0;
+    struct msghdr message = {.msg_iov = &(struct iovec){&byte, 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    struct rlimit limit;
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), OK(getrlimit(RLIMIT_NOFILE, &limit));
+    EXITS(CHILD(1, {
+        int fd = OK(open("f", O_RDWR));
+        OK(flock(fd, LOCK_EX));
+        memcpy(CMSG_DATA(&control.head), &fd, sizeof fd);
+        OK(sendmsg(ends[1], &message, 0));
+    }), 0);
+    if (how == FOR_NO_ROOM) message.msg_controllen = 0;
+    if (how == FOR_NO_DESCRIPTOR) OK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){1, limit.rlim_max}));
+    CHECK_EQ(how == BY_READ ? read(ends[0], &byte, 1) : recvmsg(ends[0], &message, 0), 1);
+    OK(setrlimit(RLIMIT_NOFILE, &limit));
+    file_is_closed(notify);
+}
+
+CASE(passed_file_is_closed_when_read_has_discarded_it) { discard_unread(BY_READ); }
+CASE(passed_file_is_closed_when_recvmsg_had_no_room_for_it) { discard_unread(FOR_NO_ROOM); }
+CASE(passed_file_is_closed_when_recvmsg_had_no_descriptor_for_it) { discard_unread(FOR_NO_DESCRIPTOR); }
+
 /* Linux tells of no write to a memory file. */
 CHIP_CASE(watch_on_a_memory_file_outlasts_a_move) {
     char path[40];
@@ -187,6 +275,20 @@ CASE(link_to_an_open_file_follows_its_name) {
     on_cpu(0);
     sprintf(link, "/proc/self/fd/%d", OK(creat("a", 0644)));
     link_follows(link);
+}
+
+CASE(file_that_is_being_renamed_is_not_deleted) {
+    char link[40];
+    on_cpu(0);
+    sprintf(link, "/proc/self/fd/%d", OK(creat("a", 0644)));
+    pid_t renamer = CHILD(1, for (int i = 0; i < 30; i++) OK(rename("a", "b")), OK(rename("b", "a")));
+    siginfo_t ended = {0};
+    for (on_cpu(2); !ended.si_pid; OK(waitid(P_PID, renamer, &ended, WEXITED | WNOHANG | WNOWAIT))) {
+        char got[PATH_MAX] = "";
+        OK(readlink(link, got, sizeof got - 1));
+        CHECK(!strstr(got, "(deleted)"));
+    }
+    EXITS(renamer, 0);
 }
 
 HELPER(renamed) {

@@ -15,4 +15,4 @@ that knows the space. These are the waits that `close` already had, and none dep
 **Cost.** Those calls take as long as a `close` if they end the last use of a file. An exit or exec of a process that spans kernels has one more round trip, and so has the close of a file that has moved.
 `dropSpace` is now a request, and some requests have new fields.
 
-**Still open.** By the code, two other last references are still given up without waiting: that of a call whose descriptor another thread closed while it was blocked, and that of a descriptor which is discarded unread from a socket. Neither was run.
+Two other last references were still given up without waiting. That is [n155](n155-close-by-the-way-comes-late.md).

@@ -13,4 +13,4 @@ A `poll` that was blocked on the descriptor returned POLLNVAL.
 
 **Cost.** A call that loses the race is made twice.
 
-**Still open.** Nothing that has been seen. By the code, a call that starts again keeps what it had done by the way: a `bind` that has made its node, and whose socket is replaced just then, fails with EADDRINUSE.
+A call that started again kept what it had done by the way. That is [n154](n154-restarted-call-acts-twice.md).

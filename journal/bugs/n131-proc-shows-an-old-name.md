@@ -13,5 +13,9 @@ It shows the first that leads to the file, or else marks the last with " (delete
 
 **Cost.** Such a `readlink` makes a lookup, and after a rename or removal another and a request. A renamed inode keeps a name, and a process's attributes its program's directory and name.
 
-**Still open.** By the code, and not run: while a rename has not returned, or after two of one file have raced, the link may say " (deleted)". With several hard links, it may show another true name of the file than Linux would.
-The links of FIFOs and of a program that was started through /proc/PID/exe, and /proc/PID/maps, keep the old name.
+While a rename had not returned, the link said " (deleted)". That is [n156](n156-renamed-file-is-called-deleted.md).
+
+**Still open.** [test/open/n131](../../test/open/n131-proc-shows-a-wrong-name) shows four corners. The links of FIFOs and of a program that was started through /proc/PID/exe, and /proc/PID/maps, keep the old name.
+With several hard links, a link may show another name of the file than Linux would. Beyond the fix above, nothing was tried for them. The first three keep only a path, and no directory in which to look it up.
+The last needs an identity for each name of a file, as Linux's dentries are, and a rename here knows only the inode.
+By the code, and not seen: after two renames of one file have raced, the link may keep the name that the first gave it.

@@ -126,6 +126,29 @@ func (c *Closing) abandon(n *node.Node) {
 	}
 }
 
+// Follow serves a request on n in the background, and holds up the system call on whose behalf the present step is taken
+// until that is done (node/aftermath.go). Package proc, which has the calls, replaces it.
+var Follow = func(n *node.Node, r node.Request) { n.Spawn(r) }
+
+// leave stands in for Wait in a step whose answer cannot wait, but whose system call must.
+func (c *Closing) leave(n *node.Node) {
+	if !c.empty() {
+		Follow(n, new(*c))
+	}
+}
+
+func (c *Closing) empty() bool { return len(c.tickets)+len(c.unlocks)+len(c.files) == 0 }
+
+// Discard gives up references that a guest has passed and that nobody is to have. They may be the last, so the system call
+// that discards them returns only when that has had its effect.
+func Discard(n *node.Node, tickets []Ticket) {
+	var c Closing
+	for _, ticket := range tickets {
+		c.Add(n, ticket)
+	}
+	c.leave(n)
+}
+
 // Serve is Wait, for a task of its own.
 func (c *Closing) Serve(t *node.Task) (any, error) { return nil, c.Wait(t) }
 

@@ -121,7 +121,7 @@ func (c Cap) Release(n *node.Node) {
 // LetGo is Release for a caller that waits: it must have the request served on n, unless that is nil.
 func (c Cap) LetGo(n *node.Node) node.Request {
 	var closing Closing
-	if closing.release(n, c); len(closing.tickets)+len(closing.unlocks)+len(closing.files) == 0 {
+	if closing.release(n, c); closing.empty() {
 		return nil
 	}
 	return new(closing)

@@ -102,11 +102,7 @@ func (i *installed) put(t *node.Task, tb *Table, fd int, ticket Ticket, closeOnE
 	}
 }
 
-func (i *install) refuse(n *node.Node) {
-	for _, ticket := range i.tickets {
-		ticket.Drop(n)
-	}
-}
+func (i *install) refuse(n *node.Node) { Discard(n, i.tickets) }
 
 // admit returns why the table may not have this descriptor, or nil.
 func (tb *Table) admit(fd, limit int) error {

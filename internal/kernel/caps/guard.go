@@ -68,6 +68,7 @@ func (g *Guard) Serve(t *node.Task) (any, error) {
 	if err != node.ErrWait {
 		delete(part.Of(t.Node).guards, g.name)
 		g.over, g.refusal = true, err
+		g.caller.Aftermath.AddAll(t.Aftermath)
 		g.caller.Wake()
 	}
 	return nil, err

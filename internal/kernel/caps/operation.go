@@ -104,6 +104,6 @@ func (u *use) resume(t *node.Task, d *Description) (any, error) {
 	}
 	var c Closing
 	c.sweep(t.Node, d)
-	c.abandon(t.Node)
+	c.leave(t.Node) // its descriptor may have been closed while it waited
 	return answer, err
 }

@@ -279,6 +279,7 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EMLINK
 	}
 	in.Links += uint32(e.Count)
+	in.lostName = in.lostName || e.Count < 0 && !e.Unmade
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
 	in.Ctime = t.Node.ChangeTime()
 	return in.Links, nil

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register((*pathOnly)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*GetSeals)(nil), Inspect{}, Inspected{})
+	codec.Register((*pathOnly)(nil), (*computed)(nil), (*Query)(nil), identify{}, opened{}, (*EditOpen)(nil), (*truncateAndDerive)(nil), (*GetSeals)(nil), Inspect{}, Inspected{})
 }
 
 // opened tells what a capability opens.

@@ -77,6 +77,7 @@ type inode struct {
 	directory *directoryState
 	xattrs    *xattrs
 	renamedTo *Location // see locate.go
+	lostName  bool      // some name of it has been removed
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
 	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.

@@ -9,11 +9,10 @@ import (
 )
 
 // An open file knows only the name by which it was opened, and its inode the name that the last rename gave it.
-// A link of /proc shows the first of those that still leads to the file. If neither does, it says "(deleted)".
-//
-// Invariant: a name that is shown without that mark has been looked up during the call, and was the file's.
+// A link of /proc shows the first of those that still leads to the file. If neither does, it shows the last, and says
+// "(deleted)" unless the file has never lost a name. Then a rename is under way, whose new name the inode has yet to hear.
 
-func init() { codec.Register(askNewName{}, Location{}) }
+func init() { codec.Register(askNewName{}, newName{}, Location{}) }
 
 // A Location is a name in a directory.
 type Location struct {
@@ -40,7 +39,7 @@ func (l *locator) step(t *node.Task, o *opened) error {
 			return err
 		}
 	}
-	at, err := node.Do[Location](t, &l.renamed, o.Inode.Home, askNewName{o.Inode})
+	at, err := node.Do[newName](t, &l.renamed, o.Inode.Home, askNewName{o.Inode})
 	if err != nil {
 		return err
 	}
@@ -48,7 +47,7 @@ func (l *locator) step(t *node.Task, o *opened) error {
 		o.Dir, o.Name = at.Dir, at.Name
 	}
 	err = l.check(t, o)
-	l.done = err == nil
+	l.done, l.lost = err == nil, l.lost && !at.Intact
 	return err
 }
 
@@ -62,12 +61,20 @@ func (l *locator) check(t *node.Task, o *opened) error {
 	return nil
 }
 
-// askNewName is answered by the Location that the last rename gave a file, which is zero if there was none.
+// askNewName is answered by a newName.
 type askNewName struct{ File node.Name }
 
+type newName struct {
+	Location      // that the last rename gave the file, which is zero if there was none
+	Intact   bool // no name of it has been removed
+}
+
 func (a askNewName) Serve(t *node.Task) (any, error) {
-	if in := part.Of(t.Node).inodes.Look(a.File); in != nil && in.renamedTo != nil {
-		return *in.renamedTo, nil
+	var answer newName
+	if in := part.Of(t.Node).inodes.Look(a.File); in != nil {
+		if answer.Intact = in.Links > 0 && !in.lostName; in.renamedTo != nil {
+			answer.Location = *in.renamedTo
+		}
 	}
-	return Location{}, nil
+	return answer, nil
 }

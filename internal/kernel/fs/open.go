@@ -227,15 +227,30 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if !p.via.Rights.Has(rights) {
 		return caps.Ticket{}, abi.EACCES
 	}
-	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
-		if _, err := caps.DoCap[any](t, &p.progress().second, p.via, &EditOpen{Edit: Resize{By: p.caller.Credentials}}); err != nil {
-			return caps.Ticket{}, err
-		}
-	}
 	if flags&abi.O_PATH == 0 {
 		rights |= p.via.Rights & caps.MayMap
 	}
-	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, caps.Derive{Rights: rights, Reopen: true, Flags: flags})
+	derive := caps.Derive{Rights: rights, Reopen: true, Flags: flags}
+	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
+		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
+	}
+	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, derive)
+}
+
+// truncateAndDerive is one Operation. A dup2 between two would have the call start again, and empty a second file.
+type truncateAndDerive struct {
+	truncate EditOpen
+	derive   caps.Derive
+}
+
+func (op *truncateAndDerive) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if _, err := op.truncate.Apply(t, d); err != nil {
+		return nil, err
+	}
+	if _, err := caps.Find(t.Node, d.Cap); err != nil { // it has been revoked meanwhile
+		return nil, err
+	}
+	return op.derive.Apply(t, d)
 }
 
 // openUnnamed is O_TMPFILE.

@@ -4,14 +4,22 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
 // The signals that the kernel sends of itself, for timers and for I/O, are listed until they have had their effect.
+// So are the closes that a call causes by the way: see caps.Follow.
 //
 // Invariant: a call that causes one, or that would keep it from being sent, returns only after that: see node/aftermath.go.
 
-func init() { codec.Register((*sending)(nil), (*awaitSendings)(nil)) }
+func init() {
+	codec.Register((*sending)(nil), (*awaitSendings)(nil))
+	caps.Follow = func(n *node.Node, closing node.Request) {
+		Of(n).send(0, n.ID, closing)
+		n.NoteAftermath()
+	}
+}
 
 // A sending carries a request that waits for no guest.
 type sending struct {

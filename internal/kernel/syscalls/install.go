@@ -22,9 +22,7 @@ func (c *Call) Install(ask *node.Ask, flags uint32, tickets ...caps.Ticket) ([]i
 func (c *Call) limitFor(ask *node.Ask, tickets ...caps.Ticket) (uint64, error) {
 	limit, err := c.descriptorLimit(ask)
 	if err != nil && err != node.ErrWait {
-		for _, ticket := range tickets {
-			ticket.Drop(c.Node)
-		}
+		caps.Discard(c.Node, tickets)
 	}
 	return limit, err
 }

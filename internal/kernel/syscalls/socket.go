@@ -49,6 +49,7 @@ func sysSocketpair(c *Call) (uint64, error) {
 // addressing is a socket address on its way in from the guest.
 type addressing struct {
 	address  *socket.Address
+	socket   caps.Cap // that bind has found
 	checked  node.Ask
 	path     *fs.Path
 	endpoint node.Name // of the node that bind makes
@@ -137,8 +138,21 @@ func sysBind(c *Call) (uint64, error) {
 	if err := a.load(c, c.Args[1], c.Int(2)); err != nil {
 		return 0, err
 	}
+	if a.socket.Serial == 0 {
+		named, err := c.Files().Lookup(c.Task, c.Int(0))
+		if err != nil {
+			return 0, err
+		}
+		a.socket = named
+	}
 	if a.unresolved() {
-		_, err := caps.Do[any](c.Task, &a.checked, c.Files(), c.Int(0), &socket.Bind{Address: *a.address, Dry: true})
+		// Once the node is there, the call cannot start again, as it would if another thread closed the socket.
+		if !a.checked.Begun() && !c.Thread.Process.Solitary() {
+			if err := c.holdOpen(a.socket); err != nil {
+				return 0, err
+			}
+		}
+		_, err := caps.DoCap[any](c.Task, &a.checked, a.socket, &socket.Bind{Address: *a.address, Dry: true})
 		if err == nil {
 			err = a.makeNode(c)
 		}
@@ -146,7 +160,7 @@ func sysBind(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	_, err := apply[any](c, &socket.Bind{Address: *a.address, Unprivileged: !c.Thread.Capable(abi.CAP_NET_BIND_SERVICE)})
+	_, err := caps.DoCap[any](c.Task, &c.Ask, a.socket, &socket.Bind{Address: *a.address, Unprivileged: !c.Thread.Capable(abi.CAP_NET_BIND_SERVICE)})
 	return 0, err
 }
 

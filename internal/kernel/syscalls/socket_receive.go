@@ -78,7 +78,7 @@ func sysRecvmmsg(c *Call) (uint64, error) {
 		return length, err
 	})
 	// A call that returns a count cannot tell what has ended it, so the socket keeps that for the next.
-	if errno, ok := b.failure.(abi.Errno); ok && count > 0 && errno != abi.EAGAIN && errno != abi.EINTR && errno != abi.ERESTARTSYS {
+	if errno, ok := b.failure.(abi.Errno); ok && count > 0 && errno != abi.EAGAIN && errno != abi.EINTR && !errno.Restarts() {
 		if _, err := apply[any](c, socket.KeepFailure(errno)); err == node.ErrWait {
 			return 0, err
 		}
@@ -218,9 +218,7 @@ func (r *receiving) trim(c *Call) {
 }
 
 func (r *receiving) dropRights(c *Call, keep int) {
-	for _, ticket := range r.last.Rights[keep:] {
-		ticket.Drop(c.Node)
-	}
+	caps.Discard(c.Node, r.last.Rights[keep:])
 	r.last.Rights, r.flags = r.last.Rights[:keep], r.flags|abi.MSG_CTRUNC
 }
 

@@ -2,7 +2,9 @@
 // to its output when all is in place, and TestEffectsComeFirst then breaks the link between HOME and AWAY for a while.
 #include "../../../guest/tests/check.h"
 
+#include <poll.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 enum { CALLER, HOME, AWAY, THIRD };
 
@@ -238,3 +240,45 @@ static void check_timer_ends(int deleted) {
 
 CASE(deleted_timer_is_silent) { check_timer_ends(1); }
 CASE(disarmed_timer_is_silent) { check_timer_ends(0); }
+
+static int replaced;
+
+static void *call_at_each_delay(void *call) {
+    on_cpu(HOME);
+    for (int round = 0;; round++) {
+        get(work[0]);
+        usleep(round * 150);
+        ((void (*)(void))call)();
+        put(done[1]);
+    }
+    return NULL;
+}
+
+// The link breaks at another point of the call in each round, and the call's socket is then replaced and closed.
+static void replace_in_mid_call(void (*call)(void)) {
+    on_cpu(CALLER);
+    OK(pipe(work)), OK(pipe(done));
+    start_thread(call_at_each_delay, (long)call);
+    on_cpu(AWAY);
+    for (int round = 0; round < 30; round++) {
+        int ends[2], new = OK(socket(AF_UNIX, SOCK_DGRAM, 0));
+        OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
+        for (int i = 0; i < 8; i++) OK(send(ends[1], "", 0, 0));
+        replaced = ends[0];
+        put(work[1]), usleep(5000), put(1), sleep_ms(50);
+        OK(dup2(new, replaced));
+        get(done[0]), sleep_ms(1000);
+        CHECK_EQ(poll(&(struct pollfd){new, 0, 0}, 1, 0), 0);
+        OK(close(new)), OK(close(ends[0])), OK(close(ends[1]));
+    }
+}
+
+static void bind_to_a_path(void) {
+    OK(bind(replaced, (struct sockaddr *)&(struct sockaddr_un){AF_UNIX, "s"}, sizeof(struct sockaddr_un)));
+    OK(unlink("s"));
+}
+
+static void receive_batch(void) { CHECK(recvmmsg(replaced, (struct mmsghdr[8]){0}, 8, MSG_DONTWAIT, NULL) > 0 || errno == EAGAIN); }
+
+CASE(bind_makes_its_node_once) { replace_in_mid_call(bind_to_a_path); }
+CASE(batch_that_is_cut_short_leaves_no_error) { replace_in_mid_call(receive_batch); }

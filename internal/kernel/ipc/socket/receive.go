@@ -179,9 +179,7 @@ func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		c.State = &Receive{Size: size}
 	}
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
-	for _, ticket := range r.Rights {
-		ticket.Drop(t.Node)
-	}
+	caps.Discard(t.Node, r.Rights)
 	if c.Faults && r.Length > len(r.Bytes) { // a part must not pass for the datagram
 		return nil, abi.EFAULT
 	}

@@ -52,9 +52,7 @@ func (s *socket) hidden() int {
 }
 
 func (s *socket) passOver(n *node.Node, marks int) {
-	for _, ticket := range s.inbox.consume(n, marks) {
-		ticket.Drop(n)
-	}
+	caps.Discard(n, s.inbox.consume(n, marks))
 	s.MadeRoom(n)
 }
 
