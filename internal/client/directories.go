@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -98,13 +99,18 @@ func (d *directories) open(dir string, create bool) (int, error) {
 		return fd, nil
 	}
 	if isShut(k.theirs) { // guests are root, and the user may not be
-		k.mode = uint32(k.theirs)
+		d.endWith(k, fd, k.theirs)
 		return fd, unix.Fchmod(fd, uint32(k.theirs.Perm())|0o700)
 	}
 	if taken := d.takenMode(dir); d.in.again && taken != 0 && isShut(taken) && k.theirs == taken|0o700 {
-		k.mode = uint32(taken) // an earlier client has opened it so
+		d.endWith(k, fd, taken) // an earlier client has opened it so
 	}
 	return fd, nil
+}
+
+// endWith notes the last mode of an open directory, also for the installer of another mount that has it.
+func (d *directories) endWith(k *directory, fd int, mode image.Mode) {
+	k.mode, d.in.lastModes[idOf(fd, ".")] = uint32(mode), mode
 }
 
 // isShut reports whether a directory's mode keeps its owner from changing what is in it.
@@ -214,8 +220,9 @@ func (d *directories) set(c message.Change) error {
 	}
 	k := d.known[c.Path]
 	a, moved := d.in.moved[c.Path]
+	theirs := cmp.Or(d.in.lastModes[idOf(fd, ".")], k.theirs)
 	// The host has made the directory meanwhile, or given it a mode, unless that was an earlier client or this one (copyback.go, divert).
-	hostsMode := !k.made && k.theirs != d.takenMode(c.Path) && k.theirs != c.Mode && !d.in.again && !d.in.lastResort
+	hostsMode := !k.made && theirs != d.takenMode(c.Path) && theirs != c.Mode && !d.in.again && !d.in.lastResort
 	if moved && !hostsMode {
 		c.Mode = a.give(hostfile.At(fd, "."), c.Mode)
 	}
@@ -226,11 +233,12 @@ func (d *directories) set(c message.Change) error {
 	case known && !moved && !k.made && d.in.base.Mode(node) == c.Mode:
 	case hostsMode:
 		d.in.notes = append(d.in.notes, fmt.Sprintf("conflict: %s %s, so it keeps its mode of %03o: the job's is %03o",
-			path.Join(d.in.top, c.Path), changedOnHost, k.theirs.Perm(), c.Mode.Perm()))
+			path.Join(d.in.top, c.Path), changedOnHost, theirs.Perm(), c.Mode.Perm()))
 	case d.in.exposes(fd, k.theirs, c.Mode):
 		d.in.notes = append(d.in.notes, fmt.Sprintf("%s keeps its mode, since it leads to a state folder or a store", path.Join(d.in.top, c.Path)))
 	default:
-		k.mode, err = uint32(c.Mode), narrow(fd, c.Mode)
+		d.endWith(k, fd, c.Mode)
+		err = narrow(fd, c.Mode)
 	}
 	var taken image.Xattrs
 	if known && d.in.base.Mode(node).Type() == image.Dir {

@@ -400,3 +400,39 @@ func TestTheTimeOfADirectoryThatTheHostHasChangedIsNotSetBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAModeThatAJobGivesThroughTwoMounts(t *testing.T) {
+	for _, c := range []struct {
+		name, before, meanwhile string
+		first, second           image.Mode
+		want                    string
+		conflicts               int
+	}{
+		{"the same in both", "mkdir d", ":", 0o770, 0o770, "770", 0},
+		{"the same for a new directory", ":", ":", 0o500, 0o500, "500", 0},
+		{"in the second, after the first has opened it", "mkdir -m 555 d", ":", 0o555, 0o500, "500", 0},
+		{"another in each", "mkdir d", ":", 0o710, 0o777, "710", 1},
+		{"the host gives what the first would narrow it to", "mkdir d", "chmod 750 d", 0o770, 0o770, "750", 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, c.before)
+			shell(t, dir, c.meanwhile)
+			var all []*installer
+			limits := newLimits(nil, nil)
+			for _, mode := range []image.Mode{c.first, c.second} {
+				st, err := newStaging(dir, disk)
+				check(t, err)
+				check(t, st.add(message.Change{Path: "d", Mode: image.Dir | mode}))
+				in, err := newInstaller(st, base, limits)
+				check(t, err)
+				all = append(all, in)
+			}
+			installAll(all)
+			check(t, errors.Join(append(all[0].failures, all[1].failures...)...))
+			if notes := append(all[0].notes, all[1].notes...); len(notes) != c.conflicts {
+				t.Errorf("it says %q", notes)
+			}
+			shell(t, dir, "stat -c %a d; test $(stat -c %a d) = "+c.want)
+		})
+	}
+}

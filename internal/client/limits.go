@@ -38,6 +38,8 @@ type limits struct {
 	closed map[fileID]bool   // directories that are not to be entered
 	above  map[fileID]bool   // those that lead to them
 	spared map[fileID]reason // what is not to be removed or replaced
+	// lastModes has the modes that directories are to get in the end. Until then they may have others, which are not the host's doing.
+	lastModes map[fileID]image.Mode
 }
 
 // A reason says why something of the host's stays where the job has changed or removed it. It follows the name in a note.
@@ -53,7 +55,7 @@ const (
 
 // newLimits takes the absolute paths of directories to close, and the real paths of names to spare.
 func newLimits(closed, ways []string) limits {
-	l := limits{map[fileID]bool{}, map[fileID]bool{}, map[fileID]reason{}}
+	l := limits{map[fileID]bool{}, map[fileID]bool{}, map[fileID]reason{}, map[fileID]image.Mode{}}
 	for _, dir := range closed {
 		l.closed[idOf(unix.AT_FDCWD, dir+"/.")] = true
 		_, way, _ := hostfile.Resolve(dir)
