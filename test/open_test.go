@@ -28,6 +28,7 @@ var openBugs = []struct {
 	{id: "a7", symptom: "no job ran"},
 	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
+	{id: "n163", symptom: "the time of a directory was set back", racy: true},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

@@ -41,7 +41,7 @@ type directory struct {
 	mode   uint32 // to be set in the end, if not zero
 	mtime  *int64 // likewise, if not nil
 	theirs image.Mode
-	// redated is the time that it was found with, if it is sure that the host has given it that since it was taken in.
+	// redated is the time that it was found with, if that is not the one it was taken in with.
 	redated *int64
 }
 
@@ -57,6 +57,7 @@ func openDirectories(in *installer) (*directories, error) {
 	}
 	seen, err := look(int(top.Fd()), ".", false)
 	d := &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}, changed: map[string]bool{}}
+	d.known[""].redated = in.topRedated(in.base)
 	for _, c := range in.changes {
 		d.changed[c.Path] = true
 	}
@@ -158,7 +159,7 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	if d.known[dir] == nil {
 		seen, _ := look(fd, ".", false)
 		d.known[dir], k.theirs = k, seen.Mode
-		if node, known := d.in.base.Find(dir); known && !k.made && !d.in.again && seen.Mtime != d.in.base.Mtime(node) {
+		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) {
 			k.redated = &seen.Mtime
 		}
 	}
@@ -323,12 +324,15 @@ func (d *directories) settle() (err error) {
 // lastTime is the job's time for an open directory, unless that would hide a change of the host's from make.
 func (d *directories) lastTime(dir string, fd int) int64 {
 	k := d.known[dir]
-	if k.redated != nil {
-		return max(*k.mtime, *k.redated)
+	if d.in.lastResort { // the folder is this client's own
+		return *k.mtime
 	}
-	// Its time may have been moved by a staging folder, by an earlier client or by this one. So only its names can tell.
-	if now, err := look(fd, ".", false); err == nil && !d.in.lastResort && d.hostChangedNames(dir, fd) {
+	// Its time may have been moved by this client, or by an earlier one. Then only its names can tell.
+	if now, err := look(fd, ".", false); err == nil && d.hostChangedNames(dir, fd) {
 		return max(*k.mtime, now.Mtime)
+	}
+	if k.redated != nil && !d.in.again {
+		return max(*k.mtime, *k.redated)
 	}
 	return *k.mtime
 }

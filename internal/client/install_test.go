@@ -436,3 +436,31 @@ func TestAModeThatAJobGivesThroughTwoMounts(t *testing.T) {
 		})
 	}
 }
+
+// The host leaves the names as they were.
+func TestTheTimeOfTheTopIsNotSetBack(t *testing.T) {
+	for _, c := range []struct {
+		name, before, during string
+		later                bool
+	}{
+		{"the host does nothing", ":", ":", false},
+		{"the host replaces a file while the job runs", "echo >new; mv new a", ":", true},
+		{"the host touches it while the files come", ":", "touch -d '1 minute ago' .", true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, "touch a; touch -d @5 .")
+			shell(t, dir, c.before)
+			st, err := newStaging(dir, disk)
+			check(t, err)
+			check(t, st.add(message.Change{Mode: image.Dir | 0o755, Mtime: jobTime}))
+			shell(t, dir, c.during)
+			in, err := newInstaller(st, base, newLimits(nil, nil))
+			check(t, err)
+			installAll([]*installer{in})
+			info, err := os.Stat(dir)
+			if check(t, err); info.ModTime().UnixNano() > jobTime != c.later {
+				t.Errorf("it has the time %v", info.ModTime())
+			}
+		})
+	}
+}

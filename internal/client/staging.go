@@ -30,6 +30,8 @@ type staging struct {
 	// topDir and folder, which are those two, open.
 	top, dir       string
 	topDir, folder *os.File
+	// topBefore and topAfter are the times of the job's folder just before and after this one was made there.
+	topBefore, topAfter int64
 
 	disk       *store.Disk
 	changes    []message.Change // a file or link waits under its index here
@@ -87,7 +89,9 @@ func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
 	if st.topDir, err = openFolder(top); err != nil {
 		return nil, err
 	}
+	st.topBefore = st.topTime()
 	made, err := os.MkdirTemp(at(st.topDir, ""), stagingPrefix)
+	st.topAfter = st.topTime()
 	st.dir = filepath.Join(top, filepath.Base(made))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		// A folder further down may be writable; and if none is, the user is still left the files.
@@ -105,6 +109,21 @@ func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
 	}
 	passNothingOn(st.folder)
 	return st, nil
+}
+
+func (st *staging) topTime() int64 {
+	seen, _ := look(int(st.topDir.Fd()), ".", false) // it is open
+	return seen.Mtime
+}
+
+// topRedated is the time that another than this client has given the job's folder since it was taken in, or nil.
+func (st *staging) topRedated(base *image.Tree) *int64 {
+	if now := st.topTime(); now != st.topAfter {
+		return &now
+	} else if top, _ := base.Find(""); st.topBefore != base.Mtime(top) {
+		return &st.topBefore
+	}
+	return nil
 }
 
 func (st *staging) path(index int) string { return at(st.folder, strconv.Itoa(index)) }

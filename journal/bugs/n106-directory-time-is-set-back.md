@@ -10,4 +10,4 @@ the host does during the install. So in the end the names are compared too: if o
 
 **Test.** `TestTheTimeOfADirectoryThatTheHostHasChangedIsNotSetBack`.
 
-**Cost.** One listing of each directory that comes back. In those three cases, a change that leaves the same names, such as a `touch` of the directory, is not seen.
+**Cost.** One listing of each directory that comes back. In those three cases, a change that leaves the same names, such as a `touch` of the directory, was not seen: [n163](n163-directory-time-after-a-kill.md) mends the first.
