@@ -10,3 +10,4 @@
 **Test.** `TestAUsersSignalDoesNotCutTheOutput`. **Cost.** None.
 
 **Not changed.** A client that was started with SIGINT ignored, as by `&` in a script, still passes it on, and the job does not inherit the ignoring. `kill -INT` is how such a script interrupts its job.
+On Linux `sleep` would outlive that signal, and `timeout sleep`, which also passes signals on, would not. The interface promised that Ctrl-C reaches the job, and no inheritance, and now says so.
