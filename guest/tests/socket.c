@@ -10,6 +10,7 @@
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 
 static int pair[2];
@@ -944,4 +945,39 @@ CHIP_CASE(many_connections_take_large_writes_that_nobody_reads) {
     int server = bound(SOCK_STREAM, loopback(AF_INET, 0));
     OK(listen(server, 64));
     for (int i = 0; i < 24; i++) CHECK_EQ(send(OK(dial(SOCK_STREAM, name_of(server))), much, MUCH, MSG_DONTWAIT), MUCH);
+}
+
+CASE(writev_of_no_bytes_does_not_reach_the_socket) {
+    struct iovec none = {buffer, 0};
+    int types[] = {SOCK_DGRAM, SOCK_SEQPACKET, SOCK_STREAM};
+    for (int i = 0; i < COUNT(types); i++) {
+        OK(socketpair(AF_UNIX, types[i] | SOCK_NONBLOCK, 0, pair));
+        CHECK_EQ(writev(pair[0], &none, 1), 0), CHECK_EQ(writev(pair[0], &none, 0), 0);
+        CHECK_ERR(read(pair[1], buffer, 1), EAGAIN);
+        CHECK_EQ(write(pair[0], buffer, 0), 0);
+        CHECK_EQ(read(pair[1], buffer, 1), types[i] == SOCK_STREAM ? -1 : 0);
+        close(pair[1]);
+        CHECK_EQ(writev(pair[0], &none, 1), 0); /* and no SIGPIPE */
+    }
+    CHECK_ERR(writev(OK(open(".", O_RDONLY)), &none, 1), EBADF);
+}
+
+static void receive_no_bytes(void) {
+    struct msghdr message = {.msg_iov = &(struct iovec){buffer, 0}, .msg_iovlen = 1};
+    CHECK_ERR(recvmsg(pair[0], &message, MSG_DONTWAIT), EAGAIN);
+    CHECK_ERR(recv(pair[0], buffer, 0, MSG_DONTWAIT | MSG_PEEK), EAGAIN);
+    CHECK_EQ(read(pair[0], buffer, 0), 0);
+    pid_t child = CHILD(1, sleep_ms(20), CHECK_EQ(write(pair[1], "x", 1), 1));
+    CHECK_EQ(recvmsg(pair[0], &message, 0), 0);
+    CHECK_EQ(recv(pair[0], buffer, 2, MSG_DONTWAIT), 1);
+    EXITS(child, 0);
+    close(pair[1]);
+    CHECK_EQ(recvmsg(pair[0], &message, 0), 0);
+}
+
+CASE(a_receive_of_no_bytes_waits_for_some) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    receive_no_bytes();
+    tcp_pair();
+    receive_no_bytes();
 }

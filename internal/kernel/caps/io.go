@@ -139,6 +139,7 @@ type Write struct {
 	MayBreak  bool   // the answer may be Broken
 	Continues bool   // it is a later chunk
 	Faults    bool   // as in Call
+	Vector    bool   // it is a writev, which never reaches a File if it has no bytes
 
 	transfer transfer
 	written  int
@@ -156,7 +157,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	var err error
 	x.call.Caller, x.call.Spliced, x.call.Limit, x.call.Series = w.Caller, w.Spliced, w.Limit, w.Series
-	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 {
+	if file, ok := d.File().(Framed); ok && len(w.Bytes) == 0 && !w.Vector {
 		return 0, file.WriteEmpty(t, &x.call)
 	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {

@@ -39,6 +39,7 @@ type transfer struct {
 	left   buffers
 	at     caps.Position
 	flags  uint32
+	vector bool
 	caller caps.Caller
 	limit  caps.SizeLimit
 	done   int
@@ -189,7 +190,7 @@ func (x *transfer) begin(c *Call, need caps.Rights, form transferForm) error {
 
 // load reads the buffers and the flags.
 func (x *transfer) load(c *Call, form transferForm) (err error) {
-	if form&formVector != 0 {
+	if x.vector = form&formVector != 0; x.vector {
 		x.left, err = c.loadBuffers(c.Args[1], uint64(uint32(c.Args[2])))
 	} else {
 		x.left, err = oneBuffer(c.Args[1], c.Args[2])
@@ -254,7 +255,7 @@ func writeChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true, Continues: x.done > 0}
+	write := &caps.Write{At: x.at, Bytes: x.data, Flags: x.flags, Caller: x.caller, Limit: x.limit, MayBreak: true, Continues: x.done > 0, Vector: x.vector}
 	write.Faults = len(x.data) < caps.MaxTransfer && len(x.left) > 0
 	if len(x.data) == caps.MaxTransfer && x.cap.Rights.Has(caps.MayMap) {
 		write.Series.Rest = x.left.size(abi.MAX_RW_COUNT)

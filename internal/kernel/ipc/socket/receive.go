@@ -91,7 +91,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		return op.take(t.Node, s, hidden), nil
 	case s.failure != 0 && !s.gotEnd:
 		return Received{}, s.takeFailure()
-	case s.readShut && !(s.datagram() && nonblocking), op.Size == 0 && s.kind == abi.SOCK_STREAM && s.connected:
+	case s.readShut && !(s.datagram() && nonblocking):
 		return Received{}, nil
 	case s.unix() && s.kind == abi.SOCK_STREAM && !s.connected:
 		return Received{}, abi.EINVAL
