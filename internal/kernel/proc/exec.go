@@ -164,8 +164,9 @@ func (e *Exec) commit(t *Thread) {
 	}
 	if t.TID != p.PID {
 		delete(k.threads, t.TID)
-		k.forgetAll(traveller{t.TID, true}, t.visited, true)
+		k.forgetAll(traveller{t.TID, true}, t.life, t.visited, true)
 		t.TID, t.visited, p.tids[0], k.threads[p.PID] = p.PID, nil, p.PID, t
+		t.life = k.node.NewName()
 		if p.stopping != nil {
 			p.stopping.awaited = []PID{p.PID}
 		}

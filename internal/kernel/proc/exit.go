@@ -104,7 +104,7 @@ func (e *threadExit) step(t *Thread) error {
 	t.passOn(^abi.SigSet(0))
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
-	p.table.forgetAll(traveller{t.TID, true}, t.visited, t.TID != p.PID)
+	p.table.forgetAll(traveller{t.TID, true}, t.life, t.visited, t.TID != p.PID)
 	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, undo: undoExit{list: t.UndoList, at: t.UndoAt}})
 	return nil
 }
@@ -218,7 +218,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	remains.rooted, remains.execed = p.rooted, p.execed
 	k.node.Tell(k.maker(p.PID), &bury{Report: p.report(p.status), Remains: remains})
 	p.visited.Remove(k.maker(p.PID))
-	k.forgetAll(traveller{ID: p.PID}, p.visited, false)
+	k.forgetAll(traveller{ID: p.PID}, node.Name{}, p.visited, false)
 	return nil
 }
 

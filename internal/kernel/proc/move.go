@@ -53,11 +53,11 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.Account.left++
 	t.Registers.Reservation = 0
 	if !whole {
-		k.went[traveller{t.TID, true}] = to
+		k.went[traveller{t.TID, true}] = pointer{to, t.life}
 		t.visited.Add(k.node.ID)
 		return Parcel{PID: p.PID, Context: t.Context, Recent: t.Mem.Consign(to)}
 	}
-	k.went[traveller{ID: p.PID}] = to
+	k.went[traveller{ID: p.PID}] = pointer{to: to}
 	p.noteBaggage()
 	p.visited.Add(k.node.ID)
 	delete(k.processes, p.PID)

@@ -60,7 +60,7 @@ func pursue(t *node.Task, round *node.Round, program fs.Ref) {
 	t.Node.Ticks += uint64(len(k.tookAlong))
 	for _, pid := range slices.Sorted(maps.Keys(k.tookAlong)) {
 		if b := k.tookAlong[pid]; program == (fs.Ref{}) && b.mapsShared || program != (fs.Ref{}) && b.program == program {
-			round.Ask(t, k.went[traveller{ID: pid}], pursuit{pid})
+			round.Ask(t, k.went[traveller{ID: pid}].to, pursuit{pid})
 		}
 	}
 }

@@ -40,7 +40,7 @@ type Table struct {
 	accounts  map[node.Name]*Account // by job
 	// went says where each process or thread went when it last left this kernel. Every pointer leads
 	// forward in time, behind the hand-off itself, so following them always ends where it is now.
-	went map[traveller]node.ID
+	went map[traveller]pointer
 	// tookAlong has those of the processes in went that a search for a file's users must follow (pursue.go).
 	tookAlong map[PID]baggage
 
@@ -74,9 +74,18 @@ type traveller struct {
 	Thread bool
 }
 
+// A pointer is one step of a trail.
+//
+// A thread that calls exec takes over the id of the first, whose end some kernels may hear of only later. So each that has
+// the id in turn has a life of its own, and the end of one erases no pointer of another.
+type pointer struct {
+	to   node.ID
+	life node.Name
+}
+
 var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
-		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]node.ID{},
+		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]pointer{},
 		tookAlong: map[PID]baggage{},
 		taken:     map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
@@ -113,8 +122,8 @@ func (k *Table) find(t *node.Task, pid PID) (*Process, error) {
 	} else if p != nil {
 		return nil, t.Forward(p.Home)
 	}
-	if to, left := k.went[traveller{ID: pid}]; left {
-		return nil, t.Forward(to)
+	if next, left := k.went[traveller{ID: pid}]; left {
+		return nil, t.Forward(next.to)
 	}
 	if maker := k.maker(pid); maker != k.node.ID {
 		return nil, t.Forward(maker)
@@ -150,8 +159,8 @@ func (k *Table) FindThread(t *node.Task, tid PID) (*Thread, error) {
 	if thread := k.threads[tid]; thread != nil {
 		return thread, nil
 	}
-	if to, left := k.went[traveller{tid, true}]; left {
-		return nil, t.Forward(to)
+	if next, left := k.went[traveller{tid, true}]; left {
+		return nil, t.Forward(next.to)
 	}
 	// A first thread that has moved with its process leaves no pointers of its own.
 	if _, err := k.find(t, tid); err != nil {
@@ -161,22 +170,25 @@ func (k *Table) FindThread(t *node.Task, tid PID) (*Thread, error) {
 }
 
 // forgetAll removes the pointers to something that has ended.
-func (k *Table) forgetAll(who traveller, visited node.Set, free bool) {
+func (k *Table) forgetAll(who traveller, life node.Name, visited node.Set, free bool) {
 	if free {
 		visited.Add(k.maker(who.ID))
 	}
 	for _, id := range visited {
-		k.node.Tell(id, forget{who, free})
+		k.node.Tell(id, forget{who, life, free})
 	}
 }
 
 type forget struct {
 	Who  traveller
+	Life node.Name
 	Free bool // the number may be used again
 }
 
 func (f forget) Deliver(n *node.Node, _ node.ID) {
-	Of(n).forgetTrail(f.Who)
+	if Of(n).went[f.Who].life == f.Life {
+		Of(n).forgetTrail(f.Who)
+	}
 	if f.Free {
 		delete(Of(n).taken, f.Who.ID)
 	}

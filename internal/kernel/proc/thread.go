@@ -57,6 +57,7 @@ type Context struct {
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline  int64
 	visited   node.Set
+	life      node.Name // zero unless it has taken over the first thread's id: see pointer
 	ownership ownership
 	lore      lore
 }

@@ -282,3 +282,37 @@ static void receive_batch(void) { CHECK(recvmmsg(replaced, (struct mmsghdr[8]){0
 
 CASE(bind_makes_its_node_once) { replace_in_mid_call(bind_to_a_path); }
 CASE(batch_that_is_cut_short_leaves_no_error) { replace_in_mid_call(receive_batch); }
+
+static void *signal_first_thread(void *unused) {
+    on_cpu(CALLER);
+    sleep_ms(2000); // until the link is whole again
+    OK(tgkill(getpid(), getpid(), SIGUSR1));
+    return NULL;
+}
+
+HELPER(wander) {
+    for (cpus = 0; cpus <= THIRD; cpus++) cpu_ids[cpus] = cpus;
+    signal(SIGUSR1, count), alarm(20);
+    pthread_t thread = start_thread(signal_first_thread, 0);
+    on_cpu(AWAY), on_cpu(THIRD);
+    join_thread(thread);
+    return handled != 1;
+}
+
+static void *take_over(void *unused) {
+    get(ready[0]), break_link();
+    execl(self, self, "wander", NULL);
+    FAIL("exec: %m");
+}
+
+// The first thread has passed through AWAY, which hears of its end only when the one that has taken its id has passed through too.
+CASE(heir_of_the_first_thread_is_found) {
+    on_cpu(CALLER);
+    pid_t pid = OK(fork());
+    if (!pid) {
+        OK(pipe(ready));
+        start_thread(take_over, 0);
+        on_cpu(AWAY), on_cpu(HOME), put(ready[1]), idle(NULL);
+    }
+    EXITS(pid, 0);
+}
