@@ -1173,3 +1173,27 @@ CHIP_CASE(sysinfo_is_right_for_a_caller_that_changes_its_mind) {
     }
     for (int i = 0; i < COUNT(children); i++) kill(children[i], SIGKILL), wait_status(children[i]);
 }
+
+static void *leave_when_told(void *from) {
+    on_cpu(1);
+    for (char byte; read((long)from, &byte, 1) == 1;) OK(chdir("/"));
+    return NULL;
+}
+
+/* Each lookup begins in the one directory or in the other, though the first ceases to exist when it is left. */
+CASE(a_lookup_outlasts_the_removed_directory_that_it_began_in) {
+    int top = OK(open(".", O_RDONLY)), told[2];
+    struct stat root, st;
+    OK(pipe(told)), OK(stat("/", &root));
+    pthread_t thread = start_thread(leave_when_told, told[0]);
+    for (int round = 0; round < 40; round++) {
+        on_cpu(2), OK(mkdirat(top, "gone", 0700));
+        on_cpu(0), OK(fchdir(top)), OK(chdir("gone")), OK(unlinkat(top, "gone", AT_REMOVEDIR));
+        CHECK_EQ(write(told[1], "x", 1), 1);
+        do {
+            OK(stat(round % 2 ? "." : "..", &st));
+            CHECK(st.st_nlink > 0 || st.st_mode == (S_IFDIR | 0700));
+        } while (st.st_ino != root.st_ino || st.st_dev != root.st_dev);
+    }
+    close(told[1]), join_thread(thread);
+}

@@ -15,9 +15,11 @@ So a device now holds its inode too, and a process holds its working directory a
 and keeps that alive (fs/removed.go). That also gives `/proc/PID/cwd` its "(deleted)". Each kernel counts its own opens of a folder's directories, and is asked only about one that is removed and watched.
 
 A directory that came with a folder does not keep its last parent alive. So if it was moved into a new directory, and both are removed, that parent shows made-up attributes.
-A lookup holds nothing either: `..` in a removed working directory can still give `ENOENT` if another thread calls `chdir` at that very moment.
 
-**Test.** `a_directory_that_is_open_outlives_its_name`, and `a_working_directory_outlives_its_name_and_knows_its_parents` with the two cases after it, in guest/tests/answers.c; `TestADirectoryOfAFolderIsGoneAtItsLastClose`, in internal/kernel.
+A lookup holds nothing either, so `..` in a removed working directory gave `ENOENT` when another thread called `chdir` at that very moment: in about one round of a hundred. Now a call that finds no file, or a `stat` that finds no links,
+starts again if the working directory that it began in has been left and has ceased to exist (syscalls/walking.go). An `open` of `.` that succeeds in that same moment can still show made-up attributes, and a removed root is not covered.
+
+**Test.** `a_directory_that_is_open_outlives_its_name`, and `a_working_directory_outlives_its_name_and_knows_its_parents` with the two cases after it, and `a_lookup_outlasts_the_removed_directory_that_it_began_in`, in guest/tests/answers.c; `TestADirectoryOfAFolderIsGoneAtItsLastClose`, in internal/kernel.
 
 **Cost.** Two more messages, for which nobody waits, to open and close or to enter and leave a directory that a job has made on another kernel. One more when a process ends on another kernel than that of its last `chdir`,
-unless it works in the top of a folder or in the image.
+unless it works in the top of a folder or in the image. A lookup that fails while another thread changes directory takes up to two more round trips.

@@ -22,6 +22,15 @@ func Hold(n *node.Node, dir Ref) caps.Ticket {
 	return caps.NewRoot(n, &pathOnly{part.Of(n).held(n, opened{Node: directory(dir)})}, abi.O_PATH, "")
 }
 
+// IsGone reports whether a directory has been removed, and is held no more. Its only error is ErrWait.
+func IsGone(t *node.Task, ask *node.Ask, dir Ref) (bool, error) {
+	_, err := part.Of(t.Node).attributesOf(t, ask, directory(dir))
+	if err == node.ErrWait {
+		return false, err
+	}
+	return err == abi.ESTALE, nil
+}
+
 // holdParent follows the removal of a directory, whose inode is gone by now if nobody has it.
 func (s *state) holdParent(n *node.Node, dir Ref) {
 	if in := s.inodes.Get(dir.Inode); in != nil && !in.kept {

@@ -37,6 +37,7 @@ type Call struct {
 	state   any
 	watched *watchedCall
 	guarded *guardedCall
+	walk    *walkingCall
 	bill    caps.Bill // see keep
 	sofar   uint64    // the result, while it is not known whether errCutShort ends the call
 }
@@ -75,7 +76,7 @@ func (c *Call) Step() (uint64, error) {
 	if c.Node.Watching && stories[row.Name] != nil {
 		run = runWatched
 	}
-	result, err := c.runGuarded(run)
+	result, err := c.runWalking(run)
 	if err == socket.ErrShut {
 		err = abi.EPIPE
 	}

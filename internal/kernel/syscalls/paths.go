@@ -39,6 +39,7 @@ func (c *Call) Caller() (fs.Caller, error) {
 	if err != nil {
 		return fs.Caller{}, err
 	}
+	c.noteWalk(attributes.FS.Cwd)
 	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID), Credentials: c.Thread.Credentials}, nil
 }
 
@@ -175,11 +176,19 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	if err != nil {
 		return abi.Stat{}, err
 	}
-	stat, err := p.Stat(c.Task)
-	if err == nil {
-		c.Thread.NoteStat(&p.Path)
+	if w := c.walk; w != nil && w.nameless != nil {
+		return *w.nameless, c.checkWalk()
 	}
-	return stat, err
+	stat, err := p.Stat(c.Task)
+	if err != nil {
+		return stat, err
+	}
+	c.Thread.NoteStat(&p.Path)
+	if c.walk != nil && stat.Nlink == 0 {
+		c.walk.nameless = new(stat)
+		return stat, c.checkWalk()
+	}
+	return stat, nil
 }
 
 func sysNewfstatat(c *Call) (uint64, error) {

@@ -1,0 +1,55 @@
+package syscalls
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+)
+
+// A walk does not hold the working directory that it starts from. If that has been removed, another thread's chdir ends
+// its life, and perhaps its parent's, under the walk. The call has then done nothing, and starts again from the new one.
+//
+// Invariant: each new start takes a working directory that has ceased to exist, so chdir alone cannot starve a call.
+
+// A walkingCall resolves a path in a process that has other threads, and keeps its outcome while that is in doubt.
+type walkingCall struct {
+	from     fs.Ref
+	failure  error
+	nameless *abi.Stat // of a file with no links, which is also how a directory that is gone is shown
+	ask      node.Ask
+}
+
+func (c *Call) noteWalk(cwd fs.Ref) {
+	if c.walk == nil && !c.Thread.Process.Solitary() {
+		c.walk = &walkingCall{from: cwd}
+	}
+}
+
+// runWalking is runGuarded, and then doubts a failure to find a file.
+func (c *Call) runWalking(h handler) (uint64, error) {
+	if c.walk == nil || c.walk.failure == nil {
+		result, err := c.runGuarded(h)
+		if c.walk == nil || err != abi.ENOENT && err != abi.ESTALE {
+			return result, err
+		}
+		c.walk.failure = err
+	}
+	if err := c.checkWalk(); err != nil {
+		return 0, err
+	}
+	return 0, c.walk.failure
+}
+
+// checkWalk returns nil if the outcome stands. It may have to wait.
+func (c *Call) checkWalk() error {
+	w := c.walk
+	if !w.ask.Begun() {
+		if now, err := c.Attributes(); err != nil || now.FS.Cwd == w.from {
+			return err
+		}
+	}
+	if gone, err := fs.IsGone(c.Task, &w.ask, w.from); !gone {
+		return err
+	}
+	return abi.ERESTARTNOINTR
+}
