@@ -1,6 +1,7 @@
 package insight
 
 import (
+	"slices"
 	"strings"
 
 	"rookery/internal/abi"
@@ -29,10 +30,12 @@ type news struct {
 	time  int64 // on the host
 }
 
-// noteNews follows an event's end. Whoever wakes a futex is of the same company.
-func (t *thread) noteNews(e *event.Event) {
+// noteNews follows an event's end, which has added some steps. What was there at once on the host may have to be waited for
+// on the chip. Whoever wakes a futex is of the same company.
+func (t *thread) noteNews(e *event.Event, added []step) {
 	const mostNews = 4
-	if c := t.layout.company; e.Waited && e.Kind == event.Call && nameOf(e) != "futex" {
+	waits := e.Waited || slices.ContainsFunc(added, func(s step) bool { return s.after != mark{} && s.doubt&guesses == 0 })
+	if c := t.layout.company; waits && e.Kind == event.Call && nameOf(e) != "futex" {
 		c.news = append(c.news[max(len(c.news)+1-mostNews, 0):], news{t.sofar(), e.Ended})
 	}
 }

@@ -85,7 +85,11 @@ func TestEqualThreadsOnEqualCoresAreSound(t *testing.T) {
 }
 
 // Process 3 works on a slow core, and writes to a pipe. Thread 2 reads that, and may set a flag for thread 1.
-func TestNewsThatMayBeRelayedThroughMemoryIsUnsound(t *testing.T) {
+func TestNewsThatMayBeRelayedThroughMemoryIsUnsound(t *testing.T) { checkRelay(t, true) }
+
+func TestNewsThatWasThereAtOnceOnTheHostIsUnsoundToo(t *testing.T) { checkRelay(t, false) }
+
+func checkRelay(t *testing.T, waited bool) {
 	for _, shares := range []bool{true, false} {
 		var s story
 		call := func(tid int32, milliseconds uint64, name string, e event.Event) {
@@ -101,7 +105,7 @@ func TestNewsThatMayBeRelayedThroughMemoryIsUnsound(t *testing.T) {
 		}
 		call(3, 1, "write", event.Event{Result: 1})
 		s.events[len(s.events)-1].Files[0].Serial = 2
-		call(2, 0, "read", event.Event{Result: 1, Waited: true})
+		call(2, 0, "read", event.Event{Result: 1, Waited: waited})
 		s.told += 100 // thread 1 runs for long after that
 		call(1, 1300, "exit_group", event.Event{})
 		m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}}}, "job", nil)

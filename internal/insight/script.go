@@ -120,8 +120,9 @@ func (s *script) add(e *event.Event, ends bool) {
 		return
 	}
 	t.call, t.part = s.usage.countCall(e), s.parts
+	before := len(t.steps)
 	s.effect(t, e)
-	t.noteNews(e)
+	t.noteNews(e, t.steps[before:])
 	t.last, t.since, t.allowed, t.call = e, e.Ended, s.coreSet(e.Allowed), nil
 	if e.Kind == event.End {
 		s.end(t)
