@@ -79,7 +79,7 @@ func (l *Layout) Alloc(f *Frame, addr uint64, zero bool) {
 	p, i := l.pool, int(addr>>PageShift%blockPages)
 	if l.frames < fewFrames || !p.wantsFile {
 		l.frames++
-	} else if b := l.block(addr / blockSize); !b.taken.has(i) {
+	} else if b := l.block(addr / blockSize); !b.taken.has(i) && p.mayTakeFrom(b, i) {
 		p.give(f, b.first+i, p.takeFrom(b, i) && zero)
 		return
 	}
@@ -126,9 +126,7 @@ func (p *framePool) spareBlock() *block {
 		}
 		return b
 	}
-	for ; p.touched%blockPages != 0; p.touched++ {
-		p.trimmed.add(p.touched)
-	}
+	p.endBlock()
 	p.beginBlock()
 	b := &block{first: p.touched}
 	p.blocks = append(append(p.blocks, make([]*block, p.touched/blockPages-len(p.blocks))...), b)

@@ -81,6 +81,12 @@ func (p *framePool) take() (number int, used bool) {
 	if number = p.used.takeLeast(); number >= 0 {
 		return number, true
 	}
+	if p.trimmed.count > 0 && p.overflow.trimmed.count == 0 && p.isCrowded() {
+		p.addOverflow()
+	}
+	if number = p.overflow.trimmed.takeLeast(); number >= 0 {
+		return number, false
+	}
 	if number = p.trimmed.takeLeast(); number >= 0 {
 		return number, false
 	}
@@ -89,6 +95,22 @@ func (p *framePool) take() (number int, used bool) {
 	}
 	p.touched++
 	return p.touched - 1, false
+}
+
+// addTrimmed takes a page that is free and zero.
+func (p *framePool) addTrimmed(number int) {
+	if p.overflow.has(number) {
+		p.overflow.trimmed.add(number)
+	} else {
+		p.trimmed.add(number)
+	}
+}
+
+// endBlock leaves what has not been touched of the last block for later.
+func (p *framePool) endBlock() {
+	for ; p.touched%blockPages != 0; p.touched++ {
+		p.addTrimmed(p.touched)
+	}
 }
 
 // beginBlock comes before the first page of each block is touched.
@@ -163,7 +185,7 @@ func (p *framePool) trim() {
 	for next := p.used.takeLeast(); next >= 0; {
 		first, count := next, 0
 		for ; next == first+count && (count == 0 || next%blockPages != 0); next = p.used.takeLeast() {
-			p.trimmed.add(next)
+			p.addTrimmed(next)
 			count++
 		}
 		p.discard(first, count)

@@ -8,6 +8,7 @@ import (
 
 // A fault can leave a host with more guests than it has memory for, and none of them may be killed or stopped for that. So while the host
 // is full, each block that the pool begins to use is put in a file on a disk, from where the host pages it in and out. No window shows those.
+// Pages of other blocks that have been given back to the host are not taken again meanwhile.
 //
 // Invariant: the disk has room for all of such a block for as long as the pool lasts, so no store to it can fail.
 
@@ -27,12 +28,45 @@ type overflow struct {
 	to     Overflow // or nil
 	file   int      // unless blocks is nil
 	blocks map[int]bool
+	// trimmed is the pool's, for the pages that are here. They are used first, so that the file grows no more than it must.
+	trimmed numberSet
+	// crowded is the last answer of Wanted, unless the disk has refused since. It holds for so many more pages.
+	crowded  bool
+	holdsFor int
 }
 
 func (o *overflow) has(number int) bool { return len(o.blocks) > 0 && o.blocks[number/blockPages] }
 
 // isInFile reports whether a frame is in the file that windows show.
 func (p *framePool) isInFile(number int) bool { return number < p.inFile && !p.overflow.has(number) }
+
+// isCrowded is asked for each page that the host would have to back, in a block that cannot move because others of its pages may be in use.
+func (p *framePool) isCrowded() bool {
+	o := &p.overflow
+	if o.holdsFor--; o.holdsFor < 0 {
+		o.crowded, o.holdsFor = o.to != nil && o.to.Wanted(int64(p.taken)*PageSize), blockPages
+	}
+	return o.crowded
+}
+
+// mayTakeFrom reports whether a free page of a block is to be used, or one from elsewhere.
+func (p *framePool) mayTakeFrom(b *block, i int) bool {
+	return b.count == 0 || b.backed.has(i) || p.overflow.has(b.first) || !p.isCrowded()
+}
+
+// addOverflow puts a new block on the disk, if that will have it, for frames that are laid out nowhere.
+func (p *framePool) addOverflow() {
+	p.endBlock()
+	if p.overflow.trimmed.count > 0 {
+		return
+	}
+	p.beginBlock()
+	if p.overflow.crowded = p.overflow.has(p.touched); p.overflow.crowded {
+		p.overflow.trimmed.add(p.touched)
+		p.touched++
+		p.endBlock()
+	}
+}
 
 // mayOverflow takes the first page of a block that is all free. If it moves that to the disk it reports so, and the block is then all zeros.
 // Where the disk refuses, the block stays in memory.

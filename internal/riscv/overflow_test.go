@@ -85,3 +85,38 @@ func TestAFullHostBacksNoMoreFrames(t *testing.T) {
 		t.Errorf("the host backs %d pages, and had room for %d (%v)", info.Blocks*512/PageSize, kept, err)
 	}
 }
+
+// Small processes have no blocks, and a large one may have given back all but a page of each of its own.
+func TestAFullHostBacksNoFramesThatItWasGivenBack(t *testing.T) {
+	for _, inBlocks := range []bool{false, true} {
+		c, o := NewCore(0, nil), &testOverflow{dir: t.TempDir()}
+		c.frames.wantsFile = true
+		c.SetOverflow(o)
+		layout, frames := c.NewLayout(), make([]Frame, 20*blockPages)
+		for round := range 4 {
+			o.wanted = round > 0
+			for i := range frames {
+				if f := &frames[i]; f.Bytes == nil && inBlocks {
+					layout.Alloc(f, uint64(i)*PageSize, true)
+				} else if f.Bytes == nil {
+					c.Alloc(f, true)
+				}
+				frames[i].Bytes[0] = 1
+			}
+			var info unix.Stat_t
+			if err := unix.Fstat(c.frames.file, &info); o.wanted && (err != nil || info.Blocks*512/PageSize > 2*blockPages) {
+				t.Errorf("in blocks %v, round %d: the host backs %d pages (%v)", inBlocks, round, info.Blocks*512/PageSize, err)
+			}
+			for i := range frames {
+				if i%blockPages != 0 {
+					c.Free(&frames[i])
+				}
+			}
+			c.Trim()
+		}
+		if n := len(c.frames.overflow.blocks); n > 21 {
+			t.Errorf("in blocks %v: %d blocks on the disk, where 20 hold all", inBlocks, n)
+		}
+		c.Close()
+	}
+}
