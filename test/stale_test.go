@@ -552,6 +552,11 @@ func TestAnUnfinishedFileHidesNothingFromMake(t *testing.T) {
 			w.fails(p, "(echo half; exec sleep 100) >one 2>&1 &")
 			w.builds(0, p, "new")
 		},
+		"n152 nor one that is made from a half-written source": func(w workplace) {
+			w.sh("make -sC p")
+			w.fails(p, "sleep 0.02; (echo half; exec sleep 100) >a.c 2>&1 & until grep -q half a.c; do :; done; make -s")
+			w.builds(0, p, "old")
+		},
 		"n66 nor one that an idle server has written since its job ended": func(w workplace) {
 			const server = "mkfifo /tmp/go /tmp/done /tmp/never; exec >one 2>&1; (read x </tmp/go; echo half; echo >/tmp/done; read x </tmp/never) &"
 			id := w.by(0, "exec", "--dir", "p", "--detach", "sh", "-c", server)

@@ -85,8 +85,8 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	if m.Failure != "" {
 		return fmt.Errorf("copying the job's files back: %s; nothing was changed", m.Failure)
 	}
+	s.setUnfinishedAside(m)
 	for _, f := range s.changedFolders() {
-		s.result.Notes = append(s.result.Notes, f.staging.setUnfinishedAside(f.base)...)
 		err := s.retime(f, m.Time)
 		if err == nil {
 			err = cmp.Or(f.staging.takeAccess(f.base), f.staging.sync(), f.staging.listStaged(f.base))

@@ -56,13 +56,14 @@ func hostTimes(changes []message.Change, taken, shown *image.Tree, ended, presen
 
 // setUnfinishedAside gives another name to each file that was still being written and would replace one of the host's, and returns
 // what the user is to be told. No time is right for it: a product would have to be older than its sources, and a source newer than its products.
-func (st *staging) setUnfinishedAside(base *image.Tree) (notes []string) {
+func (st *staging) setUnfinishedAside(base *image.Tree) (aside []message.Change, notes []string) {
 	for i := range st.changes {
 		c := &st.changes[i]
 		if node, given := base.Find(c.Path); !c.Unfinished || !given || base.Mode(node).Type() == image.Dir {
 			continue
 		}
 		dir, was := parentOf(c.Path), c.Path
+		aside = append(aside, *c)
 		_, _ = firstFree(path.Base(was), func(name string) error { // a name that the host has taken since makes a conflict
 			c.Path = path.Join(dir, name)
 			_, given := base.Find(c.Path)
@@ -73,7 +74,39 @@ func (st *staging) setUnfinishedAside(base *image.Tree) (notes []string) {
 		})
 		notes = append(notes, fmt.Sprintf("%s is left as it was: the job's, which is unfinished, is %s", path.Join(st.top, was), path.Join(st.top, c.Path)))
 	}
-	return notes
+	return aside, notes
+}
+
+// setUnfinishedAside does that in all the job's folders. What a recipe may have made from such a file would pass for made from the one
+// that the host keeps, so it is dated as unfinished too. A file that the job had read before may be a source, and is left alone.
+func (s *session) setUnfinishedAside(done message.Done) {
+	readAt := map[image.Name]int64{}
+	for _, r := range done.Reads {
+		readAt[r.Name] = r.At
+	}
+	from, date := int64(math.MaxInt64), int64(0)
+	for _, f := range s.changedFolders() {
+		aside, notes := f.staging.setUnfinishedAside(f.base)
+		s.result.Notes = append(s.result.Notes, notes...)
+		for _, c := range aside {
+			if at, read := readAt[image.NameOf(path.Base(c.Path))]; read {
+				from, date = min(from, at), c.Mtime
+			}
+		}
+	}
+	count := 0
+	for _, f := range s.changedFolders() {
+		for i := range f.staging.changes {
+			c := &f.staging.changes[i]
+			if at, read := readAt[image.NameOf(path.Base(c.Path))]; c.Built && !c.Unfinished && c.Changed >= from && (!read || at > c.Changed) {
+				c.Mtime, c.Unfinished = date, true
+				count++
+			}
+		}
+	}
+	if count > 0 {
+		s.note("what may have been built from an unfinished file is dated 1970 too (files so dated: %d)", count)
+	}
 }
 
 // retime gives the staged changes their times on the host, and lists them.
@@ -88,7 +121,7 @@ func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outpu
 			Path: c.Path, Type: kind, Size: size, Host: host, Shown: c.Mtime, Future: c.Mtime > ended,
 			Changed: max(c.Mtime, c.Changed), Moved: c.Origin != "", Built: c.Built, Late: c.Late, Traced: c.Traced, Inputs: c.Inputs,
 		})
-		if host != c.Mtime && (kind == image.Regular || kind == image.Symlink) {
+		if (host != c.Mtime || c.Unfinished) && (kind == image.Regular || kind == image.Symlink) {
 			err = setMtime(unix.AT_FDCWD, st.path(i), host)
 		}
 		if c.Mtime = host; err != nil {
