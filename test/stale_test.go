@@ -518,6 +518,12 @@ func TestTheHostsOwnTimesHideNoEdit(t *testing.T) {
 		w.sh(edit)
 		w.by(0, "attach", id)
 	}
+	editsWhileTheHostBuilds := func(w workplace, edit string) {
+		id := w.held(0, p, edit)
+		w.sh("echo later >p/notes; sleep 0.02; echo host | tee p/one >p/two")
+		w.by(0, "attach", id)
+		w.sh("make -sC p; grep -qx new p/one")
+	}
 	playStories(t, map[string]func(w workplace){
 		"n7 a copy with no attributes, of a folder that was edited during a job": func(w workplace) {
 			during(w, "echo new >p/a.c")
@@ -533,6 +539,21 @@ func TestTheHostsOwnTimesHideNoEdit(t *testing.T) {
 			w.sh("touch p/log")
 			during(w, "echo more >p/log")
 			w.sh("test p/one -nt p/log")
+		},
+		"n151 an edit by a pipeline stays newer than what the host built meanwhile": func(w workplace) {
+			w.sh("make -sC p")
+			editsWhileTheHostBuilds(w, "grep -r . . >/dev/null; echo a.c | xargs sed -i 1cnew")
+		},
+		"n151 and so does one by a recipe": func(w workplace) {
+			w.sh(`printf 'format:\n\tsed -i 1cnew a.c\n' >p/format.mk`)
+			editsWhileTheHostBuilds(w, "make -sf format.mk")
+		},
+		"n7 what a shell has made from an edit alone is dated before that": func(w workplace) {
+			w.sh("make -sC p")
+			id := w.held(0, p, "sed s/old/older/ a.c >one")
+			w.sh("echo new >p/a.c")
+			w.by(0, "attach", id)
+			w.sh("make -sC p; grep -qx new p/one")
 		},
 	})
 }

@@ -275,11 +275,11 @@ func (e *ending) redate(own [][]*file, missed []*file) {
 			oldestEdit, edits = min(oldestEdit, f.host), append(edits, f)
 		}
 	}
-	madeFromEdit := e.madeFrom(edits)
+	madeFromEdit, mayBeEdit := e.madeFrom(edits), e.mayBeEditBeneath(missed)
 	for i, v := range e.views {
 		_, err := readSeal(v.dir)
 		for _, f := range own[i] {
-			if !f.is(output) || f.is(future) || f.host < oldestEdit {
+			if !f.is(output) || f.is(future) || f.host < oldestEdit || err != unix.EOPNOTSUPP && mayBeEdit(f) {
 				continue
 			}
 			doubted := err == unix.EOPNOTSUPP || !e.Watched || e.outputAt(v, f.path).Late || len(e.Reads) == image.MostReads
@@ -298,6 +298,32 @@ func (e *ending) redate(own [][]*file, missed []*file) {
 	image.LowerTimes(slices.Clone(times), oldestEdit-e.Ended%997)
 	for i, f := range late {
 		f.redate(*times[i])
+	}
+}
+
+// mayBeEditBeneath returns a test of whether one of the job's own files may be a source, of which one of those was made.
+// It must not be dated before them then. What no recipe has written is cleared only by a trace, since a search reads the products too.
+func (e *ending) mayBeEditBeneath(files []*file) func(own *file) bool {
+	readAt, names := map[image.Name]int64{}, map[image.Name]bool{}
+	for _, r := range e.Reads {
+		readAt[r.Name] = r.At
+	}
+	files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.is(directory) })
+	unreadProduct := false
+	for _, f := range files {
+		_, read := readAt[f.lastName()]
+		names[f.lastName()], unreadProduct = true, unreadProduct || !read && (f.is(built) || f.isCompiled())
+	}
+	madeFromOne := e.madeFrom(files)
+	return func(own *file) bool {
+		o := e.outputs[filepath.Join(own.top, own.path)]
+		switch at, read := readAt[own.lastName()]; {
+		case !own.given || len(files) == 0 || own.isCompiled():
+			return false
+		case own.is(built): // a recipe that edits reads the file first
+			return read && at <= o.Changed && (unreadProduct || !madeFromOne(own))
+		}
+		return !o.Traced || len(slices.DeleteFunc(slices.Clone(o.Inputs), func(name image.Name) bool { return !names[name] })) < len(names)
 	}
 }
 
