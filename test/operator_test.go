@@ -59,6 +59,17 @@ func TestDownSaysThatAHostRunsBehindAFirewall(t *testing.T) {
 	begin(t, on(t, c.hosts[0], "down")).ends(125, "h2 still runs")
 }
 
+// The state folder is the root of a file system.
+func TestDownPassesOverAFolderThatItMayNotRead(t *testing.T) {
+	t.Parallel()
+	needTwoUsers(t)
+	dir := sharedFolder(t)
+	run(t, exec.Command("install", rookery(t).Path, dir+"/rookery"))
+	asNobody(t, "mkdir -m 700 "+dir+"/state")
+	must(0, os.Mkdir(dir+"/state/lost+found", 0o700))(t)
+	asNobody(t, "cd "+dir+` && r() { ROOKERY_HOME=$PWD/store ./rookery "$@" --state state; } && r up --kernels 1 && r down && r down`)
+}
+
 func stoppedChip(t *testing.T) *rig.Chip {
 	chip := &rig.Chip{Binary: rookery(t).With(store.HomeVariable, t.TempDir()), State: t.TempDir() + "/state"}
 	t.Cleanup(func() { _ = chip.Down() })

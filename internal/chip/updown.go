@@ -351,7 +351,7 @@ func (c *Chip) syncFolder() error {
 		if err == nil && (e.IsDir() || e.Type().IsRegular() && filepath.Dir(path) != c.path("processes")) {
 			err = hostfile.SyncDir(path) // which serves for a file too
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // what it may not read, such as lost+found, is not the chip's
 			return nil
 		}
 		return err

@@ -6,7 +6,7 @@
 
 **Cause.** `down` relied on what a start and a stop had synced. Neither had happened to the copy, though it had their marks. It is what [c10](c10-left-unsynced.md) left.
 
-**Fix.** Where nothing ran, `down` syncs every file of the folder (`Chip.syncFolder`).
+**Fix.** Where nothing ran, `down` syncs every file of the folder (`Chip.syncFolder`), but for [those that it may not read](n148-down-fails-on-lost-and-found.md).
 
 **Test.** `TestDownSyncsACopyThatWasNeverStarted` in test, which needs root.
 
