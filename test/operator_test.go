@@ -59,6 +59,20 @@ func TestDownSaysThatAHostRunsBehindAFirewall(t *testing.T) {
 	begin(t, on(t, c.hosts[0], "down")).ends(125, "h2 still runs")
 }
 
+// The firewall was there before the others started, so they have never reached that host. It reaches them.
+func TestDownSaysThatAHostRunsWhichOnlyCalls(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.stop(2)
+	file := string(must(os.ReadFile(c.root + "/chip.toml"))(t))
+	must(0, os.WriteFile(c.root+"/inside.toml", []byte(strings.Replace(file, c.addresses[2], freeAddress(t), 1)), 0o600))(t)
+	c.start(2, "--chip", c.root+"/inside.toml", "--key", c.root+"/chip.toml.key").awaitSaid("runs")
+	if !eventually(func() bool { text, _ := os.ReadFile(c.hosts[2].State + "/stocked"); return string(text) == "0" }) {
+		t.Fatal("it never hears the others")
+	}
+	begin(t, on(t, c.hosts[0], "down")).ends(125, "h2 still runs")
+}
+
 // The state folder is the root of a file system.
 func TestDownPassesOverAFolderThatItMayNotRead(t *testing.T) {
 	t.Parallel()

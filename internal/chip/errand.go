@@ -26,7 +26,8 @@ type errand struct {
 	IDs []int
 	// Hashes are files to send, or trees to pull from host From, or the sum of the trees that need not be listed.
 	Hashes []image.Hash
-	From   int
+	// From is the caller, too, of one who keeps feeling.
+	From int
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
 	// Known counts the decrees that one who feels the host's pulse knows.

@@ -70,7 +70,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	case e.Verb == feel:
 		answer.Pulse = s.pulse(e.Known)
 	case e.Verb == keepFeeling && s != nil:
-		s.answerPulses(conn)
+		s.answerPulses(conn, e.From)
 		return
 	case e.Verb == decide && s != nil:
 		answer.Answer = s.acceptor.Answer(e.Request)

@@ -40,6 +40,8 @@ type pulse struct {
 	// Process names its `rookery host`, and Hears has those that answer it for the other hosts.
 	Process string
 	Hears   map[int]hearing `json:",omitempty"`
+	// Asked counts, by host, the pulses that it has been asked for.
+	Asked map[int]int `json:",omitempty"`
 	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
 	Known   int
 	Decrees []members.Decree `json:",omitempty"`
@@ -72,6 +74,7 @@ type peer struct {
 	behind         int // how long it has known fewer decrees
 	reach          members.Reach
 	heard          hearing
+	asked          int // how many pulses it has asked for
 	// rival is the first that it told of another process in this host's place.
 	rival hearing
 	// estranged says that it refused the last call, for decrees that have parted ways.
@@ -104,10 +107,10 @@ func (s *steward) update(change func()) {
 func (s *steward) pulse(known int) pulse {
 	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
 	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
-	p.History = r.History()
+	p.History, p.Asked = r.History(), map[int]int{}
 	s.update(func() {
 		for host, other := range s.peers {
-			p.Hears[host] = other.heard
+			p.Hears[host], p.Asked[host] = other.heard, other.asked
 		}
 	})
 	if known < p.Known {
@@ -117,9 +120,14 @@ func (s *steward) pulse(known int) pulse {
 }
 
 // answerPulses answers each number with a pulse.
-func (s *steward) answerPulses(conn net.Conn) {
+func (s *steward) answerPulses(conn net.Conn, caller int) {
 	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 	for known := s.chip.roster().Len(); out.Encode(s.pulse(known)) == nil && in.Decode(&known) == nil; {
+		s.update(func() {
+			if p := s.peers[caller]; p != nil {
+				p.asked++
+			}
+		})
 	}
 }
 
@@ -157,7 +165,7 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
 		address := s.chip.addressOf(host)
-		err := s.chip.call(ctx, host, errand{Verb: keepFeeling}, func(conn net.Conn) error {
+		err := s.chip.call(ctx, host, errand{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
 			s.update(func() { p.estranged = false })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will

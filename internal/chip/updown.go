@@ -219,7 +219,7 @@ func (c *Chip) survey(ctx context.Context) (pulses []*pulse, refusing []int) {
 	return pulses, refusing
 }
 
-// stillHeard lists those of some hosts that go on answering others. A firewall refuses a connection just as a host that has stopped does.
+// stillHeard lists those of some hosts that go on answering others, or calling them. A firewall refuses a connection just as a host that has stopped does.
 func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []int {
 	const pulses = 2 // more than can have been on their way
 	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *pulse) bool { return p != nil && len(p.Hears) > 0 }) {
@@ -229,7 +229,7 @@ func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []i
 	after, _ := c.survey(ctx)
 	return slices.DeleteFunc(hosts, func(host int) bool {
 		for other, p := range before {
-			if p != nil && after[other] != nil && after[other].Hears[host].Pulses >= p.Hears[host].Pulses+pulses {
+			if p != nil && after[other] != nil && max(after[other].Hears[host].Pulses-p.Hears[host].Pulses, after[other].Asked[host]-p.Asked[host]) >= pulses {
 				return false
 			}
 		}
