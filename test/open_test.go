@@ -27,6 +27,9 @@ var openBugs = []struct {
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "n131", symptom: "gives a wrong name"},
+	{id: "n141", symptom: "the backup was passed over"},
+	{id: "n129", symptom: "the chip still runs", racy: true},
+	{id: "n142", symptom: "host c still runs"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
 }

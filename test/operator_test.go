@@ -133,3 +133,41 @@ func TestABackupThatIsCopiedOverALaterStateIsRefused(t *testing.T) {
 	copyOver(backup, chip.State)
 	write("123")
 }
+
+func TestABackupOfARunningChipThatIsCopiedOverItsEndIsRefused(t *testing.T) {
+	t.Parallel()
+	chip, backup := stoppedChip(t), filepath.Join(t.TempDir(), "backup")
+	run(t, on(t, chip, "up"))
+	run(t, on(t, chip, "fault", "pause", "0-2"))
+	run(t, exec.Command("cp", "-a", chip.State, backup))
+	run(t, on(t, chip, "down"))
+	run(t, exec.Command("cp", "-a", backup+"/.", chip.State))
+	run(t, on(t, chip, "down")) // which must not wipe out the traces
+	begin(t, on(t, chip, "up")).ends(125, "empty folder")
+}
+
+func TestHostsWaitIfABackupWasCopiedOverAllTheirFolders(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	copyOver := func(host int) { run(t, exec.Command("cp", "-a", c.hosts[host].State+".backup/.", c.hosts[host].State)) }
+	c.write(2, "1x")
+	c.down(0, 1, 2)
+	copyOver(0) // that is one old disk
+	c.resume(0, 1, 2)
+	c.write(0, "1xy")
+
+	c.down(0, 1, 2)
+	for host := range 3 {
+		copyOver(host)
+		c.start(host)
+	}
+	for host := range 3 {
+		c.running[host].awaitSaid("copied over")
+	}
+	for host := range 3 {
+		c.stop(host)
+	}
+	c.putBack("backup", 0, 1, 2)
+	c.resume(0, 1, 2)
+	c.write(2, "12")
+}

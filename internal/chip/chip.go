@@ -9,7 +9,7 @@
 //	down               is there while the chip is meant to be stopped
 //	image-whole        has the time at which the store last had all of the image
 //	room               has how much of the store's disk was free when the supervisor began
-//	starts, starts.N   count the starts of a chip on one machine (starts.go)
+//	starts, starts.N   count the starts and stops (starts.go)
 //	uses-store         is what the store's links lead to, which keep it from being pruned
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said

@@ -38,6 +38,8 @@ type greeting struct {
 	HostMemory []Bytes
 	Filed      map[string]string
 	Moves      map[int]instance.Move
+	// Mixed says that a backup has been copied over its folder (starts.go).
+	Mixed bool
 }
 
 const greetingTimeout = 3 * time.Second

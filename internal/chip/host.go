@@ -154,7 +154,9 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	}
 	var flags []string
 	if c.Founders != nil {
-		_, _, err = o.greetAll(ctx)
+		if _, _, err = o.greetAll(ctx); err == nil {
+			err = c.awaitUnmixed(ctx, waiting)
+		}
 	} else {
 		c, err = o.enrol(ctx, waiting)
 		if slices.Contains(c.Founders, o.process) {
@@ -167,6 +169,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	if err := errors.Join(c.create(), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
 		return nil, err
 	}
+	c.countStart()
 	if opened := o.chip.Load(); c.Here != opened.Here || !sameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
 	}

@@ -1,8 +1,10 @@
 package chip
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // A backup that is copied over a folder replaces the files of the same names, and leaves the later logs beside them, which would win.
-// So a chip counts its starts twice: in a file, which the copy sets back, and in a name, which it does not.
+// So a chip counts its starts and stops twice: in a file, which the copy sets back, and in a name, which it does not.
 //
 // Invariant: no name has a greater count than the file, unless that has happened. A later copy over an earlier one is harmless, and passes.
 
@@ -41,6 +43,29 @@ func (c *Chip) countStart() {
 	if hostfile.Write(c.path("starts"), hostfile.WithSum(fmt.Appendf(nil, `{"Count":%d}`, count))) == nil {
 		_, _ = touch(c.startsName(count)), remove(c.startsName(inName))
 	}
+}
+
+// countStop tells a copy that was taken while the chip ran from what came after.
+func (c *Chip) countStop() {
+	if inFile, inName := c.countedStarts(); inFile > 0 && inName <= inFile {
+		c.countStart()
+	}
+}
+
+// awaitUnmixed holds up a host whose folder is a mixture, until it hears of a member's that is none. Then it is one old disk, which the
+// chip can bear. If all are mixed, somebody has tried to put the chip back.
+func (c *Chip) awaitUnmixed(ctx context.Context, waiting func(string)) error {
+	mixed := c.checkUnmixed()
+	if mixed == nil || len(c.Hosts) == 1 {
+		return mixed
+	}
+	return until(ctx, func() bool {
+		if slices.ContainsFunc(c.greetings(ctx, c.others(c.Here)), func(g greeting) bool { return !g.Mixed }) {
+			return true
+		}
+		waiting(fmt.Sprintf("waiting for a member whose folder is in order, since %v", mixed))
+		return false
+	})
 }
 
 func (c *Chip) checkUnmixed() error {

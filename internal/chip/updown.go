@@ -158,7 +158,7 @@ func (c *Chip) Down(ctx context.Context) error {
 	errs := make([]error, r.Hosts())
 	takeDown := func(host int) {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
-		if host == c.Here && touch(c.path("down")) != nil { // `rookery host` has no other way to learn of it
+		if host == c.Here && c.exclusively(c.markDown) != nil { // `rookery host` has no other way to learn of it
 			ask = c.askOffice
 		}
 		if !member { // it may be gone for good
@@ -285,11 +285,19 @@ func (c *Chip) relays(ctx context.Context) []int {
 	return relays
 }
 
+// markDown is called exclusively.
+func (c *Chip) markDown() error {
+	if !c.isDown() {
+		c.countStop()
+	}
+	return touch(c.path("down"))
+}
+
 func (c *Chip) downHere(ctx context.Context) error {
 	return c.exclusively(func() error {
 		maybeCopied := c.owner == nil && c.office().pid() == 0 && !c.running()
 		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
-		if unmarked := touch(c.path("down")) != nil; unmarked && c.owner != nil {
+		if unmarked := c.markDown() != nil; unmarked && c.owner != nil {
 			c.owner.down.Store(true)
 		} else if unmarked {
 			if err := stop(ctx, []process{c.supervisor()}, syscall.SIGKILL); err != nil {

@@ -17,5 +17,6 @@ The others said that d had joined and a had been drained, and most kernels halte
 
 **Cost.** A new kind of decree, and one of those for each resume of a whole chip, which is `up` a second or so later. That takes a majority that can write. Calls between hosts and pulses carry 8 bytes for each decree.
 
-**Still open.** Until every instance has been `up`, the restored hosts cannot be told from old copies, and a host of the other history that runs then is believed. So stop those first.
+**Limits.** Until every instance has been `up`, the restored hosts cannot be told from old copies, and a host of the other history that runs then is believed. So stop those first, as [hosts.md](../../docs/hosts.md#by-hand) says.
+No fix is possible: a host with an old disk, whose members have all been replaced, must believe just such a stranger. The restored folders are then more old disks than the one that is promised. When this was tried, most kernels halted and said so.
 Hosts that are most of the members of the given-up history go on with it among themselves. They say that the others refuse them.

@@ -12,4 +12,5 @@
 
 **Cost.** One more round of calls, which waits a few seconds for a host that is frozen. A second `down` in the folder of a host that has left fails.
 
-**Still open.** The folder of a host that was lost does not know that. If every host that it knows has stopped, that cannot be told from a chip that is down.
+**Still open.** The folder of a host that was lost does not know that. If every host that it knows has stopped, that cannot be told from a chip that is down ([test/open](../../test/open/n129-down-in-a-forgotten-folder)).
+The folder and the answers are the same as when all hosts have been stopped or killed, and `down` must succeed then: it is what syncs their folders.

@@ -6,10 +6,11 @@
 
 **Cause.** A refused connection counted as down.
 
-**Fix.** If a member refuses, `down` first sees whether the others go on hearing it (`Chip.stillHeard`). If so it stops the rest, and fails with that host's name.
+**Fix.** If a member refuses, `down` first sees whether the others go on hearing it, or being called by it (`Chip.stillHeard`). If so it stops the rest, and fails with that host's name.
 
-**Test.** `TestDownSaysThatAHostRunsBehindAFirewall` in test.
+**Test.** `TestDownSaysThatAHostRunsBehindAFirewall` and `TestDownSaysThatAHostRunsWhichOnlyCalls` in test.
 
-**Cost.** `down` takes 1.5 s longer if some members have stopped and others run.
+**Cost.** `down` takes 1.5 s longer if some members have stopped and others run. A pulse has one more field.
 
-**Still open.** A host that refuses everybody, on old connections too, cannot be told from one that has stopped.
+**Still open.** A host whose connections are all refused, both ways, cannot be told from one that has stopped ([test/open](../../test/open/n142-down-misses-a-walled-host)). The others get the same answers from a host that was killed,
+and `down` must succeed after that.
