@@ -412,6 +412,12 @@ func TestNoEditIsTakenForAProduct(t *testing.T) {
 			w.by(0, "attach", id)
 			w.builds(1, apart, "new")
 		},
+		"n167 the host compiles while a recipe edits": func(w workplace) {
+			id := w.held(0, p, "test -f a.c; sed -i s/old/new/ a.c; true")
+			w.sh(`printf '\177ELF' | tee p/one >p/two`)
+			w.by(0, "attach", id)
+			w.builds(0, p, "new")
+		},
 		"a product that a job first made by an exit status": func(w workplace) {
 			w.job(0, p, "grep -q old a.c && echo old >one && echo old >two")
 			w.sh(backdate)

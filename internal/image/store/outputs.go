@@ -513,7 +513,7 @@ func (e *ending) putAfter(missed, wrote []*file) {
 
 // keepEditsAhead is for a host, or another job, that has built while this one edited. It makes the edits newer than those products, on the host too.
 // They count as outputs from now on, or a job that overlaps would raise them again. Other files that the job has missed stay newer:
-// if a log did not, no job would leave make with nothing to do.
+// if a log did not, no job would leave make with nothing to do. What a recipe wrote is an edit only if the job had read it first.
 func (e *ending) keepEditsAhead(wrote, missed []*file) {
 	var products, others []*file
 	for _, f := range missed {
@@ -530,7 +530,7 @@ func (e *ending) keepEditsAhead(wrote, missed []*file) {
 	}
 	stale := e.madeFrom(others)
 	edits := slices.DeleteFunc(slices.Clone(wrote), func(f *file) bool {
-		return !f.given || f.is(built) || !f.inputs.known() || f.digest == f.old.digest || stale(f) ||
+		return !f.given || f.is(built) && !f.inputs.has(f.lastName()) || !f.inputs.known() || f.digest == f.old.digest || stale(f) ||
 			slices.ContainsFunc(products, func(p *file) bool { return f.inputs.has(p.lastName()) }) || f.isCompiled()
 	})
 	if len(edits) == 0 {
