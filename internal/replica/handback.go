@@ -44,7 +44,7 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 		h.keptUpSince = n.now
 	}
 	room, known := t.roomOf(home, v, p)
-	unwilling := !known || room.gaveUp && !room.fits // see refuge.go
+	unwilling := !known || room.gaveUp && room.free == 0 // see refuge.go
 	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven || unwilling && !stopped {
 		return
 	}

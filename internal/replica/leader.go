@@ -286,7 +286,9 @@ func (l *leader) collect() {
 	if l.saver.syncing.isDone() {
 		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
-		l.g.shyFor, l.g.retreat = 0, retreat{}
+		if l.g.shyFor = 0; !l.saver.room.short() {
+			l.g.retreat = retreat{}
+		}
 		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed()) // a seat that is spared has a longer log
 	}
 	clear(outputs)

@@ -7,10 +7,10 @@ import (
 )
 
 // A leader whose own disk cannot hold its checkpoint asks the seats on other hosts whether theirs could, and gives the kernel to one that says so.
-// It stays there until its own instance has room again.
+// So does one whose files may not grow, if most seats have far more room. The kernel stays there until its own instance has room again.
 //
 // Invariant: a machine is told to shrink for want of room here only if most seats are known to lack it, and none that has it can take over.
-// A seat that has given the kernel up says no for a while, and for twice as long each time until it has saved it. So where every host is short, the kernel comes to rest.
+// A seat that has given the kernel up says no for a while, and for twice as long each time until it has saved it with room to spare. So where every host is short, the kernel comes to rest.
 //
 // No safety rests on any of this: the kernel changes hands by an election.
 
@@ -21,25 +21,34 @@ const (
 	firstRefusal, longestRefusal = 10 * second, 600 * second
 	// refugeDebt is the longest replay that is worth a move while the log can still grow.
 	refugeDebt = 10 * second
+	// A kernel moves for its files only to so many times the free space. Hosts that are alike would pass it round.
+	roomierBy = 10
 )
 
-// askRoom describes a whole checkpoint.
+// askRoom describes a whole checkpoint, and has what the leader claims for files.
 type askRoom struct {
 	bytes    int64
 	forFiles bool
+	files    int64
 }
 
 func (a *askRoom) code(c *coder) {
 	number(c, &a.bytes)
 	c.bool(&a.forFiles)
+	number(c, &a.files)
 }
 
-// tellRoom says whether a seat could run the kernel and save that, and whether it has given the kernel up since it last saved it.
-type tellRoom struct{ fits, gaveUp bool }
+// tellRoom says whether a seat could run the kernel and save that, and whether it has given the kernel up since it last had the room.
+type tellRoom struct {
+	fits, gaveUp bool
+	// free is what its disk has, if it fits and the files could grow there. Otherwise it is zero.
+	free int64
+}
 
 func (r *tellRoom) code(c *coder) {
 	c.bool(&r.fits)
 	c.bool(&r.gaveUp)
+	number(c, &r.free)
 }
 
 // retreat is what a seat remembers of giving its kernel up.
@@ -65,8 +74,14 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 		pulling = g.fetch.room.need
 	}
 	o := outlay{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.size), live: a.bytes, forFiles: a.forFiles}
-	fits := g.n.now >= g.retreat.until && r.free-a.bytes >= g.n.cfg.LogSpace && r.admits(o, r.host.Claim(g.kernel, pulling).lasting()) && g.couldRun()
-	g.send(seat, frameTellRoom, &tellRoom{fits, g.retreat.times > 0})
+	const margin = 4 // or the next write would send the kernel away again
+	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
+	answer := tellRoom{gaveUp: g.retreat.times > 0}
+	answer.fits = g.n.now >= g.retreat.until && r.free-a.bytes >= g.n.cfg.LogSpace && r.admits(o, r.others) && g.couldRun()
+	if answer.fits && r.letsFilesGrow() {
+		answer.free = r.free
+	}
+	g.send(seat, frameTellRoom, &answer)
 }
 
 func (t *tracker) onTellRoom(seat int, r *tellRoom) {
@@ -88,7 +103,7 @@ func (t *tracker) roomOf(b *backup, v *saver, p *progress) (_ tellRoom, known bo
 	l := &b.lodging
 	if t.n.reached(l.askAt) {
 		o := v.outlay(p, true)
-		t.g.send(b.seat, frameAskRoom, &askRoom{o.bytes, o.forFiles})
+		t.g.send(b.seat, frameAskRoom, &askRoom{o.bytes, o.forFiles, v.room.need.Files})
 		l.askAt = t.n.now + askRoomEvery
 		t.n.reached(l.askAt) // so that the Node steps then
 	}
@@ -104,18 +119,56 @@ type refuge struct {
 	soughtSince, retryAt int64
 }
 
-// step also sets the saver's reprieved. proven is as for a handback.
+// step takes it further. proven is as for a handback.
 func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
 	if r.to != nil {
 		r.leave(t)
 		return
 	}
-	if v.hopelessSince == 0 {
-		*r, v.reprieved = refuge{}, false
+	roomy, due := r.forCheckpoint(t, v, p)
+	if roomier := r.forFiles(t, v, p); len(roomier) > 0 && !due {
+		roomy, due = roomier, n.reached(v.room.shortSince+roomGrace) && v.debt(p) <= refugeDebt
+	}
+	if len(roomy) == 0 {
 		return
 	}
-	var roomy []*backup
+	t.sparing = false // a seat with an older checkpoint would yield the kernel to this one
+	if !due || !proven || len(g.members.outgoing) > 0 || !n.reached(r.retryAt) {
+		return
+	}
+	roomy = slices.DeleteFunc(roomy, func(b *backup) bool {
+		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.index
+	})
+	if len(roomy) > 0 {
+		r.to = roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
+		r.giveUpAt, r.urged, t.rush, n.again = n.now+n.stretch(2*second), false, true, true
+	}
+}
+
+// forFiles returns the seats where files could grow that cannot here, and sets the room's movable.
+// They must be a majority, or the files would outgrow the disks that have to keep them.
+func (r *refuge) forFiles(t *tracker, v *saver, p *progress) (roomy []*backup) {
+	if v.room.short() {
+		for _, b := range t.backups {
+			if room, known := t.roomOf(b, v, p); known && room.free/roomierBy > v.room.free && !t.ails(b) {
+				roomy = append(roomy, b)
+			}
+		}
+	}
+	if v.room.movable = len(roomy) > len(t.g.seats)/2; !v.room.movable {
+		return nil
+	}
+	return roomy
+}
+
+// forCheckpoint returns the seats that could save what cannot be saved here, and whether it is time to go. It sets the saver's reprieved.
+func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*backup, due bool) {
+	g, n := t.g, t.n
+	if v.hopelessSince == 0 {
+		r.soughtSince, v.reprieved = 0, false
+		return nil, false
+	}
 	lacking := 1
 	for _, b := range t.backups {
 		if room, known := t.roomOf(b, v, p); known && room.fits {
@@ -131,20 +184,7 @@ func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 		r.soughtSince = n.now
 	}
 	v.reprieved = lacking <= len(g.seats)/2 || len(roomy) > 0 && (!pressing || n.now < r.soughtSince+roomPatience)
-	if len(roomy) == 0 {
-		return
-	}
-	t.sparing = false // a seat with an older checkpoint would yield the kernel to this one
-	if !v.isHopeless() || !pressing && v.debt(p) > refugeDebt || !proven || len(g.members.outgoing) > 0 || !n.reached(r.retryAt) {
-		return
-	}
-	roomy = slices.DeleteFunc(roomy, func(b *backup) bool {
-		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.index
-	})
-	if len(roomy) > 0 {
-		r.to = roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
-		r.giveUpAt, r.urged, t.rush, n.again = n.now+n.stretch(2*second), false, true, true
-	}
+	return roomy, v.isHopeless() && (pressing || v.debt(p) <= refugeDebt)
 }
 
 // leave has the seat call an election as soon as it holds the whole log.
@@ -155,7 +195,7 @@ func (r *refuge) leave(t *tracker) {
 		r.to, r.retryAt, n.again = nil, n.now+second, true
 		t.heartbeat() // as after a handback that has failed
 	case !r.urged && r.to.match == g.store.log.lastIndex():
-		g.logf("the disk here has no room to save it, so instance %d is to lead", g.seats[r.to.seat])
+		g.logf("the disk here has too little room for it, so instance %d is to lead", g.seats[r.to.seat])
 		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: r.to.id, from: g.id, term: t.term})
 		g.retreat = retreat{g.retreat.times + 1, n.now + backoff(firstRefusal, longestRefusal, g.retreat.times)}
 		r.urged = true

@@ -81,7 +81,9 @@ type room struct {
 	// watching says that the seat has garbage, and so looks at the others' claims even if it has none.
 	watching   bool
 	shortSince int64 // or zero
-	famine     famine
+	// movable says that the kernel is about to go where its files can grow: see refuge.go.
+	movable bool
+	famine  famine
 	// told is what the last window said of growth, and writes what the next is to add: see swelling.go.
 	told, writes machine.Disk
 }
@@ -120,7 +122,7 @@ func (r *room) read(need Claim) {
 	}
 	r.claimed, r.others = true, r.host.Claim(r.kernel, need)
 	r.free = min(r.free, r.host.Free()) // a claim may have become a file meanwhile
-	if r.slight(need.Files) || r.excess() <= 0 {
+	if r.letsFilesGrow() {
 		r.shortSince = 0
 	} else if !r.short() {
 		r.shortSince = r.n.now
@@ -139,6 +141,8 @@ func (r *room) excess() int64 {
 	all := r.others.Join(r.need)
 	return all.Files/2 + max(all.Files/2, all.Spare) + all.Owed + all.Logs + r.n.cfg.LogSpace + r.free/unclaimedPart - r.free
 }
+
+func (r *room) letsFilesGrow() bool { return r.slight(r.need.Files) || r.excess() <= 0 }
 
 // short reports that this kernel's files may not grow.
 func (r *room) short() bool { return r.shortSince != 0 }
@@ -251,7 +255,7 @@ func (r *room) patience(lack int64) int64 {
 	switch {
 	case r.need.Provisional > 0 || lack <= r.others.Provisional:
 		return roomPatience
-	case r.n.ails(r.n.cfg.ID):
+	case r.movable || r.n.ails(r.n.cfg.ID):
 		return roomGrace + 2*longestWarmUp // another host is about to take over
 	}
 	return roomGrace

@@ -25,7 +25,7 @@ func samples() []coded {
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1}, &handshake{1, 2, 3, 4}, &posted{position{1, 2}, 3, entries},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 6, 7, [][]byte{{8}}, 9, 10}}},
-		&starvation{true}, &askRoom{1, true}, &tellRoom{true, true},
+		&starvation{true}, &askRoom{1, true, 2}, &tellRoom{true, true, 1},
 	}
 }
 

@@ -77,3 +77,30 @@ func TestAKernelStaysWhereNoHostCanSaveIt(t *testing.T) {
 	c.call(c.clients[0], toy.Job{})
 	c.unharmed()
 }
+
+// Its own host has room for the logs and for the checkpoint, and so does not ail, but none for more files.
+func TestAKernelGoesToWhereItsFilesCanGrow(t *testing.T) {
+	t.Parallel()
+	const capacity, little, much = 96 * mib, 55 * mib, 1000 * mib
+	for _, row := range []struct {
+		name  string
+		free  []int64
+		moves bool
+	}{
+		{"one small host", []int64{little, much, much}, true},
+		{"two small hosts", []int64{little, little, much}, false},
+		{"hosts that are much alike", []int64{little, 3 * little, 3 * little}, false},
+	} {
+		c := beginBulky(t, sim.Options{Capacity: capacity, Hosts: 3}, true)
+		for host, free := range row.free {
+			c.Occupy(host, capacity-free)
+		}
+		c.grow(9*mib, 0)
+		c.streamFor(0, 15*time.Second)
+		if refused, takeovers := c.disk >= machine.DiskIsFull, c.takeovers(); refused == row.moves || (c.hostOf(0) != 0) != row.moves || takeovers > 1 {
+			t.Errorf("%s: the machine was told %d, and runs on host %d after %d take-overs", row.name, c.disk, c.hostOf(0), takeovers)
+		}
+		c.Occupy(0, 0)
+		c.unharmed()
+	}
+}

@@ -73,11 +73,14 @@ type cramped struct {
 
 const crampedKernels, crampedLog = 8, 64 << 10
 
-func beginCramped(t *testing.T, opts sim.Options) *cramped {
+func beginCramped(t *testing.T, opts sim.Options) *cramped { return beginBulky(t, opts, false) }
+
+// beginBulky says whether the pages count as files.
+func beginBulky(t *testing.T, opts sim.Options, files bool) *cramped {
 	c, toys := &cramped{}, toy.Factory(crampedKernels, false)
 	opts.Kernels, opts.MaxLog = crampedKernels, crampedLog
 	opts.Factory = func(id int, send machine.Send) machine.Machine {
-		return bulky{Machine: toys(id, send).(*toy.Machine), witnessed: &c.witnessed}
+		return bulky{Machine: toys(id, send).(*toy.Machine), witnessed: &c.witnessed, files: files}
 	}
 	c.script = begin(t, opts)
 	for kernel := range crampedKernels {
