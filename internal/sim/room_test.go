@@ -58,7 +58,13 @@ func (b bulky) Hints() machine.Hints {
 
 func (b bulky) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	if last := len(inputs) - 1; last >= 0 && inputs[last].Disk != machine.DiskHasRoom {
-		growth, _ := inputs[last].Disk.Parts()
+		growth, writes := inputs[last].Disk.Parts()
+		switch writes { // a rewrite that waits or fails is as bad as any write
+		case machine.DiskHoldsRewrites:
+			growth = max(growth, machine.DiskIsShort)
+		case machine.DiskRefusesRewrites:
+			growth = max(growth, machine.DiskIsFull)
+		}
 		b.disk, inputs = max(b.disk, growth), inputs[:last]
 	}
 	b.Machine.Apply(now, set, seed, inputs)
