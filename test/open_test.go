@@ -25,6 +25,7 @@ var openBugs = []struct {
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
+	{id: "n161", symptom: "takes no more room was refused", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n141", symptom: "the backup was passed over"},

@@ -38,3 +38,15 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeapIsNotTakenForSwollenFiles(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+	t.Cleanup(func() { must(0, chip.Down())(t) })
+	const smallDisk = "mkdir instances; mount -t tmpfs -o size=900m none instances"
+	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
+	before := status(t, chip)
+	run(t, on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/overwrite.c")))
+	unharmed(t, chip, before)
+}

@@ -108,9 +108,9 @@ func (v *saver) couldDropGarbage(p *progress) bool {
 	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.beside())
 }
 
-// couldSaveFiles reports that files wait to grow or to be written over, and that a checkpoint would show how little room they take.
+// couldSaveFiles reports that files wait to grow or to be written over, or soon would, and that a checkpoint would show how little room they take.
 func (v *saver) couldSaveFiles(p *progress) bool {
-	if worthwhile := v.unproven(p) > p.hints.Files/leastLasting || v.swollenSince != 0 && v.swelling(p) > 0; !v.room.short() || !worthwhile {
+	if worthwhile := v.unproven(p) > p.hints.Files/leastLasting || v.swollenSince != 0 && v.swelling(p) > 0; !worthwhile || !v.room.short() && !v.outswells(p) {
 		return false
 	}
 	_, fits := v.choose(p, v.beside())

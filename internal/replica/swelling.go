@@ -27,6 +27,28 @@ func (v *saver) unproven(p *progress) int64 { return p.hints.Lasting + v.swellin
 // pastMargin is by how much the host's claims leave no room for files to swell.
 func (r *room) pastMargin() int64 { return r.excess() - r.n.cfg.LogSpace/2 - r.free/unclaimedPart }
 
+// mayBeHeaps is how much of savedFiles is excused. A chain does not say which of its bytes are files, so a heap that has been saved looks like
+// files that have swollen. It may be the other way round, so there is no excuse unless all could be saved beside
+// the others' files, and the logs would still have room to be written again. No kill would give that back.
+func (v *saver) mayBeHeaps(p *progress) int64 {
+	r := &v.room
+	all := r.others.Join(r.need)
+	left := r.free - all.Writing - all.Owed - all.Logs - r.seats*p.unsaved - max(v.live+p.unsaved, all.Spare)
+	if logs := r.n.cfg.LogSpace; left < logs/2+max(logs, r.others.Files/2) {
+		return 0
+	}
+	return min(v.savedFiles(p), p.hints.Size-p.hints.Files)
+}
+
+// outswells reports that no checkpoint would fit if as much again were rewritten. Beside a heap that comes long before the claims for files
+// are short, and only a checkpoint can show that nothing has swollen.
+func (v *saver) outswells(p *progress) bool {
+	later := *p
+	later.unsaved += v.swelling(p)
+	_, fits := v.choose(&later, v.beside())
+	return !fits
+}
+
 // judgeWrites follows each claim. Another program may have taken the margin, so beyond it each kernel may still swell by its part of half of Config.LogSpace.
 func (v *saver) judgeWrites(p *progress) {
 	const burst = 256 << 20 // what files can grow by before a window tells them not to
@@ -38,7 +60,7 @@ func (v *saver) judgeWrites(p *progress) {
 	switch {
 	case past+2*seats*(v.slack(p)+burst) <= 0:
 		r.writes, v.swollenSince = 0, 0
-	case seats*(files-v.atMargin)*int64(v.n.cfg.Layout.Kernels) <= v.n.cfg.LogSpace/2:
+	case seats*(files-v.mayBeHeaps(p)-v.atMargin)*int64(v.n.cfg.Layout.Kernels) <= v.n.cfg.LogSpace/2:
 		r.writes, v.swollenSince = machine.DiskSlowsWrites, 0
 	default:
 		if v.swollenSince == 0 {

@@ -11,7 +11,7 @@ So it is with 180 MB in message queues, semaphores, or the sockets of a tiny pro
 
 **Fix.**
 - Pages that are written over count as new until a checkpoint shows what they take. A margin past the point at which files may no longer grow, such writes wait for that checkpoint, and then fail with `ENOSPC`, as on btrfs (`replica/swelling.go`).
-  Files that did not compress, or that still do, can be written over as before.
+  Files that did not compress, or that still do, can be written over as before, unless heaps take much of the room ([n161](n161-heap-is-taken-for-swollen-files.md)).
 - Where the disk has less than about 1.5 GB to spare, a window lets files grow by 1 MiB, and as much be written over.
 - Queued messages and semaphores count as files (`ipc/lasting.go`). Beyond 256 KiB on a kernel they are refused with `ENOMEM` when those are.
 - What pipes and sockets hold counts for the processes that have them open, when one is to be killed for want of disk.
