@@ -51,6 +51,16 @@ func TestAJobCannotWriteInTheStateFolderOrTheStore(t *testing.T) {
 	}
 }
 
+func TestNoFileOfTheUsersIsHiddenInSilence(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, `echo one >.rookery-incoming-notes; echo two >.rookery-incoming-1; mkdir .rookery-old-work .rookery-incoming-empty
+		echo three >.rookery-old-work/f; mkdir -m 755 .rookery-old-2; echo >.rookery-incoming-3-4`)
+	job := begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `test -d .rookery-incoming-empty
+		test "$(cat .rookery-incoming-notes .rookery-incoming-1 .rookery-old-work/f | tr -d "\n")" = onetwothree`))
+	job.ends(0, "does not see", "/.rookery-old-2,", "/.rookery-incoming-3-4,")
+}
+
 func TestAJobCannotRedirectAMount(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)

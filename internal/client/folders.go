@@ -121,6 +121,9 @@ func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Fol
 	for i, f := range folders {
 		s.start.Newest = max(s.start.Newest, f.Newest)
 		s.noteSuspectTimes(f)
+		for _, name := range f.Hidden {
+			s.note("the job does not see %s, since Rookery gives such names to its own files", filepath.Join(places[i].Dir, name))
+		}
 		s.noteLateWrites(places[i].Dir)
 	}
 	return folders, err

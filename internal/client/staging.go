@@ -55,11 +55,11 @@ type staging struct {
 // stagingPrefix starts the name of a staging folder.
 const stagingPrefix = store.StagingPrefix
 
-// ownFoldersIn lists the names in an open folder that are directories and begin with a prefix.
+// ownFoldersIn lists the names in an open folder that are clients' directories and begin with a prefix.
 func ownFoldersIn(top *os.File, prefix string) (names []string) {
 	entries, _ := os.ReadDir(at(top, "."))
 	for _, e := range entries {
-		if e.IsDir() && strings.HasPrefix(e.Name(), prefix) {
+		if e.IsDir() && strings.HasPrefix(e.Name(), prefix) && store.IsClientsFolder(e.Name()) {
 			names = append(names, e.Name())
 		}
 	}

@@ -9,4 +9,13 @@
 
 **Test.** `TestADirectoryMayBeRemovedAsItIsListed`, `TestWhatClientsAreCopyingBackIsLeftOut`.
 
-**Cost.** A job no longer sees a file of the user's whose name begins with `.rookery-incoming-`, or a directory whose name begins with `.rookery-old-`. It could not change one before.
+**Cost.** A job does not see a name of the very form that clients give: a directory `.rookery-incoming-N` or `.rookery-old-N`, or a file `.rookery-incoming-N-M` or `.rookery-incoming-N-old-M`, where N and M are numbers.
+
+## The user's own files
+**How it showed.** That fix hid every name that began so, such as `.rookery-incoming-notes`, and said nothing. An empty directory with such a name was even removed. **Found by** a review of this journal.
+
+**Fix.** Only those forms count. The client names what it leaves out, unless that is a private directory, as a client's is, or a file that is named after a staging folder at the top.
+
+**Test.** `TestNoFileOfTheUsersIsHiddenInSilence`, in test.
+
+**Cost.** It may name what is another client's after all: on a file system without modes, or if that client's folder is another one. A user's own directory of mode 700 with a name of that very form cannot be told from a client's.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,16 @@ const (
 	OldPrefix     = ".rookery-old-"
 )
 
+// Clients come and go while a folder is listed, at any depth, so only the name can tell what is theirs. These are the very
+// names that they give, to their folders and to the files that they keep outside those. Any other is the user's.
+var (
+	clientsFolder = regexp.MustCompile(`^(` + regexp.QuoteMeta(StagingPrefix) + `|` + regexp.QuoteMeta(OldPrefix) + `)\d+$`)
+	clientsFile   = regexp.MustCompile(`^` + regexp.QuoteMeta(StagingPrefix) + `\d+(-old)?-\d+$`)
+)
+
+// IsClientsFolder reports whether a directory has a name that clients give to their own.
+func IsClientsFolder(name string) bool { return clientsFolder.MatchString(name) }
+
 // found is one name in a folder.
 type found struct {
 	path  string // from the top of the folder
@@ -43,6 +54,8 @@ type scan struct {
 	skip    []inode
 	systems map[uint64]system // by device
 	found   []found
+	// hidden lists what was left out for its name, and may not be a client's.
+	hidden []string
 	// linked numbers the files that have other names.
 	linked map[inode]uint64
 	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
@@ -138,8 +151,7 @@ func (sc *scan) visit(parent int, name, path string) error {
 	if err := unix.Fstatat(parent, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return unlessGone(err, path)
 	}
-	// Clients come and go while a folder is listed, at any depth, so only the name can tell what is theirs.
-	if !sc.owners && (strings.HasPrefix(name, StagingPrefix) || strings.HasPrefix(name, OldPrefix) && st.Mode&unix.S_IFMT == unix.S_IFDIR) {
+	if !sc.owners && sc.leavesOut(name, path, &st) {
 		return nil
 	}
 	f := found{path: path, stamp: stampOf(&st)}
@@ -178,6 +190,25 @@ func (sc *scan) visit(parent int, name, path string) error {
 		}
 	}
 	return nil
+}
+
+// leavesOut reports whether a name is a client's. It notes one that may be the user's all the same: a client's folder is private,
+// and its file is named after such a folder, which is usually at the top.
+func (sc *scan) leavesOut(name, path string, st *unix.Stat_t) bool {
+	switch isDir := st.Mode&unix.S_IFMT == unix.S_IFDIR; {
+	case isDir && IsClientsFolder(name):
+		if st.Mode&0o077 != 0 {
+			sc.hidden = append(sc.hidden, path)
+		}
+	case !isDir && clientsFile.MatchString(name):
+		number, _, _ := strings.Cut(name[len(StagingPrefix):], "-")
+		if _, err := os.Lstat(sc.top + "/" + StagingPrefix + number); err != nil {
+			sc.hidden = append(sc.hidden, path)
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 func (sc *scan) numberOf(file inode) uint64 {

@@ -47,6 +47,8 @@ type Folder struct {
 	Suspect  string
 	// Doubt says why an edit may look older than the outputs, if one may, and what was done about it.
 	Doubt string
+	// Hidden lists what was left out for its name, and may be the user's own.
+	Hidden []string
 }
 
 // TakeInForJob is TakeIn for all of a job's folders. date returns a time that the job's clock will have reached.
@@ -83,6 +85,7 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 	}
 	for i, v := range vs {
 		f, retimed := &folders[i], false
+		f.Hidden = v.scan.hidden
 		f.survey(v.files, now.UnixNano())
 		for _, file := range v.files {
 			retimed, file.entry.Mtime = retimed || file.shown != file.host, file.shown
