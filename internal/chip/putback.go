@@ -72,6 +72,10 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 		// restShare keeps hundreds of instances that have read much from taking much of the host's time.
 		restShare = 1000
 	)
+	// No call can fail for want of the image's index, so a kernel would halt. Hence it is read before any kernel wants it.
+	if c.Store.Has(c.Image) {
+		_, _ = disk.OpenTree(c.Image) // that kernel will try again
+	}
 	var whole time.Time // when the store last had them all
 	var lost []image.Hash
 	for rest := lookEvery; sleep(ctx, rest); {

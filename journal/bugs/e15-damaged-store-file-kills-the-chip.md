@@ -12,8 +12,9 @@ If no copy is left, the call that reads, maps, runs or changes the file fails wi
 
 A file that was in use, and an index, still halted a kernel, even while the instance beside it had the file mapped. Now an instance puts back what it has read and the store has lost: when another process wants it ([n144](n144-living-holder-is-not-asked.md)), unasked within seconds, and before it stops (internal/chip/putback.go).
 The anchor reads a job's indexes before it takes the job, and refuses it if one is lost. If one is lost later, calls on that folder fail with `EIO` by the same means as for a file (`Volume.checkIndex`), and the client ends with 125 if there were changes to copy back.
+A kernel read the image's index only when it first looked at the image, so losing that one file under a new chip halted it. Now each instance reads it as it starts, and so can put it back.
 
-**Test.** `TestCallsFailOnAFileOfWhichEveryCopyIsLost`, `TestADamagedFileOfTheImageHaltsNoKernel`, `TestAJobOutlivesTheStoresCopyOfItsFolder`, `TestSparesMakeWayForNewOnes`, `TestWhatAnInstanceHasReadIsPutBack`, `TestADiskPutsBackOnlyWhatIsWhole`, `TestALostIndexFailsOnlyItsJob`, `TestAJobWhoseIndexIsLostOnItsWayIsRefused`.
+**Test.** `TestAnIndexThatNoKernelHasReadIsPutBack`, `TestCallsFailOnAFileOfWhichEveryCopyIsLost`, `TestADamagedFileOfTheImageHaltsNoKernel`, `TestAJobOutlivesTheStoresCopyOfItsFolder`, `TestSparesMakeWayForNewOnes`, `TestWhatAnInstanceHasReadIsPutBack`, `TestADiskPutsBackOnlyWhatIsWhole`, `TestALostIndexFailsOnlyItsJob`, `TestAJobWhoseIndexIsLostOnItsWayIsRefused`.
 
 **Cost.** New files of a job's folder are written and synced twice. The copies take up to a quarter of the room on the state's disk; beyond that, those that were wanted longest ago go, and are kept once again. A window has a new kind of input. A take-over decodes its log once more, and an `mmap` loads its file at once.
 An instance takes one more kind of request, and looks up each file that it has read when the store has changed, at most every 2.5 s. A store that is removed under a running chip partly comes back. A call on a lost file waits up to 15 s for a paused instance.
