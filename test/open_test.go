@@ -22,17 +22,24 @@ var openBugs = []struct {
 }{
 	{id: "e2", symptom: "left a stale product"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
+	{id: "e15b", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
+	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},
+	{id: "n89b", symptom: "their kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
+	{id: "a7b", symptom: "no job ran", racy: true},
 	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n141", symptom: "the backup was passed over"},
 	{id: "n129", symptom: "the chip still runs", racy: true},
 	{id: "n142", symptom: "host c still runs"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
+	{id: "n33", symptom: "made-up attributes"},
+	{id: "k26", symptom: "sysinfo counts only", racy: true},
+	{id: "n93", symptom: "gives no EINVAL"},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

@@ -20,7 +20,7 @@ A kernel read the image's index only when it first looked at the image, so losin
 An instance takes one more kind of request, and looks up each file that it has read when the store has changed, at most every 2.5 s. A store that is removed under a running chip partly comes back. A call on a lost file waits up to 15 s for a paused instance.
 A call on a job's folder makes one or two more lookups in a map, which was not timed.
 
-Still open: if no instance that lives has it either, the kernel halts, until the file is put back and the chip restarted, for a file or an index that was already in use. That takes a loss while the chip is down, or just before a kill.
+Still open: if no instance that lives has it either, the kernel halts, until the file is put back and the chip restarted, for a file or an index that was already in use. That takes a loss while the chip is down, or just before a kill. The image's index counts as in use, since no call can fail for want of it.
 - A window that has run with the good bytes cannot be replayed without them, and for that no fix is possible. What the kernel sent afterwards, for any job, depends on them, and its peers have committed that. So the one job cannot be left out of the replay.
-  An heir cannot tell that from a miss that its leader had no time to log, and halts for both. To put the bytes in the log would only make more copies, of every compiler on every kernel.
+  An heir cannot tell that from a miss that its leader had no time to log, and halts for both (test/open/e15b-leader-is-lost-after-a-miss). To put the bytes in the log would only make more copies, of every compiler on every kernel.
 - A page of a mapped or partly rewritten file has no way to fail, even where a checkpoint has made the replay needless. It is found through the core's TLB, which a replay from an older checkpoint has filled, and a process that moves is sent as a difference from the file. That was not tried.

@@ -18,7 +18,7 @@ and 18 s for 4.7, and any compiler would wait for any kernel that is blocked. It
 
 **Fix.** Those callers want only the total memory, and that can be seen. The kernel follows the caller's next instructions on a copy of its registers (`riscv.Discards`). If they pop the buffer off the stack without having loaded
 the load, the free memory or the count of processes, nobody is asked, and the thread goes on from there ([n135](n135-sysinfo-look-ahead-is-fooled.md)). Any other call asks every kernel (`proc.Poll`). It waits three seconds for one that is silent, and later calls do not wait for that one again.
-Such a kernel counts with the figures that it last gave the caller's kernel: the right ones cannot be had.
+Such a kernel counts with the figures that it last gave the caller's kernel: the right ones cannot be had (test/open/k26-sysinfo-misses-a-silent-kernel).
 
 **Test.** `sysinfo_counts_what_has_just_happened`, in guest/tests/answers.c; `TestSysinfoNeedsNoBystander`, in internal/kernel; internal/riscv/discard_test.go.
 

@@ -17,5 +17,6 @@ shrink and cannot, or its kernel would crawl for ever. An instance that finds no
 Backups that pulled a new chain beside their old ones left the logs an eighth of their room, or less. The logs grew at full speed meanwhile, and each backup then had to write the end of its log again, which it had not claimed.
 Now it claims that too. It pulls beside another seat only if half of the logs' room is left, unless it has waited 2.5 s. And while other seats' chains leave less than that, a leader takes no mail, for 2 s at most.
 `TestBackupsThatPullLeaveRoomForTheLogs` (internal/sim) shows it. What an instance writes when it starts is still not claimed, so this is not proof that no log can find the disk full.
+That comes from reading the code. It did not show in one run of 17 restarts and wipes beside two streams, on a disk of 200 MB, of which half stayed free.
 
 **Cost.** On a disk that is nearly full a heap beside files is saved less often, and so is killed sooner. While a seat is away there, more checkpoints are put off. Input pauses there while backups pull a chain.

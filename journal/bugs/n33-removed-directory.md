@@ -14,7 +14,8 @@ A working directory that had been removed, and a device node that was removed wh
 So a device now holds its inode too, and a process holds its working directory and its root, by a reference that forks and moves as a descriptor's does (proc/directories.go). A removed directory remembers its last parent,
 and keeps that alive (fs/removed.go). That also gives `/proc/PID/cwd` its "(deleted)". Each kernel counts its own opens of a folder's directories, and is asked only about one that is removed and watched.
 
-A directory that came with a folder does not keep its last parent alive. So if it was moved into a new directory, and both are removed, that parent shows made-up attributes.
+A directory that came with a folder does not keep its last parent alive. So if it was moved into a new directory, and both are removed, that parent shows made-up attributes (test/open/n33-removed-parent-is-made-up).
+Its inode lasts as long as the job and its home is not told of opens, so a hold would keep the parent until the job ends, and delay its `IN_DELETE_SELF`. No fix was tried.
 
 A lookup holds nothing either, so `..` in a removed working directory gave `ENOENT` when another thread called `chdir` at that very moment: in about one round of a hundred. Now a call that finds no file, or a `stat` that finds no links,
 starts again if the working directory that it began in has been left and has ceased to exist (syscalls/walking.go). An `open` of `.` that succeeds in that same moment can still show made-up attributes, and a removed root is not covered.

@@ -21,7 +21,7 @@ So it is with 180 MB in message queues, semaphores, or the sockets of a tiny pro
 **Cost.** On such a disk writes to a kernel's files pause for a millisecond after each MiB, and each window has three bytes more. A window's word on the disk has new values.
 
 **Still open.** Stores through a shared mapping are not held back. The core makes them with no step of the kernel, so each page would have to fault again in every such window, and get `SIGBUS`. That was not tried.
-Nor is a process killed for pipes or sockets whose home is another kernel.
+Nor is a process killed for pipes or sockets whose home is another kernel. With 80 MiB in such pipes, on a disk of 100 MB, that kernel crawled likewise. Sockets were not run, and no fix was tried.
 Nothing was seen to be lost. Small jobs still run, and once the file was cut short the kernel was as fast as before. After 90 s or more of input on a disk of 100 MB, `up` found no room to write the long logs again; where it was tried a second time it succeeded.
 
-**Reproducer.** test/open/n89-unsaveable-kernel-crawls.
+**Reproducer.** test/open/n89-unsaveable-kernel-crawls, and test/open/n89b-pipes-of-another-kernel.

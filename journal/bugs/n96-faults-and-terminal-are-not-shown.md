@@ -10,6 +10,7 @@
 `stat` has the faults, and asks the terminal's home for its number and its foreground group.
 
 The mark is not kept for a page that goes back to its home unwritten, or is offered ahead with a small mapping. Like Linux's, the count then depends a little on how the pages came.
+That comes from reading the code. It did not show when a child read up to 1,024 pages on one kernel and wrote them on another, or read and then wrote 100 small mappings from a second thread: each count was right.
 
 **Test.** `a_store_to_an_inherited_page_is_a_fault_on_any_cpu` and `proc_shows_the_terminal_and_the_faults`, in guest/tests/answers.c.
 
