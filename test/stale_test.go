@@ -599,6 +599,149 @@ func TestAnUnfinishedFileHidesNothingFromMake(t *testing.T) {
 	})
 }
 
+func TestMakeSeesAnEditWhereverItsTargetIs(t *testing.T) {
+	t.Parallel()
+	const p, edit = "--dir p", "echo new >p/a.c"
+	// This is what ninja does for a restat rule.
+	const ninja = `echo '[ $(date -r a.c +%s%N) -le $(cat .ninja_log || echo 0) ] || { cat a.c >one; date +%s%N >.ninja_log; cat one; }' >p/ninja`
+	const program = `printf 'one two: a.c $(wildcard *.h)\n\t(printf "\\177ELF"; cat $(lastword $^) /dev/null) | cat >$@\n' >p/Makefile`
+	// Each of these happens when a job has been given its folders, and before that has begun to build.
+	meanwhile := map[string]func(w workplace, script string){
+		"the host":    func(w workplace, script string) { w.sh("cd p; " + script) },
+		"another job": func(w workplace, script string) { w.job(0, p, script) },
+	}
+	stories := map[string]func(w workplace){
+		"n103 with a job that edits and is collected last": func(w workplace) {
+			const build = "mkdir -p /tmp/last; cd /tmp/last; make -sf /job/Makefile VPATH=/job; cat one"
+			id := w.ran(0, p, "echo new >a.c")
+			expect(w.t, "the target", w.job(0, p, build), "old")
+			w.by(0, "attach", id)
+			expect(w.t, "the target", w.job(0, p, build), "new")
+		},
+		"n103 a product is not lifted past a source that the job was not given": func(w workplace) {
+			const apart = "--dir build --mount p:/src:ro"
+			w.sh("mkdir build; sed 's,a.c,/src/a.c,' p/Makefile >build/Makefile")
+			w.builds(0, apart, "old")
+			reader, builder := w.held(0, "--dir build", "cat one two"), w.held(0, apart, "make -sB; echo more | tee -a one two")
+			w.sh(edit)
+			w.by(0, "attach", builder)
+			w.by(0, "attach", reader)
+			w.builds(0, apart, "new")
+		},
+		"n165 a copy with no attributes, of a job's edit that was dated back": func(w workplace) {
+			w.sh("touch p/notes")
+			editor := w.held(0, p, "cat notes a.c | sed s/old/new/ | tail -1 >/tmp/edited; cat /tmp/edited >a.c")
+			w.sh("echo more >p/notes")
+			builder := w.held(0, p, "make -s")
+			w.by(0, "attach", editor)
+			w.by(0, "attach", builder)
+			w.sh("cp -r --preserve=timestamps p q")
+			w.builds(1, "--dir q", "new")
+		},
+		"n112": func(w workplace) {
+			w.sh("mkdir p/sub; mv p/a.c p/Makefile p/sub")
+			id := w.held(0, p, "make -sC sub")
+			w.sh("echo new >p/sub/a.c")
+			w.by(0, "attach", id)
+			w.sh("mv p/sub p/lib")
+			w.builds(0, p+" --cwd lib", "new")
+		},
+		"n112 with an edit that has an old time": func(w workplace) {
+			w.sh("mkdir p/sub; mv p/a.c p/Makefile p/sub")
+			w.job(0, p, "make -sC sub")
+			w.sh("echo new >p/sub/a.c; touch -d '1 hour ago' p/sub/a.c")
+			w.job(0, p, "true")
+			w.sh("cp -a p/sub p/copy; mv p/sub p/lib")
+			w.builds(0, p+" --cwd lib", "new")
+			w.builds(0, p+" --cwd copy", "new")
+		},
+		"n113 between two jobs": func(w workplace) {
+			w.sh("cd p; mv a.c v1; echo new >v2; ln -s v1 a.c")
+			w.builds(0, p, "old")
+			w.sh("ln -sfn v2 p/a.c")
+			w.builds(0, p, "new")
+			w.job(0, p, "ln -sfn /job/v1 a.c")
+			w.builds(0, p, "old")
+		},
+		"n119 a conflict leaves an old product": func(w workplace) {
+			w.sh("make -sC p; sleep 0.02; " + edit)
+			open := must(os.OpenFile(w.dir+"/p/one", os.O_WRONLY, 0))(w.t)
+			w.job(0, p, "make -s")
+			open.Close()
+			w.builds(0, p, "new")
+		},
+		"n119 a conflict leaves an old source": func(w workplace) {
+			open := must(os.OpenFile(w.dir+"/p/a.c", os.O_WRONLY, 0))(w.t)
+			w.job(0, p, "echo new >a.c; make -s")
+			open.Close()
+			w.builds(0, p, "old")
+		},
+		"n124 with another store": func(w workplace) {
+			w.sh(ninja)
+			id := w.held(0, p, "sh ninja")
+			w.sh(edit)
+			w.by(0, "attach", id)
+			expect(w.t, "the target", w.job(1, p, "sh ninja"), "new")
+			expect(w.t, "a second ninja", w.job(1, p, "sh ninja"), "")
+		},
+	}
+	for who, does := range meanwhile {
+		during := func(w workplace, folders, build, script string) {
+			id := w.held(0, folders, build)
+			does(w, script)
+			w.by(0, "attach", id)
+		}
+		for how, folders := range map[string]string{"": "--mount p:/src", "read-only ": "--mount p:/src:ro"} {
+			stories["n103 "+who+" edits a "+how+"folder"] = func(w workplace) {
+				dir := "'/tmp/" + how + who + "'"
+				build := "mkdir -p " + dir + "; cd " + dir + "; make -sf /src/Makefile VPATH=/src"
+				during(w, folders, build, "echo new >a.c")
+				expect(w.t, "the target", w.job(0, folders, build+"; cat one"), "new")
+				w.job(0, folders, build+" -q one two")
+			}
+		}
+		stories["n111 "+who+" edits"] = func(w workplace) {
+			w.sh(`printf 'out: a.c\n\tmkdir -p out; cat a.c >out/x; sleep 0.02; touch out\n' >p/Makefile`)
+			during(w, p, "make -s", "echo new >a.c")
+			expect(w.t, "the target", w.job(0, p, "make -s; cat out/x"), "new")
+			w.job(0, p, "make -q")
+		}
+		for to, story := range map[string][2]string{
+			"a file":      {"mv a.c v1; echo new >v2; ln -s v1 a.c", "ln -sfn v2 a.c"},
+			"a directory": {"mkdir v1 v2; mv a.c v1; echo new >v2/a.c; ln -s v1 d; sed -i s,a.c,d/a.c, Makefile", "ln -sfn v2 d"},
+			"a product":   {"mv a.c v1; echo new >v3; ln -s v1 a.c; printf 'v2: v3\\n\\tcat v3 >v2\\n' >>Makefile", "ln -sfn v2 a.c"},
+		} {
+			stories["n113 "+who+" points a link to "+to] = func(w workplace) {
+				w.sh("cd p; " + story[0])
+				w.job(0, p, "make -s v2")
+				during(w, p, "make -s", story[1])
+				w.builds(0, p, "new")
+			}
+		}
+		stories["n124 "+who+" edits"] = func(w workplace) {
+			w.sh(ninja)
+			during(w, p, "sh ninja", "sed -i s/old/new/ a.c")
+			expect(w.t, "the target", w.job(0, p, "sh ninja"), "new")
+			expect(w.t, "a second ninja", w.job(0, p, "sh ninja"), "")
+		}
+	}
+	// The header is younger than the programs. Beyond some thousand names, what they are made from is not known.
+	for _, names := range []string{"70", "4200"} {
+		stories["n118 with jobs that read "+names+" names"] = func(w workplace) {
+			const search = "grep -r none inc; "
+			w.sh(program + "; mkdir p/inc; cd p/inc; seq " + names + " | xargs touch")
+			w.job(0, p, "make -s one two")
+			w.job(0, p, "echo old >v.h; make -s one two")
+			id := w.held(0, p, search+"make -sB one two")
+			w.job(0, p, "grep -rl old v.h inc | xargs sed -i s/old/new/")
+			w.by(0, "attach", id)
+			expect(w.t, "the target", w.job(0, p, "make -s one two; cat one"), "\x7fELFnew")
+			w.job(0, p, "make -q one two")
+		}
+	}
+	playStories(t, stories)
+}
+
 // playStories gives each story a new workplace, all on one chip.
 func playStories(t *testing.T, stories map[string]func(w workplace)) {
 	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {

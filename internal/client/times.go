@@ -161,7 +161,8 @@ func (s *session) retime(f *folder, ended int64) error {
 // withHistory calls install, and lets later jobs tell what this one wrote, and what has changed since it was given its folders.
 func (s *session) withHistory(done message.Done, install func()) {
 	job, failure := store.Job{Began: s.start.TakenAt, Ended: done.Time, Watched: done.Watched, Reads: done.Reads}, error(nil)
-	if s.diverted != nil || len(s.changedFolders()) == 0 {
+	// A job that has changed no folder may yet have built into the chip's own files, if those last.
+	if s.diverted != nil || len(s.changedFolders()) == 0 && s.chip.IsTemporary() && s.start.SaveImage == "" {
 		install()
 		return
 	}

@@ -30,6 +30,8 @@ var rules = []struct {
 	{"build/prog", []string{"build/a.o", "build/b.o"}},
 }
 
+var tmpFrom = []string{"src/a.c", "src/lib", "build/b.o"}
+
 var sources = []string{"src/a.c", "src/b.c", "src/lib/l.h"}
 
 // The ways to give a job that project. The first folder is written in, and only a job that edits writes in any other.
@@ -70,6 +72,8 @@ type workshop struct {
 	head string
 	// byClock says that no source is given an old time, which Linux too would miss beneath what the host has built.
 	byClock bool
+	// inTmp, if set, is a product that jobs keep on the chip. It is made from tmpFrom.
+	inTmp *item
 }
 
 // tick waits until the file system's clock has passed the present.
@@ -213,6 +217,11 @@ func (w *workshop) run(j *standIn) {
 			j.write(r.target, w.head+madeOf(j.files, r.from))
 		}
 	}
+	if w.inTmp != nil && j.goal == "all" && slices.ContainsFunc(tmpFrom, func(name string) bool { return j.files[name].mtime > w.inTmp.mtime }) {
+		j.read(tmpFrom)
+		*w.inTmp = item{text: madeOf(j.files, tmpFrom), mtime: time.Now().UnixNano()}
+		w.Log("and its product in /tmp")
+	}
 	j.ran, j.job.Ended = true, time.Now().UnixNano()
 	w.Logf("run %p: it writes %v", j, j.changed)
 }
@@ -222,7 +231,7 @@ func (w *workshop) collect(j *standIn, cutOff bool) {
 	w.run(j)
 	which := w.IntN(len(w.stores))
 	w.Logf("collect %p through store %d, cut off: %v", j, which, cutOff)
-	if len(j.changed) == 0 {
+	if len(j.changed) == 0 && w.inTmp == nil {
 		return
 	}
 	for _, name := range j.changed {

@@ -21,6 +21,8 @@ type history struct {
 	// floor is the newest time that a job which was given the folder has written, in any of its folders.
 	floor int64
 	files map[uint64]record // by keyOf
+	// standby has a second record for each file that an output was about to replace. One of the two is awaited, and the folder tells which holds.
+	standby map[uint64]record
 	// seals are the latest of those that have nothing to add to this history, on any folder of a job that was given this one.
 	seals []uint64
 	// beside has the other folders that jobs last saw with this one, by placeOf each.
@@ -57,9 +59,12 @@ const (
 	ahead                             // it is an output, and has overtaken another
 	setBack                           // it came with other bytes and an old time, and kept that time
 	built                             // make or the like has had a job write it, or an earlier file of its name
+	awaited                           // it is an output that nobody has yet seen in its place
+	unused                            // it is awaited, and its job has made nothing from it
+	inStandby                         // only in a history's file, where such a record comes before the other of its key
 )
 
-func (r *record) is(flag recordFlags) bool { return r.flags&flag != 0 }
+func (r record) is(flag recordFlags) bool { return r.flags&flag != 0 }
 
 // neighbour is what a job saw at the path of one of its folders.
 type neighbour struct {
@@ -102,10 +107,14 @@ func (h *history) encode(dir string) []byte {
 	for key, n := range h.beside {
 		add(key, n.Dirs, n.Sum, uint64(n.setBack))
 	}
-	for key, r := range h.files {
-		add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags)|uint64(len(r.inputs))<<32)
-		data = append(data, r.inputs...)
+	addRecords := func(records map[uint64]record, mark recordFlags) {
+		for key, r := range records {
+			add(key, r.digest, uint64(r.host), uint64(r.shown), uint64(r.born), uint64(r.flags|mark)|uint64(len(r.inputs))<<32)
+			data = append(data, r.inputs...)
+		}
 	}
+	addRecords(h.standby, inStandby)
+	addRecords(h.files, 0)
 	return data
 }
 
@@ -117,7 +126,7 @@ func decodeHistory(file []byte) *history {
 		}
 		return w
 	}
-	h := &history{floor: int64(word()), files: make(map[uint64]record, len(data)/48), beside: map[uint64]neighbour{}}
+	h := &history{floor: int64(word()), files: make(map[uint64]record, len(data)/48), standby: map[uint64]record{}, beside: map[uint64]neighbour{}}
 	seals, neighbours := word(), word()
 	for ; seals > 0 && len(data) >= 8; seals-- {
 		h.seals = append(h.seals, word())
@@ -131,7 +140,12 @@ func decodeHistory(file []byte) *history {
 		r := record{word(), int64(word()), int64(word()), int64(word()), recordFlags(word()), unwritten}
 		size := min(int(r.flags>>32), len(data))
 		r.flags, r.inputs, data = r.flags&(1<<32-1), inputs(data[:size]), data[size:]
-		h.files[key] = r
+		if r.is(inStandby) {
+			r.flags &^= inStandby
+			h.standby[key] = r
+		} else {
+			h.files[key] = r
+		}
 	}
 	return h
 }
@@ -197,12 +211,13 @@ func (s Store) changeHistory(dir string, change func(*history)) error {
 }
 
 func (h *history) clone() *history {
-	return &history{h.floor, maps.Clone(h.files), slices.Clone(h.seals), maps.Clone(h.beside)}
+	return &history{h.floor, maps.Clone(h.files), maps.Clone(h.standby), slices.Clone(h.seals), maps.Clone(h.beside)}
 }
 
 // writeHistory is for one who holds the lock.
 func (s Store) writeHistory(dir string, was, h *history) error {
-	if h.floor == was.floor && maps.Equal(h.files, was.files) && slices.Equal(h.seals, was.seals) && maps.Equal(h.beside, was.beside) {
+	if h.floor == was.floor && maps.Equal(h.files, was.files) && maps.Equal(h.standby, was.standby) &&
+		slices.Equal(h.seals, was.seals) && maps.Equal(h.beside, was.beside) {
 		return nil
 	}
 	name, marked := historyName(dir), was.marks()

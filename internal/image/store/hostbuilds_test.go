@@ -37,7 +37,7 @@ func (w *workshop) leaveNoTrace() {
 func TestTheLastMakeIsACleanBuildOfWhatTheHostBegan(t *testing.T) {
 	all := slices.Collect(seeds.Each(24))
 	if _, only := seeds.Only(); !only {
-		all = append(all, 79, 105, 162, 290, 354, 400, 820, 2273, 4281, 4773) // these have ended stale
+		all = append(all, 79, 105, 162, 290, 354, 400, 433, 820, 2273, 4281, 4773) // these have ended stale
 	}
 	for _, seed := range all {
 		for name, vary := range map[string]func(w *workshop){

@@ -87,6 +87,15 @@ func readBy(files []*file) map[image.Name]bool {
 	return read
 }
 
+// mayHaveRead returns a test that is false only for Names which the job is known not to have read.
+func (job *Job) mayHaveRead() func(image.Name) bool {
+	read := map[image.Name]bool{}
+	for _, r := range job.Reads {
+		read[r.Name] = true
+	}
+	return func(name image.Name) bool { return read[name] || !job.Watched || len(job.Reads) == image.MostReads }
+}
+
 // readBefore returns what the job had read when it last changed an output.
 func (job *Job) readBefore(o *Output) []image.Read {
 	return job.Reads[:sort.Search(len(job.Reads), func(i int) bool { return job.Reads[i].At > o.Changed })]

@@ -83,6 +83,7 @@ func (o *Output) isAt(f *found) bool {
 
 // Expect notes a job's outputs before they take their places, so that they are known for outputs even if NoteJob never comes.
 func (s Store) Expect(job Job) (failures error) {
+	read := job.mayHaveRead()
 	for _, visit := range job.Visits {
 		visit.Outputs = nil // it may hold another of the job's folders, or be inside one
 		for _, other := range job.Visits {
@@ -94,13 +95,13 @@ func (s Store) Expect(job Job) (failures error) {
 			}
 		}
 		if len(visit.Outputs) > 0 {
-			failures = errors.Join(failures, s.changeHistory(visit.Dir, func(h *history) { visit.expect(h, job.Ended) }))
+			failures = errors.Join(failures, s.changeHistory(visit.Dir, func(h *history) { visit.expect(h, job.Ended, read) }))
 		}
 	}
 	return failures
 }
 
-func (visit *Visit) expect(h *history, ended int64) {
+func (visit *Visit) expect(h *history, ended int64, read func(image.Name) bool) {
 	// If the job was begun through another store, the rest would pass for edits, and what the host has built be raised past the job's.
 	for node := range image.Node(visit.Taken.Len()) {
 		key := keyOf(visit.Taken.Path(node))
@@ -120,6 +121,12 @@ func (visit *Visit) expect(h *history, ended int64) {
 		case old.is(gone) || given && old.host == visit.Taken.Mtime(node): // otherwise there will be a conflict
 			r := o.record(old.born)
 			r.inputs, r.flags = r.inputs+old.inputs, r.flags|old.flags&built
+			if !old.is(gone | directory) { // it stays if there is a conflict, or the client is cut off
+				h.standby[keyOf(o.Path)], r.flags = old, r.flags|awaited
+				if o.Type == image.Regular && !read(image.NameOf(path.Base(o.Path))) {
+					r.flags |= unused
+				}
+			}
 			h.files[keyOf(o.Path)] = r
 		}
 	}
@@ -154,6 +161,9 @@ func (s Store) NoteJob(job Job, skip ...string) error {
 		for i, o := range visit.Outputs {
 			e.outputs[filepath.Join(visit.Dir, o.Path)] = &visit.Outputs[i]
 		}
+	}
+	if len(e.views) == 0 || len(e.outputs) == 0 && job.Watched && len(job.Reads) == 0 { // nothing can have been made from them
+		return nil
 	}
 	look := func() error { return e.look(s, skip) }
 	if err := s.review(e.views, look, e.note); err != nil || !e.redated {
@@ -268,18 +278,34 @@ func (e *ending) madeFrom(files []*file) func(own *file) bool {
 // It dates before the edits that were made while the job ran all that may be made from them. Where the file system holds
 // no seal, or the job's reads are not known, that is all its outputs but those that may be sources.
 func (e *ending) redate(own [][]*file, missed []*file) {
-	var edits, late []*file
-	oldestEdit := int64(math.MaxInt64)
+	var edits, datedBack []*file
 	for _, f := range missed {
-		if (!f.is(output) || !f.is(built) && !f.isCompiled()) && f.host >= e.Began-int64(coarseTick) {
-			oldestEdit, edits = min(oldestEdit, f.host), append(edits, f)
+		switch since := e.Began - int64(coarseTick); {
+		case f.is(output) && f.isProduct():
+		case f.host >= since:
+			edits = append(edits, f)
+		case f.is(output) && f.shown >= since:
+			datedBack = append(datedBack, f)
 		}
 	}
-	madeFromEdit, mayBeEdit := e.madeFrom(edits), e.mayBeEditBeneath(missed)
+	mayBeEdit := e.mayBeEditBeneath(missed)
+	e.dateBefore(edits, own, mayBeEdit)
+	// Another job's edit may have been dated back so. Only what is sure to be a product follows it, since a source could sink past its own.
+	e.dateBefore(datedBack, own, func(f *file) bool { return !f.isProduct() || mayBeEdit(f) })
+}
+
+// dateBefore does that for some edits. It spares the files that are to stay, unless no seal can make up for that.
+func (e *ending) dateBefore(edits []*file, own [][]*file, stays func(*file) bool) {
+	var late []*file
+	oldestEdit := int64(math.MaxInt64)
+	for _, f := range edits {
+		oldestEdit = min(oldestEdit, f.host)
+	}
+	madeFromEdit := e.madeFrom(edits)
 	for i, v := range e.views {
 		_, err := readSeal(v.dir)
 		for _, f := range own[i] {
-			if !f.is(output) || f.is(future) || f.host < oldestEdit || err != unix.EOPNOTSUPP && mayBeEdit(f) {
+			if !f.is(output) || f.is(future) || f.host < oldestEdit || err != unix.EOPNOTSUPP && stays(f) {
 				continue
 			}
 			doubted := err == unix.EOPNOTSUPP || !e.Watched || e.outputAt(v, f.path).Late || len(e.Reads) == image.MostReads
@@ -379,6 +405,11 @@ func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
 			r.flags |= f.flags & built
 			f.record = r
 		default:
+			if o != nil && f.withheld == nil && f.known && f.isAsIn(f.old) { // another job may have been the first to find it so
+				if r, is := v.history.standby[f.key]; is && r.is(awaited) && r.host == o.Host {
+					f.withheld = &r
+				}
+			}
 			if given && !f.known && !f.is(directory) {
 				f.known, f.old = true, recordAt(visit, node)
 				f.born = f.old.born
@@ -416,7 +447,7 @@ func (e *ending) missed(v *view, visit *Visit, own []*file) (missed []*file) {
 		} else {
 			listings[path.Dir(f.path)] = true
 		}
-		if !f.is(directory) && (!given || recordAt(visit, node).digest != f.digest) {
+		if !f.is(directory) && (!given || recordAt(visit, node).digest != f.digest || f.withheld != nil && !f.withheld.is(unused)) {
 			missed = append(missed, f)
 		}
 	}
@@ -466,8 +497,9 @@ func (e *ending) place(own, missed []*file) {
 			wrote = append(wrote, f)
 		}
 	}
+	relinked, _ := e.views.behind(slices.DeleteFunc(slices.Clone(wrote), func(f *file) bool { return !f.given || f.digest == f.old.digest }))
 	// Jobs that ended while this one ran have missed what it did, and their outputs may be in folders that it was not given.
-	image.RaiseTimes(timesOf(byClock), floor)
+	image.RaiseTimes(timesOf(append(without(relinked, byClock), byClock...)), floor)
 	sinkBeneath(backdated, e.views.files())
 	for _, v := range e.views { // these folders have now met them
 		for _, other := range e.views {
@@ -477,22 +509,30 @@ func (e *ending) place(own, missed []*file) {
 			}
 		}
 	}
+	linked, toProducts := e.views.behind(slices.DeleteFunc(slices.Clone(missed), func(f *file) bool { return !f.given }))
+	linked = without(linked, slices.Concat(own, missed))
 	if len(wrote) > 0 {
-		e.putAfter(missed, wrote)
+		e.putAfter(missed, linked, wrote)
 	}
+	if toProducts {
+		remake(slices.DeleteFunc(wrote, func(f *file) bool { return !f.is(built) }), e.views.files())
+	}
+	e.putAfterEnd(missed, linked, isOwn)
 }
 
-// putAfter shows what the job has missed as newer than all that it wrote.
-func (e *ending) putAfter(missed, wrote []*file) {
+// putAfter shows what the job has missed as newer than all that it wrote. linked are the sources behind the links among that.
+func (e *ending) putAfter(missed, linked, wrote []*file) {
 	newest := slices.MaxFunc(wrote, byShown).shown
-	var edits []*int64
-	var rivals, unsure []*file
+	edits := timesOf(linked)
+	var rivals, unsure, withheld []*file
 	for _, f := range missed {
 		switch {
+		case e.isEdit(f):
+			edits = append(edits, &f.shown)
+		case f.withheld != nil:
+			withheld = append(withheld, f)
 		case f.is(output):
 			rivals = append(rivals, f)
-		case f.is(directory) || f.host >= e.Began-int64(coarseTick) || f.given && !f.is(written):
-			edits = append(edits, &f.shown)
 		default: // it may be an old output, which has to stay old
 			unsure = append(unsure, f)
 		}
@@ -502,12 +542,46 @@ func (e *ending) putAfter(missed, wrote []*file) {
 	for _, f := range wrote {
 		f.kept = true // from here on they are outputs like any other
 	}
+	remake(madeAfter(withheld, wrote), e.views.files())
 	sinkBeneath(unsure, e.views.files())
 	if len(rivals) > 0 {
 		interleave(wrote, rivals, missed, e.views.files())
+		remake(slices.Concat(inDoubt(wrote, rivals), inDoubt(rivals, wrote)), e.views.files())
 	}
-	for _, v := range e.views {
-		v.history.floor = max(v.history.floor, newest)
+	e.views.raiseFloors(newest)
+}
+
+// inDoubt returns the programs and objects that make has built from who knows what, and that are shown as no older than one of the others.
+func inDoubt(outputs, others []*file) []*file {
+	oldest := slices.MinFunc(others, byShown).shown
+	return slices.DeleteFunc(slices.Clone(outputs), func(f *file) bool {
+		return !f.is(built) || f.inputs.known() || f.shown < oldest || !f.isCompiled()
+	})
+}
+
+// madeAfter is for products that a job has built and that have not been replaced. They keep their places, and so are built again if
+// they were out of date. It returns those of the files that make may have built from the job's, and the withheld that are sure to be built again.
+func madeAfter(withheld, files []*file) (made []*file) {
+	first, firstText := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, f := range withheld {
+		if first = min(first, f.withheld.shown); !f.isCompiled() { // a recipe may have edited it
+			firstText = min(firstText, f.withheld.shown)
+		} else if f.withheld.is(built) {
+			made = append(made, f)
+		}
+	}
+	for _, f := range files {
+		if f.is(output) && f.is(built) && !f.is(future) && f.withheld == nil && (f.shown >= firstText || f.shown >= first && f.isCompiled()) {
+			made = append(made, f)
+		}
+	}
+	return made
+}
+
+// remake shows products as older than all else. make then builds them again, and after them whatever is made from them, which is right whichever way they depend on the rest.
+func remake(products, all []*file) {
+	if rest := without(all, products); len(products) > 0 {
+		image.LowerTimes(timesOf(products), slices.MinFunc(rest, byShown).shown)
 	}
 }
 
@@ -518,8 +592,8 @@ func (e *ending) keepEditsAhead(wrote, missed []*file) {
 	var products, others []*file
 	for _, f := range missed {
 		switch {
-		case f.is(directory):
-		case f.is(built) || f.isCompiled():
+		case f.is(directory) || f.withheld != nil:
+		case f.isProduct():
 			products = append(products, f)
 		default:
 			others = append(others, f)

@@ -406,6 +406,7 @@ func TestADiskPutsBackOnlyWhatIsWhole(t *testing.T) {
 	s, err := Open(t.TempDir() + "/store")
 	check(t, err)
 	disk := s.Disk()
+	disk.mappings = new(atomic.Int64) // the stories may have used up the process's, and only a mapping shows damage
 	read := func(letter string) image.Hash {
 		h, err := s.Put(bytes.Repeat([]byte(letter), 3*image.PageSize))
 		check(t, errors.Join(err, os.Chmod(s.object(h), 0o600)))

@@ -147,6 +147,10 @@ type ordering struct {
 	copies []copied
 	// edits are those of altered that are sure to be new, and writes the known files that the clock has dated anew.
 	edits, writes []*file
+	// raised are the sources that have not changed, and yet are not what the outputs were made from. withheld are the products that are so.
+	raised, withheld []*file
+	// relinked are the links that have another target.
+	relinked []*file
 }
 
 // order gives each file the time that a job is to see whose clock has reached now. It returns what the user is to be told, or "".
@@ -179,6 +183,10 @@ func (vs views) order(now int64) (doubt string) {
 	raiseFrom(o.altered, min(oldestBut(o.edits, inPlace), oldestWrite), newestOutput)
 	raiseFrom(o.altered, oldestWrite, max(newestOutput, newestKept))
 	image.RaiseTimes(o.listings, newestOutput)
+	image.RaiseTimes(timesOf(o.raised), newestOutput)
+	linked, _ := vs.behind(o.relinked)
+	image.RaiseTimes(timesOf(linked), newestOutput)
+	remake(madeAfter(o.withheld, all), all)
 	cause := sinkBeneath(o.unsure, all)
 	doubt = cmp.Or(vs.heedSeals(), setBackDoubt(cause))
 	for _, v := range vs {
@@ -187,6 +195,10 @@ func (vs views) order(now int64) (doubt string) {
 	if len(vs) > 1 {
 		vs.agreeOnOutputs()
 		sinkWithSources(all)
+	}
+	if doubt != "" && slices.ContainsFunc(all, isNinjaLog) {
+		image.RaiseTimes(timesOf(all), now)
+		vs.raiseFloors(now)
 	}
 	image.LowerTimes(timesOf(all), now)
 	return doubt
@@ -202,7 +214,17 @@ func (o *ordering) add(f *file, moved moves) {
 		}
 		f.record = f.old
 		f.digest, f.flags = digest, flags
+		switch {
+		case f.withheld == nil || f.is(future):
+		case f.mayBeWithheldSource():
+			o.raised = append(o.raised, f)
+		case !f.withheld.is(unused):
+			o.withheld = append(o.withheld, f)
+		}
 		return
+	}
+	if present && !sameBytes && f.entry.Mode.Type() == image.Symlink {
+		o.relinked = append(o.relinked, f)
 	}
 	// A source that has only been given a later time was not copied from a machine with a fast clock.
 	touched := sameBytes && !f.old.is(output|directory)
@@ -259,7 +281,7 @@ func (vs views) inPlace(all []*file, now int64) func(*file) bool {
 		if f.host > now { // the clock has been set back
 			return func(*file) bool { return false }
 		}
-		if floors[f.top] = max(floors[f.top], f.shown); f.shown > f.host && f.is(output) {
+		if floors[f.top] = max(floors[f.top], f.shown); f.shown > f.host && (f.is(output) || f.isCompiled()) {
 			raisedFrom, raisedTo = min(raisedFrom, f.host), max(raisedTo, f.shown)
 		}
 	}
@@ -293,6 +315,12 @@ func setOf(files []*file) map[*file]bool {
 		set[f] = true
 	}
 	return set
+}
+
+// without returns a copy of the files that has none of the others.
+func without(files, others []*file) []*file {
+	is := setOf(others)
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return is[f] })
 }
 
 // raiseFrom shows the files that the host dates at or after oldest as newer than floor.

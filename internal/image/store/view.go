@@ -37,7 +37,17 @@ type file struct {
 	known, kept bool
 	// given says that the job which has just ended was given something of this name.
 	given bool
+	// withheld is the output that was to replace it and has not. Its job's other outputs may be made from that.
+	withheld *record
 }
+
+// mayBeWithheldSource reports whether a file whose replacement is withheld is more likely a source than a product.
+func (f *file) mayBeWithheldSource() bool {
+	return !f.withheld.is(unused) && !f.withheld.is(built) && !f.isProduct()
+}
+
+// isProduct reports whether it is known to be made from other files.
+func (f *file) isProduct() bool { return f.is(built) || f.isCompiled() }
 
 func (f *file) name() string { return strings.TrimPrefix(f.path, "./") }
 
@@ -153,11 +163,6 @@ func (v *view) describe() {
 		f, e := &files[i], &v.scan.found[i].entry
 		f.found, f.key, f.top, v.files[i] = &v.scan.found[i], keyOf(v.scan.found[i].path), v.dir, f
 		f.record = record{digest: digestOf(*e), host: e.Mtime, shown: e.Mtime, born: bornOnHost(e.Mtime)}
-		if f.old, f.known = v.history.files[f.key]; f.known {
-			f.born, f.flags, f.inputs = f.old.born, f.old.flags&(written|built), f.old.inputs
-		} else if len(v.history.files) > 0 { // it came after all that is known, however it is dated
-			f.born = bornOnHost(f.stamp.ctime)
-		}
 		switch {
 		case e.Mode.Type() == image.Dir:
 			f.flags, directories[f.path] = directory, f
@@ -168,7 +173,69 @@ func (v *view) describe() {
 			directories[f.path[:end]].digest += f.key
 		}
 	}
+	twinOf := v.history.twins()
+	for _, f := range v.files {
+		v.history.settle(f)
+		f.old, f.known = v.history.files[f.key]
+		if twin, is := twinOf(f); is && (f.known || f.is(directory)) {
+			f.shown = twin.shown
+		} else if is {
+			f.old, f.known = twin, true
+		}
+		if f.known {
+			f.born, f.inputs = f.old.born, f.old.inputs
+			if !f.is(directory) {
+				f.flags |= f.old.flags & (written | built)
+			}
+		} else if len(v.history.files) > 0 { // it came after all that is known, however it is dated
+			f.born = bornOnHost(f.stamp.ctime)
+		}
+	}
 	v.seals = v.findSeals()
+}
+
+// settle is for a file that an output was to replace. It makes the history's record of it the one that holds, and keeps the other while the output may still come.
+func (h *history) settle(f *file) {
+	other, is := h.standby[f.key]
+	if !is {
+		return
+	}
+	first := h.files[f.key]
+	if !f.isAsIn(first) && f.isAsIn(other) {
+		if first, other = other, first; other.is(awaited) {
+			f.withheld = &other
+		}
+	}
+	if h.standby[f.key] = other; !other.is(awaited) || !f.isAsIn(first) {
+		delete(h.standby, f.key)
+	}
+	first.flags &^= awaited | unused
+	h.files[f.key] = first
+}
+
+// twins returns a search for the record that a new name had before it was renamed or copied, if that knows more than the host's time.
+// It goes by the bytes and the time. A directory's digest changes with its path, so there the time has to do.
+func (h *history) twins() func(*file) (record, bool) {
+	var byTime map[int64][]record
+	return func(f *file) (twin record, found bool) {
+		if r, known := h.files[f.key]; known && !r.is(gone) || f.is(directory) && f.host == f.stamp.ctime {
+			return twin, false
+		}
+		if byTime == nil {
+			byTime = map[int64][]record{}
+			for _, r := range h.files {
+				if !r.is(gone|awaited) && (r.is(output) || r.shown != r.host) {
+					byTime[r.host] = append(byTime[r.host], r)
+				}
+			}
+		}
+		for _, r := range byTime[f.host] {
+			if r.is(directory) == f.is(directory) && (r.is(directory) || f.isAsIn(r)) && (!found || r.shown > twin.shown) {
+				twin, found = r, true
+			}
+		}
+		return twin, found
+	}
 }
 
 // These bound how many names a history keeps of files that are no longer there, and how many seals from before its last job.
@@ -184,6 +251,7 @@ func (v *view) remember(vs views) {
 	for _, f := range v.files {
 		h.files[f.key] = f.record
 	}
+	maps.DeleteFunc(h.standby, func(key uint64, _ record) bool { return h.files[key].is(gone) })
 	if len(h.files) > len(v.files)+mostGone {
 		maps.DeleteFunc(h.files, func(_ uint64, r record) bool { return r.is(gone) })
 	}
@@ -199,15 +267,18 @@ func (v *view) remember(vs views) {
 
 // sameBytes reports whether a known file holds what it held. If either record is unread, its time has to tell.
 func (f *file) sameBytes() bool {
+	return f.old.digest == f.digest && !f.is(unread) || f.isAsIn(f.old)
+}
+
+// isAsIn reports whether it has the time and, as far as can be told, the bytes of a record.
+func (f *file) isAsIn(r record) bool {
 	switch {
-	case f.old.digest == f.digest && !f.is(unread):
-		return true
-	case f.old.host != f.host:
+	case r.host != f.host:
 		return false
-	case f.old.is(unread):
-		return f.old.digest == uint64(sizeOf(f.entry))
+	case r.is(unread):
+		return r.digest == uint64(sizeOf(f.entry)) || r.digest == f.digest
 	}
-	return f.is(unread)
+	return f.is(unread) || r.digest == f.digest
 }
 
 func digestOf(e image.Entry) uint64 {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
 
 	"rookery/internal/abi"
@@ -140,7 +141,8 @@ func (c *client) step(t *node.Task) error {
 	}
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
-		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial, Time: sent.time,
+		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
+		Time:  cmp.Or(sent.time, n.Date()), // also for a job that has nothing to send: it may have built into /tmp
 		Again: j.delivered, Watched: j.tally.WantsReads, Reads: j.tally.Reads,
 	})
 	if j.delivered = true; !j.start.Lasting {
