@@ -13,15 +13,15 @@ import (
 // Invariant: no product is lifted past its source, even where a later job has that from another folder's history.
 
 // putAfterEnd shows what the job has missed as newer than its end. The folders' files are in order already.
-func (e *ending) putAfterEnd(missed, linked []*file, isOwn map[*file]bool) {
+func (e *ending) putAfterEnd(missed []*file, isOwn map[*file]bool) {
 	read := e.mayHaveRead()
 	lifted := slices.DeleteFunc(slices.Clone(missed), func(f *file) bool {
 		return !read(f.lastName()) && (f.is(directory) || !e.isEdit(f)) // a rule need not read what it depends on
 	})
 	if v := e.views[0]; len(e.views) == 1 && len(v.history.beside) <= 1 {
-		lifted = v.andAllLater(append(lifted, linked...), isOwn)
+		lifted = v.andAllLater(lifted, isOwn)
 	} else {
-		lifted = append(e.liftable(lifted), linked...)
+		lifted = e.liftable(lifted)
 	}
 	image.RaiseTimes(timesOf(lifted), e.Ended)
 	if e.views.raiseFloors(e.Ended); len(lifted) > 0 { // what a job that is still running has written must stay after them

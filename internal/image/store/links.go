@@ -8,13 +8,22 @@ import (
 	"rookery/internal/image"
 )
 
-// make goes by the time of what a symbolic link leads to, and never by the link's own. So when a link gets another target, it is that which has to be new.
+// make goes by the time of what a symbolic link leads to, and never by the link's own. So when a link gets another target, the products have to be
+// older than that. It is they that move: the target may itself be a product that nothing tells from a source, and would pass for up to date if it were raised.
 
 // mostLinks is how many Linux follows for one path.
 const mostLinks = 40
 
-// behind returns the sources that a job finds at or beneath those of the files that are links. A product must not be raised past
-// its own sources, so toProducts only says that there are some, or that a link leads out of the folders.
+// sinkBeneathLinks shows the products as older than the sources that links lead to.
+func sinkBeneathLinks(sources, all []*file) {
+	if len(sources) > 0 {
+		products := slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.is(output) || f.is(future) || !f.isProduct() })
+		sinkProducts(products, all, slices.MinFunc(sources, byShown).shown)
+	}
+}
+
+// behind returns the sources that a job finds at or beneath those of the files that are links.
+// toProducts says that there are products too, or that a link leads out of the folders.
 func (vs views) behind(links []*file) (sources []*file, toProducts bool) {
 	links = slices.DeleteFunc(slices.Clone(links), func(f *file) bool { return f.entry.Mode.Type() != image.Symlink })
 	if len(links) == 0 {

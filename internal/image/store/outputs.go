@@ -497,9 +497,8 @@ func (e *ending) place(own, missed []*file) {
 			wrote = append(wrote, f)
 		}
 	}
-	relinked, _ := e.views.behind(slices.DeleteFunc(slices.Clone(wrote), func(f *file) bool { return !f.given || f.digest == f.old.digest }))
 	// Jobs that ended while this one ran have missed what it did, and their outputs may be in folders that it was not given.
-	image.RaiseTimes(timesOf(append(without(relinked, byClock), byClock...)), floor)
+	image.RaiseTimes(timesOf(byClock), floor)
 	sinkBeneath(backdated, e.views.files())
 	for _, v := range e.views { // these folders have now met them
 		for _, other := range e.views {
@@ -510,20 +509,22 @@ func (e *ending) place(own, missed []*file) {
 		}
 	}
 	linked, toProducts := e.views.behind(slices.DeleteFunc(slices.Clone(missed), func(f *file) bool { return !f.given }))
-	linked = without(linked, slices.Concat(own, missed))
+	relinked, _ := e.views.behind(slices.DeleteFunc(slices.Clone(wrote), func(f *file) bool { return !f.given || f.digest == f.old.digest }))
 	if len(wrote) > 0 {
-		e.putAfter(missed, linked, wrote)
+		e.putAfter(missed, wrote)
 	}
+	sinkBeneathLinks(linked, e.views.files())
+	sinkBeneathLinks(relinked, without(e.views.files(), own)) // or a make that changes a link would never be done
 	if toProducts {
 		remake(slices.DeleteFunc(wrote, func(f *file) bool { return !f.is(built) }), e.views.files())
 	}
-	e.putAfterEnd(missed, linked, isOwn)
+	e.putAfterEnd(missed, isOwn)
 }
 
-// putAfter shows what the job has missed as newer than all that it wrote. linked are the sources behind the links among that.
-func (e *ending) putAfter(missed, linked, wrote []*file) {
+// putAfter shows what the job has missed as newer than all that it wrote.
+func (e *ending) putAfter(missed, wrote []*file) {
 	newest := slices.MaxFunc(wrote, byShown).shown
-	edits := timesOf(linked)
+	var edits []*int64
 	var rivals, unsure, withheld []*file
 	for _, f := range missed {
 		switch {
@@ -581,9 +582,29 @@ func madeAfter(withheld, files []*file) (made []*file) {
 // remake shows products as older than all else. make then builds them again, and after them whatever is made from them, which is right whichever way they depend on the rest.
 func remake(products, all []*file) {
 	if rest := without(all, products); len(products) > 0 {
-		image.LowerTimes(timesOf(products), slices.MinFunc(rest, byShown).shown)
+		sinkProducts(products, all, slices.MinFunc(rest, byShown).shown)
 	}
 }
+
+// sinkProducts shows products as older than ceiling. But a recipe writes sources too, as for `make format`, and such a one must stay newer than what
+// was made from it before. So what looks like an edit stays where it is, and with any other text that may be a source go all the products that are older.
+func sinkProducts(products, all []*file, ceiling int64) {
+	products = slices.DeleteFunc(slices.Clone(products), (*file).looksEdited)
+	newestText := int64(math.MinInt64)
+	for _, f := range products {
+		mayBeSource := f.born < 0 || f.inputs.has(f.lastName())
+		if mayBeSource && f.shown >= ceiling && f.shown > newestText && !f.isCompiled() {
+			newestText = f.shown
+		}
+	}
+	older := slices.DeleteFunc(without(all, products), func(f *file) bool {
+		return f.shown >= newestText || f.is(future|directory) || !f.isProduct() || f.looksEdited()
+	})
+	image.LowerTimes(timesOf(append(products, older...)), ceiling)
+}
+
+// looksEdited reports whether it is a text of the host's that a job has read and then written.
+func (f *file) looksEdited() bool { return f.born < 0 && f.inputs.has(f.lastName()) && !f.isCompiled() }
 
 // keepEditsAhead is for a host, or another job, that has built while this one edited. It makes the edits newer than those products, on the host too.
 // They count as outputs from now on, or a job that overlaps would raise them again. Other files that the job has missed stay newer:

@@ -185,7 +185,7 @@ func (vs views) order(now int64) (doubt string) {
 	image.RaiseTimes(o.listings, newestOutput)
 	image.RaiseTimes(timesOf(o.raised), newestOutput)
 	linked, _ := vs.behind(o.relinked)
-	image.RaiseTimes(timesOf(linked), newestOutput)
+	sinkBeneathLinks(linked, all)
 	remake(madeAfter(o.withheld, all), all)
 	cause := sinkBeneath(o.unsure, all)
 	doubt = cmp.Or(vs.heedSeals(), setBackDoubt(cause))
@@ -199,6 +199,10 @@ func (vs views) order(now int64) (doubt string) {
 	if doubt != "" && slices.ContainsFunc(all, isNinjaLog) {
 		image.RaiseTimes(timesOf(all), now)
 		vs.raiseFloors(now)
+	}
+	// make takes a time before 1970 for one in the far future.
+	if slices.ContainsFunc(all, func(f *file) bool { return f.shown < 0 && f.host >= 0 }) {
+		image.RaiseTimes(timesOf(all), 0)
 	}
 	image.LowerTimes(timesOf(all), now)
 	return doubt
