@@ -18,9 +18,9 @@ A directory that came with a folder does not keep its last parent alive. So if i
 Its inode lasts as long as the job and its home is not told of opens, so a hold would keep the parent until the job ends, and delay its `IN_DELETE_SELF`. No fix was tried.
 
 A lookup holds nothing either, so `..` in a removed working directory gave `ENOENT` when another thread called `chdir` at that very moment: in about one round of a hundred. Now a call that finds no file, or a `stat` that finds no links,
-starts again if the working directory that it began in has been left and has ceased to exist (syscalls/walking.go). An `open` of `.` that succeeds in that same moment can still show made-up attributes, and a removed root is not covered.
+starts again if the working directory that it began in has been left and has ceased to exist (syscalls/walking.go). A removed root is not covered. The holds themselves could come too late: see n171 and n172.
 
 **Test.** `a_directory_that_is_open_outlives_its_name`, and `a_working_directory_outlives_its_name_and_knows_its_parents` with the two cases after it, and `a_lookup_outlasts_the_removed_directory_that_it_began_in`, in guest/tests/answers.c; `TestADirectoryOfAFolderIsGoneAtItsLastClose`, in internal/kernel.
 
-**Cost.** Two more messages, for which nobody waits, to open and close or to enter and leave a directory that a job has made on another kernel. One more when a process ends on another kernel than that of its last `chdir`,
+**Cost.** Two more messages, and since n171 a round trip, to open and close or to enter and leave a directory that a job has made on another kernel. One more when a process ends on another kernel than that of its last `chdir`,
 unless it works in the top of a folder or in the image. A lookup that fails while another thread changes directory takes up to two more round trips.

@@ -133,7 +133,7 @@ func (s *state) askGrant(t *node.Task, ask *node.Ask, r *fetchAttributes) (*gran
 func (s *state) statOf(t *node.Task, ask *node.Ask, f Node) (abi.Stat, error) {
 	a, err := s.acquire(t, ask, f, wantTimes)
 	if err == abi.ESTALE && f.Type != abi.S_IFREG {
-		a, err = Attributes{Mode: f.Type | 0o755}, nil // it was removed just as it was opened, too late to be held
+		a, err = Attributes{Mode: f.Type | 0o755}, nil // nothing held it: a walk has only passed through it
 	}
 	return a.stat(f.Ref), err
 }

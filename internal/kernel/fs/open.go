@@ -34,7 +34,7 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			file.created = true
 			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
-		if ticket, err := p.openFound(t, flags); !p.stale(err) {
+		if ticket, err := p.openSafely(t, flags); !p.stale(err) {
 			return ticket, err
 		}
 	}
@@ -141,6 +141,19 @@ func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
 	return p.dir.Volume.node(old), err
 }
 
+// openSafely is openFound, and then waits until the file is sure to live.
+func (p *Path) openSafely(t *node.Task, flags uint32) (caps.Ticket, error) {
+	if !p.unsafe {
+		ticket, err := p.openFound(t, flags)
+		if !p.unsafe {
+			return ticket, err
+		}
+		p.progress().holding.begin(t, p.found.Ref, ticket)
+	}
+	ticket, err := p.more.holding.wait(t)
+	return ticket, p.tooLate(err)
+}
+
 func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	switch kind := p.found.Type; {
 	case flags&abi.O_DIRECTORY != 0 && kind != abi.S_IFDIR:
@@ -172,8 +185,12 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 
 func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
 
-// held keeps what was found alive, as an open file does on Linux, until closeHeld.
-func (p *Path) held(n *node.Node) handle { return part.Of(n).held(n, p.opened()) }
+// held keeps what was found alive, as an open file does on Linux, until closeHeld. The open must succeed in this step.
+func (p *Path) held(n *node.Node) handle {
+	s := part.Of(n)
+	p.unsafe = !s.isSafe(p.found.Ref)
+	return s.held(n, p.opened())
+}
 
 func (s *state) held(n *node.Node, o opened) handle {
 	if s.hold(n, o.Ref); o.Type == abi.S_IFDIR && o.Volume.writable() && o.inBase() {
@@ -208,6 +225,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	}
 	if !p.ask.Begun() {
 		s.hold(n, p.found.Ref)
+		p.unsafe = !atHome && !s.isSafe(p.found.Ref) // a recall may have come right behind the grant
 	}
 	if atHome {
 		if _, err := edit[any](t, &p.ask, p.found.Ref, Resize{GrowOnly: !truncates, ByName: true, Opens: kind == writing, By: p.caller.Credentials}); err != nil {

@@ -14,12 +14,34 @@ import (
 
 func init() { codec.Register(askLastParent{}, askOpenOfBase{}) }
 
-// Hold returns a reference that keeps a directory alive, and must be used up. It is zero for one that cannot be removed.
-func Hold(n *node.Node, dir Ref) caps.Ticket {
-	if !dir.Volume.writable() || dir.isTop() || dir == dir.Volume.root() {
-		return caps.Ticket{}
+// Directory returns a reference that keeps a directory alive, and must be used up once, however often it is returned. It is
+// zero for a directory that cannot be removed. The errors are ErrWait, and ESTALE for one that has ceased to exist.
+func (h *Holding) Directory(t *node.Task, dir Ref) (caps.Ticket, error) {
+	if n := t.Node; !h.begun && dir.Volume.writable() && !dir.isTop() && dir != dir.Volume.root() {
+		h.begin(t, dir, caps.NewRoot(n, &pathOnly{part.Of(n).held(n, opened{Node: directory(dir)})}, abi.O_PATH, ""))
 	}
-	return caps.NewRoot(n, &pathOnly{part.Of(n).held(n, opened{Node: directory(dir)})}, abi.O_PATH, "")
+	return h.wait(t)
+}
+
+// Enter is Directory, with a reference as from a Holding.
+func (p *Path) Enter(t *node.Task) (Ref, caps.Ticket, error) {
+	for {
+		dir, err := p.Directory(t)
+		if err != nil {
+			return Ref{}, caps.Ticket{}, err
+		}
+		if hold, err := p.progress().holding.Directory(t, dir); !p.stale(err) {
+			return dir, hold, p.tooLate(err)
+		}
+	}
+}
+
+// tooLate gives the error of a Holding as a guest should see it. What was found by a name is looked up again instead.
+func (p *Path) tooLate(err error) error {
+	if err == abi.ESTALE && !p.byName() {
+		return abi.ENOENT
+	}
+	return err
 }
 
 // IsGone reports whether a directory has been removed, and is held no more. Its only error is ErrWait.
@@ -31,11 +53,23 @@ func IsGone(t *node.Task, ask *node.Ask, dir Ref) (bool, error) {
 	return err == abi.ESTALE, nil
 }
 
-// holdParent follows the removal of a directory, whose inode is gone by now if nobody has it.
-func (s *state) holdParent(n *node.Node, dir Ref) {
-	if in := s.inodes.Get(dir.Inode); in != nil && !in.kept {
-		in.directory.parentHold = Hold(n, Ref{dir.Volume, in.directory.lastParent.Inode})
+// holdParent follows the removal of a directory, whose inode is gone by now if nobody has it. The parent cannot be removed
+// meanwhile, since it still has the name. The only error is ErrWait.
+func (r *removeDirectory) holdParent(t *node.Task) error {
+	in := part.Of(t.Node).inodes.Get(r.Dir.Inode)
+	if !r.parent.begun && (in == nil || in.kept) {
+		return nil
 	}
+	hold, err := r.parent.Directory(t, r.At.Dir)
+	switch {
+	case err == node.ErrWait:
+		return err
+	case in == nil:
+		r.parent.Drop(t.Node)
+	default:
+		in.directory.parentHold = hold
+	}
+	return nil
 }
 
 // askLastParent answers with the Entry that a removed directory had as "..".

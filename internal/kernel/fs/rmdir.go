@@ -24,6 +24,7 @@ type removeDirectory struct {
 	homes         node.Set
 	seal, verdict node.Round
 	unlink        node.Ask
+	parent        Holding
 }
 
 func (r *removeDirectory) Serve(t *node.Task) (any, error) {
@@ -65,8 +66,7 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	if r.unlink.Do(t, n.ID, &update{File: r.Dir, Edit: dropAllLinks{}}) == node.ErrWait || r.verdict.Wait() != nil {
 		return nil, node.ErrWait
 	}
-	s.holdParent(n, r.Dir)
-	return nil, nil
+	return nil, r.holdParent(t)
 }
 
 func (r *removeDirectory) refusal() (refusal error) {

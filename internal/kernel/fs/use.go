@@ -2,12 +2,13 @@ package fs
 
 import (
 	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
 // What keeps an open file alive.
 
-func init() { codec.Register(pin{}, stillOpen{}) }
+func init() { codec.Register(pin{}, stillOpen{}, askAlive{}) }
 
 // A use is how often another kernel's file is open here.
 //
@@ -37,7 +38,7 @@ func (s *state) forgetAttributes(name node.Name) bool {
 }
 
 // hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next
-// request to its home will show.
+// request to its home will show: see Holding.
 func (s *state) hold(n *node.Node, r Ref) {
 	switch {
 	case !r.Volume.writable() || r.inBase():
@@ -53,6 +54,63 @@ func (s *state) hold(n *node.Node, r Ref) {
 			s.dropAttributes(n, r.Inode)
 		}
 	}
+}
+
+// isSafe follows hold. It reports whether the file is sure to live, even if a pin is still on its way.
+func (s *state) isSafe(r Ref) bool {
+	_, granted := s.attributes[r.Inode]
+	return granted || !r.canCease() || s.inodes.Look(r.Inode) != nil
+}
+
+// canCease reports whether a file may cease to exist while its volume is in use.
+func (r Ref) canCease() bool {
+	return r.Volume.writable() && !r.inBase() && !r.isTop()
+}
+
+// A Holding keeps back a new reference to a file until the file is safe. Its zero value is ready.
+//
+// Invariant: no call returns while a pin that it relies on is on its way. News of the call could overtake the pin by way of
+// a third kernel, and a removal from there would find the file unused.
+type Holding struct {
+	begun  bool
+	ticket caps.Ticket
+	alive  node.Ask
+}
+
+func (h *Holding) begin(t *node.Task, file Ref, ticket caps.Ticket) {
+	if h.begun, h.ticket = true, ticket; !part.Of(t.Node).isSafe(file) {
+		_ = h.alive.Do(t, file.Inode.Home, askAlive{file}) // wait has the answer
+	}
+}
+
+// wait returns the reference. If that came too late, it is given up, and the error is ESTALE.
+func (h *Holding) wait(t *node.Task) (caps.Ticket, error) {
+	if !h.alive.Begun() {
+		return h.ticket, nil
+	}
+	err := h.alive.Do(t, t.Node.ID, nil)
+	if err == node.ErrWait {
+		return caps.Ticket{}, err
+	} else if err != nil {
+		h.Drop(t.Node)
+	}
+	return h.ticket, err
+}
+
+// Drop gives up a reference that has found no use.
+func (h *Holding) Drop(n *node.Node) {
+	if h.ticket.Cap != (caps.Cap{}) {
+		h.ticket.Drop(n)
+		h.ticket = caps.Ticket{}
+	}
+}
+
+// askAlive follows a pin on its channel, and fails if that has found no inode.
+type askAlive struct{ File Ref }
+
+func (r askAlive) Serve(t *node.Task) (any, error) {
+	_, err := part.Of(t.Node).inode(t.Node, r.File)
+	return nil, err
 }
 
 func (s *state) letGo(n *node.Node, r Ref) {

@@ -45,6 +45,7 @@ type Path struct {
 	via      caps.Cap
 	links    uint8
 	searched bool // the caller may look name up
+	unsafe   bool // an open has held found, but perhaps too late
 	restarts uint16
 	refusal  abi.Errno
 
@@ -71,6 +72,7 @@ type progress struct {
 	locator     locator
 	namer       Namer
 	backoff     backoff
+	holding     Holding
 	seen        *place     // see NameTurn.Forgo
 	through     []caps.Cap // the derived capabilities that the walk has gone by
 	followed    bool       // open is set

@@ -9,7 +9,7 @@ import (
 
 func init() { codec.Register((*changeDirectory)(nil)) }
 
-// directories keep alive the working directory and the root of a process's Attributes. Each is from fs.Hold, and may be zero.
+// directories keep alive the working directory and the root of a process's Attributes. Each is from an fs.Holding, and may be zero.
 type directories struct{ cwd, root caps.Ticket }
 
 func (d *directories) fork() directories { return directories{copyHold(&d.cwd), copyHold(&d.root)} }
@@ -40,11 +40,11 @@ func (d *directories) release(t *node.Task, closing *caps.Closing) error {
 	return closing.Wait(t)
 }
 
-// ChangeDirectory is chdir, or chroot. It may return ErrWait.
-func (p *Process) ChangeDirectory(t *node.Task, ask *node.Ask, dir fs.Ref, isRoot bool) error {
+// ChangeDirectory is chdir, or chroot, and uses up hold. It may return ErrWait.
+func (p *Process) ChangeDirectory(t *node.Task, ask *node.Ask, dir fs.Ref, hold caps.Ticket, isRoot bool) error {
 	var request node.Request
 	if !ask.Begun() {
-		request = &changeDirectory{PID: p.PID, Dir: dir, IsRoot: isRoot, Hold: fs.Hold(t.Node, dir)}
+		request = &changeDirectory{PID: p.PID, Dir: dir, IsRoot: isRoot, Hold: hold}
 	}
 	return ask.Do(t, p.Home, request)
 }

@@ -212,7 +212,10 @@ type Program struct {
 }
 
 // Spawn starts the first process of a job on this kernel, as the leader of a new session.
-type Spawn struct{ exec *Exec }
+type Spawn struct {
+	exec *Exec
+	cwd  fs.Holding
+}
 
 // Step returns the process, ErrWait or a *LoadError. After an error it may be given another program.
 func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
@@ -221,12 +224,17 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	}
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
-	var err error
-	e.loader.pid, e.loader.by = fs.Unborn, program.Credentials
-	if e.loaded, err = e.loader.step(t, a, program.Files); err != node.ErrWait {
-		s.exec = nil
+	cwd, err := s.cwd.Directory(t, a.FS.Cwd)
+	if err == node.ErrWait { // a job may start in a directory that is gone, and will find nothing there
+		return nil, err
 	}
-	if err != nil {
+	e.loader.pid, e.loader.by = fs.Unborn, program.Credentials
+	if e.loaded, err = e.loader.step(t, a, program.Files); err == node.ErrWait {
+		return nil, err
+	} else if err != nil {
+		s.cwd.Drop(t.Node)
+	}
+	if *s = (Spawn{}); err != nil {
 		return nil, err
 	}
 	root := &Root{PID: k.newPID(), Job: t.Node.NewName()}
@@ -235,7 +243,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
-	p.directories.cwd = fs.Hold(t.Node, a.FS.Cwd)
+	p.directories.cwd = cwd
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
 	first.Credentials = a.Credentials

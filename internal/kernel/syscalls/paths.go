@@ -272,11 +272,11 @@ func chdir(c *Call, how target) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	dir, err := p.Directory(c.Task)
+	dir, hold, err := p.Enter(c.Task)
 	if err != nil {
 		return 0, err
 	}
-	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, false)
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, hold, false)
 }
 
 var naming = stateOf[fs.Namer]()

@@ -29,13 +29,16 @@ func sysChroot(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	dir, err := p.Directory(c.Task)
-	if err != nil {
+	if _, err := p.Directory(c.Task); err != nil {
 		return 0, err
 	} else if !c.Thread.Capable(abi.CAP_SYS_CHROOT) {
 		return 0, abi.EPERM
 	}
-	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, true)
+	dir, hold, err := p.Enter(c.Task)
+	if err != nil {
+		return 0, err
+	}
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, hold, true)
 }
 
 // capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.

@@ -316,3 +316,42 @@ CASE(heir_of_the_first_thread_is_found) {
     }
     EXITS(pid, 0);
 }
+
+// Makes a directory at HOME, which AWAY can then find and search without a word to HOME.
+static void make_far_directory(void) {
+    on_cpu(HOME), OK(mkdir("far", 0710));
+    on_cpu(AWAY), OK(access("far/.", F_OK));
+}
+
+static void check_far_directory(int at, const char *path) {
+    struct stat st;
+    OK(fstatat(at, path, &st, 0));
+    CHECK_EQ(st.st_mode, S_IFDIR | 0710);
+}
+
+CASE(directory_is_held_when_chdir_returns) {
+    int top = OK(open(".", O_PATH));
+    make_far_directory(), break_link();
+    OK(chdir("far"));
+    on_cpu(THIRD), OK(unlinkat(top, "far", AT_REMOVEDIR));
+    check_far_directory(AT_FDCWD, ".");
+}
+
+CASE(directory_is_held_when_open_returns) {
+    make_far_directory(), break_link();
+    int far = OK(open("far", O_RDONLY));
+    on_cpu(THIRD), OK(rmdir("far"));
+    check_far_directory(far, ".");
+}
+
+// Only the directory that is being left keeps "far" alive.
+CASE(removed_parent_is_held_before_its_child_is_left) {
+    make_far_directory();
+    on_cpu(THIRD), OK(mkdir("far/near", 0700));
+    int top = OK(open(".", O_PATH));
+    OK(chdir("far/near")), OK(unlinkat(top, "far/near", AT_REMOVEDIR)), OK(unlinkat(top, "far", AT_REMOVEDIR));
+    on_cpu(AWAY), break_link();
+    OK(chdir(".."));
+    on_cpu(THIRD), sleep_ms(20);
+    OK(chdir(".."));
+}
