@@ -485,3 +485,12 @@ func TestAnIndexThatNoKernelHasReadIsPutBack(t *testing.T) {
 		t.Error("the image's index has not come back, so the first kernel to look at the image would halt")
 	}
 }
+
+// The instances have mapped it by then, to be able to put it back.
+func TestAnIndexThatIsDamagedBeforeItsFirstUseIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	awaitWhole(t, c.hosts[0])
+	onHost(t, c.store(1), `for f in objects/*; do chmod u+w $f && tr a-z b-za <$f >spoilt && dd if=spoilt of=$f conv=notrunc status=none || exit; done`)
+	run(t, on(t, c.hosts[0], "exec", "--via", "1", "true"))
+}

@@ -73,9 +73,7 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 		restShare = 1000
 	)
 	// No call can fail for want of the image's index, so a kernel would halt. Hence it is read before any kernel wants it.
-	if c.Store.Has(c.Image) {
-		_, _ = disk.OpenTree(c.Image) // that kernel will try again
-	}
+	disk.Hold(c.Image)
 	var whole time.Time // when the store last had them all
 	var lost []image.Hash
 	for rest := lookEvery; sleep(ctx, rest); {

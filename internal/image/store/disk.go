@@ -40,6 +40,7 @@ type Disk struct {
 
 	mu       sync.RWMutex
 	contents map[image.Hash][]byte
+	unused   map[image.Hash][]byte // see Hold
 	trees    map[image.Hash]*image.Tree
 	mappings *atomic.Int64
 	spare    []byte // the unused end of the newest chunk
@@ -50,7 +51,8 @@ type Disk struct {
 
 // Disk returns a new view of the store. What it maps stays until the process ends.
 func (s Store) Disk() *Disk {
-	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash][]byte{}, trees: map[image.Hash]*image.Tree{}}
+	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash][]byte{}, unused: map[image.Hash][]byte{},
+		trees: map[image.Hash]*image.Tree{}}
 }
 
 // Content implements image.Disk.
@@ -129,6 +131,12 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 		return data, nil
 	}
 	data, err := d.readLocked(h)
+	if err != nil && d.unused[h] != nil {
+		if data = make([]byte, len(d.unused[h])); copyIfWhole(data, d.unused[h], h) {
+			err = nil
+		}
+	}
+	delete(d.unused, h)
 	if err != nil && d.Fetch != nil {
 		here := err
 		if data, err = d.fetchLocked(h); err != nil {
@@ -140,6 +148,7 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 			d.store, h, err)
 	}
 	d.contents[h] = data
+	d.spoilt.Delete(h) // that was what it held before
 	return data, nil
 }
 

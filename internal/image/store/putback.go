@@ -17,10 +17,27 @@ import (
 // A file that a Disk has read outlives its name in the store, for as long as that process does. The process may have the last
 // copy, and a kernel that has used a file cannot do without it, on whichever instance it runs next.
 
+// Hold reads a file only so that it can be put back. Its first use checks it anew, since a mapping shows the damage that is done meanwhile.
+func (d *Disk) Hold(h image.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.contents[h] != nil {
+		return
+	}
+	if data, err := d.readLocked(h); err == nil {
+		d.unused[h] = data
+	}
+}
+
+func copyIfWhole(to, mapped []byte, h image.Hash) bool {
+	_, err := io.ReadFull(mapping{bytes.NewReader(mapped)}, to)
+	return err == nil && image.Sum(to) == h
+}
+
 // Unstored lists the files that the Disk has read, and that the store has lost since.
 func (d *Disk) Unstored() []image.Hash {
 	d.mu.RLock()
-	held := slices.Collect(maps.Keys(d.contents))
+	held := slices.AppendSeq(slices.Collect(maps.Keys(d.contents)), maps.Keys(d.unused))
 	d.mu.RUnlock()
 	return slices.DeleteFunc(held, func(h image.Hash) bool {
 		_, spoilt := d.spoilt.Load(h)
@@ -35,6 +52,9 @@ func (d *Disk) PutBack(reserved uint64, files ...image.Hash) (failure error) {
 	for _, h := range files {
 		d.mu.RLock()
 		data := d.contents[h]
+		if data == nil {
+			data = d.unused[h]
+		}
 		d.mu.RUnlock()
 		if data == nil || d.store.Has(h) {
 			continue

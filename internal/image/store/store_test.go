@@ -419,3 +419,24 @@ func TestADiskPutsBackOnlyWhatIsWhole(t *testing.T) {
 		t.Errorf("the store lacks %v, and %v are to be tried again", s.Lacking([]image.Hash{whole, cut, changed}), disk.Unstored())
 	}
 }
+
+func TestAFileThatIsHeldIsCheckedAtItsFirstUse(t *testing.T) {
+	s, err := Open(t.TempDir() + "/store")
+	check(t, err)
+	disk := s.Disk()
+	disk.mappings = new(atomic.Int64) // only a mapping shows damage
+	hold := func(letter string) image.Hash {
+		h, err := s.Put(bytes.Repeat([]byte(letter), 3*image.PageSize))
+		check(t, errors.Join(err, os.Chmod(s.object(h), 0o600)))
+		disk.Hold(h)
+		return h
+	}
+	lost, cut, changed := hold("a"), hold("b"), hold("c")
+	check(t, errors.Join(os.Remove(s.object(lost)), os.Truncate(s.object(cut), 1), os.WriteFile(s.object(changed), make([]byte, 3*image.PageSize), 0)))
+	if data, err := disk.Read(lost); err != nil || image.Sum(data) != lost {
+		t.Errorf("a file that was held is lost with the store's: %v", err)
+	}
+	if disk.CanGive(cut) || disk.CanGive(changed) {
+		t.Error("a file that was damaged under its mapping is given")
+	}
+}
