@@ -29,7 +29,7 @@ func TestEffectsComeFirst(t *testing.T) {
 }
 
 func withABrokenLink(guest *program, name string, seed uint64) error {
-	const kernels, home, away = 6, 1, 2
+	const kernels, home, away, third = 6, 1, 2, 3
 	chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0)})
 	defer chip.Close()
 	client, err := chip.Attach(0, 0)
@@ -46,6 +46,11 @@ func withABrokenLink(guest *program, name string, seed uint64) error {
 		case message.Data:
 			if m.Stream != message.Stdout {
 				complaint += string(m.Bytes)
+			} else if string(m.Bytes) == "2" { // two links, of which the second stays broken for longer
+				chip.CutLink(home, away)
+				chip.CutLink(third, home)
+				chip.After(150*time.Millisecond, func() { chip.Heal(); chip.CutLink(third, home) })
+				chip.After(time.Second, chip.Heal)
 			} else if len(m.Bytes) > 0 {
 				chip.CutLink(home, away)
 				chip.CutLink(away, home)

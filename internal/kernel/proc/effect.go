@@ -83,6 +83,7 @@ func (e *effect) Serve(t *node.Task) (any, error) {
 
 func (e *effect) endIfFatal(t *node.Task, p *Process) error {
 	if e.members.Len() == 0 && p.mayDieOf(e.Signal) && !p.anyExposedTo(e.Signal) {
+		p.inquiries = append(p.inquiries, e)
 		for _, id := range p.members {
 			e.members.Ask(t, id, findExposed{p.PID, e.Signal})
 		}
@@ -90,10 +91,20 @@ func (e *effect) endIfFatal(t *node.Task, p *Process) error {
 	if err := e.members.Wait(); err != nil {
 		return err
 	}
-	if p.mayDieOf(e.Signal) && (p.anyExposedTo(e.Signal) || anyTrue(&e.members)) {
+	exposedAway := slices.Contains(p.inquiries, e) && anyTrue(&e.members)
+	p.inquiries = remove(p.inquiries, e)
+	if p.mayDieOf(e.Signal) && (p.anyExposedTo(e.Signal) || exposedAway) {
 		p.terminate(abi.StatusKilled(e.Signal))
 	}
 	return nil
+}
+
+// voidInquiries follows a change of the pending signals or of the actions.
+//
+// Invariant: a member's answer counts only if the signal has been pending and fatal ever since the question. Otherwise a
+// thread may have had it unblocked while that did no harm. One that is sent again has an effect of its own.
+func (p *Process) voidInquiries() {
+	p.inquiries = slices.DeleteFunc(p.inquiries, func(e *effect) bool { return !p.mayDieOf(e.Signal) })
 }
 
 // endsOthers reports whether a signal that a thread does not block must end the process without waiting for that thread.

@@ -43,6 +43,7 @@ type Process struct {
 	estate
 	members      node.Set
 	moods        moodCount
+	inquiries    []*effect      // that wait to hear whether a thread elsewhere is exposed to their signal
 	line         coherence.Line // of the attributes
 	childChanged node.Queue
 	alarm        *node.Task

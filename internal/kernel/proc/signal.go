@@ -113,6 +113,7 @@ func (p *Process) publishPending() {
 		}
 	}
 	p.setMood(m)
+	p.voidInquiries()
 }
 
 // discard drops pending signals of the process, and of its threads at the home.

@@ -86,6 +86,55 @@ static int kill_first_thread(pid_t pid, int signal) { return tgkill(pid, pid, si
 CASE(sibling_is_terminated) { terminate_sibling(kill, THIRD); }
 CASE(sibling_is_terminated_alone) { terminate_sibling(kill_first_thread, HOME); }
 
+static void *idle_at_third(void *unused) {
+    on_cpu(THIRD), put(ready[1]);
+    return idle(NULL);
+}
+
+// Leaves SIGTERM unblocked for a while, when none is pending.
+static void *unblocker(void *unused) {
+    on_cpu(AWAY);
+    for (int round = 0;; round++) { // the first only fetches all that it needs
+        sigset_t set = block(SIGTERM);
+        put(ready[1]), get(work[0]);
+        sigprocmask(SIG_UNBLOCK, &set, NULL);
+        sleep_ms(round * 350);
+    }
+    return NULL;
+}
+
+static pid_t send_aside(pid_t pid, int signal) {
+    pid_t sender = OK(fork());
+    if (!sender) _exit(kill(pid, signal));
+    return sender;
+}
+
+// AWAY is asked about the first signal when that has been taken, and THIRD answers when the second is pending.
+CASE(blocked_signal_does_not_kill) {
+    on_cpu(CALLER);
+    OK(pipe(work)), OK(pipe(done)), OK(pipe(ready));
+    on_cpu(HOME);
+    pid_t pid = OK(fork());
+    if (!pid) {
+        sigset_t set = block(SIGTERM);
+        block(SIGUSR2), start_thread(idle_at_third, 0), start_thread(unblocker, 0);
+        put(work[1]), get(done[0]), sigwaitinfo(&set, NULL), put(work[1]);
+        idle(NULL);
+    }
+    on_cpu(CALLER);
+    for (int i = 0; i < 3; i++) get(ready[0]);
+    sleep_ms(20), CHECK_EQ(write(1, "2", 1), 1), sleep_ms(20);
+    pid_t sender = send_aside(pid, SIGTERM);
+    sleep_ms(50), put(done[1]), sleep_ms(150);
+    pid_t nudger = send_aside(pid, SIGUSR2); // so that AWAY asks at once for what it has missed
+    get(ready[0]);
+    OK(kill(pid, SIGTERM));
+    EXITS(sender, 0);
+    EXITS(nudger, 0);
+    OK(kill(pid, SIGKILL));
+    DIES(pid, SIGKILL);
+}
+
 static void *quitter(void *signal) {
     on_cpu(AWAY);
     put(ready[1]), get(work[0]);
