@@ -11,3 +11,5 @@
 **Test.** `a_receive_of_no_bytes_waits_for_some`, in guest/tests/socket.c.
 
 **Cost.** None.
+
+**Not covered.** If a timeout or a signal ends such a wait on TCP, Linux returns 0, and here it is `EAGAIN` or `EINTR`. A receive of no bytes does not pass over a unix socket's urgent byte, as Linux's does. No byte is lost in either.
