@@ -22,6 +22,7 @@ var openBugs = []struct {
 }{
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n103", symptom: "left a stale product"},
+	{id: "n176", symptom: "has read the damaged bytes", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "e15b", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
@@ -34,6 +35,7 @@ var openBugs = []struct {
 	{id: "a7b", symptom: "no job ran", racy: true},
 	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n141", symptom: "the backup was passed over"},
+	{id: "n175", symptom: "the backup was passed over", racy: true},
 	{id: "n129", symptom: "the chip still runs", racy: true},
 	{id: "n142", symptom: "host c still runs"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
