@@ -37,7 +37,7 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	flags.IntVar(&f.kernels, "kernels", kernels, "a chip of `N` cores, a quarter of them big")
 	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
-	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), crash (of all processes, and a bad disk too), or instance (either of those, but not both at once; the default for run and demo. With up, host and bench it means crash)")
+	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), or crash (of all processes, and a bad disk too; the default for run, demo and bench). instance means crash")
 	// Off by default: chip.Description.LeastMoves says why, and when to turn it on.
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	flags.Var(size{&f.hostMemory}, "host-memory", "the `SIZE` of memory for the whole chip on this host, such as 16GiB (default: all that the host has, or its control group)")
