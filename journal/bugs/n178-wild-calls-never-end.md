@@ -5,7 +5,10 @@
 **Found by** that test.
 
 **Cause.** Not known. The same job then ended in each of more than 200 runs on 40 chips at once, and the test passed 18 times of 18.
-The job kills processes in mid-call and waits for them, so the first suspects are the waits between kernels that n107, n108, n109, n155 and n171 added.
+
+With random seeds, on a crowded host, 5 runs of 154 hung, those of seeds 2440, 10459 and 12708 among them. In the two that were looked at, one kernel span for ever inside one entry, and so did the instance that replayed it.
+One stack had `sysRecvmmsg`, `buffers.probe`, `Accessor.Writable` and `Accessor.grow`; the other had `growing.Serve` (vm/grow.go). So a call seems to ask without end for its stack to grow.
+Of one more run of each of those seeds, 2440 hung again, and 10459 hung at edd4859, so the bug is probably older than the fixes since. That seed 1 hung for the same reason is not shown.
 
 Still open: all of it. No fix has been tried.
 
