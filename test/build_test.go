@@ -17,7 +17,10 @@ func TestWorkloads(t *testing.T) {
 	s, _ := debian(t)
 	for _, w := range bench.Workloads {
 		t.Run(w.Name, func(t *testing.T) {
-			t.Parallel()
+			// Threads spread only while that pays, which it does not if other chips have taken the host's cores.
+			if w.Name != "threads" {
+				t.Parallel()
+			}
 			switch w.Name {
 			case "ninja", "configure":
 				t.Skip("it cannot be made smaller, and takes minutes under qemu-user")
@@ -42,7 +45,7 @@ func TestWorkloads(t *testing.T) {
 	}
 }
 
-// This xz lives longer than TestWorkloads' does, and has the host to itself.
+// This xz lives longer than TestWorkloads' does.
 func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
 	if runtime.NumCPU() < 16 {
 		t.Skip("it needs a core for each kernel")
