@@ -25,7 +25,6 @@ var openBugs = []struct {
 	{id: "n176", symptom: "has read the damaged bytes", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "e15b", symptom: "a kernel has halted", racy: true},
-	{id: "n178", symptom: "have not ended", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},

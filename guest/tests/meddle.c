@@ -6,6 +6,7 @@
 #include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 enum { USER = 1000 };
 
@@ -259,4 +260,22 @@ CHIP_CASE(populating_gives_way_to_sigterm_and_exec) {
     DIES(child, SIGTERM);
     *begun = 0;
     EXITS(CHILD(0, start_thread(populate_for_hours, (long)begun); AWAIT(*begun); sleep_ms(5); exec_helper("succeed")), 0);
+}
+
+static void *idle(void *unused) {
+    for (;;) pause();
+    return NULL;
+}
+
+/* The call asks its own kernel in vain for a mapping to grow, and then waits for the socket's kernel. */
+CASE(a_receive_to_nowhere_ends_though_a_mapping_may_grow) {
+    int ends[2];
+    on_cpu(1), OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    EXITS(CHILD(0, {
+        start_thread(idle, 0);
+        char *nowhere = OK(mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0));
+        OK(mmap(nowhere + PAGE, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)), OK(munmap(nowhere, PAGE));
+        CHECK_ERR(recv(ends[0], nowhere, 1, MSG_WAITALL), EFAULT);
+    }), 0);
 }

@@ -1,15 +1,18 @@
 # n178: a job of wild calls did not end
 
-**How it showed.** At 92d0728, in a full run of the tests, the first job of `TestGrind` (`grind 1 0.02 wild`) had not ended after five minutes. It takes about 15 s. The chip's state was not kept.
+**How it showed.** In a full run of the tests, the first job of `TestGrind` (`grind 1 0.02 wild`) had not ended after five minutes. It takes about 15 s.
+With random seeds, 5 runs of 154 hung, those of seeds 2440, 10459 and 12708 among them. One kernel span for ever inside one entry, and so did the instance that replayed it.
 
 **Found by** that test.
 
-**Cause.** Not known. The same job then ended in each of more than 200 runs on 40 chips at once, and the test passed 18 times of 18.
+**Cause.** When a kernel answered a `Fetch` of its own, it both stepped the asker at once and woke it. A refusal is forgotten as soon as the task waits for anything else, so the step for that wake fetched again,
+and was woken again. The kernel never ran out of tasks to step, and so never took the message for which the task was really waiting.
 
-With random seeds, on a crowded host, 5 runs of 154 hung, those of seeds 2440, 10459 and 12708 among them. In the two that were looked at, one kernel span for ever inside one entry, and so did the instance that replayed it.
-One stack had `sysRecvmmsg`, `buffers.probe`, `Accessor.Writable` and `Accessor.grow`; the other had `growing.Serve` (vm/grow.go). So a call seems to ask without end for its stack to grow.
-Of one more run of each of those seeds, 2440 hung again, and 10459 hung at edd4859, so the bug is probably older than the fixes since. That seed 1 hung for the same reason is not shown.
+In the hangs that were looked at, that was a receive with `MSG_WAITALL` into unmapped memory, by one of several threads, in a process with a mapping that grows down. It asked in vain for that to grow, and then waited for
+the socket's kernel to hold the socket open. Any call that goes on after a refused fetch to wait for another kernel could do the same. The state of the run with seed 1 was not kept, so that it hung for this reason is not shown.
 
-Still open: all of it. No fix has been tried.
+**Fix.** The step is in place of the wake (`Node.answer`, in node/message.go). A task is now stepped only for something that has happened to it, whatever the call.
 
-**Test.** `TestGrind`, which is unchanged, and test/open/n178-wild-calls-never-end. Either shows it only rarely.
+**Test.** `TestARefusedFetchDoesNotWakeItsTaskForEver`, in internal/kernel/node, and `a_receive_to_nowhere_ends_though_a_mapping_may_grow`, in guest/tests/meddle.c, which hung every time.
+
+**Cost.** None.

@@ -40,7 +40,7 @@ func (a *Ask) Pending() bool { return a.remote != nil && !a.remote.answered }
 
 // Preempt answers a Pending request at the asker's kernel. Its home must be sure to end it with ErrPreempted.
 // It may be called on a copy of the Ask.
-func (a *Ask) Preempt(n *Node, answer any) { n.settle(a.remote.serial, answer, nil, true) }
+func (a *Ask) Preempt(n *Node, answer any) { n.settle(a.remote.serial, answer, nil, true).Wake() }
 
 // ErrPreempted ends a request without an answer: see Ask.Preempt.
 var ErrPreempted = errors.New("the request has been answered where it was made")
@@ -108,8 +108,8 @@ func (t *Task) ask(to ID, r Request) *question {
 	return q
 }
 
-// settle gives a question its answer.
-func (n *Node) settle(serial uint64, answer any, err error, crossed bool) {
+// settle gives a question its answer, and returns the task that asked, which must now be stepped.
+func (n *Node) settle(serial uint64, answer any, err error, crossed bool) *Task {
 	q := n.asked[serial]
 	delete(n.asked, serial)
 	install(n, answer)
@@ -124,7 +124,7 @@ func (n *Node) settle(serial uint64, answer any, err error, crossed bool) {
 			t.refusals = append(t.refusals, refusal{q.fetch, err})
 		}
 	}
-	t.Wake()
+	return t
 }
 
 // refusal is a Fetch that failed. It is kept while the task goes from one Fetch to the next.

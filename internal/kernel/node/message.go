@@ -112,11 +112,13 @@ func (n *Node) answer(question Name, r Request, answer any, err error, crossed b
 	case err == ErrPreempted:
 	case question.Home == n.ID:
 		// A grant to this kernel must be used before the next request on its line, which has been woken
-		// already, takes it away again.
-		q := n.asked[question.Serial]
-		asker := q.task
-		if n.settle(question.Serial, answer, err, crossed); q.fetch != nil {
+		// already, takes it away again. That step is in place of a wake, and must not be followed by one: a task that was
+		// refused, and then waits for something else, would fetch again, and so wake itself for ever.
+		fetched := n.asked[question.Serial].fetch != nil
+		if asker := n.settle(question.Serial, answer, err, crossed); fetched {
 			asker.step()
+		} else {
+			asker.Wake()
 		}
 	case err != nil:
 		n.send(question.Home, header{kindRefusal, true, question}, err, r)
@@ -268,9 +270,9 @@ func (n *Node) dispatch(from ID, h header, body any) {
 		n.Drain()
 		n.list(t)
 	case kindAnswer:
-		n.settle(h.question.Serial, body, nil, h.flag)
+		n.settle(h.question.Serial, body, nil, h.flag).Wake()
 	case kindRefusal:
-		n.settle(h.question.Serial, nil, body.(error), h.flag)
+		n.settle(h.question.Serial, nil, body.(error), h.flag).Wake()
 	case kindInterrupt:
 		if t := n.serving[h.question]; t != nil {
 			t.Interrupt()

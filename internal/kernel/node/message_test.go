@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
@@ -76,5 +77,27 @@ func TestUrgencyFollowsItsCause(t *testing.T) {
 	}
 	if !reflect.DeepEqual(urgent, want) {
 		t.Errorf("the urgent messages are %v, want %v", urgent, want)
+	}
+}
+
+type refused struct{}
+
+func (refused) Serve(*node.Task) (any, error) { return nil, abi.EFAULT }
+
+// No message can arrive while a kernel has tasks to step, so one that waits for a message must come to rest.
+func TestARefusedFetchDoesNotWakeItsTaskForEver(t *testing.T) {
+	codec.Register(refused{})
+	chip, steps := nodetest.New(2), 0
+	call := chip.Start(0, func(task *node.Task, ask *node.Ask) (any, error) {
+		if steps++; steps > 100 {
+			t.Fatal("the task spins")
+		}
+		if err := task.Fetch(0, refused{}); err == node.ErrWait {
+			return nil, err
+		}
+		return nil, ask.Do(task, 1, refused{})
+	})
+	if chip.Settle(); call.Err != abi.EFAULT {
+		t.Errorf("it has ended with %v", call.Err)
 	}
 }
