@@ -21,6 +21,9 @@ type toll struct {
 
 var tollPart = node.NewPart(func(*node.Node) *toll { return new(toll) })
 
+// sequelToll is for each instruction of a syscalls.Sequel, which the kernel fetches and decodes anew every time.
+const sequelToll = 200
+
 // A stretch between two gaugings takes at most about a second, whatever it turns out to hold.
 const (
 	longestStretch = 8 << 20 // instructions, or bytes of a vector register

@@ -20,7 +20,7 @@ func TestCostlyInstructionsMoveThePositionFurther(t *testing.T) {
 	for _, c := range []struct {
 		args  []string
 		least uint64 // ticks
-	}{{nil, 20_000 * 32 * 8}, {[]string{"scalar"}, 30e6}, {[]string{"late"}, 10_000 * 2 * 32 * 16}} {
+	}{{nil, 20_000 * 32 * 8}, {[]string{"scalar"}, 30e6}, {[]string{"late"}, 10_000 * 2 * 32 * 16}, {[]string{"sysinfo"}, 10_000 * 500}} {
 		fewSeeds(t, 2, func(seed uint64) error {
 			copies := seed
 			chip := sim.New(sim.Options{Kernels: 1, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {

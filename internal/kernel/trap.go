@@ -251,6 +251,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	if s := tr.call.Sequel; s != nil {
 		t.Registers = s.Registers
 		countInTrap(t, s.Executed)
+		tollPart.Of(t.Task.Node).ticks += s.Executed * sequelToll
 	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
 	return nil

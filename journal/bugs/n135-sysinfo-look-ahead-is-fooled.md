@@ -9,6 +9,6 @@
 **Fix.** They are run only once. If they pop the buffer unread, the thread goes on from the registers that they have left (`syscalls.Sequel`). They only load, and all in one step, so memory stays sequentially consistent.
 They are counted, and need the right to execute, as on the core. A process that has a debugger always asks every kernel.
 
-**Test.** `sysinfo_is_right_for_a_caller_that_changes_its_mind`, in guest/tests/answers.c. In the simulator a seed takes it 13 s or more, and some take minutes. Why has not been looked into.
+**Test.** `sysinfo_is_right_for_a_caller_that_changes_its_mind`, in guest/tests/answers.c. It was slow in the simulator until [n179](n179-sysinfo-is-nearly-free-in-ticks.md).
 
 **Cost.** Those instructions, some dozens for each such call, are never a profile's sample.
