@@ -20,7 +20,7 @@ decoded 256 times at start-up, and held 256 times.
 Packs of many files, page-aligned, would need one mapping for a whole image. They were not built, because a kernel that
 has just loaded a checkpoint or received a thread asks for a hash with no hint of its pack, and a store gains a pack with
 every job. Loose files cost a mapping each, and Linux allows 65,530. So a process maps the first 8,191, then only large
-files up to 16,382, and copies the rest into its own memory.
+files up to 16,382, and copies the rest into its own memory. An instance maps fewer if it has few descriptors ([n176](bugs/n176-used-file-is-damaged-in-place.md)).
 
 ## What a first take-in costs
 

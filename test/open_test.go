@@ -22,7 +22,6 @@ var openBugs = []struct {
 }{
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n103", symptom: "left a stale product"},
-	{id: "n176", symptom: "has read the damaged bytes", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "e15b", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},

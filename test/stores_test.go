@@ -494,3 +494,22 @@ func TestAnIndexThatIsDamagedBeforeItsFirstUseIsNotBelieved(t *testing.T) {
 	onHost(t, c.store(1), `for f in objects/*; do chmod u+w $f && tr a-z b-za <$f >spoilt && dd if=spoilt of=$f conv=notrunc status=none || exit; done`)
 	run(t, on(t, c.hosts[0], "exec", "--via", "1", "true"))
 }
+
+// The shell has computed for long by then, so its core maps its text a second time. The store has the only copy of the image.
+func TestFilesThatAreOverwrittenInUseStayRight(t *testing.T) {
+	t.Parallel()
+	home, dir, root := t.TempDir(), t.TempDir(), smallImage(t)
+	onHost(t, root, "printf one >a")
+	onHost(t, dir, "printf two >b")
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", root)
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "taskset", "-c", "0", "sh", "-c", `for round in 1 2 3; do
+		cat /a b; i=0; while [ $i -lt 20000 ]; do i=$((i + 1)); done; echo " $round"; read x; done`))
+	s.await("onetwo 1\n")
+	onHost(t, home, `for f in objects/*; do chmod u+w $f && head -c $(wc -c <$f) /dev/zero | dd of=$f conv=notrunc status=none || exit; done`)
+	s.enter("\n")
+	s.await("onetwo 2\n")
+	run(t, on(t, chip, "fault", "kill", "0,1,2"))
+	run(t, on(t, chip, "up"))
+	s.enter("\n\n")
+	expect(t, "the job's output", s.ends(0), "onetwo 1\nonetwo 2\nonetwo 3\n")
+}

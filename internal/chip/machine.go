@@ -3,6 +3,7 @@ package chip
 import (
 	"os"
 
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
@@ -17,15 +18,20 @@ import (
 const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
-func (c *Chip) factory() machine.Factory { return c.factoryOn(kernel.Host{Disk: c.Disk()}) }
+func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk(), kernel.Host{}) }
 
-func (c *Chip) factoryOn(host kernel.Host) machine.Factory {
+func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 	config := c.kernelConfig()
+	host.Disk = disk
+	host.Vouch = func() {
+		disk.Vouch()
+		jit.Vouch()
+	}
 	if os.Getenv(EngineVariable) != "interpreter" {
 		if each := c.memoryForTranslations(); each != 0 {
 			jit.LimitPrivateMemory(int64(each))
 		}
-		host.Engine, host.Vouch = jit.New(c.Store.Translations()), jit.Vouch
+		host.Engine = jit.New(c.Store.Translations())
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {

@@ -93,9 +93,10 @@ func serve(state string, args []string) error {
 		return err
 	}
 	disk := c.diskOf(id)
+	disk.Guard()
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.putBack(disk, file), store.ErrCannotKeep) }
 	go c.keepStored(ctx, disk)
-	err = instance.Serve(ctx, cfg, c.factoryOn(kernel.Host{Disk: disk, Overflow: instance.NewOverflow(cfg)}))
+	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Overflow: instance.NewOverflow(cfg)}))
 	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
 		_ = c.putBack(disk, disk.Unstored()...) // it has logged why
 	}

@@ -61,7 +61,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	r.Disk = c.Store.Disk()
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
 	var lost []int
-	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(kernel.Host{Disk: r.Disk})) {
+	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(r.Disk, kernel.Host{})) {
 		if r.Kernels = append(r.Kernels, nil); remnant.Machine == nil {
 			lost = append(lost, id)
 			continue

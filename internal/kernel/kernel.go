@@ -31,7 +31,7 @@ type Host struct {
 	Engine riscv.Engine
 	// Overflow, if set, takes the memory that the host has no room for.
 	Overflow riscv.Overflow
-	// Vouch, if set, is called when guests have run, before anything can come of that. It ends the process if their code may have been damaged.
+	// Vouch, if set, is called when the kernel has run, before anything can come of that. It ends the process if code or a file may have been damaged.
 	Vouch func()
 	// NoQuickPaths sends every trap the general way, so that tests can compare the two.
 	NoQuickPaths bool
@@ -77,6 +77,9 @@ func (k *Kernel) Node() *node.Node { return k.node }
 
 // Apply implements machine.Machine.
 func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
+	if k.vouch != nil {
+		defer k.vouch() // a request may be answered from a file
+	}
 	n := k.node
 	n.Ticks++
 	n.Urgent = false

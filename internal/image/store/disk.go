@@ -19,11 +19,12 @@ import (
 
 // Linux gives a process only so many mappings, and a Disk's stay for ever. So it keeps to the store's share,
 // with half of that for large files, and copies any others into chunks. Those are files with no name, which Linux
-// can evict from memory, for as long as the store's disk has plenty of room.
+// can evict from memory, for as long as the store's disk or that of temporary files has plenty of room.
 const (
-	smallFile = 64 << 10
-	chunkSize = 64 << 20
-	plenty    = 4 << 30
+	smallFile  = 64 << 10
+	firstChunk = 1 << 20
+	chunkSize  = 64 << 20
+	plenty     = 4 << 30
 )
 
 // processMappings counts those of all the process's Disks.
@@ -35,6 +36,7 @@ type Disk struct {
 	Fetch func(h image.Hash, into Receiver) error
 
 	store  Store
+	guard  *guard   // see Guard
 	missed sync.Map // has the files whose loss has been logged
 	spoilt sync.Map // has those that cannot be put back (putback.go)
 
@@ -45,8 +47,9 @@ type Disk struct {
 	mappings *atomic.Int64
 	spare    []byte // the unused end of the newest chunk
 	// chunk is the file that that shows, unless it is memory. spareAt is where spare starts in it.
-	chunk   *os.File
-	spareAt int64
+	chunk       *os.File
+	spareAt     int64
+	chunkGrowth int // the least size of the newest
 }
 
 // Disk returns a new view of the store. What it maps stays until the process ends.
@@ -118,6 +121,12 @@ func (d *Disk) OpenTree(h image.Hash) (*image.Tree, error) {
 		if err != nil {
 			return nil, err
 		}
+		if d.guard == nil { // a client goes by a folder's index when the job has ended, which may be days later
+			mapped := index
+			if index = make([]byte, len(mapped)); !copyIfWhole(index, mapped, h) {
+				return nil, fmt.Errorf("%s: %w", d.store.object(h), errChanged)
+			}
+		}
 		if t, err = image.Open(index); err != nil {
 			return nil, fmt.Errorf("%s: %w", d.store.object(h), err)
 		}
@@ -183,19 +192,35 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer unix.Close(fd)
+	leased := d.guard != nil && lease(fd) // first, so that what stat says stays true
 	var st unix.Stat_t
-	if err = unix.Fstat(fd, &st); err == nil && st.Size > 0 {
-		data, err = d.mapLocked(fd, int(st.Size))
+	var mapped, intact bool
+	switch err = unix.Fstat(fd, &st); {
+	case err != nil || st.Size == 0:
+	case (leased || d.guard == nil) && d.mayMap(st.Size):
+		data, err = d.mapFile(fd, int(st.Size))
+		mapped, intact = true, err == nil && d.store.isIntact(h, &st, data)
+	default:
+		data, err = d.copyLocked(fd, int(st.Size))
+		intact = err == nil && d.store.isIntactCopy(h, data)
+	}
+	if leased && mapped && intact {
+		d.guard.keep(fd, h)
+		return data, nil
+	}
+	if mapped && err == nil && !intact {
+		_ = unix.Munmap(data[:cap(data)]) // which would keep the lease
+		d.mappings.Add(-1)
+	}
+	unix.Close(fd)
+	if err == nil && !intact {
+		d.store.removeDamaged(h)
+		err = errDamaged
 	}
 	if err != nil {
 		return nil, err
 	}
-	if d.store.isIntact(h, &st, data) {
-		return data, nil
-	}
-	d.store.removeDamaged(h)
-	return nil, errDamaged
+	return data, nil
 }
 
 // removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays
@@ -204,24 +229,36 @@ func (s Store) removeDamaged(h image.Hash) {
 	_ = os.Rename(s.object(h), s.path("tmp", "damaged-"+h.String()))
 }
 
-func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
-	room := (size + image.PageSize - 1) &^ (image.PageSize - 1)
-	if used, share := d.mappings.Load(), hostfile.Mappings().Store; used < share/2 || size > smallFile && used < share {
-		data, err := unix.Mmap(fd, 0, room, unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
-		if err != nil {
-			return nil, err
-		}
-		d.mappings.Add(1)
-		return data[:size], nil
+func (d *Disk) mayMap(size int64) bool {
+	used, share := d.mappings.Load(), hostfile.Mappings().Store
+	if d.guard != nil {
+		share = min(share, mostLeases())
 	}
+	return used < share/2 || size > smallFile && used < share
+}
+
+func wholePages(size int) int { return (size + image.PageSize - 1) &^ (image.PageSize - 1) }
+
+func (d *Disk) mapFile(fd, size int) ([]byte, error) {
+	data, err := unix.Mmap(fd, 0, wholePages(size), unix.PROT_READ, unix.MAP_SHARED) // so that the core can map it again
+	if err != nil {
+		return nil, err
+	}
+	d.mappings.Add(1)
+	return data[:size], nil
+}
+
+func (d *Disk) copyLocked(fd, size int) ([]byte, error) {
+	room := wholePages(size)
 	if room > len(d.spare) {
-		if err := d.newChunkLocked(max(room, chunkSize)); err != nil {
+		d.chunkGrowth = min(max(2*d.chunkGrowth, firstChunk), chunkSize)
+		if err := d.newChunkLocked(max(room, d.chunkGrowth)); err != nil {
 			return nil, err
 		}
 	}
 	data, at := d.spare[:size:room], d.spareAt
 	d.spare, d.spareAt = d.spare[room:], at+int64(room)
-	from := io.LimitReader(descriptor(fd), int64(size))
+	from := io.LimitReader(contentOf(fd), int64(size))
 	if d.chunk == nil {
 		_, err := io.ReadFull(from, data)
 		return data, err
@@ -233,13 +270,20 @@ func (d *Disk) mapLocked(fd, size int) ([]byte, error) {
 	return data, err
 }
 
-type descriptor int
+// contentOf reads an open file from its start.
+func contentOf(fd int) io.Reader { return &descriptor{fd: fd} }
 
-func (fd descriptor) Read(b []byte) (int, error) {
-	n, err := unix.Read(int(fd), b)
+type descriptor struct {
+	fd int
+	at int64
+}
+
+func (d *descriptor) Read(b []byte) (int, error) {
+	n, err := unix.Pread(d.fd, b, d.at)
 	if n <= 0 {
 		return 0, cmp.Or(err, io.EOF)
 	}
+	d.at += int64(n)
 	return n, nil
 }
 
@@ -258,11 +302,18 @@ func (d *Disk) newChunkLocked(size int) (err error) {
 
 // namelessFile has all its blocks, so that no write to it fails for want of room. It is nil if that cannot be had.
 func (s Store) namelessFile(size int64) *os.File {
+	if f := namelessFileIn(s.Scratch(), size); f != nil {
+		return f
+	}
+	return namelessFileIn(os.TempDir(), size) // NFS has none
+}
+
+func namelessFileIn(dir string, size int64) *os.File {
 	var disk unix.Statfs_t
-	if unix.Statfs(s.Scratch(), &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < plenty+size {
+	if unix.Statfs(dir, &disk) != nil || disk.Type == unix.TMPFS_MAGIC || int64(disk.Bavail)*disk.Bsize < plenty+size {
 		return nil
 	}
-	f, err := os.OpenFile(s.Scratch(), os.O_RDWR|unix.O_TMPFILE, 0o600)
+	f, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE, 0o600)
 	if err != nil {
 		return nil
 	}

@@ -22,6 +22,14 @@ func (s Store) isIntact(h image.Hash, file *unix.Stat_t, data []byte) bool {
 	return hostfile.Intact(file, s.path("checked", h.String()), func() bool { return s.recheck(h, data) })
 }
 
+// isIntactCopy is isIntact for bytes that were read from a file that may have been changing, of which a receipt says nothing.
+func (s Store) isIntactCopy(h image.Hash, data []byte) bool {
+	if len(data) <= checkedEachTime {
+		return image.Sum(data) == h
+	}
+	return s.recheck(h, data)
+}
+
 // recheck is for a file whose receipt has run out, as all do each minute. SHA-256 would hold a linker up for half a second. So once a
 // file has been found right, a quick checksum of it is kept, which shows damage as well. One that is missing or wrong only costs time.
 func (s Store) recheck(h image.Hash, data []byte) bool {

@@ -3,7 +3,7 @@
 //
 // Invariant: a file under objects/ is whole and on the disk before it gets its name, and never
 // changes afterwards. So a name that exists can be trusted, even after a loss of power. Against a disk that
-// goes bad, a Disk checks each file by its name before it is used.
+// goes bad, a Disk checks each file by its name before it is used, and guards it against writers afterwards (guard.go).
 //
 //	objects/HASH   the bytes of a file, or the index of a tree
 //	images/NAME    the hash of a tree

@@ -195,11 +195,18 @@ func (w *window) change(mappings int64, do func() error) bool {
 	defer w.charge(time.Now())
 	fits := windows.mappings.Load()+mappings <= mappingLimit() || w.recount()
 	w.mappings += mappings
-	if windows.mappings.Add(mappings); fits && do() == nil {
+	if windows.mappings.Add(mappings); fits && apartFromRemap(do) == nil {
 		return true
 	}
 	w.hideAll()
 	return false
+}
+
+// apartFromRemap makes a change while no file that ShowConstant may have mapped again is being exchanged for a copy.
+func apartFromRemap(change func() error) error {
+	hostfile.Remapping.RLock()
+	defer hostfile.Remapping.RUnlock()
+	return change()
 }
 
 // recount asks the host how many mappings the window has, since it joins those that adjoin. It reports whether
@@ -374,6 +381,8 @@ func (w *window) hideAll() {
 	if w.mappings == 0 {
 		return
 	}
+	hostfile.Remapping.RLock()
+	defer hostfile.Remapping.RUnlock()
 	// A process that is out of mappings is refused even one that would replace thousands. To take all rights away needs
 	// none. What is there then stays counted, until the next try.
 	if w.replace(0, w.size, unix.PROT_NONE, anonymous, -1, 0) == nil {
