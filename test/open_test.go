@@ -33,8 +33,6 @@ var openBugs = []struct {
 	{id: "a7", symptom: "no job ran"},
 	{id: "a7b", symptom: "no job ran", racy: true},
 	{id: "n131", symptom: "gives a wrong name"},
-	{id: "n141", symptom: "the backup was passed over"},
-	{id: "n175", symptom: "the backup was passed over", racy: true},
 	{id: "n129", symptom: "the chip still runs", racy: true},
 	{id: "n142", symptom: "host c still runs"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},

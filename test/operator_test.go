@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -170,4 +172,75 @@ func TestHostsWaitIfABackupWasCopiedOverAllTheirFolders(t *testing.T) {
 	c.putBack("backup", 0, 1, 2)
 	c.resume(0, 1, 2)
 	c.write(2, "12")
+}
+
+func TestFoldersThatArePutRightOneByOneGiveTheBackup(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	c.down(0, 1, 2)
+	c.keep("second", 0, 1, 2) // which has decrees, as the first has not
+	c.resume(0, 1, 2)
+	c.write(2, "1x")
+	c.down(0, 1, 2)
+	for host := range 3 {
+		run(t, exec.Command("cp", "-a", c.hosts[host].State+".second/.", c.hosts[host].State))
+		c.start(host).awaitSaid("copied over")
+	}
+	for host := range 2 { // the third is left as it is
+		c.stop(host)
+		c.putBack("second", host)
+		c.start(host).awaitSaid("runs")
+	}
+	c.running[2].awaitSaid("ready")
+	c.write(2, "12")
+}
+
+func TestDownStopsHostsThatWaitWithMixtures(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	c.down(0, 1, 2)
+	for host := range 3 {
+		run(t, exec.Command("cp", "-a", c.hosts[host].State+".backup/.", c.hosts[host].State))
+		c.start(host).awaitSaid("copied over")
+	}
+	c.down(0, 1, 2)
+	c.start(0).awaitSaid("copied over") // the traces are still there
+}
+
+func TestAMixtureOfMostOfAKernelsDisksIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, threeKernels)
+	run(t, exec.Command("cp", "-a", c.hosts[0].State+"/starts", c.root))
+	c.stop(0)
+	run(t, exec.Command("cp", "-a", c.root+"/starts", c.hosts[0].State))
+	c.start(0).awaitSaid("copied over")
+	c.running[0].ends(125, "empty folder")
+}
+
+// The backup is of a running chip, which is then neither taken down nor started.
+func TestABackupThatIsCopiedOverACrashIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{{"up", "--kernels", "3"}, {"up", "--kernels", "9", "--durability", "crash"}} {
+		chip := &rig.Chip{Binary: rookery(t).With(store.HomeVariable, t.TempDir()), State: t.TempDir() + "/state"}
+		backup, letters := filepath.Join(t.TempDir(), "backup"), compile(t, crossCompiler, "testdata/letters.c")
+		t.Cleanup(func() { _ = chip.Down() })
+		run(t, on(t, chip, flags[0], flags[1:]...))
+		all := fmt.Sprint("0-", len(status(t, chip).All())-1)
+		run(t, on(t, chip, "exec", letters, "1"))
+		run(t, on(t, chip, "fault", "pause", all))
+		run(t, exec.Command("cp", "-a", chip.State, backup))
+		run(t, on(t, chip, "fault", "restart", all))
+		run(t, on(t, chip, "exec", letters, "x"))
+		run(t, on(t, chip, "fault", "kill", all))
+		run(t, exec.Command("cp", "-a", backup+"/.", chip.State))
+		begin(t, on(t, chip, "up")).ends(125, "empty folder")
+		begin(t, on(t, chip, "fault", "restart", all)).ends(125, "empty folder")
+		run(t, on(t, chip, "down")) // which must not wipe out the traces
+		begin(t, on(t, chip, "up")).ends(125, "empty folder")
+		must(0, errors.Join(os.RemoveAll(chip.State), os.Rename(backup, chip.State)))(t)
+		run(t, on(t, chip, "up"))
+		if got := run(t, on(t, chip, "exec", letters, "2")); !strings.HasPrefix(got, "12 12 12 ") {
+			t.Errorf("the files have %q", got)
+		}
+	}
 }

@@ -5,6 +5,7 @@
 //
 //	chip.json          what the chip is. Its logs are of no use without that, so chip.copy.json has it too
 //	counters           the highest counts that a status has shown
+//	counts/N/          counts the files that instance N has made (starts.go)
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	down               is there while the chip is meant to be stopped
 //	image-whole        has the time at which the store last had all of the image

@@ -99,6 +99,9 @@ func (c *Chip) restartHere(ctx context.Context, ids []int) error {
 	} else if noSupervisor && c.checkBuild() != nil {
 		return c.checkBuild()
 	}
+	if err := c.checkUnmixed(); err != nil && len(c.Hosts) == 0 { // one host of several is one old disk
+		return err
+	}
 	err := errors.Join(c.killHere(ctx, ids), c.clearTrouble())
 	for _, id := range ids {
 		err = errors.Join(err, c.process(id).release())

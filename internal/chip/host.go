@@ -61,6 +61,9 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	}
 	if c, err = s.join(ctx, open, o); err == errEnrolled {
 		return beginAgain()
+	} else if err == errTakenDown {
+		o.busy.Lock() // for good
+		return nil
 	} else if err != nil {
 		return unlessStopped(ctx, err)
 	}
@@ -111,6 +114,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	}
 	if err := c.office().claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
+	}
+	if err := remove(c.path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
+		return nil, err
 	}
 	if err := remove(c.stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
 		return nil, err
@@ -194,7 +200,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 			remake()
 			waiting(fmt.Sprintf("waiting for the image %q: %v", c.ImageName, err))
 		}
-		return err == nil
+		return err == nil || c.isDown()
 	})
 	if err != nil {
 		c.Close()
@@ -221,6 +227,7 @@ func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
 		err := c.Ready(ctx)
 		if err == nil {
+			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)
 			err = c.watch(ctx, c.local, nil)
 		}

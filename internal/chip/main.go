@@ -89,6 +89,7 @@ func serve(state string, args []string) error {
 		}
 	}
 	cfg.Memo = mapMemo(replica.MemoName(memo), cfg.Chip.Layout())
+	cfg.MadeFile = c.fileCounter(id)
 	if err := remove(c.process(id).sealMark()); err != nil {
 		return err
 	}

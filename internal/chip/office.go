@@ -62,6 +62,8 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)
 		}
 		return
+	case c.owner == nil && e.Verb == down && c.Founders != nil && e.Identity == c.Instances().Identity:
+		err = c.exclusively(c.markDown) // it has no instances yet, and will start none
 	case c.owner == nil:
 		err = errors.New("it has not joined the chip yet")
 	case e.Identity != c.Instances().Identity:

@@ -2,76 +2,204 @@ package chip
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
+	"rookery/internal/instance"
 )
 
 // A backup that is copied over a folder replaces the files of the same names, and leaves the later logs beside them, which would win.
-// So a chip counts its starts and stops twice: in a file, which the copy sets back, and in a name, which it does not.
+// So a chip counts its starts and stops twice: in a file, which the copy sets back, and in a name, which it does not. In between, each
+// instance counts the files that it makes in the same way, since the backup may be of a running chip.
 //
-// Invariant: no name has a greater count than the file, unless that has happened. A later copy over an earlier one is harmless, and passes.
+// Invariant: no name has a greater count than its file, unless that has happened. A later copy over an earlier one is harmless, and passes.
 
-type starts struct{ Count int }
+// A tally is the file of such a count.
+type tally struct {
+	Count int
+	// That of an instance is not synced unless its logs are. So it says nothing after the next start or stop, or in another Boot.
+	Starts int    `json:",omitempty"`
+	Boot   string `json:",omitempty"`
+}
 
-// countedStarts returns the count in the file, or zero if that cannot be read, and the greatest in a name.
-func (c *Chip) countedStarts() (inFile, inName int) {
-	var s starts
-	if text, err := os.ReadFile(c.path("starts")); err == nil && hostfile.UnmarshalSummed(text, &s) == nil {
-		inFile = s.Count
-	}
-	entries, _ := os.ReadDir(c.State) // with none, nothing is refused
+// The names of the tallies: one in the state folder, and one in each folder of countsDir.
+const startsTally, filesTally = "starts", "files"
+
+// countsDir is outside the instances' disks. To put back only one of those is a fault, and no attempt to put back the chip.
+func (c *Chip) countsDir() string { return c.path("counts") }
+
+func tallyName(base string, count int) string { return base + "." + strconv.Itoa(count) }
+
+// readTally returns the file, or the zero one if that cannot be read, and the greatest count in a name.
+func readTally(dir, base string) (file tally, inName int) {
+	entries, _ := os.ReadDir(dir) // with none, nothing is refused. The names come first, since the count may be going up
 	for _, e := range entries {
-		if rest, is := strings.CutPrefix(e.Name(), "starts."); is {
+		if rest, is := strings.CutPrefix(e.Name(), base+"."); is {
 			count, _ := strconv.Atoi(rest)
 			inName = max(inName, count)
 		}
 	}
-	return inFile, inName
+	if text, err := os.ReadFile(filepath.Join(dir, base)); err != nil || hostfile.UnmarshalSummed(text, &file) != nil {
+		file = tally{}
+	}
+	return file, inName
 }
-
-func (c *Chip) startsName(count int) string { return c.path("starts." + strconv.Itoa(count)) }
 
 // countStart does not keep a chip from starting on a full disk.
 func (c *Chip) countStart() {
-	inFile, inName := c.countedStarts()
-	count := max(inFile, inName) + 1
-	if hostfile.Write(c.path("starts"), hostfile.WithSum(fmt.Appendf(nil, `{"Count":%d}`, count))) == nil {
-		_, _ = touch(c.startsName(count)), remove(c.startsName(inName))
+	file, inName := readTally(c.State, startsTally)
+	count := max(file.Count, inName) + 1
+	if hostfile.Write(c.path(startsTally), hostfile.WithSum(fmt.Appendf(nil, `{"Count":%d}`, count))) == nil {
+		_, _ = touch(c.path(tallyName(startsTally, count))), remove(c.path(tallyName(startsTally, inName)))
 	}
 }
 
 // countStop tells a copy that was taken while the chip ran from what came after.
 func (c *Chip) countStop() {
-	if inFile, inName := c.countedStarts(); inFile > 0 && inName <= inFile {
+	if file, _ := readTally(c.State, startsTally); file.Count > 0 && c.checkUnmixed() == nil {
 		c.countStart()
 	}
 }
 
-// awaitUnmixed holds up a host whose folder is a mixture, until it hears of a member's that is none. Then it is one old disk, which the
-// chip can bear. If all are mixed, somebody has tried to put the chip back.
-func (c *Chip) awaitUnmixed(ctx context.Context, waiting func(string)) error {
-	mixed := c.checkUnmixed()
-	if mixed == nil || len(c.Hosts) == 1 {
-		return mixed
+// fileCounter returns an instance's Config.MadeFile, or nil. A count that cannot be kept does not stop the instance.
+func (c *Chip) fileCounter(id int) func() {
+	path := filepath.Join(c.countsDir(), strconv.Itoa(id))
+	if c.Fleeting || os.MkdirAll(path, 0o700) != nil {
+		return nil
 	}
-	return until(ctx, func() bool {
-		if slices.ContainsFunc(c.greetings(ctx, c.others(c.Here)), func(g greeting) bool { return !g.Mixed }) {
-			return true
+	dir, err := os.OpenRoot(path) // so that a process whose folder has been replaced does not count in its successor's
+	if err != nil {
+		return nil
+	}
+	starts, _ := readTally(c.State, startsTally)
+	boot, _ := c.Instances().Boot() // without it the instance does not start
+	file, inName := readTally(path, filesTally)
+	count := max(file.Count, inName)
+	var mu sync.Mutex
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		count++
+		f, err := dir.OpenFile(filesTally, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return
 		}
-		waiting(fmt.Sprintf("waiting for a member whose folder is in order, since %v", mixed))
-		return false
-	})
+		defer f.Close()
+		// The text keeps its length, and is within one sector.
+		_, err = f.Write(hostfile.WithSum(fmt.Appendf(nil, `{"Count":%19d,"Starts":%19d,"Boot":%q}`, count, starts.Count, boot)))
+		if err != nil || boot == "" && unix.Fdatasync(int(f.Fd())) != nil {
+			return
+		}
+		if name := tallyName(filesTally, count); dir.Rename(tallyName(filesTally, inName), name) == nil || dir.WriteFile(name, nil, 0o600) == nil {
+			inName = count
+		}
+	}
 }
 
 func (c *Chip) checkUnmixed() error {
-	if inFile, inName := c.countedStarts(); inFile > 0 && inName > inFile {
-		return fmt.Errorf("a backup has been copied over later files in %s, which would be used in its place: copy it into an empty folder, "+
-			"or remove %s to try the mixture", c.State, c.startsName(inName))
+	starts, inName := readTally(c.State, startsTally)
+	trace := ""
+	if starts.Count > 0 && inName > starts.Count {
+		trace = c.path(tallyName(startsTally, inName))
+	} else if c.hasLaterFiles(starts.Count) {
+		trace = c.countsDir()
+	} else {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("a backup has been copied over later files in %s, which would be used in its place: copy it into an empty folder, "+
+		"or remove %s to try the mixture", c.State, trace)
+}
+
+// hasLaterFiles reports whether an instance has made a file that is later than its tally, with no start or stop in between.
+func (c *Chip) hasLaterFiles(starts int) bool {
+	boot, _ := c.Instances().Boot()
+	folders, _ := os.ReadDir(c.countsDir())
+	return slices.ContainsFunc(folders, func(e fs.DirEntry) bool {
+		file, inName := readTally(filepath.Join(c.countsDir(), e.Name()), filesTally)
+		return file.Count > 0 && inName > file.Count && file.Starts == starts && file.Boot == boot
+	})
+}
+
+// A host with a mixture cannot tell whether it is one old disk, or whether the whole chip is being put back, with the other folders in
+// any order and either way. spec/mixtures is the model.
+//
+// Invariant: no instance of a host starts on a mixture. Its files are set aside first, so that the other hosts' disks decide.
+
+// awaitUnmixed holds up a host whose folder is a mixture until it may be the one bad disk, and then empties its instances' disks.
+func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
+	mixed := c.checkUnmixed()
+	if mixed == nil || c.hasMostSeats() {
+		return mixed
+	}
+	if err := until(ctx, func() bool {
+		heard := c.greetings(ctx, c.others(c.Here))
+		// A backup that had no decrees yet has left the later ones, and the others must not learn those from here.
+		knowsAll := func(g greeting) bool { return len(g.Decrees) >= c.roster().Len() }
+		if c.isDown() || slices.ContainsFunc(heard, knowsAll) && !slices.ContainsFunc(heard, func(g greeting) bool { return g.Mixed }) {
+			return true
+		}
+		say(fmt.Sprintf("waiting for the other members' folders to be in order, since %v", mixed))
+		return false
+	}); err != nil {
+		return err
+	}
+	if c.isDown() {
+		return errTakenDown
+	}
+	say(fmt.Sprintf("a backup has been copied over later files in %s, so this host takes the chip's state from the others: "+
+		"its own logs are in instances/*/%s until the chip is ready", c.State, asideName))
+	for _, id := range c.local() {
+		if err := setAside(c.Instances().Dir(id)); err != nil {
+			return fmt.Errorf("%w (%w)", mixed, err)
+		}
+	}
+	if err := instance.ForgetUnborn(c.State); err != nil {
+		return err
+	}
+	c.countStart()
+	return c.checkUnmixed() // or the next start would set good logs aside
+}
+
+// hasMostSeats reports whether some kernel cannot do without this host's disks.
+func (c *Chip) hasMostSeats() bool {
+	layout := c.Layout()
+	return slices.ContainsFunc(c.KernelIDs(), func(kernel int) bool {
+		here := slices.DeleteFunc(slices.Clone(layout.Seats(kernel)), func(id int) bool { return layout.HostOf(id) != c.Here })
+		return 2*len(here) > len(layout.Seats(kernel))
+	})
+}
+
+// asideName is that of a folder in an instance's own, which may be a disk by itself.
+const asideName = "mixed"
+
+// setAside keeps the files, since more disks may turn out to be bad. If it is cut short, the folder still counts as a mixture.
+func setAside(dir string) error {
+	aside := filepath.Join(dir, asideName)
+	if err := os.MkdirAll(aside, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if !e.IsDir() {
+			err = errors.Join(err, os.Rename(filepath.Join(dir, e.Name()), filepath.Join(aside, e.Name())))
+		}
+	}
+	return errors.Join(err, hostfile.SyncDir(aside), hostfile.SyncDir(dir))
+}
+
+// dropAside is for when every instance is up.
+func (c *Chip) dropAside() {
+	for _, id := range c.local() {
+		_ = os.RemoveAll(filepath.Join(c.Instances().Dir(id), asideName)) // it only takes room
+	}
 }

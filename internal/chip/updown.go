@@ -99,9 +99,12 @@ func (c *Chip) Up(ctx context.Context) error {
 	if err := c.claimStore(); err != nil { // the folder may have been moved
 		return err
 	}
+	if err := c.checkUnmixed(); err != nil { // a supervisor may run, with all its instances held
+		return err
+	}
 	wasRunning := c.running()
 	if !wasRunning {
-		if err := cmp.Or(checkLimits(c.Description), c.checkUnmixed(), c.syncDescription()); err != nil {
+		if err := cmp.Or(checkLimits(c.Description), c.syncDescription()); err != nil {
 			return err
 		}
 	}
@@ -109,7 +112,7 @@ func (c *Chip) Up(ctx context.Context) error {
 		if !wasRunning {
 			c.countStart()
 		}
-		if err := errors.Join(instance.SetFaults(c.Instances(), instance.Faults{}), c.resumeHere(c.All()), c.liftHolds()); err != nil {
+		if err := errors.Join(instance.SetFaults(c.Instances(), instance.Faults{}), c.resumeHere(c.All()), c.liftHolds(), remove(c.path("down"))); err != nil {
 			return err
 		}
 		return c.wakeSupervisor(ctx)
@@ -123,13 +126,13 @@ func (c *Chip) Up(ctx context.Context) error {
 	return c.readyOrDown(ctx)
 }
 
-// liftHolds lets every instance of this host start.
+// liftHolds lets every instance of this host start, unless the chip is down.
 func (c *Chip) liftHolds() error {
 	err := c.clearTrouble()
 	for _, id := range c.local() {
 		err = errors.Join(err, c.process(id).release())
 	}
-	return errors.Join(err, remove(c.path("down")))
+	return err
 }
 
 // readyOrDown leaves no processes of a chip that did not start.

@@ -105,6 +105,8 @@ type Config struct {
 	Memory int64 `json:"memory,omitempty"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
+	// MadeFile, if it is set, is called for each new file of the disk, before anything is written to that.
+	MadeFile func() `json:"-"`
 	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.
 	PutBack func(file [32]byte) (held bool) `json:"-"`
 }
@@ -130,8 +132,8 @@ func (c Chip) Layout() replica.Layout {
 // name is replica.Config's Chip.
 func (c Chip) name() string { return cmp.Or(c.Identity, c.Birth) }
 
-// boot is replica.Config's Boot.
-func (c Chip) boot() (string, error) {
+// Boot is replica.Config's.
+func (c Chip) Boot() (string, error) {
 	if c.Durability == Power {
 		return "", nil
 	}

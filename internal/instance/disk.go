@@ -21,6 +21,8 @@ type disk struct {
 	// rooted says that the names which lead to the folder from Chip.State have been synced.
 	rooted  bool
 	touches *touches
+	// made is Config.MadeFile.
+	made func()
 }
 
 // syncDir is a variable so that a test can see it called.
@@ -61,7 +63,12 @@ func (d *disk) List() ([]string, error) {
 // Open names the file through the folder's descriptor. So a process whose folder has been replaced
 // cannot write into its successor's.
 func (d *disk) Open(name string) (replica.File, error) {
-	fd, err := unix.Openat(int(d.dir.Fd()), name, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	fd, err := unix.Openat(int(d.dir.Fd()), name, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err == unix.ENOENT {
+		if fd, err = unix.Openat(int(d.dir.Fd()), name, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600); err == nil && d.made != nil {
+			d.made()
+		}
+	}
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.Path(name), Err: err}
 	}

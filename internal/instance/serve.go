@@ -32,7 +32,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
-	boot, err := cfg.Chip.boot()
+	boot, err := cfg.Chip.Boot()
 	if err != nil {
 		return err
 	}
@@ -47,6 +47,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	defer disk.close()
+	disk.made = cfg.MadeFile
 	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
 	if s.network, err = listen(cfg, s); err != nil {
 		return err

@@ -4,8 +4,14 @@
 
 **Found by** an independent tester of the fix of [n141](n141-backup-copied-over-a-later-state.md). Before that fix the backup was passed over at once.
 
-**Cause.** A host with a mixture waits only until it hears of one member that has none (`Chip.awaitUnmixed`), however many others have one.
+**Cause.** A host with a mixture waited only until it heard of one member that had none, and then went on with its later logs, which won. To wait while it hears of another mixture would not do: the last host to be put right hears of none
+(`spec/mixtures -variant keep-logs`).
 
-**Still open.** No fix was tried, for want of time. A host could go on waiting while it hears of another mixture, since two are more than one old disk. Until then, stop all the hosts before putting any folder right.
+**Fix.** No instance of a host starts on a mixture (`chip/starts.go`). The host waits until it hears of a folder that is in order, and of no other mixture. Then it sets its instances' files aside, and is one empty disk, so that the others decide.
+The files are kept until the chip is ready. A host that has most of some kernel's seats, as on a chip of two hosts, refuses as `up` does.
 
-**Reproducer.** test/open/n175-one-good-folder-frees-the-mixed.
+`down` did not stop a host that waited so: it failed for another host, and was ignored by its own. A host now forgets an earlier `down` before it waits, and ends at the next, also while it waits for the image.
+
+**Test.** `TestFoldersThatArePutRightOneByOneGiveTheBackup`, `TestAMixtureOfMostOfAKernelsDisksIsRefused` and `TestDownStopsHostsThatWaitWithMixtures` in test, and spec/mixtures.
+
+**Cost.** A host with a mixture fetches its logs again, and has both on its disk meanwhile. Two mixtures among five hosts wait, where they went on. So does one that has decrees which no other has.

@@ -1,0 +1,17 @@
+package main
+
+import (
+	"testing"
+
+	"rookery/spec/search/searchtest"
+)
+
+func TestDesignHolds(t *testing.T) {
+	searchtest.Commands(t, check, searchtest.Holds, "")
+}
+
+func TestWrongVariantsFail(t *testing.T) {
+	for name := range variants {
+		searchtest.Commands(t, check, searchtest.Fails, "-variant "+name)
+	}
+}
