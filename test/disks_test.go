@@ -67,13 +67,17 @@ func (b *book) do(command string, args ...string) string {
 
 func (b *book) disk(id int) string { return filepath.Join(b.chip.State, "instances", fmt.Sprint(id)) }
 
+// killAll goes on until none is left: on a crowded host, an instance has the time to start another supervisor.
 func (b *book) killAll() {
-	for _, role := range []string{"_supervisor", "_instance"} {
-		named := role + "\x00" + b.chip.State + "\x00"
-		for _, pid := range processesNaming(named) {
-			must(0, syscall.Kill(pid, syscall.SIGKILL))(b.t)
+	named := func(role string) []int { return processesNaming(role + "\x00" + b.chip.State + "\x00") }
+	if !eventually(func() bool {
+		pids := append(named("_supervisor"), named("_instance")...)
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended
 		}
-		eventually(func() bool { return len(processesNaming(named)) == 0 })
+		return len(pids) == 0
+	}) {
+		b.t.Fatal("the chip's processes do not end")
 	}
 }
 

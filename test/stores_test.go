@@ -34,6 +34,8 @@ func newCluster(t *testing.T, count int, file string) *cluster {
 func (c *cluster) found(count int, file string) *cluster {
 	t := c.t
 	c.root, c.running = t.TempDir(), make([]*session, count)
+	// The instances of a host that has been killed may write for a moment more, and the folder is removed next.
+	t.Cleanup(func() { eventually(func() bool { return len(processesNaming(c.root+"/")) == 0 }) })
 	for i := range count {
 		c.hosts = append(c.hosts, &rig.Chip{Binary: rookery(t).With(store.HomeVariable, c.store(i)), State: fmt.Sprint(c.root, "/", i, "/state")})
 		c.addresses = append(c.addresses, freeAddress(t))
