@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"rookery/internal/hostfile"
 )
@@ -59,5 +60,51 @@ func TestAnothersWriteShowsAmidTheInstancesOwn(t *testing.T) {
 		if got := d.touched("log", at+1); got != touches {
 			t.Fatalf("after write %d, touched is %v", at, got)
 		}
+	}
+}
+
+// writtenLog returns a disk with a file that has just been written, and when that began.
+func writtenLog(t *testing.T) (*disk, time.Time) {
+	d, err := openDisk(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(d.close)
+	if !d.touches.shows {
+		t.Skip("the file system is not known to keep dates")
+	}
+	log, err := d.Open("log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	began := time.Now()
+	if _, err := log.WriteAt([]byte("right"), 0); err != nil {
+		t.Fatal(err)
+	}
+	return d, began
+}
+
+// As by cp -p, or by rsync.
+func TestAnothersWriteShowsThoughItKeepsTheDate(t *testing.T) {
+	d, _ := writtenLog(t)
+	time.Sleep(50 * time.Millisecond) // longer than a tick of Linux's clock
+	info, err := os.Stat(d.Path("log"))
+	if err != nil || d.touched("log", 5) {
+		t.Fatal("it is touched by its own write", err)
+	}
+	if err := errors.Join(os.WriteFile(d.Path("log"), []byte("wrong"), 0o600), os.Chtimes(d.Path("log"), time.Time{}, info.ModTime())); err != nil {
+		t.Fatal(err)
+	}
+	if first, again := d.touched("log", 5), d.touched("log", 5); !first || again {
+		t.Errorf("touched is %v, and then %v", first, again)
+	}
+}
+
+// Or else cp -u would keep a copy that was taken just before.
+func TestAFileIsNotDatedBeforeItsWrite(t *testing.T) {
+	d, began := writtenLog(t)
+	if info, err := os.Stat(d.Path("log")); err != nil || info.ModTime().Before(began) {
+		t.Errorf("a write after %v has left %v (%v)", began, info.ModTime(), err)
 	}
 }

@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"sync"
 	"time"
 	"unsafe"
@@ -12,8 +13,9 @@ import (
 
 // Large files cannot be read back at each status, but a write by another program leaves a trace that is cheap to look for.
 //
-// Invariant: between its writes, a file of the instance is dated to a whole second, unless another has written to it.
-// To remember the date would not do: Linux gives the same one to all writes of some milliseconds, and a log has many in that time.
+// Invariant: between its writes, a file of the instance is dated to a whole millisecond, and its ctime is no later than the last of
+// them, unless another has written to it. Neither would do alone: a program can put a date back, and Linux gives the same ctime to
+// all writes of some milliseconds, of which a log has many in that time.
 
 // touches is what a disk knows of that.
 type touches struct {
@@ -23,18 +25,25 @@ type touches struct {
 	// By name: the instance's own writes that are under way, and the files that one of those found touched.
 	writing map[string]int
 	found   map[string]bool
+	// dated has when each file was last dated. Those that are not in it were read whole after the disk was opened.
+	dated  map[string]int64
+	opened int64
 }
 
 func newTouches(dir int) *touches {
 	var system unix.Statfs_t
 	local := unix.Fstatfs(dir, &system) == nil && (hostfile.KeepsTimes(&system) || uint32(system.Type) == unix.TMPFS_MAGIC)
-	return &touches{shows: local, writing: map[string]int{}, found: map[string]bool{}}
+	return &touches{shows: local, writing: map[string]int{}, found: map[string]bool{}, dated: map[string]int64{}, opened: time.Now().UnixNano()}
 }
 
-func isTouched(st *unix.Stat_t) bool { return st.Size > 0 && st.Mtim.Nsec != 0 }
+// isTouched is called with the lock held.
+func (t *touches) isTouched(name string, st *unix.Stat_t) bool {
+	return st.Size > 0 && (st.Mtim.Nano()%int64(time.Millisecond) != 0 || st.Ctim.Nano() > cmp.Or(t.dated[name], t.opened))
+}
 
-func wholeSecond() []unix.Timespec {
-	return []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Sec: time.Now().Unix()}}
+// ownDate is rounded up, since a program that makes backups may pass over a file that is no later than its copy.
+func ownDate() []unix.Timespec {
+	return []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec((time.Now().UnixMilli() + 1) * int64(time.Millisecond))}
 }
 
 // around has write change an open file. The calls are raw, as the write mostly is.
@@ -43,16 +52,17 @@ func (t *touches) around(fd int, name string, write func()) {
 	t.mu.Lock()
 	shows := t.shows
 	if t.writing[name]++; shows && t.writing[name] == 1 {
-		if _, _, errno := unix.RawSyscall(unix.SYS_FSTAT, uintptr(fd), uintptr(unsafe.Pointer(&st)), 0); errno == 0 && isTouched(&st) {
+		if _, _, errno := unix.RawSyscall(unix.SYS_FSTAT, uintptr(fd), uintptr(unsafe.Pointer(&st)), 0); errno == 0 && t.isTouched(name, &st) {
 			t.found[name] = true
 		}
 	}
 	t.mu.Unlock()
 	if write(); shows {
-		unix.RawSyscall6(unix.SYS_UTIMENSAT, uintptr(fd), 0, uintptr(unsafe.Pointer(&wholeSecond()[0])), 0, 0, 0) // or it is read back in vain
+		unix.RawSyscall6(unix.SYS_UTIMENSAT, uintptr(fd), 0, uintptr(unsafe.Pointer(&ownDate()[0])), 0, 0, 0) // or it is read back in vain
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.dated[name] = time.Now().UnixNano()
 	if t.writing[name]--; t.writing[name] == 0 {
 		delete(t.writing, name)
 	}
@@ -62,6 +72,7 @@ func (t *touches) forget(name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.found, name)
+	delete(t.dated, name)
 }
 
 // touched is replica.Config's Touched.
@@ -75,9 +86,10 @@ func (d *disk) touched(name string, size int64) bool {
 	if unix.Fstatat(dir, name, &st, 0) != nil {
 		return found
 	}
-	if t.shows && t.writing[name] == 0 && isTouched(&st) {
+	if t.shows && t.writing[name] == 0 && t.isTouched(name, &st) {
 		// A file that cannot be dated would be read back without end.
-		found, t.shows = true, unix.UtimesNanoAt(dir, name, wholeSecond(), 0) == nil
+		found, t.shows = true, unix.UtimesNanoAt(dir, name, ownDate(), 0) == nil
+		t.dated[name] = time.Now().UnixNano()
 	}
 	return found || st.Size < size
 }
