@@ -41,13 +41,13 @@ func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 	if !check() {
 		return false
 	}
-	leave(path, receipt)
+	Leave(path, receipt)
 	return true
 }
 
-// leave replaces the file, since others may have it open, and instances share none that they can write.
+// Leave replaces the file of a receipt, since others may have it open, and instances share none that they can write.
 // If that fails, the next process checks too.
-func leave(path string, receipt []byte) {
+func Leave(path string, receipt []byte) {
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
 	if err != nil {
 		return

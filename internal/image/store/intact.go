@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"os"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -41,9 +40,6 @@ func (s Store) recheck(h image.Hash, data []byte) bool {
 	if image.Sum(data) != h {
 		return false
 	}
-	if f, err := hostfile.OpenRegular(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err == nil {
-		_, _ = f.Write(record)
-		f.Close()
-	}
+	hostfile.Leave(path, record)
 	return true
 }

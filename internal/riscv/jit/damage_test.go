@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -278,5 +280,39 @@ func TestNothingIsVouchedForOnceALeaseHasLapsed(t *testing.T) {
 		t.Skip("this file system gives no leases")
 	} else if !bytes.Contains(said, []byte("cannot be trusted")) || bytes.Contains(said, []byte("vouched")) {
 		t.Errorf("it said %.500s", said)
+	}
+}
+
+// Each goroutine stands for an instance. This looks as TestInstancesShareNothingWritable does.
+func TestSamplesAreOpenInOneProcessAtATime(t *testing.T) {
+	entry := cacheEntry(cacheDir(t) + "/text")
+	var users sync.WaitGroup
+	var added atomic.Int64
+	var done atomic.Bool
+	for range 4 {
+		users.Go(func() {
+			for i := 0; i < 100_000 && !done.Load(); i++ {
+				if _, ok := entry.addBatch(make([]byte, sampleSize)); ok {
+					added.Add(sampleSize)
+				}
+				entry.readBatches(newTally(), sampleSize)
+			}
+		})
+	}
+	for range 1000 {
+		open := map[string]bool{}
+		fds, _ := filepath.Glob("/proc/self/fd/*")
+		for _, fd := range fds {
+			name, _ := os.Readlink(fd)
+			if open[name] && strings.HasPrefix(name, string(entry)) && !strings.HasSuffix(name, ".lock") && !done.Swap(true) {
+				t.Errorf("%s is open twice", name)
+			}
+			open[name] = true
+		}
+	}
+	done.Store(true)
+	users.Wait()
+	if size, _ := entry.addBatch(make([]byte, sampleSize)); size != added.Add(sampleSize) {
+		t.Errorf("%d bytes of %d are left", size, added.Load())
 	}
 }

@@ -1,11 +1,16 @@
 package jit
 
 import (
+	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"io"
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
 )
@@ -130,28 +135,52 @@ func (e cacheEntry) samples() cacheEntry {
 	return e + ".samples"
 }
 
+// withSamples opens the samples for this process alone, since instances have no file open that another is writing. It does nothing if
+// another keeps them for too long: that one may have been stopped. Meanwhile they bear a name of this use's, so they go with a process that dies.
+func (e cacheEntry) withSamples(flags int, wait time.Duration, use func(*os.File)) {
+	if e == "" {
+		return
+	}
+	shared := string(e.samples())
+	lock, err := hostfile.OpenRegular(shared+".lock", os.O_RDONLY|os.O_CREATE)
+	if err != nil {
+		return
+	}
+	defer lock.Close()
+	for start := time.Now(); unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == unix.EWOULDBLOCK; time.Sleep(time.Millisecond) {
+		if time.Since(start) > wait {
+			return
+		}
+	}
+	own := shared + "." + rand.Text()
+	if err := os.Rename(shared, own); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	defer os.Rename(own, shared) // or else the next generation is only put off
+	if file, err := hostfile.OpenRegular(own, flags); err == nil {
+		defer file.Close()
+		use(file)
+	}
+}
+
 // addBatch appends a batch of samples of a text, and returns the size of all of them.
 func (e cacheEntry) addBatch(batch []byte) (size int64, ok bool) {
-	file, err := hostfile.OpenRegular(string(e.samples()), os.O_WRONLY|os.O_APPEND|os.O_CREATE)
-	if err != nil {
-		return 0, false
-	}
-	defer file.Close()
-	_, err = file.Write(batch)
-	size, _ = file.Seek(0, io.SeekCurrent) // without it, the next generation is only put off
-	return size, err == nil
+	e.withSamples(os.O_WRONLY|os.O_APPEND|os.O_CREATE, patience/16, func(file *os.File) {
+		_, err := file.Write(batch)
+		size, _ = file.Seek(0, io.SeekCurrent) // without it, the next generation is only put off
+		ok = err == nil
+	})
+	return size, ok
 }
 
 // readBatches adds up to so many bytes to a tally. Any bytes will do.
 func (e cacheEntry) readBatches(t *tally, most int64) {
-	file, err := hostfile.OpenRegular(string(e.samples()), os.O_RDONLY)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	for batch, rest := make([]byte, 16*batchSize), io.LimitReader(file, most); err == nil; {
-		var n int
-		n, err = io.ReadFull(rest, batch)
-		t.add(batch[:n])
-	}
+	e.withSamples(os.O_RDONLY, patience, func(file *os.File) {
+		var err error
+		for batch, rest := make([]byte, 16*batchSize), io.LimitReader(file, most); err == nil; {
+			var n int
+			n, err = io.ReadFull(rest, batch)
+			t.add(batch[:n])
+		}
+	})
 }
