@@ -15,6 +15,7 @@ import (
 	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/replica"
+	"rookery/internal/riscv/jit"
 )
 
 // The hidden commands, and their flags. They skip the command line's parser, since a chip starts
@@ -95,6 +96,7 @@ func serve(state string, args []string) error {
 	}
 	disk := c.diskOf(id)
 	disk.Guard()
+	jit.VouchForTextsWith(disk.Vouch)
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.putBack(disk, file), store.ErrCannotKeep) }
 	go c.keepStored(ctx, disk)
 	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Overflow: instance.NewOverflow(cfg)}))

@@ -316,3 +316,17 @@ func TestSamplesAreOpenInOneProcessAtATime(t *testing.T) {
 		t.Errorf("%d bytes of %d are left", size, added.Load())
 	}
 }
+
+func TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor(t *testing.T) {
+	dir := cacheDir(t)
+	var inTime atomic.Bool
+	VouchForTextsWith(func() {
+		if images, _ := filepath.Glob(filepath.Join(dir, kinds["image"])); len(images) == 0 && settled(dir) {
+			inTime.Store(true)
+		}
+	})
+	defer textVoucher.Store(nil)
+	if runAdder(t, dir, 0); !inTime.Load() {
+		t.Error("nobody was asked before it was in the cache")
+	}
+}

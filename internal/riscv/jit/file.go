@@ -157,6 +157,12 @@ func (f *file) first() (_ image, done func()) {
 	return loaded, func() { unmap(loaded) }
 }
 
+var textVoucher atomic.Pointer[func()]
+
+// VouchForTextsWith has a function called between making a translation and sharing it. That ends the process if a text may have
+// changed meanwhile, since the cache would keep the wrong code under the right name.
+func VouchForTextsWith(vouch func()) { textVoucher.Store(&vouch) }
+
 // build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
 func build(src *source, entry cacheEntry) image {
 	if !mayMapTranslation() {
@@ -169,6 +175,9 @@ func build(src *source, entry cacheEntry) image {
 	_ = unix.Madvise(room[min(len(room), hugePage):], unix.MADV_HUGEPAGE) // only advice
 	var shared image
 	if d, err := translateOnAllCores(src, room); err == nil {
+		if vouch := textVoucher.Load(); vouch != nil {
+			(*vouch)()
+		}
 		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) && claimPrivate(room[:d.size()]) {
 			built := room[:0]
 			for part := range d.parts {
