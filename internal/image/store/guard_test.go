@@ -111,3 +111,18 @@ func TestAnOpenTreeShowsNoOverwrite(t *testing.T) {
 		t.Errorf("a file's content was %v, and is %v", want, got)
 	}
 }
+
+func TestAGuardedDiskKeepsToItsShareOfDescriptors(t *testing.T) {
+	defer func(was func() int64) { mostLeases = was }(mostLeases)
+	mostLeases = func() int64 { return 4 }
+	s, disk, _, _ := guardedFile(t)
+	before := len(must(os.ReadDir("/proc/self/fd")))
+	for i := range 40 {
+		if want := bytes.Repeat([]byte{byte(i)}, smallFile+i%2); !bytes.Equal(disk.Content(must(s.Put(want))), want) {
+			t.Errorf("file %d is wrong", i)
+		}
+	}
+	if more := len(must(os.ReadDir("/proc/self/fd"))) - before; more > 4+1 { // and that of the newest chunk
+		t.Errorf("it holds %d descriptors", more)
+	}
+}
