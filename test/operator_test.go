@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -243,4 +244,47 @@ func TestABackupThatIsCopiedOverACrashIsRefused(t *testing.T) {
 			t.Errorf("the files have %q", got)
 		}
 	}
+}
+
+// A pause that waited in vain would hold up `down` too.
+func TestAPauseThatCrossesAResumeEnds(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	pid := status(t, chip).Instances[0].PID
+	for range 3 {
+		pause := begin(t, on(t, chip, "fault", "pause", "0"))
+		for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
+			must(0, unix.Kill(pid, unix.SIGCONT))(t)
+		}
+		if pause.ends(0); t.Failed() {
+			return
+		}
+	}
+}
+
+func TestARestartEndsWhenItsKeeperIsDrained(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
+	keeper, supervisor := status(t, c.hosts[3]).Keepers[3], processesNaming("_supervisor\x00" + c.hosts[3].State + "\x00")[0]
+	must(0, unix.Kill(supervisor, unix.SIGSTOP))(t) // so that the drain comes first
+	defer unix.Kill(supervisor, unix.SIGCONT)
+	restart := begin(t, on(t, c.hosts[0], "fault", "restart", fmt.Sprint(keeper.ID)))
+	if !eventually(func() bool { return status(t, c.hosts[3]).Keepers[3].State == "down" }) {
+		t.Fatal("the keeper is not killed")
+	}
+	begin(t, on(t, c.hosts[0], "hosts", "remove", "h3"))
+	restart.ends(125, "is no member")
+}
+
+func TestDownSaysWhatItCannotKnow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.stop(2)
+	first := begin(t, on(t, c.hosts[0], "down"))
+	if first.ends(0, "host h2 refuses", "firewall"); strings.Contains(first.stderr.String(), "h1") {
+		t.Errorf("it doubts a host that has answered: %s", &first.stderr)
+	}
+	c.running[0].ends(0)
+	c.running[1].ends(0)
+	begin(t, on(t, c.hosts[0], "down")).ends(0, "no host that is known", "have joined since")
 }

@@ -67,7 +67,7 @@ func downCommand() *cobra.Command {
 			return err
 		}
 		defer showProgress("waiting for the instances to sync their disks")()
-		return c.Down(cmd.Context())
+		return c.DownWith(cmd.Context(), func(doubt string) { say("%s", doubt) })
 	}
 	return cmd
 }

@@ -110,19 +110,23 @@ func (c *Chip) restartHere(ctx context.Context, ids []int) error {
 		return err
 	}
 	for _, id := range ids {
-		if until(ctx, func() bool { return c.process(id).pid() != 0 || c.trouble() != nil }) != nil {
+		// If the hosts change meanwhile, it may be for another to start, or for none.
+		if until(ctx, func() bool { return c.process(id).pid() != 0 || c.trouble() != nil || !slices.Contains(c.local(), id) }) != nil {
 			return fmt.Errorf("instance %d did not start: see %s", id, c.supervisor().log())
 		}
 	}
-	return c.trouble()
+	return cmp.Or(c.trouble(), c.CheckInstances(ids...))
 }
 
 func (c *Chip) pauseHere(ctx context.Context, ids []int) error {
-	pids, err := c.signal(ids, syscall.SIGSTOP)
-	for _, pid := range pids {
-		err = errors.Join(err, until(ctx, func() bool { return isPaused(pid) || hasEnded(pid) }))
-	}
-	return err
+	var err error
+	// The signal is repeated, since a resume takes no lock and may undo it before it has been seen to work.
+	stopped := until(ctx, func() bool {
+		var pids []int
+		pids, err = c.signal(ids, syscall.SIGSTOP)
+		return !slices.ContainsFunc(pids, func(pid int) bool { return !isPaused(pid) && !hasEnded(pid) })
+	})
+	return cmp.Or(err, stopped)
 }
 
 func (c *Chip) resumeHere(ids []int) error {

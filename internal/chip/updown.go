@@ -145,7 +145,10 @@ func (c *Chip) readyOrDown(ctx context.Context) error {
 }
 
 // Down stops the chip's processes. Guests are not told, and carry on after Up.
-func (c *Chip) Down(ctx context.Context) error {
+func (c *Chip) Down(ctx context.Context) error { return c.DownWith(ctx, func(string) {}) }
+
+// DownWith is Down, and tells of hosts that it takes to have stopped, and cannot know to have.
+func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 	if len(c.Hosts) == 0 {
 		return c.downHere(ctx)
 	}
@@ -158,7 +161,7 @@ func (c *Chip) Down(ctx context.Context) error {
 	hidden := c.stillHeard(ctx, pulses, refusing)
 	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
 	r, relays := c.roster(), c.relays(ctx)
-	errs := make([]error, r.Hosts())
+	errs, unheard := make([]error, r.Hosts()), make([]bool, r.Hosts())
 	takeDown := func(host int) {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && c.exclusively(c.markDown) != nil { // `rookery host` has no other way to learn of it
@@ -175,11 +178,13 @@ func (c *Chip) Down(ctx context.Context) error {
 			errs[host] = fmt.Errorf("host %s still runs, but takes no new connection, as behind a firewall: stop it there (%w)", c.hostName(host), err)
 		case member && !refused:
 			errs[host] = err
+		case member:
+			unheard[host] = true
 		}
 		if err != nil && host != c.Here {
 			told, err := c.downAtFormerAddresses(ctx, r, host)
 			if errs[host] = errors.Join(errs[host], err); told {
-				errs[host] = err
+				errs[host], unheard[host] = err, false
 			}
 		}
 	}
@@ -192,6 +197,14 @@ func (c *Chip) Down(ctx context.Context) error {
 	first.Wait()
 	for _, host := range relays {
 		takeDown(host)
+	}
+	for host, is := range unheard {
+		if is {
+			say(fmt.Sprintf("host %s refuses the connection, and is taken to have stopped: if it is behind a firewall, stop it there", c.hostName(host)))
+		}
+	}
+	if slices.Contains(unheard, true) && !slices.ContainsFunc(pulses, func(p *pulse) bool { return p != nil }) {
+		say(fmt.Sprintf("no host that is known in %s answers: if others have joined since its own last ran, use the state of one of those", c.State))
 	}
 	return errors.Join(errs...)
 }
