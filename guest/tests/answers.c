@@ -988,6 +988,27 @@ CASE(a_connect_that_may_not_block_is_refused_later) {
     CHECK_ERR(connect(client, &at, sizeof at), ECONNRESET);
 }
 
+/* No connect has told of the failure when the socket is shut down. */
+CASE(a_tcp_socket_that_has_failed_and_been_shut_down_must_be_dissolved) {
+    for (int reset = 0; reset < 2; reset++) {
+        struct sockaddr at, nowhere = {.sa_family = AF_UNSPEC};
+        int server = tcp_port(&at), client = tcp_socket(SOCK_NONBLOCK);
+        if (reset) OK(listen(server, 1));
+        CHECK_ERR(connect(client, &at, sizeof at), EINPROGRESS);
+        if (reset) await_events(server, POLLIN), OK(connect(OK(accept(server, NULL, NULL)), &nowhere, sizeof nowhere));
+        await_events(client, 0);
+        CHECK_ERR(shutdown(client, SHUT_RD), ENOTCONN);
+        OK(listen(server, 1));
+        for (int again = 0; again < 2; again++) {
+            CHECK_ERR(connect(client, &at, sizeof at), EINVAL);
+            CHECK_ERR(listen(client, 1), EINVAL);
+        }
+        OK(connect(client, &nowhere, sizeof nowhere));
+        CHECK_ERR(connect(client, &at, sizeof at), EINPROGRESS);
+        CHECK_EQ(await_events(client, POLLOUT), POLLOUT);
+    }
+}
+
 CASE(a_tcp_socket_keeps_an_early_shutdown_and_shows_its_last_port) {
     struct sockaddr at, own[2];
     int server = tcp_port(&at), client = tcp_socket(0);

@@ -11,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
+#include <sys/time.h>
 #include <sys/un.h>
 
 static int pair[2];
@@ -980,4 +981,26 @@ CASE(a_receive_of_no_bytes_waits_for_some) {
     receive_no_bytes();
     tcp_pair();
     receive_no_bytes();
+}
+
+static void overlook(int signal) {}
+
+CASE(a_receive_of_no_bytes_from_tcp_succeeds_however_its_wait_ends) {
+    tcp_pair();
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = overlook, .sa_flags = SA_RESTART}, NULL));
+    OK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL));
+    CHECK_EQ(recv(pair[0], buffer, 0, 0), 0);
+    OK(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL));
+    OK(setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 10000}, sizeof(struct timeval)));
+    CHECK_EQ(recv(pair[0], buffer, 0, 0), 0);
+}
+
+/* As unix_streams_have_urgent_data, this was checked on a Linux that has CONFIG_AF_UNIX_OOB. */
+CHIP_CASE(a_receive_of_no_bytes_passes_over_an_urgent_one_of_a_unix_socket) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    CHECK_EQ(send(pair[1], "!", 1, MSG_OOB), 1);
+    CHECK_EQ(send(pair[1], "x", 1, 0), 1);
+    CHECK_EQ(recv(pair[0], buffer, 0, 0), 0);
+    CHECK_ERR(recv(pair[0], buffer, 1, MSG_OOB), EINVAL);
+    CHECK_EQ(recv(pair[0], buffer, 2, 0), 1);
 }

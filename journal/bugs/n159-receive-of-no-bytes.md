@@ -7,9 +7,8 @@
 **Cause.** They had the short cut that Linux has only for `read`.
 
 **Fix.** It is gone. A `read` of no bytes never reaches the socket.
+Two corners followed, both as on Linux. If a timeout or a signal ends such a wait on TCP, the call returns 0. And it passes over a unix socket's urgent byte.
 
-**Test.** `a_receive_of_no_bytes_waits_for_some`, in guest/tests/socket.c.
+**Test.** `a_receive_of_no_bytes_waits_for_some` and the two cases after it, in guest/tests/socket.c.
 
 **Cost.** None.
-
-**Not covered.** If a timeout or a signal ends such a wait on TCP, Linux returns 0, and here it is `EAGAIN` or `EINTR`. A receive of no bytes does not pass over a unix socket's urgent byte, as Linux's does. No byte is lost in either.

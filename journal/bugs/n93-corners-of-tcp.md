@@ -13,8 +13,9 @@ Beside those, a second `connect` gave 0 for a connection that had been reset sin
 **Fix.** A refused socket is shut, and keeps its error until a `connect` reports it. To be shut for writing and to have sent the end are two things now. The constant is gone: a sender has a buffer of its own
 until its kernel holds a sixteenth of its memory in buffers, as with Linux's `tcp_mem`. That is 256 MiB on the default chip, and less on a host that is short of memory.
 
-Those sequences still differ in two ways, both left on purpose. Linux holds small segments back for a moment. It refuses with `EINVAL` to use a socket again after some failures, where Rookery allows it (test/open/n93-failed-socket-is-used-again).
+A socket that is shut down while a refusal or a reset is still to be reported could connect or listen again. Now it gives `EINVAL`, as on Linux, until a `connect` to `AF_UNSPEC`.
+Linux also holds small segments back for a moment. That only delays them, and is left out on purpose.
 
-**Test.** `a_connect_that_may_not_block_is_refused_later` and the three cases after it, in guest/tests/answers.c; `many_connections_take_large_writes_that_nobody_reads`, in guest/tests/socket.c.
+**Test.** `a_connect_that_may_not_block_is_refused_later` and the four cases after it, in guest/tests/answers.c; `many_connections_take_large_writes_that_nobody_reads`, in guest/tests/socket.c.
 
-**Cost.** A kernel whose readers are slow can hold that much more, and so can its checkpoints.
+**Cost.** A kernel whose readers are slow can hold that much more, and so can its checkpoints. A socket has one more field in them.

@@ -69,7 +69,7 @@ func (op *Listen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err := op.binder.ensure(t, s); err == node.ErrWait || err != nil && !s.connected {
 		return nil, err
 	}
-	if !s.bound || s.connected || s.connecting || s.unreported {
+	if !s.bound || s.connected || s.connecting || s.unreported || s.stranded {
 		return nil, abi.EINVAL
 	}
 	if s.reuses && s.tcp() {
@@ -144,6 +144,9 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if op.To.Family == abi.AF_UNSPEC && (s.datagram() || s.tcp()) {
 		return nil, op.dissolve(t, s)
 	}
+	if s.stranded && !op.begun && !op.following {
+		return nil, abi.EINVAL
+	}
 	nonblocking := d.Flags&abi.O_NONBLOCK != 0
 	if op.following || !op.begun && s.unreported {
 		return nil, op.follow(t, s, nonblocking, abi.EALREADY)
@@ -201,7 +204,7 @@ func (op *Connect) dissolve(t *node.Task, s *socket) error {
 	if s.tcp() {
 		s.reopen()
 	}
-	s.connected, s.peer, s.unreported = false, node.Name{}, false
+	s.connected, s.peer, s.unreported, s.stranded = false, node.Name{}, false, false
 	if s.bound && s.anyPort {
 		return s.unbind(t, &op.release)
 	}

@@ -73,7 +73,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		s.inbox.dropSpent(t.Node)
 	}
 	hidden := s.hidden()
-	if hidden > 0 && op.Size > 0 && op.Flags&abi.MSG_PEEK == 0 {
+	if hidden > 0 && (op.Size > 0 || s.unix()) && op.Flags&abi.MSG_PEEK == 0 {
 		s.passOver(t.Node, hidden)
 		hidden = 0
 	}
@@ -100,6 +100,9 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 	}
 	err := op.patience.wait(t, s)
 	s.async.awaitsData = err == node.ErrWait && s.kind == abi.SOCK_STREAM
+	if err != node.ErrWait && op.Size == 0 && s.tcp() && !nonblocking { // Linux waits once, and then has all that was asked for
+		err = nil
+	}
 	return Received{}, err
 }
 

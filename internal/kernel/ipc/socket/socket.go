@@ -60,6 +60,8 @@ type socket struct {
 	// retrying says that its listener was full (retry.go), and unreported that no connect has told the outcome yet.
 	retrying, unreported bool
 	abandoned            bool // a shutdown waits for the retry to end
+	// stranded says that it was shut down with a failure unreported. As on Linux, it is then of no use until it is dissolved.
+	stranded bool
 	// peer is the other end of a connection, on this kernel, or whom a unix datagram socket is
 	// connected to, on any. It stays when that socket has been closed.
 	peer         node.Name
@@ -344,6 +346,7 @@ func (op *Shutdown) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case s.listening && s.tcp():
 		return nil, nil
 	case !s.unix() && !s.connected, s.over(): // Linux refuses it and does it, and programs stop their readers so
+		s.stranded = s.stranded || s.unreported
 		s.shut(read, write)
 		return nil, abi.ENOTCONN
 	}
