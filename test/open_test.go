@@ -39,7 +39,7 @@ var openBugs = []struct {
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
 	{id: "n33", symptom: "made-up attributes"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
-	{id: "n93", symptom: "gives no EINVAL"},
+	{id: "n107", symptom: "ran on after a fatal kill", racy: true},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

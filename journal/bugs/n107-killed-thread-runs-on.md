@@ -10,12 +10,17 @@ Beside that, a fatal signal ended the process only when the chosen thread had ta
 
 **Fix.** The sender of any signal waits until every member has the mood (proc/effect.go), and so does a `wait` that finds a child while SIGCHLD is on its way.
 As in Linux, a fatal signal that dumps no core, and that some thread does not block, ends the process as it is sent. The wait needs no guest, so it cannot deadlock.
+The end of a parent waits in the same way for the signal of PR_SET_PDEATHSIG. A `tgkill` that finds its thread on a kernel with no copy of the actions fetches them first, to know whether the signal is fatal.
 
-**Test.** `TestEffectsComeFirst`: `killed`, `terminated`, `stopped`, `handler_runs`, `group_is_signalled` and the two `sibling_is_terminated` fail without the fix.
+**Test.** `TestEffectsComeFirst`: `killed`, `terminated`, `stopped`, `handler_runs`, `group_is_signalled`, the two `sibling_is_terminated`,
+`tgkill_is_fatal_where_the_actions_are_not_known` and `orphan_has_its_signal_when_wait_returns` fail without the fix.
 
 **Cost.** Nothing for a process with one thread. A signal to one that is on several kernels takes a round trip to them, or two if it is fatal, and so waits while one of them cannot run.
-The signal itself is not held up, but a later signal to the same process group is. `--timeout`, `rookery kill` and kills for memory do not wait in this way for their SIGKILL.
+Such a `tgkill` takes the round trip that its thread would have. Otherwise the signal itself is not held up, but a later signal to the same process group is. `--timeout`, `rookery kill` and kills for memory do not wait in this way for their SIGKILL.
 There are new messages between kernels, and new fields in a checkpoint.
 
-**Not covered.** A fatal signal is left to its thread, as before, if that is observed, is between two kernels, or is named by `tgkill` on a kernel that has no copy of the actions.
-The signal of PR_SET_PDEATHSIG is not waited for. None of these has been seen to go wrong.
+A fatal signal is left to a thread that is observed, as Linux leaves it to one that is traced.
+
+**Still open.** If every thread that does not block a fatal signal is between two kernels, the others run on until one of those has arrived and taken it. That shows while their link is broken
+([test/open/n107](../../test/open/n107-siblings-outlive-a-kill)). The home would have to ask the members again until it has heard of every thread, also of those that are being made or are ending. That was not tried,
+since a thread that it waited for in vain would hang the `kill`.

@@ -8,10 +8,9 @@
 
 **Fix.** A kernel lists the signals that it sends of itself until they are in force (proc/sending.go). A step that wakes a watcher notes its kernel, the note goes back with the answers (node/aftermath.go),
 and the calling thread waits for that kernel's list before its call returns. That holds for any call, `close` too. No answer is delayed, so no recall can overtake a grant.
+A process that ends waits likewise before its parent hears of it, or a `wait` would overtake the SIGIO of the last close.
 
-**Test.** `TestEffectsComeFirst`: `sigio_of_a_pipe`, `sigio_of_a_socket` and `sigurg` fail without the fix.
+**Test.** `TestEffectsComeFirst`: `sigio_of_a_pipe`, `sigio_of_a_socket`, `sigurg` and `sigio_of_a_last_close_comes_before_wait_returns` fail without the fix.
 
-**Cost.** A call that stirs a file with O_ASYNC takes one more round trip, and waits for all the signals that the file's kernel has under way, also those of other jobs. Other calls pay nothing.
+**Cost.** A call or an exit that stirs a file with O_ASYNC takes one more round trip, and waits for all the signals that the file's kernel has under way, also those of other jobs. Other calls pay nothing.
 There are new messages between kernels, and new fields in a checkpoint.
-
-**Not covered.** A `wait` is not held up by the SIGIO that the child's last close causes. That has not been seen to go wrong.

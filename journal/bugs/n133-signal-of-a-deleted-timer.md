@@ -9,8 +9,10 @@
 **Fix.** Timers' signals are listed until they are in force, as for [n108](n108-sigio-comes-late.md), and a call that deletes, sets or reads a timer waits for them.
 A timer on a thread's clock sends a signal that is for another thread by way of the home, which drops it if the timer has gone.
 
-**Test.** `TestEffectsComeFirst`: `deleted_timer_is_silent` and `disarmed_timer_is_silent` fail without the fix.
+A timer on the CPU clock of another process, or of a thread, is kept with that clock. Its signal could still take a slower way to the home than the answer to a later `timer_settime`.
+So both now carry the time at the clock's kernel, and the home drops a signal that is older than the last setting (`relayTimerSignal`, in proc/timer.go). For a thread's clock the race has not been made to show.
+
+**Test.** `TestEffectsComeFirst`: `deleted_timer_is_silent`, `disarmed_timer_is_silent` and `disarmed_timer_on_the_clock_of_another_process_is_silent` fail without the fix.
 
 **Cost.** A signal to a thread on another kernel is answered now. A call on a timer waits longer only while its process has a signal under way.
-
-**Not covered.** For a timer on the CPU clock of another process, or of another thread that has just moved, a signal that was due before `timer_settime` could still come after it. That has not been seen.
+There are new fields in those messages, and in a checkpoint.

@@ -9,6 +9,7 @@
 **Fix.** In one more playing, what a thread ran after such a neighbour was woken on the host must wait until that one is woken on the chip (`followNews`, in internal/insight/memory.go). If the job then takes a tenth longer than the least, it is unsound.
 
 It is a test and no proof. Only the last four such wakes before a thread's next call are followed, and the host is taken to have run it at an even pace between its calls.
+Three jobs were written to get past that, with a third thread that hears up to 30,000 times from elsewhere. Each was marked in every run, so no job is known that shows it.
 The guess is tried alone. On top of k27's, it called cargo's build of ripgrep unsound, which runs on different hosts have shown to be right.
 
 **Test.** `TestNewsThatMayBeRelayedThroughMemoryIsUnsound`, in internal/insight.

@@ -13,7 +13,7 @@ import (
 // Invariant: a call that sends a signal returns, and a thread that ends with the others shows any sign of that, only when every
 // member has the mood. No guest has a part in that wait, so it ends whenever the members' kernels run.
 
-func init() { codec.Register((*effect)(nil), heedMood{}, findExposed{}) }
+func init() { codec.Register((*effect)(nil), heedMood{}, findExposed{}, fetchActions{}) }
 
 // moodCount is how far the members are known to have followed the home.
 type moodCount struct {
@@ -141,11 +141,31 @@ func (r findExposed) Serve(t *node.Task) (any, error) {
 // signalFrom is Signal for a sender, who waits on the Ask if that ends the process.
 func (t *Thread) signalFrom(sender *node.Task, ask *node.Ask, info abi.SigInfo) error {
 	p := t.Process
+	if p.attributes == nil && info.Signal != 0 && !notFatalAtOnce.Has(info.Signal) && t.exposedTo(info.Signal) {
+		if err := sender.Fetch(p.Home, fetchActions{p.PID}); err == node.ErrWait {
+			return err
+		}
+	}
 	if !p.endsOthers(info.Signal) || !t.exposedTo(info.Signal) {
 		return t.Signal(info)
 	}
 	p.Terminate(abi.StatusKilled(info.Signal))
 	return ask.Do(sender, p.Home, &effect{PID: p.PID})
+}
+
+// fetchActions is fetchAttributes for the sender of a signal, who must know whether it is fatal. Unlike a thread of the process,
+// that does not keep its kernel a member. So it is refused if the grant would come after a dismissal.
+type fetchActions fetchAttributes
+
+func (r fetchActions) Serve(t *node.Task) (any, error) {
+	p := Of(t.Node).processes[r.PID]
+	if p == nil {
+		return nil, abi.ESRCH
+	} else if p.dismissing || !p.members.Has(t.From) {
+		p.line.Unlock(t)
+		return nil, abi.ESRCH
+	}
+	return fetchAttributes(r).Serve(t)
 }
 
 // heedMood does nothing, but is answered after the mood that was sent before it.

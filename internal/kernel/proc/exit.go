@@ -137,6 +137,7 @@ type threadEnded struct {
 	leaving  node.Ask
 	heirs    []PID     // the children that it listed in its group
 	orphans  *handOver // if it has children
+	signals  node.Round
 	groups   node.Round
 }
 
@@ -203,6 +204,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := r.handOverChildren(t, p); err != nil {
 		return err
 	}
+	if err := AwaitAftermath(t, &r.signals); err != nil { // of its closes, and of its children's wishes
+		return err
+	}
 	if err := p.abandonGroups(t, &r.groups); err != nil {
 		return err
 	}
@@ -264,7 +268,10 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 	}
 	if err == nil && !r.Sibling {
 		p.exitSignal = abi.SIGCHLD
-		p.signal(abi.SigInfo{Signal: p.deathWish})
+		if p.signal(abi.SigInfo{Signal: p.deathWish}); p.deathWish != 0 && (p.moodUnderWay() || p.mayDieOf(p.deathWish)) {
+			k.send(p.PID, p.Home, &effect{Signal: p.deathWish, process: p})
+			k.node.NoteAftermath()
+		}
 	}
 	return p.attributes.Group, err
 }

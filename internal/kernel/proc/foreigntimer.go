@@ -29,7 +29,7 @@ func newSetForeignTimer(owner PID, timer Timer, set SetTimer) *setForeignTimer {
 func (r *setForeignTimer) Serve(t *node.Task) (any, error) {
 	p, err := r.census.find(t, r.Timer.Watched)
 	if err == abi.ESRCH && r.Set.To == nil {
-		return TimerState{}, nil
+		return copyState{}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (r *setForeignTimer) Serve(t *node.Task) (any, error) {
 	if i := slices.IndexFunc(p.timers, func(old *Timer) bool { return old.ID == timer.ID && old.Owner == timer.Owner }); i >= 0 {
 		timer = p.timers[i]
 	}
-	old, timers := r.Set.apply(timer, p.clock(timer)), remove(p.timers, timer)
+	old, timers := copyState{r.Set.apply(timer, p.clock(timer)), t.Node.Now()}, remove(p.timers, timer)
 	if timer.due != 0 {
 		timers = append(timers, timer)
 	}
@@ -50,6 +50,7 @@ func (r *setForeignTimer) Serve(t *node.Task) (any, error) {
 type foreignTimerDue struct {
 	Timer Timer
 	Info  abi.SigInfo
+	Sent  int64
 }
 
 func (r foreignTimerDue) Serve(t *node.Task) (any, error) {
@@ -58,7 +59,7 @@ func (r foreignTimerDue) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if p != nil && p.timer(r.Timer.ID) != nil {
-		p.sendTimerSignal(p.timer(r.Timer.ID), r.Info, 0)
+		p.relayTimerSignal(p.timer(r.Timer.ID), r.Info, r.Sent)
 	} else {
 		t.Node.Post(t.Node.ID, newSetForeignTimer(r.Timer.Owner, r.Timer, SetTimer{To: new(TimerState)}))
 	}

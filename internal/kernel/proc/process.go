@@ -42,6 +42,7 @@ type Process struct {
 
 	estate
 	members      node.Set
+	dismissing   bool // see dismissMembers
 	moods        moodCount
 	inquiries    []*effect      // that wait to hear whether a thread elsewhere is exposed to their signal
 	line         coherence.Line // of the attributes
@@ -285,13 +286,14 @@ func (m membership) Install(n *node.Node) {
 
 // dismissMembers ends every membership, once no thread is left away from the home.
 func (p *Process) dismissMembers(t *node.Task, round *node.Round) error {
+	p.dismissing = true
 	if err := round.AskAll(t, p.members, dismiss{p.PID, p.Space.Sole()}); err != nil {
 		return err
 	}
 	for _, id := range p.members {
 		p.line.Remove(id)
 	}
-	p.members = nil
+	p.members, p.dismissing = nil, false
 	return nil
 }
 

@@ -18,6 +18,8 @@ var (
 	harmless    = abi.SIGCHLD.Set() | abi.SIGCONT.Set() | abi.SIGURG.Set() | abi.SIGWINCH.Set()
 	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set()
 	dumping     = synchronous | abi.SIGQUIT.Set() | abi.SIGABRT.Set() | abi.SIGXCPU.Set() | abi.SIGXFSZ.Set() | abi.SIGSYS.Set()
+	// notFatalAtOnce end no process as they are sent, whatever their action.
+	notFatalAtOnce = harmless | stoppers | dumping
 	// forWholeProcess act at the home, whichever thread they are sent to.
 	forWholeProcess = unblockable | abi.SIGCONT.Set()
 )
@@ -269,7 +271,7 @@ func (t *Thread) heedFatalSignals() {
 // endsAtOnce reports whether a signal that is not blocked ends the process with no help from a thread. As in Linux, one that
 // would dump core waits to be taken, and so does any that a debugger must see.
 func (p *Process) endsAtOnce(signal abi.Signal) bool {
-	return p.attributes != nil && p.mood.Debugger == 0 && !(harmless | stoppers | dumping).Has(signal) &&
+	return p.attributes != nil && p.mood.Debugger == 0 && !notFatalAtOnce.Has(signal) &&
 		p.attributes.Action(signal).Handler == abi.SIG_DFL
 }
 

@@ -8,7 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(setThreadTimer{}, threadTimerDue{}) }
+func init() { codec.Register(setThreadTimer{}, threadTimerDue{}, copyState{}) }
 
 // A timer on a thread's CPU clock is named at the process's home, like any other. While it is set, a copy
 // travels with the thread, which is the only one that knows that clock.
@@ -21,11 +21,19 @@ func (r *SetTimer) serveAtClock(t *node.Task, timer *Timer) (TimerState, error) 
 	} else if !r.ask.Begun() {
 		request = setThreadTimer{*timer, *r}
 	}
-	old, err := node.Do[TimerState](t, &r.ask, t.Node.ID, request)
+	old, err := node.Do[copyState](t, &r.ask, t.Node.ID, request)
 	if timer != nil {
-		old.Overruns = timer.overruns
+		if old.Overruns = timer.overruns; r.To != nil {
+			timer.copySet = max(timer.copySet, old.At)
+		}
 	}
-	return old, err
+	return old.TimerState, err
+}
+
+// copyState is the state of a timer's copy at some time, which is before any signal of the setting that follows.
+type copyState struct {
+	TimerState
+	At int64
 }
 
 // setThreadTimer is SetTimer for such a timer, served where the thread is.
@@ -44,7 +52,7 @@ func (r setThreadTimer) Serve(t *node.Task) (any, error) {
 		timer = thread.timers[i]
 		thread.timers = slices.Delete(thread.timers, i, i+1)
 	}
-	old := r.Set.apply(&timer, timer.reading(thread.CPUTime()))
+	old := copyState{r.Set.apply(&timer, timer.reading(thread.CPUTime())), t.Node.Now()}
 	if timer.due != 0 {
 		thread.timers = append(thread.timers, timer)
 		thread.fireTimers()
@@ -58,12 +66,13 @@ type threadTimerDue struct {
 	PID  PID
 	ID   int
 	Info abi.SigInfo
+	Sent int64
 }
 
 func (r threadTimerDue) Deliver(n *node.Node, _ node.ID) {
 	p := Of(n).processes[r.PID]
 	if timer := p.timer(r.ID); timer != nil {
-		p.sendTimerSignal(timer, r.Info, 0)
+		p.relayTimerSignal(timer, r.Info, r.Sent)
 	}
 }
 

@@ -33,6 +33,8 @@ type Timer struct {
 	due, interval int64 // due is 0 while it is off
 	// overruns is how often it came due while the signal that was last taken was waiting.
 	overruns int64
+	// copySet is when a copy that is kept with its clock was last set, by the kernel that had it then.
+	copySet int64
 }
 
 // IntervalTimer is the ID of a timer of setitimer.
@@ -123,15 +125,23 @@ func (p *Process) fire(timer *Timer, now int64, running PID) {
 func (p *Process) sendTimerSignal(timer *Timer, info abi.SigInfo, running PID) {
 	switch n := p.table.node; {
 	case timer.Owner != 0:
-		n.Post(n.ID, foreignTimerDue{*timer, info})
+		n.Post(n.ID, foreignTimerDue{*timer, info, n.Now()})
 	case timer.ID < 0 && running != 0:
 		p.table.send(p.PID, n.ID, &killVia{PID: p.PID, TID: running, Info: info})
 	case !p.atHome() && timer.Thread != running:
-		n.Tell(p.Home, threadTimerDue{p.PID, timer.ID, info})
+		n.Tell(p.Home, threadTimerDue{p.PID, timer.ID, info, n.Now()})
 	case timer.Thread != 0:
 		p.table.send(p.PID, n.ID, &killThread{PID: p.PID, TID: timer.Thread, Info: info})
 	default:
 		p.signal(info)
+	}
+}
+
+// relayTimerSignal is at the home, for a signal that a timer's copy sent at some time. It may have come by a slower way than the
+// answer to a call that has set the timer since, and is then dropped, as Linux drops one that is still queued.
+func (p *Process) relayTimerSignal(timer *Timer, info abi.SigInfo, sent int64) {
+	if sent >= timer.copySet {
+		p.sendTimerSignal(timer, info, 0)
 	}
 }
 

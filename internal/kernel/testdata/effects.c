@@ -3,6 +3,7 @@
 #include "../../../guest/tests/check.h"
 
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -403,4 +404,86 @@ CASE(removed_parent_is_held_before_its_child_is_left) {
     OK(chdir(".."));
     on_cpu(THIRD), sleep_ms(20);
     OK(chdir(".."));
+}
+
+static pid_t victim;
+
+static void *idle_as_victim(void *unused) {
+    on_cpu(AWAY), victim = gettid(), put(ready[1]);
+    return idle(NULL);
+}
+
+CASE(tgkill_is_fatal_where_the_actions_are_not_known) {
+    pid_t pid = CHILD(HOME, {
+        OK(pipe(ready)), start_thread(idle_as_victim, 0), get(ready[0]);
+        sleep_ms(20), signal(SIGUSR1, SIG_IGN); // which takes them from AWAY
+        OK(tgkill(getpid(), victim, SIGTERM));
+    });
+    DIES(pid, SIGTERM);
+}
+
+// The orphan's home is HOME, and its parent ends at CALLER.
+CASE(orphan_has_its_signal_when_wait_returns) {
+    int told[2];
+    on_cpu(AWAY), OK(pipe(work)), OK(pipe(done)), OK(pipe(ready));
+    on_cpu(CALLER), OK(pipe(told));
+    pid_t parent = CHILD(CALLER, {
+        CHILD(HOME, OK(prctl(PR_SET_PDEATHSIG, SIGKILL)), start_thread(worker, 0), get(ready[0]), umask(1), idle(NULL)); // which takes its attributes from AWAY
+        close(done[1]), get(told[0]);
+    });
+    close(done[1]), put(work[1]), get(done[0]), put(ready[1]);
+    break_link();
+    put(told[1]);
+    EXITS(parent, 0);
+    put(work[1]);
+    CHECK_EQ(read(done[0], &byte, 1), 0);
+}
+
+// The signal goes from the pipe's kernel to the one that made the owner's pid.
+CASE(sigio_of_a_last_close_comes_before_wait_returns) {
+    on_cpu(AWAY), OK(pipe(work)), OK(pipe(ready));
+    on_cpu(HOME);
+    pid_t owner = CHILD(CALLER, {
+        signal(SIGIO, count);
+        pid_t child = CHILD(THIRD, get(ready[0]));
+        close(work[1]), OK(fcntl(work[0], F_SETOWN, getpid())), OK(fcntl(work[0], F_SETFL, O_ASYNC));
+        sleep_ms(100), break_link();
+        put(ready[1]);
+        EXITS(child, 0);
+        CHECK_EQ(handled, 1);
+    });
+    close(work[1]), on_cpu(CALLER);
+    EXITS(owner, 0);
+}
+
+static void compute_for(long milliseconds) {
+    struct timespec now;
+    do {
+        for (volatile int i = 0; i < 10000; i++) {}
+        OK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now));
+    } while (now.tv_sec * 1000 + now.tv_nsec / 1000000 < milliseconds);
+}
+
+// The signal goes from AWAY by way of HOME, which made the owner's pid, and the answer to the call comes straight.
+CASE(disarmed_timer_on_the_clock_of_another_process_is_silent) {
+    on_cpu(AWAY), OK(pipe(work)), OK(pipe(done));
+    pid_t watched = CHILD(AWAY, get(work[0]), compute_for(3), put(done[1]), idle(NULL));
+    clockid_t clock;
+    CHECK_EQ(clock_getcpuclockid(watched, &clock), 0);
+    on_cpu(HOME);
+    EXITS(CHILD(THIRD, {
+        timer_t timer;
+        signal(SIGUSR1, count);
+        OK(timer_create(clock, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGUSR1}, &timer));
+        OK(timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000000}, NULL));
+        break_link(), put(work[1]), get(done[0]);
+        OK(timer_settime(timer, 0, &(struct itimerspec){0}, NULL));
+        int before = handled;
+        sleep_ms(1500);
+        CHECK_EQ(handled, before);
+        OK(timer_settime(timer, TIMER_ABSTIME, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL)); // which is due at once
+        AWAIT(handled > before);
+    }), 0);
+    OK(kill(watched, SIGKILL));
+    DIES(watched, SIGKILL);
 }
