@@ -1,6 +1,6 @@
 # n172: rmdir did not wait until the last parent was held
 
-**How it showed.** It has not been seen.
+**How it showed.** Only in its test, where the removed parent has a made-up mode.
 
 **Found by** reading the code for n171.
 
@@ -9,6 +9,6 @@ But in a parent that is spread, the name's shard may be on a third kernel, and t
 
 **Fix.** The removal waits for a `Holding` of the parent, as in n171.
 
-**Test.** None fails without it: that takes a spread parent with no shard at the child's home, and so more than 32 kernels. `removed_parent_is_held_before_its_child_is_left`, in `TestEffectsComeFirst`, runs the new wait.
+**Test.** `TestARemovedDirectoryHoldsItsParentBeforeThatCanBeRemoved`, in internal/kernel/fs. It takes a spread parent with no shard at the child's home, and so more than 32 kernels.
 
 **Cost.** One round trip to remove a directory that is still in use, if its parent was made on another kernel.

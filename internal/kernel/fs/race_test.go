@@ -155,3 +155,39 @@ func TestAnOpenFileIsNeverLinkedAfterItsLastNameHasGone(t *testing.T) {
 		t.Errorf("link has returned: %t, with %v", linking.Done, linking.Err)
 	}
 }
+
+// The removed directory is at a kernel that has no shard of its parent, and its name is at a third. So nothing that the
+// two removals send follows its pin.
+func TestARemovedDirectoryHoldsItsParentBeforeThatCanBeRemoved(t *testing.T) {
+	c := newChip(t, 2*maxShards, nil, nil)
+	parent := c.must(0, c.path("/tmp/p").mkdir()).(Ref)
+	name := "d"
+	for shardIndex(c.Nodes[0], name) == 0 {
+		name += "d"
+	}
+	c.spread(parent)
+	c.Settle()
+	dir := c.must(1, c.path(name).in(parent).mkdir()).(Ref)
+	c.must(1, c.path(".").in(dir).opening(abi.O_RDONLY))
+	c.must(0, c.path("/tmp/p").editing(SetMode{Mode: 0o710})) // which leaves no grant to hold it by
+
+	c.Held[nodetest.Link{From: 1, To: 0}] = true
+	removing := c.Start(2, c.path(name).in(parent).removing(true))
+	c.Settle()
+	removingParent := c.Start(2, c.path("/tmp/p").removing(true))
+	c.Settle()
+	clear(c.Held)
+	for range 100 {
+		c.Settle()
+		c.pass(5 * node.Millisecond)
+	}
+	if !removing.Done || removing.Err != nil || !removingParent.Done {
+		t.Fatalf("rmdir has returned: %t, with %v; that of the parent has: %t", removing.Done, removing.Err, removingParent.Done)
+	}
+	if removingParent.Err == abi.ENOTEMPTY {
+		c.must(2, c.path("/tmp/p").removing(true))
+	}
+	if mode := c.must(1, step(c.path("..").in(dir).Stat)).(abi.Stat).Mode; mode != abi.S_IFDIR|0o710 {
+		t.Errorf("the removed parent has the mode %o", mode)
+	}
+}
