@@ -8,6 +8,6 @@
 
 **Fix.** It also asks which host the instance is on.
 
-**Test.** None of its own. An independent checker ran the scene again, and the recorder still found the kernels that were behind a cut.
+**Test.** `TestTheAuditTellsAMovedKernelFromOneBehindACut`, in test. And an independent checker ran the scene again, and the recorder still found the kernels that were behind a cut.
 
 **Cost.** None.
