@@ -102,7 +102,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 		cmd.Dir = dir
 		expect(t, c.args, begin(t, cmd).ends(c.status, c.words), "")
 	}
-	expect(t, "low limits", onHost(t, dir, "ulimit -n 200; "+rookery(t).Path+" run --kernels 64 ./static 2>&1 | grep -c 'ulimit -n 354'"), "1\n")
+	expect(t, "low limits", onHost(t, dir, "ulimit -n 200; "+rookery(t).Path+" run --kernels 64 ./static 2>&1 | grep -c 'ulimit -n 351'"), "1\n")
 }
 
 func TestJobsAreEnded(t *testing.T) {

@@ -46,8 +46,8 @@ func checkLimits(d Description) (err error) {
 
 // hostLimits is for one of so many hosts, which has so many instances here.
 func hostLimits(here, hosts uint64) []limit {
-	// A keeper needs most: a socket for each lane of each instance, and files for the kernels that it keeps.
-	files := uint64(replica.Lanes)*here + here/3 + spareFiles
+	// A keeper needs most: a socket for each lane of each other instance, and files for the kernels that it keeps.
+	files := uint64(replica.Lanes)*(here-1) + here/3 + spareFiles
 	if hosts > 1 { // `rookery host` has a socket for each lane of each instance, and a trunk each way for each of each host
 		files += uint64(replica.Lanes) * (here + 2*hosts)
 	}

@@ -11,4 +11,5 @@ On 100, a keeper stopped its replicas, saying that its disk had failed. They wen
 
 **Test.** "low limits" in `TestRefusalsSayWhy` has the new figure. It does not run a chip at that limit.
 
-**Cost.** 256 kernels need a hard limit of 1,008 and not 656, and 1,000 need 3,488. Eight need 161, so the first reproducer of c8, which allows 160, is now refused at the start. It passes with `FILES=161`.
+**Cost.** 256 kernels need a hard limit of 1,005 and not 656, and 1,000 need 3,485. Eight need 158, of which a keeper was seen to use 63.
+At first it counted a keeper's sockets to itself too, and so refused the limit of 160 under which c8 had shown.
