@@ -2,6 +2,8 @@ package instance_test
 
 import (
 	"context"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,4 +37,18 @@ func TestClientsCannotTakeAllDescriptors(t *testing.T) {
 		c.must(err)
 	}
 	c.awaitWhole()
+}
+
+// The inherited files stand for a keeper's sockets to the other instances of a large chip.
+func TestClientsGetInThoughTheChipHasTheLowDescriptors(t *testing.T) {
+	c := newChip(t, 1, instance.Crash)
+	c.files, c.inherited = 200, slices.Repeat([]*os.File{c.log}, 130)
+	c.spawn(0, true)
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	for range 100 { // one that has gone makes room for another
+		a, err := instance.Attach(ctx, c.Chip, 0, 0)
+		c.must(err)
+		instance.Abandon(a)
+	}
 }

@@ -70,6 +70,7 @@ type testChip struct {
 	log       *os.File
 	processes map[int]*exec.Cmd
 	files     int // the most that a process may have open, unless zero
+	inherited []*os.File
 }
 
 func startChip(t testing.TB, kernels int, durability instance.Durability) *testChip {
@@ -130,6 +131,7 @@ func (c *testChip) spawn(id int, first bool) {
 		cmd = exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0"`, c.files), os.Args[0])
 	}
 	cmd.Env = append(os.Environ(), configVariable+"="+string(text), "GORACE=atexit_sleep_ms=0")
+	cmd.ExtraFiles = c.inherited
 	cmd.Stderr, cmd.SysProcAttr = c.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.must(cmd.Start())
 	c.processes[id] = cmd

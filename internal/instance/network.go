@@ -41,8 +41,9 @@ type network struct {
 	turn    turn
 	binding binding
 	clients map[uint64]*conn
-	// clientFDs is the first descriptor that no client may have. Linux gives out the lowest that is free, so the rest are kept for the chip.
+	// clientFDs is the first descriptor that only sureClients may have. Linux gives out the lowest that is free, so the rest are kept for the chip.
 	clientFDs int
+	callers   int     // the open connections of clients
 	dirty     []*conn // with something to write
 	lost      []*conn // closed, and not yet reported
 	// absent are the connections to instances that have not started yet, to be tried again at retryAt
@@ -89,6 +90,9 @@ func listen(cfg Config, h handler) (*network, error) {
 	n.joinExchange()
 	return n, nil
 }
+
+// sureClients is how many get in whatever descriptors are left. A keeper's own sockets may well have all the low ones.
+const sureClients = 64
 
 // clientFDs leaves enough for the sockets and files that an instance may have for each other one, or half of all if that is less.
 func clientFDs(chip Chip) int {
@@ -330,7 +334,7 @@ func (n *network) greet(c *conn, frame []byte) {
 			n.peers[c.id][c.lane] = c
 		}
 	case roleClient:
-		if c.fd >= n.clientFDs {
+		if n.callers++; n.callers > sureClients && c.fd >= n.clientFDs {
 			n.drop(c) // it tries again
 		}
 	case roleStatus:
@@ -357,9 +361,11 @@ func (n *network) drop(c *conn) {
 		n.lost = append(n.lost, c)
 	case c.role == roleExchange:
 		n.lost = append(n.lost, c)
-	case c.role == roleClient && n.clients[c.token] == c:
-		delete(n.clients, c.token)
-		n.lost = append(n.lost, c)
+	case c.role == roleClient:
+		if n.callers--; n.clients[c.token] == c {
+			delete(n.clients, c.token)
+			n.lost = append(n.lost, c)
+		}
 	}
 }
 
