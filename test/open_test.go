@@ -21,6 +21,7 @@ var openBugs = []struct {
 	racy bool
 }{
 	{id: "e2", symptom: "left a stale product"},
+	{id: "n184", symptom: "left a stale directory"},
 	{id: "n103", symptom: "left a stale product"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "e15b", symptom: "a kernel has halted", racy: true},

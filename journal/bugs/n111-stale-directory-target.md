@@ -10,3 +10,5 @@
 **Test.** `TestMakeSeesAnEditWhereverItsTargetIs/n111*`.
 
 **Cost.** None beyond n103's.
+
+**Still open.** Where outputs are lowered, a directory is not: [n184](n184-directory-target-stays-stale.md).
