@@ -89,7 +89,7 @@ again with a guess for each wait whose cause is not known. If those differ by mo
 
 ## What it does not know
 - Caches and pipelines; the kernels' own instructions; how many round trips a call really made (it counts one).
-- Order through sockets that are not a pair, file locks and memory is only guessed, for the test of soundness. So are a full pipe, the end of one, a poll alone and a signal to a group ([i6](bugs/i6-modelled-time-is-half.md)).
+- Order through sockets that are not a pair, file locks and memory is only guessed, for the test of soundness. So are a full pipe, the end of one, a poll alone, a stop and a signal to a group ([i6](bugs/i6-modelled-time-is-half.md)).
 - A wait that the host did not need leaves no call. So a consumer that always found its queue filled may run too early in the model. The report says *unsound* where that could matter ([k27](bugs/k27-unseen-wait-is-called-sound.md)).
   It cannot see a loop that reads the `time` counter, or that spins without the kernel noticing.
 - A loop that makes a fixed number of attempts, and is not waiting for their success, loses its timeouts if one does succeed.

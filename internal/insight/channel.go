@@ -61,6 +61,10 @@ func (s *script) noteFiles(e *event.Event) {
 		}
 	case "socket", "accept", "accept4", "inotify_init1", "signalfd4":
 		s.files.put(file, openFile{unseen: true})
+	case "ioctl":
+		if e.Opens() { // a terminal
+			s.files.put(file, openFile{unseen: true})
+		}
 	case "timerfd_create":
 		s.files.put(file, openFile{timer: true})
 	}

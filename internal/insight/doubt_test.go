@@ -61,10 +61,43 @@ func TestNoWaitIsLeftOutInSilence(t *testing.T) {
 		s.call(2, 100, c.cause, c.did)
 		s.events[2].Ended = s.events[3].Ended + 1
 		s.call(1, 100, "getpid", event.Event{})
-		m := s.model()
-		if m.WellPlaced < 199e6 && !slices.ContainsFunc(m.Unsound, func(d Doubt) bool { return d.Seconds > 0.199 }) {
-			t.Errorf("with %s it takes %.0f ms, and is unsound for %v", name, m.WellPlaced/1e6, m.Unsound)
-		}
+		s.mayTake200(t, name)
+	}
+}
+
+// mayTake200 checks that the model gives 200 ms, or at least owns that it may be so.
+func (s *story) mayTake200(t *testing.T, name string) {
+	t.Helper()
+	m := s.model()
+	if m.WellPlaced < 199e6 && !slices.ContainsFunc(m.Unsound, func(d Doubt) bool { return d.Seconds > 0.199 }) {
+		t.Errorf("with %s it takes %.0f ms, and is unsound for %v", name, m.WellPlaced/1e6, m.Unsound)
+	}
+}
+
+func TestAReadOfATerminalThatWasOpenedThroughItsMasterIsNotLeftOut(t *testing.T) {
+	terminal := [2]event.File{{Serial: 1}}
+	var s story
+	s.call(1, 0, "ioctl", event.Event{Args: [6]uint64{1: abi.TIOCGPTPEER}, Files: terminal})
+	if !s.events[0].Opens() {
+		t.Error("a kernel would not tell which file it has opened")
+	}
+	s.fork(2)
+	s.call(1, 0, "read", event.Event{Files: terminal, Result: 1, Waited: true})
+	s.call(2, 100, "write", event.Event{Result: 1})
+	s.events[2].Ended = s.events[3].Ended + 1
+	s.call(1, 100, "getpid", event.Event{})
+	s.mayTake200(t, "a terminal")
+}
+
+func TestAStopIsNotLeftOut(t *testing.T) {
+	for call, args := range map[string][6]uint64{
+		"kill": {1, uint64(abi.SIGCONT)}, "tgkill": {1, 1, uint64(abi.SIGCONT)}, "pidfd_send_signal": {3, uint64(abi.SIGCONT)},
+	} {
+		var s story
+		s.fork(2)
+		s.call(2, 100, call, event.Event{Args: args})
+		s.call(1, 100, "getpid", event.Event{})
+		s.mayTake200(t, call)
 	}
 }
 

@@ -37,6 +37,9 @@ func (s *script) cause(t *thread, e *event.Event) {
 		return
 	}
 	s.noteFiles(e)
+	if signalSent(e) == abi.SIGCONT {
+		s.resumed = resumption{t.sofar(), e.Began}
+	}
 	switch p := t.process; nameOf(e) {
 	case "exit", "exit_group": // which wake others before the event of the thread's end
 		t.exits, p.lastExit = true, t.sofar()
@@ -195,6 +198,30 @@ func (s *script) takeSignal(t *thread, e *event.Event) {
 	}
 	s.await(t, p.signal)
 	p.signal = mark{}
+}
+
+// A resumption is the job's last SIGCONT, and when the host sent it.
+type resumption struct {
+	sent mark
+	at   int64
+}
+
+// awaitResumption precedes a thread's work. No event tells of a stop, so any thread that was between two events at a SIGCONT may have waited for it.
+func (s *script) awaitResumption(t *thread) {
+	if r := s.resumed; r.sent != (mark{}) && r.at >= t.since && r.sent.tally != &t.progress {
+		t.wait(step{after: r.sent, doubt: doubtUnseen})
+	}
+}
+
+// signalSent is 0 for any other call.
+func signalSent(e *event.Event) abi.Signal {
+	switch nameOf(e) {
+	case "kill", "tkill", "rt_sigqueueinfo", "pidfd_send_signal":
+		return abi.Signal(e.Args[1])
+	case "tgkill", "rt_tgsigqueueinfo":
+		return abi.Signal(e.Args[2])
+	}
+	return 0
 }
 
 // crashes are the signals that a thread brings on itself.

@@ -25,6 +25,7 @@ type script struct {
 	futexes   recent[futexKey, *futex]
 	coreSets  recent[event.Kernels, *coreSet]
 	latest    latest
+	resumed   resumption
 	executed  uint64  // instructions, by all threads
 	lulls     []lull  // in the order of their ends
 	sharers   company // the processes that have shared mappings
@@ -183,6 +184,7 @@ func (s *script) compute(t *thread, e *event.Event) {
 	count := e.Instructions - min(t.instructions, e.Instructions)
 	t.instructions += count
 	s.noteMissedWake(t)
+	s.awaitResumption(t)
 	s.keepBehind(t, count)
 	l := t.layout
 	work := t.followNews(step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}, e.Began)

@@ -80,7 +80,7 @@ func (o *observation) after(t *proc.Thread, result uint64, failure error) error 
 			place++
 		}
 	}
-	if failure == nil && event.Opens(o.Number) {
+	if failure == nil && o.Opens() {
 		file, err := fileOf(t, int32(result))
 		if err == node.ErrWait {
 			return err
