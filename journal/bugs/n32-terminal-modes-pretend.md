@@ -11,3 +11,5 @@
 **Test.** `each_mode_has_its_effect`, in guest/tests/terminal.c.
 
 **Cost.** None.
+
+**Still open.** In 15 of 1,500 random sessions under random modes, the result differed from Linux's. In the six that were read, a tab was erased with more backspaces. A fix has not been tried.

@@ -11,3 +11,5 @@
 **Test.** `TestAnEndThatIsTypedAheadEndsTheInput`, in test.
 
 **Cost.** None. What is typed ahead is echoed twice, as before.
+
+**Still open.** A Ctrl-D that is quoted with Ctrl-V and typed ahead is not given to the job as a byte. A fix has not been tried.

@@ -11,3 +11,5 @@
 **Test.** The last table of errors in internal/kernel/fs/mounts_test.go.
 
 **Cost.** None.
+
+**Still open.** If the other name is no directory, and a slash follows where that needs one, the error is `EISDIR` or `EBUSY`, and Linux's `ENOTDIR`. A fix has not been tried.
