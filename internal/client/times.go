@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"os"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -54,59 +56,86 @@ func hostTimes(changes []message.Change, taken, shown *image.Tree, ended, presen
 	return times
 }
 
-// setUnfinishedAside gives another name to each file that was still being written and would replace one of the host's, and returns
-// what the user is to be told. No time is right for it: a product would have to be older than its sources, and a source newer than its products.
-func (st *staging) setUnfinishedAside(base *image.Tree) (aside []message.Change, notes []string) {
-	for i := range st.changes {
-		c := &st.changes[i]
-		if node, given := base.Find(c.Path); !c.Unfinished || !given || base.Mode(node).Type() == image.Dir {
-			continue
-		}
-		dir, was := parentOf(c.Path), c.Path
-		aside = append(aside, *c)
-		_, _ = firstFree(path.Base(was), func(name string) error { // a name that the host has taken since makes a conflict
-			c.Path = path.Join(dir, name)
-			_, given := base.Find(c.Path)
-			if _, staged := st.indexes[c.Path]; given || staged {
-				return unix.EEXIST
-			}
-			return nil
-		})
-		notes = append(notes, fmt.Sprintf("%s is left as it was: the job's, which is unfinished, is %s", path.Join(st.top, was), path.Join(st.top, c.Path)))
-	}
-	return aside, notes
-}
-
-// setUnfinishedAside does that in all the job's folders. What a recipe may have made from such a file would pass for made from the one
-// that the host keeps, so it is dated as unfinished too. A file that the job had read before may be a source, and is left alone.
+// setUnfinishedAside is for each file that was still being written and would replace one of the host's. No time is right for it: a product
+// would have to be older than its sources, and a source newer than its products. So it gets another name, and the host keeps its own.
+//
+// What the job may have made from such a file would then pass for made from the host's, and so is set aside too.
+// Only what is sure to be built again keeps its name, and is dated as unfinished.
 func (s *session) setUnfinishedAside(done message.Done) {
 	readAt := map[image.Name]int64{}
 	for _, r := range done.Reads {
 		readAt[r.Name] = r.At
 	}
-	from, date := int64(math.MaxInt64), int64(0)
+	unfinished, from, date := map[image.Name]bool{}, int64(math.MaxInt64), int64(0)
 	for _, f := range s.changedFolders() {
-		aside, notes := f.staging.setUnfinishedAside(f.base)
-		s.result.Notes = append(s.result.Notes, notes...)
-		for _, c := range aside {
-			if at, read := readAt[image.NameOf(path.Base(c.Path))]; read {
-				from, date = min(from, at), c.Mtime
+		for i, c := range f.staging.changes {
+			if !c.Unfinished || !replacesFile(c, f.base) {
+				continue
+			}
+			s.result.Notes = append(s.result.Notes, f.staging.setAside(i, f.base, "is unfinished"))
+			name := image.NameOf(path.Base(c.Path))
+			if at, read := readAt[name]; read {
+				unfinished[name], from, date = true, min(from, at), c.Mtime
 			}
 		}
 	}
+	mayHold := func(c message.Change) bool {
+		switch {
+		case c.Unfinished || c.Mode.Type() != image.Regular || c.Changed < from:
+			return false
+		case c.Built: // a rule need not read what it depends on
+			return true
+		case c.Traced:
+			return slices.ContainsFunc(c.Inputs, func(name image.Name) bool { return unfinished[name] })
+		}
+		return c.Content == image.Hash{}
+	}
 	count := 0
 	for _, f := range s.changedFolders() {
-		for i := range f.staging.changes {
-			c := &f.staging.changes[i]
-			if at, read := readAt[image.NameOf(path.Base(c.Path))]; c.Built && !c.Unfinished && c.Changed >= from && (!read || at > c.Changed) {
-				c.Mtime, c.Unfinished = date, true
+		st := f.staging
+		for i, c := range st.changes {
+			switch {
+			case !mayHold(c):
+			case c.Built && (!replacesFile(c, f.base) || st.isCompiled(i)):
+				st.changes[i].Mtime, st.changes[i].Unfinished = date, true
 				count++
+			default:
+				s.result.Notes = append(s.result.Notes, st.setAside(i, f.base, "may be made from an unfinished file"))
 			}
 		}
 	}
 	if count > 0 {
 		s.note("what may have been built from an unfinished file is dated 1970 too (files so dated: %d)", count)
 	}
+}
+
+func (st *staging) isCompiled(index int) bool {
+	file, err := os.Open(st.path(index))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return store.IsCompiled(file)
+}
+
+func replacesFile(c message.Change, base *image.Tree) bool {
+	node, given := base.Find(c.Path)
+	return given && base.Mode(node).Type() != image.Dir
+}
+
+// setAside gives a staged file another name, and returns what the user is to be told.
+func (st *staging) setAside(index int, base *image.Tree, why string) string {
+	c := &st.changes[index]
+	dir, was := parentOf(c.Path), c.Path
+	_, _ = firstFree(path.Base(was), func(name string) error { // a name that the host has taken since makes a conflict
+		c.Path = path.Join(dir, name)
+		_, given := base.Find(c.Path)
+		if _, staged := st.indexes[c.Path]; given || staged {
+			return unix.EEXIST
+		}
+		return nil
+	})
+	return fmt.Sprintf("%s is left as it was: the job's, which %s, is %s", path.Join(st.top, was), why, path.Join(st.top, c.Path))
 }
 
 // retime gives the staged changes their times on the host, and lists them.

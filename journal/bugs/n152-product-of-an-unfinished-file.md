@@ -12,4 +12,14 @@
 
 **Cost.** After such a job `make` builds those files again, whether or not the unfinished one went into them.
 
-**Still open.** With [e2](e2-edit-in-another-folder-is-missed.md#still-open), after such a job alone: a product that no recipe wrote, or that the job had read first, keeps its time. A source that a recipe wrote without reading it is taken for a product.
+## Files that may be sources
+**How it showed.** That fix left three stories stale: a product that no recipe wrote, one that the job had read first, and a source that a recipe wrote without reading it. **Found by** a review of this journal.
+
+**Cause.** It gave each file a time, and so had to guess whether that was a source or a product.
+
+**Fix.** No guess is needed if the file does not come in. All that the job may have made from the unfinished file is put aside as that is, as `NAME.rookery`, and the user is told of each.
+Only what a recipe has compiled, or written under a new name, is still dated 1970. A file that is traced to other inputs, or has only been moved, comes back as before.
+
+**Test.** `TestNothingPassesForMadeFromTheFileThatTheHostKeeps`.
+
+**Cost.** After such a job, whose status is not 0, more files are beside their places. Nothing is lost.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -62,6 +63,11 @@ func (f *file) isCompiled() bool {
 		return false
 	}
 	defer in.Close()
+	return IsCompiled(in)
+}
+
+// IsCompiled reports whether a file begins as an ELF file or a library does.
+func IsCompiled(in io.ReaderAt) bool {
 	var head [8]byte
 	_, _ = in.ReadAt(head[:], 0) // a short file is none
 	return string(head[:4]) == "\x7fELF" || string(head[:]) == "!<arch>\n" || string(head[:]) == "!<thin>\n"
