@@ -31,3 +31,58 @@ func TestNothingPassesForMadeFromTheFileThatTheHostKeeps(t *testing.T) {
 		},
 	})
 }
+
+func TestMakeSeesAnEditBeneathAProductOnTheChip(t *testing.T) {
+	t.Parallel()
+	const p, both = "--dir p", "--dir p --mount in:/in"
+	inTmp := func(name string) string {
+		return "mkdir -p /tmp/" + name + "; make -sC /tmp/" + name + " -f $PWD/Makefile VPATH=$PWD"
+	}
+	builds := func(w workplace, client int, folders, name string) {
+		w.t.Helper()
+		expect(w.t, "the target", w.job(client, folders, inTmp(name)+"; cat /tmp/"+name+"/one"), "new")
+		w.job(client, folders, inTmp(name)+" -q one two")
+	}
+	stories := map[string]func(w workplace){
+		"n103 a job that overlaps makes the source from another folder": func(w workplace) {
+			w.sh("mkdir in; echo new >in/text")
+			id := w.held(0, both, inTmp("overlap"))
+			w.job(0, both, "cat /in/text >a.c")
+			w.by(0, "attach", id)
+			builds(w, 0, both, "overlap")
+		},
+		"n103 a job that edits is collected last, and the next is another store's": func(w workplace) {
+			id := w.ran(0, p, "echo new >a.c")
+			w.job(0, p, inTmp("late"))
+			w.by(0, "attach", id)
+			builds(w, 1, p, "late")
+		},
+		"n113 a link is pointed elsewhere": func(w workplace) {
+			w.sh("cd p; mv a.c v1; echo new >v2; ln -s v1 a.c")
+			id := w.held(0, p, inTmp("link"))
+			w.sh("ln -sfn v2 p/a.c")
+			w.by(0, "attach", id)
+			builds(w, 0, p, "link")
+		},
+		"a stale product that was raised along, and then given a mode, is still built": func(w workplace) {
+			w.sh("mkdir in; echo new >in/text; touch p/notes")
+			id := w.held(0, both, "cat notes >/tmp/mode")
+			w.job(0, both, "cat /in/text >notes; sleep 0.02; echo old >one; echo old >two; sleep 0.02; cat /in/text >a.c")
+			w.by(0, "attach", id)
+			w.job(0, both, "chmod +x one two")
+			w.job(0, both, "make -s; cmp a.c one")
+		},
+	}
+	for name, next := range map[string]struct {
+		client  int
+		folders string
+	}{"store": {1, "--mount p:/src:ro --cwd /src"}, "folder": {0, "--dir . --cwd p"}} {
+		stories["n103 the next job has another "+name] = func(w workplace) {
+			id := w.held(0, p, inTmp(name))
+			w.sh("echo new >p/a.c")
+			w.by(0, "attach", id)
+			builds(w, next.client, next.folders, name)
+		}
+	}
+	playStories(t, stories)
+}

@@ -191,7 +191,8 @@ func (s *session) retime(f *folder, ended int64) error {
 func (s *session) withHistory(done message.Done, install func()) {
 	job, failure := store.Job{Began: s.start.TakenAt, Ended: done.Time, Watched: done.Watched, Reads: done.Reads}, error(nil)
 	// A job that has changed no folder may yet have built into the chip's own files, if those last.
-	if s.diverted != nil || len(s.changedFolders()) == 0 && s.chip.IsTemporary() && s.start.SaveImage == "" {
+	job.Lasting = !s.chip.IsTemporary() || s.start.SaveImage != ""
+	if s.diverted != nil || len(s.changedFolders()) == 0 && !job.Lasting {
 		install()
 		return
 	}

@@ -74,6 +74,8 @@ type workshop struct {
 	byClock bool
 	// inTmp, if set, is a product that jobs keep on the chip. It is made from tmpFrom.
 	inTmp *item
+	// lasting says that jobs are noted as those of a chip that stays up are.
+	lasting bool
 }
 
 // tick waits until the file system's clock has passed the present.
@@ -145,7 +147,7 @@ func (w *workshop) read() map[string]item {
 
 func (w *workshop) begin(goal string) *standIn {
 	which, folders := w.IntN(len(w.stores)), w.layouts[w.IntN(len(w.layouts))]
-	j := &standIn{job: Job{Began: time.Now().UnixNano(), Watched: w.watched}, folders: folders, given: w.read(), goal: goal}
+	j := &standIn{job: Job{Began: time.Now().UnixNano(), Watched: w.watched, Lasting: w.lasting}, folders: folders, given: w.read(), goal: goal}
 	var places []Place
 	for _, f := range folders {
 		places = append(places, Place{filepath.Join(w.top, f), "/" + f})

@@ -44,8 +44,8 @@ type found struct {
 	stamp stamp
 	// unvouched says that it may change and keep its stamp: see stamp.
 	unvouched bool
-	// seal is that of a directory, or "".
-	seal string
+	// seal and misses are those of a directory, or "".
+	seal, misses string
 }
 
 // scan lists a folder.
@@ -319,15 +319,15 @@ func (f *found) copy(b *batch, top *os.File) error {
 
 // noteXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
 func (f *found) noteXattrs(values map[string]string) {
-	f.seal = values[sealName]
+	f.seal, f.misses = values[sealName], values[missesName]
 	f.entry.Xattrs = ownXattrs(values)
 	f.unvouched = f.unvouched || f.entry.Xattrs != ""
 }
 
-// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, the labels of its security modules, and seals.
+// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, the labels of its security modules, seals and misses.
 func ownXattrs(values map[string]string) image.Xattrs {
 	maps.DeleteFunc(values, func(name, _ string) bool {
-		return !image.IsXattrName(name) || name == sealName || strings.HasPrefix(name, "security.") && name != "security.capability"
+		return !image.IsXattrName(name) || name == sealName || name == missesName || strings.HasPrefix(name, "security.") && name != "security.capability"
 	})
 	return image.MakeXattrs(values)
 }

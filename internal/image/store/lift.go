@@ -2,6 +2,7 @@ package store
 
 import (
 	"path"
+	"path/filepath"
 	"slices"
 
 	"rookery/internal/image"
@@ -14,10 +15,7 @@ import (
 
 // putAfterEnd shows what the job has missed as newer than its end. The folders' files are in order already.
 func (e *ending) putAfterEnd(missed []*file, isOwn map[*file]bool) {
-	read := e.mayHaveRead()
-	lifted := slices.DeleteFunc(slices.Clone(missed), func(f *file) bool {
-		return !read(f.lastName()) && (f.is(directory) || !e.isEdit(f)) // a rule need not read what it depends on
-	})
+	lifted := e.mayDependOn(missed)
 	if v := e.views[0]; len(e.views) == 1 && len(v.history.beside) <= 1 {
 		lifted = v.andAllLater(lifted, isOwn)
 	} else {
@@ -26,6 +24,31 @@ func (e *ending) putAfterEnd(missed []*file, isOwn map[*file]bool) {
 	image.RaiseTimes(timesOf(lifted), e.Ended)
 	if e.views.raiseFloors(e.Ended); len(lifted) > 0 { // what a job that is still running has written must stay after them
 		e.views.raiseFloors(slices.MaxFunc(lifted, byShown).shown)
+	}
+}
+
+// mayDependOn returns those of the files from which the job may have made something.
+func (e *ending) mayDependOn(files []*file) []*file {
+	read := e.mayHaveRead()
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool {
+		return !read(f.lastName()) && (f.is(directory) || !e.isEdit(f)) // a rule need not read what it depends on
+	})
+}
+
+// noteMisses tells the folders what this job has missed, where its links lead now, and what other jobs have missed of its own files (missed.go).
+func (e *ending) noteMisses(own, missed []*file) {
+	before := map[*file]int64{}
+	for _, f := range own {
+		if f.is(output) && f.shown > e.outputs[filepath.Join(f.top, f.path)].Shown {
+			before[f] = f.shown - 1
+		}
+	}
+	linked, _ := e.views.atLinks(slices.DeleteFunc(slices.Clone(missed), func(f *file) bool { return !f.given }))
+	for _, f := range slices.Concat(e.mayDependOn(missed), linked) {
+		before[f] = e.Ended
+	}
+	for _, v := range e.views {
+		v.noteMisses(before)
 	}
 }
 

@@ -25,6 +25,13 @@ func sinkBeneathLinks(sources, all []*file) {
 // behind returns the sources that a job finds at or beneath those of the files that are links.
 // toProducts says that there are products too, or that a link leads out of the folders.
 func (vs views) behind(links []*file) (sources []*file, toProducts bool) {
+	files, leadOut := vs.atLinks(links)
+	sources = slices.DeleteFunc(slices.Clone(files), (*file).isProduct)
+	return sources, leadOut || len(sources) < len(files)
+}
+
+// atLinks returns all that a job finds there, and whether a link leads out of the folders.
+func (vs views) atLinks(links []*file) (files []*file, leadOut bool) {
 	links = slices.DeleteFunc(slices.Clone(links), func(f *file) bool { return f.entry.Mode.Type() != image.Symlink })
 	if len(links) == 0 {
 		return nil, false
@@ -42,21 +49,17 @@ func (vs views) behind(links []*file) (sources []*file, toProducts bool) {
 	targets := map[string]bool{}
 	for _, name := range names {
 		target := resolve(name, seen)
-		targets[target], toProducts = true, toProducts || seen[target] == nil
+		targets[target], leadOut = true, leadOut || seen[target] == nil
 	}
 	for name, f := range seen {
 		for name != "/" && name != "." && !targets[name] {
 			name = path.Dir(name)
 		}
-		switch {
-		case !targets[name] || f.is(future):
-		case f.isProduct():
-			toProducts = true
-		default:
-			sources = append(sources, f)
+		if targets[name] && !f.is(future) {
+			files = append(files, f)
 		}
 	}
-	return sources, toProducts
+	return files, leadOut
 }
 
 // resolve follows the links in a job's path, as far as they are among its files.

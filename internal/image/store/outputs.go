@@ -55,6 +55,8 @@ type Job struct {
 	Visits []Visit
 	// Began is when they were taken in, by the host's clock, and Ended is the date that the job's clock had reached.
 	Began, Ended int64
+	// Lasting says that later jobs may find what it has left in the chip's own files.
+	Lasting bool
 	// Watched says that Reads has what it read in its folders, in order.
 	Watched bool
 	Reads   []image.Read
@@ -109,7 +111,9 @@ func (visit *Visit) expect(h *history, ended int64, read func(image.Name) bool) 
 			h.files[key] = recordAt(visit, node)
 		}
 	}
+	asInHistory := visit.asInHistory(h)
 	for _, o := range visit.Outputs {
+		o = asInHistory(o)
 		node, given := visit.Taken.Find(o.Path)
 		old, known := h.files[keyOf(o.Path)]
 		switch {
@@ -233,6 +237,9 @@ func (e *ending) note() {
 	e.place(slices.Concat(own...), missed)
 	markOvertaken(e.views.files()) // first, since a history shows the outputs with the times that they had before redate
 	e.redate(own, missed)
+	if e.Lasting {
+		e.noteMisses(slices.Concat(own...), missed)
+	}
 	// A store that knows such a name as the host's takes its new bytes for an edit, and may raise them past what the job missed.
 	stale := e.madeFrom(slices.DeleteFunc(missed, func(f *file) bool { return f.is(directory) }))
 	for _, f := range slices.Concat(own...) {
@@ -377,10 +384,15 @@ func (f *file) redate(mtime int64) {
 // takeOwn takes out of a view what the job has left there, with the times that it saw. Of a job that was begun through
 // another store, the history learns only now what it was shown.
 func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
+	asInHistory := visit.asInHistory(v.history)
 	v.files = slices.DeleteFunc(v.files, func(f *file) bool {
 		node, given := visit.Taken.Find(f.path)
 		f.given = given
-		switch o := e.outputAt(v, f.path); {
+		o := e.outputAt(v, f.path)
+		if o != nil {
+			o = new(asInHistory(*o))
+		}
+		switch {
 		case o != nil && o.Type == image.Dir && f.is(directory):
 			if f.host == o.Host && !o.Future {
 				f.shown = o.Shown
