@@ -57,6 +57,13 @@ func TestMakeSeesAnEditBeneathAProductOnTheChip(t *testing.T) {
 			w.by(0, "attach", id)
 			builds(w, 1, p, "late")
 		},
+		"n103 the job that has missed the edit is never collected": func(w workplace) {
+			id := w.by(0, "exec", "--dir", "p", "--detach", "sh", "-c", "until rm /tmp/edited 2>/dev/null; do sleep 0.02; done; "+inTmp("absent")+"; touch /tmp/built")
+			w.sh("echo new >p/a.c")
+			w.job(0, "", "touch /tmp/edited; until rm /tmp/built 2>/dev/null; do sleep 0.02; done")
+			builds(w, 0, p, "absent")
+			w.by(0, "attach", id)
+		},
 		"n113 a link is pointed elsewhere": func(w workplace) {
 			w.sh("cd p; mv a.c v1; echo new >v2; ln -s v1 a.c")
 			id := w.held(0, p, inTmp("link"))

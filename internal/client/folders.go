@@ -118,6 +118,9 @@ func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Fol
 	}
 	date := func() (time.Time, error) { return s.chip.Date(ctx) }
 	folders, err := s.chip.ForFolders().TakeInForJob(places, date, ownFolders(s.chip)...)
+	if err == nil && !s.chip.IsTemporary() {
+		s.chip.Store.NoteBeginning(places, s.start.TakenAt)
+	}
 	for i, f := range folders {
 		s.start.Newest = max(s.start.Newest, f.Newest)
 		s.noteSuspectTimes(f)

@@ -13,7 +13,22 @@ Lifting all that is newer along with it was tried for every job, and left stale 
 **Cost.** One more scan of the folders at the end of a job that changed none. What the host or another job built during a job may be built once more.
 Such a job now leaves a floor, so after it an old copy of a product that only the host has built, and that is not compiled, is shown as new, as it was after any other job (n4).
 
+## Other stores, several folders, and jobs that are not collected
+**How it showed.** The product stayed stale if the next job was another store's or had other folders, if a job that overlapped had made the source from another folder, and if the job that built was never attached to.
+**Found by** the author of the first fix, and the last by a review of it.
+
+**Cause.** Only one history knew of the edit, and only once the job was collected. And a history cannot lift what may be a product, since a later job may take its source from another history.
+
+**Fix.** A folder says in the attribute `user.rookery.missed` which of its files a job has missed, by their times, and when that job ended (`store/missed.go`). Every store shows those as newer than that, with all that is newer still, in all of a job's folders.
+That changes no order and is kept in no history, so it can make nothing pass for up to date. A job also leaves a link in the store until it is noted, and the next that finds a change takes it for missed (`store/away.go`).
+
+**Test.** `TestMakeSeesAnEditBeneathAProductOnTheChip` and `TestTheLastMakeIsACleanBuildOnTheChipThroughAnyStore`. Of 1,000 seeds of the second, 15 ended stale before and none now.
+
+**Cost.** A folder in which a job has missed a change gets that attribute, also if it was mounted read-only. It takes up to 384 bytes. Files that are newer than a missed one may be shown with later times, and products on the chip be built once more.
+
 ## Still open
-`test/open/n103-stale-product-in-tmp` shows both.
-- The next job is another store's. Only the history knows of the edit: the host's sources are never touched, and a folder with no outputs bears no seal. Not tried.
-- The job has several folders, and a job that overlapped wrote the source from inputs that are not known or not all in its folder. It may be a product, and lifting those left it newer than its own source (seeds 158 and 210 of `TestTheLastMakeIsACleanBuild`).
+- A job of one store edits a source, and is collected after a job of another store has built on the chip and ended. The next job is the first store's (`test/open/n103-stale-product-in-tmp`).
+  The first store sees the same as if the other job had never run. It would have to date every output at its arrival, so that no job which writes a source and builds from it on the chip leaves `make` with nothing to do.
+  Or every job would have to write to every folder that it reads, or the chip to keep the times of each folder's jobs. Those were not tried.
+- On a folder that cannot be given an attribute, another store or set of folders is as it was before this fix.
+- A job that is never collected is taken to have ended when the next job of its store finds the change. So it can still hide one if it builds after that, if the change is another job's, or if the next job is another store's. Collecting it puts that right.

@@ -85,7 +85,8 @@ func (v *view) noteMisses(before map[*file]int64) {
 		}
 		data, _ = binary.Append(data, binary.LittleEndian, joined) // its size is fixed
 	}
-	_ = unix.Fsetxattr(int(folder.Fd()), missesName, data, 0) // without it there is only the history
+	v.scan.found[0].misses = string(data)
+	_ = unix.Fsetxattr(int(folder.Fd()), missesName, data, 0) // without it, later jobs have only the history
 }
 
 // showMisses is for files that are in order, and in their histories already. The job's clock has reached now.

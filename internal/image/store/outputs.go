@@ -152,6 +152,11 @@ type ending struct {
 
 // NoteJob adds to the histories of a job's folders what it wrote and what it missed, and seals those that it wrote in.
 func (s Store) NoteJob(job Job, skip ...string) error {
+	defer func() {
+		for _, visit := range job.Visits {
+			os.Remove(s.awayPath(job.Began, visit.Dir)) // it may have begun through another store
+		}
+	}()
 	e := ending{Job: job, outputs: map[string]*Output{}}
 	e.Visits = nil
 	for _, visit := range job.Visits {

@@ -83,6 +83,7 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 	if err != nil {
 		return nil, err
 	}
+	s.noteMissedByAbsent(vs, now.UnixNano())
 	vs.showMisses(now.UnixNano())
 	for i, v := range vs {
 		f, retimed := &folders[i], false
