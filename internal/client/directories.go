@@ -32,6 +32,8 @@ type directories struct {
 	// setting is the last directory that was set.
 	setting message.Change
 	changed map[string]bool // the job's paths
+	// within has the job's changes by their directories.
+	within map[string][]*message.Change
 }
 
 type directory struct {
@@ -41,7 +43,7 @@ type directory struct {
 	mode   uint32 // to be set in the end, if not zero
 	mtime  *int64 // likewise, if not nil
 	theirs image.Mode
-	// redated is the time that it was found with, if that is not the one it was taken in with.
+	// redated is the time that it was found with, if that is not the one it was taken in with, and no earlier client can have moved it.
 	redated *int64
 }
 
@@ -58,8 +60,9 @@ func openDirectories(in *installer) (*directories, error) {
 	seen, err := look(int(top.Fd()), ".", false)
 	d := &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}, changed: map[string]bool{}}
 	d.known[""].redated = in.topRedated(in.base)
-	for _, c := range in.changes {
-		d.changed[c.Path] = true
+	d.within = map[string][]*message.Change{}
+	for i, c := range in.changes {
+		d.changed[c.Path], d.within[parentOf(c.Path)] = true, append(d.within[parentOf(c.Path)], &in.changes[i])
 	}
 	return d, err
 }
@@ -159,11 +162,24 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	if d.known[dir] == nil {
 		seen, _ := look(fd, ".", false)
 		d.known[dir], k.theirs = k, seen.Mode
-		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) {
+		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) && !(d.in.again && d.isBegun(dir, fd)) {
 			k.redated = &seen.Mtime
 		}
 	}
 	return fd, nil
+}
+
+// isBegun reports whether a name that the job has changed in an open directory is no longer as it was taken in.
+func (d *directories) isBegun(dir string, fd int) bool {
+	return slices.ContainsFunc(d.within[dir], func(c *message.Change) bool {
+		now, _ := look(fd, path.Base(c.Path), false)
+		node, known := d.in.base.Find(c.Path)
+		if !known {
+			return now.Mode != 0
+		}
+		was := d.in.entry(node)
+		return now.Mode.Type() != was.Mode.Type() || was.Mode.Type() != image.Dir && (now.Mtime != was.Mtime || now.Mode != was.Mode || now.Size != was.Size)
+	})
 }
 
 // make makes a directory where there is none, and returns the name that it got.
@@ -331,7 +347,7 @@ func (d *directories) lastTime(dir string, fd int) int64 {
 	if now, err := look(fd, ".", false); err == nil && d.hostChangedNames(dir, fd) {
 		return max(*k.mtime, now.Mtime)
 	}
-	if k.redated != nil && !d.in.again {
+	if k.redated != nil && (dir != "" || !d.in.again) { // an earlier client had its staging folder in the top
 		return max(*k.mtime, *k.redated)
 	}
 	return *k.mtime

@@ -464,3 +464,16 @@ func TestTheTimeOfTheTopIsNotSetBack(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTimeOfADirectoryThatAKilledClientHadNotBegunIsNotSetBack(t *testing.T) {
+	for meanwhile, later := range map[string]bool{"touch d": true, "rm d/old": false, "touch d/b d": false, "mkdir d/made": false} {
+		dir, disk, base := takeIn(t, "mkdir d; touch d/b d/old; touch -d @5 . d")
+		shell(t, dir, meanwhile)
+		installing(t, dir, disk, base, true, message.Change{Path: "d", Mode: image.Dir | 0o755, Mtime: jobTime},
+			message.Change{Path: "d/b", Mode: image.Regular | 0o644}, message.Change{Path: "d/made", Mode: image.Dir | 0o755}, message.Change{Path: "d/old"})
+		info, err := os.Stat(dir + "/d")
+		if check(t, err); info.ModTime().UnixNano() > jobTime != later {
+			t.Errorf("after %q it has the time %v", meanwhile, info.ModTime())
+		}
+	}
+}

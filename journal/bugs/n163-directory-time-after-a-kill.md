@@ -11,6 +11,11 @@
 
 **Cost.** Another staging folder, of another job or of a second mount of the folder, counts as the host's change. The top then keeps that later time, as the directories below it already did.
 
-**Still open.** A change that leaves a directory's names the same is not seen if a client was killed in the copy-back (test/open), or, by the code, if it falls within the install. The install's own renames move the same time, and
+## After a client was killed
+**Fix.** The next client took every moved time for the killed one's. It now does so only for the top, and for a directory in which a name that the job has changed is no longer as it was taken in (`isBegun`).
+
+**Test.** `TestTheTimeOfADirectoryThatAKilledClientHadNotBegunIsNotSetBack`. **Cost.** One more look at each changed name, in such a directory.
+
+**Still open.** A change that leaves a directory's names the same is not seen if the killed client had begun on it (test/open), or, by the code, if it falls within the install. The install's own renames move the same time, and
 a removal leaves no other trace. To take every such time for the host's would lose the job's time for each directory that a killed client had begun on, which `TestTheTimeOfADirectoryThatTheHostHasChangedIsNotSetBack` forbids.
-A list on the disk of the directories that were begun on would narrow it to those. That was not tried. No file's bytes or time are affected.
+No file's bytes or time are affected.
