@@ -93,3 +93,45 @@ func TestMakeSeesAnEditBeneathAProductOnTheChip(t *testing.T) {
 	}
 	playStories(t, stories)
 }
+
+func TestWhatTheHostHasBuiltIsLeftInOrder(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	formatWhile := func(w workplace, reads, build string) {
+		w.sh(`echo one >p/notes; printf 'format:\n\tsed -i 1cnew a.c\n' >p/format.mk; ` + build)
+		id := w.held(0, p, "cat "+reads+" >/dev/null; make -sf format.mk")
+		w.sh("echo later >p/notes; sleep 0.02; " + build + "; echo more | tee -a p/one >>p/two")
+		w.by(0, "attach", id)
+		w.sh("make -sC p; grep -qx new p/one")
+	}
+	playStories(t, map[string]func(w workplace){
+		"n151 a recipe edits while the host edits and builds texts": func(w workplace) { formatWhile(w, "notes", "make -sC p") },
+		"n151 or compiles what the job has read": func(w workplace) {
+			formatWhile(w, "notes one two", `printf '\177ELF' | tee p/one >p/two`)
+		},
+		"e2 a file with an old time does not keep a product from being dated before a directory": func(w workplace) {
+			w.sh(`cd p; mkdir d; printf 'list: d\n\tls d >list\n' >Makefile; make -s; sleep 0.02; touch d/old`)
+			id := w.held(0, p, "cat list; make -s")
+			w.sh("rm p/d/old; touch -d yesterday notes; mv notes p")
+			w.by(0, "attach", id)
+			w.sh("make -sC p; test ! -s p/list")
+		},
+		"n4 a product is put back after a job that changed nothing": func(w workplace) {
+			w.sh("make -sC p; cp p/one p/two .; touch -d yesterday one two; sleep 0.02; echo new >p/a.c; sleep 0.02; make -sC p")
+			w.job(0, p, "make -s")
+			w.sh("cp -p one two p")
+			w.builds(0, p, "new")
+		},
+		"n4 a source is, beneath products on the host and on the chip": func(w workplace) {
+			const onChip = "mkdir -p /tmp/back; make -sC /tmp/back -f /job/Makefile VPATH=/job; cat /tmp/back/one"
+			w.sh("make -sC p")
+			w.job(0, p, "make -s; cat a.c >/dev/null")
+			w.sh("echo new >p/a.c; touch -d yesterday p/a.c")
+			w.builds(0, p, "new")
+			w.sh("mkdir q; cp p/Makefile q; sleep 0.02; echo old >q/a.c")
+			w.job(0, "--dir q", onChip)
+			w.sh("echo new >q/a.c; touch -d yesterday q/a.c")
+			expect(w.t, "the target", w.job(0, "--dir q", onChip), "new")
+		},
+	})
+}

@@ -21,3 +21,15 @@ To refuse the job would refuse every `mv a.c.orig a.c`, and every older release 
 
 The Makefile cannot part the two. A job's times are fixed when it begins, and the rules may come after that, as with `make -f -`, so the two stories can be the same in every byte. Reads by thread add nothing, since no job has read either file.
 To rebuild in both, B would have to be both older and newer than A.
+
+## After jobs that changed nothing
+Since the fix of [n103](n103-stale-product-in-tmp.md) this also happened in a folder where no job had written, because an edit has to pass the products on the chip.
+
+**Fix.** There, if no file that stays is newer than those which have gone back had been, the files that they have passed are raised along with them (`passedByOldCopies`). That is the host's order.
+It is not done if one of those is compiled, or if a job has had the folder beside another.
+
+**Test.** `TestWhatTheHostHasBuiltIsLeftInOrder/n4*`.
+
+**Cost.** In such a folder the twin is stale, as on Linux and before n103's fix. Products on the chip are built again from the files that go along.
+
+**Still open.** If a newer file stays, that may have been built from the one that went back, which is then raised alone. That is the everyday `mv a.c.orig a.c`.

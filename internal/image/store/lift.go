@@ -16,8 +16,8 @@ import (
 // putAfterEnd shows what the job has missed as newer than its end. The folders' files are in order already.
 func (e *ending) putAfterEnd(missed []*file, isOwn map[*file]bool) {
 	lifted := e.mayDependOn(missed)
-	if v := e.views[0]; len(e.views) == 1 && len(v.history.beside) <= 1 {
-		lifted = v.andAllLater(lifted, isOwn)
+	if e.views.isAlone() {
+		lifted = e.views[0].andAllLater(lifted, isOwn)
 	} else {
 		lifted = e.liftable(lifted)
 	}
@@ -60,7 +60,10 @@ func (e *ending) isEdit(f *file) bool {
 	return !f.is(output) && (f.is(directory) || f.host >= e.Began-int64(coarseTick) || f.given && !f.is(written))
 }
 
-// andAllLater is for a folder that no job has had beside another. There anything can be lifted that takes along all which is newer.
+// isAlone reports whether there is one folder, and no job has had it beside another.
+func (vs views) isAlone() bool { return len(vs) == 1 && len(vs[0].history.beside) <= 1 }
+
+// andAllLater is for a folder that is alone. There anything can be lifted that takes along all which is newer.
 func (v *view) andAllLater(files []*file, isOwn map[*file]bool) []*file {
 	if len(files) == 0 {
 		return nil

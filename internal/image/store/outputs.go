@@ -347,19 +347,29 @@ func (e *ending) mayBeEditBeneath(files []*file) func(own *file) bool {
 		readAt[r.Name] = r.At
 	}
 	files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.is(directory) })
-	unreadProduct := false
+	firstRead := int64(math.MaxInt64)
 	for _, f := range files {
-		_, read := readAt[f.lastName()]
-		names[f.lastName()], unreadProduct = true, unreadProduct || !read && (f.is(built) || f.isCompiled())
+		if _, read := readAt[f.lastName()]; read {
+			firstRead = min(firstRead, f.host)
+		}
+		names[f.lastName()] = true
 	}
+	// What has come after an edit may be of the host's make. That would have built the job's file too, if it were a product.
+	// And a job that reads a product before it builds it has mostly searched all that it was given.
+	hostMayHaveBuilt := slices.ContainsFunc(files, func(f *file) bool {
+		_, read := readAt[f.lastName()]
+		return f.isProduct() && (!read || !f.is(output)) || !read && f.given && !f.is(output) && f.host >= firstRead
+	})
+	// Only what was written meanwhile can be newer than a file that is dated back.
+	noneIsNew := !slices.ContainsFunc(files, func(f *file) bool { return f.is(output) || f.host >= e.Began-int64(coarseTick) })
 	madeFromOne := e.madeFrom(files)
 	return func(own *file) bool {
 		o := e.outputs[filepath.Join(own.top, own.path)]
 		switch at, read := readAt[own.lastName()]; {
-		case !own.given || len(files) == 0 || own.isCompiled():
+		case !own.given || noneIsNew || own.isCompiled():
 			return false
 		case own.is(built): // a recipe that edits reads the file first
-			return read && at <= o.Changed && (unreadProduct || !madeFromOne(own))
+			return read && at <= o.Changed && (hostMayHaveBuilt || !madeFromOne(own))
 		}
 		return !o.Traced || len(slices.DeleteFunc(slices.Clone(o.Inputs), func(name image.Name) bool { return !names[name] })) < len(names)
 	}

@@ -182,7 +182,11 @@ func (vs views) order(now int64) (doubt string) {
 	// changed, since any of that may be the output of a build that this store never saw.
 	inPlace := vs.inPlace(all, now)
 	oldestWrite := oldestBut(o.writes, inPlace)
-	raiseFrom(o.altered, min(oldestBut(o.edits, inPlace), oldestWrite), newestOutput)
+	passed := vs.passedByOldCopies(o.edits, all)
+	raiseFrom(slices.Concat(o.altered, passed), min(oldestBut(o.edits, inPlace), oldestWrite), newestOutput)
+	for _, f := range passed {
+		newestKept = max(newestKept, f.shown)
+	}
 	raiseFrom(o.altered, oldestWrite, max(newestOutput, newestKept))
 	image.RaiseTimes(o.listings, newestOutput)
 	image.RaiseTimes(timesOf(o.raised), newestOutput)
@@ -267,6 +271,24 @@ func (o *ordering) add(f *file, moved moves) {
 		o.unsure, f.flags = append(o.unsure, f), f.flags|setBack
 	}
 	o.altered = append(o.altered, f)
+}
+
+// passedByOldCopies is for a folder that only the host has built, whose edits are raised just for the sake of products on the chip. If its newest
+// files have gone back in time, nothing had been made from them, and they may be products that were put back. It returns the files that
+// are to stay newer than those, as on the host.
+func (vs views) passedByOldCopies(edits, all []*file) []*file {
+	wentBack := func(f *file) bool { return f.known && f.host < f.old.host }
+	edits = slices.DeleteFunc(slices.Clone(edits), func(f *file) bool { return !wentBack(f) })
+	if len(edits) == 0 || !vs.isAlone() || slices.ContainsFunc(all, func(f *file) bool { return f.is(output) }) {
+		return nil
+	}
+	oldest := slices.MinFunc(edits, byShown).shown
+	passed := slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.kept || f.is(directory) || f.host <= oldest })
+	wasFirst := slices.MinFunc(edits, func(a, b *file) int { return cmp.Compare(a.old.shown, b.old.shown) }).old.shown
+	if slices.ContainsFunc(passed, func(f *file) bool { return f.shown > wasFirst || f.isCompiled() }) {
+		return nil
+	}
+	return passed
 }
 
 // inPlace returns a test of whether a changed file may stay where the host's clock has put it, though other folders have newer files.
