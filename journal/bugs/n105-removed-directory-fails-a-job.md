@@ -19,3 +19,6 @@
 **Test.** `TestNoFileOfTheUsersIsHiddenInSilence`, in test.
 
 **Cost.** It may name what is another client's after all: on a file system without modes, or if that client's folder is another one. A user's own directory of mode 700 with a name of that very form cannot be told from a client's.
+
+**Still open.** That directory is hidden in silence (`test/open/n105-own-directory-is-hidden`). A client that is killed, or keeps old files, leaves one with the same name, mode and contents, which no job may see.
+To name all of them would put a note on every job that runs while another's files come back.

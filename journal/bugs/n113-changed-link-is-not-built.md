@@ -9,4 +9,12 @@
 
 **Test.** `TestMakeSeesAnEditWhereverItsTargetIs/n113*`.
 
-**Cost.** Other products are built once more. As on Linux, a link that is pointed to a product between two jobs is missed, and so is any change of a link by a product in the chip's own files, by one that is not compiled and that no recipe wrote, by a `restat` rule, or in a folder that the job which meets the link is not given.
+**Cost.** Other products are built once more.
+
+A product in the chip's own files is built again too if the link was changed during its job: see [n103](n103-stale-product-in-tmp.md), and `TestMakeSeesAnEditBeneathAProductOnTheChip/n113*`.
+
+## Still open
+`test/open/n113-changed-link-is-missed` has the first two, and with `LINUX=1` shows which of its stories Linux leaves stale as well.
+- As on Linux, a link that is changed between two jobs is missed if it leads to a product, and by a product in the chip's own files, by a `restat` rule, or in a folder that the job which meets the link is not given.
+- Any change is missed by a text that no recipe wrote. If that falls after the job was given its folder and before it reads the link, Linux would not miss it. Such a text may be a source, which must not sink beneath what the host has built,
+  and to raise the link's target instead was tried, and was [n168](n168-link-raises-a-stale-product.md). To sink only those that had read the old target was not tried.

@@ -12,4 +12,8 @@
 
 **Cost.** None was seen.
 
-**Still open.** With [e2](e2-edit-in-another-folder-is-missed.md#still-open): a recipe that writes a source without reading it, or whose job has also read the product.
+## Still open
+A recipe that writes a source without reading it, or whose job has also read the product (`test/open/n167-host-compiles-while-a-recipe-writes`).
+
+No order mends it. In `unread` a recipe writes a text of the host's and reads nothing, while the host writes an ELF file. So it is in `twin`, where the text is a stamp that depends on the program. The first needs the text to be
+the newer, and [rule 1](../../docs/time.md) needs the program to be in the second. With `out: prog` and a recipe that runs `prog`, in a job that has read `out` first, the same holds of `search`.

@@ -12,6 +12,7 @@
 **Cost.** More is built again after such a conflict.
 
 ## Still open
-Both are the guess of [e2](e2-edit-in-another-folder-is-missed.md#still-open), and come from reading the code. After such a conflict or change of a link:
-- A source that a recipe has written without reading it goes beneath a text that the host has built from it.
-- A text that the host has built, and that a job has read before a recipe made it anew, is not built again.
+Both are the guess of [e2](e2-edit-in-another-folder-is-missed.md#still-open). After such a conflict or change of a link (`test/open/n169-recipes-file-is-misjudged`):
+- A source that a recipe has written without reading it goes beneath a text that the host has built from it (`unread`). Before n113's fix it did not, and `twin` was stale instead. That has the same history: a recipe reads nothing in the folder and
+  writes a text of the host's, beside another that is dated between the two versions. To take that other along would hide an edit if it is a source, from the products that the host has not yet built again.
+- A text that the host has built, and that a job has read before a recipe made it anew, is not built again (`read_first`). It has the reads and writes of `make format`, which is this bug's first story.
