@@ -95,6 +95,19 @@ func TestConnect(t *testing.T) {
 	running[0].ends(0)
 }
 
+// The kernels are replayed on the client's machine, and must be the ones that the hosts made.
+func TestSalvageFromOutside(t *testing.T) {
+	t.Parallel()
+	hosts, _, addresses, key := startHosts(t)
+	job, into := t.TempDir(), t.TempDir()
+	s := begin(t, on(t, hosts[0], "exec", "--dir", job, "sh", "-c", pinned+"for k in 1 2 3 4 5 6 7 8; do pinned $k sh -c 'cat /lib/libc.so.6 >f'$k; done; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	laptop := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	run(t, laptop.Command(within(t, 1), "salvage", "--connect", addresses[0], "--key", key, "--into", into))
+	onHost(t, into, "test -s */f1 && for k in 2 3 4 5 6 7 8; do cmp */f1 */f$k || exit; done")
+}
+
 // Or else it would not hear of new hosts before the old ones have gone.
 func TestAnIdlePageKeepsInTouch(t *testing.T) {
 	t.Parallel()

@@ -32,6 +32,18 @@ func TestGDB(t *testing.T) {
 	})
 }
 
+func TestGDBReadsTheProgramThatRuns(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, `mkdir -p image/opt/bin new; ln -s opt image/link
+		program() { echo "$2 int main(void) { return 0; }" | `+crossCompiler+` -static -g -x c - -o $1; }
+		program image/opt/bin/tool 'int level = 1;'; program new/tool 'int added = 99, level = 2;'`)
+	for _, at := range []string{"/opt/bin", "/link/bin"} {
+		cmd := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--image", dir+"/image", "--mount", dir+"/new:"+at+":ro", "--gdb", "0", "/opt/bin/tool")
+		debugCommand(t, cmd, 0, `\$1 = 2`, "print level", "continue")
+	}
+}
+
 func TestGDBDoesOnlyWhatItIsAsked(t *testing.T) {
 	t.Parallel()
 	chip, program := up(t, 3), t.TempDir()+"/patient"

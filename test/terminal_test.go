@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 )
 
 // beginOnTerminal gives a command a terminal, which must be as it was when the test ends.
@@ -83,6 +84,18 @@ func TestTerminalIsNeverATrap(t *testing.T) {
 	run(t, on(t, chip, "fault", "pause", "0-2"))
 	s.enter("\x03")
 	s.ends(130)
+}
+
+// Clients that start together each find the terminal as it should be, and then made raw by another.
+func TestATerminalIsPutBackAsItWasFound(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "pause", "0-2"))
+	s, fd := beginOnTerminal(t, on(t, chip, "exec", "true"))
+	s.await("waiting")
+	must(term.MakeRaw(fd))(t)
+	run(t, on(t, chip, "fault", "resume", "0-2"))
+	s.ends(0)
 }
 
 // Nobody has typed the end of the job's input, whatever a client that has no terminal finds on its own stdin.

@@ -26,15 +26,16 @@ func lendTerminal(job *client.Job) (restore func()) {
 	if !inForeground(os.Stdin) || !isTerminal(os.Stdout) {
 		return func() {}
 	}
-	// One that is raw already is another program's. Giving it back as that would leave it raw for good.
-	if modes, err := unix.IoctlGetTermios(int(os.Stdin.Fd()), unix.TCGETS); err != nil || modes.Lflag&unix.ICANON == 0 {
+	// One that is raw already is another program's. Giving it back as that would leave it raw for good. So it is
+	// given back as it is found here: another client may have taken it by the time that the job starts.
+	found, err := unix.IoctlGetTermios(int(os.Stdin.Fd()), unix.TCGETS)
+	if err != nil || found.Lflag&unix.ICANON == 0 || isBeingTaken(found) {
 		return func() {}
 	}
-	var saved *term.State
+	taken := false
 	take := func() (typed []byte) {
-		if fd := int(os.Stdin.Fd()); saved == nil {
-			saved, _ = term.GetState(fd)
-			typed = readTypedLines(fd)
+		if fd := int(os.Stdin.Fd()); !taken {
+			taken, typed = true, readTypedLines(fd)
 			_, _ = term.MakeRaw(fd) // it fails if the terminal has gone
 		}
 		return typed
@@ -48,10 +49,15 @@ func lendTerminal(job *client.Job) (restore func()) {
 	}()
 	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr), Take: take}
 	return func() {
-		if saved != nil {
-			_ = term.Restore(int(os.Stdin.Fd()), saved) // it fails if the terminal has gone
+		if taken {
+			_ = unix.IoctlSetTermios(int(os.Stdin.Fd()), unix.TCSETS, found) // it fails if the terminal has gone
 		}
 	}
+}
+
+// isBeingTaken reports whether modes are those that another client's readTypedLines has set, on its way to raw ones.
+func isBeingTaken(modes *unix.Termios) bool {
+	return modes.Cc[unix.VEOF] == 0 && modes.Lflag&unix.ISIG == 0
 }
 
 // readTypedLines returns the keys of the lines that wait in a terminal. Linux keeps an end of file as a zero byte, which would
@@ -62,7 +68,8 @@ func readTypedLines(fd int) (keys []byte) {
 	if err != nil || modes.Lflag&unix.ICANON == 0 {
 		return nil
 	}
-	if modes.Cc[unix.VEOF] = 0; unix.IoctlSetTermios(fd, unix.TCSETS, modes) != nil {
+	modes.Cc[unix.VEOF], modes.Lflag = 0, modes.Lflag&^unix.ISIG
+	if unix.IoctlSetTermios(fd, unix.TCSETS, modes) != nil {
 		return nil
 	}
 	for line := make([]byte, queueSize); len(keys) < queueSize; {

@@ -249,6 +249,13 @@ func (s *session) inFolder(name string) (in *folder, rest string) {
 
 // wasTakenIn reports whether a path of the guest's names something that came with one of its folders.
 func (s *session) wasTakenIn(name string) bool {
+	trees := s.mounted()
+	dir, last := path.Split(s.absolute(name))
+	at, node, found := trees.find(path.Join(trees.follow(dir), last))
+	return found && at != "/" && node != image.Root
+}
+
+func (s *session) mounted() mounted {
 	trees := mounted{"/": s.folders[message.RootLayer].base}
 	if root, err := s.disk.OpenTree(s.chip.Image); err == nil { // or else the job does not start
 		trees["/"] = root
@@ -258,9 +265,7 @@ func (s *session) wasTakenIn(name string) bool {
 			trees[trees.follow(f.guest)] = f.base
 		}
 	}
-	dir, last := path.Split(s.absolute(name))
-	at, node, found := trees.find(path.Join(trees.follow(dir), last))
-	return found && at != "/" && node != image.Root
+	return trees
 }
 
 // mounted has the image and a job's folders, by the real paths at which the job sees them. A link may lead from any of

@@ -4,27 +4,54 @@ import (
 	"bytes"
 	"os"
 	"path"
+	"slices"
+	"strings"
 	"syscall"
 
 	"rookery/internal/image"
 	"rookery/internal/kernel/debug"
 )
 
-// readProgram looks for a program where it may have come from. It is only for naming addresses, so it may
-// miss one that was started from another working directory, or through a link in the image.
+// readProgram looks for a program where it may have come from. It is only for naming addresses, so it may miss one that is in
+// the chip's own folders, or was started from another working directory. But what a folder of the host's covers is never taken for it.
 func (s *session) readProgram(name string) debug.Reader {
-	for _, place := range []struct {
-		tree image.Hash
-		name string
-	}{{s.start.Carried, path.Base(name)}, {s.chip.Image, name}, {s.chip.Image, "usr/" + name}, {s.chip.Image, "usr/bin/" + name}} {
-		if tree, err := s.disk.OpenTree(place.tree); err == nil {
-			if n, ok := findFollowing(tree, place.name); ok && tree.Mode(n).Type() == image.Regular && tree.Size(n) > 0 {
-				data, _ := s.disk.Read(tree.Content(n))
-				return bytes.NewReader(data).ReadAt
+	if dir, last := path.Split(name); dir == "/host/" && s.start.Carried != (image.Hash{}) {
+		return s.readInTree(s.start.Carried, last)
+	}
+	if path.IsAbs(name) {
+		trees := s.mounted()
+		name = trees.follow(name)
+		at, _, _ := trees.find(name)
+		for _, f := range slices.Backward(s.folders) {
+			if at != "/" && f.dir != "" && trees.follow(f.guest) == at {
+				return readOnHost(f, strings.TrimPrefix(name, at+"/"))
 			}
 		}
+	} else if read := s.readInTree(s.start.Carried, path.Base(name)); read != nil {
+		return read
 	}
-	f, local := s.inFolder(name)
+	for _, above := range []string{"", "usr/", "usr/bin/"} {
+		if read := s.readInTree(s.chip.Image, above+name); read != nil {
+			return read
+		}
+	}
+	return readOnHost(s.inFolder(name))
+}
+
+func (s *session) readInTree(h image.Hash, name string) debug.Reader {
+	tree, err := s.disk.OpenTree(h)
+	if err != nil {
+		return nil
+	}
+	n, ok := findFollowing(tree, name)
+	if !ok || tree.Mode(n).Type() != image.Regular || tree.Size(n) == 0 {
+		return nil
+	}
+	data, _ := s.disk.Read(tree.Content(n))
+	return bytes.NewReader(data).ReadAt
+}
+
+func readOnHost(f *folder, local string) debug.Reader {
 	// It may be a database of many gigabytes. It is opened for each read, so that nobody need close it.
 	read := func(buf []byte, offset int64) (int, error) {
 		root, err := os.OpenRoot(f.dir)

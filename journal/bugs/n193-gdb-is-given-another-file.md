@@ -1,0 +1,16 @@
+# n193: gdb is given the image's file where a mount covers it
+
+**How it showed.** The image had `/opt/bin/tool`, and a new build of it was tried with `--mount new:/opt/bin:ro --gdb 0`. The new one ran, but gdb had the symbols of the old, and printed another variable's value.
+For a program in the chip's `/tmp` it got no file at all.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** The client looked for a carried program of the same last name, then in the image, and only then in the job's folders.
+
+**Fix.** It resolves the path as the job does, through links and mounts, and reads from the folder that has it. The carried program is only what is in `/host`.
+
+**Test.** `TestGDBReadsTheProgramThatRuns`.
+
+**Cost.** None.
+
+**Still open.** The client has no way to read a file that is only on the chip, so gdb says that it has no symbols for a program there. `file` with a copy gives it them. No fix was tried: it needs a new request to the kernel. See `test/open/n193-gdb-has-no-file-from-tmp`.
