@@ -136,11 +136,12 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		}
 		return o, nil
 	case listTrees:
-		if trees := c.notedTrees(); !slices.Contains(e.Hashes, sumOfTrees(trees)) {
+		trees, err := c.readNotes()
+		if !slices.Contains(e.Hashes, sumOfTrees(trees)) {
 			o.Trees = trees
 		}
 		o.Store = c.Store.Identity()
-		return o, nil
+		return o, err
 	case stamps:
 		o.Waits, err = c.readStamps()
 		return o, err

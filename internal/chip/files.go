@@ -122,7 +122,7 @@ func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bo
 			if failures = errors.Join(failures, r.err); r.err != nil {
 				continue
 			}
-			apart = apart || r.store != own
+			apart = apart || store.AreApart(r.store, own)
 			if wanted--; wanted == 0 {
 				enough = time.After(time.Second + 2*time.Since(began))
 			}
@@ -215,6 +215,8 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 	files = into.Lacking(files)
 	if err := c.spare().Restore(into, files); errors.Is(err, store.ErrCannotKeep) {
 		return err
+	} else if errors.Is(err, store.ErrUnreadable) { // then there may be a copy
+		failures = err
 	}
 	for _, host := range answeringFirst(hosts) {
 		if files = into.Lacking(files); len(files) == 0 {
@@ -238,7 +240,10 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 
 // sendFiles answers pullFiles.
 func (c *Chip) sendFiles(w io.Writer, files []image.Hash) error {
-	_ = c.spare().Restore(c.Store, c.Store.Lacking(files)) // the caller sees what is missing
+	// The caller sees what is missing, and takes that for lost.
+	if err := c.spare().Restore(c.Store, c.Store.Lacking(files)); errors.Is(err, store.ErrUnreadable) {
+		return err
+	}
 	return c.Store.Send(w, files)
 }
 
@@ -259,7 +264,7 @@ func (c *Chip) diskOf(id int) *store.Disk {
 	disk := c.Store.Disk()
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
 		err := c.fetch(h, into)
-		if errors.Is(err, errNoCopy) {
+		if errors.Is(err, errNoCopy) || errors.Is(err, store.ErrUnreadable) {
 			return c.fetchFromInstances(h, into, id)
 		}
 		return err
@@ -283,10 +288,12 @@ func (c *Chip) sources() []int {
 func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 	defer instance.Await("")
 	for {
+		here := c.Store.CopyTo(into, []image.Hash{h}) // it may have been unreadable only for a moment
 		err := c.pullFiles(context.Background(), into, []image.Hash{h}, c.sources())
 		if !isUnreachable(err) {
 			return err
 		}
+		err = errors.Join(here, err)
 		log.Printf("waiting for file %v: %v", h, err)
 		instance.Await(fmt.Sprintf("file %v, which no host that answers has: %s", h, strings.ReplaceAll(err.Error(), "\n", "; ")))
 		time.Sleep(time.Second)

@@ -36,15 +36,24 @@ func (c *Chip) noteTrees(trees []image.Hash) error {
 	return errors.Join(err, hostfile.SyncDir(c.path("trees")), hostfile.SyncDir(c.State))
 }
 
-// notedTrees lists them in order.
-func (c *Chip) notedTrees() (trees []image.Hash) {
-	entries, _ := os.ReadDir(c.path("trees")) // a host that has none has no such folder
+// notedTrees is readNotes for one that comes back to what it has overlooked.
+func (c *Chip) notedTrees() []image.Hash {
+	trees, _ := c.readNotes()
+	return trees
+}
+
+// readNotes lists the trees in order.
+func (c *Chip) readNotes() (trees []image.Hash, _ error) {
+	entries, err := os.ReadDir(c.path("trees"))
+	if errors.Is(err, os.ErrNotExist) { // a host that has none has no such folder
+		return nil, nil
+	}
 	for _, e := range entries {
 		if b, err := hex.DecodeString(e.Name()); err == nil && len(b) == len(image.Hash{}) {
 			trees = append(trees, image.Hash(b))
 		}
 	}
-	return trees
+	return trees, err
 }
 
 func sumOfTrees(trees []image.Hash) image.Hash {
@@ -85,7 +94,7 @@ func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 		asking, cancel := context.WithTimeout(ctx, hostTimeout)
 		o, err := c.ask(asking, host, errand{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
 		cancel()
-		apart = apart || err == nil && o.Store != c.Store.Identity()
+		apart = apart || err == nil && store.AreApart(o.Store, c.Store.Identity())
 		for _, tree := range o.Trees {
 			if _, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) }); found {
 				continue
@@ -149,27 +158,30 @@ type inventory struct {
 	whole time.Time
 }
 
-// missing lists what the store lacks.
-func (v *inventory) missing() []image.Hash {
+// missing lists what the store lacks. It fails if there may be more.
+func (v *inventory) missing() ([]image.Hash, error) {
 	began, changed := time.Now(), v.chip.Store.ChangedSince(v.whole)
-	for _, tree := range v.chip.notedTrees() {
+	trees, doubt := v.chip.readNotes()
+	for _, tree := range trees {
 		if v.listed[tree] {
 			continue
 		}
 		contents, err := v.chip.Store.Contents(tree)
-		v.listed[tree], changed = err == nil, true
+		if v.listed[tree], changed = err == nil, true; errors.Is(err, store.ErrUnreadable) {
+			doubt = err
+		}
 		for _, h := range append(contents, tree) {
 			v.files[h] = true
 		}
 	}
 	if !changed {
-		return nil
+		return nil, doubt
 	}
 	missing := v.chip.Store.Lacking(slices.Collect(maps.Keys(v.files)))
 	if v.whole = began; len(missing) > 0 {
 		v.whole = time.Time{}
 	}
-	return missing
+	return missing, doubt
 }
 
 // refill fetches what is missing. It calls alarm first, unless all of that is known to be lost.
@@ -177,17 +189,17 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 	const cleanerTime = 2 * time.Second // whoever is emptying the store would stumble over what comes back
 	c := v.chip
 	for again := false; ; again = true { // an index that has come names more files
-		missing := v.missing()
+		missing, doubt := v.missing()
 		news := slices.ContainsFunc(missing, func(h image.Hash) bool { return !v.lost[h] })
 		if !news && (again || len(missing) == 0) {
-			return nil
+			return doubt
 		}
 		if news {
 			alarm()
 		}
 		if news && !again {
 			sleep(ctx, cleanerTime)
-			missing = v.missing()
+			missing, _ = v.missing() // the last look tells
 		}
 		if _, err := store.Open(string(c.Store)); err != nil { // it may have gone altogether
 			return fmt.Errorf("%w: %w", store.ErrCannotKeep, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func insist[T any](get func(image.Hash) (T, error), h image.Hash) T {
 		got, err := get(h)
 		if err == nil {
 			return got
-		} else if !errors.Is(err, ErrNotYet) {
+		} else if !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrUnreadable) {
 			panic(err)
 		}
 		log.Printf("waiting, since %v", err)
@@ -78,9 +79,18 @@ func insist[T any](get func(image.Hash) (T, error), h image.Hash) T {
 	}
 }
 
+// readPatience is how long a file may be unreadable before the calls that want it fail. Only tests change it.
+var readPatience = 15 * time.Second
+
 // CanGive implements image.Disk.
 func (d *Disk) CanGive(h image.Hash) bool {
 	_, err := d.Read(h)
+	for began := time.Now(); errors.Is(err, ErrUnreadable) && time.Since(began) < readPatience; _, err = d.Read(h) {
+		if _, waited := d.missed.Load(h); waited {
+			break
+		}
+		time.Sleep(readPatience / 50)
+	}
 	if err != nil {
 		if _, told := d.missed.Swap(h, true); !told {
 			log.Print(err) // the guest learns only that its call has failed
@@ -152,7 +162,9 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 			err = fmt.Errorf("%w; %w", here, err)
 		}
 	}
-	if err != nil {
+	if errors.Is(err, ErrUnreadable) {
+		return nil, fmt.Errorf("the store %s cannot give file %v: %w", d.store, h, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",
 			d.store, h, err)
 	}
@@ -182,6 +194,9 @@ func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
 	if err := fetch(&held); err != nil || d.contents[h] != nil {
 		return d.contents[h], err
 	}
+	if held.data == nil { // the store had it a moment ago, and so may whoever put it there
+		return nil, ErrNotYet
+	}
 	return held.data, nil
 }
 
@@ -189,8 +204,10 @@ var errDamaged = errors.New("it was damaged, and has been put aside")
 
 func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	fd, err := unix.Open(d.store.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
+	if isGone(err) {
 		return nil, err
+	} else if err != nil {
+		return nil, unreadable(err)
 	}
 	leased := d.guard != nil && lease(fd) // first, so that what stat says stays true
 	var st unix.Stat_t
@@ -202,7 +219,9 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		mapped, intact = true, err == nil && d.store.isIntact(h, &st, data)
 	default:
 		data, err = d.copyLocked(fd, int(st.Size))
-		intact = err == nil && d.store.isIntactCopy(h, data)
+		if intact = err == nil && d.store.isIntactCopy(h, data); intact { // or else each new try would take more room
+			d.spare, d.spareAt = d.spare[cap(data):], d.spareAt+int64(cap(data))
+		}
 	}
 	if leased && mapped && intact {
 		d.guard.keep(fd, h)
@@ -213,12 +232,11 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		d.mappings.Add(-1)
 	}
 	unix.Close(fd)
-	if err == nil && !intact {
-		d.store.removeDamaged(h)
-		err = errDamaged
-	}
 	if err != nil {
-		return nil, err
+		return nil, unreadable(err)
+	} else if !intact {
+		d.store.removeDamaged(h)
+		return nil, errDamaged
 	}
 	return data, nil
 }
@@ -248,6 +266,7 @@ func (d *Disk) mapFile(fd, size int) ([]byte, error) {
 	return data[:size], nil
 }
 
+// copyLocked puts a file at the start of d.spare, where one that was not kept may have left bytes.
 func (d *Disk) copyLocked(fd, size int) ([]byte, error) {
 	room := wholePages(size)
 	if room > len(d.spare) {
@@ -256,19 +275,20 @@ func (d *Disk) copyLocked(fd, size int) ([]byte, error) {
 			return nil, err
 		}
 	}
-	data, at := d.spare[:size:room], d.spareAt
-	d.spare, d.spareAt = d.spare[room:], at+int64(room)
-	from := io.LimitReader(contentOf(fd), int64(size))
+	data := d.spare[:size:room]
+	from := io.MultiReader(io.LimitReader(contentOf(fd), int64(size)), bytes.NewReader(zeros[:room-size]))
 	if d.chunk == nil {
-		_, err := io.ReadFull(from, data)
+		_, err := io.ReadFull(from, data[:room])
 		return data, err
 	}
-	copied, err := io.Copy(io.NewOffsetWriter(d.chunk, at), from)
-	if err == nil && copied < int64(size) {
+	copied, err := io.Copy(io.NewOffsetWriter(d.chunk, d.spareAt), from)
+	if err == nil && copied < int64(room) {
 		err = io.ErrUnexpectedEOF
 	}
 	return data, err
 }
+
+var zeros [image.PageSize]byte
 
 // contentOf reads an open file from its start.
 func contentOf(fd int) io.Reader { return &descriptor{fd: fd} }

@@ -49,7 +49,7 @@ func (s Store) WrittenLate(dir string) (paths []string) {
 	return paths
 }
 
-// writtenIn returns the files of one copy-back that have changed. Unless it is thorough it goes by their times, which a
+// writtenIn returns the files of one copy-back that have changed, and what cannot be looked into. Unless it is thorough it goes by their times, which a
 // store to a page that is dirty already does not move.
 func (s Store) writtenIn(batch string, thorough bool) (paths []string) {
 	var taken image.Hash
@@ -60,7 +60,7 @@ func (s Store) writtenIn(batch string, thorough bool) (paths []string) {
 		tree = image.Empty()
 	}
 	_ = fs.WalkDir(os.DirFS(batch+"/files"), ".", func(path string, e fs.DirEntry, err error) error {
-		if err == nil && !e.IsDir() && !isAsTaken(batch+"/files/"+path, tree, path, thorough) {
+		if unlessAbsent(err) != nil || err == nil && !e.IsDir() && !isAsTaken(batch+"/files/"+path, tree, path, thorough) {
 			paths = append(paths, batch+"/files/"+path)
 		}
 		return nil
@@ -88,10 +88,19 @@ func isAsTaken(file string, tree *image.Tree, path string, thorough bool) bool {
 
 // checkDisplaced fails if pruning would destroy a late write.
 func (s Store) checkDisplaced() error {
-	batches, _ := fs.Glob(os.DirFS(string(s)), "displaced/*/*")
+	folders, err := os.ReadDir(s.path("displaced"))
+	if err != nil {
+		return unlessAbsent(err)
+	}
 	var written []string
-	for _, batch := range batches {
-		written = append(written, s.writtenIn(s.path(batch), true)...)
+	for _, folder := range folders {
+		batches, err := os.ReadDir(s.path("displaced", folder.Name()))
+		if unlessAbsent(err) != nil {
+			return err
+		}
+		for _, batch := range batches {
+			written = append(written, s.writtenIn(s.path("displaced", folder.Name(), batch.Name()), true)...)
+		}
 	}
 	if len(written) > 0 {
 		return fmt.Errorf("these files were written after a job had replaced them; save or remove them first: %s", strings.Join(written, ", "))

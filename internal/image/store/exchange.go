@@ -18,14 +18,14 @@ import (
 )
 
 // Between stores, files travel as a size and then the bytes, in the order in which they were asked for.
-// No file is empty, so a size of zero says that the sender lacks it.
+// No file is empty, so a size of zero says that the sender lacks it. One that cannot read a file breaks off.
 
 // Send writes the files that another store's Receive has been told to expect.
 func (s Store) Send(w io.Writer, hashes []image.Hash) error {
 	out := bufio.NewWriterSize(w, 256<<10)
 	for _, h := range hashes {
 		if err := s.sendOne(out, h); err != nil {
-			return err
+			return errors.Join(err, out.Flush()) // those before it are whole
 		}
 	}
 	return out.Flush()
@@ -33,18 +33,20 @@ func (s Store) Send(w io.Writer, hashes []image.Hash) error {
 
 func (s Store) sendOne(w io.Writer, h image.Hash) error {
 	f, err := os.Open(s.object(h))
-	if err != nil {
+	if isGone(err) {
 		return binary.Write(w, binary.LittleEndian, int64(0))
+	} else if err != nil {
+		return unreadable(err)
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	if err == nil {
-		err = binary.Write(w, binary.LittleEndian, info.Size())
-	}
 	if err != nil {
+		return unreadable(err)
+	}
+	if err := binary.Write(w, binary.LittleEndian, info.Size()); err != nil {
 		return err
 	}
-	sent, size, err := Sum(io.TeeReader(io.LimitReader(f, info.Size()), w))
+	sent, size, err := Sum(io.TeeReader(io.LimitReader(storedFile{f}, info.Size()), w))
 	if err == nil && size != info.Size() {
 		return io.ErrUnexpectedEOF
 	}
@@ -52,6 +54,17 @@ func (s Store) sendOne(w io.Writer, h image.Hash) error {
 		s.removeDamaged(h)
 	}
 	return err
+}
+
+// A storedFile tells its own failures from those of whoever is given its bytes.
+type storedFile struct{ from io.Reader }
+
+func (f storedFile) Read(b []byte) (int, error) {
+	n, err := f.from.Read(b)
+	if err != nil && err != io.EOF {
+		err = unreadable(err)
+	}
+	return n, err
 }
 
 // A Receiver is where files go that another store sends.
@@ -65,7 +78,7 @@ var ErrCannotKeep = errors.New("the files cannot be kept")
 
 // CopyTo gives a Receiver those of some files that it lacks and the store has.
 func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
-	if hashes = slices.DeleteFunc(slices.Clone(into.Lacking(hashes)), func(h image.Hash) bool { return !s.Has(h) }); len(hashes) == 0 {
+	if hashes = slices.DeleteFunc(slices.Clone(into.Lacking(hashes)), s.isWithout); len(hashes) == 0 {
 		return nil
 	}
 	r, w := io.Pipe()
@@ -177,7 +190,7 @@ func (f *heldFile) Receive(r io.Reader, hashes []image.Hash) error {
 		return fmt.Errorf("%w: %w", ErrCannotKeep, err)
 	}
 	if _, err := io.ReadFull(r, room[:size]); err != nil || image.Sum(room[:size]) != hashes[0] {
-		return errors.Join(fmt.Errorf("file %v %w", hashes[0], errCameWrong), unix.Munmap(room))
+		return errors.Join(fmt.Errorf("file %v %w", hashes[0], errCameWrong), err, unix.Munmap(room))
 	}
 	f.data = room[:size]
 	return nil
@@ -240,8 +253,10 @@ func (s Store) readTree(h image.Hash) (*image.Tree, error) {
 	var st unix.Stat_t
 	unknown := unix.Stat(s.object(h), &st)
 	index, err := os.ReadFile(s.object(h))
-	if err = cmp.Or(err, unknown); err != nil {
+	if err = cmp.Or(err, unknown); isGone(err) {
 		return nil, err
+	} else if err != nil {
+		return nil, unreadable(err)
 	}
 	if !s.isIntact(h, &st, index) {
 		s.removeDamaged(h)

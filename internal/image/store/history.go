@@ -171,30 +171,43 @@ func decodeFirstHistory(file []byte) *history {
 
 // latestHistory names the one that was last written of a real path. That is an earlier build's if there is one, since this build
 // removes what it has taken over. Without it, the first job after an upgrade would miss an edit that has an old time.
-func (s Store) latestHistory(dir string) string {
+func (s Store) latestHistory(dir string) (string, error) {
 	first := strings.TrimSuffix(historyName(dir), historyFormat)
 	for _, name := range []string{first + formatWithoutInputs, first} {
-		if _, err := os.Lstat(s.path("histories", name)); err == nil {
-			return name
+		if _, err := os.Lstat(s.path("histories", name)); !isGone(err) {
+			return name, err
 		}
 	}
-	return historyName(dir)
+	return historyName(dir), nil
+}
+
+// historyOf is for a real path.
+func (s Store) historyOf(dir string) (*history, error) {
+	name, err := s.latestHistory(dir)
+	if err != nil {
+		return nil, err
+	}
+	return s.loadHistory(name)
 }
 
 // loadHistory returns an empty one for a name that it does not know.
-func (s Store) loadHistory(name string) *history {
+func (s Store) loadHistory(name string) (*history, error) {
+	file, err := s.readHistory(name)
 	switch {
+	case err != nil:
+		return nil, err
 	case strings.HasSuffix(name, historyFormat), strings.HasSuffix(name, formatWithoutInputs):
-		return decodeHistory(s.readHistory(name))
+		return decodeHistory(file), nil
 	case !strings.Contains(name, "-"):
-		return decodeFirstHistory(s.readHistory(name))
+		return decodeFirstHistory(file), nil
 	}
-	return decodeHistory(nil)
+	return decodeHistory(nil), nil
 }
 
-func (s Store) readHistory(name string) []byte {
-	file, _ := os.ReadFile(s.path("histories", name)) // a folder has none at first
-	return file
+// readHistory fails for one that cannot be read. To go on without it would leave products stale, and then replace it.
+func (s Store) readHistory(name string) ([]byte, error) {
+	file, err := os.ReadFile(s.path("histories", name))
+	return file, unlessAbsent(err) // a folder has none at first
 }
 
 // changeHistory rewrites the history of a real path, if change changes it.
@@ -204,7 +217,10 @@ func (s Store) changeHistory(dir string, change func(*history)) error {
 		return err
 	}
 	defer unlock()
-	was := s.loadHistory(s.latestHistory(dir))
+	was, err := s.historyOf(dir)
+	if err != nil {
+		return err
+	}
 	h := was.clone()
 	change(h)
 	return s.writeHistory(dir, was, h)
@@ -224,7 +240,13 @@ func (s Store) writeHistory(dir string, was, h *history) error {
 	if err := hostfile.Write(s.path("histories", name), h.encode(dir)); err != nil {
 		return s.writeError(err)
 	}
-	for taken := s.latestHistory(dir); taken != name; taken = s.latestHistory(dir) {
+	for {
+		taken, err := s.latestHistory(dir)
+		if err != nil {
+			return err
+		} else if taken == name {
+			break
+		}
 		if err := errors.Join(os.Remove(s.path("histories", taken)), hostfile.SyncDir(s.path("histories"))); err != nil {
 			return err
 		}
@@ -260,9 +282,11 @@ func (s Store) lockHistories(dirs ...string) (unlock func(), _ error) {
 	return unlock, nil
 }
 
-// isLiveHistory reports whether a file among the histories is that of a folder which still exists.
+// isLiveHistory reports whether a file among the histories is that of a folder which may still exist.
 func (s Store) isLiveHistory(name string) bool {
-	dir, _, _ := bytes.Cut(s.readHistory(name), []byte{0})
+	file, unread := s.readHistory(name)
+	dir, _, _ := bytes.Cut(file, []byte{0})
 	_, err := os.Stat(string(dir))
-	return err == nil && s.latestHistory(string(dir)) == name
+	latest, unknown := s.latestHistory(string(dir))
+	return unread != nil || !isGone(err) && (latest == name || unknown != nil)
 }

@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math/bits"
 	"os"
 	"slices"
 	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 // A history is kept by its folder's path. So that it is found again when the folder has been moved, or copied with
@@ -60,8 +63,11 @@ func (h *history) hasOutputAmong(files []found) bool {
 }
 
 // inherit gives a folder the history of the one which it was moved or copied from, if there is one.
-func (s Store) inherit(h *history, files []found) {
-	entries, _ := os.ReadDir(s.path("marks"))
+func (s Store) inherit(h *history, files []found) error {
+	entries, err := os.ReadDir(s.path("marks"))
+	if err != nil {
+		return unlessAbsent(err)
+	}
 	marks := make(map[uint64]string, len(entries))
 	for _, e := range entries {
 		mark, _ := strconv.ParseUint(e.Name(), 16, 64)
@@ -69,16 +75,27 @@ func (s Store) inherit(h *history, files []found) {
 	}
 	for _, f := range files {
 		if mark, is := marks[markOf(keyOf(f.path), f.entry.Mtime)]; is {
-			name, _ := os.Readlink(s.path("marks", mark))
-			if from := s.loadHistory(name); len(from.files) > 0 {
+			name, err := os.Readlink(s.path("marks", mark))
+			if isNoLink(err) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			if from, err := s.loadHistory(name); err != nil {
+				return err
+			} else if len(from.files) > 0 {
 				*h = *from
-				return
+				return nil
 			}
 		}
 	}
+	return nil
 }
 
 func (s Store) isLiveMark(mark string) bool {
-	name, _ := os.Readlink(s.path("marks", mark))
-	return name != "" && s.isLiveHistory(name)
+	name, err := os.Readlink(s.path("marks", mark))
+	return !isNoLink(err) && (err != nil || s.isLiveHistory(name))
 }
+
+// isNoLink is for an error of Readlink.
+func isNoLink(err error) bool { return isGone(err) || errors.Is(err, unix.EINVAL) }

@@ -68,7 +68,7 @@ func (s Store) Named(name string) (h image.Hash, err error) {
 	if err != nil {
 		return h, err
 	}
-	if h.UnmarshalText(bytes.TrimSpace(text)) != nil || !s.Has(h) {
+	if h.UnmarshalText(bytes.TrimSpace(text)) != nil || s.isWithout(h) {
 		return h, fmt.Errorf("image %q is damaged in the store %s: make it again", name, s)
 	}
 	return h, nil

@@ -94,18 +94,22 @@ func (s Store) Prune() (freed int64, err error) {
 	if s.lock(unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return 0, fmt.Errorf("another rookery command is using the store %s: try again when it has ended", s)
 	}
-	if users, left := s.findUsers(); len(users) > 0 {
+	links, err := s.userLinks()
+	if err != nil {
+		return 0, err
+	}
+	if users, left := s.findUsers(links); len(users) > 0 {
 		return 0, fmt.Errorf("these chips may need any file of the store; stop and remove them first: %s", strings.Join(users, ", "))
 	} else if len(left) > 0 {
 		return 0, fmt.Errorf("a chip that may need any file of the store has been moved from %s; stop and remove it first", strings.Join(left, " or "))
 	}
-	if err := s.checkUnwitnessed(); err != nil {
+	if err := s.checkUnwitnessed(links); err != nil {
 		return 0, err
 	}
 	if err := s.checkDisplaced(); err != nil {
 		return 0, err
 	}
-	if err := s.nameOrphans(); err != nil {
+	if err := s.nameOrphans(links); err != nil {
 		return 0, err
 	}
 	keep, err := s.namedFiles()
@@ -149,25 +153,43 @@ func sizeOfFiles(path string) (size int64) {
 
 // Users lists the state folders of the chips that need the store, and are where they were.
 func (s Store) Users() []string {
-	dirs, _ := s.findUsers()
+	links, _ := s.userLinks() // it is only for advice
+	dirs, _ := s.findUsers(links)
 	return dirs
 }
 
+// A userLink is what users/ has at a name. A witness has no target.
+type userLink struct{ name, target string }
+
+// userLinks fails unless it has read them all, since one that is overlooked would cost a chip its files.
+func (s Store) userLinks() (links []userLink, _ error) {
+	entries, err := os.ReadDir(s.path("users"))
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		target, err := os.Readlink(s.path("users", e.Name()))
+		if err != nil && !isNoLink(err) {
+			return nil, err
+		}
+		links = append(links, userLink{e.Name(), target})
+	}
+	return links, nil
+}
+
 // findUsers also says where chips may have been moved from, if some chip that cannot be found still exists.
-func (s Store) findUsers() (dirs, left []string) {
-	links, _ := os.ReadDir(s.path("users"))
+func (s Store) findUsers(links []userLink) (dirs, left []string) {
 	witnessed := false
 	for _, link := range links {
 		var st unix.Stat_t
-		target, _ := os.Readlink(s.path("users", link.Name()))
-		switch err := unix.Stat(s.path("users", link.Name()), &st); {
-		case strings.HasPrefix(link.Name(), witnessPrefix):
+		switch err := unix.Stat(s.path("users", link.name), &st); {
+		case strings.HasPrefix(link.name, witnessPrefix):
 			witnessed = witnessed || err != nil || st.Nlink > 1
-		case target == "", strings.Contains(link.Name(), imageSuffix):
+		case link.target == "", strings.Contains(link.name, imageSuffix):
 		case err == unix.ENOENT:
-			left = append(left, filepath.Dir(target))
+			left = append(left, filepath.Dir(link.target))
 		default:
-			dirs = append(dirs, filepath.Dir(target))
+			dirs = append(dirs, filepath.Dir(link.target))
 		}
 	}
 	if !witnessed {
@@ -178,13 +200,11 @@ func (s Store) findUsers() (dirs, left []string) {
 
 // checkUnwitnessed fails for the links of earlier builds, which led to chip.json. They have no witness and name no trees, so only
 // the user can tell whether a chip that is not found has been moved.
-func (s Store) checkUnwitnessed() (err error) {
-	links, _ := os.ReadDir(s.path("users"))
+func (s Store) checkUnwitnessed(links []userLink) (err error) {
 	for _, link := range links {
-		path := s.path("users", link.Name())
-		if target, _ := os.Readlink(path); filepath.Base(target) == "chip.json" {
+		if filepath.Base(link.target) == "chip.json" {
 			err = errors.Join(err, fmt.Errorf("the chip of an earlier build in %s may have been moved, and need any file of the store; "+
-				"if it has been removed, remove %s too", filepath.Dir(target), path))
+				"if it has been removed, remove %s too", filepath.Dir(link.target), s.path("users", link.name)))
 		}
 	}
 	return err
@@ -194,12 +214,11 @@ func (s Store) checkUnwitnessed() (err error) {
 const OrphansPrefix = "of-lost-chips-"
 
 // nameOrphans gathers in one image all that chips need which cannot be shown to be gone. Their user can then remove that.
-func (s Store) nameOrphans() error {
-	links, _ := os.ReadDir(s.path("users"))
+func (s Store) nameOrphans(links []userLink) error {
 	var orphans image.Builder
 	for _, link := range links {
 		var tree image.Hash
-		if _, text, _ := strings.Cut(link.Name(), imageSuffix); tree.UnmarshalText([]byte(text)) != nil || !s.Has(tree) {
+		if _, text, _ := strings.Cut(link.name, imageSuffix); tree.UnmarshalText([]byte(text)) != nil || s.isWithout(tree) {
 			continue
 		}
 		files, err := s.Files(tree)
@@ -209,6 +228,8 @@ func (s Store) nameOrphans() error {
 		for _, h := range files {
 			if info, lost := os.Lstat(s.object(h)); lost == nil {
 				err = cmp.Or(err, orphans.Add(h.String(), image.Entry{Mode: image.Regular | 0o400, Content: h, Size: info.Size()}))
+			} else {
+				err = cmp.Or(err, unlessAbsent(lost))
 			}
 		}
 		if err != nil {

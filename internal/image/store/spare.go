@@ -58,7 +58,9 @@ func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error 
 			continue
 		}
 		info, err := os.Stat(from.object(h))
-		if err != nil {
+		if unlessAbsent(err) != nil {
+			return fmt.Errorf("one of the job's files: %w", unreadable(err))
+		} else if err != nil {
 			return fmt.Errorf("the store has just lost one of the job's files, so it was not started; run it again: %w", err)
 		}
 		lacking, sizes, need = append(lacking, h), append(sizes, onDisk(info)), need+onDisk(info)

@@ -66,7 +66,10 @@ const signName = ".is-a-rookery-store"
 // isFree reports whether a folder has nothing in it but empty folders, and what a new file system has. Or it is what is left of a
 // store that was removed under a running command: the identity that that has given it again, and parts that it was putting files in.
 func isFree(dir string) bool {
-	entries, _ := os.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return isGone(err)
+	}
 	identity, _ := os.Readlink(dir + "/identity")
 	wasStore := identityForm.MatchString(identity)
 	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
@@ -170,6 +173,9 @@ func (s Store) Identity() string {
 	return identity
 }
 
+// AreApart reports whether two identities are sure to be those of two stores.
+func AreApart(one, other string) bool { return one != other && one != "" && other != "" }
+
 // Probe returns when the store's disk has taken a write. It makes no name, which would be in the way of whoever empties the store.
 func (s Store) Probe() error {
 	now := time.Now()
@@ -205,7 +211,31 @@ func (s Store) Scratch() string { return s.path("tmp") }
 // Rig is a place for something that a test or a benchmark could make again.
 func (s Store) Rig(name string) string { return s.path("rig", name) }
 
-// Has reports whether the store holds the file or index h.
+// ErrUnreadable is in the error for a file that a store may well have, but cannot read now: for want of descriptors or memory,
+// or for a fault of the disk. Nobody may take that file for lost, absent or empty.
+var ErrUnreadable = errors.New("it cannot be read just now")
+
+// unreadable hides the cause from errors.Is, or a failure to read might pass for a full disk.
+func unreadable(cause error) error { return fmt.Errorf("%w: %v", ErrUnreadable, cause) }
+
+// isGone reports whether an error shows that there is nothing at a name. Any other leaves that open.
+func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
+
+// unlessAbsent is for one to whom a missing file is as good as an empty one.
+func unlessAbsent(err error) error {
+	if isGone(err) {
+		return nil
+	}
+	return err
+}
+
+// isWithout reports whether the store is sure not to hold h.
+func (s Store) isWithout(h image.Hash) bool {
+	_, err := os.Lstat(s.object(h))
+	return h != image.Hash{} && isGone(err)
+}
+
+// Has reports whether the store is sure to hold the file or index h.
 func (s Store) Has(h image.Hash) bool {
 	if h == (image.Hash{}) {
 		return true

@@ -103,7 +103,7 @@ func (s Store) review(vs views, look func() error, change func()) error {
 		dirs = append(dirs, v.dir)
 	}
 	for range unlockedTries {
-		before := s.traces(dirs)
+		before, unread := s.traces(dirs)
 		if err := look(); err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (s Store) review(vs views, look func() error, change func()) error {
 		if err != nil {
 			return err
 		}
-		if bytes.Equal(before, s.traces(dirs)) {
+		if after, err := s.traces(dirs); unread == nil && err == nil && bytes.Equal(before, after) {
 			defer unlock()
 			return s.changeHistories(vs, change)
 		}
@@ -129,21 +129,30 @@ func (s Store) review(vs views, look func() error, change func()) error {
 }
 
 // traces stands for all that jobs have noted of the folders.
-func (s Store) traces(dirs []string) (sums []byte) {
+func (s Store) traces(dirs []string) (sums []byte, _ error) {
 	for _, dir := range dirs {
 		seal, _ := readSeal(dir)
-		sums = binary.LittleEndian.AppendUint64(sums, xxh3.Hash(s.readHistory(historyName(dir)))^xxh3.Hash(seal))
+		file, err := s.readHistory(historyName(dir))
+		if err != nil {
+			return nil, err
+		}
+		sums = binary.LittleEndian.AppendUint64(sums, xxh3.Hash(file)^xxh3.Hash(seal))
 	}
-	return sums
+	return sums, nil
 }
 
 func (s Store) changeHistories(vs views, change func()) error {
 	was, now := map[string]*history{}, map[string]*history{}
 	for _, v := range vs {
 		if now[v.dir] == nil { // a job may be given a folder twice
-			was[v.dir] = s.loadHistory(s.latestHistory(v.dir))
-			if now[v.dir] = was[v.dir].clone(); !was[v.dir].hasOutputAmong(v.scan.found) {
-				s.inherit(now[v.dir], v.scan.found)
+			h, err := s.historyOf(v.dir)
+			if err != nil {
+				return err
+			}
+			if was[v.dir], now[v.dir] = h, h.clone(); !h.hasOutputAmong(v.scan.found) {
+				if err := s.inherit(now[v.dir], v.scan.found); err != nil {
+					return err
+				}
 			}
 		}
 		v.history = now[v.dir]

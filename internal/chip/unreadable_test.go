@@ -1,0 +1,45 @@
+package chip
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"testing"
+
+	"rookery/internal/image"
+	"rookery/internal/image/store"
+)
+
+// obstruct puts a link to itself in the place of a file. Not even root can open that.
+func obstruct(t *testing.T, path string) {
+	check(t, errors.Join(os.RemoveAll(path), os.Symlink(path, path)))
+}
+
+// A host that is stocked lets the other be taken away, with what may be the only copy.
+func TestAHostIsNotStockedWithWhatAnotherCannotRead(t *testing.T) {
+	for _, what := range []string{"index", "notes"} {
+		chips := offices(t, 2, 2)
+		tree := noise(t, chips[1], 1)
+		check(t, chips[1].noteTrees([]image.Hash{tree}))
+		obstruct(t, map[string]string{"index": string(chips[1].Store) + "/objects/" + tree.String(), "notes": chips[1].path("trees")}[what])
+		if _, err := chips[0].stock(t.Context()); err == nil {
+			t.Errorf("it is stocked, though the other could not read its %s", what)
+		}
+	}
+}
+
+func TestAStoreWhoseIdentityIsUnreadableIsNoSecondCopy(t *testing.T) {
+	var one store.Store
+	chips := offices(t, 2, 2, func(c *Chip) {
+		one = cmp.Or(one, c.Store)
+		c.Store = one
+	})
+	chips[1].Store = store.Store(t.TempDir()) // the same files, by another way
+	check(t, errors.Join(os.Symlink(string(one)+"/objects", string(chips[1].Store)+"/objects"), os.Mkdir(string(chips[1].Store)+"/users", 0o700),
+		os.Mkdir(string(chips[1].Store)+"/identity", 0o700)))
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	if !store.Store(chips[0].spare()).Has(tree) {
+		t.Error("there is no second copy")
+	}
+}
