@@ -20,7 +20,7 @@ for each 16, up to eight a host. More would share fewer syncs.
 
 ## One journal
 A keeper's logs are still files to the code above, but `journal.go` is a `Disk` that appends them all to one. Its rule is that no frame leaves while it is dirty, so nothing above it had to
-learn that a sync is put off. With `power` the leader leaves a window off its own disk while both keepers answer, and `spec/posted` shows what goes wrong if it then counts itself.
+learn that a sync is put off. With `power` the leader leaves a window off its own disk while both keepers answer, and `spec/spared` shows what goes wrong if it then counts itself.
 
 We did not preallocate the journal, though a sync would then be cheaper: a torn last record would be the usual case, and could not be told from damage. [Later we found a way.](cheaper-syncs.md)
 

@@ -1,5 +1,7 @@
 # One wake-up for a hop: posted entries
 
+These have since been removed, with their model: see [c4](bugs/c4-instance-durability-old-disk.md).
+
 ## The problem
 A message woke its receiver, the receiver's backup, and the receiver again. Taking the backups out altogether, with a throwaway patch, showed the most that could be gained. These are of a
 quarter of `day` with descriptors made local, on 64 kernels and 8 Xeon cores, at a453335.
@@ -38,6 +40,6 @@ about five times a second.
 - Reading a queue counted as word from the leader. A keeper that shut its queue to stand for election so forgot its doubts, and then crashed on a negative count. The simulator found it in 6 of 600 seeds.
 - A backup that has been told that a kernel is quiet stops watching, and a post would not wake it. So the first window after that goes the usual way.
 - A keeper that came back before Raft had been told of the posts was admitted by an entry that nothing drained. The next window was given that entry's index, and the kernel never had another. One real kill of a keeper
-  hung so in a run of the tests, and four more when we repeated such kills for a few minutes. The simulator's random faults had not found it, since the keeper must be back within 200 ms with no window in between. `TestKeeperRejoinsBehindPosts` does, and a leader now asserts each window's index.
+  hung so in a run of the tests, and four more when we repeated such kills for a few minutes. The simulator's random faults had not found it, since the keeper must be back within 200 ms with no window in between. `TestAKeeperRejoinsBetweenTwoWindows` does, and a leader now asserts each window's index.
 
 The figures are in [the-number.md](the-number.md).

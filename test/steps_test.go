@@ -115,7 +115,6 @@ func TestKillAtEveryRealStep(t *testing.T) {
 			usual, rare := s.discover(t, b, guest)
 			t.Logf("the messages are:\n%s\nand at times:\n%s", strings.Join(usual, "\n"), strings.Join(rare, "\n"))
 			kills := s.kills(slices.Concat(usual, rare))
-			kills = append(kills, s.postedKills(slices.Concat(usual, rare))...)
 			kills = append(kills, s.keeperKills(slices.Concat(usual, rare))...)
 			var hits, misses atomic.Int64
 			t.Cleanup(func() {
@@ -185,20 +184,18 @@ type kill struct {
 	stage     replica.Stage
 	victim    int
 	staysDown bool
-	// posted is durability instance, and not crash.
-	posted bool
 }
 
 func (k kill) name(s scene) string {
-	return fmt.Sprintf("%s is %s, kill the %s%s%s", k.message, k.stage, cmp.Or(s.parties[k.victim], "keeper"),
-		map[bool]string{true: " for good"}[k.staysDown], map[bool]string{true: " while posting"}[k.posted])
+	return fmt.Sprintf("%s is %s, kill the %s%s", k.message, k.stage, cmp.Or(s.parties[k.victim], "keeper"),
+		map[bool]string{true: " for good"}[k.staysDown])
 }
 
 func (s scene) kills(messages []string) (all []kill) {
 	for _, message := range messages {
 		for _, stage := range replica.Stages {
 			for _, victim := range slices.Sorted(maps.Keys(s.parties)) {
-				all = append(all, kill{message, stage, victim, false, false}, kill{message, stage, victim, true, false})
+				all = append(all, kill{message, stage, victim, false}, kill{message, stage, victim, true})
 			}
 		}
 	}
@@ -219,26 +216,11 @@ func (s scene) keeperKills(messages []string) []kill {
 	return scene{parties: s.keepers()}.kills(messages)
 }
 
-// postedKills has a keeper among its victims. A posted entry is stored only later, so that is no step of the operation.
-func (s scene) postedKills(messages []string) (all []kill) {
-	if settings[s.name].hosts > 1 || settings[s.name].synced {
-		return nil // nothing is posted there
-	}
-	for _, message := range messages {
-		for _, stage := range slices.DeleteFunc(slices.Clone(replica.Stages), func(s replica.Stage) bool { return s == replica.Stored }) {
-			for _, victim := range append(slices.Sorted(maps.Keys(s.parties)), settings[s.name].size()) {
-				all = append(all, kill{message, stage, victim, len(all)%2 == 1, true})
-			}
-		}
-	}
-	return all
-}
-
 // play runs the scene on a new chip, which must be whole again afterwards.
 func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire {
 	w, setting := newTripwire(t, k, s.stamps), settings[s.name]
 	w.only, w.gathers = setting.only, setting.gathers
-	chip, down := setting.up(t, w.attach(b), map[bool]string{false: "crash", true: "instance"}[k.posted])
+	chip, down := setting.up(t, w.attach(b))
 	defer down()
 	instances := status(t, chip).All()
 	w.arm(func(step replica.Step) error {
@@ -274,7 +256,8 @@ func (s scene) play(t *testing.T, b rig.Binary, guest string, k kill) *tripwire 
 	return w
 }
 
-func (s setting) up(t *testing.T, b rig.Binary, durability string) (chip *rig.Chip, down func()) {
+func (s setting) up(t *testing.T, b rig.Binary) (chip *rig.Chip, down func()) {
+	durability := "crash"
 	if s.synced {
 		durability = "power"
 	}

@@ -24,7 +24,7 @@ const (
 	// Crash only writes it: it survives the end of every process, but not a reboot.
 	Crash Durability = "crash"
 	// Instance is Crash. It once wrote to one disk, and to sockets that the keepers read later, which does not survive the end of
-	// three processes and a bad disk at once. Only an instance with a breakpoint still does so.
+	// three processes and a bad disk at once.
 	Instance Durability = "instance"
 )
 

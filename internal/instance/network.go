@@ -19,7 +19,6 @@ import (
 type handler interface {
 	fromInstance(id int, frame []byte)
 	fromClient(frame []byte) (token uint64, kernel int, ok bool)
-	acceptQueue(from int, frame []byte, reader replica.QueueReader)
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
 	status() []byte
@@ -304,8 +303,6 @@ func (n *network) deliver(c *conn, frame []byte) {
 		}
 	case roleExchange:
 		n.fromFar(frame)
-	case roleQueue:
-		n.acceptQueue(c, frame)
 	case rolePutBack:
 		n.servePutBack(c, frame)
 	case roleProfile:

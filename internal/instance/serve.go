@@ -66,10 +66,6 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
-	// No user's chip posts its entries: see Instance.
-	if cfg.Chip.Durability == Instance && !farApart && config.Breakpoint != nil {
-		config.OpenQueue = s.openQueue
-	}
 	s.node = replica.NewNode(config)
 	if config.Unborn && !s.failed {
 		if err := cfg.Chip.noteBirth(cfg.ID); err != nil {
@@ -247,10 +243,6 @@ func (s *server) fromInstance(id int, frame []byte) { s.node.Receive(id, frame) 
 
 func (s *server) fromClient(frame []byte) (token uint64, kernel int, ok bool) {
 	return s.node.ReceiveClient(frame)
-}
-
-func (s *server) acceptQueue(from int, frame []byte, reader replica.QueueReader) {
-	s.node.AcceptQueue(from, frame, reader)
 }
 
 func (s *server) lostInstance(id int) { s.node.Down(id) }

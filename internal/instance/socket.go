@@ -50,7 +50,6 @@ const (
 	roleClient
 	roleStatus   // it is sent one frame
 	roleFaults   // the faults have changed; it is sent one frame when they are in force
-	roleQueue    // it sends one frame, and then the connection is the Node's
 	rolePutBack  // it sends a file's hash, and is sent one frame once Config.PutBack has returned
 	roleProfile  // it sends one frame, and is sent one
 	roleExchange // only ever the caller's own note of whom it has called

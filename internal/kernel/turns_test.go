@@ -15,7 +15,7 @@ func TestWaitingForTurnsChangesNothing(t *testing.T) {
 	eachSeed(t, 2, func(seed uint64) error {
 		const kernels = 8
 		chip := sim.New(sim.Options{
-			Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Turns: true, Unsynced: true, Posted: seed%2 == 0,
+			Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Turns: true, Unsynced: true,
 		})
 		defer chip.Close()
 		finish, err := start(chip, fmt.Sprint(seed))

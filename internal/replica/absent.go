@@ -66,7 +66,7 @@ func (g *group) mayGoOn() bool {
 	}
 	l, reports := g.n.cfg.Layout, g.round.reports
 	if areSure(reports) {
-		return reports[0].doubt == "" || !postsAreLost(reports)
+		return true
 	}
 	forks := forksAmong(reports)
 	for old := range reports {

@@ -30,10 +30,7 @@ type group struct {
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
 
-	lead *leader // set exactly while Raft says that this seat leads
-	// ahead counts the entries at the end of the log that the leader has posted, and not yet told Raft of.
-	ahead   int
-	queue   queue
+	lead    *leader // set exactly while Raft says that this seat leads
 	standby standby
 	watch   watch
 	fetch   fetch
@@ -129,9 +126,7 @@ func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
 }
 func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.log.Term(i) }
 func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.log.FirstIndex() }
-func (s raftStorage) LastIndex() (uint64, error) {
-	return s.g.store.log.lastIndex() - uint64(s.g.ahead), nil
-}
+func (s raftStorage) LastIndex() (uint64, error)    { return s.g.store.log.lastIndex(), nil }
 
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Snapshot() }
 
@@ -191,11 +186,10 @@ func (g *group) follow(term, leaderID uint64, m members) {
 
 // leave gives up the Raft state, and with it the id.
 func (g *group) leave() {
-	g.shutQueue()
 	g.resign()
 	g.store.flush()
 	g.dropFetch()
-	g.raft, g.leaderID, g.mustHold, g.round.fencedBy, g.ahead = nil, 0, 0, 0, 0
+	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
 	g.id = g.newID(g.seat, g.n.cfg.Memo.Name)
 	g.store.merge()
 	g.join = join{due: g.n.now}
@@ -217,8 +211,13 @@ func (g *group) settled() bool {
 	return !g.vacant && g.mayVote() && g.members.votes(g.id) && len(g.members.outgoing) == 0
 }
 
+// toRaft returns the Raft node for a change.
+func (g *group) toRaft() *raft.RawNode {
+	g.stirred = true
+	return g.raft
+}
+
 func (g *group) campaign() {
-	g.shutQueue()
 	_ = g.toRaft().Campaign() // it fails only for a seat that cannot stand
 }
 
@@ -253,7 +252,6 @@ func (g *group) sendRaft(m raftMessage) {
 }
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
-	g.readQueue() // the frame may have been sent after what is there
 	if kind == frameRaft || kind == frameRaftAtLeisure {
 		if g.lead == nil {
 			g.leisure = kind == frameRaftAtLeisure
@@ -277,10 +275,6 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		}
 	case frameNote:
 		handle(body, g.onNote)
-	case frameQueue:
-		if g.lead != nil {
-			handle(body, func(h *handshake) { g.lead.tracker.onHandshake(seat, h) })
-		}
 	case frameClosing:
 		g.watch.closing = true
 	case frameReport:
@@ -357,9 +351,6 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if g.lead != nil && m.term == g.lead.term {
 			g.lead.tracker.onAnswer(seat, m)
 		}
-	}
-	if m.term > g.term || m.kind == pb.MsgTimeoutNow {
-		g.shutQueue()
 	}
 	g.stepRaft(m)
 }
@@ -444,9 +435,6 @@ func (g *group) storeEntries(entries []*pb.Entry) {
 			cfg.Breakpoint.atEntries(Stored, g.kernel, entries)
 		}
 		return
-	}
-	if last := entries[len(entries)-1]; g.store.log.holds(position{last.GetTerm(), last.GetIndex()}) {
-		return // they were posted
 	}
 	cfg.Host.Flush()
 	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)

@@ -34,10 +34,7 @@ type Config struct {
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
 	// that was left unsynced in another boot counts as old.
 	Boot string
-	// OpenQueue, if set, lets a kernel's own instance post its windows: see posting.go. It connects a queue to another
-	// instance, whose Node is given the frame by AcceptQueue. It returns nil if it cannot.
-	OpenQueue func(instance int, frame []byte) QueueWriter
-	// RunAhead lets a leader run its windows before they commit: see ahead.go. It excludes OpenQueue.
+	// RunAhead lets a leader run its windows before they commit: see ahead.go.
 	RunAhead bool
 	// FarApart says that frames cross a network. Those that can wait then do, and keepers escort what has been run ahead. It needs RunAhead.
 	FarApart bool
@@ -109,25 +106,6 @@ type Host interface {
 	Background(work func() error, done func(error))
 	// Logf tells people of something rare.
 	Logf(format string, args ...any)
-}
-
-// A queue is a stream of bytes from one instance to another that wakes nobody. What has been written is the reader's:
-// the writer's death does not take it back, and nor does a cut.
-
-// QueueWriter is the end of a queue at a leader.
-type QueueWriter interface {
-	// Write reports whether all of data is in the queue. If not, the queue is of no more use.
-	Write(data []byte) bool
-	Close()
-}
-
-// QueueReader is the end of a queue at a backup.
-type QueueReader interface {
-	// Read appends all that is in the queue to buf.
-	Read(buf []byte) []byte
-	// Shut makes every Write fail that has not yet succeeded.
-	Shut()
-	Close()
 }
 
 // Disk is one folder of files.

@@ -30,7 +30,6 @@ type report struct {
 	last     position // final from passRead on
 	doubt    string
 	reach    position // with doubtZeroed
-	queued   bool     // and the queue is lost
 	lineage  lineage
 	names    [maxSeats]MemoName
 }
@@ -49,7 +48,6 @@ func (r *report) code(c *coder) {
 	r.last.code(c)
 	c.string(&r.doubt)
 	r.reach.code(c)
-	c.bool(&r.queued)
 	r.lineage.code(c)
 	for seat := range r.names {
 		number(c, &r.names[seat])

@@ -94,9 +94,6 @@ func (l *leader) stop() {
 	l.g.hold(0)
 	l.saver.dropChain()
 	l.saver.room.release()
-	for _, b := range l.tracker.backups {
-		b.outlet.close()
-	}
 }
 
 func (l *leader) step() {
@@ -149,7 +146,7 @@ func (l *leader) step() {
 func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
 
 // committed is how far the log may be executed.
-func (l *leader) committed() uint64 { return max(l.fed, l.tracker.posted, l.tracker.onDisks()) }
+func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 
 // blocked reports whether the next window must wait for a commit.
 func (l *leader) blocked() bool {
@@ -284,7 +281,6 @@ func (l *leader) collect() {
 		}
 	}
 	if l.saver.syncing.isDone() {
-		l.g.reportPosts() // before the entries go
 		l.saver.truncate()
 		if l.g.shyFor = 0; !l.saver.room.short() {
 			l.g.retreat = retreat{}
@@ -385,9 +381,7 @@ func (l *leader) propose() {
 	n.buf = encode(n.buf, w)
 	data := bytes.Clone(n.buf)
 	n.buf = reuse(n.buf)
-	if w.heir || !l.tracker.post(newEntry(w.Term, w.Index, pb.EntryNormal, data)) {
-		g.propose(data)
-	}
+	g.propose(data)
 	if early {
 		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
 	}
@@ -405,7 +399,6 @@ func (l *leader) note(echo int64) *note {
 	m := &note{term: l.term, index: l.g.store.log.lastIndex(), echo: echo}
 	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
-		l.tracker.toldQuiet = l.tracker.toldQuiet || m.quiet > silence
 	}
 	return m
 }

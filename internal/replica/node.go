@@ -32,7 +32,6 @@ const (
 	framePong
 	frameFailed  // nothing: the sender's disk has failed
 	frameClosing // nothing: the sender is stopping cleanly
-	frameQueue   // handshake: with a new queue from the leader, and in answer
 	frameHurry   // nothing: mail has been sent to a kernel that should not wait for its slack
 	frameMoved   // moved
 	frameHail    // hail, as is the next
@@ -104,7 +103,6 @@ type Node struct {
 	loopback            [][]byte
 	batchIn, batchOut   batch  // scratch
 	buf                 []byte // scratch, for a frame
-	queueBuf            []byte // scratch
 	escortIn, escortOut escort // scratch
 }
 
@@ -149,7 +147,6 @@ func (n *Node) catch() {
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
-		g.dropQueue()
 		g.dropFetch()
 		g.broadcast(frameFailed, nil)
 	}

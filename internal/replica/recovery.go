@@ -102,7 +102,7 @@ func (g *group) onOrder(coordinator int, o *order) {
 	r := g.report()
 	r.round, r.pass = o.round, o.pass
 	r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
-	r.queued, r.lineage, r.names = g.store.queued && g.queue.reader == nil, g.store.lineage, g.names()
+	r.lineage, r.names = g.store.lineage, g.names()
 	g.send(coordinator, frameReport, r)
 }
 
@@ -246,19 +246,9 @@ func (r *report) mayLack(best position) bool {
 	return r.doubt != ""
 }
 
-// postsAreLost reports whether what was posted may be on the first seat's disk alone.
-func postsAreLost(reports []*report) bool {
-	return len(reports) > 1 && !slices.ContainsFunc(reports[1:], func(r *report) bool { return !r.queued })
-}
-
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
-// majority of the disks, so it is still on a good one unless a majority is bad. Or it was posted: then it is on
-// the first seat's disk, and with every other seat that has not died with a queue open.
+// majority of the disks, so it is still on a good one unless a majority is bad.
 func (g *group) refusal(best position) string {
-	if reports := g.round.reports; reports[0].mayLack(best) && postsAreLost(reports) {
-		return fmt.Sprintf("kernel %d cannot be recovered, because instance %d's disk is %s, and its keepers %v ended before they had written "+
-			"all that it sent them; put the good disk back and restart its instance, or start a new chip", g.kernel, g.seats[0], reports[0].doubt, g.seats[1:])
-	}
 	var bad []string
 	for seat, r := range g.round.reports {
 		if r.mayLack(best) {

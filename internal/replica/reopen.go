@@ -95,7 +95,6 @@ func (s *store) readBest(boot string) *log {
 			s.kept = append(s.kept, r.name)
 		}
 		s.fence, s.doubt = max(s.fence, r.fence), graver(s.doubt, r.doubt)
-		s.queued = s.queued || r.queued
 		if r.reach.after(s.reach) {
 			s.reach = r.reach
 		}

@@ -118,12 +118,11 @@ func (g *group) vacateIfPlanned() {
 		return
 	}
 	led := g.lead != nil
-	g.shutQueue()
 	g.resign()
 	g.store.flush()
 	g.dropFetch()
 	if led { // to Raft this is a restart that forgets neither term nor vote
-		g.leaderID, g.ahead = 0, 0
+		g.leaderID = 0
 		g.startRaft()
 	}
 }

@@ -335,9 +335,6 @@ func (g *group) stepFetch() {
 	if !g.fetch.syncing.isDone() {
 		return
 	}
-	if !s.log.holds(k.position) {
-		g.shutQueue()
-	}
 	continues := s.log.holds(k.position)
 	if continues && g.commit < k.index {
 		return // Raft must first hear that the entries it covers are committed

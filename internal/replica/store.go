@@ -54,9 +54,6 @@ type standing struct {
 	doubt string
 	// boot is Config.Boot, or empty if all has been synced.
 	boot string
-	// queued says that the log may lack entries that were posted to this seat: it has a queue open, or died with one.
-	// It stays until the queue has been read to its end, or the seat has caught up.
-	queued bool
 	// lineage has at least the epochs of the entries that are in the same file.
 	lineage lineage
 }
@@ -84,7 +81,6 @@ func (r *logRecord) code(c *coder) {
 		c.uint(&r.standing.fence)
 		c.string(&r.standing.doubt)
 		c.string(&r.standing.boot)
-		c.bool(&r.standing.queued)
 		r.standing.lineage.code(c)
 	}
 	if r.kind == recordHead {
@@ -256,7 +252,7 @@ func (s *store) shed(learner bool) (err error) {
 }
 
 // trust notes that the log is known to have all that the seat has acknowledged. The standing is yet to be written.
-func (s *store) trust() { s.doubt, s.queued, s.kept, s.unread = "", false, nil, nil }
+func (s *store) trust() { s.doubt, s.kept, s.unread = "", nil, nil }
 
 // sweep removes the files that nothing needs.
 func (s *store) sweep() {

@@ -49,8 +49,6 @@ type backup struct {
 	noted, lastMatch uint64
 	// stuckFor counts the chores in a row that have found it behind, and no further on.
 	stuckFor int
-
-	outlet outlet
 }
 
 // tracker is what a leader knows of its backups, and has yet to send them.
@@ -75,11 +73,6 @@ type tracker struct {
 	// sparing says that only the heirs need the checkpoint, and logged counts this term's bytes of log: see heir.go.
 	sparing         bool
 	logged, yieldAt int64
-	// posted is the index up to which entries were committed by being posted, and toldQuiet says that the backups may have stopped watching since.
-	posted     uint64
-	toldQuiet  bool
-	postBuf    []byte // scratch
-	postRecord posted // scratch
 }
 
 func newTracker(g *group) tracker {
@@ -105,7 +98,6 @@ func (t *tracker) backup(seat int) *backup {
 func (t *tracker) identify(seat int, id uint64) *backup {
 	b := t.backup(seat)
 	if b.id != id {
-		b.outlet.close()
 		*b = backup{seat: seat, id: id}
 		t.retries, t.retryAt, t.rush = 0, 0, true
 		t.scheduleChores()
@@ -124,7 +116,6 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 	b.steady = !m.reject
 	if b.steady {
 		b.match = max(b.match, m.index)
-		b.outlet.acknowledged(b.match)
 		return
 	}
 	if m.hint < t.g.store.log.before.index {
@@ -142,15 +133,10 @@ func (t *tracker) replicate(m raftMessage) {
 	if m.to != b.id && b.heard != 0 {
 		return
 	}
-	if end := m.index + uint64(len(m.entries)); len(m.entries) > 0 && end <= b.outlet.index {
-		return // they were posted
-	}
 	if h := &b.held; h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
 		h.entries, h.commit = append(h.entries, m.entries...), m.commit
 	} else {
-		if len(h.entries) > 0 || b.outlet.index == 0 { // else it is a bare notice, and would wake a keeper for nothing
-			t.release(b)
-		}
+		t.release(b)
 		m.entries = append(b.held.entries, m.entries...)
 		b.held = m
 	}
@@ -213,7 +199,7 @@ func (t *tracker) committed(index uint64) {
 	t.hurryAt = never
 	wanted := len(t.g.seats) / 2
 	for _, b := range t.backups {
-		b.eager = t.keepersSync() || b.outlet.accepted || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
+		b.eager = t.keepersSync() || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
 		if b.eager {
 			wanted--
 		}
@@ -223,7 +209,6 @@ func (t *tracker) committed(index uint64) {
 func (t *tracker) down(instance int) {
 	for _, b := range t.backups {
 		if t.g.seats[b.seat] == instance {
-			b.outlet.close()
 			b.lost = true
 		}
 		if t.g.seats[b.seat] == instance && b.steady {
@@ -251,9 +236,6 @@ func (t *tracker) step(idle bool) (chores bool) {
 	t.admit()
 	t.endSparing()
 	chores = t.n.fire(&t.choresAt)
-	if chores {
-		g.reportPosts()
-	}
 	if !t.stillLeads() {
 		return false
 	}
@@ -305,9 +287,6 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		b.lastMatch, b.stuckFor = b.match, b.stuckFor+1
 		if !stuck {
 			b.stuckFor = 0
-		}
-		if b.outlet.unread > 0 {
-			t.nudge(b)
 		}
 		if note.quiet > 0 && b.noted != note.index {
 			b.noted = note.index

@@ -98,7 +98,6 @@ func (g *group) leaderDown() {
 // loseLeader skips the probes: the leader's process is known to be gone.
 func (g *group) loseLeader(e evidence) {
 	g.accuse(e)
-	g.shutQueue() // what is there is then on this disk as soon as can be
 	if w := &g.watch; w.misses < probeLimit {
 		w.misses, w.due = probeLimit, g.n.now+g.turn()
 	}

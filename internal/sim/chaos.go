@@ -11,9 +11,9 @@ import (
 // Then it undoes them all, and all that was asked of the chip must still get done.
 //
 // It stays within the promises: a disk goes bad only on a chip with replicas, and only while every
-// instance is up. If entries are posted, one of its keepers then lives until it has caught up.
+// instance is up.
 func (c *Chip) Chaos(d time.Duration) {
-	m := &monkey{Chip: c, until: c.now + int64(d), images: map[int]Image{}, spared: map[int]int{}, hostImages: map[int][]hostImage{}}
+	m := &monkey{Chip: c, until: c.now + int64(d), images: map[int]Image{}, hostImages: map[int][]hostImage{}}
 	m.gap = 800 * time.Millisecond >> c.rand.IntN(5)
 	c.After(c.between(0, m.gap), m.strike)
 	if c.opts.Skews {
@@ -50,8 +50,6 @@ type monkey struct {
 	until  int64
 	gap    time.Duration
 	images map[int]Image
-	// spared has, for a keeper, the instance with a bad disk for which it must live.
-	spared map[int]int
 	// hostImages has copies of the hosts' folders. aged is the host that has been given one, until every seat has caught up.
 	hostImages map[int][]hostImage
 	aged       *host
@@ -102,9 +100,6 @@ type fault struct {
 }
 
 func (m *monkey) inflict(f fault, id int) {
-	if needy, ok := m.spared[id]; ok && f.name != "pause" && m.Status(needy).State != replica.Up {
-		return
-	}
 	m.logf("fault: %s %d", f.name, id)
 	f.do(id)
 	m.later(fmt.Sprint(f.name, " ", id), func() { m.mend(id) })
@@ -198,13 +193,6 @@ func (m *monkey) strikeDisk(id int) {
 		if m.layout.Exists(other) && m.Status(other).State != replica.Up || len(m.instances) < 3 {
 			return
 		}
-	}
-	if layout := m.Layout(); m.opts.Posted && layout.Keepers() > 0 && !layout.IsKeeper(id) {
-		keeper := layout.Seats(id)[1+m.rand.IntN(2)]
-		if disk := m.instances[keeper].disk; disk.fuse != 0 || disk.full {
-			return // it is about to be restarted
-		}
-		m.spared[keeper] = id
 	}
 	if m.opts.Hosts > 0 && !m.bearsABadHost() {
 		return

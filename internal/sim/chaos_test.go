@@ -134,7 +134,7 @@ func TestChaos(t *testing.T) {
 	inParallel(t, usual, chaos)
 }
 
-// TestChaosWithKeepers is TestChaos on chips that have keepers, at each durability: half of them post their entries.
+// TestChaosWithKeepers is TestChaos on chips that have keepers, at each durability.
 func TestChaosWithKeepers(t *testing.T) {
 	t.Parallel()
 	usual := 2*runtime.NumCPU() + 12
@@ -145,7 +145,7 @@ func TestChaosWithKeepers(t *testing.T) {
 		kernels := 8 + int(seed%5)
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
-			Unsynced: seed%4 != 0, Posted: seed%2 == 1, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+			Unsynced: seed%4 != 0, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }

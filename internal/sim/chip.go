@@ -36,9 +36,7 @@ type Options struct {
 	Patience time.Duration
 	// Unsynced is durability "crash".
 	Unsynced bool
-	// Posted is durability "instance", and needs Unsynced.
-	Posted bool
-	// Ahead has leaders run ahead, as they do on many hosts. It excludes Posted.
+	// Ahead has leaders run ahead, as they do on many hosts.
 	Ahead bool
 	// Near has them do so as on one host, with no escorts.
 	Near bool

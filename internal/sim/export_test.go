@@ -75,11 +75,6 @@ func (c *Chip) Salvage() []replica.Remnant {
 	return replica.Salvage(replica.Config{Layout: c.layout, Chip: c.opts.Name, Factory: c.opts.Factory, Host: &process{chip: c}}, copies, 1)
 }
 
-// Unread reports whether anything has been posted to an instance that it has not read.
-func (c *Chip) Unread(id int) bool {
-	return slices.ContainsFunc(c.instances[id].process.queues, func(q *queue) bool { return len(q.data) > 0 && !q.shut })
-}
-
 // Ticks is how far a kernel has got. Between two leaders, that is where its last window began.
 func (c *Chip) Ticks(kernel int) uint64 {
 	if m := c.Machine(kernel); m != nil {

@@ -48,25 +48,6 @@ func TestABareMajorityRecoversByItsMemos(t *testing.T) {
 	}
 }
 
-// Posted entries are on the leader's disk, and with each keeper that lives to read them.
-func TestMemosDoNotStandForLostQueues(t *testing.T) {
-	t.Parallel()
-	s, _, count := beginPosting(t, sim.Options{})
-	s.Kill(0)
-	s.restart(keeperA)
-	s.expectCount(s.attach(0, sim.AnyInstance), count+1)
-
-	s, client, count := beginPosting(t, sim.Options{})
-	s.Kill(0)
-	s.restart(keeperA, keeperB)
-	s.must(s.RunFor(time.Minute))
-	if s.Machine(0) != nil {
-		t.Fatal("the kernel went on without a good copy of its log")
-	}
-	s.Restart(0)
-	s.expectCount(client, count+1)
-}
-
 func (s *script) expectNoAnswer(client *sim.Client) {
 	s.t.Helper()
 	client.Send(toy.Job{}.Encode())
@@ -174,7 +155,7 @@ func TestChaosWithHastyMajorities(t *testing.T) {
 		case 0, 1:
 			opts.Kernels = 3
 		case 2:
-			opts.Unsynced, opts.Posted, opts.Frail = true, true, false
+			opts.Unsynced, opts.Frail = true, false
 		case 4, 5:
 			opts.Hosts, opts.Ahead, opts.OldHosts, opts.Frail = 4, true, seed%6 == 5, false
 		}

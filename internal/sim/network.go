@@ -21,9 +21,9 @@ type network struct {
 	farDelay time.Duration
 	far      []int
 	// clear is when each connection has delivered all that it was given.
-	clear         map[connection]int64
-	blocked       map[[2]int]bool
-	frames, posts int
+	clear   map[connection]int64
+	blocked map[[2]int]bool
+	frames  int
 	// echo is the number of a frame that arrives a second time, echoAfter later.
 	echo      int
 	echoAfter time.Duration

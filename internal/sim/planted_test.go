@@ -84,15 +84,6 @@ var plantedBugs = []struct {
 	{"a leader counting an entry that it has not written", "TestSparedDiskIsNotCounted", "has two histories|counts", []edit{
 		{"tracker.go", "if commit <= written {", "if true {"},
 	}},
-	{"a backup leaving its term without reading its queue", "TestChaosWithKeepers", "has two histories|history is lost", []edit{
-		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()", "\tg.queue.reader.Shut()"},
-	}},
-	{"a backup leaving its term with its queue open", "TestDeposedLeaderCannotPost", "has two histories|history is lost|out of range", []edit{
-		{"queue.go", "\tg.queue.reader.Shut()\n\tg.takePosts()\n\tg.dropQueue()", "\tg.takePosts()\n\tg.queue = queue{}"},
-	}},
-	{"counting a post that failed", "TestChaosWithKeepers", "has two histories|history is lost|panic", []edit{
-		{"posting.go", "if !o.writer.Write(t.postBuf) {", "if !o.writer.Write(t.postBuf) && false {"},
-	}},
 	{"sending what was run ahead before it commits", "TestChaosRunningAhead", "has two histories|history is lost|diverged", []edit{
 		{"leader.go", "out.window <= l.fed {", "out.window <= l.fed || out.observe == nil && !out.saved {"},
 	}},
@@ -117,12 +108,6 @@ var plantedBugs = []struct {
 	}},
 	{"keeping a detour that leads nowhere", "TestDetoursHideNoPartition", "lead nowhere", []edit{
 		{"detour.go", "\t\tq.via = direct\n\t\treturn", "\t\tq.round, q.due = 0, n.now+hailRest\n\t\treturn"},
-	}},
-	{"running a posted entry that is not on the leader's disk", "TestPostedEntriesSurvive", "has two histories|history is lost|counts", []edit{
-		{"posting.go", "g.store.append(", "g.store.appendLater("},
-	}},
-	{"recovering though the keepers died with their queues", "TestLostQueuesAreRefused", "has two histories|history is lost|nothing came of waiting", []edit{
-		{"queue.go", "g.store.queued = true", ""},
 	}},
 	{"removing a host whatever the other disks are like", "TestASecondLostHostIsWaitedFor", "it was removed", []edit{
 		{"reseat.go", "lost > 0 && lost+bad > len(seats)/2", "false"},

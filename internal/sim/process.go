@@ -31,7 +31,6 @@ type process struct {
 	node     *replica.Node
 	engines  []*engine
 	machines []*timedMachine
-	queues   []*queue // that it reads
 
 	dead, paused bool
 	backlog      []func() // what fell due while it was paused
@@ -68,9 +67,6 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	}
 	if c.opts.HostMemory != 0 {
 		cfg.Memory, cfg.MaxPeak, p.holds = p, c.opts.HostMemory/8, map[int]int64{}
-	}
-	if c.opts.Posted {
-		cfg.OpenQueue = p.openQueue
 	}
 	p.node = replica.NewNode(cfg)
 	p.node.SetAiling(c.ailing)

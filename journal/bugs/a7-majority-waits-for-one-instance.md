@@ -24,7 +24,7 @@ So a seat now notes the round of each fence, and only an epoch that nobody has h
 
 A memo alone is not enough: that of a machine which has been replaced, and wakes, agrees with its disk too (`spec/memos -variant own-word`). So each Raft id has the name of its memo, each seat notes under which name the others are held, and all of the majority must know each other by their present names.
 
-**Test.** `TestABareMajorityRecoversByItsMemos`, `TestMemosDoNotStandForLostQueues`, `TestTheMemoOfAReplacedMachineDoesNotCount` and `TestChaosWithHastyMajorities` in internal/sim, two planted bugs, `TestTwoInstancesOfThreeRecover` on real processes, and spec/memos.
+**Test.** `TestABareMajorityRecoversByItsMemos`, `TestTheMemoOfAReplacedMachineDoesNotCount` and `TestChaosWithHastyMajorities` in internal/sim, two planted bugs, `TestTwoInstancesOfThreeRecover` on real processes, and spec/memos.
 
 **Cost.** About 60 bytes are copied to memory with each write to a log, and each instance uses a page or more. Reports and fences are longer. A Raft id has 33 random bits besides the 24 of its memo's name, where it had 59. While a seat rejoins, a second one surveys a group of three.
 

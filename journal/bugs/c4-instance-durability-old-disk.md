@@ -10,7 +10,7 @@
 A first fix left them to chips that end with their command (`run`, `demo`, `check`). There the same faults ended the command with an error, and its work was lost.
 `rookery check` now kills both keepers beside a bad disk with every durability.
 
-The code that posts has not been removed. The simulator still runs it, and so does the test that kills at every step, by way of its breakpoints.
+The code that posts, which only tests still reached, has been removed, with its part of the model. A log's standing and a recovery's report are a byte shorter. The seeds of the simulator that posted now commit as chips do.
 
 **Test.** `TestALastingChipOutlivesThreeKillsAndABadDisk` and `TestATemporaryChipOutlivesThreeKillsAndABadDisk` in test.
 

@@ -1,12 +1,10 @@
 package sim_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"rookery/internal/machine/toy"
-	"rookery/internal/replica"
 	"rookery/internal/seeds"
 	"rookery/internal/sim"
 )
@@ -14,20 +12,12 @@ import (
 // On eight kernels, kernel 0 has its backups on these keepers.
 const keeperA, keeperB = 8, 9
 
-// beginPosting returns a chip whose kernel 0 has just answered a job from an entry that no keeper has read, and the count of its jobs.
-func beginPosting(t *testing.T, opts sim.Options) (*script, *sim.Client, uint64) {
-	opts.Kernels, opts.Unsynced, opts.Posted = 8, true, true
+// beginUnsynced returns a chip with keepers whose kernel 0 has just answered a job, and the count of its jobs.
+func beginUnsynced(t *testing.T, opts sim.Options) (*script, *sim.Client, uint64) {
+	opts.Kernels, opts.Unsynced = 8, true
 	s := begin(t, opts)
 	client := s.attach(0, 0)
-	for range 200 {
-		posts := s.Posts()
-		if count := s.call(client, toy.Job{}); s.Posts() >= posts+2 && s.Unread(keeperA) && s.Unread(keeperB) {
-			return s, client, count
-		}
-		s.must(s.RunFor(5 * time.Millisecond))
-	}
-	t.Fatal("nothing is posted")
-	return nil, nil, 0
+	return s, client, s.call(client, toy.Job{})
 }
 
 func (s *script) expectCount(client *sim.Client, want uint64) {
@@ -37,20 +27,21 @@ func (s *script) expectCount(client *sim.Client, want uint64) {
 	}
 }
 
-func TestPostedEntriesSurvive(t *testing.T) {
+func TestAJobThatWasJustConfirmedSurvives(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(s *script){
-		"all are killed":                           func(s *script) { s.each(s.Kill) },
-		"both keepers are killed":                  func(s *script) { s.Kill(keeperA); s.Kill(keeperB) },
-		"the leader's disk is lost":                func(s *script) { s.Wipe(0) },
-		"and the first keeper is killed":           func(s *script) { s.Kill(keeperA); s.Wipe(0) },
-		"and the second keeper is killed":          func(s *script) { s.Kill(keeperB); s.Wipe(0) },
-		"all are killed, and a keeper's disk lost": func(s *script) { s.each(s.Kill); s.Wipe(keeperA) },
+		"all are killed":                             func(s *script) { s.each(s.Kill) },
+		"both keepers are killed":                    func(s *script) { s.Kill(keeperA); s.Kill(keeperB) },
+		"the leader's disk is lost":                  func(s *script) { s.Wipe(0) },
+		"and the first keeper is killed":             func(s *script) { s.Kill(keeperA); s.Wipe(0) },
+		"and the second keeper is killed":            func(s *script) { s.Kill(keeperB); s.Wipe(0) },
+		"all are killed, and a keeper's disk lost":   func(s *script) { s.each(s.Kill); s.Wipe(keeperA) },
+		"all are killed, and the leader's disk lost": func(s *script) { s.each(s.Kill); s.Wipe(0) },
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			for seed := range seeds.Each(8) {
-				s, client, count := beginPosting(t, sim.Options{Seed: seed})
+				s, client, count := beginUnsynced(t, sim.Options{Seed: seed})
 				fault(s)
 				s.must(s.RunFor(time.Duration(seed%2) * time.Second))
 				s.each(s.Restart)
@@ -61,11 +52,11 @@ func TestPostedEntriesSurvive(t *testing.T) {
 	}
 }
 
-// The keeper is back before its leader has told Raft of the posts, and the next window comes while it is being admitted.
-func TestKeeperRejoinsBehindPosts(t *testing.T) {
+// The keeper is back at once, and the next window comes while it is being admitted.
+func TestAKeeperRejoinsBetweenTwoWindows(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(40) {
-		s, client, count := beginPosting(t, sim.Options{Seed: seed})
+		s, client, count := beginUnsynced(t, sim.Options{Seed: seed})
 		s.Kill(keeperA)
 		s.Restart(keeperA)
 		s.must(s.RunFor(time.Duration(seed%40) * 250 * time.Microsecond))
@@ -75,27 +66,11 @@ func TestKeeperRejoinsBehindPosts(t *testing.T) {
 	}
 }
 
-// This is what durability "instance" does not survive. It must say so, however often it is started.
-func TestLostQueuesAreRefused(t *testing.T) {
-	t.Parallel()
-	s, _, _ := beginPosting(t, sim.Options{MayHalt: true})
-	s.each(s.Kill)
-	s.Wipe(0)
-	for range 2 {
-		s.each(s.Restart)
-		s.must(s.RunUntil(func() bool {
-			status := s.Status(0)
-			return status.State == replica.Refused && strings.Contains(status.Reason, "ended before they had written")
-		}))
-		s.each(s.Stop)
-	}
-}
-
 // The keepers wrongly hear that the leader has died. It learns of the new term only later, and has more to propose meanwhile.
-func TestDeposedLeaderCannotPost(t *testing.T) {
+func TestADeposedLeaderLosesNoJob(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(40) {
-		s, client, count := beginPosting(t, sim.Options{Seed: seed})
+		s, client, count := beginUnsynced(t, sim.Options{Seed: seed})
 		const jobs = 200
 		for i := range jobs {
 			s.After(time.Duration(i)*100*time.Microsecond, func() { client.Send(toy.Job{}.Encode()) })
@@ -109,10 +84,10 @@ func TestDeposedLeaderCannotPost(t *testing.T) {
 	}
 }
 
-// Posts to keepers that are paused succeed, and are no word from a majority.
-func TestPostsRenewNoLease(t *testing.T) {
+// What is sent to keepers that are paused is no word from a majority.
+func TestPausedKeepersRenewNoLease(t *testing.T) {
 	t.Parallel()
-	s, client, _ := beginPosting(t, sim.Options{})
+	s, client, _ := beginUnsynced(t, sim.Options{})
 	client.Send(forever.Encode())
 	s.must(s.RunFor(time.Second))
 	s.each(func(id int) {

@@ -1,12 +1,7 @@
-// Posted checks the two ways of committing that a chip with keepers adds to Raft's own. Seat 0 is the
-// kernel's instance, and seats 1 and 2 are keepers.
+// Spared checks the way of committing that a chip with keepers adds to Raft's own. Seat 0 is the kernel's instance, and
+// seats 1 and 2 are keepers. Seat 0 may leave an entry off its own disk, if both keepers have synced it.
 //
-//   - With -durability instance, seat 0 may post an entry: write it to its own disk, and to a queue that each keeper
-//     reads later. No answer is awaited. A queue dies with its reader.
-//   - With -durability power, seat 0 may leave an entry off its own disk, if both keepers have synced it.
-//
-// Properties: whoever comes to lead has every entry that was ever committed, so a recovery that cannot be sure must
-// refuse. And it never refuses while the disks are intact, nor for one bad disk while a keeper lived to read its queue.
+// Property: whoever comes to lead has every entry that was ever committed.
 //
 // Raft is reduced as in ../windows. A restart and a recovery are single steps, which ../recovery justifies:
 // a seat that has restarted has no vote until it has caught up, and a recovery reads all the disks, or two that are sure to be good.
@@ -19,20 +14,13 @@ import (
 )
 
 var variants = map[string]string{
-	"vote-unread":    "a keeper votes or stands without reading its queue",
-	"vote-unshut":    "it reads its queue first, but leaves it open",
-	"recover-unread": "a recovery takes a keeper's log without its queue",
-	"sure-unread":    "keepers that have both lost their queues recover without seat 0",
-	"one-queue":      "an entry is committed once it is in one keeper's queue",
-	"no-own-disk":    "a posted entry is not written to the leader's disk",
-	"unmarked":       "a keeper does not note on its disk that it has a queue open",
-	"counts-itself":  "a leader counts an entry that it has not written towards a quorum",
+	"counts-itself": "a leader counts an entry that it has not written towards a quorum",
 }
 
 // These are set by check.
 var (
-	variant, durability string
-	maxLog, maxTerm     int
+	variant         string
+	maxLog, maxTerm int
 )
 
 const slots = 4
@@ -51,11 +39,6 @@ type seat struct {
 	// outside says that it has restarted, and bad that its disk was emptied. Both end when it has caught up.
 	outside, bad bool
 
-	// open says that it has a queue from seat 0, and queue is what its log will be when it has read that.
-	open  bool
-	queue log
-	// marked is on its disk, from when it opens a queue until it has read all that can be in it.
-	marked bool
 	// match is how far the leader of the term knows that their logs agree.
 	match uint8
 }
@@ -93,9 +76,8 @@ func (l *log) has(prefix log) bool {
 
 // check visits every state within the bounds that args give.
 func check(args []string) search.Result {
-	flags := flag.NewFlagSet("posted", flag.ExitOnError)
+	flags := flag.NewFlagSet("spared", flag.ExitOnError)
 	search.VariantFlag(flags, &variant, variants)
-	flags.StringVar(&durability, "durability", "instance", "instance or power")
 	flags.IntVar(&maxLog, "log", 3, "entries, at most 4")
 	flags.IntVar(&maxTerm, "terms", 3, "terms")
 	_ = flags.Parse(args) // which exits on an error

@@ -14,10 +14,8 @@ func next(of *search.Stepper[state]) {
 			}
 		}
 		x.lead(i)
-		x.keep(i)
 		x.fail(i)
 	}
-	x.post()
 	x.recover()
 	for i := range uint8(3) {
 		x.recoverWithout(i)
@@ -26,33 +24,6 @@ func next(of *search.Stepper[state]) {
 
 func (x stepper) do(format string, a, b uint8, fault string) {
 	x.Emit(search.Step{Format: format, A: a, B: b}, fault)
-}
-
-// read takes in what is in the queue.
-func (s *seat) read() {
-	if s.queue.last > 0 && !s.log.has(s.queue) {
-		s.log, s.written = s.queue, s.queue.last
-	}
-	s.queue = log{}
-}
-
-// fence shuts the queue and reads it, as a seat must before it leaves its term.
-func (s *seat) fence() {
-	if s.open {
-		s.read()
-		s.open, s.marked = false, false
-	}
-}
-
-func (s *seat) beforeElection() {
-	switch {
-	case is("vote-unread"):
-		s.open, s.queue = false, log{}
-	case is("vote-unshut"):
-		s.read()
-	default:
-		s.fence()
-	}
 }
 
 func (s *seat) follow(term uint8) {
@@ -81,8 +52,6 @@ func (t *state) appoint(i uint8) string {
 // elect has j vote for i.
 func (x stepper) elect(i, j uint8) {
 	n, p := x.From.s[i], x.From.s[j]
-	n.beforeElection()
-	p.beforeElection()
 	term := max(n.term, p.term) + 1
 	if n.outside || p.outside || int(term) > maxTerm || !n.log.atLeast(&p.log) {
 		return
@@ -109,10 +78,6 @@ func (x stepper) replicate(i, j uint8) {
 		return
 	}
 	q := &x.Begin().s[j]
-	q.read()
-	if q.term < n.term {
-		q.fence()
-	}
 	q.follow(n.term)
 	sent := n.log
 	sent.cut(min(q.match+1, sent.last))
@@ -131,7 +96,7 @@ func (x stepper) lead(i uint8) {
 	if int(n.log.last) < maxLog {
 		l := &x.Begin().s[i]
 		l.log.add(n.term)
-		if i != 0 || durability != "power" {
+		if i != 0 {
 			l.written = l.log.last
 		}
 		x.do("%d proposes entry %d", i, l.log.last, "")
@@ -155,56 +120,11 @@ func (x stepper) lead(i uint8) {
 	}
 }
 
-// keep has a keeper open, read or shut its queue.
-func (x stepper) keep(j uint8) {
-	n, p := &x.From.s[0], &x.From.s[j]
-	switch {
-	case j == 0 || durability != "instance":
-	case p.open:
-		x.Begin().s[j].read()
-		x.do("%d reads its queue", j, 0, "")
-		x.Begin().s[j].fence()
-		x.do("%d shuts its queue", j, 0, "")
-	case n.leads && !p.outside && p.term == n.term:
-		q := &x.Begin().s[j]
-		q.open, q.marked = true, !is("unmarked")
-		x.do("%d opens a queue", j, 0, "")
-	}
-}
-
-// post sends each keeper a new entry and all before it that the keeper may lack. Either write may fail.
-func (x stepper) post() {
-	n := &x.From.s[0]
-	if !n.leads || int(n.log.last) == maxLog {
-		return
-	}
-	for reached := uint8(1); reached <= 3; reached++ {
-		if reached&1 != 0 && !x.From.s[1].open || reached&2 != 0 && !x.From.s[2].open {
-			continue
-		}
-		t, fault := x.Begin(), ""
-		l := &t.s[0]
-		l.log.add(n.term)
-		if !is("no-own-disk") {
-			l.written = l.log.last
-		}
-		for j := 1; j <= 2; j++ {
-			if int(reached)&j != 0 {
-				t.s[j].queue = l.log
-			}
-		}
-		if reached == 3 || is("one-queue") {
-			fault = t.commit(l.log)
-		}
-		x.do("0 posts entry %d to the keepers in the set %d", l.log.last, reached, fault)
-	}
-}
-
 // fail restarts a seat, perhaps with an empty disk. Only one disk is bad at a time.
 func (x stepper) fail(i uint8) {
 	p := x.From.s[i]
 	p.log.cut(p.written)
-	x.Begin().s[i] = seat{log: p.log, written: p.written, outside: true, bad: p.bad, marked: p.marked}
+	x.Begin().s[i] = seat{log: p.log, written: p.written, outside: true, bad: p.bad}
 	x.do("%d restarts", i, 0, "")
 	if s := &x.From.s; !s[0].bad && !s[1].bad && !s[2].bad {
 		x.Begin().s[i] = seat{outside: true, bad: true}
@@ -216,23 +136,12 @@ func (x stepper) fail(i uint8) {
 // committed in the same step, and so are the others let in.
 func (x stepper) recover() {
 	seats, term, outside := x.From.s, x.From.newest, 0
-	for i := range seats {
-		s := &seats[i]
+	for _, s := range seats {
 		if s.outside {
 			outside++
 		}
-		if !is("recover-unread") {
-			s.read()
-		}
-		s.marked = s.marked && !s.open
 	}
 	if outside < 2 || int(term) >= maxTerm {
-		return
-	}
-	if seats[0].bad && seats[1].marked && seats[2].marked {
-		if !seats[1].outside || !seats[2].outside {
-			x.Stuck("a recovery is refused though a keeper lived")
-		}
 		return
 	}
 	best := 0
@@ -252,10 +161,7 @@ func (x stepper) recover() {
 func (x stepper) recoverWithout(absent uint8) {
 	t, a, b := x.Begin(), (absent+1)%3, (absent+2)%3
 	p, q := &t.s[a], &t.s[b]
-	p.fence()
-	q.fence()
-	postsAreLost := absent == 0 && p.marked && q.marked && !is("sure-unread")
-	if p.bad || q.bad || postsAreLost || int(t.newest) >= maxTerm {
+	if p.bad || q.bad || int(t.newest) >= maxTerm {
 		return
 	}
 	if !p.log.atLeast(&q.log) {
