@@ -106,6 +106,28 @@ func TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy(t *testing.T) {
 	}
 }
 
+// Five seats bear two bad disks. One that is empty is no sign that it is the only one, and the absent seat may then have the only copy.
+func TestARecoveryWaitsBesideAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	const old, emptied, absent = 0, 1, 2
+	s := begin(t, sim.Options{Kernels: 5})
+	client := s.attach(0, sim.AnyInstance)
+	s.must(s.RunFor(time.Second))
+	image := s.Image(old)
+	s.Cut(3, 4)
+	s.call(client, toy.Job{})
+	s.each(s.Kill)
+	s.Heal()
+	s.Restore(old, image)
+	s.Wipe(emptied)
+	s.restart(old, emptied, 3, 4)
+	s.expectNoAnswer(client)
+	s.Restart(absent)
+	if count := s.answer(client); count != 2 {
+		t.Errorf("the kernel counts %d jobs of 2", count)
+	}
+}
+
 // The winner of a round begins its epoch and is heard no more, so the next round does without it. Its disk is of no other history for that.
 func TestAWinnerThatIsLeftOutKeepsItsDisk(t *testing.T) {
 	t.Parallel()

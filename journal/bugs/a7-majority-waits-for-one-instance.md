@@ -44,5 +44,8 @@ Only something on B that a restart keeps and a copy does not bring back, such as
 
 The proof does not cover a supervisor or a `rookery host` that restarts on a machine that stays up. Memos in `/dev/shm` would outlast those. But a file there can be copied and put back with the folder, or be shared by two supervisors, so that was not built.
 
-Seats that are not sure also wait if the absent ones and the disks that are known to be bad leave no room for an old one, as with one of each among five. That is caution and not need: a disk that cannot be read for a while counts as bad, and is not the one bad disk of the promise.
+Seats that are not sure also wait if the absent ones and the disks that are known to be bad leave no room for an old one, as with one of each among five.
 test/open/a7b-one-absent-and-one-bad shows it, with a long `lost_after`. With the default the four hosts removed the fifth, and went on within 25 s.
+
+A fix of that was tried and taken out: to take an empty disk for the one bad disk of the promise, and the rest for good. The reproducer then passed, and a confirmed job was lost in silence where a second disk was old (`TestARecoveryWaitsBesideAnEmptyDisk`).
+Five seats bear two bad disks, and the chip is to refuse where it cannot be sure. The two cases are the two histories above, with the absent seat and the emptied one as A, so no rule can go on in one and wait in the other.
