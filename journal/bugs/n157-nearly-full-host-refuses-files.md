@@ -12,4 +12,4 @@ Writes wait 6 s longer meanwhile. The kernel goes back once its files could grow
 **Test.** `TestAKernelGoesToWhereItsFilesCanGrow`, in internal/sim.
 
 **Cost.** One number more in each of the two frames of n101. The kernel may move though nothing is being written. Its files may then outgrow its own host's disk, and that seat is behind until there is room.
-Where two of a kernel's three hosts are short, or one is short and one is down, writes are refused as before.
+Where two of a kernel's three hosts are short, or one is short and one is down, writes are refused as before. So they are if a second host is killed during the move: a write must be on two disks, and only one of those that are left has the room.
