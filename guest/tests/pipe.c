@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/timerfd.h>
 
 static int ends[2];
@@ -341,4 +342,103 @@ CASE(pipe_read_uses_a_buffer_that_was_mended_while_it_waited) {
     CHECK_EQ(read(ends[0], bad, 9), 2);
     CHECK_STR(bad, "xy");
     join_thread(mender);
+}
+
+/* The first page of two is always good. The second is taken away while a call waits, and then five bytes are sent. */
+static char *doomed;
+
+static void *spoil_and_write(void *with_descriptor) {
+    on_cpu(1);
+    sleep_ms(50);
+    OK(mprotect(doomed, PAGE, PROT_READ));
+    union { struct cmsghdr header; char room[CMSG_SPACE(sizeof(int))]; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
+    struct msghdr m = {.msg_iov = &(struct iovec){"hello", 5}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    CHECK_EQ(with_descriptor ? sendmsg(ends[1], &m, 0) : write(ends[1], "hello", 5), 5);
+    return NULL;
+}
+
+static pthread_t spoil_soon(int cpu, long with_descriptor) {
+    doomed = (char *)private_memory(2 * PAGE) + PAGE;
+    on_cpu(cpu);
+    return start_thread(spoil_and_write, with_descriptor);
+}
+
+CASE(read_keeps_what_it_cannot_store_in_a_buffer_that_went_while_it_waited) {
+    for (int i = 0; i < 12; i++) {
+        int kind = i % 3, good = i / 3 % 2 * 2;
+        on_cpu(0);
+        OK(kind ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+        pthread_t spoiler = spoil_soon(i / 6 * 2, 0);
+        long got = kind == 2 ? recv(ends[0], doomed - good, 9, 0) : read(ends[0], doomed - good, 9);
+        CHECK(got < 0 ? errno == EFAULT : got == good && !memcmp(doomed - good, "hello", got));
+        join_thread(spoiler);
+        OK(close(ends[1]));
+        char rest[9] = {0};
+        OK(read(ends[0], rest, 8));
+        CHECK_STR(rest, &"hello"[got < 0 ? 0 : got]);
+    }
+}
+
+CASE(read_that_fails_late_keeps_a_packet_whole) {
+    OK(pipe2(ends, O_DIRECT));
+    pthread_t spoiler = spoil_soon(2, 0);
+    CHECK_ERR(read(ends[0], doomed, 9), EFAULT);
+    join_thread(spoiler);
+    CHECK_EQ(write(ends[1], "x", 1), 1);
+    CHECK_EQ(read(ends[0], buffer, 9), 5);
+    CHECK_EQ(read(ends[0], buffer, 9), 1);
+}
+
+CASE(recv_that_fails_late_keeps_the_descriptors) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    pthread_t spoiler = spoil_soon(2, 1);
+    CHECK_ERR(recv(ends[0], doomed, 9, 0), EFAULT);
+    join_thread(spoiler);
+    long control[8];
+    struct msghdr m = {.msg_iov = &(struct iovec){buffer, 9}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+    CHECK_EQ(recvmsg(ends[0], &m, MSG_DONTWAIT), 5);
+    CHECK_EQ(m.msg_controllen, CMSG_SPACE(sizeof(int)));
+}
+
+CASE(epoll_wait_that_fails_late_keeps_its_event) {
+    for (int i = 0; i < 2; i++) {
+        on_cpu(0);
+        OK(pipe(ends));
+        int epoll = OK(epoll_create1(0));
+        struct epoll_event event = {EPOLLIN | (i ? EPOLLET : EPOLLONESHOT)};
+        OK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event));
+        pthread_t spoiler = spoil_soon(2, 0);
+        CHECK_ERR(epoll_wait(epoll, (void *)doomed, 1, -1), EFAULT);
+        join_thread(spoiler);
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 1);
+        CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 0);
+    }
+}
+
+static void *flicker(void *unused) {
+    on_cpu(1);
+    for (char *page; (page = __atomic_load_n(&doomed, __ATOMIC_SEQ_CST)); usleep(100)) {
+        OK(mprotect(page, PAGE, PROT_READ));
+        usleep(100);
+        OK(mprotect(page, PAGE, PROT_READ | PROT_WRITE));
+    }
+    return unused;
+}
+
+CASE(offset_moves_only_by_what_was_stored) {
+    int file = OK(open("file", O_RDWR | O_CREAT, 0600)), folder = OK(open(".", O_RDONLY));
+    CHECK_EQ(write(file, buffer, 400000), 400000);
+    on_cpu(2);
+    doomed = private_memory(400000);
+    pthread_t other = start_thread(flicker, 0);
+    for (int i = 0; i < 90; i++) {
+        int fd = i % 2 ? file : folder;
+        OK(lseek(fd, 0, SEEK_SET));
+        long got = fd == file ? read(fd, doomed, i % 30 == 1 ? 400000 : 9) : syscall(SYS_getdents64, fd, doomed, PAGE);
+        CHECK(got > 0 || (got < 0 && errno == EFAULT));
+        if (fd == file) CHECK_EQ(lseek(fd, 0, SEEK_CUR), got < 0 ? 0 : got);
+        else if (got < 0) CHECK(syscall(SYS_getdents64, fd, buffer, PAGE) > 0);
+    }
+    __atomic_store_n(&doomed, NULL, __ATOMIC_SEQ_CST);
+    join_thread(other);
 }

@@ -180,6 +180,8 @@ type Buffered interface {
 type Awaiter interface {
 	// Await reports whether Read would have returned a byte.
 	Await(t *node.Task, c *Call) (bool, error)
+	// PutBack has the next Read begin with bytes that the last has taken. It may return ErrWait.
+	PutBack(t *node.Task, data []byte) error
 }
 
 // Framed is a File that carries messages, and so has a use for a write of no bytes.

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register((*Read)(nil), Data{}, (*Write)(nil), Broken{}, (*Refuse)(nil), ReadAnyway{}, (*Seek)(nil), ErrOverLimit)
+	codec.Register((*Read)(nil), Data{}, PutBack{}, (*Write)(nil), Broken{}, (*Refuse)(nil), ReadAnyway{}, (*Seek)(nil), ErrOverLimit)
 }
 
 // Position says where a Read or Write happens. The zero Position is the description's own offset,
@@ -88,10 +88,11 @@ type Data struct {
 	Bytes []byte
 	// Sized says that a further Read would not wait for a guest.
 	Sized bool
-	// Unfinished says that the Read's series keeps the description's offset, which is now Next. The caller must
+	// Unfinished says that the Read's series keeps the description's offset. The caller must
 	// see the series through, or send ReleaseOffset.
 	Unfinished bool
-	Next       int64
+	// Next is the description's offset after the Read.
+	Next int64
 }
 
 // Apply implements Operation.
@@ -122,7 +123,28 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, err
 	}
 	_, sized := d.File().(Sized)
-	return Data{Bytes: data, Sized: sized}, nil
+	return Data{Bytes: data, Sized: sized, Next: d.Offset}, nil
+}
+
+// PutBack is the Operation that undoes the end of a Read, whose bytes the caller could not store. It fails with EFAULT
+// for a file that cannot take them back.
+type PutBack struct {
+	Bytes []byte
+	// Next is where the Read left the description's offset, or 0 if it did not move that.
+	Next int64
+}
+
+// Apply implements Operation.
+func (p PutBack) Apply(t *node.Task, d *Description) (any, error) {
+	if file, ok := d.File().(Awaiter); ok {
+		return nil, file.PutBack(t, p.Bytes)
+	} else if _, sized := d.File().(Sized); !sized {
+		return nil, abi.EFAULT
+	}
+	if count := int64(len(p.Bytes)); d.Offset == p.Next && count <= p.Next { // or else a later call has moved it
+		d.Offset -= count
+	}
+	return nil, nil
 }
 
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"rookery/internal/abi"
@@ -9,7 +10,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*listing)(nil), (*List)(nil)) }
+func init() { codec.Register((*listing)(nil), (*List)(nil), Unlist{}) }
 
 // listing is an open directory.
 type listing struct {
@@ -18,6 +19,9 @@ type listing struct {
 	// ahead is what follows the position from, as it was a moment ago.
 	ahead page
 	from  uint64
+	// The last List began at the offset began, and is undone by undo.
+	began int64
+	undo  Unlist
 }
 
 func (l *listing) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
@@ -62,8 +66,33 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 	records := l.take(op.Size)
 	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
 		return nil, abi.EINVAL
+	} else if records != nil {
+		l.began, l.undo = int64(after), Undo(records)
 	}
 	return records, nil
+}
+
+// Unlist is the Operation that undoes a List whose records could not be stored, unless a later call has moved the offset.
+type Unlist struct {
+	first uint64 // the position of the first record
+	size  int
+}
+
+// Undo returns the Unlist for the answer of a List.
+func Undo(records []byte) Unlist {
+	return Unlist{binary.LittleEndian.Uint64(records[8:]), len(records)}
+}
+
+// Apply implements caps.Operation.
+func (op Unlist) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if err := d.Position.Lock(t); err != nil {
+		return nil, err
+	}
+	if l := d.File().(*listing); l.undo == op && d.Offset == int64(l.from) {
+		d.Offset = l.began
+	}
+	d.Position.Unlock(t)
+	return nil, nil
 }
 
 // take lays out as many names as fit.

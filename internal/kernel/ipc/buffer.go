@@ -93,6 +93,14 @@ func (a *Activity) AwaitSplice(t *node.Task) error {
 	return nil
 }
 
+// OutwaitSplice is AwaitSplice for a call that must not fail. What it puts back then goes before what the splice has.
+func (a *Activity) OutwaitSplice(t *node.Task) error {
+	if a.held > 0 {
+		return a.waiters.Wait(t)
+	}
+	return nil
+}
+
 // Held is how many bytes a splice has taken and may put back. They still take up room.
 func (a *Activity) Held() int { return a.held }
 

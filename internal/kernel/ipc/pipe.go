@@ -2,6 +2,7 @@ package ipc
 
 import (
 	"math/bits"
+	"slices"
 	"strconv"
 
 	"rookery/internal/abi"
@@ -33,7 +34,8 @@ type pipe struct {
 	// packets are the stretches of data that were written with O_DIRECT. A read stops at the end of one, and
 	// drops what it has no room for.
 	packets []packet
-	written int64 // bytes, ever
+	taken   packet // the last to have been read to its end, which Rewind may bring back
+	written int64  // bytes, ever
 	reads   uint64
 }
 
@@ -99,7 +101,7 @@ func (p *pipe) takePacket(n *node.Node, size int, drop bool) []byte {
 	data := p.data.Take(n, min(size, int(first.end-front)))
 	if reached := front + int64(len(data)); reached == first.end || drop && reached > first.start {
 		p.data.Take(n, int(first.end-reached))
-		p.packets = p.packets[1:]
+		p.taken, p.packets = first, p.packets[1:]
 	}
 	return data
 }
@@ -146,8 +148,24 @@ func (e *pipeEnd) SignalledEdges(r caps.Readiness) caps.Readiness {
 }
 
 func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
-	e.pipe.data.PutFirst(n, data)
-	e.pipe.activity.Arrived()
+	p := e.pipe
+	if front := p.written - int64(p.data.Len()); front == p.taken.end {
+		p.packets, p.taken = slices.Insert(p.packets, 0, p.taken), packet{}
+	}
+	p.data.PutFirst(n, data)
+	p.activity.Arrived()
+}
+
+// PutBack implements caps.Awaiter. The pipe may then hold more than its size.
+func (e *pipeEnd) PutBack(t *node.Task, data []byte) error {
+	if err := e.pipe.activity.OutwaitSplice(t); err != nil {
+		return err
+	}
+	if err := e.pipe.ahead.Settle(t); err != nil {
+		return err
+	}
+	e.Rewind(t.Node, data)
+	return nil
 }
 
 func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {

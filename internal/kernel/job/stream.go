@@ -46,8 +46,8 @@ func (s *stream) end() {
 
 // input is a job's stdin.
 //
-// Invariant: what is buffered and what the client may still send add up to at most message.Window, and one
-// read that a splice has put back.
+// Invariant: what is buffered and what the client may still send add up to at most message.Window, and
+// what a splice or a failed read has put back.
 type input struct {
 	stream
 	data     ipc.Buffer
@@ -107,6 +107,15 @@ func (in *input) Rewind(n *node.Node, data []byte) {
 	in.data.PutFirst(n, data)
 	in.taken -= int64(len(data))
 	in.activity.Arrived()
+}
+
+// PutBack implements caps.Awaiter.
+func (in *input) PutBack(t *node.Task, data []byte) error {
+	if err := in.activity.OutwaitSplice(t); err != nil {
+		return err
+	}
+	in.Rewind(t.Node, data)
+	return nil
 }
 
 // MadeRoom has nobody to wake: the client is given credit by the next read or poll.

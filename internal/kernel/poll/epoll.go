@@ -10,7 +10,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), []Event(nil)) }
+func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), Collected{}, Uncollect{}) }
 
 // An Epoll is a list of interests that is kept between waits.
 type Epoll struct {
@@ -111,12 +111,18 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 		e.remove(it)
 		return nil, nil
 	}
+	it.event = c.Event
+	e.arm(it)
+	return nil, nil
+}
+
+// arm has an item reported as if it had just been added.
+func (e *Epoll) arm(it *item) {
 	e.clock++
-	it.event, it.spent, it.changed = c.Event, false, e.clock
+	it.spent, it.changed = false, e.clock
 	it.seen, it.peeked = caps.Readiness{}, caps.Readiness{}
 	e.widened = e.clock
 	e.waiters.WakeAll()
-	return nil, nil
 }
 
 func (e *Epoll) payForAnother(n *node.Node) bool {
@@ -227,8 +233,8 @@ func (w *watch) list(e *Epoll, wait *Wait) {
 
 func (it *item) wanted() uint32 { return it.event.Events&0xffff | abi.POLLERR | abi.POLLHUP }
 
-// Collect returns the caps.Operation of epoll_wait. Its answer is up to most Events, as a slice, which
-// is empty at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND. With no room for an event
+// Collect returns the caps.Operation of epoll_wait. Its answer is Collected, with up to most Events, and
+// none at the deadline. If it is interrupted first, it fails with ERESTARTNOHAND. With no room for an event
 // that it has found, it keeps that and fails with EFAULT.
 func Collect(most int, deadline int64, waiter caps.Waiter) caps.Operation {
 	return &collect{most: most, wait: Wait{Deadline: deadline, Waiter: waiter}}
@@ -246,7 +252,31 @@ func (c *collect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	}
 	events, err := c.step(t, e)
-	return events, c.watch.end(t.Node, e, err)
+	return Collected{events, e.clock}, c.watch.end(t.Node, e, err)
+}
+
+// Collected is what epoll_wait has found.
+type Collected struct {
+	Events []Event
+	Clock  uint64 // the epoll's, at the last of them
+}
+
+// Uncollect is the Operation that takes back the last Count events of a Collected, which the caller could not store.
+// An edge or a one-shot is then reported again.
+type Uncollect struct {
+	Clock uint64
+	Count int
+}
+
+// Apply implements caps.Operation.
+func (u Uncollect) Apply(_ *node.Task, d *caps.Description) (any, error) {
+	e := d.File().(*Epoll)
+	for _, it := range e.order {
+		if it.changed == it.delivered && it.delivered <= u.Clock && u.Clock-it.delivered < uint64(u.Count) {
+			e.arm(it)
+		}
+	}
+	return nil, nil
 }
 
 func (c *collect) step(t *node.Task, e *Epoll) (_ []Event, err error) {

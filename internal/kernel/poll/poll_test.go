@@ -80,7 +80,7 @@ func TestEveryEdgeIsDeliveredAndNoneTwice(t *testing.T) {
 			for on := range node.ID(len(waiters)) {
 				for waiters[on] == nil || waiters[on].Done {
 					if waiters[on] != nil {
-						for _, event := range waiters[on].Answer.([]Event) {
+						for _, event := range waiters[on].Answer.(Collected).Events {
 							deliveries[event.Data]++
 							heard[event.Data] = all[event.Data].rings
 						}

@@ -93,21 +93,48 @@ func sysEpollWait2(c *Call) (uint64, error) {
 	return epollWait(c, c.Deadline(timeout))
 }
 
+type epollWaitState struct {
+	taking
+	clock uint64
+}
+
+var epollWaitOf = stateOf[epollWaitState]()
+
 func epollWait(c *Call, deadline int64) (uint64, error) {
 	most := c.Int(2)
 	if most <= 0 || most > math.MaxInt32/poll.EventSize {
 		return 0, abi.EINVAL
 	}
-	size, room := uint64(min(most, poll.MostEvents)*poll.EventSize), roomState(c)
+	s := epollWaitOf(c)
+	if !s.begun {
+		found, err := s.collect(c, uint64(min(most, poll.MostEvents)*poll.EventSize), deadline)
+		if len(found.Events) == 0 {
+			return 0, err
+		}
+		c.Store(c.Args[1], found.Events)
+		s.begin(len(found.Events) * poll.EventSize)
+		s.clock = found.Clock
+	}
+	if err := s.finish(c); err != nil {
+		return 0, err
+	}
+	count := s.stored() / poll.EventSize
+	if s.failed() && s.giveBack(c, s.cap, poll.Uncollect{Clock: s.clock, Count: s.size/poll.EventSize - count}) == node.ErrWait {
+		return 0, node.ErrWait
+	}
+	return partial(count, abi.EFAULT)
+}
+
+func (s *epollWaitState) collect(c *Call, size uint64, deadline int64) (found poll.Collected, err error) {
 	if !c.Ask.Begun() {
 		if err := c.maskWhileWaiting(c.Args[4], c.Args[5]); err != nil {
-			return 0, err
-		}
-		if err := c.measure(c.Args[1], size, room); err != nil {
-			return 0, err
+			return found, err
 		}
 	}
-	events, err := apply[[]poll.Event](c, poll.Collect(*room/poll.EventSize, deadline, c.waiter()))
+	if err := s.prepare(c, c.Args[1], size); err != nil {
+		return found, err
+	}
+	found, err = caps.DoCap[poll.Collected](c.Task, &c.Ask, s.cap, poll.Collect(s.room/poll.EventSize, deadline, c.waiter()))
 	if err == caps.ErrGone { // a handler that ran meanwhile must still end the wait
 		err = abi.ERESTARTNOHAND
 	} else if err == abi.EFAULT { // the buffer may have been mapped during the wait
@@ -115,8 +142,5 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 			c.Ask, err = node.Ask{}, c.Task.WakeAt(c.Node.Now()+1)
 		}
 	}
-	if len(events) > 0 {
-		c.Store(c.Args[1], events)
-	}
-	return uint64(len(events)), err
+	return found, err
 }

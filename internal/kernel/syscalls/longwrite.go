@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -46,5 +47,5 @@ func (x *transfer) releaseOffset(c *Call, series node.Name) (uint64, error) {
 	if err := c.Ask.Do(c.Task, x.cap.Home, caps.ReleaseOffset{Cap: x.cap, Series: series}); err != nil {
 		return 0, err
 	}
-	return uint64(x.done), nil
+	return partial(x.done, abi.EFAULT) // only a read that could store nothing has a series and no bytes
 }

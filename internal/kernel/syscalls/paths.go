@@ -243,20 +243,37 @@ func sysReadlinkat(c *Call) (uint64, error) {
 	return uint64(len(text)), nil
 }
 
+type getdentsState struct {
+	taking
+	undo fs.Unlist
+}
+
+var getdentsOf = stateOf[getdentsState]()
+
 func sysGetdents(c *Call) (uint64, error) {
-	size, room := min(uint32(c.Args[2]), caps.MaxTransfer), roomState(c)
-	if !c.Ask.Begun() {
-		if err := c.measure(c.Args[1], uint64(size), room); err != nil {
+	size, s := min(uint32(c.Args[2]), caps.MaxTransfer), getdentsOf(c)
+	if !s.begun {
+		if err := s.prepare(c, c.Args[1], uint64(size)); err != nil {
 			return 0, err
 		}
-	}
-	records, err := apply[[]byte](c, &fs.List{Size: *room})
-	if err == nil {
+		records, err := caps.DoCap[[]byte](c.Task, &c.Ask, s.cap, &fs.List{Size: s.room})
+		if err == abi.EINVAL && s.room < int(size) {
+			err = abi.EFAULT
+		}
+		if len(records) == 0 {
+			return 0, err
+		}
 		c.Mem.Write(c.Args[1], records)
-	} else if err == abi.EINVAL && *room < int(size) {
-		err = abi.EFAULT
+		s.begin(len(records))
+		s.undo = fs.Undo(records)
 	}
-	return uint64(len(records)), err
+	if err := s.finish(c); err != nil || !s.failed() {
+		return uint64(s.size), err
+	}
+	if err := s.giveBack(c, s.cap, s.undo); err == node.ErrWait {
+		return 0, err
+	}
+	return 0, abi.EFAULT
 }
 
 type setUmask uint32

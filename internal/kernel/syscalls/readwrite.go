@@ -52,6 +52,9 @@ type transfer struct {
 	long    *longWrite // if it is to a file, and has several chunks
 	reading longRead
 
+	delivery delivery  // of a read: this chunk
+	got      caps.Data // likewise, without its bytes
+
 	refusal *caps.Refuse // if the arguments are bad
 	doomed  bool         // after caps.ReadAnyway
 }
@@ -81,7 +84,7 @@ func transferCall(need caps.Rights, move chunkMover, form transferForm) handler 
 			if err == node.ErrWait {
 				return 0, err
 			}
-			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() {
+			if err == abi.EFAULT && x.done == 0 && !c.Ask.Begun() && !x.delivery.failed() {
 				late := need == caps.MayRead && x.left[0].addr < vm.Top
 				x.refusal = &caps.Refuse{Need: need, At: x.at, Errno: abi.EFAULT, Flags: x.flags, Late: late}
 				if x.left[0].addr < vm.Top && x.at.Offset+int64(x.left.size(abi.MAX_RW_COUNT)) < 0 {
@@ -214,16 +217,39 @@ func transferFlags(rwf int) (flags uint32, err error) {
 	return flags, nil
 }
 
-// readChunk takes no more from the file than the guest has room for, so a bad address loses nothing.
 func readChunk(c *Call, x *transfer) (int, bool, error) {
+	d := &x.delivery
+	if !d.begun {
+		if err := x.take(c); err != nil {
+			return 0, false, err
+		}
+	}
+	if err := d.finish(c); err != nil {
+		return 0, false, err
+	}
+	if !d.failed() {
+		d.begun = false
+		return d.size, x.got.Sized && d.size == caps.MaxTransfer && len(x.left) > 0, nil
+	}
+	err := d.giveBack(c, x.cap, caps.PutBack{Bytes: d.unstored, Next: x.got.Next})
+	if err == node.ErrWait {
+		return 0, false, err
+	} else if err != nil && !x.got.Sized { // a part must not pass for a whole record
+		return 0, false, abi.EFAULT
+	}
+	return d.stored(), false, abi.EFAULT
+}
+
+// take reads no more from the file than the guest has room for, so a bad address loses nothing.
+func (x *transfer) take(c *Call) error {
 	if x.exposed && (x.cap.Rights.Has(caps.MayMap) || x.done > 0) { // a stream is read in one chunk
 		if err := c.holdOpen(x.cap); err != nil {
-			return 0, false, err
+			return err
 		}
 	}
 	if !c.Ask.Begun() && x.cap.Rights.Has(caps.MayRead) {
 		if err := x.left.probe(c, &x.room, caps.MaxTransfer); err != nil {
-			return 0, false, err
+			return err
 		}
 	}
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
@@ -233,15 +259,20 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 		data.Bytes, err = readSignal(c, x.cap, wanted)
 	}
 	if err != nil {
-		return 0, false, err
+		return err
 	}
 	x.left.scatter(c, data.Bytes)
-	x.room, c.Ask = 0, node.Ask{} // the bytes were good only in this step
 	count := len(data.Bytes)
+	x.delivery.begin(count)
+	x.room, c.Ask, data.Bytes = 0, node.Ask{}, nil // the bytes were good only in this step
+	if x.at.Explicit && !x.reading.holdsOffset {
+		data.Next = 0 // it has not moved the offset
+	}
 	if x.reading.holdsOffset = data.Unfinished; data.Unfinished {
 		x.at = caps.Position{Explicit: true, Offset: data.Next - int64(count)}
 	}
-	return count, data.Sized && count == caps.MaxTransfer && len(x.left) > 0, nil
+	x.got = data
+	return nil
 }
 
 func writeChunk(c *Call, x *transfer) (int, bool, error) {

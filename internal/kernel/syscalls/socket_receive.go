@@ -24,7 +24,9 @@ type receiving struct {
 	room     int // how much of this chunk's memory is known to be writable
 	finished bool
 	last     socket.Received // without its bytes
-	flags    uint32          // for the guest
+	taken    socket.Received // likewise, while it is being delivered
+	delivery delivery
+	flags    uint32 // for the guest
 	control  []byte
 	trimmed  bool // last.Rights are those that there is room for
 	install  node.Ask
@@ -156,16 +158,74 @@ func (r *receiving) receive(c *Call, flags uint32) error {
 	return nil
 }
 
-// receiveChunk takes no more than the guest has room for, so a bad address loses nothing of a stream.
 func (r *receiving) receiveChunk(c *Call, flags uint32) error {
+	d, got := &r.delivery, &r.taken
+	if !d.begun {
+		if err := r.take(c, flags); err != nil || !d.begun {
+			return err
+		}
+	}
+	if got.Stream { // a datagram that cannot be stored fails the call, and is lost
+		if err := r.deliver(c, flags); err != nil {
+			return err
+		}
+	}
+	count := d.stored()
+	if got.Discarded {
+		r.left.pass(got.Length)
+	} else if got.Length > d.size {
+		r.flags |= abi.MSG_TRUNC
+	}
+	if got.Urgent {
+		r.flags |= abi.MSG_OOB
+	}
+	if flags&abi.MSG_TRUNC != 0 && !d.failed() {
+		count = got.Length
+	}
+	r.finished = !wantsAll(flags) || !got.Stream || count == 0 || len(r.left) == 0 || len(got.Rights) > 0 || d.failed()
+	r.last, r.done, r.room, r.taken, r.delivery = *got, r.done+count, 0, socket.Received{}, delivery{}
+	return nil
+}
+
+func wantsAll(flags uint32) bool { return flags&(abi.MSG_WAITALL|abi.MSG_PEEK) == abi.MSG_WAITALL }
+
+// deliver gives a stream back what cannot be stored. If that is all, the descriptors go back too, and it fails with EFAULT.
+func (r *receiving) deliver(c *Call, flags uint32) error {
+	d, got := &r.delivery, &r.taken
+	if err := d.finish(c); err != nil || !d.failed() {
+		return err
+	}
+	back := socket.Unreceive{Bytes: d.unstored, Sender: got.Sender}
+	if d.stored() == 0 {
+		back.Rights = got.Rights
+	}
+	var err error
+	peeked := flags&abi.MSG_PEEK != 0
+	if !peeked {
+		if err = d.giveBack(c, r.cap, back); err == node.ErrWait {
+			return err
+		}
+	}
+	if peeked || err != nil {
+		caps.Discard(c.Node, back.Rights)
+	}
+	if d.stored() == 0 {
+		got.Rights = nil
+		return abi.EFAULT
+	}
+	return nil
+}
+
+// take receives no more than the guest has room for, so a bad address loses nothing of a stream. It begins a delivery, unless
+// it must be called again.
+func (r *receiving) take(c *Call, flags uint32) error {
 	if !c.Ask.Begun() {
 		// Linux finds a bad address only when it has a byte to store, unless that is beyond all memory.
 		if err := r.left.probe(c, &r.room, caps.MaxTransfer); err != nil && (err != abi.EFAULT || r.left[0].addr >= vm.Top) {
 			return err
 		}
 	}
-	wantsAll := flags&(abi.MSG_WAITALL|abi.MSG_PEEK) == abi.MSG_WAITALL
-	if wantsAll && !c.Ask.Begun() && !c.Thread.Process.Solitary() {
+	if wantsAll(flags) && !c.Ask.Begun() && !c.Thread.Process.Solitary() {
 		if err := c.holdOpen(r.cap); err != nil {
 			return err
 		}
@@ -184,21 +244,9 @@ func (r *receiving) receiveChunk(c *Call, flags uint32) error {
 		return nil
 	}
 	r.left.scatter(c, got.Bytes)
-	count := len(got.Bytes)
-	if got.Discarded {
-		r.left.pass(got.Length)
-	} else if got.Length > count {
-		r.flags |= abi.MSG_TRUNC
-	}
-	if got.Urgent {
-		r.flags |= abi.MSG_OOB
-	}
-	if flags&abi.MSG_TRUNC != 0 {
-		count = got.Length
-	}
+	r.delivery.begin(len(got.Bytes))
 	got.Bytes, c.Ask = nil, node.Ask{}
-	r.last, r.done, r.room = got, r.done+count, 0
-	r.finished = !wantsAll || !got.Stream || count == 0 || len(r.left) == 0 || len(got.Rights) > 0
+	r.taken = got
 	return nil
 }
 

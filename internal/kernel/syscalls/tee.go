@@ -62,7 +62,7 @@ func sysVmsplice(c *Call) (_ uint64, err error) {
 	}
 	if !s.cap.Rights.Has(caps.MayWrite) {
 		count, _, err := readChunk(c, &s.transfer)
-		return uint64(count), err
+		return partial(count, err)
 	}
 	if !c.Ask.Begun() {
 		if err := s.left.gather(c, &s.data, caps.MaxTransfer); err == node.ErrWait || err != nil && len(s.data) == 0 {

@@ -170,17 +170,11 @@ func (x *Accessor) local(addr uint64) []byte {
 // Flush finishes the writes. It returns ErrWait, then nil, or EFAULT if any could not be done.
 func (x *Accessor) Flush() error {
 	for len(x.writes) > 0 {
-		w := &x.writes[0]
-		to, err := x.rest(w.addr, riscv.Write)
-		if err == node.ErrWait {
+		if err := x.flushPage(); err == node.ErrWait {
 			return err
+		} else if err != nil {
+			x.writes, x.failed = x.writes[1:], true
 		}
-		n := copy(to, w.data)
-		w.data, w.addr, x.failed = w.data[n:], w.addr+uint64(n), x.failed || err != nil
-		if err != nil || len(w.data) == 0 {
-			x.writes = x.writes[1:]
-		}
-		x.Unpin()
 	}
 	x.writes = nil
 	if x.failed {
@@ -188,4 +182,36 @@ func (x *Accessor) Flush() error {
 		return abi.EFAULT
 	}
 	return nil
+}
+
+// FlushPrefix is Flush for a call that would give back what it cannot store. It stops at the first bad address, and returns
+// the bytes of the writes from there on. Its only error is ErrWait.
+func (x *Accessor) FlushPrefix() (unstored []byte, err error) {
+	for len(x.writes) > 0 {
+		if err := x.flushPage(); err == node.ErrWait {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+	}
+	for _, w := range x.writes {
+		unstored = append(unstored, w.data...)
+	}
+	x.writes = nil
+	return unstored, nil
+}
+
+// flushPage does a page of the first write. If it fails, the write stays as it is.
+func (x *Accessor) flushPage() error {
+	w := &x.writes[0]
+	to, err := x.rest(w.addr, riscv.Write)
+	if err == node.ErrWait {
+		return err
+	}
+	n := copy(to, w.data)
+	if w.data, w.addr = w.data[n:], w.addr+uint64(n); len(w.data) == 0 {
+		x.writes = x.writes[1:]
+	}
+	x.Unpin()
+	return err
 }

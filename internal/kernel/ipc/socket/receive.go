@@ -1,13 +1,16 @@
 package socket
 
 import (
+	"cmp"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Receive)(nil), Received{}, AtMark{}, KeepFailure(0)) }
+func init() { codec.Register((*Receive)(nil), Received{}, Unreceive{}, AtMark{}, KeepFailure(0)) }
 
 // Receive is the Operation of recvmsg. Its answer is Received.
 type Receive struct {
@@ -216,4 +219,43 @@ func (s *socket) Await(t *node.Task, c *caps.Call) (bool, error) {
 	}
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
 	return r.Stream, err
+}
+
+// PutBack implements caps.Awaiter.
+func (s *socket) PutBack(t *node.Task, data []byte) error { return Unreceive{Bytes: data}.put(t, s) }
+
+// Unreceive is the Operation that puts back the end of what was Received from a stream, which the caller could not store.
+type Unreceive struct {
+	Bytes []byte
+	// Rights are used up if the answer is not an error.
+	Rights []caps.Ticket
+	Sender Identity
+}
+
+// Apply implements caps.Operation.
+func (op Unreceive) Apply(t *node.Task, d *caps.Description) (any, error) {
+	s, err := of(d, caps.MayRead)
+	if err != nil {
+		return nil, err
+	}
+	return nil, op.put(t, s)
+}
+
+func (op Unreceive) put(t *node.Task, s *socket) error {
+	if s.kind != abi.SOCK_STREAM { // Linux loses a datagram
+		return abi.EFAULT
+	}
+	if err := s.activity.OutwaitSplice(t); err != nil {
+		return err
+	}
+	if err := s.ahead.Settle(t); err != nil {
+		return err
+	}
+	s.Rewind(t.Node, op.Bytes)
+	first := &s.inbox.messages[0]
+	first.by, first.rights = cmp.Or(op.Sender, first.by), slices.Clone(op.Rights)
+	if part.Of(t.Node).queued += len(op.Rights); len(op.Rights) > 0 {
+		s.watchCarrier(t.Node)
+	}
+	return nil
 }
