@@ -442,3 +442,23 @@ CASE(offset_moves_only_by_what_was_stored) {
     __atomic_store_n(&doomed, NULL, __ATOMIC_SEQ_CST);
     join_thread(other);
 }
+
+CASE(pipe_holds_its_bytes_throughout_a_tee) {
+    int copy[2], unread, *done = shared_memory(PAGE);
+    on_cpu(1);
+    OK(pipe(copy));
+    on_cpu(0);
+    OK(pipe(ends));
+    CHECK_EQ(write(ends[1], "hello", 5), 5);
+    OK(close(ends[1]));
+    pid_t child = CHILD(1, {
+        for (int i = 0; i < 100; i++) CHECK(tee(ends[0], copy[1], 5, 0) == 5 && read(copy[0], buffer, 9) == 5);
+        __atomic_store_n(done, 1, __ATOMIC_SEQ_CST);
+    });
+    for (; !__atomic_load_n(done, __ATOMIC_SEQ_CST); usleep(100)) {
+        OK(ioctl(ends[0], FIONREAD, &unread));
+        CHECK_EQ(unread, 5);
+        CHECK_EQ(ready(ends[0]), POLLIN | POLLHUP);
+    }
+    EXITS(child, 0);
+}

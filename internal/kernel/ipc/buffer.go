@@ -101,7 +101,7 @@ func (a *Activity) OutwaitSplice(t *node.Task) error {
 	return nil
 }
 
-// Held is how many bytes a splice has taken and may put back. They still take up room.
+// Held is how many bytes a splice has taken and may put back. They still take up room, and count as unread.
 func (a *Activity) Held() int { return a.held }
 
 // Arrived says that there is more to read.

@@ -77,9 +77,11 @@ func (p *pipe) open(reads, writes bool) *pipeEnd {
 	return e
 }
 
+func (p *pipe) unread() int { return p.data.Len() + p.activity.Held() }
+
 // room counts a page for each packet, as Linux does.
 func (p *pipe) room() int {
-	return p.size - max(p.data.Len()+p.activity.Held(), len(p.packets)*abi.PIPE_BUF)
+	return p.size - max(p.unread(), len(p.packets)*abi.PIPE_BUF)
 }
 
 func (p *pipe) writable() bool { return p.room() >= abi.PIPE_BUF }
@@ -209,12 +211,12 @@ func (e *pipeEnd) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 // Inode implements fs.Unnamed.
 func (e *pipeEnd) Inode() *abi.Stat { return &e.pipe.stat }
 
-func (e *pipeEnd) Unread() (int, error) { return e.pipe.data.Len(), nil }
+func (e *pipeEnd) Unread() (int, error) { return e.pipe.unread(), nil }
 
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
 	p := e.pipe
 	unsettled := e.reads && p.ahead.Poll(t)
-	reading := If(p.data.Len() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
+	reading := If(p.unread() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
 	writing := If(p.writable(), abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
 	p.activity.NoteRoom(p.writable())
 	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))

@@ -121,7 +121,7 @@ func (in *input) PutBack(t *node.Task, data []byte) error {
 // MadeRoom has nobody to wake: the client is given credit by the next read or poll.
 func (in *input) MadeRoom(*node.Node) {}
 
-func (in *input) Unread() (int, error) { return in.data.Len(), nil }
+func (in *input) Unread() (int, error) { return in.data.Len() + in.activity.Held(), nil }
 
 func (in *input) Poll(t *node.Task) caps.Readiness {
 	in.want(t.Node)
@@ -130,7 +130,7 @@ func (in *input) Poll(t *node.Task) caps.Readiness {
 
 // Glance implements caps.Fetcher.
 func (in *input) Glance(t *node.Task) caps.Readiness {
-	return in.activity.Report(t, ipc.If(in.data.Len() > 0, abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
+	return in.activity.Report(t, ipc.If(in.data.Len()+in.activity.Held() > 0, abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
 }
 
 func (in *input) Close(t *node.Task, _ *caps.Call) error {

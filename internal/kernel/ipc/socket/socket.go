@@ -228,10 +228,12 @@ func (s *socket) Unread() (int, error) {
 	switch {
 	case s.listening:
 		return 0, abi.EINVAL
+	case s.datagram() && s.activity.Held() > 0:
+		return s.activity.Held(), nil
 	case s.datagram() && len(s.inbox.messages) > 0:
 		return s.inbox.messages[0].length, nil
 	}
-	return s.unreadOfStream(), nil
+	return s.activity.Held() + s.unreadOfStream(), nil
 }
 
 func (s *socket) Poll(t *node.Task) caps.Readiness {
@@ -244,7 +246,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	}
 	s.noteRoom(t.Node)
 	unsettled := s.ahead.Poll(t)
-	readable := len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
+	readable := s.activity.Held() > 0 || len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
 	return s.activity.Report(t, ipc.If(readable && !unsettled, abi.POLLIN)|
 		ipc.If(s.inbox.urgent, abi.POLLPRI)|
 		ipc.If(s.readShut, abi.POLLIN|abi.POLLRDHUP)|

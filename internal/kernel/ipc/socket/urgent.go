@@ -120,7 +120,7 @@ func (AtMark) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	if err != nil || s.datagram() && !s.unix() {
 		return nil, abi.ENOTTY
 	}
-	if s.inbox.atMark() {
+	if s.inbox.atMark() && s.activity.Held() == 0 {
 		return int32(1), nil
 	}
 	return int32(0), nil
