@@ -462,3 +462,28 @@ CASE(pipe_holds_its_bytes_throughout_a_tee) {
     }
     EXITS(child, 0);
 }
+
+CASE(fifo_that_is_reopened_by_descriptor_has_only_the_sides_that_are_open) {
+    signal(SIGPIPE, SIG_IGN);
+    OK(mkfifo("fifo", 0600));
+    for (int last = 0; last < 2; last++) {
+        char link[32];
+        int both = OK(open("fifo", O_RDWR));
+        sprintf(link, "/dev/fd/%d", both);
+        on_cpu(1 + last);
+        ends[0] = OK(open(link, O_RDONLY | O_NONBLOCK)), ends[1] = OK(open(link, O_WRONLY));
+        OK(close(both));
+        CHECK_ERR(read(ends[0], buffer, 9), EAGAIN);
+        CHECK_EQ(write(ends[1], "hi", 2), 2);
+        OK(close(ends[!last]));
+        if (last) {
+            CHECK_EQ(ready(ends[1]), POLLOUT | POLLERR);
+            CHECK_ERR(write(ends[1], "x", 1), EPIPE);
+        } else {
+            CHECK_EQ(ready(ends[0]), POLLIN | POLLHUP);
+            CHECK_EQ(read(ends[0], buffer, 9), 2);
+            CHECK_EQ(read(ends[0], buffer, 9), 0);
+        }
+        OK(close(ends[last]));
+    }
+}

@@ -93,7 +93,8 @@ type object struct {
 	file    File
 	path    string
 	open    int // capabilities that are neither closed nor revoked
-	writers int // those of them that may write
+	readers int // those of them that may read
+	writers int // and that may write
 	family  family
 }
 
@@ -159,6 +160,9 @@ func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
 	}
 	*d, s.spare = Description{Cap: c, Flags: flags &^ openOnly, object: o}, nil
 	o.open++
+	if c.Rights.Has(MayRead) {
+		o.readers++
+	}
 	if c.Rights.Has(MayWrite) {
 		o.writers++
 	}

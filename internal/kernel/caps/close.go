@@ -78,7 +78,15 @@ func (c *Closing) detach(n *node.Node, d *Description) {
 	o.family.remove(d)
 	if o.open--; o.open == 0 {
 		c.files = append(c.files, &lastClose{file: o.file, call: Call{Flags: d.Flags}})
-	} else if d.Cap.Rights.Has(MayWrite) {
+		return
+	}
+	if d.Cap.Rights.Has(MayRead) {
+		o.readers--
+		if file, ok := o.file.(ReadEnder); ok && o.readers == 0 {
+			file.EndReading(n)
+		}
+	}
+	if d.Cap.Rights.Has(MayWrite) {
 		o.writers--
 		if file, ok := o.file.(WriteEnder); ok && o.writers == 0 {
 			file.EndWriting(n)

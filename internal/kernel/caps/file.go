@@ -16,7 +16,7 @@ import (
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
 // A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, an Excluder, a WriteEnder,
-// a Stream or Portable. For anything else, write an Operation.
+// a ReadEnder, a Stream or Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
@@ -192,6 +192,11 @@ type Framed interface {
 // A WriteEnder is a File that wants to know when it is still open, but through no capability that may write.
 type WriteEnder interface {
 	EndWriting(n *node.Node)
+}
+
+// A ReadEnder is the same for reading.
+type ReadEnder interface {
+	EndReading(n *node.Node)
 }
 
 // Portable is a File, never a Poller, that can move with a process which alone has it open.

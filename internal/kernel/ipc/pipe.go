@@ -49,8 +49,10 @@ func (s *side) join() { s.open, s.ever = s.open+1, s.ever+1 }
 
 // pipeEnd is one open of a pipe. A FIFO can be opened for both directions at once.
 type pipeEnd struct {
-	pipe          *pipe
-	reads, writes bool
+	pipe *pipe
+	// reads and writes say which sides it is counted on. It leaves one with the last capability that has the right.
+	reads, writes  bool
+	reader, writer bool // it was opened so
 	// pastWriters had come and gone before this open. Only a later one can hang up on it.
 	pastWriters int
 	name        *fs.FIFOName // of a FIFO
@@ -66,7 +68,7 @@ func NewPipe(n *node.Node, flags uint32, owner cred.Owner, most uint64) (read, w
 }
 
 func (p *pipe) open(reads, writes bool) *pipeEnd {
-	e := &pipeEnd{pipe: p, reads: reads, writes: writes, pastWriters: p.writers.ever - p.writers.open}
+	e := &pipeEnd{pipe: p, reads: reads, writes: writes, reader: reads, writer: writes, pastWriters: p.writers.ever - p.writers.open}
 	if reads {
 		p.readers.join()
 	}
@@ -231,28 +233,46 @@ func (e *pipeEnd) Close(t *node.Task, c *caps.Call) error {
 	if e.name == nil {
 		return nil
 	}
-	return e.name.Close(t, c, e.writes)
+	return e.name.Close(t, c, e.writer)
 }
 
 func (e *pipeEnd) leave(t *node.Task) error {
-	p := e.pipe
-	if e.reads {
-		if err := p.ahead.Settle(t); err != nil {
+	if e.reader { // bytes may be on loan even after EndReading
+		if err := e.pipe.ahead.Settle(t); err != nil {
 			return err
 		}
-		p.readers.open--
 	}
+	e.EndReading(t.Node)
+	e.EndWriting(t.Node)
+	return nil
+}
+
+// EndReading implements caps.ReadEnder.
+func (e *pipeEnd) EndReading(n *node.Node) {
+	if e.reads {
+		e.reads = false
+		e.pipe.drop(n, &e.pipe.readers)
+	}
+}
+
+// EndWriting implements caps.WriteEnder.
+func (e *pipeEnd) EndWriting(n *node.Node) {
 	if e.writes {
-		p.writers.open--
+		e.writes = false
+		e.pipe.drop(n, &e.pipe.writers)
 	}
+}
+
+// drop takes an open off one side.
+func (p *pipe) drop(n *node.Node, from *side) {
+	from.open--
 	if p.readers.open == 0 || p.writers.open == 0 {
 		p.activity.Changed()
 	}
 	if p.readers.open == 0 && p.writers.open == 0 {
-		p.data.Clear(t.Node)
-		delete(part.Of(t.Node).fifos, keyOf(p.stat))
+		p.data.Clear(n)
+		delete(part.Of(n).fifos, keyOf(p.stat))
 	}
-	return nil
 }
 
 // PipeSize is the Operation of F_GETPIPE_SZ and F_SETPIPE_SZ. Its answer is the size, an int.
