@@ -3,6 +3,7 @@
 
 #include <elf.h>
 #include <sys/auxv.h>
+#include <sys/resource.h>
 
 static void write_file(const char *path, const void *data, size_t size, mode_t mode) {
     int fd = OK(open(path, O_WRONLY | O_CREAT | O_TRUNC, mode));
@@ -217,4 +218,31 @@ CASE(stop_during_exec_is_kept) {
         OK(kill(pid, SIGKILL));
         DIES(pid, SIGKILL);
     }
+}
+
+HELPER(count_arguments) { return argc != atoi(argv[1]); }
+
+/* Returns the wait status of an exec, or of an exit with its error, given so many arguments of 100 kB under a limit on the stack. */
+static int exec_under(rlim_t stack, int count) {
+    static char word[100000], number[16], *list[100] = {self, "count_arguments", number};
+    return wait_status(CHILD(1, {
+        struct rlimit limit;
+        OK(getrlimit(RLIMIT_STACK, &limit));
+        OK(setrlimit(RLIMIT_STACK, &(struct rlimit){stack, limit.rlim_max}));
+        memset(word, 'x', sizeof word - 1), sprintf(number, "%d", count + 2);
+        for (int i = 0; i < count; i++) list[3 + i] = word;
+        execve(self, list, (char *[]){NULL});
+        _exit(errno);
+    }));
+}
+
+CASE(room_for_arguments_follows_the_limit_on_the_stack) {
+    struct rlimit limit;
+    CHECK_EQ(exec_under(256 << 10, 1), 0);
+    CHECK_EQ(exec_under(256 << 10, 2), E2BIG << 8);
+    CHECK_EQ(exec_under(8 << 20, 21), E2BIG << 8);
+    OK(getrlimit(RLIMIT_STACK, &limit));
+    if (limit.rlim_max < 64 << 20) return;
+    CHECK_EQ(exec_under(64 << 20, 62), 0);
+    CHECK_EQ(exec_under(64 << 20, 63), E2BIG << 8);
 }

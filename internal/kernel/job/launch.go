@@ -72,8 +72,8 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 			size += len(s) + 1 + 8
 		}
 	}
-	if size > proc.MostArguments {
-		return fmt.Errorf("the arguments and environment take %d bytes, and %d is the most", size, proc.MostArguments)
+	if most := proc.MostArguments(proc.DefaultStack); size > most {
+		return fmt.Errorf("the arguments and environment take %d bytes, and %d is the most", size, most)
 	}
 	account, err := accountOf(t.Node, start.User)
 	if err != nil {

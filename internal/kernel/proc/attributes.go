@@ -85,7 +85,7 @@ func firstLimits() (limits [abi.RLIM_NLIMITS]abi.Rlimit) {
 	for i := range limits {
 		limits[i] = abi.Rlimit{Cur: abi.RLIM_INFINITY, Max: abi.RLIM_INFINITY}
 	}
-	limits[abi.RLIMIT_STACK].Cur = 8 << 20
+	limits[abi.RLIMIT_STACK].Cur = DefaultStack
 	limits[abi.RLIMIT_CORE].Cur = 0
 	limits[abi.RLIMIT_NOFILE] = abi.Rlimit{Cur: 1024, Max: caps.MaxDescriptors}
 	limits[abi.RLIMIT_MEMLOCK] = abi.Rlimit{Cur: 8 << 20, Max: 8 << 20}

@@ -23,9 +23,9 @@ const (
 	// scriptLine and scriptDepth bound #! scripts, as Linux does.
 	scriptLine  = 256
 	scriptDepth = 4
-	// MostArguments is how many bytes of arguments and environment, with their pointers, a program can have.
-	MostArguments = 2 << 20
-	leastStack    = 128 << 10
+	leastStack  = 128 << 10
+	// DefaultStack is the RLIMIT_STACK that a job begins with.
+	DefaultStack = 8 << 20
 )
 
 // loader opens a program, and the interpreters that it names, and builds an address space for it.
@@ -236,6 +236,9 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 	}
 	return nil
 }
+
+// MostArguments is how many bytes of arguments and environment, with their pointers, Linux allows under a limit on the stack.
+func MostArguments(limit uint64) int { return int(max(128<<10, min(6<<20, limit/4))) }
 
 // StackSize is how much stack the first thread has under a limit.
 func StackSize(limit uint64) uint64 { return vm.RoundUp(min(limit, vm.MaxStack)) }

@@ -64,12 +64,13 @@ const longestArgument = 128 << 10
 
 func (s *execState) readList(c *Call, addr uint64, list *[]string) error {
 	var pointer [8]byte
+	most := proc.MostArguments(c.Thread.Process.PeekAttributes().Limits[abi.RLIMIT_STACK].Cur) // the home always has them
 	for addr != 0 {
 		if err := c.Mem.Read(addr+8*uint64(len(*list)), pointer[:]); err != nil || pointer == [8]byte{} {
 			return err
 		}
 		text, err := c.Mem.String(binary.LittleEndian.Uint64(pointer[:]), longestArgument)
-		if err == abi.ENAMETOOLONG || s.size+len(text) > proc.MostArguments {
+		if err == abi.ENAMETOOLONG || s.size+len(text)+1+len(pointer) > most {
 			return abi.E2BIG
 		} else if err != nil {
 			return err
