@@ -1,7 +1,9 @@
 /* flock, and record locks of processes and of open files. */
 #include "check.h"
 
+#include <pty.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 
 static int open_file(void) { return OK(open("f", O_RDWR | O_CREAT, 0644)); }
 
@@ -154,4 +156,39 @@ CASE(circle_is_found_though_its_waits_are_often_restarted) {
             if (lock(fd, F_SETLKW, F_WRLCK, 1 - i, 1)) _exit(errno);
         });
     CHECK_EQ(wait_status(processes[0]) + wait_status(processes[1]), EDEADLK << 8);
+}
+
+/* first and second are opens of one stream. */
+static void check_stream_locks(int first, int second) {
+    struct flock all = {.l_type = F_WRLCK, .l_whence = SEEK_END}, found = {.l_type = F_WRLCK};
+    OK(fcntl(first, F_SETLKW, &all));
+    EXITS(CHILD(1, {
+        CHECK_ERR(fcntl(first, F_SETLK, &all), EAGAIN);
+        OK(fcntl(second, F_GETLK, &found));
+        CHECK_EQ(found.l_pid, getppid());
+    }), 0);
+    pid_t waiter = CHILD(2, OK(fcntl(first, F_SETLKW, &all)));
+    OK(close(OK(dup(second))));
+    EXITS(waiter, 0);
+    OK(flock(first, LOCK_EX));
+    if (first != second) CHECK_ERR(flock(second, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+    OK(close(first));
+    if (first != second) OK(flock(second, LOCK_SH | LOCK_NB));
+}
+
+CASE(pipes_sockets_and_terminals_can_be_locked) {
+    int ends[2];
+    OK(pipe(ends));
+    check_stream_locks(ends[1], ends[0]);
+    OK(mkfifo("fifo", 0600));
+    check_stream_locks(OK(open("fifo", O_RDWR)), OK(open("fifo", O_RDWR)));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    check_stream_locks(ends[0], ends[0]);
+    OK(openpty(&ends[0], &ends[1], NULL, NULL, NULL));
+    check_stream_locks(ends[1], OK(open(ptsname(ends[0]), O_RDWR | O_NOCTTY)));
+}
+
+CHIP_CASE(output_of_a_job_can_be_locked) {
+    int out = OK(dup(1));
+    check_stream_locks(out, out);
 }

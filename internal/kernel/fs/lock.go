@@ -243,12 +243,34 @@ func newLock(n *node.Node, d *caps.Description, pid int32, kind int16) lock {
 	return l
 }
 
-func lockable(d *caps.Description) (*handle, error) {
-	h := handleOf(d)
-	if h == nil {
-		return nil, abi.EINVAL
+// StreamLocks are the locks of a pipe, a socket or a terminal, which all its opens share. They are kept at its home.
+// A File that has them returns them from a method Locks, and is a caps.Locker by their Unlock.
+type StreamLocks struct {
+	name node.Name // zero until one is asked for
+}
+
+func (s *StreamLocks) file() Ref { return Ref{Volume{Kind: Anonymous}, s.name} }
+
+// Unlock is as in caps.Locker.
+func (s *StreamLocks) Unlock(t *node.Task, process int32, through node.Name) error {
+	_, err := unlockAll{s.file(), lockOwner{process, through}}.Serve(t)
+	return err
+}
+
+// lockable returns what the locks of an open file are filed under.
+func lockable(n *node.Node, d *caps.Description) (Ref, error) {
+	if h := handleOf(d); h != nil {
+		return h.opened.Ref, nil
 	}
-	return h, nil
+	stream, ok := d.File().(interface{ Locks() *StreamLocks })
+	if !ok {
+		return Ref{}, abi.EINVAL
+	}
+	s := stream.Locks()
+	if s.name == (node.Name{}) {
+		s.name = n.NewName()
+	}
+	return s.file(), nil
 }
 
 // Flock is the Operation of flock.
@@ -261,7 +283,7 @@ type Flock struct {
 
 // Apply implements caps.Operation.
 func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
-	h, err := lockable(d)
+	file, err := lockable(t.Node, d)
 	if err != nil {
 		return nil, err
 	}
@@ -270,7 +292,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole = true
-	return nil, f.ask.Do(t, lockHome(t.Node, h.opened.Ref), &setLock{File: h.opened.Ref, Lock: l, Wait: f.Wait})
+	return nil, f.ask.Do(t, lockHome(t.Node, file), &setLock{File: file, Lock: l, Wait: f.Wait})
 }
 
 // RecordLock is the Operation of fcntl's locks. A test's answer is an abi.Flock.
@@ -285,21 +307,21 @@ type RecordLock struct {
 
 // Apply implements caps.Operation.
 func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
-	h, err := lockable(d)
+	file, err := lockable(t.Node, d)
 	if err != nil {
 		return nil, err
 	}
-	request := &setLock{File: h.opened.Ref, Test: r.Test, Wait: r.Wait}
+	request := &setLock{File: file, Test: r.Test, Wait: r.Wait}
 	if !r.ask.Begun() {
-		if request.Lock, err = r.resolve(t, d, h); err != nil {
+		if request.Lock, err = r.resolve(t, d); err != nil {
 			return nil, err
 		}
 	}
-	return node.Do[any](t, &r.ask, lockHome(t.Node, h.opened.Ref), request)
+	return node.Do[any](t, &r.ask, lockHome(t.Node, file), request)
 }
 
-func (r *RecordLock) resolve(t *node.Task, d *caps.Description, h *handle) (lock, error) {
-	f, from := r.Lock, int64(0)
+func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {
+	f, from, h := r.Lock, int64(0), handleOf(d)
 	switch {
 	case f.Type < 0 || f.Type > abi.F_UNLCK || r.Test && f.Type == abi.F_UNLCK || f.Whence < 0 || f.Whence > abi.SEEK_END:
 		return lock{}, abi.EINVAL
@@ -307,7 +329,7 @@ func (r *RecordLock) resolve(t *node.Task, d *caps.Description, h *handle) (lock
 		return lock{}, abi.EBADF
 	case f.Whence == abi.SEEK_CUR:
 		from = d.Offset
-	case f.Whence == abi.SEEK_END:
+	case f.Whence == abi.SEEK_END && h != nil: // a stream has no size
 		stat, err := part.Of(t.Node).statOf(t, &r.size, h.opened.Node)
 		if err != nil {
 			return lock{}, err

@@ -28,6 +28,7 @@ type pipe struct {
 	size     int
 	activity Activity
 	ahead    caps.ReadAhead
+	locks    fs.StreamLocks
 
 	readers, writers side
 
@@ -306,4 +307,12 @@ func (s PipeSize) Apply(t *node.Task, d *caps.Description) (any, error) {
 		p.activity.Departed()
 	}
 	return p.size, nil
+}
+
+// Locks is for package fs.
+func (e *pipeEnd) Locks() *fs.StreamLocks { return &e.pipe.locks }
+
+// Unlock implements caps.Locker.
+func (e *pipeEnd) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return e.pipe.locks.Unlock(t, process, through)
 }

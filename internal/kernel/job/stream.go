@@ -7,6 +7,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
@@ -24,6 +25,7 @@ type stream struct {
 	caps.Inert
 	stat     abi.Stat
 	activity ipc.Activity
+	locks    fs.StreamLocks
 	// ended says that the client's end has gone, and closed that the guests' has.
 	ended, closed bool
 }
@@ -202,4 +204,12 @@ func (out *output) Close(*node.Task, *caps.Call) error {
 	out.closed = true
 	out.activity.Changed()
 	return nil
+}
+
+// Locks is for package fs.
+func (s *stream) Locks() *fs.StreamLocks { return &s.locks }
+
+// Unlock implements caps.Locker.
+func (s *stream) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return s.locks.Unlock(t, process, through)
 }

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -46,6 +47,7 @@ type socket struct {
 	options      options
 	activity     ipc.Activity
 	async        asyncEdges
+	locks        fs.StreamLocks
 
 	own      Address
 	bound    bool // it is bound to own
@@ -383,4 +385,12 @@ func (op Name) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	own := s.own
 	own.port = cmp.Or(own.port, s.formerPort)
 	return own, nil
+}
+
+// Locks is for package fs.
+func (s *socket) Locks() *fs.StreamLocks { return &s.locks }
+
+// Unlock implements caps.Locker.
+func (s *socket) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return s.locks.Unlock(t, process, through)
 }

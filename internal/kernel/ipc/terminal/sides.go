@@ -27,7 +27,10 @@ func progressOf(c *caps.Call) *progress {
 }
 
 // master is the side of the keyboard and the screen.
-type master struct{ tty *terminal }
+type master struct {
+	tty   *terminal
+	locks fs.StreamLocks
+}
 
 func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	tty := m.tty
@@ -181,4 +184,20 @@ func (s *slave) Close(*node.Task, *caps.Call) error {
 		s.tty.activity.Changed()
 	}
 	return nil
+}
+
+// Locks is for package fs.
+func (m *master) Locks() *fs.StreamLocks { return &m.locks }
+
+// Unlock implements caps.Locker.
+func (m *master) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return m.locks.Unlock(t, process, through)
+}
+
+// Locks is for package fs.
+func (s *slave) Locks() *fs.StreamLocks { return &s.tty.slaveLocks }
+
+// Unlock implements caps.Locker.
+func (s *slave) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return s.tty.slaveLocks.Unlock(t, process, through)
 }

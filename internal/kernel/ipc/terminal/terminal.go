@@ -55,6 +55,7 @@ type terminal struct {
 
 	locked      bool // the slave cannot be opened yet
 	slaves      int
+	slaveLocks  fs.StreamLocks
 	slaveClosed bool // it has been open, and is not now
 	hungUp      bool // the master is closed
 
@@ -109,7 +110,7 @@ func newTerminal(n *node.Node, owner uint32) (*terminal, error) {
 }
 
 func (tty *terminal) openMaster(n *node.Node, flags uint32) caps.Ticket {
-	return caps.NewRoot(n, &master{tty}, flags, "/dev/ptmx")
+	return caps.NewRoot(n, &master{tty: tty}, flags, "/dev/ptmx")
 }
 
 func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
