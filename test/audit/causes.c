@@ -38,7 +38,7 @@
 #define KINDS(_) _(KILLED) _(TERMINATED) _(HANDLED) _(UNBLOCKED) _(PENDING) _(AWAITED) _(SIGNALFD) _(GROUP) _(THREAD) _(STOPPED) _(ASYNC) _(NOTIFIED) _(RESIZED) \
 	_(FILES) _(FSIZE) _(SPACE) _(NICE) _(PGID) _(PINNED) _(FLAGS) _(POLLED) _(EPOLLED) _(EDGE) _(NESTED) _(EVENT) _(WATCHED) _(DISARMED) _(SHUT) _(SEALED) _(LOCKED) _(ECHOES) \
 	_(HUNG_UP) _(UNLOCKED) _(DETACHED) _(UNMAPPED) _(REAPED) _(UNDONE) _(EPOLL_GONE) _(BROKEN) \
-	_(MAP_LOCK) _(MAP_SEAL) _(MAP_EVENT) _(MAP_LEASE) _(CALL_END) _(SENT) _(KEY) _(PORT) _(FIFO) _(MASTER) _(SEGMENT) _(QUEUE) _(ABSTRACT) \
+	_(MAP_LOCK) _(MAP_SEAL) _(MAP_EVENT) _(MAP_LEASE) _(CALL_END) _(SENT) _(KEY) _(PORT) _(FIFO) _(MASTER) _(SEGMENT) _(QUEUE) _(ABSTRACT) _(DISCARDED) _(ENTERED) \
 	_(END_MAP_LOCK) _(END_MAP_SEAL) _(END_MAP_EVENT) _(END_LOCK) _(END_SEGMENT) _(END_PORT) _(END_UNDO) _(END_ORPHAN) _(END_BUSY) _(END_WAITER) \
 	_(ACTION) _(IGNORED) _(FOLDER) _(UMASK) _(CLOSED) _(DUPLICATED) _(CLOEXEC) _(BREAK) _(ALARM) _(UNLISTED) _(LISTED) _(UNDUMPABLE)
 #define NUMBER(k) k,
@@ -90,7 +90,8 @@ static void make(void) {
 		break;
 	case FIFO: OK(mkfifo(name, 0600)), fd = OK(open(name, O_RDONLY | O_NONBLOCK)); break;
 	case MASTER: OK(openpty(&fd, &other, 0, 0, 0)); break;
-	case SENT: OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair)); break;
+	case ENTERED: OK(mkdir(name, 0700)); break;
+	case SENT: case DISCARDED: OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair)); break;
 	case QUEUE: fd = OK(mq_open(name + 8, O_RDWR | O_CREAT, 0600, &(struct mq_attr){0, 1, 8})); break;
 	case END_BUSY: fd = OK(creat(name, 0700)), other = OK(open(self, O_RDONLY)); while (OK(sendfile(fd, other, 0, 1 << 24))) {} close(fd); break;
 	case END_UNDO: case END_WAITER: case UNDONE: id = OK(semget(IPC_PRIVATE, 1, 0600)); break;
@@ -124,7 +125,7 @@ static void prepare(void) {
 	case BROKEN: close(ends[0]); break;
 	case UNLOCKED: case PORT: case END_PORT: case ABSTRACT: case FIFO: case MASTER: close(fd); break;
 	case MAP_EVENT: case END_MAP_EVENT: inner = OK(inotify_init1(IN_NONBLOCK)), OK(inotify_add_watch(inner, name, IN_CLOSE_WRITE)); break;
-	case SENT: close(pair[0]), close(pair[1]);
+	case SENT: case DISCARDED: close(pair[0]), close(pair[1]);
 	case CALL_END: close(ends[0]); break;
 	case CLOSED: case DUPLICATED: case CLOEXEC: fcntl(ends[0], F_GETFD); break;
 	case ALARM: alarm(1000); break;
@@ -143,7 +144,7 @@ static void hold(void) {
 	case SEGMENT: case END_SEGMENT: memory = (char *)OK(shmat(id, 0, 0)), OK(shmctl(id, IPC_RMID, 0)); break;
 	case END_UNDO: OK(semop(id, &(struct sembuf){0, 1, SEM_UNDO}, 1)); break;
 	case CALL_END: pthread_create(&reader, 0, reading, 0), usleep(50000); break;
-	case SENT: {
+	case SENT: case DISCARDED: {
 		struct { struct cmsghdr head; int fd; } rights = {{CMSG_LEN(4), SOL_SOCKET, SCM_RIGHTS}, ends[0]};
 		OK(sendmsg(pair[1], &(struct msghdr){0, 0, &(struct iovec){"x", 1}, 1, &rights, sizeof rights}, 0)), close(ends[0]);
 		break;
@@ -193,6 +194,8 @@ static void act(void) {
 	case MAP_LOCK: case MAP_SEAL: case MAP_EVENT: case MAP_LEASE: OK(munmap(memory, 1)); break;
 	case CALL_END: close(ends[0]), write(ends[1], "x", 1), pthread_join(reader, 0); break;
 	case SENT: close(pair[0]); break;
+	case DISCARDED: get(pair[0]); break;
+	case ENTERED: OK(chdir(name)); break;
 	case KEY: OK(semctl(id, 0, IPC_RMID)); break;
 	case PORT: case ABSTRACT: case FIFO: case MASTER: close(fd); break;
 	case SEGMENT: OK(shmdt(memory)); break;
@@ -233,7 +236,7 @@ static void look(void) {
 	case PINNED: HOLDS(sched_getcpu() == id); break;
 	case FLAGS: HOLDS(!(fcntl(ends[0], F_GETFL) & O_NONBLOCK)); break;
 	case POLLED: case SHUT: case HUNG_UP: HOLDS(readable(ends[0])); break;
-	case CALL_END: case SENT: case BROKEN: HOLDS(write(ends[1], "x", 1) < 0); break;
+	case CALL_END: case SENT: case DISCARDED: case BROKEN: HOLDS(write(ends[1], "x", 1) < 0); break;
 	case EPOLLED: case EDGE: case NESTED: case LISTED: HOLDS(events(fd) == 1); break;
 	case UNLISTED: case EPOLL_GONE: HOLDS(events(fd) == 0); break;
 	case EVENT: HOLDS(readable(fd)); break;
@@ -253,6 +256,7 @@ static void look(void) {
 	case FIFO: HOLDS(open(name, O_WRONLY | O_NONBLOCK) < 0); break;
 	case MASTER: HOLDS(readable(other) & POLLHUP); break;
 	case SEGMENT: case END_SEGMENT: HOLDS(shmctl(id, IPC_STAT, &segment) < 0); break;
+	case ENTERED: OK(rmdir(name)); break;
 	case QUEUE: HOLDS(mq_open(name + 8, O_RDWR) < 0); break;
 	case END_BUSY: HOLDS(open(name, O_WRONLY) >= 0); break;
 	case END_WAITER: HOLDS(semctl(id, 0, GETNCNT) == 0); break;
@@ -305,6 +309,7 @@ static void trial(void) {
 	}
 	if (kind < ACTION) pin(place[2]), close(ready[1]), tell();
 	OK(waitpid(target, &status, WUNTRACED));
+	if (kind == ENTERED) OK(chmod(".", 0750)), OK(chdir(".."));
 	if (WIFSTOPPED(status)) kill(target, SIGKILL), wait(0);
 	unlink(name), kind == DETACHED && shmctl(id, IPC_RMID, 0), (kind == UNDONE || kind == END_UNDO || kind == END_WAITER) && semctl(id, 0, IPC_RMID);
 	if (readable(seen[0]) & POLLIN) fail("it read what was sent after the signal, and answered", status);

@@ -1,7 +1,7 @@
 """What a person does with folders, jobs and images, and what a hostile job does to them. Like record.py, it writes down and does not judge.
 
 Errands run in scenes whose faults give a client no reason to fail. Those of Finale come last, when the other clients have stopped."""
-import asyncio, hashlib, io, json, os, random, shutil, signal, struct, subprocess, tarfile
+import asyncio, contextlib, glob, hashlib, io, itertools, json, os, random, resource, shutil, signal, stat, struct, subprocess, tarfile
 from asyncio import sleep
 from asyncio.subprocess import PIPE
 from record import digest, find, save, tree
@@ -195,6 +195,50 @@ class Errands:
         self.history.end(id, **dict(seen, out=digest(seen["out"].encode())), log=digest(texts(top).get("log", "").encode()))
         shutil.rmtree(top)
 
+    async def mirror(self):
+        """Random calls by many threads, in the job's folder or in the chip's /tmp, and the same on the host's Linux. That needs the folders on tmpfs."""
+        top, number, shared = self._folder("chip/a/b", "linux"), random.getrandbits(24), random.random() < 0.4
+        for name in random.sample(["c", "d", "a/c.o", "a/a", "a/b/c"], 3): save(f"{top}/chip", {name: random.randbytes(random.choice([0, 300, 20000]))})
+        if not shared: shutil.copytree(f"{top}/chip", f"{top}/linux", dirs_exist_ok=True)
+        right = await finish(await asyncio.create_subprocess_exec(os.environ["MIRROR"], str(number), "300", cwd=f"{top}/linux", env={"STAY": "1"}, stdout=PIPE, stderr=PIPE))
+        if not right["out"].endswith("\nend\n"): raise ValueError(f"mirror {number} failed on the host: {right['said']}")
+        id = self.history.begin("mirror", number=number, shared=shared)
+        seen = await self._sh(self.anywhere(), ["--dir", f"{top}/chip"], "cd $(mktemp -d); " * shared + f"/mirror {number} 300")
+        ours, theirs = ({} if shared else texts(f"{top}/{part}") for part in ("chip", "linux"))
+        self.history.end(id, status=seen["status"], said=seen["said"], files=sorted(n for n in {*ours, *theirs} if ours.get(n) != theirs.get(n)),
+                         first=next(([a, b] for a, b in itertools.zip_longest(seen["out"].split("\n"), right["out"].split("\n")) if a != b), None))
+        shutil.rmtree(top)
+
+    async def crowd(self):
+        """Several clients share a folder, and each job changes only what is its own. The host adds a name meanwhile."""
+        top, names = self._folder("sub"), [token() for _ in range(4)]
+        for name in names: write(f"{top}/sub/{name}", "old")
+        os.utime(f"{top}/sub", (LONG_AGO, LONG_AGO))
+        id = self.history.begin("crowd")
+        async def job(name): return await sleep(random.random()) or await self._sh(self.anywhere(), ["--dir", top], f"ls -A . sub; printf {name} >sub/{name}")
+        jobs = asyncio.gather(*map(job, names))
+        await sleep(random.random()), write(f"{top}/sub/added", "added")
+        added, seen = os.stat(f"{top}/sub").st_mtime, await jobs
+        self.history.end(id, failed=[s for s in seen if s["status"] or ".rookery" in s["out"]], set_back=os.stat(f"{top}/sub").st_mtime < added,
+                         whole=texts(top) == {f"sub/{name}": name for name in names + ["added"]})
+        shutil.rmtree(top)
+
+    async def signalled(self):
+        """A job handles a signal, which comes when it has ended and its reader has yet to read."""
+        id = self.history.begin("signalled", right=digest(("started\n" + "".join(f"{n + 1}\n" for n in range(100000))).encode()))
+        client = await self._begin(self.anywhere(), [], "trap : USR1; echo started; read go; seq 100000")
+        client.stdout._transport.pause_reading(), client.stdin.write(b"go\n"), await sleep(random.uniform(0, 3))
+        send(signal.SIGUSR1, [client.pid] * (client.returncode is None)), await sleep(0.3), client.stdout._transport.resume_reading()
+        seen = await finish(client)
+        self.history.end(id, **dict(seen, out=digest(seen["out"].encode())))
+
+    async def workload(self):
+        """The brief's day, or a storm of unmaps or revokes, or a fight for a page, all very small. Each checks its own answers."""
+        name = random.choice(["day", "day", "unmap", "revoke", "migrate", "hotpage"])
+        id = self.history.begin("workload", name=name)
+        status, _, said = await self.rig.hosts[0].ask("bench", name, "--image", os.environ["SLIM"], "--scale", 0.005, "--duration", "3s", timeout=2 * PATIENCE)
+        self.history.end(id, status=status, said=said[-600:])
+
     async def _stunt(self, name, number=None, flags=()):
         id = self.history.begin("stunt", name=name, number=(number := number or random.getrandbits(24)), flags=flags)
         self.history.end(id, **await self._run(self.anywhere(), *flags, "/stunts", name, number))
@@ -207,6 +251,7 @@ class Errands:
     async def lives(self): await self._guest("lives", 2)
     async def swaps(self): await self._guest("swaps", 4)
     async def corners(self): await self._stunt(random.choice(["records", "once", "joined"])), await sleep(1)
+    async def nooks(self): await self._stunt(random.choice("renamed watched nothing reopened deleted withheld teed".split()))
     async def ps(self): await self._stunt("ps")
     async def modes(self): await self._stunt("modes")
     async def getfd(self): await self._stunt("getfd")
@@ -273,11 +318,17 @@ class Finale(Errands):
     """On a chip of one host."""
 
     async def shared_memory(self):
+        """Looks for memory, pipes and files that two instances could write. Only the translation cache may have such files."""
         owners = {}
         for pid in self.rig.hosts[0].processes():
             for words in map(str.split, open(f"/proc/{pid}/maps")):
                 if words[1][1::2] == "ws": owners.setdefault(" ".join(words[3:]), set()).add(pid)
-        self.history.note("maps", shared=[what for what, pids in owners.items() if len(pids) > 1])
+            if b"_instance" not in open(f"/proc/{pid}/cmdline", "rb").read(): continue
+            for fd in glob.glob(f"/proc/{pid}/fd/*"):
+                try: name, file, writes = os.readlink(fd), os.stat(fd), os.lstat(fd).st_mode & stat.S_IWUSR
+                except OSError: continue
+                if stat.S_ISFIFO(file.st_mode) or writes and stat.S_ISREG(file.st_mode) and "/translations/" not in name: owners.setdefault(f"{file.st_ino} {name}", set()).add(pid)
+        self.history.note("maps", shared=[what for what, pids in owners.items() if len(pids) > 1], go=b"\xff Go buildinf:" in open(ROOKERY, "rb").read())
 
     async def other_user(self):
         """A chip has its state and its store in a folder that all may read. Another user tries its commands, its files and its sockets."""
@@ -299,6 +350,18 @@ class Finale(Errands):
         await rookery(0, "down"), subprocess.run(["umount", "-l", top])
         if own["out"] != secret or tried["status"]: raise RuntimeError(f"the other user could not be tried: {own} {tried}")
         self.history.end(id, let_in=let_in + tried["out"].split(), places=len(places))
+
+    async def unopened(self):
+        """An instance can open no more files, just as its guest first reads one."""
+        h, top, text, k = self.rig.hosts[0], self._folder(), token(), self.load.kernel()
+        write(f"{top}/data", f"{text}\n")
+        id, pid = self.history.begin("unopened", right=f"started\n{text}\n"), (await self.rig.status(h))["instances"][k]["pid"]
+        client = await self._begin(h, ["--dir", top], f"exec /stunts on {k} bash -c 'exec 3<data; echo started; read go; read line <&3; echo $line'")
+        limit = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limit[1])), client.stdin.write(b"go\n"), await sleep(2)
+        with contextlib.suppress(ProcessLookupError): resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
+        self.history.end(id, **await finish(client))
+        await self.rig.whole()
 
     async def much_output(self):
         """With no client, a job writes more than the chip keeps."""

@@ -3,16 +3,22 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { PAGE = 4096, RW = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
@@ -241,6 +247,100 @@ static void joined(void) {
 	}
 }
 
+// A file is renamed back and forth, and is never without a name.
+static void renamed(void) {
+	char a[] = "/dev/shm/nameXXXXXX", b[30], link[30], text[99];
+	pin(0), sprintf(link, "/proc/self/fd/%d", (int)OK(mkstemp(a))), sprintf(b, "%s.b", a);
+	pid_t mover = OK(fork());
+	if (!mover) for (pin(1);;) OK(rename(a, b)), OK(rename(b, a));
+	pin(2);
+	for (int round = 0; round < 60; round++)
+		if (OK(readlink(link, text, sizeof text)) > strlen(b)) fail("a file with a name was called deleted, in round", round);
+	end(mover), unlink(a), unlink(b);
+}
+
+// A process watches its own memory file, and moves.
+static void watched(void) {
+	char link[30], events[200];
+	int copy, file = OK(memfd_create("", 0)), watcher = OK(inotify_init1(IN_NONBLOCK));
+	sprintf(link, "/proc/self/fd/%d", file), OK(inotify_add_watch(watcher, link, IN_MODIFY));
+	OK(dup2(copy = OK(open(link, O_RDWR)), file)), close(copy); // Linux has no events for the first descriptor
+	for (int move = 0; move < 4; move++) pin(move), OK(write(file, "x", 1)), OK(read(watcher, events, sizeof events));
+}
+
+// Transfers of no bytes, and a batch of datagrams of which one has a bad buffer.
+static void nothing(void) {
+	int ends[2];
+	char byte;
+	struct mmsghdr batch[3] = {0};
+	pin(0), OK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends)), pin(1);
+	if (recv(ends[0], &byte, 0, 0) != -1) fail("a receive of no bytes did not wait", 0);
+	OK(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends)), pin(2), OK(writev(ends[1], &(struct iovec){&byte, 0}, 1));
+	if (recv(ends[0], &byte, 1, 0) != -1) fail("a writev of no bytes sent a datagram", 0);
+	struct iovec good = {&byte, 1}, bad = {0, 1};
+	for (int i = 0; i < 3; i++) OK(write(ends[1], "x", 1)), batch[i].msg_hdr = (struct msghdr){.msg_iov = i == 1 ? &bad : &good, .msg_iovlen = 1};
+	if (recvmmsg(ends[0], batch, 3, 0, 0) != 1) fail("a batch lost its first datagram", errno);
+}
+
+// A file is opened anew and emptied, by way of a descriptor that another thread is replacing. Only one of the two may be emptied.
+static int files[2], slot;
+static void *replacer(void *unused) {
+	for (pin(1);;) meet(1), usleep(rand() % 2000), OK(dup2(files[1], slot)), meet(1);
+	return 0;
+}
+static void reopened(void) {
+	char link[30];
+	pthread_t thread;
+	pin(0), pthread_barrier_init(&turn, 0, 2), files[0] = OK(memfd_create("", 0)), files[1] = OK(memfd_create("", 0));
+	sprintf(link, "/proc/self/fd/%d", slot = OK(dup(files[0]))), pthread_create(&thread, 0, replacer, 0), pin(2);
+	for (int round = 0; round < 20; round++) {
+		OK(dup2(files[0], slot)), OK(ftruncate(files[0], 1)), OK(ftruncate(files[1], 1));
+		meet(1), close(OK(open(link, O_RDWR | O_TRUNC))), meet(1);
+		if (lseek(files[0], 0, SEEK_END) + lseek(files[1], 0, SEEK_END) != 1) fail("not just one file was emptied, in round", round);
+	}
+}
+
+// A thread that is away from its process's home deletes its timer, and hears no more of it.
+static void deleted(void) {
+	pthread_t thread;
+	timer_t timer;
+	pin(0), pthread_create(&thread, 0, idler, 0), signal(SIGUSR1, count_run);
+	for (int round = 0; round < 6; round++) {
+		OK(timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR1, ._sigev_un._tid = gettid()}, &timer));
+		OK(timer_settime(timer, 0, &(struct itimerspec){{0, 2000000}, {0, 1}}, 0)), pin(1 + round), OK(timer_delete(timer));
+		runs = 0, usleep(20000);
+		if (runs) fail("a deleted timer's signals", runs);
+	}
+}
+
+// A read waits, and loses its buffer. If it fails, it has taken nothing.
+static void *reader(void *fd) { return pin(1), (void *)read((long)fd, (void *)page, 9); }
+static void withheld(void) {
+	for (int round = 0, ends[2]; round < 2; round++) {
+		pthread_t thread;
+		char rest[9];
+		void *got;
+		pin(0), OK(round ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends)), page = (long *)OK(mmap(0, PAGE, RW, PRIVATE, -1, 0));
+		pthread_create(&thread, 0, reader, (void *)(long)ends[0]), usleep(200000), OK(mprotect((void *)page, PAGE, PROT_READ));
+		OK(write(ends[1], "bytes", 5)), close(ends[1]), pthread_join(thread, &got);
+		if ((long)got != -1 || OK(read(ends[0], rest, 9)) != 5) fail("a read with no buffer took the bytes, and gave", (long)got);
+	}
+}
+
+// A pipe that is only copied from is never empty.
+static void teed(void) {
+	int from[2], to[2], count;
+	pin(1), OK(pipe(to)), pin(0), OK(pipe(from)), OK(write(from[1], "four", 4)), close(from[1]);
+	pid_t copier = OK(fork());
+	if (!copier) for (pin(1);;) OK(tee(from[0], to[1], 4, 0)), OK(read(to[0], &count, 4));
+	for (int round = 0; round < 100; round++) {
+		struct pollfd p = {from[0], POLLIN};
+		usleep(500), OK(ioctl(from[0], FIONREAD, &count)), OK(poll(&p, 1, 0));
+		if (count != 4 || !(p.revents & POLLIN)) end(copier), fail("a pipe with bytes looked empty, in round", round);
+	}
+	end(copier);
+}
+
 // Has exactly so many processes at most, all over the chip.
 static void forks(int most) {
 	pid_t children[100];
@@ -281,6 +381,13 @@ int main(int argc, char **argv) {
 	else if (!strcmp(name, "records")) records();
 	else if (!strcmp(name, "once")) once();
 	else if (!strcmp(name, "joined")) joined();
+	else if (!strcmp(name, "renamed")) renamed();
+	else if (!strcmp(name, "watched")) watched();
+	else if (!strcmp(name, "nothing")) nothing();
+	else if (!strcmp(name, "reopened")) reopened();
+	else if (!strcmp(name, "deleted")) deleted();
+	else if (!strcmp(name, "withheld")) withheld();
+	else if (!strcmp(name, "teed")) teed();
 	else if (!strcmp(name, "forks")) forks(n);
 	else if (!strcmp(name, "hog")) hog();
 	else fail("no such stunt", 0);
