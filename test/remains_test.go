@@ -135,3 +135,53 @@ func TestWhatTheHostHasBuiltIsLeftInOrder(t *testing.T) {
 		},
 	})
 }
+
+func TestMakeSeesAnEditBeneathADirectory(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	during := func(w workplace, script string) {
+		id := w.held(0, p, "make -s")
+		w.sh(script)
+		w.by(0, "attach", id)
+	}
+	builds := func(w workplace, client int) {
+		w.t.Helper()
+		expect(w.t, "the target", w.job(client, p, "make -s; cat out/a"), "new")
+		w.job(client, p, "make -q")
+	}
+	stories := map[string]func(w workplace){
+		"n184 a job that overlaps edits after the build": func(w workplace) {
+			id := w.held(0, p, "echo new >in/a")
+			w.job(0, p, "make -s")
+			w.by(0, "attach", id)
+			builds(w, 0)
+		},
+		"n184 a link is changed": func(w workplace) {
+			during(w, "ln -sfn v2 p/in")
+			builds(w, 0)
+		},
+		"n184 the next job is another store's": func(w workplace) {
+			during(w, "echo new >p/in/a")
+			builds(w, 1)
+		},
+		"n184 the next make is the host's, and the directory was there": func(w workplace) {
+			w.sh("make -sC p; sleep 0.02; echo older >p/in/a")
+			during(w, "echo new >p/in/a")
+			w.sh("make -sC p; grep -qx new p/out/a")
+		},
+		"a directory that has new names is not dated before what is made from them": func(w workplace) {
+			w.sh(`cd p; mkdir out; printf 'list: out\n\tls out >list\n' >>Makefile; sleep 0.02; touch in/a`)
+			id := w.held(0, p, "make -s list -o out; make -s")
+			w.sh("echo new >p/in/a")
+			w.by(0, "attach", id)
+			w.sh("make -sC p list -o in/a; grep -qx a p/list")
+		},
+	}
+	for name, story := range stories {
+		stories[name] = func(w workplace) {
+			w.sh(`cd p; mkdir v1 v2; echo old >v1/a; echo new >v2/a; ln -s v1 in; printf 'out: in/a\n\tmkdir -p out; cat $< >out/a; touch out\n' >Makefile`)
+			story(w)
+		}
+	}
+	playStories(t, stories)
+}

@@ -239,7 +239,7 @@ func (e *ending) note() {
 		v.files = append(v.files, own[i]...)
 	}
 	dropProducts(e.views.files())
-	e.place(slices.Concat(own...), missed)
+	e.place(own, missed)
 	markOvertaken(e.views.files()) // first, since a history shows the outputs with the times that they had before redate
 	e.redate(own, missed)
 	if e.Lasting {
@@ -301,13 +301,13 @@ func (e *ending) redate(own [][]*file, missed []*file) {
 		}
 	}
 	mayBeEdit := e.mayBeEditBeneath(missed)
-	e.dateBefore(edits, own, mayBeEdit)
+	e.dateBefore(edits, own, missed, mayBeEdit)
 	// Another job's edit may have been dated back so. Only what is sure to be a product follows it, since a source could sink past its own.
-	e.dateBefore(datedBack, own, func(f *file) bool { return !f.isProduct() || mayBeEdit(f) })
+	e.dateBefore(datedBack, own, missed, func(f *file) bool { return !f.isProduct() || mayBeEdit(f) })
 }
 
 // dateBefore does that for some edits. It spares the files that are to stay, unless no seal can make up for that.
-func (e *ending) dateBefore(edits []*file, own [][]*file, stays func(*file) bool) {
+func (e *ending) dateBefore(edits []*file, own [][]*file, missed []*file, stays func(*file) bool) {
 	var late []*file
 	oldestEdit := int64(math.MaxInt64)
 	for _, f := range edits {
@@ -326,6 +326,7 @@ func (e *ending) dateBefore(edits []*file, own [][]*file, stays func(*file) bool
 			}
 		}
 	}
+	late = append(late, slices.DeleteFunc(e.targetsAround(late, own, missed), func(f *file) bool { return f.host < oldestEdit })...)
 	e.redated = e.redated || len(late) > 0
 	times := make([]*int64, len(late))
 	for i, f := range late {
@@ -337,6 +338,33 @@ func (e *ending) dateBefore(edits []*file, own [][]*file, stays func(*file) bool
 	for i, f := range late {
 		f.redate(*times[i])
 	}
+}
+
+// targetsAround returns the job's own directories that may be the targets for which those files were built. A directory is also the source of
+// whatever is made from its names, so that leaves out those whose names are no longer as the job was given them.
+func (e *ending) targetsAround(files []*file, own [][]*file, missed []*file) (targets []*file) {
+	holds, isMissed := map[string]bool{}, setOf(missed)
+	for _, f := range files {
+		for dir := filepath.Dir(filepath.Join(f.top, f.path)); f.is(built) && len(dir) > len(f.top); dir = filepath.Dir(dir) {
+			holds[dir] = true
+		}
+	}
+	for i, visit := range e.Visits {
+		renamed := map[string]bool{}
+		for name, o := range e.outputs {
+			if rest, within := strings.CutPrefix(name, visit.Dir+"/"); within {
+				if _, given := visit.Taken.Find(rest); !given || o.Type == 0 {
+					renamed[filepath.Dir(name)] = true
+				}
+			}
+		}
+		for _, f := range own[i] {
+			if dir := filepath.Join(f.top, f.path); holds[dir] && f.is(directory) && !f.is(future) && !isMissed[f] && !(f.given && renamed[dir]) {
+				targets = append(targets, f)
+			}
+		}
+	}
+	return targets
 }
 
 // mayBeEditBeneath returns a test of whether one of the job's own files may be a source, of which one of those was made.
@@ -492,7 +520,8 @@ func (e *ending) missed(v *view, visit *Visit, own []*file) (missed []*file) {
 }
 
 // place puts the job's own files in order among the rest.
-func (e *ending) place(own, missed []*file) {
+func (e *ending) place(ownByView [][]*file, missed []*file) {
+	own := slices.Concat(ownByView...)
 	start, floor := int64(math.MinInt64), int64(math.MinInt64)
 	for i, visit := range e.Visits {
 		for node := range image.Node(visit.Shown.Len()) {
@@ -541,6 +570,10 @@ func (e *ending) place(own, missed []*file) {
 		e.putAfter(missed, wrote)
 	}
 	sinkBeneathLinks(linked, e.views.files())
+	if len(linked) > 0 { // one that the job was given would sink past what has yet to be made from its earlier names
+		targets := slices.DeleteFunc(e.targetsAround(wrote, ownByView, missed), func(f *file) bool { return f.given })
+		image.LowerTimes(timesOf(targets), slices.MinFunc(linked, byShown).shown)
+	}
 	sinkBeneathLinks(relinked, without(e.views.files(), own)) // or a make that changes a link would never be done
 	if toProducts {
 		remake(slices.DeleteFunc(wrote, func(f *file) bool { return !f.is(built) }), e.views.files())
@@ -553,8 +586,11 @@ func (e *ending) putAfter(missed, wrote []*file) {
 	newest := slices.MaxFunc(wrote, byShown).shown
 	var edits []*int64
 	var rivals, unsure, withheld []*file
+	// A new directory may be another job's target, which must not pass this job's edits unless they can be made from its names.
+	mayList := e.mayHaveRead()(image.Listing) || slices.ContainsFunc(wrote, func(f *file) bool { return f.is(built) })
 	for _, f := range missed {
 		switch {
+		case f.is(directory) && !f.given && !mayList:
 		case e.isEdit(f):
 			edits = append(edits, &f.shown)
 		case f.withheld != nil:
