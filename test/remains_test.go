@@ -185,3 +185,23 @@ func TestMakeSeesAnEditBeneathADirectory(t *testing.T) {
 	}
 	playStories(t, stories)
 }
+
+func TestAnOldTimeLeavesOtherResultsYoung(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	stories := map[string]func(w workplace){}
+	for who, does := range map[string]func(w workplace, script string){
+		"the host": func(w workplace, script string) { w.sh("cd p; " + script) },
+		"a job":    func(w workplace, script string) { w.job(0, p, script) },
+	} {
+		stories["n195 "+who+" copies an old file with its time"] = func(w workplace) {
+			w.sh("echo new >p/default; touch -d '1 year ago' p/default")
+			w.job(0, p, "echo older >a.c; make -s")
+			w.job(0, p, "echo results >today")
+			does(w, "cp -p default a.c")
+			expect(w.t, "what is old", w.job(0, p, "find today -mtime +30"), "")
+			w.builds(0, p, "new")
+		}
+	}
+	playStories(t, stories)
+}

@@ -223,6 +223,30 @@ func kinOf(changed, all []*file) (products, sources map[*file]bool) {
 	return products, sources
 }
 
+// standsApart returns a test of whether an output has nothing to do with the changed files, as a log or a result has not: no recipe wrote it,
+// and its inputs have none of those, and no other output. It must keep its time then, since programs remove or overwrite files by their age.
+func standsApart(changed, all []*file) func(*file) bool {
+	// No job can have read a file that was not there, and a read through a link is noted as one of its target.
+	if slices.ContainsFunc(changed, func(f *file) bool { return !f.known || f.old.is(gone) || f.lastName() == image.Listing }) {
+		return func(*file) bool { return false }
+	}
+	mayMove, isChanged := map[image.Name]int{}, setOf(changed)
+	for _, f := range slices.Concat(changed, slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.is(output) || isChanged[f] })) {
+		mayMove[f.lastName()]++
+	}
+	return func(f *file) bool {
+		if !f.is(output) || f.born < 0 || !f.inputs.known() || f.is(built) {
+			return false
+		}
+		for name := range f.inputs.names() {
+			if mayMove[name] > 1 || mayMove[name] > 0 && name != f.lastName() {
+				return false
+			}
+		}
+		return !f.isCompiled()
+	}
+}
+
 // hostsWrites returns a test of whether one of the files that are no outputs is dated between two times.
 func hostsWrites(all []*file) func(after, before int64) bool {
 	var times []int64

@@ -368,13 +368,14 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 	var made, rest []*file
 	remake, isChanged := false, setOf(changed)
 	products, sources := kinOf(changed, all)
+	apart := standsApart(changed, all)
 	for f := range products {
 		first = min(first, f.born-1) // what is made from that must stay older than it
 	}
 	for _, f := range all {
 		switch candidate := f.kept && f.is(output); {
 		case f.is(future|directory) || isChanged[f]:
-		case sources[f]:
+		case sources[f] || apart(f):
 			rest = append(rest, f)
 		case candidate && f.born > first:
 			made = append(made, f)
