@@ -15,4 +15,6 @@ the socket's kernel to hold the socket open. Any call that goes on after a refus
 
 **Test.** `TestARefusedFetchDoesNotWakeItsTaskForEver`, in internal/kernel/node, and `a_receive_to_nowhere_ends_though_a_mapping_may_grow`, in guest/tests/meddle.c, which hung every time.
 
+Since the fix, about a thousand new seeds of `grind`, wild and tame, have run with no hang or halt. The kernel's other loops that retry were read, and none was found that can go on without progress.
+
 **Cost.** None.

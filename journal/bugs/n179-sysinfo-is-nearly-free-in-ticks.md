@@ -8,7 +8,7 @@
 In the simulator a tick is a nanosecond: a timer of 500 µs let 40,000 calls go by, and a window that runs in full millions. On a host the rate is measured, but such a loop that follows a quick one
 would be given a window that an heir needs many seconds to run. That was not tried. No call starved.
 
-**Fix.** Those instructions pay a toll, as costly ones on the core do (toll.go). Six seeds of the test, which is unchanged, now take about a second together. It still fails at each of them without the fix of n135.
+**Fix.** Those instructions pay a toll, as costly ones on the core do (toll.go). The test is unchanged, and the slowest of 40 seeds now takes under 10 s. It still fails at each of the six that were tried without the fix of n135.
 
 **Test.** The case `sysinfo` of `TestCostlyInstructionsMoveThePositionFurther`.
 
