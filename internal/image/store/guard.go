@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log"
+	"maps"
 	"os"
 	"os/signal"
 	"sync"
@@ -81,50 +83,75 @@ func (g *guard) keep(fd int, h image.Hash) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.leases[fd] = h
-	g.yieldLocked(fd) // its signal may have come too early
+	if isBroken(fd) { // its signal may have come too early
+		g.yieldAllLocked()
+	}
+}
+
+func isBroken(fd int) bool {
+	kind, _ := unix.FcntlInt(uintptr(fd), unix.F_GETLEASE, 0)
+	return kind != unix.F_RDLCK
 }
 
 func (g *guard) yieldAll() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for fd := range g.leases {
-		g.yieldLocked(fd)
+	g.yieldAllLocked()
+}
+
+// yieldAllLocked lets writers have the files that they are waiting for. One that does not wait, as touch does not, breaks
+// thousands of leases at once, and kernels stand still meanwhile. So many files share a sync and a search of the mappings.
+func (g *guard) yieldAllLocked() {
+	const atOnce = 256 // each takes a second descriptor
+	for {
+		broken := map[int]image.Hash{}
+		for fd, h := range g.leases {
+			if len(broken) < atOnce && isBroken(fd) {
+				broken[fd] = h
+			}
+		}
+		if len(broken) == 0 {
+			return
+		}
+		if err := g.yieldLocked(broken); err != nil { // The process is started again, and its kernels are replayed from their logs.
+			log.Fatalf("another program has opened a file of the store for writing, and what was read of it cannot be trusted any more: %v", err)
+		}
 	}
 }
 
-// yieldLocked lets a writer have a file, if one is waiting.
-func (g *guard) yieldLocked(fd int) {
-	if kind, _ := unix.FcntlInt(uintptr(fd), unix.F_GETLEASE, 0); kind == unix.F_RDLCK {
-		return
+func (g *guard) yieldLocked(broken map[int]image.Hash) error {
+	g.store.renew(broken)
+	moves := map[int]int{}
+	for fd, h := range broken {
+		next, leased, err := g.store.successor(fd, h)
+		if err != nil {
+			return fmt.Errorf("%s: %w", g.store.object(h), err)
+		}
+		if moves[fd] = next; leased {
+			g.leases[next] = h
+		} else {
+			defer unix.Close(next) // its mappings keep it
+		}
 	}
-	h := g.leases[fd]
-	next, leased, err := g.store.successor(fd, h)
-	if err == nil {
-		err = hostfile.Remap(fd, next)
+	if err := hostfile.Remap(moves); err != nil {
+		return err
 	}
-	// Linux waits only for its lease-break-time, which is 45 s, and this process may have been stopped for longer.
-	if err == nil && !holds(fd, h) {
-		err = errChanged
+	for fd, h := range broken {
+		// Linux waits only for its lease-break-time, which is 45 s, and this process may have been stopped for longer.
+		if !holds(fd, h) {
+			return fmt.Errorf("%s: %w", g.store.object(h), errChanged)
+		}
+		log.Printf("another program has opened %s for writing; a copy has taken its place", g.store.object(h))
+		delete(g.leases, fd)
+		unix.Close(fd)
 	}
-	if err != nil { // The process is started again, and its kernels are replayed from their logs.
-		log.Fatalf("another program has opened %s for writing, and what was read of it cannot be trusted any more: %v", g.store.object(h), err)
-	}
-	log.Printf("another program has opened %s for writing; a copy has taken its place", g.store.object(h))
-	delete(g.leases, fd)
-	unix.Close(fd)
-	if !leased {
-		unix.Close(next) // its mappings keep it
-		return
-	}
-	g.leases[next] = h
-	g.yieldLocked(next)
+	return nil
 }
 
 var errChanged = errors.New("it has already changed")
 
 // successor opens another file with the bytes of one that a writer wants: the store's next, with a lease, or else one with no name.
 func (s Store) successor(old int, h image.Hash) (fd int, leased bool, err error) {
-	s.renew(old, h)
 	if fd, err = unix.Open(s.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 		if !s.isAtItsName(old, h) && lease(fd) && holds(fd, h) {
 			return fd, true, nil
@@ -150,21 +177,39 @@ func (s Store) successor(old int, h image.Hash) (fd int, leased bool, err error)
 	return fd, false, err
 }
 
-// renew puts a copy in the place of a file that is about to be damaged, so that the store loses nothing. Of all the instances that have
-// it, one does that. If it fails, the next reader finds the damage.
-func (s Store) renew(old int, h image.Hash) {
+// renew puts copies in the place of files that are about to be damaged, so that the store loses nothing. Of all the instances that have
+// a file, one does that. If it fails, the next reader finds the damage.
+func (s Store) renew(files map[int]image.Hash) {
 	const patience, poll = 5 * time.Second, 5 * time.Millisecond // the other may have been stopped
-	for start := time.Now(); time.Since(start) < patience && unix.Flock(old, unix.LOCK_EX|unix.LOCK_NB) == unix.EWOULDBLOCK; {
-		time.Sleep(poll)
+	files = maps.Clone(files)
+	for start := time.Now(); len(files) > 0; {
+		ours := map[int]image.Hash{}
+		for fd, h := range files {
+			if unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK || time.Since(start) > patience {
+				ours[fd] = h
+			}
+		}
+		s.replace(ours)
+		for fd := range ours {
+			_ = unix.Flock(fd, unix.LOCK_UN) // or else it goes with the descriptor
+			delete(files, fd)
+		}
+		if len(ours) == 0 {
+			time.Sleep(poll)
+		}
 	}
-	defer unix.Flock(old, unix.LOCK_UN)
-	if !s.isAtItsName(old, h) {
-		return
-	}
+}
+
+func (s Store) replace(files map[int]image.Hash) {
 	_ = s.inBatch(func(b *batch) error {
 		b.reserved = s.Room() / 4 // for the logs, as in Receive
-		if copied, _, err := b.copyIn(contentOf(old)); err != nil || copied != h {
-			return cmp.Or(err, errChanged)
+		for fd, h := range files {
+			if !s.isAtItsName(fd, h) {
+				continue
+			}
+			if copied, _, err := b.copyIn(contentOf(fd)); err == nil && copied != h {
+				return errChanged
+			}
 		}
 		return nil
 	})
