@@ -16,7 +16,7 @@ A check at each use cannot be had, since guests run from the mappings. A copy of
 **Test.** `TestFilesThatAreOverwrittenInUseStayRight` in test. `TestAGuardedDiskShowsNoOverwrite`, `TestAGuardedDiskCopiesAFileThatHasAWriter`, `TestADiskVouchesForNothingOnceALeaseHasLapsed` and `TestAnOpenTreeShowsNoOverwrite` in internal/image/store. `TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor` in internal/riscv/jit.
 
 **Cost.** 72 compiles on 8 kernels took 6.5, 6.7 and 5.9 s, against 5.8, 6.8 and 6.2 s before. The first read of 6,000 files of 6 KB took 0.97, 0.91 and 1.07 s, against 0.72, 0.88 and 0.81 s. That was on 3 cores of a crowded host, with `ulimit -n` at 20,000.
-An instance holds a descriptor for each mapped file, up to a quarter of what its limit has beyond 8,192, or a 32nd of a low one. So with that limit it copies small files from the 1,477th on, and all from the 2,953rd, where it was the 8,192nd and the 16,383rd. From a limit of 74,000 on nothing has changed.
+An instance holds a descriptor for each mapped file, up to a quarter of what its limit has beyond 8,192, or a 32nd of a low one. So with that limit it copies small files from the 1,477th on, and all from the 2,953rd, where it was the 8,192nd and the 16,383rd. From a limit of 74,000 on nothing has changed. ([n206](n206-every-instance-copies-the-largest-files.md) has since kept the last quarter for files of 4 MiB.)
 On NFS every instance has a copy of all that it reads. Copies go to the store's disk or that of `TMPDIR` while one has 4 GiB free, and otherwise to memory. A program that writes to the store waits until each file has been copied, or 45 s if an instance is paused.
 
 **Still open.** No lease shows what the disk itself does: rot in a mapped file that Linux has evicted and reads again, on a file system without checksums. That is so for a guest's memory on the disk too. On overlayfs a lease overlooks a writer's mapping that is older than it and has no descriptor. Neither was reproduced.

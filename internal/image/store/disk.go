@@ -23,6 +23,7 @@ import (
 // can evict from memory, for as long as the store's disk or that of temporary files has plenty of room.
 const (
 	smallFile  = 64 << 10
+	hugeFile   = 4 << 20
 	firstChunk = 1 << 20
 	chunkSize  = 64 << 20
 	plenty     = 4 << 30
@@ -250,7 +251,11 @@ func (s Store) removeDamaged(h image.Hash) {
 func (d *Disk) mayMap(size int64) bool {
 	used, share := d.mappings.Load(), hostfile.Mappings().Store
 	if d.guard != nil {
-		share = min(share, mostLeases())
+		leases := mostLeases()
+		if size < hugeFile && used >= leases-leases/4 { // they may be few, and a copy of a compiler for each instance would fill the host
+			return false
+		}
+		share = min(share, leases)
 	}
 	return used < share/2 || size > smallFile && used < share
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"os"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -61,5 +63,20 @@ func TestLeasesThatBreakTogetherAreYieldedTogether(t *testing.T) {
 		if !bytes.Equal(disk.Content(h), want) || !bytes.Equal(must(os.ReadFile(s.object(h))), want) {
 			t.Errorf("file %s has changed", want)
 		}
+	}
+}
+
+func TestTheLastLeasesAreKeptForHugeFiles(t *testing.T) {
+	skipWithoutLeases(t)
+	defer func(was func() int64) { mostLeases = was }(mostLeases)
+	mostLeases = func() int64 { return 4 }
+	s, disk, _, _ := guardedFile(t)
+	for i := range 4 {
+		disk.Content(must(s.Put(bytes.Repeat([]byte{byte(i)}, 100<<10))))
+	}
+	compiler := must(s.Put(make([]byte, 5<<20)))
+	disk.Content(compiler)
+	if !slices.Contains(slices.Collect(maps.Values(disk.guard.leases)), compiler) {
+		t.Error("every instance would have a copy of its own")
 	}
 }
