@@ -20,7 +20,7 @@ var openBugs = []struct {
 	// racy says that the bug need not show in every run, or on a crowded host.
 	racy bool
 }{
-	{id: "n195", symptom: "a fresh file was shown as old"},
+	{id: "n195", symptom: "has replaced a newer file"},
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n184", symptom: "left a stale directory"},
 	{id: "n103", symptom: "left a stale product"},

@@ -218,6 +218,9 @@ func (s *session) noteSuspectTimes(f store.Folder) {
 	if f.Doubt != "" {
 		s.note("%s", f.Doubt)
 	}
+	if f.Renewed != "" {
+		s.note("%s", f.Renewed)
+	}
 	if f.Suspects > 0 {
 		s.note("%s is dated in the future (files so dated: %d), as if by a wrong clock, and the job saw an earlier time; "+
 			"if make left something out, build afresh", f.Suspect, f.Suspects)

@@ -1,17 +1,27 @@
-# n195: fresh files were shown as years old, and removed for that
+# n195: after a `cp -p` of an old file, fresh files were shown as years old
 
-**How it showed.** One job wrote `logs/today`. The next ran `cp -p config.default config`, which was a year old. A third ran `find logs -mtime +30 -delete`, and that removed the log. All ended with 0, and nothing was said.
+**How it showed.** One job wrote `logs/today`, and the next ran `cp -p config.default config`. In the third, `find logs -mtime +30 -delete` removed the log, and `cp -u` replaced it with last week's. Nothing was said.
+Products looked as old after `install -p` of a header, a change of a symbolic link, or an edit in a copy of the folder.
 
-**Found by** an independent tester.
+**Found by** an independent tester, with random sequences of jobs held against Linux.
 
-**Cause.** An old time must not hide an edit from `make` ([a3](a3-backdated-edit-is-not-built.md)), so all outputs that were first made after such a file were shown as older than it.
+**Cause.** A file that has changed and has an old time may be an old product, and so stays old, and what may be made from it sinks beneath. That took every output that was first made later, whatever its inputs.
+And only the order of the times was minded, not their age.
 
-**Fix.** An output keeps its time if a job made its name, no recipe wrote it, it is not compiled, and its inputs have no changed file and no other output (`standsApart`).
+**Fix.**
+- An output that is no product, and whose inputs are known, sinks only if one of those has changed or sinks (`splitByInputs`).
+- Whatever has lowered an output by more than a minute, a job sees it with the host's time again, and all that must be newer just after it (store/ages.go). That changes no order among the job's files, and no history keeps it.
+  Each such job is told, with the name of an output.
 
-**Test.** `TestAnOldTimeLeavesOtherResultsYoung`.
+**Test.** `TestNoFreshFileLooksOld` and `TestAnOldTimeLeavesOtherResultsYoung`.
 
-**Cost.** A target that was first written by hand, without reading its source, is not built again after an edit with an old time. Nor is it on Linux.
+**Cost.** While such an output is there, the older files of the job's folders that must be newer than it look as new as it does. `find -mtime +30` passes them over, and what is made from them in the chip's `/tmp` is built once more.
+A product among them is then no longer older than a source outside the folders, in `/tmp` or the image, that is dated in between. A job that begins in the second in which a file among them was put back waits for that second to end.
+A target that was written outside any recipe, without reading its source or by an exit status alone, is no longer out of date when its source keeps an old time. It is not on Linux either.
 
 ## Still open
-What a recipe wrote, or a job that had read the changed file or an output, is still shown as old (`test/open/n195-fresh-files-are-shown-old`). So is all that sinks for a changed link, or for a doubt of the attribute.
-With the rule `results: config`, that is a3, and `results` must be older than `config`. To raise `config` instead is wrong if that is an old product which was put back. To raise it together with all else, in the same order, would make old files look fresh, and was not tried.
+`cp -u`, `rsync -u` and `test -nt` go by the order, as `make` does. So an output that may be made from the changed file, or that a recipe has written, or that sinks for another store or a link, still loses to a file of last week in the job's folders.
+The job is told. `test/open/n195-out-of-date-file-loses-to-cp-u` shows it.
+
+With the rules `today: config` and `config: last-week`, where `config` is an old product that was put back, the first needs `today` older than `config`, and the second `config` older than `last-week`. No order also leaves `today` the newest.
+Not to sink for a job's own old times, as Linux would have it, breaks the first rule of time.md (`TestNoEditIsLostToMake/a3_by_a_job`). To raise the changed file alone hides that a product of the host's was put back ([n4](n4-hosts-old-output-is-shown-as-new.md)).

@@ -223,28 +223,40 @@ func kinOf(changed, all []*file) (products, sources map[*file]bool) {
 	return products, sources
 }
 
-// standsApart returns a test of whether an output has nothing to do with the changed files, as a log or a result has not: no recipe wrote it,
-// and its inputs have none of those, and no other output. It must keep its time then, since programs remove or overwrite files by their age.
-func standsApart(changed, all []*file) func(*file) bool {
-	// No job can have read a file that was not there, and a read through a link is noted as one of its target.
-	if slices.ContainsFunc(changed, func(f *file) bool { return !f.known || f.old.is(gone) || f.lastName() == image.Listing }) {
-		return func(*file) bool { return false }
-	}
-	mayMove, isChanged := map[image.Name]int{}, setOf(changed)
-	for _, f := range slices.Concat(changed, slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !f.is(output) || isChanged[f] })) {
-		mayMove[f.lastName()]++
-	}
-	return func(f *file) bool {
-		if !f.is(output) || f.born < 0 || !f.inputs.known() || f.is(built) {
-			return false
+// splitByInputs adds to made those of the outputs that may be made from it or from the changed files, even by way of others, and returns the rest apart.
+// A product always may, since a rule need not read what it depends on.
+func splitByInputs(changed, made, outputs []*file) (_, apart []*file) {
+	names := map[image.Name]bool{}
+	for _, f := range changed {
+		if f.lastName() == image.Listing { // a read through a link is noted as one of its target
+			return append(made, outputs...), nil
 		}
-		for name := range f.inputs.names() {
-			if mayMove[name] > 1 || mayMove[name] > 0 && name != f.lastName() {
-				return false
+		if names[f.lastName()] = true; !f.known || f.old.is(gone) { // a job can only have looked for it
+			names[image.Listing] = true
+		}
+	}
+	for _, f := range outputs {
+		if f.inputs.known() && !f.isProduct() {
+			apart = append(apart, f)
+		} else {
+			made = append(made, f)
+		}
+	}
+	for noted, before := 0, -1; before < len(made); {
+		for before = len(made); noted < len(made); noted++ {
+			names[made[noted].lastName()] = true
+		}
+		apart = slices.DeleteFunc(apart, func(f *file) bool {
+			for name := range f.inputs.names() {
+				if names[name] {
+					made = append(made, f)
+					return true
+				}
 			}
-		}
-		return !f.isCompiled()
+			return false
+		})
 	}
+	return made, apart
 }
 
 // hostsWrites returns a test of whether one of the files that are no outputs is dated between two times.

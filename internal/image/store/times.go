@@ -47,6 +47,8 @@ type Folder struct {
 	Suspect  string
 	// Doubt says why an edit may look older than the outputs, if one may, and what was done about it.
 	Doubt string
+	// Renewed says why old files look new, if some do.
+	Renewed string
 	// Hidden lists what was left out for its name, and may be the user's own.
 	Hidden []string
 }
@@ -85,6 +87,9 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 	}
 	s.noteMissedByAbsent(vs, now.UnixNano())
 	vs.showMisses(now.UnixNano())
+	if len(folders) > 0 {
+		folders[0].Renewed = vs.showAges(now.UnixNano())
+	}
 	for i, v := range vs {
 		f, retimed := &folders[i], false
 		f.Hidden = v.scan.hidden
@@ -357,7 +362,7 @@ func raiseFrom(files []*file, oldest, floor int64) {
 }
 
 // sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later,
-// the compiled, and those whose jobs had read them. It spares those that are known to be only their sources. It returns the oldest of the changed, unless that was so already.
+// the compiled, and those whose jobs had read them. It spares those that are known to be only their sources, or to have nothing to do with them. It returns the oldest of the changed, unless that was so already.
 func sinkBeneath(changed, all []*file) (cause *file) {
 	if len(changed) == 0 {
 		return nil
@@ -368,14 +373,13 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 	var made, rest []*file
 	remake, isChanged := false, setOf(changed)
 	products, sources := kinOf(changed, all)
-	apart := standsApart(changed, all)
 	for f := range products {
 		first = min(first, f.born-1) // what is made from that must stay older than it
 	}
 	for _, f := range all {
 		switch candidate := f.kept && f.is(output); {
 		case f.is(future|directory) || isChanged[f]:
-		case sources[f] || apart(f):
+		case sources[f]:
 			rest = append(rest, f)
 		case candidate && f.born > first:
 			made = append(made, f)
@@ -385,6 +389,7 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 			rest = append(rest, f)
 		}
 	}
+	made, apart := splitByInputs(changed, nil, made)
 	if !slices.ContainsFunc(made, func(f *file) bool { return f.shown >= oldest.shown }) {
 		return nil
 	}
@@ -392,7 +397,12 @@ func sinkBeneath(changed, all []*file) (cause *file) {
 	if remake && len(rest) > 0 { // the changed may be made from such a one instead, and then are made again once it is
 		ceiling = min(ceiling, slices.MinFunc(rest, byShown).shown)
 	}
-	image.LowerTimes(timesOf(append(made, madeOnHost(made, rest, ceiling)...)), ceiling)
+	var onHost []*file
+	for before := -1; before < len(made); { // what is made from those of the host must not pass them
+		before, onHost = len(made), append(onHost, madeOnHost(made, rest, ceiling)...)
+		made, apart = splitByInputs(slices.Concat(changed, onHost), made, apart)
+	}
+	image.LowerTimes(timesOf(append(made, onHost...)), ceiling)
 	return oldest
 }
 

@@ -1,0 +1,89 @@
+package test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestNoFreshFileLooksOld(t *testing.T) {
+	t.Parallel()
+	const p, putBack = "--dir p", "cp -p default config"
+	// looksFresh wants a job to find nothing old that has been written today.
+	looksFresh := func(w workplace, client int, folders string) {
+		w.t.Helper()
+		expect(w.t, "what looks old", w.job(client, folders, "find . -type f -mtime +2 | grep -e today -e one -e two || true"), "")
+	}
+	staysApart := func(w workplace) {
+		w.t.Helper()
+		expect(w.t, "the old files", w.job(0, p, "find logs config -type f -mtime +2 | sort | xargs"), "config logs/earlier")
+		expect(w.t, "the results", w.job(0, p, "cp -u logs/earlier logs/today; cat logs/today"), "results")
+	}
+	stories := map[string]func(w workplace){
+		"n195 a job puts back a file that has nothing to do with it": func(w workplace) {
+			w.job(0, p, "echo results >logs/today")
+			w.job(0, p, putBack)
+			staysApart(w)
+		},
+		"n195 the host does": func(w workplace) {
+			w.job(0, p, "echo ours >config")
+			w.job(0, p, "echo results >logs/today")
+			w.sh("cd p; " + putBack)
+			staysApart(w)
+		},
+		"n195 it is made from that file": func(w workplace) {
+			w.job(0, p, "cat config >logs/today")
+			w.job(0, p, putBack)
+			looksFresh(w, 0, p)
+			cmd := w.client(w.stores[0], "exec", "--dir", w.dir+"/p", "test", "config", "-nt", "logs/today")
+			if said, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(said), "logs/today may be out of date") {
+				w.t.Errorf("%v: %s", err, said)
+			}
+		},
+		"n195 a source is installed with its time": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.job(0, p, "cp -p default a.c")
+			looksFresh(w, 0, p)
+			w.builds(0, p, "new")
+			expect(w.t, "the source", w.job(0, p, "find a.c -mtime +2"), "a.c")
+		},
+		"n195 a link is changed": func(w workplace) {
+			w.sh("ln -s config p/link")
+			w.job(0, p, "make -s")
+			w.job(0, p, "ln -sfn default link")
+			looksFresh(w, 0, p)
+		},
+		"n195 a copy is edited": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.sh("cp -a p q; echo new >q/a.c")
+			looksFresh(w, 1, "--dir q")
+			w.builds(1, "--dir q", "new")
+		},
+		"what is made from it by way of another file is still out of date": func(w workplace) {
+			w.sh(`printf 'two: one\n\tcat one >two\none: a.c\n\tcat a.c >one\n' >p/Makefile`)
+			w.job(0, p, "cat a.c >one")
+			w.job(0, p, "cat one >two")
+			w.job(0, p, "cp -p default a.c")
+			w.job(0, p, "test one -nt two || test a.c -nt two")
+			w.builds(0, p, "new")
+		},
+		"versions that are put back in turn do not get one time": func(w workplace) {
+			w.job(0, p, "cat config >logs/today")
+			last := ""
+			for _, day := range []string{"1", "2", "3"} {
+				w.job(0, p, "echo "+day+" >config; touch -d 2021-01-0"+day+" config")
+				second := w.job(0, p, "stat -c %Y config")
+				if second == last {
+					w.t.Errorf("version %s has the time of the one before", day)
+				}
+				last = second
+			}
+		},
+	}
+	for name, story := range stories {
+		stories[name] = func(w workplace) {
+			w.sh("cd p; mkdir logs; echo mine >config; echo new >default; echo old >logs/earlier; touch -d '1 year ago' *; touch -d '1 week ago' logs/earlier")
+			story(w)
+		}
+	}
+	playStories(t, stories)
+}
