@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -135,6 +136,26 @@ func TestABackupThatIsCopiedOverALaterStateIsRefused(t *testing.T) {
 	must(0, os.RemoveAll(chip.State))(t)
 	copyOver(backup, chip.State)
 	write("123")
+}
+
+func TestABackupOfKeepersThatWasRefreshedIsRestored(t *testing.T) {
+	t.Parallel()
+	const kernels = 8
+	chip := &rig.Chip{Binary: rookery(t).With(store.HomeVariable, t.TempDir()), State: t.TempDir() + "/state"}
+	t.Cleanup(func() { _ = chip.Down() })
+	backup, letters := chip.State+".backup", compile(t, crossCompiler, "testdata/letters.c")
+	write := func(all string) {
+		run(t, on(t, chip, "up", "--kernels", strconv.Itoa(kernels)))
+		expect(t, "the files", run(t, on(t, chip, "exec", letters, all[len(all)-1:])), strings.Repeat(all+" ", kernels))
+		run(t, on(t, chip, "down"))
+	}
+	write("1")
+	run(t, exec.Command("cp", "-a", chip.State+"/.", backup))
+	write("12")
+	write("123")
+	run(t, exec.Command("cp", "-a", chip.State+"/.", backup))
+	must(0, errors.Join(os.RemoveAll(chip.State), os.Rename(backup, chip.State)))(t)
+	write("1234")
 }
 
 func TestABackupOfARunningChipThatIsCopiedOverItsEndIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,10 +19,13 @@ import (
 // is on the disk as soon as it returns, and a sync has been made.
 //
 // The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
+// A gap in the row is damage, unless a later record says that the journal itself has removed all before it: see leftOver.
 type journal struct {
 	Disk
 	syncs       bool
 	segmentSize int64
+	// row is what the next record says of it.
+	row row
 
 	files    map[string]*journalFile
 	segments []*segment // oldest first
@@ -46,6 +50,17 @@ type segment struct {
 	sum      uint32 // of so much, if this process wrote it
 	blanks   blanks
 	unsynced bool
+	// row is that of its last record, or zero if it has none.
+	row   row
+	whole bool // as an earlier process left it
+}
+
+// A row tells where the journal began when a record was written.
+type row struct {
+	// first is a segment before which all had been removed.
+	first uint64
+	// opened is when the process that wrote it started, by its host's clock.
+	opened int64
 }
 
 // journalFile is a log file. It can only be appended to.
@@ -59,6 +74,7 @@ type journalFile struct {
 
 type journalRecord struct {
 	writes  []journalWrite
+	row     row
 	padding []byte
 }
 
@@ -75,6 +91,8 @@ func (r *journalRecord) code(c *coder) {
 		number(c, &w.at)
 		c.bytes(&w.data)
 	})
+	c.uint(&r.row.first)
+	number(c, &r.row.opened)
 	c.rest(&r.padding)
 }
 
@@ -86,8 +104,8 @@ func inJournal(name string) bool {
 	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
 }
 
-func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
-	j := &journal{Disk: disk, syncs: syncs, segmentSize: segmentSize, files: map[string]*journalFile{}}
+func openJournal(disk Disk, syncs bool, segmentSize, now int64) *journal {
+	j := &journal{Disk: disk, syncs: syncs, segmentSize: segmentSize, row: row{opened: now}}
 	names, err := disk.List()
 	must(err)
 	var numbers []uint64
@@ -98,20 +116,49 @@ func openJournal(disk Disk, syncs bool, segmentSize int64) *journal {
 		}
 	}
 	slices.Sort(numbers)
-	// The start of a file that has been removed may be gone with its segment.
-	incomplete := map[string]bool{}
-	for i, number := range numbers {
+	for _, number := range numbers {
 		j.segments = append(j.segments, &segment{number: number})
-		if whole := j.replay(j.last(), incomplete); !whole || i > 0 && number != numbers[i-1]+1 {
-			j.damaged = true
-		}
 	}
-	j.damaged = j.damaged || len(incomplete) > 0
+	j.replayAll(j.segments)
+	if count := j.leftOver(); count > 0 {
+		j.replayAll(j.segments[count:])
+		j.row.first = j.segments[count].number
+	}
 	if syncs {
 		j.syncInherited()
 	}
 	j.startSegment()
 	return j
+}
+
+// replayAll makes the files what some segments say.
+func (j *journal) replayAll(segments []*segment) {
+	j.files, j.damaged, j.unread = map[string]*journalFile{}, false, nil
+	// The start of a file that has been removed may be gone with its segment.
+	incomplete := map[string]bool{}
+	for i, s := range segments {
+		if s.whole = j.replay(s, incomplete); !s.whole || i > 0 && s.number != segments[i-1].number+1 {
+			j.damaged = true
+		}
+	}
+	j.damaged = j.damaged || len(incomplete) > 0
+}
+
+// leftOver counts the oldest segments that the journal had removed, and that are there all the same, as when a backup was copied over an earlier one.
+//
+// Numbers begin again on a disk that is emptied or put back, so the greatest may be what is left over. Then the segments that it disowns
+// are later than it, and none is passed over. The clock is only a second witness, so a wrong one alone can do no worse than have a disk doubted.
+func (j *journal) leftOver() int {
+	var last row
+	for _, s := range j.segments {
+		last = cmp.Or(s.row, last)
+	}
+	count := slices.IndexFunc(j.segments, func(s *segment) bool { return s.number == last.first })
+	mayBeLater := func(s *segment) bool { return s.row.opened > last.opened || s.row == (row{}) && !s.whole }
+	if count < 0 || slices.ContainsFunc(j.segments[:count], mayBeLater) {
+		return 0
+	}
+	return count
 }
 
 // syncInherited makes durable what an earlier process left between a write and its sync. This one acts on all that it has read: if a loss of
@@ -141,8 +188,9 @@ func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 		if state != recordWhole {
 			return state == recordTorn || partlyBlank(data)
 		}
+		s.row = r.row
 		for _, w := range r.writes {
-			switch f := j.file(w.name); {
+			switch f := j.fileFrom(w.name, s); {
 			case len(w.data) == 0:
 				delete(j.files, w.name)
 				delete(incomplete, w.name)
@@ -177,10 +225,11 @@ func (j *journal) startSegment() {
 	}
 }
 
-func (j *journal) file(name string) *journalFile {
+// fileFrom returns a file, which starts in s if it is new.
+func (j *journal) fileFrom(name string, s *segment) *journalFile {
 	f := j.files[name]
 	if f == nil {
-		f = &journalFile{journal: j, name: name, first: j.last().number}
+		f = &journalFile{journal: j, name: name, first: s.number}
 		j.files[name] = f
 	}
 	return f
@@ -190,21 +239,10 @@ func (j *journal) dirty() bool { return len(j.pending.writes) > 0 || j.syncWante
 
 // commit writes what is pending, and syncs it if any log has asked for that.
 func (j *journal) commit() error {
-	if s := j.last(); len(j.pending.writes) > 0 {
-		j.buf = appendRecord(j.buf[:0], &j.pending)
-		var err error
-		if j.syncs {
-			j.buf = padRecord(j.buf)
-			err = s.blanks.overwrite(s.file, j.buf, s.size)
-		} else {
-			_, err = s.file.WriteAt(j.buf, s.size)
-		}
-		if err != nil {
+	if len(j.pending.writes) > 0 {
+		if err := j.writePending(); err != nil {
 			return err
 		}
-		s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), checksum(s.sum, j.buf), true
-		clear(j.pending.writes)
-		j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
 	}
 	for _, s := range j.segments {
 		if j.syncWanted && s.unsynced {
@@ -220,6 +258,26 @@ func (j *journal) commit() error {
 		s.publishMark()
 	}
 	j.unmarked = slices.Delete(j.unmarked, 0, len(j.unmarked))
+	return nil
+}
+
+func (j *journal) writePending() (err error) {
+	s := j.last()
+	j.row.first = max(j.row.first, j.segments[0].number)
+	j.pending.row = j.row
+	j.buf = appendRecord(j.buf[:0], &j.pending)
+	if j.syncs {
+		j.buf = padRecord(j.buf)
+		err = s.blanks.overwrite(s.file, j.buf, s.size)
+	} else {
+		_, err = s.file.WriteAt(j.buf, s.size)
+	}
+	if err != nil {
+		return err
+	}
+	s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), checksum(s.sum, j.buf), true
+	clear(j.pending.writes)
+	j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
 	return nil
 }
 
@@ -283,6 +341,9 @@ func (j *journal) removeOldest() {
 }
 
 func (j *journal) close() {
+	if j.row.first < j.segments[0].number {
+		_ = j.writePending() // only a backup that is copied over an earlier one needs to know of the last removals
+	}
 	for _, s := range j.segments {
 		if s.file != nil {
 			must(s.file.Close())
@@ -306,7 +367,7 @@ func (j *journal) List() ([]string, error) {
 
 func (j *journal) Open(name string) (File, error) {
 	if inJournal(name) {
-		return j.file(name), nil
+		return j.fileFrom(name, j.last()), nil
 	}
 	j.renamed = true
 	return j.Disk.Open(name)

@@ -114,7 +114,7 @@ func NewNode(cfg Config) (n *Node) {
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
-		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog)
+		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
 		n.cfg.Disk = n.journal
 	}
 	n.openSeats(cfg.Arrived)

@@ -52,7 +52,7 @@ func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
 	defer catchDisk(&err)
 	if cfg.Layout.IsKeeper(c.Instance) {
-		c.Disk = openJournal(c.Disk, false, math.MaxInt64)
+		c.Disk = openJournal(c.Disk, false, math.MaxInt64, 0)
 	}
 	names, err := c.Disk.List()
 	must(err)
