@@ -21,6 +21,7 @@
 //
 // A chip on several hosts has such a folder on each, and commands reach the others through errands. It also has:
 //
+//	addresses.json     where this host now looks for the others, but for what decrees say
 //	members.json       the decrees by which the hosts have changed, as has members.copy.json
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"rookery/internal/instance"
 	"rookery/internal/members"
@@ -48,6 +49,48 @@ func (c *Chip) noteMoves(file []Host) {
 		filed[h.Name] = h.Address
 	}
 	c.Filed, c.Moves = filed, moves
+}
+
+// publishAddresses puts the chip file's addresses, and some moves, in force for all processes of this host.
+func (c *Chip) publishAddresses(moves map[int]instance.Move) error {
+	var founders []string
+	for _, h := range c.Hosts {
+		founders = append(founders, h.Address)
+	}
+	return instance.PublishAddresses(c.Instances(), founders, moves)
+}
+
+// followMoves is for a host that has been away. It cannot tell whether a decree that it learns is later than its chip file, or old news.
+// The others can: where one of them has a move that still holds, to the address that the file has here too, it is the file that wins.
+func (c *Chip) followMoves(ctx context.Context, file []Host) {
+	const askEvery = time.Second
+	for settled := 0; sleep(ctx, askEvery); { // for so many decrees
+		if r := c.roster(); r.Len() != settled && c.learnMoves(ctx, r, file) {
+			settled = r.Len()
+		}
+	}
+}
+
+// learnMoves reports whether there is no more to learn until the next decree.
+func (c *Chip) learnMoves(ctx context.Context, r *members.Roster, file []Host) bool {
+	all := c.AllHosts()
+	overruled := slices.DeleteFunc(slices.Clone(file), func(h Host) bool { return placeOf(all, h.Name) < 0 || slices.Contains(all, h) })
+	if len(overruled) == 0 {
+		return true
+	}
+	others := c.others(c.Here)
+	heard, moves := c.greetings(ctx, others), map[int]instance.Move{}
+	maps.Copy(moves, c.Instances().Moves)
+	learnt := false
+	for _, g := range heard {
+		for _, h := range overruled {
+			host := placeOf(all, h.Name)
+			if move := g.Moves[host]; move.Address == h.Address && members.Agree(g.Decrees, r.Decrees()) && move.Holds(r.With(g.Decrees), host) {
+				moves[host], learnt = move, true
+			}
+		}
+	}
+	return (!learnt || c.publishAddresses(moves) == nil) && len(heard) == len(others)
 }
 
 // adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.

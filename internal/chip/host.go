@@ -127,7 +127,11 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if c.Founders == nil { // the folder may have waited to join another chip
 		return c, errors.Join(instance.ForgetRoster(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
+	c.Moves = c.Instances().Moves // it may have learnt some since it last started
 	c.noteMoves(s.Description.Hosts)
+	if err := c.publishAddresses(c.Moves); err != nil {
+		return nil, err
+	}
 	if r := c.roster(); r.Len() > 0 {
 		_ = instance.SaveRoster(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
@@ -172,7 +176,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.create(), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
+	if err := errors.Join(c.create(), c.publishAddresses(c.Moves), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
 		return nil, err
 	}
 	c.countStart()
@@ -192,6 +196,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	o.chip.Store(&c)
 	if st != nil {
 		st.run(open, slices.Contains(flags, firstFlag))
+		go c.followMoves(open, s.Description.Hosts)
 	}
 	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
 	err = until(ctx, func() bool {

@@ -202,7 +202,7 @@ func (a *Attachment) queue(instance int, frame []byte) {
 // carry connects a line, and writes to it until it breaks.
 func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
 	defer l.hangUp()
-	conn, err := chip.dial(ctx, instance, roleClient)
+	conn, err := chip.Current().dial(ctx, instance, roleClient)
 	a.update(func() { a.noteDial(instance, err) })
 	if errors.Is(err, ErrRefused) {
 		pause(ctx, redialAfter)

@@ -59,7 +59,7 @@ func (c Chip) Current() Chip { return c.Knowing(nil) }
 
 // Knowing is Current for a process that has also heard of some decrees, which it then remembers.
 func (c Chip) Knowing(decrees []members.Decree) Chip {
-	if len(c.Hosts) < replica.LeastHosts || c.Identity == "" {
+	if c = c.readdressed(); len(c.Hosts) < replica.LeastHosts || c.Identity == "" {
 		return c
 	}
 	rosters.Lock()
@@ -91,7 +91,7 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
 	for host := range c.Hosts {
 		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
-		if move, moved := c.Moves[host]; moved && move.holds(known.Roster, host) {
+		if move, moved := c.Moves[host]; moved && move.Holds(known.Roster, host) {
 			c.Hosts[host] = move.Address
 		}
 	}
@@ -107,8 +107,8 @@ type Move struct {
 	After   int    `json:"after"`
 }
 
-// holds reports that no later decree has given the host another.
-func (m Move) holds(r *members.Roster, host int) bool {
+// Holds reports that no later decree has given the host another.
+func (m Move) Holds(r *members.Roster, host int) bool {
 	return !slices.ContainsFunc(r.Decrees()[min(m.After, r.Len()):], func(d members.Decree) bool {
 		return d.Wish.Host == host && d.Wish.Wanted
 	})
@@ -232,7 +232,7 @@ func (a *Attachment) followRoster() {
 		if broke || len(heard) == 0 || time.Since(asked) >= askEvery {
 			hosts := old.Layout().Members()
 			turn, asked = turn+1, time.Now()
-			decrees = old.askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
+			decrees = old.Current().askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
 		}
 		if chip := old.Knowing(decrees); chip.Roster().Len() > old.Roster().Len() {
 			a.update(func() {
