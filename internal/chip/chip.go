@@ -351,6 +351,8 @@ func (c *Chip) CheckUsable() error {
 	switch {
 	case c.owner != nil || c.running():
 		return nil
+	case c.checkInReach() != nil:
+		return c.checkInReach()
 	case len(c.Hosts) > 0:
 		return fmt.Errorf("the host in %s is down: resume it with `rookery host`, or use the state of another host", c.State)
 	}
@@ -410,6 +412,14 @@ func (c *Chip) running() bool {
 		}
 	}
 	return c.supervisor().pid() != 0
+}
+
+// checkInReach fails if the chip runs where this process cannot signal it. It must then not be taken to have stopped.
+func (c *Chip) checkInReach() error {
+	if c.owner == nil && slices.ContainsFunc(append(c.processes(c.local()), c.supervisor()), process.isElsewhere) {
+		return fmt.Errorf("the chip in %s runs in another container, or on another machine: give this command there", c.State)
+	}
+	return nil
 }
 
 func exists(path string) bool {

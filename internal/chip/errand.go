@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -157,9 +158,12 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		o.Unstocked = c.unstocked()
 		return o, nil
 	case resume:
-		return o, c.resumeHere(e.IDs)
+		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
 	case down:
 		return o, c.downHere(ctx)
+	}
+	if err := c.checkInReach(); err != nil {
+		return o, err
 	}
 	return o, c.exclusively(func() error {
 		ctx, cancel := context.WithTimeout(ctx, processTimeout)

@@ -51,18 +51,29 @@ func (p process) watchClaim() func() bool {
 	}
 }
 
-// pid returns 0 if there is no such process.
+// pid returns 0 if there is no such process, or if it isElsewhere.
 func (p process) pid() int {
+	pid, _ := p.holder()
+	return pid
+}
+
+// isElsewhere reports that the process has no pid here: it is in another container, or on another machine that shares the folder.
+func (p process) isElsewhere() bool {
+	pid, held := p.holder()
+	return held && pid == 0
+}
+
+func (p process) holder() (pid int, held bool) {
 	fd, err := unix.Open(string(p)+".lock", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0
+		return 0, false
 	}
 	defer unix.Close(fd)
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	if unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
-		return 0
+		return 0, false
 	}
-	return max(0, int(lock.Pid))
+	return max(0, int(lock.Pid)), true
 }
 
 // signal returns the pid that it went to, or 0.

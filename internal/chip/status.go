@@ -72,7 +72,7 @@ type KernelStatus struct {
 type InstanceStatus struct {
 	ID   int    `json:"id"`
 	Host string `json:"host,omitempty"`
-	// PID is 0 if it is Down.
+	// PID is 0 if it is Down, or is in another container.
 	PID    int    `json:"pid"`
 	Dir    string `json:"dir"`
 	State  string `json:"state"`
@@ -198,7 +198,7 @@ func (c *Chip) lookHere(ctx context.Context, ids []int) []sighting {
 func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 	s.InstanceStatus = InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
 	switch {
-	case s.PID == 0:
+	case s.PID == 0 && !c.process(id).isElsewhere():
 		s.State = Down
 	case isPaused(s.PID):
 		s.State = Paused

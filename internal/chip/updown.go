@@ -84,7 +84,7 @@ func AwaitHost(ctx context.Context, state string) error {
 
 // Up resumes a chip, lifts every fault, and returns when the chip is ready.
 func (c *Chip) Up(ctx context.Context) error {
-	if err := cmp.Or(c.checkBuild(), c.makePrivate()); err != nil {
+	if err := cmp.Or(c.checkBuild(), c.makePrivate(), c.checkInReach()); err != nil {
 		return err
 	}
 	if len(c.Hosts) > 0 { // only `rookery host` starts those
@@ -166,6 +166,10 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && c.exclusively(c.markDown) != nil { // `rookery host` has no other way to learn of it
 			ask = c.askOffice
+		} else if host == c.Here { // one that is out of reach sees the mark, and stops by itself
+			waiting, cancel := context.WithTimeout(ctx, stopGrace)
+			defer cancel()
+			_ = until(waiting, func() bool { return c.checkInReach() == nil }) // or else the errand fails
 		}
 		if !member { // it may be gone for good
 			var cancel context.CancelFunc
@@ -311,6 +315,9 @@ func (c *Chip) markDown() error {
 
 func (c *Chip) downHere(ctx context.Context) error {
 	return c.exclusively(func() error {
+		if err := c.checkInReach(); err != nil {
+			return err
+		}
 		maybeCopied := c.owner == nil && c.office().pid() == 0 && !c.running()
 		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
 		if unmarked := c.markDown() != nil; unmarked && c.owner != nil {
