@@ -105,6 +105,7 @@ type Chip struct {
 	// From outside, entry is the host that was first reached, and flags say how (connect.go).
 	entry        int
 	entryAddress string
+	entryProcess string
 	flags        string
 
 	owner *owner // in the process with which the chip's instances end, if there is one

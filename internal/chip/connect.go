@@ -38,7 +38,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 		if g = o.Greeting; err == nil && g.Founders == nil {
 			return fmt.Errorf("the host at %s is still waiting for the chip's other hosts", c.Hosts[host].Address)
 		}
-		c.entryAddress = c.Hosts[host].Address
+		c.entryAddress, c.entryProcess = c.Hosts[host].Address, g.Process
 		return err
 	})
 	if err != nil {

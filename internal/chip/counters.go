@@ -1,6 +1,8 @@
 package chip
 
 import (
+	"cmp"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -10,7 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/hostfile"
+	"rookery/internal/instance"
 	"rookery/internal/machine"
+	"rookery/internal/replica"
 )
 
 // Counters are those of both layers. docs/interface.md defines them.
@@ -65,7 +69,8 @@ const highestFile = "counters"
 
 // keepFromFalling raises each count to the greatest that any earlier status has shown. Only a leader
 // executes, so nobody has a kernel's counts while it is leaderless, and they start again from a checkpoint
-// while it is replayed. The replay always gets as far as what was shown.
+// while it is replayed. The replay always gets as far as what was shown, unless the chip has been put back to a backup.
+// The file of a machine outside is not put back with it. So each kernel's counts start afresh there when it is first seen running in an era.
 func (c *Chip) keepFromFalling(kernels []KernelStatus) {
 	f, err := hostfile.OpenRegular(filepath.Join(c.State, highestFile), os.O_RDWR|os.O_CREATE)
 	if err != nil {
@@ -77,7 +82,7 @@ func (c *Chip) keepFromFalling(kernels []KernelStatus) {
 		counts = append(counts, kernels[id].fields()...)
 	}
 	// A status must answer even if another has been stopped, so they share the counts and take no lock.
-	size := 8 * len(counts)
+	size := 8 * (len(counts) + len(kernels))
 	if f.Truncate(int64(size)) != nil {
 		return
 	}
@@ -88,11 +93,37 @@ func (c *Chip) keepFromFalling(kernels []KernelStatus) {
 	defer unix.Munmap(shared)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }() // a store faults if the disk is full
+	word := func(i int) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&shared[8*i])) }
+	era := c.era()
+	for id, k := range kernels {
+		if seen := word(len(counts) + id); k.State == instance.Running && seen.Load() != era {
+			for i, count := range k.fields() {
+				word(id*len(k.fields()) + i).Store(*count)
+			}
+			seen.Store(era)
+		}
+	}
 	for i, count := range counts {
-		highest := (*atomic.Uint64)(unsafe.Pointer(&shared[8*i]))
+		highest := word(i)
 		for was := highest.Load(); was < *count && !highest.CompareAndSwap(was, *count); {
 			was = highest.Load()
 		}
 		*count = highest.Load()
 	}
+}
+
+// era changes, as seen from outside, whenever the chip may have been put back. That takes a new start of all hosts, which
+// they mark (history.go) if they are enough to make decrees.
+func (c *Chip) era() uint64 {
+	if !c.IsOutside() {
+		return 0
+	}
+	name := ""
+	if len(c.Hosts) < replica.LeastHosts {
+		name = c.entryProcess
+	}
+	for _, d := range c.roster().Decrees() {
+		name = cmp.Or(d.Mark, name)
+	}
+	return uint64(crc32.ChecksumIEEE([]byte(name)))
 }

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/instance"
+	"rookery/internal/members"
 	"rookery/internal/parallel"
 )
 
@@ -29,4 +31,22 @@ func TestCountsDoNotFallAmongManyStatuses(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestCountsOutsideStartAfreshAfterARestore(t *testing.T) {
+	c := &Chip{State: t.TempDir(), Here: instance.Outside, Founders: []string{"founder"}}
+	c.Cores, c.Hosts = []CoreType{{Count: 3}}, make([]Host, 3)
+	show := func(state string, commits, want uint64) {
+		t.Helper()
+		kernels := []KernelStatus{{}, {State: state, Counters: Counters{Commits: commits}}}
+		if c.keepFromFalling(kernels); kernels[1].Commits != want {
+			t.Errorf("%d is shown, and not %d", kernels[1].Commits, want)
+		}
+	}
+	show(instance.Running, 100, 100)
+	show(instance.Running, 90, 100)
+	c.Instances().Knowing([]members.Decree{{Mark: "all have started again"}})
+	show(Leaderless, 0, 100)
+	show(instance.Running, 20, 20)
+	show(Leaderless, 0, 20)
 }
