@@ -19,7 +19,7 @@ func TestALateHostTakesItsChipFileOverAnOlderDecree(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
 	c.stop(2)
-	run(t, on(t, c.hosts[0], "hosts", "add", "h1", c.addresses[1]))
+	run(t, on(t, c.hosts[0], "hosts", "add", "h1", freeAddress(t)))
 	c.stop(0)
 	c.stop(1)
 	moved := c.move(1)
