@@ -82,6 +82,9 @@ var errJudge = errors.New("the run is over")
 // Run starts a chip, tries it and destroys it, or tries one that is Running. An error says that there is no verdict.
 func Run(ctx context.Context, o Options) (report Report, err error) {
 	if o.Running != nil {
+		if err := o.Running.CheckUsable(); err != nil { // or its refusal of the first job would count as a broken promise
+			return report, err
+		}
 		o.Chip.Description = o.Running.Description
 	}
 	if o.Chip.Description.Kernels() < 3 {
