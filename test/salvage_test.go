@@ -84,6 +84,39 @@ func TestSalvageNamesWhatIsLost(t *testing.T) {
 	}
 }
 
+func TestSalvageKeepsHardLinks(t *testing.T) {
+	t.Parallel()
+	chip, job, into := up(t, 3), t.TempDir(), t.TempDir()
+	onHost(t, job, "echo same >old; cp old twin")
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "mkdir sub; echo new >new; ln new sub/new; ln old sub/old; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the links", onHost(t, into, "cd *; test new -ef sub/new; test old -ef sub/old; stat -c %h new old twin; cat sub/*"), "2\n2\n1\nnew\nsame\n")
+}
+
+func TestSalvageReadsAHostThatTheFirstFolderDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	c.replace(0)
+	job := t.TempDir()
+	onHost(t, job, "echo kept >a")
+	s := begin(t, on(t, c.hosts[3], "exec", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c")))
+	s.enter("ready\n")
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	c.down(1, 2, 3)
+	c.putBack("backup", 0)
+	// Only the new host is left with any log.
+	for _, host := range c.hosts[:3] {
+		must(0, os.RemoveAll(host.State+"/instances"))(t)
+	}
+	into := t.TempDir()
+	begin(t, on(t, c.hosts[0], "salvage", "--into", into, c.hosts[1].State, c.hosts[2].State, c.hosts[3].State)).ends(0)
+	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
+}
+
 func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 9)

@@ -40,6 +40,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 			return r, fmt.Errorf("%s is not the state of another host of this chip", folder)
 		}
 		others = append(others, other)
+		c.Instances().Knowing(other.roster().Decrees()) // it may have joined since this host last ran
 	}
 	var copies []string
 	next := func() string {
@@ -47,12 +48,18 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		return copies[len(copies)-1]
 	}
 	roster := c.roster()
-	for host := range max(1, roster.Hosts()) {
-		from := c
-		if i := slices.IndexFunc(others, func(other *Chip) bool { return other.Here == host }); i >= 0 && host != c.Here {
-			from = others[i]
+	for _, other := range others {
+		if other.Here >= roster.Hosts() {
+			r.Troubles = append(r.Troubles, fmt.Sprintf("left out %s, whose host is of another history than %s: one of them is from before a restore", other.State, c.State))
+		} else if err := other.gather(ctx, other.Here, "", next()); err != nil {
+			return r, err
 		}
-		if err := from.gather(ctx, host, "", next()); err != nil && host == from.Here {
+	}
+	for host := range max(1, roster.Hosts()) {
+		if host != c.Here && slices.ContainsFunc(others, func(other *Chip) bool { return other.Here == host }) {
+			continue
+		}
+		if err := c.gather(ctx, host, "", next()); err != nil && host == c.Here {
 			return r, err
 		} else if err != nil && roster.Concerns(host) {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))

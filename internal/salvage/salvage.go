@@ -66,10 +66,11 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs 
 		described, views := job.Anchored(n)
 		for i, d := range described {
 			w := writer{Job: Job{Job: d, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: remains.Kernels, disk: remains.Disk, seen: map[fs.Ref]bool{}}
+			w.top, w.linked = top, map[fs.Ref]string{}
 			if err := w.copy(ctx, place{top, fmt.Sprint(d.ID), "."}, w.remains.Top(views[i])); err != nil {
 				return jobs, remains.Troubles, err
 			}
-			if err := w.copyMounts(ctx, top, views[i].Mounts); err != nil {
+			if err := w.copyMounts(ctx, views[i].Mounts); err != nil {
 				return jobs, remains.Troubles, err
 			}
 			jobs = append(jobs, w.Job)
@@ -83,6 +84,8 @@ type writer struct {
 	remains fs.Remains
 	disk    *store.Disk
 	seen    map[fs.Ref]bool // directories: kernels that disagree about a rename may make a loop of them
+	top     *os.Root
+	linked  map[fs.Ref]string // where under top each file with several names has been written
 }
 
 func (w *writer) lose(path string, why any) {
@@ -91,7 +94,7 @@ func (w *writer) lose(path string, why any) {
 
 // copyMounts puts the folders that the job could write beside its own, under their paths. One that is inside another
 // comes later, and takes the place of its mount point.
-func (w *writer) copyMounts(ctx context.Context, top *os.Root, table *fs.Mounts) error {
+func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts) error {
 	if table == nil {
 		return nil
 	}
@@ -100,8 +103,9 @@ func (w *writer) copyMounts(ctx context.Context, top *os.Root, table *fs.Mounts)
 			continue
 		}
 		name := filepath.Join(filepath.Base(w.Folder)+".mounts", m.Path)
-		at := place{top, name, filepath.Join("..", name)}
-		if err := errors.Join(top.MkdirAll(filepath.Dir(name), 0o700), top.RemoveAll(name)); err != nil {
+		at := place{w.top, name, filepath.Join("..", name)}
+		clear(w.linked) // some of those names may be about to go
+		if err := errors.Join(w.top.MkdirAll(filepath.Dir(name), 0o700), w.top.RemoveAll(name)); err != nil {
 			w.lose(at.path, err)
 		} else if err := w.copy(ctx, at, fs.Node{Ref: m.Top, Type: abi.S_IFDIR}); err != nil {
 			return err
@@ -154,8 +158,16 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	case !known:
 		return fmt.Errorf("it was on kernel %d", f.Inode.Home)
 	default:
+		path := filepath.Join(filepath.Base(w.Folder), at.path)
+		if first := w.linked[f.Ref]; first != "" && w.top.Link(first, path) == nil { // a disk that has no hard links gets a copy
+			w.Files++
+			return nil
+		}
 		if whole, err := w.copyFile(at, a); err != nil || !whole {
 			return err
+		}
+		if a.Links > 1 {
+			w.linked[f.Ref] = path
 		}
 	}
 	return errors.Join(at.dir.Chmod(at.name, os.FileMode(a.Mode).Perm()), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
