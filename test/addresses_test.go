@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"rookery/internal/rig"
 )
 
 // move gives a host another address in the chip file, and returns that.
@@ -46,4 +48,17 @@ func TestAClientFollowsHostsThatResumeElsewhere(t *testing.T) {
 	}
 	s.enter("two\n")
 	s.await("two")
+}
+
+func TestDownStopsAHostThatIsYetToEnrol(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, "[[cores]]\ntype = 'a'\ncount = 5\n")
+	c.hosts = append(c.hosts, &rig.Chip{Binary: c.hosts[0].Binary, State: c.root + "/3/state"})
+	c.addresses, c.running = append(c.addresses, freeAddress(t)), append(c.running, nil)
+	run(t, on(t, c.hosts[0], "hosts", "add", "other", c.addresses[3])) // by another name, so that it never gets any further
+	file := must(os.ReadFile(c.root + "/chip.toml"))(t)
+	must(0, os.WriteFile(c.root+"/chip.toml", append(file, hostEntry(3, c.addresses[3])...), 0o600))(t)
+	c.start(3).awaitSaid("hosts add")
+	run(t, on(t, c.hosts[0], "down"))
+	c.running[3].ends(0)
 }

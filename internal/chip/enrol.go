@@ -118,6 +118,7 @@ func (o *office) enrol(ctx context.Context, waiting func(string)) (Chip, error) 
 		if err != nil {
 			return c, err
 		}
+		o.sought.Store(&record.Founders[0])
 		if known, err := c.adopt(record, self.Name); known || err != nil {
 			return c, err
 		}

@@ -50,6 +50,10 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 	stopped := until(ctx, func() bool {
 		var heard []greeting
 		var silent []string
+		if c.isDown() {
+			err = errTakenDown
+			return true
+		}
 		if heard, silent, err = o.greetAll(ctx); err != nil {
 			return true
 		}
@@ -62,7 +66,7 @@ func (o *office) found(ctx context.Context, waiting func(string)) (record greeti
 		}
 		return record.Founders != nil
 	})
-	return record, errors.Join(stopped, err)
+	return record, cmp.Or(stopped, err)
 }
 
 // newRecord takes the image of the first host that was given one.

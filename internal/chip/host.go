@@ -60,6 +60,10 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return s.Serve(ctx, state)
 	}
 	if c, err = s.join(ctx, open, o); err == errEnrolled {
+		closeOffice()
+		if <-closed; o.chip.Load().isDown() { // a new beginning would remove the mark
+			return nil
+		}
 		return beginAgain()
 	} else if err == errTakenDown {
 		o.busy.Lock() // for good

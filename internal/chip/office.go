@@ -19,6 +19,8 @@ import (
 type office struct {
 	chip    atomic.Pointer[Chip]    // is replaced when the chip is founded
 	steward atomic.Pointer[steward] // is set then, on a chip that can change its hosts
+	// sought is the identity of the chip that the host has found, while it is not yet enrolled in that.
+	sought  atomic.Pointer[string]
 	process string
 	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
 }
@@ -29,6 +31,15 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
 	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.checkUnmixed() != nil}
+}
+
+// isFor reports whether the host is in a chip, or is waiting to be taken into it.
+func (o *office) isFor(identity string) bool {
+	if c := o.chip.Load(); c.Founders != nil {
+		return identity == c.Instances().Identity
+	}
+	sought := o.sought.Load()
+	return sought != nil && identity == *sought
 }
 
 // Answer implements instance.Office.
@@ -62,7 +73,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)
 		}
 		return
-	case c.owner == nil && e.Verb == down && c.Founders != nil && e.Identity == c.Instances().Identity:
+	case c.owner == nil && e.Verb == down && o.isFor(e.Identity):
 		err = c.exclusively(c.markDown) // it has no instances yet, and will start none
 	case c.owner == nil:
 		err = errors.New("it has not joined the chip yet")
