@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -86,4 +87,29 @@ func TestNoFreshFileLooksOld(t *testing.T) {
 		}
 	}
 	playStories(t, stories)
+}
+
+// Python believes what it has cached of a source if the size and the second are the same.
+func TestVersionsOfASourceAreShownInOtherSeconds(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	const cached = `key=$(stat -c %Y:%s a.c); [ "$key" = "$(cat key)" ] || { cp a.c cache; echo $key >key; }; cat cache`
+	version := func(day int) string { return fmt.Sprintf("echo %d >p/a.c; touch -d 2021-01-0%[1]d p/a.c", day) }
+	playStories(t, map[string]func(w workplace){
+		"n192 between jobs": func(w workplace) {
+			w.sh("touch p/key")
+			for day := 1; day <= 5; day++ {
+				w.sh(version(day))
+				expect(w.t, "the version", w.job(0, p, cached), fmt.Sprint(day))
+			}
+		},
+		"n192 while jobs run": func(w workplace) {
+			w.sh("touch p/key; " + version(1))
+			for day := 1; day <= 5; day++ {
+				id := w.held(0, p, cached)
+				w.sh(version(day + 1))
+				expect(w.t, "the version", w.by(0, "attach", id), fmt.Sprint(day))
+			}
+		},
+	})
 }

@@ -85,6 +85,13 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 	if err != nil {
 		return nil, err
 	}
+	all := slices.DeleteFunc(vs.files(), func(f *file) bool { return f.is(future) })
+	if slices.ContainsFunc(all, func(f *file) bool { return f.shown >= now.UnixNano() }) { // order has waited, and by the host's clock
+		if now, err = date(); err != nil {
+			return nil, err
+		}
+		image.LowerTimes(timesOf(all), now.UnixNano())
+	}
 	s.noteMissedByAbsent(vs, now.UnixNano())
 	vs.showMisses(now.UnixNano())
 	if len(folders) > 0 {
@@ -183,6 +190,9 @@ func (vs views) order(now int64) (doubt string) {
 			newestKept = max(newestKept, f.shown)
 		}
 	}
+	if next := o.secondForVersions(newestOutput); next > newestOutput {
+		newestOutput, now = next, waitUntil(next+int64(time.Millisecond), now)
+	}
 	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
 	// changed, since any of that may be the output of a build that this store never saw.
 	inPlace := vs.inPlace(all, now)
@@ -276,6 +286,20 @@ func (o *ordering) add(f *file, moved moves) {
 		o.unsure, f.flags = append(o.unsure, f), f.flags|setBack
 	}
 	o.altered = append(o.altered, f)
+}
+
+// secondForVersions is for edits that are to be raised above floor. Python and rsync tell versions of a file apart by the whole second, so one
+// must not come to lie in that of the last, unless it does on the host. It returns a floor that is high enough for that, and at most a second ahead.
+func (o *ordering) secondForVersions(floor int64) int64 {
+	for _, f := range slices.Concat(o.edits, o.writes) {
+		if !f.known || f.old.is(gone) || f.sameBytes() || nextSecond(f.host) == nextSecond(f.old.host) {
+			continue
+		}
+		if next := nextSecond(f.old.shown); next == nextSecond(max(f.host, floor)) && f.old.shown <= o.now {
+			floor = next
+		}
+	}
+	return floor
 }
 
 // passedByOldCopies is for a folder that only the host has built, whose edits are raised just for the sake of products on the chip. If its newest
