@@ -1,6 +1,9 @@
 package test
 
-import "testing"
+import (
+	"regexp"
+	"testing"
+)
 
 func TestNothingPassesForMadeFromTheFileThatTheHostKeeps(t *testing.T) {
 	t.Parallel()
@@ -22,6 +25,21 @@ func TestNothingPassesForMadeFromTheFileThatTheHostKeeps(t *testing.T) {
 			w.sh(`cd p; echo old >b.c; printf 'three: b.c\n\tcat b.c >three\nset:\n\techo new >b.c\n' >>Makefile; make -s three`)
 			w.fails(p, half+"make -s set")
 			w.job(0, p, "make -s three; cmp b.c three")
+		},
+		"n212 a job whose results are set aside is no success": func(w workplace) {
+			const server = "mkfifo /tmp/call /tmp/answer /tmp/idle; (echo half; read x </tmp/call; echo more; echo >/tmp/answer; read x </tmp/idle) >a.c 2>&1 & "
+			id := w.by(0, "exec", "--dir", "p", "--detach", "sh", "-c", server+"until grep -q half a.c; do :; done; cat a.c >one")
+			ended := regexp.MustCompile(`(?m)^` + id + ` +finished`)
+			if !eventually(func() bool { return ended.MatchString(w.by(0, "jobs")) }) {
+				w.t.Fatal("the job does not end")
+			}
+			w.job(0, "", "echo >/tmp/call; read x </tmp/answer")
+			attach := w.client(w.stores[0], "attach", id)
+			if said, _ := attach.CombinedOutput(); attach.ProcessState.ExitCode() != 125 {
+				w.t.Errorf("the job ended with %d: %s", attach.ProcessState.ExitCode(), said)
+			}
+			w.sh("grep -qx half p/one.rookery")
+			w.builds(0, p, "old")
 		},
 		"n152 what is compiled, moved or made from other files keeps its name": func(w workplace) {
 			w.sh(`make -sC p; echo text >p/notes; printf 'one: a.c\n\tprintf "\\177ELF" | cat - a.c >one\n' >p/compile.mk`)

@@ -85,7 +85,7 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	if m.Failure != "" {
 		return fmt.Errorf("copying the job's files back: %s; nothing was changed", m.Failure)
 	}
-	s.setUnfinishedAside(m)
+	displaced := s.setUnfinishedAside(m)
 	for _, f := range s.changedFolders() {
 		err := s.retime(f, m.Time)
 		if err == nil {
@@ -111,6 +111,10 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 		if s.kept() != "" { // the next try has all the rest to do too
 			return unsaved
 		}
+	}
+	if displaced && s.result.Status == 0 { // an idle server has written since the job ended. Its image is saved all the same
+		s.result.Status = message.Failure
+		s.note("some of the job's results are not under their names, so it has failed: a server should write only to /tmp or /dev/null")
 	}
 	var stranded bool
 	s.withHistory(m, func() { stranded, failures = s.install(m) })

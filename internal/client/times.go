@@ -60,8 +60,8 @@ func hostTimes(changes []message.Change, taken, shown *image.Tree, ended, presen
 // would have to be older than its sources, and a source newer than its products. So it gets another name, and the host keeps its own.
 //
 // What the job may have made from such a file would then pass for made from the host's, and so is set aside too.
-// Only what is sure to be built again keeps its name, and is dated as unfinished.
-func (s *session) setUnfinishedAside(done message.Done) {
+// Only what is sure to be built again keeps its name, and is dated as unfinished. It reports whether a finished file has lost its name.
+func (s *session) setUnfinishedAside(done message.Done) (displaced bool) {
 	readAt := map[image.Name]int64{}
 	for _, r := range done.Reads {
 		readAt[r.Name] = r.At
@@ -101,12 +101,14 @@ func (s *session) setUnfinishedAside(done message.Done) {
 				count++
 			default:
 				s.result.Notes = append(s.result.Notes, st.setAside(i, f.base, "may be made from an unfinished file"))
+				displaced = true
 			}
 		}
 	}
 	if count > 0 {
 		s.note("what may have been built from an unfinished file is dated 1970 too (files so dated: %d)", count)
 	}
+	return displaced
 }
 
 func (st *staging) isCompiled(index int) bool {

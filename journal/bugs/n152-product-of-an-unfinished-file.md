@@ -22,4 +22,4 @@ Only what a recipe has compiled, or written under a new name, is still dated 197
 
 **Test.** `TestNothingPassesForMadeFromTheFileThatTheHostKeeps`.
 
-**Cost.** After such a job, whose status is not 0, more files are beside their places. Nothing is lost.
+**Cost.** After such a job, whose status is not 0 ([n212](n212-results-are-set-aside-with-status-0.md)), more files are beside their places. Nothing is lost.
