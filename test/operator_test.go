@@ -217,6 +217,35 @@ func TestFoldersThatArePutRightOneByOneGiveTheBackup(t *testing.T) {
 	c.write(2, "12")
 }
 
+// The copy brings no sockets, which would cut the host off, and no mark that the chip is down.
+func (c backedUp) copyOverRunning(host int) {
+	backup := c.hosts[host].State + ".backup"
+	must(0, errors.Join(os.RemoveAll(backup+"/sockets"), os.Remove(backup+"/down")))(c.t)
+	run(c.t, exec.Command("cp", "-a", backup+"/.", c.hosts[host].State))
+}
+
+func TestAHostThatHasMendedAMixtureKeepsItsLogs(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	c.write(2, "1x")
+	c.copyOverRunning(0)
+	run(t, on(t, c.hosts[2], "up")) // all are up, so the next disk may go bad
+	c.down(0, 1, 2)
+	must(0, os.RemoveAll(c.hosts[1].State))(t)
+	c.resume(0, 1, 2)
+	c.write(2, "1xy")
+}
+
+func TestAHostIsNotUpWhileItWouldSetItsLogsAside(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp(t)
+	c.running[0].awaitSaid("ready")
+	c.stop(1)
+	c.stop(2)
+	c.copyOverRunning(0)
+	c.await(0, "copied over", "status")
+}
+
 func TestDownStopsHostsThatWaitWithMixtures(t *testing.T) {
 	t.Parallel()
 	c := newBackedUp(t)

@@ -86,6 +86,8 @@ type outcome struct {
 	Detours map[int]int
 	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
 	Unstocked string `json:",omitempty"`
+	// Mixed is why it cannot be counted on for its logs, if its folder is a mixture.
+	Mixed string `json:",omitempty"`
 	// ImageLost is why no job can start on the chip's image, if none can.
 	ImageLost string `json:",omitempty"`
 }
@@ -155,7 +157,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
-		o.Unstocked = c.unstocked()
+		o.Unstocked, o.Mixed = c.unstocked(), c.whyMixed()
 		return o, nil
 	case resume:
 		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))

@@ -232,6 +232,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go c.keepUnmixed(ctx, s.Say)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
 		err := c.Ready(ctx)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -142,10 +143,7 @@ func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
 		return mixed
 	}
 	if err := until(ctx, func() bool {
-		heard := c.greetings(ctx, c.others(c.Here))
-		// A backup that had no decrees yet has left the later ones, and the others must not learn those from here.
-		knowsAll := func(g greeting) bool { return len(g.Decrees) >= c.roster().Len() }
-		if c.isDown() || slices.ContainsFunc(heard, knowsAll) && !slices.ContainsFunc(heard, func(g greeting) bool { return g.Mixed }) {
+		if c.isDown() || c.mayBeTheOneMixture(ctx) {
 			return true
 		}
 		say(fmt.Sprintf("waiting for the other members' folders to be in order, since %v", mixed))
@@ -168,6 +166,45 @@ func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
 	}
 	c.countStart()
 	return c.checkUnmixed() // or the next start would set good logs aside
+}
+
+// mayBeTheOneMixture reports that another member's folder is in order, and that none is heard to be a mixture.
+func (c *Chip) mayBeTheOneMixture(ctx context.Context) bool {
+	heard := c.greetings(ctx, c.others(c.Here))
+	// A backup that had no decrees yet has left the later ones, and the others must not learn those from here.
+	knowsAll := func(g greeting) bool { return len(g.Decrees) >= c.roster().Len() }
+	return slices.ContainsFunc(heard, knowsAll) && !slices.ContainsFunc(heard, func(g greeting) bool { return g.Mixed })
+}
+
+// A copy over the folder of a host that runs is damage, which its instances mend from their memory. Only the tallies would stay behind,
+// and have the next start set good logs aside, when another disk may be the bad one.
+//
+// Invariant: a host's instances are not shown as up while its folder counts as a mixture.
+
+// whyMixed is for a status. It is empty unless this is a host with a mixture.
+func (c *Chip) whyMixed() string {
+	if len(c.Hosts) < 2 || c.checkUnmixed() == nil {
+		return ""
+	}
+	return "a backup has been copied over its host's folder: to put the chip back, stop all hosts and copy each into an empty folder"
+}
+
+// keepUnmixed mends the tallies of a host that runs. If others have mixtures too, somebody is putting the chip back, and the traces stay.
+func (c *Chip) keepUnmixed(ctx context.Context, say func(string)) {
+	for sleep(ctx, time.Second) {
+		if c.checkUnmixed() == nil || !c.mayBeTheOneMixture(ctx) {
+			continue
+		}
+		_ = c.exclusively(func() error { // it is tried again
+			if ctx.Err() == nil && !c.isDown() { // or else the instances may not have had the time
+				c.countStart()
+			}
+			return nil
+		})
+		if c.checkUnmixed() == nil {
+			say(fmt.Sprintf("a backup has been copied over %s while this host ran, which goes on with the chip's later state", c.State))
+		}
+	}
 }
 
 // hasMostSeats reports whether some kernel cannot do without this host's disks.

@@ -174,6 +174,9 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 			if s.State == instance.Up && s.seating.Version < version {
 				s.State = instance.CatchingUp
 			}
+			if s.State == instance.Up && o.Mixed != "" {
+				s.State, s.Reason = instance.CatchingUp, o.Mixed
+			}
 			if s.State == instance.Up && o.Unstocked != "" {
 				s.State, s.Reason, s.onlyUnstocked = instance.CatchingUp, o.Unstocked, true
 			}

@@ -8,7 +8,7 @@
 (`spec/mixtures -variant keep-logs`).
 
 **Fix.** No instance of a host starts on a mixture (`chip/starts.go`). The host waits until it hears of a folder that is in order, and of no other mixture. Then it sets its instances' files aside, and is one empty disk, so that the others decide.
-The files are kept until the chip is ready. A host that has most of some kernel's seats, as on a chip of two hosts, refuses as `up` does.
+The files are kept until the chip is ready, and a host that was running keeps them for good ([n208](n208-mended-logs-are-set-aside.md)). A host that has most of some kernel's seats, as on a chip of two hosts, refuses as `up` does.
 
 `down` did not stop a host that waited so: it failed for another host, and was ignored by its own. A host now forgets an earlier `down` before it waits, and ends at the next, also while it waits for the image.
 
