@@ -113,3 +113,25 @@ func TestVersionsOfASourceAreShownInOtherSeconds(t *testing.T) {
 		},
 	})
 }
+
+func TestASearchDoesNotHideAnEditFromADirectory(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	overlap := func(w workplace, script string) {
+		w.sh(`cd p; echo >list; printf 'out: a.c\n\tmkdir -p out; cat $< >out/a; touch out\nlist: out\n\tls >list\n' >Makefile`)
+		id := w.held(0, p, script)
+		w.job(0, p, "make -s")
+		w.by(0, "attach", id)
+	}
+	playStories(t, map[string]func(w workplace){
+		"n184 a job that overlaps has searched, and edits": func(w workplace) {
+			overlap(w, "grep -r . . >/dev/null; echo new >a.c")
+			expect(w.t, "the target", w.job(0, p, "make -s; cat out/a"), "new")
+			w.job(0, p, "make -q")
+		},
+		"what it has made from the names is still out of date": func(w workplace) {
+			overlap(w, "ls >list")
+			w.job(0, p, "make -s list; grep -qx out list")
+		},
+	})
+}

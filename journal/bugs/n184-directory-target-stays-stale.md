@@ -13,12 +13,12 @@
 **Fix.** A directory moves with the outputs where nothing can be waiting to be made from its names (`targetsAround`).
 - One that the job has made, or whose names it has left the same, is dated before a missed edit on the host, with the files that recipes wrote in it. Other stores go by that too.
 - One that the job has made is shown as older than the target of a link that was changed meanwhile.
-- A directory that another job has made is not raised past the edits of a job that listed none and ran no recipe.
+- A directory that another job has made is not raised past the edits of a job that ran no recipe, if it listed none, or if the traces show that no listing went into them.
 
-**Test.** `TestMakeSeesAnEditBeneathADirectory`.
+**Test.** `TestMakeSeesAnEditBeneathADirectory` and `TestASearchDoesNotHideAnEditFromADirectory`.
 
 **Cost.** Such a directory comes back with an earlier time.
 
 ## Still open
-`test/open/n184-directory-target-stays-stale` has the four stories with a directory that was there, or an editor that has listed one. Each has a twin with the rule `list: out`, where `list` is out of date and would no longer be so if `out` were lowered, or not raised.
+`test/open/n184-directory-target-stays-stale` has the four stories with a directory that was there, or an editor that has listed one and edits by a pipeline. Each has a twin with the rule `list: out`, where `list` is out of date and would no longer be so if `out` were lowered, or not raised.
 The last story of the test is one. To lower such a directory together with all that is older was not tried.

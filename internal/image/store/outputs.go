@@ -587,7 +587,11 @@ func (e *ending) putAfter(missed, wrote []*file) {
 	var edits []*int64
 	var rivals, unsure, withheld []*file
 	// A new directory may be another job's target, which must not pass this job's edits unless they can be made from its names.
-	mayList := e.mayHaveRead()(image.Listing) || slices.ContainsFunc(wrote, func(f *file) bool { return f.is(built) })
+	listed := e.mayHaveRead()(image.Listing)
+	mayList := slices.ContainsFunc(wrote, func(f *file) bool {
+		o := e.outputs[filepath.Join(f.top, f.path)]
+		return f.is(built) || listed && (!f.given || !o.Traced || slices.Contains(o.Inputs, image.Listing))
+	})
 	for _, f := range missed {
 		switch {
 		case f.is(directory) && !f.given && !mayList:
