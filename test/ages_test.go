@@ -67,6 +67,13 @@ func TestNoFreshFileLooksOld(t *testing.T) {
 			w.job(0, p, "test one -nt two || test a.c -nt two")
 			w.builds(0, p, "new")
 		},
+		"a product that is given a mode, or moved, is still out of date": func(w workplace) {
+			w.job(0, p, "make -s")
+			w.job(0, p, "cp -p default a.c")
+			w.job(0, p, "chmod +x one; mv two aside")
+			w.job(0, p, "mv aside two")
+			w.builds(0, p, "new")
+		},
 		"versions that are put back in turn do not get one time": func(w workplace) {
 			w.job(0, p, "cat config >logs/today")
 			last := ""

@@ -11,7 +11,7 @@ And only the order of the times was minded, not their age.
 **Fix.**
 - An output that is no product, and whose inputs are known, sinks only if one of those has changed or sinks (`splitByInputs`).
 - Whatever has lowered an output by more than a minute, a job sees it with the host's time again, and all that must be newer just after it (store/ages.go). That changes no order among the job's files, and no history keeps it.
-  Each such job is told, with the name of an output.
+  Each such job is told, with the name of an output. The time is a nanosecond less than the host's: when it was the very same, a `chmod` or `mv` of a stale product made that pass for new.
 
 **Test.** `TestNoFreshFileLooksOld` and `TestAnOldTimeLeavesOtherResultsYoung`.
 

@@ -35,8 +35,8 @@ func (vs views) showAges(now int64) string {
 		}
 		for ; alike < len(all) && all[alike].shown == was; alike++ {
 			switch f := all[alike]; {
-			case looksOld(f):
-				shown = max(shown, min(f.host, f.stamp.ctime))
+			case looksOld(f): // not quite the host's time, by which asInHistory knows it if the job hands it back
+				shown = max(shown, min(f.host, f.stamp.ctime)-1)
 			case f.is(setBack) && was < previous-mostAgeing && f.stamp.ctime <= now: // or each version of it might get the same time
 				shown = max(shown, f.stamp.ctime)
 				lastVersion = shown
