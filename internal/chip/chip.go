@@ -49,6 +49,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"rookery/internal/hostfile"
@@ -152,9 +153,10 @@ func readDescription(state, name string) (*Chip, error) {
 
 const descriptionCopy = "chip.copy.json"
 
-// isDescribed reports that the state has not been removed. To lose one copy of the description is no sign of that.
+// isDescribed reports that the state has not been removed. To lose one copy of the description is no sign of that,
+// and nor is a disk that fails for a moment: the chip would be stopped for it, and a temporary one removed.
 func (c *Chip) isDescribed() bool {
-	return exists(c.path("chip.json")) || exists(c.path(descriptionCopy))
+	return !isGone(c.path("chip.json")) || !isGone(c.path(descriptionCopy))
 }
 
 // mendDescription makes a damaged or missing copy anew from a good one.
@@ -426,6 +428,12 @@ func (c *Chip) checkInReach() error {
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
+}
+
+// isGone reports that there is sure to be nothing at a path.
+func isGone(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
 
 // build names this program by the id that the Go linker puts in a note near its start.

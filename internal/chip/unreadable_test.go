@@ -43,3 +43,14 @@ func TestAStoreWhoseIdentityIsUnreadableIsNoSecondCopy(t *testing.T) {
 		t.Error("there is no second copy")
 	}
 }
+
+// A supervisor kills the instances of a chip that is not described, and removes it if it is temporary.
+func TestAStateFolderThatCannotBeReadHasNotBeenRemoved(t *testing.T) {
+	c := &Chip{State: t.TempDir() + "/chip"}
+	if c.isDescribed() {
+		t.Error("it is described without a folder")
+	}
+	if obstruct(t, c.State); !c.isDescribed() {
+		t.Error("it is taken for removed")
+	}
+}
