@@ -53,34 +53,39 @@ func (p process) watchClaim() func() bool {
 
 // pid returns 0 if there is no such process, or if it isElsewhere.
 func (p process) pid() int {
-	pid, _ := p.holder()
+	pid, _, _ := p.holder()
 	return pid
 }
 
 // isElsewhere reports that the process has no pid here: it is in another container, or on another machine that shares the folder.
 func (p process) isElsewhere() bool {
-	pid, held := p.holder()
+	pid, held, _ := p.holder()
 	return held && pid == 0
 }
 
-func (p process) holder() (pid int, held bool) {
+// holder fails if the lock is there and cannot be looked at.
+func (p process) holder() (pid int, held bool, _ error) {
 	fd, err := unix.Open(string(p)+".lock", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, false
+	if err == unix.ENOENT || err == unix.ENOTDIR {
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, &fs.PathError{Op: "open", Path: string(p) + ".lock", Err: err}
 	}
 	defer unix.Close(fd)
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
-		return 0, false
+	if err := unix.FcntlFlock(uintptr(fd), unix.F_GETLK, &lock); err != nil {
+		return 0, false, &fs.PathError{Op: "look at", Path: string(p) + ".lock", Err: err}
+	} else if lock.Type == unix.F_UNLCK {
+		return 0, false, nil
 	}
-	return max(0, int(lock.Pid)), true
+	return max(0, int(lock.Pid)), true, nil
 }
 
-// signal returns the pid that it went to, or 0.
+// signal returns the pid that it went to, or 0. It fails if it cannot tell whether there is such a process.
 func (p process) signal(sig syscall.Signal) (int, error) {
-	pid := p.pid()
+	pid, _, err := p.holder()
 	if pid == 0 {
-		return 0, nil
+		return 0, err
 	}
 	if err := unix.Kill(pid, sig); err != nil && err != unix.ESRCH {
 		return pid, fmt.Errorf("signalling process %d: %w", pid, err)

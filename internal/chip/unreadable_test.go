@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"rookery/internal/image"
@@ -52,5 +53,13 @@ func TestAStateFolderThatCannotBeReadHasNotBeenRemoved(t *testing.T) {
 	}
 	if obstruct(t, c.State); !c.isDescribed() {
 		t.Error("it is taken for removed")
+	}
+}
+
+func TestAProcessWhoseLockCannotBeOpenedHasNotStopped(t *testing.T) {
+	p := process(t.TempDir() + "/0")
+	check(t, stop(t.Context(), []process{p}, syscall.SIGTERM))
+	if obstruct(t, string(p)+".lock"); stop(t.Context(), []process{p}, syscall.SIGTERM) == nil {
+		t.Error("it is taken to have stopped")
 	}
 }
