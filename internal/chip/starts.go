@@ -41,9 +41,10 @@ func (c *Chip) countsDir() string { return c.path("counts") }
 
 func tallyName(base string, count int) string { return base + "." + strconv.Itoa(count) }
 
-// readTally returns the file, or the zero one if that cannot be read, and the greatest count in a name.
-func readTally(dir, base string) (file tally, inName int) {
-	entries, _ := os.ReadDir(dir) // with none, nothing is refused. The names come first, since the count may be going up
+// readTally returns the file, or the zero one if that cannot be read, and the greatest count in a name. Unless it has seenAll names,
+// nobody may count on from those: the file could fall behind one that was missed, and look like a backup's.
+func readTally(dir, base string) (file tally, inName int, seenAll bool) {
+	entries, unlisted := os.ReadDir(dir) // with none, nothing is refused. The names come first, since the count may be going up
 	for _, e := range entries {
 		if rest, is := strings.CutPrefix(e.Name(), base+"."); is {
 			count, _ := strconv.Atoi(rest)
@@ -53,12 +54,15 @@ func readTally(dir, base string) (file tally, inName int) {
 	if text, err := os.ReadFile(filepath.Join(dir, base)); err != nil || hostfile.UnmarshalSummed(text, &file) != nil {
 		file = tally{}
 	}
-	return file, inName
+	return file, inName, unlisted == nil
 }
 
 // countStart does not keep a chip from starting on a full disk.
 func (c *Chip) countStart() {
-	file, inName := readTally(c.State, startsTally)
+	file, inName, seenAll := readTally(c.State, startsTally)
+	if !seenAll {
+		return
+	}
 	count := max(file.Count, inName) + 1
 	if hostfile.Write(c.path(startsTally), hostfile.WithSum(fmt.Appendf(nil, `{"Count":%d}`, count))) == nil {
 		_, _ = touch(c.path(tallyName(startsTally, count))), remove(c.path(tallyName(startsTally, inName)))
@@ -67,7 +71,7 @@ func (c *Chip) countStart() {
 
 // countStop tells a copy that was taken while the chip ran from what came after.
 func (c *Chip) countStop() {
-	if file, _ := readTally(c.State, startsTally); file.Count > 0 && c.checkUnmixed() == nil {
+	if file, _, _ := readTally(c.State, startsTally); file.Count > 0 && c.checkUnmixed() == nil {
 		c.countStart()
 	}
 }
@@ -82,9 +86,13 @@ func (c *Chip) fileCounter(id int) func() {
 	if err != nil {
 		return nil
 	}
-	starts, _ := readTally(c.State, startsTally)
+	starts, _, _ := readTally(c.State, startsTally)
 	boot, _ := c.Instances().Boot() // without it the instance does not start
-	file, inName := readTally(path, filesTally)
+	file, inName, seenAll := readTally(path, filesTally)
+	if !seenAll {
+		dir.Close()
+		return nil
+	}
 	count := max(file.Count, inName)
 	var mu sync.Mutex
 	return func() {
@@ -108,7 +116,7 @@ func (c *Chip) fileCounter(id int) func() {
 }
 
 func (c *Chip) checkUnmixed() error {
-	starts, inName := readTally(c.State, startsTally)
+	starts, inName, _ := readTally(c.State, startsTally)
 	trace := ""
 	if starts.Count > 0 && inName > starts.Count {
 		trace = c.path(tallyName(startsTally, inName))
@@ -126,7 +134,7 @@ func (c *Chip) hasLaterFiles(starts int) bool {
 	boot, _ := c.Instances().Boot()
 	folders, _ := os.ReadDir(c.countsDir())
 	return slices.ContainsFunc(folders, func(e fs.DirEntry) bool {
-		file, inName := readTally(filepath.Join(c.countsDir(), e.Name()), filesTally)
+		file, inName, _ := readTally(filepath.Join(c.countsDir(), e.Name()), filesTally)
 		return file.Count > 0 && inName > file.Count && file.Starts == starts && file.Boot == boot
 	})
 }

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
@@ -62,4 +65,21 @@ func TestAProcessWhoseLockCannotBeOpenedHasNotStopped(t *testing.T) {
 	if obstruct(t, string(p)+".lock"); stop(t.Context(), []process{p}, syscall.SIGTERM) == nil {
 		t.Error("it is taken to have stopped")
 	}
+}
+
+// A count that began afresh would be behind its own old name, as after a backup has been copied over the folder.
+func TestATallyThatCannotBeReadIsNotBegunAfresh(t *testing.T) {
+	c := &Chip{State: t.TempDir()}
+	c.countStart()
+	c.countStart()
+	check(t, errors.Join(os.Chmod(c.path(startsTally), 0), os.Chmod(c.State, 0o300)))
+	counted := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, since it gives up root's right to read anything
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+		c.countStart()
+		counted <- err
+	}()
+	check(t, errors.Join(<-counted, os.Chmod(c.State, 0o700), os.Chmod(c.path(startsTally), 0o600)))
+	check(t, c.checkUnmixed())
 }
