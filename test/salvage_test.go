@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/replica"
 )
 
@@ -183,4 +186,23 @@ func TestSalvageIncludesMountedFolders(t *testing.T) {
 	run(t, on(t, chip, "down"))
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	expect(t, "the files", onHost(t, into, "cd *.mounts; ls; cat a/sub/a a/b/c/d"), "a\none\nmore\nnew\n")
+}
+
+func TestSalvageGetsPastAFileThatStaysUnreadable(t *testing.T) {
+	t.Parallel()
+	chip, job, into := up(t, 3), t.TempDir(), t.TempDir()
+	must(0, os.WriteFile(job+"/bad", []byte(job), 0o600))(t) // no other test has these bytes
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "echo hours >result; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	for _, dir := range []string{string(must(store.Default())(t)), chip.State + "/files"} {
+		path := dir + "/objects/" + image.Sum([]byte(job)).String()
+		must(0, errors.Join(os.Remove(path), os.Symlink(path, path)))(t) // not even root can open that
+		defer os.Remove(path)
+	}
+	if said := begin(t, on(t, chip, "salvage", "--into", into)).ends(1); !strings.Contains(said, "lost: bad") {
+		t.Errorf("it says %q", said)
+	}
+	expect(t, "the other file", onHost(t, into, "cat */*"), "hours\n")
 }

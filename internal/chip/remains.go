@@ -66,6 +66,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		}
 	}
 	r.Disk = c.Store.Disk()
+	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
 	var lost []int
 	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(r.Disk, kernel.Host{})) {

@@ -36,6 +36,8 @@ var processMappings atomic.Int64
 type Disk struct {
 	// Fetch, if it is set before the first use, is asked for a file that the store cannot give. It may take long.
 	Fetch func(h image.Hash, into Receiver) error
+	// GivesUp, likewise, is for one who can do without any file: Content and Tree then panic where they would wait.
+	GivesUp bool
 
 	store  Store
 	guard  *guard   // see Guard
@@ -61,18 +63,18 @@ func (s Store) Disk() *Disk {
 }
 
 // Content implements image.Disk.
-func (d *Disk) Content(h image.Hash) []byte { return insist(d.Read, h) }
+func (d *Disk) Content(h image.Hash) []byte { return insist(d, d.Read, h) }
 
 // ErrNotYet is in the error of a Fetch that may succeed later.
 var ErrNotYet = errors.New("it has yet to be put back")
 
 // insist is for a kernel that has no way to do without a file. It waits while there is hope, and otherwise halts.
-func insist[T any](get func(image.Hash) (T, error), h image.Hash) T {
+func insist[T any](d *Disk, get func(image.Hash) (T, error), h image.Hash) T {
 	for {
 		got, err := get(h)
 		if err == nil {
 			return got
-		} else if !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrUnreadable) {
+		} else if d.GivesUp || !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrUnreadable) {
 			panic(err)
 		}
 		log.Printf("waiting, since %v", err)
@@ -114,7 +116,7 @@ func (d *Disk) Read(h image.Hash) ([]byte, error) {
 }
 
 // Tree implements image.Disk.
-func (d *Disk) Tree(h image.Hash) *image.Tree { return insist(d.OpenTree, h) }
+func (d *Disk) Tree(h image.Hash) *image.Tree { return insist(d, d.OpenTree, h) }
 
 // OpenTree is Tree for callers that can handle an error.
 func (d *Disk) OpenTree(h image.Hash) (*image.Tree, error) {

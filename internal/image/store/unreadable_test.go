@@ -97,3 +97,17 @@ func TestPruneRemovesNothingThatItCannotJudge(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatGivesUpDoesNotWaitForAnIndex(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	h, disk := must(s.Put([]byte("text"))), s.Disk()
+	mend := obstruct(t, s.object(h))
+	defer time.AfterFunc(5*time.Second, mend).Stop()
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, ErrUnreadable) {
+			t.Errorf("it has ended with %v", err)
+		}
+	}()
+	disk.GivesUp = true
+	disk.Tree(h)
+}
