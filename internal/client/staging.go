@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -185,10 +184,8 @@ func (st *staging) addFile(c message.Change, path string) (err error) {
 	if st.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil || c.Content == (image.Hash{}) {
 		return err
 	}
-	data, err := st.disk.Read(c.Content)
-	if err == nil {
-		_, err = hostfile.CopySparse(st.open, bytes.NewReader(data))
-	} else if st.originals != nil && slices.ContainsFunc(st.originals()[c.Content], func(name string) bool { return st.copyOriginal(name, c.Content) }) {
+	err = st.disk.CopyOut(st.open, c.Content)
+	if err != nil && !hostfile.IsFull(err) && st.originals != nil && slices.ContainsFunc(st.originals()[c.Content], func(name string) bool { return st.copyOriginal(name, c.Content) }) {
 		return nil
 	}
 	return err

@@ -221,8 +221,7 @@ func (w *writer) copyFile(at place, a fs.Attributes) (whole bool, _ error) {
 // fill leaves holes for pages of zeros.
 func (w *writer) fill(f *os.File, a fs.Attributes) error {
 	if a.Content != (image.Hash{}) {
-		_, err := f.Write(w.disk.Content(a.Content)[:a.Size])
-		return err
+		return w.disk.CopyOut(f, a.Content)
 	}
 	if a.Object == (vm.ObjectID{}) {
 		return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -113,6 +114,29 @@ func (d *Disk) Read(h image.Hash) ([]byte, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.loadLocked(h)
+}
+
+// CopyOut fills an empty file with the content h. It is for a Disk without a guard, whose mappings show what another program writes
+// to the store, so it checks the very bytes that it writes. If they are wrong, it looks for the content once more.
+func (d *Disk) CopyOut(to *os.File, h image.Hash) error {
+	for range 2 {
+		data, err := d.Read(h)
+		if err != nil {
+			return err
+		}
+		sum := sha256.New()
+		_, err = hostfile.CopySparse(to, io.TeeReader(mapping{bytes.NewReader(data)}, sum))
+		if err == nil && image.Hash(sum.Sum(nil)) == h || err != nil && !errors.Is(err, errCameWrong) {
+			return err
+		}
+		d.mu.Lock()
+		delete(d.contents, h)
+		d.mu.Unlock()
+		if err := to.Truncate(0); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s: %w", d.store.object(h), errChanged)
 }
 
 // Tree implements image.Disk.
