@@ -160,7 +160,11 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	d.shorten(depth)
 	d.chain = append(d.chain, openDirectory{dir, fd})
 	if d.known[dir] == nil {
-		seen, _ := look(fd, ".", false)
+		seen, err := look(fd, ".", false)
+		if err != nil && err != unix.EACCES { // or it would pass for one that is shut, and be given another mode
+			d.shorten(depth)
+			return -1, err
+		}
 		d.known[dir], k.theirs = k, seen.Mode
 		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) && !(d.in.again && d.isBegun(dir, fd)) {
 			k.redated = &seen.Mtime

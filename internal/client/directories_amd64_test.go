@@ -1,0 +1,50 @@
+package client
+
+import (
+	"cmp"
+	"os"
+	"runtime"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// withoutStat runs do on a thread whose every stat fails.
+func withoutStat(t *testing.T, do func()) {
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_NEWFSTATAT, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program, done := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}, make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the filter ends with the thread
+		err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+		if _, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program))); errno != 0 {
+			err = cmp.Or(err, error(errno))
+		}
+		do()
+		done <- err
+	}()
+	if err := <-done; err != nil {
+		t.Skipf("no call can be made to fail: %v", err)
+	}
+}
+
+func TestADirectoryThatCannotBeLookedAtKeepsItsMode(t *testing.T) {
+	dir, disk, base := takeIn(t, "mkdir -m 755 d")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	check(t, err)
+	defer in.dirs.close()
+	withoutStat(t, func() { _, _ = in.dirs.open("d", false) })
+	check(t, in.dirs.settle())
+	info, err := os.Stat(dir + "/d")
+	if check(t, err); info.Mode().Perm() != 0o755 {
+		t.Errorf("its mode is %v", info.Mode())
+	}
+}
