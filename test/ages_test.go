@@ -96,6 +96,33 @@ func TestNoFreshFileLooksOld(t *testing.T) {
 	playStories(t, stories)
 }
 
+// rsync copies no file that has the size and the second of the one which it would replace.
+func TestOldFilesThatLookNewKeepTheirVersionsApart(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	const versions = "cd p; for day in 1 2 3; do mkdir $day; echo $day >$day/version; touch -d 2021-01-0$day $day/version; done; echo old >default; touch -d 2020-01-01 default"
+	areApart := func(w workplace) {
+		w.t.Helper()
+		expect(w.t, "the seconds", w.job(0, p, "stat -c %Y */version | uniq | wc -l; test 3/version -nt 2/version; touch /tmp/now; find . -newer /tmp/now"), "3")
+	}
+	playStories(t, map[string]func(w workplace){
+		"n218 beside an output that is out of date": func(w workplace) {
+			w.sh(versions)
+			w.job(0, p, "echo new >a.c; make -s")
+			w.job(0, p, "cp -p default a.c")
+			areApart(w)
+			w.builds(0, p, "old")
+		},
+		"n218 beside a link that a job has missed": func(w workplace) {
+			w.sh(versions + "; ln -s a.c link")
+			id := w.held(0, p, "cat link")
+			w.sh("ln -sfn default p/link")
+			w.by(0, "attach", id)
+			areApart(w)
+		},
+	})
+}
+
 // Python believes what it has cached of a source if the size and the second are the same.
 func TestVersionsOfASourceAreShownInOtherSeconds(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"rookery/internal/image"
 )
 
 // make goes by the order of times alone. But `find -mtime` goes by their age, and would remove a fresh output that has been
@@ -50,6 +52,71 @@ func (vs views) showAges(now int64) string {
 	waitUntil(nextSecond(lastVersion), now) // the next version is then in another
 	return fmt.Sprintf("%s may be out of date (files that may: %d), so the job sees older files as just newer than it, "+
 		"until it is made again, touched or removed", first.name(), count)
+}
+
+// mostSpreading is the longest that a job waits for the seconds which showVersionsApart needs.
+const mostSpreading = int64(3 * time.Second)
+
+// showVersionsApart is for files of any age that have been raised into one second. rsync takes two of one name and size for the same then,
+// and does not copy. So those that have other bytes, and other seconds on the host, are moved on to other seconds, with all that is newer.
+func (vs views) showVersionsApart(now int64) {
+	all := slices.DeleteFunc(vs.files(), func(f *file) bool { return f.is(future) })
+	slices.SortStableFunc(all, byShown)
+	times, last, second := map[int64]int64{}, int64(math.MinInt64), versions{}
+	for rest := all; len(rest) > 0; {
+		was, count := rest[0].shown, 1
+		for count < len(rest) && rest[count].shown == was {
+			count++
+		}
+		shown := was
+		if shown <= last {
+			shown = last + int64(time.Microsecond)
+		}
+		if nextSecond(shown) != nextSecond(last) {
+			second = versions{}
+		} else if slices.ContainsFunc(rest[:count], second.hides) {
+			shown, second = nextSecond(shown), versions{}
+		}
+		for _, f := range rest[:count] {
+			second.add(f)
+		}
+		times[was], last, rest = shown, shown, rest[count:]
+	}
+	if len(all) == 0 || last > now+mostSpreading {
+		return
+	}
+	if last > all[len(all)-1].shown {
+		time.Sleep(time.Duration(last - now))
+	}
+	for _, f := range all {
+		f.shown = times[f.shown]
+	}
+}
+
+// versions has the files that are shown in one second. Of each name and size it keeps the first, and the last with other bytes than that.
+type versions map[nameAndSize][2]*file
+
+type nameAndSize struct {
+	name image.Name
+	size int64
+}
+
+func (vs versions) add(f *file) {
+	switch key := (nameAndSize{f.lastName(), f.entry.Size}); {
+	case f.entry.Mode.Type() != image.Regular:
+	case vs[key][0] == nil:
+		vs[key] = [2]*file{f, f}
+	case vs[key][0].entry.Content != f.entry.Content:
+		vs[key] = [2]*file{vs[key][0], f}
+	}
+}
+
+// hides reports whether a file would pass for one of them, as it does not on the host.
+func (vs versions) hides(f *file) bool {
+	met, some := vs[nameAndSize{f.lastName(), f.entry.Size}]
+	return some && slices.ContainsFunc(met[:], func(other *file) bool {
+		return other.entry.Content != f.entry.Content && nextSecond(other.host) != nextSecond(f.host)
+	})
 }
 
 func nextSecond(t int64) int64 {

@@ -89,15 +89,15 @@ func (v *view) noteMisses(before map[*file]int64) {
 	_ = unix.Fsetxattr(int(folder.Fd()), missesName, data, 0) // without it, later jobs have only the history
 }
 
-// showMisses is for files that are in order, and in their histories already. The job's clock has reached now.
-func (vs views) showMisses(now int64) {
+// showMisses is for files that are in order, and in their histories already. The job's clock has reached now. It reports whether it has raised any.
+func (vs views) showMisses(now int64) (raised bool) {
 	var misses []miss
 	for _, v := range vs {
 		misses = append(misses, v.findMisses()...)
 	}
 	// A chip's clock never goes back, so a miss that is ahead of it is another chip's.
 	if misses = slices.DeleteFunc(misses, func(m miss) bool { return m.Before > now }); len(misses) == 0 {
-		return
+		return false
 	}
 	slices.SortFunc(misses, func(a, b miss) int { return cmp.Compare(a.Before, b.Before) })
 	all := slices.DeleteFunc(vs.files(), func(f *file) bool { return f.is(future) })
@@ -110,8 +110,10 @@ func (vs views) showMisses(now int64) {
 		}
 		if oldest <= m.Before {
 			image.RaiseTimes(timesOf(slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return f.shown < oldest })), m.Before)
+			raised = true
 		}
 	}
+	return raised
 }
 
 // asInHistory is for a job that hands back a time which it was shown, as by a chmod or a rename. It returns a function that gives such

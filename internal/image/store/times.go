@@ -93,9 +93,11 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 		image.LowerTimes(timesOf(all), now.UnixNano())
 	}
 	s.noteMissedByAbsent(vs, now.UnixNano())
-	vs.showMisses(now.UnixNano())
+	raised := vs.showMisses(now.UnixNano())
 	if len(folders) > 0 {
-		folders[0].Renewed = vs.showAges(now.UnixNano())
+		if folders[0].Renewed = vs.showAges(now.UnixNano()); raised || folders[0].Renewed != "" {
+			vs.showVersionsApart(now.UnixNano())
+		}
 	}
 	for i, v := range vs {
 		f, retimed := &folders[i], false

@@ -1,0 +1,21 @@
+# n218: old files that were shown as new shared a second, so that rsync would not copy one
+
+**How it showed.** A job ran `cp -p config.default config`, which put `result` out of date. The next saw `live/VERSION` and `new/VERSION`, which were 20 and 3 days old and of one size, a microsecond apart.
+`rsync` goes by the size and the second, and so takes them for the same. Before the fix of [n195](n195-fresh-files-are-shown-old.md) they kept their times. It was seen with `stat`: the image has no `rsync`.
+
+**Found by** an independent tester of that fix.
+
+**Cause.** That fix, and the last of [n103](n103-stale-product-in-tmp.md), raise files of any age to just after one time. Only their order was kept.
+
+**Fix.** Files of one name and size that have other bytes, and other seconds on the host, are then moved on to other seconds, with all that is newer (`showVersionsApart`). That changes no order, and no history keeps it.
+
+**Test.** `TestOldFilesThatLookNewKeepTheirVersionsApart`.
+
+**Cost.** Such a job may wait up to three seconds for those to pass.
+
+## Still open
+`test/open/n218-old-versions-share-a-second` shows the first.
+- Versions under other names still share a second. Python keeps its `.pyc` if a job puts them in place in turn with `cp -p`. To go by the size alone would need a second for about every hundred files of a tree.
+- So do all versions while they need more seconds than have passed since the output was written, and three more.
+
+The job is told that older files look new, but for those that are raised along with a missed one. To keep the old times instead brings n195 back, which removes files.
