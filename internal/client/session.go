@@ -331,6 +331,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		}
 	case message.Credit:
 		s.input.grant(ctx, m.Bytes)
+	case message.Fetch:
+		s.sendPiece(ctx, m.Offset)
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0

@@ -30,13 +30,14 @@ const retryPause = 5 * time.Millisecond
 // startStreams starts the goroutines that carry the job's streams.
 func (s *session) startStreams(ctx context.Context, greeting *message.Attached) {
 	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), detached: s.start.Detached}
+	sameFile := greeting == nil
 	if greeting != nil {
-		s.input.inherit(s.job.Stdin, s.start.Input, greeting)
+		sameFile = s.input.inherit(s.job.Stdin, s.start.Input, greeting)
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		stdin := s.job.Stdin
-		if describeInput(stdin).Size > 0 {
-			s.inputFile = &inputFile{file: stdin.(*os.File)}
+		if describeInput(stdin).Regular {
+			s.inputFile = &inputFile{file: stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
 			if stdin = s.inputFile; greeting != nil {
 				s.inputFile.supplied = greeting.EarlierInput
 			}
@@ -53,11 +54,14 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 // An inputFile is a stdin that is a regular file. Other commands share its offset: the next of a script, and any that run beside
 // this one. So it is read as stdio would: ahead of the job, and what the job has not taken is given back in the end.
 //
-// Invariant: the offset never goes back over a byte that another command has read.
+// Invariant: the offset never goes back over a byte that another command has read, unless the job has moved it to before where it began.
 type inputFile struct {
 	mu       sync.Mutex
 	file     *os.File
 	supplied int64 // to the job, by all its clients
+	// aligned says that the job's positions are this file's: all that was supplied lies in it in one run, from origin on.
+	aligned bool
+	origin  int64
 	// What lies between from and to has been read by this client alone.
 	from, to  int64
 	givenBack bool
@@ -78,6 +82,7 @@ func (f *inputFile) Read(b []byte) (int, error) {
 			f.from = now - int64(n)
 		}
 		f.to, f.supplied = now, f.supplied+int64(n)
+		f.aligned = f.aligned && now == f.origin+f.supplied
 	}
 	return n, err
 }
@@ -91,10 +96,40 @@ func (f *inputFile) offset() int64 {
 func (f *inputFile) giveBack(taken int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if unread := min(f.supplied-taken, f.to-f.from); unread > 0 && !f.givenBack && f.offset() == f.to {
+	switch unread := min(f.supplied-taken, f.to-f.from); {
+	case f.givenBack, taken == f.supplied:
+	case f.aligned && f.offset() == f.origin+f.supplied:
+		_, _ = f.file.Seek(taken-f.supplied, io.SeekCurrent)
+	case unread > 0 && f.offset() == f.to:
 		_, _ = f.file.Seek(-unread, io.SeekCurrent)
 	}
 	f.givenBack = true
+}
+
+var errNotAligned = errors.New("the job moved about in its file, and this client has another input, or another command has read a part of it")
+
+// piece reads at one of the job's positions, and leaves the offset alone.
+func (f *inputFile) piece(offset int64) ([]byte, error) {
+	if f == nil {
+		return nil, errNotAligned
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.aligned {
+		return nil, errNotAligned
+	}
+	return io.ReadAll(io.NewSectionReader(f.file, offset, message.PieceSize))
+}
+
+// sendPiece answers a Fetch.
+func (s *session) sendPiece(ctx context.Context, offset int64) {
+	data, err := s.inputFile.piece(offset)
+	piece := message.Piece{Offset: offset, Bytes: data}
+	if err != nil {
+		piece.Failure = err.Error()
+		s.input.update(ctx, func() { s.input.cutBy = piece.Failure })
+	}
+	s.link.send(ctx, piece)
 }
 
 // inOrder reports whether this client must join stdout and stderr. One that starts a job has the kernel do that.
@@ -141,7 +176,7 @@ func describeInput(r io.Reader) message.Source {
 		return message.Source{Some: true}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
-	return message.Source{Some: info.Size() > offset, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
+	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
 }
 
 // nullDevice is the number of /dev/null.
@@ -169,15 +204,16 @@ func hasEnded(r io.Reader) bool {
 }
 
 // inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
-func (in *input) inherit(r io.Reader, first message.Source, greeting *message.Attached) {
-	earlier, oneFile := greeting.EarlierInput, first.Size > 0 && !greeting.ForeignInput
+func (in *input) inherit(r io.Reader, first message.Source, greeting *message.Attached) (sameFile bool) {
+	earlier, oneFile := greeting.EarlierInput, first.Regular && !greeting.ForeignInput
 	if in.cutBy = greeting.InputFailure; oneFile && describeInput(r) == first {
 		if _, err := r.(*os.File).Seek(earlier, io.SeekCurrent); err == nil {
-			return
+			return true
 		}
 	}
 	whole := oneFile && earlier == first.Size-first.Offset
 	in.unfinished, in.piecewise, in.earlier = !whole && (first.Some || earlier > 0), !first.Some, earlier
+	return false
 }
 
 // seam tells the user where this client's input was joined to that of another, if it was.

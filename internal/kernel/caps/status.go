@@ -22,6 +22,7 @@ type Status struct {
 	Path   string
 	Flags  uint32 // with the access mode
 	Offset int64
+	Sized  bool
 }
 
 // Apply implements Operation.
@@ -31,7 +32,8 @@ func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 		modes := [...]uint32{abi.O_ACCMODE, abi.O_RDONLY, abi.O_WRONLY, abi.O_RDWR}
 		flags |= modes[d.Cap.Rights&(MayRead|MayWrite)]
 	}
-	return Status{d.Path(), flags, d.Offset}, nil
+	_, sized := d.File().(Sized)
+	return Status{d.Path(), flags, d.Offset, sized}, nil
 }
 
 // SetFlags is the Operation that sets the status flags under Mask, as far as fcntl can. It can clear O_ASYNC,

@@ -168,6 +168,10 @@ func (c *client) receive(n *node.Node, m any) {
 	switch j := c.job; m := m.(type) {
 	case message.Data:
 		j.streams.stdin.arrive(n, m.Bytes)
+	case message.Piece:
+		if file := j.streams.file; file != nil {
+			file.arrive(n, m)
+		}
 	case message.End:
 		if m.Stream != message.Stdin || j.start.Terminal == nil { // a keyboard has no end: the next client may type on
 			j.streams.end(n, m)

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -17,6 +19,7 @@ func init() { codec.Register((*keyboard)(nil), (*screen)(nil)) }
 // keyboard and a screen tie to stdin and stdout.
 type streams struct {
 	stdin          *input
+	file           *inputFile // through which guests read stdin, or nil
 	stdout, stderr *output
 	transcript     *transcript
 
@@ -45,6 +48,9 @@ func (s *streams) join(n *node.Node, client machine.Peer) {
 // part leaves the streams with no client.
 func (s *streams) part() {
 	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
+	if s.file != nil {
+		s.file.asked = false
+	}
 	s.wakeWriters()
 }
 
@@ -57,7 +63,8 @@ func (s *streams) confirm(n *node.Node, m message.Credit) {
 
 // awaitInput reports whether a process waits for stdin, and more of that may come. A terminal's keyboard always does, and is no process.
 func (s *streams) awaitInput() bool {
-	return s.keyboard == nil && !s.stdin.ended && !s.stdin.closed && s.stdin.activity.Awaited()
+	more := !s.stdin.ended || s.file != nil && s.file.wanted
+	return s.keyboard == nil && more && !s.stdin.closed && s.stdin.activity.Awaited()
 }
 
 // leastRoom is the room in the transcript below which a writer may have to wait.
@@ -76,7 +83,7 @@ func (s *streams) wakeWriters() {
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
 func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	if start.Terminal == nil {
-		stdin := caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path())
+		stdin := s.openStdin(n, start.Input)
 		stdout := caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path())
 		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, stdout, !start.OneOutput)}, tty, nil
 	}
@@ -90,6 +97,14 @@ func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Tick
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
 	return tickets, pair.Name, nil
+}
+
+func (s *streams) openStdin(n *node.Node, source message.Source) (stdin caps.Ticket) {
+	if !source.Regular || source.Offset < 0 {
+		return caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path())
+	}
+	s.file, stdin = openInputFile(n, s.stdin, source)
+	return stdin
 }
 
 // openStderr returns a stream of its own, or else another reference to stdout.
@@ -126,7 +141,7 @@ func (s *streams) end(n *node.Node, m message.End) {
 	out := s.output(m.Stream)
 	if out == nil {
 		if !s.stdin.ended {
-			s.stdin.failure = m.Failure
+			s.stdin.failure = cmp.Or(m.Failure, s.stdin.failure)
 		}
 		s.stdin.end()
 		return
@@ -173,6 +188,9 @@ func (s *streams) lastRead(t *node.Task) error {
 func (s *streams) orphan(n *node.Node) {
 	s.stdin.end()
 	s.stdin.data.Clear(n)
+	if s.file != nil {
+		s.file.orphan(n)
+	}
 	s.stdout.orphan()
 	s.stderr.orphan()
 	if s.master != nil {

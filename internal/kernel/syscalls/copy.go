@@ -48,12 +48,15 @@ type copyEnd struct {
 var copierState = stateOf[copier]()
 
 func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
-func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) || e.is(abi.S_IFSOCK) }
+func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) && !e.status.Sized || e.is(abi.S_IFSOCK) }
 func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
+
+// positioned reports whether it is read at offsets. A job's stdin may be, though it calls itself a pipe.
+func (e *copyEnd) positioned() bool { return e.is(abi.S_IFREG) || e.is(abi.S_IFIFO) && e.status.Sized }
 
 // rereadable reports whether bytes that were read from it and could not be written are not missed.
 func (e *copyEnd) rereadable() bool {
-	return e.is(abi.S_IFREG) || e.is(abi.S_IFCHR) && fs.Inexhaustible(e.stat.Rdev)
+	return e.positioned() || e.is(abi.S_IFCHR) && fs.Inexhaustible(e.stat.Rdev)
 }
 
 func (e *copyEnd) sameFile(other *copyEnd) bool {
@@ -175,7 +178,7 @@ func sysSplice(c *Call) (uint64, error) {
 			return abi.EBADF
 		case in.is(abi.S_IFIFO) && out.is(abi.S_IFREG) && !out.appends(), in.rereadable() && out.is(abi.S_IFIFO):
 			return nil
-		case in.is(abi.S_IFIFO) && out.is(abi.S_IFCHR):
+		case in.is(abi.S_IFIFO) && (out.is(abi.S_IFCHR) || out.is(abi.S_IFSOCK)):
 			return nil
 		case in.stream() && out.stream() && (in.is(abi.S_IFIFO) || out.is(abi.S_IFIFO)) && in.stat != out.stat:
 			return nil
@@ -241,7 +244,7 @@ func (x *copier) begin(c *Call, a copyArguments, check func(in, out *copyEnd) er
 	}
 	several := x.size > caps.MaxTransfer && !x.out.is(abi.S_IFIFO) && (!x.in.is(abi.S_IFREG) || x.in.rest() > caps.MaxTransfer)
 	x.exposed = several && !c.Thread.Process.Solitary()
-	x.checked, x.in.at = true, caps.Position{Explicit: x.in.is(abi.S_IFREG), Offset: x.in.start()}
+	x.checked, x.in.at = true, caps.Position{Explicit: x.in.positioned(), Offset: x.in.start()}
 	return nil
 }
 

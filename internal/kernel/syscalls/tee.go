@@ -30,7 +30,7 @@ func sysTee(c *Call) (uint64, error) {
 		switch {
 		case !permitted(in, out):
 			return abi.EBADF
-		case !in.is(abi.S_IFIFO) || !out.is(abi.S_IFIFO) || in.stat == out.stat:
+		case !in.is(abi.S_IFIFO) || in.positioned() || !out.is(abi.S_IFIFO) || in.stat == out.stat:
 			return abi.EINVAL
 		}
 		return nil

@@ -29,7 +29,7 @@ import (
 
 func init() {
 	codec.Register(Start{}, Data{}, End{}, Credit{}, Signal{}, Stop{}, Size{}, List{},
-		Refused{}, Signalled{}, Exited{}, Change{}, Withdrawn{}, Done{}, Processes{})
+		Refused{}, Signalled{}, Exited{}, Change{}, Withdrawn{}, Done{}, Processes{}, Fetch{}, Piece{})
 }
 
 // Start asks for a job.
@@ -183,9 +183,23 @@ type Credit struct {
 type Source struct {
 	// Some says that it may have bytes: it is not known to be empty, and is no terminal.
 	Some bool
-	// If it is a regular file, these tell it from another. Offset is where the input begins.
+	// Regular says that it is a regular file, and not of /proc. Then the rest tell it from another. Offset is where the input begins.
+	Regular             bool
 	Size, Mtime, Offset int64
 }
+
+// Fetch asks for a Piece of the first client's Source, which is a regular file.
+type Fetch struct{ Offset int64 }
+
+// A Piece answers Fetch. It has PieceSize bytes, unless the file ends before that or there is a Failure, which is as in End.
+type Piece struct {
+	Offset  int64
+	Bytes   []byte
+	Failure string
+}
+
+// PieceSize is enough for any one read.
+const PieceSize = 256 << 10
 
 // Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
 type Signal struct {
@@ -228,7 +242,7 @@ type Exited struct {
 	Code     int
 	Signal   int
 	TimedOut bool
-	// Input is how many bytes of stdin the job's processes have read.
+	// Input is how many bytes of stdin the job's processes have read. In a regular file it is how far they have moved its offset, even backwards.
 	Input int64
 }
 

@@ -1,0 +1,159 @@
+package job
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+func init() { codec.Register((*inputFile)(nil)) }
+
+// mostBehind is how far back a guest can read again without the client. It covers any one read.
+const mostBehind = 2 * caps.MaxTransfer
+
+// An inputFile gives positions to a stdin that is a regular file on the host. It still calls itself a pipe, since a program that is
+// told of a regular file may count on mapping it.
+//
+// Invariant: byte i of the stream is at position source.Offset+i. Reads at or near the stream's head go through the stream, which
+// alone moves the host's offset, and which any client can carry on. Any other read is of a piece that the client is asked for. That
+// changes nothing on the host, and so can be asked again of the next client.
+type inputFile struct {
+	caps.Inert
+	in     *input
+	source message.Source
+	// own is the job's reference to descriptor 0, whose offset the client is told in the end. It is nil once the job is over.
+	own    *caps.Ticket
+	behind ipc.Buffer // the last bytes before the head
+
+	piece    ipc.Buffer
+	pieceAt  int64
+	hasPiece bool
+	// wanted says that a read has waited for another piece, and asked that the present client knows.
+	wanted, asked bool
+}
+
+// openInputFile also returns descriptor 0.
+func openInputFile(n *node.Node, in *input, source message.Source) (*inputFile, caps.Ticket) {
+	f := &inputFile{in: in, source: source}
+	ticket := caps.NewRoot(n, f, abi.O_RDONLY, in.path())
+	d, _ := caps.Find(n, ticket.Cap)
+	d.Offset, f.own = source.Offset, new(d.Share())
+	return f, ticket
+}
+
+// head is the position of the first byte that has not been taken from the stream, and tail that of the first which has not come.
+func (f *inputFile) head() int64 { return f.source.Offset + f.in.taken }
+func (f *inputFile) tail() int64 { return f.head() + int64(f.in.data.Len()) }
+
+// Size implements caps.Sized. Until the stream has ended, a file that grows is as long as it is known to be.
+func (f *inputFile) Size(*node.Task, *caps.Call) (int64, error) {
+	switch {
+	case f.in.ended && f.tail() > f.source.Offset:
+		return f.tail(), nil
+	case f.in.other || f.in.foreign:
+		return 0, abi.ESPIPE
+	case f.in.ended:
+		return min(f.source.Size, f.tail()), nil // it was opened at its end, or beyond
+	}
+	return max(f.source.Size, f.tail()), nil
+}
+
+// Read is short only at the end, and knows no EAGAIN, as on any file.
+func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) (data []byte, err error) {
+	switch {
+	case f.own == nil, f.in.ended && c.Offset >= f.tail():
+		return nil, nil
+	case c.Offset < f.head()-int64(f.behind.Len()) || c.Offset > f.tail():
+		data, err = f.readPiece(t, c.Offset, size)
+	default:
+		data, err = f.readStream(t, c.Offset, size)
+	}
+	if len(data) > 0 {
+		f.in.activity.Arrived() // an edge for epoll, since there is always more to read, if only the end
+	}
+	return data, err
+}
+
+func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, error) {
+	n, in, end := t.Node, f.in, offset+int64(size)
+	f.advance(n, min(end, f.tail()))
+	in.want(n)
+	// What another client joins on may be a pipe, whose writer waits for an answer.
+	if f.head() < end && !in.ended && !(in.other && f.head() > offset) {
+		return nil, in.activity.Wait(t, false)
+	}
+	data := f.behind.Bytes()[f.behind.Len()-int(f.head()-offset):]
+	return data[:min(size, len(data))], nil
+}
+
+// advance moves the head on to a position, unless it is beyond that.
+func (f *inputFile) advance(n *node.Node, to int64) {
+	if count := to - f.head(); count > 0 {
+		f.behind.Put(n, f.in.data.Take(n, int(count)))
+		f.behind.Take(n, max(0, f.behind.Len()-mostBehind))
+		f.in.taken += count
+		f.hasPiece = f.hasPiece && f.piece.Len() == message.PieceSize // the file may have grown beyond a last piece
+	}
+}
+
+func (f *inputFile) readPiece(t *node.Task, offset int64, size int) ([]byte, error) {
+	skip, length := offset-f.pieceAt, int64(f.piece.Len())
+	if last := length < message.PieceSize; f.hasPiece && skip >= 0 && (last || skip+int64(size) <= length) {
+		return f.piece.Bytes()[min(skip, length):min(skip+int64(size), length)], nil
+	}
+	if f.wanted = true; !f.asked && f.in.client != 0 {
+		if skip < 0 { // the guest may be reading backwards
+			offset = max(0, offset+int64(size)-message.PieceSize)
+		}
+		t.Node.TellClient(f.in.client, message.Fetch{Offset: offset})
+		f.asked = true
+	}
+	return nil, f.in.activity.Wait(t, false)
+}
+
+// arrive drops a piece that was not asked for.
+func (f *inputFile) arrive(n *node.Node, m message.Piece) {
+	if !f.asked {
+		return
+	}
+	if m.Failure != "" {
+		f.in.failure = m.Failure
+	}
+	f.piece.Clear(n)
+	f.piece.Put(n, m.Bytes[:min(len(m.Bytes), message.PieceSize)])
+	f.pieceAt, f.hasPiece, f.wanted, f.asked = max(0, m.Offset), true, false, false
+	f.in.activity.Arrived()
+}
+
+// orphan leaves nothing to read, and counts as taken what lies before the offset of descriptor 0.
+func (f *inputFile) orphan(n *node.Node) {
+	if f.own == nil {
+		return
+	}
+	d, _ := caps.Find(n, f.own.Cap)
+	f.in.taken = d.Offset - f.source.Offset
+	f.own.Drop(n)
+	f.own, f.wanted, f.asked = nil, false, false
+	f.behind.Clear(n)
+	f.piece.Clear(n)
+}
+
+// Poll implements caps.Poller, so that epoll takes it as it does a pipe. A file is always ready.
+func (f *inputFile) Poll(t *node.Task) caps.Readiness { return f.in.activity.Report(t, abi.POLLIN) }
+
+func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) { return f.in.Stat(t, c) }
+
+// Inode implements fs.Unnamed.
+func (f *inputFile) Inode() *abi.Stat { return f.in.Inode() }
+
+// Locks is for package fs.
+func (f *inputFile) Locks() *fs.StreamLocks { return f.in.Locks() }
+
+// Unlock implements caps.Locker.
+func (f *inputFile) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	return f.in.Unlock(t, c, process, through)
+}

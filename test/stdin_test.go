@@ -1,0 +1,54 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// Each script must print the same, and leave the same to the next command, as it does on the host.
+func TestAJobMovesAboutInTheFileThatIsItsStdin(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "seq 5 >small; seq -f %063g 42000 >large") // larger than all that a kernel keeps of it
+	for _, script := range []string{
+		`head -n1`,
+		`sed 2q; head -n1`,
+		`bash -c 'read a; read b; echo $b'`,
+		`tac | cksum`,
+		`head -n1; cksum /proc/self/fd/0`,
+		`perl -e 'for $pass (1, 2) { $n = 0; $n++ while <STDIN>; print "$n\n"; seek STDIN, 0, 0 or die }'`,
+		`perl -e 'print $end = sysseek(STDIN, 0, 2), "\n"; sysseek STDIN, 0, 0; print sysread(STDIN, $b, $end + 1), "\n", $b' | cksum`,
+		`perl -e 'for $at (1999998, 3, 1 << 40, 2687999, 599997, 6) { sysseek STDIN, $at, 0; print sysread(STDIN, $b, 2), " $b\n" }'`,
+		`perl -e 'sysseek STDIN, -4, 2'`,
+	} {
+		must(0, os.WriteFile(dir+"/script", []byte(script), 0o644))(t)
+		through := func(runner string) string {
+			return onHost(t, dir, `for f in small large; do { read x; `+runner+` sh -c "$(cat script)"; cksum; } <$f; done`)
+		}
+		expect(t, script, through(chip.Binary.Path+" exec --state "+chip.State), through(""))
+	}
+	expect(t, "the end of an empty file", onHost(t, dir, ": >empty; "+chip.Binary.Path+" exec --state "+chip.State+" perl -e 'print sysseek STDIN, 0, 2' <empty"), "0 but true")
+}
+
+func TestAJobRewindsItsStdinUnderAnotherClient(t *testing.T) {
+	t.Parallel()
+	chip, input := up(t, 3), t.TempDir()+"/input"
+	must(0, os.WriteFile(input, []byte(counted(400000)), 0o644))(t)
+	with := func(stdin, command string, args ...string) *session {
+		cmd, file := on(t, chip, command, args...), must(os.Open(stdin))(t)
+		defer file.Close()
+		cmd.Stdin = file
+		return begin(t, cmd)
+	}
+	abandon := func() (id string) {
+		s := with(input, "exec", "sh", "-c", `wc -l; until rm /tmp/go 2>/dev/null; do sleep 0.1; done; perl -e 'sysseek STDIN, 0, 0'; wc -l`)
+		s.await("400000")
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		return jobsOf(t, chip)[0].ID.String()
+	}
+	expect(t, "both passes", with(input, "attach", abandon()).ends(0), strings.Repeat("400000\n", 2))
+	with(os.DevNull, "attach", abandon()).ends(125, "moved about in its file", "do not trust")
+}
