@@ -521,3 +521,23 @@ CASE(what_a_far_thread_protects_and_unmaps_is_gone) {
         }
     }
 }
+
+CASE(protect_changes_what_lies_before_a_hole) {
+    for (int cpu = 0; cpu < 3; cpu++) {
+        on_cpu(0);
+        char *p = memset(private_memory(4 * PAGE), 7, 4 * PAGE);
+        OK(munmap(p + 2 * PAGE, PAGE));
+        on_cpu(1);
+        p[0] = p[PAGE] = 8;
+        on_cpu(cpu);
+        CHECK_ERR(mprotect(p + PAGE, 3 * PAGE, PROT_READ), ENOMEM);
+        CHECK_ERR(mprotect(p + 2 * PAGE, 2 * PAGE, PROT_NONE), ENOMEM);
+        on_cpu(1);
+        CHECK_EQ(access_raises(p + PAGE, 1), SIGSEGV);
+        CHECK_EQ(p[PAGE], 8);
+        p[0] = p[3 * PAGE] = 9;
+        on_cpu(cpu);
+        CHECK_ERR(mprotect(p, 3 * PAGE, RW), ENOMEM);
+        *(volatile char *)(p + PAGE) = 9;
+    }
+}

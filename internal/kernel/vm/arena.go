@@ -98,14 +98,17 @@ func (a *arena) within(start, end uint64) []*Mapping {
 }
 
 // covers reports whether all of [start, end) is mapped.
-func (a *arena) covers(start, end uint64) bool {
+func (a *arena) covers(start, end uint64) bool { return a.mappedUpTo(start, end) >= end }
+
+// mappedUpTo returns where the first hole of [start, end) begins, or at least end if it has none.
+func (a *arena) mappedUpTo(start, end uint64) uint64 {
 	for _, m := range a.within(start, end) {
 		if m.Start > start {
-			return false
+			break
 		}
 		start = m.End
 	}
-	return start >= end
+	return start
 }
 
 // holders returns the kernels that may have a copy of a mapping in [start, end).

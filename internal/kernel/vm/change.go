@@ -13,7 +13,7 @@ type Action uint8
 // The actions.
 const (
 	Unmap   Action = iota
-	Protect        // ENOMEM if there is a hole
+	Protect        // as far as the first hole, which is ENOMEM
 	Discard        // make private pages empty again; ENOMEM if there is a hole
 	Probe          // change nothing; ENOMEM if there is a hole
 	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole

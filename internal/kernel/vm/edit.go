@@ -19,6 +19,7 @@ type edit struct {
 	Ended []loan
 	travelling
 
+	holed    bool // a Protect has been cut short at a hole
 	cleaning node.Round
 	after    Aftermath
 }
@@ -39,6 +40,7 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	if err := a.callIn(t, spanOf(e.Mapping.Start, e.Mapping.End)); err != nil {
 		return nil, err
 	}
+	e.stopAtHole(a)
 	err := e.check(a)
 	if err == nil {
 		err = e.recall(t, a)
@@ -50,10 +52,10 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	var answer any
 	if err == nil {
 		e.apply(a, m)
-		if e.Action == Protect && t.From != t.Node.ID {
+		if e.Action == Protect && !e.holed && t.From != t.Node.ID {
 			answer = a.grantProtected(t, m.Start, m.End)
 		}
-		if e.Terms.PastHoles && !a.covers(m.Start, m.End) {
+		if e.holed || e.Terms.PastHoles && !a.covers(m.Start, m.End) {
 			err = abi.ENOMEM
 		}
 		a.recountAtTimes()
@@ -65,6 +67,15 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 		return nil, node.ErrWait
 	}
 	return answer, err
+}
+
+// stopAtHole has a Protect change what lies before its first hole, as on Linux.
+func (e *edit) stopAtHole(a *arena) {
+	if m := e.Mapping; e.Action == Protect {
+		if hole := a.mappedUpTo(m.Start, m.End); m.Start < hole && hole < m.End {
+			m.End, e.holed = hole, true
+		}
+	}
 }
 
 func (e *edit) check(a *arena) error {
