@@ -76,6 +76,23 @@ func TestHogsOnASmallHost(t *testing.T) {
 	}
 }
 
+// A kernel keeps each process's arguments, beside the copy on its stack.
+func TestLongCommandsFitInASmallHost(t *testing.T) {
+	t.Parallel()
+	const hostMemory = 512 << 20
+	program := compile(t, crossCompiler, "testdata/commands.c")
+	for _, name := range []string{"kept", "visiting"} {
+		chip := upWith(t, rookery(t), "--kernels", "4", "--host-memory", strconv.Itoa(hostMemory))
+		said, peak := run(t, on(t, chip, "exec", program, name)), int64(0)
+		for _, in := range status(t, chip).Instances {
+			peak += residentPeak(in.PID)
+		}
+		if t.Logf("%s: %d MiB; %s", name, peak>>20, said); peak > hostMemory {
+			t.Errorf("%s took more than the host has", name)
+		}
+	}
+}
+
 // Jobs share a core equally. If threads did, the second job would take 200 times as long.
 func TestNoJobStarvesAnother(t *testing.T) {
 	chip, greed := upWith(t, rookery(t), "--kernels", "1"), compile(t, crossCompiler, greedSource)

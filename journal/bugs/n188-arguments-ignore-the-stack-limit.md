@@ -10,4 +10,4 @@
 
 **Test.** `room_for_arguments_follows_the_limit_on_the_stack` in guest/tests/exec.c.
 
-**Cost.** An exec under a raised limit can hold 6 MiB in its kernel, and not 2.
+**Cost.** An exec under a raised limit can hold 6 MiB in its kernel, and not 2. That made [n215](n215-commands-are-not-paid-for.md) worse.

@@ -47,7 +47,7 @@ type Attributes struct {
 	Name, Exe string
 	ExeFile   fs.Node
 	ExeAt     fs.Location
-	Command   *Command
+	Command   *Command // abridged, away from the home
 	// Actions is nil while all are the default.
 	Actions *[abi.MaxSignal]abi.SigAction
 }
@@ -57,6 +57,17 @@ type Command struct {
 	Argv, Env []string
 	// Aux is the auxiliary vector, which the loader adds.
 	Aux []byte
+
+	// holders is how many processes that are homed here share it, since a fork. See Table.holdCommand.
+	holders int
+}
+
+// abridged leaves out the environment, and all but the first arguments.
+func (c *Command) abridged() *Command {
+	if c == nil {
+		return nil
+	}
+	return &Command{Argv: Abridge(c.Argv, listedArguments), Aux: c.Aux}
 }
 
 // Action returns what the process does about a signal.
@@ -122,7 +133,10 @@ func (r fetchAttributes) Serve(t *node.Task) (any, error) {
 	if err := p.line.Grant(t); err != nil {
 		return nil, err
 	}
-	return attributesGrant{r.PID, p.attributes}, nil
+	// A member needs only the start of the command, for a core file. Nobody pays for a grant, and each has a copy of its own.
+	granted := *p.attributes
+	granted.Command = granted.Command.abridged()
+	return attributesGrant{r.PID, &granted}, nil
 }
 
 type attributesGrant struct {
@@ -151,6 +165,10 @@ func (p *Process) edit(t *node.Task, f func(*Attributes) error) error {
 	next := *p.attributes
 	if err := f(&next); err != nil {
 		return err
+	}
+	if next.Command != p.attributes.Command {
+		p.table.dropCommand(p.attributes.Command)
+		p.table.holdCommand(next.Command)
 	}
 	p.attributes = &next
 	return nil

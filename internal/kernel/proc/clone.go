@@ -293,6 +293,7 @@ func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Proc
 	p := &Process{PID: pid, Home: k.node.ID, Job: job, Account: k.account(job), table: k, attributes: attributes}
 	p.tids, p.started = []PID{pid}, k.node.Now()
 	k.processes[pid] = p
+	k.holdCommand(attributes.Command)
 	return p
 }
 

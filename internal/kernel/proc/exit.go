@@ -217,6 +217,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)
+	k.dropCommand(p.attributes.Command)
 	remains := p.describe()
 	remains.State, remains.Attributes.Command, remains.Attributes.Actions = Zombie, nil, nil
 	remains.rooted, remains.execed = p.rooted, p.execed

@@ -38,12 +38,48 @@ const (
 	cullTime = node.Second
 	// threadOverhead is about what the records of a thread or a zombie take of the host's memory.
 	threadOverhead = 4 << 10
+	// wordOverhead is what a string of a Command takes beside its bytes.
+	wordOverhead = 16
+	// commandCopies is how often a Command is paid for. Unlike a page, it is copied into every checkpoint, and sent with each.
+	commandCopies = 4
 )
 
 // Overhead is about what the table takes of the host's memory.
-func (k *Table) Overhead() uint64 { return uint64(len(k.threads)+len(k.zombies)) * threadOverhead }
+func (k *Table) Overhead() uint64 {
+	return uint64(len(k.threads)+len(k.zombies))*threadOverhead + k.commandBytes
+}
 
-// Holdings are those of one job on this kernel, or of all for the zero Name. With costs, open files count too.
+// holdCommand and dropCommand count the commands of the processes that are homed here, each once. A command may take
+// megabytes, and stays even if the program gives up the pages of its own copy.
+func (k *Table) holdCommand(c *Command) {
+	if c == nil {
+		return
+	}
+	if c.holders++; c.holders == 1 {
+		k.commandBytes += c.cost()
+	}
+}
+
+func (k *Table) dropCommand(c *Command) {
+	if c == nil {
+		return
+	}
+	if c.holders--; c.holders == 0 {
+		k.commandBytes -= c.cost()
+	}
+}
+
+func (c *Command) cost() (bytes uint64) {
+	for _, words := range [...][]string{c.Argv, c.Env} {
+		for _, word := range words {
+			bytes += uint64(len(word)) + wordOverhead
+		}
+	}
+	return bytes * commandCopies
+}
+
+// Holdings are those of one job on this kernel, or of all for the zero Name. With costs, open files count too,
+// and a command that is not shared.
 // A process that is dying counts against the chip, so that no smaller one is killed in its place, but not against its job's quota.
 func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 	h, seen := Holdings{Freeing: k.node.Now() < k.freeingUntil}, map[*vm.Space]bool{}
@@ -57,6 +93,9 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 		case !seen[p.Space]:
 			seen[p.Space] = true
 			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files)
+			if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
+				bytes += p.attributes.Command.cost()
+			}
 			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes}})
 		}
 	}

@@ -61,6 +61,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.noteBaggage()
 	p.visited.Add(k.node.ID)
 	delete(k.processes, p.PID)
+	k.dropCommand(p.attributes.Command)
 	p.peak = p.peakMemory()
 	estate := p.estate
 	estate.timers = slices.Clone(p.timers)
@@ -75,6 +76,9 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 	k := Of(n)
 	if w := parcel.Whole; w != nil {
+		if command := w.Attributes.Command; command != nil {
+			command.holders = 0 // this is a copy, and those stayed behind
+		}
 		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
 		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
 		p.setTimers(p.timers)

@@ -56,6 +56,8 @@ type Table struct {
 	userTurns map[uint32]*node.Queue
 	// freeingUntil is the time until which the last kill for want of memory may still be taking effect.
 	freeingUntil int64
+	// commandBytes is what the commands of the processes that are homed here take (holdings.go).
+	commandBytes uint64
 
 	// The rest is about the pids that this kernel made.
 
