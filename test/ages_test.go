@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestNoFreshFileLooksOld(t *testing.T) {
@@ -168,4 +169,23 @@ func TestASearchDoesNotHideAnEditFromADirectory(t *testing.T) {
 			w.job(0, p, "make -s list; grep -qx out list")
 		},
 	})
+}
+
+func TestVersionsAreShownInOtherSecondsWhileTheGuestsClockHasALead(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	skew(t, chip, 10*time.Minute)
+	if !eventually(func() bool { least, _ := guestLead(t, chip, 0); return least > 9*time.Minute }) {
+		t.Fatal("the guests' clock does not follow")
+	}
+	skew(t, chip, 0)
+	last := ""
+	for day := 1; day <= 7; day++ {
+		onHost(t, dir, fmt.Sprintf("echo %d >conf; touch -d 2021-01-0%[1]d conf", day))
+		second := run(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "cat conf >cache; stat -c %Y conf"))
+		if second == last {
+			t.Errorf("version %d has the second of the one before", day)
+		}
+		last = second
+	}
 }

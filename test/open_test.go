@@ -21,6 +21,7 @@ var openBugs = []struct {
 	racy bool
 }{
 	{id: "n195", symptom: "has replaced a newer file"},
+	{id: "n220", symptom: "an old version has passed for the new one", racy: true},
 	{id: "n218", symptom: "an old version has passed for the new one"},
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n184", symptom: "left a stale directory"},

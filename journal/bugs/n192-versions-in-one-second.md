@@ -13,4 +13,4 @@
 **Cost.** Such a job waits for that second to begin, and other clients of its folders with it.
 
 ## Not covered
-A store knows only what it has shown itself, and does not keep the times that are raised for one job alone (store/missed.go, store/ages.go). A version that the host edits could meet one of those in the same second. That has not been seen.
+A store knows only what it has shown itself, and does not keep the times that are raised for one job alone (store/missed.go, store/ages.go). A version that the host edits could meet one of those in the same second. That has been seen with two stores ([n220](n220-versions-share-a-second-under-a-lead.md)).

@@ -192,8 +192,8 @@ func (vs views) order(now int64) (doubt string) {
 			newestKept = max(newestKept, f.shown)
 		}
 	}
-	if next := o.secondForVersions(newestOutput); next > newestOutput {
-		newestOutput, now = next, waitUntil(next+int64(time.Millisecond), now)
+	if next := o.secondForVersions(newestOutput); next != math.MinInt64 {
+		newestOutput, now = max(newestOutput, next), waitUntil(next+int64(time.Millisecond), now)
 	}
 	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
 	// changed, since any of that may be the output of a build that this store never saw.
@@ -291,17 +291,19 @@ func (o *ordering) add(f *file, moved moves) {
 }
 
 // secondForVersions is for edits that are to be raised above floor. Python and rsync tell versions of a file apart by the whole second, so one
-// must not come to lie in that of the last, unless it does on the host. It returns a floor that is high enough for that, and at most a second ahead.
+// must not come to lie in that of the last, unless it does on the host. It returns a time that they must pass for that, at most a second ahead, or the least.
+// Whatever is raised beyond the present is lowered to it again, as when the guests' clock has a lead.
 func (o *ordering) secondForVersions(floor int64) int64 {
+	second := int64(math.MinInt64)
 	for _, f := range slices.Concat(o.edits, o.writes) {
 		if !f.known || f.old.is(gone) || f.sameBytes() || nextSecond(f.host) == nextSecond(f.old.host) {
 			continue
 		}
-		if next := nextSecond(f.old.shown); next == nextSecond(max(f.host, floor)) && f.old.shown <= o.now {
-			floor = next
+		if next := nextSecond(f.old.shown); next == nextSecond(min(max(f.host, floor, second), o.now)) && f.old.shown <= o.now {
+			second = next
 		}
 	}
-	return floor
+	return second
 }
 
 // passedByOldCopies is for a folder that only the host has built, whose edits are raised just for the sake of products on the chip. If its newest
