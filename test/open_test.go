@@ -22,6 +22,7 @@ var openBugs = []struct {
 }{
 	{id: "n195", symptom: "has replaced a newer file"},
 	{id: "n220", symptom: "an old version has passed for the new one", racy: true},
+	{id: "n225", symptom: "left a stale product"},
 	{id: "n218", symptom: "an old version has passed for the new one"},
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n184", symptom: "left a stale directory"},
