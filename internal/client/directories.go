@@ -329,6 +329,10 @@ func (d *directories) settle() (err error) {
 		k := d.known[dir]
 		fd, gone := d.reach(dir, false)
 		if gone != nil {
+			// One that the host has removed or shut is the host's.
+			if (k.mtime != nil || k.mode != 0) && unlessAbsent(gone) != nil && gone != unix.EACCES {
+				err = errors.Join(err, fmt.Errorf("%s: %w", dir, gone))
+			}
 			continue
 		}
 		if k.dirty = k.mtime != nil || k.mode != 0; k.mtime != nil {

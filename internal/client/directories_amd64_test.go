@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"runtime"
 	"testing"
@@ -10,11 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// withoutStat runs do on a thread whose every stat fails.
-func withoutStat(t *testing.T, do func()) {
+func withoutStat(t *testing.T, do func()) { without(t, unix.SYS_NEWFSTATAT, do) }
+
+// without runs do on a thread whose every call of that number fails.
+func without(t *testing.T, call uint32, do func()) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_NEWFSTATAT, Jf: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
@@ -46,5 +49,21 @@ func TestADirectoryThatCannotBeLookedAtKeepsItsMode(t *testing.T) {
 	info, err := os.Stat(dir + "/d")
 	if check(t, err); info.Mode().Perm() != 0o755 {
 		t.Errorf("its mode is %v", info.Mode())
+	}
+}
+
+func TestADirectoryThatCannotBeOpenedAgainIsNotPassedOver(t *testing.T) {
+	dir, disk, base := takeIn(t, "mkdir -m 555 d")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	check(t, err)
+	defer in.dirs.close()
+	_, err = in.dirs.open("d", false)
+	check(t, err)
+	in.dirs.shorten(0)
+	if without(t, unix.SYS_OPENAT, func() { err = in.dirs.settle() }); !errors.Is(err, unix.EIO) {
+		t.Errorf("it is left writable, with %v", err)
 	}
 }
