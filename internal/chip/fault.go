@@ -99,7 +99,7 @@ func (c *Chip) restartHere(ctx context.Context, ids []int) error {
 	} else if noSupervisor && c.checkBuild() != nil {
 		return c.checkBuild()
 	}
-	if err := c.checkUnmixed(); err != nil && len(c.Hosts) == 0 { // one host of several is one old disk
+	if err := cmp.Or(c.findMixture()); err != nil && len(c.Hosts) == 0 { // one host of several is one old disk
 		return err
 	}
 	err := errors.Join(c.killHere(ctx, ids), c.clearTrouble())

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,26 +42,34 @@ func (c *Chip) countsDir() string { return c.path("counts") }
 
 func tallyName(base string, count int) string { return base + "." + strconv.Itoa(count) }
 
-// readTally returns the file, or the zero one if that cannot be read, and the greatest count in a name. Unless it has seenAll names,
-// nobody may count on from those: the file could fall behind one that was missed, and look like a backup's.
-func readTally(dir, base string) (file tally, inName int, seenAll bool) {
-	entries, unlisted := os.ReadDir(dir) // with none, nothing is refused. The names come first, since the count may be going up
+// readTally returns the file, or the zero one if that is absent or damaged, and the greatest count in a name. If anything is unread,
+// nobody may count on from those: the file could fall behind a name that was missed, and look like a backup's.
+func readTally(dir, base string) (file tally, inName int, unread error) {
+	entries, unlisted := os.ReadDir(dir) // the names come first, since the count may be going up
 	for _, e := range entries {
 		if rest, is := strings.CutPrefix(e.Name(), base+"."); is {
 			count, _ := strconv.Atoi(rest)
 			inName = max(inName, count)
 		}
 	}
-	if text, err := os.ReadFile(filepath.Join(dir, base)); err != nil || hostfile.UnmarshalSummed(text, &file) != nil {
+	text, err := os.ReadFile(filepath.Join(dir, base))
+	if err != nil || hostfile.UnmarshalSummed(text, &file) != nil {
 		file = tally{}
 	}
-	return file, inName, unlisted == nil
+	return file, inName, cmp.Or(unlessGone(unlisted), unlessGone(err))
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return nil
+	}
+	return err
 }
 
 // countStart does not keep a chip from starting on a full disk.
 func (c *Chip) countStart() {
-	file, inName, seenAll := readTally(c.State, startsTally)
-	if !seenAll {
+	file, inName, unread := readTally(c.State, startsTally)
+	if unread != nil {
 		return
 	}
 	count := max(file.Count, inName) + 1
@@ -71,7 +80,7 @@ func (c *Chip) countStart() {
 
 // countStop tells a copy that was taken while the chip ran from what came after.
 func (c *Chip) countStop() {
-	if file, _, _ := readTally(c.State, startsTally); file.Count > 0 && c.checkUnmixed() == nil {
+	if file, _, _ := readTally(c.State, startsTally); file.Count > 0 && cmp.Or(c.findMixture()) == nil {
 		c.countStart()
 	}
 }
@@ -88,8 +97,8 @@ func (c *Chip) fileCounter(id int) func() {
 	}
 	starts, _, _ := readTally(c.State, startsTally)
 	boot, _ := c.Instances().Boot() // without it the instance does not start
-	file, inName, seenAll := readTally(path, filesTally)
-	if !seenAll {
+	file, inName, unread := readTally(path, filesTally)
+	if unread != nil {
 		dir.Close()
 		return nil
 	}
@@ -115,28 +124,44 @@ func (c *Chip) fileCounter(id int) func() {
 	}
 }
 
+// checkUnmixed fails only for a mixture that is seen.
 func (c *Chip) checkUnmixed() error {
-	starts, inName, _ := readTally(c.State, startsTally)
+	mixed, _ := c.findMixture()
+	return mixed
+}
+
+// findMixture is for a start, which must not go on in doubt either: it would wipe out the trace.
+func (c *Chip) findMixture() (mixed, doubt error) {
+	starts, inName, unread := readTally(c.State, startsTally)
+	later, uncounted := c.hasLaterFiles(starts.Count)
 	trace := ""
 	if starts.Count > 0 && inName > starts.Count {
 		trace = c.path(tallyName(startsTally, inName))
-	} else if c.hasLaterFiles(starts.Count) {
+	} else if later {
 		trace = c.countsDir()
+	} else if err := cmp.Or(unread, uncounted); err != nil {
+		return nil, fmt.Errorf("cannot tell whether a backup has been copied over later files in %s: try again, or remove %s and %s to go on unchecked: %w",
+			c.State, c.path(startsTally), c.countsDir(), err)
 	} else {
-		return nil
+		return nil, nil
 	}
 	return fmt.Errorf("a backup has been copied over later files in %s, which would be used in its place: copy it into an empty folder, "+
-		"or remove %s to try the mixture", c.State, trace)
+		"or remove %s to try the mixture", c.State, trace), nil
 }
 
 // hasLaterFiles reports whether an instance has made a file that is later than its tally, with no start or stop in between.
-func (c *Chip) hasLaterFiles(starts int) bool {
+func (c *Chip) hasLaterFiles(starts int) (later bool, unread error) {
 	boot, _ := c.Instances().Boot()
-	folders, _ := os.ReadDir(c.countsDir())
-	return slices.ContainsFunc(folders, func(e fs.DirEntry) bool {
-		file, inName, _ := readTally(filepath.Join(c.countsDir(), e.Name()), filesTally)
-		return file.Count > 0 && inName > file.Count && file.Starts == starts && file.Boot == boot
-	})
+	folders, err := os.ReadDir(c.countsDir())
+	unread = unlessGone(err)
+	for _, e := range folders {
+		file, inName, err := readTally(filepath.Join(c.countsDir(), e.Name()), filesTally)
+		if file.Count > 0 && inName > file.Count && file.Starts == starts && file.Boot == boot {
+			return true, nil
+		}
+		unread = cmp.Or(unread, err)
+	}
+	return false, unread
 }
 
 // A host with a mixture cannot tell whether it is one old disk, or whether the whole chip is being put back, with the other folders in
@@ -146,9 +171,9 @@ func (c *Chip) hasLaterFiles(starts int) bool {
 
 // awaitUnmixed holds up a host whose folder is a mixture until it may be the one bad disk, and then empties its instances' disks.
 func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
-	mixed := c.checkUnmixed()
+	mixed, doubt := c.findMixture()
 	if mixed == nil || c.hasMostSeats() {
-		return mixed
+		return cmp.Or(mixed, doubt)
 	}
 	if err := until(ctx, func() bool {
 		if c.isDown() || c.mayBeTheOneMixture(ctx) {
@@ -173,7 +198,7 @@ func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
 		return err
 	}
 	c.countStart()
-	return c.checkUnmixed() // or the next start would set good logs aside
+	return cmp.Or(c.findMixture()) // or the next start would set good logs aside
 }
 
 // mayBeTheOneMixture reports that another member's folder is in order, and that none is heard to be a mixture.

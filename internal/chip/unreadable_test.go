@@ -83,3 +83,17 @@ func TestATallyThatCannotBeReadIsNotBegunAfresh(t *testing.T) {
 	check(t, errors.Join(<-counted, os.Chmod(c.State, 0o700), os.Chmod(c.path(startsTally), 0o600)))
 	check(t, c.checkUnmixed())
 }
+
+// The start would also wipe out the trace, so that the later logs would win for good.
+func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
+	for _, name := range []string{startsTally, "counts", "counts/0", "counts/0/" + filesTally} {
+		c := &Chip{State: t.TempDir()}
+		check(t, c.awaitUnmixed(t.Context(), nil))
+		c.countStart()
+		c.fileCounter(0)()
+		check(t, errors.Join(c.awaitUnmixed(t.Context(), nil), os.RemoveAll(c.path(name))))
+		if obstruct(t, c.path(name)); !errors.Is(c.awaitUnmixed(t.Context(), nil), syscall.ELOOP) {
+			t.Errorf("a host starts though it cannot read %s", name)
+		}
+	}
+}

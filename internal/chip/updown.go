@@ -99,7 +99,7 @@ func (c *Chip) Up(ctx context.Context) error {
 	if err := c.claimStore(); err != nil { // the folder may have been moved
 		return err
 	}
-	if err := c.checkUnmixed(); err != nil { // a supervisor may run, with all its instances held
+	if err := cmp.Or(c.findMixture()); err != nil { // a supervisor may run, with all its instances held
 		return err
 	}
 	wasRunning := c.running()
