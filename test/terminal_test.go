@@ -162,3 +162,20 @@ func TestAnEndThatIsTypedAheadEndsTheInput(t *testing.T) {
 	s.await("7 bytes.")
 	s.ends(0)
 }
+
+// A shell puts its own modes on the terminal when its command is stopped, and `fg` leaves them there.
+func TestATerminalIsTakenAgainAfterAStop(t *testing.T) {
+	t.Parallel()
+	s, fd := beginOnTerminal(t, runInImage(t, "sh", "-c", "echo ready; cat"))
+	isRaw := func() bool { return must(unix.IoctlGetTermios(fd, unix.TCGETS))(t).Lflag&unix.ICANON == 0 }
+	s.await("ready")
+	eventually(isRaw)
+	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	must(0, unix.IoctlSetTermios(fd, unix.TCSETS, cookedModes(t)))(t)
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	if !eventually(isRaw) {
+		t.Fatal("the terminal keeps the shell's modes")
+	}
+	s.enter("\x04")
+	s.ends(0)
+}

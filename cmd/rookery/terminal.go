@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -32,16 +33,31 @@ func lendTerminal(job *client.Job) (restore func()) {
 	if err != nil || found.Lflag&unix.ICANON == 0 || isBeingTaken(found) {
 		return func() {}
 	}
+	var mu sync.Mutex // guards taken, and the terminal's modes
 	taken := false
 	take := func() (typed []byte) {
+		mu.Lock()
+		defer mu.Unlock()
 		if fd := int(os.Stdin.Fd()); !taken {
 			taken, typed = true, readTypedLines(fd)
 			_, _ = term.MakeRaw(fd) // it fails if the terminal has gone
 		}
 		return typed
 	}
+	// While this process is stopped, its shell puts its own modes on the terminal, and gets the news of the size.
+	continued := make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	go func() {
+		for range continued {
+			mu.Lock()
+			if taken && inForeground(os.Stdin) {
+				_, _ = term.MakeRaw(int(os.Stdin.Fd()))
+			}
+			mu.Unlock()
+		}
+	}()
 	changed, resized := make(chan os.Signal, 1), make(chan message.Size)
-	signal.Notify(changed, syscall.SIGWINCH)
+	signal.Notify(changed, syscall.SIGWINCH, syscall.SIGCONT)
 	go func() {
 		for range changed {
 			resized <- terminalSize()
@@ -49,7 +65,10 @@ func lendTerminal(job *client.Job) (restore func()) {
 	}()
 	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr), Take: take}
 	return func() {
+		mu.Lock()
+		defer mu.Unlock()
 		if taken {
+			taken = false
 			_ = unix.IoctlSetTermios(int(os.Stdin.Fd()), unix.TCSETS, found) // it fails if the terminal has gone
 		}
 	}
