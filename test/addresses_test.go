@@ -1,9 +1,14 @@
 package test
 
 import (
+	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -61,4 +66,53 @@ func TestDownStopsAHostThatIsYetToEnrol(t *testing.T) {
 	c.start(3).awaitSaid("hosts add")
 	run(t, on(t, c.hosts[0], "down"))
 	c.running[3].ends(0)
+}
+
+func TestDownStopsAHostThatIsAddedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, "[[cores]]\ntype = 'a'\ncount = 5\n")
+	silent := must(net.Listen("tcp", "127.0.0.1:0"))(t) // holds `down` up while it asks who the hosts are
+	defer silent.Close()
+	run(t, on(t, c.hosts[0], "hosts", "add", "silent", silent.Addr().String()))
+	c.startAnother().awaitSaid("hosts add")
+
+	cmd := on(t, c.hosts[0], "down")
+	cmd.Args = []string{cmd.Args[0], "down", "--connect", c.addresses[0], "--key", c.root + "/chip.toml.key"} // with no folder to learn from
+	down := begin(t, cmd)
+	if !eventually(func() bool { return isCalling(cmd.Process.Pid, silent.Addr().(*net.TCPAddr).Port) }) {
+		t.Fatal("down never asks the silent host")
+	}
+	time.Sleep(time.Second) // for the others to answer
+	must(0, cmd.Process.Signal(syscall.SIGSTOP))(t)
+	run(t, on(t, c.hosts[0], "hosts", "add", "h3", c.addresses[3]))
+	silent.Close()
+	must(0, cmd.Process.Signal(syscall.SIGCONT))(t)
+	down.ends(0)
+	c.running[3].ends(0)
+}
+
+// startAnother starts a host that the chip does not know.
+func (c *cluster) startAnother() *session {
+	host := len(c.hosts)
+	c.hosts = append(c.hosts, &rig.Chip{Binary: c.hosts[0].Binary, State: fmt.Sprint(c.root, "/", host, "/state")})
+	c.addresses, c.running = append(c.addresses, freeAddress(c.t)), append(c.running, nil)
+	file := must(os.ReadFile(c.root + "/chip.toml"))(c.t)
+	must(0, os.WriteFile(c.root+"/chip.toml", append(file, hostEntry(host, c.addresses[host])...), 0o600))(c.t)
+	return c.start(host)
+}
+
+// isCalling reports whether a process has a connection to a port.
+func isCalling(pid, port int) bool {
+	table, _ := os.ReadFile("/proc/net/tcp")
+	fds, _ := filepath.Glob(fmt.Sprint("/proc/", pid, "/fd/*"))
+	for line := range strings.Lines(string(table)) {
+		if f := strings.Fields(line); strings.HasSuffix(f[2], fmt.Sprintf(":%04X", port)) {
+			for _, fd := range fds {
+				if target, _ := os.Readlink(fd); target == "socket:["+f[9]+"]" {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -2,6 +2,8 @@ package test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -88,7 +90,9 @@ func (s *session) enter(text string) {
 // ends waits for the command, and checks its status and that stderr has each of some words.
 func (s *session) ends(status int, words ...string) (stdout string) {
 	s.t.Helper()
-	_ = s.cmd.Wait() // the status tells
+	if errors.Is(s.cmd.Wait(), context.DeadlineExceeded) { // a host takes that SIGTERM well. Of all else the status tells
+		s.t.Errorf("%q ran on until it was stopped; stderr: %s", s.cmd.Args[1:], &s.stderr)
+	}
 	if got := s.cmd.ProcessState.ExitCode(); got != status {
 		s.t.Errorf("%q ended with status %d, want %d; stderr: %s", s.cmd.Args[1:], got, status, &s.stderr)
 	}

@@ -82,6 +82,8 @@ type outcome struct {
 	Trees       []image.Hash   `json:",omitempty"`
 	Answer      members.Answer `json:",omitzero"`
 	Pulse       pulse          `json:",omitzero"`
+	// Decrees are those that a host knew when it had been taken down.
+	Decrees []members.Decree `json:",omitempty"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
 	Detours map[int]int
 	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
@@ -162,7 +164,9 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 	case resume:
 		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
 	case down:
-		return o, c.downHere(ctx)
+		err = c.downHere(ctx)
+		o.Decrees = c.roster().Decrees() // which may have brought in a host that the caller does not know
+		return o, err
 	}
 	if err := c.checkInReach(); err != nil {
 		return o, err

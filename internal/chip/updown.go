@@ -176,7 +176,8 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 			asking, cancel = context.WithTimeout(ctx, hostTimeout)
 			defer cancel()
 		}
-		_, err := ask(asking, host, errand{Verb: down})
+		o, err := ask(asking, host, errand{Verb: down})
+		c.Instances().Knowing(o.Decrees)
 		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
 		case refused && slices.Contains(hidden, host):
 			errs[host] = fmt.Errorf("host %s still runs, but takes no new connection, as behind a firewall: stop it there (%w)", c.hostName(host), err)
@@ -201,6 +202,18 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 	first.Wait()
 	for _, host := range relays {
 		takeDown(host)
+	}
+	// A member takes a host in only while its instances run. So by now each has told of all those that it has taken in meanwhile.
+	for known := r.Len(); known < c.roster().Len(); known = r.Len() {
+		r = c.roster()
+		for len(errs) < r.Hosts() {
+			errs, unheard = append(errs, nil), append(unheard, false)
+		}
+		for host := range errs {
+			if slices.ContainsFunc(r.Decrees()[known:], func(d members.Decree) bool { return d.Wish.Host == host && d.Wish.Wanted }) {
+				takeDown(host)
+			}
+		}
 	}
 	for host, is := range unheard {
 		if is {
