@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -115,4 +116,22 @@ func isCalling(pid, port int) bool {
 		}
 	}
 	return false
+}
+
+// A host closes its port as it enrols. Here a forwarder keeps it closed, from the first greeting on.
+func TestAddWaitsForAHostThatClosesItsPort(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, "[[cores]]\ntype = 'a'\ncount = 5\n")
+	c.startAnother().awaitSaid("hosts add")
+	port := must(net.Listen("tcp", freeAddress(t)))(t)
+	defer port.Close()
+	// By another name, so that it never gets any further.
+	add := begin(t, on(t, c.hosts[0], "hosts", "add", "other", port.Addr().String()))
+	far, near := must(port.Accept())(t), must(net.Dial("tcp", c.addresses[3]))(t)
+	defer far.Close()
+	defer near.Close()
+	port.Close()
+	go io.Copy(far, near)
+	go io.Copy(near, far)
+	add.awaitSaid("taking host other in")
 }

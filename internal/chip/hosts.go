@@ -151,7 +151,8 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	if _, _, err := net.SplitHostPort(h.Address); err != nil || h.Name == "" {
 		return false, fmt.Errorf("a host needs a name and an address like HOST:PORT, and has %q and %q", h.Name, h.Address)
 	}
-	if other := c.whoAnswers(ctx, h.Address); other != "" && other != h.Name {
+	before, ran := c.greetAt(ctx, h.Address)
+	if other := c.nameIn(before); other != "" && other != h.Name {
 		return false, fmt.Errorf("it is host %s that answers at %s: each host needs an address of its own", other, h.Address)
 	}
 	host, err := c.wish(ctx, func(r *members.Roster, hosts []Host) (members.Wish, error) {
@@ -177,20 +178,34 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	if _, err = c.askOffice(ctx, host, errand{Verb: greet}); errors.Is(err, instance.ErrRefused) {
 		return false, err
 	}
-	return err == nil, nil
+	// One that was waiting to be added closes its port for a moment as soon as it learns of that.
+	return err == nil || ran && before.Founders == nil, nil
 }
 
 // whoAnswers returns the name of the host of this chip that is at an address, if any is.
 func (c *Chip) whoAnswers(ctx context.Context, address string) string {
+	g, _ := c.greetAt(ctx, address)
+	return c.nameIn(g)
+}
+
+func (c *Chip) greetAt(ctx context.Context, address string) (_ greeting, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	caller := &Chip{Here: instance.Outside, Key: c.Key, Build: c.Build}
 	caller.Hosts = []Host{{address, address}}
 	o, err := caller.ask(ctx, 0, errand{Verb: greet})
-	if err != nil || c.Founders == nil || !slices.Equal(o.Greeting.Founders, c.Founders) {
+	if err != nil {
+		return greeting{}, false
+	}
+	return o.Greeting, true
+}
+
+// nameIn returns the name of the host that has sent a greeting, if it is one of this chip.
+func (c *Chip) nameIn(g greeting) string {
+	if c.Founders == nil || !slices.Equal(g.Founders, c.Founders) {
 		return ""
 	}
-	return c.hostName(o.Greeting.Here)
+	return c.hostName(g.Here)
 }
 
 // RemoveHost asks for a host to be drained, and not to be taken in again.
