@@ -15,9 +15,18 @@ import (
 // readProgram looks for a program where it may have come from. It is only for naming addresses, so it may miss one that is in
 // the chip's own folders, or was started from another working directory. But what a folder of the host's covers is never taken for it.
 func (s *session) readProgram(name string) debug.Reader {
-	if dir, last := path.Split(name); dir == "/host/" && s.start.Carried != (image.Hash{}) {
-		return s.readInTree(s.start.Carried, last)
+	dir, last := path.Split(name)
+	carried := s.readInTree(s.start.Carried, last)
+	if carried != nil && (dir == "/host/" || !path.IsAbs(name)) {
+		return carried
 	}
+	if read := s.readInJob(name); read != nil || name != s.start.Args[0] {
+		return read
+	}
+	return carried // a report knows it by the name that the user gave
+}
+
+func (s *session) readInJob(name string) debug.Reader {
 	if path.IsAbs(name) {
 		trees := s.mounted()
 		name = trees.follow(name)
@@ -27,8 +36,6 @@ func (s *session) readProgram(name string) debug.Reader {
 				return readOnHost(f, strings.TrimPrefix(name, at+"/"))
 			}
 		}
-	} else if read := s.readInTree(s.start.Carried, path.Base(name)); read != nil {
-		return read
 	}
 	for _, above := range []string{"", "usr/", "usr/bin/"} {
 		if read := s.readInTree(s.chip.Image, above+name); read != nil {

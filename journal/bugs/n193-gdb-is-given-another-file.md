@@ -7,7 +7,7 @@ For a program in the chip's `/tmp` it got no file at all.
 
 **Cause.** The client looked for a carried program of the same last name, then in the image, and only then in the job's folders.
 
-**Fix.** It resolves the path as the job does, through links and mounts, and reads from the folder that has it. The carried program is only what is in `/host`.
+**Fix.** It resolves the path as the job does, through links and mounts, and reads from the folder that has it. The carried program is what is in `/host`, or has the name that the user gave if the job has no such file. A first version lacked the latter, and so a report had no names for its pages, which `TestModelledTime` showed.
 
 **Test.** `TestGDBReadsTheProgramThatRuns`.
 
