@@ -52,3 +52,17 @@ func TestAJobRewindsItsStdinUnderAnotherClient(t *testing.T) {
 	expect(t, "both passes", with(input, "attach", abandon()).ends(0), strings.Repeat("400000\n", 2))
 	with(os.DevNull, "attach", abandon()).ends(125, "moved about in its file", "do not trust")
 }
+
+// The first reader waits for a client, and keeps the offset meanwhile.
+func TestSignalsReachThoseWhoWaitBehindAReaderOfStdin(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	must(0, os.WriteFile(dir+"/script", []byte(`exec 3<&0; cat <&3 & sleep 0.5
+		perl -e 'alarm 1; sysread STDIN, $b, 1'; echo $?
+		perl -e 'alarm 1; sysseek STDIN, 0, 0'
+		touch /tmp/past; wait`), 0o644))(t)
+	rookery, state := chip.Binary.Path, " --state "+chip.State
+	id := strings.TrimSpace(onHost(t, dir, "seq 3 >input; "+rookery+" exec"+state+` --detach sh -c "$(cat script)" <input`))
+	run(t, on(t, chip, "exec", "--timeout", "40s", "sh", "-c", "until [ -e /tmp/past ]; do sleep 0.1; done"))
+	expect(t, "the output", onHost(t, dir, rookery+" attach"+state+" "+id+" <input"), "142\n1\n2\n3\n")
+}

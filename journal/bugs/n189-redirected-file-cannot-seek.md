@@ -15,8 +15,10 @@ Taking the file in, as a carried program is, was considered and not built: it wo
 **Test.** `TestAJobMovesAboutInTheFileThatIsItsStdin`, which compares with the host, and `TestAJobRewindsItsStdinUnderAnotherClient`.
 
 **Cost.** Two new messages between kernel and client, `Fetch` and `Piece`, a field each in `Source` and `caps.Status`, and up to 768 KiB more in the anchor and its checkpoints for such a job. A read far from the last takes a round trip to the client for each 256 KiB.
-As on any file, `poll` says that it is ready, `O_NONBLOCK` is ignored, `tee(2)` gives `EINVAL`, and `/dev/stdin` opens it at its start. While a read waits for an absent client, another process that uses the same offset waits behind it, and no signal ends that wait.
+As on any file, `poll` says that it is ready, `O_NONBLOCK` is ignored, `tee(2)` gives `EINVAL`, and `/dev/stdin` opens it at its start. While a read waits for an absent client, another process that uses the same offset waits behind it ([n223](n223-second-reader-of-stdin-cannot-be-killed.md)).
+A job can read all of the file, even what lies before the offset that it was given, as on Linux.
 
 **Still open.** [test/open/n189](../../test/open/n189-redirected-file-is-called-a-pipe): `fstat` still calls it a pipe of size 0, and it cannot be mapped. A mapping needs pages with a home on the chip, and so the whole file taken in.
 To call it a regular file without that would break programs that map a regular file and read a pipe, which work now. A stdout or stderr that is a file is a pipe in every way, and nothing was tried for that.
 So is a stdin from the host's `/proc`. `SEEK_END` misses what is appended during the job until that has been read ahead, and once the end has been met the file grows no more.
+A program that seeks where it can, but checks the size only of a regular file, may skip past the end unawares: `od -j` beyond the end gives 0, and not 1.

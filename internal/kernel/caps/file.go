@@ -110,6 +110,11 @@ type Endless interface {
 	Endless()
 }
 
+// Distant is a Sized file whose bytes come from outside the chip, so that a Read may wait for ever.
+type Distant interface {
+	Distant()
+}
+
 // Directory is a File that refuses even a read of no bytes, with EISDIR.
 type Directory interface {
 	Directory()

@@ -35,7 +35,7 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 		return err
 	}
 	if x.holds = sized && !at.Explicit; x.holds {
-		if err := d.Position.Lock(t); err != nil {
+		if err := d.takeOffset(t, abi.ERESTARTSYS); err != nil {
 			return err
 		}
 		at.Offset = d.Offset
@@ -46,6 +46,17 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 	}
 	x.begun, x.call = true, Call{Flags: d.Flags | flags, Offset: at.Offset}
 	return nil
+}
+
+// takeOffset is Position.Lock. If the file is Distant, whoever has the offset may keep it for ever, and so an
+// interrupt ends the wait with the given error, unless that is nil.
+func (d *Description) takeOffset(t *node.Task, interrupted error) error {
+	err := d.Position.Lock(t)
+	if _, distant := d.File().(Distant); err != nil && distant && interrupted != nil && t.Interrupted() {
+		d.Position.Unlock(t)
+		return interrupted
+	}
+	return err
 }
 
 // admit returns the errors of a read or write that Linux finds first, in its order.
@@ -262,6 +273,8 @@ func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 type Seek struct {
 	Offset int64
 	Whence int
+	// Restartable says that it is all of its system call, which can be begun again after a signal.
+	Restartable bool
 
 	call Call
 }
@@ -270,6 +283,7 @@ type Seek struct {
 func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	file, sized := d.File().(Sized)
 	_, endless := file.(Endless)
+	_, distant := file.(Distant)
 	switch {
 	case s.Whence < abi.SEEK_SET || s.Whence > abi.SEEK_HOLE:
 		return nil, abi.EINVAL
@@ -277,8 +291,14 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 		return nil, abi.ESPIPE
 	case endless:
 		return int64(0), nil
+	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0: // many programs ask as they start, and must not wait for a reader
+		return d.Offset, nil
 	}
-	if err := d.Position.Lock(t); err != nil {
+	var interrupted error
+	if s.Restartable {
+		interrupted = abi.ERESTARTNOINTR
+	}
+	if err := d.takeOffset(t, interrupted); err != nil {
 		return nil, err
 	}
 	offset, err := s.target(t, d, file)

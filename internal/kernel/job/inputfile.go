@@ -62,6 +62,9 @@ func (f *inputFile) Size(*node.Task, *caps.Call) (int64, error) {
 	return max(f.source.Size, f.tail()), nil
 }
 
+// Distant implements caps.Distant.
+func (f *inputFile) Distant() {}
+
 // Read is short only at the end, and knows no EAGAIN, as on any file.
 func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) (data []byte, err error) {
 	switch {
