@@ -14,3 +14,4 @@
 
 **Still open.** Such an open never waits for the other side, nor fails with ENXIO. While the family can both read and write, `poll` tells each member of both directions.
 A reader that is opened so while there is no writer is told POLLHUP at once, if the open that it came from would be. Linux waits for a new writer to go.
+test/open/n186-reopened-fifo-misses-its-sides shows all but the open that does not wait.

@@ -12,4 +12,4 @@
 
 **Cost.** One more field in a checkpoint for each.
 
-**Still open.** An eventfd, an epoll and the like still give EINVAL, which `rookery syscalls` says. On Linux all of those share one inode, and so do all masters of terminals. Here each master has its own locks.
+**Still open.** An eventfd, an epoll and the like still give EINVAL, which `rookery syscalls` says. On Linux all of those share one inode, and so do all masters of terminals. Here each master has its own locks. test/open/n187-no-locks-on-an-eventfd shows both.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Still open.** In 15 of 1,500 random sessions under random modes, the result differed from Linux's. In the six that were read, a tab was erased with more backspaces. A fix has not been tried.
+test/open/n32-tab-is-erased-too-far shows one such case: without `OPOST`, Linux still counts the columns of an echoed control key.

@@ -12,4 +12,4 @@
 
 **Cost.** None. What is typed ahead is echoed twice, as before.
 
-**Still open.** A Ctrl-D that is quoted with Ctrl-V and typed ahead is not given to the job as a byte. A fix has not been tried.
+**Still open.** A Ctrl-D that is quoted with Ctrl-V and typed ahead is not given to the job as a byte (test/open/n56-quoted-ctrl-d-is-lost). A fix has not been tried.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** If the other name is no directory, and a slash follows where that needs one, the error is `EISDIR` or `EBUSY`, and Linux's `ENOTDIR`. A fix has not been tried.
+**Still open.** If the other name is no directory, and a slash follows where that needs one, the error is `EISDIR` or `EBUSY`, and Linux's `ENOTDIR` (test/open/n80-rename-gives-another-error). A fix has not been tried.
