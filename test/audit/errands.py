@@ -29,7 +29,7 @@ def write(path, text, time=None):
 
 def texts(folder):
     """What each plain file holds. No link is followed."""
-    return {name: open(f"{folder}/{name}", errors="replace").read() for name, kind in tree(folder).items() if kind.startswith("10")}
+    return {name: open(f"{folder}/{name}", errors="replace").read() for name in tree(folder) if stat.S_ISREG(os.lstat(f"{folder}/{name}").st_mode)}
 
 
 async def finish(client, stdin=None):
