@@ -34,6 +34,15 @@ func TestPromisesOnHosts(t *testing.T) {
 	}
 }
 
+func TestCheckSwapsAHostThoughEachKernelHasOne(t *testing.T) {
+	t.Parallel()
+	report, explained := verdict(t, rookery(t), "--kernels", "5", "--hosts", "5", "--faults", "swap-host",
+		"--duration", "0", "--seed", "5", "--patience", patience.String())
+	if len(report.Violations) > 0 || len(report.Faults) != 1 {
+		t.Fatal(report.Faults, explained)
+	}
+}
+
 // A job's folder is taken in while only two hosts can have it. In the end neither is there, nor a majority of the founders.
 func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	t.Parallel()

@@ -148,9 +148,14 @@ func (b *breaker) swapHost() {
 	b.rack.kill(old)
 	b.try(b.rack.wipe(old))
 
-	h, err := b.rack.extend()
-	b.try(err)
-	added, began := len(b.rack.processes)-1, b.now()
+	// A chip file names no more hosts than there are kernels. Once it is full, the new host takes the name of the old.
+	d, added := &b.rack.options.Description, old
+	if len(d.Hosts) < d.Kernels() {
+		added = len(d.Hosts)
+		_, err := b.rack.extend()
+		b.try(err)
+	}
+	h, began := d.Hosts[added], b.now()
 	b.try(b.rack.start(added))
 	b.patiently("to take a new host", func(ctx context.Context) error {
 		_, err := b.chip.AddHost(ctx, h)
