@@ -152,8 +152,7 @@ func (b *breaker) swapHost() {
 	d, added := &b.rack.options.Description, old
 	if len(d.Hosts) < d.Kernels() {
 		added = len(d.Hosts)
-		_, err := b.rack.extend()
-		b.try(err)
+		b.try(b.rack.extend())
 	}
 	h, began := d.Hosts[added], b.now()
 	b.try(b.rack.start(added))

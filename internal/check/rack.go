@@ -34,7 +34,7 @@ func startRack(ctx context.Context, o Options, dir string) (*rack, *chip.Chip, e
 	}
 	var err error
 	for range o.Hosts {
-		_, failure := r.extend()
+		failure := r.extend()
 		err = errors.Join(err, failure)
 	}
 	for host := 0; host < o.Hosts && err == nil; host++ {
@@ -60,16 +60,16 @@ func (r *rack) log(host int) string   { return filepath.Join(r.dir, hostName(hos
 func (r *rack) file() string          { return filepath.Join(r.dir, "chip.toml") }
 
 // extend adds a host to the chip file. Each has an address of its own, where no caller's port can get in its way.
-func (r *rack) extend() (chip.Host, error) {
+func (r *rack) extend() error {
 	d := &r.options.Description
 	l, err := net.Listen("tcp", fmt.Sprintf("127.0.%d.%d:0", 1+len(d.Hosts)/250, 1+len(d.Hosts)%250))
 	if err != nil {
-		return chip.Host{}, err
+		return err
 	}
 	h := chip.Host{Name: hostName(len(d.Hosts)), Address: l.Addr().String()}
 	d.Hosts, r.processes = append(d.Hosts, h), append(r.processes, nil)
 	text, err := toml.Marshal(d)
-	return h, errors.Join(err, l.Close(), os.WriteFile(r.file(), text, 0o600))
+	return errors.Join(err, l.Close(), os.WriteFile(r.file(), text, 0o600))
 }
 
 // start gives the host a store of its own, unless an image would have to be copied into that.
