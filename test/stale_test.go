@@ -743,6 +743,40 @@ func TestMakeSeesAnEditWhereverItsTargetIs(t *testing.T) {
 }
 
 // playStories gives each story a new workplace, all on one chip.
+// A conflict leaves the job's file beside the folder's. All that has changed meanwhile is raised above it, and must keep its order.
+func TestDirectoriesAreRaisedInOrderWithFiles(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	const listing = `cd p; mkdir d; touch d/new; printf 'all: one two\none two: d a.c\n\tls d >$@\n' >Makefile`
+	playStories(t, map[string]func(w workplace){
+		"n230 another store builds, and a name goes": func(w workplace) {
+			w.sh(listing + "; touch d/old")
+			id := w.held(0, p, "make -s one")
+			w.sh("echo later >p/a.c; touch p/d/other")
+			w.job(1, p, "make -s")
+			w.sh("rm p/d/o*")
+			w.by(0, "attach", id)
+			w.builds(0, p, "new")
+		},
+		"n230 the host builds, and the names are as before": func(w workplace) {
+			w.sh(listing)
+			id := w.held(0, p, "make -s one")
+			w.sh("cd p; echo later >a.c; touch d/old; make -s")
+			w.sh("rm p/d/old")
+			w.by(0, "attach", id)
+			w.builds(0, p, "new")
+		},
+		"one that is a target stays older than a later edit": func(w workplace) {
+			w.sh(`cd p; mkdir out; touch -d yesterday out; printf 'out: a.c\n\tcat $< >out/a; touch out\n' >Makefile`)
+			id := w.held(0, p, "echo job >log")
+			w.sh("cd p; make -s")
+			w.sh("cd p; echo new >a.c; echo host >log")
+			w.by(0, "attach", id)
+			expect(w.t, "the target", w.job(0, p, "make -s; cat out/a"), "new")
+		},
+	})
+}
+
 func playStories(t *testing.T, stories map[string]func(w workplace)) {
 	if err := unix.Setxattr(t.TempDir(), "user.test", nil, 0); err != nil {
 		t.Skip(err)

@@ -76,6 +76,8 @@ type workshop struct {
 	inTmp *item
 	// lasting says that jobs are noted as those of a chip that stays up are.
 	lasting bool
+	// keepsBoth says that the job's side of a conflict gets another name, as the client gives it.
+	keepsBoth bool
 }
 
 // tick waits until the file system's clock has passed the present.
@@ -253,6 +255,8 @@ func (w *workshop) collect(j *standIn, cutOff bool) {
 	for _, name := range j.changed {
 		if now[name] == j.given[name] {
 			w.put(name, j.files[name].text, j.files[name].mtime)
+		} else if w.keepsBoth && now[name].text != j.files[name].text && !strings.HasPrefix(name, "src/lib/") {
+			w.put(name+".rookery", j.files[name].text, j.files[name].mtime)
 		}
 		if cutOff {
 			break

@@ -155,9 +155,8 @@ func (f *Folder) survey(files []*file, now int64) {
 // ordering sorts files by what has become of them since their histories were written.
 type ordering struct {
 	now int64
-	// altered are the files that have changed, and listings the directories whose names have.
-	altered  []*file
-	listings []*int64
+	// altered are the files that have changed, and listings the directories whose names have. stirred are the directories that are new, or have only another time.
+	altered, listings, stirred []*file
 	// unsure are those of altered that may be edited sources, or old outputs that were put back.
 	unsure []*file
 	copies []copied
@@ -200,12 +199,14 @@ func (vs views) order(now int64) (doubt string) {
 	inPlace := vs.inPlace(all, now)
 	oldestWrite := oldestBut(o.writes, inPlace)
 	passed := vs.passedByOldCopies(o.edits, all)
-	raiseFrom(slices.Concat(o.altered, passed), min(oldestBut(o.edits, inPlace), oldestWrite), newestOutput)
+	// Directories are raised in one order with the files, since one of those may be a product that was made from their earlier names.
+	stirred := o.stirredSinceAnAlteration()
+	later := datedFrom(min(oldestBut(o.edits, inPlace), oldestWrite), o.altered, passed, stirred)
+	image.RaiseTimes(timesOf(append(later, o.listings...)), newestOutput)
 	for _, f := range passed {
 		newestKept = max(newestKept, f.shown)
 	}
-	raiseFrom(o.altered, oldestWrite, max(newestOutput, newestKept))
-	image.RaiseTimes(o.listings, newestOutput)
+	image.RaiseTimes(timesOf(datedFrom(oldestWrite, o.altered, o.listings, stirred)), max(newestOutput, newestKept))
 	image.RaiseTimes(timesOf(o.raised), newestOutput)
 	linked, _ := vs.behind(o.relinked)
 	sinkBeneathLinks(linked, all)
@@ -262,9 +263,12 @@ func (o *ordering) add(f *file, moved moves) {
 	if f.is(directory) {
 		// The host's time of a directory also moves when names come and go again, as those of a copy-back do.
 		if present && (!sameBytes || f.old.shown > f.old.host) {
-			if f.shown = max(f.shown, f.old.shown); !sameBytes {
-				o.listings = append(o.listings, &f.shown)
-			}
+			f.shown = max(f.shown, f.old.shown)
+		}
+		if present && !sameBytes {
+			o.listings = append(o.listings, f)
+		} else {
+			o.stirred = append(o.stirred, f)
 		}
 		return
 	}
@@ -288,6 +292,22 @@ func (o *ordering) add(f *file, moved moves) {
 		o.unsure, f.flags = append(o.unsure, f), f.flags|setBack
 	}
 	o.altered = append(o.altered, f)
+}
+
+// stirredSinceAnAlteration returns the directories that may have had other names when one of the altered files was made.
+func (o *ordering) stirredSinceAnAlteration() []*file {
+	var times []int64
+	for _, f := range o.altered {
+		times = append(times, f.host)
+	}
+	slices.Sort(times)
+	return slices.DeleteFunc(slices.Clone(o.stirred), func(dir *file) bool {
+		first := 0
+		if dir.known && !dir.old.is(gone) {
+			first, _ = slices.BinarySearch(times, dir.old.host)
+		}
+		return first == len(times) || times[first] >= dir.host
+	})
 }
 
 // secondForVersions is for edits that are to be raised above floor. Python and rsync tell versions of a file apart by the whole second, so one
@@ -384,9 +404,9 @@ func without(files, others []*file) []*file {
 	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return is[f] })
 }
 
-// raiseFrom shows the files that the host dates at or after oldest as newer than floor.
-func raiseFrom(files []*file, oldest, floor int64) {
-	image.RaiseTimes(timesOf(slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.host < oldest })), floor)
+// datedFrom returns those of the files that the host dates at or after oldest.
+func datedFrom(oldest int64, files ...[]*file) []*file {
+	return slices.DeleteFunc(slices.Concat(files...), func(f *file) bool { return f.host < oldest })
 }
 
 // sinkBeneath shows as older than the changed files the outputs that may have been made from what those held before: all born later,
