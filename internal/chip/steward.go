@@ -152,13 +152,22 @@ func (s *steward) announceSoon() {
 	}
 }
 
+// announceEvery is how often the instances are told though nothing has changed. A call can fail, and so can an instance's reading of the
+// files, then or as it starts. One that is left with an old Layout is heard by nobody.
+const announceEvery = 10 * time.Second
+
 // announce never waits for an instance that is paused, which finds the call when it wakes.
 func (s *steward) announce(ctx context.Context) {
 	var told instance.Advice
+	again := time.NewTicker(announceEvery)
+	defer again.Stop()
 	for decrees := -1; ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-again.C:
+			go instance.Announce(s.chip.Instances())
+			continue
 		case <-s.changed:
 		}
 		advice, chip := s.advice(), s.saveAdvice()

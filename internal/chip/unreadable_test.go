@@ -3,10 +3,13 @@ package chip
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -96,4 +99,21 @@ func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
 			t.Errorf("a host starts though it cannot read %s", name)
 		}
 	}
+}
+
+// An instance may have failed to read the roster, and is then heard by nobody.
+func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
+	c := offices(t, 3, 0)[0]
+	check(t, os.MkdirAll(c.path("sockets"), 0o700))
+	dir, err := os.Open(c.path("sockets"))
+	check(t, err)
+	defer dir.Close()
+	instance0, err := net.ListenUnix("unix", &net.UnixAddr{Name: fmt.Sprintf("/proc/self/fd/%d/0", dir.Fd())}) // a path may be too long
+	check(t, err)
+	defer instance0.Close()
+	go (&steward{chip: c}).announce(t.Context())
+	check(t, instance0.SetDeadline(time.Now().Add(time.Minute)))
+	call, err := instance0.Accept()
+	check(t, err)
+	call.Close()
 }

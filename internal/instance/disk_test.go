@@ -108,3 +108,19 @@ func TestAFileIsNotDatedBeforeItsWrite(t *testing.T) {
 		t.Errorf("a write after %v has left %v (%v)", began, info.ModTime(), err)
 	}
 }
+
+// A host that is shunned must not be heard again for a read that failed.
+func TestAdviceThatCannotBeReadStaysAsItWas(t *testing.T) {
+	chip := Chip{State: t.TempDir(), Kernels: 3}
+	n := &network{cfg: Config{Chip: chip}}
+	if err := SaveAdvice(chip, Advice{Shunned: []int{2}}); err != nil {
+		t.Fatal(err)
+	}
+	n.loadRoster()
+	if err := errors.Join(os.Remove(chip.adviceFile()), os.Symlink(chip.adviceFile(), chip.adviceFile())); err != nil {
+		t.Fatal(err)
+	}
+	if n.loadRoster(); len(n.advice.Shunned) != 1 {
+		t.Errorf("the advice is %+v", n.advice)
+	}
+}

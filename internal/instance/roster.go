@@ -174,10 +174,11 @@ func (c Chip) adviceFile() string { return filepath.Join(c.State, "advice.json")
 // SaveAdvice replaces the advice. Announce puts it in force.
 func SaveAdvice(chip Chip, a Advice) error { return replaceJSON(chip.adviceFile(), a) }
 
-// loadRoster reads the roster and the advice.
+// loadRoster reads the roster and the advice. What cannot be read stays as it was, until the host announces it again.
 func (n *network) loadRoster() {
-	n.cfg.Chip, n.advice = n.cfg.Chip.Current(), Advice{}
-	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil {
+	n.cfg.Chip = n.cfg.Chip.Current()
+	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil || errors.Is(err, fs.ErrNotExist) {
+		n.advice = Advice{}
 		_ = json.Unmarshal(text, &n.advice) // a loss of power may have left it empty, and the host writes it again
 	}
 }
