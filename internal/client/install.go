@@ -29,7 +29,7 @@ type installer struct {
 	notes    []string
 	removed  map[image.Node]bool // or kept with a note
 	unlinked int                 // how many files, for their hidden names
-	brought  map[string]fileID   // the copies on other mounts, by the job's paths
+	brought  map[string]fileID   // the copies that bringNear has made, by the job's paths
 	old      oldFiles
 	// partial says that some of the job's files did not come. What it removed or replaced may be among them, and so is kept.
 	partial bool
@@ -122,26 +122,49 @@ func (in *installer) place(index int) error {
 		in.removed[node] = true
 	}
 	forged := forges(dir, name, staged)
-	if staged, err = in.bringNear(staged, dir, c); err != nil {
+	if in.dirs.sameMount(dir) {
+		// One mount can have borders too, which only a rename shows: those of a subvolume, or of a directory with a quota.
+		own := idOf(unix.AT_FDCWD, staged)
+		if err := in.giveName(staged, dir, c, forged); !errors.Is(err, unix.EXDEV) || idOf(unix.AT_FDCWD, staged) != own {
+			if _, apart := in.brought[c.Link]; apart {
+				in.copies = append(in.copies, c.Path)
+			}
+			return err
+		}
+	}
+	near, err := in.bringNear(staged, dir, c)
+	if err != nil {
 		return err
 	}
-	if c.Mode.Type() == image.Regular && c.Mode&0o400 == 0 {
+	return in.giveName(near, dir, c, forged)
+}
+
+// giveName moves a file of the job's from the path staged to its name in dir, or beside that.
+func (in *installer) giveName(staged string, dir int, c message.Change, forged bool) error {
+	if isUnreadable(c.Mode) {
 		if err := unix.Chmod(staged, hostPerm(c.Mode)); err != nil {
 			return err
 		}
 	}
 	in.noteInPlace(unix.AT_FDCWD, staged)
+	name := path.Base(c.Path)
 	rename := func(name string) error { return renameNew(unix.AT_FDCWD, staged, dir, name) }
-	if forged && !sameBytes(staged, dir, name) {
+	putAside := func(why reason) error {
 		aside, err := firstFree(name, rename)
-		in.conflict(c.Path, aside, isForged)
+		if err == nil {
+			in.conflict(c.Path, aside, why)
+		}
 		return err
+	}
+	if forged && !sameBytes(staged, dir, name) {
+		return putAside(isForged)
 	}
 	if !isReserved(name) {
 		if err := rename(name); err != unix.EEXIST {
 			return err
 		}
 	}
+	node, known := in.base.Find(c.Path)
 	if known && in.disposable(dir, name, in.entry(node)) && mergeXattrs(staged, hostfile.At(dir, name), in.base.Xattrs(node), c.Xattrs) {
 		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
 			return err
@@ -153,10 +176,11 @@ func (in *installer) place(index int) error {
 		in.noteInPlace(dir, name)
 		return unix.Unlink(staged)
 	}
-	aside, err := firstFree(name, rename)
-	in.conflict(c.Path, aside, in.whyKept(dir, name))
-	return err
+	return putAside(in.whyKept(dir, name))
 }
+
+// isUnreadable reports whether a mode is that of a file which its owner may not read.
+func isUnreadable(mode image.Mode) bool { return mode.Type() == image.Regular && mode&0o400 == 0 }
 
 // mustRelink is for a staged file whose bytes are at its name already. It reports whether it has other names, and an
 // earlier client of the job put this one in place, as its time shows. If that were left, the names would be two files.
@@ -216,14 +240,8 @@ func unlessAbsent(err error) error {
 	return err
 }
 
-// bringNear returns a name for a staged file on the file system of dir, where a rename can reach.
+// bringNear copies a staged file to a hidden name in dir, where a rename can reach.
 func (in *installer) bringNear(staged string, dir int, c message.Change) (string, error) {
-	if in.dirs.sameMount(dir) {
-		if _, apart := in.brought[c.Link]; apart {
-			in.copies = append(in.copies, c.Path)
-		}
-		return staged, nil
-	}
 	name := path.Base(in.dir) + "-" + path.Base(staged)
 	near, listed := hostfile.At(dir, name), hiddenName{path.Join(parentOf(c.Path), name), c.Path, anyInode}
 	if err := in.list(false, listed); err != nil {
@@ -237,6 +255,8 @@ func (in *installer) bringNear(staged string, dir int, c message.Change) (string
 	case c.Link != "" && in.linkNear(c, near):
 	case seen.Mode.Type() == image.Symlink:
 		err = os.Symlink(seen.Target, near)
+	case isUnreadable(seen.Mode): // giveName has had it, perhaps by another name that is in place
+		err = cmp.Or(unix.Chmod(staged, hostPerm(seen.Mode|0o400)), copyFile(staged, near, seen.Mode|0o400), unix.Chmod(staged, hostPerm(seen.Mode)))
 	default:
 		err = copyFile(staged, near, seen.Mode)
 	}
