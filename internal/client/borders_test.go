@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -45,4 +46,20 @@ func TestFilesComeBackAcrossABorderWithinAMount(t *testing.T) {
 		t.Fatalf("got %q with %q, %q and %v, want %q with one note", got, notes, st.copyNotes(), err, want)
 	}
 	shell(t, dir, "test d/old -ef d/same; test $(stat -c %a d/shut) = 200")
+}
+
+func TestACopyThatDoesNotFitAnInnerMountIsRemoved(t *testing.T) {
+	dir := withInnerMount(t, ":")
+	disk, base := takeInFolder(t, dir)
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	stageAll(t, st, "d/large="+strings.Repeat("x", 2<<20))
+	check(t, st.sync())
+	if _, err := st.install(base); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("it ends with %v", err)
+	}
+	if got := listing(t, dir+"/d"); got != "" {
+		t.Errorf("it leaves %.50q", got)
+	}
 }

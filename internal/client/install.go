@@ -133,10 +133,14 @@ func (in *installer) place(index int) error {
 		}
 	}
 	near, err := in.bringNear(staged, dir, c)
-	if err != nil {
-		return err
+	if err == nil {
+		err = in.giveName(near, dir, c, forged)
 	}
-	return in.giveName(near, dir, c, forged)
+	// The staging folder has the file too. This copy would take the room that the user is to make for the next try.
+	if err != nil && near != "" && idOf(unix.AT_FDCWD, near) == in.brought[c.Path] {
+		os.Remove(near) // the first error is the one to tell
+	}
+	return err
 }
 
 // giveName moves a file of the job's from the path staged to its name in dir, or beside that.
