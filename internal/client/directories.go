@@ -103,8 +103,9 @@ func (d *directories) open(dir string, create bool) (int, error) {
 		return fd, nil
 	}
 	if isShut(k.theirs) { // guests are root, and the user may not be
+		err := unix.Fchmod(fd, uint32(k.theirs.Perm())|0o700)
 		d.endWith(k, fd, k.theirs)
-		return fd, unix.Fchmod(fd, uint32(k.theirs.Perm())|0o700)
+		return fd, err
 	}
 	if taken := d.takenMode(dir); d.in.again && taken != 0 && isShut(taken) && k.theirs == taken|0o700 {
 		d.endWith(k, fd, taken) // an earlier client has opened it so
@@ -160,8 +161,8 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 	d.shorten(depth)
 	d.chain = append(d.chain, openDirectory{dir, fd})
 	if d.known[dir] == nil {
-		seen, err := look(fd, ".", false)
-		if err != nil && err != unix.EACCES { // or it would pass for one that is shut, and be given another mode
+		seen, err := look(fd, "", false)
+		if err != nil { // or it would pass for one that is shut, and be given another mode
 			d.shorten(depth)
 			return -1, err
 		}
@@ -283,7 +284,7 @@ func narrow(dir int, last image.Mode) error {
 	return hostfile.SyncAll(1, func(int) (*os.File, error) { return os.Open(hostfile.At(dir, ".")) })
 }
 
-// forget is for a directory that is about to be removed.
+// forget is for a directory that has been removed. One that stays may have a mode to go back to.
 func (d *directories) forget(dir string) {
 	d.shorten(min(len(d.chain), strings.Count(dir, "/")))
 	delete(d.known, dir)

@@ -223,8 +223,10 @@ func (in *installer) remove(node image.Node) error {
 		return unlessAbsent(err)
 	case in.isSpared(dir, name):
 	case isDir:
-		in.dirs.forget(full)
-		if err = unix.Unlinkat(dir, name, unix.AT_REMOVEDIR); err != unix.ENOTEMPTY && err != unix.ENOTDIR {
+		if err = unix.Unlinkat(dir, name, unix.AT_REMOVEDIR); err == nil || err == unix.ENOTDIR {
+			in.dirs.forget(full)
+		}
+		if err != unix.ENOTEMPTY && err != unix.ENOTDIR {
 			return err
 		}
 	case in.disposable(dir, name, in.entry(node)):

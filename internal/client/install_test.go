@@ -477,3 +477,31 @@ func TestTheTimeOfADirectoryThatAKilledClientHadNotBegunIsNotSetBack(t *testing.
 		}
 	}
 }
+
+func TestADirectoryThatIsOpenedGetsItsModeBack(t *testing.T) {
+	file := message.Change{Path: "d/f", Mode: image.Regular | 0o644}
+	for _, c := range []struct {
+		name, before, meanwhile string
+		job                     []message.Change
+		want                    string
+	}{
+		{"it cannot be searched", "mkdir -m 644 d", ":", []message.Change{{Path: "d", Mode: image.Dir | 0o644}, file}, "644"},
+		{"the host has made it so", "mkdir d", "chmod 640 d", []message.Change{{Path: "d", Mode: image.Dir | 0o755}, file}, "640"},
+		{"the job removes it, and the host has added to it", "mkdir d; touch d/f; chmod 555 d", "chmod 755 d; touch d/new; chmod 555 d", []message.Change{{Path: "d"}}, "555"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			dir, disk, base := takeIn(t, c.before)
+			shell(t, dir, c.meanwhile)
+			asUser(t, dir)
+			installing(t, dir, disk, base, false, c.job...)
+			shell(t, dir, "mode=$(stat -c %a d); chmod 700 d; echo $mode; test $mode = "+c.want)
+		})
+	}
+}
+
+// asUser has modes count for this process until the test ends, in a folder that takeIn has made.
+func asUser(t *testing.T, dir string) {
+	if os.Geteuid() == 0 {
+		asNobody(t, func(string) { shell(t, dir, "chown -R 65534 ..") })
+	}
+}

@@ -21,10 +21,10 @@ func sameBytes(staged string, dir int, name string) bool {
 }
 
 // look describes what is at a name, with its content if that is wanted. On an error it returns the
-// zero entry, which matches nothing.
+// zero entry, which matches nothing. The name "" is dir itself, which unlike "." takes no right to search it.
 func look(dir int, name string, content bool) (image.Entry, error) {
 	var st unix.Stat_t
-	if err := unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
 		return image.Entry{}, err
 	}
 	s := image.Entry{Mode: image.Mode(st.Mode), Mtime: hostfile.Nanoseconds(st.Mtim), Size: st.Size}
