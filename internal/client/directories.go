@@ -237,6 +237,9 @@ func (d *directories) firstMode(dir string) uint32 {
 func (d *directories) set(c message.Change) error {
 	d.setting = c
 	fd, err := d.open(c.Path, true)
+	if err == unix.EACCES && d.in.again && d.reopen(c) {
+		fd, err = d.open(c.Path, true)
+	}
 	if err != nil {
 		return err
 	}
@@ -268,6 +271,23 @@ func (d *directories) set(c message.Change) error {
 	}
 	d.in.setXattrs(fd, c.Path, taken, c.Xattrs)
 	return err
+}
+
+// reopen is for a directory that the user may not read. It reports whether that has the job's mode, which an earlier
+// client may have given it, and has now been opened as that client had it.
+func (d *directories) reopen(c message.Change) bool {
+	parent, err := d.reach(parentOf(c.Path), false)
+	name := path.Base(c.Path)
+	if err != nil || d.in.isClosed(parent, name) {
+		return false
+	}
+	fd, err := unix.Openat(parent, name, openDirFlags|unix.O_PATH, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	seen, _ := look(fd, "", false)
+	return seen.Mode == c.Mode && unix.Chmod(hostfile.At(fd, ""), hostPerm(c.Mode)|0o700) == nil
 }
 
 // narrow takes from the group and from others whatever they will not have once an open directory has its last mode.

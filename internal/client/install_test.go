@@ -505,3 +505,23 @@ func asUser(t *testing.T, dir string) {
 		asNobody(t, func(string) { shell(t, dir, "chown -R 65534 ..") })
 	}
 }
+
+func TestASecondClientEntersADirectoryThatTheFirstHasShut(t *testing.T) {
+	for _, mode := range []image.Mode{0, 0o311, 0o644} {
+		t.Run(fmt.Sprintf("%o", mode), func(t *testing.T) {
+			dir, disk, base := takeIn(t, "mkdir d; touch d/old")
+			asUser(t, dir)
+			for _, again := range []bool{false, true} {
+				notes := installing(t, dir, disk, base, again, message.Change{Path: "d", Mode: image.Dir | mode},
+					message.Change{Path: "d/e", Mode: image.Dir | mode}, message.Change{Path: "d/e/f", Mode: image.Regular | 0o644}, message.Change{Path: "d/old"})
+				if len(notes) > 0 {
+					t.Errorf("it says %q", notes)
+				}
+			}
+			shell(t, dir, fmt.Sprintf("for d in d d/e; do test $(stat -c %%a $d) = %o; chmod 700 $d; done", mode))
+			if got := listing(t, dir); got != "d/ d/e/ d/e/f=" {
+				t.Errorf("there is %q", got)
+			}
+		})
+	}
+}
