@@ -49,6 +49,7 @@ var openBugs = []struct {
 	{id: "n193", symptom: "gdb has no symbols"},
 	{id: "n189", symptom: "a redirected file is called a pipe"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
+	{id: "n237", symptom: "mode of a directory was overwritten"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
 	{id: "n105", symptom: "hidden in silence"},
 	{id: "n33", symptom: "made-up attributes"},
