@@ -48,3 +48,22 @@ func TestAUsersSignalDoesNotCutTheOutput(t *testing.T) {
 		t.Errorf("whole: %v, with %v and the status %d", whole, err, s.result.Status)
 	}
 }
+
+// resetSocket answers as Linux does if a write is waiting for room when the reader leaves.
+type resetSocket struct{ *os.File }
+
+func (resetSocket) Write([]byte) (int, error) { return 0, syscall.ECONNRESET }
+
+func TestAReaderMayLeaveAUnixSocket(t *testing.T) {
+	for domain, left := range map[int]bool{syscall.AF_UNIX: true, syscall.AF_INET: false} {
+		fd, err := syscall.Socket(domain, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+		check(t, err)
+		socket := os.NewFile(uintptr(fd), "socket")
+		defer socket.Close()
+		out := &output{added: make(chan struct{}, 1)}
+		out.add(message.Data{Stream: message.Stdout, Bytes: []byte("x")})
+		if err := out.copy(t.Context(), nil, resetSocket{socket}); readerLeft(err) != left {
+			t.Errorf("in the domain %d it ends with %v", domain, err)
+		}
+	}
+}

@@ -409,6 +409,15 @@ func readerLeft(err error) bool {
 	return errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrClosedPipe)
 }
 
+func isUnixSocket(w io.Writer) bool {
+	f, isFile := w.(interface{ Fd() uintptr })
+	if !isFile {
+		return false
+	}
+	domain, err := unix.GetsockoptInt(int(f.Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && domain == unix.AF_UNIX
+}
+
 func (out *output) add(d message.Data) {
 	out.mu.Lock()
 	out.queued = append(out.queued, d.Bytes...)
@@ -450,6 +459,8 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 			n, err := w.Write(rest)
 			if rest = rest[n:]; errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil {
 				time.Sleep(retryPause)
+			} else if errors.Is(err, syscall.ECONNRESET) && isUnixSocket(w) {
+				return syscall.EPIPE // its reader has left with bytes unread. On a network this may be a failure instead
 			} else if err != nil {
 				return err
 			}
