@@ -55,7 +55,6 @@ var openBugs = []struct {
 	{id: "n33", symptom: "made-up attributes"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n107", symptom: "ran on after a fatal kill", racy: true},
-	{id: "n186", symptom: "a FIFO that is opened again"},
 	{id: "n187", symptom: "a lock is not as on Linux"},
 	{id: "n56", symptom: "was not given as a byte"},
 	{id: "n32", symptom: "a tab is erased with"},

@@ -487,3 +487,53 @@ CASE(fifo_that_is_reopened_by_descriptor_has_only_the_sides_that_are_open) {
         OK(close(ends[last]));
     }
 }
+
+static int reopen(int fd, int flags) {
+    char link[32];
+    sprintf(link, "/dev/fd/%d", fd);
+    return open(link, flags);
+}
+
+CASE(fifo_that_is_reopened_by_descriptor_is_polled_as_a_new_open) {
+    OK(mkfifo("fifo", 0600));
+    int both = OK(open("fifo", O_RDWR));
+    on_cpu(1);
+    int reader = OK(reopen(both, O_RDONLY)), writer = OK(reopen(both, O_WRONLY));
+    CHECK_EQ(ready(reader), 0);
+    CHECK_EQ(write(both, "x", 1), 1);
+    CHECK_EQ(ready(reader), POLLIN);
+    CHECK_EQ(ready(writer), POLLOUT);
+    CHECK_EQ(read(reader, buffer, 9), 1);
+    OK(close(both)), OK(close(writer));
+    int late = OK(reopen(reader, O_RDONLY | O_NONBLOCK));
+    CHECK_EQ(ready(reader), POLLHUP);
+    CHECK_EQ(ready(late), 0);
+    writer = OK(open("fifo", O_WRONLY));
+    int during = OK(reopen(late, O_RDONLY));
+    OK(close(writer));
+    CHECK_EQ(ready(late), POLLHUP);
+    CHECK_EQ(ready(during), POLLHUP);
+
+    OK(pipe(ends)), OK(close(ends[1])); /* one with no name neither waits nor forgets */
+    CHECK_EQ(ready(OK(reopen(ends[0], O_RDONLY))), POLLHUP);
+    OK(pipe(ends)), OK(close(ends[0]));
+    CHECK_EQ(ready(OK(reopen(ends[1], O_WRONLY | O_NONBLOCK))), POLLOUT | POLLERR);
+}
+
+CASE(fifo_that_is_reopened_by_descriptor_waits_for_the_other_side) {
+    OK(mkfifo("fifo", 0600));
+    for (int mode = O_RDONLY; mode <= O_WRONLY; mode++) {
+        int both = OK(open("fifo", O_RDWR)), mine = OK(open("fifo", mode));
+        OK(close(both));
+        if (mode == O_WRONLY) CHECK_ERR(reopen(mine, mode | O_NONBLOCK), ENXIO);
+        pid_t killed = CHILD(1, reopen(mine, mode));
+        pid_t waiter = CHILD(2, OK(reopen(mine, mode)));
+        sleep_ms(50);
+        OK(kill(killed, SIGKILL));
+        DIES(killed, SIGKILL);
+        CHECK_EQ(waitpid(waiter, NULL, WNOHANG), 0);
+        int other = OK(open("fifo", !mode));
+        EXITS(waiter, 0);
+        OK(close(other)), OK(close(mine));
+    }
+}

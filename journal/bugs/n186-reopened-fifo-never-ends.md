@@ -12,6 +12,14 @@
 
 **Cost.** A few more fields in a checkpoint.
 
-**Still open.** Such an open never waits for the other side, nor fails with ENXIO. While the family can both read and write, `poll` tells each member of both directions.
-A reader that is opened so while there is no writer is told POLLHUP at once, if the open that it came from would be. Linux waits for a new writer to go.
-test/open/n186-reopened-fifo-misses-its-sides shows all but the open that does not wait.
+## The open itself, and `poll`
+**How it showed.** Such an open never waited for the other side, nor failed with ENXIO. While the family could both read and write, `poll` told each member of both directions.
+And since the fix above, a reader that was opened so while there was no writer was told POLLHUP at once. Linux waits for a new writer to go.
+
+**Cause.** The FIFO did not hear of the open, and was polled as a family.
+
+**Fix.** It admits the open as it does one by name, and each description is polled by its own rights and by the writers that have come since it was made (`caps.Sided`). A pipe with no name waits for nobody, as on Linux.
+
+**Test.** `fifo_that_is_reopened_by_descriptor_is_polled_as_a_new_open` and `fifo_that_is_reopened_by_descriptor_waits_for_the_other_side`, in guest/tests/pipe.c.
+
+**Cost.** One more number in a checkpoint for each description, and a request of its own between kernels. While such an open waits, the description that it names stays open.

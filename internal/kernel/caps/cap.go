@@ -57,6 +57,8 @@ type Description struct {
 	Flags uint32
 	// Async is nil until a guest has said something about signal-driven I/O.
 	Async *Async
+	// Since is for a Sided file, which notes there how things were at the open. A child begins with its parent's.
+	Since int
 
 	object *object // nil once it is closed or revoked
 
@@ -100,6 +102,15 @@ type object struct {
 
 // File is what the capability opens.
 func (d *Description) File() File { return d.object.file }
+
+// Poller returns what tells the readiness of this description, or nil if its File is always ready.
+func (d *Description) Poller() Poller {
+	if file, ok := d.File().(Sided); ok {
+		return file.Side(d)
+	}
+	file, _ := d.File().(Poller)
+	return file
+}
 
 // Path is what /proc/PID/fd shows.
 func (d *Description) Path() string { return d.object.path }

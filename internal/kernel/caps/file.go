@@ -16,7 +16,7 @@ import (
 // A wait that may never end must be interruptible: that is also how a revoke wakes it.
 //
 // A File may also be Sized, a Mapper, a Poller, Buffered, an Awaiter, Framed, a Locker, an Excluder, a WriteEnder,
-// a ReadEnder, a Stream or Portable. For anything else, write an Operation.
+// a ReadEnder, Sided, a Stream or Portable. For anything else, write an Operation.
 type File interface {
 	// Read returns at most size bytes, and none at the end of the file. They are not copied, and must
 	// stay as they are for the rest of the step. size is 1 to MaxTransfer.
@@ -202,6 +202,14 @@ type WriteEnder interface {
 // A ReadEnder is the same for reading.
 type ReadEnder interface {
 	EndReading(n *node.Node)
+}
+
+// Sided is a Poller that each member of a family sees in its own way, and whose opens may wait: a FIFO.
+type Sided interface {
+	// Reopen admits an open of /proc/PID/fd/N with the flags in c, and returns the new description's Since. It may return ErrWait.
+	Reopen(t *node.Task, c *Call) (since int, err error)
+	// Side returns the Poller of one description.
+	Side(d *Description) Poller
 }
 
 // Portable is a File, never a Poller, that can move with a process which alone has it open.

@@ -8,32 +8,52 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Derive{}, (*Revoke)(nil)) }
+func init() { codec.Register(Derive{}, (*Reopen)(nil), (*Revoke)(nil)) }
 
 // Derive is the Operation that makes a child, with offset 0 and its parent's status flags. Its answer
 // is a Ticket.
-type Derive struct {
-	Rights Rights
-	// Reopen has Flags stand in for the parent's, as when /proc/PID/fd/N is opened.
-	Reopen bool
-	Flags  uint32
-}
+type Derive struct{ Rights Rights }
 
 // Apply implements Operation.
 func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
 		return nil, abi.EPERM
 	}
-	flags := parent.Flags
-	if r.Reopen {
-		flags = r.Flags
+	return parent.derive(t.Node, r.Rights, parent.Flags).Share(), nil
+}
+
+// Reopen is Derive for an open of /proc/PID/fd/N, which has flags of its own.
+type Reopen struct {
+	Rights Rights
+	Flags  uint32
+
+	call Call
+}
+
+// Apply implements Operation.
+func (r *Reopen) Apply(t *node.Task, parent *Description) (_ any, err error) {
+	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
+		return nil, abi.EPERM
 	}
-	return parent.derive(t.Node, r.Rights, flags).Share(), nil
+	since := parent.Since
+	if file, ok := parent.File().(Sided); ok && r.Flags&abi.O_PATH == 0 {
+		r.call.Flags = r.Flags
+		if since, err = file.Reopen(t, &r.call); err != nil {
+			return nil, err
+		}
+	}
+	if parent.revoked != nil { // while the call waited
+		return nil, abi.EKEYREVOKED
+	}
+	child := parent.derive(t.Node, r.Rights, r.Flags)
+	child.Since = since
+	return child.Share(), nil
 }
 
 // derive returns a child, with no reference yet.
 func (d *Description) derive(n *node.Node, rights Rights, flags uint32) *Description {
 	child := newDescription(n, d.object, Cap{Rights: rights, Derived: true}, flags)
+	child.Since = d.Since
 	d.object.family.adopt(d, child)
 	return child
 }

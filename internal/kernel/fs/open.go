@@ -248,24 +248,21 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if flags&abi.O_PATH == 0 {
 		rights |= p.via.Rights & caps.MayMap
 	}
-	derive := caps.Derive{Rights: rights, Reopen: true, Flags: flags}
+	derive := caps.Reopen{Rights: rights, Flags: flags}
 	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
 		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
 	}
-	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, derive)
+	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
 }
 
 // truncateAndDerive is one Operation. A dup2 between two would have the call start again, and empty a second file.
 type truncateAndDerive struct {
 	truncate EditOpen
-	derive   caps.Derive
+	derive   caps.Reopen
 }
 
 func (op *truncateAndDerive) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if _, err := op.truncate.Apply(t, d); err != nil {
-		return nil, err
-	}
-	if _, err := caps.Find(t.Node, d.Cap); err != nil { // it has been revoked meanwhile
 		return nil, err
 	}
 	return op.derive.Apply(t, d)

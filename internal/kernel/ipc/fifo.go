@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	codec.Register((*openFIFO)(nil))
+	codec.Register((*openFIFO)(nil), (*reopening)(nil))
 	fs.OpenFIFO = func(fifo fs.Special) node.Request { return &openFIFO{Special: fifo} }
 }
 
@@ -60,9 +60,37 @@ func (o *openFIFO) join(n *node.Node) error {
 	}
 	p.stat, fifos[keyOf(o.Stat)] = o.Stat, p
 	o.end = p.open(rights.Has(caps.MayRead), rights.Has(caps.MayWrite))
-	o.past = o.otherSide().ever - o.otherSide().open
+	o.past = o.otherSide().past()
 	return nil
 }
+
+// Reopen implements caps.Sided. The end is on the side that is asked for already, and the call keeps it there. As on Linux,
+// a pipe that has no name waits for nobody.
+func (e *pipeEnd) Reopen(t *node.Task, c *caps.Call) (pastWriters int, _ error) {
+	p, rights := e.pipe, caps.AccessRights(c.Flags)
+	if rights == 0 {
+		return 0, abi.EINVAL
+	} else if e.name == nil {
+		return 0, nil
+	}
+	other := p.readers
+	if rights.Has(caps.MayRead) {
+		other = p.writers
+	}
+	if c.State == nil {
+		c.State = &reopening{other.past(), p.writers.past()}
+	}
+	switch began := c.State.(*reopening); {
+	case other.ever > began.pastOthers, c.Nonblocking() && rights.Has(caps.MayRead):
+		return began.pastWriters, nil
+	case c.Nonblocking():
+		return 0, abi.ENXIO
+	}
+	return 0, p.activity.Wait(t, false)
+}
+
+// reopening has the opens that had come and gone when a Reopen began.
+type reopening struct{ pastOthers, pastWriters int }
 
 // Name tells package fs how a FIFO was opened. It is nil for a pipe that has no name.
 func (e *pipeEnd) Name() *fs.FIFOName { return e.name }

@@ -48,6 +48,9 @@ type side struct{ open, ever int }
 
 func (s *side) join() { s.open, s.ever = s.open+1, s.ever+1 }
 
+// past is how many opens have come and gone.
+func (s side) past() int { return s.ever - s.open }
+
 // pipeEnd is one open of a pipe. A FIFO can be opened for both directions at once.
 type pipeEnd struct {
 	pipe *pipe
@@ -69,7 +72,7 @@ func NewPipe(n *node.Node, flags uint32, owner cred.Owner, most uint64) (read, w
 }
 
 func (p *pipe) open(reads, writes bool) *pipeEnd {
-	e := &pipeEnd{pipe: p, reads: reads, writes: writes, reader: reads, writer: writes, pastWriters: p.writers.ever - p.writers.open}
+	e := &pipeEnd{pipe: p, reads: reads, writes: writes, reader: reads, writer: writes, pastWriters: p.writers.past()}
 	if reads {
 		p.readers.join()
 	}
@@ -217,12 +220,29 @@ func (e *pipeEnd) Inode() *abi.Stat { return &e.pipe.stat }
 func (e *pipeEnd) Unread() (int, error) { return e.pipe.unread(), nil }
 
 func (e *pipeEnd) Poll(t *node.Task) caps.Readiness {
-	p := e.pipe
-	unsettled := e.reads && p.ahead.Poll(t)
-	reading := If(p.unread() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > e.pastWriters, abi.POLLHUP)
+	return pipeSide{e.pipe, e.reads, e.writes, e.pastWriters}.Poll(t)
+}
+
+// A pipeSide is a pipe as one description sees it.
+type pipeSide struct {
+	pipe          *pipe
+	reads, writes bool
+	pastWriters   int
+}
+
+// Side implements caps.Sided. A capability that may neither read nor write sees what its family does.
+func (e *pipeEnd) Side(d *caps.Description) caps.Poller {
+	reads, writes := d.Cap.Rights.Has(caps.MayRead), d.Cap.Rights.Has(caps.MayWrite)
+	return pipeSide{e.pipe, e.reads && (reads || !writes), e.writes && (writes || !reads), max(e.pastWriters, d.Since)}
+}
+
+func (s pipeSide) Poll(t *node.Task) caps.Readiness {
+	p := s.pipe
+	unsettled := s.reads && p.ahead.Poll(t)
+	reading := If(p.unread() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > s.pastWriters, abi.POLLHUP)
 	writing := If(p.writable(), abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
 	p.activity.NoteRoom(p.writable())
-	return p.activity.Report(t, If(e.reads, reading)|If(e.writes, writing))
+	return p.activity.Report(t, If(s.reads, reading)|If(s.writes, writing))
 }
 
 func (e *pipeEnd) Close(t *node.Task, c *caps.Call) error {

@@ -60,7 +60,7 @@ func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool)
 	if err != nil {
 		return Found{}, false // lookHere has seen that
 	}
-	whole := readiness(t, d.File())
+	whole := readiness(t, d.Poller())
 	whole.Events &^= r.events
 	if len(r.parts) > 0 && r.parts[0].Counts != 0 {
 		whole.Arrivals = r.interest.seen.Arrivals // a part that has nothing to read makes no edge

@@ -147,7 +147,7 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 		}
 		d.Watch(t)
 		if _, nested := d.File().(*Epoll); !nested {
-			r := w.readinessFor(t, i, d.File())
+			r := w.readinessFor(t, i, d.Poller())
 			r.Events &^= w.relay(t.Node, i, d.File())
 			if i.wakes(t.Node, r) {
 				found = append(found, Found{Key: i.Key, Readiness: r})
@@ -160,16 +160,15 @@ func (w *Wait) lookHere(t *node.Task) (found []Found) {
 }
 
 // readinessFor leaves a job's stdin alone for a poll that only checks its descriptors, as every Rust program makes at its start.
-func (w *Wait) readinessFor(t *node.Task, i *Interest, file any) caps.Readiness {
+func (w *Wait) readinessFor(t *node.Task, i *Interest, file caps.Poller) caps.Readiness {
 	if fetcher, is := file.(caps.Fetcher); is && i.Events&readable == 0 && w.over(t) {
 		return fetcher.Glance(t)
 	}
 	return readiness(t, file)
 }
 
-func readiness(t *node.Task, file any) caps.Readiness {
-	poller, ok := file.(caps.Poller)
-	if !ok {
+func readiness(t *node.Task, poller caps.Poller) caps.Readiness {
+	if poller == nil {
 		return caps.Readiness{Events: readable | writable}
 	}
 	r := poller.Poll(t)
