@@ -37,7 +37,6 @@ var openBugs = []struct {
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n89", symptom: "its kernel did not take", racy: true},
-	{id: "n180", symptom: "found the end of a pipe before its bytes", racy: true},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},
 	{id: "n89b", symptom: "their kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},

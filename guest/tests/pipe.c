@@ -443,6 +443,89 @@ CASE(offset_moves_only_by_what_was_stored) {
     join_thread(other);
 }
 
+static void *read_doomed(void *with_recv) {
+    on_cpu(1);
+    return (void *)(with_recv ? recv(ends[0], doomed, 2, 0) : read(ends[0], doomed, 2));
+}
+
+/* Each first reader loses its buffer while it waits: to a sibling, or because its file is cut short. */
+CASE(second_reader_does_not_overtake_a_read_that_fails_late) {
+    for (int i = 0; i < 12; i++) {
+        int kind = i % 3, cut = i / 3 % 2, file = OK(open("file", O_RDWR | O_CREAT, 0600));
+        on_cpu(0);
+        OK(kind ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+        OK(ftruncate(file, PAGE));
+        doomed = cut ? OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) : private_memory(PAGE);
+        pid_t first = cut ? CHILD(1, close(ends[1]); CHECK((long)read_doomed((void *)(long)(kind == 2)) <= 0)) : 0;
+        pthread_t thread = cut ? 0 : start_thread(read_doomed, kind == 2);
+        sleep_ms(30);
+        pid_t second = CHILD(i / 6 * 2, {
+            char text[9] = {0};
+            OK(close(ends[1]));
+            for (char *end = text; OK(read(ends[0], end, 1));) end++;
+            CHECK_STR(text, "hello");
+        });
+        sleep_ms(30);
+        OK(cut ? ftruncate(file, 0) : mprotect(doomed, PAGE, PROT_READ));
+        CHECK_EQ(write(ends[1], "hello", 5), 5);
+        OK(close(ends[1]));
+        if (cut) EXITS(first, 0);
+        else CHECK(join_thread(thread) <= 0);
+        EXITS(second, 0);
+    }
+}
+
+static void *read_words(void *file) {
+    long words = 0;
+    on_cpu(2);
+    for (long got; (got = read((long)file, doomed, 8)); words += got > 0) CHECK(got == 8 || errno == EFAULT);
+    return (void *)words;
+}
+
+CASE(reader_that_shares_an_offset_skips_nothing_that_another_could_not_store) {
+    on_cpu(0);
+    long file = OK(open("file", O_RDWR | O_CREAT, 0600)), words = 0;
+    CHECK_EQ(pwrite(file, buffer, 8 * 600, 0), 8 * 600);
+    doomed = private_memory(PAGE);
+    pthread_t other = start_thread(flicker, 0), reader = start_thread(read_words, file);
+    for (; OK(read(file, buffer, 8)); usleep(100)) words++;
+    CHECK_EQ(words + join_thread(reader), 600);
+    __atomic_store_n(&doomed, NULL, __ATOMIC_SEQ_CST);
+    join_thread(other);
+}
+
+CASE(read_that_fails_late_gives_back_through_a_descriptor_that_was_closed) {
+    on_cpu(0);
+    OK(mkfifo("fifo", 0600));
+    ends[1] = OK(open("fifo", O_RDWR | O_NONBLOCK)), ends[0] = OK(open("fifo", O_RDONLY));
+    doomed = private_memory(PAGE);
+    pthread_t reader = start_thread(read_doomed, 0);
+    sleep_ms(50);
+    OK(mprotect(doomed, PAGE, PROT_READ)), OK(close(ends[0]));
+    CHECK_EQ(write(ends[1], "hello", 5), 5);
+    CHECK_EQ(join_thread(reader), -1);
+    CHECK_EQ(read(ends[1], buffer, 9), 5);
+}
+
+/* Readers are killed while they have taken bytes, and while they wait for one that has. */
+CASE(pipe_goes_on_when_readers_with_threads_are_killed) {
+    on_cpu(0);
+    OK(pipe(ends));
+    for (int i = 0; i < 8; i++) {
+        pid_t readers[2];
+        for (int k = 0; k < 2; k++)
+            readers[k] = CHILD(1 + k, for (start_thread((void *)pause, 0);;) OK(read(ends[0], buffer, 1)));
+        int unread;
+        CHECK_EQ(write(ends[1], buffer, 2000), 2000);
+        AWAIT((OK(ioctl(ends[0], FIONREAD, &unread)), unread < 1995));
+        for (int k = 0; k < 2; k++) OK(kill(readers[k], SIGKILL));
+        for (int k = 0; k < 2; k++) DIES(readers[k], SIGKILL);
+        CHECK_EQ(write(ends[1], "x", 1), 1);
+        OK(ioctl(ends[0], FIONREAD, &unread));
+        CHECK_EQ(read(ends[0], buffer, 9999), unread);
+    }
+}
+
 CASE(pipe_holds_its_bytes_throughout_a_tee) {
     int copy[2], unread, *done = shared_memory(PAGE);
     on_cpu(1);

@@ -102,24 +102,31 @@ CASE(poll_takes_nothing) {
     AFTER_TURNS(read_afar(-1); CHECK_STR(read_afar(2), "ab"); CHECK_STR(read_afar(9), "c"))
 }
 
-/* The reads cross the data. Two threads share the descriptor, and then each word must be read by exactly one. */
+/* The reads cross the data. Two readers share the descriptor, and then each word must be read by exactly one.
+ * Processes are lent the bytes, and threads have the pipe hold them. */
 static void *echo(void *unused) {
     on_cpu(1);
     for (long word; OK(read(ends[0], &word, sizeof word));) CHECK_EQ(write(reports[1], &word, sizeof word), sizeof word);
     return unused;
 }
 
-CASE(quick_turns_lose_and_repeat_nothing) {
+static void quick_turns(int threads) {
     on_cpu(0);
     OK(pipe(ends));
     OK(pipe(reports));
     pthread_t echoes[2];
+    pid_t children[2];
     for (long n = 0, word; n < 60; n++) {
-        if (n % 30 == 0) echoes[n / 30] = start_thread(echo, 0);
+        if (n % 30 == 0 && threads) echoes[n / 30] = start_thread(echo, 0);
+        else if (n % 30 == 0) children[n / 30] = CHILD(1, end_it(), echo(NULL));
         CHECK_EQ(write(ends[1], &n, sizeof n), sizeof n);
         CHECK_EQ(read(reports[0], &word, sizeof word), sizeof word);
         CHECK_EQ(word, n);
     }
     OK(close(ends[1]));
-    for (int n = 0; n < 2; n++) join_thread(echoes[n]);
+    for (int n = 0; n < 2; n++)
+        if (threads) join_thread(echoes[n]);
+        else EXITS(children[n], 0);
 }
+
+CASE(quick_turns_lose_and_repeat_nothing) { quick_turns(0), quick_turns(1); }

@@ -12,4 +12,15 @@
 
 **Cost.** One more request for a call whose store fails. The answers of a read and of `epoll_wait` carry one more number, and a checkpoint has the new state. A long read waits for the pages of each chunk before it takes the next.
 
-**Still open** ([test/open](../../test/open/n180-second-reader-overtakes)). Between the taking and the giving back, which is a round trip if the reader is on another kernel, a second reader can get later bytes or the end of the stream first. If it shares a file's offset, the unstored bytes are then skipped. Nor is anything given back through a capability that is closed or revoked in that moment. To close this, a stream would have to stand still after every read from another kernel until that confirms its store, so one kernel that is cut off would block all other readers. That was not tried.
+## A second reader
+**How it showed.** Between the taking and the giving back, which is a round trip if the reader is on another kernel, a second reader got later bytes or the end of the stream. If it shared a file's offset, the unstored bytes were skipped.
+Nor was anything given back through a capability that was closed or revoked in that moment.
+
+**Fix.** A read whose buffer could go asks for a *hold* (caps/hold.go). The stream, or the offset of the file or directory, then serves no other reader until that call has said what it could not store, as under Linux's locks.
+Held bytes count as unread, and the hold as a call that a close and a revoke wait for. A buffer could go if another thread shares the memory, or if it is in a file that may be cut short or whose right may be revoked.
+
+**Test.** In guest/tests/pipe.c: `second_reader_does_not_overtake_a_read_that_fails_late`, `reader_that_shares_an_offset_skips_nothing_that_another_could_not_store` and
+`read_that_fails_late_gives_back_through_a_descriptor_that_was_closed`. `pipe_goes_on_when_readers_with_threads_are_killed` guards the new wait.
+
+**Cost.** Such a read takes two round trips for one if its file is on another kernel, and is lent no bytes. If its kernel is cut off between the two, other readers of that stream or offset wait until it is back, even those that must not block.
+Nothing changes for a process with one thread that reads into ordinary memory, or for `pread`. There is a new request between kernels, and one more field in a checkpoint.

@@ -65,6 +65,7 @@ type Description struct {
 	references int          // held on this kernel
 	exported   ledger       // held elsewhere, or on their way
 	calls      []*node.Task // Operations that are waiting
+	holder     *node.Task   // stands among them for a hold: see hold.go
 	changed    node.Queue   // woken when it is revoked or closed, and when a call of a revoked one ends
 
 	first, last place       // in the family

@@ -47,6 +47,8 @@ type Call struct {
 	Continues bool
 	// Faults says that the guest's buffer has a bad address, at the latest where this read or write ends.
 	Faults bool
+	// Hold tells an Awaiter to hold the bytes that it gives, if it could take them back (hold.go).
+	Hold bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Series is for an Excluder.
@@ -185,8 +187,13 @@ type Buffered interface {
 type Awaiter interface {
 	// Await reports whether Read would have returned a byte.
 	Await(t *node.Task, c *Call) (bool, error)
-	// PutBack has the next Read begin with bytes that the last has taken. It may return ErrWait.
+	// PutBack has the next Read begin with bytes that the last has taken. It may return ErrWait, but not
+	// just after Release.
 	PutBack(t *node.Task, data []byte) error
+	// Holding follows a Read that gave bytes, and reports whether it holds them. They then count as unread, and
+	// other reads wait, until Release.
+	Holding() bool
+	Release(n *node.Node)
 }
 
 // Framed is a File that carries messages, and so has a use for a write of no bytes.

@@ -89,7 +89,8 @@ type Read struct {
 	Flags  uint32 // status flags for this call alone
 	Caller Caller
 	Faults bool   // as in Call
-	Series Series // if it has a Rest, the answer may be Unfinished
+	Hold   bool   // the answer may be Held
+	Series Series // if it has a Rest, or the Read has Hold, the answer may be Unfinished
 
 	transfer transfer
 }
@@ -102,6 +103,8 @@ type Data struct {
 	// Unfinished says that the Read's series keeps the description's offset. The caller must
 	// see the series through, or send ReleaseOffset.
 	Unfinished bool
+	// Held says that the caller must send Release.
+	Held bool
 	// Next is the description's offset after the Read.
 	Next int64
 }
@@ -115,7 +118,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var data []byte
 	var err error
 	if r.Size > 0 {
-		x.call.Caller, x.call.Faults = r.Caller, r.Faults
+		x.call.Caller, x.call.Faults, x.call.Hold = r.Caller, r.Faults, r.Hold
 		if data, err = d.File().Read(t, &x.call, r.Size); err == node.ErrWait {
 			return nil, err
 		}
@@ -123,18 +126,23 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	} else if _, refuses := d.File().(Directory); refuses {
 		err = abi.EISDIR
 	}
+	_, endless := d.File().(Endless)
+	held := r.Hold && len(data) > 0 && !endless
 	if r.Series.ID.Serial != 0 {
-		_, endless := d.File().(Endless)
-		if x.endInSeries(t, d, r.Series.ID, len(data) > 0, !endless && r.Series.Rest > 0 && len(data) == r.Size) {
+		if x.endInSeries(t, d, r.Series.ID, len(data) > 0, held || !endless && r.Series.Rest > 0 && len(data) == r.Size) {
 			return Data{Bytes: data, Sized: true, Unfinished: true, Next: d.Offset}, nil
 		}
+	}
+	stream, ok := d.File().(Awaiter)
+	if held = held && (x.holds || ok && stream.Holding()); held {
+		d.Hold(t.Node)
 	}
 	x.end(t, d, len(data) > 0)
 	if err != nil && len(data) == 0 {
 		return nil, err
 	}
 	_, sized := d.File().(Sized)
-	return Data{Bytes: data, Sized: sized, Next: d.Offset}, nil
+	return Data{Bytes: data, Sized: sized, Held: held, Next: d.Offset}, nil
 }
 
 // PutBack is the Operation that undoes the end of a Read, whose bytes the caller could not store. It fails with EFAULT

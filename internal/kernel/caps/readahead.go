@@ -15,7 +15,7 @@ import (
 // read. Meanwhile whatever could tell the difference recalls the loan and waits: a read, a write, a poll, a close.
 // So the stream stands still, and the borrower's read may take effect at any moment of the loan.
 //
-// Only a root is lent to, so no revoke has a loan to recall.
+// Only a root is lent to, so no revoke has a loan to recall. A read that asks for a hold is never served from one.
 
 func init() { codec.Register((*borrowingRead)(nil), streamLoan{}, recallLoan{}, returnLoan{}) }
 
@@ -161,7 +161,7 @@ func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 	}
 	borrowers := part.Of(n).borrowers
 	b := borrowers[c]
-	if ask.Begun() || read.Size == 0 || read.At.Explicit || b.read.Pending() {
+	if ask.Begun() || read.Size == 0 || read.At.Explicit || read.Hold || b.read.Pending() {
 		if b.read.Begun() && !b.read.Pending() {
 			delete(borrowers, c)
 		}

@@ -34,6 +34,8 @@ func (l *listing) Read(*node.Task, *caps.Call, int) ([]byte, error) { return nil
 // List is the Operation of getdents64. Its answer is at most Size bytes of records, a []byte.
 type List struct {
 	Size int
+	// Hold has an answer with any record come with a hold, which the caller must end with caps.Release.
+	Hold bool
 
 	query   Query
 	waiting bool
@@ -67,7 +69,9 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
 		return nil, abi.EINVAL
 	} else if records != nil {
-		l.began, l.undo = int64(after), Undo(records)
+		if l.began, l.undo = int64(after), Undo(records); op.Hold {
+			d.Hold(t.Node)
+		}
 	}
 	return records, nil
 }

@@ -80,29 +80,41 @@ func (b *Buffer) Clear(n *node.Node) { b.Take(n, b.Len()) }
 type Activity struct {
 	waiters              node.Queue
 	arrivals, departures uint64
-	held                 int  // bytes that a Splice may put back
+	held                 int  // see Hold
 	full                 bool // see NoteRoom
 }
 
-// AwaitSplice waits while a splice holds bytes of the stream. That is not long, so even a call that must not
-// block waits, as it does for a pipe's mutex on Linux.
-func (a *Activity) AwaitSplice(t *node.Task) error {
-	if a.held > 0 {
-		return a.waiters.WaitInterruptibly(t)
+// AwaitHeld waits while a splice or a read holds bytes of the stream. That is not long, so even a call that must not
+// block waits, as it does for a pipe's mutex on Linux. A signal has it fail only if it blocks, and otherwise start again.
+func (a *Activity) AwaitHeld(t *node.Task, blocks bool) error {
+	switch {
+	case a.held == 0:
+		return nil
+	case t.Interrupted() && !blocks:
+		return abi.ERESTARTNOINTR
 	}
-	return nil
+	return a.waiters.WaitInterruptibly(t)
 }
 
-// OutwaitSplice is AwaitSplice for a call that must not fail. What it puts back then goes before what the splice has.
-func (a *Activity) OutwaitSplice(t *node.Task) error {
+// OutwaitHeld is AwaitHeld for a call that must not fail. What it puts back then goes before what was held.
+func (a *Activity) OutwaitHeld(t *node.Task) error {
 	if a.held > 0 {
 		return a.waiters.Wait(t)
 	}
 	return nil
 }
 
-// Held is how many bytes a splice has taken and may put back. They still take up room, and count as unread.
+// Hold says that so many bytes have been taken and may be put back. They still take up room, and count as unread.
+func (a *Activity) Hold(count int) { a.held = count }
+
+// Held is that count, until Release.
 func (a *Activity) Held() int { return a.held }
+
+// Release wakes the other readers.
+func (a *Activity) Release() {
+	a.held = 0
+	a.waiters.WakeAll()
+}
 
 // Arrived says that there is more to read.
 func (a *Activity) Arrived() {

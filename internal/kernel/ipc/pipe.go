@@ -92,15 +92,30 @@ func (p *pipe) room() int {
 
 func (p *pipe) writable() bool { return p.room() >= abi.PIPE_BUF }
 
-func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) (data []byte, _ error) {
 	if some, err := e.Await(t, c); !some {
 		return nil, err
 	}
-	e.MadeRoom(t.Node)
-	if len(e.pipe.packets) > 0 {
-		return e.pipe.takePacket(t.Node, size, c.Caller.PID != 0), nil
+	if p := e.pipe; len(p.packets) > 0 {
+		data = p.takePacket(t.Node, size, c.Caller.PID != 0)
+	} else {
+		data = p.data.Take(t.Node, size)
 	}
-	return e.pipe.data.Take(t.Node, size), nil
+	if c.Hold {
+		e.pipe.activity.Hold(len(data))
+	} else {
+		e.MadeRoom(t.Node)
+	}
+	return data, nil
+}
+
+// Holding implements caps.Awaiter.
+func (e *pipeEnd) Holding() bool { return e.pipe.activity.Held() > 0 }
+
+// Release implements caps.Awaiter.
+func (e *pipeEnd) Release(n *node.Node) {
+	e.pipe.activity.Release()
+	e.MadeRoom(n)
 }
 
 // takePacket reads no further than the end of the first packet. A splice does not drop the rest of it.
@@ -116,7 +131,7 @@ func (p *pipe) takePacket(n *node.Node, size int, drop bool) []byte {
 
 func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
 	p := e.pipe
-	if err := p.activity.AwaitSplice(t); err != nil {
+	if err := p.activity.AwaitHeld(t, !c.Nonblocking() && p.data.Len() == 0); err != nil {
 		return false, err
 	}
 	if err := p.ahead.Settle(t); err != nil {
@@ -166,7 +181,7 @@ func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
 
 // PutBack implements caps.Awaiter. The pipe may then hold more than its size.
 func (e *pipeEnd) PutBack(t *node.Task, data []byte) error {
-	if err := e.pipe.activity.OutwaitSplice(t); err != nil {
+	if err := e.pipe.activity.OutwaitHeld(t); err != nil {
 		return err
 	}
 	if err := e.pipe.ahead.Settle(t); err != nil {

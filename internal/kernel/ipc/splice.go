@@ -10,7 +10,7 @@ import (
 
 func init() { codec.Register((*Splice)(nil), awaitRoom{}, awaitRevoke{}) }
 
-// A Source is a stream that can be spliced from. Its reads begin with Activity.AwaitSplice.
+// A Source is a stream that can be spliced from. Its reads begin with Activity.AwaitHeld.
 type Source interface {
 	Activity() *Activity
 	// Rewind puts bytes back in front. The stream has kept room for them: see Activity.Held.
@@ -72,7 +72,7 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		if err := s.take(t, d); err != nil || s.data == nil {
 			return 0, err
 		}
-		source.Activity().held = len(s.data)
+		source.Activity().Hold(len(s.data))
 	}
 	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Caller: caps.Caller{Credentials: s.By}, Spliced: s.ToStream, Once: s.ToStream}
 	count, err := caps.DoCap[int](t, &s.write, s.To, write)
@@ -84,8 +84,7 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 	} else if count < len(s.data) {
 		source.Rewind(t.Node, s.data[count:])
 	}
-	source.Activity().held = 0
-	source.Activity().Wake() // other readers
+	source.Activity().Release()
 	source.MadeRoom(t.Node)
 	if err == abi.EAGAIN && s.ToStream && !s.nonblocking { // another writer has taken the room
 		s.room, s.write, s.read, s.data = node.Ask{}, node.Ask{}, caps.Read{}, nil

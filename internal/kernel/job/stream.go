@@ -88,12 +88,20 @@ func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	}
 	defer in.want(t.Node)
 	data := in.data.Take(t.Node, size)
-	in.taken += int64(len(data))
+	if in.taken += int64(len(data)); c.Hold {
+		in.activity.Hold(len(data))
+	}
 	return data, nil
 }
 
+// Holding implements caps.Awaiter.
+func (in *input) Holding() bool { return in.activity.Held() > 0 }
+
+// Release implements caps.Awaiter.
+func (in *input) Release(*node.Node) { in.activity.Release() }
+
 func (in *input) Await(t *node.Task, c *caps.Call) (bool, error) {
-	if err := in.activity.AwaitSplice(t); err != nil {
+	if err := in.activity.AwaitHeld(t, !c.Nonblocking() && in.data.Len() == 0); err != nil {
 		return false, err
 	}
 	if in.data.Len() > 0 || in.ended {
@@ -113,7 +121,7 @@ func (in *input) Rewind(n *node.Node, data []byte) {
 
 // PutBack implements caps.Awaiter.
 func (in *input) PutBack(t *node.Task, data []byte) error {
-	if err := in.activity.OutwaitSplice(t); err != nil {
+	if err := in.activity.OutwaitHeld(t); err != nil {
 		return err
 	}
 	in.Rewind(t.Node, data)

@@ -112,10 +112,10 @@ func epollWait(c *Call, deadline int64) (uint64, error) {
 			return 0, err
 		}
 		c.Store(c.Args[1], found.Events)
-		s.begin(len(found.Events) * poll.EventSize)
+		s.begin(len(found.Events)*poll.EventSize, false)
 		s.clock = found.Clock
 	}
-	if err := s.finish(c); err != nil {
+	if err := s.finish(c, s.cap); err != nil {
 		return 0, err
 	}
 	count := s.stored() / poll.EventSize

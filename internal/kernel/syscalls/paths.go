@@ -245,6 +245,7 @@ func sysReadlinkat(c *Call) (uint64, error) {
 
 type getdentsState struct {
 	taking
+	hold bool
 	undo fs.Unlist
 }
 
@@ -256,7 +257,12 @@ func sysGetdents(c *Call) (uint64, error) {
 		if err := s.prepare(c, c.Args[1], uint64(size)); err != nil {
 			return 0, err
 		}
-		records, err := caps.DoCap[[]byte](c.Task, &c.Ask, s.cap, &fs.List{Size: s.room})
+		hold, err := buffers{{c.Args[1], uint64(s.room)}}.needsHold(c, s.room)
+		if err != nil {
+			return 0, err
+		}
+		s.hold = s.hold || hold
+		records, err := caps.DoCap[[]byte](c.Task, &c.Ask, s.cap, &fs.List{Size: s.room, Hold: s.hold})
 		if err == abi.EINVAL && s.room < int(size) {
 			err = abi.EFAULT
 		}
@@ -264,10 +270,10 @@ func sysGetdents(c *Call) (uint64, error) {
 			return 0, err
 		}
 		c.Mem.Write(c.Args[1], records)
-		s.begin(len(records))
+		s.begin(len(records), s.hold)
 		s.undo = fs.Undo(records)
 	}
-	if err := s.finish(c); err != nil || !s.failed() {
+	if err := s.finish(c, s.cap); err != nil || !s.failed() {
 		return uint64(s.size), err
 	}
 	if err := s.giveBack(c, s.cap, s.undo); err == node.ErrWait {

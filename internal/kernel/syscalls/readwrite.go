@@ -224,7 +224,7 @@ func readChunk(c *Call, x *transfer) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	if err := d.finish(c); err != nil {
+	if err := d.finish(c, x.cap); err != nil {
 		return 0, false, err
 	}
 	if !d.failed() {
@@ -252,8 +252,12 @@ func (x *transfer) take(c *Call) error {
 			return err
 		}
 	}
+	hold, err := x.left.needsHold(c, x.room)
+	if err != nil {
+		return err
+	}
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
-	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults, Series: x.readSeries(c)}
+	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults, Hold: hold, Series: x.readSeries(c)}
 	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, read))
 	if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, x.cap, wanted)
@@ -263,7 +267,7 @@ func (x *transfer) take(c *Call) error {
 	}
 	x.left.scatter(c, data.Bytes)
 	count := len(data.Bytes)
-	x.delivery.begin(count)
+	x.delivery.begin(count, data.Held)
 	x.room, c.Ask, data.Bytes = 0, node.Ask{}, nil // the bytes were good only in this step
 	if x.at.Explicit && !x.reading.holdsOffset {
 		data.Next = 0 // it has not moved the offset

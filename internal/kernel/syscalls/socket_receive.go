@@ -192,7 +192,7 @@ func wantsAll(flags uint32) bool { return flags&(abi.MSG_WAITALL|abi.MSG_PEEK) =
 // deliver gives a stream back what cannot be stored. If that is all, the descriptors go back too, and it fails with EFAULT.
 func (r *receiving) deliver(c *Call, flags uint32) error {
 	d, got := &r.delivery, &r.taken
-	if err := d.finish(c); err != nil || !d.failed() {
+	if err := d.finish(c, r.cap); err != nil || !d.failed() {
 		return err
 	}
 	back := socket.Unreceive{Bytes: d.unstored, Sender: got.Sender}
@@ -230,8 +230,12 @@ func (r *receiving) take(c *Call, flags uint32) error {
 			return err
 		}
 	}
+	hold, err := r.left.needsHold(c, r.room)
+	if err != nil {
+		return err
+	}
 	size := r.left.size(caps.MaxTransfer)
-	op := &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0, FailureFirst: r.failureFirst && r.done == 0}
+	op := &socket.Receive{Size: size, Unwritable: size - r.room, Flags: flags, Continued: r.done > 0, FailureFirst: r.failureFirst && r.done == 0, Hold: hold}
 	got, err := caps.DoCap[socket.Received](c.Task, &c.Ask, r.cap, op)
 	if err != nil {
 		return err
@@ -244,7 +248,7 @@ func (r *receiving) take(c *Call, flags uint32) error {
 		return nil
 	}
 	r.left.scatter(c, got.Bytes)
-	r.delivery.begin(len(got.Bytes))
+	r.delivery.begin(len(got.Bytes), got.Held)
 	got.Bytes, c.Ask = nil, node.Ask{}
 	r.taken = got
 	return nil

@@ -61,8 +61,7 @@ func sysVmsplice(c *Call) (_ uint64, err error) {
 		s.cap, s.loaded = s.pipe.cap, true
 	}
 	if !s.cap.Rights.Has(caps.MayWrite) {
-		count, _, err := readChunk(c, &s.transfer)
-		return partial(count, err)
+		return s.read(c)
 	}
 	if !c.Ask.Begun() {
 		if err := s.left.gather(c, &s.data, caps.MaxTransfer); err == node.ErrWait || err != nil && len(s.data) == 0 {
@@ -71,4 +70,16 @@ func sysVmsplice(c *Call) (_ uint64, err error) {
 	}
 	count, err := writeTo(c, &c.Ask, s.cap, &caps.Write{Bytes: s.data, Flags: s.flags, Once: true})
 	return uint64(count), err
+}
+
+// read takes one chunk. A job's stdin may have an offset, which that can leave with a series.
+func (s *vmspliceState) read(c *Call) (uint64, error) {
+	if !s.reading.ended {
+		count, _, err := readChunk(c, &s.transfer)
+		if err == node.ErrWait || !s.reading.holdsOffset {
+			return partial(count, err)
+		}
+		s.done, s.reading.ended = count, true
+	}
+	return s.releaseOffset(c, s.reading.id)
 }

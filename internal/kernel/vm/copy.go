@@ -117,6 +117,21 @@ func (x *Accessor) Writable(addr, size uint64) error {
 	return nil
 }
 
+// Steady reports whether a range that is Writable stays so unless a thread of this space changes it. Anybody may cut a file
+// short, or revoke a right. Its only error is ErrWait.
+func (x *Accessor) Steady(addr, size uint64) (bool, error) {
+	for end := addr + size; addr < end; {
+		_, m, err := x.Space.mapping(x.task, addr, 0)
+		if err == node.ErrWait {
+			return false, err
+		} else if err != nil || m.Source != nil && !m.Source.Transient && (m.Source.Object != (ObjectID{}) || m.Source.Right != nil) {
+			return false, nil
+		}
+		addr = m.End
+	}
+	return true, nil
+}
+
 // withinFile fails if an address of a mapping is beyond its file's end. Away from the file's home, only asking for the page tells.
 func (x *Accessor) withinFile(m *Mapping, addr uint64) error {
 	if _, here := x.Space.Resolve(addr, riscv.Read); here {

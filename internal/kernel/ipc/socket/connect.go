@@ -196,7 +196,7 @@ func (op *Connect) dissolve(t *node.Task, s *socket) error {
 	case s.listening:
 		return s.resign(t, &op.release)
 	case s.tcp() && s.connected:
-		if err := s.activity.AwaitSplice(t); err != nil {
+		if err := s.activity.AwaitHeld(t, true); err != nil {
 			return err
 		}
 		s.breakOff(t.Node)

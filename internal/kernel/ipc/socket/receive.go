@@ -22,6 +22,8 @@ type Receive struct {
 	Continued bool
 	// FailureFirst has a stream report a failure before the bytes that came ahead of it, as recvmmsg does.
 	FailureFirst bool
+	// Hold is as in caps.Read.
+	Hold bool
 
 	patience patience
 }
@@ -33,6 +35,8 @@ type Received struct {
 	Length int
 	Stream bool
 	Urgent bool
+	// Held is as in caps.Data.
+	Held bool
 	// Discarded says that TCP has dropped Length bytes, as MSG_TRUNC asks, and gives none.
 	Discarded bool
 	From      Address
@@ -49,12 +53,17 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return op.receive(t, s, d.Flags)
+	r, err := op.receive(t, s, d.Flags)
+	if r.Held {
+		d.Hold(t.Node)
+	}
+	return r, err
 }
 
 func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, error) {
 	s.async.awaitsData = false
-	if err := s.activity.AwaitSplice(t); err != nil {
+	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
+	if err := s.activity.AwaitHeld(t, op.Continued || !nonblocking && len(s.inbox.messages) == 0); err != nil {
 		return Received{}, err
 	}
 	if err := s.ahead.Settle(t); err != nil {
@@ -80,7 +89,6 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		s.passOver(t.Node, hidden)
 		hidden = 0
 	}
-	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
 	op.patience.begin(s, nonblocking, receiveTimeout)
 	switch {
 	case s.listening && s.tcp():
@@ -149,7 +157,11 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 	n.Charge(len(r.Bytes))
 	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
 		r.Rights = s.inbox.consume(n, r.Length)
-		s.MadeRoom(n)
+		if r.Held = op.Hold && r.Stream && len(r.Bytes) > 0; r.Held {
+			s.activity.Hold(len(r.Bytes))
+		} else {
+			s.MadeRoom(n)
+		}
 	} else {
 		r.Rights = s.inbox.peekRights(hidden, r.Length)
 	}
@@ -182,7 +194,7 @@ func (s *socket) noteRoom(n *node.Node) {
 
 func (s *socket) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if c.State == nil {
-		c.State = &Receive{Size: size}
+		c.State = &Receive{Size: size, Hold: c.Hold}
 	}
 	r, err := c.State.(*Receive).receive(t, s, c.Flags)
 	caps.Discard(t.Node, r.Rights)
@@ -221,6 +233,15 @@ func (s *socket) Await(t *node.Task, c *caps.Call) (bool, error) {
 	return r.Stream, err
 }
 
+// Holding implements caps.Awaiter.
+func (s *socket) Holding() bool { return s.activity.Held() > 0 }
+
+// Release implements caps.Awaiter.
+func (s *socket) Release(n *node.Node) {
+	s.activity.Release()
+	s.MadeRoom(n)
+}
+
 // PutBack implements caps.Awaiter.
 func (s *socket) PutBack(t *node.Task, data []byte) error { return Unreceive{Bytes: data}.put(t, s) }
 
@@ -245,7 +266,7 @@ func (op Unreceive) put(t *node.Task, s *socket) error {
 	if s.kind != abi.SOCK_STREAM { // Linux loses a datagram
 		return abi.EFAULT
 	}
-	if err := s.activity.OutwaitSplice(t); err != nil {
+	if err := s.activity.OutwaitHeld(t); err != nil {
 		return err
 	}
 	if err := s.ahead.Settle(t); err != nil {

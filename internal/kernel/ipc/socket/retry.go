@@ -84,7 +84,7 @@ func (op *Connect) follow(t *node.Task, s *socket, nonblocking bool, unfinished 
 	if s.connected && !s.over() {
 		return nil
 	} else if s.connected {
-		if err := s.activity.AwaitSplice(t); err != nil {
+		if err := s.activity.AwaitHeld(t, true); err != nil {
 			return err
 		}
 		s.breakOff(t.Node)

@@ -1,0 +1,53 @@
+package caps
+
+import (
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A read takes bytes at the file's home, and stores them where its thread is. If its buffer can be taken away in between, it
+// asks for a hold: the stream or the offset then serves no other reader until the call has said what it could not store.
+//
+// Invariant: a call that was given a hold ends it with Release, and waits for no guest meanwhile. Until then the hold
+// counts as a call on the description, so neither a close nor a revoke can come between the taking and the giving back.
+
+func init() { codec.Register(Release{}) }
+
+// Hold is for an Operation that answers in this step. It has the offset, or else its Awaiter is holding bytes.
+func (d *Description) Hold(n *node.Node) {
+	d.holder = n.NewTask()
+	d.calls = append(d.calls, d.holder)
+	if _, stream := d.File().(Awaiter); !stream {
+		d.Position.HandOver(d.holder)
+	}
+}
+
+// Release is the request, for the capability's home, that ends a hold. It never waits.
+type Release struct {
+	Cap Cap
+	// Undo gives back what was not stored, unless it is nil. Its error is the request's.
+	Undo Operation
+}
+
+// Serve implements node.Request.
+func (r Release) Serve(t *node.Task) (any, error) {
+	d := part.Of(t.Node).descriptions.find(r.Cap.Serial)
+	d.calls[slices.Index(d.calls, d.holder)], d.holder = t, nil
+	return (&use{op: r}).resume(t, d)
+}
+
+// Apply is the part of Serve that is a call on the description.
+func (r Release) Apply(t *node.Task, d *Description) (any, error) {
+	if stream, ok := d.File().(Awaiter); ok {
+		stream.Release(t.Node)
+	} else {
+		d.Position.HandOver(t)
+		defer d.Position.Unlock(t)
+	}
+	if r.Undo == nil {
+		return nil, nil
+	}
+	return r.Undo.Apply(t, d)
+}
