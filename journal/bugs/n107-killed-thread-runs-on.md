@@ -21,6 +21,11 @@ There are new messages between kernels, and new fields in a checkpoint.
 
 A fatal signal is left to a thread that is observed, as Linux leaves it to one that is traced.
 
-**Still open.** If every thread that does not block a fatal signal is between two kernels, the others run on until one of those has arrived and taken it. That shows while their link is broken
-([test/open/n107](../../test/open/n107-siblings-outlive-a-kill)). The home would have to ask the members again until it has heard of every thread, also of those that are being made or are ending. That was not tried,
-since a thread that it waited for in vain would hang the `kill`.
+## A thread between two kernels
+**How it showed.** If every thread that did not block a fatal signal was between two kernels, no member had one. The others ran on until one of those had arrived and taken it, which showed while their link was broken.
+
+**Fix.** Each member also says which threads it has. The home then seeks each that nobody had, as `tgkill` does: behind its hand-offs, so the search ends at the thread, or with the news that there is none.
+
+**Test.** `TestEffectsComeFirst/sibling_of_a_traveller_is_terminated`.
+
+**Cost.** Such a `kill` waits until the thread has arrived. It takes one more request between kernels for each thread that is on its way.

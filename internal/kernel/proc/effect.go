@@ -13,7 +13,9 @@ import (
 // Invariant: a call that sends a signal returns, and a thread that ends with the others shows any sign of that, only when every
 // member has the mood. No guest has a part in that wait, so it ends whenever the members' kernels run.
 
-func init() { codec.Register((*effect)(nil), heedMood{}, findExposed{}, fetchActions{}) }
+func init() {
+	codec.Register((*effect)(nil), heedMood{}, findExposed{}, exposure{}, followExposed{}, fetchActions{})
+}
 
 // moodCount is how far the members are known to have followed the home.
 type moodCount struct {
@@ -46,6 +48,8 @@ type effect struct {
 
 	process        *Process // kept, since it may end meanwhile
 	members, heeds node.Round
+	unseen         []PID      // threads that no kernel has answered for
+	travellers     node.Round // follow those
 	begun          bool
 	wanted, asked  uint64
 }
@@ -84,6 +88,7 @@ func (e *effect) Serve(t *node.Task) (any, error) {
 func (e *effect) endIfFatal(t *node.Task, p *Process) error {
 	if e.members.Len() == 0 && p.mayDieOf(e.Signal) && !p.anyExposedTo(e.Signal) {
 		p.inquiries = append(p.inquiries, e)
+		e.unseen = without(slices.Clone(p.tids), p.tidsHere())
 		for _, id := range p.members {
 			e.members.Ask(t, id, findExposed{p.PID, e.Signal})
 		}
@@ -91,12 +96,53 @@ func (e *effect) endIfFatal(t *node.Task, p *Process) error {
 	if err := e.members.Wait(); err != nil {
 		return err
 	}
-	exposedAway := slices.Contains(p.inquiries, e) && anyTrue(&e.members)
+	exposedAway, err := e.anyExposedAway(t, p)
+	if err != nil {
+		return err
+	}
 	p.inquiries = remove(p.inquiries, e)
 	if p.mayDieOf(e.Signal) && (p.anyExposedTo(e.Signal) || exposedAway) {
 		p.terminate(abi.StatusKilled(e.Signal))
 	}
 	return nil
+}
+
+// anyExposedAway takes in the members' answers. A thread that none of them had was between two kernels, or has ended, or is
+// yet to begin. It is sought as by tgkill, behind its hand-offs, and so is either found or known to be nowhere.
+func (e *effect) anyExposedAway(t *node.Task, p *Process) (bool, error) {
+	if e.travellers.Len() == 0 && slices.Contains(p.inquiries, e) {
+		var seen []PID
+		for i := range e.members.Len() {
+			answer, _ := e.members.Answer(i)
+			if answer.(exposure).Exposed {
+				return true, nil
+			}
+			seen = append(seen, answer.(exposure).Threads...)
+		}
+		for _, tid := range without(e.unseen, seen) {
+			e.travellers.Ask(t, t.Node.ID, followExposed{p.PID, tid, e.Signal})
+		}
+	}
+	if err := e.travellers.Wait(); err != nil {
+		return false, err
+	}
+	return slices.Contains(p.inquiries, e) && anyTrue(&e.travellers), nil
+}
+
+// without removes some ids from others, and may change both slices.
+func without(all, some []PID) []PID {
+	slices.Sort(some)
+	return slices.DeleteFunc(all, func(id PID) bool {
+		_, found := slices.BinarySearch(some, id)
+		return found
+	})
+}
+
+func (p *Process) tidsHere() (tids []PID) {
+	for _, t := range p.threads {
+		tids = append(tids, t.TID)
+	}
+	return tids
 }
 
 // voidInquiries follows a change of the pending signals or of the actions.
@@ -127,15 +173,38 @@ func (p *Process) anyExposedTo(signal abi.Signal) bool {
 	return slices.ContainsFunc(p.threads, func(t *Thread) bool { return t.exposedTo(signal) })
 }
 
-// findExposed answers with a member's anyExposedTo.
+// findExposed answers with a member's exposure.
 type findExposed struct {
 	PID    PID
 	Signal abi.Signal
 }
 
+// An exposure says whether any of a kernel's Threads is exposed to a signal.
+type exposure struct {
+	Exposed bool
+	Threads []PID
+}
+
 func (r findExposed) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
-	return p != nil && p.anyExposedTo(r.Signal), nil
+	if p == nil {
+		return exposure{}, nil
+	}
+	return exposure{p.anyExposedTo(r.Signal), p.tidsHere()}, nil
+}
+
+// followExposed answers with a thread's exposedTo, wherever it is.
+type followExposed struct {
+	PID, TID PID
+	Signal   abi.Signal
+}
+
+func (r followExposed) Serve(t *node.Task) (any, error) {
+	thread, err := Of(t.Node).FindThread(t, r.TID)
+	if err != nil {
+		return nil, err
+	}
+	return thread.Process.PID == r.PID && thread.exposedTo(r.Signal), nil
 }
 
 // signalFrom is Signal for a sender, who waits on the Ask if that ends the process.

@@ -87,6 +87,29 @@ static int kill_first_thread(pid_t pid, int signal) { return tgkill(pid, pid, si
 CASE(sibling_is_terminated) { terminate_sibling(kill, THIRD); }
 CASE(sibling_is_terminated_alone) { terminate_sibling(kill_first_thread, HOME); }
 
+static void *hop(void *unused) {
+    on_cpu(HOME), on_cpu(AWAY), put(ready[1]);
+    for (;;) on_cpu(HOME), on_cpu(AWAY);
+    return NULL;
+}
+
+// The only thread that does not block the signal goes to and fro, and in some rounds the link breaks under it.
+CASE(sibling_of_a_traveller_is_terminated) {
+    on_cpu(THIRD);
+    OK(pipe(ready));
+    for (int round = 0; round < 16; round++) {
+        pid_t pid = OK(fork());
+        if (!pid) {
+            start_thread(hop, 0), block(SIGTERM), get(ready[0]);
+            usleep(round * 170), break_link();
+            kill(getpid(), SIGTERM);
+            FAIL("it runs on");
+        }
+        DIES(pid, SIGTERM);
+        sleep_ms(1000);
+    }
+}
+
 static void *idle_at_third(void *unused) {
     on_cpu(THIRD), put(ready[1]);
     return idle(NULL);
