@@ -620,3 +620,38 @@ CASE(fifo_that_is_reopened_by_descriptor_waits_for_the_other_side) {
         OK(close(other)), OK(close(mine));
     }
 }
+
+CASE(tee_and_splice_take_many_packets_and_keep_them_apart) {
+    int copy[2], small[2], file = OK(open("file", O_RDWR | O_CREAT, 0600));
+    OK(pipe2(ends, O_DIRECT));
+    on_cpu(1);
+    OK(pipe(copy)), OK(pipe(small)), OK(fcntl(small[1], F_SETPIPE_SZ, 2 * PAGE));
+    for (const char *text = "abcdefghijkl"; *text; text += 2) CHECK_EQ(write(ends[1], text, 2), 2);
+    CHECK_EQ(tee(ends[0], copy[1], 100, 0), 12);
+    CHECK_EQ(tee(ends[0], copy[1], 3, 0), 3);
+    for (int i = 0; i < 8; i++) CHECK_EQ(read(copy[0], buffer, 99), i < 7 ? 2 : 1);
+    CHECK_EQ(splice(ends[0], NULL, small[1], NULL, 100, 0), 4);
+    CHECK_EQ(read(small[0], buffer, 99), 2);
+    CHECK_EQ(read(ends[0], buffer, 99), 2);
+    CHECK_STR(buffer, "ef");
+    CHECK_EQ(splice(ends[0], NULL, file, NULL, 3, 0), 3);
+    CHECK_EQ(read(ends[0], buffer, 99), 1);
+    CHECK_EQ(read(ends[0], buffer, 99), 2);
+    CHECK_STR(buffer, "kl");
+}
+
+CHIP_CASE(recv_of_no_bytes_ends_at_an_urgent_byte) { /* Linux's answers have changed with its versions */
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    on_cpu(1);
+    CHECK_EQ(send(ends[1], "!", 1, MSG_OOB), 1);
+    CHECK_EQ(recv(ends[0], buffer, 0, MSG_PEEK | MSG_DONTWAIT), 0);
+    CHECK_EQ(sockatmark(ends[0]), 1);
+    CHECK_EQ(recv(ends[0], buffer, 0, 0), 0);
+    CHECK_ERR(recv(ends[0], buffer, 1, MSG_OOB), EINVAL);
+    CHECK_ERR(recv(ends[0], buffer, 0, MSG_DONTWAIT), EAGAIN);
+    OK(setsockopt(ends[0], SOL_SOCKET, SO_OOBINLINE, &(int){1}, sizeof(int)));
+    CHECK_EQ(send(ends[1], "!", 1, MSG_OOB), 1);
+    CHECK_EQ(recv(ends[0], buffer, 0, 0), 0);
+    CHECK_EQ(sockatmark(ends[0]), 0);
+    CHECK_EQ(recv(ends[0], buffer, 9, 0), 1);
+}

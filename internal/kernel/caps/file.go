@@ -43,6 +43,8 @@ type Call struct {
 	Offset int64
 	// Spliced tells a stream to take what fits of a write, and not to wait for room.
 	Spliced bool
+	// Packets are the parts of such a write that were packets in the pipe that they come from.
+	Packets []Span
 	// Continues tells a stream that the guest's call has written some already, and so cannot report an error.
 	Continues bool
 	// Faults says that the guest's buffer has a bad address, at the latest where this read or write ends.
@@ -64,6 +66,9 @@ type Call struct {
 	Ask   node.Ask
 	State any
 }
+
+// A Span is a part of some bytes.
+type Span struct{ Start, End int }
 
 // A SizeLimit is RLIMIT_FSIZE. The zero SizeLimit is none.
 type SizeLimit struct{ plusOne uint64 }

@@ -176,6 +176,7 @@ type Write struct {
 	Limit     SizeLimit
 	Once      bool // stop as soon as the File has taken some
 	Spliced   bool
+	Packets   []Span // as in Call, and only with Once
 	Series    Series // if it has a Rest, the answer may be Unfinished
 	MayBreak  bool   // the answer may be Broken
 	Continues bool   // it is a later chunk
@@ -203,7 +204,7 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
-		x.call.Continues, x.call.Faults = w.Continues || w.written > 0, w.Faults
+		x.call.Continues, x.call.Faults, x.call.Packets = w.Continues || w.written > 0, w.Faults, w.Packets
 		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
 			return nil, err
 		} else if err == nil {

@@ -35,8 +35,8 @@ type pipe struct {
 	// packets are the stretches of data that were written with O_DIRECT. A read stops at the end of one, and
 	// drops what it has no room for.
 	packets []packet
-	taken   packet // the last to have been read to its end, which Rewind may bring back
-	written int64  // bytes, ever
+	taken   []packet // those that the last read has finished, which Rewind may bring back
+	written int64    // bytes, ever
 	reads   uint64
 }
 
@@ -97,7 +97,7 @@ func (e *pipeEnd) Read(t *node.Task, c *caps.Call, size int) (data []byte, _ err
 		return nil, err
 	}
 	if p := e.pipe; len(p.packets) > 0 {
-		data = p.takePacket(t.Node, size, c.Caller.PID != 0)
+		data = p.takePackets(t.Node, size, c.Caller.PID != 0)
 	} else {
 		data = p.data.Take(t.Node, size)
 	}
@@ -118,15 +118,34 @@ func (e *pipeEnd) Release(n *node.Node) {
 	e.MadeRoom(n)
 }
 
-// takePacket reads no further than the end of the first packet. A splice does not drop the rest of it.
-func (p *pipe) takePacket(n *node.Node, size int, drop bool) []byte {
-	first, front := p.packets[0], p.written-int64(p.data.Len())
-	data := p.data.Take(n, min(size, int(first.end-front)))
-	if reached := front + int64(len(data)); reached == first.end || drop && reached > first.start {
-		p.data.Take(n, int(first.end-reached))
-		p.taken, p.packets = first, p.packets[1:]
+// front is the place of the next byte to be read, as a packet's bounds count.
+func (p *pipe) front() int64 { return p.written - int64(p.data.Len()) }
+
+// takePackets reads for a guest no further than the end of the first packet, and drops the rest of that. A splice does neither.
+func (p *pipe) takePackets(n *node.Node, size int, guest bool) []byte {
+	first := p.packets[0]
+	if guest {
+		size = min(size, int(first.end-p.front()))
+	}
+	data := p.data.Take(n, size)
+	if guest && p.front() > first.start {
+		p.data.Take(n, int(first.end-p.front()))
+	}
+	for p.taken = nil; len(p.packets) > 0 && p.packets[0].end <= p.front(); p.packets = p.packets[1:] {
+		p.taken = append(p.taken, p.packets[0])
 	}
 	return data
+}
+
+// packetsIn returns the packets among the bytes that a splice holds.
+func (p *pipe) packetsIn(count int) (spans []caps.Span) {
+	from := p.front() - int64(count)
+	for _, k := range slices.Concat(p.taken, p.packets) {
+		if start, end := max(k.start-from, 0), min(k.end-from, int64(count)); start < end {
+			spans = append(spans, caps.Span{Start: int(start), End: int(end)})
+		}
+	}
+	return spans
 }
 
 func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
@@ -172,10 +191,9 @@ func (e *pipeEnd) SignalledEdges(r caps.Readiness) caps.Readiness {
 
 func (e *pipeEnd) Rewind(n *node.Node, data []byte) {
 	p := e.pipe
-	if front := p.written - int64(p.data.Len()); front == p.taken.end {
-		p.packets, p.taken = slices.Insert(p.packets, 0, p.taken), packet{}
-	}
 	p.data.PutFirst(n, data)
+	back := slices.DeleteFunc(p.taken, func(k packet) bool { return k.end <= p.front() })
+	p.packets, p.taken = slices.Insert(p.packets, 0, back...), nil
 	p.activity.Arrived()
 }
 
@@ -204,7 +222,7 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		data = data[:min(len(data), abi.PIPE_BUF)]
 	}
 	count := min(len(data), p.room())
-	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF {
+	if count <= 0 || count < len(data) && len(data) <= abi.PIPE_BUF || c.Packets != nil && !p.writable() {
 		p.activity.NoteRoom(false)
 		return 0, p.activity.Wait(t, c.Nonblocking())
 	}
@@ -213,6 +231,15 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	}
 	if isPacket {
 		p.packets = append(p.packets, packet{p.written, p.written + int64(count)})
+	}
+	for _, k := range c.Packets {
+		if (len(p.packets)+1)*abi.PIPE_BUF > p.size {
+			count = min(count, k.Start)
+		}
+		if k.Start >= count {
+			break
+		}
+		p.packets = append(p.packets, packet{p.written + int64(k.Start), p.written + int64(min(k.End, count))})
 	}
 	p.data.Put(t.Node, data[:count])
 	p.written += int64(count)

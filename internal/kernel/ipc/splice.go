@@ -75,6 +75,9 @@ func (s *Splice) move(t *node.Task, d *caps.Description) (int, error) {
 		source.Activity().Hold(len(s.data))
 	}
 	write := &caps.Write{At: s.At, Bytes: s.data, Flags: s.Flags, Limit: s.Limit, Caller: caps.Caller{Credentials: s.By}, Spliced: s.ToStream, Once: s.ToStream}
+	if from, ok := source.(*pipeEnd); ok && s.ToStream && !s.write.Begun() {
+		write.Packets = from.pipe.packetsIn(len(s.data))
+	}
 	count, err := caps.DoCap[int](t, &s.write, s.To, write)
 	if err == node.ErrWait {
 		return 0, err

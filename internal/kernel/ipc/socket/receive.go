@@ -85,6 +85,7 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		s.inbox.dropSpent(t.Node)
 	}
 	hidden := s.hidden()
+	meetsMark := op.Size == 0 && s.unix() && hidden > 0 // which is all that a read of no bytes waits for
 	if hidden > 0 && (op.Size > 0 || s.unix()) && op.Flags&abi.MSG_PEEK == 0 {
 		s.passOver(t.Node, hidden)
 		hidden = 0
@@ -100,6 +101,8 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 			return Received{}, node.ErrWait
 		}
 		return op.take(t.Node, s, hidden), nil
+	case meetsMark:
+		return Received{}, nil
 	case s.failure != 0 && !s.gotEnd:
 		return Received{}, s.takeFailure()
 	case s.readShut && !(s.datagram() && nonblocking):
@@ -156,6 +159,9 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 	}
 	n.Charge(len(r.Bytes))
 	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
+		if first.urgency == urgent && s.unix() { // even a read of no bytes passes the mark of one that is inline
+			s.inbox.messages[0].urgency, s.inbox.urgent = ordinary, false
+		}
 		r.Rights = s.inbox.consume(n, r.Length)
 		if r.Held = op.Hold && r.Stream && len(r.Bytes) > 0; r.Held {
 			s.activity.Hold(len(r.Bytes))
