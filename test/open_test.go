@@ -53,7 +53,6 @@ var openBugs = []struct {
 	{id: "n105", symptom: "hidden in silence"},
 	{id: "n33", symptom: "made-up attributes"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
-	{id: "n187", symptom: "a lock is not as on Linux"},
 	{id: "n56", symptom: "was not given as a byte"},
 	{id: "n32", symptom: "a tab is erased with"},
 	{id: "n80", symptom: "another error than ENOTDIR"},

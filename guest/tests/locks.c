@@ -1,9 +1,15 @@
 /* flock, and record locks of processes and of open files. */
 #include "check.h"
 
+#include <mqueue.h>
 #include <pty.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 
 static int open_file(void) { return OK(open("f", O_RDWR | O_CREAT, 0644)); }
 
@@ -191,4 +197,41 @@ CASE(pipes_sockets_and_terminals_can_be_locked) {
 CHIP_CASE(output_of_a_job_can_be_locked) {
     int out = OK(dup(1));
     check_stream_locks(out, out);
+}
+
+static int open_kind(int kind, const char *queue) {
+    switch (kind) {
+    case 0: return eventfd(0, 0);
+    case 1: return epoll_create1(0);
+    case 2: return timerfd_create(CLOCK_MONOTONIC, 0);
+    case 3: return signalfd(-1, &(sigset_t){0}, 0);
+    case 4: return inotify_init();
+    case 5: return posix_openpt(O_RDWR | O_NOCTTY);
+    case 6: return syscall(SYS_pidfd_open, getpid(), 0);
+    }
+    return mq_open(queue, O_RDWR | O_CREAT, 0600, NULL);
+}
+
+/* Other programs of the machine share some of these inodes, so it waits for each lock that it must get. */
+CASE(files_with_no_name_share_the_locks_of_their_inode) {
+    char queue[32];
+    sprintf(queue, "/locks%d", getpid());
+    for (int kind = 0; kind < 8; kind++) {
+        on_cpu(1);
+        int one = OK(open_kind(kind, queue));
+        on_cpu(2);
+        int other = OK(open_kind(kind < 5 ? 0 : kind, queue));
+        OK(flock(one, LOCK_EX));
+        CHECK_ERR(flock(other, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+        pid_t killed = CHILD(0, flock(other, LOCK_EX));
+        sleep_ms(10);
+        OK(kill(killed, SIGKILL));
+        DIES(killed, SIGKILL);
+        OK(close(one));
+        OK(flock(other, LOCK_EX));
+        OK(lock(other, F_SETLKW, F_WRLCK, 0, 1));
+        EXITS(CHILD(1, CHECK_EQ(blocker(other, 0).l_pid, getppid())), 0);
+        OK(close(other));
+    }
+    OK(mq_unlink(queue));
 }

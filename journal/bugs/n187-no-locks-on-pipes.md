@@ -12,4 +12,11 @@
 
 **Cost.** One more field in a checkpoint for each.
 
-**Still open.** An eventfd, an epoll and the like still give EINVAL, which `rookery syscalls` says. On Linux all of those share one inode, and so do all masters of terminals. Here each master has its own locks. test/open/n187-no-locks-on-an-eventfd shows both.
+## Files with no name
+**How it showed.** An eventfd, an epoll and the like still gave EINVAL, and each master of a terminal had its own locks.
+
+**Fix.** As on Linux, every eventfd, epoll, timerfd, signalfd and inotify has its locks under one name, and so has every master (`fs.AnonymousInode`, `fs.PtmxInode`). The pidfds of a process share theirs, and so do the opens of a message queue.
+
+**Test.** `files_with_no_name_share_the_locks_of_their_inode`, in guest/tests/locks.c.
+
+**Cost.** Those two names are kept at kernel 0. A process that has taken a record lock asks there when it closes such a file, as it asks the keeper of any file's locks.

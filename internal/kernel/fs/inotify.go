@@ -28,6 +28,7 @@ const inotifyHeaderSize = 16
 // inotify is an instance of it.
 type inotify struct {
 	caps.Inert
+	AnonymousInode
 	name    node.Name
 	watches map[Ref]*inotifyWatch
 	bill    caps.Bill     // for the most watches that it has had

@@ -231,7 +231,11 @@ func (r unlockAll) Serve(t *node.Task) (any, error) {
 
 // Unlock implements caps.Locker.
 func (h *handle) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
-	return c.Ask.Do(t, lockHome(t.Node, h.opened.Ref), unlockAll{h.opened.Ref, lockOwner{process, through}})
+	return unlock(t, c, h.opened.Ref, lockOwner{process, through})
+}
+
+func unlock(t *node.Task, c *caps.Call, file Ref, owner lockOwner) error {
+	return c.Ask.Do(t, lockHome(t.Node, file), unlockAll{file, owner})
 }
 
 // newLock starts a lock of the whole file, for a process or else for the open file.
@@ -243,7 +247,7 @@ func newLock(n *node.Node, d *caps.Description, pid int32, kind int16) lock {
 	return l
 }
 
-// StreamLocks are the locks of a pipe, a socket or a terminal, which all its opens share. They are kept at its home.
+// StreamLocks are the locks of a pipe, a socket, a slave or the like, which all its opens share. They are kept at its home.
 // A File that has them returns them from a method Locks, and is a caps.Locker by their Unlock.
 type StreamLocks struct {
 	name node.Name // zero until one is asked for
@@ -257,10 +261,32 @@ func (s *StreamLocks) Unlock(t *node.Task, process int32, through node.Name) err
 	return err
 }
 
+// AnonymousInode is to be embedded in an eventfd, an epoll and the like. On Linux all of those have one inode, and so share their locks.
+type AnonymousInode struct{}
+
+func (AnonymousInode) locked() Ref { return Ref{Volume{Kind: Anonymous}, node.Name{Serial: topBit}} }
+
+// Unlock implements caps.Locker.
+func (a AnonymousInode) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	return unlock(t, c, a.locked(), lockOwner{process, through})
+}
+
+// PtmxInode is the same for the masters of terminals.
+type PtmxInode struct{}
+
+func (PtmxInode) locked() Ref { return Ref{Volume{Kind: Anonymous}, node.Name{Serial: topBit + 1}} }
+
+// Unlock implements caps.Locker.
+func (p PtmxInode) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	return unlock(t, c, p.locked(), lockOwner{process, through})
+}
+
 // lockable returns what the locks of an open file are filed under.
 func lockable(n *node.Node, d *caps.Description) (Ref, error) {
 	if h := handleOf(d); h != nil {
 		return h.opened.Ref, nil
+	} else if inode, ok := d.File().(interface{ locked() Ref }); ok {
+		return inode.locked(), nil
 	}
 	stream, ok := d.File().(interface{ Locks() *StreamLocks })
 	if !ok {

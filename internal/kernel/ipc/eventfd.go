@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -19,6 +20,7 @@ const (
 
 type eventFD struct {
 	caps.Inert
+	fs.AnonymousInode
 	count     uint64
 	semaphore bool
 	activity  Activity

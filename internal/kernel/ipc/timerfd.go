@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -16,6 +17,7 @@ func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
 // sets their own alarm. So a timer that nobody watches keeps no kernel awake.
 type timerFD struct {
 	caps.Inert
+	fs.AnonymousInode
 	// base is the clock that it was made with, and by the one that due is by. A length of time is always monotonic.
 	base, by node.Clock
 	due      int64 // or machine.Never

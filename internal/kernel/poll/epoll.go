@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -15,6 +16,7 @@ func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), Collecte
 // An Epoll is a list of interests that is kept between waits.
 type Epoll struct {
 	caps.Inert
+	fs.AnonymousInode
 	name  node.Name
 	items map[itemKey]*item
 	order []*item // those that are removed stay until the next wait

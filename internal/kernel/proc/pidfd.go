@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -17,6 +18,7 @@ type pidFD struct {
 	pid           PID
 	ended, reaped bool
 	activity      ipc.Activity
+	locks         fs.StreamLocks
 }
 
 // OpenPID is pidfd_open, for a pid that is not a thread's. It may return ErrWait.
@@ -75,4 +77,12 @@ func (NamedPID) Apply(_ *node.Task, d *caps.Description) (any, error) {
 		return Named{}, nil
 	}
 	return Named{f.pid, d.Flags&abi.O_NONBLOCK != 0, d.Cap}, nil
+}
+
+// Locks is for package fs.
+func (f *pidFD) Locks() *fs.StreamLocks { return &f.locks }
+
+// Unlock implements caps.Locker.
+func (f *pidFD) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
+	return f.locks.Unlock(t, process, through)
 }

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/node"
 )
@@ -15,6 +16,7 @@ func init() { codec.Register((*signalFD)(nil), pendingSignals{}, WatchSignals{},
 // A signalFD is only a set of signals. Those that it shows, to a read or a poll, are of whichever thread makes that.
 type signalFD struct {
 	caps.Inert
+	fs.AnonymousInode
 	wanted   abi.SigSet
 	changes  uint32 // of wanted, each of which is an edge
 	activity ipc.Activity

@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	declare(Syscall{Name: "flock", Run: sysFlock, Gap: "only files of the tree, pipes, sockets and terminals can be locked, here and by fcntl"})
+	declare(Syscall{Name: "flock", Run: sysFlock})
 	declareFcntl(fcntlLock, abi.F_GETLK, abi.F_SETLK, abi.F_SETLKW, abi.F_OFD_GETLK, abi.F_OFD_SETLK, abi.F_OFD_SETLKW)
 }
 

@@ -64,9 +64,9 @@ func (q *queue) cancel(n *node.Node, pid int32) {
 }
 
 // Unlock implements caps.Locker: a request ends when its process closes any descriptor of the queue, as a record lock does.
-func (e *end) Unlock(t *node.Task, _ *caps.Call, process int32, _ node.Name) error {
+func (e *end) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
 	e.queue.cancel(t.Node, process)
-	return nil
+	return e.queue.locks.Unlock(t, process, through)
 }
 
 // Notify is the Operation of mq_notify. The process must have called caps.Table.OwnLocks.

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
@@ -47,6 +48,7 @@ type queue struct {
 	opens      int
 	named      bool
 	activity   ipc.Activity
+	locks      fs.StreamLocks
 	receivers  int // that wait
 	request    *Request
 }
@@ -227,3 +229,6 @@ func (op GetSet) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	}
 	return old, nil
 }
+
+// Locks is for package fs.
+func (e *end) Locks() *fs.StreamLocks { return &e.queue.locks }

@@ -28,8 +28,8 @@ func progressOf(c *caps.Call) *progress {
 
 // master is the side of the keyboard and the screen.
 type master struct {
-	tty   *terminal
-	locks fs.StreamLocks
+	fs.PtmxInode
+	tty *terminal
 }
 
 func (m *master) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
@@ -184,14 +184,6 @@ func (s *slave) Close(*node.Task, *caps.Call) error {
 		s.tty.activity.Changed()
 	}
 	return nil
-}
-
-// Locks is for package fs.
-func (m *master) Locks() *fs.StreamLocks { return &m.locks }
-
-// Unlock implements caps.Locker.
-func (m *master) Unlock(t *node.Task, _ *caps.Call, process int32, through node.Name) error {
-	return m.locks.Unlock(t, process, through)
 }
 
 // Locks is for package fs.
