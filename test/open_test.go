@@ -55,7 +55,6 @@ var openBugs = []struct {
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
 	{id: "n32", symptom: "a tab is erased with"},
-	{id: "n80", symptom: "another error than ENOTDIR"},
 	{id: "n226", symptom: "unlike on Linux"},
 }
 

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** If the other name is no directory, and a slash follows where that needs one, the error is `EISDIR` or `EBUSY`, and Linux's `ENOTDIR` (test/open/n80-rename-gives-another-error). A fix has not been tried.
+## A slash at the end
+If the other name was no directory, and a slash followed where that needs one, the error was still `EISDIR` or `EBUSY`.
+Such a rename now looks at the slashes as any other does, and gives `ENOTDIR` (`misplacesSlash`). `TestATableOfMounts` shows it, and it costs nothing.

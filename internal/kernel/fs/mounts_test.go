@@ -96,6 +96,15 @@ func TestATableOfMounts(t *testing.T) {
 				t.Errorf("a rename of a mount point gave %v, want %v", err, want)
 			}
 		}
+		c.must(1, c.path("a/file").creating())
+		for _, names := range [][2]string{{"a/file/", "a/b"}, {"a/file", "a/b/"}} {
+			if _, err := c.try(2, c.path(names[0]).renaming(c.path(names[1]), 0)); err != abi.ENOTDIR {
+				t.Errorf("a rename of %s to %s gave %v, want ENOTDIR", names[0], names[1], err)
+			}
+		}
+		if _, err := c.try(2, c.path("a/b").renaming(c.path("a/file/"), abi.RENAME_EXCHANGE)); err != abi.ENOTDIR {
+			t.Errorf("an exchange of a mount point with a file gave %v, want ENOTDIR", err)
+		}
 		c.must(1, c.path("a").renaming(c.path("moved"), 0))
 		c.must(2, c.path("moved/b/d/new").writing(0, "text"))
 		c.checkReleased()

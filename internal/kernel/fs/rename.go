@@ -117,12 +117,22 @@ func (p *Path) renameMountPoint(t *node.Task, to *Path, flags uint32) error {
 		return abi.ENOENT
 	case old.Type != 0 && flags&abi.RENAME_NOREPLACE != 0:
 		return abi.EEXIST
+	case misplacesSlash(p.rest != "", to.rest != "", exchange, moved.Type, old.Type):
+		return abi.ENOTDIR
 	case p.dir == to.dir && p.name == to.name:
 		return nil
 	case old.Type == 0 || exchange:
 		return abi.EBUSY
 	}
 	return cmp.Or[error](mayReplace(Entry{Type: old.Type}, moved.Type == abi.S_IFDIR), abi.EBUSY)
+}
+
+// misplacesSlash reports whether a name ends in a slash that stands for, or would be given to, a file that is no directory.
+func misplacesSlash(from, to, exchange bool, moved, old uint32) bool {
+	if exchange && to && old != abi.S_IFDIR {
+		return true
+	}
+	return moved != abi.S_IFDIR && (from || to && !exchange)
 }
 
 // renamed has the files that a rename has given another name, and the one that it has left with one less.
@@ -284,7 +294,7 @@ func (m *move) mayArrive(moved, old Entry) error {
 		return abi.ENOTEMPTY
 	case old.isDir() && m.changesParent() && m.AboveFrom == nil:
 		return errMoves // it may be further above
-	case m.FromDir && !moved.isDir(), m.ToDir && !m.exchange() && !moved.isDir(), m.ToDir && m.exchange() && !old.isDir():
+	case misplacesSlash(m.FromDir, m.ToDir, m.exchange(), moved.Type, old.Type):
 		return abi.ENOTDIR
 	}
 	refusal := m.Clearance.refusal(moved, old)
