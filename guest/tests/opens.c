@@ -304,3 +304,62 @@ CHIP_CASE(link_to_a_program_follows_its_name) {
     OK(close(to));
     EXITS(CHILD(0, OK(execl("a", "a", "renamed", NULL))), 0);
 }
+
+CASE(link_to_a_fifo_follows_its_name) {
+    char link[40];
+    on_cpu(0);
+    OK(mkfifo("a", 0600));
+    sprintf(link, "/proc/self/fd/%d", OK(open("a", O_RDWR)));
+    link_follows(link);
+}
+
+HELPER(again) { return execl("/proc/self/exe", "a", "renamed", NULL); }
+
+CHIP_CASE(link_to_a_program_that_was_started_through_it_follows_its_name) {
+    int from = OK(open(self, O_RDONLY)), to = OK(creat("a", 0755));
+    while (OK(sendfile(to, from, NULL, 1 << 20))) continue;
+    OK(close(to));
+    EXITS(CHILD(0, OK(execl("a", "a", "again", NULL))), 0);
+}
+
+CASE(links_to_a_file_with_several_names_follow_each_its_own) {
+    char first[40], second[40], third[40], name[2] = "h";
+    on_cpu(0);
+    sprintf(first, "/proc/self/fd/%d", OK(creat("a", 0644)));
+    OK(rename("a", "b")), OK(link("b", "c")), OK(link("b", "d"));
+    on_cpu(1);
+    sprintf(second, "/proc/self/fd/%d", OK(open("c", O_RDONLY)));
+    sprintf(third, "/proc/self/fd/%d", OK(open("d", O_RDONLY)));
+    EXITS(CHILD(2, OK(rename("c", "e")); OK(unlink("d"))), 0);
+    link_says(first, "b"), link_says(second, "e"), link_says(third, "d (deleted)");
+    EXITS(CHILD(2, OK(rename("b", "f")); OK(rename("e", "g")); OK(rename("f", "h"))), 0);
+    link_says(first, "h"), link_says(second, "g");
+    OK(creat("other", 0644)), OK(rename("other", "g"));
+    link_says(first, "h"), link_says(second, "g (deleted)");
+    for (; *name < 'z'; ++*name) OK(rename(name, (char[]){*name + 1, 0}));
+    link_says(first, "z");
+}
+
+static void maps_say(const char *name) {
+    static char text[1 << 16], line[PATH_MAX + 40];
+    int fd = OK(open("/proc/self/maps", O_RDONLY));
+    char *end = text;
+    for (long got; (got = OK(read(fd, end, text + sizeof text - 1 - end)));) end += got;
+    *end = 0;
+    sprintf(line, " %s/%s\n", getcwd(NULL, 0), name);
+    if (!strstr(text, line)) FAIL("no mapping is called %s", name);
+}
+
+CASE(maps_follow_the_name_of_a_file) {
+    on_cpu(0);
+    int fd = OK(open("a", O_RDWR | O_CREAT, 0644));
+    OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, fd, 0)), OK(close(fd));
+    maps_say("a");
+    EXITS(CHILD(1, OK(mkdir("d", 0755)); OK(rename("a", "d/b"))), 0);
+    maps_say("d/b");
+    on_cpu(2);
+    OK(rename("d", "e"));
+    maps_say("e/b");
+    OK(unlink("e/b"));
+    maps_say("e/b (deleted)");
+}

@@ -12,4 +12,4 @@
 
 **Cost.** One more field in an inode, and in the answer that gives its new name.
 
-**Not covered.** By the code, the mark can still show during a rename of a file that once had another hard link, or during the first rename of one that came with the job's folder. That belongs with what is open of n131.
+**Not covered.** By the code, the mark can still show during the first rename of a file that came with the job's folder. That belongs with what is open of n131.

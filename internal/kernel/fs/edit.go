@@ -269,6 +269,8 @@ type addLinks struct {
 	Count int32
 	// Unmade says that the name which is taken off the count never came to be.
 	Unmade bool
+	// Lost is the name that has been removed, unless that is at the end of a job.
+	Lost Location
 }
 
 func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
@@ -278,6 +280,9 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	case e.Count > 0 && in.Links >= maxLinks:
 		return nil, abi.EMLINK
 	}
+	if e.Lost != (Location{}) {
+		in.noteTrail(trail{e.Lost, e.Lost, true})
+	}
 	in.Links += uint32(e.Count)
 	in.lostName = in.lostName || e.Count < 0 && !e.Unmade
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
@@ -286,15 +291,16 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // stamp moves the ctime of a file that has been renamed, and notes its new name.
-type stamp struct{ To Location }
+type stamp struct{ From, To Location }
 
 func (e stamp) apply(t *node.Task, in *inode) (any, error) {
-	in.noteRename(t.Node, e.To)
+	in.noteRename(t.Node, e)
 	return nil, nil
 }
 
-func (in *inode) noteRename(n *node.Node, to Location) {
-	in.Ctime, in.renamedTo = n.ChangeTime(), &to
+func (in *inode) noteRename(n *node.Node, e stamp) {
+	in.Ctime = n.ChangeTime()
+	in.noteTrail(trail{From: e.From, To: e.To})
 }
 
 // dropAllLinks is for a directory that has been removed, and for the end of a job.

@@ -47,13 +47,18 @@ func (h *handle) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 }
 
 // identify is the Operation whose answer is an opened.
-type identify struct{}
+type identify struct {
+	// ForName has a FIFO answer as a file of the tree, which a walk must not take it for.
+	ForName bool
+}
 
-func (identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (op identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	open := opened{Node: Node{Type: foreign}}
 	if h := handleOf(d); h != nil {
 		open = h.opened
-	} else if fifo := fifoOf(d); fifo != nil {
+	} else if fifo := fifoOf(d); fifo != nil && op.ForName {
+		open = fifo.handle.opened
+	} else if fifo != nil {
 		open.Dir.Volume = fifo.handle.opened.Volume
 	}
 	open.Cap, open.Path = d.Cap, d.Path()

@@ -76,8 +76,8 @@ type inode struct {
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 	xattrs    *xattrs
-	renamedTo *Location // see locate.go
-	lostName  bool      // some name of it has been removed
+	trails    []trail // see locate.go
+	lostName  bool    // some name of it has been removed
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
 	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.

@@ -1,18 +1,20 @@
 package fs
 
 import (
+	"slices"
 	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
-// An open file knows only the name by which it was opened, and its inode the name that the last rename gave it.
-// A link of /proc shows the first of those that still leads to the file. If neither does, it shows the last, and says
-// "(deleted)" unless the file has never lost a name. Then a rename is under way, whose new name the inode has yet to hear.
+// An open file knows only the name by which it was opened, and its inode what has become of its names. /proc shows
+// the first if that still leads to the file, and otherwise asks the inode. A name that the inode still believes in
+// gets no "(deleted)": a rename or a removal is under way, of which it has yet to hear.
 
-func init() { codec.Register(askNewName{}, newName{}, Location{}) }
+func init() { codec.Register(askTrail{}, trail{}, Location{}) }
 
 // A Location is a name in a directory.
 type Location struct {
@@ -20,61 +22,130 @@ type Location struct {
 	Name string
 }
 
-// A locator brings the Dir and the Name of an open file up to date. Its zero value is ready.
-type locator struct {
-	lookup, renamed node.Ask
-	done, lost      bool
+// A trail says that the name which was From is now To, or was that last. One with no From is for every name that has no
+// trail of its own, and is all that a file with a single link needs.
+type trail struct {
+	From, To Location
+	Removed  bool
 }
 
-// step may return ErrWait. After nil, lost says that the file has gone from its last known name.
+// mostTrails bounds those of one file.
+const mostTrails = 16
+
+// noteTrail follows a rename, and goes before a removal is counted.
+func (in *inode) noteTrail(step trail) {
+	if in.directory != nil {
+		return
+	}
+	if in.Links == 1 && !in.lostName {
+		if !step.Removed {
+			in.trails = []trail{{To: step.To}}
+		}
+		return
+	}
+	in.trails = slices.DeleteFunc(in.trails, func(old trail) bool { return old.From == step.From })
+	for i := range in.trails {
+		if old := &in.trails[i]; old.To == step.From && !old.Removed {
+			old.To, old.Removed = step.To, step.Removed
+		}
+	}
+	if in.trails = append(in.trails, step); len(in.trails) > mostTrails { // the oldest then stands for all that are forgotten
+		in.trails = slices.Delete(in.trails, 0, 1)
+		in.trails[0].From = Location{}
+	}
+}
+
+// askTrail answers with the trail of a name that no longer leads to its file.
+type askTrail struct {
+	File node.Name
+	From Location
+}
+
+func (a askTrail) Serve(t *node.Task) (any, error) {
+	answer, in := trail{To: a.From}, part.Of(t.Node).inodes.Look(a.File)
+	if in == nil {
+		return trail{To: a.From, Removed: true}, nil
+	}
+	for _, known := range in.trails { // the one with no From is the first
+		if known.From == a.From || known.From == (Location{}) {
+			answer = known
+		}
+	}
+	answer.Removed = answer.Removed || in.Links == 0
+	return answer, nil
+}
+
+// A locator brings the Dir and the Name of an open file up to date. Its zero value is ready.
+type locator struct {
+	lookup, trail node.Ask
+	done, lost    bool
+}
+
+// mayMove reports whether it was opened by a name that can change.
+func (o *opened) mayMove() bool {
+	return o.Type != abi.S_IFDIR && o.Name != "" && !strings.HasPrefix(o.Name, standIn) && o.Volume.writable() && o.Dir.Volume == o.Volume
+}
+
+// step may return ErrWait. After nil, lost says that the name has been removed.
 func (l *locator) step(t *node.Task, o *opened) error {
-	if l.done || o.Type == abi.S_IFDIR || o.Name == "" || strings.HasPrefix(o.Name, standIn) || !o.Volume.writable() || o.Dir.Volume != o.Volume {
+	if l.done || !o.mayMove() {
 		return nil
 	}
-	if !l.renamed.Begun() {
+	if !l.trail.Begun() {
 		if !l.lookup.Begun() && o.Volume.checkIndex(t.Node) != nil {
 			return abi.EIO
 		}
-		if err := l.check(t, o); err != nil || !l.lost {
+		e, err := part.Of(t.Node).lookupWritable(t, &l.lookup, o.Dir, o.Name, wantName)
+		if err == node.ErrWait {
 			return err
+		} else if l.done = err == nil && e.exists() && e.Inode == o.Inode; l.done {
+			return nil
 		}
 	}
-	at, err := node.Do[newName](t, &l.renamed, o.Inode.Home, askNewName{o.Inode})
-	if err != nil {
-		return err
+	found, err := node.Do[trail](t, &l.trail, o.Inode.Home, askTrail{o.Inode, Location{o.Dir, o.Name}})
+	if err == nil {
+		o.Dir, o.Name, l.done, l.lost = found.To.Dir, found.To.Name, true, found.Removed
 	}
-	if at.Name != "" {
-		o.Dir, o.Name = at.Dir, at.Name
-	}
-	err = l.check(t, o)
-	l.done, l.lost = err == nil, l.lost && !at.Intact
 	return err
 }
 
-func (l *locator) check(t *node.Task, o *opened) error {
-	e, err := part.Of(t.Node).lookupWritable(t, &l.lookup, o.Dir, o.Name, wantName)
-	if err == node.ErrWait {
-		return err
+// presentPath is path, as /proc shows it now.
+func (o *opened) presentPath(t *node.Task, l *locator, namer *Namer) (string, error) {
+	if err := l.step(t, o); err != nil {
+		return "", err
 	}
-	l.lost = err != nil || !e.exists() || e.Inode != o.Inode
-	l.done = !l.lost
-	return nil
+	namer.removed = namer.removed || l.lost
+	return o.path(t, namer)
 }
 
-// askNewName is answered by a newName.
-type askNewName struct{ File node.Name }
-
-type newName struct {
-	Location      // that the last rename gave the file, which is zero if there was none
-	Intact   bool // no name of it has been removed
+// mapped is the File of a vm.Source.
+func (o opened) mapped() any {
+	if !o.mayMove() {
+		return nil
+	}
+	return o
 }
 
-func (a askNewName) Serve(t *node.Task) (any, error) {
-	var answer newName
-	if in := part.Of(t.Node).inodes.Look(a.File); in != nil {
-		if answer.Intact = in.Links > 0 && !in.lostName; in.renamedTo != nil {
-			answer.Location = *in.renamedTo
-		}
+// A MappedName finds the present path of a mapped file. Set it to its zero value for another.
+type MappedName struct {
+	open    opened
+	locator locator
+	namer   Namer
+}
+
+// Step returns no error but ErrWait.
+func (m *MappedName) Step(t *node.Task, source *vm.Source, mounts *Mounts) (string, error) {
+	open, mayMove := source.File.(opened)
+	if !mayMove {
+		return source.Path, nil
 	}
-	return answer, nil
+	if m.open.Type == 0 {
+		open.Path = source.Path
+		m.open, m.namer.Mounts = open, mounts
+	}
+	path, err := m.open.presentPath(t, &m.locator, &m.namer)
+	if err != nil && err != node.ErrWait {
+		return source.Path, nil
+	}
+	return path, err
 }

@@ -183,7 +183,14 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	return p.openSpecial(t, flags)
 }
 
-func (p *Path) opened() opened { return opened{Node: p.found, Dir: p.dir, Name: p.name} }
+func (p *Path) opened() opened {
+	if p.more != nil {
+		if o := (opened{Node: p.found, Dir: p.more.programAt.Dir, Name: p.more.programAt.Name}); o.mayMove() {
+			return o
+		}
+	}
+	return opened{Node: p.found, Dir: p.dir, Name: p.name}
+}
 
 // held keeps what was found alive, as an open file does on Linux, until closeHeld. The open must succeed in this step.
 func (p *Path) held(n *node.Node) handle {

@@ -91,8 +91,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return abi.EACCES
 	}
 	if o.name == "" {
-		open := p.opened()
-		open.Path = p.whole
+		open := opened{Node: p.found, Dir: p.dir, Name: p.name, Path: p.whole}
 		p.progress().namer.Mounts = p.caller.Mounts
 		name, err := open.path(t, &p.more.namer)
 		if err == node.ErrWait {
@@ -112,9 +111,9 @@ func (o *OpenProgram) open(t *node.Task) error {
 	if !t.Node.CanRead(a.Content) {
 		return abi.EIO
 	}
-	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name}
+	opened := p.opened()
+	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name, File: opened.mapped()}
 	if !a.hasObject() {
-		opened := p.opened()
 		source.Origin = origin{Subject: opened.subject(), Open: t.Node.NewName()}
 	}
 	if t.Node.Watching {
@@ -130,7 +129,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 		}
 		source = file.keep(t.Node, source)
 	}
-	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Location{p.dir, p.name}, Ownership: a.ownership(), Granted: granted}
+	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Location{opened.Dir, opened.Name}, Ownership: a.ownership(), Granted: granted}
 	if p.via.Derived {
 		o.program.File, o.program.At, o.program.Granted = Node{}, Location{}, cred.Granted{}
 		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID

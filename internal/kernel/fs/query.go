@@ -70,18 +70,14 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		case link.Cap == caps.Cap{}:
 			m.open = opened{Node: directory(link.Dir)}
 		default:
-			if m.open, err = p.identify(t, link.Cap); err != nil {
+			if m.open, err = p.identify(t, link.Cap, identify{ForName: true}); err != nil {
 				return "", err
 			}
 		}
 		m.followed = true
 	}
-	if err := m.locator.step(t, &m.open); err != nil {
-		return "", err
-	}
 	m.namer.Root, m.namer.Mounts = p.caller.Root, p.caller.Mounts
-	m.namer.removed = m.namer.removed || m.locator.lost
-	return m.open.path(t, &m.namer)
+	return m.open.presentPath(t, &m.locator, &m.namer)
 }
 
 // Directory returns the directory that the path names, as chdir needs.

@@ -181,7 +181,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 }
 
 func (f *regular) source(a *Attributes) vm.Source {
-	source := vm.Source{Content: a.Content, Object: a.Object, Path: f.opened.Name}
+	source := vm.Source{Content: a.Content, Object: a.Object, Path: f.opened.Name, File: f.opened.mapped()}
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write
 	}

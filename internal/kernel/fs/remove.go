@@ -31,6 +31,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		return p.refuseUnlink(t, isDir)
 	}
 	var only node.Name
+	at := Location{p.dir, p.name}
 	err := p.rely(t, nil, func() (err error) {
 		only, err = p.mayRemove(t)
 		return err
@@ -40,7 +41,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	}
 	if s := part.Of(t.Node); !isDir && !p.ask.Begun() && (p.more == nil || !p.more.removed.exists()) {
 		if file := s.removeBorrowed(t.Node, p.dir, p.name, only); file.exists() {
-			if s.dropLinkHere(t, file.Inode) {
+			if s.dropLinkHere(t, file.Inode, at) {
 				return nil
 			}
 			p.progress().removed = file
@@ -48,7 +49,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	}
 	m := p.progress()
 	if m.removed.exists() {
-		return dropLink(t, &m.second, p.dir.Volume.node(m.removed))
+		return dropLink(t, &m.second, p.dir.Volume.node(m.removed), at)
 	}
 	for {
 		if err := m.backoff.wait(t); err != nil {
@@ -58,7 +59,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 			func(at place) node.Request { return &removeName{At: at, IsDir: isDir, Only: only} })
 		switch err {
 		case nil:
-			return dropLink(t, &m.second, p.dir.Volume.node(old))
+			return dropLink(t, &m.second, p.dir.Volume.node(old), at)
 		case errBusy:
 			p.ask = node.Ask{}
 			m.backoff.start(t.Node)
@@ -97,22 +98,22 @@ func (p *Path) refuseUnlink(t *node.Task, isDir bool) error {
 }
 
 // dropLinkHere is dropLink if that takes no turn and no message, as for a file that this kernel has just made.
-func (s *state) dropLinkHere(t *node.Task, file node.Name) bool {
+func (s *state) dropLinkHere(t *node.Task, file node.Name, at Location) bool {
 	in := s.alone(file)
 	if in == nil {
 		return false
 	}
-	_, _ = addLinks{Count: -1}.apply(t, in) // as in dropLink, the name has gone whatever the file says
+	_, _ = addLinks{Count: -1, Lost: at}.apply(t, in) // as in dropLink, the name has gone whatever the file says
 	s.reap(t.Node, file, in)
 	return true
 }
 
 // dropLink tells a file that it has lost a name. A directory knows already.
-func dropLink(t *node.Task, ask *node.Ask, file Node) error {
+func dropLink(t *node.Task, ask *node.Ask, file Node, at Location) error {
 	if file.Type == 0 || file.Type == abi.S_IFDIR {
 		return nil
 	}
-	if _, err := edit[any](t, ask, file.Ref, addLinks{Count: -1}); err == node.ErrWait {
+	if _, err := edit[any](t, ask, file.Ref, addLinks{Count: -1, Lost: at}); err == node.ErrWait {
 		return err
 	}
 	return nil

@@ -31,10 +31,10 @@ type move struct {
 
 func (m *move) exchange() bool { return m.Flags&abi.RENAME_EXCHANGE != 0 }
 
-// newName is that of renamed.Moved[i].
-func (m *move) newName(i int) Location {
-	to := [...]place{m.To, m.From}[i]
-	return Location{to.Dir, to.Name}
+// stamp is that of renamed.Moved[i].
+func (m *move) stamp(i int) stamp {
+	names := [...]Location{{m.From.Dir, m.From.Name}, {m.To.Dir, m.To.Name}}
+	return stamp{names[i], names[1-i]}
 }
 
 // Rename moves the file to another name, with the flags of renameat2.
@@ -91,7 +91,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return err
 	}
 	for i, file := range done.Moved {
-		if part.Of(t.Node).stampHere(t.Node, file, what.newName(i)) {
+		if part.Of(t.Node).stampHere(t.Node, file, what.stamp(i)) {
 			done.Moved[i] = node.Name{}
 		}
 	}
@@ -151,10 +151,10 @@ func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
 }
 
 // stampHere moves a file's ctime if that takes no message, as for one that this kernel has just made.
-func (s *state) stampHere(n *node.Node, file node.Name, to Location) bool {
+func (s *state) stampHere(n *node.Node, file node.Name, e stamp) bool {
 	in := s.alone(file)
 	if in != nil {
-		in.noteRename(n, to)
+		in.noteRename(n, e)
 	}
 	return in != nil
 }
@@ -162,12 +162,12 @@ func (s *state) stampHere(n *node.Node, file node.Name, to Location) bool {
 // finishRename tells the inodes, side by side. One that has gone meanwhile need not know.
 func (p *Path) finishRename(t *node.Task, what *move) error {
 	m := p.more
-	waiting := dropLink(t, &m.second, p.dir.Volume.node(m.renamed.Replaced))
+	waiting := dropLink(t, &m.second, p.dir.Volume.node(m.renamed.Replaced), Location{what.To.Dir, what.To.Name})
 	for i, file := range m.renamed.Moved {
 		if file == (node.Name{}) {
 			continue
 		}
-		if _, err := edit[any](t, &m.stamps[i], Ref{p.dir.Volume, file}, stamp{what.newName(i)}); err == node.ErrWait {
+		if _, err := edit[any](t, &m.stamps[i], Ref{p.dir.Volume, file}, what.stamp(i)); err == node.ErrWait {
 			waiting = err
 		}
 	}

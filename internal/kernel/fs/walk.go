@@ -68,7 +68,8 @@ type progress struct {
 	refused     error // a link, which only looks at the new name now
 	second      node.Ask
 	round       node.Round
-	open        opened // where a link of /proc leads
+	open        opened   // where a link of /proc leads
+	programAt   Location // of the file that /proc/PID/exe has led to
 	locator     locator
 	namer       Namer
 	backoff     backoff
@@ -294,6 +295,7 @@ func (p *Path) follow(t *node.Task) error {
 		return err
 	case link.File.Type != 0:
 		p.dir, p.name = Ref{}, trimSlashes(link.Path)
+		p.progress().programAt = link.At
 		return p.jump(t.Node, link.File)
 	case link.Path != "":
 		p.enter(link.Path + p.rest)
@@ -302,7 +304,7 @@ func (p *Path) follow(t *node.Task) error {
 		p.name = "."
 		return p.jump(t.Node, directory(link.Dir))
 	}
-	open, err := p.identify(t, link.Cap)
+	open, err := p.identify(t, link.Cap, identify{})
 	if err != nil {
 		return err
 	}
@@ -338,9 +340,9 @@ func (p *Path) link(t *node.Task) (Link, error) {
 	return link, err
 }
 
-func (p *Path) identify(t *node.Task, c caps.Cap) (opened, error) {
+func (p *Path) identify(t *node.Task, c caps.Cap, op identify) (opened, error) {
 	p.via = c
-	open, err := caps.DoCap[opened](t, &p.finder.ask, c, identify{})
+	open, err := caps.DoCap[opened](t, &p.finder.ask, c, op)
 	if err != node.ErrWait {
 		p.finder.ask = node.Ask{}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -13,6 +14,8 @@ import (
 )
 
 // The files that list a process's mappings.
+
+func init() { codec.Register((*mappedPaths)(nil)) }
 
 func maps(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
 	return listMappings(t, q, d, mapsLine)
@@ -23,11 +26,44 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 		return "", nil
 	}
 	mappings, err := proc.Maps(t, &q.Asks[1], d.PID)
-	var b strings.Builder
-	for i := range mappings {
-		b.WriteString(describe(d, &mappings[i]))
+	if err != nil {
+		return "", err
 	}
-	return b.String(), err
+	if q.State == nil {
+		q.State = new(mappedPaths)
+	}
+	found := q.State.(*mappedPaths)
+	if err := found.step(t, mappings, d.Attributes.FS.Mounts); err != nil {
+		return "", err
+	}
+	var b strings.Builder
+	for i, m := range mappings {
+		if m.Source != nil {
+			m.Source = new(*m.Source)
+			m.Source.Path = found.paths[i]
+		}
+		b.WriteString(describe(d, &m))
+	}
+	return b.String(), nil
+}
+
+// mappedPaths finds the present path of each mapping.
+type mappedPaths struct {
+	paths []string
+	next  fs.MappedName
+}
+
+func (f *mappedPaths) step(t *node.Task, mappings []vm.Listed, mounts *fs.Mounts) (err error) {
+	for i := len(f.paths); i < len(mappings); i++ {
+		var path string
+		if source := mappings[i].Source; source != nil {
+			if path, err = f.next.Step(t, source, mounts); err != nil {
+				return err
+			}
+		}
+		f.paths, f.next = append(f.paths, path), fs.MappedName{}
+	}
+	return nil
 }
 
 func mapsLine(_ *proc.Description, m *vm.Listed) string {

@@ -26,8 +26,10 @@ type Source struct {
 	Expected bool
 	// Transient says that nothing but mappings can keep Object alive.
 	Transient bool
-	// Path is for /proc/PID/maps.
+	// Path is for /proc/PID/maps. File, unless it is nil, is what the file system needs to bring that up to date: a comparable
+	// value of a registered type.
 	Path string
+	File any
 	// Origin is nil unless Content was mapped from a file.
 	Origin Origin
 
