@@ -1218,3 +1218,28 @@ CASE(a_lookup_outlasts_the_removed_directory_that_it_began_in) {
     }
     close(told[1]), join_thread(thread);
 }
+
+static void *unroot_when_told(void *from) {
+    on_cpu(0);
+    for (char byte; read((long)from, &byte, 1) == 1;) OK(chroot("."));
+    return NULL;
+}
+
+ROOT_CASE(a_lookup_outlasts_the_removed_root_that_it_began_in) {
+    int top = OK(open(".", O_RDONLY)), told[2];
+    struct stat root, st;
+    OK(pipe(told)), OK(stat("/", &root));
+    int true_root = OK(open("/", O_RDONLY));
+    pthread_t thread = start_thread(unroot_when_told, told[0]);
+    for (int round = 0; round < 40; round++) {
+        on_cpu(2), OK(mkdirat(top, "gone", 0700));
+        on_cpu(0), OK(fchdir(top)), OK(chroot("gone")), OK(fchdir(true_root)), OK(unlinkat(top, "gone", AT_REMOVEDIR));
+        on_cpu(1), OK(access("/", F_OK));
+        CHECK_EQ(write(told[1], "x", 1), 1);
+        do {
+            OK(stat("/", &st));
+            CHECK(st.st_nlink > 0 || st.st_mode == (S_IFDIR | 0700));
+        } while (st.st_ino != root.st_ino || st.st_dev != root.st_dev);
+    }
+    close(told[1]), join_thread(thread);
+}

@@ -52,6 +52,21 @@ func TestADirectoryOfAFolderIsGoneAtItsLastClose(t *testing.T) {
 	})
 }
 
+func TestADirectoryOfAFolderKeepsItsLastParent(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/parents.c")
+	folder := guest.disk.PutFiles(map[string][]byte{"given/file": nil, "nested/inner/file": nil, "idle/file": nil})
+	eachSeed(t, 1, func(seed uint64) error {
+		chip := guest.reloadingChip(guest.config(4, 0), seed)
+		defer chip.Close()
+		finish, err := startJob(chip, "", message.Start{Args: []string{"/guest"}, Folder: folder})
+		if err != nil {
+			return err
+		}
+		return finish()
+	})
+}
+
 // runFromFolder runs a guest whose job's folder is a copy of its image.
 func runFromFolder(t *testing.T, guest *program, seeds int, args ...string) {
 	eachSeed(t, seeds, func(seed uint64) error {

@@ -17,6 +17,8 @@ type jobVolume struct {
 	moves *coherence.Line
 	// directories and inodes are the parts of the base that have been given a shard, and an inode.
 	directories, inodes []node.Name
+	// holding are the removed directories of the base that keep their last parents alive (removed.go).
+	holding []node.Name
 	// touched has the nodes of the base that have been changed, and those above them in the base.
 	touched map[image.Node]bool
 }

@@ -342,9 +342,10 @@ func (r *askGone) openNowhere(t *node.Task) (bool, error) {
 type watchedClose struct {
 	drop node.Ask
 	// mapped is set if mappings may keep the file open, so that a search decides whether the close is told now.
-	mapped *tellIfClosed
-	search node.Ask
-	report Report
+	mapped  *tellIfClosed
+	search  node.Ask
+	report  Report
+	parents node.Ask
 }
 
 // closeWatched is Close while something is watched. holder is sent drop, unless that is nil.
@@ -364,7 +365,13 @@ func (h *handle) closeWatched(t *node.Task, c *caps.Call, mask uint32, holder no
 	if m := closing.mapped; m != nil && closing.search.Do(t, m.Origin.Open.Home, m) == node.ErrWait {
 		return node.ErrWait
 	}
-	return closing.report.Step(t)
+	if !closing.parents.Begun() {
+		o := &h.opened
+		if err := closing.report.Step(t); err != nil || o.Type != abi.S_IFDIR || !o.Volume.writable() || !o.inBase() {
+			return err
+		}
+	}
+	return closing.parents.Do(t, h.opened.Volume.Anchor, &releaseParents{Volume: h.opened.Volume})
 }
 
 func (f *regular) closeWatched(t *node.Task, c *caps.Call) error {

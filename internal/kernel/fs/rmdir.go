@@ -25,6 +25,7 @@ type removeDirectory struct {
 	seal, verdict node.Round
 	unlink        node.Ask
 	parent        Holding
+	opens         node.Round
 }
 
 func (r *removeDirectory) Serve(t *node.Task) (any, error) {

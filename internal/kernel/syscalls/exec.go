@@ -53,7 +53,7 @@ func execute(c *Call, dirfd int, path, argv, env uint64, flags int) (_ uint64, e
 		}
 	}
 	if s.exec == nil {
-		c.noteWalk(c.Thread.Process.PeekAttributes().FS.Cwd) // the home always has them
+		c.noteWalk(&c.Thread.Process.PeekAttributes().FS) // the home always has them
 		s.exec = proc.NewExec(dirfd, s.path, flags, s.command)
 	}
 	return 0, s.exec.Step(c.Thread)

@@ -39,7 +39,7 @@ func (c *Call) Caller() (fs.Caller, error) {
 	if err != nil {
 		return fs.Caller{}, err
 	}
-	c.noteWalk(attributes.FS.Cwd)
+	c.noteWalk(&attributes.FS)
 	return fs.Caller{Context: attributes.FS, Files: c.Files(), PID: int32(c.Thread.Process.PID), TID: int32(c.Thread.TID), Credentials: c.Thread.Credentials}, nil
 }
 

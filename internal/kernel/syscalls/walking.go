@@ -8,20 +8,30 @@ import (
 
 // A walk does not hold the working directory that it starts from. If that has been removed, another thread's chdir ends
 // its life, and perhaps its parent's, under the walk. The call has then done nothing, and starts again from the new one.
+// So it is with the root, and chroot.
 //
-// Invariant: each new start takes a working directory that has ceased to exist, so chdir alone cannot starve a call.
+// Invariant: each new start takes a directory that has ceased to exist, so chdir alone cannot starve a call.
 
 // A walkingCall resolves a path in a process that has other threads, and keeps its outcome while that is in doubt.
 type walkingCall struct {
-	from     fs.Ref
+	from     [2]fs.Ref // see starts
 	failure  error
 	nameless *abi.Stat // of a file with no links, which is also how a directory that is gone is shown
+	checked  int       // so many of from
 	ask      node.Ask
 }
 
-func (c *Call) noteWalk(cwd fs.Ref) {
+// starts are the working directory and the root.
+func starts(view *fs.Context) [2]fs.Ref {
+	if view.Root == nil {
+		return [2]fs.Ref{view.Cwd}
+	}
+	return [2]fs.Ref{view.Cwd, *view.Root}
+}
+
+func (c *Call) noteWalk(view *fs.Context) {
 	if c.walk == nil && !c.Thread.Process.Solitary() {
-		c.walk = &walkingCall{from: cwd}
+		c.walk = &walkingCall{from: starts(view)}
 	}
 }
 
@@ -43,13 +53,20 @@ func (c *Call) runWalking(h handler) (uint64, error) {
 // checkWalk returns nil if the outcome stands. It may have to wait.
 func (c *Call) checkWalk() error {
 	w := c.walk
-	if !w.ask.Begun() {
-		if now, err := c.Attributes(); err != nil || now.FS.Cwd == w.from {
-			return err
+	for ; w.checked < len(w.from); w.checked++ {
+		if !w.ask.Begun() {
+			if now, err := c.Attributes(); err != nil {
+				return err
+			} else if starts(&now.FS)[w.checked] == w.from[w.checked] {
+				continue
+			}
 		}
+		if gone, err := fs.IsGone(c.Task, &w.ask, w.from[w.checked]); err != nil {
+			return err
+		} else if gone {
+			return abi.ERESTARTNOINTR
+		}
+		w.ask = node.Ask{}
 	}
-	if gone, err := fs.IsGone(c.Task, &w.ask, w.from); !gone {
-		return err
-	}
-	return abi.ERESTARTNOINTR
+	return nil
 }
