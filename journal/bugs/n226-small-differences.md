@@ -12,4 +12,13 @@
 
 **Test.** test/open/n226-small-differences, which is expected to fail. Its program passes on Linux.
 
-**Still open.** All four. No fix has been tried.
+**Still open.** The first and the last. No fix has been tried.
+
+## `tee` and `recv`
+**Cause.** A splice read a pipe as a guest does, to the end of one packet, and wrote plain bytes. A `recv` looked for a byte beyond the urgent one, even if it wanted none.
+
+**Fix.** `tee` and `splice` take as many packets as they are asked for and a pipe has room for, and those stay packets there. A `recv` of no bytes on a unix stream ends at a mark, and passes it unless it peeks, also with `SO_OOBINLINE`.
+
+**Test.** `tee_and_splice_take_many_packets_and_keep_them_apart` and `recv_of_no_bytes_ends_at_an_urgent_byte`, in guest/tests/pipe.c.
+
+**Cost.** The write of a splice carries the bounds of its packets.
