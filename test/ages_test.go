@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +94,31 @@ func TestNoFreshFileLooksOld(t *testing.T) {
 			w.sh("cd p; mkdir logs; echo mine >config; echo new >default; echo old >logs/earlier; touch -d '1 year ago' *; touch -d '1 week ago' logs/earlier")
 			story(w)
 		}
+	}
+	playStories(t, stories)
+}
+
+// What is out of date for make is so for cp -u, whose calls are those of a cp that is meant.
+func TestAFileThatLosesToAnOlderOneIsKept(t *testing.T) {
+	t.Parallel()
+	const p = "--dir p"
+	replace := func(w workplace, script string) (kept string) {
+		w.sh("cd p; echo results >config; echo default >default; echo old >last-week; touch -d '1 year ago' default; touch -d '1 week ago' last-week")
+		w.job(0, p, "cat config >today; make -s")
+		w.job(0, p, "cp -p default config; cp -p default a.c")
+		said := must(w.client(w.stores[0], "exec", "--dir", w.dir+"/p", "sh", "-ec", script).CombinedOutput())(w.t)
+		if _, rest, is := strings.Cut(string(said), " is kept as "); is {
+			name, _, _ := strings.Cut(rest, "\n")
+			return string(must(os.ReadFile(name))(w.t))
+		}
+		return ""
+	}
+	stories := map[string]func(w workplace){
+		"a product of what has changed is not": func(w workplace) { expect(w.t, "what is kept", replace(w, "make -s"), "") },
+		"nor is a copy of that":                func(w workplace) { expect(w.t, "what is kept", replace(w, "cp -u config today"), "") },
+	}
+	for _, script := range []string{"cp -u last-week today", "mv -u last-week today", "test today -nt last-week || cp last-week today; true"} {
+		stories["n195 "+script] = func(w workplace) { expect(w.t, "what is kept", replace(w, script), "results\n") }
 	}
 	playStories(t, stories)
 }

@@ -89,6 +89,9 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	for _, f := range s.changedFolders() {
 		err := s.retime(f, m.Time)
 		if err == nil {
+			err = s.keepOutranked(f)
+		}
+		if err == nil {
 			err = cmp.Or(f.staging.takeAccess(f.base), f.staging.sync(), f.staging.listStaged(f.base))
 		}
 		if err == nil && s.chip.IsTemporary() { // now, since the directories that are yet to be made may take the last of the room

@@ -19,9 +19,16 @@ And only the order of the times was minded, not their age.
 A product among them is then no longer older than a source outside the folders, in `/tmp` or the image, that is dated in between. A job that begins in the second in which a file among them was put back waits for that second to end.
 A target that was written outside any recipe, without reading its source or by an exit status alone, is no longer out of date when its source keeps an old time. It is not on Linux either.
 
+## What `cp -u` replaces is kept
+When a job's file comes back as a copy of one that the host dates no later than the file which it replaces, and that the job was shown as newer, the client first puts the replaced file in the store, and says where (client/outranked.go).
+It stays there until `rookery image prune`. If there is no room, nothing is copied back. `TestAFileThatLosesToAnOlderOneIsKept` shows it. It costs a copy of that file, and a note for a plain `cp` that does the same.
+
+That leaves out a copy of a file whose ctime is the later. Such a file has changed since, and so is newer by the first rule of time.md: it is what every build copies after an edit with an old time. In a folder that has itself been copied, the order of that copy decides.
+
 ## Still open
 `cp -u`, `rsync -u` and `test -nt` go by the order, as `make` does. So an output that may be made from the changed file, or that a recipe has written, or that sinks for another store or a link, still loses to a file of last week in the job's folders.
 The job is told. `test/open/n195-out-of-date-file-loses-to-cp-u` shows it.
 
 With the rules `today: config` and `config: last-week`, where `config` is an old product that was put back, the first needs `today` older than `config`, and the second `config` older than `last-week`. No order also leaves `today` the newest.
+Nor can the copy be undone: `cp -u` makes the calls of `cp`, and the job may have gone on to use the file.
 Not to sink for a job's own old times, as Linux would have it, breaks the first rule of time.md (`TestNoEditIsLostToMake/a3_by_a_job`). To raise the changed file alone hides that a product of the host's was put back ([n4](n4-hosts-old-output-is-shown-as-new.md)).

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/hostfile"
+	"rookery/internal/image"
+	"rookery/internal/kernel/job/message"
+)
+
+// For the sake of make, a job may see a file as older than one that the host dates before it (docs/time.md). `cp -u` then copies
+// where it would not on the host, and its calls are those of a `cp` that is meant. So the job's file gets the name, and the host's is kept.
+//
+// Invariant: a file that is replaced by a copy of one which was only shown as newer is first put in the store under its own name,
+// and the user is told. That leaves out a copy of a file that has changed since, which is newer by the first rule of time.md.
+
+// givenFile is a regular file of the host's, with the time that the job saw.
+type givenFile struct {
+	in    *folder
+	node  image.Node
+	shown int64
+}
+
+func (g givenFile) host() int64         { return g.in.base.Mtime(g.node) }
+func (g givenFile) content() image.Hash { return g.in.base.Content(g.node) }
+func (g givenFile) name() string        { return path.Join(g.in.dir, g.in.base.Path(g.node)) }
+
+// changed is its ctime, or 0 if it has gone.
+func (g givenFile) changed() int64 {
+	var st unix.Stat_t
+	_ = unix.Lstat(g.name(), &st)
+	return st.Ctim.Nano()
+}
+
+// givenBySize lists the regular files of all the job's folders.
+func (s *session) givenBySize() (map[int64][]givenFile, error) {
+	bySize := map[int64][]givenFile{}
+	for volume, f := range s.folders {
+		if f.dir == "" || message.Volume(volume) == message.RootLayer {
+			continue
+		}
+		shown, err := s.disk.OpenTree(f.shown)
+		if err != nil {
+			return nil, err
+		}
+		for node := range image.Node(shown.Len()) {
+			if shown.Mode(node).Type() == image.Regular {
+				bySize[shown.Size(node)] = append(bySize[shown.Size(node)], givenFile{f, node, shown.Mtime(node)})
+			}
+		}
+	}
+	return bySize, nil
+}
+
+// keepOutranked is for a folder whose changes are all staged, and not yet in place.
+func (s *session) keepOutranked(f *folder) error {
+	if s.diverted != nil || !slices.ContainsFunc(s.folders, func(f *folder) bool { return f.shown != f.taken }) {
+		return nil
+	}
+	bySize, unread := s.givenBySize()
+	shown, err := s.disk.OpenTree(f.shown)
+	if err := cmp.Or(unread, err); err != nil {
+		return err
+	}
+	place := sync.OnceValues(f.staging.refuge)
+	for i, c := range f.staging.changes {
+		node, given := f.base.Find(c.Path)
+		if !given || c.Mode.Type() != image.Regular || f.base.Mode(node).Type() != image.Regular || f.base.Size(node) == 0 {
+			continue
+		}
+		old := givenFile{f, node, shown.Mtime(node)}
+		source, is := f.staging.outranking(i, old, bySize[c.Size])
+		if !is {
+			continue
+		}
+		dir, err := place()
+		kept := filepath.Join(dir, c.Path)
+		if err == nil {
+			err = s.keepCopy(old, kept)
+		}
+		if err != nil {
+			return fmt.Errorf("keeping the old %s in the store: %w", c.Path, err)
+		}
+		s.note("the job has replaced %s with %s, which is older but was shown as newer, so what it held is kept as %s", old.name(), source.name(), kept)
+	}
+	return nil
+}
+
+// outranking returns the one of the candidates that a staged file is a copy of, and that was only shown as newer than the old file of its name.
+func (st *staging) outranking(index int, old givenFile, candidates []givenFile) (source givenFile, found bool) {
+	var staged *image.Entry
+	for _, g := range candidates {
+		if g.host() > old.host() || g.shown <= old.shown || g.content() == old.content() {
+			continue
+		}
+		if staged == nil {
+			seen, _ := look(unix.AT_FDCWD, st.path(index), true) // what cannot be read matches nothing
+			staged = &seen
+		}
+		if staged.Content != g.content() {
+			continue
+		}
+		since := old.changed()
+		if st.changes[index].Built { // a product that was built while its source was edited has arrived after that, and is dated before
+			since = min(since, old.host())
+		}
+		if g.changed() > since {
+			return g, false
+		}
+		source, found = g, true
+	}
+	return source, found
+}
+
+// keepCopy returns when a file is on the disk as it was taken in, at a path in the store.
+func (s *session) keepCopy(g givenFile, kept string) error {
+	if err := os.MkdirAll(filepath.Dir(kept), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(kept, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(s.disk.CopyOut(file, g.content()), file.Truncate(g.in.base.Size(g.node)), setMtime(unix.AT_FDCWD, kept, g.host()), file.Sync(), file.Close())
+	if err != nil {
+		return errors.Join(err, os.Remove(kept))
+	}
+	for dir := filepath.Dir(kept); err == nil && len(dir) > len(s.chip.Store); dir = filepath.Dir(dir) {
+		err = hostfile.SyncDir(dir)
+	}
+	return err
+}
