@@ -197,6 +197,27 @@ func TestASearchDoesNotHideAnEditFromADirectory(t *testing.T) {
 	})
 }
 
+func TestAClockThatWasBehindPutsNothingInDoubt(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	job := func(script string) string {
+		return string(must(on(t, chip, "exec", "--dir", dir, "sh", "-ec", script).CombinedOutput())(t))
+	}
+	onHost(t, dir, "echo one >source; echo two >default; touch -d '1 year ago' source default")
+	job("cat source >product")
+	skew(t, chip, -10*time.Minute)
+	job("true")
+	job("echo >log")
+	skew(t, chip, 0)
+	expect(t, "what is said, and looks old", job("find product -mmin +5"), "")
+	job("cp -p default source")
+	for range 2 {
+		if said := job("test source -nt product"); !strings.Contains(said, "product may be out of date") {
+			t.Errorf("of one that has sunk since, a job is told %q", said)
+		}
+	}
+}
+
 func TestVersionsAreShownInOtherSecondsWhileTheGuestsClockHasALead(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()

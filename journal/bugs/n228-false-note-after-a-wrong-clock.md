@@ -6,6 +6,9 @@
 
 **Cause.** A job that starts while the host's clock is minutes behind is shown its files lowered to that date, and the history keeps those times. The fix of [n195](n195-fresh-files-are-shown-old.md) later finds an output that looks older than on the host. It rightly shows it fresh again, but takes it to have sunk beneath an edit, and says so. Before that fix the file looked ten minutes old, in silence.
 
-**Fix.** None has been tried. The history would have to tell what has sunk from what a wrong clock has lowered. The fix of n195 stays, since that bug lost data.
+**Fix.** The history marks an output that looks old only since it was lowered to the present, or since its job's clock was behind the client's (`slowClock`). It is still shown fresh, but nothing is said of it.
+The mark goes as soon as it sinks for any other reason. No time is changed by this.
 
-**Test.** `test/open/n228-false-note-after-a-wrong-clock`.
+**Test.** `TestAClockThatWasBehindPutsNothingInDoubt`.
+
+**Cost.** One more flag in a history's records, which earlier builds pass over.

@@ -17,18 +17,42 @@ import (
 // mostAgeing is how much older than on the host an output may look. Jobs that overlap move theirs by about so little.
 const mostAgeing = int64(time.Minute)
 
-// showAges is for files that are in order, and in their histories already. It returns what the user is to be told, or "".
-func (vs views) showAges(now int64) string {
-	looksOld := func(f *file) bool {
-		return f.is(output) && !f.is(future) && f.host <= now && f.shown < min(f.host, f.stamp.ctime)-mostAgeing
+func (f *file) isAged() bool { return f.shown < min(f.host, f.stamp.ctime)-mostAgeing }
+
+// lowerToPresent shows no file as later than now. That puts none out of date, and so it marks those that look old for this alone.
+func lowerToPresent(all []*file, now int64) {
+	forgetSlowClock(all)
+	young := slices.DeleteFunc(slices.Clone(all), (*file).isAged)
+	image.LowerTimes(timesOf(all), now)
+	for _, f := range young {
+		if f.isAged() {
+			f.flags |= slowClock
+		}
 	}
+}
+
+// forgetSlowClock takes that mark from the files that have sunk since their histories were written.
+func forgetSlowClock(all []*file) {
+	for _, f := range all {
+		if f.kept && f.shown < f.old.shown {
+			f.flags &^= slowClock
+		}
+	}
+}
+
+// showAges is for files that are in order, and in their histories already. It reports whether it has raised any, and returns what the user is to be told, or "".
+func (vs views) showAges(now int64) (raised bool, note string) {
+	looksOld := func(f *file) bool { return f.is(output) && !f.is(future) && f.host <= now && f.isAged() }
 	all := vs.files()
 	if !slices.ContainsFunc(all, looksOld) {
-		return ""
+		return false, ""
 	}
 	all = slices.DeleteFunc(all, func(f *file) bool { return f.is(future) })
 	slices.SortStableFunc(all, byShown)
-	first, count := all[slices.IndexFunc(all, looksOld)], len(slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !looksOld(f) }))
+	if sunk := slices.DeleteFunc(slices.Clone(all), func(f *file) bool { return !looksOld(f) || f.is(slowClock) }); len(sunk) > 0 {
+		note = fmt.Sprintf("%s may be out of date (files that may: %d), so the job sees older files as just newer than it, "+
+			"until it is made again, touched or removed", sunk[0].name(), len(sunk))
+	}
 	previous, lastVersion := int64(math.MinInt64), int64(0)
 	for len(all) > 0 {
 		was, shown, alike := all[0].shown, all[0].shown, 0
@@ -50,8 +74,7 @@ func (vs views) showAges(now int64) string {
 		previous, all = shown, all[alike:]
 	}
 	waitUntil(nextSecond(lastVersion), now) // the next version is then in another
-	return fmt.Sprintf("%s may be out of date (files that may: %d), so the job sees older files as just newer than it, "+
-		"until it is made again, touched or removed", first.name(), count)
+	return true, note
 }
 
 // mostSpreading is the longest that a job waits for the seconds which showVersionsApart needs.

@@ -62,6 +62,7 @@ const (
 	awaited                           // it is an output that nobody has yet seen in its place
 	unused                            // it is awaited, and its job has made nothing from it
 	inStandby                         // only in a history's file, where such a record comes before the other of its key
+	slowClock                         // it is shown as much older than on the host, but only because a clock was behind
 )
 
 func (r record) is(flag recordFlags) bool { return r.flags&flag != 0 }

@@ -240,6 +240,7 @@ func (e *ending) note() {
 	}
 	dropProducts(e.views.files())
 	e.place(own, missed)
+	forgetSlowClock(e.views.files())
 	markOvertaken(e.views.files()) // first, since a history shows the outputs with the times that they had before redate
 	e.redate(own, missed)
 	if e.Lasting {
@@ -432,6 +433,7 @@ func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
 		node, given := visit.Taken.Find(f.path)
 		f.given = given
 		o := e.outputAt(v, f.path)
+		slow := o != nil && o.Shown < o.Host-mostAgeing // nothing that has sunk was shown to the job so
 		if o != nil {
 			o = new(asInHistory(*o))
 		}
@@ -457,7 +459,9 @@ func (e *ending) takeOwn(v *view, visit *Visit) (own []*file) {
 				f.old = recordAt(visit, node)
 			}
 			r.inputs = e.inputsOf(f, o, given && f.old.digest == f.digest)
-			r.flags |= f.flags & built
+			if r.flags |= f.flags & built; slow {
+				r.flags |= slowClock
+			}
 			f.record = r
 		default:
 			if o != nil && f.withheld == nil && f.known && f.isAsIn(f.old) { // another job may have been the first to find it so

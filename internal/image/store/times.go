@@ -95,7 +95,8 @@ func (s ForFolders) TakeInForJob(places []Place, date func() (time.Time, error),
 	s.noteMissedByAbsent(vs, now.UnixNano())
 	raised := vs.showMisses(now.UnixNano())
 	if len(folders) > 0 {
-		if folders[0].Renewed = vs.showAges(now.UnixNano()); raised || folders[0].Renewed != "" {
+		var renewed bool
+		if renewed, folders[0].Renewed = vs.showAges(now.UnixNano()); raised || renewed {
 			vs.showVersionsApart(now.UnixNano())
 		}
 	}
@@ -228,7 +229,7 @@ func (vs views) order(now int64) (doubt string) {
 	if slices.ContainsFunc(all, func(f *file) bool { return f.shown < 0 && f.host >= 0 }) {
 		image.RaiseTimes(timesOf(all), 0)
 	}
-	image.LowerTimes(timesOf(all), now)
+	lowerToPresent(all, now)
 	return doubt
 }
 
