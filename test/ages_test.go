@@ -164,6 +164,13 @@ func TestVersionsOfASourceAreShownInOtherSeconds(t *testing.T) {
 				expect(w.t, "the version", w.job(0, p, cached), fmt.Sprint(day))
 			}
 		},
+		"n220 through two stores": func(w workplace) {
+			w.sh("touch p/key")
+			for day := 1; day <= 9; day++ {
+				w.sh(version(day))
+				expect(w.t, "the version", w.job(day%2, p, cached), fmt.Sprint(day))
+			}
+		},
 		"n192 while jobs run": func(w workplace) {
 			w.sh("touch p/key; " + version(1))
 			for day := 1; day <= 5; day++ {

@@ -12,5 +12,10 @@
 
 **Cost.** Such a job waits for the next second, as others do.
 
+## Two stores
+A store does not know in which second another has shown a file. But the folder's attribute says when that store's job ended, so a version that has come since with an old time is raised to the second after that (`secondAfterUnseen`),
+for which its job may wait. `TestVersionsOfASourceAreShownInOtherSeconds/n220*` shows it.
+
 ## Still open
-A store does not know in which second another has shown a file (`test/open/n220-two-stores-show-one-second`). The folder's attribute would have to tell it. That was not tried.
+A job that writes nothing in the folder sets no attribute, so a cache in the chip's `/tmp` can still be wrong (`test/open/n220-two-stores-show-one-second`). Nothing else tells the next store of that job.
+Each edit with an old time could be noted in `user.rookery.missed` instead. That was not built: the attribute holds sixteen and then joins them, so that unpacking an archive would make every old file look new, as in the attempt at [n225](n225-old-time-beneath-a-product-in-tmp.md).

@@ -362,7 +362,7 @@ func (vs views) heedSeals() (doubt string) {
 	why := ""
 	for _, v := range vs {
 		for _, l := range v.seals {
-			if slices.ContainsFunc(vs, func(v *view) bool { return !slices.Contains(v.history.seals, vs.idOf(&l)) }) {
+			if vs.isUnheeded(&l) {
 				why = cmp.Or(why, l.heed(v, vs, covered))
 			}
 		}
@@ -372,6 +372,10 @@ func (vs views) heedSeals() (doubt string) {
 	}
 	sinkOutputs(vs.files(), covered, vs.spare(covered))
 	return why + ", so the job sees all of that build's outputs as out of date"
+}
+
+func (vs views) isUnheeded(l *placedSeal) bool {
+	return slices.ContainsFunc(vs, func(v *view) bool { return !slices.Contains(v.history.seals, vs.idOf(l)) })
 }
 
 // changedInputs has, for each output whose inputs a seal lists, those of them that may have changed since it was made.

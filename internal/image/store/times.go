@@ -192,7 +192,11 @@ func (vs views) order(now int64) (doubt string) {
 			newestKept = max(newestKept, f.shown)
 		}
 	}
-	if next := o.secondForVersions(newestOutput); next != math.MinInt64 {
+	next := o.secondForVersions(newestOutput)
+	if newestKept <= newestOutput { // or an old product that was put back would pass a source for this
+		next = max(next, o.secondAfterUnseen(vs, newestOutput))
+	}
+	if next != math.MinInt64 {
 		newestOutput, now = max(newestOutput, next), waitUntil(next+int64(time.Millisecond), now)
 	}
 	// What the host dates after an edit stays after it. One that the clock dated is newer than all that has not
@@ -325,6 +329,24 @@ func (o *ordering) secondForVersions(floor int64) int64 {
 		}
 	}
 	return second
+}
+
+// secondAfterUnseen is secondForVersions for a folder that has been built behind the back of its history. That job may have been shown
+// the last version in any second until its end, so one that has come since, and is to be raised above floor, goes to the next.
+func (o *ordering) secondAfterUnseen(vs views, floor int64) int64 {
+	ended := int64(math.MinInt64)
+	for _, v := range vs {
+		for _, l := range v.seals {
+			if vs.isUnheeded(&l) && l.At <= o.now {
+				ended = max(ended, l.At)
+			}
+		}
+	}
+	cameSince := func(f *file) bool { return f.known && !f.sameBytes() && f.host <= floor && f.stamp.ctime > ended }
+	if ended == math.MinInt64 || nextSecond(ended) <= floor || !slices.ContainsFunc(o.edits, cameSince) {
+		return math.MinInt64
+	}
+	return nextSecond(ended)
 }
 
 // passedByOldCopies is for a folder that only the host has built, whose edits are raised just for the sake of products on the chip. If its newest
