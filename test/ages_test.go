@@ -140,6 +140,12 @@ func TestOldFilesThatLookNewKeepTheirVersionsApart(t *testing.T) {
 			areApart(w)
 			w.builds(0, p, "old")
 		},
+		"n218 under other names": func(w workplace) {
+			w.sh("cd p; for day in 1 2 3; do echo $day >v$day; touch -d 2021-01-0$day v$day; done; echo older >default; touch -d 2020-01-01 default Makefile")
+			w.job(0, p, "cat a.c >result")
+			w.job(0, p, "cp -p default a.c")
+			expect(w.t, "the seconds", w.job(0, p, "stat -c %Y v? | uniq | wc -l; touch /tmp/now; find . -newer /tmp/now"), "3")
+		},
 		"n218 beside a link that a job has missed": func(w workplace) {
 			w.sh(versions + "; ln -s a.c link")
 			id := w.held(0, p, "cat link")

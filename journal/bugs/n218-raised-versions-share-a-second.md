@@ -8,6 +8,7 @@
 **Cause.** That fix, and the last of [n103](n103-stale-product-in-tmp.md), raise files of any age to just after one time. Only their order was kept.
 
 **Fix.** Files of one name and size that have other bytes, and other seconds on the host, are then moved on to other seconds, with all that is newer (`showVersionsApart`). That changes no order, and no history keeps it.
+Python keeps its `.pyc` if a job puts files of other names in one place in turn. So old files of one size get seconds of their own too, where that moves no fresh file and no product.
 
 **Test.** `TestOldFilesThatLookNewKeepTheirVersionsApart`.
 
@@ -15,7 +16,8 @@
 
 ## Still open
 `test/open/n218-old-versions-share-a-second` shows the first.
-- Versions under other names still share a second. Python keeps its `.pyc` if a job puts them in place in turn with `cp -p`. To go by the size alone would need a second for about every hundred files of a tree.
-- So do all versions while they need more seconds than have passed since the output was written, and three more.
+- Versions share a second while they need more than have passed since the output was written, and three more. No times mend that: they must all be newer than the output, which must look fresh ([n195](n195-fresh-files-are-shown-old.md)), and older than the job's clock.
+  The job could only wait, a second for each.
+- Those under other names do so too if a fresh file or a product follows within the seconds that they need. A product that was moved on could pass a source in `/tmp` or the image, and a fresh source could land in the second of its next version.
 
 The job is told that older files look new, but for those that are raised along with a missed one. To keep the old times instead brings n195 back, which removes files.

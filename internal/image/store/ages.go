@@ -81,10 +81,44 @@ func (vs views) showAges(now int64) (raised bool, note string) {
 const mostSpreading = int64(3 * time.Second)
 
 // showVersionsApart is for files of any age that have been raised into one second. rsync takes two of one name and size for the same then,
-// and does not copy. So those that have other bytes, and other seconds on the host, are moved on to other seconds, with all that is newer.
+// and does not copy. Python does so whatever their names, if they are put in one place in turn. So those that have other bytes, and other seconds
+// on the host, are moved on to other seconds, with all that is newer: those of one name and size, and old ones of one size if there is room.
 func (vs views) showVersionsApart(now int64) {
 	all := slices.DeleteFunc(vs.files(), func(f *file) bool { return f.is(future) })
+	if len(all) == 0 {
+		return
+	}
 	slices.SortStableFunc(all, byShown)
+	newest := all[len(all)-1].shown
+	byName := func(f *file) version { return version{f.lastName(), f.entry.Size} }
+	times := spread(all, byName)
+	if times[newest] > now+mostSpreading {
+		return
+	}
+	// Many files have one size. They get only the room that no fresh file has, and no product, which could pass a source outside the folders.
+	isOldSource := func(f *file) bool { return f.shown > f.host+mostAgeing && !f.is(output) }
+	wider := spread(all, func(f *file) version {
+		if isOldSource(f) {
+			return version{size: f.entry.Size}
+		}
+		return byName(f)
+	})
+	crowded := func(f *file) bool {
+		return wider[f.shown] > times[f.shown] && !f.is(directory) && (!isOldSource(f) || f.isProduct())
+	}
+	if wider[newest] <= now+mostSpreading && !slices.ContainsFunc(all, crowded) {
+		times = wider
+	}
+	if times[newest] > newest {
+		time.Sleep(time.Duration(times[newest] - now))
+	}
+	for _, f := range all {
+		f.shown = times[f.shown]
+	}
+}
+
+// spread is for files in order. It returns for each of their times one that is no earlier, in the same order, so that no second hides a version.
+func spread(all []*file, versionOf func(*file) version) map[int64]int64 {
 	times, last, second := map[int64]int64{}, int64(math.MinInt64), versions{}
 	for rest := all; len(rest) > 0; {
 		was, count := rest[0].shown, 1
@@ -97,35 +131,28 @@ func (vs views) showVersionsApart(now int64) {
 		}
 		if nextSecond(shown) != nextSecond(last) {
 			second = versions{}
-		} else if slices.ContainsFunc(rest[:count], second.hides) {
+		} else if slices.ContainsFunc(rest[:count], func(f *file) bool { return second.hides(versionOf(f), f) }) {
 			shown, second = nextSecond(shown), versions{}
 		}
 		for _, f := range rest[:count] {
-			second.add(f)
+			second.add(versionOf(f), f)
 		}
 		times[was], last, rest = shown, shown, rest[count:]
 	}
-	if len(all) == 0 || last > now+mostSpreading {
-		return
-	}
-	if last > all[len(all)-1].shown {
-		time.Sleep(time.Duration(last - now))
-	}
-	for _, f := range all {
-		f.shown = times[f.shown]
-	}
+	return times
 }
 
-// versions has the files that are shown in one second. Of each name and size it keeps the first, and the last with other bytes than that.
-type versions map[nameAndSize][2]*file
-
-type nameAndSize struct {
+// A version is what files have in common that may be taken for each other.
+type version struct {
 	name image.Name
 	size int64
 }
 
-func (vs versions) add(f *file) {
-	switch key := (nameAndSize{f.lastName(), f.entry.Size}); {
+// versions has the files that are shown in one second. Of each version it keeps the first, and the last with other bytes than that.
+type versions map[version][2]*file
+
+func (vs versions) add(key version, f *file) {
+	switch {
 	case f.entry.Mode.Type() != image.Regular:
 	case vs[key][0] == nil:
 		vs[key] = [2]*file{f, f}
@@ -135,9 +162,9 @@ func (vs versions) add(f *file) {
 }
 
 // hides reports whether a file would pass for one of them, as it does not on the host.
-func (vs versions) hides(f *file) bool {
-	met, some := vs[nameAndSize{f.lastName(), f.entry.Size}]
-	return some && slices.ContainsFunc(met[:], func(other *file) bool {
+func (vs versions) hides(key version, f *file) bool {
+	met, some := vs[key]
+	return some && f.entry.Mode.Type() == image.Regular && slices.ContainsFunc(met[:], func(other *file) bool {
 		return other.entry.Content != f.entry.Content && nextSecond(other.host) != nextSecond(f.host)
 	})
 }
