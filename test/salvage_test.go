@@ -206,3 +206,14 @@ func TestSalvageGetsPastAFileThatStaysUnreadable(t *testing.T) {
 	}
 	expect(t, "the other file", onHost(t, into, "cat */*"), "hours\n")
 }
+
+// The instances have begun their logs anew, and have not synced them.
+func TestSalvageDoesNotTakeEmptiedLogsForThoseOfANewChip(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "exec", "--detach", "true"))
+	run(t, on(t, chip, "fault", "kill", "0-2"))
+	run(t, on(t, chip, "fault", "wipe", "0-2"))
+	begin(t, on(t, chip, "up")).ends(125, "rookery salvage")
+	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(1, "nothing can be read of kernels 0-2")
+}

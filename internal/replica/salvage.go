@@ -68,11 +68,19 @@ func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
 		}
 		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
 		s.log = s.readBest("")
-		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && (s.doubt == "" || s.doubt == doubtRebooted) {
+		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && s.isAboveDoubt() {
 			stores[kernel] = append(stores[kernel], s)
 		}
 	}
 	return nil
+}
+
+// isAboveDoubt tells the empty log of a new kernel from one that has taken the place of a lost one. The files are read again as in the
+// boot that wrote them, since doubtRebooted hides the doubt that they record.
+func (s *store) isAboveDoubt() bool {
+	again := &store{disk: s.disk, prefix: s.prefix, chip: s.chip}
+	again.readBest(s.boot)
+	return again.doubt == ""
 }
 
 // revive replays the furthest of a kernel's logs. If that fails, it does so again as far as went well. Failing that too it
