@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -216,4 +217,24 @@ func TestSalvageDoesNotTakeEmptiedLogsForThoseOfANewChip(t *testing.T) {
 	run(t, on(t, chip, "fault", "wipe", "0-2"))
 	begin(t, on(t, chip, "up")).ends(125, "rookery salvage")
 	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(1, "nothing can be read of kernels 0-2")
+}
+
+func TestSalvageReadsTheLogsThatAHostHasSetAside(t *testing.T) {
+	t.Parallel()
+	c, job := backedUp{cluster: newCluster(t, 3, threeKernels)}, t.TempDir()
+	run(t, exec.Command("cp", "-a", c.hosts[0].State+"/starts", c.root))
+	onHost(t, job, "echo kept >a")
+	run(t, on(t, c.hosts[0], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	c.down(0, 1, 2)
+	run(t, exec.Command("cp", "-a", c.root+"/starts", c.hosts[0].State))
+	for host := 1; host < 3; host++ {
+		must(0, os.RemoveAll(c.hosts[host].State+"/instances"))(t)
+		c.start(host)
+	}
+	c.start(0).awaitSaid("rookery salvage")
+	for _, host := range c.hosts[:2] {
+		into := t.TempDir()
+		begin(t, on(t, host, "salvage", "--into", into)).ends(0)
+		expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
+	}
 }

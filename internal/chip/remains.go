@@ -44,8 +44,9 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	}
 	var copies []string
 	next := func() string {
-		copies = append(copies, filepath.Join(scratch, strconv.Itoa(len(copies))))
-		return copies[len(copies)-1]
+		dir := filepath.Join(scratch, strconv.Itoa(len(copies)))
+		copies = append(copies, dir, filepath.Join(dir, asideName))
+		return dir
 	}
 	roster := c.roster()
 	for _, other := range others {
