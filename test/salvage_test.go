@@ -238,3 +238,15 @@ func TestSalvageReadsTheLogsThatAHostHasSetAside(t *testing.T) {
 		expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
 	}
 }
+
+func TestSalvageMakesALostImageAgain(t *testing.T) {
+	t.Parallel()
+	home, job, into := t.TempDir()+"/store", t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3")
+	onHost(t, job, "echo kept >a")
+	run(t, on(t, chip, "exec", "--detach", "--dir", job, "cat", "a"))
+	run(t, on(t, chip, "down"))
+	must(0, os.RemoveAll(home))(t)
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
+}

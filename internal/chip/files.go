@@ -331,6 +331,14 @@ func (c *Chip) CheckImageIsWhole() error {
 	return nil
 }
 
+// remakeImage is for a replay, which would otherwise stop for want of an image that `up` would have made again.
+// If that cannot be done, the replay finds the files elsewhere, or says which it lacks.
+func (c *Chip) remakeImage() {
+	if _, err := store.Open(string(c.Store)); err == nil && !c.IsOutside() && !c.Store.IsWhole(c.Image) {
+		c.Store.Remake(c.ImageName, c.Image)
+	}
+}
+
 // BringImage makes sure that this machine's store has all of the chip's image.
 func (c *Chip) BringImage(ctx context.Context) error {
 	return c.pullTree(ctx, c.Image, max(c.Here, c.entry))

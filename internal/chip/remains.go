@@ -66,6 +66,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}
+	c.remakeImage()
 	r.Disk = c.Store.Disk()
 	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }

@@ -43,6 +43,7 @@ func (c *Chip) FetchBundles(ctx context.Context) (err error) {
 
 // Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not begin.
 func (c *Chip) Replay(b Bundle) (failure, err error) {
+	c.remakeImage()
 	switch err = instance.Replay(c.Instances(), b.Instance, b.Kernel, c.factory()); {
 	case !errors.Is(err, replica.ErrBadBundle):
 		return err, nil
