@@ -46,3 +46,17 @@ func TestReplay(t *testing.T) {
 	begin(t, buggy.Command(within(t, 1), replay...)).ends(125, "corrupt")
 	begin(t, on(t, up(t, 3), "replay")).ends(125, "nothing to replay")
 }
+
+// A copy of a kernel's files serves for a bundle.
+func TestReplayFindsTheBundlesOfOtherHosts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	run(t, on(t, c.hosts[1], "exec", "--via", "1", "true"))
+	c.stop(1)
+	begin(t, on(t, c.hosts[0], "replay")).ends(125, "may have halted", "host h1")
+	onHost(t, c.hosts[1].State+"/instances/1", "for f in k1.*; do cp $f halted.$f; done; echo why >halted.k1.txt")
+	c.start(1).awaitSaid("ready")
+	for _, host := range c.hosts {
+		expect(t, "the replay", run(t, on(t, host, "replay")), "kernel 1, on instance 1: replayed to the end of its log without failing\n")
+	}
+}

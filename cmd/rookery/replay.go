@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 )
@@ -26,15 +27,23 @@ is 1 if a kernel fails again.`,
 		if err != nil {
 			return err
 		}
-		if err := c.FetchBundles(cmd.Context()); err != nil {
-			say("warning: %v", err)
+		scratch, err := os.MkdirTemp("", "rookery-replay-")
+		if err != nil {
+			return err
 		}
-		if len(c.Bundles()) == 0 {
+		defer os.RemoveAll(scratch)
+		bundles, missed := c.AllBundles(cmd.Context(), scratch)
+		switch {
+		case len(bundles) == 0 && missed != nil:
+			return fmt.Errorf("there is nothing to replay, but a kernel may have halted on a host that does not answer: %w", missed)
+		case len(bundles) == 0:
 			return fmt.Errorf("no kernel of the chip has halted, so there is nothing to replay: see `rookery status %s`", c.Flags())
+		case missed != nil:
+			say("warning: %v", missed)
 		}
 		status := 0
 		var unread error
-		for _, b := range c.Bundles() {
+		for _, b := range bundles {
 			outcome := "replayed to the end of its log without failing"
 			if failure, err := c.Replay(b); err != nil {
 				unread = errors.Join(unread, err)

@@ -15,12 +15,15 @@ import (
 const bundlePrefix = "halted."
 
 // A Bundle is the checkpoint and log of a kernel that halted.
-type Bundle struct{ Instance, Kernel int }
+type Bundle struct {
+	Instance, Kernel int
+	state            string // the folder that has it
+}
 
 func bundles(state string) (list []Bundle) {
 	reports, _ := fs.Glob(os.DirFS(state), "instances/*/"+bundlePrefix+"k*.txt")
 	for _, name := range reports {
-		var b Bundle
+		b := Bundle{state: state}
 		if _, err := fmt.Sscanf(name, "instances/%d/"+bundlePrefix+"k%d", &b.Instance, &b.Kernel); err == nil {
 			list = append(list, b)
 		}
@@ -28,23 +31,25 @@ func bundles(state string) (list []Bundle) {
 	return list
 }
 
-// Bundles lists what halted kernels have left.
+// Bundles lists what halted kernels have left on this host.
 func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
 
-// FetchBundles brings those of all hosts to a machine that is none.
-func (c *Chip) FetchBundles(ctx context.Context) (err error) {
+// AllBundles is Bundles, and also copies those of the other members into a folder. missed says which of them gave nothing.
+func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, missed error) {
 	for _, host := range c.Layout().Members() {
-		if c.IsOutside() {
-			err = errors.Join(err, c.gather(ctx, host, bundlePrefix, c.State))
+		if host != c.Here {
+			missed = errors.Join(missed, c.gather(ctx, host, bundlePrefix, into))
 		}
 	}
-	return err
+	return append(c.Bundles(), bundles(into)...), missed
 }
 
 // Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not begin.
 func (c *Chip) Replay(b Bundle) (failure, err error) {
 	c.remakeImage()
-	switch err = instance.Replay(c.Instances(), b.Instance, b.Kernel, c.factory()); {
+	chip := c.Instances()
+	chip.State = b.state
+	switch err = instance.Replay(chip, b.Instance, b.Kernel, c.factory()); {
 	case !errors.Is(err, replica.ErrBadBundle):
 		return err, nil
 	case c.Build != build(): // a format that is not known looks like damage
