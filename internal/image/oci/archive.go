@@ -52,7 +52,7 @@ func importFolder(ctx context.Context, s store.Store, dir string) (h image.Hash,
 	case c != nil:
 		return c.keep(ctx, s)
 	}
-	return s.TakeInImage(dir)
+	return s.ImportImage(dir)
 }
 
 // folderOpener follows links as a program would whose root is the folder. os.Root refuses those that are absolute.

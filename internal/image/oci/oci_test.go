@@ -201,3 +201,23 @@ func TestAWhiteoutGoesThroughLinks(t *testing.T) {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }
+
+func TestAnImportMendsWhatIsDamagedInTheStore(t *testing.T) {
+	dir := t.TempDir()
+	must(0, os.WriteFile(dir+"/a", []byte("good"), 0o600))
+	for _, source := range []string{dir, pack(t, dir), writeLayout(t, build("riscv64", compression.GZip, "a=good"))} {
+		s := must(store.Open(t.TempDir()))
+		must(Import(t.Context(), s, source))
+		objects := must(filepath.Glob(string(s) + "/objects/*"))
+		for _, path := range objects {
+			must(0, os.Chmod(path, 0o600))
+			must(0, os.WriteFile(path, []byte("evil"), 0o600))
+		}
+		must(Import(t.Context(), s, source))
+		for _, path := range objects {
+			if image.Sum(must(os.ReadFile(path))).String() != filepath.Base(path) {
+				t.Errorf("after %s, %s is still damaged", source, path)
+			}
+		}
+	}
+}

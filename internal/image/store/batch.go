@@ -27,6 +27,8 @@ type batch struct {
 	pending map[image.Hash]string // temporary names
 	// reserved is the room that it must leave on the disk.
 	reserved uint64
+	// wary has it read a file that the store has already, before it does without its own copy.
+	wary bool
 }
 
 // inBatch calls fill, syncs what it has put, and only then gives those files their names.
@@ -63,6 +65,9 @@ func (b *batch) has(h image.Hash) bool {
 	b.mu.Lock()
 	_, ok := b.pending[h]
 	b.mu.Unlock()
+	if !ok && b.wary {
+		b.store.removeIfDamaged(h)
+	}
 	return ok || b.store.Has(h)
 }
 

@@ -23,6 +23,7 @@ func (s Store) Derive(base image.Hash, edits []Edit) (h image.Hash, err error) {
 	}
 	b := image.BuilderOf(tree, image.Root)
 	err = s.inBatch(func(files *batch) error {
+		files.wary = true // the job is forgotten next
 		err := parallel.Each(len(edits), copiers, func(i int) error {
 			e := &edits[i]
 			if e.Mode.Type() != image.Regular || e.Link != "" {

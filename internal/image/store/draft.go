@@ -22,6 +22,7 @@ type Draft struct {
 // Compose has fill make an image, and returns the name of its tree.
 func (s Store) Compose(fill func(*Draft) error) (h image.Hash, err error) {
 	err = s.inBatch(func(files *batch) error {
+		files.wary = true // its source may be gone by the time that a chip finds any damage
 		d := &Draft{new(image.Builder), files}
 		if err := fill(d); err != nil {
 			return err

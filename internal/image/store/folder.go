@@ -77,6 +77,27 @@ func (s Store) TakeInImage(dir string) (image.Hash, error) {
 	return s.resolveAndTakeIn(&scan{owners: true}, dir, nil)
 }
 
+// ImportImage is TakeInImage for a folder that may be removed next. So it also reads the files that the store had already,
+// and takes in again those that are damaged.
+func (s Store) ImportImage(dir string) (h image.Hash, err error) {
+	for range 3 { // once more for the index, and once for the files that it names
+		if h, err = s.TakeInImage(dir); err != nil {
+			return h, err
+		}
+		if s.removeIfDamaged(h) {
+			continue
+		}
+		files, err := s.Contents(h)
+		if err != nil {
+			return h, err
+		}
+		if sound := slices.DeleteFunc(slices.Clone(files), s.removeIfDamaged); len(sound) == len(files) {
+			return h, nil
+		}
+	}
+	return h, fmt.Errorf("the store %s does not keep its files whole: set %s to a folder on another disk", s, HomeVariable)
+}
+
 func (s Store) resolveAndTakeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
 	real, _, err := hostfile.Resolve(dir)
 	if err != nil {

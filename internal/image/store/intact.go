@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"os"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -41,5 +42,19 @@ func (s Store) recheck(h image.Hash, data []byte) bool {
 		return false
 	}
 	hostfile.Leave(path, record)
+	return true
+}
+
+// removeIfDamaged reads all of a file, and reports whether it has put it aside. It leaves one that it cannot read.
+func (s Store) removeIfDamaged(h image.Hash) bool {
+	f, err := os.Open(s.object(h))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	if sum, _, err := Sum(f); err != nil || sum == h {
+		return false
+	}
+	s.removeDamaged(h)
 	return true
 }
