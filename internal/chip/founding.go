@@ -38,7 +38,7 @@ type greeting struct {
 	HostMemory []Bytes
 	Filed      map[string]string
 	Moves      map[int]instance.Move
-	// Mixed says that a backup has been copied over its folder (starts.go).
+	// Mixed says that a backup has been copied over its folder, or that it cannot tell (starts.go).
 	Mixed bool
 }
 

@@ -30,7 +30,7 @@ func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *office) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.checkUnmixed() != nil}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.mayBeMixed()}
 }
 
 // isFor reports whether the host is in a chip, or is waiting to be taken into it.

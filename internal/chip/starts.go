@@ -130,6 +130,9 @@ func (c *Chip) checkUnmixed() error {
 	return mixed
 }
 
+// mayBeMixed is for a greeting. Another host sets its logs aside on the word that this folder is in order, so a doubt counts against that.
+func (c *Chip) mayBeMixed() bool { return cmp.Or(c.findMixture()) != nil }
+
 // findMixture is for a start, which must not go on in doubt either: it would wipe out the trace.
 func (c *Chip) findMixture() (mixed, doubt error) {
 	starts, inName, unread := readTally(c.State, startsTally)

@@ -117,3 +117,13 @@ func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
 	check(t, err)
 	call.Close()
 }
+
+func TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder(t *testing.T) {
+	chips := offices(t, 2, 2)
+	if !chips[0].mayBeTheOneMixture(t.Context()) {
+		t.Fatal("the other folder is not heard to be in order")
+	}
+	if obstruct(t, chips[1].path(startsTally)); chips[0].mayBeTheOneMixture(t.Context()) {
+		t.Error("a host with a mixture would set its logs aside")
+	}
+}

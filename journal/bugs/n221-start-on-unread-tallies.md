@@ -12,4 +12,4 @@ The chip went on from the later logs, and the backup was passed over in silence.
 **Test.** `TestNoStartIsMadeOnTalliesThatCannotBeRead` in internal/chip.
 
 **Cost.** A tally that stays unreadable keeps the chip, or that host, from starting until it is removed. The message says what to remove.
-A running host that cannot read its tallies still tells the others that its folder is no mixture.
+For what a running host tells the others, see [n244](n244-unread-tallies-pass-for-order.md).
