@@ -250,3 +250,14 @@ func TestSalvageMakesALostImageAgain(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
 }
+
+func TestSalvageKeepsHardLinksToASymbolicLink(t *testing.T) {
+	t.Parallel()
+	chip, into := up(t, 3), t.TempDir()
+	s := begin(t, on(t, chip, "exec", "--dir", t.TempDir(), "sh", "-c", "echo a >a; ln -s a one; ln -P one two; ln -s a other; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the links", onHost(t, into, "cd *; stat -c %h a one two other; readlink two"), "1\n2\n2\n1\na\n")
+}

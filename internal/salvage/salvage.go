@@ -141,11 +141,21 @@ func (w *writer) copy(ctx context.Context, at place, f fs.Node) error {
 
 func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	a, known := w.remains.Attributes(f)
+	path := filepath.Join(filepath.Base(w.Folder), at.path)
+	if first := w.linked[f.Ref]; first != "" && w.top.Link(first, path) == nil { // a disk that has no hard links gets a copy
+		w.Files++
+		return nil
+	}
+	written := func() {
+		if w.Files++; a.Links > 1 {
+			w.linked[f.Ref] = path
+		}
+	}
 	switch {
 	case f.Type == abi.S_IFLNK:
 		err := at.dir.Symlink(f.Target, at.name)
 		if err == nil {
-			w.Files++
+			written()
 		}
 		return err
 	case f.Type == abi.S_IFDIR:
@@ -158,17 +168,10 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	case !known:
 		return fmt.Errorf("it was on kernel %d", f.Inode.Home)
 	default:
-		path := filepath.Join(filepath.Base(w.Folder), at.path)
-		if first := w.linked[f.Ref]; first != "" && w.top.Link(first, path) == nil { // a disk that has no hard links gets a copy
-			w.Files++
-			return nil
-		}
 		if whole, err := w.copyFile(at, a); err != nil || !whole {
 			return err
 		}
-		if a.Links > 1 {
-			w.linked[f.Ref] = path
-		}
+		written()
 	}
 	return errors.Join(at.dir.Chmod(at.name, os.FileMode(a.Mode).Perm()), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
 }
@@ -214,7 +217,6 @@ func (w *writer) copyFile(at place, a fs.Attributes) (whole bool, _ error) {
 		w.lose(at.path, err)
 		return false, nil
 	}
-	w.Files++
 	return true, nil
 }
 

@@ -1,0 +1,13 @@
+# n245: `salvage` split hard links to a symbolic link
+
+**How it showed.** After `ln -P` of a symbolic link, its two names came out as two links.
+
+**Found by** an independent tester of the operator's tools.
+
+**Cause.** The fix of [n204](n204-salvage-splits-hard-links.md) was for regular files alone.
+
+**Fix.** It is for both.
+
+**Test.** `TestSalvageKeepsHardLinksToASymbolicLink` in test.
+
+**Cost.** None.
