@@ -18,6 +18,7 @@ import (
 	ocilayout "github.com/google/go-containerregistry/pkg/v1/layout"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/klauspost/compress/zstd"
 
 	"rookery/internal/image"
 	"rookery/internal/image/store"
@@ -218,6 +219,32 @@ func TestAnImportMendsWhatIsDamagedInTheStore(t *testing.T) {
 			if image.Sum(must(os.ReadFile(path))).String() != filepath.Base(path) {
 				t.Errorf("after %s, %s is still damaged", source, path)
 			}
+		}
+	}
+}
+
+func TestUnusualImagesAreImported(t *testing.T) {
+	written := func(data []byte) string {
+		path := t.TempDir() + "/image"
+		must(0, os.WriteFile(path, data, 0o600))
+		return path
+	}
+	var fifos bytes.Buffer
+	w := tar.NewWriter(&fifos)
+	must(0, w.WriteHeader(&tar.Header{Name: "./p", Typeflag: tar.TypeFifo}))
+	must(0, w.WriteHeader(&tar.Header{Name: "./q", Typeflag: tar.TypeLink, Linkname: "p"}))
+	must(0, w.Flush())
+	const skippableFrame = "\x50\x2a\x4d\x18\x04\x00\x00\x00size"
+	for _, c := range []struct{ what, source, has string }{
+		{"a link at /etc", writeLayout(t, build("riscv64", compression.GZip, "usr/etc/ etc->usr/etc")), "usr/etc/hosts"},
+		{"two names of a FIFO", written(append(fifos.Bytes(), archive("a=1")...)), "a"},
+		{"what pzstd writes", written(must(zstd.NewWriter(nil)).EncodeAll(archive("a=1"), []byte(skippableFrame))), "a"},
+	} {
+		s := must(store.Open(t.TempDir()))
+		if h, err := Import(t.Context(), s, c.source); err != nil {
+			t.Errorf("%s: %v", c.what, err)
+		} else if _, found := s.Disk().Tree(h).Find(c.has); !found {
+			t.Errorf("%s: there is no %s", c.what, c.has)
 		}
 	}
 }

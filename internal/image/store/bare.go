@@ -12,10 +12,14 @@ import (
 // NameMachine writes the files by which programs learn the names of the machine. An image has none, or those of the
 // machine that made it, since a container's runtime provides them.
 func (d *Draft) NameMachine() error {
+	etc, err := d.Resolve("etc") // it may be a link
+	if err != nil {
+		return err
+	}
 	return cmp.Or(
-		d.AddText("etc/hosts", "127.0.0.1\tlocalhost rookery\n::1\tlocalhost ip6-localhost ip6-loopback\n", 0o644),
-		d.AddText("etc/hostname", "rookery\n", 0o644),
-		d.AddText("etc/resolv.conf", "", 0o644),
+		d.AddText(etc+"/hosts", "127.0.0.1\tlocalhost rookery\n::1\tlocalhost ip6-localhost ip6-loopback\n", 0o644),
+		d.AddText(etc+"/hostname", "rookery\n", 0o644),
+		d.AddText(etc+"/resolv.conf", "", 0o644),
 	)
 }
 

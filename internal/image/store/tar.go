@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -38,7 +39,7 @@ func Decompress(r io.Reader, read func(io.Reader) error) error {
 		cmd := exec.Command("xz", "-dc")
 		cmd.Stdin, cmd.Stderr = in, os.Stderr
 		return ReadOutput(cmd, read)
-	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")):
+	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(start, []byte("\x50\x2a\x4d\x18")): // pzstd begins with a frame to skip
 		plain, err := zstd.NewReader(in)
 		if err != nil {
 			return err
@@ -118,11 +119,14 @@ type member struct {
 }
 
 func (d *Draft) addMember(m member) error {
-	switch {
-	case m.Typeflag == tar.TypeLink:
-		return d.Link(m.Name, m.Linkname)
-	case m.entry.Mode == 0: // the chip makes its own devices
+	if m.Typeflag == tar.TypeLink {
+		if _, exists := d.Get(m.Linkname); exists || !d.leftOut[path.Clean("/"+m.Linkname)] {
+			return d.Link(m.Name, m.Linkname)
+		}
+	}
+	if m.entry.Mode == 0 { // the chip makes its own devices
 		d.Remove(m.Name)
+		d.leftOut[path.Clean("/"+m.Name)] = true
 		return nil
 	}
 	return d.Add(m.Name, m.entry)
