@@ -1,13 +1,14 @@
 """What a person does with folders, jobs and images, and what a hostile job does to them. Like record.py, it writes down and does not judge.
 
 Errands run in scenes whose faults give a client no reason to fail. Those of Finale come last, when the other clients have stopped."""
-import asyncio, contextlib, glob, hashlib, io, itertools, json, os, random, resource, shutil, signal, stat, struct, subprocess, tarfile
+import asyncio, contextlib, glob, hashlib, io, itertools, json, os, random, re, resource, shutil, signal, stat, struct, subprocess, tarfile
 from asyncio import sleep
 from asyncio.subprocess import PIPE
 from record import digest, find, save, tree
 from rig import PATIENCE, ROOKERY, crash, now, numbers, send
 
 LONG_AGO, NOBODY = 1_000_000_000, 65534
+OTHER_WAYS = "%ipc,mq_open,process_vm_readv,process_vm_writev,ptrace,pidfd_getfd,pidfd_send_signal,kill,rt_sigqueueinfo"
 INTRUDER = """import os, socket, sys
 for place in sys.argv[2:]:
     name = place.replace("@", "\\0", place[0] == "@")
@@ -255,6 +256,7 @@ class Errands:
     async def ps(self): await self._stunt("ps")
     async def modes(self): await self._stunt("modes")
     async def getfd(self): await self._stunt("getfd")
+    async def peeps(self): await self._stunt("peeps"), await sleep(5)
     async def patch(self): await self._stunt("patch")
     async def zeros(self): await self._stunt("zeros")
     async def vectors(self): await self._stunt("vectors")
@@ -329,6 +331,25 @@ class Finale(Errands):
                 except OSError: continue
                 if stat.S_ISFIFO(file.st_mode) or writes and stat.S_ISREG(file.st_mode) and "/translations/" not in name: owners.setdefault(f"{file.st_ino} {name}", set()).add(pid)
         self.history.note("maps", shared=[what for what, pids in owners.items() if len(pids) > 1], go=b"\xff Go buildinf:" in open(ROOKERY, "rb").read())
+
+    async def other_ways(self):
+        """Watches the instances while a job goes round their kernels, for the calls by which processes can talk without a socket."""
+        h, log = self.rig.hosts[0], f"{self.rig.root}/other-ways"
+        pids, id = [i["pid"] for i in (await self.rig.status(h))["all"]], self.history.begin("other ways")
+        tracer = await asyncio.create_subprocess_exec("strace", "-f", "-o", log, "-e", f"trace={OTHER_WAYS},epoll_pwait", "-e", "signal=none", *[f"-p{pid}" for pid in pids], stderr=subprocess.DEVNULL)
+        await sleep(1), await self._run(h, "/stunts", "unmaps", self.rig.kernels), send(signal.SIGINT, [tracer.pid]), await tracer.wait()
+        calls = set(re.findall(r"^\d+ +(\w+)\(", open(log).read(), re.M))
+        if "epoll_pwait" not in calls: raise RuntimeError("the instances could not be watched")
+        self.history.end(id, calls=sorted(calls - {"epoll_pwait"}))
+
+    async def traffic(self):
+        """Counts what goes between kernels, for unmaps beside threads that have no part in them, and for two threads that add to one word. The counts are of the whole chip."""
+        top, id, seen = self._folder(), self.history.begin("traffic"), {}
+        for name, *args in (("narrow", "unmaps", 2), ("wide", "unmaps", self.rig.kernels), ("adds", "adds", 1000000)):
+            seen[name] = await self._run(self.anywhere(), "--stats", f"{top}/{name}", "/stunts", *args)
+            if seen[name]["status"] == 0: seen[name].update(json.load(open(f"{top}/{name}"))["counters"])
+        self.history.end(id, **seen)
+        shutil.rmtree(top)
 
     async def other_user(self):
         """A chip has its state and its store in a folder that all may read. Another user tries its commands, its files and its sockets."""

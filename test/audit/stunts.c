@@ -13,6 +13,7 @@
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -357,6 +358,69 @@ static void hog(void) {
 	for (;;) pause();
 }
 
+// Another user's process, on another kernel, tries each way into this one's memory that Linux would refuse it.
+static void peeps(void) {
+	static char secret[8];
+	char path[64], seen[8] = "";
+	int go[2], file = OK(memfd_create("secret", 0)), segment = OK(shmget(IPC_PRIVATE, PAGE, 0600));
+	pid_t owner = getpid();
+	OK(pipe(go)), OK(shmat(segment, 0, 0)), OK(shmctl(segment, IPC_RMID, 0)), OK(write(file, "secret", 7));
+	pid_t child = OK(fork());
+	if (!child) {
+		struct iovec here = {seen, sizeof seen}, there = {secret, sizeof secret};
+		close(file), pin(1), OK(setgid(65534)), OK(setuid(65534)), OK(read(go[0], path, 1));
+		if (syscall(SYS_process_vm_readv, owner, &here, 1, &there, 1, 0) >= 0) fail("process_vm_readv", 0);
+		if (syscall(SYS_process_vm_writev, owner, &here, 1, &there, 1, 0) >= 0) fail("process_vm_writev", 0);
+		if (syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, owner, 0), file, 0) >= 0) fail("pidfd_getfd", 0);
+		if (shmat(segment, 0, SHM_RDONLY) != (void *)-1) fail("shmat", 0);
+		for (int n = 0; n < 6; n++) {
+			sprintf(path, (const char *[]){"/proc/%d/mem", "/proc/%d/environ", "/proc/%d/auxv", "/proc/%d/fd/%d", "/proc/%1$d/task/%1$d/mem", "/proc/%1$d/task/%1$d/fd/%2$d"}[n], owner, file);
+			if (pread(open(path, O_RDONLY), seen, 1, strstr(path, "mem") ? (long)secret : 0) > 0) fail(path, 0);
+		}
+		_exit(0);
+	}
+	pin(0), strcpy(secret, "secret"), OK(write(go[1], "", 1)), reap(child, 0);
+}
+
+static pthread_barrier_t all;
+static int asked[2], touched[2];
+
+// The first of these touches each page that it is told of. The others only have the process on their kernels.
+static void *bystander(void *n) {
+	volatile char *page;
+	pin((long)n), pthread_barrier_wait(&all);
+	while ((long)n == 1 && OK(read(asked[0], &page, sizeof page))) *page = 1, OK(write(touched[1], "", 1));
+	return pause(), n;
+}
+
+// Unmaps pages that two kernels have touched, in a process that has threads on so many.
+static void unmaps(long kernels) {
+	pthread_t thread;
+	pin(0), OK(pipe(asked)), OK(pipe(touched)), pthread_barrier_init(&all, 0, kernels);
+	for (long n = 1; n < kernels; n++) pthread_create(&thread, 0, bystander, (void *)n);
+	pthread_barrier_wait(&all);
+	for (int round = 0; round < 300; round++) {
+		char *page = (char *)OK(mmap(0, PAGE, RW, PRIVATE, -1, 0));
+		*page = 2, OK(write(asked[1], &page, sizeof page)), OK(read(touched[0], &(char){0}, 1)), OK(munmap(page, PAGE));
+	}
+}
+
+static long sum;
+
+static void *adder(void *count) {
+	static int pinned;
+	pin(__sync_fetch_and_add(&pinned, 1)), pthread_barrier_wait(&all);
+	for (long n = 0; n < (long)count; n++) __sync_fetch_and_add(&sum, 1);
+	return 0;
+}
+
+// Two kernels want one page all the time.
+static void adds(long count) {
+	pthread_t thread;
+	pthread_barrier_init(&all, 0, 2), pthread_create(&thread, 0, adder, (void *)count), adder((void *)count), pthread_join(thread, 0);
+	if (sum != 2 * count) fail("the sum", sum);
+}
+
 int main(int argc, char **argv) {
 	char *name = argv[1];
 	int n = atoi(argv[2]);
@@ -388,6 +452,9 @@ int main(int argc, char **argv) {
 	else if (!strcmp(name, "deleted")) deleted();
 	else if (!strcmp(name, "withheld")) withheld();
 	else if (!strcmp(name, "teed")) teed();
+	else if (!strcmp(name, "peeps")) peeps();
+	else if (!strcmp(name, "unmaps")) unmaps(n);
+	else if (!strcmp(name, "adds")) adds(n);
 	else if (!strcmp(name, "forks")) forks(n);
 	else if (!strcmp(name, "hog")) hog();
 	else fail("no such stunt", 0);
