@@ -21,6 +21,10 @@ func TestAJobMovesAboutInTheFileThatIsItsStdin(t *testing.T) {
 		`perl -e 'print $end = sysseek(STDIN, 0, 2), "\n"; sysseek STDIN, 0, 0; print sysread(STDIN, $b, $end + 1), "\n", $b' | cksum`,
 		`perl -e 'for $at (1999998, 3, 1 << 40, 2687999, 599997, 6) { sysseek STDIN, $at, 0; print sysread(STDIN, $b, 2), " $b\n" }'`,
 		`perl -e 'sysseek STDIN, -4, 2'`,
+		`od -j 3000000 2>/dev/null; echo $?`,
+		`stat -c '%F %s %Y' -; test -f /dev/stdin && wc -c; cat >/dev/null`,
+		`tail -n2`,
+		`f=$(mktemp); cat >$f; cksum <$f; rm $f`,
 	} {
 		must(0, os.WriteFile(dir+"/script", []byte(script), 0o644))(t)
 		through := func(runner string) string {
@@ -65,4 +69,34 @@ func TestSignalsReachThoseWhoWaitBehindAReaderOfStdin(t *testing.T) {
 	id := strings.TrimSpace(onHost(t, dir, "seq 3 >input; "+rookery+" exec"+state+` --detach sh -c "$(cat script)" <input`))
 	run(t, on(t, chip, "exec", "--timeout", "40s", "sh", "-c", "until [ -e /tmp/past ]; do sleep 0.1; done"))
 	expect(t, "the output", onHost(t, dir, rookery+" attach"+state+" "+id+" <input"), "142\n1\n2\n3\n")
+}
+
+func TestAJobMapsTheFileThatIsItsStdin(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	program := compile(t, crossCompiler, "testdata/mapstdin.c")
+	onHost(t, dir, ": >empty; seq 5 >small; seq -f %063g 42000 >large")
+	for _, file := range []string{"empty", "small", "large"} {
+		expect(t, file, onHost(t, dir, "{ read x || :; "+chip.Binary.Path+" exec --state "+chip.State+" "+program+" || echo failed; cat; } <"+file+" | cksum"),
+			onHost(t, dir, "{ cat "+file+"; tail -n+2 "+file+"; } | cksum"))
+	}
+}
+
+// The sendfile has its bytes and waits for room. A reader then takes the offset, and keeps it while it waits for a client.
+func TestACopyFromStdinEndsThoughAReaderWaits(t *testing.T) {
+	t.Parallel()
+	chip, input := up(t, 3), t.TempDir()+"/input"
+	must(0, os.WriteFile(input, []byte(counted(400000)), 0o644))(t)
+	const sendfile = "71"
+	cmd, file := on(t, chip, "exec", "sh", "-c", `exec 3<&0
+		perl -e 'syswrite STDOUT, "x" x 65536; syscall `+sendfile+`, 1, 0, 0, 1; open F, ">/tmp/past"' | {
+			sleep 2; echo ready; until [ -e /tmp/go ]; do sleep 0.1; done
+			perl -e 'sysseek STDIN, 2000000, 0; sysread STDIN, $b, 1' <&3 & sleep 2; cat >/dev/null; }`), must(os.Open(input))(t)
+	defer file.Close()
+	cmd.Stdin = file
+	s := begin(t, cmd)
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+	run(t, on(t, chip, "exec", "--timeout", "40s", "sh", "-c", "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.1; done"))
 }

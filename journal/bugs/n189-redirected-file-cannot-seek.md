@@ -18,7 +18,16 @@ Taking the file in, as a carried program is, was considered and not built: it wo
 As on any file, `poll` says that it is ready, `O_NONBLOCK` is ignored, `tee(2)` gives `EINVAL`, and `/dev/stdin` opens it at its start. While a read waits for an absent client, another process that uses the same offset waits behind it ([n223](n223-second-reader-of-stdin-cannot-be-killed.md)).
 A job can read all of the file, even what lies before the offset that it was given, as on Linux.
 
-**Still open.** [test/open/n189](../../test/open/n189-redirected-file-is-called-a-pipe): `fstat` still calls it a pipe of size 0, and it cannot be mapped. A mapping needs pages with a home on the chip, and so the whole file taken in.
-To call it a regular file without that would break programs that map a regular file and read a pipe, which work now. A stdout or stderr that is a file is a pipe in every way, and nothing was tried for that.
-So is a stdin from the host's `/proc`. `SEEK_END` misses what is appended during the job until that has been read ahead, and once the end has been met the file grows no more.
-A program that seeks where it can, but checks the size only of a regular file, may skip past the end unawares: `od -j` beyond the end gives 0, and not 1.
+## It was still called a pipe
+**How it showed.** A program that seeks where it can, but checks the size only of a regular file, skipped past the end unawares: `od -j` beyond the end gave 0, and not 1. A regression from the fix above. Nor could the file be mapped.
+
+**Fix.** `fstat` tells of a regular file, with its size and time. A program that is told so may count on mapping it. So the first `mmap` fetches the file piece by piece into a file in memory, which all mappings show.
+That wait can be interrupted, and goes on where it was. While a client with another input carries the stream on, the size is unknown, and it is a pipe as before.
+
+**Test.** `TestAJobMapsTheFileThatIsItsStdin`, and more scripts in `TestAJobMovesAboutInTheFileThatIsItsStdin`.
+
+**Cost.** A mapping of any part takes all of the file into the chip's memory until stdin is closed, or fails with `ENOMEM`. It does not follow what the host writes there later. As on Linux, epoll now refuses the file.
+More programs now seek in it, such as `wc -c` and `tail`, and so end with 125 if the job is given another input by `attach`.
+
+**Still open.** [test/open/n189](../../test/open/n189-redirected-output-is-a-pipe): a stdout or stderr that is a file is a pipe in every way, and a seek fails with `ESPIPE`. Nothing was tried for that: output is kept as a stream of bytes, for whichever client comes next, and that may have no file.
+A stdin from the host's `/proc` is a pipe too, and `/proc/self/fd/0` names every stdin as one. The size misses what is appended during the job until that has been read ahead, and once the end has been met the file grows no more.

@@ -13,4 +13,7 @@ And while one process waited to read, `perl` could not even start, since it asks
 
 **Cost.** A field in `caps.Seek`.
 
-**Still open.** By the code, and not seen: a `splice` or `sendfile` that has copied a part of stdin must move the offset, and waits for that without interrupt if another reader has it and waits for a client.
+## The end of a copy
+**How it showed.** A `splice` or `sendfile` that had copied a part of stdin waited to move the offset, without interrupt, while another reader had that and waited for a client. **Found by** reading the code.
+
+**Fix.** It moves the offset without waiting, as on Linux. **Test.** `TestACopyFromStdinEndsThoughAReaderWaits`. **Cost.** None.

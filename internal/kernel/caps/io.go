@@ -49,10 +49,10 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 }
 
 // takeOffset is Position.Lock. If the file is Distant, whoever has the offset may keep it for ever, and so an
-// interrupt ends the wait with the given error, unless that is nil.
+// interrupt ends the wait with the given error.
 func (d *Description) takeOffset(t *node.Task, interrupted error) error {
 	err := d.Position.Lock(t)
-	if _, distant := d.File().(Distant); err != nil && distant && interrupted != nil && t.Interrupted() {
+	if _, distant := d.File().(Distant); err != nil && distant && t.Interrupted() {
 		d.Position.Unlock(t)
 		return interrupted
 	}
@@ -282,8 +282,9 @@ func (r *Refuse) Apply(t *node.Task, d *Description) (any, error) {
 type Seek struct {
 	Offset int64
 	Whence int
-	// Restartable says that it is all of its system call, which can be begun again after a signal.
-	Restartable bool
+	// EndsCopy says that it moves the offset past what a splice or the like has copied. That cannot be begun again after a
+	// signal. So it does not wait for the reader of a Distant file, as on Linux it waits for none.
+	EndsCopy bool
 
 	call Call
 }
@@ -302,12 +303,11 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 		return int64(0), nil
 	case distant && s.Whence == abi.SEEK_CUR && s.Offset == 0: // many programs ask as they start, and must not wait for a reader
 		return d.Offset, nil
+	case distant && s.EndsCopy:
+		d.Offset = s.Offset
+		return d.Offset, nil
 	}
-	var interrupted error
-	if s.Restartable {
-		interrupted = abi.ERESTARTNOINTR
-	}
-	if err := d.takeOffset(t, interrupted); err != nil {
+	if err := d.takeOffset(t, abi.ERESTARTNOINTR); err != nil {
 		return nil, err
 	}
 	offset, err := s.target(t, d, file)

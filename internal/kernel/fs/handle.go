@@ -144,6 +144,8 @@ func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	if h := handleOf(d); h != nil {
 		file.Type = h.opened.Type
 		file.Stored = (file.Type == abi.S_IFREG || file.Type == abi.S_IFDIR) && !h.opened.Volume.computed()
+	} else if _, distant := d.File().(caps.Distant); distant {
+		file.Type, file.Stored = abi.S_IFREG, true
 	}
 	return file, nil
 }

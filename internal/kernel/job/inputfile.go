@@ -1,22 +1,26 @@
 package job
 
 import (
+	"cmp"
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*inputFile)(nil)) }
+func init() { codec.Register((*inputFile)(nil), (*mappingInput)(nil)) }
 
 // mostBehind is how far back a guest can read again without the client. It covers any one read.
 const mostBehind = 2 * caps.MaxTransfer
 
-// An inputFile gives positions to a stdin that is a regular file on the host. It still calls itself a pipe, since a program that is
-// told of a regular file may count on mapping it.
+// An inputFile is a stdin that is a regular file on the host.
 //
 // Invariant: byte i of the stream is at position source.Offset+i. Reads at or near the stream's head go through the stream, which
 // alone moves the host's offset, and which any client can carry on. Any other read is of a piece that the client is asked for. That
@@ -34,11 +38,17 @@ type inputFile struct {
 	hasPiece bool
 	// wanted says that a read has waited for another piece, and asked that the present client knows.
 	wanted, asked bool
+
+	// copy is what mappings show: a file in memory, with the first copied bytes. It is nil until one is asked for.
+	copy   *caps.Ticket
+	copied int64
+	mapped bool // the copy may be in use
 }
 
 // openInputFile also returns descriptor 0.
 func openInputFile(n *node.Node, in *input, source message.Source) (*inputFile, caps.Ticket) {
 	f := &inputFile{in: in, source: source}
+	in.stat.Mtime = source.Mtime
 	ticket := caps.NewRoot(n, f, abi.O_RDONLY, in.path())
 	d, _ := caps.Find(n, ticket.Cap)
 	d.Offset, f.own = source.Offset, new(d.Share())
@@ -66,19 +76,14 @@ func (f *inputFile) Size(*node.Task, *caps.Call) (int64, error) {
 func (f *inputFile) Distant() {}
 
 // Read is short only at the end, and knows no EAGAIN, as on any file.
-func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) (data []byte, err error) {
+func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	switch {
 	case f.own == nil, f.in.ended && c.Offset >= f.tail():
 		return nil, nil
 	case c.Offset < f.head()-int64(f.behind.Len()) || c.Offset > f.tail():
-		data, err = f.readPiece(t, c.Offset, size)
-	default:
-		data, err = f.readStream(t, c.Offset, size)
+		return f.readPiece(t, c.Offset, size)
 	}
-	if len(data) > 0 {
-		f.in.activity.Arrived() // an edge for epoll, since there is always more to read, if only the end
-	}
-	return data, err
+	return f.readStream(t, c.Offset, size)
 }
 
 func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, error) {
@@ -145,10 +150,108 @@ func (f *inputFile) orphan(n *node.Node) {
 	f.piece.Clear(n)
 }
 
-// Poll implements caps.Poller, so that epoll takes it as it does a pipe. A file is always ready.
-func (f *inputFile) Poll(t *node.Task) caps.Readiness { return f.in.activity.Report(t, abi.POLLIN) }
+// mappingInput is how far a Map has got.
+type mappingInput struct {
+	write  *caps.Write // of a piece, to
+	to     caps.Cap
+	filled bool
+	call   caps.Call
+}
 
-func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) { return f.in.Stat(t, c) }
+// Map implements caps.Mapper. Pages need a home on the chip, so the whole file is fetched, but only for a job that maps it.
+func (f *inputFile) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
+	if c.State == nil {
+		c.State = &mappingInput{call: caps.Call{Shared: c.Shared}}
+	}
+	m := c.State.(*mappingInput)
+	if !m.filled {
+		if err := f.fillCopy(t, &c.Ask, m); err == abi.ERESTARTSYS {
+			return vm.Source{}, abi.ERESTARTNOINTR // mmap knows no EINTR, and what has been copied stays
+		} else if err != nil {
+			return vm.Source{}, err
+		}
+	}
+	m.filled, f.mapped = true, true
+	d, _ := caps.Find(t.Node, f.copy.Cap)
+	return d.File().(caps.Mapper).Map(t, &m.call)
+}
+
+// fillCopy brings the copy up to the file's size. Several calls may be at it at once, and then write the same bytes.
+func (f *inputFile) fillCopy(t *node.Task, ask *node.Ask, m *mappingInput) error {
+	for {
+		if m.write == nil {
+			piece, err := f.nextToCopy(t)
+			if len(piece) == 0 {
+				return err
+			}
+			m.to, m.write = f.copy.Cap, &caps.Write{At: caps.Position{Explicit: true, Offset: f.copied}, Bytes: slices.Clone(piece)}
+		}
+		count, err := caps.DoCap[int](t, ask, m.to, m.write)
+		switch {
+		case err == node.ErrWait, err == abi.ERESTARTSYS:
+			return err
+		case f.copy == nil || f.copy.Cap != m.to: // another call has found no room
+			return abi.ENOMEM
+		case err != nil:
+			if !f.mapped { // the program may go on by reading, and need the room
+				f.dropCopy(t.Node)
+			}
+			return abi.ENOMEM
+		}
+		f.copied = max(f.copied, m.write.At.Offset+int64(count))
+		m.write, *ask = nil, node.Ask{}
+	}
+}
+
+// nextToCopy returns nothing once there is a copy, and it is whole.
+func (f *inputFile) nextToCopy(t *node.Task) ([]byte, error) {
+	size, err := f.Size(t, nil)
+	switch {
+	case err != nil, f.own == nil:
+		return nil, abi.ENODEV
+	case uint64(size) > t.Node.MostMapped():
+		return nil, abi.ENOMEM
+	}
+	if f.copy == nil {
+		ticket, err := fs.NewMemoryFile(t, "stdin", false, cred.Owner{})
+		if err == abi.ENOSPC {
+			return nil, abi.ENOMEM
+		} else if err != nil {
+			return nil, err
+		}
+		f.copy = &ticket
+	}
+	if f.copied >= size {
+		return nil, nil
+	}
+	piece, err := f.readPiece(t, f.copied, message.PieceSize)
+	if len(piece) == 0 && f.in.failure != "" {
+		return nil, cmp.Or[error](err, abi.EIO)
+	}
+	return piece, err
+}
+
+func (f *inputFile) dropCopy(n *node.Node) {
+	if f.copy != nil {
+		f.copy.Drop(n)
+		f.copy, f.copied = nil, 0
+	}
+}
+
+// Close comes after the last mapping has gone, since each keeps its description.
+func (f *inputFile) Close(t *node.Task, _ *caps.Call) error {
+	f.dropCopy(t.Node)
+	return nil
+}
+
+// Stat tells of a pipe while a client with another input carries the stream on, since nobody knows its size then.
+func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	stat := f.in.stat
+	if size, err := f.Size(t, c); err == nil {
+		stat.Mode, stat.Size = stat.Mode&^abi.S_IFMT|abi.S_IFREG, size
+	}
+	return stat, nil
+}
 
 // Inode implements fs.Unnamed.
 func (f *inputFile) Inode() *abi.Stat { return f.in.Inode() }

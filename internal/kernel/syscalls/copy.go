@@ -51,7 +51,7 @@ func (e *copyEnd) is(kind uint32) bool { return e.stat.Mode&abi.S_IFMT == kind }
 func (e *copyEnd) stream() bool        { return e.is(abi.S_IFIFO) && !e.status.Sized || e.is(abi.S_IFSOCK) }
 func (e *copyEnd) appends() bool       { return e.status.Flags&abi.O_APPEND != 0 }
 
-// positioned reports whether it is read at offsets. A job's stdin may be, though it calls itself a pipe.
+// positioned reports whether it is read at offsets. A job's stdin may be even while it calls itself a pipe.
 func (e *copyEnd) positioned() bool { return e.is(abi.S_IFREG) || e.is(abi.S_IFIFO) && e.status.Sized }
 
 // rereadable reports whether bytes that were read from it and could not be written are not missed.
@@ -207,7 +207,7 @@ func copyBetween(c *Call, a copyArguments, check func(in, out *copyEnd) error) (
 		}
 	}
 	if x.in.at.Explicit && x.in.pointer == 0 && x.done > 0 {
-		seek := &caps.Seek{Offset: x.in.at.Offset, Whence: abi.SEEK_SET}
+		seek := &caps.Seek{Offset: x.in.at.Offset, Whence: abi.SEEK_SET, EndsCopy: true}
 		if _, err := caps.DoCap[int64](c.Task, &c.Ask, x.in.cap, seek); err == node.ErrWait {
 			return 0, err
 		}

@@ -123,6 +123,6 @@ func sysFstat(c *Call) (uint64, error) {
 }
 
 func sysLseek(c *Call) (uint64, error) {
-	offset, err := apply[int64](c, &caps.Seek{Offset: int64(c.Args[1]), Whence: c.Int(2), Restartable: true})
+	offset, err := apply[int64](c, &caps.Seek{Offset: int64(c.Args[1]), Whence: c.Int(2)})
 	return uint64(offset), err
 }
