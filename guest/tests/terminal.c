@@ -297,3 +297,14 @@ CASE(each_mode_has_its_effect) {
         SHOWS(scenes[i].shown);
     }
 }
+
+CASE(echo_waits_while_output_is_stopped) {
+    open_terminal();
+    type("\023a\n");
+    READS("a\n");
+    CHECK_EQ(poll(&(struct pollfd){master, POLLIN, 0}, 1, 20), 0);
+    type("\021");
+    SHOWS("a\r\n");
+    type("\023lost\003\t\177.");
+    SHOWS("^C\t\b\b\b\b\b\b.");
+}

@@ -127,7 +127,7 @@ func (op *Control) change(t *node.Task, tty *terminal, onMaster bool) error {
 		return tty.flush(t.Node, op.Number, onMaster)
 	case abi.TCXONC:
 		if op.Number == abi.TCOOFF || op.Number == abi.TCOON {
-			tty.setStopped(op.Number == abi.TCOOFF)
+			tty.setStopped(t.Node, op.Number == abi.TCOOFF)
 		}
 		return refuseUnless(op.Number >= abi.TCOOFF && op.Number <= abi.TCION, abi.EINVAL)
 	case abi.TIOCSWINSZ:

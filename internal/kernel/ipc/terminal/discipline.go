@@ -15,6 +15,9 @@ const maxLine = 4095
 
 const tabWidth = 8
 
+// mostHeld is how much of the latest echo is kept while output is stopped.
+const mostHeld = 4096
+
 func (tty *terminal) local(flags uint32) bool    { return tty.modes.Local&flags == flags }
 func (tty *terminal) incoming(flags uint32) bool { return tty.modes.Input&flags == flags }
 func (tty *terminal) outgoing(flags uint32) bool { return tty.modes.Output&flags == flags }
@@ -44,7 +47,7 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 		key += 'a' - 'A'
 	}
 	if tty.stopped && tty.incoming(abi.IXON|abi.IXANY) {
-		tty.setStopped(false) // unless this is the key that stops it
+		tty.setStopped(n, false) // unless this is the key that stops it
 	}
 	signal := tty.signalOf(key)
 	switch {
@@ -52,12 +55,13 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 		tty.literal = false
 		tty.add(n, key)
 	case tty.incoming(abi.IXON) && (tty.is(key, abi.VSTOP) || tty.is(key, abi.VSTART)):
-		tty.setStopped(!tty.is(key, abi.VSTART))
+		tty.setStopped(n, !tty.is(key, abi.VSTART))
 	case signal != 0:
 		if !tty.local(abi.NOFLSH) {
 			tty.flushInput(n)
+			tty.dropHeld()
 		}
-		tty.setStopped(false)
+		tty.setStopped(n, false)
 		tty.echo(n, key)
 	case key == '\r' && tty.incoming(abi.IGNCR):
 	case key == '\r' && tty.incoming(abi.ICRNL) && !tty.local(abi.ICANON):
@@ -73,9 +77,23 @@ func (tty *terminal) press(n *node.Node, key byte) abi.Signal {
 	return signal
 }
 
-func (tty *terminal) setStopped(stopped bool) {
-	tty.stopped = stopped
+func (tty *terminal) setStopped(n *node.Node, stopped bool) {
+	if stopped && !tty.stopped {
+		tty.stopColumn, tty.stopLineColumn = tty.column, tty.lineColumn
+	}
+	if tty.stopped = stopped; !stopped && len(tty.held) > 0 {
+		tty.output.Put(n, tty.held)
+		tty.held = nil
+		tty.activity.Arrived()
+	}
 	tty.activity.Departed()
+}
+
+// dropHeld forgets the echo that the screen has not had, and so puts the cursor back.
+func (tty *terminal) dropHeld() {
+	if tty.stopped {
+		tty.held, tty.column, tty.lineColumn = nil, tty.stopColumn, tty.stopLineColumn
+	}
 }
 
 // take deals with a key that is input, or edits it.
@@ -274,14 +292,24 @@ func (tty *terminal) watched() bool { return tty.output.Len() < 2*queueSize }
 // show adds to the output.
 func (tty *terminal) show(n *node.Node, data []byte) {
 	if !tty.outgoing(abi.OPOST) {
-		tty.output.Put(n, data)
+		tty.put(n, data)
 		return
 	}
 	shown := make([]byte, 0, len(data))
 	for _, b := range data {
 		shown = tty.appendShown(shown, b)
 	}
-	tty.output.Put(n, shown)
+	tty.put(n, shown)
+}
+
+// put adds bytes that are ready for the screen. Only an echo comes while output is stopped.
+func (tty *terminal) put(n *node.Node, shown []byte) {
+	if !tty.stopped {
+		tty.output.Put(n, shown)
+		return
+	}
+	tty.held = append(tty.held, shown...)
+	tty.held = tty.held[max(0, len(tty.held)-mostHeld):]
 }
 
 // appendShown appends what the screen gets for a byte, and moves the cursor.
@@ -335,7 +363,7 @@ func (tty *terminal) setModes(n *node.Node, modes abi.Termios) {
 		}
 	}
 	if tty.incoming(abi.IXON) && modes.Input&abi.IXON == 0 {
-		tty.stopped = false
+		tty.setStopped(n, false)
 	}
 	tty.modes = modes
 	tty.activity.Changed()

@@ -75,6 +75,9 @@ type terminal struct {
 	// column is where the cursor is, and lineColumn where the line that is being typed begins.
 	column, lineColumn int
 	stopped            bool // by VSTOP or TCOOFF
+	// held is what has been echoed since it was stopped, and the other two are the columns of that moment.
+	held                       []byte
+	stopColumn, stopLineColumn int
 }
 
 func control(key byte) byte { return key ^ 0x40 }
