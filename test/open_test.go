@@ -52,7 +52,6 @@ var openBugs = []struct {
 	{id: "n105", symptom: "hidden in silence"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
-	{id: "n32", symptom: "a tab is erased with"},
 	{id: "n226", symptom: "unlike on Linux"},
 }
 

@@ -285,6 +285,8 @@ CASE(each_mode_has_its_effect) {
         {0, 0, ECHOPRT, "ab\177c\n", "ab\\b/c\r\n", "ac\n"},
         {0, 0, ECHO | ECHONL, "\022\n", "\r\n", "\022\n"},
         {0, 0, ICANON, "\n", "^J", "\n"},
+        {0, OPOST, 0, "\1\4\t\177.\n", "^A\t\b\b\b\b\b\b.\n", "\1"},
+        {0, OPOST, 0, "\377\4\t\177.\n", "\377\t\b\b\b\b\b\b\b.\n", "\377"},
     };
     for (int i = 0; i < COUNT(scenes); i++) {
         struct termios t;

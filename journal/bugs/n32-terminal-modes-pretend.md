@@ -6,11 +6,17 @@
 
 **Cause.** The line discipline had the common modes alone, and did not know the cursor's column.
 
-**Fix.** It has them all, and keeps the column. Unlike Linux it changes the case only of ASCII, echoes while output is stopped, and makes no zero byte of an unread end of file when the mode changes.
+**Fix.** It has them all, and keeps the column. Unlike Linux it changes the case only of ASCII, and makes no zero byte of an unread end of file when the mode changes.
 
 **Test.** `each_mode_has_its_effect`, in guest/tests/terminal.c.
 
 **Cost.** None.
 
-**Still open.** In 15 of 1,500 random sessions under random modes, the result differed from Linux's. In the six that were read, a tab was erased with more backspaces. A fix has not been tried.
-test/open/n32-tab-is-erased-too-far shows one such case: without `OPOST`, Linux still counts the columns of an echoed control key.
+## A tab was erased too far
+**How it showed.** In 15 of 1,500 random sessions under random modes the result differed from Linux's, mostly in the backspaces that erase a tab.
+
+**Cause.** Linux moves its column for three echoes even without `OPOST`: a control key, the byte 255 and the erasing of a tab. It notes where a line begins only while it echoes, and takes a column back for each later byte of a character that `ECHOPRT` shows.
+
+**Fix.** The same here. An erase on an empty line also no longer ends what `ECHOPRT` has begun. Of 3,000 random sessions of 30 keys, typed one at a time, none now shows other bytes than on Linux.
+
+**Test.** The last scenes of `each_mode_has_its_effect`. **Cost.** None.

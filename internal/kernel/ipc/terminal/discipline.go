@@ -147,7 +147,7 @@ func (tty *terminal) add(n *node.Node, key byte) {
 	if len(tty.editing) >= maxLine {
 		return
 	}
-	if tty.finishErasing(n); len(tty.editing) == 0 {
+	if tty.finishErasing(n); len(tty.editing) == 0 && tty.local(abi.ECHO) {
 		tty.lineColumn = tty.column
 	}
 	tty.editing = append(tty.editing, tty.marked(key)...)
@@ -226,14 +226,16 @@ func (tty *terminal) eraseTo(n *node.Node, length int) {
 				tty.echoAsIs(n, `\`)
 			}
 			tty.echo(n, erased...)
+			tty.column = max(0, tty.column-len(erased[1:])) // Linux takes back a column that it has never counted
 		case erased[0] == '\t':
-			tty.echoAsIs(n, strings.Repeat("\b", tabWidth-tty.pastTabStop()))
+			back := tabWidth - tty.pastTabStop()
+			tty.echoMoving(n, strings.Repeat("\b", back), -back)
 		default:
 			tty.echoAsIs(n, strings.Repeat("\b \b", tty.width(erased[0])))
 		}
-	}
-	if len(tty.editing) == 0 {
-		tty.finishErasing(n)
+		if len(tty.editing) == 0 {
+			tty.finishErasing(n)
+		}
 	}
 }
 
@@ -272,11 +274,22 @@ func (tty *terminal) width(key byte) int {
 // echo shows keys.
 func (tty *terminal) echo(n *node.Node, keys ...byte) {
 	for _, key := range keys {
-		if tty.local(abi.ECHOCTL) && isControl(key) && key != '\t' {
-			tty.echoAsIs(n, string([]byte{'^', control(key)}))
-		} else {
+		switch {
+		case tty.local(abi.ECHOCTL) && isControl(key) && key != '\t':
+			tty.echoMoving(n, string([]byte{'^', control(key)}), len("^C"))
+		case key == 0xff:
+			tty.echoMoving(n, "\xff", 1)
+		default:
 			tty.echoAsIs(n, string([]byte{key}))
 		}
+	}
+}
+
+// echoMoving is for the few echoes by which Linux moves the cursor even without OPOST.
+func (tty *terminal) echoMoving(n *node.Node, text string, columns int) {
+	if tty.local(abi.ECHO) && tty.watched() {
+		tty.put(n, []byte(text))
+		tty.column = max(0, tty.column+columns)
 	}
 }
 
