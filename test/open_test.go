@@ -49,7 +49,6 @@ var openBugs = []struct {
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n237", symptom: "mode of a directory was overwritten"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
-	{id: "n105", symptom: "hidden in silence"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
 	{id: "n226", symptom: "unlike on Linux"},

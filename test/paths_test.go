@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -59,6 +60,19 @@ func TestNoFileOfTheUsersIsHiddenInSilence(t *testing.T) {
 	job := begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `test -d .rookery-incoming-empty
 		test "$(cat .rookery-incoming-notes .rookery-incoming-1 .rookery-old-work/f | tr -d "\n")" = onetwothree`))
 	job.ends(0, "does not see", "/.rookery-old-2,", "/.rookery-incoming-3-4,")
+}
+
+func TestAPrivateDirectoryOfTheUsersIsNotTakenForAClients(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, dir, "mkdir -m 700 .rookery-incoming-1 .rookery-old-12345678901234; echo >.rookery-incoming-1-2")
+	clients := filepath.Base(must(store.MakeClientsFolder(dir, store.OldPrefix))(t))
+	job := begin(t, runInImage(t, "--dir", dir, "touch", "made"))
+	job.ends(0, "does not see", "/.rookery-incoming-1,", "/.rookery-old-12345678901234,", "/.rookery-incoming-1-2,")
+	onHost(t, dir, "rm -d .rookery-incoming-1 .rookery-incoming-1-2 .rookery-old-12345678901234")
+	if said := job.stderr.String(); strings.Contains(said, clients) {
+		t.Errorf("a client's own folder is named: %s", said)
+	}
 }
 
 func TestAJobCannotRedirectAMount(t *testing.T) {

@@ -78,6 +78,9 @@ func removeEmpty(top string) {
 	}
 	defer topDir.Close()
 	for _, name := range ownFoldersIn(topDir, stagingPrefix) {
+		if !store.IsMadeByClient(name) {
+			continue
+		}
 		if dir, err := hostfile.OpenBeneath(topDir, name, openDirFlags); err == nil {
 			if names, _ := dir.Readdirnames(2); len(names) == 1 && strings.HasPrefix(names[0], claimName) {
 				removeBlankClaim(at(dir, names[0]))

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/image/store"
 )
 
 // The client dies with the job's d/a in place, the old one under the staged name, and d/b under a hidden one.
@@ -48,13 +50,20 @@ func TestWhatAClientLeftHalfInPlaceIsClearedAway(t *testing.T) {
 
 // A client may be killed before it has made its claim, or after it has removed it.
 func TestEmptyStagingFoldersAreClearedAway(t *testing.T) {
-	dir, disk, base := takeIn(t, "for n in 1 2 3; do mkdir .rookery-incoming-$n; done; touch .rookery-incoming-2/job-8; echo 0 >.rookery-incoming-3/0")
+	dir, disk, base := takeIn(t, "mkdir -m 700 .rookery-incoming-999999999") // which is the user's
+	var left [3]string
+	for i := range left {
+		made, err := store.MakeClientsFolder(dir, stagingPrefix)
+		check(t, err)
+		left[i] = filepath.Base(made)
+	}
+	shell(t, dir, "touch "+left[1]+"/job-8; echo 0 >"+left[2]+"/0")
 	alive, err := newClaimedStaging(dir, disk, "9")
 	check(t, err)
 	removeAbandoned(dir, "7", base, limits{})
 	stageAll(t, alive, "a=1")
 	alive.discard()
-	if got, want := listing(t, dir), ".rookery-incoming-3/ .rookery-incoming-3/0=0"; got != want {
+	if got, want := listing(t, dir), left[2]+"/ "+left[2]+"/0=0 .rookery-incoming-999999999/"; got != want {
 		t.Errorf("there is %q, want %q", got, want)
 	}
 }

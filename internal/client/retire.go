@@ -73,7 +73,7 @@ func (in *installer) keepOld(name, hidden string, writers hostfile.Writers) erro
 // makePlace returns where the old version of a file is to be kept.
 func (o *oldFiles) makePlace(top, name string) (string, error) {
 	if o.dir == "" {
-		dir, err := os.MkdirTemp(top, oldPrefix)
+		dir, err := store.MakeClientsFolder(top, oldPrefix)
 		if err != nil {
 			return "", err
 		}

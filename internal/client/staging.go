@@ -89,7 +89,7 @@ func newStaging(top string, disk *store.Disk) (_ *staging, err error) {
 		return nil, err
 	}
 	st.topBefore = st.topTime()
-	made, err := os.MkdirTemp(at(st.topDir, ""), stagingPrefix)
+	made, err := store.MakeClientsFolder(at(st.topDir, ""), stagingPrefix)
 	st.topAfter = st.topTime()
 	st.dir = filepath.Join(top, filepath.Base(made))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {

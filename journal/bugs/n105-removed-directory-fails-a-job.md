@@ -18,7 +18,13 @@
 
 **Test.** `TestNoFileOfTheUsersIsHiddenInSilence`, in test.
 
-**Cost.** It may name what is another client's after all: on a file system without modes, or if that client's folder is another one. A user's own directory of mode 700 with a name of that very form cannot be told from a client's.
+**Cost.** It may name what is another client's after all: on a file system without modes, or if that client's folder is another one.
 
-**Still open.** That directory is hidden in silence (`test/open/n105-own-directory-is-hidden`). A client that is killed, or keeps old files, leaves one with the same name, mode and contents, which no job may see.
-To name all of them would put a note on every job that runs while another's files come back.
+## A private directory of the user's
+**How it showed.** A user's own `.rookery-incoming-1` of mode 700 was hidden in silence, and removed if it was empty.
+
+**Fix.** The last six digits of a client's number now follow from the first eight. Whatever lacks such a number is named when it is left out, and is not removed for being empty.
+
+**Test.** `TestAPrivateDirectoryOfTheUsersIsNotTakenForAClients`, in test, and `TestEmptyStagingFoldersAreClearedAway`.
+
+**Cost.** The names are longer. What a client of an earlier build has left is named by every job, until the user removes it.

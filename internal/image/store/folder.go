@@ -3,9 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,6 +39,29 @@ var (
 
 // IsClientsFolder reports whether a directory has a name that clients give to their own.
 func IsClientsFolder(name string) bool { return clientsFolder.MatchString(name) }
+
+// A client's number ends in digits that follow from the others, so a name that a user has thought of does not pass for one.
+const drawnDigits, checkDigits = 8, 6
+
+func withCheck(drawn string) string {
+	return fmt.Sprintf("%s%0*d", drawn, checkDigits, crc32.ChecksumIEEE([]byte(drawn))%1e6)
+}
+
+// MakeClientsFolder makes a private directory in dir, whose name begins with one of the two prefixes, and returns its path.
+func MakeClientsFolder(dir, prefix string) (string, error) {
+	for {
+		path := filepath.Join(dir, prefix+withCheck(fmt.Sprintf("%0*d", drawnDigits, rand.N(100_000_000))))
+		if err := os.Mkdir(path, 0o700); !errors.Is(err, fs.ErrExist) {
+			return path, err
+		}
+	}
+}
+
+// IsMadeByClient reports whether a directory's name is one that MakeClientsFolder gives.
+func IsMadeByClient(name string) bool {
+	number := name[strings.LastIndexByte(name, '-')+1:]
+	return IsClientsFolder(name) && len(number) > drawnDigits && number == withCheck(number[:drawnDigits])
+}
 
 // found is one name in a folder.
 type found struct {
@@ -213,17 +239,17 @@ func (sc *scan) visit(parent int, name, path string) error {
 	return nil
 }
 
-// leavesOut reports whether a name is a client's. It notes one that may be the user's all the same: a client's folder is private,
-// and its file is named after such a folder, which is usually at the top.
+// leavesOut reports whether a name is a client's. It notes one that may be the user's all the same: a client's folder is private
+// and has a client's number, and its file is named after such a folder, which is usually at the top.
 func (sc *scan) leavesOut(name, path string, st *unix.Stat_t) bool {
 	switch isDir := st.Mode&unix.S_IFMT == unix.S_IFDIR; {
 	case isDir && IsClientsFolder(name):
-		if st.Mode&0o077 != 0 {
+		if st.Mode&0o077 != 0 || !IsMadeByClient(name) {
 			sc.hidden = append(sc.hidden, path)
 		}
 	case !isDir && clientsFile.MatchString(name):
 		number, _, _ := strings.Cut(name[len(StagingPrefix):], "-")
-		if _, err := os.Lstat(sc.top + "/" + StagingPrefix + number); err != nil {
+		if _, err := os.Lstat(sc.top + "/" + StagingPrefix + number); err != nil || !IsMadeByClient(StagingPrefix+number) {
 			sc.hidden = append(sc.hidden, path)
 		}
 	default:
