@@ -182,3 +182,19 @@ func TestAProgramBehindALinkOfTheImageToAMountComesFirst(t *testing.T) {
 		begin(t, cmd).ends(0)
 	}
 }
+
+func TestHardLinksToASymbolicLinkStayOneFile(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	const look = `; for f in a b d/c e; do [ -L $f ] || continue
+		echo $f $(readlink $f) $(stat -c %h $f) $(find . -samefile $f | sort) $(find $f -mtime +999); done`
+	for _, script := range []string{":", "touch -hd 2001-01-01 b", "rm a", "mv a e", "ln -P d/c e", "ln -sf other b", "rm -r d"} {
+		here, there := t.TempDir(), t.TempDir()
+		for _, dir := range []string{here, there} {
+			onHost(t, dir, "mkdir d; ln -s nowhere a; ln -P a b; ln -P a d/c")
+		}
+		want := onHost(t, here, script+look)
+		expect(t, script, run(t, on(t, chip, "exec", "--dir", there, "sh", "-ec", script+look)), want)
+		expect(t, script+", on the host", onHost(t, there, ":"+look), want)
+	}
+}

@@ -19,7 +19,7 @@ type Entry struct {
 	UID, GID uint32
 	Xattrs   Xattrs
 
-	// Inode, unless it is zero, makes one regular file of all the entries that have it and are equal. Any number will do.
+	// Inode, unless it is zero, makes one file or link of all the entries that have it and are equal. Any number will do.
 	Inode uint64
 }
 
@@ -292,7 +292,7 @@ func (b *Builder) Index() []byte {
 func encodeNames(nodes []placed, records []byte) {
 	files := map[Entry][]Node{}
 	for n, p := range nodes {
-		if p.Inode != 0 && p.Mode.Type() == Regular {
+		if p.Inode != 0 && p.Mode.Type() != Dir {
 			files[p.Entry] = append(files[p.Entry], Node(n))
 		}
 	}
@@ -303,7 +303,7 @@ func encodeNames(nodes []placed, records []byte) {
 		names := files[p.Entry]
 		for i := 0; i < len(names) && len(names) > 1; i++ {
 			record := records[int(names[i])*recordSize:]
-			le.PutUint32(record[atFirstName:], uint32(names[0]))
+			le.PutUint32(record[firstNameAt(p.Mode):], uint32(names[0]))
 			le.PutUint32(record[atNames:], uint32(len(names)))
 			if i+1 < len(names) {
 				le.PutUint32(record[atNextName:], uint32(names[i+1]))

@@ -55,11 +55,19 @@ const (
 	atContent  = 40 // Hash
 	recordSize = 72
 
-	// A regular file with more names than one has a record for each, with these in it. Others have zeros.
-	atFirstName = atFirst
+	// A file or link with more names than one has a record for each, with these in it. Others have zeros.
+	atFirstName = atFirst    // but see firstNameAt
 	atNames     = atChildren // how many
 	atNextName  = atSubdirs  // or Root
 )
+
+// firstNameAt is atFirstName, except in the record of a link, which has its target there and has no content.
+func firstNameAt(m Mode) int {
+	if m.Type() == Symlink {
+		return atContent
+	}
+	return atFirstName
+}
 
 var le = binary.LittleEndian
 
@@ -129,7 +137,12 @@ func (t *Tree) Size(n Node) int64 { return int64(le.Uint64(t.record(n)[atSize:])
 func (t *Tree) Mtime(n Node) int64 { return int64(le.Uint64(t.record(n)[atMtime:])) }
 
 // Content names the bytes of a file. It is zero for an empty file, and for other types.
-func (t *Tree) Content(n Node) Hash { return Hash(t.record(n)[atContent:]) }
+func (t *Tree) Content(n Node) Hash {
+	if t.Mode(n).Type() != Regular {
+		return Hash{}
+	}
+	return Hash(t.record(n)[atContent:])
+}
 
 // Target is where a symbolic link points, and empty for other types.
 func (t *Tree) Target(n Node) string {
@@ -155,7 +168,7 @@ func (t *Tree) Subdirs(dir Node) int { return int(le.Uint32(t.record(dir)[atSubd
 func (t *Tree) Names(n Node) int { return max(1, int(t.ofFile(n, atNames))) }
 
 // FirstName is the node that stands for a file, under whichever name it is found.
-func (t *Tree) FirstName(n Node) Node { return cmp.Or(Node(t.ofFile(n, atFirstName)), n) }
+func (t *Tree) FirstName(n Node) Node { return cmp.Or(Node(t.ofFile(n, firstNameAt(t.Mode(n)))), n) }
 
 // NextName is the one after n among the names of its file, or Root if n is the last.
 func (t *Tree) NextName(n Node) Node { return Node(t.ofFile(n, atNextName)) }
@@ -169,7 +182,7 @@ func (t *Tree) AllNames(n Node) iter.Seq[Node] {
 }
 
 func (t *Tree) ofFile(n Node, field int) uint32 {
-	if t.Mode(n).Type() != Regular {
+	if t.Mode(n).Type() == Dir {
 		return 0
 	}
 	return le.Uint32(t.record(n)[field:])

@@ -227,7 +227,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 		if err != nil {
 			return unlessGone(err, path)
 		}
-		f.entry.Target = string(buf[:n])
+		if f.entry.Target = string(buf[:n]); st.Nlink > 1 {
+			f.entry.Inode = sc.numberOf(f.stamp.inode)
+		}
 		sc.found = append(sc.found, f)
 	case image.Dir:
 		if path == "." || !slices.Contains(sc.skip, f.stamp.inode) {
