@@ -163,6 +163,18 @@ func TestAnEndThatIsTypedAheadEndsTheInput(t *testing.T) {
 	s.ends(0)
 }
 
+func TestKeysThatAreQuotedAheadAreInput(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "pause", "0-2")) // so that the job starts only after the keys
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo $(od -An -tx1) came."))
+	s.enter("a\x16\x04\x16\x7f\x16\x03\x16\x16\rb\x16\x04\x04\x04typed")
+	s.await("typed")
+	run(t, on(t, chip, "fault", "resume", "0-2"))
+	s.await("61 04 7f 03 16 0a 62 04 came.")
+	s.ends(0)
+}
+
 // A shell puts its own modes on the terminal when its command is stopped, and `fg` leaves them there.
 func TestATerminalIsTakenAgainAfterAStop(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -82,16 +83,19 @@ func isBeingTaken(modes *unix.Termios) bool {
 // readTypedLines returns the keys of the lines that wait in a terminal. Linux keeps an end of file as a zero byte, which would
 // pass for input once the terminal is raw. So those that are there are read as lines, and any later one stays the key that it was.
 func readTypedLines(fd int) (keys []byte) {
-	const endOfFile, queueSize = 4, 4096
+	const endOfFile, quote, queueSize = 4, 'V' & 0x1f, 4096
+	// special are the keys that mean something to the job's terminal. One that is inside a line was quoted, and must be again.
+	const special = "\x03\x04\n\r\x11\x12\x13\x15\x16\x17\x1a\x1c\x7f"
 	modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
 	if err != nil || modes.Lflag&unix.ICANON == 0 {
 		return nil
 	}
+	edited, _ := unix.IoctlGetInt(fd, unix.TIOCINQ) // so many bytes are in lines that were typed while every key had its meaning
 	modes.Cc[unix.VEOF], modes.Lflag = 0, modes.Lflag&^unix.ISIG
 	if unix.IoctlSetTermios(fd, unix.TCSETS, modes) != nil {
 		return nil
 	}
-	for line := make([]byte, queueSize); len(keys) < queueSize; {
+	for line, taken := make([]byte, queueSize), 0; taken < queueSize; {
 		waiting := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
 		if _, err := unix.Poll(waiting, 0); err == unix.EINTR {
 			continue
@@ -102,7 +106,13 @@ func readTypedLines(fd int) (keys []byte) {
 		if err != nil {
 			break
 		}
-		if keys = append(keys, line[:n]...); n == 0 || line[n-1] != '\n' {
+		for i, key := range line[:n] {
+			if i < edited && strings.IndexByte(special, key) >= 0 && (key != '\n' || i < n-1) {
+				keys = append(keys, quote)
+			}
+			keys = append(keys, key)
+		}
+		if edited, taken = edited-n, taken+max(n, 1); n == 0 || line[n-1] != '\n' {
 			keys = append(keys, endOfFile)
 		}
 	}

@@ -12,4 +12,12 @@
 
 **Cost.** None. What is typed ahead is echoed twice, as before.
 
-**Still open.** A Ctrl-D that is quoted with Ctrl-V and typed ahead is not given to the job as a byte (test/open/n56-quoted-ctrl-d-is-lost). A fix has not been tried.
+## Quoted keys
+**How it showed.** A Ctrl-D that was quoted with Ctrl-V and typed ahead ended the line, and a quoted Ctrl-C killed the job. **Cause.** The host's terminal had taken the quote away, and the job's gave the key its meaning again.
+
+**Fix.** The client quotes again each such key in the lines that were waiting. **Test.** `TestKeysThatAreQuotedAheadAreInput`, in test.
+
+**Cost.** A job that has made its terminal raw by then gets the Ctrl-V too, as it was typed.
+
+**Still open.** The same in a line that is not yet ended when the job starts (test/open/n56-quoted-ctrl-d-is-lost). Linux tells neither its bytes nor its length until the terminal is raw, and by then a Ctrl-D that was typed
+just after the switch looks the same as one that was quoted before. To quote those too would now and then lose a true end of input, and leave the job waiting, which is worse.
