@@ -44,6 +44,16 @@ func TestGDBReadsTheProgramThatRuns(t *testing.T) {
 	}
 }
 
+func TestGDBReadsAProgramThatIsOnlyOnTheChip(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, `echo 'int depth = 7; int deep(void) { return depth; }' | `+crossCompiler+` -shared -fPIC -g -x c - -o libdeep.so
+		echo 'int level = 2, deep(void); int main(void) { return deep(); }' | `+crossCompiler+` -g -x c - -L. -ldeep -Wl,-rpath,/tmp -o tool`)
+	run(t, on(t, chip, "exec", "--dir", dir, "taskset", "-c", "2", "sh", "-ec", "for f in *; do cat $f >/tmp/$f; done; chmod +x /tmp/tool"))
+	debugCommand(t, on(t, chip, "exec", "--via", "0", "--gdb", "0", "/tmp/tool"), 7, `(?s)\$1 = 2.*\$2 = 7`,
+		"break main", "continue", "print level", "print depth", "continue")
+}
+
 func TestGDBDoesOnlyWhatItIsAsked(t *testing.T) {
 	t.Parallel()
 	chip, program := up(t, 3), t.TempDir()+"/patient"

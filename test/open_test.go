@@ -44,7 +44,6 @@ var openBugs = []struct {
 	{id: "n131", symptom: "gives a wrong name"},
 	{id: "n129", symptom: "the chip still runs", racy: true},
 	{id: "n142", symptom: "host c still runs"},
-	{id: "n193", symptom: "gdb has no symbols"},
 	{id: "n189", symptom: "a redirected stdout cannot seek"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n237", symptom: "mode of a directory was overwritten"},

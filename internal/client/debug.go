@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +49,30 @@ func (s *session) startDebugger(ctx context.Context) *debugger {
 		defer conn.Close()
 		d.awaited.Store(false)
 		gdb.Serve(conn, gdb.Target{
-			Ask: ask, Halted: d.halted, Exited: d.exited, ReadFile: s.readProgram,
-			Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
+			Ask: ask, Halted: d.halted, Exited: d.exited,
+			ReadFile: func(name string) debug.Reader { return s.readForDebugger(name, ask) },
+			Kill:     func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
 		})
 	}()
 	return d
+}
+
+// readForDebugger asks the chip for a file that has not come from the host, which it has only if the process has mapped it.
+func (s *session) readForDebugger(name string, ask func(debug.Request) debug.Answer) debug.Reader {
+	if strings.HasPrefix(name, "/host/") || s.readInJob(name) != nil {
+		return s.readProgram(name)
+	}
+	read := func(buf []byte, offset int64) (int, error) {
+		answer := ask(debug.Request{Op: debug.ReadMapped, Data: []byte(name), Addr: uint64(offset), Size: uint64(len(buf))})
+		if answer.Failed {
+			return 0, io.EOF
+		}
+		return copy(buf, answer.Data), nil
+	}
+	if _, err := read(make([]byte, 1), 0); err != nil {
+		return nil
+	}
+	return read
 }
 
 // finish gives gdb a moment to hear how the process ended.

@@ -13,4 +13,9 @@ For a program in the chip's `/tmp` it got no file at all.
 
 **Cost.** None.
 
-**Still open.** The client has no way to read a file that is only on the chip, so gdb says that it has no symbols for a program there. `file` with a copy gives it them. No fix was tried: it needs a new request to the kernel. See `test/open/n193-gdb-has-no-file-from-tmp`.
+## A program that is only on the chip
+**Fix.** For a file that is in neither the image nor a folder of the host's, the client asks the kernel, which reads it through a mapping that the process has of it (`debug.ReadMapped`).
+
+**Test.** `TestGDBReadsAProgramThatIsOnlyOnTheChip`.
+
+**Cost.** A new request from client to kernel, and a round trip for each part that gdb reads. A library there is found only by its real path, and not through a symbolic link: gdb then says that it has no symbols for it.

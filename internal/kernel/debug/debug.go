@@ -25,6 +25,7 @@ const (
 	WriteMemory       // even if it is code
 	SetCovers         // before a new one is written
 	SetSignal         // of TID, before it is resumed
+	ReadMapped        // up to Size bytes at the offset Addr of the file that it has mapped, whose path is Data
 )
 
 // RegistersSize is the length of the Data that holds a thread's registers. If any core has vectors there follow the words

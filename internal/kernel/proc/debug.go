@@ -163,12 +163,17 @@ type Debug struct {
 
 	thread node.Ask
 	memory *vm.Intrusion
+	file   *vm.FileIntrusion
 }
 
 // Serve implements node.Request.
 func (d *Debug) Serve(t *node.Task) (any, error) {
 	if d.memory != nil {
 		data, err := d.memory.Step()
+		return debug.Answer{Data: data}, err
+	}
+	if d.file != nil {
+		data, err := d.file.Step()
 		return debug.Answer{Data: data}, err
 	}
 	if d.Op == debug.ReadRegisters || d.Op == debug.WriteRegisters || d.Op == debug.SetSignal {
@@ -201,6 +206,9 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 		return debug.Answer{Threads: slices.Clone(p.tids)}, nil
 	case debug.ReadAux:
 		return debug.Answer{Data: p.attributes.Command.Aux, Path: p.attributes.Exe}, nil
+	case debug.ReadMapped:
+		d.file = vm.IntrudeOnFile(p.Space, t, string(d.Data), d.Addr, d.Size)
+		return d.Serve(t)
 	default:
 		d.memory = vm.Intrude(p.Space, t, d.Addr, d.Size, d.Data)
 		return d.Serve(t)

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
@@ -77,4 +79,58 @@ func (in *Intrusion) store() error {
 		return err
 	}
 	return x.Flush()
+}
+
+// A FileIntrusion is a debugger's read of a file that a space has mapped, at its root. It may be of any part of the file.
+type FileIntrusion struct {
+	accessor *Accessor
+	path     string
+	offset   int64
+	size     int
+	listing  node.Round
+	addr     uint64 // of a mapping, once one is found
+}
+
+// IntrudeOnFile prepares to read up to size bytes.
+func IntrudeOnFile(s *Space, t *node.Task, path string, offset, size uint64) *FileIntrusion {
+	const farthest, most = 1 << 40, 16 * PageSize
+	s.Retain()
+	return &FileIntrusion{accessor: NewAccessor(s, t), path: path, offset: int64(min(offset, farthest)), size: int(min(size, most))}
+}
+
+// Step returns the bytes, ErrWait or another error.
+func (in *FileIntrusion) Step() ([]byte, error) {
+	x := in.accessor
+	data, err := in.read()
+	if err == node.ErrWait {
+		x.Waiting()
+		return nil, err
+	}
+	x.Unpin()
+	x.Space.Release()
+	return data, err
+}
+
+func (in *FileIntrusion) read() ([]byte, error) {
+	x := in.accessor
+	if in.addr == 0 {
+		all, err := x.Space.Mappings(x.task, &in.listing)
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(all, func(m Mapping) bool { return m.Source != nil && m.Source.Path == in.path && m.Prot != 0 })
+		if i < 0 {
+			return nil, abi.ENOENT
+		}
+		in.addr, in.listing = all[i].Start, node.Round{}
+	}
+	source, _, err := x.SourceAt(in.addr)
+	if err != nil {
+		return nil, err
+	} else if source.Path != in.path {
+		return nil, abi.ENOENT
+	}
+	data := make([]byte, in.size)
+	n, err := source.Peek(x.task, data, in.offset)
+	return data[:n], err
 }
