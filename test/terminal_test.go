@@ -175,6 +175,16 @@ func TestKeysThatAreQuotedAheadAreInput(t *testing.T) {
 	s.ends(0)
 }
 
+// The terminal is raw, so the user has no other key to get out by.
+func TestControlCEndsAJobThatHasStoppedItself(t *testing.T) {
+	t.Parallel()
+	s, _ := beginOnTerminal(t, runInImage(t, "--timeout", "40s", "sh", "-c",
+		`(until grep -q stopped /proc/$$/status; do :; done; echo ready) & kill -STOP $$; exit 0`))
+	s.await("ready")
+	press(s)
+	s.ends(130)
+}
+
 // A shell puts its own modes on the terminal when its command is stopped, and `fg` leaves them there.
 func TestATerminalIsTakenAgainAfterAStop(t *testing.T) {
 	t.Parallel()

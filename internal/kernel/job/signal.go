@@ -29,6 +29,8 @@ type signalling struct {
 	client  machine.Peer
 	ask     node.Ask
 	lookout lookout
+
+	stopped, continued node.Ask
 }
 
 func (s *signalling) Serve(t *node.Task) (any, error) {
@@ -47,6 +49,11 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
+	if s.Insistent && j.stage == running || s.stopped.Begun() {
+		if err := s.continueStopped(t); err == node.ErrWait {
+			return nil, err
+		}
+	}
 	for s.Insistent && j.stage == running {
 		now, before, err := s.lookout.look(t, j, false)
 		if err != nil {
@@ -61,6 +68,16 @@ func (s *signalling) Serve(t *node.Task) (any, error) {
 	}
 	t.Node.TellClient(s.client, message.Signalled{})
 	return nil, nil
+}
+
+// continueStopped lets the job take the signals that wait for it. On Linux the user's shell would have taken the terminal
+// back when the job stopped. Here nothing else would ever answer a key.
+func (s *signalling) continueStopped(t *node.Task) error {
+	group := s.job.root.PID
+	if stopped, err := proc.AnyStopped(t, &s.stopped, group); !stopped {
+		return err
+	}
+	return proc.SignalGroup(t, &s.continued, group, abi.SigInfo{Signal: abi.SIGCONT, Code: abi.SI_KERNEL}, nil)
 }
 
 // ending is the signal, if it is one by which a user asks for a job to be over. Number 0 follows a Ctrl-C on a terminal.

@@ -114,6 +114,11 @@ func SignalGroupOf(t *node.Task, ask *node.Ask, session, id PID, info abi.SigInf
 	return ask.Do(t, Of(t.Node).maker(id), &signalGroup{Group: id, Session: session, Info: info})
 }
 
+// AnyStopped reports whether some member of a process group is stopped.
+func AnyStopped(t *node.Task, ask *node.Ask, id PID) (bool, error) {
+	return node.Do[bool](t, ask, Of(t.Node).maker(id), &signalGroup{Group: id})
+}
+
 // signalGroup answers whether any member is stopped.
 type signalGroup struct {
 	Group   PID
