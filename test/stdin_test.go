@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -99,4 +100,27 @@ func TestACopyFromStdinEndsThoughAReaderWaits(t *testing.T) {
 	_ = s.cmd.Process.Kill()
 	_ = s.cmd.Wait()
 	run(t, on(t, chip, "exec", "--timeout", "40s", "sh", "-c", "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.1; done"))
+}
+
+// Go's runtime leaves /dev/null in the place of a closed stream, open as `<>` opens it.
+func TestAStreamThatIsClosedIsClosedToTheJob(t *testing.T) {
+	t.Parallel()
+	var major, minor int
+	must(fmt.Sscanf(onHost(t, ".", "uname -r"), "%d.%d", &major, &minor))(t)
+	if major < 6 || major == 6 && minor < 10 {
+		t.Skip("only Linux 6.10 and later tell who has opened a file")
+	}
+	chip := up(t, 3)
+	users := []string{""}
+	if os.Getuid() == 0 {
+		users = append(users, "setpriv --inh-caps -dac_read_search --bounding-set -dac_read_search ")
+	}
+	for _, user := range users {
+		for _, streams := range []string{"<&-", ">&-", "2>&-", "<&- >&- 2>&-", "<>/dev/null >&0 2>&-", "<>/dev/null 1<>/dev/null 2<>/dev/null"} {
+			through := func(runner string) string {
+				return onHost(t, ".", runner+` sh -c 'for fd in 0 1 2; do [ -e /proc/$$/fd/$fd ] || closed=$((closed + (1 << fd))); done; exit $closed' `+streams+" || echo $?")
+			}
+			expect(t, user+streams, through(user+chip.Binary.Path+" exec --state "+chip.State), through(""))
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/chip"
 	"rookery/internal/client"
 	"rookery/internal/gdb"
+	"rookery/internal/hostfile"
 	"rookery/internal/image/store"
 	"rookery/internal/kernel/debug"
 )
@@ -166,6 +167,9 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	}
 	job.Stdout, job.Stderr = os.Stdout, os.Stderr
 	job.OneOutput = sameFile(os.Stdout, os.Stderr)
+	for fd := range job.Closed {
+		job.Closed[fd] = hostfile.WasClosed(fd)
+	}
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		job.Crashed = func(c debug.Crash) { say("%v\r", c) } // the terminal may be raw
 	}

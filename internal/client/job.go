@@ -55,6 +55,8 @@ type Job struct {
 	Stdout, Stderr io.Writer
 	// OneOutput sends stderr to Stdout too. Only so is the order kept between writes to the two.
 	OneOutput bool
+	// Closed says which of descriptors 0, 1 and 2 a new job begins without.
+	Closed [3]bool
 	// Terminal, if set, makes the streams a terminal.
 	Terminal *Terminal
 	// Signals are passed on to the job.
@@ -135,7 +137,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if job.Prepared != nil {
 		job.Prepared(&s.job, true)
 	}
-	s.start.OneOutput, s.start.Input = s.job.OneOutput, describeInput(s.job.Stdin)
+	s.start.OneOutput, s.start.Closed, s.start.Input = s.job.OneOutput, s.job.Closed, describeInput(s.job.Stdin)
 	if job.Detach && hasEnded(s.job.Stdin) {
 		s.start.Input.Some = false
 	}

@@ -78,7 +78,7 @@ func TestExitAsksEachHomeOnce(t *testing.T) {
 	r := newRig(t, 9)
 	for i := range 80 {
 		home := r.Nodes[1+i%8]
-		r.tables[0].Add(NewRoot(home, new(testFile), abi.O_RDONLY, ""), false)
+		r.tables[0].Add(NewRoot(home, new(testFile), abi.O_RDONLY, ""), 0)
 	}
 	if traffic := r.finish(r.exit(r.tables[0])); traffic.Messages != 16 || traffic.Hops != 2 {
 		t.Errorf("the exit took %+v, want 16 messages in 2 hops", traffic)

@@ -148,7 +148,7 @@ func (r *race) begin() {
 		call := r.apply(on, m.cap, Derive{Rights: AllRights})
 		r.then(call, func() {
 			if ticket, ok := call.Answer.(Ticket); ok {
-				r.members = append(r.members, &member{descriptor: descriptor{on, r.tables[on].Add(ticket, false)}, cap: ticket.Cap, parent: m})
+				r.members = append(r.members, &member{descriptor: descriptor{on, r.tables[on].Add(ticket, 0)}, cap: ticket.Cap, parent: m})
 			}
 		})
 	case pick < 5:

@@ -64,7 +64,7 @@ func (r *rig) finish(call *nodetest.Call) nodetest.Traffic {
 }
 
 func (r *rig) open(on node.ID, file File) descriptor {
-	return descriptor{on, r.tables[on].Add(NewRoot(r.Nodes[on], file, abi.O_RDWR, "test"), false)}
+	return descriptor{on, r.tables[on].Add(NewRoot(r.Nodes[on], file, abi.O_RDWR, "test"), 0)}
 }
 
 func (r *rig) apply(on node.ID, c Cap, op Operation) *nodetest.Call {
@@ -74,7 +74,7 @@ func (r *rig) apply(on node.ID, c Cap, op Operation) *nodetest.Call {
 func (r *rig) derive(on node.ID, parent descriptor) descriptor {
 	call := r.apply(on, r.capOf(parent), Derive{Rights: AllRights})
 	r.finish(call)
-	return descriptor{on, r.tables[on].Add(call.Answer.(Ticket), false)}
+	return descriptor{on, r.tables[on].Add(call.Answer.(Ticket), 0)}
 }
 
 // mmap leaves a reference on d's kernel, and returns the name that the mapping would keep.

@@ -145,12 +145,12 @@ func (tb *Table) set(fd int, s slot) {
 	tb.slots[fd] = s
 }
 
-// Add puts a ticket in the lowest free slot of a table that is homed here, whatever the limit.
+// Add puts a ticket in the first free slot from least on, of a table that is homed here, whatever the limit.
 // It is for a process that has not started.
-func (tb *Table) Add(ticket Ticket, closeOnExec bool) int {
-	fd := tb.lowestFree(0)
+func (tb *Table) Add(ticket Ticket, least int) int {
+	fd := tb.lowestFree(least)
 	ticket.Redeem(tb.node)
-	tb.set(fd, slot{cap: ticket.Cap, closeOnExec: closeOnExec})
+	tb.set(fd, slot{cap: ticket.Cap})
 	return fd
 }
 

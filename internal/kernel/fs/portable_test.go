@@ -14,7 +14,7 @@ func TestTheCloseOfAMovedFileWaitsForItsHolder(t *testing.T) {
 	ticket := c.must(1, c.path("f").opening(abi.O_WRONLY)).(caps.Ticket)
 	holder := c.Nodes[1]
 	table := caps.NewTable(holder)
-	table.Add(ticket, false)
+	table.Add(ticket, 0)
 	table = caps.ImportTable(c.Nodes[2], table.Export())
 	c.must(2, func(task *node.Task, _ *node.Ask) (any, error) {
 		err := table.CloseAll(task)

@@ -112,8 +112,12 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if start.Debug {
 		l.program.Debugger = j.starter
 	}
-	for _, ticket := range tickets {
-		l.program.Files.Add(ticket, false)
+	for fd, ticket := range tickets {
+		if start.Closed[fd] {
+			ticket.Drop(t.Node)
+		} else {
+			l.program.Files.Add(ticket, fd)
+		}
 	}
 	l.untried = candidates(start, carried)
 	return nil

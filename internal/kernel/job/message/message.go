@@ -85,6 +85,8 @@ type Start struct {
 	Input Source
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
 	OneOutput bool
+	// Closed says which of descriptors 0, 1 and 2 the first process begins without.
+	Closed [3]bool
 	// Unkept asks for a note if it leaves files in a /job that is not sent back.
 	Unkept bool
 	// Count asks for the job's counters.
