@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -167,16 +168,24 @@ func (d *directories) reach(dir string, create bool) (int, error) {
 			return -1, err
 		}
 		d.known[dir], k.theirs = k, seen.Mode
-		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) && !(d.in.again && d.isBegun(dir, fd)) {
+		if node, known := d.in.base.Find(dir); known && !k.made && seen.Mtime != d.in.base.Mtime(node) && !(d.in.again && d.mayHaveMoved(dir, fd, seen.Mtime)) {
 			k.redated = &seen.Mtime
 		}
 	}
 	return fd, nil
 }
 
-// isBegun reports whether a name that the job has changed in an open directory is no longer as it was taken in.
-func (d *directories) isBegun(dir string, fd int) bool {
+// stampsApart is the most by which one call dates a directory after the file that it puts there, on the coarsest file system.
+const stampsApart = int64(2 * time.Second)
+
+// mayHaveMoved reports whether an earlier client may have given an open directory its time. Then a name that the job has changed
+// is no longer as it was taken in, and either is gone, or has a file whose ctime is not much older.
+func (d *directories) mayHaveMoved(dir string, fd int, mtime int64) bool {
 	return slices.ContainsFunc(d.within[dir], func(c *message.Change) bool {
+		var st unix.Stat_t
+		if unix.Fstatat(fd, path.Base(c.Path), &st, unix.AT_SYMLINK_NOFOLLOW) == nil && hostfile.Nanoseconds(st.Ctim)+stampsApart < mtime {
+			return false
+		}
 		now, _ := look(fd, path.Base(c.Path), false)
 		node, known := d.in.base.Find(c.Path)
 		if !known {

@@ -525,3 +525,14 @@ func TestASecondClientEntersADirectoryThatTheFirstHasShut(t *testing.T) {
 		})
 	}
 }
+
+func TestATimeThatIsGivenWellAfterAKilledClientsWorkIsNotSetBack(t *testing.T) {
+	dir, disk, base := takeIn(t, "mkdir d; touch d/b; touch -d @5 . d")
+	shell(t, dir, "touch d/b d/made; touch -d '1 minute' d")
+	installing(t, dir, disk, base, true, message.Change{Path: "d", Mode: image.Dir | 0o755, Mtime: jobTime},
+		message.Change{Path: "d/b", Mode: image.Regular | 0o644}, message.Change{Path: "d/made", Mode: image.Regular | 0o644})
+	info, err := os.Stat(dir + "/d")
+	if check(t, err); info.ModTime().UnixNano() <= jobTime {
+		t.Errorf("it has the time %v", info.ModTime())
+	}
+}
