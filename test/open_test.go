@@ -50,7 +50,6 @@ var openBugs = []struct {
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
-	{id: "n226", symptom: "unlike on Linux"},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.
