@@ -22,7 +22,7 @@ Such a kernel counts with the figures that it last gave the caller's kernel: the
 
 No call that returns while the kernel is silent can be right. Take two runs that are the same until a kernel last speaks. In one, a process there then fills 250 MiB within that kernel's allowance, or forks, and in the other it does not.
 Both are private calls, which send nothing to another kernel. So the caller's kernel has the same inputs in both runs, and being deterministic gives the same answer, which is wrong in one. The difference is only in the silent kernel's log, and to read it
-there is to replay it: that is a take-over, after which the kernel is not silent. Only two ways are left. `sysinfo` could wait without end, which would stop `make -l` in every job for a kernel that none of them uses, and which `TestSysinfoNeedsNoBystander` forbids.
+there is to replay it: that is a take-over, after which the kernel is not silent. Only two ways are left. `sysinfo` could wait without end, as `/proc/meminfo` does, which would stop `make -l` in every job for a kernel that none of them uses, and which `TestSysinfoNeedsNoBystander` forbids.
 Or no fault or fork could be private: each would wait until a majority of the kernels had heard of it.
 
 **Test.** `sysinfo_counts_what_has_just_happened`, in guest/tests/answers.c; `TestSysinfoNeedsNoBystander`, in internal/kernel; internal/riscv/discard_test.go.
