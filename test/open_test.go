@@ -32,7 +32,6 @@ var openBugs = []struct {
 	{id: "n169", symptom: "left a stale product"},
 	{id: "n113", symptom: "left a stale product"},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
-	{id: "e15b", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},

@@ -226,6 +226,26 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	expect(t, "another job's output", run(t, on(t, chip, "attach", other)), "kept\n")
 }
 
+// The delay keeps the miss out of the log.
+func TestALeaderThatIsLostJustAfterAMissHaltsNoKernel(t *testing.T) {
+	t.Parallel()
+	home, dir := t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
+	onHost(t, dir, "printf one >a")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "taskset", "-c", "0", "sh", "-c", "exec 3<a; echo ready; read x; read x <&3; echo tried $x"))
+	s.await("ready")
+	must(0, errors.Join(os.Remove(objectIn(home, "one")), os.Remove(objectIn(chip.State+"/files", "one"))))(t)
+	run(t, on(t, chip, "fault", "delay", "300ms"))
+	s.enter("\n")
+	if !eventually(func() bool { return onHost(t, chip.State, "grep -ls 'cannot give file' processes/*.log || true") != "" }) {
+		t.Fatal("the leader does not miss the file")
+	}
+	run(t, on(t, chip, "fault", "kill", "0"))
+	run(t, on(t, chip, "fault", "heal"))
+	run(t, on(t, chip, "fault", "restart", "0"))
+	expect(t, "the output", s.ends(0), "ready\ntried\n")
+}
+
 // Kernel 0 has all that the job needs, and no disk has. First another kernel wants it, and then replays do.
 func TestWhatAnInstanceHasReadIsPutBack(t *testing.T) {
 	t.Parallel()

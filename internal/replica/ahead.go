@@ -38,7 +38,7 @@ func (l *leader) runsAhead() bool {
 // Of messages, only a kernel's next is sure to be taken when the window does commit.
 func (p *post) mayRun(inputs []input) bool {
 	for _, in := range inputs {
-		if in.kind == inputDisk {
+		if in.kind == inputDisk || in.isVerdict() {
 			continue
 		}
 		c := p.link(in.from)
@@ -52,11 +52,13 @@ func (p *post) mayRun(inputs []input) bool {
 
 // run gives the engine a window that has just been proposed.
 func (a *ahead) run(e *Engine, w *Window) {
-	inputs := make([]machine.Input, len(w.inputs))
-	for i, in := range w.inputs {
-		inputs[i] = machine.Input{From: in.from, Payload: in.payload}
-		if in.kind == inputDisk {
-			inputs[i] = machine.Input{Disk: machine.Disk(in.number)}
+	inputs := make([]machine.Input, 0, len(w.inputs))
+	for _, in := range w.inputs {
+		switch in.kind {
+		case inputMessage:
+			inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
+		case inputDisk:
+			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		}
 	}
 	a.last = w.Index

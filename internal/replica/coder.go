@@ -71,6 +71,21 @@ func (c *coder) bool(v *bool) {
 	}
 }
 
+// bools codes a few in one number.
+func (c *coder) bools(vs ...*bool) {
+	var x uint64
+	for i, v := range vs {
+		if *v {
+			x |= 1 << i
+		}
+	}
+	if c.uint(&x); c.reading {
+		for i, v := range vs {
+			*v = x>>i&1 != 0
+		}
+	}
+}
+
 // count codes the length of something whose elements take at least a byte each.
 func (c *coder) count(n int) int {
 	x := uint64(n)

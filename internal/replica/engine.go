@@ -37,8 +37,9 @@ type Engine struct {
 	now      progress
 	runTicks float64 // recent ticks of Run,
 	runTime  float64 // and the time that they took
-	losses   map[loss]bool
-	firstRun bool // nobody has run the window before
+	firstRun bool    // nobody has run the window before
+
+	reads reads
 
 	mu    sync.Mutex
 	queue []job
@@ -67,14 +68,14 @@ type job struct {
 	save             *chainWriter // if set, a checkpoint is taken just after Apply
 }
 
-// output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer, or a loss.
+// output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer, or a verdict.
 type output struct {
 	window  uint64 // that made it
 	to      machine.Peer
 	payload []byte
 	saved   bool
 	observe func()
-	missed  *loss
+	verdict *verdict
 	// The leader sets waited if it came before its window's commit.
 	waited bool
 }
@@ -127,11 +128,8 @@ const (
 	Spent
 )
 
-func newEngine(cfg *Config, kernel int, from checkpoint, file File, losses []loss) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index, losses: map[loss]bool{}}
-	for _, logged := range losses {
-		e.losses[logged] = true
-	}
+func newEngine(cfg *Config, kernel int, from checkpoint, file File, logged []verdict) *Engine {
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index, reads: newReads(from.index, logged)}
 	if file != nil {
 		e.archive = newArchive(file)
 	}
@@ -297,7 +295,9 @@ func (e *Engine) apply(j job) {
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
 	e.window = position{w.Term, w.Index} // what Apply sends is this window's
-	e.firstRun = j.firstRun
+	if e.firstRun = j.firstRun; w.saves {
+		e.reads.found, e.reads.savedAt = map[[32]byte]bool{}, w.Index
+	}
 	e.machine.Apply(w.Now, w.Set, w.Seed, j.inputs)
 	e.account(began)
 	e.cfg.Breakpoint.atInputs(Applied, e.kernel, j.inputs)

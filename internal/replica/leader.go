@@ -27,7 +27,6 @@ type leader struct {
 
 	engine   *Engine // nil until the log is known to be committed as far as the last window
 	warm     *Engine // until then, the one that it began with as a standby
-	losses   []loss  // that the log had when the engine was made
 	progress progress
 	spare    []output
 	fed      uint64 // the index up to which the engine has been given the log
@@ -123,7 +122,7 @@ func (l *leader) step() {
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
-	proven := l.caughtUp() && !l.windows.unproven && len(l.unlogged.made) == 0
+	proven := l.caughtUp() && !l.windows.unproven
 	l.refuge.step(&l.tracker, &l.saver, &l.progress, proven && l.halted == "")
 	if g.seat != 0 && l.halted == "" && !l.cramped {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
@@ -187,8 +186,7 @@ func (l *leader) loadEngine() error {
 		}
 		l.restore(&saved)
 	}
-	l.losses = lossesIn(l.g.store.log)
-	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, l.losses)
+	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, verdictsIn(l.g.store.log))
 	return nil
 }
 
@@ -249,7 +247,7 @@ func (l *leader) take(w *Window) []machine.Input {
 				l.sessions.detach(c)
 				inputs = append(inputs, machine.Input{From: in.from, Detached: true})
 			}
-		case inputLoss: // the engine knows of it already
+		case inputLoss, inputFind: // the engine knows of it already
 		case inputDisk:
 			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		default:
@@ -344,9 +342,12 @@ func (l *leader) ready() bool {
 }
 
 func (l *leader) wantsWindow() bool {
-	return len(l.inbox.ready) > 0 && l.saver.takesMail() || l.windows.unproven || l.post.hasClaims() || l.saveDue() || l.saver.room.hasNews() ||
-		l.saver.overrun() || len(l.unlogged.untold) > 0 || l.windows.due(&l.progress, l.held())
+	return len(l.inbox.ready) > 0 && l.takesMail() || l.windows.unproven || l.post.hasClaims() || l.saveDue() || l.saver.room.hasNews() ||
+		l.saver.overrun() || l.unlogged.awaited || l.windows.due(&l.progress, l.held())
 }
+
+// takesMail reports whether the next window may have any. A checkpoint that waits for it has the channels as they were (addOutputs).
+func (l *leader) takesMail() bool { return l.saver.takesMail() && !l.unlogged.checkpoint }
 
 func (l *leader) saveDue() bool { return l.saver.due(&l.progress, l.tracker.copying) }
 
@@ -357,7 +358,7 @@ func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
-	withMail := !l.windows.inherited && l.saver.takesMail()
+	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
 		w.inputs = l.inbox.take()
 	}
@@ -367,10 +368,11 @@ func (l *leader) propose() {
 		if l.saver.next = false; l.saveDue() {
 			l.saver.reserve(&l.progress)
 		}
+		w.saves = l.saver.next
 		l.post.stakeClaims()
 		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
-		early = l.runsAhead() && !l.saver.next && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
+		early = l.runsAhead() && !w.saves && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
 			room = 0
@@ -397,7 +399,7 @@ func (l *leader) propose() {
 // overlooked were it to hang: no thread can run, and every message has been acknowledged.
 func (l *leader) note(echo int64) *note {
 	m := &note{term: l.term, index: l.g.store.log.lastIndex(), echo: echo}
-	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && l.inbox.empty() && l.halted == "" {
+	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && !l.unlogged.awaited && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
 	}
 	return m

@@ -45,7 +45,7 @@ func (l *leader) ledgerOfInputs() *ledger {
 }
 
 // addOutputs completes it, when exactly the messages made before the checkpoint have been collected.
-// No other window is proposed in between, so links have only been added.
+// No window with mail is proposed in between, so links have only been added.
 func (l *leader) addOutputs(g *ledger) {
 	for i, c := range l.post.links {
 		if i == len(g.lines) {

@@ -159,7 +159,7 @@ func (l *leader) takeRest(from *leader) (moved bool) {
 // enqueueAll queues the messages for other kernels.
 func (l *leader) enqueueAll(outputs []output) {
 	for _, out := range outputs {
-		if !out.to.IsClient() {
+		if out.verdict == nil && !out.to.IsClient() {
 			l.post.enqueue(out)
 		}
 	}

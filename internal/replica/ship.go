@@ -118,11 +118,14 @@ func (l *leader) onHeld(seat int, h *held) {
 	if b.checkpoint >= l.g.store.log.base.index {
 		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
 	}
-	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && l.saver.saving == nil {
+	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && !l.savesUnaided() {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
 	}
 }
+
+// savesUnaided reports that a checkpoint is under way, and waits for no commit.
+func (l *leader) savesUnaided() bool { return l.saver.saving != nil && !l.unlogged.checkpoint }
 
 // replaceDamaged asks for a new checkpoint, because b could not copy the present one. Taking it needs a
 // commit. If every quorum needs a backup that is waiting for it, or an id that is gone, there will be none.
@@ -137,7 +140,7 @@ func (l *leader) replaceDamaged(b *backup) {
 		other := l.tracker.backup(seatOf(id))
 		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.index)
 	}
-	if l.saver.saving != nil || g.members.quorum(mayAcknowledge) {
+	if l.savesUnaided() || g.members.quorum(mayAcknowledge) {
 		return
 	}
 	f := g.store.openChain(log.base.chain)

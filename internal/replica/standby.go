@@ -1,7 +1,5 @@
 package replica
 
-import "slices"
-
 // A leader that falls silent is given over a second to answer, and its heir may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
 // One that is about to oust an ailing leader does the same.
@@ -62,7 +60,7 @@ func newStandby(g *group) *leader {
 // takeStandby returns what a new leader starts from.
 func (g *group) takeStandby() *leader {
 	l := g.standby.leader
-	if l == nil || g.standby.of != g.store.log || !slices.Equal(l.losses, lossesIn(g.store.log)) { // those are logged after their windows
+	if l == nil || g.standby.of != g.store.log || !l.warm.learn(verdictsIn(g.store.log)) {
 		g.dropStandby()
 		return newReplayer(g)
 	}

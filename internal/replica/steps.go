@@ -52,7 +52,9 @@ func (b Breakpoint) atEntries(stage Stage, kernel int, entries []*pb.Entry) {
 	for i := 0; b != nil && i < len(entries); i++ {
 		if isWindow(entries[i]) {
 			for _, in := range windowOf(entries[i]).inputs {
-				b(Step{stage, in.from, machine.Peer(kernel), in.payload})
+				if !in.isVerdict() {
+					b(Step{stage, in.from, machine.Peer(kernel), in.payload})
+				}
 			}
 		}
 	}

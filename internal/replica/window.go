@@ -26,6 +26,8 @@ type Window struct {
 	Cut uint64
 	// heir marks a leader's first window. It knows nothing of the previous one, which runs in full.
 	heir bool
+	// saves marks every window at which a checkpoint is taken (losses.go).
+	saves bool
 	// standIn marks a window proposed away from the kernel's own instance.
 	standIn bool
 	// reason is why the stand-in took over, if heir is set too.
@@ -47,13 +49,14 @@ const (
 	inputDetach
 	inputDisk
 	inputLoss
+	inputFind
 )
 
 type input struct {
 	kind inputKind
 	from machine.Peer
 	// number is a message's place on its channel, or the token of a client that asks to attach, or a machine.Disk,
-	// or the window in which the file that payload names was missed.
+	// or the window in which the file that payload names was missed or found.
 	number  uint64
 	payload []byte
 }
@@ -62,7 +65,7 @@ func (w *Window) code(c *coder) {
 	c.uint(&w.weight)
 	w.previous.code(c)
 	c.uint(&w.Cut)
-	c.bool(&w.heir)
+	c.bools(&w.heir, &w.saves)
 	if c.bool(&w.standIn); w.heir && w.standIn {
 		c.string(&w.reason)
 	}

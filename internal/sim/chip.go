@@ -68,6 +68,8 @@ type Options struct {
 	Capacity int64
 	// HostMemory, unless it is 0, is how much the machines of each host may hold.
 	HostMemory int64
+	// Finds, if set, says whether an instance's host has a file, for machines that are Readers. Without it they never ask.
+	Finds func(instance int, file [32]byte) bool
 	// MayHalt lets a kernel halt, or be refused, without ending the run.
 	MayHalt bool
 	// Logf, if set, is told of faults and of what the instances say.

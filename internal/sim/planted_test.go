@@ -106,6 +106,13 @@ var plantedBugs = []struct {
 	{"keeping a standby whose leader is heard again", "TestKeepersStandByWarm", "standbys are left", []edit{
 		{"standby.go", "heard && n.reached(s.dropAt) || ", ""},
 	}},
+	{"showing a read before its find has committed", "TestChaosWithLostFiles", "diverged|history is lost|wrong answer", []edit{
+		{"losses.go", "if !r.found[file] {", "if false {"},
+	}},
+	{"relying on a find from before a checkpoint", "TestChaosWithLostFiles", "diverged|history is lost|wrong answer", []edit{
+		{"leader.go", "w.saves = l.saver.next", "w.saves = false"},
+		{"leader.go", "&& !w.saves &&", "&& !l.saver.next &&"},
+	}},
 	{"keeping a detour that leads nowhere", "TestDetoursHideNoPartition", "lead nowhere", []edit{
 		{"detour.go", "\t\tq.via = direct\n\t\treturn", "\t\tq.round, q.due = 0, n.now+hailRest\n\t\treturn"},
 	}},

@@ -37,6 +37,7 @@ type process struct {
 	stepAt       int64
 	holds        map[int]int64 // of the host's memory, by kernel
 	said         string        // in this event
+	found        map[[32]byte]bool
 }
 
 type engine struct {
@@ -45,7 +46,7 @@ type engine struct {
 }
 
 func (c *Chip) start(in *instance, first bool, arrived int) {
-	p := &process{chip: c, instance: in, stepAt: machine.Never}
+	p := &process{chip: c, instance: in, stepAt: machine.Never, found: map[[32]byte]bool{}}
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
 		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
@@ -211,11 +212,12 @@ func (p *process) Logf(format string, args ...any) {
 type timedMachine struct {
 	machine.Machine
 	chip   *Chip
+	on     *process
 	closed bool
 }
 
 func (p *process) newMachine(id int, send machine.Send) machine.Machine {
-	m := &timedMachine{Machine: p.chip.opts.Factory(id, send), chip: p.chip}
+	m := &timedMachine{Machine: p.chip.opts.Factory(id, send), chip: p.chip, on: p}
 	p.machines = append(slices.DeleteFunc(p.machines, func(m *timedMachine) bool { return m.closed }), m)
 	return m
 }
@@ -231,6 +233,20 @@ func (m *timedMachine) Close() {
 		m.closed = true
 		m.Machine.Close()
 	}
+}
+
+var _ machine.Reader = (*timedMachine)(nil)
+
+func (m *timedMachine) CheckWith(check machine.Check) {
+	if r, ok := m.Machine.(machine.Reader); ok && m.chip.opts.Finds != nil {
+		r.CheckWith(check)
+	}
+}
+
+func (m *timedMachine) Finds(file [32]byte) bool {
+	p := m.on
+	p.found[file] = p.found[file] || m.chip.opts.Finds(p.id, file)
+	return p.found[file]
 }
 
 var _ machine.Shedder = (*timedMachine)(nil)

@@ -23,8 +23,5 @@ A call on a job's folder makes one or two more lookups in a map, which was not t
 
 Still open: if no instance that lives has it either, the kernel halts, until the file is put back and the chip restarted, for a file or an index that was already in use. That takes a loss while the chip is down, or just before a kill. The image's index counts as in use, since no call can fail for want of it.
 - A window that has run with the good bytes cannot be replayed without them, and for that no fix is possible. What the kernel sent afterwards, for any job, depends on them, and its peers have committed that. So the one job cannot be left out of the replay.
-  An heir cannot tell that from a miss that its leader had no time to log, and halts for both (test/open/e15b-leader-is-lost-after-a-miss). To put the bytes in the log would only make more copies, of every compiler on every kernel.
-  For e15b a fix is possible. It was thought through, and not built. A note of the miss outside the log would not do, since the leader may be lost before it even looks. The log would have to say
-  which files were *found*, once for each checkpoint, and nothing made since could be shown before that commits. An heir could then fail any read that has no such entry. But every first read of a header would hold the kernel's messages for a commit,
-  hand-backs wait for all such holds to end, and a standby, which shows what it has replayed, would need them too. That was judged a greater risk to every build than this halt, which loses nothing once the file is back.
+  To put the bytes in the log would only make more copies, of every compiler on every kernel. A read of which nothing has been shown does fail in a replay ([e15b](e15b-leader-is-lost-after-a-miss.md)).
 - A page of a mapped or partly rewritten file has no way to fail, even where a checkpoint has made the replay needless. It is found through the core's TLB, which a replay from an older checkpoint has filled, and a process that moves is sent as a difference from the file. That was not tried.

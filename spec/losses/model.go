@@ -1,10 +1,11 @@
-// Package losses is an exhaustive model of files that a kernel finds to be lost (internal/replica/losses.go).
+// Package losses is an exhaustive model of files that a kernel finds, or finds to be lost (internal/replica/losses.go).
 //
 // In each window the kernel reads one file, which the host may lose and get back at any time. Raft is reduced to a log of which a prefix
 // is committed, and of which an heir inherits at least that. ../windows checks the rest. A read that is taken to succeed waits for the
-// file, where the real kernel halts. A standby replays committed windows by the losses that were in the log when it began.
+// file, where the real kernel halts. An heir may begin at any checkpoint, and has only the log after that. A standby replays committed
+// windows by the verdicts that were in the log when it began.
 //
-// Safety: no two leaders show different outcomes of one window's read.
+// Safety: no two leaders show different outcomes of one window's read, and no read waits for a file that nobody has found.
 package losses
 
 import "rookery/spec/search"
@@ -15,37 +16,48 @@ type Variant uint8
 // The variants.
 const (
 	Correct Variant = iota
-	// ShownAtOnce shows a failed read before its loss has committed.
-	ShownAtOnce
-	// HeirLooks lets a replay find losses of its own.
-	HeirLooks
-	// StandbyKept takes over with a standby that did not know of a loss.
+	// LossShownAtOnce shows a failed read before its verdict has committed, and FindShownAtOnce one that has succeeded.
+	LossShownAtOnce
+	FindShownAtOnce
+	// HeirTrusts has a replay take a file for found unless the log says that it was lost.
+	HeirTrusts
+	// FoundForEver logs a find only once, though a checkpoint may leave that entry behind.
+	FoundForEver
+	// StandbyKept takes over with a standby whatever it has been told, and whatever it has missed.
 	StandbyKept
 )
 
-const windows = 5
+const windows = 4
 
 // A set has a bit for each window.
 type set uint8
 
 func (s set) has(window uint8) bool { return s>>window&1 == 1 }
 
-// An engine has run the windows below next.
+// verdicts has the windows in which the file was missed, and those in which it was found.
+type verdicts struct{ lost, found set }
+
+func (a verdicts) or(b verdicts) verdicts { return verdicts{a.lost | b.lost, a.found | b.found} }
+
+// An engine began at window from, and has run those below next. since is the last of those that saves.
 type engine struct {
-	next          uint8
-	known, failed set
+	from, next, since uint8
+	// hasFound says that it has found the file since then.
+	hasFound   bool
+	known, own verdicts
 }
 
 type state struct {
-	// log has the losses that each window tells of.
-	log                         [windows]set
+	// log has the verdicts that each window tells of, and saves the windows at which a checkpoint may be taken.
+	log                         [windows]verdicts
+	saves                       set
 	length, committed, inherits uint8
 	leader, standby             engine
-	gone                        bool
+	gone, everFound             bool
 	// The leader has shown the windows below told. shown and shownFailed are the history of all leaders.
 	told               uint8
 	shown, shownFailed set
-	forked             bool
+	forked, inVain     bool
 }
 
 // Check visits every state of a variant.
@@ -54,67 +66,117 @@ func Check(v Variant) search.Result {
 }
 
 func (s *state) violation() string {
-	if s.forked {
+	switch {
+	case s.forked:
 		return "a read is shown both to have failed and to have succeeded"
+	case s.inVain:
+		return "a read waits for a file that nobody has found"
 	}
 	return ""
 }
 
-// logged returns the losses in the first so many windows.
-func (s *state) logged(count uint8) (all set) {
-	for _, told := range s.log[:count] {
-		all |= told
+// logged returns the verdicts in a stretch of the log.
+func (s *state) logged(from, to uint8) (all verdicts) {
+	for _, told := range s.log[from:to] {
+		all = all.or(told)
 	}
 	return all
+}
+
+// hasCheckpoint reports whether an engine can begin at a window. A checkpoint is shown like anything else.
+func (s *state) hasCheckpoint(w uint8) bool {
+	return w == 0 || w < s.committed && s.saves.has(w) && s.shown.has(w-1)
+}
+
+func (s *state) engineAt(w uint8) engine {
+	return engine{from: w, next: w, since: w, known: s.logged(w, s.length)}
 }
 
 func (v Variant) next(x *search.Stepper[state]) {
 	f := x.From
 	x.Try(search.Step{Format: "the file goes, or comes back"}, func(s *state) { s.gone = !s.gone })
 	if f.length < windows {
-		x.Try(search.Step{Format: "window %d is proposed", A: f.length}, func(s *state) {
-			s.log[s.length] = s.leader.failed &^ s.logged(s.length)
-			s.length++
+		x.Try(search.Step{Format: "window %d is proposed", A: f.length}, (*state).propose)
+	}
+	if 0 < f.length && f.length < windows && f.saves == 0 {
+		x.Try(search.Step{Format: "window %d is proposed, and saves", A: f.length}, func(s *state) {
+			s.saves = 1 << s.length
+			s.propose()
 		})
 	}
 	if f.committed < f.length {
 		x.Try(search.Step{Format: "window %d commits", A: f.committed}, func(s *state) { s.committed++ })
 	}
 	if w := f.leader.next; w < f.length && f.committed >= f.inherits {
-		x.Try(search.Step{Format: "the leader runs window %d", A: w}, func(s *state) { s.leader.run(s.gone, w >= s.inherits || v == HeirLooks) })
+		x.Try(search.Step{Format: "the leader runs window %d", A: w}, func(s *state) { v.run(s, &s.leader, w >= s.inherits) })
 	}
 	if w := f.standby.next; w < f.committed {
-		x.Try(search.Step{Format: "the standby runs window %d", A: w}, func(s *state) { s.standby.run(s.gone, false) })
+		x.Try(search.Step{Format: "the standby runs window %d", A: w}, func(s *state) { v.run(s, &s.standby, false) })
 	}
-	x.Try(search.Step{Format: "a standby begins"}, func(s *state) { s.standby = engine{known: s.logged(s.length)} })
-	if w := f.told; w < min(f.leader.next, f.committed) && (!f.leader.failed.has(w) || f.logged(f.committed).has(w) || v == ShownAtOnce) {
+	if w := f.told; w < min(f.leader.next, f.committed) && f.committed >= f.inherits && v.mayShow(&f, w) {
 		x.Try(search.Step{Format: "the leader shows window %d", A: w}, (*state).show)
+	}
+	for w := range uint8(windows) {
+		if f.hasCheckpoint(w) {
+			x.Try(search.Step{Format: "a standby begins at window %d", A: w}, func(s *state) { s.standby = s.engineAt(w) })
+		}
 	}
 	for kept := f.committed; kept <= f.length; kept++ {
 		x.Try(search.Step{Format: "an heir takes over with %d windows", A: kept}, func(s *state) { v.takeOver(s, kept) })
 	}
 }
 
-func (e *engine) run(gone, firstRun bool) {
-	if e.known.has(e.next) || gone && firstRun {
-		e.failed |= 1 << e.next
-	} else if gone {
-		return
+func (s *state) propose() {
+	told := s.logged(s.inherits, s.length)
+	s.log[s.length] = verdicts{s.leader.own.lost &^ told.lost, s.leader.own.found &^ told.found}
+	s.length++
+}
+
+func (v Variant) run(s *state, e *engine, firstRun bool) {
+	w := e.next
+	if s.saves.has(w) && v != FoundForEver {
+		e.since, e.hasFound = w, false
+	}
+	switch {
+	case e.known.lost.has(w):
+	case !firstRun && (e.hasFound || e.known.found>>e.since != 0 || v == HeirTrusts):
+		if s.gone {
+			s.inVain = !s.everFound
+			return
+		}
+		e.hasFound = true
+	case s.gone:
+		e.own.lost |= 1 << w
+	case !e.hasFound:
+		e.own.found |= 1 << w
+		e.hasFound, s.everFound = true, true
 	}
 	e.next++
 }
 
+// mayShow reports whether the leader's own verdict in a window, if it has one, has committed.
+func (v Variant) mayShow(s *state, w uint8) bool {
+	own, committed := s.leader.own, s.logged(0, s.committed)
+	return (!own.lost.has(w) || committed.lost.has(w) || v == LossShownAtOnce) && (!own.found.has(w) || committed.found.has(w) || v == FindShownAtOnce)
+}
+
 func (s *state) show() {
-	w := s.told
-	s.forked = s.shown.has(w) && s.shownFailed.has(w) != s.leader.failed.has(w)
-	s.told, s.shown, s.shownFailed = w+1, s.shown|1<<w, s.shownFailed|s.leader.failed&(1<<w)
+	w, failed := s.told, s.leader.known.lost|s.leader.own.lost
+	s.forked = s.shown.has(w) && s.shownFailed.has(w) != failed.has(w)
+	s.told, s.shown, s.shownFailed = w+1, s.shown|1<<w, s.shownFailed|failed&(1<<w)
 }
 
 func (v Variant) takeOver(s *state, kept uint8) {
 	clear(s.log[kept:])
-	s.length, s.inherits, s.told = kept, kept, 0
-	s.leader, s.standby = s.standby, engine{}
-	if known := s.logged(kept); s.leader.known != known && v != StandbyKept {
-		s.leader = engine{known: known}
+	s.saves &= 1<<kept - 1
+	s.length, s.inherits = kept, kept
+	e, fresh := s.standby, s.engineAt(s.standby.from)
+	switch {
+	case v == StandbyKept:
+	case e.own.lost == 0 && e.known.lost == fresh.known.lost && e.known.found&^fresh.known.found == 0:
+		e.known = fresh.known
+	default:
+		e = fresh
 	}
+	s.leader, s.standby, s.told = e, engine{}, e.from
 }

@@ -9,7 +9,10 @@ import (
 func TestProtocolHolds(t *testing.T) { searchtest.Holds(t, Check(Correct)) }
 
 func TestWrongVariantsFail(t *testing.T) {
-	for name, variant := range map[string]Variant{"shown at once": ShownAtOnce, "heir looks": HeirLooks, "standby kept": StandbyKept} {
+	for name, variant := range map[string]Variant{
+		"loss shown at once": LossShownAtOnce, "find shown at once": FindShownAtOnce, "heir trusts": HeirTrusts,
+		"found for ever": FoundForEver, "standby kept": StandbyKept,
+	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}
 }
