@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
@@ -14,6 +15,26 @@ func TestTwoInstancesOfThreeRecover(t *testing.T) {
 	run(t, on(t, chip, "fault", "kill", "2"))
 	run(t, on(t, chip, "exec", "sh", "-c", "echo kept >/tmp/a"))
 	run(t, on(t, chip, "fault", "restart", "1"))
+	expect(t, "the file", run(t, on(t, chip, "exec", "cat", "/tmp/a")), "kept\n")
+	run(t, on(t, chip, "fault", "restart", "2"))
+	awaitWhole(t, chip)
+}
+
+// The new supervisor takes the memos of the instances that live, and keeps them when those restart.
+func TestMemosOutliveTheSupervisor(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "kill", "2"))
+	run(t, on(t, chip, "exec", "sh", "-c", "echo kept >/tmp/a"))
+	old := supervisorOf(chip)[0]
+	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	if !eventually(func() bool {
+		now := supervisorOf(chip)
+		return len(now) == 1 && now[0] != old && strings.Count(onHost(t, "/proc", fmt.Sprintf("readlink %d/fd/* || true", now[0])), "memfd:memo") == 2
+	}) {
+		t.Fatal("no new supervisor has the memos")
+	}
+	run(t, on(t, chip, "fault", "restart", "0,1"))
 	expect(t, "the file", run(t, on(t, chip, "exec", "cat", "/tmp/a")), "kept\n")
 	run(t, on(t, chip, "fault", "restart", "2"))
 	awaitWhole(t, chip)

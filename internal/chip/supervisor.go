@@ -86,11 +86,11 @@ func supervise(state string, flags []string) error {
 	}
 	events := make(chan os.Signal, 1)
 	signal.Notify(events, syscall.SIGCHLD, lookAgain)
-	memo, err := flagValue(memoFlag, flags)
+	name, err := flagValue(memoFlag, flags)
 	if err != nil {
 		return err
 	}
-	s.memos.name, s.memos.files = replica.MemoName(memo), map[int]*os.File{}
+	s.memos.name, s.memos.all = replica.MemoName(name), map[int]memo{}
 	if s.chip, err = Open(state); err != nil {
 		return err
 	}
@@ -115,7 +115,9 @@ func supervise(state string, flags []string) error {
 	s.follow()
 	widenFileTable(len(s.local))
 	for _, id := range s.local {
-		s.wards[id].first = slices.Contains(flags, firstFlag)
+		if s.wards[id].first = slices.Contains(flags, firstFlag); !s.wards[id].first && !s.tied {
+			s.memos.adopt(id, s.chip.process(id))
+		}
 	}
 	for {
 		s.reapChildren()
@@ -231,8 +233,8 @@ func (s *supervisor) start(id int) {
 	if w.relapses > 0 {
 		l.args = append(l.args, relapsesFlag, strconv.Itoa(w.relapses))
 	}
-	if l.memo = s.memos.of(id, s.chip.Instances().Layout()); l.memo != nil {
-		l.args = append(l.args, memoFlag, fmt.Sprint(s.memos.name))
+	if m := s.memos.of(id, s.chip.Instances().Layout()); m.file != nil {
+		l.memo, l.args = m.file, append(l.args, memoFlag, fmt.Sprint(m.name))
 	}
 	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL

@@ -33,7 +33,7 @@ func NewMemoName(random uint64) MemoName {
 	return MemoName(reserved + random%(1<<nameBits-reserved))
 }
 
-// A Memo is memory that the processes of an instance have in turn. The memos of a host's instances share one name, and
+// A Memo is memory that the processes of an instance have in turn. Among hosts, the memos of a host's instances share one name, and
 // begin and end together. A process that has none leaves this zero.
 type Memo struct {
 	Name MemoName

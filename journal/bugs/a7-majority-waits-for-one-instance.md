@@ -28,8 +28,21 @@ A memo alone is not enough: that of a machine which has been replaced, and wakes
 
 **Cost.** About 60 bytes are copied to memory with each write to a log, and each instance uses a page or more. Reports and fences are longer. A Raft id has 33 random bits besides the 24 of its memo's name, where it had 59. While a seat rejoins, a second one surveys a group of three.
 
+## A supervisor that restarts
+**How it showed.** An instance was away, the supervisor was killed and replaced, and then another instance restarted. No job ran until the first was back.
+
+**Cause.** Each supervisor made its own memos, under a new name.
+
+**Fix.** An instance keeps its memo open, and a new supervisor takes those of the instances that live, through `/proc`, each with its name (internal/chip/memos.go). The others get new memos under a new name. The protocol is as it was.
+
+One piece of memory for a whole host was built first, which any instance or `rookery host` could hand on. It was taken out, since instances may share nothing that one can write (`TestInstancesShareNothingWritable`).
+
+**Test.** `TestMemosOutliveTheSupervisor`.
+
+**Cost.** One more descriptor in each instance.
+
 ## Still open
-A bare majority waits if the supervisor of one of its seats has restarted, and that seat has not been in a quorum since: for one, if a host of three is lost and another restarts. For a machine that has restarted, no fix is possible.
+A bare majority waits if the instance of one of its seats has ended together with its supervisor, as it always does under `rookery host`, and that seat has not been in a quorum since: for one, if a host of three is lost and another restarts. For a machine that has restarted, no fix is possible.
 
 Take three seats, and any protocol that (1) confirms a write that two seats have saved while the third is cut off, and (2) loses no confirmed write to one disk that is put back to an old copy. The promises ask for both. Compare two histories, which agree until C is cut off:
 
@@ -42,7 +55,8 @@ Then the cut ends. B has the same bytes on its disk in both and nothing else, C 
 anything without A, they do so in the first without the write, against (2). So in the second they must wait for A, though no disk is bad. It does not help that C has lived throughout. With five or seven seats, A and C stand for two or three each.
 Only something on B that a restart keeps and a copy does not bring back, such as a counter in hardware, would tell the two apart. `TestARecoveryWaitsForASeatThatMayHaveTheOnlyCopy` plays the first history, and `spec/recovery -variant two-reports` finds it.
 
-The proof does not cover a supervisor or a `rookery host` that restarts on a machine that stays up. Memos in `/dev/shm` would outlast those. But a file there can be copied and put back with the folder, or be shared by two supervisors, so that was not built.
+The proof does not cover processes that end on a machine that stays up. Two places would outlast them all, and neither was built. A file in `/dev/shm` can be overwritten with an old copy along with the folder, which loses confirmed work in silence.
+A System V segment cannot. But nothing removes it when a host is killed and its folder removed, a machine has only 4,096 for all its programs, and a copy of the folder would find the original's.
 
 Seats that are not sure also wait if the absent ones and the disks that are known to be bad leave no room for an old one, as with one of each among five.
 test/open/a7b-one-absent-and-one-bad shows it, with a long `lost_after`. With the default the four hosts removed the fifth, and went on within 25 s.
