@@ -21,6 +21,9 @@ Take two runs that differ only in a bit that rots after the last read and before
 
 Still open: damage that leaves the ctime alone, or is on NFS or FUSE, where to date each write would be too slow, or falls within one of the instance's own writes, or within a tick of Linux's clock after one and puts the date back. In files beyond that 1 MiB it is found only after 30 to 45 s, plus a second for each 2 MiB, and rot beneath the cache later still. Until then the instance is `up`. A second bad disk in that time ends the chip with a refusal, and never in silence.
 
+The refusal could be avoided where only a checkpoint has rotted, since the log beside it still says how far the seat had got, as a label does. That was thought through, and not built. A log whose tail is lost looks whole, and when all the files of a disk
+lose their tails, only the checkpoint shows it. Two such disks are refused now, and would then lose confirmed work in silence.
+
 **Test.** `TestDamageUnderARunningInstanceIsMended`, `TestALogIsMendedAtACleanStop` and `TestGoodFilesAreNotMended` in internal/sim, `TestAnothersWriteShowsAmidTheInstancesOwn`, `TestAnothersWriteShowsThoughItKeepsTheDate` and `TestAFileIsNotDatedBeforeItsWrite` in internal/instance, and `TestADiskThatIsEmptiedUnderItsInstance` and `TestALargeFileThatIsDamagedUnderItsInstance` in test.
 
 **Cost.** An idle instance wakes about every 40 s, and reads at most 2 MiB a second on average. A status holds up its loop while it reads up to 1 MiB, at most five times a second. Each status looks at every file's date, and each write takes two system calls more. A folder that was copied without its dates is read once more, and so is a file whose mode or links are changed. A checksum more of each write to a log, and a new kind of frame.

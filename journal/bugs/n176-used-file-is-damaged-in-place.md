@@ -11,12 +11,18 @@ One instance then puts a checked copy under the file's name, each moves its mapp
 If the store takes no copy, the instance makes one with no name. It also copies, and checks the copy, where no lease is to be had: on NFS, if the file has a writer already, and beyond its share of descriptors.
 Linux holds a writer for only 45 s. An instance that was stopped for longer, and finds the file changed, ends before anything can come of what it has read, a translation included, and its kernels are replayed. A client copies each index.
 
+An instance checks a file through its mapping, so a sector that could not be read ended it with `SIGBUS`, and each heir and each restart in turn. That now counts as a file that cannot be read, and another copy is taken.
+A sector that fails later still ends the instance. Its kernels are replayed, and the next check, within a minute, finds it.
+
 A check at each use cannot be had, since guests run from the mappings. A copy of every file for every instance would be 14 GB for one compiler on 256 kernels.
 
-**Test.** `TestFilesThatAreOverwrittenInUseStayRight` in test. `TestAGuardedDiskShowsNoOverwrite`, `TestAGuardedDiskCopiesAFileThatHasAWriter`, `TestADiskVouchesForNothingOnceALeaseHasLapsed` and `TestAnOpenTreeShowsNoOverwrite` in internal/image/store. `TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor` in internal/riscv/jit.
+**Test.** `TestFilesThatAreOverwrittenInUseStayRight` in test. `TestAGuardedDiskShowsNoOverwrite`, `TestAGuardedDiskCopiesAFileThatHasAWriter`, `TestADiskVouchesForNothingOnceALeaseHasLapsed`, `TestAnOpenTreeShowsNoOverwrite` and `TestAFileThatFaultsAsItIsCheckedIsTakenFromAnotherCopy` in internal/image/store. `TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor` in internal/riscv/jit.
 
 **Cost.** 72 compiles on 8 kernels took 6.5, 6.7 and 5.9 s, against 5.8, 6.8 and 6.2 s before. The first read of 6,000 files of 6 KB took 0.97, 0.91 and 1.07 s, against 0.72, 0.88 and 0.81 s. That was on 3 cores of a crowded host, with `ulimit -n` at 20,000.
 An instance holds a descriptor for each mapped file, up to a quarter of what its limit has beyond 8,192, or a 32nd of a low one. So with that limit it copies small files from the 1,477th on, and all from the 2,953rd, where it was the 8,192nd and the 16,383rd. From a limit of 74,000 on nothing has changed. ([n206](n206-every-instance-copies-the-largest-files.md) has since kept the last quarter for files of 4 MiB.)
 On NFS every instance has a copy of all that it reads. Copies go to the store's disk or that of `TMPDIR` while one has 4 GiB free, and otherwise to memory. A program that writes to the store waits until each file has been copied, or 45 s if an instance is paused.
 
-**Still open.** No lease shows what the disk itself does: rot in a mapped file that Linux has evicted and reads again, on a file system without checksums. That is so for a guest's memory on the disk too. On overlayfs a lease overlooks a writer's mapping that is older than it and has no descriptor. Neither was reproduced.
+**Still open.** No lease shows what the disk itself does: rot in a mapped file that Linux has evicted and reads again, on a file system without checksums. That is so for a guest's memory on the disk too. On overlayfs a lease overlooks a writer's mapping that is older than it and has no descriptor. [test/open](../../test/open/n176-rot-beneath-a-mapping) shows the rot. The writer was not reproduced.
+
+Linux tells a process nothing when it reads a mapped page again, so bytes stay right only if they stay in memory. That was tried, with `mlock` before the check. As root the reproducer passed with a file of 16 MiB. Under the usual `ulimit -l` of 8 MiB it failed as before.
+And where it works, every file that was ever read ([d4](d4-job-files-leak.md)) takes memory that no allowance counts and Linux cannot take back, so it was taken out. A store on a file system with checksums turns the rot into the failed sector above.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -242,11 +243,14 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	switch err = unix.Fstat(fd, &st); {
 	case err != nil || st.Size == 0:
 	case (leased || d.guard == nil) && d.mayMap(st.Size):
-		data, err = d.mapFile(fd, int(st.Size))
-		mapped, intact = true, err == nil && d.store.isIntact(h, &st, data)
+		if data, err = d.mapFile(fd, int(st.Size)); err == nil {
+			mapped, err = true, unlessItFaults(func() { intact = d.store.isIntact(h, &st, data) })
+		}
 	default:
-		data, err = d.copyLocked(fd, int(st.Size))
-		if intact = err == nil && d.store.isIntactCopy(h, data); intact { // or else each new try would take more room
+		if data, err = d.copyLocked(fd, int(st.Size)); err == nil {
+			err = unlessItFaults(func() { intact = d.store.isIntactCopy(h, data) })
+		}
+		if intact { // or else each new try would take more room
 			d.spare, d.spareAt = d.spare[cap(data):], d.spareAt+int64(cap(data))
 		}
 	}
@@ -254,7 +258,7 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		d.guard.keep(fd, h)
 		return data, nil
 	}
-	if mapped && err == nil && !intact {
+	if mapped && !intact {
 		_ = unix.Munmap(data[:cap(data)]) // which would keep the lease
 		d.mappings.Add(-1)
 	}
@@ -266,6 +270,21 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		return nil, errDamaged
 	}
 	return data, nil
+}
+
+// unlessItFaults is for a read of a mapping. Linux answers that with SIGBUS where a read of the file would fail, as for a bad sector.
+func unlessItFaults(read func()) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		p := recover()
+		if _, faulted := p.(interface{ Addr() uintptr }); faulted {
+			err = unix.EIO
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	read()
+	return nil
 }
 
 // removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/image"
 )
 
@@ -40,6 +42,37 @@ func TestAKernelWaitsForAFileThatIsUnreadable(t *testing.T) {
 		if !use(disk, h) {
 			t.Errorf("%s has not given the file", name)
 		}
+	}
+}
+
+// A file that is cut short under its mapping faults as a bad sector does. The lock on its receipt keeps the reader from it until then.
+func TestAFileThatFaultsAsItIsCheckedIsTakenFromAnotherCopy(t *testing.T) {
+	s, other, want := must(Open(t.TempDir())), must(Open(t.TempDir())), bytes.Repeat([]byte("text"), checkedEachTime)
+	h, disk := must(s.Put(want)), s.Disk()
+	must(other.Put(want))
+	disk.mappings = new(atomic.Int64)
+	fetched := false
+	disk.Fetch = func(h image.Hash, into Receiver) error {
+		fetched = true
+		return other.CopyTo(into, []image.Hash{h})
+	}
+	receipt := must(os.Create(s.path("checked", h.String())))
+	check(t, errors.Join(os.Chmod(s.object(h), 0o600), unix.Flock(int(receipt.Fd()), unix.LOCK_EX)))
+	var got []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		got, err = disk.Read(h)
+		done <- err
+	}()
+	for disk.mappings.Load() == 0 && len(done) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	check(t, errors.Join(os.Truncate(s.object(h), 1), receipt.Close()))
+	if err := <-done; err == nil && !fetched {
+		t.Skip("the reader gave up on the lock, and checked the file first")
+	} else if err != nil || !bytes.Equal(got, want) {
+		t.Errorf("it reads as %d bytes: %v", len(got), err)
 	}
 }
 
