@@ -66,7 +66,8 @@ To refuse would refuse the everyday half of each pair.
 4. `grep -q old src && echo old >out`, outside any recipe, over an `out` that the host has built, and then an old time on `src` and another store (`status`). It makes the calls of `grep -r old .; echo new >src`, with the names swapped.
    That edit is now built, as on Linux, and this product is not, as on Linux. Before, it was the other way round: the reproducer has both, as `status` and `search`, and each build leaves just one of them stale.
 5. A job edits `src` by a pipeline after a search, another builds from the old `src` and is collected first, and the host edits `notes` (`copy`). `src` may be made from `notes`, and so is not dated after the product on the host.
-   Histories and seals have the right order. The host's own `make`, and a copy with no attributes, do not. This is not shown to be beyond mending: `src` could be dated between the two where there is room. That was not tried.
+   Histories and seals have the right order. The host's own `make`, and a copy with no attributes, do not. `src` could be dated between the two where there is room. But that has its pair too, which is built now:
+   the file that the pipeline rewrites is `out`, and the other job reads that and has a recipe write `src`, with `out: src`. Dated after `src`, it would be stale.
 
 Of 3,900 seeds of `TestTheLastMakeIsACleanBuildOfWhatTheHostBegan`, each played in three ways, twelve once ended stale. Two of those were named here, 757 and 2962, and both pass now. Of the first 3,000, two were left. 2881 is the fifth story.
 In 672 a file came with an old time while a job missed a change of a directory, and kept the job's product from being dated before that directory on the host. Only what is new counts for that now (`TestWhatTheHostHasBuiltIsLeftInOrder/e2*`).

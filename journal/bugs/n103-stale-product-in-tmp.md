@@ -29,6 +29,7 @@ That changes no order and is kept in no history, so it can make nothing pass for
 ## Still open
 - A job of one store edits a source, and is collected after a job of another store has built on the chip and ended. The next job is the first store's (`test/open/n103-stale-product-in-tmp`).
   The first store sees the same as if the other job had never run. It would have to date every output at its arrival, so that no job which writes a source and builds from it on the chip leaves `make` with nothing to do.
-  Or every job would have to write to every folder that it reads, or the chip to keep the times of each folder's jobs. Those were not tried.
+  That was tried, for the texts that a job was given and has rewritten outside a recipe. It mends the reproducer, and has that cost. It also leaves stale what is built now: the job's products are raised along with its edit, and so pass a source in `/tmp` that was edited before the job was collected.
+  Or every job would have to write to every folder that it reads, or the chip to keep the times of each folder's jobs. Those were not tried, and would raise the same products, though less often.
 - On a folder that cannot be given an attribute, another store or set of folders is as it was before this fix.
 - A job that is never collected is taken to have ended when the next job of its store finds the change. So it can still hide one if it builds after that, if the change is another job's, or if the next job is another store's. Collecting it puts that right.
