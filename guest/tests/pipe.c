@@ -443,6 +443,30 @@ CASE(offset_moves_only_by_what_was_stored) {
     join_thread(other);
 }
 
+static void *flicker_quickly(void *unused) {
+    on_cpu(1);
+    for (char *page; (page = __atomic_load_n(&doomed, __ATOMIC_SEQ_CST)); usleep(rand() % 20))
+        OK(mprotect(page, PAGE, PROT_READ | rand() % 2 * PROT_WRITE));
+    return unused;
+}
+
+CASE(read_into_a_page_that_comes_and_goes_takes_all_or_nothing) {
+    on_cpu(0);
+    int file = OK(open("file", O_RDWR | O_CREAT, 0600));
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    CHECK_EQ(write(file, buffer, 8), 8);
+    CHECK_EQ(write(ends[1], buffer, 8), 8);
+    doomed = private_memory(PAGE);
+    pthread_t other = start_thread(flicker_quickly, 0);
+    on_cpu(1);
+    for (int i = 0; i < 400; i++) {
+        long got = i % 2 ? pread(file, doomed, 8, 0) : recv(ends[0], doomed, 8, MSG_PEEK);
+        if (got != 8) CHECK_EQ(got < 0 ? -errno : got, -EFAULT);
+    }
+    __atomic_store_n(&doomed, NULL, __ATOMIC_SEQ_CST);
+    join_thread(other);
+}
+
 static void *read_doomed(void *with_recv) {
     on_cpu(1);
     return (void *)(with_recv ? recv(ends[0], doomed, 2, 0) : read(ends[0], doomed, 2));
@@ -478,7 +502,7 @@ CASE(second_reader_does_not_overtake_a_read_that_fails_late) {
 static void *read_words(void *file) {
     long words = 0;
     on_cpu(2);
-    for (long got; (got = read((long)file, doomed, 8)); words += got > 0) CHECK(got == 8 || errno == EFAULT);
+    for (long got; (got = read((long)file, doomed, 8)); words += got > 0) CHECK(got == 8 || (got < 0 && errno == EFAULT));
     return (void *)words;
 }
 

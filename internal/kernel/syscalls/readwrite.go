@@ -120,7 +120,7 @@ func (x *transfer) refuse(c *Call) error {
 		x.room, x.doomed = x.left.size(caps.MaxTransfer), true
 	} else if err != abi.EFAULT || !x.refusal.Late {
 		return err
-	} else if err := x.left.probe(c, &x.room, 1); err != nil {
+	} else if err := x.left.probe(c, &x.room, caps.MaxTransfer); err != nil {
 		return err
 	}
 	x.refusal, c.Ask = nil, node.Ask{}

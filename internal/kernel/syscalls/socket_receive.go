@@ -241,7 +241,7 @@ func (r *receiving) take(c *Call, flags uint32) error {
 		return err
 	}
 	if got.Stream && got.Length == 0 && size > 0 { // the buffer may have been mapped during the wait
-		if err := r.left.probe(c, &r.room, 1); err != nil {
+		if err := r.left.probe(c, &r.room, caps.MaxTransfer); err != nil {
 			return err
 		}
 		c.Ask = node.Ask{}
