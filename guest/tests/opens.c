@@ -340,6 +340,16 @@ CASE(links_to_a_file_with_several_names_follow_each_its_own) {
     link_says(first, "z");
 }
 
+CASE(link_to_a_renamed_file_outlasts_many_other_names) {
+    char renamed[40], removed[40];
+    sprintf(renamed, "/proc/self/fd/%d", OK(creat("first", 0644)));
+    OK(link("first", "gone")), OK(rename("first", "second"));
+    sprintf(removed, "/proc/self/fd/%d", OK(open("gone", O_RDONLY)));
+    OK(unlink("gone"));
+    for (char name[2] = "a"; *name <= 'z'; ++*name) OK(link("second", name)), OK(unlink(name));
+    link_says(renamed, "second"), link_says(removed, "gone (deleted)");
+}
+
 static void maps_say(const char *name) {
     static char text[1 << 16], line[PATH_MAX + 40];
     int fd = OK(open("/proc/self/maps", O_RDONLY));

@@ -26,7 +26,7 @@ While a rename had not returned, the link said " (deleted)". That is [n156](n156
 
 **Cost.** A mapping of a file that can be renamed is about 100 bytes larger in messages and checkpoints, and a read of `maps` looks its path up. A rename and an unlink tell the inode the old name, and it keeps up to 16 trails.
 
-**Still open** ([test/open/n131](../../test/open/n131-proc-shows-a-wrong-name)). Trails tell names apart by their text. So a name that is given to the same file again, by `link`, is taken for the one that it was opened by. Beyond 16 trails, the oldest stands for all that are forgotten.
+**Still open** ([test/open/n131](../../test/open/n131-proc-shows-a-wrong-name)). Trails tell names apart by their text. So a name that is given to the same file again, by `link`, is taken for the one that it was opened by. Beyond 16 trails, those of removed names are forgotten first ([n252](n252-renamed-file-loses-its-trail.md)), and then the oldest stands for all that are forgotten.
 Either way the path leads, or led, to the right file. To be exact, each open would have to hold its name, as Linux's hold a dentry, and the inode hear of it: a message for each open, where now there is mostly none.
 Nor does an open file hold its directory. Once that has ceased to exist, the link falls back on the path that the file was opened by, with " (deleted)".
 By the code, and not seen: after two renames of one file have raced, the link may keep the name that the first gave it.

@@ -49,10 +49,20 @@ func (in *inode) noteTrail(step trail) {
 			old.To, old.Removed = step.To, step.Removed
 		}
 	}
-	if in.trails = append(in.trails, step); len(in.trails) > mostTrails { // the oldest then stands for all that are forgotten
-		in.trails = slices.Delete(in.trails, 0, 1)
-		in.trails[0].From = Location{}
+	if in.trails = append(in.trails, step); len(in.trails) > mostTrails {
+		in.forgetTrail()
 	}
+}
+
+// forgetTrail drops the oldest of a removed name, since askTrail guesses that much. Failing that it drops the oldest
+// of all, and the next stands for those that are forgotten.
+func (in *inode) forgetTrail() {
+	if i := slices.IndexFunc(in.trails, func(old trail) bool { return old.Removed }); i >= 0 {
+		in.trails = slices.Delete(in.trails, i, i+1)
+		return
+	}
+	in.trails = slices.Delete(in.trails, 0, 1)
+	in.trails[0].From = Location{}
 }
 
 // askTrail answers with the trail of a name that no longer leads to its file.
@@ -62,10 +72,11 @@ type askTrail struct {
 }
 
 func (a askTrail) Serve(t *node.Task) (any, error) {
-	answer, in := trail{To: a.From}, part.Of(t.Node).inodes.Look(a.File)
+	in := part.Of(t.Node).inodes.Look(a.File)
 	if in == nil {
 		return trail{To: a.From, Removed: true}, nil
 	}
+	answer := trail{To: a.From, Removed: len(in.trails) == mostTrails}
 	for _, known := range in.trails { // the one with no From is the first
 		if known.From == a.From || known.From == (Location{}) {
 			answer = known
