@@ -29,3 +29,5 @@ A fatal signal is left to a thread that is observed, as Linux leaves it to one t
 **Test.** `TestEffectsComeFirst/sibling_of_a_traveller_is_terminated`.
 
 **Cost.** Such a `kill` waits until the thread has arrived. It takes one more request between kernels for each thread that is on its way.
+
+An independent attack sent 600 rounds of fatal signals while threads moved, began, ended and called `exec`. No `kill` hung, and no sender ran on.

@@ -30,3 +30,5 @@ While a rename had not returned, the link said " (deleted)". That is [n156](n156
 Either way the path leads, or led, to the right file. To be exact, each open would have to hold its name, as Linux's hold a dentry, and the inode hear of it: a message for each open, where now there is mostly none.
 Nor does an open file hold its directory. Once that has ceased to exist, the link falls back on the path that the file was opened by, with " (deleted)".
 By the code, and not seen: after two renames of one file have raced, the link may keep the name that the first gave it.
+
+An independent attack held links and `maps` against Linux through renames, exchanges and removals, and found [n252](n252-renamed-file-loses-its-trail.md).

@@ -23,3 +23,5 @@ And since the fix above, a reader that was opened so while there was no writer w
 **Test.** `fifo_that_is_reopened_by_descriptor_is_polled_as_a_new_open` and `fifo_that_is_reopened_by_descriptor_waits_for_the_other_side`, in guest/tests/pipe.c.
 
 **Cost.** One more number in a checkpoint for each description, and a request of its own between kernels. While such an open waits, the description that it names stays open.
+
+An independent attack held reopens of a FIFO, their polls and an interrupted wait against Linux. It found nothing: that such an open gives no new right is by design.

@@ -20,3 +20,5 @@
 **Test.** `files_with_no_name_share_the_locks_of_their_inode`, in guest/tests/locks.c.
 
 **Cost.** Those two names are kept at kernel 0. A process that has taken a record lock asks there when it closes such a file, as it asks the keeper of any file's locks.
+
+An independent attack held locks on each of these kinds of file against Linux, across kernels and after the holder was killed, and found nothing.

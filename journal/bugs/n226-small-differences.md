@@ -28,3 +28,5 @@
 **Cause.** Only a program's writes looked whether output was stopped.
 
 **Fix.** The last 4 KiB of echo are held until it goes on. A key that sends a signal drops them, as it does the input. **Test.** `echo_waits_while_output_is_stopped`, in guest/tests/terminal.c. **Cost.** None.
+
+An independent attack held `tee`, `splice` and `vmsplice` of packets, and a `recv` of no bytes at an urgent byte, against Linux, and found nothing.

@@ -26,3 +26,5 @@ starts again if the working directory that it began in has been left and has cea
 **Cost.** Two more messages, and since n171 a round trip, to open and close or to enter and leave a directory that a job has made on another kernel. One more when a process ends on another kernel than that of its last `chdir`,
 unless it works in the top of a folder or in the image. A lookup that fails while another thread changes directory takes up to two more round trips.
 To remove a folder's directory from one that a job has made takes a round trip to every kernel. While anything is watched, to close a folder's directory takes one to the anchor.
+
+An independent attack climbed from a folder's removed directory through two removed parents, and raced `stat` with `chroot` into directories that were then removed. It found nothing.

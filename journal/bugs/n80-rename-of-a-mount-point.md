@@ -15,3 +15,5 @@
 ## A slash at the end
 If the other name was no directory, and a slash followed where that needs one, the error was still `EISDIR` or `EBUSY`.
 Such a rename now looks at the slashes as any other does, and gives `ENOTDIR` (`misplacesSlash`). `TestATableOfMounts` shows it, and it costs nothing.
+
+An independent reading of the rule for slashes found that it is the one that other renames had, and nothing wrong.
