@@ -7,12 +7,16 @@ type budget struct {
 	room room
 	// queued is the bytes of messages that a checkpoint would hold. owed and awaited are what the backups on this host lack of the last.
 	queued, owed, awaited int64
+	// copiedUntil is until when those are taken to be copying it, or to be waiting for their turn.
+	copiedUntil int64
 	// reserved is for the checkpoint that is next, or is being saved.
 	reserved outlay
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at retryAt.
 	lacks, refusedAt, retryAt int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
 	hopelessSince int64
+	// excused says that at the last refusal it might have fitted, but for what others had written of their chains.
+	excused bool
 	// The machine was last told to shrink at overrunAt, when it had overrunSize. At the last refusal it had refusedSize.
 	overrunAt, overrunSize, refusedSize int64
 	// overweight says that the host has no memory for a log which no checkpoint can cut.
@@ -36,6 +40,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 	}
 	v.queued, v.room.famine = queued, t.famine()
 	v.owed, v.awaited = t.owedHere()
+	v.copiedUntil = t.copiedHereUntil()
 	if v.lacks > 0 && v.n.reached(v.refusedAt+roomWatch) {
 		v.lacks, v.hopelessSince = 0, 0 // it is no longer due
 	}
@@ -85,6 +90,20 @@ func (t *tracker) owedHere() (bytes, awaited int64) {
 		}
 	}
 	return bytes, awaited
+}
+
+// copiedHereUntil is a moment past the last pull by a backup on this host, while one of them is yet to have the checkpoint.
+func (t *tracker) copiedHereUntil() (until int64) {
+	layout, owed := &t.n.cfg.Layout, false
+	for _, b := range t.backups {
+		if layout.HostOf(t.g.seats[b.seat]) == layout.HostOf(t.n.cfg.ID) && !b.lost {
+			until, owed = max(until, b.pulledAt+roomWatch/2), owed || t.owes(b)
+		}
+	}
+	if !owed {
+		return 0
+	}
+	return until
 }
 
 // garbage is how much smaller a new chain would be, or may be, since the machine has shrunk. It leaves out what is never worth one.
@@ -156,7 +175,9 @@ func (v *saver) fits(p *progress) bool {
 	if !fits {
 		v.refuse(p, o)
 	}
-	return fits
+	// The backups would have to begin again, and their copies may be all that keeps a delta out. So they would never have any.
+	inVain := fits && o.whole && !v.startsChain(p) && !v.n.reached(v.copiedUntil)
+	return fits && !inVain
 }
 
 // reserve claims room for a checkpoint of the next window, and only then looks whether there is any. It sets next if so.
@@ -179,16 +200,22 @@ func (v *saver) refuse(p *progress, o outlay) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
 	v.refusedSize = p.hints.Size
 	v.n.reached(v.retryAt) // so that the Node steps then
-	if _, later := v.choose(p, v.room.others.lasting()); later {
+	// A new chain that is half written has taken free space already, which comes back when the old one goes. The backups of this
+	// kernel will soon be done, since it has no more for them. Other kernels may copy for ever, so they only put the verdict off.
+	others := v.room.others.lasting()
+	_, later := v.choose(p, others)
+	others.Writing = -v.room.others.Writing
+	_, v.excused = v.choose(p, others)
+	if later || v.n.now < v.copiedUntil {
 		v.hopelessSince = 0
-	} else if v.hopelessSince == 0 {
+	} else if v.hopelessSince == 0 && !v.excused {
 		v.hopelessSince = v.n.now
 	}
 }
 
 // isHopeless reports that no checkpoint fits, though the others have had time to drop their garbage.
 func (v *saver) isHopeless() bool {
-	return v.hopelessSince != 0 && v.refusedAt > v.hopelessSince+roomGrace
+	return v.hopelessSince != 0 && !v.excused && v.refusedAt > v.hopelessSince+roomGrace
 }
 
 // overrun reports that the log is about to fill the disk or the host's memory, and that no checkpoint can cut it.

@@ -114,7 +114,9 @@ func (l *leader) onHeld(seat int, h *held) {
 	if b.id != h.id {
 		return
 	}
-	b.checkpoint = max(b.checkpoint, h.index)
+	if h.index > b.checkpoint {
+		b.checkpoint, b.hunger = h.index, hunger{}
+	}
 	if b.checkpoint >= l.g.store.log.base.index {
 		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
 	}

@@ -10,15 +10,17 @@ type starvation struct {
 
 func (s *starvation) code(c *coder) { c.bool(&s.cramped) }
 
-// hunger is what a leader has heard of that.
+// hunger is what a leader has heard of that, since the backup last took a checkpoint.
 type hunger struct {
 	starvation
 	since, heardAt int64
 }
 
-// tellOfStarvation follows a refusal of room.
+// starves follows a refusal of room. What others have written of their new chains is missing from the free space only until they drop the old.
+func (r *room) starves() bool { return r.need.Wanted > r.free+r.others.Writing-r.leastFree() }
+
 func (g *group) tellOfStarvation() {
-	if f := &g.fetch; f.room.need.Wanted > f.room.free-f.room.leastFree() {
+	if f := &g.fetch; f.room.starves() {
 		g.send(seatOf(f.offer.from), frameStarved, &starvation{g.overfull()})
 	}
 }

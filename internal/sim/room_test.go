@@ -293,3 +293,23 @@ func TestChaosOnASmallDisk(t *testing.T) {
 		}
 	}
 }
+
+// The disk has room for one more copy of the heap, and the seats are slow to take their turns at it.
+func TestASavedHeapIsNotKilledWhileItIsCopied(t *testing.T) {
+	t.Parallel()
+	for _, row := range []struct {
+		taken int64
+		delay time.Duration
+	}{{2 * mib, 20 * time.Millisecond}, {3 * mib, 5 * time.Millisecond}, {5 * mib, 5 * time.Millisecond}, {5 * mib, 60 * time.Millisecond}} {
+		c := beginCramped(t, sim.Options{Capacity: 32 * mib})
+		c.grow(23*mib/4, 0)
+		c.Occupy(0, row.taken)
+		c.SlowCheckpoints(row.delay, crampedKernels, crampedKernels+1)
+		for end := c.Now().Add(20 * time.Second); c.Now().Before(end); {
+			c.call(c.clients[0], toy.Job{Pages: 8, Cargo: make([]byte, 32<<10)})
+		}
+		if c.unharmed(); c.disk != machine.DiskHasRoom {
+			t.Errorf("%+v: the machine was told %d of the disk", row, c.disk)
+		}
+	}
+}

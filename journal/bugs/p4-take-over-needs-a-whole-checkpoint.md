@@ -15,3 +15,18 @@ An instance that was killed in the middle of a checkpoint, and stayed down, firs
 
 **Cost.** On a disk that is nearly full, backups get a new chain one after the other, and new chains are begun more often. A heap is saved only if all of the logs' room is left beside its fourth copy:
 on the test's disk of 32 MiB that is a heap of 5.75 MiB, and no longer one of 6.5.
+
+## On a crowded host
+**How it showed.** The same process was killed in about one run of six beside busy loops, even with no fault. **Found by** running the reproducer again under load.
+
+**Cause.** Room that was only lent to a slow copy was taken for room that was lacking, in three ways.
+- A backup that waited for its turn said that it was starved, since the free space lacked what another seat had written so far. Its leader added such spells up, though the backup took checkpoints between them.
+- A leader whose delta did not fit beside a backup's copy began another whole chain. The backups then began again, for ever.
+- A leader called its checkpoint hopeless by the same free space, if a copy took more than 2.5 s.
+
+**Fix.** What others are writing counts as free when a backup judges that it is starved, and a backup that takes a checkpoint no longer is. While the backups on its host are copying, a leader begins no chain
+in the place of a delta, and gives up no hope. Nor does it conclude anything from a refusal that another kernel's copy may explain (`replica/starved.go`, `outlay.go`).
+
+**Test.** `TestASavedHeapIsNotKilledWhileItIsCopied` in internal/sim.
+
+**Cost.** A kernel whose disk has room for just one more copy now waits for its backups. In that test it takes up to half as much mail. A kill for want of disk can come later.
