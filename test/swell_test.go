@@ -14,7 +14,7 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	swell := compile(t, crossCompiler, "testdata/swell.c")
-	for _, kind := range []string{"file", "rewrite", "messages", "semaphores", "pipes"} {
+	for _, kind := range []string{"file", "rewrite", "stores", "segment", "messages", "semaphores", "pipes"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}

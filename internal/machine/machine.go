@@ -53,8 +53,13 @@ const (
 	DiskRefusesRewrites
 )
 
-// Parts returns what d says of growth, and what has been added to that.
-func (d Disk) Parts() (growth, writes Disk) { return d % DiskSlowsWrites, d - d%DiskSlowsWrites }
+// DiskSaves may be added to DiskSlowsWrites. It says that a checkpoint is meant to follow this window's inputs, after which any page can swell anew.
+const DiskSaves Disk = 1 << 4
+
+// Parts returns what d says of growth, and what has been added to that of writes.
+func (d Disk) Parts() (growth, writes Disk) {
+	return d % DiskSlowsWrites, d%DiskSaves - d%DiskSlowsWrites
+}
 
 // Send takes a message from a machine, during Apply or Run. The payload is valid only during the
 // call. A machine never sends to itself. A payload is at most MaxPayload bytes.

@@ -235,7 +235,7 @@ func (v *saver) tell(inputs []input) []input {
 	if overrun {
 		v.overrunAt, v.overrunSize = v.n.now, v.refusedSize
 	}
-	return v.room.tell(inputs, overrun)
+	return v.room.tell(inputs, overrun, v.next)
 }
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since

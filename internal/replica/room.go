@@ -262,15 +262,18 @@ func (r *room) patience(lack int64) int64 {
 }
 
 // tell adds the verdict to a window's inputs.
-func (r *room) tell(inputs []input, overrun bool) []input {
+func (r *room) tell(inputs []input, overrun, saves bool) []input {
 	r.told = r.verdict()
 	if overrun {
 		r.told = machine.DiskIsOverrun
 	}
-	if r.told+r.writes == machine.DiskHasRoom {
+	disk := r.told + r.writes
+	if disk == machine.DiskHasRoom {
 		return inputs
+	} else if saves && r.writes == machine.DiskSlowsWrites {
+		disk += machine.DiskSaves
 	}
-	return append(slices.Clip(inputs), input{kind: inputDisk, number: uint64(r.told + r.writes)})
+	return append(slices.Clip(inputs), input{kind: inputDisk, number: uint64(disk)})
 }
 
 // hasNews reports that an idle machine should be told, so that it drops what it can.

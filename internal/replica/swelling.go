@@ -6,7 +6,7 @@ import "rookery/internal/machine"
 // over them. So pages that have been rewritten count as new until a checkpoint shows what they take.
 //
 // Invariant: files swell only while the kernel can still be saved. They may go a margin past the point at which they can no longer
-// grow, so that a disk which is merely full refuses no rewrite. A store through a mapping is not held to this.
+// grow, so that a disk which is merely full refuses no rewrite.
 //
 // One window is long enough for a guest to fill a small disk, either way. So there each lets little be written.
 

@@ -20,8 +20,17 @@ So it is with 180 MB in message queues, semaphores, or the sockets of a tiny pro
 
 **Cost.** On such a disk writes to a kernel's files pause for a millisecond after each MiB, and each window has three bytes more. A window's word on the disk has new values.
 
-**Still open.** Stores through a shared mapping are not held back. The core makes them with no step of the kernel, so each page would have to fault again in every such window, and get `SIGBUS`. That was not tried.
-Nor is a process killed for pipes or sockets whose home is another kernel. With 80 MiB in such pipes, on a disk of 100 MB, that kernel crawled likewise. Sockets were not run, and no fix was tried.
-Nothing was seen to be lost. Small jobs still run, and once the file was cut short the kernel was as fast as before. After 90 s or more of input on a disk of 100 MB, `up` found no room to write the long logs again; where it was tried a second time it succeeded.
+## Stores through a mapping
+**How it showed.** On a disk of 100 MB a guest stored noise over a mapped file of 80 MiB that had compressed well. Its kernel then crawled likewise. So it was with a System V segment.
 
-**Reproducer.** test/open/n89-unsaveable-kernel-crawls, and test/open/n89b-pipes-of-another-kernel.
+**Cause.** The core stores with no step of the kernel, so nothing held it back.
+
+**Fix.** While windows slow writes, the first store to each page of a file or a segment faults, and counts as a write over it. It waits where that would, and gets `SIGBUS` where that would fail, as on btrfs. The job is told why.
+A window says when a checkpoint is to follow, and all pages then count anew. The first 64 pages that would be held are let through, so that a process which only shares a lock does not die for another's files (`vm/disk.go`).
+
+**Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/stores` and `/segment`.
+
+**Cost.** Where the disk has less than about 1.5 GB to spare, each page that is stored to faults once after each checkpoint, which moves its file's time as writeback does on Linux, and a window admits 256 such pages.
+Where a write would be refused needlessly ([n161](n161-heap-is-taken-for-swollen-files.md)), so is a store. A window's word on the disk has one more bit, and a checkpoint has the tallies.
+
+**Still open.** No process is killed for pipes or sockets whose home is another kernel. See test/open/n89b-pipes-of-another-kernel.

@@ -2,6 +2,7 @@
 #include "../../guest/base.h"
 #include <sys/msg.h>
 #include <sys/sem.h>
+#include <sys/shm.h>
 
 static struct {
     long type;
@@ -13,6 +14,8 @@ static void *noise(size_t bytes) {
     for (size_t i = 0; i < bytes / 8; i++) seed ^= seed << 13, seed ^= seed >> 7, block.words[i] = seed ^= seed << 17;
     return block.words;
 }
+
+static void refused(int signal) { _exit(0); }
 
 int main(int argc, char **argv) {
     const long most = 80 << 20, piece = sizeof block.words;
@@ -30,6 +33,19 @@ int main(int argc, char **argv) {
             for (long at = 0; at < most; at += piece) OK(pwrite(file, block.words, piece, at));
         while (done < most && pwrite(file, noise(piece), piece, done) > 0) done += piece;
         return errno != ENOSPC;
+    }
+    if (!strcmp(argv[1], "stores") || !strcmp(argv[1], "segment")) { /* likewise, to pages that have been stored to before */
+        char *pages;
+        if (!strcmp(argv[1], "stores")) {
+            int file = open("/tmp/file", O_RDWR | O_CREAT, 0600);
+            OK(ftruncate(file, most));
+            pages = mmap(0, most, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        } else
+            pages = shmat(shmget(IPC_PRIVATE, most, 0600), 0, 0);
+        for (int pass = 1; pass <= 2; pass++) memset(pages, pass, most);
+        signal(SIGBUS, refused);
+        for (noise(piece); done < most; done += piece) memcpy(pages + done, block.words, piece);
+        return 1;
     }
     if (!strcmp(argv[1], "messages")) {
         for (int queue = -1; done < most; done += 8192) {

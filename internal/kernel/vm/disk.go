@@ -17,7 +17,12 @@ const mostEachWindow = 1 << 20
 
 // NoteDisk takes what a window says.
 func (m *Memory) NoteDisk(disk machine.Disk) {
+	before, saves := m.writes, disk&machine.DiskSaves != 0
 	disk, m.writes = disk.Parts()
+	if before == 0 && m.writes != 0 || m.writes == machine.DiskSlowsWrites && (saves || before != m.writes) {
+		m.tally, m.forgiven = m.tally+1, 0
+		m.node.Core.ProtectAll()
+	}
 	if m.disk == machine.DiskHasRoom && disk != machine.DiskHasRoom {
 		m.DropCopies()
 		m.mostOnDisk = m.onDisk()
@@ -86,4 +91,41 @@ func (m *Memory) awaitRewrite(t *node.Task, bytes uint64) error {
 	}
 	m.overwritten += bytes
 	return nil
+}
+
+// A store through a mapping is a rewrite too, but takes no step of the kernel. So while writes are slowed, the first to each page faults and
+// is counted. The page is then taken to have swollen until a checkpoint shows otherwise, and with that a new tally begins.
+//
+// Invariant: while windows say anything of writes, the core may store only to those pages of lasting files that are dirty in this tally.
+
+// countsStores reports whether that holds for a mapping.
+func (m *Memory) countsStores(mapping *Mapping) bool {
+	return m.writes != 0 && !mapping.Source.Transient
+}
+
+// awaitStore is awaitRewrite for a store to a page that this kernel owns. A refusal is a signal, so a few pages are forgiven:
+// a process that only shares a lock or a counter is not to blame. A page that has no frame has been asked for as a new one.
+func (o *Object) awaitStore(t *node.Task, index uint64) error {
+	const mostForgiven = 64
+	m := o.memory
+	if o.tally != m.tally {
+		o.tally = m.tally
+		o.clean(everything)
+	}
+	switch p := o.pages.get(index); {
+	case p.dirty || p.frame == nil:
+		return nil
+	case m.writes != machine.DiskSlowsWrites && m.forgiven < mostForgiven:
+		m.forgiven++
+		return nil
+	}
+	return m.awaitRewrite(t, PageSize)
+}
+
+// seesStore reports whether a store to a page of o must fault, so that the kernel can note it or count it.
+func (o *Object) seesStore(p page, mapping *Mapping) bool {
+	if o.memory.countsStores(mapping) {
+		return !p.dirty || o.tally != o.memory.tally
+	}
+	return !p.dirty && mapping.movesTimes()
 }

@@ -14,7 +14,7 @@ const (
 	ErrForbidden = abi.EACCES
 	// ErrBeyondEnd is for a page past the end of a mapped file.
 	ErrBeyondEnd = abi.ENXIO
-	// ErrNoRoom is for a store to a hole in a file, when files may take no more.
+	// ErrNoRoom is for a store to a file, when files may take no more.
 	ErrNoRoom = abi.ENOSPC
 )
 
@@ -100,7 +100,7 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 	}
 	p := o.pages.get(key.Index)
 	p.unproven = p.unproven && access != riscv.Execute // the core wants all of a program, even what never runs
-	if !o.ready(p, access == riscv.Write) || access == riscv.Write && !p.dirty && m.movesTimes() {
+	if !o.ready(p, access == riscv.Write) || access == riscv.Write && o.seesStore(p, m) {
 		return riscv.Page{}, false
 	}
 	s.memory.view(s, key.Object)
@@ -285,8 +285,16 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 			return nil, nil, err
 		}
 	}
+	counted := o.memory.countsStores(m)
+	if counted {
+		if err := o.awaitStore(x.task, key.Index); err != nil {
+			return nil, nil, err
+		}
+	}
 	if m.movesTimes() {
 		o.noteStore(key.Index)
+	} else if counted {
+		o.pages.at(key.Index).dirty = true
 	}
 	f := o.own(key.Index, o.beneath(key.Index))
 	return f.page(), f, nil

@@ -45,6 +45,8 @@ type Object struct {
 	// protected says that a store to a file must ask first, and storedAt is when one last made a page dirty (dirty.go).
 	protected bool
 	storedAt  int64
+	// tally is the last of Memory's in which a store to it was counted (disk.go).
+	tally uint64
 
 	// The rest is kept at the home.
 
