@@ -37,7 +37,6 @@ var openBugs = []struct {
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},
-	{id: "n89b", symptom: "their kernel did not take", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "a7b", symptom: "no job ran", racy: true},
 	{id: "n131", symptom: "gives a wrong name"},

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"rookery/internal/rig"
@@ -14,7 +15,7 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	swell := compile(t, crossCompiler, "testdata/swell.c")
-	for _, kind := range []string{"file", "rewrite", "stores", "segment", "messages", "semaphores", "pipes"} {
+	for _, kind := range []string{"file", "rewrite", "stores", "segment", "messages", "semaphores", "pipes", "far-pipes", "anonymous"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
@@ -23,7 +24,8 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 			run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
 			before := status(t, chip)
 			guest := begin(t, on(t, chip, "exec", "--via", "0", swell, kind))
-			if kind == "pipes" {
+			stays := strings.HasSuffix(kind, "pipes") || kind == "anonymous"
+			if stays {
 				guest.await("ready")
 			} else if guest.ends(0); t.Failed() {
 				return
@@ -31,7 +33,7 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 			cmd := on(t, chip, "exec", "--via", "0", "cat")
 			cmd.Stdin, cmd.Stdout = io.LimitReader(rand.Reader, 60<<20), io.Discard
 			must(0, cmd.Run())(t)
-			if kind == "pipes" {
+			if stays {
 				guest.ends(137, "no room to save process")
 			}
 			unharmed(t, chip, before)

@@ -58,11 +58,11 @@ func countOverhead(n *node.Node) {
 	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
 }
 
-// victim is the process that holds most of this kernel's memory, unless that is dying already. With costs, its open files count too.
-func (k *Kernel) victim(costs caps.Costs) (largest *proc.Process) {
+// victim is the process that holds most of this kernel's memory, unless that is dying already.
+func (k *Kernel) victim() (largest *proc.Process) {
 	var most uint64
 	for _, p := range k.table.Processes() {
-		if weight := p.Space.Weight() + costs.Of(p.Files); largest == nil || weight > most {
+		if weight := p.Space.Weight(); largest == nil || weight > most {
 			largest, most = p, weight
 		}
 	}
@@ -72,25 +72,8 @@ func (k *Kernel) victim(costs caps.Costs) (largest *proc.Process) {
 	return largest
 }
 
-// relieveDisk kills the largest of the processes that make the kernel too large to save. If together they are next to nothing, or little beside its files, that would not help.
-func (k *Kernel) relieveDisk() {
-	const leastWeight, partOfFiles = 1 << 20, 8
-	n := k.node
-	costs := make(caps.Costs, n.Kernels()) // what pipes and sockets hold goes with those who have them open
-	costs[n.ID] = caps.Cost(n, ipc.Buffered(n)) - caps.Cost(n, 0)
-	var weight uint64
-	for _, p := range k.table.Processes() {
-		weight += p.Space.Weight() + costs.Of(p.Files)
-	}
-	if p := k.victim(costs); p != nil && weight > max(leastWeight, k.memory.FileBytes()/partOfFiles) {
-		job.Report(k.node, p.Job, fmt.Sprintf("the disk that holds the chip's state has no room to save process %d, which held %d MiB, so it was killed",
-			p.PID, (p.Space.Resident()+costs.Of(p.Files))>>20))
-		p.Condemn()
-	}
-}
-
 func (k *Kernel) killLargest() {
-	if largest := k.victim(nil); largest != nil {
+	if largest := k.victim(); largest != nil {
 		job.Report(k.node, largest.Job, fmt.Sprintf("kernel %d ran out of its %d MiB of memory and killed process %d, which held %d MiB; "+
 			"a chip file can give it more", k.node.ID, k.node.Self().Memory>>20, largest.PID, largest.Space.Resident()>>20))
 		largest.Condemn()

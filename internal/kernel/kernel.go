@@ -104,7 +104,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n.FireTimers()
 	k.settle()
 	if growth, _ := disk.Parts(); growth == machine.DiskIsOverrun {
-		k.relieveDisk()
+		relieveDisk(n)
 	}
 	k.reviewMemory()
 	k.makeWay(len(inputs) > 0)

@@ -33,4 +33,13 @@ A window says when a checkpoint is to follow, and all pages then count anew. The
 **Cost.** Where the disk has less than about 1.5 GB to spare, each page that is stored to faults once after each checkpoint, which moves its file's time as writeback does on Linux, and a window admits 256 such pages.
 Where a write would be refused needlessly ([n161](n161-heap-is-taken-for-swollen-files.md)), so is a store. A window's word on the disk has one more bit, and a checkpoint has the tallies.
 
-**Still open.** No process is killed for pipes or sockets whose home is another kernel. See test/open/n89b-pipes-of-another-kernel.
+## n89b: pipes that only other kernels have open
+**How it showed.** A process left 80 MiB of noise in pipes on one kernel, and moved to another. On a disk of 100 MB the first crawled. So did one whose process held as much in shared anonymous memory.
+
+**Cause.** A kernel looked for a victim only among its own processes, and did not count their shared memory.
+
+**Fix.** If more of its pipes and sockets is held from elsewhere than any process here holds, it asks every kernel, and the largest holder is killed wherever it runs. Shared anonymous memory counts for a process that maps it (`kernel/relieve.go`).
+
+**Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/far-pipes` and `/anonymous`.
+
+**Cost.** There are three new kinds of message. No such process is killed while some kernel does not answer. As before, what the pipes hold is divided evenly among their kernel's open files, so the process that has most of those open is taken for the holder.

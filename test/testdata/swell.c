@@ -58,11 +58,23 @@ int main(int argc, char **argv) {
         while (done < most && semget(IPC_PRIVATE, 32000, 0600) >= 0) done += 8 * 32000;
         return errno != ENOMEM;
     }
+    if (!strcmp(argv[1], "anonymous")) { /* shared, so that it counts as a file */
+        char *pages = mmap(0, most, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        for (noise(piece); done < most; done += piece) memcpy(pages + done, block.words, piece);
+    }
+    int leaves = !strcmp(argv[1], "far-pipes");
+    if (leaves) { /* a child that is born on kernel 1, so that kernel 0 keeps no record of it */
+        int status;
+        find_cpus(), on_cpu(1);
+        if (OK(fork()) > 0) return OK(wait(&status)), 128 + WTERMSIG(status);
+        on_cpu(0);
+    }
     for (int ends[2]; done < most; done += 1 << 18) { /* pipes, of a process that is next to nothing itself */
         OK(pipe(ends));
         OK(fcntl(ends[1], F_SETPIPE_SZ, 1 << 18));
         for (int i = 0; i < 64; i++) OK(write(ends[1], noise(4096), 4096));
     }
+    if (leaves) on_cpu(1);
     puts("ready");
     fflush(stdout);
     pause();

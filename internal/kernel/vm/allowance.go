@@ -313,10 +313,17 @@ func (s *Space) Proportional() uint64 {
 
 // SharedWeight is what this kernel holds of the files that the space may store to, which includes its shared anonymous
 // memory. Files in counted are left out, and the others are added to it.
-func (s *Space) SharedWeight(counted map[ObjectID]bool) (bytes uint64) {
+func (s *Space) SharedWeight(counted map[ObjectID]bool) uint64 { return s.sharedWeight(counted, false) }
+
+// TransientWeight is the part of that which ends with its mappings.
+func (s *Space) TransientWeight(counted map[ObjectID]bool) uint64 {
+	return s.sharedWeight(counted, true)
+}
+
+func (s *Space) sharedWeight(counted map[ObjectID]bool, onlyTransient bool) (bytes uint64) {
 	for _, a := range s.arenas {
 		for _, m := range a.mappings {
-			if !m.Shared || m.Prot&riscv.Write == 0 || m.Source == nil || counted[m.Source.Object] {
+			if !m.Shared || m.Prot&riscv.Write == 0 || m.Source == nil || counted[m.Source.Object] || onlyTransient && !m.Source.Transient {
 				continue
 			}
 			if o := s.memory.files.Look(m.Source.Object); o != nil {
