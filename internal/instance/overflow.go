@@ -19,13 +19,14 @@ type Overflow struct {
 	mu sync.Mutex
 	// others is what the other instances held at readAt.
 	others, readAt int64
-	told           bool
+	// dir is where the files go, once one has been wanted.
+	dir string
 }
 
 // NewOverflow is for the machines of an instance.
 func NewOverflow(cfg Config) *Overflow { return &Overflow{cfg: cfg} }
 
-// Wanted leaves the disk as much room as all the machines hold, for their checkpoints. A disk that is itself memory is of no use.
+// Wanted keeps to the first disk that has had room.
 func (o *Overflow) Wanted(has int64) bool {
 	const readEvery = int64(100 * time.Millisecond)
 	if o.cfg.Memory == 0 {
@@ -38,15 +39,30 @@ func (o *Overflow) Wanted(has int64) bool {
 		o.others, o.readAt = heldBeside(own), now()
 	}
 	all := o.others + max(heldIn(own), has) // what is held is told only between windows
-	var st unix.Statfs_t
-	if all <= o.most() || unix.Statfs(o.cfg.Chip.Dir(o.cfg.ID), &st) != nil || st.Type == unix.TMPFS_MAGIC || freeIn(&st, true) < all {
+	if all <= o.most() {
 		return false
+	} else if o.dir != "" {
+		return o.hasRoom(o.dir, all)
 	}
-	if !o.told {
-		o.told = true
-		log.Printf("instance %d: the kernels on this host hold %d MiB, which is too much for its memory, so some of that goes on its disk", o.cfg.ID, all>>20)
+	for _, dir := range []string{holdingsDir(o.cfg), "/var/tmp", os.TempDir()} {
+		if o.hasRoom(dir, all) {
+			o.dir = dir
+			log.Printf("instance %d: the kernels on this host hold %d MiB, which is too much for its memory, so some of that goes on the disk of %s", o.cfg.ID, all>>20, dir)
+			return true
+		}
 	}
-	return true
+	return false
+}
+
+// hasRoom leaves a disk as much as all the machines hold, for their checkpoints, and one that is not the chip's own a fair amount for its
+// other users. A disk that is itself memory is of no use.
+func (o *Overflow) hasRoom(dir string, all int64) bool {
+	const forOthers = 1 << 30
+	if dir != holdingsDir(o.cfg) {
+		all = max(all, forOthers)
+	}
+	var st unix.Statfs_t
+	return unix.Statfs(dir, &st) == nil && st.Type != unix.TMPFS_MAGIC && st.Type != unix.RAMFS_MAGIC && freeIn(&st, true) >= all && unix.Access(dir, unix.W_OK) == nil
 }
 
 // most leaves more than mostHeld does of a small host, where an eighth is less than two busy instances need beside their machines.
@@ -56,9 +72,11 @@ func (o *Overflow) most() int64 {
 	return max(mostHeld(o.cfg)-beside, o.cfg.Memory/4*3)
 }
 
-// Open makes a file that has no name, and so goes with the process.
+// Open follows a Wanted that said yes. It makes a file that has no name, and so goes with the process.
 func (o *Overflow) Open() (int, error) {
-	f, err := os.CreateTemp(holdingsDir(o.cfg), ".overflow")
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f, err := os.CreateTemp(o.dir, ".overflow")
 	if err != nil {
 		return 0, err
 	}

@@ -34,5 +34,16 @@ The arenas of an instance keep to the same bound as its [private translations](n
 
 **Cost.** Frames on the disk are shown in no window, and stay there until the kernel is next loaded. Under those control groups, a pass over all the guests' pages took 1 to 7 s. A core that grows looks at a small file for each 2 MiB. On a host with little memory for each instance, arenas are begun anew more often. A guest that loops over 4 MiB of code that it has generated took 46 s where it had taken 5, with eight kernels on a host of 512 MiB.
 
-**Limits.** A host whose state folder is in memory, or whose disk lacks that room, has nowhere to put the guests, and goes past its limit as before. Only pages go to the disk, and not a kernel's tables, pipes and sockets.
-test/open/p2-host-passes-its-memory shows the first: on tmpfs a host of 512 MiB held 614, and on a disk 457. The others come from reading the code, and were not run.
+## A state folder that is in memory
+**How it showed.** With its state folder on tmpfs, a host of 512 MiB held 614, where on a disk it held 457.
+
+**Cause.** Frames went only to the disk of the state folder.
+
+**Fix.** If that is memory, or lacks the room when it is first wanted, they go to `/var/tmp` or `$TMPDIR`, so long as 1 GiB stays free there (internal/instance/overflow.go).
+
+**Test.** `TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory` (internal/instance).
+
+**Cost.** After a fault, guests' memory can be on a disk that the chip was not given, in a file that has no name.
+
+**Still open.** A host with no such disk goes past its limit as before, which test/open/p2-host-passes-its-memory shows. No fix is possible there: the guests' bytes must be somewhere, no guest may be killed for a fault, and to stop them could be for ever.
+Only pages go to the disk, and not a kernel's tables, pipes and sockets, which are on Go's heap. That comes from reading the code, and no fix was tried.

@@ -1,0 +1,40 @@
+package instance
+
+import (
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
+	const memory = 256 << 20
+	var st unix.Statfs_t
+	if unix.Statfs(os.TempDir(), &st) != nil || st.Type == unix.TMPFS_MAGIC || freeIn(&st, true) < 2<<30 {
+		t.Skip("there is no disk with room")
+	}
+	cfg := Config{Memory: memory}
+	cfg.Chip.State = t.TempDir()
+	runtime.LockOSThread() // for good, since the mounts are this thread's
+	if unix.Unshare(unix.CLONE_NEWNS) != nil || unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") != nil || unix.Mount("none", cfg.Chip.State, "tmpfs", 0, "") != nil {
+		t.Skip("no tmpfs can be mounted")
+	}
+	defer unix.Unmount(cfg.Chip.State, unix.MNT_DETACH)
+	if err := os.Mkdir(holdingsDir(cfg), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	o := NewOverflow(cfg)
+	if o.Wanted(memory/2) || !o.Wanted(memory) {
+		t.Fatal("it is not wanted just when the host is full")
+	}
+	file, err := o.Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(file)
+	var info unix.Stat_t
+	if unix.Fstatfs(file, &st) != nil || st.Type == unix.TMPFS_MAGIC || unix.Fstat(file, &info) != nil || info.Nlink != 0 || info.Mode&0o077 != 0 {
+		t.Errorf("the file is on a disk of type %#x, with %d names and mode %o", st.Type, info.Nlink, info.Mode)
+	}
+}
