@@ -41,14 +41,18 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 	}
 }
 
-func TestAHeapIsNotTakenForSwollenFiles(t *testing.T) {
+func TestAHeapIsNotTakenForSwollenFiles(t *testing.T) { overwrite(t, "900m", "32") }
+
+func TestAHeapIsKnownFromFilesOnAFullDisk(t *testing.T) { overwrite(t, "400m", "15") }
+
+func overwrite(t *testing.T, size, heap string) {
 	t.Parallel()
 	needMounts(t)
 	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
 	t.Cleanup(func() { must(0, chip.Down())(t) })
-	const smallDisk = "mkdir instances; mount -t tmpfs -o size=900m none instances"
+	smallDisk := "mkdir instances; mount -t tmpfs -o size=" + size + " none instances"
 	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
 	before := status(t, chip)
-	run(t, on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/overwrite.c")))
+	run(t, on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/overwrite.c"), heap))
 	unharmed(t, chip, before)
 }

@@ -201,6 +201,12 @@ type Saver interface {
 	Keep(key uint64)
 }
 
+// A HeapSaver is a Saver that wants to know how much of a checkpoint is no part of Hints.Files.
+type HeapSaver interface {
+	// Heap says so of a block that has been put or kept.
+	Heap(key uint64)
+}
+
 // Counters are the totals of one kernel. docs/interface.md defines them.
 type Counters struct {
 	Instructions       uint64 `json:"instructions"`

@@ -132,6 +132,9 @@ type chainWriter struct {
 	next    manifest
 	live    int64 // bytes that the last checkpoint needs
 	count   int64 // and blocks
+	// heaps is how many of those bytes the machine has said are no files. While it is saved, heap has their blocks.
+	heaps   int64
+	heap    []*written
 	packing packing
 	// writes is odd while one is under way. The leader may look at it at any time.
 	writes atomic.Uint64
@@ -154,6 +157,11 @@ func (w *chainWriter) save(m machine.Machine, window *Window) {
 	w.tip.position, w.tip.weight = position{window.Term, window.Index}, window.weight
 	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
 	w.saveBlocks(m)
+	w.heaps = 0
+	for _, b := range w.heap {
+		w.heaps += b.size
+	}
+	w.heap = w.heap[:0]
 	w.tip.manifest = w.tip.size
 	w.finish(&w.next)
 	w.tip.ledger = w.tip.size
@@ -172,3 +180,6 @@ func (w *chainWriter) Keep(key uint64) {
 	w.next.blocks = append(w.next.blocks, extent{key, e.at, e.size})
 	w.live += e.size
 }
+
+// Heap implements machine.HeapSaver. A block that has been put has its size only once all are written.
+func (w *chainWriter) Heap(key uint64) { w.heap = append(w.heap, w.archive.find(key)) }

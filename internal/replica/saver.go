@@ -57,6 +57,8 @@ type saver struct {
 	orderedAt, took int64
 	// It names so many blocks, of live bytes on disk, and the machine had this size.
 	blocks, live, size int64
+	// heaps is how much of live is known to be no files. Of a chain that it has only loaded, a leader knows of none.
+	heaps int64
 	// peak is the greatest weight since.
 	peak uint64
 
@@ -179,6 +181,10 @@ func (v *saver) finish(p *progress) {
 	}
 	must(v.chain.err)
 	v.before, v.took = *p, v.n.now-v.orderedAt
+	if v.blocks == 0 {
+		v.atMargin = 0 // it may have counted heaps
+	}
+	v.heaps = v.chain.heaps
 	v.blocks, v.live, v.size = v.chain.count, v.chain.live, max(v.size, p.hints.Size)
 	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
 }

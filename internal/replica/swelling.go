@@ -12,7 +12,7 @@ import "rookery/internal/machine"
 
 // savedFiles is at most what the files take that have been in a checkpoint.
 func (v *saver) savedFiles(p *progress) int64 {
-	return min(v.live+p.hints.InRoot, p.hints.Files-p.hints.Lasting)
+	return min(v.live-v.heaps+p.hints.InRoot, p.hints.Files-p.hints.Lasting)
 }
 
 // slack is how much more they would take if none compressed.
@@ -27,7 +27,7 @@ func (v *saver) unproven(p *progress) int64 { return p.hints.Lasting + v.swellin
 // pastMargin is by how much the host's claims leave no room for files to swell.
 func (r *room) pastMargin() int64 { return r.excess() - r.n.cfg.LogSpace/2 - r.free/unclaimedPart }
 
-// mayBeHeaps is how much of savedFiles is excused. A chain does not say which of its bytes are files, so a heap that has been saved looks like
+// mayBeHeaps is how much of savedFiles is excused. Only the pages of heaps are known to be no files, so pipes and tables that have been saved look like
 // files that have swollen. It may be the other way round, so there is no excuse unless all could be saved beside
 // the others' files, and the logs would still have room to be written again. No kill would give that back.
 func (v *saver) mayBeHeaps(p *progress) int64 {

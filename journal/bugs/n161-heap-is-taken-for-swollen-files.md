@@ -14,8 +14,18 @@ Rewritten pages are saved as soon as twice as many would not fit (`replica/swell
 
 **Cost.** Where a checkpoint only just fits, there are more of them.
 
-**Still open.** With less room than that there is no excuse, and the writes are still refused: beside a heap of 8 MiB on a disk of 200 MB that is full of files, of 15 MiB on one of 400 MB, and of 25 MiB on an empty one of 200 MB.
-A wider excuse was tried, which left the logs half their room. It mended most of those, but beside a heap that compresses it let real swelling go on until the kernel crawled, as in n89.
-A whole fix needs a chain that knows which of its blocks are files.
+## With less room
+**How it showed.** The writes were still refused beside a heap of 8 MiB on a disk of 200 MB that is full of files, and of 15 MiB on one of 400 MB.
+A wider excuse was tried, which left the logs half their room. Beside a heap that compresses it let real swelling go on until the kernel crawled, as in n89.
+
+**Fix.** A machine now says which blocks of a checkpoint are heaps, and what they take is not counted as files (`machine.HeapSaver`).
+
+**Test.** `TestAHeapIsKnownFromFilesOnAFullDisk`, in test.
+
+**Cost.** A checkpoint looks up each page of a heap once more. No format changes.
+
+**Still open.** That did not mend the cases in which the heap leaves no room for another checkpoint: 15 MiB on a full disk of 200 MB, 40 MiB on one of 400 MB, and 25 MiB on an empty one of 200 MB.
+Only a checkpoint can show that rewritten pages have not swollen, and it is admitted only if it would fit though none compressed. So they are refused, which is the safe side.
+To compress each page before and after every write would show it too, and was not tried.
 
 **Reproducer.** test/open/n161-overwrites-are-refused.

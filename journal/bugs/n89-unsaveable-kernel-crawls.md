@@ -42,4 +42,4 @@ Where a write would be refused needlessly ([n161](n161-heap-is-taken-for-swollen
 
 **Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/far-pipes` and `/anonymous`.
 
-**Cost.** There are three new kinds of message. No such process is killed while some kernel does not answer. As before, what the pipes hold is divided evenly among their kernel's open files, so the process that has most of those open is taken for the holder.
+**Cost.** There are three new kinds of message. Their answers are slowed like all mail, so the kernel can crawl for a minute first, and no such process is killed while some kernel does not answer. As before, what the pipes hold is divided evenly among their kernel's open files, so the process that has most of those open is taken for the holder.

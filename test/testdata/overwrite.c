@@ -15,14 +15,15 @@ static void *noise(size_t bytes) {
     return heap;
 }
 
-int main(void) {
+/* An argument says how many MiB of the heap to use. */
+int main(int argc, char **argv) {
     int file = creat("/tmp/file", 0600), filler = creat("/tmp/filler", 0600);
     for (int pass = 1; pass <= 3; pass++) {
         memset(plain, pass, piece);
         for (long i = 0; i < pieces; i++) OK(pwrite(file, plain, piece, i * piece));
         if (pass == 1) {
             while (write(filler, noise(piece), piece) > 0) {}
-            noise(sizeof heap);
+            noise(argc > 1 ? atol(argv[1]) * piece : sizeof heap);
         }
     }
     return 0;

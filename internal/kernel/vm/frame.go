@@ -167,11 +167,13 @@ func (m *Memory) RewrittenInFiles() int64 { return int64(max(0, m.rewritten)) * 
 type Saving struct {
 	shelf.Saving
 	memory *Memory
+	heaps  machine.HeapSaver // or nil
 }
 
 // Save begins a checkpoint.
 func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
-	return &Saving{Saving: shelf.Saving{Saver: w, Whole: whole, LastKey: m.lastKey}, memory: m}
+	heaps, _ := w.(machine.HeapSaver)
+	return &Saving{Saving: shelf.Saving{Saver: w, Whole: whole, LastKey: m.lastKey}, memory: m, heaps: heaps}
 }
 
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
@@ -238,7 +240,9 @@ func (f *frame) Encode(e *codec.Encoder) {
 	default:
 		s.Put(f.key, f.core.Bytes[:])
 	}
-	f.saved = true
+	if f.saved = true; f.file == nil && s.heaps != nil {
+		s.heaps.Heap(f.key)
+	}
 	e.Uint(uint64(f.refs))
 	e.Uint(f.key)
 	e.Uint(f.mergeKey())
