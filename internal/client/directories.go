@@ -256,7 +256,7 @@ func (d *directories) set(c message.Change) error {
 	a, moved := d.in.moved[c.Path]
 	theirs := cmp.Or(d.in.lastModes[idOf(fd, ".")], k.theirs)
 	// The host has made the directory meanwhile, or given it a mode, unless that was an earlier client or this one (copyback.go, divert).
-	hostsMode := !k.made && theirs != d.takenMode(c.Path) && theirs != c.Mode && !d.in.again && !d.in.lastResort
+	hostsMode := !k.made && theirs != d.takenMode(c.Path) && theirs != c.Mode && !d.in.lastResort && !(d.in.again && d.isHalfDone(fd, c, theirs))
 	if moved && !hostsMode {
 		c.Mode = a.give(hostfile.At(fd, "."), c.Mode)
 	}
@@ -273,6 +273,9 @@ func (d *directories) set(c message.Change) error {
 	default:
 		d.endWith(k, fd, c.Mode)
 		err = narrow(fd, c.Mode)
+		if open := c.Mode | 0o700 | k.theirs&unix.S_ISGID; k.made && open != k.theirs { // so that isHalfDone need not know this client's umask
+			_ = unix.Fchmod(fd, hostPerm(open)) // settle tells of a refusal
+		}
 	}
 	var taken image.Xattrs
 	if known && d.in.base.Mode(node).Type() == image.Dir {
@@ -280,6 +283,25 @@ func (d *directories) set(c message.Change) error {
 	}
 	d.in.setXattrs(fd, c.Path, taken, c.Xattrs)
 	return err
+}
+
+// isHalfDone reports whether an earlier client may have left an open directory with the mode theirs, on its way to the job's.
+func (d *directories) isHalfDone(fd int, c message.Change, theirs image.Mode) bool {
+	for _, from := range []image.Mode{c.Mode, cmp.Or(d.takenMode(c.Path), c.Mode)} {
+		for _, mode := range []image.Mode{from, from | 0o700, narrowed(from, c.Mode), narrowed(from|0o700, c.Mode)} {
+			if (mode^theirs)&^unix.S_ISGID == 0 { // that bit can be inherited, or refused in silence
+				return true
+			}
+		}
+	}
+	// Any other is that of mkdir, and lasts only until set has returned. A chmod of the host's shows in the times, but so does give.
+	var st unix.Stat_t
+	_, moved := d.in.moved[c.Path]
+	if unix.Fstat(fd, &st) != nil || st.Ctim != st.Mtim && !(moved && theirs&0o777 == 0o700) {
+		return false
+	}
+	entries, err := os.ReadDir(hostfile.At(fd, "."))
+	return err == nil && len(entries) == 0
 }
 
 // reopen is for a directory that the user may not read. It reports whether that has the job's mode, which an earlier
@@ -303,7 +325,7 @@ func (d *directories) reopen(c message.Change) bool {
 // It returns when that is on the disk, since the job's files come next, and may rely on it.
 func narrow(dir int, last image.Mode) error {
 	seen, err := look(dir, ".", false)
-	mode := seen.Mode&^(0o077&^last) | last&unix.S_ISVTX
+	mode := narrowed(seen.Mode, last)
 	if err != nil || mode == seen.Mode {
 		return err
 	}
@@ -312,6 +334,8 @@ func narrow(dir int, last image.Mode) error {
 	}
 	return hostfile.SyncAll(1, func(int) (*os.File, error) { return os.Open(hostfile.At(dir, ".")) })
 }
+
+func narrowed(mode, last image.Mode) image.Mode { return mode&^(0o077&^last) | last&unix.S_ISVTX }
 
 // forget is for a directory that has been removed. One that stays may have a mode to go back to.
 func (d *directories) forget(dir string) {

@@ -173,7 +173,7 @@ func (in *installer) giveName(staged string, dir int, c message.Change, forged b
 		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
 			return err
 		}
-	} else if sameBytes(staged, dir, name) {
+	} else if sameBytes(staged, dir, name) || in.again && sameUnreadable(staged, dir, name) {
 		if in.mustRelink(staged, dir, name) {
 			return unix.Renameat(unix.AT_FDCWD, staged, dir, name)
 		}

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"os"
+	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +20,26 @@ func sameBytes(staged string, dir int, name string) bool {
 	theirs, err := look(dir, name, true)
 	ours.Mtime = theirs.Mtime
 	return err == nil && ours == theirs
+}
+
+// sameUnreadable is sameBytes for a file that its owner may not read, which an earlier client may have put at the name.
+// The two are readable while they are compared.
+func sameUnreadable(staged string, dir int, name string) bool {
+	fd, err := unix.Openat(dir, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	ours, _ := look(unix.AT_FDCWD, staged, false)
+	theirs, _ := look(fd, "", false)
+	if !isUnreadable(ours.Mode) || theirs.Mode != ours.Mode || theirs.Size != ours.Size {
+		return false
+	}
+	chmod := func(mode image.Mode) error {
+		return cmp.Or(unix.Chmod(staged, hostPerm(mode)), unix.Chmod(path.Clean(hostfile.At(fd, "")), hostPerm(mode)))
+	}
+	same := chmod(ours.Mode|0o400) == nil && sameBytes(staged, dir, name)
+	return chmod(ours.Mode) == nil && same
 }
 
 // look describes what is at a name, with its content if that is wanted. On an error it returns the

@@ -9,6 +9,13 @@
 **Cause.** The chip says only that an earlier client has had the files, and not how far that got. A directory that it has made, opened or narrowed has neither the mode that was taken in nor the job's, so any such mode is taken for its doing.
 An unreadable file cannot be compared with the job's.
 
-**Test.** test/open/n237-second-client-misjudges-the-first, which is expected to fail, shows the first.
+**Fix.** A client gives a directory that it has made the job's mode at once, with all rights for its owner, so its umask lasts only for that moment. The modes that it can leave are then few, and the next client takes only those for its doing.
+Any other is the host's: it is kept, and the command says so. A file that its owner may not read is made readable while it is compared, if its mode and size are those of the job's.
 
-**Still open.** Both. No fix has been tried. The mode alone cannot tell: 700 is also what a client with a umask of 077 leaves, if it is killed after its `mkdir`. A client would have to list each mode in its claim before it gave it, and leave that list behind until the chip had forgotten the job.
+**Tests.** `TestASecondClientKeepsTheHostsModeOfADirectory`, `TestTheUmaskOfAKilledClientIsNotTakenForTheHostsMode` and `TestASecondClientKnowsAFileThatItMayNotRead`, in internal/client.
+
+**Cost.** One more call for a new directory whose mode the umask has cut. A client that is killed while it compares an unreadable file leaves that readable by its owner, and the next then keeps both.
+
+**Still open.** A mode of the host's is overwritten if a client could have left it: the job's or the old one with all rights for the owner, the old one as far as the job's allows it, or one of these with another set-gid bit.
+So is the mode of an empty directory that the host has made and not touched since, and 700 for an empty one that the job has moved. test/open/n237-second-client-misjudges-the-first, which is expected to fail, shows the first.
+A directory's time cannot tell that a client has finished with it: the time and the mode are set by two calls, and a later client opens it again without moving its time. That takes a record of each mode, which outlasts the client until the chip has forgotten the job.

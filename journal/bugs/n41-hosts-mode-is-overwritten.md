@@ -5,6 +5,6 @@
 **Cause.** A directory's mode was never held against what the host had by then, and a file was compared without its attributes.
 
 **Fix.** A directory that the host has made, or given another mode, keeps that, and the command says so. What the host has done to a file's `user.*` attributes is done to the job's version too; if both have changed the same one, both files are kept.
-After a client that was killed in the copy-back, the job's mode still wins, since that client's unfinished work looks the same.
+After a client that was killed in the copy-back, the job's mode still wins where that client's unfinished work looks the same: see [n237](n237-second-client-misjudges-the-first.md).
 
 **Tests.** `TestTheModeOfADirectory` and `TestAnAttributeThatTheHostSetsMeanwhileIsKept`, in internal/client. **Cost.** One more call for each file that is replaced.
