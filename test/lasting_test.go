@@ -397,6 +397,18 @@ func TestAClientIsKilledWhileItCopies(t *testing.T) {
 	expect(t, "the folder", onHost(t, dir, "ls -A; yes | head -c 60000000 | cmp - big"), "big\n")
 }
 
+func TestAttachClearsAwayAfterAClientThatFailed(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := up(t, 3)
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
+		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
+		for try in 1 2; do $rookery attach --state $state $id || ls -A | grep -c incoming; done
+		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f; ls -A . sub`)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State)
+	expect(t, "the folder", begin(t, cmd).ends(0, "no space left"), "1\n1\n.:\nsub\n\nsub:\nf\n")
+}
+
 // With no majority a client says why it waits, and Ctrl-C gets the user out, however often it is pressed.
 func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
 	t.Parallel()

@@ -157,7 +157,7 @@ func (s *session) install(m message.Done) (stranded bool, failures error) {
 		switch err := errors.Join(in.failures...); {
 		case err != nil && in.folder != nil:
 			stranded = true
-			failures = errors.Join(failures, f.copyError(err, "the job's files that are not in place yet are in "+in.keep()))
+			failures = errors.Join(failures, f.copyError(err, "the job's files that are not in place yet are in "+in.keep(s.outlivesClient() && !m.Partial)))
 		case err != nil:
 			failures = errors.Join(failures, f.copyError(err, "the job's files are in place, but not all modes may be"))
 		case len(in.dropped) > 0:

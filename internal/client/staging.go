@@ -318,9 +318,13 @@ func (st *staging) sync() error {
 	return hostfile.SyncAll(len(files), func(i int) (*os.File, error) { return os.Open(files[i]) })
 }
 
-// keep leaves the folder for the user, with a list of what is what, and returns its name.
-func (st *staging) keep() string {
-	st.kept = true
+// keep leaves the folder for the user, with a list of what is what, and returns its name. If the chip has it all too,
+// the claim stays, so that the job's next client clears away after this one as if it had been killed.
+func (st *staging) keep(onChip bool) string {
+	if st.kept = true; onChip {
+		st.claimed.Close()
+		st.claimed = nil
+	}
 	st.unclaim()
 	_ = st.writeNames() // if the files have no other copy, a list was written before they began to leave
 	return st.dir

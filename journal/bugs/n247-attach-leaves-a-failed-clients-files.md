@@ -1,0 +1,14 @@
+# n247: `attach` left what a client that had failed had left
+
+**How it showed.** A copy-back failed, as on a full disk, and kept its staging folder. Each further try kept another, and all stayed after an `attach` that ended with 0.
+If an `unlink` had failed, an old file stayed under a hidden name too, and its directory was taken for one that the host had changed.
+
+**Found by** a tester of the clients, and an attack on the fix of n233.
+
+**Cause.** A client that kept its staging folder removed its claim, which is the list of the hidden names and the sign that the next client may clear away.
+
+**Fix.** The claim stays if the chip keeps the job and has sent all its files. The next client then does as after a kill, before it needs the room.
+
+**Test.** `TestAttachClearsAwayAfterAClientThatFailed`.
+
+**Cost.** The folder that the message names lasts only until the next `attach`.
