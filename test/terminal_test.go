@@ -201,3 +201,24 @@ func TestATerminalIsTakenAgainAfterAStop(t *testing.T) {
 	s.enter("\x04")
 	s.ends(0)
 }
+
+func TestOutputGoesToASecondTerminal(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for redirect, want := range map[string][2]string{"2>": {"out", "err"}, ">": {"err", "out"}} {
+		other, fd := beginOnTerminal(t, exec.Command("cat"))
+		name := fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(fd, unix.TIOCGPTN))(t))
+		job := on(t, chip, "exec", "sh", "-c", "echo on out; echo on err >&2")
+		s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", append([]string{"-c", `exec "$@" ` + redirect + name, "sh"}, job.Args...)...))
+		s.ends(0)
+		s.await("on " + want[0] + "\r\n")
+		other.await("on " + want[1] + "\r\n")
+	}
+}
+
+func TestDevTTYIsNoSecondTerminal(t *testing.T) {
+	t.Parallel()
+	job := runInImage(t, "sh", "-c", "test -t 0 && test -t 1 && test -t 2")
+	s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", append([]string{"-c", `exec "$@" >/dev/tty`, "sh"}, job.Args...)...))
+	s.ends(0)
+}

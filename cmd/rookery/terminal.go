@@ -16,6 +16,14 @@ import (
 
 func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 
+// sameTerminal reports whether f is the terminal that first is, perhaps by another name such as /dev/tty.
+// If the host cannot tell, any terminal is taken for that one.
+func sameTerminal(first, f *os.File) bool {
+	a, errA := unix.IoctlGetUint32(int(first.Fd()), unix.TIOCGDEV)
+	b, errB := unix.IoctlGetUint32(int(f.Fd()), unix.TIOCGDEV)
+	return isTerminal(f) && (a == b || errA != nil || errB != nil)
+}
+
 // inForeground reports whether f is a terminal that this process may read and set.
 func inForeground(f *os.File) bool {
 	group, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCGPGRP)
@@ -25,7 +33,7 @@ func inForeground(f *os.File) bool {
 // lendTerminal gives the job a terminal if the user has one, and returns how to take it back.
 // Keys then go to the job's own line discipline, Ctrl-C included.
 func lendTerminal(job *client.Job) (restore func()) {
-	if !inForeground(os.Stdin) || !isTerminal(os.Stdout) {
+	if !inForeground(os.Stdin) || !sameTerminal(os.Stdin, os.Stdout) {
 		return func() {}
 	}
 	// One that is raw already is another program's. Giving it back as that would leave it raw for good. So it is
@@ -64,7 +72,7 @@ func lendTerminal(job *client.Job) (restore func()) {
 			resized <- terminalSize()
 		}
 	}()
-	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !isTerminal(os.Stderr), Take: take}
+	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !sameTerminal(os.Stdin, os.Stderr), Take: take}
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()
