@@ -285,6 +285,15 @@ func (d *directories) set(c message.Change) error {
 	return err
 }
 
+// keepTime is for an open directory in which a file is to be replaced. The job may not have touched it, if that is another
+// name of a file which it has moved. Its time is then to stay as it is.
+func (d *directories) keepTime(dir string) {
+	if k := d.known[dir]; dir != "" && !d.changed[dir] && !k.made && d.takenMode(dir) != 0 {
+		node, _ := d.in.base.Find(dir)
+		k.mtime = new(d.in.base.Mtime(node))
+	}
+}
+
 // isHalfDone reports whether an earlier client may have left an open directory with the mode theirs, on its way to the job's.
 func (d *directories) isHalfDone(fd int, c message.Change, theirs image.Mode) bool {
 	for _, from := range []image.Mode{c.Mode, cmp.Or(d.takenMode(c.Path), c.Mode)} {

@@ -112,6 +112,7 @@ func (in *installer) place(index int) error {
 	if err != nil {
 		return err
 	}
+	in.dirs.keepTime(parentOf(c.Path))
 	name := path.Base(c.Path)
 	if known && in.base.Mode(node).Type() == image.Dir {
 		if theirs, _ := look(dir, name, false); theirs.Mode.Type() == image.Dir { // or an earlier client has replaced it

@@ -536,3 +536,13 @@ func TestATimeThatIsGivenWellAfterAKilledClientsWorkIsNotSetBack(t *testing.T) {
 		t.Errorf("it has the time %v", info.ModTime())
 	}
 }
+
+// The job has moved a directory that has another name of d/f.
+func TestADirectoryThatTheJobHasNotTouchedKeepsItsTime(t *testing.T) {
+	for meanwhile, want := range map[string]string{":": "-eq", "touch d/new": "-gt", "touch d": "-gt"} {
+		dir, disk, base := takeIn(t, "mkdir d; touch d/f; touch -d @1000 d")
+		shell(t, dir, meanwhile)
+		installing(t, dir, disk, base, false, message.Change{Path: "d/f", Mode: image.Regular | 0o644})
+		shell(t, dir, "stat -c %Y d; test $(stat -c %Y d) "+want+" 1000")
+	}
+}
