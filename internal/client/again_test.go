@@ -71,3 +71,24 @@ func TestASecondClientKnowsAFileThatItMayNotRead(t *testing.T) {
 		})
 	}
 }
+
+// The disk is full for a moment, say.
+func TestNothingGoesIntoADirectoryThatCouldNotBeMade(t *testing.T) {
+	dir, disk, base := takeIn(t, ":")
+	asUser(t, dir)
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	check(t, st.add(message.Change{Path: "d", Mode: image.Dir | 0o700}))
+	check(t, st.add(message.Change{Path: "d/secret", Mode: image.Regular | 0o644}))
+	check(t, st.sync())
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	check(t, err)
+	defer in.dirs.close()
+	for i, mode := range []string{"555", "755"} {
+		shell(t, dir, "chmod "+mode+" .")
+		if in.apply(i) == nil {
+			t.Errorf("%s is put in place", st.changes[i].Path)
+		}
+	}
+}

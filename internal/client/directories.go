@@ -33,6 +33,8 @@ type directories struct {
 	// setting is the last directory that was set.
 	setting message.Change
 	changed map[string]bool // the job's paths
+	// unset has why directories of the job's could not be reached. Nothing is put in them, since they would not have their modes.
+	unset map[string]error
 	// within has the job's changes by their directories.
 	within map[string][]*message.Change
 }
@@ -61,7 +63,7 @@ func openDirectories(in *installer) (*directories, error) {
 	seen, err := look(int(top.Fd()), ".", false)
 	d := &directories{in: in, top: top, mount: mountOf(int(in.folder.Fd())), known: map[string]*directory{"": {theirs: seen.Mode}}, changed: map[string]bool{}}
 	d.known[""].redated = in.topRedated(in.base)
-	d.within = map[string][]*message.Change{}
+	d.within, d.unset = map[string][]*message.Change{}, map[string]error{}
 	for i, c := range in.changes {
 		d.changed[c.Path], d.within[parentOf(c.Path)] = true, append(d.within[parentOf(c.Path)], &in.changes[i])
 	}
@@ -133,6 +135,9 @@ func (d *directories) takenMode(dir string) image.Mode {
 func (d *directories) reach(dir string, create bool) (int, error) {
 	if dir == "" {
 		return int(d.top.Fd()), nil
+	}
+	if err := d.unset[dir]; err != nil && create {
+		return -1, err
 	}
 	depth := strings.Count(dir, "/")
 	if depth < len(d.chain) && d.chain[depth].path == dir {
@@ -249,10 +254,13 @@ func (d *directories) set(c message.Change) error {
 	if err == unix.EACCES && d.in.again && d.reopen(c) {
 		fd, err = d.open(c.Path, true)
 	}
+	k := d.known[c.Path]
 	if err != nil {
+		if k == nil {
+			d.unset[c.Path] = err
+		}
 		return err
 	}
-	k := d.known[c.Path]
 	a, moved := d.in.moved[c.Path]
 	theirs := cmp.Or(d.in.lastModes[idOf(fd, ".")], k.theirs)
 	// The host has made the directory meanwhile, or given it a mode, unless that was an earlier client or this one (copyback.go, divert).

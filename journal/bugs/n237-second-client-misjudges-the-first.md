@@ -10,12 +10,14 @@
 An unreadable file cannot be compared with the job's.
 
 **Fix.** A client gives a directory that it has made the job's mode at once, with all rights for its owner, so its umask lasts only for that moment. The modes that it can leave are then few, and the next client takes only those for its doing.
-Any other is the host's: it is kept, and the command says so. A file that its owner may not read is made readable while it is compared, if its mode and size are those of the job's.
+For that, nothing is put in a directory that a client has failed to make: it would be made later with another mode, and one that is wider than the job's.
+Any other mode is the host's: it is kept, and the command says so. A file that its owner may not read is made readable while it is compared, if its mode and size are those of the job's.
 
-**Tests.** `TestASecondClientKeepsTheHostsModeOfADirectory`, `TestTheUmaskOfAKilledClientIsNotTakenForTheHostsMode` and `TestASecondClientKnowsAFileThatItMayNotRead`, in internal/client.
+**Tests.** `TestASecondClientKeepsTheHostsModeOfADirectory`, `TestNothingGoesIntoADirectoryThatCouldNotBeMade`, `TestTheUmaskOfAKilledClientIsNotTakenForTheHostsMode` and `TestASecondClientKnowsAFileThatItMayNotRead`, in internal/client.
 
 **Cost.** One more call for a new directory whose mode the umask has cut. A client that is killed while it compares an unreadable file leaves that readable by its owner, and the next then keeps both.
 
 **Still open.** A mode of the host's is overwritten if a client could have left it: the job's or the old one with all rights for the owner, the old one as far as the job's allows it, or one of these with another set-gid bit.
-So is the mode of an empty directory that the host has made and not touched since, and 700 for an empty one that the job has moved. test/open/n237-second-client-misjudges-the-first, which is expected to fail, shows the first.
+So is the mode of an empty directory that the host has made and not touched since, and 700 for an empty one that the job has moved. A host's mode that shuts its owner out is lost if a client is killed while it has that directory open.
+test/open/n237-second-client-misjudges-the-first, which is expected to fail, shows the first.
 A directory's time cannot tell that a client has finished with it: the time and the mode are set by two calls, and a later client opens it again without moving its time. That takes a record of each mode, which outlasts the client until the chip has forgotten the job.
