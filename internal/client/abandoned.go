@@ -171,7 +171,7 @@ func removeAbandoned(top, job string, base *image.Tree, l limits) (notes []strin
 			notes = append(notes, in.notes...)
 		}
 		if st.kept = err != nil; st.kept {
-			notes = append(notes, fmt.Sprintf("a client that was killed has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
+			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
 			st.claimed.Close()
 		}
 		st.discard()
@@ -258,7 +258,7 @@ func (in *installer) clear(h hiddenName) error {
 	}
 	aside, err := firstFree(filepath.Base(h.name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
 	if err == nil {
-		in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while a client that was killed was replacing it, so the host's is kept as %s",
+		in.notes = append(in.notes, fmt.Sprintf("conflict: %s changed on the host while an earlier client was replacing it, so the host's is kept as %s",
 			filepath.Join(in.top, h.name), filepath.Join(in.top, parentOf(h.name), aside)))
 	}
 	return err

@@ -11,4 +11,4 @@ If an `unlink` had failed, an old file stayed under a hidden name too, and its d
 
 **Test.** `TestAttachClearsAwayAfterAClientThatFailed`.
 
-**Cost.** The folder that the message names lasts only until the next `attach`.
+**Cost.** The folder that the message names lasts only until the next `attach`. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
