@@ -12,3 +12,5 @@
 **Test.** `TestFilesComeBackAcrossABorderWithinAMount`, in internal/client. Real btrfs and XFS were tried by hand.
 
 **Cost.** Such a file is written twice. Hard links across the border become copies, which the command says.
+
+An independent attack killed clients and failed their calls, with random jobs that wrote files and hard links in subvolumes of btrfs and in inner mounts, as root and as another user. It found no file lost.

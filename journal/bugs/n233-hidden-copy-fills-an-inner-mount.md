@@ -12,3 +12,5 @@ The user made room, and `attach` failed all the same. Each try left another.
 **Test.** `TestACopyThatDoesNotFitAnInnerMountIsRemoved`, in internal/client.
 
 **Cost.** None.
+
+An independent attack failed the calls of clients that wrote to inner mounts, and found that the staging folders piled up instead: [n247](n247-attach-leaves-a-failed-clients-files.md).

@@ -13,3 +13,5 @@
 **Test.** `TestADirectoryThatIsOpenedGetsItsModeBack`, in internal/client.
 
 **Cost.** None.
+
+An independent attack compared the modes after random jobs, with clients that were killed or failed, and found only [n237](n237-second-client-misjudges-the-first.md).

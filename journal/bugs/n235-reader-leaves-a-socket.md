@@ -11,3 +11,5 @@
 **Test.** `TestAReaderMayLeaveAUnixSocket`, in internal/client.
 
 **Cost.** None.
+
+An independent attack left the socket of `exec` and of `run`, and had 141 each time.

@@ -12,3 +12,5 @@ Every later `attach` then failed with `permission denied`, and left a staging fo
 **Test.** `TestASecondClientEntersADirectoryThatTheFirstHasShut`, in internal/client.
 
 **Cost.** None. What a second client still gets wrong is [n237](n237-second-client-misjudges-the-first.md).
+
+An independent attack had the job shut the top of its folder. `attach` then says `permission denied` and changes nothing, and succeeds once the user has opened that.
