@@ -36,6 +36,27 @@ func TestAJobMovesAboutInTheFileThatIsItsStdin(t *testing.T) {
 	expect(t, "the end of an empty file", onHost(t, dir, ": >empty; "+chip.Binary.Path+" exec --state "+chip.State+" perl -e 'print sysseek STDIN, 0, 2' <empty"), "0 but true")
 }
 
+func TestAJobSeesItsStdinGrowAndShrink(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	for _, c := range []struct{ change, look, want string }{
+		{"seq 6 9 >>input", "wc -c", "18"},
+		{"seq 6 9 >>input", "tail -n1", "9"},
+		{"seq 3 >input", "wc -c", "6"},
+		{"seq 3 >input", `perl -e 'print sysseek(STDIN, 0, 2), "\n"'`, "6"},
+	} {
+		onHost(t, dir, "seq 5 >input")
+		cmd, file := on(t, chip, "exec", "sh", "-c", "stat -c %s -; until rm /tmp/go 2>/dev/null; do sleep 0.1; done; "+c.look), must(os.Open(dir+"/input"))(t)
+		defer file.Close()
+		cmd.Stdin = file
+		s := begin(t, cmd)
+		s.await("10")
+		onHost(t, dir, c.change)
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		expect(t, c.change+"; "+c.look, s.ends(0), "10\n"+c.want+"\n")
+	}
+}
+
 func TestAJobRewindsItsStdinUnderAnotherClient(t *testing.T) {
 	t.Parallel()
 	chip, input := up(t, 3), t.TempDir()+"/input"

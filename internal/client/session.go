@@ -333,6 +333,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.input.grant(ctx, m.Bytes)
 	case message.Fetch:
 		s.sendPiece(ctx, m.Offset)
+	case message.Measure:
+		now := describeInput(s.job.Stdin)
+		s.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size})
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0

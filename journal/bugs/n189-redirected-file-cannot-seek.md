@@ -30,4 +30,4 @@ That wait can be interrupted, and goes on where it was. While a client with anot
 More programs now seek in it, such as `wc -c` and `tail`, and so end with 125 if the job is given another input by `attach`.
 
 **Still open.** [test/open/n189](../../test/open/n189-redirected-output-is-a-pipe): a stdout or stderr that is a file is a pipe in every way, and a seek fails with `ESPIPE`. Nothing was tried for that: output is kept as a stream of bytes, for whichever client comes next, and that may have no file.
-A stdin from the host's `/proc` is a pipe too, and `/proc/self/fd/0` names every stdin as one. The size misses what is appended during the job until that has been read ahead, and once the end has been met the file grows no more.
+A stdin from the host's `/proc` is a pipe too, and `/proc/self/fd/0` names every stdin as one. What has been read ahead stays as it was read, and once the end has been met the file grows no more.

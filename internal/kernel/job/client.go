@@ -172,6 +172,10 @@ func (c *client) receive(n *node.Node, m any) {
 		if file := j.streams.file; file != nil {
 			file.arrive(n, m)
 		}
+	case message.Measured:
+		if file := j.streams.file; file != nil {
+			file.measured(m)
+		}
 	case message.End:
 		if m.Stream != message.Stdin || j.start.Terminal == nil { // a keyboard has no end: the next client may type on
 			j.streams.end(n, m)

@@ -15,7 +15,7 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*inputFile)(nil), (*mappingInput)(nil)) }
+func init() { codec.Register((*inputFile)(nil), (*measuring)(nil), (*mappingInput)(nil)) }
 
 // mostBehind is how far back a guest can read again without the client. It covers any one read.
 const mostBehind = 2 * caps.MaxTransfer
@@ -39,6 +39,11 @@ type inputFile struct {
 	// wanted says that a read has waited for another piece, and asked that the present client knows.
 	wanted, asked bool
 
+	// The client is asked for the size, one question at a time. They are numbered, so that a call takes no answer to an older one.
+	questions, answered int
+	questioning         bool
+	answers             node.Queue
+
 	// copy is what mappings show: a file in memory, with the first copied bytes. It is nil until one is asked for.
 	copy   *caps.Ticket
 	copied int64
@@ -59,8 +64,47 @@ func openInputFile(n *node.Node, in *input, source message.Source) (*inputFile, 
 func (f *inputFile) head() int64 { return f.source.Offset + f.in.taken }
 func (f *inputFile) tail() int64 { return f.head() + int64(f.in.data.Len()) }
 
-// Size implements caps.Sized. Until the stream has ended, a file that grows is as long as it is known to be.
-func (f *inputFile) Size(*node.Task, *caps.Call) (int64, error) {
+// measuring is the state of a call that needs the size.
+type measuring struct{ earlierQuestions int }
+
+// Size implements caps.Sized. The host may change the file, and programs such as `wc -c` and tail believe what they are told.
+// So until the stream has ended the client is asked, if there is one. An interrupt ends that wait, since fstat knows no EINTR.
+func (f *inputFile) Size(t *node.Task, c *caps.Call) (int64, error) {
+	if f.in.client == 0 || f.in.ended || f.in.other || f.in.foreign || t.Interrupted() {
+		return f.knownSize()
+	}
+	if c.State == nil {
+		c.State = &measuring{f.questions}
+	}
+	if f.answered > c.State.(*measuring).earlierQuestions {
+		return f.knownSize()
+	}
+	if !f.questioning {
+		t.Node.TellClient(f.in.client, message.Measure{})
+		f.questions, f.questioning = f.questions+1, true
+	}
+	return 0, f.answers.WaitInterruptibly(t)
+}
+
+// measured drops an answer that was not asked for.
+func (f *inputFile) measured(m message.Measured) {
+	if !f.questioning {
+		return
+	}
+	if m.Known && m.Size != f.source.Size {
+		f.source.Size, f.hasPiece = max(0, m.Size), false
+	}
+	f.answered, f.questioning = f.questions, false
+	f.answers.WakeAll()
+}
+
+// part forgets what a client that has gone was asked.
+func (f *inputFile) part() {
+	f.asked, f.questioning = false, false
+	f.answers.WakeAll()
+}
+
+func (f *inputFile) knownSize() (int64, error) {
 	switch {
 	case f.in.ended && f.tail() > f.source.Offset:
 		return f.tail(), nil
@@ -205,7 +249,7 @@ func (f *inputFile) fillCopy(t *node.Task, ask *node.Ask, m *mappingInput) error
 
 // nextToCopy returns nothing once there is a copy, and it is whole.
 func (f *inputFile) nextToCopy(t *node.Task) ([]byte, error) {
-	size, err := f.Size(t, nil)
+	size, err := f.knownSize()
 	switch {
 	case err != nil, f.own == nil:
 		return nil, abi.ENODEV
@@ -247,7 +291,9 @@ func (f *inputFile) Close(t *node.Task, _ *caps.Call) error {
 // Stat tells of a pipe while a client with another input carries the stream on, since nobody knows its size then.
 func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 	stat := f.in.stat
-	if size, err := f.Size(t, c); err == nil {
+	if size, err := f.Size(t, c); err == node.ErrWait {
+		return stat, err
+	} else if err == nil {
 		stat.Mode, stat.Size = stat.Mode&^abi.S_IFMT|abi.S_IFREG, size
 	}
 	return stat, nil

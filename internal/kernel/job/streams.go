@@ -49,7 +49,7 @@ func (s *streams) join(n *node.Node, client machine.Peer) {
 func (s *streams) part() {
 	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
 	if s.file != nil {
-		s.file.asked = false
+		s.file.part()
 	}
 	s.wakeWriters()
 }

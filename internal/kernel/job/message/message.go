@@ -29,7 +29,7 @@ import (
 
 func init() {
 	codec.Register(Start{}, Data{}, End{}, Credit{}, Signal{}, Stop{}, Size{}, List{},
-		Refused{}, Signalled{}, Exited{}, Change{}, Withdrawn{}, Done{}, Processes{}, Fetch{}, Piece{})
+		Refused{}, Signalled{}, Exited{}, Change{}, Withdrawn{}, Done{}, Processes{}, Fetch{}, Piece{}, Measure{}, Measured{})
 }
 
 // Start asks for a job.
@@ -202,6 +202,15 @@ type Piece struct {
 
 // PieceSize is enough for any one read.
 const PieceSize = 256 << 10
+
+// Measure asks how long that file is now.
+type Measure struct{}
+
+// Measured answers Measure.
+type Measured struct {
+	Known bool
+	Size  int64
+}
 
 // Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
 type Signal struct {
