@@ -28,3 +28,5 @@
 **Test.** `TestAPrivateDirectoryOfTheUsersIsNotTakenForAClients`, in test, and `TestEmptyStagingFoldersAreClearedAway`.
 
 **Cost.** The names are longer. What a client of an earlier build has left is named by every job, until the user removes it.
+
+**Attack.** An independent review of each use of these names found no fault.

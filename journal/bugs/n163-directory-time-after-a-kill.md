@@ -24,3 +24,5 @@
 **Still open.** A change that leaves a directory's names the same is not seen within those two seconds (test/open), which coarse file systems need, or, by the code, within the install, whose own renames move the same time. Nor is it after a killed client's removal,
 which leaves no other trace, or in the top, which had its staging folder. To take every such time for the host's would lose the job's time for each directory that a killed client had begun on, which `TestTheTimeOfADirectoryThatTheHostHasChangedIsNotSetBack` forbids.
 No file's bytes or time are affected.
+
+**Attack.** An independent review asked whether the next client's clearing of hidden names could pass for the host's change, and found that it does not, since such a name is gone.

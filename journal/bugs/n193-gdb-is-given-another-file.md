@@ -19,3 +19,5 @@ For a program in the chip's `/tmp` it got no file at all.
 **Test.** `TestGDBReadsAProgramThatIsOnlyOnTheChip`.
 
 **Cost.** A new request from client to kernel, and a round trip for each part that gdb reads. A library there is found only by its real path, and not through a symbolic link: gdb then says that it has no symbols for it.
+
+**Attack.** An independent attack asked for files of the host's through links, `..`, `/host` and `/proc`, and for odd mappings. It got nothing of the host's. A file that is read through a mapping is filled up with zeros to a whole page.

@@ -30,3 +30,4 @@
 **Fix.** The last 4 KiB of echo are held until it goes on. A key that sends a signal drops them, as it does the input. **Test.** `echo_waits_while_output_is_stopped`, in guest/tests/terminal.c. **Cost.** None.
 
 An independent attack held `tee`, `splice` and `vmsplice` of packets, and a `recv` of no bytes at an urgent byte, against Linux, and found nothing.
+Another compared 22 more scripts on hard-linked symbolic links with the host, in the job and after it, and read the change to the echo. It found no fault.

@@ -11,3 +11,5 @@
 **Test.** `TestControlCEndsAJobThatHasStoppedItself`.
 
 **Cost.** A second Ctrl-C within ten seconds continues a stopped process of that group even if it ignores or handles the signal.
+
+**Attack.** An independent review of the change found no fault.

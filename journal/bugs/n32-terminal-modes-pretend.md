@@ -20,3 +20,5 @@
 **Fix.** The same here. An erase on an empty line also no longer ends what `ECHOPRT` has begun. Of 3,000 random sessions of 30 keys, typed one at a time, none now shows other bytes than on Linux.
 
 **Test.** The last scenes of `each_mode_has_its_effect`. **Cost.** None.
+
+**Attack.** An independent review of the change found no fault.

@@ -18,3 +18,5 @@ So the client tries to link the descriptor to a name that is taken, on a thread 
 
 **Still open.** An older Linux asks for the privilege whoever has opened the file, and no other call is known to compare those credentials. There the client cannot tell, and takes the stream for `/dev/null`.
 test/open/n95-closed-stream-is-dev-null shows that, with a filter that makes `linkat` answer as it did then.
+
+**Attack.** An independent attack ran the client without privileges, and under `setsid`, `nohup`, `strace` and a user namespace. No real `/dev/null` was taken for closed. One would be on a Linux that let anyone link any descriptor.
