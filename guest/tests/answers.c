@@ -19,6 +19,7 @@
 #include <sys/socket.h>
 #include <sys/sysinfo.h>
 #include <sys/time.h>
+#include <sys/un.h>
 #include <termios.h>
 
 CASE(open_with_no_descriptor_left_changes_nothing) {
@@ -599,6 +600,80 @@ CHIP_CASE(revoke_wakes_an_open_that_has_gone_on_through_another_directory) {
     OK(cap_revoke(roots[0]));
     CHECK_ERR(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
     EXITS(reader, 0);
+}
+
+/* Each of these makes the name "made" out of "spare", or out of nothing, by way of a directory. */
+static int make_through(int how, int directory) {
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd/%d/a/b/c/made", directory);
+    switch (how) {
+    case 0: return mkdirat(directory, "a/b/c/made", 0700);
+    case 1: return openat(directory, "a/b/c/made", O_WRONLY | O_CREAT, 0600);
+    case 2: return renameat(directory, "a/b/c/spare", AT_FDCWD, "a/b/c/made");
+    case 3: return linkat(AT_FDCWD, "a/b/c/spare", directory, "a/b/c/made", 0);
+    default: return symlink("spare", path);
+    }
+}
+
+CHIP_CASE(a_call_through_a_directory_takes_effect_before_a_revoke_returns_or_never) {
+    atomic_uint *calling = shared_memory(PAGE);
+    const char *folders[] = {"a", "a/b", "a/b/c"};
+    for (int i = 0; i < 3; i++) on_cpu(i % 2 * 2), OK(mkdir(folders[i], 0700));
+    on_cpu(0);
+    int root = OK(open(".", O_RDONLY | O_DIRECTORY));
+    for (int round = 0; round < 40; round++) {
+        int directory = OK(cap_derive(root, cap_rights(root)));
+        OK(close(OK(open("a/b/c/spare", O_WRONLY | O_CREAT, 0600))));
+        *calling = 0;
+        pid_t maker = CHILD(1, *calling = 1; if (make_through(round % 5, directory) < 0) CHECK_EQ(errno, EKEYREVOKED));
+        AWAIT(*calling);
+        usleep(round / 5 * round / 5 * 50);
+        OK(cap_revoke(root));
+        int made = faccessat(AT_FDCWD, "a/b/c/made", F_OK, AT_SYMLINK_NOFOLLOW) == 0;
+        EXITS(maker, 0);
+        CHECK_EQ(remove("a/b/c/made") == 0, made);
+        OK(close(directory));
+    }
+}
+
+CHIP_CASE(revoke_wakes_a_connect_through_a_directory) {
+    struct sockaddr_un address = {AF_UNIX, "socket"};
+    int root = OK(open(".", O_RDONLY | O_DIRECTORY)), listener = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+    OK(bind(listener, (void *)&address, sizeof address));
+    OK(listen(listener, 0));
+    OK(connect(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&address, sizeof address));
+    sprintf(address.sun_path, "/proc/self/fd/%d/socket", OK(cap_derive(root, cap_rights(root))));
+    pid_t caller = CHILD(1, CHECK_ERR(connect(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&address, sizeof address), EKEYREVOKED));
+    sleep_ms(500);
+    OK(cap_revoke(root));
+    EXITS(caller, 0);
+}
+
+HELPER(leave) { return 0; }
+
+static atomic_uint revoking;
+
+static void *revoke_for_ever(void *root) {
+    on_cpu(2);
+    for (revoking = 1;;) OK(cap_revoke((long)root));
+    return NULL;
+}
+
+/* The exec ends the thread that revokes, so it must not keep that waiting. */
+CHIP_CASE(an_exec_through_a_directory_does_not_wait_for_its_own_revoker) {
+    for (int round = 0; round < 4; round++) {
+        pid_t child = CHILD(1, {
+            int root = OK(open("/", O_RDONLY | O_DIRECTORY));
+            start_thread(revoke_for_ever, root);
+            AWAIT(revoking);
+            for (;;) {
+                int directory = OK(cap_derive(root, cap_rights(root)));
+                CHECK_ERR(syscall(SYS_execveat, directory, self + 1, (char *[]){self, "leave", NULL}, NULL, 0), EKEYREVOKED);
+                OK(close(directory));
+            }
+        });
+        EXITS(child, 0);
+    }
 }
 
 static void take_signal(int signal) { (void)signal; }

@@ -8,6 +8,8 @@
 
 At first it remembered only the last, so a link into another derived directory hid the wait from a revoke of the first (**found by** a second tester).
 
+[n254](n254-call-by-path-outlasts-a-revoke.md) has since replaced `Cap.Revocably` with a guard on the whole call.
+
 **Test.** `revoke_wakes_an_open_through_a_directory` and `revoke_wakes_an_open_that_has_gone_on_through_another_directory`, in guest/tests/answers.c, which `TestEachCase` simulates.
 
 **Cost.** One more round trip for each derived capability on the way of such an open. A new kind of message.

@@ -1,11 +1,13 @@
 package caps
 
 import (
+	"slices"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Guard)(nil), (*standGuard)(nil), attendGuard{}, (*onBehalf)(nil)) }
+func init() { codec.Register((*Guard)(nil), (*standGuard)(nil), attendGuard{}) }
 
 // A Guard is for a call that uses a derived capability, but waits somewhere else than in an Operation on it. It keeps
 // an Operation waiting at the home in the call's stead. So a revoke interrupts the call, and waits for it, as for any other.
@@ -25,8 +27,7 @@ type Guard struct {
 	refusal           error
 }
 
-// NewGuard begins to guard t's call. Release must follow.
-func NewGuard(t *node.Task, c Cap) *Guard {
+func newGuard(t *node.Task, c Cap) *Guard {
 	g := &Guard{cap: c, name: t.Node.NewName(), caller: t}
 	part.Of(t.Node).guards[g.name] = g
 	t.Crossed = t.Crossed || c.Home != t.Node.ID
@@ -34,29 +35,11 @@ func NewGuard(t *node.Task, c Cap) *Guard {
 	return g
 }
 
-// Stand returns nil once the call may go on, or else ErrWait or why the capability cannot be used. Each step must call it.
-func (g *Guard) Stand() error {
+func (g *Guard) stand() error {
 	switch {
 	case g.over:
 		return g.refusal
 	case !g.standing:
-		return node.ErrWait
-	case g.revoked:
-		g.caller.Interrupt() // again, if it has been resumed
-	}
-	return nil
-}
-
-// Of reports whether c is the capability that it guards.
-func (g *Guard) Of(c Cap) bool { return g.cap == c }
-
-// Revoked reports whether a revoke is waiting for the call.
-func (g *Guard) Revoked() bool { return g.revoked }
-
-// Release returns ErrWait until the capability's home has let go, and then nil.
-func (g *Guard) Release() error {
-	g.released = true
-	if g.attendant.WakeAll(); !g.over {
 		return node.ErrWait
 	}
 	return nil
@@ -97,18 +80,34 @@ func (a attendGuard) Serve(t *node.Task) (any, error) {
 	return nil, g.attendant.Wait(t)
 }
 
-// Revocably is for a call that has used c, which is derived, and goes on to wait in one request. It returns what to
-// ask and where, so that a revoke of c interrupts the request and waits for it.
-func (c Cap) Revocably(to node.ID, request node.Request) (node.ID, node.Request) {
-	return c.Home, c.Request(&onBehalf{to: to, request: request})
+// Guards are those of one system call, at most one for each capability. The zero value has none.
+type Guards []*Guard
+
+// Stand guards t's call, unless that has been done. It returns nil once the call may go on, or else ErrWait or why the
+// capability cannot be used. Release must follow.
+func (gs *Guards) Stand(t *node.Task, c Cap) error {
+	i := slices.IndexFunc(*gs, func(g *Guard) bool { return g.cap == c })
+	if i < 0 {
+		i, *gs = len(*gs), append(*gs, newGuard(t, c))
+	}
+	return (*gs)[i].stand()
 }
 
-type onBehalf struct {
-	to      node.ID
-	request node.Request
-	ask     node.Ask
+// Revoked reports whether a revoke is waiting for the call. That must then be interrupted at each step.
+func (gs Guards) Revoked() bool {
+	return slices.ContainsFunc(gs, func(g *Guard) bool { return g.revoked })
 }
 
-func (o *onBehalf) Apply(t *node.Task, _ *Description) (any, error) {
-	return node.Do[any](t, &o.ask, o.to, o.request)
+// Release returns ErrWait until the capabilities' homes have let go, and then nil, with no guard left.
+func (gs *Guards) Release() (err error) {
+	for _, g := range *gs {
+		if g.released = true; !g.over {
+			g.attendant.WakeAll()
+			err = node.ErrWait
+		}
+	}
+	if err == nil {
+		*gs = nil
+	}
+	return err
 }

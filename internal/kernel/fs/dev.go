@@ -164,8 +164,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.caller.Mounts, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
-		to, open := p.revocably(p.found.Inode.Home, OpenFIFO(special))
-		return node.Do[caps.Ticket](t, &m.second, to, open)
+		return node.Do[caps.Ticket](t, &m.second, p.found.Inode.Home, OpenFIFO(special))
 	case p.found.Type != abi.S_IFCHR:
 	case a.Device == zerosDevice:
 		return caps.NewRoot(n, &zeroDevice{device{p.held(n), a.Device}}, flags, special.Path), nil

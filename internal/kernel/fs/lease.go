@@ -175,8 +175,7 @@ func (b *LeaseBreak) Step(t *node.Task, p *Path, flags uint32) error {
 	if b.round.Len() == 0 {
 		for _, i := range watchPart.Of(t.Node).interests[p.found.Ref] {
 			if i.mask == aboutToOpen {
-				to, request := p.revocably(i.watcher.Home, &breakLease{Watcher: i.watcher, Flags: flags})
-				b.round.Ask(t, to, request)
+				b.round.Ask(t, i.watcher.Home, &breakLease{Watcher: i.watcher, Flags: flags})
 			}
 		}
 	}

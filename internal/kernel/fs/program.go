@@ -27,6 +27,8 @@ type OpenProgram struct {
 	// PID is the process that /proc/self stands for.
 	PID int32
 	By  *cred.Credentials
+	// Guardian is as in Caller.
+	Guardian Guardian
 	// Interpreter says that it is a dynamic linker, which may be written while it runs.
 	Interpreter bool
 
@@ -49,7 +51,7 @@ type watchedExec struct {
 // it is a regular file that may be executed. flags are those of execveat, and table may be nil.
 func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd int, path string, flags int) (Program, error) {
 	if o.path == nil {
-		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By}, dirfd, path, flags)
+		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By, Guardian: o.Guardian}, dirfd, path, flags)
 		o.path = &p
 	}
 	for o.program == nil {

@@ -23,6 +23,16 @@ type Caller struct {
 	Files       *caps.Table // may be nil
 	PID, TID    int32
 	Credentials *cred.Credentials
+	// Guardian is nil only for a walk that is no part of a system call.
+	Guardian Guardian
+}
+
+// A Guardian has a revoke of a capability interrupt its system call, and wait for that to end: see caps.Guards.
+//
+// Invariant: a walk goes by a derived capability only under a guard. So whatever the call does with what it finds
+// is done before a revoke returns, or not at all.
+type Guardian interface {
+	Guard(caps.Cap) error
 }
 
 // A Path is an argument of one call, and how far the call has got with it. Its exported methods are
@@ -74,11 +84,10 @@ type progress struct {
 	namer       Namer
 	backoff     backoff
 	holding     Holding
-	seen        *place     // see NameTurn.Forgo
-	through     []caps.Cap // the derived capabilities that the walk has gone by
-	followed    bool       // open is set
-	opensAtHome bool       // the file has turned out to be a program
-	holdsMoves  bool       // the rename has met errMoves
+	seen        *place // see NameTurn.Forgo
+	followed    bool   // open is set
+	opensAtHome bool   // the file has turned out to be a program
+	holdsMoves  bool   // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {
@@ -121,11 +130,13 @@ func (p *Path) start(t *node.Task) error {
 		return abi.EBADF
 	default:
 		open, err := caps.DoAny[opened](t, &p.finder.ask, p.caller.Files, p.dirfd, identify{})
+		if err == nil {
+			err = p.guard(open.Cap)
+		}
 		if err != nil {
 			return err
 		}
 		p.finder.ask = node.Ask{}
-		p.goBy(open.Cap)
 		if from = open.Node; p.whole == "" {
 			p.via, p.dir, p.name = open.Cap, open.Dir, open.Name
 		}
@@ -147,20 +158,12 @@ func (p *Path) start(t *node.Task) error {
 	return nil
 }
 
-func (p *Path) goBy(c caps.Cap) {
-	if c.Derived && !slices.Contains(p.progress().through, c) {
-		p.more.through = append(p.more.through, c)
+// guard returns nil once the walk may go by c. It may return ErrWait.
+func (p *Path) guard(c caps.Cap) error {
+	if !c.Derived || p.caller.Guardian == nil {
+		return nil
 	}
-}
-
-// revocably wraps a request that waits for the file, so that a revoke of any capability on the way to it ends the wait.
-func (p *Path) revocably(to node.ID, request node.Request) (node.ID, node.Request) {
-	if p.more != nil {
-		for _, c := range p.more.through {
-			to, request = c.Revocably(to, request)
-		}
-	}
-	return to, request
+	return p.caller.Guardian.Guard(c)
 }
 
 // enter goes on along a path that is not empty, from dir or from the root.
@@ -311,7 +314,6 @@ func (p *Path) follow(t *node.Task) error {
 	if open.Type == foreign && !p.caller.admits(&open.Dir.Volume) {
 		return abi.EACCES
 	}
-	p.goBy(link.Cap)
 	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
 	return p.jump(t.Node, open.Node)
 }
@@ -343,6 +345,9 @@ func (p *Path) link(t *node.Task) (Link, error) {
 func (p *Path) identify(t *node.Task, c caps.Cap, op identify) (opened, error) {
 	p.via = c
 	open, err := caps.DoCap[opened](t, &p.finder.ask, c, op)
+	if err == nil {
+		err = p.guard(c)
+	}
 	if err != node.ErrWait {
 		p.finder.ask = node.Ask{}
 	}

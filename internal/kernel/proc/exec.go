@@ -62,12 +62,17 @@ func (e *Exec) step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
 		e.loader.pid, e.loader.affinity, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Affinity, t.Credentials, t.NoNewPrivileges
+		e.loader.guardian = t
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
 			return err.(*LoadError).Errno
 		}
 		t.noteRun(e.loaded)
+	}
+	// The files have been opened. One of the threads that must end may be in a revoke that waits for these guards.
+	if err := t.Guards.Release(); err != nil {
+		return err
 	}
 	if err := e.endOthers(t); err != nil {
 		if err != node.ErrWait {

@@ -35,6 +35,7 @@ type loader struct {
 	pid             PID      // whom /proc/self means
 	by              *cred.Credentials
 	noNewPrivileges bool
+	guardian        fs.Guardian // nil for a job's first program
 	// The file to open next, and how.
 	dirfd int
 	path  string
@@ -105,7 +106,7 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 	if *into != nil {
 		return nil
 	}
-	l.opening.PID, l.opening.By, l.opening.Interpreter = l.pid, l.by, into == &l.helper
+	l.opening.PID, l.opening.By, l.opening.Guardian, l.opening.Interpreter = l.pid, l.by, l.guardian, into == &l.helper
 	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/footprint"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
@@ -82,6 +84,8 @@ type Thread struct {
 	Plans Plans
 	// Left is woken when it is Gone.
 	Left node.Queue
+	// Guards are those of the system call that it is in.
+	Guards caps.Guards
 
 	// interrupted is the error of a call that a signal has cut short, until that is dealt with.
 	interrupted abi.Errno
@@ -103,6 +107,11 @@ type Thread struct {
 	gone        bool
 	waits       uint32 `codec:"-"` // see NoteWait
 }
+
+func init() { codec.Register((*Thread)(nil)) }
+
+// Guard implements fs.Guardian.
+func (t *Thread) Guard(c caps.Cap) error { return t.Guards.Stand(t.Task, c) }
 
 // Plans is the scheduler's record of a thread on this kernel.
 type Plans struct {

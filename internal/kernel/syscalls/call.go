@@ -36,7 +36,7 @@ type Call struct {
 
 	state   any
 	watched *watchedCall
-	guarded *guardedCall
+	ended   *endedCall
 	walk    *walkingCall
 	bill    caps.Bill // see keep
 	sofar   uint64    // the result, while it is not known whether errCutShort ends the call

@@ -1,23 +1,19 @@
 package syscalls
 
 import (
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
-// A guardedCall has a caps.Guard for each of some capabilities, and keeps its result while they are released.
-type guardedCall struct {
-	guards []*caps.Guard
-	ended  bool
+// An endedCall keeps the result of a call while its guards are released.
+type endedCall struct {
 	result uint64
 	err    error
 }
 
-// guard lets a revoke of a capability interrupt the call, wherever that waits. Each step must call it before it
-// relies on the capability. It may return ErrWait.
+// guard lets a revoke of a capability interrupt the call, wherever that waits. The call may rely on the capability
+// once it has returned nil. It may return ErrWait.
 func (c *Call) guard(named caps.Cap) error {
 	if !named.Derived {
 		return nil
@@ -26,42 +22,28 @@ func (c *Call) guard(named caps.Cap) error {
 }
 
 // holdOpen is guard for any capability, whose file then stays open until the call ends, even if its descriptor is closed.
-func (c *Call) holdOpen(named caps.Cap) error {
-	if c.guarded == nil {
-		c.guarded = new(guardedCall)
-	}
-	for _, guard := range c.guarded.guards {
-		if guard.Of(named) {
-			return guard.Stand()
-		}
-	}
-	guard := caps.NewGuard(c.Task, named)
-	c.guarded.guards = append(c.guarded.guards, guard)
-	return guard.Stand()
-}
+func (c *Call) holdOpen(named caps.Cap) error { return c.Thread.Guard(named) }
 
 // revoked reports whether a revoke is waiting for the call.
-func (c *Call) revoked() bool {
-	return c.guarded != nil && slices.ContainsFunc(c.guarded.guards, (*caps.Guard).Revoked)
-}
+func (c *Call) revoked() bool { return c.Thread.Guards.Revoked() }
 
-// runGuarded is run, and then releases the guards that the handler has asked for.
+// runGuarded is run, and then releases the guards that the handler, or a walk of its, has asked for.
 func (c *Call) runGuarded(h handler) (uint64, error) {
-	g := c.guarded
-	if g == nil || !g.ended {
+	if c.ended == nil {
+		if c.revoked() {
+			c.Task.Interrupt() // again, if it has been resumed
+		}
 		result, err := c.run(h)
-		if g = c.guarded; g == nil || err == node.ErrWait {
+		if c.Thread.Guards == nil || err == node.ErrWait {
 			return result, err
 		}
-		if err == abi.ERESTARTSYS && c.revoked() {
+		if (err == abi.ERESTARTSYS || err == abi.EINTR) && c.revoked() {
 			err = abi.EKEYREVOKED
 		}
-		g.ended, g.result, g.err = true, result, err
+		c.ended = &endedCall{result, err}
 	}
-	for _, guard := range g.guards {
-		if err := guard.Release(); err != nil {
-			return 0, err
-		}
+	if err := c.Thread.Guards.Release(); err != nil {
+		return 0, err
 	}
-	return g.result, g.err
+	return c.ended.result, c.ended.err
 }
