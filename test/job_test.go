@@ -3,7 +3,9 @@ package test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -198,10 +200,15 @@ func TestStats(t *testing.T) {
 		begin(t, on(t, chip, "exec", "--via", "0", "--stats", file, "sh", "-c", "exec taskset -c 2 taskset -c 3 seq 100000")).ends(0)
 		var stats struct {
 			Counters    map[string]uint64
-			WallSeconds float64 `json:"wall_seconds"`
+			WallSeconds float64  `json:"wall_seconds"`
+			ChipWide    []string `json:"chip_wide"`
 		}
 		if err := json.Unmarshal(must(os.ReadFile(file))(t), &stats); err != nil || stats.WallSeconds <= 0 {
 			t.Fatalf("%+v: %v", stats, err)
+		}
+		own := []string{"instructions", "state_changes", "cross_kernel_changes", "migrations", "unknown_calls"}
+		if all := slices.Sorted(maps.Keys(stats.Counters)); !slices.Equal(all, slices.Sorted(slices.Values(append(own, stats.ChipWide...)))) {
+			t.Errorf("of %v, all but the job's own must be labelled as the chip's, and these are: %v", all, stats.ChipWide)
 		}
 		return stats.Counters
 	}

@@ -122,7 +122,7 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 		return err
 	}
 	report := f.model.Report(result.ReadProgram)
-	report.Command, report.WallSeconds, report.Counters = args, result.Wall.Seconds(), result.Counters
+	report.Command, report.WallSeconds, report.Counters, report.ChipWide = args, result.Wall.Seconds(), result.Counters, chip.ChipWide
 	f.profile.Describe(&report)
 	write := report.WriteText
 	switch filepath.Ext(f.report) {

@@ -133,7 +133,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringVar(&f.job.Cwd, "cwd", "", "start in `GUEST_DIR`, which may be relative to /job")
 	flags.StringArrayVarP(&f.job.Env, "env", "e", nil, "add `KEY=VALUE` to the environment")
 	flags.StringVar(&f.job.User, "user", "", "run as `USER`[:GROUP], each a name in the image or a number, and not as root")
-	flags.StringVar(&f.stats, "stats", "", "write the job's counters to `FILE`, as JSON")
+	flags.StringVar(&f.stats, "stats", "", "write the job's counters, and the whole chip's traffic meanwhile, to `FILE`, as JSON")
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
 	// These two limits keep one job from taking the chip. They are off because no bound suits every job, and each fork and exit then
 	// costs a round trip, which was not timed. Set them on a chip that is shared. See journal/one-memory.md.
@@ -238,6 +238,7 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 func printStats(w io.Writer, result client.Result) error {
 	return printJSON(w, struct {
 		Counters    chip.Counters `json:"counters"`
+		ChipWide    []string      `json:"chip_wide"`
 		WallSeconds float64       `json:"wall_seconds"`
-	}{result.Counters, result.Wall.Seconds()})
+	}{result.Counters, chip.ChipWide, result.Wall.Seconds()})
 }

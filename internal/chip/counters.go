@@ -24,6 +24,13 @@ type Counters struct {
 	Takeovers uint64 `json:"takeovers"`
 }
 
+// ChipWide names the counters that no job can be charged for: one message or commit may serve many. Where they are
+// given for a job, they are the whole chip's while it ran, and must be labelled so.
+var ChipWide = []string{
+	"page_transfers", "messages", "messages_memory", "messages_files", "messages_descriptors", "messages_processes",
+	"messages_placement", "messages_communication", "messages_other", "commits", "takeovers",
+}
+
 func (c *Counters) fields() []*uint64 {
 	return []*uint64{
 		&c.Instructions, &c.StateChanges, &c.CrossKernelChanges, &c.Migrations, &c.PageTransfers,

@@ -62,7 +62,7 @@ func (r *Report) figures() []figure {
 		count("cores", uint64(len(r.Cores))), count("cores used", uint64(used)),
 		count("instructions", c.Instructions), count("state changes", c.StateChanges),
 		count("of them across kernels", c.CrossKernelChanges), count("migrations", c.Migrations),
-		count("page transfers", c.PageTransfers), count("messages", c.Messages),
+		count("page transfers, whole chip", c.PageTransfers), count("messages, whole chip", c.Messages),
 		{"time on the host", r.WallSeconds, seconds(r.WallSeconds)},
 	}
 }
@@ -125,7 +125,7 @@ func (s Share) label() string {
 }
 
 func (r *Report) causes() *table {
-	t := &table{title: "Messages, by cause"}
+	t := &table{title: "Messages of the whole chip, by cause"}
 	t.add("cause", "messages", "share")
 	add := func(cause string, count uint64) {
 		if count > 0 {

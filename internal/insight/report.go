@@ -25,6 +25,8 @@ type Report struct {
 	LatencySeconds  float64       `json:"latency_seconds"`
 	WallSeconds     float64       `json:"wall_seconds"`
 	Counters        chip.Counters `json:"counters"`
+	// ChipWide names those of the Counters that are the whole chip's while the job ran.
+	ChipWide []string `json:"chip_wide"`
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
 	Unsound []Doubt `json:"unsound,omitempty"`
 	// Types has a Use for each type of core, and Cores one for each core.
@@ -76,7 +78,7 @@ type Page struct {
 	Kernels int    `json:"kernels"`
 }
 
-// Report fills in all but a Profile's part, and what only the client knows: Command, WallSeconds and Counters.
+// Report fills in all but a Profile's part, and what only the client knows: Command, WallSeconds, Counters and ChipWide.
 // read returns a reader of a program or library of the job's, or nil.
 func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
