@@ -25,4 +25,7 @@ Held bytes count as unread, and the hold as a call that a close and a revoke wai
 **Cost.** Such a read takes two round trips for one if its file is on another kernel, and is lent no bytes. Between two pinned threads on a crowded host, a turn through two pipes took 0.9 ms for 0.34, and a stream ran at 80 MB/s for 125. If its kernel is cut off between the two, other readers of that stream or offset wait until it is back, even those that must not block.
 Nothing changes for a process with one thread that reads into ordinary memory, or for `pread`. There is a new request between kernels, and one more field in a checkpoint.
 
-An independent attack ran readers with threads on pipes, sockets, files and directories through signals, stops, kills, `exec`, moves, revokes, a limit of memory and faults of instances, and a Go server. No hold was left and no byte lost or repeated, but new seeds found [n251](n251-read-takes-a-single-byte.md). No model in spec/ has the hold.
+An independent attack ran readers with threads on pipes, sockets, files and directories through signals, stops, kills, `exec`, moves, revokes, a limit of memory and faults of instances, and a Go server. No hold was left and no byte lost or repeated, but new seeds found [n251](n251-read-takes-a-single-byte.md).
+
+[spec/holds](../../spec/holds/model.go) models the hold, with four readers, loans, a close and a revoke. It was written afterwards, and found no bug. It catches nine wrong variants.
+It leaves out packets, descriptors, splices, a read of several chunks, and how an interrupt crosses an answer.

@@ -9,6 +9,7 @@ import (
 
 // A read takes bytes at the file's home, and stores them where its thread is. If its buffer can be taken away in between, it
 // asks for a hold: the stream or the offset then serves no other reader until the call has said what it could not store.
+// spec/holds is the model.
 //
 // Invariant: a call that was given a hold ends it with Release, and waits for no guest meanwhile. Until then the hold
 // counts as a call on the description, so neither a close nor a revoke can come between the taking and the giving back.
