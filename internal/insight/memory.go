@@ -21,30 +21,52 @@ type company struct {
 	// latest has their last steps, and played has those that were the last before the script's nth part.
 	latest, played latest
 	part           int
-	news           []news // the last few, in order
+	news           []news // in order: the last few, and a choice of the earlier
 }
 
 // news is the end of a thread's wait for something outside its company.
 type news struct {
 	heard mark
 	time  int64 // on the host
+	from  int64 // the time of the first of that thread's that it stands for
+}
+
+// A company keeps mostNews. The last latestNews are always among them, and only those hold up brief work.
+const mostNews, latestNews = 64, 4
+
+// thinNews forgets one. A thread's later news stands for its earlier, but does not hold up what ran between the two.
+// So it forgets where that leaves the shortest gap. If even that is long, too many threads have had some, and the oldest goes.
+func (c *company) thinNews() {
+	gone, heir, gap := 0, 0, (c.news[len(c.news)-1].time-c.news[0].time)/(mostNews/4)+1
+	for i, old := range c.news[:len(c.news)-latestNews] {
+		next := i + 1 + slices.IndexFunc(c.news[i+1:], func(n news) bool { return n.heard.tally == old.heard.tally })
+		if next > i && c.news[next].time-old.from < gap {
+			gone, heir, gap = i, next, c.news[next].time-old.from
+		}
+	}
+	c.news[heir].from = c.news[gone].from
+	c.news = slices.Delete(c.news, gone, gone+1)
 }
 
 // noteNews follows an event's end, which has added some steps. What was there at once on the host may have to be waited for
 // on the chip. Whoever wakes a futex is of the same company.
 func (t *thread) noteNews(e *event.Event, added []step) {
-	const mostNews = 4
 	waits := e.Waited || slices.ContainsFunc(added, func(s step) bool { return s.after != mark{} && s.doubt&guesses == 0 })
 	if c := t.layout.company; waits && e.Kind == event.Call && nameOf(e) != "futex" {
-		c.news = append(c.news[max(len(c.news)+1-mostNews, 0):], news{t.sofar(), e.Ended})
+		if c.news = append(c.news, news{t.sofar(), e.Ended, e.Ended}); len(c.news) > mostNews {
+			c.thinNews()
+		}
 	}
 }
 
 // followNews cuts a thread's work, which ended at a time of the host's, wherever another had news. It adds all but the last
 // piece, and returns that. The host is taken to have run it at an even pace.
 func (t *thread) followNews(work step, ended int64) step {
-	from := t.since
-	for _, n := range work.company.news {
+	from, all := t.since, work.company.news
+	if work.instructions < longCompute {
+		all = all[max(len(all)-latestNews, 0):]
+	}
+	for _, n := range all {
 		if n.heard.tally == &t.progress || n.time <= min(t.since, t.last.Began) || n.time >= ended || work.instructions == 0 {
 			continue
 		}

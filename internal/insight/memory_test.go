@@ -115,3 +115,37 @@ func checkRelay(t *testing.T, waited bool) {
 		}
 	}
 }
+
+// As in checkRelay, but before thread 1 makes a call, process 4 has much else to say: to the same thread, or to thread 5.
+func TestNewsIsNotCrowdedOutByLaterNews(t *testing.T) {
+	for _, listener := range []int32{2, 5} {
+		for _, chatter := range []int{8, 1000} {
+			var s story
+			call := func(tid int32, milliseconds uint64, name string, serial uint64, e event.Event) {
+				e.Allowed, e.Kernel, e.Files[0].Serial = event.Kernels([]byte{1 << (tid - 1)}), uint16(tid-1), serial
+				if s.call(tid, milliseconds, name, e); tid == 2 || tid == 5 {
+					s.events[len(s.events)-1].PID = 1
+				}
+			}
+			call(1, 0, "pipe2", 1, event.Event{Files: [2]event.File{1: {Serial: 2}}})
+			call(1, 0, "pipe2", 3, event.Event{Files: [2]event.File{1: {Serial: 4}}})
+			for tid := int32(2); tid <= 5; tid++ {
+				call(1, 0, "clone", 0, event.Event{Result: uint64(tid)})
+				call(tid, 0, "sched_setaffinity", 0, event.Event{})
+			}
+			call(3, 1, "write", 2, event.Event{Result: 1})
+			call(2, 0, "read", 1, event.Event{Result: 1, Waited: true})
+			s.told += 100_000
+			for range chatter {
+				call(4, 0, "write", 4, event.Event{Result: 1})
+				call(listener, 0, "read", 3, event.Event{Result: 1, Waited: true})
+			}
+			call(1, 1300, "exit_group", 0, event.Event{})
+			m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}, {Count: 2, Clock: 1e9}}}, "job", nil)
+			m.Add(s.events)
+			if err := m.Finish(); err != nil || len(m.Unsound) == 0 {
+				t.Errorf("if thread %d hears %d times more, %.1f ms is called sound (%v)", listener, chatter, m.WellPlaced/1e6, err)
+			}
+		}
+	}
+}

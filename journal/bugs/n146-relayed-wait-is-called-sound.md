@@ -8,11 +8,22 @@
 
 **Fix.** In one more playing, what a thread ran after such a neighbour was woken on the host must wait until that one is woken on the chip (`followNews`, in internal/insight/memory.go). If the job then takes a tenth longer than the least, it is unsound.
 
-It is a test and no proof. Only the last four such wakes before a thread's next call are followed, and the host is taken to have run it at an even pace between its calls.
-Three jobs were written to get past that, with a third thread that hears up to 30,000 times from elsewhere. Each was marked in every run, so no job is known that shows it.
+It is a test and no proof. The host is taken to have run a thread at an even pace between its calls.
 The guess is tried alone. On top of k27's, it called cargo's build of ripgrep unsound, which runs on different hosts have shown to be right.
 
 **Test.** `TestNewsThatMayBeRelayedThroughMemoryIsUnsound`, in internal/insight.
 
 **Cost.** One more playing for a job with threads, and some more steps in its script. A job is also marked if one thread waits for slow input while another does long work that does not depend on it.
 The events of one run of `modelled-cargo` give 32.9 s, and 34.2 s in this playing, where 35.9 s would be unsound.
+
+## News that was crowded out
+**How it showed.** Only the last four wakes before a thread's next call were followed. Three jobs with a third thread that hears up to 30,000 times had failed to get past that.
+A fourth does: the two threads share a core, so that the look at the flag is no fault, and the relay then reads eight bytes from a fast process, late in the job. It takes 2 s, and was modelled at 1.3 s with no mark, in both of two runs.
+
+**Fix.** Long work follows up to 64 wakes. Beyond that, one is forgotten where a later wake of the same thread leaves the shortest gap (`thinNews`). That job is now marked.
+
+**Test.** `TestNewsIsNotCrowdedOutByLaterNews`, in internal/insight.
+
+**Cost.** Up to 128 more steps for a stretch of a million instructions or more, where there were 8. More jobs may be marked, and no modelled time changes. `modelled-cargo` was not run again.
+
+**What is left.** No job is known that shows either. The even pace is a guess. And a wake can still be forgotten, if some sixty threads of one company have had any, or if the gap is short beside the company's whole life but not beside the modelled time.
