@@ -350,6 +350,14 @@ CASE(link_to_a_renamed_file_outlasts_many_other_names) {
     link_says(renamed, "second"), link_says(removed, "gone (deleted)");
 }
 
+CASE(link_to_a_file_that_was_renamed_and_removed_outlasts_many_other_names) {
+    char path[40];
+    sprintf(path, "/proc/self/fd/%d", OK(creat("first", 0644)));
+    OK(link("first", "other")), OK(rename("first", "second")), OK(unlink("second"));
+    for (char name[2] = "a"; *name <= 'z'; ++*name) OK(link("other", name)), OK(unlink(name));
+    link_says(path, "second (deleted)");
+}
+
 static void maps_say(const char *name) {
     static char text[1 << 16], line[PATH_MAX + 40];
     int fd = OK(open("/proc/self/maps", O_RDONLY));

@@ -11,3 +11,6 @@
 **Test.** `link_to_a_renamed_file_outlasts_many_other_names`, in guest/tests/opens.c.
 
 **Cost.** Such a file can show " (deleted)" during a rename, as it could before the trails. More than 16 renames of a file with several links are still among what is open of n131.
+
+An independent attack compared renames and removals among 14 and 40 other links with Linux, and found [n258](n258-removed-file-shows-its-first-name.md).
+Also, a removed link of a file that was renamed while it had one name shows that file's name once its trail is forgotten. It did so before there were trails, and is among what is open of n131.

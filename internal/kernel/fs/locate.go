@@ -54,10 +54,14 @@ func (in *inode) noteTrail(step trail) {
 	}
 }
 
-// forgetTrail drops the oldest of a removed name, since askTrail guesses that much. Failing that it drops the oldest
-// of all, and the next stands for those that are forgotten.
+// forgetTrail drops the oldest of a name that was only removed, since askTrail guesses just that, or else of one that was
+// renamed first. Failing that it drops the oldest of all, and the next stands for those that are forgotten.
 func (in *inode) forgetTrail() {
-	if i := slices.IndexFunc(in.trails, func(old trail) bool { return old.Removed }); i >= 0 {
+	i := slices.IndexFunc(in.trails, func(old trail) bool { return old.Removed && old.To == old.From })
+	if i < 0 {
+		i = slices.IndexFunc(in.trails, func(old trail) bool { return old.Removed })
+	}
+	if i >= 0 {
 		in.trails = slices.Delete(in.trails, i, i+1)
 		return
 	}
