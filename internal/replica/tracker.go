@@ -32,6 +32,7 @@ type backup struct {
 	steady  bool   // it accepted the last append
 	lost    bool   // its socket has closed since it was heard
 	eager   bool
+	tardy   bool // the last chores found it without what it was sent by the ones before
 
 	held      raftMessage // an append, unless its addressee is zero
 	heldBytes int
@@ -162,7 +163,7 @@ func (t *tracker) release(b *backup) {
 func (t *tracker) sparesDisk() bool {
 	committed := t.onDisks()
 	behind := func(b *backup) bool {
-		return !b.steady || t.ails(b) || b.match+mostBehind < committed && t.n.now-b.heard > syncHedge
+		return !b.steady || t.ails(b) || b.match+mostBehind < committed && (b.tardy || t.n.now-b.heard > syncHedge)
 	}
 	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
@@ -284,7 +285,7 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 			}
 		}
 		behind = behind || stuck || lacking
-		b.lastMatch, b.stuckFor = b.match, b.stuckFor+1
+		b.lastMatch, b.stuckFor, b.tardy = b.match, b.stuckFor+1, b.match < t.released
 		if !stuck {
 			b.stuckFor = 0
 		}

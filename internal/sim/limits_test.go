@@ -287,3 +287,26 @@ func slowSenderCarriesOn(t *testing.T, minority []int) {
 		}
 	}
 }
+
+// Kernel 0's frames take 1.5 s to reach keeper 12, whose answers keep coming. Its own disk and keeper 13 are a quorum.
+func TestKeeperThatAnswersLateIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(2) {
+		s := begin(t, sim.Options{Kernels: 12, Seed: seed})
+		outside := s.attach(1, 1)
+		s.attach(0, 0).Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		s.DelayFrom(1500*time.Millisecond, 0, 4, 8, 13)
+		for at := range 400 {
+			s.After(time.Duration(at)*50*time.Millisecond, func() {
+				for range 5 {
+					outside.Send(toy.Job{Hops: 1}.Encode())
+				}
+			})
+		}
+		s.must(s.RunFor(10 * time.Second))
+		if ticks := s.ticksIn(0, 10*time.Second); ticks < 8_500_000_000 {
+			t.Fatalf("seed %d: a kernel ran %d ticks in ten seconds, though it has a quorum close by", seed, ticks)
+		}
+	}
+}
