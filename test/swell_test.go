@@ -41,6 +41,24 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 	}
 }
 
+func TestAStoreThatSwellsNothingIsNotRefused(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	stores := compile(t, crossCompiler, "testdata/stores.c")
+	for beside, size := range map[string]string{"heap": "200m", "noise": "100m"} {
+		t.Run(beside, func(t *testing.T) {
+			t.Parallel()
+			chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
+			t.Cleanup(func() { must(0, chip.Down())(t) })
+			smallDisk := "mkdir instances; mount -t tmpfs -o size=" + size + " none instances"
+			run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
+			before := status(t, chip)
+			run(t, on(t, chip, "exec", "--via", "0", stores, beside))
+			unharmed(t, chip, before)
+		})
+	}
+}
+
 func TestAHeapIsNotTakenForSwollenFiles(t *testing.T) { overwrite(t, "900m", "32") }
 
 func TestAHeapIsKnownFromFilesOnAFullDisk(t *testing.T) { overwrite(t, "400m", "15") }

@@ -1,6 +1,10 @@
 package vm
 
 import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
@@ -20,7 +24,7 @@ func (m *Memory) NoteDisk(disk machine.Disk) {
 	before, saves := m.writes, disk&machine.DiskSaves != 0
 	disk, m.writes = disk.Parts()
 	if before == 0 && m.writes != 0 || m.writes == machine.DiskSlowsWrites && (saves || before != m.writes) {
-		m.tally, m.forgiven = m.tally+1, 0
+		m.tally, m.trials, m.swollen = m.tally+1, nil, 0
 		m.node.Core.ProtectAll()
 	}
 	if m.disk == machine.DiskHasRoom && disk != machine.DiskHasRoom {
@@ -103,23 +107,59 @@ func (m *Memory) countsStores(mapping *Mapping) bool {
 	return m.writes != 0 && !mapping.Source.Transient
 }
 
-// awaitStore is awaitRewrite for a store to a page that this kernel owns. A refusal is a signal, so a few pages are forgiven:
-// a process that only shares a lock or a counter is not to blame. A page that has no frame has been asked for as a new one.
+// awaitStore is awaitRewrite for a store to a page that this kernel owns. A page that has no frame has been asked for as a new one.
+// A refusal is a signal, so where writes are held on suspicion, stores are only once they have been seen to swell their file, or all files by more.
 func (o *Object) awaitStore(t *node.Task, index uint64) error {
-	const mostForgiven = 64
+	const mostForOne, mostForAll = 256 << 10, 1 << 20
 	m := o.memory
 	if o.tally != m.tally {
-		o.tally = m.tally
+		o.tally, o.swollen = m.tally, 0
 		o.clean(everything)
 	}
 	switch p := o.pages.get(index); {
 	case p.dirty || p.frame == nil:
 		return nil
-	case m.writes != machine.DiskSlowsWrites && m.forgiven < mostForgiven:
-		m.forgiven++
+	case m.writes != machine.DiskSlowsWrites && o.swollen <= mostForOne && m.swollen <= mostForAll:
+		o.try(index)
 		return nil
 	}
 	return m.awaitRewrite(t, PageSize)
+}
+
+// A trial is of a page that may be stored to while writes are held, and took size bytes of a checkpoint before.
+type trial struct {
+	page pageKey
+	size int64
+}
+
+// try puts a page on trial, unless it is. There are only so many, and the oldest is judged to make way.
+func (o *Object) try(index uint64) {
+	const most = 32
+	m, key := o.memory, pageKey{o.id, index}
+	if slices.ContainsFunc(m.trials, func(t trial) bool { return t.page == key }) {
+		return
+	}
+	if len(m.trials) == most {
+		m.judge(m.trials[0])
+		m.trials = slices.Delete(m.trials, 0, 1)
+	}
+	m.trials = append(m.trials, trial{key, o.packedSize(index)})
+}
+
+// judge notes by how much a page has swollen, if it is still here, and makes the next store to it fault.
+func (m *Memory) judge(t trial) {
+	o, index := m.files.Get(t.page.Object), t.page.Index
+	if o == nil || o.pages.get(index).frame == nil {
+		return
+	}
+	by := o.packedSize(index) - t.size
+	o.swollen, m.swollen = o.swollen+by, m.swollen+by
+	o.clean(span{index, index + 1})
+}
+
+// packedSize is about what a page takes of a checkpoint. It depends on nothing but the page and the build.
+func (o *Object) packedSize(index uint64) int64 {
+	return int64(len(s2.Encode(nil, o.bytes(index)[:])))
 }
 
 // seesStore reports whether a store to a page of o must fault, so that the kernel can note it or count it.

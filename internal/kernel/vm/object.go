@@ -45,8 +45,9 @@ type Object struct {
 	// protected says that a store to a file must ask first, and storedAt is when one last made a page dirty (dirty.go).
 	protected bool
 	storedAt  int64
-	// tally is the last of Memory's in which a store to it was counted (disk.go).
-	tally uint64
+	// tally is the last of Memory's in which a store to it was counted, and it has been seen to swell by so many bytes in that (disk.go).
+	tally   uint64
+	swollen int64
 
 	// The rest is kept at the home.
 

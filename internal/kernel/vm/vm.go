@@ -33,8 +33,10 @@ type Memory struct {
 	// writes is what it adds to that. Files took onDiskBefore when it began, and so many bytes have been overwritten since.
 	writes                    machine.Disk
 	onDiskBefore, overwritten uint64
-	// tally numbers the counts of stores through mappings, and so many pages have been forgiven in this one.
-	tally, forgiven uint64
+	// tally numbers the counts of stores through mappings. In this one some pages are on trial, and those before them have swollen by so many bytes.
+	tally   uint64
+	trials  []trial
+	swollen int64
 	// kept is the bytes that other packages hold, that outlive every process and so count as files on the disk.
 	// It was keptBefore when this window began.
 	kept, keptBefore int64
