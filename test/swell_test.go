@@ -15,7 +15,7 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	swell := compile(t, crossCompiler, "testdata/swell.c")
-	for _, kind := range []string{"file", "rewrite", "stores", "segment", "messages", "semaphores", "pipes", "far-pipes", "anonymous"} {
+	for _, kind := range []string{"file", "rewrite", "stores", "segment", "messages", "semaphores", "pipes", "far-pipes", "watched-pipes", "anonymous"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
@@ -35,6 +35,9 @@ func TestGuestsCannotMakeAKernelTooLargeToSave(t *testing.T) {
 			must(0, cmd.Run())(t)
 			if stays {
 				guest.ends(137, "no room to save process")
+			}
+			if said := guest.stderr.String(); kind == "watched-pipes" && strings.Count(said, "so it was killed") != 1 {
+				t.Errorf("not just the holder was killed: %s", said)
 			}
 			unharmed(t, chip, before)
 		})

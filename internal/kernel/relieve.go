@@ -30,7 +30,8 @@ var reliefPart = node.NewPart(func(*node.Node) *relief { return &relief{} })
 
 func relieveDisk(n *node.Node) {
 	buffered, r := ipc.Buffered(n), reliefPart.Of(n)
-	ask := askBurden{Kernel: n.ID, PerOpenFile: caps.Cost(n, buffered) - caps.Cost(n, 0)}
+	charges, charged := caps.Charge(n)
+	ask := askBurden{Kernel: n.ID, Charges: charges, PerOpenFile: caps.Cost(n, buffered-min(buffered, charged)) - caps.Cost(n, 0)}
 	here := ask.answer(n)
 	r.overrunAt = n.Now()
 	if elsewhere := buffered - min(buffered, here.OpenFiles); elsewhere <= max(here.Largest.Bytes, leastBurden(n)) {
@@ -73,9 +74,10 @@ func (q *inquest) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// askBurden answers with the burden of a kernel's processes on Kernel.
+// askBurden answers with the burden of a kernel's processes on Kernel. What is in no Charges is divided evenly among its open files.
 type askBurden struct {
 	Kernel      node.ID
+	Charges     caps.Charges
 	PerOpenFile uint64
 }
 
@@ -92,7 +94,7 @@ func (r askBurden) answer(n *node.Node) (b burden) {
 	costs, counted := make(caps.Costs, n.Kernels()), map[vm.ObjectID]bool{}
 	costs[r.Kernel] = r.PerOpenFile
 	for _, p := range proc.Of(n).Processes() {
-		open := costs.Of(p.Files)
+		open := costs.Of(p.Files) + r.Charges.Of(p.Files, r.Kernel)
 		bytes := open
 		if n.ID == r.Kernel {
 			bytes += p.Space.Weight() + p.Space.TransientWeight(counted)

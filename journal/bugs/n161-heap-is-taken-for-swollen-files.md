@@ -29,3 +29,5 @@ Only a checkpoint can show that rewritten pages have not swollen, and it is admi
 To compress each page before and after every write would show it too, and was not tried.
 
 **Reproducer.** test/open/n161-overwrites-are-refused.
+
+An independent attack on the last fix ran its tests under load, and found only that stores were refused likewise ([n256](n256-harmless-store-gets-sigbus.md)).

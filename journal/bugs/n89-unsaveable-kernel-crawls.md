@@ -26,12 +26,12 @@ So it is with 180 MB in message queues, semaphores, or the sockets of a tiny pro
 **Cause.** The core stores with no step of the kernel, so nothing held it back.
 
 **Fix.** While windows slow writes, the first store to each page of a file or a segment faults, and counts as a write over it. It waits where that would, and gets `SIGBUS` where that would fail, as on btrfs. The job is told why.
-A window says when a checkpoint is to follow, and all pages then count anew. The first 64 pages that would be held are let through, so that a process which only shares a lock does not die for another's files (`vm/disk.go`).
+A window says when a checkpoint is to follow, and all pages then count anew. Stores that swell nothing are let through since [n256](n256-harmless-store-gets-sigbus.md) (`vm/disk.go`).
 
 **Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/stores` and `/segment`.
 
 **Cost.** Where the disk has less than about 1.5 GB to spare, each page that is stored to faults once after each checkpoint, which moves its file's time as writeback does on Linux, and a window admits 256 such pages.
-Where a write would be refused needlessly ([n161](n161-heap-is-taken-for-swollen-files.md)), so is a store. A window's word on the disk has one more bit, and a checkpoint has the tallies.
+A window's word on the disk has one more bit, and a checkpoint has the tallies.
 
 ## n89b: pipes that only other kernels have open
 **How it showed.** A process left 80 MiB of noise in pipes on one kernel, and moved to another. On a disk of 100 MB the first crawled. So did one whose process held as much in shared anonymous memory.
@@ -42,4 +42,6 @@ Where a write would be refused needlessly ([n161](n161-heap-is-taken-for-swollen
 
 **Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/far-pipes` and `/anonymous`.
 
-**Cost.** There are three new kinds of message. Their answers are slowed like all mail, so the kernel can crawl for a minute first, and no such process is killed while some kernel does not answer. As before, what the pipes hold is divided evenly among their kernel's open files, so the process that has most of those open is taken for the holder.
+**Cost.** There are three new kinds of message. Their answers are slowed like all mail, so the kernel can crawl for a minute first, and no such process is killed while some kernel does not answer.
+
+An independent attack tried mapped writers beside heaps, full disks and each other, reads into mappings, and bystanders with many open files. It found [n256](n256-harmless-store-gets-sigbus.md) and [n257](n257-killed-for-anothers-pipes.md).

@@ -47,3 +47,5 @@ The arenas of an instance keep to the same bound as its [private translations](n
 
 **Still open.** A host with no such disk goes past its limit as before, which test/open/p2-host-passes-its-memory shows. No fix is possible there: the guests' bytes must be somewhere, no guest may be killed for a fault, and to stop them could be for ever.
 Only pages go to the disk, and not a kernel's tables, pipes and sockets, which are on Go's heap. That comes from reading the code, and no fix was tried.
+
+An independent attack ran the reproducer with a disk under `/var/tmp`. The hosts kept to their memory and left no file. A `/var/tmp` that fills was only reasoned about: its blocks are allocated first.

@@ -3,6 +3,7 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 
 static struct {
     long type;
@@ -68,6 +69,20 @@ int main(int argc, char **argv) {
         find_cpus(), on_cpu(1);
         if (OK(fork()) > 0) return OK(wait(&status)), 128 + WTERMSIG(status);
         on_cpu(0);
+    }
+    if (!strcmp(argv[1], "watched-pipes")) { /* by a child on kernel 1, which has more of kernel 0's files open, and must live */
+        int life[2];
+        char byte;
+        find_cpus(), on_cpu(0);
+        OK(socketpair(AF_UNIX, SOCK_STREAM, 0, life));
+        if (OK(fork()) == 0) {
+            close(life[0]);
+            for (int i = 0; i < 1000; i++) OK(open("/dev/null", O_RDONLY));
+            on_cpu(1);
+            OK(write(life[1], "", 1));
+            return read(life[1], &byte, 1);
+        }
+        OK(read(life[0], &byte, 1));
     }
     for (int ends[2]; done < most; done += 1 << 18) { /* pipes, of a process that is next to nothing itself */
         OK(pipe(ends));

@@ -107,6 +107,39 @@ func (c Costs) Of(tb *Table) (bytes uint64) {
 	return bytes + uint64(tb.extra*slotOverhead)
 }
 
+// A Holder is a File that knows how many bytes of its kernel's streams it keeps there.
+type Holder interface{ Holds() int }
+
+// Charges say that more exactly than Costs, for one home: by serial, for the capabilities that keep much.
+type Charges map[uint64]uint64
+
+// Charge returns this kernel's Charges, and their sum.
+func Charge(n *node.Node) (charges Charges, sum uint64) {
+	const much = 4 << 10
+	charges = Charges{}
+	Some(n, func(d *Description) bool {
+		if holder, ok := d.File().(Holder); ok && holder.Holds() >= much {
+			bytes := uint64(holder.Holds() / max(1, d.object.open))
+			charges[d.Cap.Serial], sum = bytes, sum+bytes
+		}
+		return false
+	})
+	return charges, sum
+}
+
+// Of is what a table's open files keep at the home whose Charges these are.
+func (c Charges) Of(tb *Table, home node.ID) (bytes uint64) {
+	if tb == nil {
+		return 0
+	}
+	for _, s := range tb.slots {
+		if !s.empty() && s.cap.Home == home {
+			bytes += c[s.cap.Serial]
+		}
+	}
+	return bytes
+}
+
 // A Bill is what one holder has reserved. Its zero value is ready.
 type Bill struct{ bytes int }
 

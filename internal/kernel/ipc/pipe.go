@@ -166,6 +166,11 @@ func (e *pipeEnd) Activity() *Activity { return &e.pipe.activity }
 
 func (e *pipeEnd) ReadAhead() *caps.ReadAhead { return &e.pipe.ahead }
 
+// Holds implements caps.Holder. All the opens of a pipe share its bytes.
+func (e *pipeEnd) Holds() int {
+	return e.pipe.data.Len() / max(1, e.pipe.readers.open+e.pipe.writers.open)
+}
+
 func (e *pipeEnd) Lendable() []byte {
 	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 && p.writable() {
 		return p.data.Bytes()

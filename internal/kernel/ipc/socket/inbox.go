@@ -41,6 +41,9 @@ type message struct {
 
 func (m *message) plain() bool { return len(m.rights) == 0 && m.urgency == ordinary }
 
+// Holds implements caps.Holder.
+func (s *socket) Holds() int { return s.inbox.data.Len() }
+
 // room is how much more the socket's inbox should take.
 func (s *socket) room() int {
 	return max(s.options.number(receiveBuffer), bufferSize) - s.waiting()
