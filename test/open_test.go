@@ -36,6 +36,7 @@ var openBugs = []struct {
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
+	{id: "n260", symptom: "its kernel did not take", racy: true},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "a7b", symptom: "no job ran", racy: true},

@@ -1,0 +1,12 @@
+# n260: after stores beside a heap, a kernel crawls though all would compress
+
+**How it showed.** On a disk of 200 MB a guest with a heap of 25 MiB stored a repeated byte over a mapped file of 60 MiB, and ended. In about two runs of three its kernel then did not take 60 MiB of input in 100 s.
+Nothing was seen to be lost, and `up` worked. It is older than the fix of [n89](n89-unsaveable-kernel-crawls.md), and was also there while the guest got `SIGBUS` ([n256](n256-harmless-store-gets-sigbus.md)).
+
+**Found by** an attack on the fix of n256.
+
+**Cause.** Not proved. In those runs the heap had just been saved, and the rewritten pages count as if none compressed, so it seems that no checkpoint is admitted.
+
+**Tried.** Pages on trial were counted by their compressed size in the estimate of the next checkpoint, and then all pages were put on trial once writes were held. The kernel crawled all the same, so neither was kept.
+
+**Reproducer.** test/open/n260-no-checkpoint-seems-to-fit.
