@@ -44,3 +44,39 @@ func answerAfterPause(m *majority) {
 	m.n.now += 4 * second
 	m.receive(m.witnesses.at(0), frameVouch, &roll{echo: asked, stamp: asked})
 }
+
+// askedHost notes to whom the first frame went.
+type askedHost struct {
+	Host
+	asked *int
+}
+
+const askedNobody = -1
+
+func (h askedHost) Send(to int, _ Lane, _ []byte) {
+	if *h.asked == askedNobody {
+		*h.asked = to
+	}
+}
+
+// A connection is refused at once, and the loop tells the Node of that and steps it again before it looks at anything else.
+func TestDeadWitnessesAreNotAskedWithoutEnd(t *testing.T) {
+	var asked int
+	n := &Node{cfg: Config{Layout: Layout{Kernels: 12}, Host: askedHost{asked: &asked}}, now: 100 * second}
+	n.majority.init(n)
+	w := &n.majority.witnesses
+	for range 3 {
+		n.next = never
+		for _, keeper := range append(w.keepers, askedNobody) {
+			asked = askedNobody
+			if w.ask(); asked != keeper {
+				t.Fatalf("it has asked %d, and not %d", asked, keeper)
+			}
+			w.down(asked)
+		}
+		if n.next > n.now+w.patience {
+			t.Fatal("it does not soon ask again")
+		}
+		n.now = n.next
+	}
+}

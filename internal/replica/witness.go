@@ -13,6 +13,7 @@ type witnesses struct {
 	keepers []int // the list
 	place   int   // in the list
 	misses  int   // witnesses in a row that did not answer
+	dead    int   // those in a row that were found dead, since the last answer or rest
 	askAt   int64
 	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
 	giveUpAt int64
@@ -67,14 +68,19 @@ func (w *witnesses) ask() {
 func (w *witnesses) answered(instance int) {
 	for place := 0; place <= w.place; place++ {
 		if w.at(place) == instance {
-			w.place, w.misses, w.giveUpAt = place, 0, never
+			w.place, w.misses, w.dead, w.giveUpAt = place, 0, 0, never
 		}
 	}
 }
 
 // down moves on at once from a witness that is dead. It cannot be overloaded, so that is no miss.
+// But it rests once it has found them all dead: a refusal takes no time, so the instance would do nothing else.
 func (w *witnesses) down(instance int) {
-	if w.giveUpAt != never && w.at(w.place) == instance {
-		w.place, w.giveUpAt, w.askAt = (w.place+1)%len(w.keepers), never, 0
+	if w.giveUpAt == never || w.at(w.place) != instance {
+		return
+	}
+	w.place, w.giveUpAt = (w.place+1)%len(w.keepers), never
+	if w.dead = (w.dead + 1) % len(w.keepers); w.dead > 0 {
+		w.askAt = 0
 	}
 }
