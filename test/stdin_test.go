@@ -42,6 +42,8 @@ func TestAJobSeesItsStdinGrowAndShrink(t *testing.T) {
 	for _, c := range []struct{ change, look, want string }{
 		{"seq 6 9 >>input", "wc -c", "18"},
 		{"seq 6 9 >>input", "tail -n1", "9"},
+		// setitimer, for a signal that comes while the client is asked
+		{"seq 6 9 >>input", `perl -e '$SIG{ALRM} = sub {}; $t = pack "q4", 0, 0, 0, 50; syscall 103, 0, $t, 0; print +(-s STDIN), "\n"'`, "18"},
 		{"seq 3 >input", "wc -c", "6"},
 		{"seq 3 >input", `perl -e 'print sysseek(STDIN, 0, 2), "\n"'`, "6"},
 	} {

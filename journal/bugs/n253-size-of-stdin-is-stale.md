@@ -11,5 +11,7 @@ A regression from [n189](n189-redirected-file-cannot-seek.md): while the file wa
 
 **Test.** `TestAJobSeesItsStdinGrowAndShrink`.
 
-**Cost.** Two new messages, `Measure` and `Measured`, and a round trip for each such call. Like a read, it waits for a client that is stopped or out of touch, until that is taken for gone.
-With no client, or if a signal ends the wait, it gives the last size that was known: `fstat` knows no `EINTR`, and to begin again would never end under a fast timer.
+**Cost.** Two new messages, `Measure` and `Measured`, and a round trip for each such call. Like a read, it waits for a client that is stopped or out of touch, until that is taken for gone, after two minutes.
+With no client, or if a signal has waited five seconds for one ([n261](n261-size-of-stdin-is-stale-under-a-signal.md)), it gives the last size that was known: `fstat` knows no `EINTR`, and to begin again would never end under a fast timer.
+
+An independent attack measured stdin with clients that were detached, stopped, killed and replaced, with the same input and another, and through `--timeout`, `kill`, the job's end, take-overs and restarts: it found no hang, and n261.

@@ -9,3 +9,5 @@
 **Test.** `TestStats` requires each counter to be either the job's own or labelled.
 
 **Cost.** One more key in both JSON formats, and three longer labels in a printed report.
+
+An independent attack read `--stats` and all three forms of report, and found nothing.

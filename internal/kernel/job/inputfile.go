@@ -65,25 +65,40 @@ func (f *inputFile) head() int64 { return f.source.Offset + f.in.taken }
 func (f *inputFile) tail() int64 { return f.head() + int64(f.in.data.Len()) }
 
 // measuring is the state of a call that needs the size.
-type measuring struct{ earlierQuestions int }
+type measuring struct {
+	earlierQuestions int
+	giveUpAt         int64 // 0 until it is interrupted
+}
+
+// measureGrace is how long an interrupted call still waits for the size. It cannot fail, since fstat knows no EINTR,
+// nor start again, which would never end under a fast timer. But a client that is stopped must not keep a signal from its process.
+const measureGrace = 5 * node.Second
 
 // Size implements caps.Sized. The host may change the file, and programs such as `wc -c` and tail believe what they are told.
-// So until the stream has ended the client is asked, if there is one. An interrupt ends that wait, since fstat knows no EINTR.
+// So until the stream has ended the client is asked, if there is one.
 func (f *inputFile) Size(t *node.Task, c *caps.Call) (int64, error) {
-	if f.in.client == 0 || f.in.ended || f.in.other || f.in.foreign || t.Interrupted() {
+	if f.in.client == 0 || f.in.ended || f.in.other || f.in.foreign {
 		return f.knownSize()
 	}
 	if c.State == nil {
-		c.State = &measuring{f.questions}
+		c.State = &measuring{earlierQuestions: f.questions}
 	}
-	if f.answered > c.State.(*measuring).earlierQuestions {
+	m := c.State.(*measuring)
+	if f.answered > m.earlierQuestions {
 		return f.knownSize()
+	}
+	if t.Interrupted() {
+		m.giveUpAt = cmp.Or(m.giveUpAt, t.Node.Now()+measureGrace)
+		if t.Node.Now() >= m.giveUpAt {
+			return f.knownSize()
+		}
+		_ = t.WakeAt(m.giveUpAt)
 	}
 	if !f.questioning {
 		t.Node.TellClient(f.in.client, message.Measure{})
 		f.questions, f.questioning = f.questions+1, true
 	}
-	return 0, f.answers.WaitInterruptibly(t)
+	return 0, f.answers.Wait(t)
 }
 
 // measured drops an answer that was not asked for.
