@@ -115,9 +115,8 @@ func TestAFileThatLosesToAnOlderOneIsKept(t *testing.T) {
 	}
 	stories := map[string]func(w workplace){
 		"a product of what has changed is not": func(w workplace) { expect(w.t, "what is kept", replace(w, "make -s"), "") },
-		"nor is a copy of that":                func(w workplace) { expect(w.t, "what is kept", replace(w, "cp -u config today"), "") },
 	}
-	for _, script := range []string{"cp -u last-week today", "mv -u last-week today", "test today -nt last-week || cp last-week today; true"} {
+	for _, script := range []string{"cp -u last-week today", "cp -u config today", "mv -u last-week today", "test today -nt last-week || cp last-week today; true"} {
 		stories["n195 "+script] = func(w workplace) { expect(w.t, "what is kept", replace(w, script), "results\n") }
 	}
 	playStories(t, stories)

@@ -21,7 +21,7 @@ import (
 // where it would not on the host, and its calls are those of a `cp` that is meant. So the job's file gets the name, and the host's is kept.
 //
 // Invariant: a file that is replaced by a copy of one which was only shown as newer is first put in the store under its own name,
-// and the user is told. That leaves out a copy of a file that has changed since, which is newer by the first rule of time.md.
+// and the user is told. That leaves out a recipe's copy of a file that has changed since: it is the rebuild that time.md's first rule asks for.
 
 // givenFile is a regular file of the host's, with the time that the job saw.
 type givenFile struct {
@@ -109,11 +109,8 @@ func (st *staging) outranking(index int, old givenFile, candidates []givenFile) 
 		if staged.Content != g.content() {
 			continue
 		}
-		since := old.changed()
-		if st.changes[index].Built { // a product that was built while its source was edited has arrived after that, and is dated before
-			since = min(since, old.host())
-		}
-		if g.changed() > since {
+		// A product that was built while its source was edited has arrived after that, and is dated before.
+		if st.changes[index].Built && g.changed() > min(old.changed(), old.host()) {
 			return g, false
 		}
 		source, found = g, true

@@ -23,7 +23,8 @@ A target that was written outside any recipe, without reading its source or by a
 When a job's file comes back as a copy of one that the host dates no later than the file which it replaces, and that the job was shown as newer, the client first puts the replaced file in the store, and says where (client/outranked.go).
 It stays there until `rookery image prune`. If there is no room, nothing is copied back. `TestAFileThatLosesToAnOlderOneIsKept` shows it. It costs a copy of that file, and a note for a plain `cp` that does the same.
 
-That leaves out a copy of a file whose ctime is the later. Such a file has changed since, and so is newer by the first rule of time.md: it is what every build copies after an edit with an old time. In a folder that has itself been copied, the order of that copy decides.
+That leaves out a recipe's copy of a file whose ctime is the later. Such a file has changed since, and so is newer by the first rule of time.md: it is what every build copies after an edit with an old time.
+At first any copy of such a file was left out, so that a plain `cp -u config today` still lost what `today` held. That case is now in the test.
 
 ## Still open
 `cp -u`, `rsync -u` and `test -nt` go by the order, as `make` does. So an output that may be made from the changed file, or that a recipe has written, or that sinks for another store or a link, still loses to a file of last week in the job's folders.
