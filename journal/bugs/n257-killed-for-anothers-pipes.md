@@ -12,3 +12,5 @@ Before the fix of [n89b](n89-unsaveable-kernel-crawls.md) only the holder was.
 **Test.** `TestGuestsCannotMakeAKernelTooLargeToSave/watched-pipes`.
 
 **Cost.** The question that goes to every kernel lists those pipes and sockets.
+
+An independent attack killed, cut off and restarted instances while a kernel looked for the holder of its pipes. Only the holder was killed, within a minute. It also tried dups, and found [n263](n263-a-dup-is-charged-again.md).

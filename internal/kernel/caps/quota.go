@@ -127,14 +127,15 @@ func Charge(n *node.Node) (charges Charges, sum uint64) {
 	return charges, sum
 }
 
-// Of is what a table's open files keep at the home whose Charges these are.
+// Of is what a table's open files keep at the home whose Charges these are. A dup keeps no more.
 func (c Charges) Of(tb *Table, home node.ID) (bytes uint64) {
 	if tb == nil {
 		return 0
 	}
+	counted := map[uint64]bool{}
 	for _, s := range tb.slots {
-		if !s.empty() && s.cap.Home == home {
-			bytes += c[s.cap.Serial]
+		if serial := s.cap.Serial; s.cap.Home == home && c[serial] > 0 && !counted[serial] {
+			bytes, counted[serial] = bytes+c[serial], true
 		}
 	}
 	return bytes
