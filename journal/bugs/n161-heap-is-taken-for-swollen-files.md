@@ -27,6 +27,7 @@ A wider excuse was tried, which left the logs half their room. Beside a heap tha
 **Still open.** That did not mend the cases in which the heap leaves no room for another checkpoint: 15 MiB on a full disk of 200 MB, 40 MiB on one of 400 MB, and 25 MiB on an empty one of 200 MB.
 Only a checkpoint can show that rewritten pages have not swollen, and it is admitted only if it would fit though none compressed. So they are refused, which is the safe side.
 To compress each page before and after every write would show it too, and was not tried.
+Stores through a mapping are measured so, but get only 256 KiB for a file in those cases. Beside the heap of 25 MiB, a guest that filled in a mapped file of 3 MiB as a linker does died of `SIGBUS`. It ran before stores were counted at all (n89).
 
 **Reproducer.** test/open/n161-overwrites-are-refused.
 

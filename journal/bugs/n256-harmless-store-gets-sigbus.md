@@ -12,3 +12,5 @@ On one of 100 MB so did a process that only counted in one mapped page, after an
 **Test.** `TestAStoreThatSwellsNothingIsNotRefused`, in test. Without the fix its case `noise` fails, and `heap` does in some runs.
 
 **Cost.** While writes are held, a guest that stores to more than 32 pages by turns faults on each. Files can swell by about 1 MiB more for each kernel. A checkpoint has the pages that are on trial.
+
+An independent attack took a kernel over amid such stores, and found them intact. It found that stores which swell a file by more than 256 KiB get `SIGBUS` even where the disk could have taken them, which is what is left of [n161](n161-heap-is-taken-for-swollen-files.md).

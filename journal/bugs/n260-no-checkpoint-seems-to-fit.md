@@ -5,7 +5,8 @@ Nothing was seen to be lost, and `up` worked. It is older than the fix of [n89](
 
 **Found by** an attack on the fix of n256.
 
-**Cause.** Not proved. In those runs the heap had just been saved, and the rewritten pages count as if none compressed, so it seems that no checkpoint is admitted.
+**Cause.** No checkpoint is admitted, as a build that printed each refusal showed. The chain still holds the dead heap (27 MB at each of three seats), and 55 MB of rewritten pages count as if none compressed.
+So a new chain is put at 63 MB, which is 108 MB more for the three, and 89 MB are free. No process is left whose death would help. A fix would have to measure a checkpoint before it is admitted.
 
 **Tried.** Pages on trial were counted by their compressed size in the estimate of the next checkpoint, and then all pages were put on trial once writes were held. The kernel crawled all the same, so neither was kept.
 
