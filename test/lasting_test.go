@@ -409,6 +409,23 @@ func TestAttachClearsAwayAfterAClientThatFailed(t *testing.T) {
 	expect(t, "the folder", begin(t, cmd).ends(0, "no space left"), "1\n1\n.:\nsub\n\nsub:\nf\n")
 }
 
+// The user has been told to look in the folder. And a job of another chip has the same id and the same input.
+func TestAttachLeavesWhatIsNotItsOwnInAFailedClientsFolder(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip, other := up(t, 3), up(t, 3)
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
+		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
+		twin=$($rookery exec --state $other --dir . --detach touch g </dev/null)
+		$rookery attach --state $state $id || $rookery attach --state $other $twin
+		echo edited >>"$(grep -lx 49999 .rookery-incoming-*/*)"
+		$rookery attach --state $state $id || for dir in .rookery-incoming-*; do grep -qx edited $dir/* || echo added >$dir/notes; done
+		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f
+		cat .rookery-incoming-*/* | grep -x -e edited -e added | sort`)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State, "other="+other.State)
+	expect(t, "what is left", begin(t, cmd).ends(0, "has changed since"), "added\nedited\n")
+}
+
 // With no majority a client says why it waits, and Ctrl-C gets the user out, however often it is pressed.
 func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
 	t.Parallel()

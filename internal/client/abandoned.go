@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -121,6 +122,58 @@ func (st *staging) unclaim() {
 	}
 }
 
+// handedOver is in the name of a claim whose folder the user has been told of, and so may work in. A digest of the folder
+// follows it. That is in the name because the disk may be full.
+const handedOver = ".left-"
+
+// handOver ends this client's claim, and leaves one that holds only while the folder stays as it is.
+func (st *staging) handOver() {
+	if st.claimed == nil {
+		return
+	}
+	claim := st.claimed.Name()
+	if sum, err := digestOf(st.folder, filepath.Base(claim)); err == nil && os.Rename(claim, claim+handedOver+sum) == nil {
+		st.claimed.Close()
+		st.claimed = nil
+	}
+	st.unclaim()
+}
+
+// takeBack undoes handOver for the named job's claim in dir, unless it reports that the folder has changed.
+func takeBack(dir, job string) (changed bool) {
+	folder, err := openFolder(dir)
+	if err != nil {
+		return false
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(0)
+	for _, name := range names {
+		if then, is := strings.CutPrefix(name, claimName+job+handedOver); is {
+			if now, err := digestOf(folder, name); err != nil || now != then {
+				return true
+			}
+			if claim := takeClaim(at(folder, name)); claim != nil {
+				_ = os.Rename(claim.Name(), at(folder, claimName+job)) // a folder that stays is only litter
+				claim.Close()
+			}
+		}
+	}
+	return false
+}
+
+// digestOf changes with any name or file in a staging folder but its claim. A client makes no directories there.
+func digestOf(folder *os.File, claim string) (string, error) {
+	entries, err := os.ReadDir(at(folder, "."))
+	sum := sha256.New()
+	for _, e := range entries {
+		if st := (unix.Stat_t{}); err == nil && e.Name() != claim {
+			err = unix.Lstat(at(folder, e.Name()), &st)
+			fmt.Fprintf(sum, "%q %d %d %d\n", e.Name(), st.Size, st.Mtim.Nano(), st.Ctim.Nano())
+		}
+	}
+	return fmt.Sprintf("%x", sum.Sum(nil)[:16]), err
+}
+
 // list adds names to the claim. It must be synced before a file of the user's takes a name that would be removed otherwise.
 func (st *staging) list(synced bool, names ...hiddenName) error {
 	if st.claimed == nil || len(names) == 0 {
@@ -159,6 +212,10 @@ func inodeOf(path string) uint64 {
 func removeAbandoned(top, job string, base *image.Tree, l limits) (notes []string) {
 	removeEmpty(top)
 	for _, dir := range stagingFolders(top) {
+		if takeBack(dir, job) {
+			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which has changed since and so is kept: look there and remove it", dir))
+			continue
+		}
 		st := takeOver(top, dir, job)
 		if st == nil {
 			continue
@@ -172,7 +229,7 @@ func removeAbandoned(top, job string, base *image.Tree, l limits) (notes []strin
 		}
 		if st.kept = err != nil; st.kept {
 			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
-			st.claimed.Close()
+			st.handOver()
 		}
 		st.discard()
 	}

@@ -35,7 +35,7 @@ func (s *session) stageChange(ctx context.Context, c message.Change) error {
 }
 
 func (s *session) beginStaging(f *folder, volume message.Volume) (err error) {
-	job := fmt.Sprintf("%d-%d-%v", s.id, volume, f.taken) // another chip may have a job with the same id
+	job := fmt.Sprintf("%d-%d-%x", s.id, volume, s.start.Nonce) // another chip may have a job with the same id and input
 	if s.stranger {
 		s.result.Notes = append(s.result.Notes, removeAbandoned(f.dir, job, f.base, s.limits())...)
 	}

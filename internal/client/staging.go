@@ -319,14 +319,13 @@ func (st *staging) sync() error {
 }
 
 // keep leaves the folder for the user, with a list of what is what, and returns its name. If the chip has it all too,
-// the claim stays, so that the job's next client clears away after this one as if it had been killed.
+// the job's next client may clear away after this one, unless the user has changed the folder.
 func (st *staging) keep(onChip bool) string {
-	if st.kept = true; onChip {
-		st.claimed.Close()
-		st.claimed = nil
+	if st.kept = true; !onChip {
+		st.unclaim()
 	}
-	st.unclaim()
 	_ = st.writeNames() // if the files have no other copy, a list was written before they began to leave
+	st.handOver()
 	return st.dir
 }
 

@@ -21,3 +21,5 @@ Any other mode is the host's: it is kept, and the command says so. A file that i
 So is the mode of an empty directory that the host has made and not touched since, and 700 for an empty one that the job has moved. A host's mode that shuts its owner out is lost if a client is killed while it has that directory open.
 test/open/n237-second-client-misjudges-the-first, which is expected to fail, shows the first.
 A directory's time cannot tell that a client has finished with it: the time and the mode are set by two calls, and a later client opens it again without moving its time. That takes a record of each mode, which outlasts the client until the chip has forgotten the job.
+
+An independent attack ran some 200 random jobs whose clients were killed or met disk errors, half of them beside changes on the host, and found only what is listed as open.

@@ -11,6 +11,8 @@ If an `unlink` had failed, an old file stayed under a hidden name too, and its d
 
 **Test.** `TestAttachClearsAwayAfterAClientThatFailed`.
 
-**Cost.** The folder that the message names lasts only until the next `attach`. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
+**Cost.** The folder that the message names lasts only until the job's next `attach` begins to copy, unless the user has changed it. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
 
 Where a file system cannot swap two names, a failed `unlink` of the old file is no failure of the copy-back, and that file stays under its hidden name.
+
+An independent attack edited and added files in that folder, and attached to jobs of other chips: it found [n262](n262-attach-removes-the-users-work.md).

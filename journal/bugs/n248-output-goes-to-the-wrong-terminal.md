@@ -11,3 +11,5 @@
 **Tests.** `TestOutputGoesToASecondTerminal` and `TestDevTTYIsNoSecondTerminal`.
 
 **Cost.** The job sees such an output as a pipe. If that is stdout, it has no terminal, as with any other redirection.
+
+An independent attack tried ten redirections among two terminals, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestADirectoryThatTheJobHasNotTouchedKeepsItsTime`, in internal/client.
 
 **Cost.** Such a directory is listed once more, and [n163](n163-directory-time-after-a-kill.md) holds for it too.
+
+An independent attack compared the times after some 160 random jobs with those on Linux, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestAJobSeesItsStdinGrowAndShrink` has a case with a timer.
 
 **Cost.** A signal, a kill or a revoke waits for the round trip, or for five seconds if the client is stopped: `rookery kill` then ends such a process with 137, not 143. After those five, or with no client, the call still gives the last size that was known: nobody can tell it a better one. The call's checkpoint has one more field.
+
+An independent attack measured stdin from four threads under a fast timer, beside an exec and with a client that was stopped for a while, and found nothing.
