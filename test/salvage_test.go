@@ -261,3 +261,28 @@ func TestSalvageKeepsHardLinksToASymbolicLink(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	expect(t, "the links", onHost(t, into, "cd *; stat -c %h a one two other; readlink two"), "1\n2\n2\n1\na\n")
 }
+
+// The logs that were set aside are of more starts, and so of later terms, than those with which the chip went on.
+func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	chip, kept, into := up(t, 3), t.TempDir(), t.TempDir()
+	runJob := func(text string) {
+		job := t.TempDir()
+		onHost(t, job, "echo "+text+" >a")
+		run(t, on(t, chip, "up"))
+		run(t, on(t, chip, "exec", "--via", "0", "--detach", "--dir", job, "true"))
+		run(t, on(t, chip, "down"))
+	}
+	run(t, on(t, chip, "down"))
+	run(t, exec.Command("cp", "-a", chip.State, kept+"/backup"))
+	for range 3 {
+		runJob("given up")
+	}
+	run(t, exec.Command("cp", "-a", chip.State+"/instances/0", kept+"/mixed"))
+	must(0, os.RemoveAll(chip.State))(t)
+	run(t, exec.Command("cp", "-a", kept+"/backup", chip.State))
+	runJob("current")
+	run(t, exec.Command("cp", "-a", kept+"/mixed", chip.State+"/instances/0"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the jobs' files", onHost(t, into, "cat */a"), "current\n")
+}

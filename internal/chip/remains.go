@@ -42,10 +42,10 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		others = append(others, other)
 		c.Instances().Knowing(other.roster().Decrees()) // it may have joined since this host last ran
 	}
-	var copies []string
+	var copies, aside []string
 	next := func() string {
 		dir := filepath.Join(scratch, strconv.Itoa(len(copies)))
-		copies = append(copies, dir, filepath.Join(dir, asideName))
+		copies, aside = append(copies, dir), append(aside, filepath.Join(dir, asideName))
 		return dir
 	}
 	roster := c.roster()
@@ -71,7 +71,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
 	var lost []int
-	for id, remnant := range instance.Salvage(c.Instances(), copies, c.factoryOn(r.Disk, kernel.Host{})) {
+	for id, remnant := range instance.Salvage(c.Instances(), copies, aside, c.factoryOn(r.Disk, kernel.Host{})) {
 		if r.Kernels = append(r.Kernels, nil); remnant.Machine == nil {
 			lost = append(lost, id)
 			continue

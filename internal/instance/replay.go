@@ -3,6 +3,7 @@ package instance
 import (
 	"os"
 	"runtime"
+	"slices"
 
 	"rookery/internal/machine"
 	"rookery/internal/replica"
@@ -19,14 +20,16 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 	return replica.Replay(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
 }
 
-// Salvage brings back what it can of each kernel, from copies of the hosts' State folders. It writes to those.
-func Salvage(chip Chip, states []string, factory machine.Factory) []replica.Remnant {
+// Salvage brings back what it can of each kernel, from copies of the hosts' State folders, and from folders like them with what the
+// hosts have set aside. It writes to those.
+func Salvage(chip Chip, states, aside []string, factory machine.Factory) []replica.Remnant {
 	var copies []replica.Copy
-	for _, chip.State = range states {
+	for i, state := range slices.Concat(states, aside) {
+		chip.State = state
 		for id := range chip.Size() {
 			if dir, err := os.Open(chip.Dir(id)); err == nil {
 				defer dir.Close()
-				copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}})
+				copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})
 			}
 		}
 	}

@@ -18,6 +18,8 @@ import (
 type Copy struct {
 	Instance int
 	Disk     Disk
+	// Aside says that its host has stopped using it, for fear that the chip was being put back to a backup.
+	Aside bool
 }
 
 // Remnant is what has become of one kernel.
@@ -32,10 +34,7 @@ var errNoLog = errors.New("no copy of its log can be read")
 
 // Salvage uses cfg's Layout, Chip, Factory and Host.Now. It replays so many kernels at once.
 func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
-	stores := make([][]*store, cfg.Layout.Kernels)
-	for _, c := range copies {
-		_ = readCopy(&cfg, c, stores) // what cannot be read counts as missing
-	}
+	stores := readCopies(&cfg, copies)
 	leaders, remnants := make([]*leader, len(stores)), make([]Remnant, len(stores))
 	_ = parallel.Each(len(stores), atOnce, func(kernel int) error {
 		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, stores[kernel])
@@ -46,6 +45,42 @@ func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 	})
 	deliverRest(leaders)
 	return remnants
+}
+
+// readCopies returns the logs of each kernel. What cannot be read counts as missing. So does a disk that was set aside and has parted ways
+// with one in use (lineage.go): the chip has gone on from the backup, and the history that it gave up may have the later terms.
+func readCopies(cfg *Config, copies []Copy) [][]*store {
+	stores := make([][]*store, cfg.Layout.Kernels)
+	for _, c := range copies {
+		if !c.Aside {
+			_ = readCopy(cfg, c, stores)
+		}
+	}
+	inUse := slices.Clone(stores)
+	for _, c := range copies {
+		if !c.Aside {
+			continue
+		}
+		aside := make([][]*store, len(stores))
+		if _ = readCopy(cfg, c, aside); !havePartedWays(aside, inUse) {
+			for kernel := range stores {
+				stores[kernel] = append(stores[kernel], aside[kernel]...)
+			}
+		}
+	}
+	return stores
+}
+
+// havePartedWays reports whether, for some kernel, a log of a and one of b are of two histories.
+func havePartedWays(a, b [][]*store) bool {
+	for kernel := range a {
+		for _, s := range a[kernel] {
+			if slices.ContainsFunc(b[kernel], func(t *store) bool { return s.lineage.lacks(t.lineage) && t.lineage.lacks(s.lineage) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.

@@ -10,4 +10,6 @@
 
 **Test.** `TestSalvageReadsTheLogsThatAHostHasSetAside` in test.
 
-**Cost.** Salvage needs room for them as well. If the chip was being put back, it may give the later state.
+**Cost.** Salvage needs room for them as well. If the chip was being put back, and has not yet gone on from the backup, it may give the later state.
+
+An independent attack put five hosts back and let the chip go on, and found [n271](n271-salvage-prefers-a-history-given-up.md).

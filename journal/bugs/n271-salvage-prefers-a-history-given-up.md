@@ -1,0 +1,14 @@
+# n271: `salvage` preferred a log that was set aside, of a history that had been given up
+
+**How it showed.** Five hosts were put back to a backup, one of them by copying over its folder. The chip went on and ran a job. With one host away it was never ready, so the logs that were set aside stayed.
+`salvage` then gave a job from before the restore and left out the current one, with status 0.
+
+**Found by** an attack on the fix of [n240](n240-salvage-ignores-logs-set-aside.md), which caused it.
+
+**Cause.** Logs are ranked by term and index. A chip that is put back uses the same terms again, so the history that it gave up may have the later ones.
+
+**Fix.** A disk that was set aside is left out if the lineage of one of its logs has parted ways with that of a log in use (`readCopies`). One that is merely ahead still counts.
+
+**Test.** `TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp` in test.
+
+**Cost.** None.
