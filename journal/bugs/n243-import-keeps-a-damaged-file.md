@@ -13,3 +13,5 @@ The folders of jobs, and one that is given to `--image`, are taken in as before:
 **Test.** `TestAnImportMendsWhatIsDamagedInTheStore` in internal/image/oci.
 
 **Cost.** An import reads and hashes what the store has already, and that of a folder all that it has put in.
+
+An independent attack ran two imports of one damaged file at once, and found [n272](n272-import-removes-a-mended-file.md).

@@ -55,6 +55,10 @@ func (s Store) removeIfDamaged(h image.Hash) bool {
 	if sum, _, err := Sum(f); err != nil || sum == h {
 		return false
 	}
+	read, err := f.Stat()
+	if now, gone := os.Stat(s.object(h)); err == nil && gone == nil && !os.SameFile(read, now) { // another import has mended it meanwhile
+		return false
+	}
 	s.removeDamaged(h)
 	return true
 }

@@ -440,3 +440,20 @@ func TestAFileThatIsHeldIsCheckedAtItsFirstUse(t *testing.T) {
 		t.Error("a file that was damaged under its mapping is given")
 	}
 }
+
+// A FIFO stands for a damaged file that takes long to read.
+func TestAFileThatIsMendedWhileItIsCheckedStays(t *testing.T) {
+	s := must(Open(t.TempDir()))
+	h := image.Sum([]byte("good"))
+	check(t, unix.Mkfifo(s.object(h), 0o600))
+	removed := make(chan bool)
+	go func() { removed <- s.removeIfDamaged(h) }()
+	damaged := must(os.OpenFile(s.object(h), os.O_WRONLY, 0))
+	must(damaged.WriteString("evil"))
+	check(t, os.WriteFile(s.path("tmp", "good"), []byte("good"), 0o444))
+	check(t, os.Rename(s.path("tmp", "good"), s.object(h)))
+	check(t, damaged.Close())
+	if <-removed || !s.Has(h) {
+		t.Error("the good copy has been put aside")
+	}
+}
