@@ -12,3 +12,5 @@ After `down` it rightly called the kernels lost. By the code, a file that a job 
 **Test.** `TestSalvageDoesNotTakeEmptiedLogsForThoseOfANewChip` in test.
 
 **Cost.** None.
+
+An independent attack salvaged new chips of 3 and 9 kernels that had been killed, with either durability, and no kernel was wrongly called lost.

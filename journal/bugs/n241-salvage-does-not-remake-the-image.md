@@ -12,3 +12,5 @@ After an `up` and a `down` it gave them all.
 **Test.** `TestSalvageMakesALostImageAgain` in test.
 
 **Cost.** None.
+
+An independent attack salvaged idle chips of 3 and 9 kernels without their store, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestReplayFindsTheBundlesOfOtherHosts` in test.
 
 **Cost.** `$TMPDIR` needs room for them.
+
+An independent review read the change and repeated its test, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder` in internal/chip.
 
 **Cost.** A host with a mixture waits for as long as another cannot read its tallies.
+
+An independent attack made one host's tally unreadable for a while: a healthy host started meanwhile, and one with a mixture went on once the tally could be read.

@@ -11,3 +11,5 @@
 **Test.** `TestSalvageKeepsHardLinksToASymbolicLink` in test.
 
 **Cost.** None.
+
+An independent review read the change and repeated its test, and found nothing.

@@ -10,3 +10,5 @@
 **Test.** `TestUnusualImagesAreImported` in internal/image/oci.
 
 **Cost.** None.
+
+An independent attack imported archives with `..`, paths through links, and hard links to FIFOs that were replaced or missing, and found nothing.
