@@ -15,3 +15,5 @@ A checkpoint that waited for a verdict could also have had the channels of a lat
 
 **Cost.** A window has one more kind of input, of about 37 bytes, and says whether it saves. The first message after a first read waits for one more commit, as may a checkpoint. Finds that nothing waits for ride on the next window.
 48 small compiles on a new chip of 8 kernels, on 3 cores, took 2.2, 1.9 and 1.9 s, against 2.0, 2.3 and 2.0 s before. With `power` they took 2.4, 2.3 and 2.6 s, against 2.5, 2.5 and 2.6 s. Between hosts it was not timed.
+
+An independent attack lost and put back files just as they were first read, under kills, pauses, cuts and lost hosts, on one, three and five hosts, and gave the simulator's other kinds of chaos verdicts to wait for: it found no divergence, wrong answer or stall, and no halt but those of [e15](e15-damaged-store-file-kills-the-chip.md).
