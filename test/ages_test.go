@@ -122,6 +122,21 @@ func TestAFileThatLosesToAnOlderOneIsKept(t *testing.T) {
 	playStories(t, stories)
 }
 
+// Each file that the recipe empties has the bytes of every empty one.
+func TestManyFilesWithTheSameBytesDoNotHoldUpACopyBack(t *testing.T) {
+	t.Parallel()
+	playStories(t, map[string]func(w workplace){"n266": func(w workplace) {
+		w.sh(`cd p; printf 'clear: a.c\n\tfor log in logs/*; do : >$$log; done\n' >Makefile; mkdir logs empty; cd empty; seq 10000 | xargs touch`)
+		w.job(0, "--dir p", "cat a.c >out; for i in $(seq 1000); do echo warning >logs/$i; done")
+		w.sh("cd p; echo new >a.c; touch -d '1 year ago' a.c")
+		job := w.client(w.stores[1], "exec", "--dir", w.dir+"/p", "make", "-s")
+		must(job.CombinedOutput())(w.t)
+		if used := job.ProcessState.UserTime() + job.ProcessState.SystemTime(); used > 15*time.Second {
+			w.t.Errorf("the client has computed for %v", used)
+		}
+	}})
+}
+
 // rsync copies no file that has the size and the second of the one which it would replace.
 func TestOldFilesThatLookNewKeepTheirVersionsApart(t *testing.T) {
 	t.Parallel()

@@ -28,22 +28,27 @@ type givenFile struct {
 	in    *folder
 	node  image.Node
 	shown int64
+	ctime int64 // 0 until it has been looked up
 }
 
-func (g givenFile) host() int64         { return g.in.base.Mtime(g.node) }
-func (g givenFile) content() image.Hash { return g.in.base.Content(g.node) }
-func (g givenFile) name() string        { return path.Join(g.in.dir, g.in.base.Path(g.node)) }
+func (g *givenFile) host() int64         { return g.in.base.Mtime(g.node) }
+func (g *givenFile) content() image.Hash { return g.in.base.Content(g.node) }
+func (g *givenFile) name() string        { return path.Join(g.in.dir, g.in.base.Path(g.node)) }
 
-// changed is its ctime, or 0 if it has gone.
-func (g givenFile) changed() int64 {
-	var st unix.Stat_t
-	_ = unix.Lstat(g.name(), &st)
-	return st.Ctim.Nano()
+// changed is its ctime, or -1 if it has gone. It asks the host once: thousands of files may have the bytes of thousands that a job has written.
+func (g *givenFile) changed() int64 {
+	if g.ctime == 0 {
+		var st unix.Stat_t
+		if g.ctime = -1; unix.Lstat(g.name(), &st) == nil {
+			g.ctime = st.Ctim.Nano()
+		}
+	}
+	return g.ctime
 }
 
 // givenBySize lists the regular files of all the job's folders.
-func (s *session) givenBySize() (map[int64][]givenFile, error) {
-	bySize := map[int64][]givenFile{}
+func (s *session) givenBySize() (map[int64][]*givenFile, error) {
+	bySize := map[int64][]*givenFile{}
 	for volume, f := range s.folders {
 		if f.dir == "" || message.Volume(volume) == message.RootLayer {
 			continue
@@ -54,7 +59,7 @@ func (s *session) givenBySize() (map[int64][]givenFile, error) {
 		}
 		for node := range image.Node(shown.Len()) {
 			if shown.Mode(node).Type() == image.Regular {
-				bySize[shown.Size(node)] = append(bySize[shown.Size(node)], givenFile{f, node, shown.Mtime(node)})
+				bySize[shown.Size(node)] = append(bySize[shown.Size(node)], &givenFile{in: f, node: node, shown: shown.Mtime(node)})
 			}
 		}
 	}
@@ -71,13 +76,13 @@ func (s *session) keepOutranked(f *folder) error {
 	if err := cmp.Or(unread, err); err != nil {
 		return err
 	}
-	place := sync.OnceValues(f.staging.refuge)
+	place, dirs := sync.OnceValues(f.staging.refuge), map[string]bool{}
 	for i, c := range f.staging.changes {
 		node, given := f.base.Find(c.Path)
 		if !given || c.Mode.Type() != image.Regular || f.base.Mode(node).Type() != image.Regular || f.base.Size(node) == 0 {
 			continue
 		}
-		old := givenFile{f, node, shown.Mtime(node)}
+		old := &givenFile{in: f, node: node, shown: shown.Mtime(node)}
 		source, is := f.staging.outranking(i, old, bySize[c.Size])
 		if !is {
 			continue
@@ -91,15 +96,23 @@ func (s *session) keepOutranked(f *folder) error {
 			return fmt.Errorf("keeping the old %s in the store: %w", c.Path, err)
 		}
 		s.note("the job has replaced %s with %s, which is older but was shown as newer, so what it held is kept as %s", old.name(), source.name(), kept)
+		for dir := filepath.Dir(kept); len(dir) > len(s.chip.Store); dir = filepath.Dir(dir) {
+			dirs[dir] = true
+		}
+	}
+	for dir := range dirs {
+		if err := hostfile.SyncDir(dir); err != nil {
+			return fmt.Errorf("keeping old files in the store: %w", err)
+		}
 	}
 	return nil
 }
 
 // outranking returns the one of the candidates that a staged file is a copy of, and that was only shown as newer than the old file of its name.
-func (st *staging) outranking(index int, old givenFile, candidates []givenFile) (source givenFile, found bool) {
+func (st *staging) outranking(index int, old *givenFile, candidates []*givenFile) (source *givenFile, found bool) {
 	var staged *image.Entry
 	for _, g := range candidates {
-		if g.host() > old.host() || g.shown <= old.shown || g.content() == old.content() {
+		if g.shown <= old.shown || g.host() > old.host() || g.content() == old.content() {
 			continue
 		}
 		if staged == nil {
@@ -118,8 +131,8 @@ func (st *staging) outranking(index int, old givenFile, candidates []givenFile) 
 	return source, found
 }
 
-// keepCopy returns when a file is on the disk as it was taken in, at a path in the store.
-func (s *session) keepCopy(g givenFile, kept string) error {
+// keepCopy returns when a file is on the disk as it was taken in, at a path in the store. Its directories are not synced.
+func (s *session) keepCopy(g *givenFile, kept string) error {
 	if err := os.MkdirAll(filepath.Dir(kept), 0o700); err != nil {
 		return err
 	}
@@ -131,8 +144,5 @@ func (s *session) keepCopy(g givenFile, kept string) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(kept))
 	}
-	for dir := filepath.Dir(kept); err == nil && len(dir) > len(s.chip.Store); dir = filepath.Dir(dir) {
-		err = hostfile.SyncDir(dir)
-	}
-	return err
+	return nil
 }
