@@ -26,6 +26,9 @@ It stays there until `rookery image prune`. If there is no room, nothing is copi
 That leaves out a recipe's copy of a file whose ctime is the later. Such a file has changed since, and so is newer by the first rule of time.md: it is what every build copies after an edit with an old time.
 At first any copy of such a file was left out, so that a plain `cp -u config today` still lost what `today` held. That case is now in the test.
 
+An independent attack tried links, conflicts, a pruned store, another store and one that refuses the file, and found [n266](n266-same-bytes-hold-up-a-copy-back.md). A copy is known only by its bytes: nothing is kept if the job goes on to change it,
+and a log that a build empties passes for a copy of any old empty file, so that it is kept with a note. So is a file that a recipe copies from behind a changed link or a swapped directory.
+
 ## Still open
 `cp -u`, `rsync -u` and `test -nt` go by the order, as `make` does. So an output that may be made from the changed file, or that a recipe has written, or that sinks for another store or a link, still loses to a file of last week in the job's folders.
 The job is told. `test/open/n195-out-of-date-file-loses-to-cp-u` shows it.

@@ -14,6 +14,8 @@ Python keeps its `.pyc` if a job puts files of other names in one place in turn.
 
 **Cost.** Such a job may wait up to three seconds for those to pass.
 
+An independent attack saw the story with other names fail without the fix, and found no wait and no repeated build in a folder with twelve old files of one size. A fresh Makefile there kept them in one second.
+
 ## Still open
 `test/open/n218-old-versions-share-a-second` shows the first.
 - Versions share a second while they need more than have passed since the output was written, and three more. No times mend that: they must all be newer than the output, which must look fresh ([n195](n195-fresh-files-are-shown-old.md)), and older than the job's clock.

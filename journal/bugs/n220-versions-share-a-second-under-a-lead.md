@@ -15,6 +15,7 @@
 ## Two stores
 A store does not know in which second another has shown a file. But the folder's attribute says when that store's job ended, so a version that has come since with an old time is raised to the second after that (`secondAfterUnseen`),
 for which its job may wait. `TestVersionsOfASourceAreShownInOtherSeconds/n220*` shows it.
+An independent attack saw that fail without the fix, and had this build and an earlier one take turns with two stores. It found nothing.
 
 ## Still open
 A job that writes nothing in the folder sets no attribute, so a cache in the chip's `/tmp` can still be wrong (`test/open/n220-two-stores-show-one-second`). Nothing else tells the next store of that job.

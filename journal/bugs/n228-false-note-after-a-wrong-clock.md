@@ -12,3 +12,5 @@ The mark goes as soon as it sinks for any other reason. No time is changed by th
 **Test.** `TestAClockThatWasBehindPutsNothingInDoubt`.
 
 **Cost.** One more flag in a history's records, which earlier builds pass over.
+
+An independent attack saw the test fail without the fix, and had this build and an earlier one take turns on a store. It found nothing.

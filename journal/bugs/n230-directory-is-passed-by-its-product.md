@@ -13,3 +13,5 @@ So a product ended up a few microseconds after a directory that the host dates l
 **Test.** `TestDirectoriesAreRaisedInOrderWithFiles`, and `TestTheLastMakeIsACleanBuildAfterConflicts`: no seeded story had left a file behind in a conflict.
 
 **Cost.** None that is known.
+
+An independent attack played 26 stories with a directory as a target or a source. Three more end stale now, as on Linux: the host or another store has built the directory, and its source gets an old time ([n184](n184-directory-target-stays-stale.md#still-open)). They were right only if that edit came within the second of the last version.
