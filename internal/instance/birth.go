@@ -34,9 +34,13 @@ func MarkUnborn(chip Chip) error {
 // ForgetUnborn removes the marks from a state folder whose chip was not founded after all.
 func ForgetUnborn(state string) error { return os.RemoveAll(Chip{State: state}.unbornDir()) }
 
-func (c Chip) isUnborn(id int) bool {
+// isUnborn fails if it cannot tell. A mark that was overlooked would stay, and vouch for a disk that is emptied later.
+func (c Chip) isUnborn(id int) (bool, error) {
 	_, err := os.Lstat(c.unbornMark(id))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (c Chip) noteBirth(id int) error {

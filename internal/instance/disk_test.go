@@ -1,10 +1,12 @@
 package instance
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -122,5 +124,18 @@ func TestAdviceThatCannotBeReadStaysAsItWas(t *testing.T) {
 	}
 	if n.loadRoster(); len(n.advice.Shunned) != 1 {
 		t.Errorf("the advice is %+v", n.advice)
+	}
+}
+
+// A mark that was overlooked would stay, and vouch for the disk if that was emptied later.
+func TestAnInstanceDoesNotStartIfItCannotLookForItsMark(t *testing.T) {
+	chip := Chip{State: t.TempDir(), Kernels: 3, Durability: Power}
+	if err := os.Symlink(chip.unbornDir(), chip.unbornDir()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if err := Serve(ctx, Config{Chip: chip}, nil); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("it ends with %v", err)
 	}
 }

@@ -13,13 +13,17 @@ func Seal(chip Chip, id int) error {
 	if err != nil {
 		return err
 	}
+	unborn, err := chip.isUnborn(id)
+	if err != nil {
+		return err
+	}
 	disk, err := openDisk(chip.Dir(id))
 	if err != nil {
 		return err
 	}
 	defer disk.close()
 	return replica.NewNode(replica.Config{
-		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: chip.isUnborn(id), Boot: boot,
+		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Boot: boot,
 		Host: nowhere{}, Disk: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), MaxLog: maxLog(chip.Kernels),
 	}).Close()
 }

@@ -36,6 +36,10 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	if err != nil {
 		return err
 	}
+	unborn, err := cfg.Chip.isUnborn(cfg.ID)
+	if err != nil {
+		return err
+	}
 	stopSamplingHeap()
 	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
 	parallel.SetThreads(leastThreads)
@@ -59,7 +63,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	farApart := len(cfg.Chip.Hosts) > 1
 	room := newClaims(cfg, disk)
 	config := replica.Config{
-		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: cfg.Chip.isUnborn(cfg.ID), Arrived: cfg.Arrived, Memo: cfg.Memo, Boot: boot,
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: unborn, Arrived: cfg.Arrived, Memo: cfg.Memo, Boot: boot,
 		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
