@@ -61,3 +61,30 @@ func TestAHostIsLostJustAfterADrain(t *testing.T) {
 	script := pinned + "for core in 0 1 2 3 4 5 6 7; do pinned $core cat /tmp/a; done"
 	expect(t, "what the kernels read", run(t, on(t, hosts[0], "exec", "sh", "-c", script)), strings.Repeat("kept\n", 8))
 }
+
+// An instance that began with the first Layout would take the seats that a drain has given it for new, and so for lacking nothing.
+func TestAnEmptiedDiskIsBadThoughTheRosterWasUnreadable(t *testing.T) {
+	t.Parallel()
+	hosts, _, _ := startMembers(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
+	run(t, on(t, hosts[0], "hosts", "remove", "h3"))
+	state := hosts[1].State
+	read := func(name string) string {
+		text, _ := os.ReadFile(state + "/" + name)
+		return string(text)
+	}
+	if !eventually(func() bool { return strings.Contains(read("members.json"), `"finish"`) }) {
+		t.Fatal("the host was not drained")
+	}
+	awaitWhole(t, hosts[0])
+	const seats = 6 // of the keeper, instance 9. The drain has given it two
+	run(t, on(t, hosts[1], "fault", "kill", "9"))
+	onHost(t, state, "rm -r instances/9 processes/9.log; for f in members.json members.copy.json; do mv $f away.$f; ln -s $f $f; done; rm processes/9.held")
+	if !eventually(func() bool { return read("processes/9.log") != "" }) {
+		t.Fatal("the keeper was not started")
+	}
+	onHost(t, state, "for f in members.json members.copy.json; do mv away.$f $f; done")
+	awaitWhole(t, hosts[0])
+	if log := read("processes/9.log"); strings.Count(log, "the log here is empty") < seats {
+		t.Errorf("it has taken an emptied seat for good:\n%s", log)
+	}
+}

@@ -78,6 +78,9 @@ func serve(state string, args []string) error {
 	if err := c.checkBuild(); err != nil { // an old supervisor may have started it in a new chip's folder
 		return err
 	}
+	if err := instance.CheckRoster(c.Instances()); err != nil {
+		return err
+	}
 	go c.keepSupervised(ctx, c.process(id).watchClaim())
 	cfg := instance.Config{Chip: c.Instances(), ID: id, First: slices.Contains(args, firstFlag), Memory: int64(c.memoryHere())}
 	for _, cores := range c.Cores {

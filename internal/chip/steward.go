@@ -153,7 +153,7 @@ func (s *steward) announceSoon() {
 }
 
 // announceEvery is how often the instances are told though nothing has changed. A call can fail, and so can an instance's reading of the
-// files, then or as it starts. One that is left with an old Layout is heard by nobody.
+// files. One that is left with an old Layout is heard by nobody.
 const announceEvery = 10 * time.Second
 
 // announce never waits for an instance that is paused, which finds the call when it wakes.

@@ -105,6 +105,9 @@ func supervise(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
+	if err := instance.CheckRoster(s.chip.Instances()); err != nil {
+		return err
+	}
 	s.isDisowned = s.chip.supervisor().watchClaim()
 	go func() {
 		// Without it they are only slower.

@@ -139,11 +139,14 @@ func SaveRoster(chip Chip, decrees []members.Decree) error {
 	return nil
 }
 
-// CheckRoster fails if the decrees are damaged, and there is no good copy.
+// CheckRoster fails if the decrees are damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
+// It comes before a process opens seats or starts instances: one that began with an old Layout would take the seats of the later ones
+// for new, and so an emptied disk for one that lacks nothing.
 func CheckRoster(chip Chip) (damage error) {
 	for _, path := range chip.rosterFiles() {
-		switch _, err := readDecrees(path); {
+		switch decrees, err := readDecrees(path); {
 		case err == nil:
+			chip.Knowing(decrees)
 			return nil
 		case !errors.Is(err, fs.ErrNotExist):
 			damage = fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start this host with an empty folder", path, err)

@@ -10,6 +10,8 @@ By the code, the same followed if the host's own call or read failed. And a fail
 
 **Fix.** A host announces every 10 s as well. Advice that cannot be read stays as it was.
 
+An independent attack emptied an instance that started while the roster was unreadable, and failed its other reads at the start. It found [n264](n264-emptied-disk-passes-without-the-roster.md) and [n265](n265-unborn-mark-is-overlooked.md).
+
 **Tests.** `TestInstancesAreToldAgainThoughNothingChanges` in internal/chip, `TestAdviceThatCannotBeReadStaysAsItWas` in internal/instance, and the scene `failed-hosts` of the audit.
 
 **Cost.** Under `rookery host`, each instance is woken every 10 s to read two small files. No format or protocol has changed.
