@@ -37,12 +37,15 @@ A memo alone is not enough: that of a machine which has been replaced, and wakes
 
 One piece of memory for a whole host was built first, which any instance or `rookery host` could hand on. It was taken out, since instances may share nothing that one can write (`TestInstancesShareNothingWritable`).
 
+An independent attack put back an old copy of a disk from before and after one and two changes of supervisor, and of an instance that ended with it. The chip waited for the third seat each time, and lost nothing.
+It also saw that an instance which is down when the supervisor is replaced gets a new memo, however long before it had ended.
+
 **Test.** `TestMemosOutliveTheSupervisor`.
 
 **Cost.** One more descriptor in each instance.
 
 ## Still open
-A bare majority waits if the instance of one of its seats has ended together with its supervisor, as it always does under `rookery host`, and that seat has not been in a quorum since: for one, if a host of three is lost and another restarts. For a machine that has restarted, no fix is possible.
+A bare majority waits if the instance of one of its seats was down when its supervisor was replaced, as it always is under `rookery host`, and that seat has not been in a quorum since: for one, if a host of three is lost and another restarts. For a machine that has restarted, no fix is possible.
 
 Take three seats, and any protocol that (1) confirms a write that two seats have saved while the third is cut off, and (2) loses no confirmed write to one disk that is put back to an old copy. The promises ask for both. Compare two histories, which agree until C is cut off:
 
