@@ -13,6 +13,7 @@ Linux holds a writer for only 45 s. An instance that was stopped for longer, and
 
 An instance checks a file through its mapping, so a sector that could not be read ended it with `SIGBUS`, and each heir and each restart in turn. That now counts as a file that cannot be read, and another copy is taken.
 A sector that fails later still ends the instance. Its kernels are replayed, and the next check, within a minute, finds it.
+An independent attack made a real device fail under a small and a large file of a waiting job. The job read the right bytes, and no instance ended.
 
 A check at each use cannot be had, since guests run from the mappings. A copy of every file for every instance would be 14 GB for one compiler on 256 kernels.
 
