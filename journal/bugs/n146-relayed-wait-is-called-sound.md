@@ -24,6 +24,9 @@ A fourth does: the two threads share a core, so that the look at the flag is no 
 
 **Test.** `TestNewsIsNotCrowdedOutByLaterNews`, in internal/insight.
 
-**Cost.** Up to 128 more steps for a stretch of a million instructions or more, where there were 8. More jobs may be marked, and no modelled time changes. `modelled-cargo` was not run again.
+**Cost.** Up to 128 more steps for a stretch of a million instructions or more, where there were 8. More jobs may be marked, and no modelled time changes.
 
 **What is left.** No job is known that shows either. The even pace is a guess. And a wake can still be forgotten, if some sixty threads of one company have had any, or if the gap is short beside the company's whole life but not beside the modelled time.
+
+An independent attack played the same events with the old rule and the new. One run of `modelled-cargo`'s build gives 32.4 s, and 34.3 s and 34.2 s in this playing, where 35.0 s would be unsound.
+Nor did the verdict change for `xz`, `zstd`, `pzstd` or `sort` with threads, or for `make -j`.

@@ -36,3 +36,5 @@ The job is told. `test/open/n195-out-of-date-file-loses-to-cp-u` shows it.
 With the rules `today: config` and `config: last-week`, where `config` is an old product that was put back, the first needs `today` older than `config`, and the second `config` older than `last-week`. No order also leaves `today` the newest.
 Nor can the copy be undone: `cp -u` makes the calls of `cp`, and the job may have gone on to use the file.
 Not to sink for a job's own old times, as Linux would have it, breaks the first rule of time.md (`TestNoEditIsLostToMake/a3_by_a_job`). To raise the changed file alone hides that a product of the host's was put back ([n4](n4-hosts-old-output-is-shown-as-new.md)).
+
+An independent attack on what is kept tried `cp -u`, `cp -pu` and `mv -u`, after changes by a job and by the host, through a second link and in recipes. The old file was kept, unless the job went on to change or rename the copy. A plain edit or rebuild kept nothing.

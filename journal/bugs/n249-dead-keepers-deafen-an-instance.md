@@ -13,3 +13,5 @@ So it went round the list for ever. `down` stops all instances at once, and the 
 **Test.** `TestDeadWitnessesAreNotAskedWithoutEnd` in internal/replica.
 
 **Cost.** When all keepers have been dead, the first that is back is asked up to 150 ms later on a quiet chip of at most 128 kernels, and longer after missed answers or on a larger one.
+
+An independent attack killed both keepers under a sleeping job, and brought back either one. The instance stayed idle, the job's output was whole, and `down` ended at once.

@@ -12,3 +12,5 @@ Linux says `w (deleted)`, and so did Rookery before the trails of [n131](n131-pr
 **Test.** `link_to_a_file_that_was_renamed_and_removed_outlasts_many_other_names`, in guest/tests/opens.c.
 
 **Cost.** None.
+
+An independent attack compared 800 descriptors with Linux, after random links, renames and removals. 36 showed a wrong name, where 175 did before. Each of those did so before too, and was in a run that also renames the passing links, which is among what is open of n131.

@@ -14,3 +14,5 @@ A leader was always free to write its own disk, so the rules of a commit are the
 **Test.** `TestKeeperThatAnswersLateIsNotWaitedFor`, in internal/sim. The old test is unchanged.
 
 **Cost.** A leader whose keeper is that far behind syncs its own disk at once, and no longer after a wait. It was measured only in the simulator.
+
+An independent attack, on 9 real kernels with `--durability power`, paused a keeper or let it run only in bursts, and wiped the leader or the other keeper meanwhile. No output or write was lost or doubled. The host was too busy to compare speeds.
