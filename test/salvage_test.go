@@ -286,3 +286,37 @@ func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	expect(t, "the jobs' files", onHost(t, into, "cat */a"), "current\n")
 }
+
+func TestSalvageSaysThatALogEndsInDamage(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	s := begin(t, on(t, chip, "exec", "--via", "0", "sh", "-c", "echo ready; read x; echo $x >a; echo first; read x; echo second; read x; echo third; read x"))
+	s.await("ready")
+	const mark = "a-line-that-is-in-the-log"
+	s.enter(mark + "\n")
+	for _, word := range []string{"first", "second"} {
+		s.await(word)
+		s.enter("\n")
+	}
+	s.await("third")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	damage := func(instances string) {
+		for _, log := range must(filepath.Glob(chip.State + "/instances/" + instances + "/k0.log.*"))(t) {
+			text := string(must(os.ReadFile(log))(t))
+			must(0, os.WriteFile(log, []byte(strings.Replace(text, mark, strings.ToUpper(mark), 1)), 0o600))(t)
+		}
+	}
+	damage("0")
+	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(0)
+	// A backup that lags may not have the line yet, and then ends before the damage of the others.
+	for _, log := range must(filepath.Glob(chip.State + "/instances/[12]/k0.log.*"))(t) {
+		if !strings.Contains(string(must(os.ReadFile(log))(t)), mark) {
+			must(0, os.Remove(log))(t)
+		}
+	}
+	damage("[12]")
+	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(1, "kernel 0 was not replayed to the end", "is damaged")
+	begin(t, on(t, chip, "up")).ends(125, "rookery salvage") // which writes the logs anew, without what is damaged
+	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(1, "kernel 0 was not replayed to the end", "is damaged")
+}

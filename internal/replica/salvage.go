@@ -30,7 +30,17 @@ type Remnant struct {
 	Trouble error
 }
 
-var errNoLog = errors.New("no copy of its log can be read")
+var (
+	errNoLog      = errors.New("no copy of its log can be read")
+	errDamagedLog = errors.New("the furthest copy of it is damaged, so what came later may be missing")
+)
+
+// A leftLog is what a copy has of one kernel.
+type leftLog struct {
+	*store
+	// trouble is errDamagedLog if it is known that there may have been more.
+	trouble error
+}
 
 // Salvage uses cfg's Layout, Chip, Factory and Host.Now. It replays so many kernels at once.
 func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
@@ -49,8 +59,8 @@ func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 
 // readCopies returns the logs of each kernel. What cannot be read counts as missing. So does a disk that was set aside and has parted ways
 // with one in use (lineage.go): the chip has gone on from the backup, and the history that it gave up may have the later terms.
-func readCopies(cfg *Config, copies []Copy) [][]*store {
-	stores := make([][]*store, cfg.Layout.Kernels)
+func readCopies(cfg *Config, copies []Copy) [][]leftLog {
+	stores := make([][]leftLog, cfg.Layout.Kernels)
 	for _, c := range copies {
 		if !c.Aside {
 			_ = readCopy(cfg, c, stores)
@@ -61,7 +71,7 @@ func readCopies(cfg *Config, copies []Copy) [][]*store {
 		if !c.Aside {
 			continue
 		}
-		aside := make([][]*store, len(stores))
+		aside := make([][]leftLog, len(stores))
 		if _ = readCopy(cfg, c, aside); !havePartedWays(aside, inUse) {
 			for kernel := range stores {
 				stores[kernel] = append(stores[kernel], aside[kernel]...)
@@ -72,10 +82,10 @@ func readCopies(cfg *Config, copies []Copy) [][]*store {
 }
 
 // havePartedWays reports whether, for some kernel, a log of a and one of b are of two histories.
-func havePartedWays(a, b [][]*store) bool {
+func havePartedWays(a, b [][]leftLog) bool {
 	for kernel := range a {
 		for _, s := range a[kernel] {
-			if slices.ContainsFunc(b[kernel], func(t *store) bool { return s.lineage.lacks(t.lineage) && t.lineage.lacks(s.lineage) }) {
+			if slices.ContainsFunc(b[kernel], func(t leftLog) bool { return s.lineage.lacks(t.lineage) && t.lineage.lacks(s.lineage) }) {
 				return true
 			}
 		}
@@ -84,10 +94,12 @@ func havePartedWays(a, b [][]*store) bool {
 }
 
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
-func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
+func readCopy(cfg *Config, c Copy, stores [][]leftLog) (err error) {
 	defer catchDisk(&err)
+	var j *journal
 	if cfg.Layout.IsKeeper(c.Instance) {
-		c.Disk = openJournal(c.Disk, false, math.MaxInt64, 0)
+		j = openJournal(c.Disk, false, math.MaxInt64, 0)
+		c.Disk = j
 	}
 	names, err := c.Disk.List()
 	must(err)
@@ -103,33 +115,41 @@ func readCopy(cfg *Config, c Copy, stores [][]*store) (err error) {
 		}
 		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
 		s.log = s.readBest("")
-		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && s.isAboveDoubt() {
-			stores[kernel] = append(stores[kernel], s)
+		left, doubt := leftLog{store: s}, s.ownDoubt()
+		if doubt == doubtCorrupt || j.spoilt() {
+			left.trouble = errDamagedLog
+		}
+		// The empty log of a new kernel has no doubt, unlike one that has taken the place of a lost one.
+		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && doubt == "" {
+			stores[kernel] = append(stores[kernel], left)
 		}
 	}
 	return nil
 }
 
-// isAboveDoubt tells the empty log of a new kernel from one that has taken the place of a lost one. The files are read again as in the
-// boot that wrote them, since doubtRebooted hides the doubt that they record.
-func (s *store) isAboveDoubt() bool {
+// ownDoubt reads the files again as in the boot that wrote them, since doubtRebooted hides any other doubt.
+func (s *store) ownDoubt() string {
 	again := &store{disk: s.disk, prefix: s.prefix, chip: s.chip}
 	again.readBest(s.boot)
-	return again.doubt == ""
+	return again.doubt
 }
 
 // revive replays the furthest of a kernel's logs. If that fails, it does so again as far as went well. Failing that too it
 // settles for the checkpoint, and then for the next log.
-func revive(cfg Config, kernel int, stores []*store) (_ *leader, trouble error) {
-	slices.SortStableFunc(stores, func(a, b *store) int {
+func revive(cfg Config, kernel int, stores []leftLog) (_ *leader, trouble error) {
+	slices.SortStableFunc(stores, func(a, b leftLog) int {
 		p, q := a.log.last(), b.log.last()
 		return cmp.Or(cmp.Compare(q.term, p.term), cmp.Compare(q.index, p.index))
 	})
 	for _, s := range stores {
+		vouches := func(other leftLog) bool { return other.trouble == nil && other.log.last() == s.log.last() }
 		ends := []replayEnd{wholeLog, {}, {window: s.log.base.index}}
 		for i := range ends {
-			l, err := replayStore(cfg, kernel, s, ends[i])
+			l, err := replayStore(cfg, kernel, s.store, ends[i])
 			if err == nil {
+				if !slices.ContainsFunc(stores, vouches) {
+					trouble = cmp.Or(trouble, s.trouble)
+				}
 				return l, trouble
 			}
 			if trouble = cmp.Or(trouble, err); l == nil {
