@@ -320,3 +320,26 @@ func TestSalvageSaysThatALogEndsInDamage(t *testing.T) {
 	begin(t, on(t, chip, "up")).ends(125, "rookery salvage") // which writes the logs anew, without what is damaged
 	begin(t, on(t, chip, "salvage", "--into", t.TempDir())).ends(1, "kernel 0 was not replayed to the end", "is damaged")
 }
+
+func TestASecondMixtureLeavesTheLogsThatWereSetAside(t *testing.T) {
+	t.Parallel()
+	c, job, into := backedUp{cluster: newCluster(t, 3, threeKernels)}, t.TempDir(), t.TempDir()
+	run(t, exec.Command("cp", "-a", c.hosts[0].State+"/starts", c.root))
+	onHost(t, job, "echo kept >a")
+	run(t, on(t, c.hosts[0], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	c.down(0, 1, 2)
+	for host := 1; host < 3; host++ {
+		must(0, os.RemoveAll(c.hosts[host].State+"/instances"))(t)
+		c.start(host)
+	}
+	for range 2 {
+		run(t, exec.Command("cp", "-a", c.root+"/starts", c.hosts[0].State))
+		host := c.start(0)
+		host.awaitSaid("its own logs")
+		host.awaitSaid("rookery salvage")
+		_ = host.cmd.Process.Signal(syscall.SIGTERM)
+		host.ends(0)
+	}
+	begin(t, on(t, c.hosts[0], "salvage", "--into", into)).ends(0)
+	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
+}

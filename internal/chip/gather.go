@@ -17,7 +17,7 @@ import (
 
 // gather copies those files of a host's instances whose names have a prefix, into a folder that then looks like its state.
 // The host may be this one, and its instances may be running. The files that it has set aside (starts.go) look like
-// another state, in asideName there.
+// other states, in asidesIn that folder.
 func (c *Chip) gather(ctx context.Context, host int, prefix, into string) error {
 	if host != c.Here {
 		return c.call(ctx, host, errand{Verb: disks, Prefix: prefix}, func(conn net.Conn) error { return unpackDisks(impatient{conn}, into) })
@@ -32,7 +32,7 @@ func (c *Chip) gather(ctx context.Context, host int, prefix, into string) error 
 func (c *Chip) packDisks(w io.Writer, prefix string) error {
 	archive := tar.NewWriter(w)
 	names, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+prefix+"*")
-	aside, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+asideName+"/"+prefix+"*")
+	aside, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+asideName+"*/"+prefix+"*")
 	names = append(names, aside...)
 	isChain := func(name string) bool { return strings.Contains(path.Base(name), ".chain.") }
 	for _, chains := range []bool{false, true} {
@@ -41,8 +41,8 @@ func (c *Chip) packDisks(w io.Writer, prefix string) error {
 			if len(data) == 0 {
 				continue
 			}
-			if dir := path.Dir(name); path.Base(dir) == asideName {
-				name = path.Join(asideName, path.Dir(dir), path.Base(name))
+			if dir := path.Dir(name); strings.HasPrefix(path.Base(dir), asideName) {
+				name = path.Join(path.Base(dir), path.Dir(dir), path.Base(name))
 			}
 			if err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(data))}); err != nil {
 				return err

@@ -42,10 +42,10 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		others = append(others, other)
 		c.Instances().Knowing(other.roster().Decrees()) // it may have joined since this host last ran
 	}
-	var copies, aside []string
+	var copies []string
 	next := func() string {
 		dir := filepath.Join(scratch, strconv.Itoa(len(copies)))
-		copies, aside = append(copies, dir), append(aside, filepath.Join(dir, asideName))
+		copies = append(copies, dir)
 		return dir
 	}
 	roster := c.roster()
@@ -65,6 +65,10 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		} else if err != nil && roster.Concerns(host) {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
+	}
+	var aside []string
+	for _, dir := range copies {
+		aside = append(aside, asidesIn(dir)...)
 	}
 	c.remakeImage()
 	r.Disk = c.Store.Disk()

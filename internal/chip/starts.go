@@ -191,7 +191,7 @@ func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
 		return errTakenDown
 	}
 	say(fmt.Sprintf("a backup has been copied over later files in %s, so this host takes the chip's state from the others: "+
-		"its own logs are in instances/*/%s until the chip is ready", c.State, asideName))
+		"its own logs are in instances/*/%s* until the chip is ready", c.State, asideName))
 	for _, id := range c.local() {
 		if err := setAside(c.Instances().Dir(id)); err != nil {
 			return fmt.Errorf("%w (%w)", mixed, err)
@@ -252,16 +252,16 @@ func (c *Chip) hasMostSeats() bool {
 	})
 }
 
-// asideName is that of a folder in an instance's own, which may be a disk by itself.
+// asideName begins those of folders in an instance's own, which may be a disk by itself.
 const asideName = "mixed"
 
 // setAside keeps the files, since more disks may turn out to be bad. If it is cut short, the folder still counts as a mixture.
 func setAside(dir string) error {
-	aside := filepath.Join(dir, asideName)
+	entries, err := os.ReadDir(dir)
+	aside := asideFor(dir, entries)
 	if err := os.MkdirAll(aside, 0o700); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
 		if !e.IsDir() {
 			err = errors.Join(err, os.Rename(filepath.Join(dir, e.Name()), filepath.Join(aside, e.Name())))
@@ -270,9 +270,35 @@ func setAside(dir string) error {
 	return errors.Join(err, hostfile.SyncDir(aside), hostfile.SyncDir(dir))
 }
 
+// asideFor is the last folder that was used, which may have been cut short, or a new one if any file would be replaced there:
+// an emptied disk uses the same names again, and the earlier files may be the only good ones.
+func asideFor(dir string, entries []fs.DirEntry) string {
+	exists := func(path string) bool { _, err := os.Lstat(path); return err == nil }
+	aside := filepath.Join(dir, asideName)
+	isTaken := func(e fs.DirEntry) bool { return exists(filepath.Join(aside, e.Name())) }
+	for n := 2; ; n++ {
+		next := filepath.Join(dir, tallyName(asideName, n))
+		if !exists(next) && !slices.ContainsFunc(entries, isTaken) {
+			return aside
+		}
+		aside = next
+	}
+}
+
+// asidesIn returns the folders of files that were set aside.
+func asidesIn(dir string) (folders []string) {
+	names, _ := fs.Glob(os.DirFS(dir), asideName+"*") // the pattern is good
+	for _, name := range names {
+		folders = append(folders, filepath.Join(dir, name))
+	}
+	return folders
+}
+
 // dropAside is for when every instance is up.
 func (c *Chip) dropAside() {
 	for _, id := range c.local() {
-		_ = os.RemoveAll(filepath.Join(c.Instances().Dir(id), asideName)) // it only takes room
+		for _, aside := range asidesIn(c.Instances().Dir(id)) {
+			_ = os.RemoveAll(aside) // it only takes room
+		}
 	}
 }
