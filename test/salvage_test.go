@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/replica"
@@ -342,4 +343,25 @@ func TestASecondMixtureLeavesTheLogsThatWereSetAside(t *testing.T) {
 	}
 	begin(t, on(t, c.hosts[0], "salvage", "--into", into)).ends(0)
 	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
+}
+
+func TestSalvageKeepsStickyBitsAndExtendedAttributes(t *testing.T) {
+	t.Parallel()
+	job, into := t.TempDir(), t.TempDir()
+	onHost(t, job, "echo a >same; echo b >changed")
+	for _, name := range []string{"/same", "/changed"} {
+		if err := syscall.Setxattr(job+name, "user.key", []byte(name), 0); err != nil {
+			t.Skip(err)
+		}
+	}
+	chip := up(t, 3)
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "mkdir open; chmod 1777 open; chmod 6555 changed; echo ready; read x"))
+	s.await("ready")
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
+	expect(t, "the modes", onHost(t, into, "cd *; stat -c %a open changed"), "1777\n555\n")
+	for _, name := range []string{"/same", "/changed"} {
+		expect(t, "the attribute", hostfile.Xattrs(must(filepath.Glob(into + "/*" + name))(t)[0])["user.key"], name)
+	}
 }

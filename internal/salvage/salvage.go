@@ -12,8 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
 	"rookery/internal/chip"
@@ -173,7 +176,32 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 		}
 		written()
 	}
-	return errors.Join(at.dir.Chmod(at.name, os.FileMode(a.Mode).Perm()), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
+	if a.Extended {
+		w.copyXattrs(at, f)
+	}
+	mode := os.FileMode(a.Mode).Perm() // no set-id bit: a guest must not grant the privileges of whoever salvages
+	if a.Mode&unix.S_ISVTX != 0 {
+		mode |= os.ModeSticky
+	}
+	return errors.Join(at.dir.Chmod(at.name, mode), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
+}
+
+// copyXattrs sets only the user's own, since others can grant privileges too.
+func (w *writer) copyXattrs(at place, f fs.Node) {
+	file, err := at.dir.Open(at.name)
+	if err != nil {
+		w.lose(at.path, fmt.Errorf("its extended attributes: %w", err))
+		return
+	}
+	defer file.Close()
+	for _, x := range w.remains.Xattrs(f) {
+		if !strings.HasPrefix(x.Name, "user.") {
+			continue
+		}
+		if err := unix.Fsetxattr(int(file.Fd()), x.Name, x.Value, 0); err != nil {
+			w.lose(at.path, fmt.Errorf("its extended attribute %s: %w", x.Name, err))
+		}
+	}
 }
 
 func (w *writer) copyDirectory(ctx context.Context, at place, dir fs.Node) error {

@@ -50,6 +50,19 @@ func (r Remains) shard(home node.ID, dir Ref) *shard {
 	return part.Of(r[home]).shards.Look(dir.Inode)
 }
 
+// Xattrs is for a file whose Attributes are known.
+func (r Remains) Xattrs(f Node) []Xattr {
+	n := r[f.Inode.Home]
+	switch in := part.Of(n).inodes.Look(f.Inode); {
+	case in == nil:
+		return part.Of(n).treeXattrs(n, f.Ref)
+	case in.xattrs == nil:
+		return nil
+	default:
+		return in.xattrs.list
+	}
+}
+
 // Attributes returns a file's, unless its home is lost or has never heard of it.
 func (r Remains) Attributes(f Node) (Attributes, bool) {
 	n := r[f.Inode.Home]
