@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -534,4 +535,21 @@ func TestFilesThatAreOverwrittenInUseStayRight(t *testing.T) {
 	run(t, on(t, chip, "up"))
 	s.enter("\n\n")
 	expect(t, "the job's output", s.ends(0), "onetwo 1\nonetwo 2\nonetwo 3\n")
+}
+
+func TestImageListGetsPastADamagedImage(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir() + "/store"
+	images := func(args ...string) *exec.Cmd {
+		return rookery(t).With(store.HomeVariable, home).Command(within(t, 1), append([]string{"image"}, args...)...)
+	}
+	for _, name := range []string{"gone", "rotten", "sound"} {
+		dir := t.TempDir()
+		onHost(t, dir, "echo a >"+name)
+		run(t, images("import", name, dir))
+	}
+	onHost(t, home, "rm -f objects/$(cat images/gone); index=objects/$(cat images/rotten); chmod u+w $index; echo junk >$index")
+	if list := begin(t, images("list")).ends(125, `"gone"`, `"rotten"`); !strings.Contains(list, "sound") {
+		t.Errorf("it lists %q", list)
+	}
 }

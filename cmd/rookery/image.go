@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -162,14 +163,17 @@ func listImages(w io.Writer) error {
 	}
 	table := newTable(w)
 	fmt.Fprintln(table, "NAME\tFILES\tSIZE\tHASH")
+	var damaged []error // which must not hide the others
 	for _, name := range names {
 		h, err := s.Named(name)
 		if err != nil {
-			return err
+			damaged = append(damaged, err)
+			continue
 		}
 		tree, err := s.Disk().OpenTree(h)
 		if err != nil {
-			return err
+			damaged = append(damaged, fmt.Errorf("image %q: %w", name, err))
+			continue
 		}
 		var size int64
 		for n := range image.Node(tree.Len()) {
@@ -177,5 +181,5 @@ func listImages(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
 	}
-	return table.Flush()
+	return errors.Join(append(damaged, table.Flush())...)
 }
