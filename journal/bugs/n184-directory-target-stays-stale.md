@@ -21,5 +21,5 @@
 
 ## Still open
 `test/open/n184-directory-target-stays-stale` has the four stories with a directory that was there, or an editor that has listed one and edits by a pipeline. Each has a twin with the rule `list: out`, where `list` is out of date and would no longer be so if `out` were lowered, or not raised.
-It also has a directory that another store has built, whose source then gets an old time: the folder's attribute puts only files out of date. That was found last, and no fix was tried.
 The last story of the test is one. To lower such a directory together with all that is older gives the order that raising its source alone would, and that was [n168](n168-link-raises-a-stale-product.md). On the host it would take other times for the host's own files.
+The test also has a directory that another store has built, whose source then gets an old time: the folder's attribute puts only files out of date. That was found last, and no fix was tried.

@@ -12,3 +12,5 @@ Before the fixes of [n89b](n89-unsaveable-kernel-crawls.md) and [n257](n257-kill
 **Test.** `TestAnOpenFileIsChargedOnceHoweverManyDescriptorsItHas`, in internal/kernel/caps.
 
 **Cost.** None.
+
+An independent attack ran the case again, where the holder was killed, and found nothing more.

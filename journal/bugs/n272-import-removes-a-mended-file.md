@@ -11,3 +11,5 @@
 **Test.** `TestAFileThatIsMendedWhileItIsCheckedStays` in internal/image/store.
 
 **Cost.** None.
+
+An independent attack ran the case again, and five imports of damaged files at once, 25 times: each ended with 0, and left the files whole.
