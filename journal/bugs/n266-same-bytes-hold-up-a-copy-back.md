@@ -11,3 +11,5 @@
 **Test.** `TestManyFilesWithTheSameBytesDoNotHoldUpACopyBack`.
 
 **Cost.** None.
+
+An independent attack read the change for a ctime or a directory that it might miss, and saw the test fail without it (61 s). It found nothing.
