@@ -409,6 +409,19 @@ func TestAttachClearsAwayAfterAClientThatFailed(t *testing.T) {
 	expect(t, "the folder", begin(t, cmd).ends(0, "no space left"), "1\n1\n.:\nsub\n\nsub:\nf\n")
 }
 
+// The second attach cannot collect the file, and the chip may end before a third.
+func TestAFailedClientsFolderStaysUntilAttachHasAllTheFiles(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	chip := up(t, 3)
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
+		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
+		$rookery attach --state $state $id || (ulimit -f 8; $rookery attach --state $state $id) || cat .rookery-incoming-*/* | grep -x 49999
+		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f; ls -A . sub`)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State)
+	expect(t, "the folder", begin(t, cmd).ends(0, "file too large"), "49999\n.:\nsub\n\nsub:\nf\n")
+}
+
 // The user has been told to look in the folder. And a job of another chip has the same id and the same input.
 func TestAttachLeavesWhatIsNotItsOwnInAFailedClientsFolder(t *testing.T) {
 	t.Parallel()

@@ -140,25 +140,25 @@ func (st *staging) handOver() {
 }
 
 // takeBack undoes handOver for the named job's claim in dir, unless it reports that the folder has changed.
-func takeBack(dir, job string) (changed bool) {
+func takeBack(dir, job string) (taken, changed bool) {
 	folder, err := openFolder(dir)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer folder.Close()
 	names, _ := folder.Readdirnames(0)
 	for _, name := range names {
 		if then, is := strings.CutPrefix(name, claimName+job+handedOver); is {
 			if now, err := digestOf(folder, name); err != nil || now != then {
-				return true
+				return false, true
 			}
 			if claim := takeClaim(at(folder, name)); claim != nil {
-				_ = os.Rename(claim.Name(), at(folder, claimName+job)) // a folder that stays is only litter
+				taken = os.Rename(claim.Name(), at(folder, claimName+job)) == nil // a folder that stays is only litter
 				claim.Close()
 			}
 		}
 	}
-	return false
+	return taken, false
 }
 
 // digestOf changes with any name or file in a staging folder but its claim. A client makes no directories there.
@@ -208,31 +208,46 @@ func inodeOf(path string) uint64 {
 	return st.Ino
 }
 
+// removeHandedOver is for a client that has all the job's files on the disk. Until then, those that a failed client
+// has left may turn out to be the last copy.
+func removeHandedOver(top, job string, base *image.Tree, l limits) (notes []string) {
+	for _, dir := range stagingFolders(top) {
+		if taken, changed := takeBack(dir, job); changed {
+			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which has changed since and so is kept: look there and remove it", dir))
+		} else if taken {
+			notes = append(notes, clearAway(top, dir, job, base, l)...)
+		}
+	}
+	return notes
+}
+
 // removeAbandoned removes what dead clients of the named job have left in its folder, and returns what the user has to be told.
 func removeAbandoned(top, job string, base *image.Tree, l limits) (notes []string) {
 	removeEmpty(top)
 	for _, dir := range stagingFolders(top) {
-		if takeBack(dir, job) {
-			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which has changed since and so is kept: look there and remove it", dir))
-			continue
-		}
-		st := takeOver(top, dir, job)
-		if st == nil {
-			continue
-		}
-		in, err := newInstaller(st, base, l)
-		if err == nil {
-			err = in.clearHidden()
-			in.sortOutOld()
-			in.dirs.close()
-			notes = append(notes, in.notes...)
-		}
-		if st.kept = err != nil; st.kept {
-			notes = append(notes, fmt.Sprintf("an earlier client has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
-			st.handOver()
-		}
-		st.discard()
+		notes = append(notes, clearAway(top, dir, job, base, l)...)
 	}
+	return notes
+}
+
+// clearAway removes one staging folder and its hidden names, if it can be taken over.
+func clearAway(top, dir, job string, base *image.Tree, l limits) (notes []string) {
+	st := takeOver(top, dir, job)
+	if st == nil {
+		return nil
+	}
+	in, err := newInstaller(st, base, l)
+	if err == nil {
+		err = in.clearHidden()
+		in.sortOutOld()
+		in.dirs.close()
+		notes = in.notes
+	}
+	if st.kept = err != nil; st.kept {
+		notes = append(notes, fmt.Sprintf("an earlier client has left %s, which may hold a file of yours (%v): look there and remove it", dir, err))
+		st.handOver()
+	}
+	st.discard()
 	return notes
 }
 

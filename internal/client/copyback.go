@@ -34,8 +34,13 @@ func (s *session) stageChange(ctx context.Context, c message.Change) error {
 	return s.stage(ctx, c.Cost(), func(st *staging) error { return st.add(c) })
 }
 
+// claimFor names the job in a claim. Another chip may have a job with the same id and input.
+func (s *session) claimFor(volume message.Volume) string {
+	return fmt.Sprintf("%d-%d-%x", s.id, volume, s.start.Nonce)
+}
+
 func (s *session) beginStaging(f *folder, volume message.Volume) (err error) {
-	job := fmt.Sprintf("%d-%d-%x", s.id, volume, s.start.Nonce) // another chip may have a job with the same id and input
+	job := s.claimFor(volume)
 	if s.stranger {
 		s.result.Notes = append(s.result.Notes, removeAbandoned(f.dir, job, f.base, s.limits())...)
 	}
@@ -119,6 +124,9 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 		s.result.Status = message.Failure
 		s.note("some of the job's results are not under their names, so it has failed: a server should write only to /tmp or /dev/null")
 	}
+	if s.stranger && !m.Partial && !s.droppedAny() {
+		s.clearAfterFailed()
+	}
 	var stranded bool
 	s.withHistory(m, func() { stranded, failures = s.install(m) })
 	if failures = errors.Join(failures, s.syncTops()); stranded && s.mayDivert() {
@@ -127,6 +135,18 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	failures = errors.Join(failures, unsaved)
 	s.installed = failures == nil
 	return cmp.Or(failures, errOver)
+}
+
+// clearAfterFailed comes before anything is put in place, since a hidden name would pass for a change of the host's.
+func (s *session) clearAfterFailed() {
+	for _, f := range s.changedFolders() {
+		job := s.claimFor(message.Volume(slices.Index(s.folders, f)))
+		for _, note := range removeHandedOver(f.dir, job, f.base, s.limits()) {
+			if !slices.Contains(s.result.Notes, note) { // removeAbandoned may have failed in the same way
+				s.result.Notes = append(s.result.Notes, note)
+			}
+		}
+	}
 }
 
 var errPartial = errors.New("some of the job's files could not be copied back")

@@ -7,11 +7,11 @@ If an `unlink` had failed, an old file stayed under a hidden name too, and its d
 
 **Cause.** A client that kept its staging folder removed its claim, which is the list of the hidden names and the sign that the next client may clear away.
 
-**Fix.** The claim stays if the chip keeps the job and has sent all its files. The next client then does as after a kill, before it needs the room.
+**Fix.** The claim stays if the chip keeps the job and has sent all its files. The next client then does as after a kill, once it has collected all the files itself ([n274](n274-attach-removes-the-last-copy.md)).
 
 **Test.** `TestAttachClearsAwayAfterAClientThatFailed`.
 
-**Cost.** The folder that the message names lasts only until the job's next `attach` begins to copy, unless the user has changed it. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
+**Cost.** The folder that the message names lasts only until the job's next `attach` has collected them all, unless the user has changed it. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
 
 Where a file system cannot swap two names, a failed `unlink` of the old file is no failure of the copy-back, and that file stays under its hidden name.
 

@@ -14,3 +14,5 @@ A claim names its job by the random number of the client that started it.
 **Test.** `TestAttachLeavesWhatIsNotItsOwnInAFailedClientsFolder`.
 
 **Cost.** A claim has another name. A folder in which the user has changed anything, if only by taking a file out, is the user's to remove, with any hidden names that its claim lists.
+
+An independent attack repeated these cases, restarted the chip between two clients, and had the second fail too: it found [n274](n274-attach-removes-the-last-copy.md).
