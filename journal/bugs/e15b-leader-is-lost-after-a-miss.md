@@ -12,7 +12,7 @@ had no effect on anybody, and an heir decides it anew, as a first run would (int
 A checkpoint that waited for a verdict could also have had the channels of a later window. The window that it waits for now takes no mail.
 
 **Test.** `TestChaosWithLostFiles` in internal/sim with two planted bugs, `TestALeaderThatIsLostJustAfterAMissHaltsNoKernel` in test, and spec/losses.
-That model now has checkpoints and finds, and four windows where it had five. With five it holds too, in 67 million states and a minute, which is too much for every run.
+That model now has checkpoints and finds. It holds in 67 million states, which take three minutes of CPU.
 
 **Cost.** A window has one more kind of input, of about 37 bytes, and says whether it saves. The first message after a first read waits for one more commit, as may a checkpoint. Finds that nothing waits for ride on the next window.
 48 small compiles on a new chip of 8 kernels, on 3 cores, took 2.2, 1.9 and 1.9 s, against 2.0, 2.3 and 2.0 s before. With `power` they took 2.4, 2.3 and 2.6 s, against 2.5, 2.5 and 2.6 s. Between hosts it was not timed.

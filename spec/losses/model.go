@@ -27,7 +27,7 @@ const (
 	StandbyKept
 )
 
-const windows = 4
+const windows = 5
 
 // A set has a bit for each window.
 type set uint8

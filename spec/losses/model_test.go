@@ -6,7 +6,12 @@ import (
 	"rookery/spec/search/searchtest"
 )
 
-func TestProtocolHolds(t *testing.T) { searchtest.Holds(t, Check(Correct)) }
+func TestProtocolHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes three minutes of CPU")
+	}
+	searchtest.Holds(t, Check(Correct))
+}
 
 func TestWrongVariantsFail(t *testing.T) {
 	for name, variant := range map[string]Variant{
