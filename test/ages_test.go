@@ -115,8 +115,12 @@ func TestAFileThatLosesToAnOlderOneIsKept(t *testing.T) {
 	}
 	stories := map[string]func(w workplace){
 		"a product of what has changed is not": func(w workplace) { expect(w.t, "what is kept", replace(w, "make -s"), "") },
+		"a script's copy of what has changed is kept in silence": func(w workplace) {
+			expect(w.t, "what is said to be kept", replace(w, "cp -u config today"), "")
+			expect(w.t, "what is kept", onHost(w.t, w.stores[0], "find . -path '*/displaced/*' -name today -exec cat {} +"), "results\n")
+		},
 	}
-	for _, script := range []string{"cp -u last-week today", "cp -u config today", "mv -u last-week today", "test today -nt last-week || cp last-week today; true"} {
+	for _, script := range []string{"cp -u last-week today", "mv -u last-week today", "test today -nt last-week || cp last-week today; true"} {
 		stories["n195 "+script] = func(w workplace) { expect(w.t, "what is kept", replace(w, script), "results\n") }
 	}
 	playStories(t, stories)

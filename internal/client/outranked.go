@@ -21,7 +21,8 @@ import (
 // where it would not on the host, and its calls are those of a `cp` that is meant. So the job's file gets the name, and the host's is kept.
 //
 // Invariant: a file that is replaced by a copy of one which was only shown as newer is first put in the store under its own name,
-// and the user is told. That leaves out a recipe's copy of a file that has changed since: it is the rebuild that time.md's first rule asks for.
+// and the user is told. A copy of a file that has changed since is the rebuild that time.md's first rule asks for, so nothing is said
+// of it, and if a recipe has made it nothing is kept.
 
 // givenFile is a regular file of the host's, with the time that the job saw.
 type givenFile struct {
@@ -95,7 +96,9 @@ func (s *session) keepOutranked(f *folder) error {
 		if err != nil {
 			return fmt.Errorf("keeping the old %s in the store: %w", c.Path, err)
 		}
-		s.note("the job has replaced %s with %s, which is older but was shown as newer, so what it held is kept as %s", old.name(), source.name(), kept)
+		if source.changed() <= old.changed() {
+			s.note("the job has replaced %s with %s, which is older but was shown as newer, so what it held is kept as %s", old.name(), source.name(), kept)
+		}
 		for dir := filepath.Dir(kept); len(dir) > len(s.chip.Store); dir = filepath.Dir(dir) {
 			dirs[dir] = true
 		}
@@ -122,9 +125,12 @@ func (st *staging) outranking(index int, old *givenFile, candidates []*givenFile
 		if staged.Content != g.content() {
 			continue
 		}
-		// A product that was built while its source was edited has arrived after that, and is dated before.
-		if st.changes[index].Built && g.changed() > min(old.changed(), old.host()) {
-			return g, false
+		built, since := st.changes[index].Built, old.changed()
+		if built { // a product that was built while its source was edited has arrived after that, and is dated before
+			since = min(since, old.host())
+		}
+		if g.changed() > since {
+			return g, !built
 		}
 		source, found = g, true
 	}

@@ -24,7 +24,8 @@ When a job's file comes back as a copy of one that the host dates no later than 
 It stays there until `rookery image prune`. If there is no room, nothing is copied back. `TestAFileThatLosesToAnOlderOneIsKept` shows it. It costs a copy of that file, and a note for a plain `cp` that does the same.
 
 That leaves out a recipe's copy of a file whose ctime is the later. Such a file has changed since, and so is newer by the first rule of time.md: it is what every build copies after an edit with an old time.
-At first any copy of such a file was left out, so that a plain `cp -u config today` still lost what `today` held. That case is now in the test.
+At first any copy of such a file was left out, so that a plain `cp -u config today` still lost what `today` held. It is now kept, but in silence.
+With a note, every rebuild by a script after a wrong clock got one, and `rookery check` reported that as a broken promise on 5 and on 64 kernels. The test has that case.
 
 An independent attack tried links, conflicts, a pruned store, another store and one that refuses the file, and found [n266](n266-same-bytes-hold-up-a-copy-back.md). A copy is known only by its bytes: nothing is kept if the job goes on to change it,
 and a log that a build empties passes for a copy of any old empty file, so that it is kept with a note. So is a file that a recipe copies from behind a changed link or a swapped directory.
