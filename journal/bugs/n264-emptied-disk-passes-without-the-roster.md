@@ -13,3 +13,6 @@ that started so did the same for whole instances.
 **Test.** `TestAnEmptiedDiskIsBadThoughTheRosterWasUnreadable` in test.
 
 **Cost.** Each reads a small file once more as it starts. While neither copy can be read, an instance that restarts is down, where it was heard by nobody.
+
+An independent attack started and stopped hosts with a sound roster, with one copy damaged, and with both. With both, `down` stops the chip but fails until the roster is restored.
+**One case is left, and is no regression.** If both copies are *missing* from a folder that is otherwise kept, the host takes the chip for one that has had no decrees. If it starts before it hears the others, an emptied keeper again takes four of its six seats for empty. A folder that is wholly emptied is safe. No loss was played, and no fix was tried.

@@ -12,3 +12,5 @@ The chip should have refused, and named the disks. It recovered from the third's
 **Test.** `TestAnInstanceDoesNotStartIfItCannotLookForItsMark` in internal/instance.
 
 **Cost.** The instance is down for as long as the `lstat` fails.
+
+An independent attack founded chips on one host and on several, and killed and restarted them, and found nothing. It did not make the `lstat` fail again.

@@ -12,3 +12,5 @@ A sound copy that merely lags cannot be told from one that is complete, so the g
 **Test.** `TestSalvageSaysThatALogEndsInDamage` in test.
 
 **Cost.** Salvage reads each log and checkpoint twice. The status can be 1 though the damage held nothing of a job's.
+
+An independent attack ran `salvage` on a busy chip, after kills of all its processes, and with the last record of the logs and journals cut short, with and without keepers. The status was always 0.

@@ -12,3 +12,5 @@ The backup was copied over once more, and the hosts were started again. Then the
 **Test.** `TestASecondMixtureLeavesTheLogsThatWereSetAside` in test.
 
 **Cost.** Room for each set of logs, until the chip is ready.
+
+An independent attack copied the backup over four times, killed the host each time, and split one set of logs between folders. `salvage` gave the file each time.

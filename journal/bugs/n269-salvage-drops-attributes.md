@@ -11,3 +11,5 @@
 **Test.** `TestSalvageKeepsStickyBitsAndExtendedAttributes` in test.
 
 **Cost.** The status is 1 if a file has such an attribute and the disk holds none.
+
+An independent attack tried empty values, a directory, hard links, a copy that the job made, and a mode of 0, as root, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `TestImageListGetsPastADamagedImage` in test.
 
 **Cost.** None.
+
+An independent attack damaged the name of one image and the index of another, and found nothing.

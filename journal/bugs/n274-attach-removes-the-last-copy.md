@@ -13,3 +13,5 @@ If it then fails to put them in place, it keeps its own folder.
 **Test.** `TestAFailedClientsFolderStaysUntilAttachHasAllTheFiles`.
 
 **Cost.** As before n247, the disk needs room for both copies, or the user must remove the first. The folder of a client that was killed still goes when the first file comes: nobody was sent there.
+
+An independent attack had four clients fail in a row, had the job replace and remove files, and changed the folder that was left. It found nothing.
