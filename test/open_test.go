@@ -45,6 +45,7 @@ var openBugs = []struct {
 	{id: "n129", symptom: "the chip still runs", racy: true},
 	{id: "n142", symptom: "host c still runs"},
 	{id: "n189", symptom: "a redirected stdout cannot seek"},
+	{id: "n261", symptom: "gave the old size of stdin"},
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n237", symptom: "mode of a directory was overwritten"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
