@@ -39,6 +39,7 @@ var openBugs = []struct {
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n260", symptom: "its kernel did not take", racy: true},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},
+	{id: "n161b", symptom: "got SIGBUS", racy: true},
 	{id: "a7", symptom: "no job ran"},
 	{id: "a7b", symptom: "no job ran", racy: true},
 	{id: "n131", symptom: "gives a wrong name"},

@@ -29,6 +29,6 @@ Only a checkpoint can show that rewritten pages have not swollen, and it is admi
 To compress each page before and after every write would show it too, and was not tried.
 Stores through a mapping are measured so, but get only 256 KiB for a file in those cases. Beside the heap of 25 MiB, a guest that filled in a mapped file of 3 MiB as a linker does died of `SIGBUS`. It ran before stores were counted at all (n89).
 
-**Reproducer.** test/open/n161-overwrites-are-refused.
+**Reproducers.** test/open/n161-overwrites-are-refused, and test/open/n161b-store-gets-sigbus for the stores.
 
 An independent attack on the last fix ran its tests under load, and found only that stores were refused likewise ([n256](n256-harmless-store-gets-sigbus.md)).
