@@ -42,6 +42,9 @@ func Background(ctx context.Context, name string, o Options, work string) (next 
 
 func (s *session) buildRounds() (func() (Round, error), error) {
 	b, err := s.newBuilds()
+	if err == nil {
+		err = backdate(b.source)
+	}
 	return func() (Round, error) {
 		dir, err := s.folder()
 		if err == nil {

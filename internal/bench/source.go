@@ -2,9 +2,11 @@ package bench
 
 import (
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"rookery/internal/rig"
 )
@@ -68,4 +70,19 @@ func addFunctions(dir string, patterns []string, random *rand.Rand) error {
 		}
 	}
 	return nil
+}
+
+// backdate makes all of a folder's files an hour older. A check sets the host's clock back by minutes, and a job
+// that began then would rightly be told that files which were written just now are dated in the future.
+func backdate(dir string) error {
+	return filepath.WalkDir(dir, func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		return os.Chtimes(file, time.Time{}, info.ModTime().Add(-time.Hour))
+	})
 }
