@@ -3,8 +3,6 @@ package instance
 import (
 	"log"
 	"os"
-	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -34,11 +32,10 @@ func (o *Overflow) Wanted(has int64) bool {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	own := filepath.Join(holdingsDir(o.cfg), strconv.Itoa(o.cfg.ID))
 	if now()-o.readAt > readEvery {
-		o.others, o.readAt = heldBeside(own), now()
+		o.others, o.readAt = heldBeside(o.cfg), now()
 	}
-	all := o.others + max(heldIn(own), has) // what is held is told only between windows
+	all := o.others + max(heldBy(o.cfg, o.cfg.ID, o.cfg.ID+1), has) // what is held is told only between windows
 	if all <= o.most() {
 		return false
 	} else if o.dir != "" {

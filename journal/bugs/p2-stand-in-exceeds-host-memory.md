@@ -6,7 +6,7 @@
 
 **Cause.** A backup loaded a kernel without a look at its host's memory: as a standby, while the silent leader still had its own copy, and as the new leader.
 
-**Fix.** Each window and each checkpoint says how much the kernel's processes hold. Each instance tells its host what its machines hold, by the length of a file that counts while it is locked, so a
+**Fix.** Each window and each checkpoint says how much the kernel's processes hold. Each instance tells its host what its machines hold, by the length of a lock ([n277](n277-instances-open-a-file-that-another-writes.md)), so a
 dead instance holds nothing and a stopped one does. A standby is begun, an ailing leader ousted, or a kernel loaded by a stand-in only if the most that the replay will come to fits within seven eighths of the host.
 A seat that is elected without room leads with no machine. It lets the others rejoin, and offers the kernel to them until one has room or its own instance is back. `status` and waiting clients say why (replica/memory.go).
 
@@ -32,7 +32,7 @@ The arenas of an instance keep to the same bound as its [private translations](n
 
 **Test.** `TestAHostWithTooManyGuestsKeepsToItsMemory` on real processes, `TestAFullHostBacksNoMoreFrames` and `TestFramesThatOverflowAreZeroAndKeepTheirBytes` (internal/riscv), and `TestArenasKeepToTheLimit` (internal/riscv/jit).
 
-**Cost.** Frames on the disk are shown in no window, and stay there until the kernel is next loaded. Under those control groups, a pass over all the guests' pages took 1 to 7 s. A core that grows looks at a small file for each 2 MiB. On a host with little memory for each instance, arenas are begun anew more often. A guest that loops over 4 MiB of code that it has generated took 46 s where it had taken 5, with eight kernels on a host of 512 MiB.
+**Cost.** Frames on the disk are shown in no window, and stay there until the kernel is next loaded. Under those control groups, a pass over all the guests' pages took 1 to 7 s. A core that grows looks at a lock for each 2 MiB. On a host with little memory for each instance, arenas are begun anew more often. A guest that loops over 4 MiB of code that it has generated took 46 s where it had taken 5, with eight kernels on a host of 512 MiB.
 
 ## A state folder that is in memory
 **How it showed.** With its state folder on tmpfs, a host of 512 MiB held 614, where on a disk it held 457.
