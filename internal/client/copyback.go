@@ -179,7 +179,7 @@ func (s *session) install(m message.Done) (stranded bool, failures error) {
 			stranded = true
 			failures = errors.Join(failures, f.copyError(err, "the job's files that are not in place yet are in "+in.keep(s.outlivesClient() && !m.Partial)))
 		case err != nil:
-			failures = errors.Join(failures, f.copyError(err, "the job's files are in place, but not all modes may be"))
+			failures = errors.Join(failures, f.copyError(err, "the job's files are in place, but not all modes and times may be"))
 		case len(in.dropped) > 0:
 			failures = errors.Join(failures, f.copyError(in.dropped[0], fmt.Sprintf("files that are lost: %d", len(in.dropped))))
 		}

@@ -394,6 +394,10 @@ func (d *directories) sync() error {
 	return err
 }
 
+// refusalsOfTime are no failures, since no later try would do better. Only a directory's owner may set its time, and a folder
+// can be shared, read-only above a writable mount, on a file system that keeps no such times, or removed by the host.
+var refusalsOfTime = []error{unix.EPERM, unix.EACCES, unix.EROFS, unix.ENOSYS, unix.EOPNOTSUPP, unix.EINVAL, unix.ENOENT, unix.ESTALE}
+
 // settle sets modes and times, now that nothing more will be put in, and returns when they are on the disk.
 func (d *directories) settle() (err error) {
 	for _, dir := range d.deepestFirst() {
@@ -407,7 +411,9 @@ func (d *directories) settle() (err error) {
 			continue
 		}
 		if k.dirty = k.mtime != nil || k.mode != 0; k.mtime != nil {
-			_ = setMtime(fd, ".", d.lastTime(dir, fd)) // only its owner may, and a folder can be shared
+			if failure := setMtime(fd, ".", d.lastTime(dir, fd)); failure != nil && !slices.Contains(refusalsOfTime, failure) {
+				err = errors.Join(err, fmt.Errorf("setting the time of %s: %w", path.Join(d.in.top, dir), failure))
+			}
 		}
 		if k.mode != 0 {
 			err = errors.Join(err, unix.Fchmod(fd, hostPerm(image.Mode(k.mode))))

@@ -67,3 +67,15 @@ func TestADirectoryThatCannotBeOpenedAgainIsNotPassedOver(t *testing.T) {
 		t.Errorf("it is left writable, with %v", err)
 	}
 }
+
+func TestADirectoryThatCannotBeDatedIsNotPassedOver(t *testing.T) {
+	for _, name := range []string{"/", "d/"} {
+		dir, disk, base := takeIn(t, "mkdir d")
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		stageAll(t, st, name)
+		if without(t, unix.SYS_UTIMENSAT, func() { _, err = st.install(base) }); !errors.Is(err, unix.EIO) {
+			t.Errorf("%s has not got the job's time, with %v", name, err)
+		}
+	}
+}
