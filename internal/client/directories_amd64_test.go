@@ -15,12 +15,19 @@ func withoutStat(t *testing.T, do func()) { without(t, unix.SYS_NEWFSTATAT, do) 
 
 // without runs do on a thread whose every call of that number fails.
 func without(t *testing.T, call uint32, do func()) {
-	filter := []unix.SockFilter{
+	filtered(t, failing(call), do)
+}
+
+func failing(call uint32) []unix.SockFilter {
+	return []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
+}
+
+func filtered(t *testing.T, filter []unix.SockFilter, do func()) {
 	program, done := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}, make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good, so that the filter ends with the thread
@@ -77,5 +84,27 @@ func TestADirectoryThatCannotBeDatedIsNotPassedOver(t *testing.T) {
 		if without(t, unix.SYS_UTIMENSAT, func() { _, err = st.install(base) }); !errors.Is(err, unix.EIO) {
 			t.Errorf("%s has not got the job's time, with %v", name, err)
 		}
+	}
+}
+
+func TestAnOldFileThatCannotBeRemovedIsNotPassedOver(t *testing.T) {
+	const flags = 48 // where seccomp has a call's fifth argument
+	cannotSwap := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_RENAMEAT2, Jf: 3},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: flags},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.RENAME_EXCHANGE, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EINVAL)},
+	}
+	dir, disk, base := takeIn(t, "ln -s old l") // a link has no writers, and so is removed at once on any file system
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	stageAll(t, st, "l->new")
+	if filtered(t, append(cannotSwap, failing(unix.SYS_UNLINKAT)...), func() { _, err = st.install(base) }); !errors.Is(err, unix.EIO) {
+		t.Errorf("it has left %s, with %v", listing(t, dir), err)
+	}
+	if target, err := os.Readlink(dir + "/l"); target != "new" {
+		t.Errorf("the link leads to %q: %v", target, err)
 	}
 }

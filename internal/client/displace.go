@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 
@@ -45,13 +46,15 @@ func (in *installer) swap(staged string, dir int, full string, taken image.Entry
 	exchange := func() error { return unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE) }
 	switch err := exchange(); {
 	case err == unix.EINVAL || err == unix.ENOENT: // the file system cannot swap, or the file has gone
-		if gone, err := in.unlink(dir, full, taken); !gone {
-			return false, err
+		gone, failure := in.unlink(dir, full, taken)
+		if !gone {
+			return false, failure
 		}
+		// The name is free even after a failure, which has left the old file under its hidden one for the next client.
 		if err := renameNew(unix.AT_FDCWD, staged, dir, name); err != unix.EEXIST {
-			return err == nil, err
+			return err == nil, cmp.Or(failure, err)
 		}
-		return false, nil
+		return false, failure
 	case err != nil:
 		return false, err
 	}

@@ -13,6 +13,6 @@ If an `unlink` had failed, an old file stayed under a hidden name too, and its d
 
 **Cost.** The folder that the message names lasts only until the job's next `attach` has collected them all, unless the user has changed it. That leaves it, and says so, if a hidden name is in a directory which the job has shut to the user.
 
-Where a file system cannot swap two names, a failed `unlink` of the old file is no failure of the copy-back, and that file stays under its hidden name.
+Where a file system cannot swap two names, a failed `unlink` of the old file was no failure of the copy-back, and that file stayed under its hidden name: [n280](n280-old-file-stays-hidden.md).
 
 An independent attack edited and added files in that folder, and attached to jobs of other chips: it found [n262](n262-attach-removes-the-users-work.md).
