@@ -51,6 +51,7 @@ var openBugs = []struct {
 	{id: "n95", symptom: "a closed stdout has succeeded"},
 	{id: "n237", symptom: "mode of a directory was overwritten"},
 	{id: "n163", symptom: "the time of a directory was set back", racy: true},
+	{id: "n281", symptom: "has the time of a failed client"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
 }
