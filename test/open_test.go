@@ -27,6 +27,7 @@ var openBugs = []struct {
 	{id: "e2", symptom: "left a stale product"},
 	{id: "n184", symptom: "left a stale directory"},
 	{id: "n103", symptom: "left a stale product"},
+	{id: "n278", symptom: "left a stale product", racy: true},
 	{id: "n167", symptom: "left a stale product"},
 	{id: "n151", symptom: "left a stale product"},
 	{id: "n169", symptom: "left a stale product"},
