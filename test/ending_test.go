@@ -311,3 +311,16 @@ func TestTheLastStageOfAJobCanOpenItsTerminal(t *testing.T) {
 	s.ends(0)
 	s.await("opened")
 }
+
+// The second script writes more than a terminal holds.
+func TestAJobThatHasClosedItsTerminalCanOpenItAgain(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{
+		"for i in 1 2 3; do echo word$i >/dev/tty; sleep 0.1; done; echo last >/dev/tty": "word1\nword2\nword3\nlast\n",
+		"seq 30000 >/dev/tty": counted(30000),
+	} {
+		s, _ := beginOnTerminal(t, runInImage(t, "sh", "-c", "exec </dev/null >/dev/null 2>&1; sleep 0.1; "+script))
+		s.ends(0)
+		s.await(strings.ReplaceAll(want, "\n", "\r\n"))
+	}
+}

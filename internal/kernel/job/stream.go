@@ -159,6 +159,7 @@ type output struct {
 	// server that was left running does not die of its log.
 	orphaned bool
 	failed   bool // see message.End
+	screened bool // a screen has yet to make its last read
 }
 
 func (out *output) isOpen() bool { return !out.closed && !out.orphaned }

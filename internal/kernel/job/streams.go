@@ -93,7 +93,7 @@ func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Tick
 	}
 	slave, _ := caps.Find(n, pair.Slave.Cap)
 	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, pair.Slave, start.StderrApart)}
-	s.master = &pair.Master
+	s.master, s.stdout.screened = &pair.Master, true
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
 	return tickets, pair.Name, nil
@@ -177,7 +177,7 @@ func (s *streams) stalled(n *node.Node) bool {
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.
 func (s *streams) lastRead(t *node.Task) error {
-	if s.screen == nil || !s.stdout.isOpen() {
+	if !s.stdout.screened || s.stdout.orphaned {
 		return nil
 	}
 	s.screen.Interrupt()
@@ -226,6 +226,7 @@ func (k *keyboard) Serve(t *node.Task) (any, error) {
 }
 
 // screen sends what a terminal shows to stdout. Once it is interrupted, it makes one last read.
+// While no process has the terminal open, stdout counts as closed. But the screen stays, since /dev/tty may be opened again.
 type screen struct {
 	stdout *output
 	master caps.Cap
@@ -235,6 +236,16 @@ type screen struct {
 func (s *screen) Serve(t *node.Task) (any, error) {
 	out := s.stdout
 	for last := false; !last; s.ask = (node.Ask{}) {
+		if !s.ask.Begun() && terminal.IsIdle(t, s.master) {
+			if t.Interrupted() {
+				break
+			}
+			if !out.closed {
+				_ = out.Close(t, nil) // it cannot fail
+			}
+			return nil, node.ErrWait
+		}
+		out.closed = false
 		// One read takes all that a terminal can hold, so it waits for that much room.
 		if !s.ask.Begun() && !out.ended && !out.orphaned && out.room(t, caps.MaxTransfer) < caps.MaxTransfer {
 			out.activity.Report(t, 0) // which waits even when interrupted
@@ -244,9 +255,10 @@ func (s *screen) Serve(t *node.Task) (any, error) {
 		if err == node.ErrWait {
 			return nil, err
 		}
-		if last = err != nil || t.Interrupted(); err == nil && !out.ended && !out.orphaned {
+		if last = err != nil && err != abi.EIO || t.Interrupted(); err == nil && !out.ended && !out.orphaned {
 			out.transcript.write(t.Node, out.which, data.Bytes) // even if the room has gone meanwhile, as when a client comes or goes
 		}
 	}
+	out.screened = false
 	return nil, out.Close(t, nil)
 }

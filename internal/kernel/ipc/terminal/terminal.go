@@ -117,6 +117,9 @@ func (tty *terminal) openMaster(n *node.Node, flags uint32) caps.Ticket {
 }
 
 func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
+	if tty.lent && tty.slaveClosed { // see IsIdle
+		tty.activity.Changed()
+	}
 	tty.slaves, tty.slaveClosed = tty.slaves+1, false
 	return caps.NewRoot(n, &slave{tty}, flags, "/dev/pts/"+strconv.Itoa(tty.number))
 }
@@ -146,6 +149,20 @@ func NewPair(n *node.Node, size abi.Winsize, owner uint32) (Pair, error) {
 	}
 	tty.size, tty.lent = size, true
 	return Pair{tty.name, tty.openMaster(n, abi.O_RDWR), tty.openSlave(n, abi.O_RDWR)}, nil
+}
+
+// IsIdle reports whether nobody has a Pair's slave open, and all its output has been read. If so, t is woken when that changes.
+func IsIdle(t *node.Task, pairsMaster caps.Cap) bool {
+	d, err := caps.Find(t.Node, pairsMaster)
+	if err != nil {
+		return false
+	}
+	tty := d.File().(*master).tty
+	idle := tty.slaveClosed && tty.output.Len() == 0
+	if idle {
+		tty.activity.Report(t, 0)
+	}
+	return idle
 }
 
 // Assign gives a terminal that is homed on n to a new session.
