@@ -2,8 +2,10 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +48,9 @@ func (in *installer) swap(staged string, dir int, full string, taken image.Entry
 	exchange := func() error { return unix.Renameat2(unix.AT_FDCWD, staged, dir, name, unix.RENAME_EXCHANGE) }
 	switch err := exchange(); {
 	case err == unix.EINVAL || err == unix.ENOENT: // the file system cannot swap, or the file has gone
+		if err := in.checkNaming(dir, full); err != nil {
+			return false, err
+		}
 		gone, failure := in.unlink(dir, full, taken)
 		if !gone {
 			return false, failure
@@ -67,11 +72,38 @@ func (in *installer) swap(staged string, dir int, full string, taken image.Entry
 	return true, renameNew(unix.AT_FDCWD, staged, dir, name) // the host has removed the job's already
 }
 
+// checkNaming fails where renameNew does, so that no file leaves its name for one that cannot take it. It tries once for each file system.
+func (in *installer) checkNaming(dir int, full string) error {
+	device := idOf(dir, ".").device
+	if slices.Contains(in.canName, device) {
+		return nil
+	}
+	from, to := in.newHiddenName(), in.newHiddenName()
+	if err := in.list(false, hiddenName{path.Join(parentOf(full), from), full, anyInode}, hiddenName{path.Join(parentOf(full), to), full, anyInode}); err != nil {
+		return err
+	}
+	fd, err := unix.Openat(dir, from, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	unix.Close(fd)
+	if err := renameNew(dir, from, dir, to); err != nil {
+		return errors.Join(err, unix.Unlinkat(dir, from, 0))
+	}
+	in.canName = append(in.canName, device)
+	_ = unix.Unlinkat(dir, to, 0) // it is empty, so one that stays is only litter
+	return nil
+}
+
+func (in *installer) newHiddenName() string {
+	in.hiddenNames++
+	return fmt.Sprintf("%s-old-%d", path.Base(in.dir), in.hiddenNames)
+}
+
 // unlink removes a disposable file, and reports whether the name is now free.
 func (in *installer) unlink(dir int, full string, taken image.Entry) (bool, error) {
 	name := path.Base(full)
-	in.unlinked++
-	hidden := fmt.Sprintf("%s-old-%d", path.Base(in.dir), in.unlinked)
+	hidden := in.newHiddenName()
 	if err := in.list(false, hiddenName{path.Join(parentOf(full), hidden), full, noInode}); err != nil {
 		return false, err
 	}

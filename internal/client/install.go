@@ -24,13 +24,15 @@ import (
 type installer struct {
 	*staging
 	limits
-	base     *image.Tree
-	dirs     *directories
-	notes    []string
-	removed  map[image.Node]bool // or kept with a note
-	unlinked int                 // how many files, for their hidden names
-	brought  map[string]fileID   // the copies that bringNear has made, by the job's paths
-	old      oldFiles
+	base    *image.Tree
+	dirs    *directories
+	notes   []string
+	removed map[image.Node]bool // or kept with a note
+	brought map[string]fileID   // the copies that bringNear has made, by the job's paths
+	old     oldFiles
+	// hiddenNames counts those that have been given out, and canName has the devices that have passed checkNaming.
+	hiddenNames int
+	canName     []uint64
 	// partial says that some of the job's files did not come. What it removed or replaced may be among them, and so is kept.
 	partial bool
 	// again says that an earlier client may have been killed at this work, before it had given the directories their modes.

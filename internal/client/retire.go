@@ -49,8 +49,11 @@ func (in *installer) retire(hidden string, writers hostfile.Writers, dir int, na
 		}
 	}
 	aside, err := firstFree(path.Base(name)+".old", func(aside string) error { return renameNew(unix.AT_FDCWD, hidden, dir, aside) })
+	if err != nil {
+		return fmt.Errorf("the old one is left as %s: %w", path.Base(hidden), err)
+	}
 	in.notes = append(in.notes, fmt.Sprintf(why, path.Join(in.top, name), path.Join(in.top, parentOf(name), aside)))
-	return err
+	return nil
 }
 
 // keepOld moves the old version of a file from the path hidden to the folder of old files.
@@ -60,7 +63,7 @@ func (in *installer) keepOld(name, hidden string, writers hostfile.Writers) erro
 	if err != nil {
 		return err
 	}
-	if err := renameNew(unix.AT_FDCWD, hidden, unix.AT_FDCWD, kept); err != nil {
+	if err := renameIntoOwn(hidden, kept); err != nil {
 		return err
 	}
 	o.count++
@@ -126,7 +129,7 @@ func (in *installer) dispose(file, name string, certain bool) (err error) {
 		return err
 	}
 	hostfile.CleanPages(file)
-	return renameNew(unix.AT_FDCWD, file, unix.AT_FDCWD, place)
+	return renameIntoOwn(file, place)
 }
 
 // noteLateWrites tells the user of what has been written to files that an earlier job replaced in dir.
