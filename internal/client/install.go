@@ -30,6 +30,9 @@ type installer struct {
 	removed map[image.Node]bool // or kept with a note
 	brought map[string]fileID   // the copies that bringNear has made, by the job's paths
 	old     oldFiles
+	// spellings is asked while removing is set, which is once all else is in place.
+	spellings *spellings
+	removing  bool
 	// hiddenNames counts those that have been given out, and canName has the devices that have passed checkNaming.
 	hiddenNames int
 	canName     []uint64
@@ -43,6 +46,7 @@ type installer struct {
 func newInstaller(st *staging, base *image.Tree, l limits) (in *installer, err error) {
 	in = &installer{staging: st, limits: l, base: base, removed: map[image.Node]bool{}, brought: map[string]fileID{}}
 	in.dirs, err = openDirectories(in)
+	in.spellings = newSpellings(in)
 	return in, err
 }
 
@@ -71,6 +75,7 @@ func installAll(all []*installer) {
 
 // applyAll makes either the removals or all the other changes, and returns when they are on the disk.
 func (in *installer) applyAll(removals bool) {
+	in.removing = removals
 	for i, c := range in.changes {
 		if removals != (c.Mode == 0) {
 			continue
@@ -167,13 +172,19 @@ func (in *installer) giveName(staged string, dir int, c message.Change, forged b
 		return putAside(isForged)
 	}
 	if !isReserved(name) {
-		if err := rename(name); err != unix.EEXIST {
+		if err := rename(name); err == nil {
+			in.noteInPlace(dir, name) // again, since sshfs gives a link an inode number of its own
+			return nil
+		} else if err != unix.EEXIST {
 			return err
 		}
 	}
 	node, known := in.base.Find(c.Path)
 	if known && in.disposable(dir, name, in.entry(node)) && mergeXattrs(staged, hostfile.At(dir, name), in.base.Xattrs(node), c.Xattrs) {
-		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped || err != nil {
+		if swapped, err := in.swap(staged, dir, c.Path, in.entry(node)); swapped {
+			in.noteInPlace(dir, name)
+			return err
+		} else if err != nil {
 			return err
 		}
 	} else if sameBytes(staged, dir, name) || in.again && sameUnreadable(staged, dir, name) {
@@ -219,6 +230,9 @@ func (in *installer) remove(node image.Node) error {
 	dir, err := in.dirs.open(parentOf(full), false)
 	if err != nil {
 		return unlessAbsent(err)
+	}
+	if in.removing && in.spellings.standsForAnother(full) {
+		in.noteInPlace(dir, name)
 	}
 	isDir := in.base.Mode(node).Type() == image.Dir
 	switch _, err := look(dir, name, false); {
