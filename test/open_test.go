@@ -33,7 +33,6 @@ var openBugs = []struct {
 	{id: "n169", symptom: "left a stale product"},
 	{id: "n113", symptom: "left a stale product"},
 	{id: "n176", symptom: "has read rotten bytes", racy: true},
-	{id: "n275", symptom: "gave only the history that was given up", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "n264", symptom: "an emptied seat has passed for good", racy: true},

@@ -288,6 +288,38 @@ func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
 	expect(t, "the jobs' files", onHost(t, into, "cat */a"), "current\n")
 }
 
+// With nine kernels most disks have only one, and so cannot be compared with the old disk.
+func TestSalvageGivesBothHistories(t *testing.T) {
+	t.Parallel()
+	chip, kept := up(t, 9), t.TempDir()
+	runJobs := func(text string) {
+		job := t.TempDir()
+		onHost(t, job, "echo "+text+" >a")
+		run(t, on(t, chip, "up"))
+		run(t, on(t, chip, "exec", "--via", "0", "--detach", "--dir", job, "true"))
+		run(t, on(t, chip, "exec", "--via", "4", "--detach", "--dir", job, "true"))
+		run(t, on(t, chip, "down"))
+	}
+	run(t, on(t, chip, "down"))
+	run(t, exec.Command("cp", "-a", chip.State, kept+"/backup"))
+	for range 3 { // so that this history has the later terms
+		runJobs("given up")
+	}
+	onHost(t, chip.State, "mv instances/0 "+kept+"/old")
+	must(0, os.RemoveAll(chip.State))(t)
+	run(t, exec.Command("cp", "-a", kept+"/backup", chip.State))
+	runJobs("current")
+	onHost(t, chip.State, "mv instances/0 "+kept+"/mixed; mv "+kept+"/old instances/0; mv "+kept+"/mixed instances/0")
+	salvage := func(said string) string {
+		into := t.TempDir()
+		begin(t, on(t, chip, "salvage", "--into", into)).ends(1, "another history", said, "nothing can be read of kernels 1-8")
+		return onHost(t, into, "sort -u */a; echo then; sort -u history-2/*/a; grep -rl current . | wc -l")
+	}
+	expect(t, "with one old disk among those in use", salvage("history-2"), "current\nthen\ngiven up\n2\n")
+	onHost(t, chip.State+"/instances", "for i in [1-9]*; do mv $i mixed; mkdir $i; mv mixed $i; done")
+	expect(t, "with only the old disk in use", salvage("look at both"), "given up\nthen\ncurrent\n2\n")
+}
+
 func TestSalvageSaysThatALogEndsInDamage(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,8 @@ Each job that the chip still held gets a folder under --into, named by its id, w
 The files may be behind what the job had confirmed, and behind each other. Those that are lost are listed, and
 the exit status is then 1. The chip's own state is not changed.
 
+If the chip has gone on from a backup, and disks are left of both histories, the jobs of one go to history-2.
+
 On many hosts it reads the disks of all on which "rookery host" runs, and of any whose STATE folder is named.`
 	state, into := addStateFlag(cmd), cmd.Flags().String("into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
@@ -38,20 +41,20 @@ On many hosts it reads the disks of all on which "rookery host" runs, and of any
 		ctx, stop := interruptible(cmd)
 		defer stop()
 		done := showProgress("replaying what is left of the kernels' logs")
-		jobs, troubles, err := salvage.Run(ctx, c, others, *into)
+		r, err := salvage.Run(ctx, c, others, *into)
 		done()
-		status := min(len(troubles), 1)
-		for _, j := range jobs {
+		status := min(len(r.Troubles), 1)
+		for _, j := range r.Jobs {
 			fmt.Printf("job %d (%s: %s): %d files in %s\n", j.ID, j.State, insight.Printable(strings.Join(j.Args, " ")), j.Files, j.Folder)
 			for _, lost := range j.Lost {
 				fmt.Printf("  lost: %s\n", insight.Printable(lost))
 				status = 1
 			}
 		}
-		for _, trouble := range troubles {
-			say("%s", trouble)
+		for _, text := range slices.Concat(r.Notes, r.Troubles) {
+			say("%s", text)
 		}
-		if len(jobs) > 0 {
+		if len(r.Jobs) > 0 {
 			say("these files may be behind what the jobs had confirmed, and some may be half written: check them before you use them")
 		} else if err == nil {
 			say("no job was found")

@@ -3,6 +3,7 @@ package chip
 import (
 	"context"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -13,14 +14,24 @@ import (
 	"rookery/internal/instance"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
+	"rookery/internal/replica"
 )
 
 // Remains is what can be brought back of a chip from its disks.
 type Remains struct {
+	// Histories replays each in turn, as replica.Salvage does. There is at least one.
+	Histories iter.Seq[History]
+	Disk      *store.Disk
+	// Troubles are for the user: hosts that gave nothing.
+	Troubles []string
+}
+
+// History is a replica.History.
+type History struct {
 	// Kernels has nil for those that are lost.
-	Kernels []*node.Node
-	Disk    *store.Disk
-	// Troubles are for the user: hosts that gave nothing, and kernels that are lost or could not be replayed to the end.
+	Kernels  []*node.Node
+	Outvoted bool
+	// Troubles are for the user: kernels that are lost or could not be replayed to the end.
 	Troubles []string
 }
 
@@ -74,21 +85,30 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	r.Disk = c.Store.Disk()
 	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
+	replayed := instance.Salvage(c.Instances(), copies, aside, c.factoryOn(r.Disk, kernel.Host{}))
+	r.Histories = func(yield func(History) bool) {
+		replayed(func(h replica.History) bool { return yield(historyOf(h)) })
+	}
+	return r, ctx.Err()
+}
+
+func historyOf(replayed replica.History) History {
+	h := History{Outvoted: replayed.Outvoted}
 	var lost []int
-	for id, remnant := range instance.Salvage(c.Instances(), copies, aside, c.factoryOn(r.Disk, kernel.Host{})) {
-		if r.Kernels = append(r.Kernels, nil); remnant.Machine == nil {
+	for id, remnant := range replayed.Remnants {
+		if h.Kernels = append(h.Kernels, nil); remnant.Machine == nil {
 			lost = append(lost, id)
 			continue
 		}
-		if r.Kernels[id] = remnant.Machine.(*kernel.Kernel).Node(); remnant.Trouble != nil {
+		if h.Kernels[id] = remnant.Machine.(*kernel.Kernel).Node(); remnant.Trouble != nil {
 			why, _, _ := strings.Cut(remnant.Trouble.Error(), "\n")
-			r.Troubles = append(r.Troubles, fmt.Sprintf("kernel %d was not replayed to the end of its log: %s", id, why))
+			h.Troubles = append(h.Troubles, fmt.Sprintf("kernel %d was not replayed to the end of its log: %s", id, why))
 		}
 	}
 	if len(lost) > 0 {
-		r.Troubles = append(r.Troubles, fmt.Sprintf("nothing can be read of kernels %s, nor of any job that was started on them", spans(lost)))
+		h.Troubles = append(h.Troubles, fmt.Sprintf("nothing can be read of kernels %s, nor of any job that was started on them", spans(lost)))
 	}
-	return r, ctx.Err()
+	return h
 }
 
 // fetchOnce looks for a file in the stores of other state folders and on other hosts, and waits for none.

@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"iter"
 	"os"
 	"runtime"
 	"slices"
@@ -22,16 +23,18 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 
 // Salvage brings back what it can of each kernel, from copies of the hosts' State folders, and from folders like them with what the
 // hosts have set aside. It writes to those.
-func Salvage(chip Chip, states, aside []string, factory machine.Factory) []replica.Remnant {
-	var copies []replica.Copy
-	for i, state := range slices.Concat(states, aside) {
-		chip.State = state
-		for id := range chip.Size() {
-			if dir, err := os.Open(chip.Dir(id)); err == nil {
-				defer dir.Close()
-				copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})
+func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Seq[replica.History] {
+	return func(yield func(replica.History) bool) {
+		var copies []replica.Copy
+		for i, state := range slices.Concat(states, aside) {
+			chip.State = state
+			for id := range chip.Size() {
+				if dir, err := os.Open(chip.Dir(id)); err == nil {
+					defer dir.Close()
+					copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})
+				}
 			}
 		}
+		replica.Salvage(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())(yield)
 	}
-	return replica.Salvage(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())
 }

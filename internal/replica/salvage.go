@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -40,14 +41,44 @@ type leftLog struct {
 	*store
 	// trouble is errDamagedLog if it is known that there may have been more.
 	trouble error
+	from    Copy
 }
 
-// Salvage uses cfg's Layout, Chip, Factory and Host.Now. It replays so many kernels at once.
-func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
-	stores := readCopies(&cfg, copies)
-	leaders, remnants := make([]*leader, len(stores)), make([]Remnant, len(stores))
-	_ = parallel.Each(len(stores), atOnce, func(kernel int) error {
-		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, stores[kernel])
+// A History is what has become of each kernel, by disks of which none has parted ways with another (lineage.go).
+type History struct {
+	Remnants []Remnant
+	// Outvoted says that most seats of some kernel use logs of the first history, and so would refuse this one.
+	Outvoted bool
+}
+
+// Salvage yields one History, unless the chip has gone on from a backup and disks are left of what it gave up. Nothing says which that is,
+// and it may have the later terms. So each is replayed by itself, and first that with the most logs in use.
+//
+// It uses cfg's Layout, Chip, Factory and Host.Now, and replays so many kernels at once. What cannot be read counts as missing.
+func Salvage(cfg Config, copies []Copy, atOnce int) iter.Seq[History] {
+	return func(yield func(History) bool) {
+		var disks []leftLogs
+		for _, c := range copies {
+			logs := make(leftLogs, cfg.Layout.Kernels)
+			_ = readCopy(&cfg, c, logs)
+			disks = append(disks, logs)
+		}
+		all := historiesOf(familiesOf(disks))
+		if len(all) == 0 {
+			all = append(all, make(leftLogs, cfg.Layout.Kernels))
+		}
+		for _, logs := range all {
+			if !yield(History{reviveAll(cfg, logs, atOnce), all[0].outvote(logs, cfg.Layout)}) {
+				return
+			}
+		}
+	}
+}
+
+func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
+	leaders, remnants := make([]*leader, len(logs)), make([]Remnant, len(logs))
+	_ = parallel.Each(len(logs), atOnce, func(kernel int) error {
+		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, logs[kernel])
 		if l := leaders[kernel]; l != nil {
 			remnants[kernel].Machine = l.engine.machine
 		}
@@ -57,44 +88,8 @@ func Salvage(cfg Config, copies []Copy, atOnce int) []Remnant {
 	return remnants
 }
 
-// readCopies returns the logs of each kernel. What cannot be read counts as missing. So does a disk that was set aside and has parted ways
-// with one in use (lineage.go): the chip has gone on from the backup, and the history that it gave up may have the later terms.
-func readCopies(cfg *Config, copies []Copy) [][]leftLog {
-	stores := make([][]leftLog, cfg.Layout.Kernels)
-	for _, c := range copies {
-		if !c.Aside {
-			_ = readCopy(cfg, c, stores)
-		}
-	}
-	inUse := slices.Clone(stores)
-	for _, c := range copies {
-		if !c.Aside {
-			continue
-		}
-		aside := make([][]leftLog, len(stores))
-		if _ = readCopy(cfg, c, aside); !havePartedWays(aside, inUse) {
-			for kernel := range stores {
-				stores[kernel] = append(stores[kernel], aside[kernel]...)
-			}
-		}
-	}
-	return stores
-}
-
-// havePartedWays reports whether, for some kernel, a log of a and one of b are of two histories.
-func havePartedWays(a, b [][]leftLog) bool {
-	for kernel := range a {
-		for _, s := range a[kernel] {
-			if slices.ContainsFunc(b[kernel], func(t leftLog) bool { return s.lineage.lacks(t.lineage) && t.lineage.lacks(s.lineage) }) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
-func readCopy(cfg *Config, c Copy, stores [][]leftLog) (err error) {
+func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 	defer catchDisk(&err)
 	var j *journal
 	if cfg.Layout.IsKeeper(c.Instance) {
@@ -115,7 +110,7 @@ func readCopy(cfg *Config, c Copy, stores [][]leftLog) (err error) {
 		}
 		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
 		s.log = s.readBest("")
-		left, doubt := leftLog{store: s}, s.ownDoubt()
+		left, doubt := leftLog{store: s, from: c}, s.ownDoubt()
 		if doubt == doubtCorrupt || j.spoilt() {
 			left.trouble = errDamagedLog
 		}

@@ -5,6 +5,7 @@ package salvage
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
 
@@ -38,48 +40,86 @@ type Job struct {
 	Lost []string
 }
 
-// Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing.
-// others are state folders of hosts that do not run. It returns the troubles of chip.Remains too.
-func Run(ctx context.Context, c *chip.Chip, others []string, into string) (jobs []Job, troubles []string, _ error) {
+// Result is what has been copied out, and what the user must be told.
+type Result struct {
+	Jobs []Job
+	// Troubles say that something may be missing, or that the user must choose. Notes do not.
+	Troubles, Notes []string
+}
+
+// Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing. Those of any other
+// history than the first are a level further down. others are state folders of hosts that do not run.
+func Run(ctx context.Context, c *chip.Chip, others []string, into string) (r Result, _ error) {
 	into, err := hostfile.Abs(into)
 	if err != nil {
-		return nil, nil, err
+		return r, err
 	}
 	if err := os.MkdirAll(into, 0o700); err != nil {
-		return nil, nil, err
+		return r, err
 	}
 	if names, err := os.ReadDir(into); err != nil || len(names) > 0 {
-		return nil, nil, errors.Join(err, fmt.Errorf("%s is not an empty folder: give --into a new one", into))
+		return r, errors.Join(err, fmt.Errorf("%s is not an empty folder: give --into a new one", into))
 	}
 	scratch := filepath.Join(into, ".disks")
 	defer os.RemoveAll(scratch)
 	remains, err := c.Remains(ctx, others, scratch)
-	if err != nil {
-		return nil, remains.Troubles, err
+	if r.Troubles = remains.Troubles; err != nil {
+		return r, err
+	}
+	count := 0
+	for h := range remains.Histories {
+		folder, label := into, ""
+		if count++; count > 1 {
+			name := fmt.Sprintf("history-%d", count)
+			folder, label = filepath.Join(into, name), name+": "
+			r.tellOfAnother(h, folder)
+		}
+		for _, trouble := range h.Troubles {
+			r.Troubles = append(r.Troubles, label+trouble)
+		}
+		if err := r.copyJobs(ctx, h.Kernels, remains.Disk, folder); err != nil {
+			return r, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Result) tellOfAnother(h chip.History, folder string) {
+	text := "some disks are of another history, as when a chip has gone on from a backup: its jobs are in " + folder
+	if h.Outvoted {
+		r.Notes = append(r.Notes, text+", and most disks in use are of the first")
+	} else {
+		r.Troubles = append(r.Troubles, text+", and the disks do not say which history was given up, so look at both")
+	}
+}
+
+func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store.Disk, into string) error {
+	if err := cmp.Or(ctx.Err(), os.MkdirAll(into, 0o700)); err != nil {
+		return err
 	}
 	top, err := os.OpenRoot(into)
 	if err != nil {
-		return nil, remains.Troubles, err
+		return err
 	}
 	defer top.Close()
-	for _, n := range remains.Kernels {
+	for _, n := range kernels {
 		if n == nil {
 			continue
 		}
 		described, views := job.Anchored(n)
 		for i, d := range described {
-			w := writer{Job: Job{Job: d, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: remains.Kernels, disk: remains.Disk, seen: map[fs.Ref]bool{}}
+			w := writer{Job: Job{Job: d, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: kernels, disk: disk, seen: map[fs.Ref]bool{}}
 			w.top, w.linked = top, map[fs.Ref]string{}
 			if err := w.copy(ctx, place{top, fmt.Sprint(d.ID), "."}, w.remains.Top(views[i])); err != nil {
-				return jobs, remains.Troubles, err
+				return err
 			}
 			if err := w.copyMounts(ctx, views[i].Mounts); err != nil {
-				return jobs, remains.Troubles, err
+				return err
 			}
-			jobs = append(jobs, w.Job)
+			r.Jobs = append(r.Jobs, w.Job)
 		}
 	}
-	return jobs, remains.Troubles, nil
+	return nil
 }
 
 type writer struct {

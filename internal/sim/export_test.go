@@ -72,7 +72,8 @@ func (c *Chip) Salvage() []replica.Remnant {
 	for id := range c.instances {
 		copies = append(copies, replica.Copy{Instance: id, Disk: c.Image(id).disk})
 	}
-	return replica.Salvage(replica.Config{Layout: c.layout, Chip: c.opts.Name, Factory: c.opts.Factory, Host: &process{chip: c}}, copies, 1)
+	cfg := replica.Config{Layout: c.layout, Chip: c.opts.Name, Factory: c.opts.Factory, Host: &process{chip: c}}
+	return slices.Collect(replica.Salvage(cfg, copies, 1))[0].Remnants
 }
 
 // Ticks is how far a kernel has got. Between two leaders, that is where its last window began.

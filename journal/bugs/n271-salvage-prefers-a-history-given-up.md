@@ -14,3 +14,4 @@
 **Cost.** A lineage does not say which of two histories was given up, so the logs in use are trusted. If the only one left in use is itself of the history that was given up, `salvage` gives that history, as it did before n240.
 
 An independent attack ran the case again, and salvaged logs that were set aside and merely ahead, after kills: both gave the current jobs. It showed that cost on a folder that was mixed by hand: [n275](n275-salvage-trusts-a-log-given-up.md).
+Since the fix of that, such a disk is not left out: its jobs are given apart.

@@ -1,13 +1,16 @@
-# n275: `salvage` trusts a log in use, though it is of a history that was given up
+# n275: `salvage` trusted a log in use, though it was of a history that was given up
 
 **How it showed.** A chip was put back to a backup, and went on. Its folder was then mixed by hand: two disks of the current history were set aside, and the only one in use was a copy from before the restore.
 `salvage` gave the jobs that had been given up and left out the current ones, with status 0. If the copy lags, it says that no job was found, with 0 too. Without that disk it gives the current ones.
 
 **Found by** an attack on the fix of [n271](n271-salvage-prefers-a-history-given-up.md), of which it is the reverse.
 
-**Cause.** That fix leaves out a disk that was set aside if it has parted ways with one in use (`readCopies`). A lineage shows that two histories have parted, but not which was given up.
+**Cause.** That fix left out a disk that was set aside if it had parted ways with one in use. A lineage shows that two histories have parted, but not which was given up.
+Disks in use that had parted ways were not told apart at all: the later terms won, kernel by kernel.
 
-**Still open.** No fix was tried: it was found too late to test one. To rank the two histories by their terms gives n271 again, which hosts came to by themselves, so the fix of n271 stays.
-`salvage` could give both histories, or say that it has left one out and end with 1. It changes no log, so the current jobs can still be had by moving the old disk away.
+**Fix.** No disk is left out. They are sorted into histories (internal/replica/histories.go), and each is replayed by itself. That with the most logs in use comes first, and the jobs of the next go to `history-2`.
+`salvage` says so. It ends with 1, unless most seats of some kernel use logs of the first, so that the chip itself would refuse the other.
 
-**Reproducer.** [test/open/n275](../../test/open/n275-salvage-gives-a-history-given-up).
+**Test.** `TestSalvageGivesBothHistories` in test.
+
+**Cost.** Time, room and memory for each history. No format or protocol has changed. Two disks can be told apart only if they, or others of their epochs, have a kernel in common.
