@@ -88,3 +88,23 @@ func TestAnEmptiedDiskIsBadThoughTheRosterWasUnreadable(t *testing.T) {
 		t.Errorf("it has taken an emptied seat for good:\n%s", log)
 	}
 }
+
+func TestAHostThatHasLostTheRosterDoesNotStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
+	awaitWhole(t, c.hosts[0])
+	run(t, on(t, c.hosts[0], "hosts", "remove", "h3"))
+	state := c.hosts[1].State
+	if !eventually(func() bool {
+		text, _ := os.ReadFile(state + "/members.json")
+		return strings.Contains(string(text), `"finish"`)
+	}) {
+		t.Fatal("the host was not drained")
+	}
+	awaitWhole(t, c.hosts[0])
+	c.stop(1)
+	onHost(t, state, "mv members.json away.json; rm members.copy.json")
+	c.start(1).ends(125, "members.json is missing")
+	onHost(t, state, "mv away.json members.json")
+	c.start(1).awaitSaid("ready")
+}

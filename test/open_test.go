@@ -35,7 +35,6 @@ var openBugs = []struct {
 	{id: "n176", symptom: "has read rotten bytes", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
-	{id: "n264", symptom: "an emptied seat has passed for good", racy: true},
 	{id: "p2", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n260", symptom: "its kernel did not take", racy: true},

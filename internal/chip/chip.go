@@ -23,6 +23,7 @@
 //
 //	addresses.json     where this host now looks for the others, but for what decrees say
 //	members.json       the decrees by which the hosts have changed, as has members.copy.json
+//	no-decrees         is there in their place, until the first
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip
 //	stocked            says whether it has them all (stock.go)

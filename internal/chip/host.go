@@ -101,7 +101,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
 		}
 	} else if err == nil {
-		err = errors.Join(c.checkBuild(), cmp.Or(instance.CheckRoster(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
+		err = errors.Join(cmp.Or(c.checkBuild(), instance.CheckRoster(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
 	}
 	if err != nil {
 		return nil, err
@@ -172,7 +172,9 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 			err = c.awaitUnmixed(ctx, waiting)
 		}
 	} else {
-		c, err = o.enrol(ctx, waiting)
+		if c, err = o.enrol(ctx, waiting); err == nil {
+			err = instance.BeginRoster(c.Instances())
+		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
 		}

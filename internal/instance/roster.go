@@ -20,6 +20,8 @@ import (
 
 // A host keeps the decrees that it has learned in a file, which only grows unless the host is found to be of a history that was given up. Its instances, its exchange and its
 // clients all read that. A host that was added does not know its own place without them, so it keeps the file twice.
+//
+// Invariant: a host's folder has the decrees, or a mark which says that it has never had any. So one that has lost them can tell.
 
 // rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
 var rosters = struct {
@@ -37,6 +39,11 @@ type fileStamp struct{ size, changed int64 }
 func (c Chip) rosterFiles() [2]string {
 	return [2]string{filepath.Join(c.State, "members.copy.json"), filepath.Join(c.State, "members.json")}
 }
+
+func (c Chip) noDecreesMark() string { return filepath.Join(c.State, "no-decrees") }
+
+// takesDecrees reports whether the chip is one whose hosts can change.
+func (c Chip) takesDecrees() bool { return len(c.Hosts) >= replica.LeastHosts && c.Identity != "" }
 
 func readDecrees(path string) (decrees []members.Decree, err error) {
 	text, err := os.ReadFile(path)
@@ -59,7 +66,7 @@ func (c Chip) Current() Chip { return c.Knowing(nil) }
 
 // Knowing is Current for a process that has also heard of some decrees, which it then remembers.
 func (c Chip) Knowing(decrees []members.Decree) Chip {
-	if c = c.readdressed(); len(c.Hosts) < replica.LeastHosts || c.Identity == "" {
+	if c = c.readdressed(); !c.takesDecrees() {
 		return c
 	}
 	rosters.Lock()
@@ -125,6 +132,14 @@ func (c Chip) mostHosts() int {
 
 func (c Chip) mostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
 
+// BeginRoster is for a folder that is about to become a host's, and has been given whatever decrees there are.
+func BeginRoster(chip Chip) error {
+	if !chip.takesDecrees() || chip.Roster().Len() > 0 {
+		return nil
+	}
+	return hostfile.Write(chip.noDecreesMark(), nil)
+}
+
 // SaveRoster returns when the decrees are on the disk. Announce puts them in force.
 func SaveRoster(chip Chip, decrees []members.Decree) error {
 	text, err := json.Marshal(decrees)
@@ -136,13 +151,17 @@ func SaveRoster(chip Chip, decrees []members.Decree) error {
 			return err
 		}
 	}
+	_ = os.Remove(chip.noDecreesMark()) // the decrees count for more, and each start of the host saves them again
 	return nil
 }
 
-// CheckRoster fails if the decrees are damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
+// CheckRoster fails if the decrees are missing or damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
 // It comes before a process opens seats or starts instances: one that began with an old Layout would take the seats of the later ones
 // for new, and so an emptied disk for one that lacks nothing.
 func CheckRoster(chip Chip) (damage error) {
+	if _, err := os.Lstat(chip.noDecreesMark()); err != nil && chip.takesDecrees() { // first, since it goes only once they are there
+		damage = fmt.Errorf("%s is missing, and so is its copy: restore it, or start this host with an empty folder (%w)", chip.rosterFiles()[1], err)
+	}
 	for _, path := range chip.rosterFiles() {
 		switch decrees, err := readDecrees(path); {
 		case err == nil:
@@ -160,7 +179,7 @@ func ForgetRoster(chip Chip) (err error) {
 	for _, path := range chip.rosterFiles() {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	return err
+	return errors.Join(err, os.RemoveAll(chip.noDecreesMark()))
 }
 
 // Advice is what a host tells its instances of the hosts, besides the roster.

@@ -15,4 +15,8 @@ that started so did the same for whole instances.
 **Cost.** Each reads a small file once more as it starts. While neither copy can be read, an instance that restarts is down, where it was heard by nobody.
 
 An independent attack started and stopped hosts with a sound roster, with one copy damaged, and with both. With both, `down` stops the chip but fails until the roster is restored.
-**One case is left, and is no regression.** If both copies are *missing* from a folder that is otherwise kept, the host takes the chip for one that has had no decrees. If it starts before it hears the others, an emptied keeper again takes four of its six seats for empty. A folder that is wholly emptied is safe. No loss was played, and no fix was tried.
+
+**The rest.** If both copies were *missing* from a folder that was otherwise kept, the host took the chip for one that had had no decrees. If it started before it heard the others, an emptied keeper again took four of its six seats for empty.
+Now a host's folder gets a mark, `no-decrees`, before it gets its description, and loses that only once it has decrees. With neither, nothing starts, as with two damaged copies. `TestAHostThatHasLostTheRosterDoesNotStart` in test shows it.
+The mark is no empty roster, since a backup that is copied over a folder would put that in the place of the later decrees. The host does not ask the others either: one that answers may be behind.
+It costs one synced file at a host's first start, and such a host stays away until the file is restored or its folder emptied.
