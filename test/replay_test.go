@@ -60,3 +60,21 @@ func TestReplayFindsTheBundlesOfOtherHosts(t *testing.T) {
 		expect(t, "the replay", run(t, on(t, host, "replay")), "kernel 1, on instance 1: replayed to the end of its log without failing\n")
 	}
 }
+
+// The kernel has read a file of which only a host that is away may have a copy.
+func TestReplayDoesNotWaitForAHostThatIsAway(t *testing.T) {
+	t.Parallel()
+	c, job := newCluster(t, 3, threeKernels), t.TempDir()
+	onHost(t, job, "echo telltale >a")
+	run(t, on(t, c.hosts[0], "exec", "--via", "0", "--dir", job, "cat", "a"))
+	for host := range c.hosts {
+		c.stop(host)
+	}
+	onHost(t, c.hosts[0].State+"/instances/0", "for f in k0.*; do cp $f halted.$f; done; echo why >halted.k0.txt")
+	onHost(t, c.root, "rm -f "+objectIn(c.store(0), "telltale\n")+" "+objectIn(c.hosts[0].State+"/files", "telltale\n"))
+	replay := begin(t, on(t, c.hosts[0], "replay"))
+	if replay.cmd.Wait() == nil {
+		t.Skip("a checkpoint has made the file needless")
+	}
+	replay.ends(125, "kernel 0 cannot be replayed", "host h1")
+}

@@ -18,8 +18,6 @@ import (
 const EngineVariable = "ROOKERY_ENGINE"
 
 // factory makes the chip's kernels. Those of one process share its disk and its translator.
-func (c *Chip) factory() machine.Factory { return c.factoryOn(c.Disk(), kernel.Host{}) }
-
 func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 	config := c.kernelConfig()
 	host.Disk = disk

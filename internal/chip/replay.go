@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 
+	"rookery/internal/image"
+	"rookery/internal/image/store"
 	"rookery/internal/instance"
+	"rookery/internal/kernel"
 	"rookery/internal/replica"
 )
 
@@ -44,12 +48,27 @@ func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, misse
 	return append(c.Bundles(), bundles(into)...), missed
 }
 
-// Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not begin.
+// Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not be done.
+// Unlike a kernel, it does not wait for a file that only a host which is away, or an instance which is paused, may have.
 func (c *Chip) Replay(b Bundle) (failure, err error) {
 	c.remakeImage()
-	chip := c.Instances()
-	chip.State = b.state
-	switch err = instance.Replay(chip, b.Instance, b.Kernel, c.factory()); {
+	chip, disk := c.Instances(), c.Disk()
+	chip.State, disk.GivesUp = b.state, true
+	var away atomic.Pointer[error]
+	fetch := disk.Fetch
+	disk.Fetch = func(h image.Hash, into store.Receiver) error {
+		err := c.fetchOnce(context.Background(), h, into, nil)
+		if err != nil && !isUnreachable(err) {
+			err = fetch(h, into) // which asks the instances too
+		}
+		if isUnreachable(err) || errors.Is(err, store.ErrNotYet) {
+			away.Store(new(fmt.Errorf("kernel %d cannot be replayed without file %v, so try again when all who may have it answer: %w", b.Kernel, h, err)))
+		}
+		return err
+	}
+	switch err = instance.Replay(chip, b.Instance, b.Kernel, c.factoryOn(disk, kernel.Host{})); {
+	case away.Load() != nil: // what the kernel has done without the file is not what it did
+		return nil, *away.Load()
 	case !errors.Is(err, replica.ErrBadBundle):
 		return err, nil
 	case c.Build != build(): // a format that is not known looks like damage
