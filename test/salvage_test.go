@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -238,6 +239,32 @@ func TestSalvageReadsTheLogsThatAHostHasSetAside(t *testing.T) {
 		begin(t, on(t, host, "salvage", "--into", into)).ends(0)
 		expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
 	}
+}
+
+func TestSalvageGivesNewFilesThoughTheIndexIsLost(t *testing.T) {
+	t.Parallel()
+	home, job, into := t.TempDir(), t.TempDir(), t.TempDir()
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t), "--durability", "crash")
+	onHost(t, job, "echo given >telltale")
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", job, "taskset", "-c", "0", "sh", "-c",
+		"echo hours >result; echo ready; while :; do :; done"))
+	s.await("ready")
+	logs := func() []string { return must(filepath.Glob(chip.State + "/instances/*/k0.log.*"))(t) }
+	for range 2 { // a replay would need the index, and the first checkpoint may have been begun too soon
+		old := logs()
+		if !eventually(func() bool {
+			return !slices.ContainsFunc(logs(), func(log string) bool { return slices.Contains(old, log) })
+		}) {
+			t.Fatalf("no checkpoint has replaced %q", old)
+		}
+	}
+	_ = s.cmd.Process.Kill()
+	run(t, on(t, chip, "down"))
+	onHost(t, home, "rm $(grep -l ^rktree1 $(grep -rl telltale objects "+chip.State+"/files/objects))")
+	if said := begin(t, on(t, chip, "salvage", "--into", into)).ends(1); !strings.Contains(said, "lost: ./: some of its names") {
+		t.Errorf("it says %q", said)
+	}
+	expect(t, "the new file", onHost(t, into, "cat */result"), "hours\n")
 }
 
 func TestSalvageMakesALostImageAgain(t *testing.T) {

@@ -260,7 +260,7 @@ func (w *writer) copyDirectory(ctx context.Context, at place, dir fs.Node) error
 	defer inside.Close()
 	names, files, whole := w.remains.List(dir)
 	if !whole {
-		w.lose(at.path+"/", "some of its names were on a kernel that is lost or behind")
+		w.lose(at.path+"/", "some of its names were on a kernel that is lost or behind, or in an index that the store has lost")
 	}
 	for i, name := range names {
 		if err := w.copy(ctx, place{inside, name, filepath.Join(at.path, name)}, files[i]); err != nil {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"rookery/internal/abi"
+	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 )
 
@@ -14,17 +16,16 @@ type Remains []*node.Node
 // Top is a job's folder.
 func (Remains) Top(ctx Context) Node { return directory(ctx.Job.root()) }
 
-// List returns what is in a directory, and whether all its shards were there.
+// List returns what is in a directory, and whether all its shards were there, and its folder's index if it needs that.
 func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 	anchor, entries := r[dir.Volume.Anchor], map[string]Entry{}
-	if dir.inBase() {
+	if whole = !r.lacksIndex(dir); whole && dir.inBase() {
 		tree := part.Of(anchor).tree(anchor, dir.Volume)
 		for child := range children(tree, dir.node()) {
 			entries[tree.Name(child)] = baseEntry(dir.Volume, tree, child)
 		}
 	}
 	first := r.shard(dir.Inode.Home, dir.Ref)
-	whole = true
 	for _, home := range shardHomes(anchor, dir.Ref, first != nil && first.spread) {
 		sh := r.shard(home, dir.Ref)
 		if sh == nil {
@@ -41,6 +42,10 @@ func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 		}
 	}
 	return names, files, whole
+}
+
+func (r Remains) lacksIndex(f Node) bool {
+	return f.inBase() && f.Volume.Base != (image.Hash{}) && !r[f.Volume.Anchor].Disk.CanGive(f.Volume.Base)
 }
 
 func (r Remains) shard(home node.ID, dir Ref) *shard {
@@ -72,7 +77,7 @@ func (r Remains) Attributes(f Node) (Attributes, bool) {
 	if in := part.Of(n).inodes.Look(f.Inode); in != nil {
 		return in.Attributes, true
 	}
-	if f.inBase() {
+	if f.inBase() && (f.Type != abi.S_IFDIR || !r.lacksIndex(f)) { // what the job has put in a directory can be had without them
 		return treeAttributes(part.Of(n).tree(n, f.Volume), f.Ref), true
 	}
 	return Attributes{}, false
