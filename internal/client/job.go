@@ -155,7 +155,8 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if result, err := s.conclude(s.run(ctx)); err != nil {
 		return result, err
 	}
-	s.result.Wall, s.result.ReadProgram = time.Since(began), s.readProgram
+	s.result.Wall = time.Since(began)
+	s.result.ReadProgram = func(name string) debug.Reader { return s.readProgram(name, readOnHost) }
 	if job.Stats {
 		own, all := &s.result.Counters, c.Status(ctx).Since(before)
 		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
