@@ -62,6 +62,24 @@ func TestPruneSparesAChipThatWasMoved(t *testing.T) {
 	}
 }
 
+func TestPruneOfARestoredStoreSparesAChipThatWasMoved(t *testing.T) {
+	s, root := must(Open(t.TempDir())), t.TempDir()
+	_, tree := stampedFolder(t, s, "one")
+	check(t, os.Mkdir(root+"/old", 0o700))
+	check(t, s.NeededBy(root+"/old/chip", tree))
+	for _, e := range must(os.ReadDir(s.path("users"))) {
+		if e.Type().IsRegular() { // as a copy of the store has it
+			check(t, os.Remove(s.path("users", e.Name())))
+			check(t, os.WriteFile(s.path("users", e.Name()), nil, 0o600))
+		}
+	}
+	check(t, s.NeededBy(root+"/old/chip", tree))
+	check(t, os.Rename(root+"/old", root+"/new"))
+	if _, err := s.Prune(); err == nil || !s.Has(tree) {
+		t.Fatal("pruned under a chip")
+	}
+}
+
 func TestPruneSparesAMovedChipOfAnEarlierBuild(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	_, tree := stampedFolder(t, s, "one")

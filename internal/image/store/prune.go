@@ -55,10 +55,20 @@ func (s Store) NeededBy(path string, trees ...image.Hash) error {
 			return err
 		}
 	}
-	if err := os.Link(path, s.path("users", fmt.Sprint(witnessPrefix, st.Ino))); err == nil || errors.Is(err, fs.ErrExist) {
+	if s.witness(path, &st) {
 		trees = nil
 	}
 	return s.KeepFor(path, trees...)
+}
+
+// witness reports whether the file at path has one. The name alone proves nothing: in a store that has been copied or restored, it is a copy's.
+func (s Store) witness(path string, of *unix.Stat_t) bool {
+	name := s.path("users", fmt.Sprint(witnessPrefix, of.Ino))
+	var st unix.Stat_t
+	if unix.Lstat(name, &st) == nil && st.Nlink == 1 {
+		_ = os.Remove(name) // it stands for no chip
+	}
+	return os.Link(path, name) == nil || unix.Lstat(name, &st) == nil && st.Dev == of.Dev && st.Ino == of.Ino
 }
 
 // KeepFor keeps trees even if the file at path seems to have been removed, as it does after a move to another file system.
