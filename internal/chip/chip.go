@@ -49,7 +49,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -183,7 +182,7 @@ func (c *Chip) decode(text []byte) error {
 		return errors.New("it is too long")
 	}
 	// What an earlier build has made has no checksum, and can still be taken down.
-	if err := hostfile.UnmarshalSummed(text, c); err != nil && (err != hostfile.ErrNoSum || c.Build == build()) {
+	if err := hostfile.UnmarshalSummed(text, c); err != nil && (err != hostfile.ErrNoSum || c.Build == hostfile.Build()) {
 		return err
 	}
 	return c.check()
@@ -255,7 +254,7 @@ func (c *Chip) CheckImage(nameOrDir string) error {
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
 func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
-	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: build()}
+	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: hostfile.Build()}
 	if c.Durability == "" {
 		c.Durability = durability
 	}
@@ -387,7 +386,7 @@ func (c *Chip) CheckSame() error {
 }
 
 func (c *Chip) checkBuild() error {
-	if c.Build != build() {
+	if c.Build != hostfile.Build() {
 		return fmt.Errorf("the chip in %s was made by another build of rookery, and only that one can run it: "+
 			"use that build, or stop it with `rookery down` and start a chip in a new folder", c.State)
 	}
@@ -436,16 +435,3 @@ func isGone(path string) bool {
 	_, err := os.Lstat(path)
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }
-
-// build names this program by the id that the Go linker puts in a note near its start.
-var build = sync.OnceValue(func() string {
-	f, err := os.Open(self)
-	if err != nil {
-		return ""
-	}
-	defer f.Close()
-	head, _ := io.ReadAll(io.LimitReader(f, 32<<10))
-	_, rest, _ := bytes.Cut(head, []byte("\x04\x00\x00\x00Go\x00\x00"))
-	id, _, _ := bytes.Cut(rest, []byte{0})
-	return string(id)
-})

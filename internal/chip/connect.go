@@ -26,7 +26,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Chip{Here: instance.Outside, Key: key, Build: build(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
+	c := &Chip{Here: instance.Outside, Key: key, Build: hostfile.Build(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
 	for address := range strings.SplitSeq(addresses, ",") {
 		c.Hosts = append(c.Hosts, Host{Name: address, Address: address})
 	}

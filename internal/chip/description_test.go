@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"rookery/chips"
+	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
 )
 
@@ -72,7 +73,7 @@ func TestParseInstances(t *testing.T) {
 }
 
 func TestBuildIsKnown(t *testing.T) {
-	if id := build(); len(id) < 20 {
+	if id := hostfile.Build(); len(id) < 20 {
 		t.Errorf("this program's build id reads as %q", id)
 	}
 }

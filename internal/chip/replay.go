@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync/atomic"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
@@ -71,7 +72,7 @@ func (c *Chip) Replay(b Bundle) (failure, err error) {
 		return nil, *away.Load()
 	case !errors.Is(err, replica.ErrBadBundle):
 		return err, nil
-	case c.Build != build(): // a format that is not known looks like damage
+	case c.Build != hostfile.Build(): // a format that is not known looks like damage
 		return nil, fmt.Errorf("the bundle of kernel %d was written by another build of rookery, and this one cannot read it: replay it with that build", b.Kernel)
 	}
 	return nil, err

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,20 +29,10 @@ type cacheEntry string
 // hostIdentity returns names for this program's build and for this boot, or "" if it cannot tell.
 var hostIdentity = sync.OnceValues(func() (build, boot string) {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
+	if err != nil || hostfile.Build() == "" {
 		return "", ""
 	}
-	program, err := os.Open("/proc/self/exe")
-	if err != nil {
-		return "", ""
-	}
-	defer program.Close()
-	// The linker puts a hash of the program among its headers, which also give the size of every part.
-	headers := make([]byte, 8<<10)
-	if _, err := io.ReadFull(program, headers); err != nil {
-		return "", ""
-	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(headers)), strings.TrimSpace(string(bootID))
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(hostfile.Build()))), strings.TrimSpace(string(bootID))
 })
 
 func (c cache) entry(key [sha256.Size]byte) cacheEntry {
