@@ -40,13 +40,19 @@ It also serves Go's profiles of each instance, as /debug/pprof/profile, goroutin
 		if err != nil {
 			return fmt.Errorf("%w: choose another --port, or none", err)
 		}
-		go c.FollowHosts(cmd.Context())
 		page := web.New(c)
 		if token := os.Getenv(tokenVariable); token != "" {
 			page.Token = token
 		}
 		fmt.Printf("http://%s/?token=%s\n", listener.Addr(), url.QueryEscape(page.Token))
-		return (&http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}).Serve(listener)
+		server, failed := &http.Server{Handler: page, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}, make(chan error, 2)
+		go func() { failed <- server.Serve(listener) }()
+		go func() {
+			if err := c.FollowHosts(cmd.Context()); err != nil {
+				failed <- err
+			}
+		}()
+		return <-failed
 	}
 	return cmd
 }

@@ -366,7 +366,11 @@ func (c *Chip) CheckUsable() error {
 var ErrAnotherChip = errors.New("another is there now")
 
 // AwaitAnother returns the error of CheckSame as soon as there is one, or nil when ctx is done.
+// From outside, a chip that has been put back to a backup counts as another once its hosts are not those that are known here.
 func (c *Chip) AwaitAnother(ctx context.Context) (err error) {
+	if c.IsOutside() {
+		return c.awaitPutBack(ctx, c.hasOtherHosts)
+	}
 	for err == nil && sleep(ctx, time.Second) {
 		err = c.CheckSame()
 	}

@@ -15,6 +15,7 @@ import (
 	"rookery/internal/image"
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
+	"rookery/internal/members"
 )
 
 // A machine that is no host learns what the chip is from one host, and from then on depends on none in particular.
@@ -81,9 +82,10 @@ func (c *Chip) onAnyHost(do func(host int) error) (failures error) {
 }
 
 // catchUp learns of new decrees, from the first host that answers. A host needs none of that, since it has its steward.
-func (c *Chip) catchUp(ctx context.Context) {
+// It reports whether one has answered whose decrees agree with those that are known here.
+func (c *Chip) catchUp(ctx context.Context) (agreed bool) {
 	if !c.IsOutside() {
-		return
+		return false
 	}
 	_ = c.onAnyHost(func(host int) error { // the caller asks again
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
@@ -92,17 +94,56 @@ func (c *Chip) catchUp(ctx context.Context) {
 		if err == nil && !slices.Equal(o.Greeting.Founders, c.Founders) { // any office greets
 			return errors.New("it belongs to another chip")
 		}
-		c.Instances().Knowing(o.Greeting.Decrees)
+		known := c.Instances().Knowing(o.Greeting.Decrees).Roster()
+		agreed = err == nil && members.Agree(known.Decrees(), o.Greeting.Decrees)
 		return err
 	})
+	return agreed
+}
+
+// otherHistory is catchUp, and returns the roster with which the chip has gone on from a backup, if that has parted ways with the one
+// that is known here. No later decree can be learnt then. It takes the word of most of that roster's members: one host may be of the history that was given up.
+func (c *Chip) otherHistory(ctx context.Context) *members.Roster {
+	if c.catchUp(ctx) {
+		return nil
+	}
+	hosts := make([]int, c.roster().Hosts()) // the backup's members may have been removed since it was made
+	for host := range hosts {
+		hosts[host] = host
+	}
+	heard := c.greetings(ctx, hosts)
+	known := c.roster().Decrees()
+	best, backers := mostAgreed(slices.DeleteFunc(heard, func(g greeting) bool { return members.Agree(g.Decrees, known) }))
+	if theirs := members.Found(c.Kernels(), len(c.Hosts)).With(best.Decrees); 2*backers > len(theirs.Layout().Members()) {
+		return theirs
+	}
+	return nil
+}
+
+// awaitPutBack follows the hosts from outside. It fails once the chip has gone on in another history that matters, and returns nil when ctx is done.
+func (c *Chip) awaitPutBack(ctx context.Context, matters func(theirs *members.Roster) bool) error {
+	const askEvery = 3 * time.Second
+	for sleep(ctx, askEvery) {
+		if theirs := c.otherHistory(ctx); theirs != nil && matters(theirs) {
+			return fmt.Errorf("the chip that this command knew has been put back to a backup, so %w: see `rookery jobs %s`", ErrAnotherChip, c.Flags())
+		}
+	}
+	return nil
+}
+
+// hasOtherHosts reports whether a roster of another history differs in more than its marks. Until it does, a client finds its way.
+func (c *Chip) hasOtherHosts(theirs *members.Roster) bool {
+	own := c.roster()
+	return !own.IsCoveredBy(theirs.Decrees()) || !theirs.IsCoveredBy(own.Decrees())
 }
 
 // FollowHosts is for a command that may ask nothing for long. All the hosts that it knew could leave meanwhile.
-func (c *Chip) FollowHosts(ctx context.Context) {
-	const askEvery = 3 * time.Second
-	for c.IsOutside() && sleep(ctx, askEvery) {
-		c.catchUp(ctx)
+// It fails if they cannot be followed any more.
+func (c *Chip) FollowHosts(ctx context.Context) error {
+	if !c.IsOutside() {
+		return nil
 	}
+	return c.awaitPutBack(ctx, func(*members.Roster) bool { return true })
 }
 
 // faults returns those in force. Every host has them all.

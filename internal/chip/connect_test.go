@@ -2,12 +2,15 @@ package chip
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
 
 	"rookery/internal/image/store"
 	"rookery/internal/instance"
+	"rookery/internal/members"
+	"rookery/internal/replica"
 )
 
 // All hosts may lose power between a command's first word with them and the sending of its job's files.
@@ -42,6 +45,40 @@ func TestFilesFromOutsideWaitForTheHosts(t *testing.T) {
 		case <-calls:
 		case err := <-ended:
 			t.Fatalf("it gave up at once: %v", err)
+		}
+	}
+}
+
+func TestACommandOutsideLearnsOfARestore(t *testing.T) {
+	givenUp, restored := members.Decree{Mark: "given up"}, members.Decree{Mark: "restored"}
+	loss := members.Decree{Change: replica.Change{Kind: replica.Lose, Host: 3}}
+	// caller knows some decrees, and so many of the four hosts have gone on from a backup.
+	caller := func(hosts int, known ...members.Decree) *Chip {
+		chips := offices(t, 4, 4)
+		for _, c := range chips[:hosts] {
+			check(t, instance.SaveRoster(c.Instances(), []members.Decree{restored}))
+		}
+		c := outsider(t, chips[0])
+		c.Instances().Knowing(known)
+		return c
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if caller(2, givenUp, loss).otherHistory(ctx) != nil {
+		t.Error("half of the hosts were believed")
+	}
+	if caller(4, restored, loss).otherHistory(ctx) != nil {
+		t.Error("hosts that are only behind passed for another history")
+	}
+	if caller(4, givenUp).hasOtherHosts(members.Found(4, 4).With([]members.Decree{restored})) {
+		t.Error("a client that can find its way would be ended")
+	}
+	client, page, ended := caller(3, givenUp, loss), caller(3, givenUp), make(chan error)
+	go func() { ended <- client.AwaitAnother(ctx) }()
+	go func() { ended <- page.FollowHosts(ctx) }()
+	for range 2 {
+		if err := <-ended; !errors.Is(err, ErrAnotherChip) {
+			t.Errorf("a command went on with the history that was given up: %v", err)
 		}
 	}
 }
