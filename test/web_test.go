@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -67,4 +68,15 @@ func TestPageInChromium(t *testing.T) {
 	}) || regexp.MustCompile(`<td[^>]*>[^<]*<img`).MatchString(page) {
 		t.Errorf("the page is\n%s", regexp.MustCompile(`(?s)<style.*</style>|<script.*</script>`).ReplaceAllString(page, ""))
 	}
+}
+
+func TestThePageEndsWhenItsChipIsReplaced(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "4")
+	server := begin(t, chip.Binary.Command(within(t, 5), "web", "--state", chip.State))
+	server.await("\n")
+	run(t, on(t, chip, "down"))
+	must(0, os.RemoveAll(chip.State))(t)
+	run(t, on(t, chip, "up", "--kernels", "3", "--durability", "crash"))
+	server.ends(125, "another is there now")
 }

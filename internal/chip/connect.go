@@ -138,12 +138,20 @@ func (c *Chip) hasOtherHosts(theirs *members.Roster) bool {
 }
 
 // FollowHosts is for a command that may ask nothing for long. All the hosts that it knew could leave meanwhile.
-// It fails if they cannot be followed any more.
+// It fails if they cannot be followed any more, or are those of a chip that has been replaced.
 func (c *Chip) FollowHosts(ctx context.Context) error {
-	if !c.IsOutside() {
-		return nil
+	if c.IsOutside() {
+		return c.awaitPutBack(ctx, func(*members.Roster) bool { return true })
 	}
-	return c.awaitPutBack(ctx, func(*members.Roster) bool { return true })
+	for sleep(ctx, time.Second) {
+		// A new chip in the folder is shown rightly if it too is on this machine alone, and has the same cores.
+		if now, err := Open(c.State); err == nil && (len(c.Hosts)+len(now.Hosts) > 0 || !slices.Equal(now.Cores, c.Cores)) {
+			if err := c.CheckSame(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // faults returns those in force. Every host has them all.
