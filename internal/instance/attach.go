@@ -41,6 +41,9 @@ type Attachment struct {
 	client  *replica.Client
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
 	lines map[int]*line
+	// connected has the line that last reached each instance. That takes a closed socket for the client's death, and soon ends its job.
+	// So a line that is given up stays open until the next has got through, however long that takes.
+	connected map[int]*line
 	// Both are since followRoster last looked.
 	lineBroke bool
 	heard     map[int]bool // by instance
@@ -67,7 +70,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	}
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*line{}, heard: map[int]bool{}, refusals: map[int]error{}}
+	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[int]*line{}, heard: map[int]bool{}, refusals: map[int]error{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
@@ -189,21 +192,37 @@ func (a *Attachment) queue(instance int, frame []byte) {
 		a.lines[instance] = l
 		go func() {
 			a.carry(ctx, chip, instance, l)
-			a.update(func() {
-				delete(a.lines, instance)
-				a.lineBroke = true
-				a.client.Down(instance)
-			})
+			a.update(func() { a.giveUp(instance, l) })
 		}()
 	}
 	l.put(appendFrame(nil, frame))
+}
+
+// giveUp has the next frame for an instance go by a new line, unless l has been given up already. The lock is held.
+func (a *Attachment) giveUp(instance int, l *line) {
+	if a.lines[instance] != l {
+		return
+	}
+	if a.connected[instance] != l {
+		l.hangUp()
+	}
+	delete(a.lines, instance)
+	a.lineBroke = true
+	a.client.Down(instance)
 }
 
 // carry connects a line, and writes to it until it breaks.
 func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
 	defer l.hangUp()
 	conn, err := chip.Current().dial(ctx, instance, roleClient)
-	a.update(func() { a.noteDial(instance, err) })
+	a.update(func() {
+		if a.noteDial(instance, err); err == nil && a.lines[instance] == l {
+			if old := a.connected[instance]; old != nil {
+				old.hangUp()
+			}
+			a.connected[instance] = l
+		}
+	})
 	if errors.Is(err, ErrRefused) {
 		pause(ctx, redialAfter)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/instance"
 	"rookery/internal/machine/toy"
+	"rookery/internal/members"
 )
 
 // wire passes connections on to an address. While it is cut it resets them, and lets no new one through.
@@ -56,6 +57,61 @@ func TestClientOutlastsBrokenConnection(t *testing.T) {
 	a, err := instance.Attach(c.ctx, afar, 0, 0)
 	c.must(err)
 	cut(8 * time.Second) // well past the last call that a dead client gets
+	_, err = call(c.ctx, a, toy.Job{Hops: 1})
+	c.must(err)
+
+	instance.Abandon(a) // which the toy counts as an unknown call
+	c.await(0, func(s instance.Status) bool { return s.Kernels[0].Counters.UnknownCalls == 1 })
+}
+
+// slowWire passes connections on to an address. While the gate is locked it passes nothing back, and lets no new one through.
+func slowWire(c *testChip, to string, gate *sync.RWMutex) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	context.AfterFunc(c.ctx, func() { listener.Close() })
+	pass := func(near net.Conn) {
+		defer near.Close()
+		gate.RLock()
+		far, err := net.Dial("tcp", to)
+		if gate.RUnlock(); err != nil {
+			return
+		}
+		defer far.Close()
+		go func() {
+			_, _ = io.Copy(far, near)
+			_ = far.(*net.TCPConn).CloseWrite()
+		}()
+		for buf, count := make([]byte, 4096), 0; err == nil; {
+			count, err = far.Read(buf)
+			gate.RLock()
+			_, _ = near.Write(buf[:count])
+			gate.RUnlock()
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go pass(near)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// A client makes a silent line anew when the hosts change, and that may take longer than the last call that a dead client gets.
+func TestClientOutlastsASlowNewLine(t *testing.T) {
+	c := newChip(t, 3, instance.Crash)
+	c.Identity = "founder"
+	c.serveHosts(3)
+	c.awaitWhole()
+	afar := c.Chip
+	var gate sync.RWMutex
+	afar.Hosts = []string{slowWire(c, c.Hosts[0], &gate), "127.0.0.1:1", "127.0.0.1:1"} // so that there is no way round
+	a, err := instance.Attach(c.ctx, afar, 0, 0)
+	c.must(err)
+	gate.Lock()
+	time.Sleep(3 * time.Second) // for the line to count as silent
+	afar.Knowing([]members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: afar.Hosts[1], Wanted: true}}})
+	time.Sleep(7 * time.Second)
+	gate.Unlock()
 	_, err = call(c.ctx, a, toy.Job{Hops: 1})
 	c.must(err)
 

@@ -264,7 +264,7 @@ func (a *Attachment) followRoster() {
 				for id, l := range a.lines {
 					// A silent line may go round by the host that was lost.
 					if !heard[id] || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
-						l.hangUp()
+						a.giveUp(id, l)
 					}
 				}
 			})
