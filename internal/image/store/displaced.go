@@ -59,9 +59,10 @@ func (s Store) writtenIn(batch string, thorough bool) (paths []string) {
 	if err != nil {
 		tree = image.Empty()
 	}
-	_ = fs.WalkDir(os.DirFS(batch+"/files"), ".", func(path string, e fs.DirEntry, err error) error {
-		if unlessAbsent(err) != nil || err == nil && !e.IsDir() && !isAsTaken(batch+"/files/"+path, tree, path, thorough) {
-			paths = append(paths, batch+"/files/"+path)
+	top := filepath.Join(batch, "files")
+	_ = filepath.WalkDir(top, func(file string, e fs.DirEntry, err error) error { // not fs.WalkDir, which takes only names in UTF-8
+		if unlessAbsent(err) != nil || err == nil && !e.IsDir() && !isAsTaken(file, tree, strings.TrimPrefix(file, top+"/"), thorough) {
+			paths = append(paths, file)
 		}
 		return nil
 	})
