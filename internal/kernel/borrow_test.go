@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/sim"
@@ -102,4 +103,34 @@ func onSmallPool(t *testing.T, cases []greed) {
 		}
 		return leftovers(chip)
 	})
+}
+
+// One window has time for many execs, and these give up the pages that would make the kernel look at its memory.
+func TestCommandsAreCountedAsTheyCome(t *testing.T) {
+	t.Parallel()
+	const kernels, share, oneCommand = 4, 64 << 20, 32 << 20
+	guest := compile(t, "../../test/testdata/commands.c")
+	config := guest.config(kernels, 0)
+	for id := range config.Cores {
+		config.Cores[id].Share = share
+	}
+	var chip *sim.Chip
+	chip = sim.New(sim.Options{Kernels: kernels, Seed: 1, Factory: guest.factoryOf(config), AfterStep: func() error {
+		for id := range kernels {
+			if k, running := chip.Machine(id).(*kernel.Kernel); running {
+				if held, allowed := proc.Of(k.Node()).Overhead(), vm.Of(k.Node()).Allowance(); held > allowed+oneCommand {
+					return fmt.Errorf("kernel %d holds %d MiB for commands, and is allowed %d", id, held>>20, allowed>>20)
+				}
+			}
+		}
+		return nil
+	}})
+	defer chip.Close()
+	finish, err := startExpecting(chip, "it made 8 processes\n", "kept")
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }

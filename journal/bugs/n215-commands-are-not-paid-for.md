@@ -12,5 +12,5 @@ and a process whose command is its own is that much larger when one must be kill
 
 **Test.** `TestLongCommandsFitInASmallHost`, in test/. Both of its cases failed without the fix.
 
-**Cost.** A command counts as four times its size, for its copies in checkpoints. That figure is from measuring: at once its size, the instances still took twice `--host-memory`.
+**Cost.** A command counts as six times its size (four until [n294](n294-commands-are-counted-late.md)), for its copies in checkpoints. That figure is from measuring: at once its size, the instances still took twice `--host-memory`.
 A checkpoint has two more numbers, and a message that carries a command has one. An `exec` that is still under way is not paid for, as before, and a job's `--memory` does not count commands.

@@ -41,7 +41,7 @@ const (
 	// wordOverhead is what a string of a Command takes beside its bytes.
 	wordOverhead = 16
 	// commandCopies is how often a Command is paid for. Unlike a page, it is copied into every checkpoint, and sent with each.
-	commandCopies = 4
+	commandCopies = 6
 )
 
 // Overhead is about what the table takes of the host's memory.
@@ -57,6 +57,7 @@ func (k *Table) holdCommand(c *Command) {
 	}
 	if c.holders++; c.holders == 1 {
 		k.commandBytes += c.cost()
+		vm.Of(k.node).AddOverhead(c.cost()) // one window has time for many execs
 	}
 }
 
