@@ -36,6 +36,7 @@ var openBugs = []struct {
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},
 	{id: "p2", symptom: "past its --host-memory", racy: true},
+	{id: "n293", symptom: "past its --host-memory", racy: true},
 	{id: "d4", symptom: "the store keeps"},
 	{id: "n260", symptom: "its kernel did not take", racy: true},
 	{id: "n161", symptom: "takes no more room was refused", racy: true},

@@ -30,3 +30,5 @@
 **Cost.** The names are longer. What a client of an earlier build has left is named by every job, until the user removes it.
 
 **Attack.** An independent review of each use of these names found no fault.
+
+Another ran 180 jobs from six clients at once, in a folder and in one inside it. None failed, lost a file or saw a client's.

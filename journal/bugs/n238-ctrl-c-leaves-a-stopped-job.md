@@ -13,3 +13,5 @@
 **Cost.** A second Ctrl-C within ten seconds continues a stopped process of that group even if it ignores or handles the signal.
 
 **Attack.** An independent review of the change found no fault.
+
+Another stopped children on other kernels and whole groups, and restarted instances between the keys. A second Ctrl-C ended each job that does not handle it. Ctrl-\\ does not continue a job.

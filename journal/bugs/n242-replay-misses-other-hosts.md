@@ -13,3 +13,5 @@
 **Cost.** `$TMPDIR` needs room for them.
 
 An independent review read the change and repeated its test, and found nothing.
+
+An attack halted a kernel on four hosts, by a planted panic, and replayed it from each, with hosts stopped or dead and with a full `$TMPDIR`. It found nothing.

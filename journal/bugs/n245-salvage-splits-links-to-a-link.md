@@ -13,3 +13,5 @@
 **Cost.** None.
 
 An independent review read the change and repeated its test, and found nothing.
+
+An attack salvaged 318 names of symbolic links, made on several kernels, some dangling or leading out of the folder. All had their targets and counts.

@@ -14,3 +14,5 @@ The chip should have refused, and named the disks. It recovered from the third's
 **Cost.** The instance is down for as long as the `lstat` fails.
 
 An independent attack founded chips on one host and on several, and killed and restarted them, and found nothing. It did not make the `lstat` fail again.
+
+Another did, for two instances of three. Neither started, both removed their marks at the next `up`, and the chip refused to run once their disks had been emptied.

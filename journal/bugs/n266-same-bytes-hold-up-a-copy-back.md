@@ -13,3 +13,5 @@
 **Cost.** None.
 
 An independent attack read the change for a ctime or a directory that it might miss, and saw the test fail without it (61 s). It found nothing.
+
+Another had 3,000 files take the bytes of 10,000 old ones, empty and not. The client computed for 5 s.

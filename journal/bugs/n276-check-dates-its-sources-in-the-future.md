@@ -11,3 +11,5 @@
 **Test.** `TestBackdatedSourcesAreOldByAClockThatIsBehind` is of that step alone, since the whole takes a round that begins within a few seconds.
 
 **Cost.** None.
+
+An independent attack ran `build` on that seed for 90 s with only skews and kills. Its three rounds passed.

@@ -16,3 +16,5 @@ A stopped instance cannot be asked, and a supervisor that kept the numbers would
 The look of the first test was also repeated without a pause, under load: it saw such a file 5 times in 1,928 looks before the fix, and never in 5,970 after it.
 
 **Cost.** None was measured. The folder `holdings` has one file, where it had one for each instance.
+
+An independent attack traced every file that the test's instances open, from an empty cache, and found none that one writes and another opens. The locks followed the machines through kills, pauses, lost hosts and replaced supervisors. It found [n293](n293-heaps-pass-the-hosts-memory.md), which is older.

@@ -22,3 +22,5 @@
 **Test.** The last scenes of `each_mode_has_its_effect`. **Cost.** None.
 
 **Attack.** An independent review of the change found no fault.
+
+Another typed 1,999 new random sessions, with output between the keys. One differed from Linux, which there echoed its whole buffer of 4 KiB again.

@@ -17,3 +17,5 @@ If the other name was no directory, and a slash followed where that needs one, t
 Such a rename now looks at the slashes as any other does, and gives `ENOTDIR` (`misplacesSlash`). `TestATableOfMounts` shows it, and it costs nothing.
 
 An independent reading of the rule for slashes found that it is the one that other renames had, and nothing wrong.
+
+Another compared 7,680 such renames with Linux's. They differed only in the 36 where one name is an ancestor of the other, as said above.

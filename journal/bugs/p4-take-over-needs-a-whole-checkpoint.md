@@ -32,3 +32,5 @@ in the place of a delta, and gives up no hope. Nor does it conclude anything fro
 **Cost.** A kernel whose disk has room for just one more copy now waits for its backups. In that test it takes up to half as much mail. A kill for want of disk can come later.
 
 An independent attack read this fix and ran the audit's `small-disk` on new seeds, and found nothing in it.
+
+Another restarted, paused and killed the kernel's instance and the keepers while the reproducer's stream was being read, in four runs. The process was never killed.
