@@ -396,7 +396,8 @@ func (d *directories) sync() error {
 
 // refusalsOfTime are no failures, since no later try would do better. Only a directory's owner may set its time, and a folder
 // can be shared, read-only above a writable mount, on a file system that keeps no such times, or removed by the host.
-var refusalsOfTime = []error{unix.EPERM, unix.EACCES, unix.EROFS, unix.ENOSYS, unix.EOPNOTSUPP, unix.EINVAL, unix.ENOENT, unix.ESTALE}
+// EOVERFLOW is the refusal for an owner or group that a mount does not map.
+var refusalsOfTime = []error{unix.EPERM, unix.EACCES, unix.EOVERFLOW, unix.EROFS, unix.ENOSYS, unix.EOPNOTSUPP, unix.EINVAL, unix.ENOENT, unix.ESTALE}
 
 // settle sets modes and times, now that nothing more will be put in, and returns when they are on the disk.
 func (d *directories) settle() (err error) {

@@ -87,6 +87,21 @@ func TestADirectoryThatCannotBeDatedIsNotPassedOver(t *testing.T) {
 	}
 }
 
+// EOVERFLOW is the answer for a directory whose owner or group a mount does not map.
+func TestADirectoryThatMayNotBeDatedIsNoFailure(t *testing.T) {
+	for _, refusal := range []unix.Errno{unix.EPERM, unix.EROFS, unix.EOVERFLOW} {
+		dir, disk, base := takeIn(t, "mkdir d")
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		stageAll(t, st, "/ d/")
+		refusing := failing(unix.SYS_UTIMENSAT)
+		refusing[2].K = unix.SECCOMP_RET_ERRNO | uint32(refusal)
+		if filtered(t, refusing, func() { _, err = st.install(base) }); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestAnOldFileThatCannotBeRemovedIsNotPassedOver(t *testing.T) {
 	const flags = 48 // where seccomp has a call's fifth argument
 	cannotSwap := []unix.SockFilter{

@@ -11,3 +11,5 @@
 **Test.** `TestADirectoryThatCannotBeDatedIsNotPassedOver`, in internal/client.
 
 **Cost.** A job now ends with 125 on a file system that always answers so with `EIO`. Its files are in place all the same.
+
+**Attack.** Directories of other owners and read-only ones, without root, came back as before on ext4, tmpfs, overlayfs and two FUSE file systems. So did immutable and append-only ones, and a read-only mount above a writable one. An idmapped mount did not: [n301](n301-unmapped-owner-fails-the-copy-back.md).
