@@ -9,6 +9,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/image"
+	"rookery/internal/kernel/job/message"
 )
 
 func withoutStat(t *testing.T, do func()) { without(t, unix.SYS_NEWFSTATAT, do) }
@@ -121,5 +124,30 @@ func TestAnOldFileThatCannotBeRemovedIsNotPassedOver(t *testing.T) {
 	}
 	if target, err := os.Readlink(dir + "/l"); target != "new" {
 		t.Errorf("the link leads to %q: %v", target, err)
+	}
+}
+
+// sshfs dates what a link leads to, and so fails where that is nothing. Here every try fails so, and shows that it was made.
+func TestALinkIsNotDatedWhereItsTargetWouldBe(t *testing.T) {
+	dir, disk, base := takeIn(t, ":")
+	st, err := newStaging(dir, disk)
+	check(t, err)
+	defer st.discard()
+	following := failing(unix.SYS_UTIMENSAT)
+	following[2].K = unix.SECCOMP_RET_ERRNO | uint32(unix.ENOENT)
+	filtered(t, following, func() {
+		err = st.add(message.Change{Path: "l", Mode: image.Symlink | 0o777, Target: "../f", Mtime: jobTime})
+		if err == nil {
+			_, err = st.retime(base, base, jobTime, jobTime-1) // the host's clock is behind
+		}
+	})
+	check(t, err)
+	in, err := newInstaller(st, base, newLimits(nil, nil))
+	check(t, err)
+	defer in.dirs.close()
+	var near string
+	filtered(t, following, func() { near, err = in.bringNear(st.path(0), int(in.dirs.top.Fd()), st.changes[0]) })
+	if target, _ := os.Readlink(near); err != nil || target != "../f" {
+		t.Errorf("on another mount the link leads to %q: %v", target, err)
 	}
 }

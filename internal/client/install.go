@@ -274,6 +274,12 @@ func (in *installer) bringNear(staged string, dir int, c message.Change) (string
 	if err != nil {
 		return "", err
 	}
+	undated := false
+	if seen.Mode.Type() == image.Symlink {
+		if undated, err = followsLinks(near); err != nil {
+			return "", err
+		}
+	}
 	switch {
 	case c.Link != "" && in.linkNear(c, near):
 	case seen.Mode.Type() == image.Symlink:
@@ -285,7 +291,10 @@ func (in *installer) bringNear(staged string, dir int, c message.Change) (string
 	}
 	in.brought[c.Path] = idOf(unix.AT_FDCWD, near)
 	listed.own = inodeOf(near)
-	return near, errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime), in.list(true, listed))
+	if !undated {
+		err = errors.Join(err, setMtime(unix.AT_FDCWD, near, seen.Mtime))
+	}
+	return near, errors.Join(err, in.list(true, listed))
 }
 
 // linkNear makes near another name of the copy that bringNear made of a file's first, if that is in its place.

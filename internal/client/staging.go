@@ -40,6 +40,8 @@ type staging struct {
 	lostXattrs []string
 	copies     []string          // the names that are not the hard links that they were
 	moved      map[string]access // see takeAccess
+	// followsLinks is what that function has said of this folder, once triedLink is set.
+	triedLink, followsLinks bool
 	// lastResort says that the files have nowhere else to go. One that cannot be staged is then dropped, for the sake of the others.
 	lastResort bool
 	dropping   bool     // the last was, and its Data may still come
@@ -173,7 +175,14 @@ func (st *staging) add(c message.Change) error {
 		for key := range c.Xattrs.All() { // a link can have none of a user's
 			st.loseXattr(c.Path, key)
 		}
-		return st.blame(cmp.Or(os.Symlink(c.Target, path), setMtime(unix.AT_FDCWD, path, c.Mtime)))
+		if !st.triedLink {
+			follows, err := followsLinks(path)
+			if err != nil {
+				return st.blame(err)
+			}
+			st.triedLink, st.followsLinks = true, follows
+		}
+		return st.blame(cmp.Or(os.Symlink(c.Target, path), st.date(len(st.changes)-1, unix.NsecToTimespec(c.Mtime))))
 	case linked:
 		return st.blame(cmp.Or(copyFile(st.path(first), path, c.Mode|0o400), setMtime(unix.AT_FDCWD, path, c.Mtime)))
 	}
@@ -302,6 +311,24 @@ func hostPerm(m image.Mode) uint32 {
 func setMtime(dir int, name string, mtime int64) error {
 	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
 	return unix.UtimesNanoAt(dir, name, times, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// followsLinks reports whether the file system of a free path gives a link's time to what the link leads to, as sshfs does.
+// No link may be dated there, since that could be any file of the user's.
+func followsLinks(free string) (bool, error) {
+	if err := os.Symlink(filepath.Base(free)+"-nothing", free); err != nil {
+		return false, err
+	}
+	follows := setMtime(unix.AT_FDCWD, free, 0) == unix.ENOENT
+	return follows, os.Remove(free)
+}
+
+// date gives a staged file or link its time.
+func (st *staging) date(index int, mtime unix.Timespec) error {
+	if st.changes[index].Mode.Type() == image.Symlink && st.followsLinks {
+		return nil
+	}
+	return unix.UtimesNanoAt(unix.AT_FDCWD, st.path(index), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // sync returns when all the files are on the disk.

@@ -153,7 +153,7 @@ func (st *staging) retime(taken, shown *image.Tree, ended, present int64) (outpu
 			Changed: max(c.Mtime, c.Changed), Moved: c.Origin != "", Built: c.Built, Late: c.Late, Traced: c.Traced, Inputs: c.Inputs,
 		})
 		if (host != c.Mtime || c.Unfinished) && (kind == image.Regular || kind == image.Symlink) {
-			err = setMtime(unix.AT_FDCWD, st.path(i), host)
+			err = st.date(i, unix.NsecToTimespec(host))
 		}
 		if c.Mtime = host; err != nil {
 			return nil, err
@@ -176,7 +176,7 @@ func (st *staging) giveExactTime(index int) {
 	defer dir.Close()
 	var old unix.Stat_t
 	if unix.Lstat(at(dir, path.Base(was)), &old) == nil && hostfile.Nanoseconds(old.Mtim) == c.Mtime {
-		_ = unix.UtimesNanoAt(unix.AT_FDCWD, st.path(index), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, old.Mtim}, unix.AT_SYMLINK_NOFOLLOW) // or it keeps the nearest
+		_ = st.date(index, old.Mtim) // or it keeps the nearest
 	}
 }
 

@@ -404,6 +404,14 @@ func (e *ending) mayBeEditBeneath(files []*file) func(own *file) bool {
 	}
 }
 
+// datesTargets is the type of the file systems that may give a link's time to what it leads to, as sshfs does. That could be the very edit.
+var datesTargets int64 = unix.FUSE_SUPER_MAGIC
+
+func mayDateTargets(dir *os.File) bool {
+	var fs unix.Statfs_t
+	return unix.Fstatfs(int(dir.Fd()), &fs) != nil || fs.Type == datesTargets
+}
+
 // redate gives a file another time on the host, unless it has changed since it was scanned.
 func (f *file) redate(mtime int64) {
 	dir, name := filepath.Split(filepath.Join(f.top, f.path))
@@ -416,7 +424,7 @@ func (f *file) redate(mtime int64) {
 	isThere := func() bool {
 		return unix.Fstatat(int(parent.Fd()), name, &st, unix.AT_SYMLINK_NOFOLLOW) == nil && st.Ino == f.stamp.number
 	}
-	if isThere() && stampOf(&st).ctime == f.stamp.ctime {
+	if isThere() && stampOf(&st).ctime == f.stamp.ctime && !(f.entry.Mode.Type() == image.Symlink && mayDateTargets(parent)) {
 		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
 		_ = unix.UtimesNanoAt(int(parent.Fd()), name, times, unix.AT_SYMLINK_NOFOLLOW) // the history is still right
 	}

@@ -1,0 +1,14 @@
+# n303: on sshfs, the time of a job's link went to a file of the user's
+
+**How it showed.** In a folder on sshfs a job ran `ln -s ../f s/l`. The status was 0, and `f`, which it had not touched, was dated now: an old product would pass for new.
+With most other targets, as in `ln -s f l`, none of the job's files came back, and the status was 125. **Found by** an attack on [n283](n283-other-case-removes-the-file.md). It is older than that fix.
+
+**Cause.** sshfs follows a link to set a time, even if it is told not to. So it dated whatever the link led to from the staging folder, or failed if that was nothing.
+
+**Fix.** The client first tries with a link that leads nowhere, and dates no link where that fails.
+That alone let such links get as far as the history, which dates back what a job made while the host edited. A link to the edited file then set the edit back, in 3 of 4 runs. So the history dates no link on FUSE, and then no edit moved in 4.
+
+**Tests.** `TestALinkIsNotDatedWhereItsTargetWouldBe`, in internal/client, and `TestALinkIsNotDatedBackWhereItsTargetMayBe`, in internal/image/store. Both only play such a file system.
+On sshfs itself, 40 of 40 random jobs with links now leave the names, modes and bytes that they leave natively, where 25 did.
+
+**Cost.** Three calls for a folder's first link, and for each link on another mount. On sshfs a link has the time at which it came back. On any FUSE a link's own time is not set back behind an edit, which only `make -L` would look at.
