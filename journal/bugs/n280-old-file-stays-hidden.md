@@ -14,3 +14,5 @@ It was shown with errors that `strace` injected.
 **Cost.** None.
 
 If it is the staging folder itself that cannot be removed, once all is in place, that is still no failure. It holds none of the user's files.
+
+**Attack.** 95 random jobs on bindfs and sshfs, with no errors injected, all ended with 0 and left no file under such a name.

@@ -10,6 +10,7 @@ Any failure does so that comes before the chip has sent all, such as a full disk
 ## Still open
 [test/open/n281](../../test/open/n281-failed-client-moves-the-top). The time is later than the job's, as after a `touch` by the host. No file's bytes or time are affected.
 
-Two fixes were thought through, and neither was built. Both would set a time back, which is what hides a change from `make`.
-- The chip could tell of every earlier client. Then a time that the host gives the top between the two would be lost, where now it is kept.
-- A client that fails could put the time back. It cannot see what the host changes within the same tick as it makes or removes its staging folder, and a client that is killed would put nothing back.
+Two fixes were built, and each made the reproducer pass. Both were dropped, since both hid a `touch` of the folder from `make`, with a rule that depends on it. Without them `make` saw every one of these.
+- The chip told of every earlier client that it had begun to send files to. A `touch` between the two clients was then lost, in 21 of 21 runs.
+- A client that failed put the time back, if nobody else had moved it. A `touch` between the clients was kept. But one that a watcher made on seeing the staging folder go was lost in 1 of 20 runs, with no delay injected:
+  no call removes a name and keeps its directory's time. And after a client that was killed the bug was still there.

@@ -11,3 +11,5 @@ If an old file still cannot be put aside, the command fails and says where it is
 A plain rename for the job's files too was not built. It could replace a file that the host has just made, so such a file system refuses them, with status 125, and `attach --dir` or `$TMPDIR` gets them.
 
 **Test.** `TestNoFileIsLeftHiddenWhereLinksAreRefused`, in internal/client. **Cost.** Up to six calls for each copy-back to a file system that cannot swap two names.
+
+**Attack.** On exFAT through FUSE an edit and a removal left no file under a hidden name. A directory that the job has replaced with a file is removed before that is refused: its files are then in `.rookery-old-N`, and the job's in the staging folder, as the command says.

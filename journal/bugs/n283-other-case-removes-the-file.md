@@ -11,3 +11,5 @@ And a file's number is noted again once it has its name.
 Two forms of one accented letter are still told to be one name only by their inode numbers. No file system that joins them was at hand.
 
 **Test.** `TestANameIsKeptIfItIsTheJobsInAnotherCase`, in internal/client. The move between two mounts was checked by hand, on sshfs. **Cost.** One more `stat` for each file, and a listing of each directory in which a name has changed its case.
+
+**Attack.** 350 random jobs renamed and removed among names that differ only in case, on eight file systems that tell them apart, 100 of them without root. None kept a name that the job had removed. Each left what it leaves natively, but on sshfs only once an older fault with links was mended: [n303](n303-time-of-a-link-goes-to-its-target.md).

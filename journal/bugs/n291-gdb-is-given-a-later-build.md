@@ -7,3 +7,5 @@
 **Fix.** gdb gets the file as it was taken in, from the store. A report is made once the job's files are back, and still reads the host's.
 
 **Test.** `TestGDBReadsAProgramAsTheJobWasGivenIt`. **Cost.** The store's copy is checked against its hash when gdb first opens it.
+
+**Attack.** A program and its library were replaced or removed on the host while the job waited, in `--dir` and in a mount, and reached through links. gdb printed the job's values each time. It finds no library by a relative `rpath`, as before.

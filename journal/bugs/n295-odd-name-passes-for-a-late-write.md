@@ -7,3 +7,5 @@
 **Fix.** They are walked by the host's own paths.
 
 **Test.** `TestAnOldFileIsNotTakenForWrittenBecauseOfItsName`, in internal/image/store. **Cost.** None.
+
+**Attack.** On overlayfs, with such names for a directory and its file, later jobs said nothing until the old files were really written. Then they told of both, and `image prune` refused.
