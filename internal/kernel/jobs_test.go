@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -157,6 +158,49 @@ func TestAJobIsResumedOnlyFromWhatItHasDone(t *testing.T) {
 		if wrong {
 			t.Errorf("a client that has had %s gets the wrong answer", what)
 		}
+	}
+}
+
+// The request of a client that was stopped may never have come. It may ask again though later jobs have been discarded, but never for one that ran.
+func TestOnlyAJobThatNeverRanMayBeAskedForAgain(t *testing.T) {
+	t.Parallel()
+	chip := sim.New(sim.Options{Kernels: 1, Seed: 1, Factory: compile(t, "testdata/talker.c").factory(1, 0)})
+	defer chip.Close()
+	answerTo := func(request any) (message.JobID, any) {
+		client, answer, err := ask(chip, request)
+		if err := errors.Join(err, client.Close()); err != nil {
+			t.Fatal(err)
+		}
+		return message.JobOf(client.Peer(), 0, 1), answer
+	}
+	neverRan := func(id message.JobID) bool {
+		_, answer := answerTo(message.Attach{Job: id})
+		refusal, refused := answer.(message.Refused)
+		if !refused {
+			t.Fatalf("the answer for job %d is %+v", id, answer)
+		}
+		return refusal.NeverRan
+	}
+	unborn, _ := answerTo(message.Kill{})
+	var ran []message.JobID
+	for range 150 { // in pairs, the later first, and more than are remembered one by one
+		start := message.Start{Args: []string{"/guest", "0"}, Lasting: true, Detached: true}
+		first, _ := answerTo(start)
+		second, _ := answerTo(start)
+		for _, id := range []message.JobID{second, first} {
+			answerTo(message.Kill{Job: id, Discard: true})
+		}
+		if ran = append(ran, first, second); len(ran) <= 200 && !neverRan(unborn) {
+			t.Fatalf("after %d other jobs, one that never came may not be asked for again", len(ran))
+		}
+	}
+	if i := slices.IndexFunc(ran, neverRan); i >= 0 {
+		t.Errorf("job %d has run, and may be asked for again", ran[i])
+	}
+	if neverRan(unborn) {
+		t.Error("the rest of n297 is gone: take it out of the README's known issues")
+	} else {
+		t.Log("fails as expected (n297): after 300 other jobs, one that never came is refused")
 	}
 }
 

@@ -19,13 +19,34 @@ type state struct {
 	jobs    []*job // oldest first
 	clients map[machine.Peer]*client
 	named   map[node.Name]*job // those that have started
-	// doubtful is the latest job that was discarded without the word of the attachment that started it.
-	// A later one that is missing, and that its own client still asks for, has never run.
-	doubtful message.JobID
+	doubts  doubts
 
 	output      int64 // the size of all transcripts
 	outputFreed node.Queue
 }
+
+// doubts are the jobs that were discarded without the word of the attachment that started them, which may not know that they ran.
+// Any other that is missing, and that its own client still asks for, has never run.
+type doubts struct {
+	latest []message.JobID // in order
+	// upTo stands for the rest, and so for all ids before them: it is safer to refuse a job than to run it twice.
+	upTo message.JobID
+}
+
+const mostDoubts = 256
+
+func (d *doubts) add(id message.JobID) {
+	if d.cover(id) {
+		return
+	}
+	at, _ := slices.BinarySearch(d.latest, id)
+	if d.latest = slices.Insert(d.latest, at, id); len(d.latest) > mostDoubts {
+		d.upTo = d.latest[0]
+		d.latest = slices.Delete(d.latest, 0, 1)
+	}
+}
+
+func (d *doubts) cover(id message.JobID) bool { return id <= d.upTo || slices.Contains(d.latest, id) }
 
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{clients: map[machine.Peer]*client{}, named: map[node.Name]*job{}}
@@ -155,7 +176,7 @@ func (s *state) attach(n *node.Node, from machine.Peer, m message.Attach) {
 	switch j := s.find(m.Job); {
 	case j == nil:
 		refusal := unknown(m.Job)
-		refusal.NeverRan = m.Job > s.doubtful
+		refusal.NeverRan = !s.doubts.cover(m.Job)
 		n.TellClient(from, refusal)
 	case !j.start.Lasting:
 		refuse(n, from, "job %d belongs to the command that started it, and cannot be attached to", j.id)

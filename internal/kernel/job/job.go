@@ -200,8 +200,8 @@ func (j *job) count(t *node.Task) error {
 
 // discard ends the job if it still runs, and has it forgotten. Nothing waits for a client any more.
 func (j *job) discard(n *node.Node, grace int64) {
-	if s := part.Of(n); !j.collected {
-		s.doubtful = max(s.doubtful, j.id)
+	if !j.collected {
+		part.Of(n).doubts.add(j.id)
 	}
 	j.discarded = true
 	j.stop(n, grace)
