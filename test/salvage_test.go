@@ -123,6 +123,43 @@ func TestSalvageReadsAHostThatTheFirstFolderDoesNotKnow(t *testing.T) {
 	expect(t, "the job's file", onHost(t, into, "cat */a"), "kept\n")
 }
 
+// Only a host that has joined later is left with the job, and the folder in which salvage is run does not know of that host.
+func TestSalvageFindsAHostThatItsRosterLacks(t *testing.T) {
+	t.Parallel()
+	c, job := newBackedUp(t), t.TempDir()
+	c.replace(0)
+	awaitWhole(t, c.hosts[3])
+	c.stop(1) // so that nothing is committed without the new host
+	onHost(t, job, "echo kept >a")
+	run(t, on(t, c.hosts[3], "exec", "--detach", "--dir", job, compile(t, crossCompiler, "testdata/parrot.c")))
+	c.stop(2)
+	c.stop(3)
+	c.putBack("backup", 0)
+	for _, host := range c.hosts[1:3] {
+		must(0, os.RemoveAll(host.State+"/instances"))(t)
+	}
+	for host := 1; host <= 3; host++ {
+		c.start(host)
+	}
+	for _, host := range c.running[1:] {
+		host.awaitSaid("rookery salvage")
+	}
+	run(t, on(t, c.hosts[3], "fault", "kill", "0-8,10-12")) // one that is still starting would replace its log while that is read
+	salvage := func(host, status int, said ...string) string {
+		into := t.TempDir()
+		begin(t, on(t, c.hosts[host], "salvage", "--into", into)).ends(status, said...)
+		return onHost(t, into, "find . -name a -exec cat {} +")
+	}
+	expect(t, "with an old roster", salvage(0, 0), "kept\n")
+
+	c.stop(3)
+	onHost(t, c.hosts[3].State, "rm members.json members.copy.json")
+	expect(t, "on the new host, with no roster", salvage(3, 0), "kept\n")
+	c.stop(1)
+	c.stop(2)
+	expect(t, "with nobody to ask either", salvage(3, 1, "members.json is missing"), "kept\n")
+}
+
 func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 9)

@@ -59,22 +59,21 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		copies = append(copies, dir)
 		return dir
 	}
-	roster := c.roster()
-	for _, other := range others {
-		if other.Here >= roster.Hosts() {
-			r.Troubles = append(r.Troubles, fmt.Sprintf("left out %s, whose host is of another history than %s: one of them is from before a restore", other.State, c.State))
-		} else if err := other.gather(ctx, other.Here, "", next()); err != nil {
+	if !c.IsOutside() {
+		if err := c.gather(ctx, c.Here, "", next()); err != nil {
 			return r, err
 		}
 	}
-	for host := range max(1, roster.Hosts()) {
-		if host != c.Here && slices.ContainsFunc(others, func(other *Chip) bool { return other.Here == host }) {
-			continue
-		}
-		if err := c.gather(ctx, host, "", next()); err != nil && host == c.Here {
+	r.Troubles = c.gatherRunning(ctx, others, next)
+	if !c.IsOutside() && c.roster().Len() == 0 && instance.CheckRoster(c.Instances()) != nil {
+		r.Troubles = append(r.Troubles, fmt.Sprintf("%s is missing or damaged, so any host that has joined the chip may have been left out; "+
+			"run `rookery host` on another, or name a copy of its state folder", c.path("members.json")))
+	}
+	for _, other := range others {
+		if other.Here >= c.roster().Hosts() {
+			r.Troubles = append(r.Troubles, fmt.Sprintf("left out %s, whose host is of another history than %s: one of them is from before a restore", other.State, c.State))
+		} else if err := other.gather(ctx, other.Here, "", next()); err != nil {
 			return r, err
-		} else if err != nil && roster.Concerns(host) {
-			r.Troubles = append(r.Troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}
 	var aside []string
@@ -90,6 +89,36 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		replayed(func(h replica.History) bool { return yield(historyOf(h)) })
 	}
 	return r, ctx.Err()
+}
+
+// gatherRunning copies the disks of the other hosts, but for those whose folders are named, and says which gave nothing.
+// This host's roster may be old or lost, so it goes on to the hosts that those have heard of.
+func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() string) (troubles []string) {
+	var failures []error // by host
+	for len(failures) < c.roster().Hosts() {
+		var heard []greeting
+		for host, known := len(failures), c.roster().Hosts(); host < known; host++ {
+			failures = append(failures, nil)
+			if host == c.Here || slices.ContainsFunc(named, func(other *Chip) bool { return other.Here == host }) {
+				continue
+			}
+			o, err := c.askOffice(ctx, host, errand{Verb: greet})
+			if err == nil {
+				err = c.gather(ctx, host, "", next())
+			}
+			if failures[host] = err; slices.Equal(o.Greeting.Founders, c.Founders) {
+				heard = append(heard, o.Greeting)
+			}
+		}
+		best, _ := mostAgreed(heard)
+		c.Instances().Knowing(best.Decrees) // only now, since a host of another history would refuse one who has them
+	}
+	for host, err := range failures {
+		if err != nil && c.roster().Concerns(host) {
+			troubles = append(troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
+		}
+	}
+	return troubles
 }
 
 func historyOf(replayed replica.History) History {
