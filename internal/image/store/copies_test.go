@@ -80,6 +80,28 @@ func TestPruneOfARestoredStoreSparesAChipThatWasMoved(t *testing.T) {
 	}
 }
 
+func TestPruneSparesAChipWhoseLinkACopyHasFollowed(t *testing.T) {
+	s, chip := must(Open(t.TempDir())), t.TempDir()+"/chip"
+	_, tree := stampedFolder(t, s, "one")
+	check(t, s.NeededBy(chip, tree))
+	for _, e := range must(os.ReadDir(s.path("users"))) {
+		check(t, os.Remove(s.path("users", e.Name())))
+		check(t, os.WriteFile(s.path("users", e.Name()), nil, 0o600))
+	}
+	spares := func(when string) {
+		if _, err := s.Prune(); err == nil || !s.Has(tree) {
+			t.Fatalf("pruned under a chip %s", when)
+		}
+	}
+	spares("before it has claimed the store again")
+	check(t, s.NeededBy(chip, tree))
+	spares("that has claimed the store again")
+	check(t, os.Remove(chip))
+	if _, err := s.Prune(); err != nil || s.Has(tree) {
+		t.Errorf("it has kept the files of a chip that is gone: %v", err)
+	}
+}
+
 func TestPruneSparesAMovedChipOfAnEarlierBuild(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	_, tree := stampedFolder(t, s, "one")

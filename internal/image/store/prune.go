@@ -78,6 +78,9 @@ func (s Store) KeepFor(path string, trees ...image.Hash) error {
 		links = append(links, links[0]+imageSuffix+h.String())
 	}
 	for _, link := range links {
+		if info, err := os.Lstat(link); err == nil && info.Mode().IsRegular() {
+			_ = os.Remove(link) // a copy of the store has followed it. If it stays, Prune refuses
+		}
 		if err := os.Symlink(path, link); err != nil && !errors.Is(err, fs.ErrExist) {
 			return s.writeError(err)
 		}
@@ -209,12 +212,15 @@ func (s Store) findUsers(links []userLink) (dirs, left []string) {
 }
 
 // checkUnwitnessed fails for the links of earlier builds, which led to chip.json. They have no witness and name no trees, so only
-// the user can tell whether a chip that is not found has been moved.
+// the user can tell whether a chip that is not found has been moved. So it is with a link that a copy of the store has made a plain file of.
 func (s Store) checkUnwitnessed(links []userLink) (err error) {
 	for _, link := range links {
 		if filepath.Base(link.target) == "chip.json" {
 			err = errors.Join(err, fmt.Errorf("the chip of an earlier build in %s may have been moved, and need any file of the store; "+
 				"if it has been removed, remove %s too", filepath.Dir(link.target), s.path("users", link.name)))
+		} else if link.target == "" && new(image.Hash).UnmarshalText([]byte(link.name)) == nil {
+			err = errors.Join(err, fmt.Errorf("%s was a link to a chip, which may need any file of the store, until the store was copied; "+
+				"if that chip has been removed, remove this too", s.path("users", link.name)))
 		}
 	}
 	return err
