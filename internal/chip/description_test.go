@@ -73,7 +73,7 @@ func TestParseInstances(t *testing.T) {
 }
 
 func TestBuildIsKnown(t *testing.T) {
-	if id := hostfile.Build(); len(id) < 20 {
+	if id := hostfile.Build(); len(id) < 20 || !strings.Contains(id, "/") { // a hash of the whole program has none
 		t.Errorf("this program's build id reads as %q", id)
 	}
 }

@@ -11,3 +11,5 @@
 **Test.** `TestReplayDoesNotWaitForAHostThatIsAway` in test.
 
 **Cost.** A replay that would have outwaited a short absence must be run again.
+
+An independent attack found that a replay on one host ends as it should, with the file and with no copy of it. By the code, one still waits for a host that answers the first call for a file and is gone before the next.

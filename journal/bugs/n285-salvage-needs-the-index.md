@@ -12,3 +12,5 @@
 
 **Cost.** None. What lies under a name that only the index had is still lost. And a replay cannot pass a window that read the index ([e15](e15-damaged-store-file-kills-the-chip.md)), so what that kernel did
 after its last checkpoint may be lost too, for later jobs as well. `salvage` then names the kernel, and ends with 1.
+
+An independent attack lost the index of a job that had renamed files and directories and written to a mounted folder. It got all that a new name leads to, and the rest was named as incomplete, with status 1.

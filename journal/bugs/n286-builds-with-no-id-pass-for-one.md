@@ -11,3 +11,5 @@
 **Test.** `TestBuildsWithNoIDAreToldApart`.
 
 **Cost.** Each process of such a build reads the program once. Other builds pay nothing.
+
+An independent attack ran a build with no id: its chip came through restarts, a copy of the program resumed it, and another such build was refused. `TestBuildIsKnown` now also fails if an ordinary build has to be hashed.

@@ -11,3 +11,5 @@
 **Test.** `TestPruneOfARestoredStoreSparesAChipThatWasMoved`.
 
 **Cost.** Two more calls of `lstat` for each job. Until its next `up` or job, a chip whose store was restored looks removed if it is moved, as one does that goes to another file system.
+
+An independent attack restored the store with `cp -a`, `cp -al` and `tar`, and the chip was spared. With `cp -rL` it was not: [n302](n302-prune-overlooks-a-link-that-was-followed.md).
