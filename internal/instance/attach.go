@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -231,8 +232,11 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() {
-		a.listen(instance, conn)
-		l.hangUp()
+		if err := a.listen(instance, conn); errors.Is(err, os.ErrDeadlineExceeded) { // its relay is silent
+			a.update(func() { a.giveUp(instance, l) })
+		} else {
+			l.hangUp()
+		}
 	}()
 	l.drain(ctx, conn)
 }
@@ -248,11 +252,11 @@ func (a *Attachment) noteDial(instance int, err error) {
 	}
 }
 
-func (a *Attachment) listen(instance int, conn io.Reader) {
+func (a *Attachment) listen(instance int, conn io.Reader) error {
 	for r := bufio.NewReaderSize(conn, 16<<10); ; {
 		frame, err := readFrame(r)
 		if err != nil {
-			return
+			return err
 		}
 		a.update(func() {
 			a.heard[instance] = true

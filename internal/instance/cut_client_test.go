@@ -118,3 +118,41 @@ func TestClientOutlastsASlowNewLine(t *testing.T) {
 	instance.Abandon(a) // which the toy counts as an unknown call
 	c.await(0, func(s instance.Status) bool { return s.Kernels[0].Counters.UnknownCalls == 1 })
 }
+
+// Each fault lasts well past the last call that a dead client gets, and the client has no other way.
+func TestClientOutlastsTheFaultsOfItsRelay(t *testing.T) {
+	const long = 8 * time.Second
+	for _, fault := range []string{"cut", "silent", "stopped"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newChip(t, 3, instance.Crash)
+			c.Identity = "founder" // or else no host is a relay
+			stops := c.serveHosts(3)
+			c.awaitWhole()
+			var gate sync.RWMutex
+			address, cut := wire(c, c.Hosts[0])
+			afar := c.Chip
+			if afar.Hosts = []string{address, "127.0.0.1:1", "127.0.0.1:1"}; fault != "cut" {
+				afar.Hosts[0] = slowWire(c, c.Hosts[0], &gate)
+			}
+			a, err := instance.Attach(c.ctx, afar, 1, 1)
+			c.must(err)
+			defer a.Close()
+			switch fault {
+			case "cut":
+				cut(long)
+			case "silent":
+				gate.Lock()
+				time.Sleep(long)
+				gate.Unlock()
+			case "stopped":
+				stops[0]()
+				time.Sleep(long)
+				listener, err := net.Listen("tcp", c.Hosts[0])
+				c.must(err)
+				c.serveHost(0, listener)
+			}
+			_, err = call(c.ctx, a, toy.Job{Hops: 1})
+			c.must(err)
+		})
+	}
+}

@@ -125,7 +125,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
-	plain, err := c.dialVia(ctx, via, host, cmp.Or(req.Patience, deadAfter))
+	plain, err := c.dialVia(ctx, via, host, cmp.Or(req.Patience, deadAfter), req.Client)
 	if err != nil {
 		return nil, fmt.Errorf("the host at %s: %w", c.Hosts[host], err)
 	}
@@ -177,7 +177,9 @@ func join(a, b io.ReadWriteCloser) {
 
 // joinClient is join for a client's tunnel. An instance takes a closed socket for the client's death, and
 // ends its job. So it is shown one only if the client hung up, and not if the network broke the connection.
+// A relay does the same for the next host, which must not take the relay's own end for the client's either.
 func joinClient(ctx context.Context, near, far net.Conn) {
+	resetAtClose(near, true)
 	defer near.Close()
 	nearEnded, out := make(chan struct{}), &breakableWriter{to: far}
 	go func() {
@@ -194,6 +196,19 @@ func joinClient(ctx context.Context, near, far net.Conn) {
 		case <-ctx.Done():
 		case <-time.After(benefitOfDoubt):
 		}
+		return
+	}
+	resetAtClose(near, false)
+}
+
+// resetAtClose says whether the other end of a wire is to find it broken once it is closed, or this process has died.
+func resetAtClose(conn net.Conn, reset bool) {
+	var linger unix.Linger
+	if reset {
+		linger.Onoff = 1
+	}
+	if w, ok := conn.(*wire); ok {
+		w.control(func(fd int) { _ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &linger) }) // it cannot fail on a socket
 	}
 }
 
@@ -319,7 +334,7 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 	case req.Office:
 		defer office.Answer(ctx, far)
 	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):
-		near, err = c.dialVia(ctx, direct, *req.Relay, req.Patience)
+		near, err = c.dialVia(ctx, direct, *req.Relay, req.Patience, req.Client)
 	case req.Clock:
 		defer c.serveClock(far)
 	case req.Identity != c.Identity && c.Identity == "":

@@ -271,9 +271,9 @@ func (c Chip) callByAny(ctx context.Context, host int, ways []int, gap time.Dura
 }
 
 // dialVia returns a connection to a host's port, on which TLS has yet to begin.
-func (c Chip) dialVia(ctx context.Context, via, host int, patience time.Duration) (net.Conn, error) {
+func (c Chip) dialVia(ctx context.Context, via, host int, patience time.Duration, forClient bool) (net.Conn, error) {
 	if via != direct {
-		return c.callVia(ctx, direct, via, request{Relay: &host, Patience: patience})
+		return c.callVia(ctx, direct, via, request{Relay: &host, Patience: patience, Client: forClient})
 	}
 	conn, err := (&net.Dialer{Control: giveUpAfter(patience)}).DialContext(ctx, "tcp", c.Hosts[host])
 	if err != nil {

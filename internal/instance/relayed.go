@@ -13,7 +13,8 @@ import (
 // checkRelayEvery is how often that is.
 const checkRelayEvery = time.Second
 
-// relayed is a connection through a relay, which closes if the relay stops answering.
+// relayed is a connection through a relay, whose reads time out if the relay stops answering. It stays open, since the
+// relay may wake and would pass a hang-up on as the client's death.
 type relayed struct {
 	net.Conn
 	heard atomic.Bool // since the last check
@@ -39,7 +40,8 @@ func (c Chip) watchRelay(conn net.Conn, relay int, patience time.Duration) net.C
 		for pause(ctx, checkRelayEvery) {
 			// On a busy line the question may wait behind the data.
 			if !r.heard.Swap(false) && !c.answers(ctx, relay, patience) && !r.heard.Load() {
-				r.Close()
+				_ = r.SetReadDeadline(time.Now()) // it fails only if the connection has closed
+				return
 			}
 		}
 	}()

@@ -37,3 +37,26 @@ func TestAResetThatAWriteMeetsIsNoHangUp(t *testing.T) {
 		t.Error("the instance is shown that its client has hung up")
 	}
 }
+
+func TestARelayPassesOnAHangUp(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	host, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer host.Close()
+	client, far := net.Pipe()
+	client.Close()
+	joinClient(t.Context(), &wire{Conn: near}, far)
+	if _, err := host.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the next host is shown %v", err)
+	}
+}
