@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,45 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 		if err := <-ended; !errors.Is(err, ErrAnotherChip) {
 			t.Errorf("a command went on with the history that was given up: %v", err)
 		}
+	}
+}
+
+// The command still tries when the hosts come back from a backup, and before they have decreed a mark.
+func TestACommandTeachesNoHostADecree(t *testing.T) {
+	c := offices(t, 5, 5)[0]
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	restored := *c
+	restored.State, restored.Hosts = t.TempDir(), slices.Concat([]Host{{"a", l.Addr().String()}}, c.Hosts[1:])
+	s, err := newSteward(&restored, "restored", false, 0, func(string) {})
+	check(t, err)
+	o := new(office)
+	o.chip.Store(&restored)
+	o.steward.Store(s)
+	go instance.ServeHost(t.Context(), o, l)
+
+	caller := outsider(t, &restored)
+	caller.Instances().Knowing([]members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 4}}})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if err := caller.RemoveHost(ctx, "d"); !errors.Is(err, members.ErrNoMajority) {
+		t.Errorf("it says: %v", err)
+	}
+	if restored.roster().Len() > 0 {
+		t.Error("a host has taken a decree of the history that was given up")
+	}
+}
+
+func TestAWaitForAHostEndsAtARestore(t *testing.T) {
+	chips := offices(t, 4, 4)
+	for _, c := range chips {
+		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Mark: "restored"}}))
+	}
+	caller := outsider(t, chips[0])
+	caller.Instances().Knowing([]members.Decree{{Wish: members.Wish{Host: 3, Name: "d"}}})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := caller.AwaitHost(ctx, "d", false); !errors.Is(err, ErrAnotherChip) {
+		t.Errorf("it says: %v", err)
 	}
 }

@@ -31,7 +31,7 @@ type errand struct {
 	From int
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
-	// Known counts the decrees that one who feels the host's pulse knows.
+	// Known counts the decrees that one who feels the host's pulse knows, or that the host must know already to decide.
 	Known int
 	// Identity is that of the caller's chip, and Request is for the host's acceptor.
 	Identity string

@@ -214,7 +214,11 @@ func (c *Chip) RemoveHost(ctx context.Context, name string) error {
 		return err
 	}
 	_, err := c.wish(ctx, func(r *members.Roster, hosts []Host) (members.Wish, error) {
-		w := r.Wish(placeOf(hosts, name))
+		host := placeOf(hosts, name)
+		if host < 0 {
+			return members.Wish{}, fmt.Errorf("the chip has been put back to a backup that has no host %q", name)
+		}
+		w := r.Wish(host)
 		staying := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return host == w.Host || !r.Wish(host).Wanted })
 		if r.Layout().IsMember(w.Host) && len(staying) < replica.LeastHosts {
 			return w, fmt.Errorf("a chip keeps at least %d hosts, and only %d would be left: add another first", replica.LeastHosts, len(staying))
@@ -245,7 +249,11 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Roster, []Host) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	proposer := members.Proposer{Ask: c.askAcceptor}
+	// The chip may be put back to a backup between two tries, and its hosts must not then learn from here what was given up.
+	proposer := members.Proposer{Ask: func(ctx context.Context, host int, req members.Request) (members.Answer, error) {
+		o, err := c.askOffice(ctx, host, errand{Verb: decide, Request: req, Known: len(req.Decrees)})
+		return o.Answer, err
+	}}
 	for err = members.ErrNoMajority; ctx.Err() == nil; time.Sleep(rand.N(longestPause)) {
 		r := c.roster()
 		w, refusal := makeWish(r, c.AllHosts()[:r.Hosts()])
@@ -261,7 +269,7 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Roster, []Host) 
 			return w.Host, nil
 		}
 	}
-	return 0, fmt.Errorf("%w, and may yet: see `rookery hosts list --state %s`", cmp.Or(err, members.ErrNoMajority), c.State)
+	return 0, fmt.Errorf("%w, and may yet: see `rookery hosts list %s`", cmp.Or(err, members.ErrNoMajority), c.Flags())
 }
 
 // AwaitHost returns when a host is a member, or is none, and every log has all its copies. It fails if somebody has asked
@@ -271,14 +279,19 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	if err != nil {
 		return err
 	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	go func() { abort(c.AwaitAnother(ctx)) }()
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.roster()
 		// A plan that was made for the opposite wish may still be finished.
 		return r.Layout().IsMember(host) == member && !r.Layout().Planning() || r.Wish(host).Wanted != member || c.isDown()
 	})
-	if err != nil {
-		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list --state %s`): %w", c.State, err)
+	if errors.Is(err, ErrAnotherChip) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list %s`): %w", c.Flags(), err)
 	}
 	if c.roster().Wish(host).Wanted == member {
 		err = c.Ready(ctx)

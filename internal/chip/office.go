@@ -85,6 +85,8 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	case e.Verb == keepFeeling && s != nil:
 		s.answerPulses(conn, e.From)
 		return
+	case e.Verb == decide && e.Known > c.roster().Len():
+		err = errors.New("it has yet to learn of some decrees")
 	case e.Verb == decide && s != nil:
 		answer.Answer = s.acceptor.Answer(e.Request)
 	default:
