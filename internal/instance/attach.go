@@ -42,9 +42,9 @@ type Attachment struct {
 	client  *replica.Client
 	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
 	lines map[int]*line
-	// connected has the line that last reached each instance. That takes a closed socket for the client's death, and soon ends its job.
-	// So a line that is given up stays open until the next has got through, however long that takes.
-	connected map[int]*line
+	// connected gives the instance that each open line has reached. That takes a closed socket for the client's death, and soon ends its job.
+	// So a line that is given up stays open until the instance has answered on a later one, however long that takes.
+	connected map[*line]int
 	// Both are since followRoster last looked.
 	lineBroke bool
 	heard     map[int]bool // by instance
@@ -69,9 +69,20 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Size() {
 		return nil, fmt.Errorf("the chip has kernels 0 to %d and instances 0 to %d only", chip.Kernels-1, chip.Size()-1)
 	}
+	a := newAttachment(chip, kernel, via)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
+		a.cancel()
+		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
+	}
+	return a, nil
+}
+
+func newAttachment(chip Chip, kernel, via int) *Attachment {
 	var token [8]byte
 	rand.Read(token[:])
-	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[int]*line{}, heard: map[int]bool{}, refusals: map[int]error{}}
+	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[*line]int{}, heard: map[int]bool{}, refusals: map[int]error{}}
 	a.life, a.cancel = context.WithCancel(context.Background())
 	a.changed.L = &a.mu
 	a.mu.Lock()
@@ -81,11 +92,7 @@ func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error
 	if len(chip.Hosts) >= replica.LeastHosts {
 		go a.followRoster()
 	}
-	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
-		a.cancel()
-		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
-	}
-	return a, nil
+	return a
 }
 
 // Peer is the name by which the kernel knows the attachment.
@@ -193,7 +200,10 @@ func (a *Attachment) queue(instance int, frame []byte) {
 		a.lines[instance] = l
 		go func() {
 			a.carry(ctx, chip, instance, l)
-			a.update(func() { a.giveUp(instance, l) })
+			a.update(func() {
+				delete(a.connected, l)
+				a.giveUp(instance, l)
+			})
 		}()
 	}
 	l.put(appendFrame(nil, frame))
@@ -204,7 +214,7 @@ func (a *Attachment) giveUp(instance int, l *line) {
 	if a.lines[instance] != l {
 		return
 	}
-	if a.connected[instance] != l {
+	if _, reached := a.connected[l]; !reached {
 		l.hangUp()
 	}
 	delete(a.lines, instance)
@@ -218,10 +228,7 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 	conn, err := chip.Current().dial(ctx, instance, roleClient)
 	a.update(func() {
 		if a.noteDial(instance, err); err == nil && a.lines[instance] == l {
-			if old := a.connected[instance]; old != nil {
-				old.hangUp()
-			}
-			a.connected[instance] = l
+			a.connected[l] = instance
 		}
 	})
 	if errors.Is(err, ErrRefused) {
@@ -231,8 +238,11 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	if ctx.Err() != nil { // it was given up meanwhile, and the instance must not learn whose it is
+		return
+	}
 	go func() {
-		if err := a.listen(instance, conn); errors.Is(err, os.ErrDeadlineExceeded) { // its relay is silent
+		if err := a.listen(instance, l, conn); errors.Is(err, os.ErrDeadlineExceeded) { // its relay is silent
 			a.update(func() { a.giveUp(instance, l) })
 		} else {
 			l.hangUp()
@@ -252,15 +262,26 @@ func (a *Attachment) noteDial(instance int, err error) {
 	}
 }
 
-func (a *Attachment) listen(instance int, conn io.Reader) error {
+func (a *Attachment) listen(instance int, l *line, conn io.Reader) error {
 	for r := bufio.NewReaderSize(conn, 16<<10); ; {
 		frame, err := readFrame(r)
 		if err != nil {
 			return err
 		}
 		a.update(func() {
-			a.heard[instance] = true
-			a.client.Receive(now(), instance, frame)
+			if a.heard[instance] = true; len(frame) > 0 {
+				a.client.Receive(now(), instance, frame)
+			} else if a.lines[instance] == l { // the instance knows the client by this line now
+				a.hangUpBefore(instance, l)
+			}
 		})
+	}
+}
+
+func (a *Attachment) hangUpBefore(instance int, l *line) {
+	for old, reached := range a.connected {
+		if reached == instance && old != l {
+			old.hangUp()
+		}
 	}
 }

@@ -20,6 +20,7 @@ const (
 type conn struct {
 	fd int // -1 until it is connected
 	hello
+	number uint64 // its place among those that were accepted
 	token  uint64 // roleClient
 	kernel int    // roleClient
 

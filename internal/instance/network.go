@@ -33,13 +33,14 @@ type network struct {
 	poller   *poller
 	dir      socketDir
 	listener int
+	accepted uint64 // counts the connections
 
 	byFD    []*conn
 	peers   [][replica.Lanes]*conn // by instance and lane: the connection that frames are sent on
 	far     far
 	turn    turn
 	binding binding
-	clients map[uint64]*conn
+	clients map[uint64]*conn // by token
 	// clientFDs is the first descriptor that only sureClients may have. Linux gives out the lowest that is free, so the rest are kept for the chip.
 	clientFDs int
 	callers   int     // the open connections of clients
@@ -242,7 +243,8 @@ func (n *network) accept() {
 			}
 			return
 		}
-		c := &conn{}
+		n.accepted++
+		c := &conn{number: n.accepted}
 		n.adopt(c, fd)
 		n.read(c)
 	}
@@ -313,7 +315,12 @@ func (n *network) deliver(c *conn, frame []byte) {
 			n.drop(c)
 			return
 		}
-		c.token, c.kernel, n.clients[token] = token, kernel, c
+		// A client is known by its latest line, whatever still comes on earlier ones. An empty frame tells it that those may be closed.
+		if known := n.clients[token]; known == nil || known.number < c.number {
+			n.clients[token] = c
+			n.queue(c, nil)
+		}
+		c.token, c.kernel = token, kernel
 	}
 }
 
