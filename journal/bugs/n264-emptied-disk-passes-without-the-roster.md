@@ -20,3 +20,5 @@ An independent attack started and stopped hosts with a sound roster, with one co
 Now a host's folder gets a mark, `no-decrees`, before it gets its description, and loses that only once it has decrees. With neither, nothing starts, as with two damaged copies. `TestAHostThatHasLostTheRosterDoesNotStart` in test shows it.
 The mark is no empty roster, since a backup that is copied over a folder would put that in the place of the later decrees. The host does not ask the others either: one that answers may be behind.
 It costs one synced file at a host's first start, and such a host stays away until the file is restored or its folder emptied.
+
+An attack killed a founder at each of five files of its first start, and restarted, emptied, added and put back hosts. Each started. One that has lost the mark alone stays away like one that has lost the decrees.

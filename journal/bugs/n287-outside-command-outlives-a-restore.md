@@ -13,3 +13,5 @@ A client goes on for as long as the two histories differ only in their marks, si
 **Test.** `TestACommandOutsideLearnsOfARestore` in chip.
 
 **Cost.** One more greeting every three seconds for each client outside. Such a client is ended even if its own kernel could still have been reached.
+
+An attack ran four clients and `web` outside through pauses, a cut, losses of power, swaps of hosts, an old and an emptied folder, and `down`. None was ended. It found [n300](n300-command-revives-a-history.md).

@@ -11,3 +11,5 @@
 **Test.** `TestThePageEndsWhenItsChipIsReplaced`.
 
 **Cost.** `web` reads `chip.json` once or twice a second.
+
+An attack saw the test fail without the fix, and found nothing more.

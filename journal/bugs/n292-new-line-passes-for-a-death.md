@@ -12,3 +12,5 @@ A new line can take longer than that.
 **Test.** `TestClientOutlastsASlowNewLine` in internal/instance.
 
 **Cost.** A client can keep one idle connection to each instance that it has used, until either ends. No format or protocol has changed.
+
+An attack confirmed the cause: without the fix, leaders were told 524 times in 21 runs of the check that a living client was gone. It also found the fix incomplete: see [n304](n304-old-line-closes-too-soon.md) and [n299](n299-relay-passes-for-a-death.md).
