@@ -309,8 +309,7 @@ func hostPerm(m image.Mode) uint32 {
 }
 
 func setMtime(dir int, name string, mtime int64) error {
-	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
-	return unix.UtimesNanoAt(dir, name, times, unix.AT_SYMLINK_NOFOLLOW)
+	return hostfile.SetMtime(dir, name, unix.NsecToTimespec(mtime))
 }
 
 // followsLinks reports whether the file system of a free path gives a link's time to what the link leads to, as sshfs does.
@@ -328,7 +327,7 @@ func (st *staging) date(index int, mtime unix.Timespec) error {
 	if st.changes[index].Mode.Type() == image.Symlink && st.followsLinks {
 		return nil
 	}
-	return unix.UtimesNanoAt(unix.AT_FDCWD, st.path(index), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW)
+	return hostfile.SetMtime(unix.AT_FDCWD, st.path(index), mtime)
 }
 
 // sync returns when all the files are on the disk.

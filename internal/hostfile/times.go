@@ -38,6 +38,26 @@ func Nanoseconds(t unix.Timespec) int64 {
 	return t.Nano()
 }
 
+// SetMtime dates a name in an open directory, and follows no link.
+func SetMtime(dir int, name string, mtime unix.Timespec) error {
+	return setMtime(unix.UtimesNanoAt, dir, name, mtime)
+}
+
+func setMtime(set func(int, string, []unix.Timespec, int) error, dir int, name string, mtime unix.Timespec) error {
+	if err := set(dir, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return err
+	}
+	// A file system made with libfuse 2, such as bindfs, may answer that with success and do nothing: it takes both times or none.
+	var st unix.Stat_t
+	if unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mtim == mtime {
+		return nil
+	}
+	if err := set(dir, name, []unix.Timespec{st.Atim, mtime}, unix.AT_SYMLINK_NOFOLLOW); err == unix.ENOENT {
+		return err // it has followed a link
+	}
+	return nil // one that keeps no times at all is still to get the files
+}
+
 // IsImage reports whether a file system is of a kind that a program makes whole, with whatever times it likes.
 func IsImage(system *unix.Statfs_t) bool {
 	return uint32(system.Type) == unix.SQUASHFS_MAGIC || uint32(system.Type) == unix.EROFS_SUPER_MAGIC_V1

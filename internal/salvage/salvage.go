@@ -223,7 +223,8 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	if a.Mode&unix.S_ISVTX != 0 {
 		mode |= os.ModeSticky
 	}
-	return errors.Join(at.dir.Chmod(at.name, mode), at.dir.Chtimes(at.name, time.Time{}, time.Unix(0, a.Mtime)))
+	mtime := time.Unix(0, a.Mtime)
+	return errors.Join(at.dir.Chmod(at.name, mode), at.dir.Chtimes(at.name, mtime, mtime)) // some file systems take both times or none
 }
 
 // copyXattrs sets only the user's own, since others can grant privileges too.

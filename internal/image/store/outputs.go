@@ -165,6 +165,7 @@ func (s Store) NoteJob(job Job, skip ...string) error {
 			e.blind = true
 			continue
 		}
+		refresh(top, visit.Outputs)
 		top.Close()
 		e.Visits, e.views = append(e.Visits, visit), append(e.views, &view{dir: visit.Dir, guest: visit.Guest})
 		for i, o := range visit.Outputs {
@@ -184,6 +185,18 @@ func (s Store) NoteJob(job Job, skip ...string) error {
 		markOvertaken(e.views.files())
 		e.seal()
 	})
+}
+
+// refresh has Linux ask a FUSE file system about the outputs again. One that got its name by a link and an unlink is shown with
+// its ctime from between the two for a while, and redate would take the later one for a change of the host's.
+func refresh(top *os.File, outputs []Output) {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(int(top.Fd()), &fs) != nil || fs.Type != unix.FUSE_SUPER_MAGIC {
+		return
+	}
+	for _, o := range outputs {
+		_ = unix.Statx(int(top.Fd()), o.Path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, new(unix.Statx_t)) // or it stays as it is
+	}
 }
 
 func (e *ending) outputAt(v *view, name string) *Output { return e.outputs[filepath.Join(v.dir, name)] }
@@ -425,8 +438,7 @@ func (f *file) redate(mtime int64) {
 		return unix.Fstatat(int(parent.Fd()), name, &st, unix.AT_SYMLINK_NOFOLLOW) == nil && st.Ino == f.stamp.number
 	}
 	if isThere() && stampOf(&st).ctime == f.stamp.ctime && !(f.entry.Mode.Type() == image.Symlink && mayDateTargets(parent)) {
-		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(mtime)}
-		_ = unix.UtimesNanoAt(int(parent.Fd()), name, times, unix.AT_SYMLINK_NOFOLLOW) // the history is still right
+		_ = hostfile.SetMtime(int(parent.Fd()), name, unix.NsecToTimespec(mtime)) // the history is still right
 	}
 	if isThere() && stampOf(&st).mtime <= mtime { // it may be rounded, or have been set by another of its names
 		f.host = stampOf(&st).mtime
