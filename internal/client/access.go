@@ -135,7 +135,7 @@ func (st *staging) takeAccess(base *image.Tree) error {
 	st.moved = map[string]access{}
 	for i := range st.changes {
 		c := &st.changes[i]
-		if c.Mode == 0 || c.Path == "" {
+		if c.Mode == 0 || c.Path == "" || st.isFollowed(i) {
 			continue
 		}
 		first := *c // of its names

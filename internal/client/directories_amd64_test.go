@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -149,5 +150,36 @@ func TestALinkIsNotDatedWhereItsTargetWouldBe(t *testing.T) {
 	filtered(t, following, func() { near, err = in.bringNear(st.path(0), int(in.dirs.top.Fd()), st.changes[0]) })
 	if target, _ := os.Readlink(near); err != nil || target != "../f" {
 		t.Errorf("on another mount the link leads to %q: %v", target, err)
+	}
+}
+
+// sshfs would give the owner to what the link leads to. Root may give any, and others a group that they are in.
+func TestALinkIsNotGivenAwayWhereItsTargetWouldBe(t *testing.T) {
+	dir, disk, base := takeIn(t, "ln -s x l")
+	groups, _ := os.Getgroups()
+	if !slices.ContainsFunc(append(groups, 77), func(g int) bool { return g != os.Getegid() && os.Lchown(dir+"/l", -1, g) == nil }) {
+		t.Skip("this user cannot give a link another group")
+	}
+	for _, follows := range []bool{false, true} {
+		st, err := newStaging(dir, disk)
+		check(t, err)
+		defer st.discard()
+		st.triedLink, st.followsLinks = true, follows
+		stageAll(t, st, "l->../f")
+		old, _ := readAccess(dir+"/l", image.Symlink)
+		made, _ := readAccess(st.path(0), image.Symlink)
+		check(t, st.takeAccess(base))
+		if now, _ := readAccess(st.path(0), image.Symlink); follows && now != made || !follows && now != old {
+			t.Errorf("links are followed: %v. One that was made with %v, for one with %v, has %v", follows, made, old, now)
+		}
+	}
+}
+
+func TestAFailedTryDoesNotShowThatLinksMayBeDated(t *testing.T) {
+	free := t.TempDir() + "/l"
+	var err error
+	without(t, unix.SYS_UTIMENSAT, func() { _, err = followsLinks(free) })
+	if _, left := os.Lstat(free); !errors.Is(err, unix.EIO) || left == nil {
+		t.Errorf("the try ends with %v, and a look at its link with %v", err, left)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -313,18 +314,26 @@ func setMtime(dir int, name string, mtime int64) error {
 }
 
 // followsLinks reports whether the file system of a free path gives a link's time to what the link leads to, as sshfs does.
-// No link may be dated there, since that could be any file of the user's.
+// No link may be dated or given an owner there, since that could be any file of the user's.
 func followsLinks(free string) (bool, error) {
 	if err := os.Symlink(filepath.Base(free)+"-nothing", free); err != nil {
 		return false, err
 	}
-	follows := setMtime(unix.AT_FDCWD, free, 0) == unix.ENOENT
-	return follows, os.Remove(free)
+	err := setMtime(unix.AT_FDCWD, free, time.Now().UnixNano())
+	if err == unix.ENOENT {
+		return true, os.Remove(free)
+	}
+	return false, cmp.Or(err, os.Remove(free)) // any other failure leaves it unknown
+}
+
+// isFollowed reports whether what is done to a staged link would be done to what it leads to.
+func (st *staging) isFollowed(index int) bool {
+	return st.followsLinks && st.changes[index].Mode.Type() == image.Symlink
 }
 
 // date gives a staged file or link its time.
 func (st *staging) date(index int, mtime unix.Timespec) error {
-	if st.changes[index].Mode.Type() == image.Symlink && st.followsLinks {
+	if st.isFollowed(index) {
 		return nil
 	}
 	return hostfile.SetMtime(unix.AT_FDCWD, st.path(index), mtime)

@@ -420,9 +420,10 @@ func (e *ending) mayBeEditBeneath(files []*file) func(own *file) bool {
 // datesTargets is the type of the file systems that may give a link's time to what it leads to, as sshfs does. That could be the very edit.
 var datesTargets int64 = unix.FUSE_SUPER_MAGIC
 
-func mayDateTargets(dir *os.File) bool {
+// mayDateTarget is for a link that has the job's time for it. Where that is finer than a second, it is no accident: the client has dated the link itself.
+func mayDateTarget(dir *os.File, link *unix.Stat_t) bool {
 	var fs unix.Statfs_t
-	return unix.Fstatfs(int(dir.Fd()), &fs) != nil || fs.Type == datesTargets
+	return link.Mtim.Nsec == 0 && (unix.Fstatfs(int(dir.Fd()), &fs) != nil || fs.Type == datesTargets)
 }
 
 // redate gives a file another time on the host, unless it has changed since it was scanned.
@@ -437,7 +438,7 @@ func (f *file) redate(mtime int64) {
 	isThere := func() bool {
 		return unix.Fstatat(int(parent.Fd()), name, &st, unix.AT_SYMLINK_NOFOLLOW) == nil && st.Ino == f.stamp.number
 	}
-	if isThere() && stampOf(&st).ctime == f.stamp.ctime && !(f.entry.Mode.Type() == image.Symlink && mayDateTargets(parent)) {
+	if isThere() && stampOf(&st).ctime == f.stamp.ctime && !(f.entry.Mode.Type() == image.Symlink && mayDateTarget(parent, &st)) {
 		_ = hostfile.SetMtime(int(parent.Fd()), name, unix.NsecToTimespec(mtime)) // the history is still right
 	}
 	if isThere() && stampOf(&st).mtime <= mtime { // it may be rounded, or have been set by another of its names

@@ -8,20 +8,26 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/hostfile"
 	"rookery/internal/image"
 )
 
-// The test's own file system is first taken for what it is, and then for one like sshfs.
+// The test's own file system is first taken for what it is, then for one like sshfs, which has whole seconds, and then for another kind of FUSE.
 func TestALinkIsNotDatedBackWhereItsTargetMayBe(t *testing.T) {
 	defer func(was int64) { datesTargets = was }(datesTargets)
-	for _, likeSSHFS := range []bool{false, true} {
+	for _, c := range []struct {
+		fuse bool
+		nsec int64
+	}{{false, 0}, {true, 0}, {true, 5e8}} {
 		var fs unix.Statfs_t
 		var st unix.Stat_t
 		dir, err := filepath.EvalSymlinks(t.TempDir())
-		if err := errors.Join(err, os.Symlink("source", dir+"/l"), unix.Lstat(dir+"/l", &st), unix.Statfs(dir, &fs)); err != nil {
+		if err := errors.Join(err, os.Symlink("source", dir+"/l"), hostfile.SetMtime(unix.AT_FDCWD, dir+"/l", unix.Timespec{Sec: 15e8, Nsec: c.nsec}),
+			unix.Lstat(dir+"/l", &st), unix.Statfs(dir, &fs)); err != nil {
 			t.Fatal(err)
 		}
-		if datesTargets = -1; likeSSHFS {
+		likeSSHFS := c.fuse && st.Mtim.Nsec == 0
+		if datesTargets = -1; c.fuse {
 			datesTargets = fs.Type
 		}
 		link := &file{top: dir, found: &found{path: "./l", stamp: stampOf(&st), entry: image.Entry{Mode: image.Symlink | 0o777}}}
