@@ -8,3 +8,5 @@
 **Fix.** It is now.
 
 **Test.** `TestADirectoryThatMayNotBeDatedIsNoFailure`, in internal/client. The first case was run again on such a mount. **Cost.** None.
+
+**Attack.** 15 jobs wrote, linked, removed, dated and changed modes in and below a directory whose owner, group or both an idmapped mount did not map. Each ended as it did before n279: 9 with 0, and with 125 the 6 that Linux refuses.

@@ -12,4 +12,4 @@ In a folder on FUSE, the history has Linux ask again about each output before it
 
 **Tests.** `TestAFileIsDatedWhereBothTimesMustBeGiven`, in internal/hostfile, plays such a file system. `TestAnOutputIsDatedBeforeAnEditOnBindfs`, in internal/image/store, needs both parts of the fix; it skips without root and bindfs, which `./test.sh` does not install. The four runs now leave the new product.
 
-**Cost.** One `stat` for each time that is set, and a second call to set it where times are rounded. On FUSE, one more `stat` for each output. A salvaged file's atime is its mtime.
+**Cost.** One `stat` for each time that is set, and a second call to set it where times are rounded. On FUSE, one more `stat` for each output. A change of the host's that falls between the two calls is dated back, as one just before the first always was. A salvaged file's atime is its mtime.
