@@ -62,11 +62,11 @@ func (o *Overflow) hasRoom(dir string, all int64) bool {
 	return unix.Statfs(dir, &st) == nil && st.Type != unix.TMPFS_MAGIC && st.Type != unix.RAMFS_MAGIC && freeIn(&st, true) >= all && unix.Access(dir, unix.W_OK) == nil
 }
 
-// most leaves more than mostHeld does of a small host, where an eighth is less than two busy instances need beside their machines.
-// It is more than guests have where there is no fault.
+// most leaves more than mostHeld does of a small host, where an eighth is less than two busy instances need beside their machines,
+// with the host's other processes, which grow with its cores. It is more than guests have where there is no fault.
 func (o *Overflow) most() int64 {
-	const beside = 64 << 20
-	return max(mostHeld(o.cfg)-beside, o.cfg.Memory/4*3)
+	const beside = 96 << 20
+	return max(mostHeld(o.cfg)-beside, o.cfg.Memory/16*11)
 }
 
 // Open follows a Wanted that said yes. It makes a file that has no name, and so goes with the process.

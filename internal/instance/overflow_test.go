@@ -38,3 +38,11 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 		t.Errorf("the file is on a disk of type %#x, with %d names and mode %o", st.Type, info.Nlink, info.Mode)
 	}
 }
+
+// Beside its kernels, a host of 512 MiB has been seen to need 143 with 128 cores.
+func TestOverflowLeavesASmallHostRoomForItsProcesses(t *testing.T) {
+	const memory, beside, guests = 512 << 20, 150 << 20, 512 << 20 / 8 * 5
+	if most := NewOverflow(Config{Memory: memory}).most(); most+beside > memory || most <= guests {
+		t.Errorf("frames go to the disk beyond %d MiB", most>>20)
+	}
+}

@@ -8,3 +8,6 @@ A job that wrote more than 64 KiB there never ended. **Found by** a tester of th
 **Fix.** The screen stays until the job ends. While the terminal is closed the job's output counts as closed, so a server that has redirected its streams still does not hold its job.
 
 **Test.** `TestAJobThatHasClosedItsTerminalCanOpenItAgain`. **Cost.** One more flag in a job's state.
+
+An independent attack ran 41 cases on a real terminal, with daemons, prompts, signals, timeouts and lost clients, and 25 with kills, pauses, wipes and restarts. Nothing hung, and no output was lost.
+A process that outlives the job and holds `/dev/tty` open again now counts as one that holds its output.

@@ -13,3 +13,5 @@ Under the same load the instances then took 257 to 331 MiB in 60 runs, and the g
 **Test.** `TestCommandsAreCountedAsTheyCome` (internal/kernel). `TestLongCommandsFitInASmallHost` is as it was.
 
 **Cost.** A third fewer very long commands fit in a host.
+
+An independent attack found the charge given back after failed execs, kills, moves and 12 faults. On a host of 256 MiB, `xargs -P48` with full command lines still runs; `-P64` ran before, and now is told that memory has run out.
