@@ -21,7 +21,8 @@ play() {
 	if [ ! "$LINUX" ]; then
 		address=127.0.0.1:$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
 		printf "[[cores]]\ntype = 'a'\ncount = 3\n[[hosts]]\nname = 'h'\naddress = '$address'\n" >"$work/chip.toml"
-		ROOKERY_HOME=$work/H rk host --state "$work/chip" --chip "$work/chip.toml" --name h --image "$IMAGE" --durability crash >"$work/log" 2>&1 &
+		# The host serves all the stories, so it has as long as the whole script has in TestOpenBugs.
+		ROOKERY_HOME=$work/H timeout -s KILL 600 "$ROOKERY" host --state "$work/chip" --chip "$work/chip.toml" --name h --image "$IMAGE" --durability crash >"$work/log" 2>&1 &
 		until grep -qs ready "$work/log"; do kill -0 $! || { cat "$work/log"; exit 2; }; sleep 0.1; done
 	fi
 	for story; do
