@@ -160,6 +160,34 @@ func TestSalvageFindsAHostThatItsRosterLacks(t *testing.T) {
 	expect(t, "with nobody to ask either", salvage(3, 1, "members.json is missing"), "kept\n")
 }
 
+// Salvage learns from one host that another has been removed, in a history which that one is not of. Only that one has the job's file.
+func TestSalvageFetchesFromAHostThatTheLearnedDecreesShutOut(t *testing.T) {
+	t.Parallel()
+	c := backedUp{cluster: newCluster(t, 3, fmt.Sprintf("[[cores]]\ntype = 'a'\ncount = %d\n", lettered))}
+	job, into := t.TempDir(), t.TempDir()
+	onHost(t, job, "echo kept >a")
+	run(t, on(t, c.hosts[1], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	c.down(0, 1, 2)
+	c.keep("backup", 0, 1, 2)
+	c.keep("old", 0)
+	c.resume(0, 1, 2)
+	c.replace(1)
+	c.down(0, 2, 3)
+	c.keep("given-up", 2)
+	c.putBack("backup", 0, 1, 2)
+	c.resume(0, 1, 2)
+	c.down(0, 1, 2)
+	c.putBack("old", 0)
+	c.putBack("given-up", 2)
+	for _, host := range []int{0, 2} {
+		must(0, os.RemoveAll(objectIn(c.store(host), "kept\n")))(t)
+	}
+	c.start(1).awaitSaid("runs")
+	c.start(2).awaitSaid("runs")
+	begin(t, on(t, c.hosts[0], "salvage", "--into", into)).ends(1, "left out the disks of host h3")
+	expect(t, "the job's file", onHost(t, into, "find . -name a -exec cat {} + | sort -u"), "kept\n")
+}
+
 func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 9)

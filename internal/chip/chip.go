@@ -109,6 +109,9 @@ type Chip struct {
 	entryProcess string
 	flags        string
 
+	// anyHistory has calls made without the decrees, so that no host refuses them. It is for fetching files, which are known by their hashes.
+	anyHistory bool
+
 	owner *owner // in the process with which the chip's instances end, if there is one
 }
 

@@ -230,7 +230,7 @@ func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn)
 	chip := c.Instances()
 	e.Identity = chip.Identity
 	var history members.History
-	if e.Verb != greet && !c.IsOutside() {
+	if e.Verb != greet && !c.IsOutside() && !c.anyHistory {
 		history = chip.Roster().History()
 	}
 	conn, err := instance.CallOffice(ctx, chip, host, history)

@@ -41,6 +41,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	if err := c.checkBuild(); err != nil {
 		return r, err
 	}
+	sources := c.sources() // before any decree is learned: a host that has been removed since may have the only copy of a file
 	var others []*Chip
 	for _, folder := range folders {
 		other, err := Open(folder)
@@ -83,7 +84,10 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	c.remakeImage()
 	r.Disk = c.Store.Disk()
 	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
-	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return c.fetchOnce(ctx, h, into, others) }
+	sources = append(sources, slices.DeleteFunc(c.sources(), func(host int) bool { return slices.Contains(sources, host) })...)
+	caller := *c
+	caller.anyHistory = true
+	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return caller.fetchOnce(ctx, h, into, others, sources) }
 	replayed := instance.Salvage(c.Instances(), copies, aside, c.factoryOn(r.Disk, kernel.Host{}))
 	r.Histories = func(yield func(History) bool) {
 		replayed(func(h replica.History) bool { return yield(historyOf(h)) })
@@ -141,11 +145,11 @@ func historyOf(replayed replica.History) History {
 }
 
 // fetchOnce looks for a file in the stores of other state folders and on other hosts, and waits for none.
-func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver, others []*Chip) error {
+func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver, others []*Chip, hosts []int) error {
 	files := []image.Hash{h}
 	for _, other := range others { // pullFiles says what is still amiss
 		_ = other.Store.CopyTo(into, files)
 		_ = other.spare().Restore(into, files)
 	}
-	return c.pullFiles(ctx, into, files, c.sources())
+	return c.pullFiles(ctx, into, files, hosts)
 }

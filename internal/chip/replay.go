@@ -58,7 +58,7 @@ func (c *Chip) Replay(b Bundle) (failure, err error) {
 	var away atomic.Pointer[error]
 	fetch := disk.Fetch
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
-		err := c.fetchOnce(context.Background(), h, into, nil)
+		err := c.fetchOnce(context.Background(), h, into, nil, c.sources())
 		if err != nil && !isUnreachable(err) {
 			err = fetch(h, into) // which asks the instances too
 		}

@@ -11,3 +11,6 @@
 **Test.** `TestPruneSparesAChipWhoseLinkACopyHasFollowed`.
 
 **Cost.** One more `lstat` for each link at each job. If the chip is gone, the user must remove the file. A copy that has no trace of the link does not know of the chip until its next `up` or job.
+
+**Attack.** Without root, on a store put back from `cp -rL` with three chips: `up` of all at once, 72 jobs that raced to replace the files, a store that cannot be written, and `prune` before and after the chips were removed. Nothing broke.
+A crash just between the removal of the file and the making of the link leaves no trace of the chip until its next `up` or job; that was seen by reading only.
