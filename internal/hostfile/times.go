@@ -44,12 +44,14 @@ func SetMtime(dir int, name string, mtime unix.Timespec) error {
 }
 
 func setMtime(set func(int, string, []unix.Timespec, int) error, dir int, name string, mtime unix.Timespec) error {
+	var was, st unix.Stat_t
+	unseen := unix.Fstatat(dir, name, &was, unix.AT_SYMLINK_NOFOLLOW) != nil
 	if err := set(dir, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
 	// A file system made with libfuse 2, such as bindfs, may answer that with success and do nothing: it takes both times or none.
-	var st unix.Stat_t
-	if unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mtim == mtime {
+	// Any time but the old one is the wanted one as it is kept there, or that of an edit since, which must not be set back.
+	if unseen || was.Mtim == mtime || unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mtim != was.Mtim {
 		return nil
 	}
 	if err := set(dir, name, []unix.Timespec{st.Atim, mtime}, unix.AT_SYMLINK_NOFOLLOW); err == unix.ENOENT {

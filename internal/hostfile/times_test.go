@@ -34,3 +34,23 @@ func TestAFileIsDatedWhereBothTimesMustBeGiven(t *testing.T) {
 		}
 	}
 }
+
+// An edit that is set back would pass for older than what was built before it.
+func TestAnEditJustAfterAFileIsDatedKeepsItsTime(t *testing.T) {
+	const before, wanted, edited = 1.2e9, 1.1e9, 1.3e9
+	name, calls := t.TempDir()+"/f", 0
+	if err := errors.Join(os.WriteFile(name, nil, 0o600), os.Chtimes(name, time.Time{}, time.Unix(before, 0))); err != nil {
+		t.Fatal(err)
+	}
+	err := setMtime(func(dir int, name string, times []unix.Timespec, flags int) error {
+		err := unix.UtimesNanoAt(dir, name, times, flags)
+		if calls++; calls > 1 {
+			return err
+		}
+		return errors.Join(err, os.Chtimes(name, time.Time{}, time.Unix(edited, 0)))
+	}, unix.AT_FDCWD, name, unix.Timespec{Sec: wanted})
+	var st unix.Stat_t
+	if unix.Lstat(name, &st) != nil || err != nil || st.Mtim.Sec != edited {
+		t.Errorf("the edit has the time %d, with %v", st.Mtim.Sec, err)
+	}
+}

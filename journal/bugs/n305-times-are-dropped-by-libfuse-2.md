@@ -7,9 +7,13 @@
 So each file kept the time at which it came back. The history did not know it for the job's by that, and it was newer than the edit.
 With that mended, the host's `make` still failed. A file gets its name there by a link and an unlink, and Linux went on showing the ctime from between the two until the file was read. The history took the new one for a change of the host's, and did not date the file back.
 
-**Fix.** `hostfile.SetMtime` looks at the file afterwards. If that has another time, it sets both, with the atime that is there. A refusal of that second call fails nothing that worked before. `salvage` gives both times at once.
+**Fix.** `hostfile.SetMtime` looks at the file before and afterwards. If that still has its old time, it sets both, with the atime that is there. A refusal of that second call fails nothing that worked before. `salvage` gives both times at once.
 In a folder on FUSE, the history has Linux ask again about each output before it looks.
 
 **Tests.** `TestAFileIsDatedWhereBothTimesMustBeGiven`, in internal/hostfile, plays such a file system. `TestAnOutputIsDatedBeforeAnEditOnBindfs`, in internal/image/store, needs both parts of the fix; it skips without root and bindfs, which `./test.sh` does not install. The four runs now leave the new product.
 
-**Cost.** One `stat` for each time that is set, and a second call to set it where times are rounded. On FUSE, one more `stat` for each output. A change of the host's that falls between the two calls is dated back, as one just before the first always was. A salvaged file's atime is its mtime.
+**Cost.** Two `stat` for each time that is set. On FUSE, one more `stat` for each output. A change of the host's that falls between the two calls is dated back, as one just before the first always was. A salvaged file's atime is its mtime.
+
+**Attack.** At first any time but the wanted one was set again. So on any file system an edit just after the first call was set back, as a client slowed by `strace` showed. `TestAnEditJustAfterAFileIsDatedKeepsItsTime` fails with that.
+Such an edit can still pass unseen if it gives the file its old time again, as within a second where times are that coarse; so could one just before the first call, as ever.
+On ext4, on ext4 with whole seconds that end in 2038, and on tmpfs, files, links and directories get the times that they got before this fix, rounded and clamped ones too.

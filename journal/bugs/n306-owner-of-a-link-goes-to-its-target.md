@@ -10,3 +10,5 @@
 **Tests.** `TestALinkIsNotGivenAwayWhereItsTargetWouldBe` and `TestAFailedTryDoesNotShowThatLinksMayBeDated`, in internal/client, which only play such a file system. On sshfs itself `f` now stays as it was, in both cases.
 
 **Cost.** On sshfs a link has the owner and group of a new one.
+
+**Attack.** On sshfs neither case moved the target's owner, group or time. On two kinds of ext4, on tmpfs and on bindfs, links get the owner and group that they got before.

@@ -11,3 +11,6 @@
 **Test.** `TestOverflowLeavesASmallHostRoomForItsProcesses` (internal/instance). The test above is as it was.
 
 **Cost.** After a fault that overfills a host, up to 32 MiB more of its guests' memory is on the disk.
+
+**Attack.** A host of 512 MiB with no fault can pass the mark too, when guests fill it on one kernel after another, presumably because the others' figures lag. It did so in 4 runs of 5, and before this fix in 1 of 4. Those frames are slower, and every guest found its bytes.
+A disk of 200 MiB was given none. Where another program filled the disk after frames had gone there, the job ended with 0 in both runs; in one an instance stopped, since its log had no room.

@@ -25,7 +25,7 @@ Format: a window and a checkpoint's record have one more number.
 **Cause.** A kernel's own instance never waits for room, and a stand-in was checked only as it was loaded. Guests that fitted four hosts need not fit three. To wait could be for ever, since the guests that would have to end may need that kernel, and no guest may be killed for a fault.
 Nor were the arenas counted, of up to 128 MiB for each core, in which single pages are translated.
 
-**Fix.** While the kernels of a host hold too much, each 2 MiB of frames that a core begins to use is mapped from a file with no name on the host's disk, which Linux can page out (internal/riscv/overflow.go). Too much is seven eighths of `--host-memory` less 96 MiB, and at least eleven sixteenths (more until [n307](n307-overflow-begins-too-late-on-many-cores.md)). Guests have five eighths, so only a fault brings that about.
+**Fix.** While the kernels of a host hold too much, each 2 MiB of frames that a core begins to use is mapped from a file with no name on the host's disk, which Linux can page out (internal/riscv/overflow.go). Too much is seven eighths of `--host-memory` less 96 MiB, and at least eleven sixteenths (more until [n307](n307-overflow-begins-too-late-on-many-cores.md)). Guests have five eighths, so only a fault brings that about for more than a moment.
 The room is allocated beforehand, so no store can fail, and only while as much stays free as the kernels hold. The kernel sees none of it. Under the same control groups nothing was killed, and each guest found its memory as it had left it.
 
 The arenas of an instance keep to the same bound as its [private translations](n54-translations-take-the-hosts-memory.md), but for 4 MiB each.
