@@ -17,7 +17,7 @@ import (
 // names its symptom while the bug is there, with 0 once it is gone, and with 2 if it could not set the case up.
 var openBugs = []struct {
 	id, symptom string
-	// racy says that the bug need not show in every run, or on a crowded host.
+	// racy says that the bug need not show in every run, or on a crowded host, or that not every host can set it up.
 	racy bool
 }{
 	{id: "n195", symptom: "has replaced a newer file"},
@@ -32,6 +32,7 @@ var openBugs = []struct {
 	{id: "n151", symptom: "left a stale product"},
 	{id: "n169", symptom: "left a stale product"},
 	{id: "n113", symptom: "left a stale product"},
+	{id: "n303", symptom: "left a stale product", racy: true},
 	{id: "n176", symptom: "has read rotten bytes", racy: true},
 	{id: "e15", symptom: "a kernel has halted", racy: true},
 	{id: "c7", symptom: "the next bad disk ended the chip", racy: true},

@@ -15,3 +15,6 @@ On sshfs itself, 40 of 40 random jobs with links now leave the names, modes and 
 
 **Attack.** With sshfs as the folder, or mounted in it, and a name of 255 bytes, the client was killed or given `EIO` at its first five `symlinkat`, `utimensat` and `unlinkat`. 49 of those 60 runs failed, and after the next `attach` all 60 had the right links, no litter, and the user's times. exFAT, which has no links, ends with 125 and nothing changed.
 At first the history dated no link on any FUSE, which misled `make -L` where links can be dated; the test has that case now. The attack also found [n305](n305-times-are-dropped-by-libfuse-2.md) and [n306](n306-owner-of-a-link-goes-to-its-target.md).
+
+## Still open
+The host's `make -L` leaves such a link stale on sshfs, which test/open/n303-link-on-sshfs-passes-for-new shows where it has root and sshfs. sshfs has no call that dates a link, and no other way was tried.
