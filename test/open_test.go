@@ -55,6 +55,7 @@ var openBugs = []struct {
 	{id: "n281", symptom: "has the time of a failed client"},
 	{id: "k26", symptom: "sysinfo counts only", racy: true},
 	{id: "n56", symptom: "was not given as a byte"},
+	{id: "n309", symptom: "still waits for its dead client", racy: true},
 }
 
 // TestOpenBugs is not parallel, so that its chips do not crowd those of other tests.

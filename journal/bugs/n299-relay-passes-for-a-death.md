@@ -13,3 +13,6 @@ The attachment expired within seconds, where promise 5 allows two minutes. A job
 
 **Cost.** A client that dies behind a relay that has failed counts as silent for two minutes, as one does whose direct way has broken. The request to a relay now says whether it is a client's.
 A tunnel that is not Rookery's, and that hangs up when it ends, still passes for a death.
+
+**Attack.** Clients were killed on four real hosts, with `--state`, `--via`, `--connect` and through a relay, before and after changes of hosts. Each idle one was missed in about 2 s, and ten streams of 2 MB through a relay came whole.
+It found one more cost: a client that is killed behind a relay with output unread now counts as silent, as it already did on a direct way ([n309](n309-killed-client-passes-for-a-cut.md)).

@@ -14,3 +14,6 @@ And with `--connect`, a command that was already waiting for a drain had no way 
 
 **Cost.** A host that is behind does not vote on a wish until it has learned from the others, which takes a pulse. The errand has one more number.
 A command still tells all hosts of a decree that has just been made, for 4 s at most.
+
+**Attack.** `hosts add` ran on a host that was ahead of the two others that were awake, and ended within 10 s in more than 25 rounds. In some others it waited or found no majority, with the fix and without it.
+Where that was looked into, the hosts that had been paused were gone, on unrelated chips at the same moment. That points to the machine, and was not proved.

@@ -13,3 +13,5 @@ A leader that has just taken over believes that of any seat, and the client then
 **Test.** `TestAClientHangsUpOnceItsNewLineIsKnown` and `TestAClientIsNotLostWithItsOldLine` in internal/instance.
 
 **Cost.** One empty frame on each line from an instance to a client. Nothing changes between kernels. A client keeps a line for each change of hosts to an instance that is paused, until that wakes.
+
+**Attack.** 24 clients lived through four changes of hosts, and were then killed. They and the hosts had about as many descriptors as before the fix, and each idle one was missed in about 2 s. It found nothing.

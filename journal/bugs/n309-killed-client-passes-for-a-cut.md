@@ -1,0 +1,12 @@
+# n309: a client that is killed with unread output passes for one that is cut off (open)
+
+**How it showed.** Clients were killed while their jobs wrote without a pause, or after they had been stopped. Many of those that reached their kernel over TCP were not missed within 15 s, where an idle one is after 2 s.
+Their jobs count them as slow readers for two minutes, and so wait once they have written 1 MiB. Nothing is lost, and `attach` takes the job at once.
+
+**Found by** an attack on the fix of [n299](n299-relay-passes-for-a-death.md). It is older on a direct way. Through a relay it is a cost of that fix.
+
+**Cause.** Linux resets a connection that is closed with unread bytes. A host takes a reset for a broken network (`joinClient`), since a firewall or a router sends the same.
+
+**Still open.** No fix was tried. To take a reset for a death would end the attachments of living clients, which is worse. It would take a second connection from each client, on which nothing is ever sent to it.
+
+**Test.** [test/open](../../test/open/n309-killed-client-passes-for-a-cut) expects it.
