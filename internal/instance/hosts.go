@@ -276,7 +276,14 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 
 // acceptAll hands each connection to serve, which must not wait. It closes the listener and returns nil when ctx is done.
 func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn)) error {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	// Accept fails as soon as Close has begun, and the port is free only when that has returned.
+	closed := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() { listener.Close(); close(closed) })
+	defer func() {
+		if !stop() {
+			<-closed
+		}
+	}()
 	for {
 		conn, err := listener.Accept()
 		switch {

@@ -17,3 +17,4 @@ If its roster is lost and nobody has told it of any decree, it says so and ends 
 **Attack.** It broke the fix: with the decrees that it had learned, `salvage` no longer fetched a job's files from a host that those had removed, or that was of another history, and named them as lost.
 It now asks the hosts of both rosters, and shows them no decrees (`TestSalvageFetchesFromAHostThatTheLearnedDecreesShutOut`). It gave the same as before, as fast, on one machine, one or two hosts,
 from outside, with hosts down or frozen, and with another chip on the same ports. If the roster is lost on a chip that has had no decree, the status is 1 though all hosts are read.
+A frozen host that has been removed adds 10 s for each file that is missing.
