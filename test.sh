@@ -60,8 +60,8 @@ run_humbly() { humbly go test -vet=off -timeout 60m "$@"; }
 # Each of the simulator's tests has a process of its own: many threads in one make the race detector twice as dear.
 race_simulations() (
 	run_humbly -race -short ./spec/search &&
-		run_humbly -race -c -o "$work/sim.test" ./internal/sim &&
-		cd internal/sim &&
+		run_humbly -race -c -o "$work/sim.test" ./internal/replication/sim &&
+		cd internal/replication/sim &&
 		"$work/sim.test" -test.list '^Test' |
 		GOMAXPROCS=4 humbly xargs -P "$(nproc)" -I {} "$work/sim.test" -test.short -test.timeout 60m -test.run '^{}$' |
 			sed '/^PASS$/d'
@@ -99,13 +99,13 @@ everything() {
 }
 
 quick() {
-	mapfile -t others < <(printf '%s\n' "${simulated[@]}" | grep -vxE 'rookery/internal/(kernel|sim)')
+	mapfile -t others < <(printf '%s\n' "${simulated[@]}" | grep -vxE 'rookery/internal/(kernel|replication/sim)')
 	beside step gofmt formatted
 	beside step "go vet" humbly go vet ./...
 	beside step "packages in real time" run_tests -short "${real[@]}"
 	beside step rules run_tests -short -skip PlantedBugs ./test
 	beside step "packages in simulation" run_humbly -short "${others[@]}"
-	beside step "the simulators, with two seeds" run_humbly -short -skip 'KillAtEveryStep|SlowBackup' ./internal/kernel ./internal/sim -seeds 2
+	beside step "the simulators, with two seeds" run_humbly -short -skip 'KillAtEveryStep|SlowBackup' ./internal/kernel ./internal/replication/sim -seeds 2
 	await_lanes
 }
 
@@ -114,7 +114,7 @@ everything | quick) ;;
 *) echo "usage: $0 [quick]" >&2 && exit 2 ;;
 esac
 install_missing
-simulation='^rookery/(internal/kernel|internal/sim|spec)(/|$)'
+simulation='^rookery/(internal/kernel|internal/replication/sim|spec)(/|$)'
 mapfile -t simulated < <(go list ./... | grep -E "$simulation")
 mapfile -t real < <(go list ./... | grep -vE "$simulation" | grep -vx rookery/test)
 step build go build ./... # once, and not in each lane

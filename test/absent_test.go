@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // -expiry tests on a real chip what becomes of a job whose client is silent. It is off because it waits for over two minutes; what

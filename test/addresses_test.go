@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // move gives a host another address in the chip file, and returns that.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/bench"
-	"rookery/internal/rig"
+	"rookery/internal/harness/bench"
+	"rookery/internal/harness/rig"
 )
 
 // TestWorkloads runs a little of each benchmark, for its answers. Among them are Lua and zlib against

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/check"
-	"rookery/internal/rig"
+	"rookery/internal/harness/check"
+	"rookery/internal/harness/rig"
 )
 
 // -planted shows that `rookery check` can fail: it found ten bugs of ten, in 2 minutes. It is off because a find is a matter of
@@ -59,16 +59,16 @@ var plantedBugs = []struct {
 	edits                []rig.Edit
 }{
 	{"running an entry before it commits", "--kernels 5 --faults cut", "promise [136]|out of step|halted", []rig.Edit{
-		edit("replica/leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"),
+		edit("replication/replica/leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"),
 	}},
 	{"voting from an old disk", "--kernels 3 --faults age", "promise [136]|out of step|halted|panic", []rig.Edit{
-		edit("replica/group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n"+
+		edit("replication/replica/group.go", "\t\tg.leave()\n\t\treturn g", "\t\tg.id = firstID(seat)\n"+
 			"\t\tg.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), "+
 			"members{voters: []uint64{firstID(0), firstID(1), firstID(2)}})\n\t\treturn g"),
 	}},
 	{"ignoring the majority rule", "--kernels 16 --faults cut", "promise 4", []rig.Edit{
-		edit("replica/majority.go", "return age < majorityLease", "return true || age < majorityLease"),
-		edit("replica/majority.go", "t-m.stamp < majorityLease", "true"),
+		edit("replication/replica/majority.go", "return age < majorityLease", "return true || age < majorityLease"),
+		edit("replication/replica/majority.go", "t-m.stamp < majorityLease", "true"),
 	}},
 	{"skipping a holder in the recall of a mapping", "--kernels 5 --faults=", "promise 2.*mapping", []rig.Edit{
 		edit("kernel/vm/reclaim.go", "\treturn holders, nil", "\treturn holders[min(1, len(holders)):], nil"),

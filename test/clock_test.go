@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // project is a folder that make builds in two steps, so that the order among outputs matters too.

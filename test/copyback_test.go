@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
-	"rookery/internal/image/store"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/store"
 )
 
 // bury is a script that moves what is in d below so many directories with long names.

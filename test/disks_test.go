@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // bookkeeping appends numbers to a file without pause, on one kernel after another, and prints each from

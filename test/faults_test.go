@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // buildRounds builds Lua and counts, once for each line of input. make stays on kernel 1.

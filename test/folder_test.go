@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
-	"rookery/internal/image/store"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/store"
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.

@@ -4,8 +4,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 func TestAJobCannotPrepareAStateFolderOrAStore(t *testing.T) {

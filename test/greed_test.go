@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 const greedSource = "../internal/kernel/testdata/greed.c"

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // TestGuests runs every case of guest/tests on its reference, on 1 kernel and on 8. To run one:

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 var (

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 // A backedUp chip has three hosts, and a backup in which a file on each kernel has "1".

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // smallImage makes a folder that has a shell and a few tools, and is quick to send between hosts.

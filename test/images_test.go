@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 func TestLinksAtVarAndRootAreFollowed(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/insight"
+	"rookery/internal/observe/insight"
 )
 
 func TestStrace(t *testing.T) {

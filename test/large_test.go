@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // A file that nobody uses leaves the host's memory, and is whole when it is mapped, read, or taken over.

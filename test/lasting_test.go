@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // listedJob is what `rookery jobs --json` says of a job.

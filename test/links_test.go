@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // startHosts runs a chip on three hosts, h0 to h2, each with a folder and a store of its own. key is the name of a file.

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/image"
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
 )
 
 // imageName is the Debian image that the tests make in the user's store, once.

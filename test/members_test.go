@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // TestPromisesOnHosts does each fault of a host, to chips with keepers and without.

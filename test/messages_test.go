@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // TestMessagesOfAChange counts every message on 64 real kernels while one call changes a range that is

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/insight"
+	"rookery/internal/observe/insight"
 )
 
 // No host comes near this chip, so any of the host's time that gets into the model stands out.

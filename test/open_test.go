@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // openBugs are the README's known issues. Each has a folder in open/, whose `run` is expected to fail: it exits with 1 and

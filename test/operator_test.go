@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 func TestDownInTheFolderOfAHostThatHasLeftFindsLaterMembers(t *testing.T) {

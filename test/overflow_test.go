@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // heldBy is the MiB that a host's processes hold, and that Linux could not put on a disk without swap.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 // in has a command run in a folder, as after a cd to it.

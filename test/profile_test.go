@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/insight"
+	"rookery/internal/observe/insight"
 )
 
 // The program is one that the job writes and then removes. testdata/mixed.c has the work.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // A desk is a chip with the image, on which a test keeps one note.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // A build whose kernels panic in uname halts one. The advice that it prints repeats the panic, and

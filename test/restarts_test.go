@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
 )
 
 func supervisorOf(chip *rig.Chip) []int {

@@ -25,7 +25,7 @@ var inAnyOrder = []string{
 
 var (
 	multikernel = []string{"rookery/internal/kernel"}
-	survival    = []string{"rookery/internal/replica", "rookery/internal/instance"}
+	survival    = []string{"rookery/internal/replication/replica", "rookery/internal/replication/instance"}
 )
 
 func under(path string, roots []string) bool {

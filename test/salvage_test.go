@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/hostfile"
-	"rookery/internal/image"
-	"rookery/internal/image/store"
-	"rookery/internal/replica"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
 )
 
 // scribe makes files on several kernels, removes one that it was given, and waits.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 const nobody = 65534

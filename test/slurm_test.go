@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // slurmConf is a cluster of three nodes on this machine.

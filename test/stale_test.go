@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // workplace has a folder p, with a source and two targets, and two clients that each have a store of their own.

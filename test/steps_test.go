@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/replica"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/replication/replica"
 )
 
 var (

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"rookery/internal/image"
-	"rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
 )
 
 // cluster is a chip on several hosts, each with a folder and a store of its own, that a test stops and starts.

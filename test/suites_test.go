@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"rookery/internal/image/store"
+	"rookery/internal/harness/rig"
 	"rookery/internal/parallel"
-	"rookery/internal/rig"
+	"rookery/internal/storage/store"
 )
 
 // TestGoWithoutImage is `go test -exec`, as a user would type it. An example of package sync reads its

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // Whatever a guest leaves behind, a checkpoint must still fit, or the log could never be cut.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 func TestATemporaryChipOutlivesThreeKillsAndABadDisk(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/image/store"
 	"rookery/internal/riscv/jit"
+	"rookery/internal/storage/store"
 )
 
 // spoilFiles damages every file below a folder where it lies, each in one of four ways, and returns how many there were.

@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/instance"
+	"rookery/internal/harness/rig"
+	"rookery/internal/harness/stamp"
 	_ "rookery/internal/kernel" // for the types of its messages
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/replica"
-	"rookery/internal/rig"
-	"rookery/internal/stamp"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
 )
 
 // loadKernel is home to the load. It is the first that has no part in any scene.

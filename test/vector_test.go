@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // vectorChip has two lengths of vectors, and cores with none.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/bench"
-	"rookery/internal/image/store"
-	"rookery/internal/instance"
+	"rookery/internal/harness/bench"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/store"
 )
 
 func init() { commands = append(commands, benchCommand) }

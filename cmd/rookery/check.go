@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/bench"
-	"rookery/internal/check"
+	"rookery/internal/harness/bench"
+	"rookery/internal/harness/check"
 )
 
 func init() { commands = append(commands, checkCommand) }

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"rookery/internal/check"
+	"rookery/internal/harness/check"
 )
 
 func TestViolationBeforeAnyCallFailsTheCheck(t *testing.T) {

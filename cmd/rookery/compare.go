@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/insight"
+	"rookery/internal/observe/insight"
 )
 
 func init() { commands = append(commands, compareCommand) }

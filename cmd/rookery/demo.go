@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/demo"
+	"rookery/internal/harness/demo"
 )
 
 func init() { commands = append(commands, demoCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
+	"rookery/internal/control/chip"
 )
 
 func init() { commands = append(commands, faultCommand) }

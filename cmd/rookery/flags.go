@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
-	"rookery/internal/client"
-	"rookery/internal/image/store"
-	"rookery/internal/instance"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/store"
 )
 
 const defaultKernels = 8

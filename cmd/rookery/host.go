@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
-	"rookery/internal/hostfile"
+	"rookery/internal/control/chip"
+	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, hostCommand) }

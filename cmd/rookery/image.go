@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/debian"
-	"rookery/internal/image"
-	"rookery/internal/image/oci"
-	"rookery/internal/image/store"
-	"rookery/internal/insight"
+	"rookery/internal/control/debian"
+	"rookery/internal/observe/insight"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/image/oci"
+	"rookery/internal/storage/store"
 )
 
 func init() { commands = append(commands, imageCommand) }

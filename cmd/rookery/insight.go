@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
-	"rookery/internal/client"
-	"rookery/internal/image"
-	"rookery/internal/insight"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/event"
+	"rookery/internal/observe/insight"
+	"rookery/internal/storage/image"
 )
 
 // insightFlags are the flags that look into a job.

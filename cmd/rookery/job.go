@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"rookery/internal/chip"
-	"rookery/internal/client"
-	"rookery/internal/gdb"
-	"rookery/internal/hostfile"
-	"rookery/internal/image/store"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/debug"
+	"rookery/internal/observe/gdb"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/store"
 )
 
 func init() { commands = append(commands, runCommand, execCommand) }

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
-	"rookery/internal/client"
-	"rookery/internal/image/store"
-	"rookery/internal/insight"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/observe/insight"
+	"rookery/internal/storage/store"
 )
 
 func init() { commands = append(commands, jobsCommand, attachCommand, killCommand) }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
 )
 

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"rookery/internal/chip"
-	"rookery/internal/client"
-	"rookery/internal/insight"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
+	"rookery/internal/observe/insight"
 )
 
 func printJSON(w io.Writer, v any) error {

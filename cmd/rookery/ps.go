@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/client"
-	"rookery/internal/insight"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/observe/insight"
 )
 
 func init() { commands = append(commands, psCommand) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/insight"
-	"rookery/internal/salvage"
+	"rookery/internal/control/salvage"
+	"rookery/internal/observe/insight"
 )
 
 func init() { commands = append(commands, salvageCommand) }

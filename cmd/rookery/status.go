@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/chip"
-	"rookery/internal/insight"
-	"rookery/internal/instance"
+	"rookery/internal/control/chip"
+	"rookery/internal/observe/insight"
+	"rookery/internal/replication/instance"
 )
 
 func init() { commands = append(commands, statusCommand) }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
-	"rookery/internal/client"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rookery/internal/web"
+	"rookery/internal/observe/web"
 )
 
 func init() { commands = append(commands, webCommand) }

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
+	"rookery/internal/replication/sim"
 	"rookery/internal/riscv/jit"
-	"rookery/internal/seeds"
-	"rookery/internal/sim"
 )
 
 // TestBusyProcessesSpreadAndStay forks 256 busy processes on one of 64 kernels. The clock is the

@@ -13,7 +13,7 @@ import (
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestBorrowing runs greedy guests on a pool of 4 times 4 MiB, in every other round with instances failing. The simulator

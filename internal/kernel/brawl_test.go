@@ -14,7 +14,7 @@ import (
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // Processes race with random calls, as several users and under limits, and are then all killed. No kernel may halt,

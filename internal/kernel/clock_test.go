@@ -9,7 +9,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // The simulator checks each window's clock, and the guest its sleeps and the order of its files' times.

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 func TestCorners(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"rookery/internal/kernel/caps"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestDescriptorsInSimulation runs the guest tests of descriptors where messages are delayed by a seed,

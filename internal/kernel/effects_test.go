@@ -9,7 +9,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestEffectsComeFirst runs the cases of testdata/effects.c, in which a guest's news could overtake the kernel's.

@@ -8,9 +8,9 @@ import (
 
 	"rookery/internal/kernel"
 	"rookery/internal/machine"
+	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/jit"
-	"rookery/internal/sim"
 )
 
 // TestLogReplaysWithEitherEngine gives each copy of a kernel the translator or the interpreter at random:

@@ -9,7 +9,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestFiles runs the guest tests of the file tree with messages delayed at random, and in every other

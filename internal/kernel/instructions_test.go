@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
-	"rookery/internal/sim"
 )
 
 // No two of the chip's cores are alike, and none has all the extensions.

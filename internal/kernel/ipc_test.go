@@ -16,7 +16,7 @@ import (
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/sysctl"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 var subjects = flag.String("subjects", "pipe,socket,turns,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")

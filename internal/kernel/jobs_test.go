@@ -11,7 +11,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 func tell(client *sim.Client, m any) { client.Send(codec.Append(nil, m)) }

@@ -10,7 +10,6 @@ import (
 	"math"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
@@ -22,6 +21,7 @@ import (
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 // Host is what a kernel needs of the process that runs it. None of it can change what the kernel does.

@@ -13,7 +13,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestEachCase runs every case of some files of guest/tests, on any number of cores, and nothing may be left after it.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"rookery/internal/kernel/vm"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestMemoryOnWideChips runs the guest cases whose protocols need more kernels than TestInvariants has, with

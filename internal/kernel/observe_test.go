@@ -10,7 +10,7 @@ import (
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // An observer is the client of a job that is sampled, and in lockstep.

@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"testing"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // Each of these is compiled into the kernel, and the named test must then fail as described.

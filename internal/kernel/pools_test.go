@@ -11,7 +11,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/vm"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // onTwoHosts runs a guest on two pools of two kernels each. meanwhile may send new pools.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // TestQuickPathsAreInvisible rests on the simulator's replays, of which every other takes no quick path.

@@ -12,7 +12,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // The pools are made anew again and again while a guest borrows, in every other round with instances failing. No pool is too small

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // A reloader is a kernel that goes through a checkpoint just after each entry, which is where real ones are taken. The

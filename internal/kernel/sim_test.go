@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
+	"rookery/internal/storage/image"
 )
 
 // program is a guest, as the only file of an image.

@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // -every-event adds kills that differ only in when the others notice. It is off because it takes over three times as many runs; no

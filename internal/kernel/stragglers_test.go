@@ -11,7 +11,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // An ending is all that a client gets of a job whose first process leaves a child behind.

@@ -6,9 +6,9 @@ import (
 
 	"rookery/internal/kernel"
 	"rookery/internal/machine"
+	"rookery/internal/replication/sim"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/jit"
-	"rookery/internal/sim"
 )
 
 // The simulator's replay, in other slices and by the other engine, shows that the toll is the same.

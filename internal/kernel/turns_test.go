@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"rookery/internal/sim"
+	"rookery/internal/replication/sim"
 )
 
 // A kernel that waits for its turn stops short of its target, and is cut there. Its shadow, which never does, must agree.

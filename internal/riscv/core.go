@@ -5,7 +5,7 @@
 // has been translated, and whether the interpreter or the translator ran.
 package riscv
 
-import "rookery/internal/image"
+import "rookery/internal/storage/image"
 
 // The size of a page.
 const (

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 const codeAt, dataAt = 0x10000, 0x20000

@@ -3,9 +3,9 @@ package riscv_test
 import (
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
-	"rookery/internal/seeds"
 )
 
 // Every instruction that can be an errand gives the same register and the same page as it does on the core.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/seeds"
+	"rookery/internal/harness/seeds"
 )
 
 func TestFramesAreZeroAndKeepTheirBytes(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/seeds"
+	"rookery/internal/harness/seeds"
 )
 
 type testOverflow struct {

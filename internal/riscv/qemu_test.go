@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 // A trial is a record in the data of the program that both sides run. The program loads registers from it,

@@ -5,7 +5,7 @@
 // Each round has a proposer and a decree of its own. Its requests may arrive at any time, also after it has ended, and it may
 // take any time: nothing is assumed of clocks. A proposer that has a majority of grants asks again, and counts only the processes that
 // answer both times. So a grant does not count if its host has started again before the last one was given. One host at a time is without its vote. The step from one decree to the next, at which the
-// members change, is left to the tests of internal/members.
+// members change, is left to the tests of internal/replication/members.
 //
 // With -claims, host 0 has a second process, with a copy of its folder that has no vote. That is the one bad disk, so no host starts again. Either
 // process may recall at any time, under a claim that the others note. A process votes only if it has heard of no greater claim than its own, and a

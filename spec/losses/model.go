@@ -1,4 +1,4 @@
-// Package losses is an exhaustive model of files that a kernel finds, or finds to be lost (internal/replica/losses.go).
+// Package losses is an exhaustive model of files that a kernel finds, or finds to be lost (internal/replication/replica/losses.go).
 //
 // In each window the kernel reads one file, which the host may lose and get back at any time. Raft is reduced to a log of which a prefix
 // is committed, and of which an heir inherits at least that. ../windows checks the rest. A read that is taken to succeed waits for the

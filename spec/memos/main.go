@@ -1,4 +1,4 @@
-// Memos checks when two seats of three may recover without the third: see internal/replica/memo.go.
+// Memos checks when two seats of three may recover without the third: see internal/replication/replica/memo.go.
 //
 // Property: such a recovery has all that is committed, and leaves no quorum behind that could commit more.
 //

@@ -36,7 +36,7 @@
 // half of the seats are bad at a time, each until it is a voter again.
 // A membership change is one step, and Raft is trusted to make it so.
 //
-// internal/replica/recovery.go does less than the rule allows: only the first seat that is there starts a
+// internal/replication/replica/recovery.go does less than the rule allows: only the first seat that is there starts a
 // round, after a survey, and it refuses to go on when it can tell that too many disks are bad.
 package main
 

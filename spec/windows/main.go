@@ -9,7 +9,7 @@
 // pipelined. A restart loses the running kernel and keeps the log; ../recovery checks
 // what makes that true.
 //
-// A checkpoint is taken at the leader's limit, or, as internal/replica does, just after an
+// A checkpoint is taken at the leader's limit, or, as internal/replication/replica does, just after an
 // entry has been applied. One of that kind may be loaded as soon as its own entry is known
 // to be committed.
 //

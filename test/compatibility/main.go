@@ -23,9 +23,9 @@ import (
 	"syscall"
 	"time"
 
-	"rookery/internal/image/store"
+	"rookery/internal/harness/rig"
 	"rookery/internal/parallel"
-	"rookery/internal/rig"
+	"rookery/internal/storage/store"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
 )
 
 // A suite is a program that lists its cases, and runs those that it is given. It reports as Go's tests do.

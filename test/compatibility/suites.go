@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"rookery/internal/harness/rig"
 	"rookery/internal/parallel"
-	"rookery/internal/rig"
 )
 
 var (

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/seeds"
 )
 
 // add opens a new file on a kernel, at the lowest descriptor or anywhere.

@@ -8,9 +8,9 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/seeds"
 )
 
 func TestStateCanBeSaved(t *testing.T) {

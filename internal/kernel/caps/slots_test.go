@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/seeds"
 )
 
 // span gives the process of kernel 0 a thread on every kernel.

@@ -1,9 +1,9 @@
 package event
 
 import (
-	"rookery/internal/image"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 // Burst is how many instructions in a row are looked at for each sample.

@@ -7,8 +7,8 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // A file is never run and open for writing at once: the second of the two fails with ETXTBSY.

@@ -9,11 +9,11 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
+	"rookery/internal/storage/image"
 )
 
 // Calls of every kind race on a few names. Whatever comes of them, the tree must be a tree, the same on

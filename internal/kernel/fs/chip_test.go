@@ -9,12 +9,12 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/seeds"
+	"rookery/internal/storage/image"
 )
 
 // chip is some bare kernels, and one job that is anchored on the first.

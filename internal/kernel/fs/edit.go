@@ -3,11 +3,11 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
 )
 
 func init() {

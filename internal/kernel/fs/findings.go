@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // A path can be thousands of times as long as the name that a guest has paid for, and no limit counts Findings.

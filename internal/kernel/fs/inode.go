@@ -4,12 +4,12 @@ import (
 	"cmp"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
 )
 
 // Attributes are what is granted of an inode.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // A name keeps its position in a listing for as long as it exists, and the offset of an open directory

@@ -14,9 +14,9 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"rookery/internal/abi"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
-	"rookery/internal/seeds"
 )
 
 // TestEveryNameCallAtOnce has six threads, which move between kernels, make every call on a few names in a few

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // The volumes are mounted at fixed places, whether or not the image has those names. A job that wants others has a table (table.go).

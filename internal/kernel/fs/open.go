@@ -4,10 +4,10 @@ import (
 	"strconv"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // Open opens the file, with the flags and mode of openat. The ticket must be used up. The Path's own

@@ -2,9 +2,9 @@ package fs
 
 import (
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // The calls on a path that change nothing.

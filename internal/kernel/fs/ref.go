@@ -6,9 +6,9 @@ import (
 	"math"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // Kind tells volumes apart.

@@ -6,11 +6,11 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/footprint"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*regular)(nil), WasCreated{}) }

@@ -6,9 +6,9 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // A directory that has been removed lives on while it is open, or is some process's working directory or root. It has no

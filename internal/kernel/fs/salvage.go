@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // Remains reads a job's volume straight from the kernels of a chip that has stopped, with no message and no grant.

@@ -3,11 +3,11 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register(Entry{}, Attributes{}) }

@@ -5,8 +5,8 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*surveyFile)(nil)) }

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // A job that asks for more folders, or for a root that it can write, has a table of mounts in the place of the fixed ones

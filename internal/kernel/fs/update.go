@@ -6,9 +6,9 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // How an Edit gets to its inode, and what is recalled before it is applied.

@@ -5,10 +5,10 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
 )
 
 // Extended attributes are kept with the inode, and are not granted. Attributes.Extended is, so that asking a file which has

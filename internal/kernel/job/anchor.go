@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
 // state is this package's part of a kernel.

@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/storage/image"
 )
 
 // carriedDir is where package fs shows a program that was carried in.

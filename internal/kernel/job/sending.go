@@ -6,12 +6,12 @@ import (
 	"path"
 	"slices"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
 // readers is how many pieces of files are fetched at once. The files are homed wherever they were

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // An account is who a job runs as. The anchor looks it up, since a client on another machine need not have the image.

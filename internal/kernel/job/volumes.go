@@ -6,11 +6,11 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 // newView gives a job /job and its root. Its other folders are mounted as it is launched, since that may have to wait.

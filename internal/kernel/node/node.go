@@ -5,9 +5,9 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*Node)(nil), abi.Errno(0), Name{}) }

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"rookery/internal/codec"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
 )
 
 type letter struct{ data []byte }

@@ -6,11 +6,11 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
 )
 
 // A bell is readable once it has been rung.

@@ -6,10 +6,10 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }

@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 // smallELF is a position-independent program with one segment, whose end is zeros.

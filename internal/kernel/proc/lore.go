@@ -8,8 +8,8 @@ import (
 	"sort"
 
 	"rookery/internal/abi"
-	"rookery/internal/image"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/storage/image"
 )
 
 // A file cannot be made from one that its job had not read (account.go). But `grep -r old .; sed -i s/old/new/ a.c` has read

@@ -3,10 +3,10 @@ package sched
 import (
 	"testing"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
 )
 
 // The processes that come by invitation cannot be refused, so files must not take their room meanwhile.

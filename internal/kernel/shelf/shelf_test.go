@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"rookery/internal/codec"
-	"rookery/internal/seeds"
+	"rookery/internal/harness/seeds"
 )
 
 type record struct {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register(bringHome{}, destroyFile{}, wakeLater{}) }

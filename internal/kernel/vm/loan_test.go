@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/riscv"
-	"rookery/internal/seeds"
 )
 
 func (r *rig) unmappedByBorrower(addr uint64) bool {

@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
-	"rookery/internal/seeds"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register(traveller{}) }

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
-	"rookery/internal/seeds"
 )
 
 func TestDiffGivesThePageBack(t *testing.T) {

@@ -3,10 +3,10 @@ package vm
 import (
 	"slices"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 // ObjectID names an Object. The zero ObjectID names none.

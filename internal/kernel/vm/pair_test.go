@@ -3,10 +3,10 @@ package vm
 import (
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/machine"
-	"rookery/internal/seeds"
 )
 
 // TestPairsAmongEverything is TestEverythingAtOnce where one hand-over makes a pair, and kernels also ask partners that are none.

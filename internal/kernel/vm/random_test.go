@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/riscv"
-	"rookery/internal/seeds"
 )
 
 // TestEveryLoadSeesTheLastStore has four kernels fight over two private pages and two of a file, and

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel/node"
-	"rookery/internal/seeds"
 )
 
 // reserve has a kernel map so many pages, of which only the first may be touched.

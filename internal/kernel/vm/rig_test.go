@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/node/nodetest"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register(admit{}, arrival{}) }

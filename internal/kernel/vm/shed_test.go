@@ -3,9 +3,9 @@ package vm
 import (
 	"testing"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
 type blankArchive struct{}

@@ -3,9 +3,9 @@ package vm
 import (
 	"slices"
 
-	"rookery/internal/image"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/image"
 )
 
 // Source is what a mapping shows. The zero Source is zeros.

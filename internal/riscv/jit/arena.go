@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/hostfile"
 )
 
 // arenaSize holds the translations of some 4 MiB of guest code. The host backs only what is used.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 // A window shows a whole block at once, but not if some of its pages have moved or are protected.

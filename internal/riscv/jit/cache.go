@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
+	"rookery/internal/storage/hostfile"
 )
 
 // A cache is a folder of images. Any of its files may be removed or damaged at any time.

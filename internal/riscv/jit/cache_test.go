@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile/disktest"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/storage/hostfile/disktest"
 )
 
 // runAdder runs a text on a new engine, as another process would, until its file has a generation.

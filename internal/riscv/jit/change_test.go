@@ -8,9 +8,9 @@ import (
 	"testing"
 	"unsafe"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 const a0, a1, a2 = 10, 11, 12

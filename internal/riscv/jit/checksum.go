@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
+	"rookery/internal/storage/hostfile"
 )
 
 // A file of the cache ends with a CRC-32C of its name and its image.

@@ -6,10 +6,10 @@ import (
 	"reflect"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
 	"rookery/internal/riscv/vector"
-	"rookery/internal/seeds"
 )
 
 // A machine is one side of a comparison.

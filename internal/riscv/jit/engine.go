@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	disk "rookery/internal/image"
 	"rookery/internal/riscv"
+	disk "rookery/internal/storage/image"
 )
 
 type engine struct {

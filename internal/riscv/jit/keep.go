@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	disk "rookery/internal/image"
 	"rookery/internal/riscv"
+	disk "rookery/internal/storage/image"
 )
 
 // A keeper stands for the mappings of a copy and of its translations, which the collector cannot see. They are

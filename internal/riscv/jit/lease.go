@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
+	"rookery/internal/storage/hostfile"
 )
 
 // Rookery never writes a file of the cache in place, but another program may: a cp over it, or a clean-up that

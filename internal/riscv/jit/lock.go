@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
+	"rookery/internal/storage/hostfile"
 )
 
 // One process makes an image while the others wait. The lock only saves work: two that make the same image

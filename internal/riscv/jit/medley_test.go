@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 const a3, a4 = 13, 14

@@ -3,9 +3,9 @@ package jit
 import (
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 // TestEveryOperation tries each computation alone on many operands, which random programs seldom keep

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
+	"rookery/internal/storage/hostfile"
 )
 
 // While a file has a generation to come, cores sample it. A process writes its samples to the cache in

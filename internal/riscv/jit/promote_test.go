@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
-	"rookery/internal/seeds"
 )
 
 // Random samples seldom fit their program well enough for a jump to be promoted. So these programs are made of

@@ -12,12 +12,12 @@ import (
 	"slices"
 	"testing"
 
-	images "rookery/internal/image/store"
-	"rookery/internal/rig"
+	"rookery/internal/harness/rig"
+	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
 	"rookery/internal/riscv/vector"
-	"rookery/internal/seeds"
+	images "rookery/internal/storage/store"
 )
 
 // TestAgreesWithQemu10 runs random instructions of every extension under Debian 13's qemu-user, on the interpreter and

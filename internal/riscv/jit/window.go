@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/hostfile"
 )
 
 // guardSize is the address space on each side of a window that is never mapped.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/hostfile"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/storage/hostfile"
 )
 
 // A heap that grows by one page at a time makes more changes than a process may have mappings, and the host joins them all.

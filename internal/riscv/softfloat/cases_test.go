@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"rookery/internal/seeds"
+	"rookery/internal/harness/seeds"
 )
 
 var randomCases = flag.Int("cases", 20_000, "random operands for each instruction and rounding mode")

@@ -6,10 +6,10 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*segment)(nil), punch{}) }

@@ -23,8 +23,8 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
-	"rookery/internal/image"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
 func init() {

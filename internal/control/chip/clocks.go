@@ -1,0 +1,57 @@
+package chip
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"rookery/internal/replication/instance"
+)
+
+// Clocks tells which clocks are more than a second from the chip's date.
+type Clocks struct {
+	// Hosts has, by name, how far each such host's clock is ahead. It is negative for one that is behind.
+	Hosts map[string]time.Duration `json:"hosts,omitempty"`
+	// Lead is how far the guests' clock is ahead, because the date was once later than it is now.
+	Lead time.Duration `json:"lead,omitempty"`
+}
+
+func clocksOf(instances []InstanceStatus) (c Clocks) {
+	for _, inst := range instances {
+		if inst.clockAhead.Abs() > instance.ClockTolerance {
+			if c.Hosts == nil {
+				c.Hosts = map[string]time.Duration{}
+			}
+			c.Hosts[inst.Host] = inst.clockAhead
+		}
+		for _, k := range inst.leads {
+			if k.Lead > instance.ClockTolerance {
+				c.Lead = max(c.Lead, k.Lead)
+			}
+		}
+	}
+	return c
+}
+
+// Date returns a time that the guests' clock will have reached in any job that is started afterwards.
+func (c *Chip) Date(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, cutLimit)
+	defer cancel()
+	date, err := c.Instances().Date(ctx)
+	if err != nil {
+		return date, fmt.Errorf("no host can tell the chip's date (see `rookery status %s`): %w", c.Flags(), err)
+	}
+	return date, nil
+}
+
+// Skew makes a host's clock seem so far ahead to the chip and its clients, in place of any earlier skew.
+func (c *Chip) Skew(host int, d time.Duration) error {
+	return c.changeNetwork(nil, func(f *instance.Faults) {
+		if f.Skew == nil {
+			f.Skew = map[int]time.Duration{}
+		}
+		if f.Skew[host] = d; d == 0 {
+			delete(f.Skew, host)
+		}
+	})
+}

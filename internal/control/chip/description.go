@@ -1,0 +1,235 @@
+package chip
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"rookery/chips"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+)
+
+// MaxKernels is the most cores that a chip can have: as many as glibc's set of CPUs holds.
+const MaxKernels = 1024
+
+// Description is what a chip file says. docs/chip-file.md is its reference.
+type Description struct {
+	// Pace makes slower cores really get through fewer instructions.
+	// It is off because the resting only makes jobs slower, and a report models the clocks without it. Turn it on to see how a program
+	// behaves when its cores differ in speed. Its effect was not measured, and it has no journal entry of its own;
+	// journal/modelled-time.md has the model.
+	Pace bool `toml:"pace" json:"pace"`
+	// Durability is empty if the command is to choose.
+	Durability instance.Durability `toml:"durability" json:"durability"`
+	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
+	// passes over processes with one thread and more than 4 MiB.
+	// That gives a load test its migrations: the typical day takes 5,000. It is off because such moves only cost: at 100 on 16
+	// kernels, one gcc -O2 took 81 s for 8, before large processes were passed over. Turn it on for load tests alone. See
+	// journal/hot-pages.md and journal/audit.md.
+	LeastMoves int `toml:"least_moves" json:"least_moves"`
+	// Latency is how long a message between cores takes in a report's model. Zero is the default.
+	Latency time.Duration `toml:"latency" json:"latency"`
+	Cores   []CoreType    `toml:"cores" json:"cores"`
+	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
+	LostAfter time.Duration `toml:"lost_after" json:"lost_after,omitempty"`
+	Hosts     []Host        `toml:"hosts" json:"hosts"`
+}
+
+// CoreType describes a run of equal cores.
+type CoreType struct {
+	Type  string `toml:"type" json:"type"`
+	Count int    `toml:"count" json:"count"`
+	Clock Hertz  `toml:"clock" json:"clock"`
+	ISA   ISA    `toml:"isa" json:"isa"`
+	// VLEN is the bits in a vector register, or 0 if the ISA has none.
+	VLEN   int   `toml:"vlen" json:"vlen,omitempty"`
+	Memory Bytes `toml:"memory" json:"memory"`
+}
+
+// Host is a machine that runs a share of the instances.
+type Host struct {
+	Name    string `toml:"name" json:"name"`
+	Address string `toml:"address" json:"address"`
+}
+
+// What a core has when its chip file does not say.
+const (
+	defaultClock  Hertz = 1e9
+	defaultMemory Bytes = 4 << 30
+	leastMemory   Bytes = 1 << 20
+)
+
+// Load reads a chip file.
+func Load(path string) (Description, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Description{}, fmt.Errorf("reading the chip file: %w", err)
+	}
+	d, err := Parse(string(text))
+	if err != nil {
+		return d, fmt.Errorf("chip file %s: %w; see docs/chip-file.md", path, err)
+	}
+	return d, nil
+}
+
+// Parse reads the text of a chip file.
+func Parse(text string) (d Description, err error) {
+	meta, err := toml.Decode(text, &d)
+	if err != nil {
+		return d, err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return d, fmt.Errorf("unknown key %q", unknown[0].String())
+	}
+	for i := range d.Cores {
+		c := &d.Cores[i]
+		c.Clock, c.Memory = cmp.Or(c.Clock, defaultClock), cmp.Or(c.Memory, defaultMemory)
+		c.VLEN = cmp.Or(c.VLEN, c.ISA.leastVLEN())
+	}
+	return d, d.check()
+}
+
+// Corvid describes a chip of so many cores, big and little in the proportions of chips/corvid.toml.
+// The big ones come first, and there is at least one.
+func Corvid(kernels int) Description {
+	d, err := Parse(chips.Corvid)
+	if err != nil {
+		panic(err)
+	}
+	return d.Scaled(kernels)
+}
+
+// Scaled returns a chip of two types of core with so many in all, in the same proportions.
+func (d Description) Scaled(kernels int) Description {
+	d.Cores = slices.Clone(d.Cores)
+	big := max(1, kernels*d.Cores[0].Count/d.Kernels())
+	d.Cores[0].Count, d.Cores[1].Count = big, kernels-big
+	if kernels == big {
+		d.Cores = d.Cores[:1]
+	}
+	return d
+}
+
+// Kernels counts the cores.
+func (d Description) Kernels() (n int) {
+	for _, c := range d.Cores {
+		n += c.Count
+	}
+	return n
+}
+
+// Replicated reports whether the chip survives the loss of an instance.
+func (d Description) Replicated() bool { return d.Kernels() >= 3 }
+
+// MessageLatency is Latency, or its default.
+func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, time.Microsecond) }
+
+// A host that is cut off has stopped well within leastPatience, so its lease has ended before it is removed.
+const defaultPatience, leastPatience = 20 * time.Second, 3 * time.Second
+
+// Patience is LostAfter, or its default.
+func (d Description) Patience() time.Duration { return cmp.Or(d.LostAfter, defaultPatience) }
+
+// Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
+func (d Description) Same(other Description) bool {
+	return d.sameButForHosts(other) && sameNames(d.Hosts, other.Hosts)
+}
+
+func sameNames(a, b []Host) bool {
+	return slices.EqualFunc(a, b, func(a, b Host) bool { return a.Name == b.Name })
+}
+
+func (d Description) sameButForHosts(other Description) bool {
+	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
+		slices.Equal(d.Cores, other.Cores)
+}
+
+// Core returns the type of core id.
+func (d Description) Core(id int) CoreType {
+	for _, c := range d.Cores {
+		if id < c.Count {
+			return c
+		}
+		id -= c.Count
+	}
+	panic("no such core")
+}
+
+// Fastest lists the cores that have the highest clock speed.
+func (d Description) Fastest() (ids []int) {
+	var best Hertz
+	for id := range d.Kernels() {
+		switch clock := d.Core(id).Clock; {
+		case clock > best:
+			best, ids = clock, append(ids[:0], id)
+		case clock == best:
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (d Description) check() error {
+	if err := d.Durability.Check(); err != nil && d.Durability != "" {
+		return err
+	}
+	if d.LeastMoves < 0 || d.Latency < 0 {
+		return errors.New("least_moves and latency cannot be negative")
+	}
+	if len(d.Cores) == 0 {
+		return errors.New("there are no cores: add a [[cores]] table with a type and a count")
+	}
+	for i, c := range d.Cores {
+		switch {
+		case c.Type == "":
+			return fmt.Errorf("[[cores]] table %d has no type", i+1)
+		case c.Count < 1 || c.Count > MaxKernels:
+			return fmt.Errorf("the count of %q cores is %d, and must be from 1 to %d", c.Type, c.Count, MaxKernels)
+		case c.Memory < leastMemory:
+			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
+		}
+		if err := c.checkVLEN(); err != nil {
+			return err
+		}
+	}
+	if d.Kernels() > MaxKernels {
+		return fmt.Errorf("there are %d cores, and %d is the most", d.Kernels(), MaxKernels)
+	}
+	return d.checkHosts()
+}
+
+// checkSpread refuses to found a chip that is meant to bear the loss of any host, and cannot.
+func (d Description) checkSpread() error {
+	if hosts := len(d.Hosts); hosts >= replica.LeastHosts && 2*((d.Kernels()+hosts-1)/hosts) >= d.Kernels() {
+		return fmt.Errorf("of %d kernels on %d hosts, one host would have half, and no majority would survive its loss: use one kernel more or less, or another host",
+			d.Kernels(), hosts)
+	}
+	return nil
+}
+
+func (d Description) checkHosts() error {
+	if len(d.Hosts) > d.Kernels() {
+		return fmt.Errorf("there are %d hosts for only %d cores", len(d.Hosts), d.Kernels())
+	}
+	if d.Patience() < leastPatience {
+		return fmt.Errorf("lost_after is %v, and must be at least %v", d.LostAfter, leastPatience)
+	}
+	named := map[string]bool{}
+	for i, h := range d.Hosts {
+		if h.Name == "" || named[h.Name] {
+			return fmt.Errorf("[[hosts]] table %d needs a name of its own", i+1)
+		}
+		named[h.Name] = true
+		if _, _, err := net.SplitHostPort(h.Address); err != nil {
+			return fmt.Errorf("the address of host %q is %q, and must be HOST:PORT", h.Name, h.Address)
+		}
+	}
+	return nil
+}

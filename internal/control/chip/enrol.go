@@ -1,0 +1,128 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+)
+
+// A host that joins a running chip has a chip file that names itself and at least one member, in any order. So it
+// learns its place, and the founders', only from their greeting.
+
+// errEnrolled says that the host's state has been written, with another place than its office was opened for.
+var errEnrolled = errors.New("the host has been enrolled")
+
+// readdressed gives hosts the addresses that the chip file has for them, which may have changed.
+func readdressed(hosts, file []Host) []Host {
+	hosts = slices.Clone(hosts)
+	for i, h := range hosts {
+		if place := placeOf(file, h.Name); place >= 0 {
+			hosts[i] = file[place]
+		}
+	}
+	return hosts
+}
+
+// noteMoves is readdressed for the hosts whose addresses are in decrees. The chip file wins only where it has been changed,
+// and to an address that is new: one that is merely out of date must not undo a `hosts add`.
+func (c *Chip) noteMoves(file []Host) {
+	r, all := c.roster(), c.AllHosts()
+	filed, moves := map[string]string{}, map[int]instance.Move{}
+	maps.Copy(filed, c.Filed)
+	maps.Copy(moves, c.Moves)
+	for _, h := range file {
+		host := placeOf(all, h.Name)
+		wished := func(d members.Decree) bool { return d.Wish.Host == host && d.Wish.Address == h.Address }
+		switch {
+		case host < 0 || h.Address == filed[h.Name]:
+		case r.Wish(host).Address == h.Address:
+			delete(moves, host)
+		case r.Wish(host).Address != "" && !slices.ContainsFunc(r.Decrees(), wished):
+			moves[host] = instance.Move{Address: h.Address, After: r.Len()}
+		}
+		filed[h.Name] = h.Address
+	}
+	c.Filed, c.Moves = filed, moves
+}
+
+// publishAddresses puts the chip file's addresses, and some moves, in force for all processes of this host.
+func (c *Chip) publishAddresses(moves map[int]instance.Move) error {
+	var founders []string
+	for _, h := range c.Hosts {
+		founders = append(founders, h.Address)
+	}
+	return instance.PublishAddresses(c.Instances(), founders, moves)
+}
+
+// followMoves is for a host that has been away. It cannot tell whether a decree that it learns is later than its chip file, or old news.
+// The others can: where one of them has a move that still holds, to the address that the file has here too, it is the file that wins.
+func (c *Chip) followMoves(ctx context.Context, file []Host) {
+	const askEvery = time.Second
+	for settled := 0; sleep(ctx, askEvery); { // for so many decrees
+		if r := c.roster(); r.Len() != settled && c.learnMoves(ctx, r, file) {
+			settled = r.Len()
+		}
+	}
+}
+
+// learnMoves reports whether there is no more to learn until the next decree.
+func (c *Chip) learnMoves(ctx context.Context, r *members.Roster, file []Host) bool {
+	all := c.AllHosts()
+	overruled := slices.DeleteFunc(slices.Clone(file), func(h Host) bool { return placeOf(all, h.Name) < 0 || slices.Contains(all, h) })
+	if len(overruled) == 0 {
+		return true
+	}
+	others := c.others(c.Here)
+	heard, moves := c.greetings(ctx, others), map[int]instance.Move{}
+	maps.Copy(moves, c.Instances().Moves)
+	learnt := false
+	for _, g := range heard {
+		for _, h := range overruled {
+			host := placeOf(all, h.Name)
+			if move := g.Moves[host]; move.Address == h.Address && members.Agree(g.Decrees, r.Decrees()) && move.Holds(r.With(g.Decrees), host) {
+				moves[host], learnt = move, true
+			}
+		}
+	}
+	return (!learnt || c.publishAddresses(moves) == nil) && len(heard) == len(others)
+}
+
+// adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.
+func (c *Chip) adopt(record greeting, name string) (bool, error) {
+	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
+	c.HostMemory = record.HostMemory
+	file := c.Hosts
+	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
+	if len(record.Decrees) > c.roster().Len() {
+		if err := instance.SaveRoster(c.Instances(), record.Decrees); err != nil {
+			return false, err
+		}
+	}
+	c.Here = placeOf(c.AllHosts(), name)
+	c.noteMoves(file)
+	return c.Here >= 0, nil
+}
+
+// enrol returns the chip that has been founded, as soon as that knows of this host.
+func (o *office) enrol(ctx context.Context, waiting func(string)) (Chip, error) {
+	for {
+		c := *o.chip.Load()
+		self := c.Hosts[c.Here]
+		record, err := o.found(ctx, waiting)
+		if err != nil {
+			return c, err
+		}
+		o.sought.Store(&record.Founders[0])
+		if known, err := c.adopt(record, self.Name); known || err != nil {
+			return c, err
+		}
+		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
+		sleep(ctx, pulseEvery)
+	}
+}

@@ -1,0 +1,306 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/harness/stamp"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/image"
+)
+
+// An errand is something that has to be done on a particular host. On another host than this, it
+// crosses a connection of its own as JSON, and is answered with an outcome.
+type errand struct {
+	Verb verb
+	// IDs are instances of that host.
+	IDs []int
+	// Hashes are files to send, or trees to pull from host From, or the sum of the trees that need not be listed.
+	Hashes []image.Hash
+	// From is the caller, too, of one who keeps feeling.
+	From int
+	// Prefix starts the names of the files that are wanted of the disks.
+	Prefix string
+	// Known counts the decrees that one who feels the host's pulse knows, or that the host must know already to decide.
+	Known int
+	// Identity is that of the caller's chip, and Request is for the host's acceptor.
+	Identity string
+	Request  members.Request `json:",omitzero"`
+}
+
+type verb string
+
+const (
+	greet      verb = "greet"
+	send       verb = "send" // is answered with the files, and no outcome
+	pull       verb = "pull"
+	bring      verb = "bring" // is pull, with no promise to keep them
+	lacks      verb = "lacks"
+	putBack    verb = "put back"
+	receive    verb = "receive" // is followed by the files
+	secure     verb = "secure"
+	checkImage verb = "check image"
+	disks      verb = "disks" // is answered with an archive, and no outcome
+	look       verb = "look"
+	kill       verb = "kill"
+	wipe       verb = "wipe"
+	restart    verb = "restart"
+	pause      verb = "pause"
+	resume     verb = "resume"
+	down       verb = "down"
+	listTrees  verb = "list trees"
+	stock      verb = "stock"
+	stamps     verb = "stamps"
+	keepStamps verb = "keep stamps"
+	dropStamps verb = "drop stamps"
+	// These are for the steward, so even this host's own must go to its office.
+	decide      verb = "decide"
+	feel        verb = "feel"
+	keepFeeling verb = "keep feeling" // is answered with pulses, and no outcome
+)
+
+type outcome struct {
+	Error string
+	// Unreachable says that the Error is that of another host, which this one needed and could not reach.
+	Unreachable bool
+	Greeting    greeting
+	Instances   []sighting
+	Faults      instance.Faults
+	Lacking     []image.Hash
+	Store       string         `json:",omitempty"` // its Identity
+	Waits       []stamp.Wait   `json:",omitempty"`
+	Trees       []image.Hash   `json:",omitempty"`
+	Answer      members.Answer `json:",omitzero"`
+	Pulse       pulse          `json:",omitzero"`
+	// Decrees are those that a host knew when it had been taken down.
+	Decrees []members.Decree `json:",omitempty"`
+	// Detours gives the relay by which the host reaches each that it cannot reach directly.
+	Detours map[int]int
+	// Unstocked is why the host cannot yet be counted on for the jobs' folders, if it cannot.
+	Unstocked string `json:",omitempty"`
+	// Mixed is why it cannot be counted on for its logs, if its folder is a mixture.
+	Mixed string `json:",omitempty"`
+	// ImageLost is why no job can start on the chip's image, if none can.
+	ImageLost string `json:",omitempty"`
+}
+
+// sighting is an InstanceStatus with nothing left out.
+type sighting struct {
+	InstanceStatus
+	Leads        []instance.KernelStatus
+	ClockAhead   time.Duration
+	Seating      replica.Seating
+	WaitsForRoom bool
+	Detours      []replica.Detour
+	Awaited      string
+}
+
+// unreachableError is the failure of an errand that may not have been done.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
+func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)) }
+
+// carryOut does an errand on this host.
+func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
+	switch e.Verb {
+	case pull:
+		return outcome{Store: c.Store.Identity()}, c.pullTrees(ctx, e.Hashes, e.From)
+	case bring:
+		return o, c.bringTrees(ctx, e.Hashes, e.From)
+	case lacks:
+		o.Lacking = c.Store.Lacking(e.Hashes)
+		return o, nil
+	case putBack:
+		for _, h := range e.Hashes {
+			err = errors.Join(err, c.askInstancesFor(h, c.local()))
+		}
+		return o, err
+	case secure:
+		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
+			return o, err
+		}
+		if err := c.Store.Sync(); err != nil {
+			return o, err
+		}
+		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
+	case checkImage:
+		if err := c.CheckImageIsWhole(); err != nil {
+			o.ImageLost = err.Error()
+		}
+		return o, nil
+	case listTrees:
+		trees, err := c.readNotes()
+		if !slices.Contains(e.Hashes, sumOfTrees(trees)) {
+			o.Trees = trees
+		}
+		o.Store = c.Store.Identity()
+		return o, err
+	case stamps:
+		o.Waits, err = c.readStamps()
+		return o, err
+	case keepStamps:
+		return o, os.MkdirAll(c.ownStampsPath(), 0o700)
+	case dropStamps:
+		return o, os.RemoveAll(c.ownStampsPath())
+	case stock:
+		return o, c.stockUp(ctx)
+	case look:
+		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
+		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
+		o.Unstocked, o.Mixed = c.unstocked(), c.whyMixed()
+		return o, nil
+	case resume:
+		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
+	case down:
+		err = c.downHere(ctx)
+		o.Decrees = c.roster().Decrees() // which may have brought in a host that the caller does not know
+		return o, err
+	}
+	if err := c.checkInReach(); err != nil {
+		return o, err
+	}
+	return o, c.exclusively(func() error {
+		ctx, cancel := context.WithTimeout(ctx, processTimeout)
+		defer cancel()
+		switch e.Verb {
+		case kill:
+			return c.killHere(ctx, e.IDs)
+		case wipe:
+			return c.wipeHere(ctx, e.IDs)
+		case restart:
+			return c.restartHere(ctx, e.IDs)
+		case pause:
+			return c.pauseHere(ctx, e.IDs)
+		}
+		return fmt.Errorf("no errand is called %q", e.Verb)
+	})
+}
+
+// ask has an errand done on a host, which may be this one.
+func (c *Chip) ask(ctx context.Context, host int, e errand) (o outcome, err error) {
+	if host == c.Here {
+		return c.carryOut(ctx, e)
+	}
+	return c.askOffice(ctx, host, e)
+}
+
+func (c *Chip) askOffice(ctx context.Context, host int, e errand) (o outcome, err error) {
+	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
+}
+
+// askWith has an errand done on another host, and writes what is to follow it. The host may refuse before it has read all that.
+func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.Conn) error) (o outcome, err error) {
+	err = c.call(ctx, host, e, func(conn net.Conn) error {
+		failed := make(chan error, 1)
+		go func() { // it ends with the connection
+			if err := write(conn); err != nil {
+				failed <- err
+				conn.Close()
+			}
+		}()
+		err := json.NewDecoder(impatient{conn}).Decode(&o)
+		if err != nil && len(failed) > 0 {
+			return <-failed
+		}
+		return err
+	})
+	if err == nil && o.Error != "" {
+		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)
+		if o.Unreachable {
+			err = unreachableError{err}
+		}
+	}
+	return o, err
+}
+
+// call sends an errand to another host, and has the answer read.
+func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn) error) error {
+	chip := c.Instances()
+	e.Identity = chip.Identity
+	var history members.History
+	if e.Verb != greet && !c.IsOutside() && !c.anyHistory {
+		history = chip.Roster().History()
+	}
+	conn, err := instance.CallOffice(ctx, chip, host, history)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		if err = json.NewEncoder(conn).Encode(e); err == nil {
+			err = read(conn)
+		}
+	}
+	silent.Store(host, err != nil)
+	if err != nil {
+		return unreachableError{fmt.Errorf("host %s: %w", c.hostName(host), err)}
+	}
+	return nil
+}
+
+// silent says of each host whether this process's last call to it failed.
+var silent sync.Map
+
+// answeringFirst puts those hosts last, for a caller whom any will do. A frozen one takes many seconds to fail, each time.
+func answeringFirst(hosts []int) []int {
+	var first, last []int
+	for _, host := range hosts {
+		if failed, _ := silent.Load(host); failed == true {
+			last = append(last, host)
+		} else {
+			first = append(first, host)
+		}
+	}
+	return append(first, last...)
+}
+
+// byHost calls do for each host that has any of the instances, all at once.
+func (c *Chip) byHost(ids []int, do func(host int, ids []int) error) error {
+	chip := c.Instances()
+	layout, shares := chip.Layout(), make([][]int, max(1, len(chip.Hosts)))
+	for _, id := range ids {
+		host := layout.HostOf(id)
+		shares[host] = append(shares[host], id)
+	}
+	errs := make([]error, len(shares))
+	var wg sync.WaitGroup
+	for host, share := range shares {
+		if len(share) > 0 {
+			wg.Go(func() { errs[host] = do(host, share) })
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// everywhere has something done to instances, each on its own host.
+func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
+	if err := c.CheckInstances(ids...); err != nil {
+		return err
+	}
+	return c.byHost(ids, func(host int, ids []int) error {
+		_, err := c.ask(ctx, host, errand{Verb: v, IDs: ids})
+		return err
+	})
+}
+
+// local lists the instances of this host.
+func (c *Chip) local() (ids []int) {
+	layout := c.Layout()
+	for id := range layout.Instances() {
+		if layout.Exists(id) && layout.HostOf(id) == c.Here {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,276 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile/disktest"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// hangUps counts the calls to offices that are not open.
+var hangUps atomic.Int32
+
+// offices makes a chip of so many hosts, with no instances. The offices of the first few are open, and the others hang up.
+func offices(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
+	var hosts []Host
+	var listeners []net.Listener
+	for i := range count {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		t.Cleanup(func() { l.Close() })
+		hosts, listeners = append(hosts, Host{string(rune('a' + i)), l.Addr().String()}), append(listeners, l)
+	}
+	for i, l := range listeners {
+		s, err := store.Open(t.TempDir())
+		check(t, err)
+		c := &Chip{State: t.TempDir(), Here: i, Key: make([]byte, 32), Founders: []string{"founder"}, Store: s, owner: new(owner)}
+		c.Cores, c.Hosts = []CoreType{{Type: "a", Count: count, Memory: 1 << 30, Clock: 1e9}}, hosts
+		for _, change := range changes {
+			change(c)
+		}
+		chips = append(chips, c)
+		if i >= open {
+			go func() {
+				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+					hangUps.Add(1)
+					conn.Close()
+				}
+			}()
+			continue
+		}
+		o := new(office)
+		o.chip.Store(c)
+		go instance.ServeHost(t.Context(), o, l)
+	}
+	return chips
+}
+
+func TestAFolderIsNotSecuredOnAMinority(t *testing.T) {
+	for open, secured := range map[int]bool{2: false, 3: true} {
+		c := offices(t, 5, open)[0]
+		tree, err := c.Store.TakeIn(t.TempDir())
+		check(t, err)
+		if err := c.secureHere(t.Context(), []image.Hash{tree}); (err == nil) != secured {
+			t.Errorf("with %d hosts of 5: %v", open, err)
+		}
+	}
+}
+
+func TestAKernelAsksHostsThatWereLost(t *testing.T) {
+	chips := offices(t, 4, 4)
+	h, err := chips[3].Store.Put([]byte("one"))
+	check(t, err)
+	check(t, instance.SaveRoster(chips[0].Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	if slices.Contains(chips[0].Layout().Members(), 3) {
+		t.Fatal("the host is a member")
+	}
+	_, err = chips[0].Disk().Read(h)
+	check(t, err)
+}
+
+// Two hosts with one store are one copy.
+func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
+	var one store.Store
+	chips := offices(t, 2, 2, func(c *Chip) {
+		one = cmp.Or(one, c.Store)
+		c.Store = one
+	})
+	tree, err := chips[0].Store.TakeIn(t.TempDir())
+	check(t, err)
+	check(t, chips[0].Secure(context.Background(), tree))
+	if !store.Store(chips[0].spare()).Has(tree) {
+		t.Error("there is no second copy")
+	}
+}
+
+// noise returns a folder of so many files of 1 MiB, in a host's store.
+func noise(t *testing.T, c *Chip, files int) image.Hash {
+	dir, data := t.TempDir(), make([]byte, 1<<20)
+	for i := range files {
+		rand.Read(data)
+		check(t, os.WriteFile(fmt.Sprint(dir, "/", i), data, 0o600))
+	}
+	tree, err := c.Store.TakeIn(dir)
+	check(t, err)
+	return tree
+}
+
+func TestPruneKeepsAFolderThatOnlyStoresHave(t *testing.T) {
+	disk := disktest.Small(t, "16m")
+	if disk == "" {
+		return
+	}
+	chips := offices(t, 2, 2, func(c *Chip) {
+		c.State = fmt.Sprint(disk, "/", c.Here)
+		check(t, os.Mkdir(c.State, 0o700))
+	})
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	for i, c := range chips {
+		check(t, os.Rename(c.State, c.State+".moved"))
+		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
+			t.Errorf("host %d has lost the folder: %v", i, err)
+		}
+	}
+}
+
+func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
+	disk := disktest.Small(t, "8m")
+	if disk == "" {
+		return
+	}
+	for _, count := range []int{2, 5} {
+		small, err := store.Open(disk + "/store")
+		check(t, err)
+		chips := offices(t, count, min(count, 3), func(c *Chip) {
+			if c.Here == 1 {
+				c.Store = small
+			}
+		})
+		tree := noise(t, chips[0], 10)
+		if chips[0].secureHere(t.Context(), []image.Hash{tree}) == nil {
+			t.Fatal("it was secured")
+		}
+		for i, c := range chips {
+			if len(c.notedTrees()) > 0 {
+				t.Errorf("host %d of %d would have the others fetch it", i, count)
+			}
+		}
+		if files, _ := chips[0].Store.Contents(tree); len(small.Lacking(files)) < len(files) {
+			t.Error("a host with no room has kept a part")
+		}
+	}
+}
+
+func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
+	disk := disktest.Small(t, "16m")
+	if disk == "" {
+		return
+	}
+	small, err := store.Open(disk + "/store")
+	check(t, err)
+	chips := offices(t, 2, 2, func(c *Chip) {
+		if c.Here == 1 {
+			c.Store = small
+		}
+	})
+	taken := 0
+	for chips[0].secureHere(t.Context(), []image.Hash{noise(t, chips[0], 1)}) == nil {
+		taken++
+	}
+	if err := os.WriteFile(disk+"/log", make([]byte, 3<<20), 0o600); err != nil || taken < 8 {
+		t.Errorf("after %d folders, writing a log gave %v", taken, err)
+	}
+}
+
+func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
+	chips := offices(t, 3, 2, func(c *Chip) { c.entry = 2 })
+	silent.Clear()
+	before := hangUps.Load()
+	const files = 20
+	for i := range files {
+		h, err := chips[1].Store.Put(fmt.Append(nil, i))
+		check(t, err)
+		check(t, chips[0].fetch(h, chips[0].Store))
+	}
+	if calls := hangUps.Load() - before; calls > files*3/4 {
+		t.Errorf("it was called %d times", calls)
+	}
+}
+
+func TestAHostResumesBesideOneStranger(t *testing.T) {
+	for open, resumes := range map[int]bool{2: true, 3: false} {
+		chips := offices(t, 3, open, func(c *Chip) {
+			if c.Here > 0 {
+				c.Founders = []string{"of another chip"}
+			}
+		})
+		o := new(office)
+		o.chip.Store(chips[0])
+		if _, _, err := o.greetAll(t.Context()); (err == nil) != resumes {
+			t.Errorf("with %d strangers of 2: %v", open-1, err)
+		}
+	}
+}
+
+// A move to another disk leaves the store no sign that the state is still somewhere.
+func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
+	chips := offices(t, 2, 2)
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	for i, c := range chips {
+		check(t, os.RemoveAll(c.State))
+		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
+			t.Errorf("host %d has lost the folder: %v", i, err)
+		}
+	}
+}
+
+func TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage(t *testing.T) {
+	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName = "named" })
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	files, err := chips[0].Store.Contents(tree)
+	check(t, err)
+	lose := func(c *Chip) { _ = os.Remove(fmt.Sprint(c.Store, "/objects/", files[0])) } // one may have been late
+	client := *chips[0]
+	client.Image = tree
+	lose(chips[0])
+	check(t, client.CheckImageIsWhole())
+	for _, c := range chips {
+		lose(c)
+	}
+	if client.CheckImageIsWhole() == nil {
+		t.Error("it passes for whole")
+	}
+}
+
+// outsider is a host's chip as a machine sees it that has connected to the first host.
+func outsider(t *testing.T, host *Chip) *Chip {
+	c := *host
+	s, err := store.Open(t.TempDir())
+	check(t, err)
+	c.Here, c.State, c.Store, c.owner = instance.Outside, t.TempDir(), s, nil
+	return &c
+}
+
+func TestALostImageIsKnownFromOutside(t *testing.T) {
+	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName, c.Image = "named", image.Sum([]byte("lost")) })
+	if err := outsider(t, chips[0]).CheckImageIsWhole(); err == nil || !strings.Contains(err.Error(), "has lost") {
+		t.Errorf("it says: %v", err)
+	}
+}
+
+func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
+	disk := disktest.Small(t, "1m")
+	if disk == "" {
+		return
+	}
+	small, err := store.Open(disk + "/store")
+	check(t, err)
+	caller := outsider(t, offices(t, 2, 2, func(c *Chip) { c.Store = small })[0])
+	// It is more than the sockets hold. A host that is unreachable would be tried for minutes.
+	if err := caller.push(t.Context(), []image.Hash{noise(t, caller, 40)}); err == nil || isUnreachable(err) || !strings.Contains(err.Error(), "is full") {
+		t.Errorf("it says: %v", err)
+	}
+}

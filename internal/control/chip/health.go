@@ -1,0 +1,130 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"time"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+)
+
+// Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
+const watchedEachSecond = 32
+
+var errTakenDown = errors.New("the chip was taken down before it was ready")
+
+// Ready returns when every instance is up and every kernel runs, or with the reason why that will
+// never be. It waits for as long as a fault lasts.
+func (c *Chip) Ready(ctx context.Context) (err error) {
+	waiting := c.All() // spares those that are up from being asked again and again
+	stopped := until(ctx, func() bool {
+		if c.isDown() {
+			err = errTakenDown
+			return true
+		}
+		layout := c.Layout()
+		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }))
+		waiting = waiting[:0]
+		for _, inst := range asked {
+			if inst.State != instance.Up {
+				waiting = append(waiting, inst.ID)
+			}
+		}
+		if err = c.diagnose(asked); err != nil || len(waiting) > 0 {
+			return err != nil
+		}
+		s := c.Status(ctx)
+		err = c.diagnose(s.All())
+		return err != nil || s.Ready()
+	})
+	if stopped != nil {
+		return fmt.Errorf("the chip is not ready (see `rookery status %s`): %w", c.Flags(), stopped)
+	}
+	return err
+}
+
+// Watch returns the first trouble that will not mend by itself, such as a halted kernel or a full
+// disk, or nil when ctx is done.
+func (c *Chip) Watch(ctx context.Context) error { return c.WatchWith(ctx, nil) }
+
+// WatchWith is Watch, and meanwhile tells of troubles that may mend.
+func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
+	return c.watch(ctx, c.All, lookout)
+}
+
+func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) error {
+	for next := 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+		all := which()
+		if next >= len(all) {
+			next = 0
+		}
+		ids := all[next:min(next+watchedEachSecond, len(all))]
+		next += len(ids)
+		some := c.query(ctx, ids)
+		if err := c.diagnose(some); err != nil {
+			return err
+		}
+		lookout.see(ctx, c, some)
+	}
+}
+
+// diagnose returns the first trouble among some instances.
+func (c *Chip) diagnose(instances []InstanceStatus) error {
+	for _, inst := range instances {
+		switch inst.State {
+		case instance.Refused:
+			return fmt.Errorf("instance %d refuses to run: %s", inst.ID, inst.Reason)
+		case instance.Failed:
+			if inst.waitsForRoom && len(c.Hosts) >= replica.LeastHosts {
+				continue // the other hosts have disks of their own
+			}
+			return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
+		}
+		for _, k := range inst.leads {
+			if k.State == instance.Halted {
+				return errors.New(k.Reason)
+			}
+		}
+	}
+	return c.trouble()
+}
+
+// troubleLasts is how long a report stands. The supervisor repeats one that is still true.
+const troubleLasts = 2 * lastBackoff
+
+// reportTrouble is how the supervisor tells of an instance that never lives to answer for itself.
+func (c *Chip) reportTrouble(what string) {
+	if err := hostfile.Write(c.path("processes/trouble"), []byte(what)); err != nil {
+		log.Print(err)
+	}
+}
+
+func (c *Chip) clearTrouble() error { return remove(c.path("processes/trouble")) }
+
+func (c *Chip) trouble() error {
+	if c.IsOutside() {
+		return nil
+	}
+	if info, err := os.Stat(c.path("processes/trouble")); err == nil && time.Since(info.ModTime()) < troubleLasts {
+		what, _ := os.ReadFile(c.path("processes/trouble"))
+		return errors.New(string(what))
+	}
+	switch {
+	case c.isDescribed():
+		return checkDisk(c.State)
+	case len(c.Hosts) > 1:
+		return fmt.Errorf("this host's state in %s has been removed; the chip goes on if the other hosts can carry it", c.State)
+	}
+	return fmt.Errorf("%w in %s any more: its state has been removed", ErrNoChip, c.State)
+}

@@ -1,0 +1,112 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rookery/internal/parallel"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/storage/hostfile"
+)
+
+// Hosts whose decrees have parted ways (members/history.go) greet each other, and do nothing else together.
+//
+// Invariant: a host's instances are shown as up only once it is marked. That is, it has a decree which was made after the last moment at which no
+// member ran, or there has been no such moment. Only at such a moment can the chip have been put back whole.
+
+var errUnmarked = errors.New("all hosts have started again, and have yet to agree that they go on from here")
+
+// checkMarked is nil for a host that is marked. There is no steward on fewer than three hosts, and no decree.
+func (s *steward) checkMarked() error {
+	if s == nil {
+		return nil
+	}
+	r := s.chip.roster()
+	if r.IsMarkedBy(s.process) || slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
+		p := s.peer(host)
+		return p.Marked && p.Known <= r.Len() || r.IsMarkedBy(p.Process)
+	}) {
+		s.update(func() { s.own.Marked = true })
+	}
+	if !s.peer(s.chip.Here).Marked {
+		return errUnmarked
+	}
+	return nil
+}
+
+// needsMark reports that there is no marked member to learn from.
+func (s *steward) needsMark(r *members.Roster) bool {
+	return s.checkMarked() != nil && !slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
+		p := s.peer(host)
+		return p.Marked && p.isHeard()
+	})
+}
+
+// greetings returns those of some hosts, as far as they answer and are of this chip.
+func (c *Chip) greetings(ctx context.Context, hosts []int) []greeting {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	heard := make([]greeting, len(hosts))
+	_ = parallel.Each(len(hosts), max(1, len(hosts)), func(i int) error {
+		o, _ := c.askOffice(ctx, hosts[i], errand{Verb: greet})
+		heard[i] = o.Greeting
+		return nil
+	})
+	return slices.DeleteFunc(heard, func(g greeting) bool { return g.Founders == nil || !slices.Equal(g.Founders, c.Founders) })
+}
+
+// mostAgreed returns the greeting whose decrees agree with those of the most, and how many they are. Of equals it takes the one that has most decrees.
+func mostAgreed(heard []greeting) (best greeting, backers int) {
+	for _, g := range heard {
+		count := 0
+		for _, other := range heard {
+			if members.Agree(g.Decrees, other.Decrees) {
+				count++
+			}
+		}
+		// A short list may agree with two that have parted ways.
+		longest := !slices.ContainsFunc(heard, func(other greeting) bool {
+			return len(other.Decrees) > len(g.Decrees) && members.Agree(g.Decrees, other.Decrees)
+		})
+		if longest && (count > backers || count == backers && len(g.Decrees) > len(best.Decrees)) {
+			best, backers = g, count
+		}
+	}
+	return best, backers
+}
+
+// outvoted is why a host stops when most of its own members have gone on in another history. It has their decrees.
+type outvoted []members.Decree
+
+func (outvoted) Error() string { return "this host is of a history that was given up" }
+
+// checkHistory returns an outvoted, or nil.
+func (s *steward) checkHistory(ctx context.Context) error {
+	r := s.chip.roster()
+	most := len(r.Layout().Members())/2 + 1
+	estranged := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).estranged })
+	if len(estranged) < most {
+		return nil
+	}
+	heard := slices.DeleteFunc(s.chip.greetings(ctx, estranged), func(g greeting) bool { return members.Agree(g.Decrees, r.Decrees()) })
+	if theirs, backers := mostAgreed(heard); backers >= most {
+		return outvoted(theirs.Decrees)
+	}
+	return nil
+}
+
+// giveWay has a host that has stopped take the others' decrees. Its instances' disks are then for replica/lineage.go to judge. But if
+// it has seen seats move that have not moved for the others, nobody can, and it leaves all as it is.
+func (c *Chip) giveWay(theirs outvoted) error {
+	if !c.roster().IsCoveredBy(theirs) {
+		return fmt.Errorf("the chip has been put back to a backup, and %s is of the history that was given up, so this host stops: "+
+			"to have it join, start it with an empty folder, and run `rookery hosts add %s ADDRESS` if it is no member", c.State, c.hostName(c.Here))
+	}
+	if err := errors.Join(remove(c.voteFile()), hostfile.SyncDir(c.State)); err != nil {
+		return err
+	}
+	return instance.SaveRoster(c.Instances(), theirs)
+}

@@ -1,0 +1,154 @@
+package chip
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/replication/instance"
+)
+
+// A fault makes clients wait, for as long as it lasts. This file finds the reason, so that they can tell their users.
+
+const (
+	// holdupLasts is how long a kernel must stand still to be worth a word. A take-over is far shorter.
+	holdupLasts = 8 * time.Second
+	// holdupPeriod is how often the whole chip is asked while some part of it is amiss.
+	holdupPeriod = 2 * time.Second
+)
+
+// A Holdup is why a client may have to wait.
+type Holdup struct {
+	// Kernels cannot run, and Via is the client's one instance if that is of no use.
+	Kernels, Via []int
+	Cause        string
+}
+
+// Holds reports whether there is anything to wait for.
+func (h Holdup) Holds() bool { return len(h.Kernels) > 0 || len(h.Via) > 0 }
+
+func (h Holdup) String() string {
+	if len(h.Kernels) == 0 {
+		return fmt.Sprintf("this command talks only to instance %d, which is out of touch with the chip (%s)", h.Via[0], h.Cause)
+	}
+	return fmt.Sprintf("kernels %s cannot run (%s)", spans(h.Kernels), h.Cause)
+}
+
+// Holdup says what holds up a client now, which may talk through one instance alone.
+func (s Status) Holdup(via *int) (h Holdup) {
+	for _, k := range s.Kernels {
+		if k.State == Leaderless || k.State == instance.Waiting {
+			h.Kernels = append(h.Kernels, k.ID)
+		}
+	}
+	absent := map[string][]int{}
+	reached := 0
+	for _, inst := range s.Instances {
+		state := inst.State
+		if inst.answers() {
+			if state = "cut off"; !s.isCutOff(inst.ID) {
+				reached++
+				continue
+			}
+		}
+		if absent[state] = append(absent[state], inst.ID); via != nil && *via == inst.ID {
+			h.Via = []int{inst.ID}
+		}
+	}
+	for _, keeper := range s.Keepers {
+		if !keeper.answers() {
+			absent[keeper.State] = append(absent[keeper.State], keeper.ID)
+		}
+	}
+	causes := describeStates(absent)
+	if 2*reached <= len(s.Instances) {
+		causes = append(causes, fmt.Sprintf("there is no majority, with %d of %d", reached, len(s.Instances)))
+	} else if len(causes) == 0 {
+		causes = append(causes, "every instance answers, so suspect the network between hosts or a slow disk")
+	}
+	for _, k := range s.Kernels {
+		if k.Instance >= 0 && k.State == instance.Waiting && (k.cramped || s.Instance(k.Instance).awaited != "") {
+			causes = append(causes, fmt.Sprintf("kernel %d waits for %s", k.ID, k.WaitsFor))
+			break // one is enough to tell what is wrong
+		}
+	}
+	h.Cause = strings.Join(causes, "; ")
+	return h
+}
+
+func (inst InstanceStatus) answers() bool {
+	return inst.State == instance.Up || inst.State == instance.CatchingUp
+}
+
+// isCutOff reports whether a fault in force keeps an instance from a majority.
+func (s Status) isCutOff(id int) bool {
+	return slices.Contains(s.Faults.Mute, id) || slices.ContainsFunc(s.Faults.Cuts, func(cut []int) bool {
+		side := len(cut)
+		if !slices.Contains(cut, id) {
+			side = len(s.Instances) - len(cut)
+		}
+		return 2*side <= len(s.Instances)
+	})
+}
+
+// A Lookout tells once of each holdup that lasts. It costs nothing while all is well.
+type Lookout struct {
+	Via  *int
+	Tell func(Holdup)
+
+	// lasting is what has held in every look since began.
+	lasting       Holdup
+	began, looked time.Time
+	told          bool
+}
+
+// see is given some instances that have just been asked how they are.
+func (l *Lookout) see(ctx context.Context, c *Chip, some []InstanceStatus) {
+	if l == nil || time.Since(l.looked) < holdupPeriod {
+		return
+	}
+	if !l.lasting.Holds() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts(ctx) {
+		return
+	}
+	now := c.Status(ctx).Holdup(l.Via)
+	l.looked = time.Now()
+	l.lasting = Holdup{common(l.lasting.Kernels, now.Kernels), common(l.lasting.Via, now.Via), now.Cause}
+	switch {
+	case !l.lasting.Holds():
+		l.lasting, l.began, l.told = now, l.looked, false
+	case !l.told && time.Since(l.began) >= holdupLasts && ctx.Err() == nil:
+		l.Tell(now)
+		l.told = true
+	}
+}
+
+func (inst InstanceStatus) isAmiss() bool {
+	return inst.State != instance.Up || inst.awaited != "" || slices.ContainsFunc(inst.leads, func(k instance.KernelStatus) bool { return k.State == instance.Waiting })
+}
+
+func (c *Chip) hasCuts(ctx context.Context) bool {
+	faults, _ := c.faults(ctx) // instances cannot apply what cannot be read
+	return len(faults.Cuts) > 0 || len(faults.Mute) > 0
+}
+
+func common(a, b []int) []int {
+	return slices.DeleteFunc(a, func(id int) bool { return !slices.Contains(b, id) })
+}
+
+// spans writes ascending numbers as `rookery fault` takes them: 0-3,7.
+func spans(ids []int) string {
+	var parts []string
+	for first, last := 0, 0; first < len(ids); first = last + 1 {
+		for last = first; last+1 < len(ids) && ids[last+1] == ids[last]+1; {
+			last++
+		}
+		if last == first {
+			parts = append(parts, fmt.Sprint(ids[first]))
+		} else {
+			parts = append(parts, fmt.Sprintf("%d-%d", ids[first], ids[last]))
+		}
+	}
+	return strings.Join(parts, ",")
+}

@@ -1,0 +1,267 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// Share describes one machine's share of a chip whose description names hosts.
+type Share struct {
+	Options
+	// Here is this machine's place among the hosts.
+	Here int
+	// Listener is at this host's address. Serve closes it.
+	Listener net.Listener
+	// Key is the chip's secret: see LoadKey.
+	Key []byte
+	// Say is told how things stand.
+	Say func(string)
+}
+
+// Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
+// taken down. It resumes what the folder holds, or else joins the other hosts. If this process is
+// killed, so are its instances.
+func (s Share) Serve(ctx context.Context, state string) error {
+	defer s.Listener.Close()
+	c, err := s.open(state)
+	if err != nil {
+		return err
+	}
+	o := &office{process: rand.Text()}
+	o.chip.Store(c)
+	// The office stays open while the instances stop, so that they can still reach each other.
+	open, closeOffice := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeOffice()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		if err := instance.ServeHost(open, o, s.Listener); err != nil {
+			s.Say(err.Error())
+		}
+	}()
+	beginAgain := func() (err error) {
+		closeOffice()
+		<-closed
+		if s.Listener, err = net.Listen("tcp", s.Listener.Addr().String()); err != nil {
+			return err
+		}
+		return s.Serve(ctx, state)
+	}
+	if c, err = s.join(ctx, open, o); err == errEnrolled {
+		closeOffice()
+		if <-closed; o.chip.Load().isDown() { // a new beginning would remove the mark
+			return nil
+		}
+		return beginAgain()
+	} else if err == errTakenDown {
+		o.busy.Lock() // for good
+		return nil
+	} else if err != nil {
+		return unlessStopped(ctx, err)
+	}
+	defer c.Close()
+	err = s.watch(ctx, c, o.steward.Load())
+	stopErr := c.downHere(context.WithoutCancel(ctx))
+	o.busy.Lock() // for good
+	if theirs, is := err.(outvoted); is && stopErr == nil {
+		closeOffice() // which ends the steward
+		c.Close()
+		if err := c.giveWay(theirs); err != nil {
+			return err
+		}
+		s.Say(theirs.Error() + ", and starts again in that of the others")
+		return beginAgain()
+	}
+	return errors.Join(err, stopErr)
+}
+
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// open claims the folder, and returns the chip that it holds or that is to be made.
+func (s Share) open(state string) (c *Chip, err error) {
+	if c, err = Open(state); errors.Is(err, ErrNoChip) {
+		if c, err = plan(state, s.Options, instance.Power); err == nil {
+			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
+		}
+	} else if err == nil {
+		err = errors.Join(cmp.Or(c.checkBuild(), instance.CheckRoster(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if exists(c.replacedFile()) {
+		return nil, c.replacedError()
+	}
+	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
+	if err := c.makePrivate(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
+		return nil, err
+	}
+	if err := c.office().claim(); err != nil {
+		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
+	}
+	if err := remove(c.path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
+		return nil, err
+	}
+	if err := remove(c.stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
+		return nil, err
+	}
+	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+		return nil, err
+	}
+	if c.Founders == nil { // the folder may have waited to join another chip
+		return c, errors.Join(instance.ForgetRoster(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
+	}
+	c.Moves = c.Instances().Moves // it may have learnt some since it last started
+	c.noteMoves(s.Description.Hosts)
+	if err := c.publishAddresses(c.Moves); err != nil {
+		return nil, err
+	}
+	if r := c.roster(); r.Len() > 0 {
+		_ = instance.SaveRoster(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
+	}
+	return c, nil
+}
+
+func (s Share) agreesWith(c *Chip) error {
+	d := s.Description
+	if d.Durability == "" {
+		d.Durability = c.Durability
+	}
+	if !d.sameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.hostName(c.Here) {
+		return fmt.Errorf("%s holds another chip, or another host's share: give the same chip file and name as before, or an empty folder", c.State)
+	}
+	if s.HostMemory != 0 && c.Here < len(c.HostMemory) && s.HostMemory < c.ownMemory() {
+		return fmt.Errorf("the chip in %s was made with a --host-memory of %v for this host, which cannot change", c.State, c.ownMemory())
+	}
+	return nil
+}
+
+// join returns the chip with its instances started. Its steward works for as long as the office is open.
+func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
+	c := *o.chip.Load()
+	said := ""
+	waiting := func(what string) {
+		if what != said {
+			s.Say(what)
+		}
+		said = what
+	}
+	var flags []string
+	if c.Founders != nil {
+		if _, _, err = o.greetAll(ctx); err == nil {
+			err = c.awaitUnmixed(ctx, waiting)
+		}
+	} else {
+		if c, err = o.enrol(ctx, waiting); err == nil {
+			err = instance.BeginRoster(c.Instances())
+		}
+		if slices.Contains(c.Founders, o.process) {
+			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.create(), c.publishAddresses(c.Moves), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
+		return nil, err
+	}
+	c.countStart()
+	if opened := o.chip.Load(); c.Here != opened.Here || !sameNames(c.Hosts, opened.Hosts) {
+		return nil, errEnrolled
+	}
+	var st *steward
+	if len(c.Hosts) >= replica.LeastHosts {
+		if st, err = newSteward(&c, o.process, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
+			return nil, err
+		}
+	}
+	if c.owner, err = newOwner(c.State, tiedFlag, flags...); err != nil {
+		return nil, err
+	}
+	o.steward.Store(st)
+	o.chip.Store(&c)
+	if st != nil {
+		st.run(open, slices.Contains(flags, firstFlag))
+		go c.followMoves(open, s.Description.Hosts)
+	}
+	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
+	err = until(ctx, func() bool {
+		err := c.pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])
+		if err != nil {
+			remake()
+			waiting(fmt.Sprintf("waiting for the image %q: %v", c.ImageName, err))
+		}
+		return err == nil || c.isDown()
+	})
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.owner.proceed()
+	// This is no reason to refuse: a service gives the same flags for ever, and of the hosts' images only the first counts.
+	if s.Image != "" {
+		if err := c.CheckImage(s.Image); err != nil {
+			s.Say(fmt.Sprintf("%v, so --image %s is passed over: a chip keeps its image for good", err, s.Image))
+		}
+	}
+	if len(c.Hosts) > 1 {
+		go c.keepStocked(open, st)
+	}
+	return &c, nil
+}
+
+// watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
+func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.keepUnmixed(ctx, s.Say)
+	go func() {
+		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
+		err := c.Ready(ctx)
+		if err == nil {
+			c.dropAside()
+			s.Say("the chip is ready: use it with --state " + c.State)
+			err = c.watch(ctx, c.local, nil)
+		}
+		if unlessStopped(ctx, err) != nil && err != errTakenDown {
+			s.Say(err.Error())
+		}
+	}()
+	_ = until(ctx, func() bool { // both ends are good ones
+		if st != nil && st.isReplaced() {
+			err = errors.Join(c.replacedError(), touch(c.replacedFile()))
+		} else if st != nil {
+			err = st.checkHistory(ctx)
+		}
+		return err != nil || c.isDown() || !c.isDescribed()
+	})
+	return err
+}
+
+// replacedFile keeps a host from starting. A service starts it again and again, and it would stall its successor's kernels each time.
+func (c *Chip) replacedFile() string { return c.path("replaced") }
+
+func (c *Chip) replacedError() error {
+	return fmt.Errorf("the other hosts know another process as host %s, so this one stops: if it is the right one, "+
+		"stop the other, remove %s, start this one, and run `rookery hosts add %[1]s ADDRESS`", c.hostName(c.Here), c.replacedFile())
+}

@@ -1,0 +1,303 @@
+package chip
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile/disktest"
+)
+
+func damage(t *testing.T, path, old, new string) {
+	text, err := os.ReadFile(path)
+	check(t, err)
+	if !bytes.Contains(text, []byte(old)) {
+		t.Fatalf("%s has no %s", text, old)
+	}
+	check(t, os.WriteFile(path, bytes.Replace(text, []byte(old), []byte(new), 1), 0o600))
+}
+
+func TestADamagedRosterIsNotBelieved(t *testing.T) {
+	c := offices(t, 4, 0)[0]
+	chip := c.Instances()
+	check(t, instance.SaveRoster(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	damage(t, c.path("members.json"), `"host":3`, `"host":2`)
+	if members := c.Layout().Members(); !slices.Equal(members, []int{0, 1, 2}) {
+		t.Errorf("the members are %v", members)
+	}
+	check(t, instance.CheckRoster(chip))
+	damage(t, c.path("members.copy.json"), `"host":3`, `"host":2`)
+	if instance.CheckRoster(chip) == nil {
+		t.Error("a host would start with no good copy")
+	}
+}
+
+func TestADamagedDescriptionIsRefused(t *testing.T) {
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Crash)
+	check(t, err)
+	check(t, c.create())
+	_, err = Open(c.State)
+	check(t, err)
+	for _, name := range []string{"chip.json", descriptionCopy} {
+		damage(t, c.path(name), `"count": 3`, `"count": 7`)
+		if again, err := Open(c.State); err != nil || again.Kernels() != 3 {
+			t.Fatalf("with a damaged %s the chip is not what it was: %v", name, err)
+		}
+		check(t, c.syncDescription())
+	}
+	damage(t, c.path("chip.json"), `"count": 3`, `"count": 7`)
+	damage(t, c.path(descriptionCopy), `"count": 3`, `"count": 7`)
+	if _, err := Open(c.State); err == nil {
+		t.Error("it is believed")
+	}
+}
+
+func TestALostDescriptionIsMadeAnew(t *testing.T) {
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Crash)
+	check(t, err)
+	check(t, c.create())
+	for _, name := range []string{"chip.json", descriptionCopy} {
+		check(t, remove(c.path(name)))
+		again, err := Open(c.State)
+		if err != nil || again.Birth != c.Birth || !IsState(c.State) {
+			t.Fatalf("without %s the chip is not what it was: %v", name, err)
+		}
+		check(t, again.syncDescription())
+	}
+}
+
+func TestAHostAnswersForNoOther(t *testing.T) {
+	c := offices(t, 4, 4)[0]
+	_, port, _ := net.SplitHostPort(c.Hosts[1].Address)
+	caller := *c
+	caller.Hosts = slices.Clone(c.Hosts)
+	caller.Hosts[2].Address = c.Hosts[1].Address
+	if _, err := caller.ask(t.Context(), 2, errand{Verb: listTrees}); err == nil {
+		t.Error("host b answers for c")
+	}
+	if _, err := c.AddHost(t.Context(), Host{"c", "localhost:" + port}); err == nil || !strings.Contains(err.Error(), "host b") {
+		t.Errorf("giving c the address of b: %v", err)
+	}
+}
+
+func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
+	c := offices(t, 3, 0)[0]
+	var decrees []members.Decree
+	add := func(address string) {
+		decrees = append(decrees, members.Decree{Wish: members.Wish{Host: 3, Name: "d", Wanted: true, Address: address}})
+		check(t, instance.SaveRoster(c.Instances(), decrees))
+	}
+	start := func(filed, want string) {
+		t.Helper()
+		if c.noteMoves([]Host{{"d", filed}}); c.addressOf(3) != want {
+			t.Errorf("with %s in the file, it is at %s", filed, c.addressOf(3))
+		}
+	}
+	add("one:1")
+	add("two:1")
+	start("one:1", "two:1")
+	start("three:1", "three:1")
+	start("three:1", "three:1")
+	add("four:1")
+	start("three:1", "four:1")
+	start("five:1", "five:1")
+	start("four:1", "four:1")
+}
+
+func TestARemovedHostsMachineMayServeAnotherChip(t *testing.T) {
+	chips := offices(t, 4, 1, func(c *Chip) {
+		if c.Here == 0 {
+			c.Founders = []string{"of another chip"}
+		}
+	})
+	check(t, instance.SaveRoster(chips[1].Instances(), []members.Decree{
+		{Change: replica.Change{Kind: replica.Lose, Host: 0}}, {Wish: members.Wish{Host: 0, Name: "a"}},
+	}))
+	o := new(office)
+	o.chip.Store(chips[1])
+	_, _, err := o.greetAll(t.Context())
+	check(t, err)
+}
+
+func TestAnErrandEndsWhenItsHostFreezes(t *testing.T) {
+	defer func(old time.Duration) { silenceLimit = old }(silenceLimit)
+	silenceLimit = 100 * time.Millisecond
+	chips := offices(t, 2, 2)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	frozen := *chips[1]
+	frozen.State = t.TempDir()
+	go instance.ServeHost(t.Context(), silentOffice{frozen.Instances()}, listener)
+	caller := *chips[0]
+	caller.Hosts = []Host{caller.Hosts[0], {"b", listener.Addr().String()}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := caller.ask(ctx, 1, errand{Verb: listTrees}); !isUnreachable(err) || ctx.Err() != nil {
+		t.Errorf("a frozen host: %v", err)
+	}
+}
+
+type silentOffice struct{ chip instance.Chip }
+
+func (o silentOffice) Chip() instance.Chip                  { return o.chip }
+func (silentOffice) Answer(ctx context.Context, _ net.Conn) { <-ctx.Done() }
+
+func TestAnOfficeShowsLifeDuringAnErrand(t *testing.T) {
+	chips := offices(t, 2, 2)
+	check(t, chips[1].exclusively(func() error { // which a kill waits for
+		return chips[0].call(t.Context(), 1, errand{Verb: kill}, func(conn net.Conn) error {
+			_, err := impatient{conn}.Read(make([]byte, 1))
+			return err
+		})
+	}))
+}
+
+func TestReadyEndsWhenTheChipIsTakenDown(t *testing.T) {
+	c := &Chip{State: t.TempDir()}
+	c.Cores = []CoreType{{Count: 3}}
+	check(t, touch(c.path("chip.json")))
+	check(t, touch(c.path("down")))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := c.Ready(ctx); err == nil || ctx.Err() != nil {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// The caller can reach only its first host.
+func TestDownStopsItsRelayLast(t *testing.T) {
+	chips := offices(t, 4, 4)
+	caller := *chips[0]
+	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
+	for host := 1; host < len(chips); host++ {
+		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:1", host)
+	}
+	ended := make(chan error, 1)
+	check(t, chips[3].exclusively(func() error { // which holds that host up
+		go func() { ended <- caller.Down(t.Context()) }()
+		err := until(t.Context(), func() bool { return chips[1].isDown() && chips[2].isDown() })
+		if chips[0].isDown() {
+			t.Error("the relay has gone first")
+		}
+		return err
+	}))
+	if check(t, <-ended); !chips[0].isDown() || !chips[3].isDown() {
+		t.Error("a host is left")
+	}
+}
+
+// The caller can reach only its first host, which has been drained and still runs.
+func TestDownGoesThroughAHostThatIsNoMember(t *testing.T) {
+	chips := offices(t, 4, 4)
+	caller := *chips[0]
+	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
+	for host := 1; host < len(chips); host++ {
+		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:2", host)
+	}
+	caller.Instances().Knowing([]members.Decree{{Change: replica.Change{Kind: replica.PlanRemove}}, {Change: replica.Change{Kind: replica.Finish}}})
+	if caller.Layout().IsMember(0) {
+		t.Fatal("it is a member")
+	}
+	check(t, caller.Down(t.Context()))
+	for host, c := range chips {
+		if !c.isDown() {
+			t.Errorf("host %d is left", host)
+		}
+	}
+}
+
+func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
+	disk := disktest.Small(t, "1m")
+	if disk == "" {
+		return
+	}
+	chips := offices(t, 3, 3, func(c *Chip) {
+		c.State = fmt.Sprint(disk, "/", c.Here)
+		check(t, os.MkdirAll(c.path("processes"), 0o700))
+	})
+	for host, c := range chips { // an office writes before it first answers
+		_, err := c.askOffice(t.Context(), host, errand{Verb: greet})
+		check(t, err)
+	}
+	check(t, syscall.Mount("", disk, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+	command := *chips[0]
+	command.owner = nil
+	check(t, command.Down(t.Context()))
+	for host, c := range chips {
+		if !c.isDown() {
+			t.Errorf("host %d goes on", host)
+		}
+	}
+}
+
+// The plan to take the host in was made before it was asked to leave, and may yet be finished.
+func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
+	c := offices(t, 3, 0, func(c *Chip) { c.Cores[0].Count = 6 })[0]
+	check(t, instance.SaveRoster(c.Instances(), []members.Decree{
+		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1", Wanted: true}},
+		{Change: replica.Change{Kind: replica.PlanAdd, Host: 3}},
+		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1"}},
+	}))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := c.AwaitHost(ctx, "d", false); err == nil || !strings.Contains(err.Error(), "goes on with it") {
+		t.Errorf("it takes the host for gone: %v", err)
+	}
+}
+
+func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
+	chips := offices(t, 3, 3)
+	for _, c := range chips {
+		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
+	}
+	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+		t.Error("it goes on")
+	}
+}
+
+// The third host hears of the address last, and so has become the way round to the second. It now calls the wrong address too.
+func TestDownFindsAHostWhoseWrongAddressIsGoneRound(t *testing.T) {
+	wrong := []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}
+	chips := offices(t, 3, 3, func(c *Chip) {
+		if c.Here != 2 {
+			check(t, instance.SaveRoster(c.Instances(), wrong))
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check(t, until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
+	check(t, instance.SaveRoster(chips[2].Instances(), wrong))
+	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+		t.Error("it goes on")
+	}
+}
+
+func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
+	chips := offices(t, 4, 4, func(c *Chip) {
+		if c.Here == 0 {
+			c.Founders = []string{"of another chip"}
+		}
+	})
+	for host, c := range chips {
+		lost := 3
+		if host == 0 {
+			lost = 2
+		}
+		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
+	}
+	silent.Clear()
+	caller := outsider(t, chips[1])
+	if caller.catchUp(t.Context()); !slices.Equal(caller.Layout().Members(), []int{0, 1, 2}) {
+		t.Errorf("the members are %v", caller.Layout().Members())
+	}
+}

@@ -1,0 +1,42 @@
+package chip
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
+)
+
+// LoadKey reads a chip's secret from a file, and makes one if there is none. Hosts that share the file
+// system may all do that at once.
+func LoadKey(path string) ([]byte, error) {
+	if !exists(path) {
+		draft, err := os.CreateTemp(filepath.Dir(path), ".key")
+		if err != nil {
+			return nil, fmt.Errorf("making the chip's key: %w; name a file for it with --key", err)
+		}
+		defer os.Remove(draft.Name())
+		_, err = draft.Write(instance.NewKey())
+		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+			err = os.Link(draft.Name(), path)
+		}
+		if err != nil && !errors.Is(err, os.ErrExist) {
+			return nil, fmt.Errorf("making the chip's key: %w", err)
+		}
+	}
+	return readKey(path)
+}
+
+func readKey(path string) ([]byte, error) {
+	if err := hostfile.CheckSecret(path); err != nil {
+		return nil, fmt.Errorf("the chip's key: %w", err)
+	}
+	key, err := os.ReadFile(path)
+	if err == nil && len(key) != len(instance.NewKey()) {
+		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
+	}
+	return key, err
+}

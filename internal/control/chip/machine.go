@@ -1,0 +1,61 @@
+package chip
+
+import (
+	"os"
+
+	"rookery/internal/harness/stamp"
+	"rookery/internal/kernel"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+	"rookery/internal/replication/instance"
+	"rookery/internal/riscv/jit"
+	"rookery/internal/storage/store"
+)
+
+// EngineVariable, set to "interpreter" in the environment, switches the translator off.
+// That gains no speed, only a second opinion: set it to learn whether a wrong result is the translator's. It is unset because the
+// interpreter took about 110 times as long as native code, and the translator about 2. See journal/translator.md.
+const EngineVariable = "ROOKERY_ENGINE"
+
+// factory makes the chip's kernels. Those of one process share its disk and its translator.
+func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
+	config := c.kernelConfig()
+	host.Disk = disk
+	host.Vouch = func() {
+		disk.Vouch()
+		jit.Vouch()
+	}
+	if os.Getenv(EngineVariable) != "interpreter" {
+		if each := c.memoryForTranslations(); each != 0 {
+			jit.LimitPrivateMemory(int64(each))
+		}
+		host.Engine = jit.New(c.Store.Translations())
+	}
+	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
+	return func(id int, send machine.Send) machine.Machine {
+		k := kernel.New(config, id, host, send)
+		k.Node().Stamp = recorder
+		return k
+	}
+}
+
+// fewestCores lets threads be seen to spread, even on a small host.
+const fewestCores = 8
+
+func (c *Chip) kernelConfig() node.Config {
+	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1}
+	if len(c.Hosts) == 0 { // hosts may differ, and come and go
+		config.HostCores = max(c.HostCores, fewestCores)
+	}
+	config.Cores = make([]node.Core, c.Kernels())
+	for id := range config.Cores {
+		core := c.Core(id)
+		config.Cores[id] = node.Core{
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.extensions(), Memory: uint64(core.Memory),
+		}
+	}
+	if c.HostMemory != nil {
+		c.shareMemory(config.Cores)
+	}
+	return config
+}

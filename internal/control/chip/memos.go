@@ -1,0 +1,110 @@
+package chip
+
+import (
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/replica"
+)
+
+// memos is the memory in which a supervisor keeps a replica.Memo for each instance. It has no name in any folder, so it cannot be copied or put back.
+// An instance that gets none runs all the same: a recovery then waits for every seat, as it does after a restart of the host.
+//
+// Instances with no owner outlive their supervisor. Each holds its own memo open, and the next supervisor takes that over, name and all.
+type memos struct {
+	name replica.MemoName // of those that it makes
+	mu   sync.Mutex       // instances are started side by side
+	// all has one for each instance that has been started, so that no two share memory. Each is made once, and has no file
+	// if that failed: a later one would be blank, and say that the instance had never run.
+	all map[int]memo
+}
+
+type memo struct {
+	name replica.MemoName
+	file *os.File
+}
+
+const (
+	// memoFD is where an instance finds its file.
+	memoFD = 3
+	// A file is made with memoTitle, and Linux shows it as memoLink.
+	memoTitle = "memo-%d"
+	memoLink  = "/memfd:" + memoTitle + " (deleted)"
+)
+
+// newMemoName is for a supervisor that is to be started with these flags.
+func newMemoName(flags []string) replica.MemoName {
+	if slices.Contains(flags, firstFlag) {
+		return replica.FirstMemo
+	}
+	return replica.NewMemoName(rand.Uint64())
+}
+
+// of returns the memo of an instance.
+func (m *memos) of(id int, l replica.Layout) memo {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, tried := m.all[id]; !tried {
+		file, err := newMemoFile(m.name, l.MemoSize())
+		if err != nil {
+			log.Printf("instance %d gets no memo: %v", id, err)
+		}
+		m.all[id] = memo{m.name, file}
+	}
+	return m.all[id]
+}
+
+// adopt takes over the memo of an instance, if that lives. It comes before any is started.
+func (m *memos) adopt(id int, p process) {
+	nameAt := func(path string) (name replica.MemoName) {
+		link, _ := os.Readlink(path)
+		_, _ = fmt.Sscanf(link, memoLink, &name) // any other file has none
+		return name
+	}
+	pid := p.pid()
+	path := fmt.Sprintf("/proc/%d/fd/%d", pid, memoFD)
+	name := nameAt(path)
+	if name == 0 {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	if p.pid() != pid || nameAt(fmt.Sprint("/proc/self/fd/", file.Fd())) != name { // the pid may have been another's by then
+		file.Close()
+		return
+	}
+	m.all[id] = memo{name, file}
+}
+
+func newMemoFile(name replica.MemoName, size int) (*os.File, error) {
+	fd, err := unix.MemfdCreate(fmt.Sprintf(memoTitle, name), unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Ftruncate(fd, int64(size)); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "memo"), nil
+}
+
+// mapMemo is for an instance that has been given a name, and so a file, or else zero. The file stays open.
+func mapMemo(name replica.MemoName, l replica.Layout) replica.Memo {
+	if name == 0 {
+		return replica.Memo{}
+	}
+	bytes, err := unix.Mmap(memoFD, 0, l.MemoSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		log.Printf("this process has no memo: %v", err)
+		return replica.Memo{}
+	}
+	return replica.Memo{Name: name, Bytes: bytes}
+}

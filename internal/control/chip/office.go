@@ -1,0 +1,132 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"rookery/internal/replication/instance"
+)
+
+// office answers the errands of other hosts.
+type office struct {
+	chip    atomic.Pointer[Chip]    // is replaced when the chip is founded
+	steward atomic.Pointer[steward] // is set then, on a chip that can change its hosts
+	// sought is the identity of the chip that the host has found, while it is not yet enrolled in that.
+	sought  atomic.Pointer[string]
+	process string
+	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
+}
+
+// Chip implements instance.Office.
+func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
+
+func (o *office) greeting() greeting {
+	c := o.chip.Load()
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.mayBeMixed()}
+}
+
+// isFor reports whether the host is in a chip, or is waiting to be taken into it.
+func (o *office) isFor(identity string) bool {
+	if c := o.chip.Load(); c.Founders != nil {
+		return identity == c.Instances().Identity
+	}
+	sought := o.sought.Load()
+	return sought != nil && identity == *sought
+}
+
+// Answer implements instance.Office.
+func (o *office) Answer(ctx context.Context, conn net.Conn) {
+	var e errand
+	var answer outcome
+	decoder := json.NewDecoder(conn)
+	err := decoder.Decode(&e)
+	if e.Verb == down {
+		o.busy.RLock()
+		defer o.busy.RUnlock()
+	}
+	switch c, s := o.chip.Load(), o.steward.Load(); {
+	case err != nil:
+	case e.Verb == greet:
+		answer.Greeting = o.greeting()
+	case e.Verb == send:
+		if err := c.sendFiles(conn, e.Hashes); err != nil {
+			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
+		}
+		return
+	case e.Verb == receive:
+		stop := showLife(conn, s)
+		err = c.receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
+		stop()
+		if err != nil { // to hang up on what is unread would reset the connection, and lose the answer
+			defer io.Copy(io.Discard, impatient{conn})
+		}
+	case e.Verb == disks:
+		if err := c.packDisks(conn, e.Prefix); err != nil {
+			log.Printf("sending disks to %s: %v", conn.RemoteAddr(), err)
+		}
+		return
+	case c.owner == nil && e.Verb == down && o.isFor(e.Identity):
+		err = c.exclusively(c.markDown) // it has no instances yet, and will start none
+	case c.owner == nil:
+		err = errors.New("it has not joined the chip yet")
+	case e.Identity != c.Instances().Identity:
+		err = errors.New("it belongs to another chip")
+	case e.Verb == feel && s == nil:
+	case e.Verb == feel:
+		answer.Pulse = s.pulse(e.Known)
+	case e.Verb == keepFeeling && s != nil:
+		s.answerPulses(conn, e.From)
+		return
+	case e.Verb == decide && e.Known > c.roster().Len():
+		err = errors.New("it has yet to learn of some decrees")
+	case e.Verb == decide && s != nil:
+		answer.Answer = s.acceptor.Answer(e.Request)
+	default:
+		stop := showLife(conn, s)
+		answer, err = c.carryOut(ctx, e)
+		stop()
+	}
+	if err != nil {
+		answer.Error, answer.Unreachable = err.Error(), isUnreachable(err)
+	}
+	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
+}
+
+// showLife writes a blank now and then until it is stopped, by which the caller tells a long errand from a host that is frozen.
+// A host whose disk hangs is no better, and writes none.
+func showLife(w io.Writer, s *steward) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for sleep(ctx, time.Second) {
+			if s == nil || s.peer(s.chip.Here).Vitals.Disk < cutLimit/2 {
+				_, _ = io.WriteString(w, " ") // the answer will fail too
+			}
+		}
+	})
+	return func() {
+		cancel()
+		showing.Wait()
+	}
+}
+
+// Listen opens a host's port. An address that is written as a number is listened on alone. A name may
+// mean something else to the host itself than to the others, and a number may be a router's; then it
+// listens on every address.
+func Listen(address string) (net.Listener, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host) != nil || host == "localhost" {
+		if l, err := net.Listen("tcp", address); !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			return l, err
+		}
+	}
+	return net.Listen("tcp", ":"+port)
+}

@@ -1,0 +1,126 @@
+package chip
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+)
+
+// The pools of memory follow the kernels, when the hosts change and while one is out and others stand in for it. The presiding
+// steward works them out, and hands them to kernel 0 as a client would. So they reach every kernel through its log, in one
+// order, and a replay has them at the same point.
+
+const (
+	poolsEvery, poolsPatience = time.Second, 5 * time.Second
+	// Pools that are not the first are told again so often, in case a steward that no longer presides has had the last word.
+	poolsAgain = 30 * time.Second
+)
+
+// keepPools is for all of a steward's life. first says that the chip has just been made.
+func (s *steward) keepPools(ctx context.Context, first bool) {
+	var told message.Regroup
+	var toldAt time.Time
+	founded, standingIn := s.chip.firstPools(), !first
+	if first {
+		told = founded
+	}
+	for sleep(ctx, poolsEvery) {
+		r := s.chip.roster()
+		layout := r.Layout()
+		heard := slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() })
+		if !s.presides(r) || 2*len(heard) <= len(layout.Members()) {
+			told, standingIn = message.Regroup{}, true
+			continue
+		}
+		var away map[int]int
+		if standingIn || len(heard) < len(layout.Members()) || len(s.advice().Ailing) > 0 {
+			away = s.standIns(ctx, layout, heard)
+		}
+		standingIn = len(away) > 0
+		pools, known := founded, true
+		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, s.hasShrunk) {
+			pools, known = s.chip.poolsOn(layout, away, func(host int) Bytes { return s.peer(host).Memory })
+		}
+		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
+			continue
+		}
+		told = message.Regroup{} // one that seems to have failed may have arrived
+		if s.chip.tellPools(ctx, pools) == nil {
+			told, toldAt = pools, time.Now()
+		}
+	}
+}
+
+// hasShrunk reports whether a founder has been replaced by a host with less memory.
+func (s *steward) hasShrunk(host int) bool {
+	memory := s.peer(host).Memory
+	return host < len(s.chip.HostMemory) && memory != 0 && memory < s.chip.HostMemory[host]
+}
+
+// standIns returns the host of each kernel that runs elsewhere than its own instance is.
+func (s *steward) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
+	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
+		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
+	})
+	away := map[int]int{}
+	for _, inst := range s.chip.query(ctx, ids) {
+		for _, k := range inst.leads {
+			if host := layout.HostOf(inst.ID); host != layout.HostOf(k.ID) {
+				away[k.ID] = host
+			}
+		}
+	}
+	return away
+}
+
+func (c *Chip) firstPools() (pools message.Regroup) {
+	for _, core := range c.kernelConfig().Cores {
+		pools.Of, pools.Shares = append(pools.Of, core.Pool), append(pools.Shares, core.Share)
+	}
+	return pools
+}
+
+// poolsOn reports false if the memory of some host is not known yet.
+func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(host int) Bytes) (pools message.Regroup, known bool) {
+	wanted, instances := map[int]float64{}, map[int]int{}
+	for id := range layout.Instances() {
+		host, moved := away[id]
+		if !moved {
+			host = layout.HostOf(id)
+		}
+		instances[host]++
+		if !layout.IsKeeper(id) {
+			if pools.Of = append(pools.Of, host); moved {
+				pools.Away = append(pools.Away, id)
+			}
+			wanted[host] += float64(c.Core(id).Memory)
+		}
+	}
+	for id, host := range pools.Of {
+		memory := memoryOf(host)
+		if memory == 0 {
+			return message.Regroup{}, false
+		}
+		pools.Shares = append(pools.Shares, shareOf(uint64(c.Core(id).Memory), forGuests(memory, instances[host]), wanted[host]))
+	}
+	return pools, true
+}
+
+func (c *Chip) tellPools(ctx context.Context, pools message.Regroup) error {
+	ctx, cancel := context.WithTimeout(ctx, poolsPatience)
+	defer cancel()
+	a, err := instance.Attach(ctx, c.Instances(), 0, instance.AnyInstance)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	if err = a.Send(ctx, codec.Append(nil, pools)); err == nil {
+		_, err = a.Recv(ctx)
+	}
+	return err
+}

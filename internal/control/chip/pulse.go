@@ -1,0 +1,365 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+)
+
+const (
+	pulseEvery = 500 * time.Millisecond
+	// diskEvery is how often the disk is tried, and judgeEvery health judged. Clients of other hosts wait until that says it ails.
+	diskEvery, judgeEvery = pulseEvery / 2, pulseEvery / 4
+	// The store may be on another disk, which is tried every storeEvery. That may well be a slower one, so it counts only from
+	// diskHangs on: a kernel that wants a file stands still with it.
+	storeEvery, diskHangs = time.Second, 5 * time.Second
+	// secondLook is the gap between pulses after a slow answer. It is for all hosts while a complaint is brewing, since theirs are too.
+	secondLook = pulseEvery / 5
+	// pulsePatience is how long a host has to answer before its connection is made anew.
+	pulsePatience = 3 * time.Second
+	// quiet is the silence after which a host is not counted on, though it is far from lost.
+	quiet = 2 * time.Second
+)
+
+// A pulse is what a steward says of its host.
+type pulse struct {
+	// Process names its `rookery host`, and Hears has those that answer it for the other hosts.
+	Process string
+	Hears   map[int]hearing `json:",omitempty"`
+	// Asked counts, by host, the pulses that it has been asked for.
+	Asked map[int]int `json:",omitempty"`
+	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
+	Known   int
+	Decrees []members.Decree `json:",omitempty"`
+	History members.History  `json:",omitempty"`
+	Vitals  members.Vitals
+	Ailment string `json:",omitempty"`
+	// Complaints has, by host, those that it finds slow to answer.
+	Complaints map[int]string `json:",omitempty"`
+	// Stocked says that it has the image and the jobs' files, and can start instances.
+	Stocked bool
+	// Marked says that its decrees are known to go on from the present disks: see history.go.
+	Marked bool
+	// Memory is what it has for the chip.
+	Memory Bytes
+	// Memo is the name of its supervisor's memos.
+	Memo replica.MemoName
+}
+
+// A hearing counts the pulses that have come from one process.
+type hearing struct {
+	Process string
+	Pulses  int
+}
+
+// peer is what a steward knows of another host.
+type peer struct {
+	pulse
+	// Time is counted in this steward's own beats, so that after a pause of its own it does not miss everybody.
+	missed, steady int
+	behind         int // how long it has known fewer decrees
+	reach          members.Reach
+	heard          hearing
+	asked          int // how many pulses it has asked for
+	// rival is the first that it told of another process in this host's place.
+	rival hearing
+	// estranged says that it refused the last call, for decrees that have parted ways.
+	estranged bool
+}
+
+func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
+
+func (p peer) isHeard() bool { return p.silence() <= quiet }
+
+func (s *steward) peer(host int) (p peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if known := s.peers[host]; known != nil {
+		p = *known
+	}
+	if host == s.chip.Here {
+		p.pulse = s.own
+	}
+	return p
+}
+
+func (s *steward) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+// pulse is for one who knows so many decrees.
+func (s *steward) pulse(known int) pulse {
+	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
+	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
+	p.History, p.Asked = r.History(), map[int]int{}
+	s.update(func() {
+		for host, other := range s.peers {
+			p.Hears[host], p.Asked[host] = other.heard, other.asked
+		}
+	})
+	if known < p.Known {
+		p.Decrees = r.Decrees()
+	}
+	return p
+}
+
+// answerPulses answers each number with a pulse.
+func (s *steward) answerPulses(conn net.Conn, caller int) {
+	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
+	for known := s.chip.roster().Len(); out.Encode(s.pulse(known)) == nil && in.Decode(&known) == nil; {
+		s.update(func() {
+			if p := s.peers[caller]; p != nil {
+				p.asked++
+			}
+		})
+	}
+}
+
+// feelAll beats the time, and has every host felt from when it gets a place.
+func (s *steward) feelAll(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, pulseEvery) {
+		known := s.chip.roster().Len()
+		for host := range s.chip.roster().Hosts() {
+			s.update(func() {
+				p := s.peers[host]
+				if p == nil {
+					p = new(peer)
+					s.peers[host] = p
+					if host != s.chip.Here {
+						go s.feel(ctx, host, p)
+					}
+				}
+				if host != s.chip.Here {
+					p.missed++
+				}
+				p.steady++
+				if p.behind++; p.Known >= known {
+					p.behind = 0
+				}
+				if !p.isHeard() {
+					p.steady = 0
+				}
+			})
+		}
+	}
+}
+
+// feel also calls a host that has been removed, though seldom: if this one is far behind, that may be the only one it knows of.
+func (s *steward) feel(ctx context.Context, host int, p *peer) {
+	const seldom = 10 * time.Second
+	for ctx.Err() == nil {
+		address := s.chip.addressOf(host)
+		err := s.chip.call(ctx, host, errand{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
+			s.update(func() { p.estranged = false })
+			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
+			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
+			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
+				var told pulse
+				asked := time.Now()
+				s.update(func() { p.reach.Ask(asked) })
+				_ = conn.SetDeadline(asked.Add(pulsePatience))
+				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.roster().History()) {
+					break
+				}
+				s.update(func() {
+					if told.Ailment != p.Ailment || !maps.Equal(told.Complaints, p.Complaints) {
+						s.announceSoon()
+					}
+					p.pulse, p.missed, gap = told, 0, pulseEvery
+					if told.Process != p.heard.Process {
+						p.heard = hearing{Process: told.Process}
+					}
+					p.heard.Pulses++
+					if mine := told.Hears[s.chip.Here]; mine.Process != p.rival.Process {
+						p.rival = mine
+					}
+					if doubtful := p.reach.Answered(time.Since(asked)); doubtful || time.Now().Before(s.alertUntil) {
+						gap = secondLook
+					}
+				})
+				if told.Decrees != nil {
+					go s.acceptor.Learn(told.Decrees) // if that fails, the next pulse has them too
+				}
+			}
+			return nil
+		})
+		estranged := errors.Is(err, members.ErrOtherHistory)
+		if estranged && !s.peer(host).estranged {
+			s.say(err.Error())
+		}
+		s.update(func() { p.estranged = estranged })
+		for waited := time.Duration(0); sleep(ctx, pulseEvery) && waited < seldom && !s.chip.roster().Concerns(host); {
+			waited += pulseEvery
+		}
+	}
+}
+
+// isReplaced reports whether most of the other members go on hearing another process in this host's place. That cannot be an
+// earlier one in this folder, which has ended. The two would take each other's seats without end.
+func (s *steward) isReplaced() bool {
+	const pulses = 3 // more than can have been on their way
+	others, count := s.chip.others(s.chip.Here), 0
+	for _, host := range others {
+		p := s.peer(host)
+		if now := p.Hears[s.chip.Here]; p.isHeard() && now.Process != s.process && now.Pulses >= p.rival.Pulses+pulses {
+			count++
+		}
+	}
+	return 2*count > len(others)
+}
+
+// A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
+type probe struct {
+	took, began atomic.Int64 // the latter since the start, or zero
+	failure     atomic.Pointer[error]
+}
+
+var started = time.Now()
+
+func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error) {
+	for sleep(ctx, gap) {
+		began := time.Since(started)
+		p.began.Store(int64(began))
+		p.failure.Store(new(task()))
+		p.took.Store(int64(time.Since(started) - began))
+		p.began.Store(0)
+	}
+}
+
+// lastError is that of the last task that has ended.
+func (p *probe) lastError() error {
+	if err := p.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (p *probe) reading() time.Duration {
+	if began := p.began.Load(); began != 0 {
+		return max(time.Duration(p.took.Load()), time.Since(started)-time.Duration(began))
+	}
+	return time.Duration(p.took.Load())
+}
+
+// compute is 10 ms of work on a fast processor. A third of it would often fit into the turn that Linux gives to any thread that wakes.
+func compute() error {
+	const steps = 150_000
+	var sum [sha256.Size]byte
+	for range steps {
+		sum = sha256.Sum256(sum[:])
+	}
+	return nil
+}
+
+// examine keeps the host's vitals up to date, and its verdicts on them and on the other hosts' networks.
+func (s *steward) examine(ctx context.Context) {
+	var disk, store, processor probe
+	var health members.Health
+	var room atomic.Int64
+	room.Store(instance.Room(s.chip.Instances()))
+	reserve := instance.Reserve(s.chip.Instances())
+	go disk.repeat(ctx, diskEvery, func() error {
+		room.Store(instance.Room(s.chip.Instances()))
+		return instance.ProbeDisk(s.chip.Instances())
+	})
+	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
+	go processor.repeat(ctx, pulseEvery, compute)
+	for was := ""; sleep(ctx, judgeEvery); {
+		var others []members.Vitals
+		for _, host := range s.chip.others(s.chip.Here) {
+			if p := s.peer(host); p.isHeard() && p.Vitals.Processor > 0 {
+				others = append(others, p.Vitals)
+			}
+		}
+		usual, complaints := s.judgeNetworks()
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Room: room.Load(), Reserve: reserve}
+		if took := store.reading(); took >= diskHangs {
+			own.Disk = max(own.Disk, took)
+		}
+		s.update(func() { own.Full, own.Broken = diskTrouble(cmp.Or(disk.lastError(), s.cannotKeep)) })
+		health.Judge(time.Now(), own, others)
+		s.update(func() {
+			if health.Ailment != s.own.Ailment || !maps.Equal(complaints, s.own.Complaints) {
+				s.announceSoon()
+			}
+			s.own.Vitals, s.own.Ailment, s.own.Complaints = own, health.Ailment, complaints
+		})
+		ailment := s.ailmentOf(s.chip.Here)
+		if ailment == "" && was != "" {
+			s.say("this host is well again, and takes its kernels back")
+		} else if ailment != "" && was == "" {
+			s.say("this host gives up its kernels: " + ailment)
+		}
+		was = ailment
+	}
+}
+
+// diskTrouble reads the error of a write. A lack of descriptors or memory says nothing of the disk.
+func diskTrouble(err error) (full bool, broken string) {
+	if err == nil || hostfile.IsFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return hostfile.IsFull(err), ""
+	}
+	broken, _, _ = strings.Cut(err.Error(), "\n")
+	return false, broken
+}
+
+// judgeNetworks returns the median round trip to the other members, and the complaints of those to which it is far longer.
+func (s *steward) judgeNetworks() (usual time.Duration, complaints map[int]string) {
+	others, now := s.chip.others(s.chip.Here), time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	others = slices.DeleteFunc(others, func(host int) bool { return s.peers[host] == nil || s.peers[host].reach.Trip(now) == 0 })
+	var trips []time.Duration
+	for _, host := range others {
+		trips = append(trips, s.peers[host].reach.Trip(now))
+	}
+	usual, complaints = members.Median(trips), map[int]string{}
+	for _, host := range others {
+		reach := &s.peers[host].reach
+		if complaint := reach.Judge(now, usual); complaint != "" {
+			complaints[host] = complaint
+		} else if reach.IsSuspect() {
+			s.alertUntil = now.Add(2 * pulseEvery)
+		}
+	}
+	return usual, complaints
+}
+
+// ailmentOf says why a member should run no kernels, if so: by its own word, or by that of the others that are heard.
+func (s *steward) ailmentOf(host int) string {
+	hosts := s.chip.Layout().Members()
+	pulses := make([]*pulse, slices.Max(hosts)+1)
+	for _, other := range hosts {
+		if p := s.peer(other); p.isHeard() {
+			pulses[other] = &p.pulse
+		}
+	}
+	return cmp.Or(s.peer(host).Ailment, consensusOn(host, pulses))
+}
+
+// consensusOn takes the pulses by host, with nil for those that have no say.
+func consensusOn(host int, pulses []*pulse) string {
+	var complaints []string
+	for other, p := range pulses {
+		if p != nil && other != host {
+			complaints = append(complaints, p.Complaints[host])
+		}
+	}
+	return members.Consensus(complaints)
+}

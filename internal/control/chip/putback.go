@@ -1,0 +1,102 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"rookery/internal/parallel"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// An instance still has each file that it has read (store/putback.go). So it puts back whatever of those the store loses: when
+// a process of any host wants one, soon after the loss, and before it ends.
+//
+// Invariant: a file that a kernel has used is lost only if every instance that has read it is killed within seconds of the loss.
+
+// noInstance is the asker in a process that is none.
+const noInstance = -1
+
+// fetchFromInstances is for a file that no store has. It fails with store.ErrNotYet while an instance may still bring it back.
+func (c *Chip) fetchFromInstances(h image.Hash, into store.Receiver, asker int) error {
+	instance.Await(fmt.Sprintf("file %v, which the store has lost and an instance may still have", h))
+	defer instance.Await("")
+	doubt := c.askInstancesFor(h, slices.DeleteFunc(c.local(), func(id int) bool { return id == asker }))
+	if !c.Store.Has(h) {
+		hosts := c.sources()
+		doubts := make([]error, len(hosts))
+		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
+			_, doubts[i] = c.ask(context.Background(), hosts[i], errand{Verb: putBack, Hashes: []image.Hash{h}})
+			return nil
+		})
+		doubt = errors.Join(doubt, errors.Join(doubts...))
+	}
+	if c.Store.Has(h) {
+		return c.Store.CopyTo(into, []image.Hash{h})
+	}
+	err := c.fetch(h, into)
+	if errors.Is(err, errNoCopy) && doubt != nil {
+		return fmt.Errorf("%w: %w", store.ErrNotYet, doubt)
+	}
+	return err
+}
+
+// askInstancesFor has some of this host's instances put a file back. If it fails, one that has not done so may yet.
+func (c *Chip) askInstancesFor(h image.Hash, ids []int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+	defer cancel()
+	const atOnce = 8 // each may write a copy of its own
+	doubts := make([]error, len(ids))
+	_ = parallel.Each(len(ids), atOnce, func(i int) error {
+		if doubts[i] = instance.AskToPutBack(ctx, c.Instances(), ids[i], h); c.Store.Has(h) {
+			cancel()
+		}
+		return ctx.Err()
+	})
+	if c.Store.Has(h) {
+		return nil
+	}
+	return cmp.Or(cmp.Or(doubts...), ctx.Err())
+}
+
+// keepStored is an instance's watch over the files that it has read.
+func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
+	const (
+		lookEvery = 2500 * time.Millisecond
+		// restShare keeps hundreds of instances that have read much from taking much of the host's time.
+		restShare = 1000
+	)
+	// No call can fail for want of the image's index, so a kernel would halt. Hence it is read before any kernel wants it.
+	disk.Hold(c.Image)
+	var whole time.Time // when the store last had them all
+	var lost []image.Hash
+	for rest := lookEvery; sleep(ctx, rest); {
+		if rest = lookEvery; !c.Store.ChangedSince(whole) {
+			continue
+		}
+		if c.putBack(disk, lost...) != nil { // only now, since whoever was emptying the store would have stumbled over them
+			rest = time.Minute
+		}
+		began := time.Now()
+		if lost, whole = disk.Unstored(), (time.Time{}); len(lost) == 0 {
+			whole, rest = began, max(rest, min(restShare*time.Since(began), 4*lookEvery))
+		}
+	}
+}
+
+func (c *Chip) putBack(disk *store.Disk, files ...image.Hash) error {
+	if len(files) == 0 {
+		return nil
+	}
+	err := disk.PutBack(c.ForFolders().Reserved, files...)
+	if err != nil {
+		log.Print(err)
+	}
+	return err
+}

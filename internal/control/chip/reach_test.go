@@ -1,0 +1,35 @@
+package chip
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/instance"
+)
+
+func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Power)
+	check(t, err)
+	check(t, c.create())
+	lock, err := os.Create(string(c.process(1)) + ".lock")
+	check(t, err)
+	defer lock.Close()
+	// Linux names no holder for this kind of lock either.
+	check(t, unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	refuses := func(what string, err error) {
+		if err == nil || !strings.Contains(err.Error(), "another container") {
+			t.Fatalf("%s: %v", what, err)
+		}
+	}
+	refuses("down", c.Down(t.Context()))
+	refuses("up", c.Up(t.Context()))
+	refuses("wipe", c.Wipe(1))
+	refuses("resume", c.Resume(1))
+	refuses("exec", c.CheckUsable())
+	if c.isDown() || c.process(1).held() || c.lookAt(t.Context(), 1).State == Down {
+		t.Error("it is marked, or shown as down")
+	}
+}

@@ -1,0 +1,79 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"rookery/internal/kernel"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// bundlePrefix starts the names of the files that a halted kernel leaves in its instance's folder.
+const bundlePrefix = "halted."
+
+// A Bundle is the checkpoint and log of a kernel that halted.
+type Bundle struct {
+	Instance, Kernel int
+	state            string // the folder that has it
+}
+
+func bundles(state string) (list []Bundle) {
+	reports, _ := fs.Glob(os.DirFS(state), "instances/*/"+bundlePrefix+"k*.txt")
+	for _, name := range reports {
+		b := Bundle{state: state}
+		if _, err := fmt.Sscanf(name, "instances/%d/"+bundlePrefix+"k%d", &b.Instance, &b.Kernel); err == nil {
+			list = append(list, b)
+		}
+	}
+	return list
+}
+
+// Bundles lists what halted kernels have left on this host.
+func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
+
+// AllBundles is Bundles, and also copies those of the other members into a folder. missed says which of them gave nothing.
+func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, missed error) {
+	for _, host := range c.Layout().Members() {
+		if host != c.Here {
+			missed = errors.Join(missed, c.gather(ctx, host, bundlePrefix, into))
+		}
+	}
+	return append(c.Bundles(), bundles(into)...), missed
+}
+
+// Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not be done.
+// Unlike a kernel, it does not wait for a file that only a host which is away, or an instance which is paused, may have.
+func (c *Chip) Replay(b Bundle) (failure, err error) {
+	c.remakeImage()
+	chip, disk := c.Instances(), c.Disk()
+	chip.State, disk.GivesUp = b.state, true
+	var away atomic.Pointer[error]
+	fetch := disk.Fetch
+	disk.Fetch = func(h image.Hash, into store.Receiver) error {
+		err := c.fetchOnce(context.Background(), h, into, nil, c.sources())
+		if err != nil && !isUnreachable(err) {
+			err = fetch(h, into) // which asks the instances too
+		}
+		if isUnreachable(err) || errors.Is(err, store.ErrNotYet) {
+			away.Store(new(fmt.Errorf("kernel %d cannot be replayed without file %v, so try again when all who may have it answer: %w", b.Kernel, h, err)))
+		}
+		return err
+	}
+	switch err = instance.Replay(chip, b.Instance, b.Kernel, c.factoryOn(disk, kernel.Host{})); {
+	case away.Load() != nil: // what the kernel has done without the file is not what it did
+		return nil, *away.Load()
+	case !errors.Is(err, replica.ErrBadBundle):
+		return err, nil
+	case c.Build != hostfile.Build(): // a format that is not known looks like damage
+		return nil, fmt.Errorf("the bundle of kernel %d was written by another build of rookery, and this one cannot read it: replay it with that build", b.Kernel)
+	}
+	return nil, err
+}

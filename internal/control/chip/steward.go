@@ -1,0 +1,213 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/parallel"
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+)
+
+// A steward is the part of `rookery host` that keeps the roster. Each feels the others' pulses (pulse.go) and votes. The first
+// member that is well also proposes the changes that are due (changes.go). Two may do so at once, which costs only time.
+type steward struct {
+	chip     *Chip
+	process  string // the office's
+	say      func(string)
+	acceptor *members.Acceptor
+	// changed has a token if the instances may not have been told the latest roster and advice.
+	changed chan struct{}
+	// advising keeps old advice from being written over new.
+	advising sync.Mutex
+
+	mu      sync.Mutex
+	own     pulse
+	peers   map[int]*peer
+	shunned []int
+	// cannotKeep is why the store has failed to take the jobs' files, for as long as it does.
+	cannotKeep error
+	// alertUntil is how long pulses are felt at secondLook.
+	alertUntil time.Time
+}
+
+func (c *Chip) voteFile() string { return c.path("vote.json") }
+
+// newSteward reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
+func newSteward(c *Chip, process string, first bool, memory Bytes, say func(string)) (*steward, error) {
+	s := &steward{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
+	s.own.Memory, s.own.Marked = memory, first
+	if c.Here < len(c.HostMemory) {
+		s.own.Memory = c.ownMemory()
+	}
+	vote := new(members.Vote)
+	text, err := os.ReadFile(c.voteFile())
+	switch {
+	case first:
+		err = s.SaveVote(*vote)
+	case errors.Is(err, fs.ErrNotExist) || err == nil && hostfile.UnmarshalSummed(text, vote) != nil:
+		vote, err = nil, nil
+	case vote.Number == c.roster().Len():
+		s.shun(*vote)
+	}
+	s.acceptor = members.NewAcceptor(c.Here, s, c.roster(), vote, first)
+	return s, err
+}
+
+// run starts all that a steward does, until ctx is done.
+func (s *steward) run(ctx context.Context, first bool) {
+	s.announceSoon()
+	go s.keepPools(ctx, first)
+	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges} {
+		go duty(ctx)
+	}
+}
+
+// SaveRoster is part of members.Storage, as are SaveVote and Misses.
+func (s *steward) SaveRoster(r *members.Roster) error {
+	old := s.chip.roster()
+	if err := instance.SaveRoster(s.chip.Instances(), r.Decrees()); err != nil {
+		return err
+	}
+	s.shun(members.Vote{})
+	for _, d := range r.Decrees()[min(old.Len(), r.Len()):] {
+		next := old.With(append(old.Decrees(), d))
+		for host := range next.Hosts() {
+			switch was, is := old.Layout().IsMember(host), next.Layout().IsMember(host); {
+			case d.Change.Kind == replica.Lose && was && !is:
+				s.say(fmt.Sprintf("host %s was not heard from, and its instances have moved; it will be taken in again if it comes back", s.chip.hostName(host)))
+			case was && !is:
+				s.say(fmt.Sprintf("host %s has been drained", s.chip.hostName(host)))
+			case !was && is:
+				s.say(fmt.Sprintf("host %s has joined", s.chip.hostName(host)))
+			}
+		}
+		old = next
+	}
+	return nil
+}
+
+func (s *steward) SaveVote(v members.Vote) error {
+	text, err := json.Marshal(v)
+	if err == nil {
+		err = hostfile.Write(s.chip.voteFile(), hostfile.WithSum(text))
+	}
+	if err == nil && s.shun(v) { // before the vote is counted
+		instance.Announce(s.saveAdvice())
+	}
+	return err
+}
+
+func (s *steward) Misses(host int) bool { return s.peer(host).silence() >= s.chip.Patience() }
+
+// shun keeps the instances from a host whose loss the vote is for, and reports whether it is for any.
+func (s *steward) shun(v members.Vote) bool {
+	defer s.announceSoon()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shunned = nil
+	if v.Decree.Change.Kind == replica.Lose {
+		s.shunned = []int{v.Decree.Change.Host}
+	}
+	return s.shunned != nil
+}
+
+// saveAdvice writes what the instances are to know, and returns the chip to announce it to. If that fails the disk is
+// full, and they have stopped anyway.
+func (s *steward) saveAdvice() instance.Chip {
+	chip := s.chip.Instances()
+	s.advising.Lock()
+	defer s.advising.Unlock()
+	if instance.SaveAdvice(chip, s.advice()) != nil {
+		time.AfterFunc(pulseEvery, s.announceSoon)
+	}
+	return chip
+}
+
+func (s *steward) advice() (a instance.Advice) {
+	for _, host := range s.chip.Layout().Members() {
+		if s.ailmentOf(host) != "" {
+			a.Ailing = append(a.Ailing, host)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.Shunned = s.shunned
+	return a
+}
+
+func (s *steward) announceSoon() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// announceEvery is how often the instances are told though nothing has changed. A call can fail, and so can an instance's reading of the
+// files. One that is left with an old Layout is heard by nobody.
+const announceEvery = 10 * time.Second
+
+// announce never waits for an instance that is paused, which finds the call when it wakes.
+func (s *steward) announce(ctx context.Context) {
+	var told instance.Advice
+	again := time.NewTicker(announceEvery)
+	defer again.Stop()
+	for decrees := -1; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-again.C:
+			go instance.Announce(s.chip.Instances())
+			continue
+		case <-s.changed:
+		}
+		advice, chip := s.advice(), s.saveAdvice()
+		if chip.Roster().Len() != decrees || !slices.Equal(advice.Ailing, told.Ailing) || !slices.Equal(advice.Shunned, told.Shunned) {
+			_, _ = s.chip.supervisor().signal(lookAgain) // it looks by itself too
+			go instance.Announce(chip)
+			told, decrees = advice, chip.Roster().Len()
+		}
+	}
+}
+
+// recall gets the host its vote back, whenever it has none.
+func (s *steward) recall(ctx context.Context) {
+	for sleep(ctx, pulseEvery) {
+		r, _, votes := s.acceptor.State()
+		if votes {
+			continue
+		}
+		var mu sync.Mutex
+		answers, hosts, claim := map[int]members.Answer{}, r.Layout().Members(), s.acceptor.Claim()
+		asking, cancel := context.WithTimeout(ctx, members.AskTime)
+		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
+			if answer, err := s.chip.askAcceptor(asking, hosts[i], claim); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[hosts[i]] = answer
+			}
+			return nil
+		})
+		cancel()
+		_ = s.acceptor.Recall(answers) // it is tried again
+	}
+}
+
+// sleep reports false if ctx is done first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,309 @@
+package chip
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rookery/internal/parallel"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// A job's files go to every host that answers at the time (files.go), which may be just half of them. So each host notes the
+// trees that it holds for the chip, and keeps fetching those that only others have noted, and whatever its store has lost.
+//
+// Invariant: a host's instances are shown as up only while it is stocked. That is, since it started and since the members
+// last changed, it has heard from every other member, and got all that they had. So a host that is taken away while all
+// are up never has the only copy of a folder. One that is leaving with a disk that hangs counts as lost: it has no copy to give.
+
+func (c *Chip) noteTrees(trees []image.Hash) error {
+	err := os.MkdirAll(c.path("trees"), 0o700)
+	for _, tree := range trees {
+		err = errors.Join(err, touch(filepath.Join(c.path("trees"), hex.EncodeToString(tree[:]))))
+	}
+	return errors.Join(err, hostfile.SyncDir(c.path("trees")), hostfile.SyncDir(c.State))
+}
+
+// notedTrees is readNotes for one that comes back to what it has overlooked.
+func (c *Chip) notedTrees() []image.Hash {
+	trees, _ := c.readNotes()
+	return trees
+}
+
+// readNotes lists the trees in order.
+func (c *Chip) readNotes() (trees []image.Hash, _ error) {
+	entries, err := os.ReadDir(c.path("trees"))
+	if errors.Is(err, os.ErrNotExist) { // a host that has none has no such folder
+		return nil, nil
+	}
+	for _, e := range entries {
+		if b, err := hex.DecodeString(e.Name()); err == nil && len(b) == len(image.Hash{}) {
+			trees = append(trees, image.Hash(b))
+		}
+	}
+	return trees, err
+}
+
+func sumOfTrees(trees []image.Hash) image.Hash {
+	var all []byte
+	for _, tree := range trees {
+		all = append(all, tree[:]...)
+	}
+	return image.Sum(all)
+}
+
+// stockedFile has the version of the Layout for which the host is stocked, or else why it is not.
+func (c *Chip) stockedFile() string { return c.path("stocked") }
+
+// unstocked is empty if this host is stocked, and otherwise says why it is not.
+func (c *Chip) unstocked() string {
+	if len(c.Hosts) < 2 {
+		return ""
+	}
+	const fetching = "its host has yet to get all of the jobs' folders"
+	text, _ := os.ReadFile(c.stockedFile())
+	switch version, err := strconv.Atoi(string(text)); {
+	case err != nil && len(text) > 0:
+		return fetching + ": " + string(text)
+	case err != nil || version != c.Layout().Version() || !c.Store.Has(c.Image): // an emptied store shows at once
+		return fetching
+	}
+	return ""
+}
+
+// stock fetches the trees that the other members have and this host lacks. It fails if one could not be reached.
+// apart says that one of them has another store.
+func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
+	for _, host := range c.others(c.Here) {
+		if c.isLeavingHung(ctx, host) {
+			continue
+		}
+		have := c.notedTrees()
+		asking, cancel := context.WithTimeout(ctx, hostTimeout)
+		o, err := c.ask(asking, host, errand{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
+		cancel()
+		apart = apart || err == nil && store.AreApart(o.Store, c.Store.Identity())
+		for _, tree := range o.Trees {
+			if _, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) }); found {
+				continue
+			}
+			// What nobody has cannot be waited for, and the rest of its tree must still be kept.
+			missed := c.pullTree(ctx, tree, host)
+			if missed == nil || errors.Is(missed, errNoCopy) {
+				missed = c.holdTrees([]image.Hash{tree})
+			}
+			err = cmp.Or(err, missed)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return apart, failures
+}
+
+// isLeavingHung takes the host's own word. One that is only silent may have what nobody else has, and is waited for until it is lost.
+func (c *Chip) isLeavingHung(ctx context.Context, host int) bool {
+	r := c.roster()
+	if r.Wish(host).Wanted {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	o, err := c.askOffice(ctx, host, errand{Verb: feel, Known: r.Len()})
+	return err == nil && o.Pulse.Vitals.Disk >= diskHangs
+}
+
+// stockUp is stock, and fails too while the host is not stocked for another reason.
+func (c *Chip) stockUp(ctx context.Context) error {
+	if _, err := c.stock(ctx); err != nil {
+		return err
+	}
+	if why := c.unstocked(); why != "" {
+		return errors.New(why)
+	}
+	return nil
+}
+
+// stockAll has every other member do so, before one leaves. What is fetched in the time allowed is kept for the next try.
+func (c *Chip) stockAll(ctx context.Context, leaving int) error {
+	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+	defer cancel()
+	hosts := slices.DeleteFunc(c.Layout().Members(), func(host int) bool { return host == leaving })
+	return parallel.Each(len(hosts), len(hosts), func(i int) error {
+		_, err := c.ask(ctx, hosts[i], errand{Verb: stock})
+		return err
+	})
+}
+
+// An inventory compares the store with the notes, which outlive it.
+type inventory struct {
+	chip *Chip
+	// files are those of the noted trees, and listed the trees whose index has been read for that.
+	files, listed map[image.Hash]bool
+	// lost are those that no member had when they were last asked for.
+	lost map[image.Hash]bool
+	// spared are the trees of which this process has made spares.
+	spared map[image.Hash]bool
+	// whole is when the store last had them all.
+	whole time.Time
+}
+
+// missing lists what the store lacks. It fails if there may be more.
+func (v *inventory) missing() ([]image.Hash, error) {
+	began, changed := time.Now(), v.chip.Store.ChangedSince(v.whole)
+	trees, doubt := v.chip.readNotes()
+	for _, tree := range trees {
+		if v.listed[tree] {
+			continue
+		}
+		contents, err := v.chip.Store.Contents(tree)
+		if v.listed[tree], changed = err == nil, true; errors.Is(err, store.ErrUnreadable) {
+			doubt = err
+		}
+		for _, h := range append(contents, tree) {
+			v.files[h] = true
+		}
+	}
+	if !changed {
+		return nil, doubt
+	}
+	missing := v.chip.Store.Lacking(slices.Collect(maps.Keys(v.files)))
+	if v.whole = began; len(missing) > 0 {
+		v.whole = time.Time{}
+	}
+	return missing, doubt
+}
+
+// refill fetches what is missing. It calls alarm first, unless all of that is known to be lost.
+func (v *inventory) refill(ctx context.Context, alarm func()) error {
+	const cleanerTime = 2 * time.Second // whoever is emptying the store would stumble over what comes back
+	c := v.chip
+	for again := false; ; again = true { // an index that has come names more files
+		missing, doubt := v.missing()
+		news := slices.ContainsFunc(missing, func(h image.Hash) bool { return !v.lost[h] })
+		if !news && (again || len(missing) == 0) {
+			return doubt
+		}
+		if news {
+			alarm()
+		}
+		if news && !again {
+			sleep(ctx, cleanerTime)
+			missing, _ = v.missing() // the last look tells
+		}
+		if _, err := store.Open(string(c.Store)); err != nil { // it may have gone altogether
+			return fmt.Errorf("%w: %w", store.ErrCannotKeep, err)
+		}
+		err := c.pullFiles(ctx, c.Store, missing, c.others(c.Here))
+		if err != nil && !errors.Is(err, errNoCopy) {
+			return err
+		}
+		if err != nil && news && !c.Store.IsWhole(c.Image) && c.Store.Remake(c.ImageName, c.Image) {
+			continue
+		}
+		if err != nil && news {
+			log.Printf("a job's folder is not whole any more: %v", err)
+		}
+		clear(v.lost)
+		for _, h := range c.Store.Lacking(missing) {
+			v.lost[h] = true
+		}
+		if err := errors.Join(c.Store.Sync(), c.claimStore(c.notedTrees()...)); err != nil {
+			return err
+		}
+	}
+}
+
+// keepSpares is for a host whose store all the others share. That is one copy, and the host that made a job's spares may be gone.
+func (v *inventory) keepSpares() error {
+	c := v.chip
+	trees := slices.DeleteFunc(c.notedTrees(), func(tree image.Hash) bool { return v.spared[tree] || len(v.lost) > 0 && !c.Store.IsWhole(tree) })
+	if len(trees) == 0 {
+		return nil
+	}
+	if err := c.spare().Keep(c.Store, trees, c.Image); err != nil {
+		return err
+	}
+	for _, tree := range trees {
+		v.spared[tree] = true
+	}
+	return nil
+}
+
+// keepStocked begins when the host has the image, and a supervisor. After each round it tells the steward, if there is one, whether the host is stocked,
+// and what has failed. It is not stocked before it is marked (history.go).
+func (c *Chip) keepStocked(ctx context.Context, st *steward) {
+	const (
+		lookEvery = 100 * time.Millisecond
+		// A round is this long after the last, if that has left the host stocked, and if not.
+		routine, again = 3 * time.Second, 250 * time.Millisecond
+		// restShare keeps the rounds of a large store from taking much of the host's time.
+		restShare = 20
+	)
+	v := &inventory{chip: c, files: map[image.Hash]bool{}, listed: map[image.Hash]bool{}, lost: map[image.Hash]bool{}, spared: map[image.Hash]bool{}}
+	written := ""
+	write := func(text string) {
+		if text == written {
+			return
+		}
+		if written = text; replaceFile(c.stockedFile(), text) != nil {
+			written = ""
+		}
+	}
+	for stocked := -1; ctx.Err() == nil; {
+		version, began := c.Layout().Version(), time.Now()
+		err := v.refill(ctx, func() { stocked = -1; write("") })
+		rest := max(routine, min(restShare*time.Since(began), time.Minute))
+		apart, missed := c.stock(ctx)
+		if err = errors.Join(err, missed, st.checkMarked()); err == nil && !apart {
+			err = v.keepSpares()
+		}
+		switch {
+		case err == nil:
+			stocked = version
+		case errors.Is(err, store.ErrCannotKeep):
+			stocked = -1
+		case stocked != version:
+			rest = again
+		}
+		if stocked == version {
+			write(strconv.Itoa(version))
+		} else {
+			write(strings.ReplaceAll(err.Error(), "\n", "; "))
+		}
+		st.noteStock(stocked == version, err)
+		hadImage := c.Store.Has(c.Image)
+		for ended := time.Now(); time.Since(ended) < rest && c.Layout().Version() == version && c.Store.Has(c.Image) == hadImage && sleep(ctx, lookEvery); {
+		}
+	}
+}
+
+// replaceFile shows a reader the old text or the new. If it cannot be written, there is neither.
+func replaceFile(path, text string) error {
+	err := os.WriteFile(path+".new", []byte(text), 0o600)
+	if err != nil {
+		return errors.Join(err, remove(path))
+	}
+	return os.Rename(path+".new", path)
+}
+
+// noteStock is told of each round of keepStocked. There is no steward on fewer than three hosts.
+func (s *steward) noteStock(stocked bool, err error) {
+	if s == nil {
+		return
+	}
+	if !errors.Is(err, store.ErrCannotKeep) {
+		err = nil
+	}
+	s.update(func() { s.own.Stocked, s.cannotKeep = stocked, err })
+}

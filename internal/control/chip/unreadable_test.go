@@ -1,0 +1,129 @@
+package chip
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// obstruct puts a link to itself in the place of a file. Not even root can open that.
+func obstruct(t *testing.T, path string) {
+	check(t, errors.Join(os.RemoveAll(path), os.Symlink(path, path)))
+}
+
+// A host that is stocked lets the other be taken away, with what may be the only copy.
+func TestAHostIsNotStockedWithWhatAnotherCannotRead(t *testing.T) {
+	for _, what := range []string{"index", "notes"} {
+		chips := offices(t, 2, 2)
+		tree := noise(t, chips[1], 1)
+		check(t, chips[1].noteTrees([]image.Hash{tree}))
+		obstruct(t, map[string]string{"index": string(chips[1].Store) + "/objects/" + tree.String(), "notes": chips[1].path("trees")}[what])
+		if _, err := chips[0].stock(t.Context()); err == nil {
+			t.Errorf("it is stocked, though the other could not read its %s", what)
+		}
+	}
+}
+
+func TestAStoreWhoseIdentityIsUnreadableIsNoSecondCopy(t *testing.T) {
+	var one store.Store
+	chips := offices(t, 2, 2, func(c *Chip) {
+		one = cmp.Or(one, c.Store)
+		c.Store = one
+	})
+	chips[1].Store = store.Store(t.TempDir()) // the same files, by another way
+	check(t, errors.Join(os.Symlink(string(one)+"/objects", string(chips[1].Store)+"/objects"), os.Mkdir(string(chips[1].Store)+"/users", 0o700),
+		os.Mkdir(string(chips[1].Store)+"/identity", 0o700)))
+	tree := noise(t, chips[0], 1)
+	check(t, chips[0].Secure(t.Context(), tree))
+	if !store.Store(chips[0].spare()).Has(tree) {
+		t.Error("there is no second copy")
+	}
+}
+
+// A supervisor kills the instances of a chip that is not described, and removes it if it is temporary.
+func TestAStateFolderThatCannotBeReadHasNotBeenRemoved(t *testing.T) {
+	c := &Chip{State: t.TempDir() + "/chip"}
+	if c.isDescribed() {
+		t.Error("it is described without a folder")
+	}
+	if obstruct(t, c.State); !c.isDescribed() {
+		t.Error("it is taken for removed")
+	}
+}
+
+func TestAProcessWhoseLockCannotBeOpenedHasNotStopped(t *testing.T) {
+	p := process(t.TempDir() + "/0")
+	check(t, stop(t.Context(), []process{p}, syscall.SIGTERM))
+	if obstruct(t, string(p)+".lock"); stop(t.Context(), []process{p}, syscall.SIGTERM) == nil {
+		t.Error("it is taken to have stopped")
+	}
+}
+
+// A count that began afresh would be behind its own old name, as after a backup has been copied over the folder.
+func TestATallyThatCannotBeReadIsNotBegunAfresh(t *testing.T) {
+	c := &Chip{State: t.TempDir()}
+	c.countStart()
+	c.countStart()
+	check(t, errors.Join(os.Chmod(c.path(startsTally), 0), os.Chmod(c.State, 0o300)))
+	counted := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, since it gives up root's right to read anything
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+		c.countStart()
+		counted <- err
+	}()
+	check(t, errors.Join(<-counted, os.Chmod(c.State, 0o700), os.Chmod(c.path(startsTally), 0o600)))
+	check(t, c.checkUnmixed())
+}
+
+// The start would also wipe out the trace, so that the later logs would win for good.
+func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
+	for _, name := range []string{startsTally, "counts", "counts/0", "counts/0/" + filesTally} {
+		c := &Chip{State: t.TempDir()}
+		check(t, c.awaitUnmixed(t.Context(), nil))
+		c.countStart()
+		c.fileCounter(0)()
+		check(t, errors.Join(c.awaitUnmixed(t.Context(), nil), os.RemoveAll(c.path(name))))
+		if obstruct(t, c.path(name)); !errors.Is(c.awaitUnmixed(t.Context(), nil), syscall.ELOOP) {
+			t.Errorf("a host starts though it cannot read %s", name)
+		}
+	}
+}
+
+// An instance may have failed to read the roster, and is then heard by nobody.
+func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
+	c := offices(t, 3, 0)[0]
+	check(t, os.MkdirAll(c.path("sockets"), 0o700))
+	dir, err := os.Open(c.path("sockets"))
+	check(t, err)
+	defer dir.Close()
+	instance0, err := net.ListenUnix("unix", &net.UnixAddr{Name: fmt.Sprintf("/proc/self/fd/%d/0", dir.Fd())}) // a path may be too long
+	check(t, err)
+	defer instance0.Close()
+	go (&steward{chip: c}).announce(t.Context())
+	check(t, instance0.SetDeadline(time.Now().Add(time.Minute)))
+	call, err := instance0.Accept()
+	check(t, err)
+	call.Close()
+}
+
+func TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder(t *testing.T) {
+	chips := offices(t, 2, 2)
+	if !chips[0].mayBeTheOneMixture(t.Context()) {
+		t.Fatal("the other folder is not heard to be in order")
+	}
+	if obstruct(t, chips[1].path(startsTally)); chips[0].mayBeTheOneMixture(t.Context()) {
+		t.Error("a host with a mixture would set its logs aside")
+	}
+}

@@ -1,0 +1,263 @@
+// Package client runs jobs on a chip: it takes a folder in, carries the job's streams and signals,
+// and copies back what the job changed.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// Job describes a program to be run. Only Args must be set.
+type Job struct {
+	// Args[0] is a program of the chip, or a riscv64 file of the host, which is carried in.
+	Args []string
+	// User is who it runs as: see message.Start.
+	User string
+	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
+	Env []string
+	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
+	Dir string
+	// NoteUnkept asks for a note if files are lost so.
+	NoteUnkept bool
+	// Mounts are more folders. What the job changes in those that are not read-only is copied back too.
+	Mounts []Mount
+	// Outputs are the files that CreateOutput has made. The job cannot replace them.
+	Outputs []string
+	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the
+	// result under if the job's status is 0.
+	WritableRoot bool
+	SaveImage    string
+	// OwnStore, if set, returns the store to keep that image in, which is otherwise the chip's.
+	OwnStore func() (store.Store, error)
+	// Cwd is absolute, or relative to /job. With neither it nor Dir, it is this process's own if a mount has that.
+	Cwd string
+	// Via is the one instance to talk to, and the kernel to start on.
+	Via *int
+
+	// Stdin is read only when the job wants input; a Read may still be waiting after Run has returned.
+	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+	// OneOutput sends stderr to Stdout too. Only so is the order kept between writes to the two.
+	OneOutput bool
+	// Closed says which of descriptors 0, 1 and 2 a new job begins without.
+	Closed [3]bool
+	// Terminal, if set, makes the streams a terminal.
+	Terminal *Terminal
+	// Signals are passed on to the job.
+	Signals <-chan os.Signal
+	// Continued has SIGCONT, which is passed on too. Unlike those, it does not end a wait for the chip or for the output's reader.
+	Continued <-chan os.Signal
+	// Timeout ends the job, with status 124.
+	Timeout time.Duration
+	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
+	Memory chip.Bytes
+	PIDs   uint
+	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise
+	// it is killed when its client is lost.
+	Lasting bool
+	// Detach has Run return as soon as the program has started, with only Result.ID. The job must be Lasting.
+	// Stdin is then not read, but the next client is told if the job misses it.
+	Detach bool
+	// Stats asks for Result.Counters.
+	Stats bool
+	// Observe, if set, is given the job's events as they come.
+	Observe func(event.Batch)
+	// Profile adds samples of what it executes.
+	Profile bool
+	// Lockstep has the threads of an observed job get on at one pace.
+	Lockstep bool
+	// Crashed, if set, is told of each process that dies of a fault, or of another signal that would dump core.
+	Crashed func(debug.Crash)
+	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
+	Debugger net.Listener
+	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
+	// still set the streams and the signals; and the terminal, if the job can have one.
+	Prepared func(job *Job, terminal bool)
+	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
+	Waiting func(what string) (done func())
+}
+
+// Terminal describes the user's terminal.
+type Terminal struct {
+	// Kind is the job's TERM, unless Env has one.
+	Kind    string
+	Size    message.Size
+	Resized <-chan message.Size
+	// StderrApart keeps stderr a pipe.
+	StderrApart bool
+	// Take, if set, makes the terminal raw. It is called once the job has started, and perhaps again. It returns
+	// the keys that it had to read in order to do so.
+	Take func() []byte
+}
+
+// Result tells how a job went.
+type Result struct {
+	// ID is zero if the job did not start.
+	ID message.JobID
+	// Status is the guest's exit status, 128 plus a signal, or one of package message's.
+	Status int
+	// Notes are for the user: why the program could not start, or which files were kept twice.
+	Notes []string
+	// Counters are the job's own; but messages, page transfers, commits and take-overs are those of
+	// the whole chip while it ran.
+	Counters chip.Counters
+	// Wall runs from asking for the job until its folder has been copied back.
+	Wall time.Duration
+	// ReadProgram returns a reader of a program of the job's by the name that it was started by, or nil.
+	ReadProgram func(name string) debug.Reader
+}
+
+// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then nothing is
+// copied back, and a job that is not Lasting is killed. Only the failure of a stream lets such a job run on, and is told afterwards.
+func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
+	failed := Result{Status: message.Failure}
+	s, err := newSession(c, job)
+	if err == nil {
+		err = s.prepare(ctx)
+	}
+	if err != nil {
+		return failed, err
+	}
+	if job.Prepared != nil {
+		job.Prepared(&s.job, true)
+	}
+	s.start.OneOutput, s.start.Closed, s.start.Input = s.job.OneOutput, s.job.Closed, describeInput(s.job.Stdin)
+	if job.Detach && hasEnded(s.job.Stdin) {
+		s.start.Input.Some = false
+	}
+	if t := s.job.Terminal; t != nil {
+		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
+		if t.Kind != "" && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
+			s.start.Env = append(slices.DeleteFunc(s.start.Env, hasKey("TERM")), "TERM="+t.Kind)
+		}
+	}
+	var before chip.Status
+	if s.fresh = c.IsFresh(); job.Stats && !s.fresh {
+		before = c.Status(ctx)
+	}
+	began := time.Now()
+	if result, err := s.conclude(s.run(ctx)); err != nil {
+		return result, err
+	}
+	s.result.Wall = time.Since(began)
+	s.result.ReadProgram = func(name string) debug.Reader { return s.readProgram(name, readOnHost) }
+	if job.Stats {
+		own, all := &s.result.Counters, c.Status(ctx).Since(before)
+		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
+		own.Causes = all.Causes
+	}
+	return s.result, nil
+}
+
+// prepare puts all that the job needs of the host in the store, and writes its Start.
+func (s *session) prepare(ctx context.Context) (err error) {
+	job := s.job
+	if len(job.Args) == 0 {
+		return errors.New("there is no program to run")
+	}
+	defer job.Waiting("taking the job's files in")()
+	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
+	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
+	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
+	s.start.Profile, s.start.Lockstep = job.Profile, job.Lockstep
+	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
+	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
+	if job.SaveImage != "" {
+		if err := store.CheckName(job.SaveImage); err != nil {
+			return err
+		}
+	}
+	if err := s.chip.CheckImageIsWhole(); err != nil {
+		return err
+	}
+	root, err := s.disk.OpenTree(s.chip.Image)
+	if err != nil {
+		return err
+	}
+	if s.start.Env, err = environment(&s.start, slices.Concat(root.Env(), job.Env)); err != nil {
+		return err
+	}
+	if err := s.mountHome(root); err != nil {
+		return err
+	}
+	if err := s.takeInFolders(ctx); err != nil {
+		return err
+	}
+	s.start.Ways = s.waysInFolders()
+	if s.start.Carried, err = s.carry(); err != nil {
+		return err
+	}
+	if err := s.makeRoot(root); err != nil {
+		return err
+	}
+	trees := []image.Hash{s.start.Folder, s.start.Taken, s.start.Carried, s.start.Root}
+	for _, m := range s.start.Mounts {
+		trees = append(trees, m.Folder, m.Taken)
+	}
+	return s.chip.Secure(ctx, slices.Compact(trees)...)
+}
+
+// adopt is prepare for a job that another client has started, perhaps on another host.
+func (s *session) adopt(start message.Start) (err error) {
+	s.start = start
+	if start.CopyBack {
+		if s.start.Dir, err = s.findAgain(start.Dir, s.job.Dir); err != nil {
+			return fmt.Errorf("the job's files have nowhere to go (%w): say where its folder is with --dir", err)
+		}
+	} else if s.job.Dir != "" {
+		return errors.New("the job was given no --dir, so it has no files to copy back")
+	}
+	if err := s.redirectMounts(); err != nil {
+		return err
+	}
+	if err := s.openFolders(); err != nil {
+		return err
+	}
+	if s.job.Prepared != nil {
+		s.job.Prepared(&s.job, start.Terminal != nil)
+	}
+	return nil
+}
+
+func hasKey(key string) func(pair string) bool {
+	return func(pair string) bool { return strings.HasPrefix(pair, key+"=") }
+}
+
+// environment lets later pairs replace earlier ones. It leaves the HOME of another user to the chip, which knows it.
+func environment(start *message.Start, pairs []string) ([]string, error) {
+	env := []string{"PATH=/usr/bin:/bin"}
+	if start.WritableRoot { // dpkg needs the administrator's programs
+		env[0] += ":/usr/sbin:/sbin"
+	}
+	if start.User == "" {
+		env = append(env, "HOME=/root")
+	}
+	for _, pair := range pairs {
+		key, _, ok := strings.Cut(pair, "=")
+		if !ok || key == "" {
+			return nil, fmt.Errorf("%q cannot go in the environment: write KEY=VALUE", pair)
+		}
+		if i := slices.IndexFunc(env, hasKey(key)); i >= 0 {
+			env[i] = pair
+		} else {
+			env = append(env, pair)
+		}
+	}
+	return env, nil
+}

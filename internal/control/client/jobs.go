@@ -1,0 +1,48 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/job/message"
+)
+
+// Jobs lists the jobs that run or wait to be collected, in the order of their ids. If ctx ends before every kernel
+// has answered, it returns the jobs of those that have, and an error that names the others.
+func Jobs(ctx context.Context, c *chip.Chip) (jobs []message.Job, _ error) {
+	l, err := askAny(ctx, c, message.ListJobs{})
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	silent := c.KernelIDs()
+	for len(silent) > 0 && err == nil {
+		var m any
+		m, err = l.receive(ctx)
+		if answer, ok := m.(message.Jobs); ok {
+			jobs = append(jobs, answer.List...)
+			silent = slices.DeleteFunc(silent, func(kernel int) bool { return kernel == answer.Kernel })
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("the jobs of kernels %v are missing: %w", silent, err)
+	}
+	slices.SortFunc(jobs, func(a, b message.Job) int { return cmp.Compare(a.ID, b.ID) })
+	return jobs, err
+}
+
+// Kill returns when a job has no process left, and tells whether it had ended before. The job's results wait for
+// Attach, unless they are to be discarded.
+func Kill(ctx context.Context, c *chip.Chip, id message.JobID, discard bool) (already bool, _ error) {
+	if err := c.CheckUsable(); err != nil {
+		return false, err
+	}
+	l, answer, err := question[message.Killed](ctx, c, id, message.Kill{Job: id, Discard: discard})
+	if err == nil {
+		l.Close()
+	}
+	return answer.Already, err
+}

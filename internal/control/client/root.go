@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// makeRoot gives the job a root of its own, if it needs one: the image, with a directory at each mount point.
+func (s *session) makeRoot(tree *image.Tree) (err error) {
+	if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
+		return nil
+	}
+	b := image.BuilderOf(tree, image.Root)
+	points := slices.Clone(fs.FixedMountPoints)
+	if s.start.Carried != (image.Hash{}) {
+		points = append(points, "host")
+	}
+	// A link at /var or /root stays, or it would hide what the image has there, and be cut in a saved image.
+	s.start.Var = "var"
+	if to, ok := leadsTo(b, "var"); ok {
+		b.MakeDirectories(to)
+		points = slices.DeleteFunc(points, func(point string) bool { return point == "var" || point == "var/tmp" })
+		if s.start.Var = ""; !isHidden(to) {
+			s.start.Var, points = to, append(points, to+"/tmp")
+		}
+	}
+	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir == "" })
+	if to, ok := leadsTo(b, "root"); ok && (ownHome || s.start.WritableRoot) {
+		b.MakeDirectories(to)
+		points = slices.DeleteFunc(points, func(point string) bool { return point == "root" })
+	}
+	for _, point := range points {
+		if e, _ := b.Get(point); e.Mode.Type() != image.Dir {
+			err = cmp.Or(err, b.Add(point, image.Entry{Mode: image.Dir | 0o755}))
+		}
+	}
+	for _, m := range s.start.Mounts {
+		b.MakeDirectories(m.Guest) // where it cannot, the kernel says why
+	}
+	if err == nil {
+		s.start.Root, err = s.chip.Store.PutTree(b)
+	}
+	return err
+}
+
+func isLink(tree *image.Tree, name string) bool {
+	node, exists := tree.Find(name)
+	return exists && tree.Mode(node).Type() == image.Symlink
+}
+
+// leadsTo follows a link of an image's. It is ok if a directory is there, or could be made.
+func leadsTo(b *image.Builder, link string) (to string, ok bool) {
+	to, err := b.Resolve(link)
+	for above := to; above != "." && above != ""; above = path.Dir(above) {
+		if e, exists := b.Get(above); exists && e.Mode.Type() != image.Dir {
+			return "", false
+		}
+	}
+	return to, err == nil && to != link
+}
+
+// isHidden reports whether a path of an image's is the root, or in one of the chip's own mounts.
+func isHidden(name string) bool {
+	first, _, _ := strings.Cut(name, "/")
+	return slices.Contains([]string{"", "dev", "job", "proc", "sys", "tmp"}, first)
+}
+
+// mountHome gives the job a /root of its own, if the chip's shared one would hide something of the image's.
+// It comes before the job's other mounts, which may cover it.
+func (s *session) mountHome(tree *image.Tree) error {
+	home := "root"
+	if isLink(tree, home) {
+		home, _ = leadsTo(image.BuilderOf(tree, image.Root), home)
+	}
+	dir, exists := tree.Find(home)
+	if !exists || isHidden(home) || s.start.WritableRoot || !holdsFiles(tree, dir) {
+		return nil
+	}
+	h, err := s.chip.Store.PutTree(image.BuilderOf(tree, dir))
+	s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: "/" + home, Folder: h})
+	return err
+}
+
+// holdsFiles overlooks the two that Debian gives every root user.
+func holdsFiles(tree *image.Tree, dir image.Node) bool {
+	first, count := tree.Children(dir)
+	for n := first; n < first+image.Node(count); n++ {
+		if tree.Mode(n).Type() == image.Dir {
+			if holdsFiles(tree, n) {
+				return true
+			}
+		} else if name := tree.Name(n); name != ".bashrc" && name != ".profile" {
+			return true
+		}
+	}
+	return false
+}
+
+// waysToMounts adds to the image the directories that makeRoot has made above mount points. The job has found
+// them there, so it may rely on them, and its mkdir -p has changed nothing.
+func (s *session) waysToMounts() (edits []store.Edit, _ error) {
+	if len(s.start.Mounts) == 0 {
+		return nil, nil
+	}
+	tree, err := s.disk.OpenTree(s.chip.Image)
+	if err != nil {
+		return nil, err
+	}
+	b, points := image.BuilderOf(tree, image.Root), []string{"var/tmp"}
+	for _, m := range s.start.Mounts { // each comes after those that it is in
+		point, err := b.Resolve(m.Guest)
+		if err != nil || isHidden(point) || slices.ContainsFunc(points, func(outer string) bool { return strings.HasPrefix(point, outer+"/") }) {
+			continue
+		}
+		points = append(points, point)
+		if above := path.Dir(point); !inTree(tree, above) {
+			edits = append(edits, store.Edit{Path: above, Entry: image.Entry{Mode: image.Dir | 0o755}})
+		}
+	}
+	return edits, nil
+}
+
+// saveImage keeps the chip's image, with what the job changed in its root, under the name that was asked for.
+func (s *session) saveImage(ctx context.Context) error {
+	if s.result.Status != 0 {
+		s.note("the image %s was not saved, since the job's status is %d", s.start.SaveImage, s.result.Status)
+		return nil
+	}
+	if s.start.Terminal == nil && s.input.failure() != nil { // close will make the status 125
+		s.note("the image %s was not saved, since the job's input was cut short", s.start.SaveImage)
+		return nil
+	}
+	if err := s.chip.BringImage(ctx); err != nil {
+		return fmt.Errorf("fetching the chip's image: %w", err)
+	}
+	edits, err := s.waysToMounts()
+	if err != nil {
+		return err
+	}
+	if st := s.folders[message.RootLayer].staging; st != nil {
+		if err := st.closeFile(); err != nil {
+			return err
+		}
+		for i, c := range st.changes {
+			entry := image.Entry{Mode: c.Mode, Mtime: c.Mtime, Target: c.Target, UID: c.UID, GID: c.GID, Xattrs: c.Xattrs}
+			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i), Link: c.Link})
+		}
+	}
+	h, err := s.chip.Store.Derive(s.chip.Image, edits)
+	if err != nil {
+		return err
+	}
+	own := s.chip.Store
+	if s.job.OwnStore != nil {
+		if own, err = s.job.OwnStore(); err != nil {
+			return err
+		}
+	}
+	files, err := s.chip.Store.Files(h)
+	if err == nil {
+		err = s.chip.Store.CopyTo(own, files)
+	}
+	if err == nil && !own.IsWhole(h) {
+		err = fmt.Errorf("the store %s has lost some of its files", s.chip.Store)
+	}
+	if err != nil {
+		return err
+	}
+	return own.SetName(s.start.SaveImage, h)
+}

@@ -1,0 +1,524 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/machine"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/store"
+)
+
+// How long the chip may be silent after it was told to end a job, before the client leaves without
+// it. It waits longer when leaving would lose files or output, or leave a script without its files.
+const (
+	patience          = 3 * time.Second
+	patienceWithFiles = 20 * time.Second
+)
+
+// insistence is how soon a second Ctrl-C must follow the first, to count as a sign that the first did nothing.
+const insistence = 10 * time.Second
+
+// session is the client's end of one job.
+type session struct {
+	chip    *chip.Chip
+	job     Job
+	id      message.JobID
+	start   message.Start
+	disk    *store.Disk
+	folders []*folder // by message.Volume
+	ways    []string  // the host's names that lead to all that the command was given (limits.go)
+	fresh   bool      // the chip has only just been started
+	// stranger says that another client started the job.
+	stranger bool
+
+	link      currentLink
+	first     machine.Peer // the attachment by which the kernel knows this client
+	latest    machine.Peer // the last on which Attached has come
+	nonce     uint64       // see message.Start
+	arrivals  chan arrival
+	redialled chan dialled
+	heardAt   time.Time
+	greeted   bool // Attached has come at least once
+	resuming  bool // the link has expired, and Attached has not come on another
+
+	input     *input
+	inputFile *inputFile // or nil
+	outputs   [message.Streams]*output
+	broken    chan struct{} // is nudged when an output fails, if that ends the session
+	received  [message.Streams]int64
+	sums      [message.Streams]message.Sum
+	filling   *folder  // that had the last change
+	owed      int      // credit for changes
+	diverted  error    // why the files go to another folder than the job's
+	refuge    string   // which that is
+	lastWords []string // the notes of Done
+	copied    func()   // ends the sign of progress
+	debugger  *debugger
+	end       *message.Exited // as the kernel has told it
+	result    Result
+
+	exited       bool
+	overdue      bool // the timeout has passed by this host's clock
+	installed    bool // all the job's files are in place
+	missedEvents bool
+	signals      []message.Signal // all that it has sent
+	// ending is the last signal that should end the job, until the kernel has delivered them all.
+	ending      syscall.Signal
+	undelivered int
+	// askedToEnd is when the last such signal came, and insisted says that it came soon after another.
+	askedToEnd time.Time
+	insisted   bool
+	killedFor  syscall.Signal // in whose place SIGKILL was sent
+	// tiredBy is the last such signal that came while files did, and tired fires when those are to be given up.
+	tiredBy syscall.Signal
+	tired   <-chan time.Time
+}
+
+// errOver ends a session whose result is complete.
+var errOver = errors.New("the job is over")
+
+// arrival is a message from the kernel, or the reason why there will be no more.
+type arrival struct {
+	message any
+	err     error
+}
+
+func newSession(c *chip.Chip, job Job) (*session, error) {
+	if job.Waiting == nil {
+		job.Waiting = func(string) func() { return func() {} }
+	}
+	return &session{
+		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
+	}, c.CheckUsable()
+}
+
+// conclude turns the end of a conversation into the result.
+func (s *session) conclude(err error) (Result, error) {
+	if err != errOver {
+		s.result.Status = message.Failure
+		return s.result, err
+	}
+	return s.result, nil
+}
+
+// run starts the job, and sees it through.
+func (s *session) run(ctx context.Context) error {
+	var timeout <-chan time.Time
+	began := time.Now()
+	if s.job.Timeout > 0 {
+		timeout = time.After(s.job.Timeout)
+	}
+	l, err := s.connect(ctx, timeout)
+	if err != nil {
+		return err
+	}
+	s.link.Store(&l)
+	defer func() { s.link.Load().Close() }()
+	if s.job.Timeout > 0 {
+		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
+	}
+	s.askForJob(ctx)
+	return s.converse(ctx, timeout, nil)
+}
+
+func (s *session) askForJob(ctx context.Context) {
+	l := s.link.Load()
+	s.first, s.id = l.Peer(), message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
+	s.start.Nonce = s.nonce
+	l.send(ctx, s.start)
+}
+
+// connect attaches, unless a signal or the timeout comes first.
+func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.job.Waiting("waiting for the chip")()
+	attached := make(chan dialled)
+	go func() {
+		l, err := attach(ctx, s.chip, s.job.Via, s.fresh)
+		attached <- dialled{l, err}
+	}()
+	select {
+	case d := <-attached:
+		return d.link, d.err
+	case <-timeout:
+		s.result.Status = message.TimedOut
+		s.note("timed out after %v before the chip took the job", s.job.Timeout)
+	case sig := <-s.job.Signals:
+		s.result.Status = 128 + int(sig.(syscall.Signal))
+	}
+	cancel()
+	if d := <-attached; d.err == nil {
+		d.link.Close()
+	}
+	return link{}, errOver
+}
+
+// converse returns errOver if all went well. A stranger has had its greeting already.
+func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeting *message.Attached) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.dropStaging()
+	s.startStreams(ctx, greeting)
+	if greeting != nil {
+		s.takeTerminal()
+		s.skip(*greeting)
+		s.goOn(ctx, *greeting)
+	}
+	if s.job.Debugger != nil {
+		s.debugger = s.startDebugger(ctx)
+		defer s.debugger.finish(s.job.Debugger)
+	}
+	s.listen(ctx, *s.link.Load())
+	for err == nil {
+		err = s.await(ctx, timeout)
+	}
+	s.copied()
+	s.copied = func() {}
+	s.result.Notes = append(s.lastWords, s.result.Notes...)
+	return s.close(ctx, err)
+}
+
+// takeTerminal is for a job that has started. Until then nobody reads keys, so Ctrl-C must stay a signal.
+func (s *session) takeTerminal() {
+	if t := s.job.Terminal; t != nil && t.Take != nil {
+		s.input.add(t.Take())
+	}
+}
+
+// await deals with the next thing that happens.
+func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
+	var resized <-chan message.Size
+	var interrupted <-chan struct{}
+	if s.job.Terminal != nil {
+		resized, interrupted = s.job.Terminal.Resized, s.input.interrupted
+	}
+	select {
+	case e := <-s.arrivals:
+		if e.err == nil {
+			if !s.isEcho(e.message) {
+				defer func() { s.heardAt = time.Now() }() // the time that handling takes is no silence of the chip's
+			}
+			return s.handle(ctx, e.message)
+		} else if !errors.Is(e.err, instance.ErrExpired) || !s.start.Lasting {
+			return fmt.Errorf("the job was lost: %w", errors.Join(context.Cause(ctx), e.err))
+		}
+		s.redial(ctx)
+	case d := <-s.redialled:
+		if d.err != nil {
+			return d.err
+		}
+		s.resume(ctx, d.link)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case size := <-resized:
+		s.job.Terminal.Size = size
+		s.link.send(ctx, size)
+	case <-interrupted:
+		// The job's terminal decides what the key means. But if the job cannot even be reached, the
+		// user must have a way out.
+		s.signal(ctx, message.Signal{Group: true}, syscall.SIGINT)
+	case sig := <-s.job.Signals:
+		s.pass(ctx, sig.(syscall.Signal))
+	case <-s.job.Continued:
+		for len(s.job.Signals) > 0 { // `timeout` sends it after SIGTERM, so that a job which is stopped can act on that
+			s.pass(ctx, (<-s.job.Signals).(syscall.Signal))
+		}
+		s.pass(ctx, syscall.SIGCONT)
+	case <-timeout:
+		if s.overdue = !s.exited; s.overdue {
+			s.heardAt = time.Now()
+			s.link.send(ctx, message.Stop{})
+		}
+	case <-s.silence():
+		s.leave(ctx)
+		return errOver
+	case <-s.tired:
+		s.result.Status = 128 + int(s.tiredBy)
+		s.note("interrupted while the job's files were coming: nothing was copied back, and %s", cmp.Or(s.kept(), "they are lost"))
+		return errOver
+	case <-s.broken:
+		return errOver
+	}
+	return nil
+}
+
+// isEcho reports whether a message only shows a Ctrl-C. The terminal does that even if the job cannot run.
+func (s *session) isEcho(m any) bool {
+	d, ok := m.(message.Data)
+	return ok && s.job.Terminal != nil && d.Stream == message.Stdout && len(bytes.Trim(d.Bytes, "^C")) == 0
+}
+
+// close writes the last of the output, and has the chip forget a job of which this client has had everything.
+func (s *session) close(ctx context.Context, err error) error {
+	if err != errOver {
+		return s.withAdvice(err)
+	}
+	switch whole, err := s.flush(ctx); {
+	case err != nil:
+		return s.withAdvice(err)
+	case whole && s.installed:
+		s.collect(ctx)
+	case s.installed:
+		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
+	}
+	if s.diverted != nil && s.installed {
+		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.refuge)
+	}
+	if s.missedEvents {
+		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
+	}
+	if s.start.Terminal == nil { // a terminal's input has no end that the job could mistake
+		if seam := s.input.seam(); seam != "" {
+			s.note("%s", seam)
+		}
+		return cmp.Or(s.input.failure(), errOver)
+	}
+	return errOver
+}
+
+// withAdvice gives none where another chip may have taken this one's place: there the id is another job's.
+func (s *session) withAdvice(err error) error {
+	if advice := s.kept(); advice != "" && !errors.Is(err, chip.ErrNoChip) && !errors.Is(err, chip.ErrAnotherChip) && !errors.Is(err, instance.ErrRefused) {
+		return fmt.Errorf("%w; %s", err, advice)
+	}
+	return err
+}
+
+// listen passes on what comes over a link, until that ends.
+func (s *session) listen(ctx context.Context, l link) {
+	arrivals := make(chan arrival, 16)
+	s.arrivals = arrivals
+	go func() {
+		for e := (arrival{}); e.err == nil; {
+			e.message, e.err = l.receive(ctx)
+			select {
+			case arrivals <- e:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (s *session) handle(ctx context.Context, m any) error {
+	switch m := m.(type) {
+	case message.Refused:
+		if m.NeverRan && !s.greeted { // the first link expired before the kernel had the request
+			s.askForJob(ctx)
+			return nil
+		}
+		s.refuse(m)
+		return errOver
+	case message.Attached:
+		if s.greeted, s.latest, s.result.ID = true, s.link.Load().Peer(), s.id; s.job.Detach {
+			return errOver
+		}
+		s.takeTerminal()
+		if s.skip(m); s.resuming {
+			s.goOn(ctx, m)
+		}
+	case message.Credit:
+		s.input.grant(ctx, m.Bytes)
+	case message.Fetch:
+		s.sendPiece(ctx, m.Offset)
+	case message.Measure:
+		now := describeInput(s.job.Stdin)
+		s.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size})
+	case message.Signalled:
+		if s.undelivered--; s.undelivered == 0 {
+			s.ending = 0
+		}
+	case message.Exited:
+		s.exit(m)
+	case message.Data:
+		if m.Stream != message.Files {
+			s.received[m.Stream] += int64(len(m.Bytes))
+			s.sums[m.Stream] = s.sums[m.Stream].With(m.Bytes)
+			s.outputs[m.Stream].add(m)
+			if s.job.Terminal != nil && s.ending == syscall.SIGINT && s.insisted && !s.isEcho(m) {
+				s.ending = 0 // a shell or an editor has answered the key
+			}
+			return nil
+		}
+		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
+	case message.Change:
+		return s.stageChange(ctx, m)
+	case message.Withdrawn:
+		return s.stage(ctx, 0, (*staging).withdraw)
+	case debug.Answer:
+		offer(s.debugger.answers, m)
+	case debug.Halted:
+		offer(s.debugger.halted, m)
+	case debug.Crash:
+		s.job.Crashed(m)
+	case event.Batch:
+		s.job.Observe(m)
+	case event.Receipt:
+		s.link.send(ctx, m)
+	case message.Done:
+		return s.finish(ctx, m)
+	default:
+		return fmt.Errorf("the kernel sent an unexpected %T", m)
+	}
+	return nil
+}
+
+func (s *session) exit(m message.Exited) {
+	if s.exited {
+		return // it is told again after a resumption
+	}
+	s.end = new(m)
+	if s.inputFile != nil { // now, since the copying of its files may fail
+		s.inputFile.giveBack(m.Input)
+	}
+	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
+		m.Signal = int(s.killedFor)
+	}
+	if s.exited, s.result.Status = true, m.Status(); s.debugger != nil {
+		offer(s.debugger.exited, m)
+	}
+	if s.overdue = m.TimedOut && !s.stranger; m.TimedOut {
+		s.noteTimeout()
+	}
+}
+
+func (s *session) noteTimeout() {
+	limit := cmp.Or(s.job.Timeout, time.Duration(s.start.Timeout).Round(timeoutPrecision))
+	s.note("timed out after %v; give a longer --timeout if it needs one", limit)
+}
+
+// timeoutPrecision hides the moment that a job's first client spent of its timeout in reaching the chip.
+const timeoutPrecision = 100 * time.Millisecond
+
+// asksToEnd reports whether a signal is one by which a user wants a job over.
+func asksToEnd(sig syscall.Signal) bool {
+	return sig == syscall.SIGINT || sig == syscall.SIGQUIT || sig == syscall.SIGTERM || sig == syscall.SIGHUP
+}
+
+// pass sends a signal on as a terminal or kill would have.
+func (s *session) pass(ctx context.Context, sig syscall.Signal) {
+	var ending syscall.Signal
+	if asksToEnd(sig) {
+		ending = sig
+	}
+	s.signal(ctx, message.Signal{Number: int(sig), Group: sig != syscall.SIGTERM && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2}, ending)
+}
+
+// signal sends a signal, which may be one by which the user wants the job over. Asking again does not put that off.
+func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.Signal) {
+	if s.ending == 0 && !s.overdue {
+		s.heardAt = time.Now()
+	}
+	if ending != 0 {
+		s.insisted = time.Since(s.askedToEnd) < insistence
+		m.Insistent, s.askedToEnd = s.insisted, time.Now()
+		s.tire(ending)
+	}
+	if ending != 0 && s.debugger != nil && s.debugger.awaited.Load() { // a process that is halted takes no other
+		m, s.killedFor = message.Signal{Number: int(syscall.SIGKILL)}, ending
+	}
+	s.ending = cmp.Or(ending, s.ending)
+	s.signals, s.undelivered = append(s.signals, m), s.undelivered+1
+	if !s.resuming {
+		s.link.send(ctx, m)
+	}
+}
+
+// tire is for a signal by which the user wants the job over. If only its files are still to come, they get a moment more.
+// Where leaving would lose them, that takes a second signal.
+func (s *session) tire(by syscall.Signal) {
+	if s.filling == nil || s.tired != nil {
+		return
+	}
+	if s.tiredBy != 0 || s.kept() != "" {
+		s.tired = time.After(patience)
+	}
+	s.tiredBy = by
+}
+
+// silence fires when the chip has kept a user waiting who wants the job over.
+func (s *session) silence() <-chan time.Time {
+	wait := patience
+	switch {
+	case !s.overdue && s.ending == 0:
+		return nil
+	case s.start.HasResults() && (s.ending == 0 || s.kept() == ""), s.exited && s.ending == 0 && s.kept() == "":
+		wait = patienceWithFiles
+	}
+	return time.After(wait - time.Since(s.heardAt))
+}
+
+// diagnosisWait is how much longer a user who is leaving is kept, to be told why the chip is silent.
+const diagnosisWait = 500 * time.Millisecond
+
+// leave gives up on a chip that is silent.
+func (s *session) leave(ctx context.Context) {
+	switch {
+	case !s.overdue:
+		s.result.Status = 128 + int(s.ending)
+	case !s.exited:
+		s.result.Status = message.TimedOut
+		s.noteTimeout()
+	}
+	ctx, cancel := context.WithTimeout(ctx, diagnosisWait)
+	defer cancel()
+	if h := s.chip.Status(ctx).Holdup(s.job.Via); h.Holds() {
+		s.note("%v", h)
+	}
+	s.note("the chip does not answer: nothing was copied back, and %s", cmp.Or(s.kept(), "the job ends with this command"))
+}
+
+// flush waits until the job's output has been written, unless the user wants it over.
+func (s *session) flush(ctx context.Context) (whole bool, _ error) {
+	s.heardAt = time.Now()
+	for _, stream := range []message.Stream{message.Stdout, message.Stderr} {
+		out := s.outputs[stream]
+		if written, err := s.awaitWritten(ctx, out); !written {
+			return false, err
+		}
+		switch left := readerLeft(out.err); {
+		case left && s.stranger: // as after `attach | head`, which should not cost the job anything
+			s.result.Status = 128 + int(syscall.SIGPIPE)
+			return false, nil
+		case !left && out.err != nil: // a reader who has had enough is the job's business
+			return false, fmt.Errorf("writing the job's output: %w", out.err)
+		}
+	}
+	return true, nil
+}
+
+// awaitWritten sets the status if it gives up.
+func (s *session) awaitWritten(ctx context.Context, out *output) (bool, error) {
+	for {
+		select {
+		case <-out.finish():
+			return true, nil
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		case sig := <-s.job.Signals:
+			if sig := sig.(syscall.Signal); asksToEnd(sig) { // any other was for the job, which has ended before it
+				s.result.Status = 128 + int(sig)
+				return false, nil
+			}
+		case <-s.silence():
+			s.result.Status = cmp.Or(s.result.Status, 128+int(s.ending)) // output that is cut short is no success
+			return false, nil
+		}
+	}
+}
+
+func (s *session) note(format string, args ...any) {
+	s.result.Notes = append(s.result.Notes, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,111 @@
+// Package debian makes an image of Debian for riscv64, with neither root nor another emulator. mmdebstrap fetches the packages and
+// lays their files out. That is enough to run dpkg on a chip, which then installs them all in earnest, scripts included.
+package debian
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+const suite = "trixie"
+
+// packages are, beside the essential ones, a toolchain and the tools that build scripts take for granted.
+var packages = strings.Fields("apt build-essential fakeroot mawk procps netbase tzdata")
+
+// kernels is the size of the chip that runs dpkg, which does one thing at a time.
+const kernels = 3
+
+//go:embed install.sh
+var installScript string
+
+// Options describe an image.
+type Options struct {
+	Store store.Store
+	Name  string
+	// With are more packages.
+	With []string
+	// Waiting is called when a stage begins, and its result when that ends.
+	Waiting func(what string) (done func())
+}
+
+// Make keeps the image under its name, and returns what the user has to be told of it.
+func Make(ctx context.Context, opts Options) (notes []string, _ error) {
+	debs, err := os.MkdirTemp(opts.Store.Scratch(), "debs-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(debs)
+	done := opts.Waiting("fetching and unpacking Debian")
+	laidOut, err := fetch(ctx, opts, debs)
+	if err == nil {
+		err = recompressAll(ctx, debs)
+	}
+	if done(); err != nil {
+		return nil, fmt.Errorf("fetching Debian: %w", err)
+	}
+	defer opts.Waiting("installing its packages, on a chip")()
+	if notes, err = install(ctx, opts, laidOut, debs); err != nil {
+		return nil, fmt.Errorf("installing Debian's packages: %w", err)
+	}
+	return notes, nil
+}
+
+// chatter is the lines of mmdebstrap's that only tell of progress.
+var chatter = regexp.MustCompile(`(?m)^I: .*\n`)
+
+// fetch returns a tree with the files of all the packages, and leaves those in the folder debs.
+func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
+	cmd := exec.CommandContext(ctx, "mmdebstrap", "--mode=chrootless", "--variant=extract", "--format=tar", "--architectures=riscv64",
+		"--include=?essential", "--include="+strings.Join(slices.Concat(packages, opts.With), ","),
+		`--extract-hook=cp "$1"/var/cache/apt/archives/*.deb "$DEBS"`, suite, "-")
+	cmd.Env = append(os.Environ(), "DEBS="+debs)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it cleans up
+	var log bytes.Buffer
+	cmd.Stderr = &log
+	return opts.Store.Compose(func(d *store.Draft) error {
+		if err := store.ReadOutput(cmd, d.AddTar); err != nil {
+			return fmt.Errorf("%w\n%s", err, bytes.TrimSpace(chatter.ReplaceAll(log.Bytes(), nil)))
+		}
+		// No package may start a service, since no process would be there to stop it.
+		return cmp.Or(d.NameMachine(), d.AddText("usr/sbin/policy-rc.d", "#!/bin/sh\nexit 101\n", 0o755),
+			d.Add("etc/mtab", image.Entry{Mode: image.Symlink | 0o777, Target: "../proc/self/mounts"}))
+	})
+}
+
+func install(ctx context.Context, opts Options, laidOut image.Hash, debs string) (notes []string, _ error) {
+	c, err := chip.Temporary(chip.Options{Description: chip.Corvid(kernels), Tree: laidOut, Store: opts.Store})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	go func() { abort(c.Watch(ctx)) }()
+	var said bytes.Buffer
+	result, err := client.Run(ctx, c, client.Job{
+		Args: []string{"sh", "-c", installScript}, SaveImage: opts.Name, Stdout: &said, OneOutput: true,
+		Mounts: []client.Mount{{Host: debs, Guest: "/tmp/debs", ReadOnly: true}}, Cwd: "/tmp/debs",
+	})
+	if said.Len() > 0 {
+		notes = append(notes, strings.TrimSpace(said.String()))
+	}
+	if notes = append(notes, result.Notes...); err == nil && result.Status != 0 {
+		err = errors.New(strings.Join(notes, "\n"))
+	}
+	return notes, err
+}

@@ -1,0 +1,177 @@
+package insight
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"rookery/internal/control/chip"
+)
+
+// A part is the steps that have been written since the last was played. There is no barrier between parts: each thread goes
+// on from its own time, and each core is free from when it last ran. All that is lost is the gaps on the cores before then,
+// and the times of marks but the last of each tally.
+type part struct {
+	threads []*thread
+	// tallies are those that its steps count, which makes so many marks.
+	tallies []*tally
+	marks   int
+	doubts  doubts // of all parts so far
+}
+
+// mostHeld bounds the steps of a thread that are kept for the next part.
+const mostHeld = 4096
+
+// takePart gives up the steps that are settled. When they have been played, they must be forgotten.
+func (s *script) takePart(last bool) *part {
+	p := &part{threads: s.active}
+	for _, t := range p.threads {
+		if t.process != nil {
+			t.process.children.round.end()
+		}
+	}
+	for _, t := range p.threads {
+		if t.ended || last {
+			t.trimBackground()
+		}
+		for i := range t.settled(last) {
+			step := &t.steps[i]
+			p.count(&t.progress)
+			p.count(step.counts)
+			s.noteDoubt(step)
+		}
+	}
+	for _, tally := range p.tallies {
+		tally.first, p.marks = p.marks, p.marks+tally.total-tally.played
+	}
+	p.doubts, s.active, s.parts = s.doubts, nil, s.parts+1
+	s.lulls = slices.DeleteFunc(s.lulls, func(l lull) bool { return l.step < l.thread.progress.total })
+	for _, t := range p.threads {
+		if t.active = false; t.progress.total < t.sofar().count {
+			s.activate(t)
+		}
+	}
+	return p
+}
+
+// settled counts the steps before a sleep that nobody has yet waited for: that may still turn out to be a wait for something.
+func (t *thread) settled(last bool) int {
+	from := max(t.awaited-t.progress.played, len(t.steps)-mostHeld, 0)
+	if i := slices.IndexFunc(t.steps[from:], func(s step) bool { return s.sleeps }); i >= 0 && !last && !t.ended {
+		return from + i
+	}
+	return len(t.steps)
+}
+
+func (p *part) count(t *tally) {
+	if t == nil {
+		return
+	}
+	if t.total == t.played {
+		t.index, p.tallies = len(p.tallies), append(p.tallies, t)
+	}
+	t.total++
+}
+
+// forget drops the steps of a part that has been played in every way.
+func (p *part) forget() {
+	for _, t := range p.threads {
+		played := t.inPart()
+		for i := range played {
+			t.computed += played[i].instructions
+		}
+		t.steps = append([]step(nil), t.steps[len(played):]...)
+	}
+	for _, t := range p.tallies {
+		t.played = t.total
+	}
+}
+
+// A playing is one way to play the script. It takes the steps that have one of the flipped doubts the other way than usual.
+type playing struct {
+	placement placement
+	flipped   doubts
+}
+
+// playings are all that the report may need.
+var playings = func() []playing {
+	all := []playing{{asRun, 0}, {byModel, 0}, {byModel, leastTime}, {byModel, doubtUnseen | doubtMemory}, {byModel, doubtRelay}}
+	for bit := range explanations {
+		all = append(all, playing{byModel, 1 << bit})
+		if one := doubts(1) << bit; one != doubtUnseen {
+			all = append(all, playing{byModel, leastTime &^ one})
+		}
+		if one := doubts(1) << bit; one != doubtUnseen && one != doubtSleeps { // for a job that turns out to have few sleeps
+			all = append(all, playing{byModel, leastTime &^ one &^ doubtSleeps})
+		}
+	}
+	return all
+}()
+
+// A stage has what each of the playings keeps from one part to the next, apart from what is in the tallies.
+type stage struct {
+	chip  chip.Description
+	usage *usage
+	ends  []ending
+}
+
+// An ending is when a playing's last step ended, and when each core last ran.
+type ending struct {
+	time  float64
+	cores []float64
+}
+
+func newStage(d chip.Description, u *usage) *stage {
+	return &stage{chip: d, usage: u, ends: make([]ending, len(playings))}
+}
+
+// alike returns the first of the playings that differs from how only in doubts that no step has had.
+func (p *part) alike(how playing) int {
+	return slices.IndexFunc(playings, func(other playing) bool {
+		return other.placement == how.placement && (other.flipped^how.flipped)&p.doubts == 0
+	})
+}
+
+// playAll is for a part that is not the last, when it is not known which playings will be asked for.
+func (s *stage) playAll(p *part) error {
+	players, failures := make([]*player, len(playings)), make([]error, len(playings))
+	var all sync.WaitGroup
+	for i, how := range playings {
+		if p.alike(how) == i {
+			all.Go(func() {
+				defer contain(&failures[i])
+				players[i] = s.play(p, i)
+			})
+		}
+	}
+	all.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		return err
+	}
+	for _, t := range p.tallies {
+		if t.at == nil {
+			t.at = make([]float64, len(playings))
+		}
+	}
+	for i, how := range playings {
+		played := players[p.alike(how)]
+		s.ends[i] = played.ending
+		for _, t := range p.tallies {
+			t.at[i] = max(t.at[i], played.counters[t.index].at)
+		}
+	}
+	p.forget()
+	return nil
+}
+
+// playLast returns a function that gives the job's time in one of the playings.
+func (s *stage) playLast(p *part) func(playing) float64 {
+	times := map[int]float64{}
+	return func(how playing) float64 {
+		i := p.alike(how)
+		if _, known := times[i]; !known {
+			times[i] = s.play(p, i).ending.time
+		}
+		return times[i]
+	}
+}

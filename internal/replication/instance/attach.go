@@ -1,0 +1,287 @@
+package instance
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/replication/replica"
+)
+
+// AnyInstance lets an attachment find its own way to its kernel.
+const AnyInstance = replica.AnyInstance
+
+// ErrExpired ends an attachment that its kernel does not know (any more): the client was silent
+// for too long, and the machine has been told that it left.
+var ErrExpired = replica.ErrExpired
+
+var errClosed = errors.New("the attachment is closed")
+
+// maxUnacknowledged is how much Send lets wait for the kernel.
+const maxUnacknowledged = 4 << 20
+
+// Attachment is a client's channel to one kernel. Messages cross it exactly once and in order,
+// through take-overs and restarts. Its methods may be called from any goroutine.
+type Attachment struct {
+	life   context.Context // ends with Close
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	changed sync.Cond
+	chip    Chip
+	client  *replica.Client
+	// lines go to the instances. A goroutine writes each, so that a paused instance holds up nothing else.
+	lines map[int]*line
+	// connected gives the instance that each open line has reached. That takes a closed socket for the client's death, and soon ends its job.
+	// So a line that is given up stays open until the instance has answered on a later one, however long that takes.
+	connected map[*line]int
+	// Both are since followRoster last looked.
+	lineBroke bool
+	heard     map[int]bool // by instance
+
+	timer   *time.Timer
+	closing bool
+	// refusals has why each instance's host refused the last line to it. That may be a stranger at a lost host's address,
+	// so the attachment ends with a refusal only when there is no other way to the kernel.
+	refusals map[int]error
+	refusal  error
+}
+
+type line struct {
+	outlet
+	hangUp context.CancelFunc
+}
+
+// Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
+// until ctx is done, for the kernel to issue the attachment; ctx has no effect after that. If the
+// process dies, the machine soon gets an Input with Detached set.
+func Attach(ctx context.Context, chip Chip, kernel, via int) (*Attachment, error) {
+	if kernel < 0 || kernel >= chip.Kernels || via < AnyInstance || via >= chip.Size() {
+		return nil, fmt.Errorf("the chip has kernels 0 to %d and instances 0 to %d only", chip.Kernels-1, chip.Size()-1)
+	}
+	a := newAttachment(chip, kernel, via)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.await(ctx, func() bool { return a.client.Peer() != 0 }); err != nil {
+		a.cancel()
+		return nil, fmt.Errorf("cannot attach to kernel %d: %w", kernel, err)
+	}
+	return a, nil
+}
+
+func newAttachment(chip Chip, kernel, via int) *Attachment {
+	var token [8]byte
+	rand.Read(token[:])
+	a := &Attachment{chip: chip, lines: map[int]*line{}, connected: map[*line]int{}, heard: map[int]bool{}, refusals: map[int]error{}}
+	a.life, a.cancel = context.WithCancel(context.Background())
+	a.changed.L = &a.mu
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.client = replica.NewClient(chip.Layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
+	a.timer = time.AfterFunc(0, func() { a.update(func() {}) })
+	if len(chip.Hosts) >= replica.LeastHosts {
+		go a.followRoster()
+	}
+	return a
+}
+
+// Peer is the name by which the kernel knows the attachment.
+func (a *Attachment) Peer() machine.Peer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.client.Peer()
+}
+
+// Send queues a copy of one message. It blocks only while some megabytes are unacknowledged.
+func (a *Attachment) Send(ctx context.Context, payload []byte) error {
+	if len(payload) > machine.MaxPayload {
+		return fmt.Errorf("a message of %d bytes is more than the %d that a kernel takes", len(payload), machine.MaxPayload)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err := a.await(ctx, func() bool { return a.ended() == nil && a.client.Unacknowledged() < maxUnacknowledged })
+	if err == nil {
+		a.client.Send(payload)
+		a.step()
+	}
+	return err
+}
+
+// Recv returns the next message, which the caller may keep. It waits through faults, and fails if
+// ctx is done, the attachment is closed or expired, or the kernel has halted or been refused.
+func (a *Attachment) Recv(ctx context.Context) (payload []byte, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err = a.await(ctx, func() (ok bool) {
+		payload, ok = a.client.Recv()
+		return ok
+	})
+	return payload, err
+}
+
+// Close detaches, after all that was sent. It waits for at most a second for the kernel to commit
+// that; failing that, the attachment expires.
+func (a *Attachment) Close() error {
+	ctx, cancel := context.WithTimeout(a.life, time.Second)
+	defer cancel()
+	defer a.cancel()
+	defer context.AfterFunc(ctx, func() { a.update(func() {}) })()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closing = true
+	a.client.Close()
+	for a.step(); a.client.Err() == nil && ctx.Err() == nil; {
+		a.changed.Wait()
+	}
+	if a.client.Err() == nil && a.client.Unacknowledged() > 0 {
+		return errors.New("the kernel has not confirmed the last messages")
+	}
+	return nil
+}
+
+func (a *Attachment) ended() error {
+	if a.closing {
+		return errClosed
+	}
+	return cmp.Or(a.client.Err(), a.refusal)
+}
+
+// await waits, with the lock held, until done holds or never will.
+func (a *Attachment) await(ctx context.Context, done func() bool) error {
+	if done() {
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { a.update(func() {}) })()
+	for {
+		if err := a.ended(); err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if a.changed.Wait(); done() {
+			return nil
+		}
+	}
+}
+
+func (a *Attachment) update(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+	a.step()
+}
+
+func (a *Attachment) step() {
+	if t := now(); a.life.Err() == nil {
+		a.timer.Reset(time.Duration(min(a.client.Step(t)-t, int64(time.Minute))))
+	}
+	a.changed.Broadcast()
+}
+
+// queue is the Client's way to send. The lock is held.
+func (a *Attachment) queue(instance int, frame []byte) {
+	l := a.lines[instance]
+	if l == nil {
+		ctx, hangUp := context.WithCancel(a.life)
+		l = &line{hangUp: hangUp}
+		chip := a.chip
+		l.init(maxQueued)
+		a.lines[instance] = l
+		go func() {
+			a.carry(ctx, chip, instance, l)
+			a.update(func() {
+				delete(a.connected, l)
+				a.giveUp(instance, l)
+			})
+		}()
+	}
+	l.put(appendFrame(nil, frame))
+}
+
+// giveUp has the next frame for an instance go by a new line, unless l has been given up already. The lock is held.
+func (a *Attachment) giveUp(instance int, l *line) {
+	if a.lines[instance] != l {
+		return
+	}
+	if _, reached := a.connected[l]; !reached {
+		l.hangUp()
+	}
+	delete(a.lines, instance)
+	a.lineBroke = true
+	a.client.Down(instance)
+}
+
+// carry connects a line, and writes to it until it breaks.
+func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line) {
+	defer l.hangUp()
+	conn, err := chip.Current().dial(ctx, instance, roleClient)
+	a.update(func() {
+		if a.noteDial(instance, err); err == nil && a.lines[instance] == l {
+			a.connected[l] = instance
+		}
+	})
+	if errors.Is(err, ErrRefused) {
+		pause(ctx, redialAfter)
+	}
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if ctx.Err() != nil { // it was given up meanwhile, and the instance must not learn whose it is
+		return
+	}
+	go func() {
+		if err := a.listen(instance, l, conn); errors.Is(err, os.ErrDeadlineExceeded) { // its relay is silent
+			a.update(func() { a.giveUp(instance, l) })
+		} else {
+			l.hangUp()
+		}
+	}()
+	l.drain(ctx, conn)
+}
+
+func (a *Attachment) noteDial(instance int, err error) {
+	if !errors.Is(err, ErrRefused) {
+		delete(a.refusals, instance)
+		return
+	}
+	a.refusals[instance] = err
+	if !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
+		a.refusal = err
+	}
+}
+
+func (a *Attachment) listen(instance int, l *line, conn io.Reader) error {
+	for r := bufio.NewReaderSize(conn, 16<<10); ; {
+		frame, err := readFrame(r)
+		if err != nil {
+			return err
+		}
+		a.update(func() {
+			if a.heard[instance] = true; len(frame) > 0 {
+				a.client.Receive(now(), instance, frame)
+			} else if a.lines[instance] == l { // the instance knows the client by this line now
+				a.hangUpBefore(instance, l)
+			}
+		})
+	}
+}
+
+func (a *Attachment) hangUpBefore(instance int, l *line) {
+	for old, reached := range a.connected {
+		if reached == instance && old != l {
+			old.hangUp()
+		}
+	}
+}

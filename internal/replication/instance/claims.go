@@ -1,0 +1,141 @@
+package instance
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+)
+
+// claims is replica.Room. A claim is the length of a file with nothing in it, in a folder that the host's instances share.
+// It counts while its instance lives: one that stays down would keep its kernels' stand-ins from ever being saved.
+// No safety rests on them: one that is lost makes a write fail later, and that is logged.
+type claims struct {
+	disk     *disk
+	dir      string
+	instance int
+	made     map[int]replica.Claim // by kernel
+	// roll is a file of which each living instance has locked the byte with its number, or -1.
+	roll int
+}
+
+// parts names the file of each part of a claim.
+func parts(c *replica.Claim) map[string]*int64 {
+	return map[string]*int64{
+		".files": &c.Files, ".provisional": &c.Provisional, ".writing": &c.Writing, ".owed": &c.Owed, ".spare": &c.Spare,
+		".logs": &c.Logs, ".wanted": &c.Wanted,
+	}
+}
+
+// newClaims withdraws those of the instance's last process.
+func newClaims(cfg Config, disk *disk) *claims {
+	c := &claims{disk, filepath.Join(cfg.Chip.State, "claims"), cfg.ID, map[int]replica.Claim{}, -1}
+	entries, _ := os.ReadDir(c.dir)
+	for _, e := range entries {
+		if mine, _ := filepath.Match(fmt.Sprintf("%d.k*", c.instance), e.Name()); mine {
+			os.Remove(filepath.Join(c.dir, e.Name()))
+		}
+	}
+	_ = os.Mkdir(c.dir, 0o700)
+	c.roll, _ = unix.Open(filepath.Join(c.dir, "roll"), unix.O_RDONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	_ = unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: int64(c.instance), Len: 1})
+	return c
+}
+
+// stands reports whether the maker of the claim with this name lives, or may.
+func (c *claims) stands(name string) bool {
+	number, _, _ := strings.Cut(name, ".")
+	maker, _ := strconv.Atoi(number)
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(maker), Len: 1}
+	return maker == c.instance || unix.FcntlFlock(uintptr(c.roll), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
+}
+
+func (c *claims) Free() int64 {
+	var st unix.Statfs_t
+	return freeIn(&st, rawStatfs(int(c.disk.dir.Fd()), &st) == 0)
+}
+
+// freeIn takes a disk that does not say for a vast one.
+func freeIn(st *unix.Statfs_t, read bool) int64 {
+	const unknown = math.MaxInt64 / 4
+	if !read || st.Blocks == 0 {
+		return unknown
+	}
+	return int64(min(st.Bavail*uint64(st.Bsize), unknown))
+}
+
+func (c *claims) Lacked(err error) bool { return hostfile.IsFull(err) }
+
+func (c *claims) Claim(kernel int, claim replica.Claim) (others replica.Claim) {
+	name, before := fmt.Sprintf("%d.k%d", c.instance, kernel), c.made[kernel]
+	was := parts(&before)
+	for suffix, bytes := range parts(&claim) {
+		if *bytes != *was[suffix] {
+			c.set(name+suffix, *bytes)
+		}
+	}
+	c.made[kernel] = claim
+	var one replica.Claim
+	partsOfOne := parts(&one)
+	entries, _ := os.ReadDir(c.dir)
+	for _, e := range entries {
+		suffix := filepath.Ext(e.Name())
+		if partsOfOne[suffix] == nil || e.Name() == name+suffix || !c.stands(e.Name()) {
+			continue
+		}
+		if info, err := e.Info(); err == nil { // it may just have been withdrawn
+			one = replica.Claim{}
+			*partsOfOne[suffix] = info.Size()
+			others = others.Join(one)
+		}
+	}
+	return others
+}
+
+// logsEach is how many times its MaxLog is kept free for a kernel's log, on all its seats and with the garbage of journals.
+const logsEach = 8
+
+// sizeLogs returns replica.Config's MaxLog and LogSpace. Logs get at most a quarter of what the disk has for the chip.
+func sizeLogs(chip Chip, free int64) (most, space int64) {
+	const part, least = 4, 256 << 10
+	hosts := max(1, len(chip.Hosts))
+	logs, has := logsEach*int64((chip.Kernels+hosts-1)/hosts), free
+	if most = maxLog(chip.Kernels); has/part < logs*most {
+		for id := range chip.Size() {
+			has += sizeOf(chip.Dir(id), "*")
+		}
+	}
+	space = min(logs*most, has/part)
+	return max(space/logs, least), space
+}
+
+// sizeOf adds up the files of a folder whose names match.
+func sizeOf(dir, pattern string) (bytes int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if matches, _ := filepath.Match(pattern, e.Name()); matches {
+			if info, err := e.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+	}
+	return bytes
+}
+
+func (c *claims) set(name string, bytes int64) {
+	path := filepath.Join(c.dir, name)
+	if bytes == 0 {
+		os.Remove(path)
+	} else if os.Truncate(path, bytes) != nil {
+		_ = os.Mkdir(c.dir, 0o700)
+		_ = os.WriteFile(path, nil, 0o600)
+		_ = os.Truncate(path, bytes)
+	}
+}

@@ -1,0 +1,62 @@
+package instance
+
+import (
+	"encoding/binary"
+
+	"rookery/internal/replication/replica"
+)
+
+// theExchange stands in for an instance, as the other end of a connection.
+const theExchange = -1
+
+// far is an instance's way to those on other hosts, which is through its own host's exchange.
+type far struct {
+	lanes [replica.Lanes]*conn
+	// known says, by instance, with whom a frame has been exchanged since it was last lost. Only their
+	// loss is news, just as only a connection can close.
+	known  []bool
+	parcel []byte // scratch
+}
+
+// joinExchange connects every lane that is not. It cannot wait for a frame to send: others may speak first.
+func (n *network) joinExchange() {
+	if len(n.cfg.Chip.Hosts) < 2 {
+		return
+	}
+	if n.far.known == nil {
+		n.far.known = make([]bool, n.cfg.Chip.mostInstances())
+	}
+	for lane := range replica.Lanes {
+		if c := n.far.lanes[lane]; c == nil || c.closed {
+			c = &conn{fd: -1, hello: hello{roleExchange, lane, theExchange}}
+			c.out = appendFrame(nil, hello{roleInstance, lane, n.cfg.ID}.encode())
+			n.far.lanes[lane] = c
+			n.connect(c)
+		}
+	}
+}
+
+func (n *network) sendFar(to int, lane replica.Lane, frame []byte) {
+	f := &n.far
+	f.known[to] = true
+	f.parcel = append(appendAddress(f.parcel[:0], n.cfg.ID, to, lane), frame...)
+	if n.queue(f.lanes[lane&^replica.AtLeisure], f.parcel); cap(f.parcel) > keptByOutlet {
+		f.parcel = nil
+	}
+}
+
+// fromFar takes a parcel, less its length. The exchange has checked its address.
+func (n *network) fromFar(body []byte) {
+	from, frame := int(binary.LittleEndian.Uint16(body)), body[addressSize:]
+	switch f := &n.far; {
+	case from == everyone:
+		n.hearDate(int64(binary.LittleEndian.Uint64(frame)))
+	case len(frame) > 0:
+		if f.known[from] = true; n.filter.passes(from, n.cfg.ID) {
+			n.handler.fromInstance(from, frame)
+		}
+	case f.known[from]:
+		f.known[from] = false
+		n.handler.lostInstance(from)
+	}
+}

@@ -1,0 +1,84 @@
+package instance
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/replica"
+)
+
+// holdings is replica.Memory. Instances have no file open that another can write, so this is kept in Linux's table of locks: each instance has a
+// span of one empty file, and what it holds is the length of its read lock there. That counts for just as long as the process has its memory.
+// A socket would not do, since an instance that is stopped answers nothing, and it is then that its memory is asked about.
+type holdings struct {
+	cfg      Config
+	file     *os.File
+	byKernel map[int]int64
+	sum      int64
+}
+
+const (
+	// holdingSpan is more than any host's memory, and there are more spans than any chip has instances.
+	holdingSpan  = 1 << 48
+	holdingSpans = 1 << 14
+)
+
+// newHoldings returns nil if the host's memory is not known, or the file cannot be made. Nothing then waits for room.
+func newHoldings(cfg Config) replica.Memory {
+	if cfg.Memory == 0 {
+		return nil
+	}
+	_ = os.Mkdir(holdingsDir(cfg), 0o700)
+	file, err := os.OpenFile(holdingsFile(cfg), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil
+	}
+	return &holdings{cfg: cfg, file: file, byKernel: map[int]int64{}}
+}
+
+func holdingsDir(cfg Config) string  { return filepath.Join(cfg.Chip.State, "holdings") }
+func holdingsFile(cfg Config) string { return filepath.Join(holdingsDir(cfg), "roll") }
+
+// mostHeld leaves an eighth for the instances themselves, their logs and their garbage.
+func mostHeld(cfg Config) int64 { return cfg.Memory / 8 * 7 }
+
+func (h *holdings) Hold(kernel int, bytes int64) {
+	h.sum, h.byKernel[kernel] = h.sum-h.byKernel[kernel]+bytes, bytes
+	start := int64(h.cfg.ID) * holdingSpan
+	if h.sum > 0 { // a length of 0 would mean all the rest
+		_ = unix.FcntlFlock(h.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: start, Len: h.sum})
+	}
+	_ = unix.FcntlFlock(h.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: start + h.sum, Len: holdingSpan - h.sum})
+}
+
+func (h *holdings) Fits() bool { return h.sum+heldBeside(h.cfg) <= mostHeld(h.cfg) }
+
+// heldBeside is what the host's other instances hold.
+func heldBeside(cfg Config) int64 {
+	return heldBy(cfg, 0, cfg.ID) + heldBy(cfg, cfg.ID+1, holdingSpans)
+}
+
+// heldBy adds up what the instances hold whose numbers are at least from, and less than to.
+func heldBy(cfg Config, from, to int) int64 {
+	file, err := os.Open(holdingsFile(cfg))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	return lockedIn(file, int64(from), int64(to))
+}
+
+// lockedIn adds up the locks in a range of spans. Linux tells of one at a time, which need not be the first.
+func lockedIn(file *os.File, from, to int64) int64 {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: from * holdingSpan, Len: (to - from) * holdingSpan}
+	if from >= to || unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	if lock.Len == 0 || lock.Start%holdingSpan+lock.Len > holdingSpan {
+		return 0 // another program's, which hides the rest
+	}
+	found := lock.Start / holdingSpan
+	return lockedIn(file, from, found) + lock.Len + lockedIn(file, found+1, to)
+}

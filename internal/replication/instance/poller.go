@@ -1,0 +1,186 @@
+package instance
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/machine"
+	"rookery/internal/replication/replica"
+)
+
+const maxEvents = 128
+
+// poller waits for sockets, a deadline, or another thread.
+//
+// All its calls are raw. An ordinary system call wakes the runtime's monitor thread, which then polls some
+// sixty times before it sleeps again; with hundreds of instances that each wake briefly, that is most of the
+// work. The monitor goes to sleep only if it finds every goroutine parked, so the loop usually parks, in Go's
+// own poller. That takes four calls for each wake-up where one would do. So a loop that wakes often sleeps in
+// a raw call, for as long as nothing shows that the runtime wants its attention.
+type poller struct {
+	epoll, timer, event int
+	// mail is a second epoll, for sockets that are not always worth waking for. It reports edges.
+	mail      int
+	mailArmed bool
+	mailRead  int64 // when it was last asked
+
+	file   *os.File
+	conn   syscall.RawConn
+	check  func(uintptr) bool
+	events []unix.EpollEvent
+	count  int
+	armed  int64 // when the timer will go off
+
+	woke, pause int64 // the end of the last wait, and the usual time from one to the next
+	parkUntil   int64
+
+	woken  atomic.Bool
+	mu     sync.Mutex // keeps wake from writing to a descriptor that is closed
+	closed bool
+}
+
+const (
+	// A loop that wakes more often than every briskPause sleeps in raw calls, of at most longestRaw.
+	briskPause = int64(20 * time.Millisecond)
+	longestRaw = int64(32 * time.Millisecond)
+	// monitorPeriod is a little more than the longest that the runtime's monitor sleeps while it is awake.
+	monitorPeriod = int64(12 * time.Millisecond)
+	// oldestMail bounds how long mail is left unread by a loop that is awake anyway.
+	oldestMail = int64(5 * time.Millisecond)
+)
+
+func newPoller() (*poller, error) {
+	p := &poller{events: make([]unix.EpollEvent, 2*maxEvents), armed: machine.Never, pause: longestRaw}
+	var errs [4]error
+	p.mail, errs[3] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.epoll, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.timer, errs[1] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	p.event, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.epoll, true),
+		p.watch(unix.EPOLL_CTL_ADD, p.mail, unix.EPOLLONESHOT),
+		p.watch(unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
+		p.watch(unix.EPOLL_CTL_ADD, p.event, unix.EPOLLIN|unix.EPOLLET))
+	if err != nil {
+		return nil, err
+	}
+	p.file = os.NewFile(uintptr(p.epoll), "epoll")
+	p.conn, err = p.file.SyscallConn()
+	p.check = func(uintptr) bool {
+		p.count = rawEvents(p.epoll, p.events[:maxEvents], 0)
+		return p.count > 0
+	}
+	return p, err
+}
+
+func (p *poller) watch(op, fd int, events uint32) error {
+	return unix.EpollCtl(p.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+}
+
+// moveToMail stops input on a socket from ending a wait that wants no mail.
+func (p *poller) moveToMail(fd int) error {
+	return errors.Join(p.watch(unix.EPOLL_CTL_DEL, fd, 0), p.watchMail(unix.EPOLL_CTL_ADD, fd))
+}
+
+// watchMail has a socket reported if it has input now, and then whenever more comes.
+func (p *poller) watchMail(op, fd int) error {
+	return unix.EpollCtl(p.mail, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
+}
+
+// wait returns the events of sockets, and perhaps others. It may return early.
+func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
+	if mail.Wakes && !p.mailArmed {
+		p.mailArmed = p.watch(unix.EPOLL_CTL_MOD, p.mail, unix.EPOLLIN|unix.EPOLLONESHOT) == nil
+	}
+	p.sleep(deadline)
+	for _, e := range p.events[:p.count] {
+		switch int(e.Fd) {
+		case p.timer:
+			p.armed = machine.Never
+		case p.event:
+			p.woken.Store(false)
+		case p.mail:
+			p.mailArmed, mail.From = false, 0
+		}
+	}
+	if !p.mailArmed && p.woke >= min(mail.From, p.mailRead+oldestMail) {
+		return p.readMail(p.count)
+	}
+	return p.events[:p.count]
+}
+
+// readMail returns so many of the last wait's events, and then those of the mail.
+func (p *poller) readMail(kept int) []unix.EpollEvent {
+	p.mailRead = p.woke
+	return p.events[:kept+rawEvents(p.mail, p.events[kept:], 0)]
+}
+
+// sleep fills events.
+func (p *poller) sleep(deadline int64) {
+	t := now()
+	switch {
+	case deadline <= t:
+		p.check(0)
+		p.woke = t
+		return
+	case p.brisk() && t >= p.parkUntil:
+		p.arm(min(deadline, t+longestRaw), t)
+		if p.count = rawEvents(p.epoll, p.events[:maxEvents], -1); p.count == 0 {
+			p.park() // it took a signal, which is how the runtime stops a goroutine
+		}
+	default:
+		p.arm(deadline, t)
+		if err := p.conn.Read(p.check); err != nil {
+			panic(err)
+		}
+	}
+	t = now()
+	p.pause, p.woke = p.pause+(min(t-p.woke, 2*longestRaw)-p.pause)/16, t
+}
+
+func (p *poller) brisk() bool { return p.pause < briskPause }
+
+// park has the loop sleep as Go expects for a while, because another goroutine has work.
+func (p *poller) park() { p.parkUntil = now() + monitorPeriod }
+
+func (p *poller) arm(deadline, t int64) {
+	// Setting the timer costs less than a needless wake-up, but one that is far off can wait.
+	const far = int64(2 * time.Millisecond)
+	if deadline == p.armed || deadline > p.armed && p.armed > t+far {
+		return
+	}
+	var after int64
+	if deadline != machine.Never {
+		after = max(1, deadline-t)
+	}
+	p.armed = deadline
+	rawSetTimer(p.timer, after)
+}
+
+// wake ends the present wait or the next. Any goroutine may call it.
+func (p *poller) wake() {
+	if p.woken.Swap(true) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if one := uint64(1); !p.closed {
+		unix.RawSyscall(unix.SYS_WRITE, uintptr(p.event), uintptr(unsafe.Pointer(&one)), 8)
+	}
+}
+
+func (p *poller) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	p.file.Close()
+	unix.Close(p.mail)
+	unix.Close(p.timer)
+	unix.Close(p.event)
+}

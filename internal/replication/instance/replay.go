@@ -1,0 +1,40 @@
+package instance
+
+import (
+	"iter"
+	"os"
+	"runtime"
+	"slices"
+
+	"rookery/internal/machine"
+	"rookery/internal/replication/replica"
+)
+
+// Replay executes the bundle that a halted kernel left in the folder of instance id, and returns
+// the panic or the divergence that it meets, if any. The chip may be running.
+func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
+	dir, err := os.Open(chip.Dir(id))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return replica.Replay(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
+}
+
+// Salvage brings back what it can of each kernel, from copies of the hosts' State folders, and from folders like them with what the
+// hosts have set aside. It writes to those.
+func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Seq[replica.History] {
+	return func(yield func(replica.History) bool) {
+		var copies []replica.Copy
+		for i, state := range slices.Concat(states, aside) {
+			chip.State = state
+			for id := range chip.mostInstances() { // the roster may have been lost
+				if dir, err := os.Open(chip.Dir(id)); err == nil {
+					defer dir.Close()
+					copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})
+				}
+			}
+		}
+		replica.Salvage(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())(yield)
+	}
+}

@@ -1,0 +1,288 @@
+package instance
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
+)
+
+// A host keeps the decrees that it has learned in a file, which only grows unless the host is found to be of a history that was given up. Its instances, its exchange and its
+// clients all read that. A host that was added does not know its own place without them, so it keeps the file twice.
+//
+// Invariant: a host's folder has the decrees, or a mark which says that it has never had any. So one that has lost them can tell.
+
+// rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
+var rosters = struct {
+	sync.Mutex
+	byChip map[[2]string]*knownRoster // by state and identity
+}{byChip: map[[2]string]*knownRoster{}}
+
+type knownRoster struct {
+	*members.Roster
+	files [2]fileStamp // as they were when they were last read
+}
+
+type fileStamp struct{ size, changed int64 }
+
+func (c Chip) rosterFiles() [2]string {
+	return [2]string{filepath.Join(c.State, "members.copy.json"), filepath.Join(c.State, "members.json")}
+}
+
+func (c Chip) noDecreesMark() string { return filepath.Join(c.State, "no-decrees") }
+
+// takesDecrees reports whether the chip is one whose hosts can change.
+func (c Chip) takesDecrees() bool { return len(c.Hosts) >= replica.LeastHosts && c.Identity != "" }
+
+func readDecrees(path string) (decrees []members.Decree, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = hostfile.UnmarshalSummed(text, &decrees)
+	}
+	return decrees, err
+}
+
+// Roster is the one that c was made with: see Current.
+func (c Chip) Roster() *members.Roster {
+	if c.roster == nil {
+		return members.Found(c.Kernels, len(c.Hosts))
+	}
+	return c.roster
+}
+
+// Current returns the chip as its hosts are now, as far as this host knows.
+func (c Chip) Current() Chip { return c.Knowing(nil) }
+
+// Knowing is Current for a process that has also heard of some decrees, which it then remembers.
+func (c Chip) Knowing(decrees []members.Decree) Chip {
+	if c = c.readdressed(); !c.takesDecrees() {
+		return c
+	}
+	rosters.Lock()
+	defer rosters.Unlock()
+	known := rosters.byChip[[2]string{c.State, c.Identity}]
+	if known == nil {
+		known = &knownRoster{Roster: c.Roster()}
+		rosters.byChip[[2]string{c.State, c.Identity}] = known
+	}
+	// What cannot be read leaves the host behind the others, which is as safe as being late.
+	for i, path := range c.rosterFiles() {
+		info, err := os.Stat(path)
+		if err != nil {
+			continue
+		}
+		if stamp := (fileStamp{info.Size(), info.ModTime().UnixNano()}); stamp != known.files[i] {
+			if saved, err := readDecrees(path); err == nil {
+				if !members.Agree(known.Decrees(), saved) {
+					known.Roster = members.Found(c.Kernels, known.Layout().Hosts)
+				}
+				known.Roster, known.files[i] = known.With(saved), stamp
+			}
+		}
+	}
+	known.Roster = known.With(decrees)
+	if known.Len() == 0 {
+		return c
+	}
+	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
+	for host := range c.Hosts {
+		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
+		if move, moved := c.Moves[host]; moved && move.Holds(known.Roster, host) {
+			c.Hosts[host] = move.Address
+		}
+	}
+	if c.Here == Outside && c.Entry < len(c.Hosts) {
+		c.Hosts[c.Entry] = cmp.Or(c.EntryAddress, c.Hosts[c.Entry])
+	}
+	return c
+}
+
+// A Move is an address that a host was given without a decree, After so many had been made.
+type Move struct {
+	Address string `json:"address"`
+	After   int    `json:"after"`
+}
+
+// Holds reports that no later decree has given the host another.
+func (m Move) Holds(r *members.Roster, host int) bool {
+	return !slices.ContainsFunc(r.Decrees()[min(m.After, r.Len()):], func(d members.Decree) bool {
+		return d.Wish.Host == host && d.Wish.Wanted
+	})
+}
+
+// mostHosts and mostInstances bound what the chip may grow to, so that tables need never be made again.
+func (c Chip) mostHosts() int {
+	founders := c.Layout().Hosts
+	if founders < replica.LeastHosts {
+		return founders
+	}
+	return founders + members.MostInvited
+}
+
+func (c Chip) mostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
+
+// BeginRoster is for a folder that is about to become a host's, and has been given whatever decrees there are.
+func BeginRoster(chip Chip) error {
+	if !chip.takesDecrees() || chip.Roster().Len() > 0 {
+		return nil
+	}
+	return hostfile.Write(chip.noDecreesMark(), nil)
+}
+
+// SaveRoster returns when the decrees are on the disk. Announce puts them in force.
+func SaveRoster(chip Chip, decrees []members.Decree) error {
+	text, err := json.Marshal(decrees)
+	if err != nil {
+		return err
+	}
+	for _, path := range chip.rosterFiles() {
+		if err := hostfile.Write(path, hostfile.WithSum(text)); err != nil {
+			return err
+		}
+	}
+	_ = os.Remove(chip.noDecreesMark()) // the decrees count for more, and each start of the host saves them again
+	return nil
+}
+
+// CheckRoster fails if the decrees are missing or damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
+// It comes before a process opens seats or starts instances: one that began with an old Layout would take the seats of the later ones
+// for new, and so an emptied disk for one that lacks nothing.
+func CheckRoster(chip Chip) (damage error) {
+	if _, err := os.Lstat(chip.noDecreesMark()); err != nil && chip.takesDecrees() { // first, since it goes only once they are there
+		damage = fmt.Errorf("%s is missing, and so is its copy: restore it, or start this host with an empty folder (%w)", chip.rosterFiles()[1], err)
+	}
+	for _, path := range chip.rosterFiles() {
+		switch decrees, err := readDecrees(path); {
+		case err == nil:
+			chip.Knowing(decrees)
+			return nil
+		case !errors.Is(err, fs.ErrNotExist):
+			damage = fmt.Errorf("%s is damaged (%w), and has no good copy: restore it, or start this host with an empty folder", path, err)
+		}
+	}
+	return damage
+}
+
+// ForgetRoster removes the decrees from the disk.
+func ForgetRoster(chip Chip) (err error) {
+	for _, path := range chip.rosterFiles() {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return errors.Join(err, os.RemoveAll(chip.noDecreesMark()))
+}
+
+// Advice is what a host tells its instances of the hosts, besides the roster.
+type Advice struct {
+	// Ailing hosts should run no kernels.
+	Ailing []int
+	// Shunned are those whose loss this host has voted for. It may have been decided, and a majority of the old members
+	// must not go on meanwhile as if they were the chip.
+	Shunned []int
+}
+
+func (c Chip) adviceFile() string { return filepath.Join(c.State, "advice.json") }
+
+// SaveAdvice replaces the advice. Announce puts it in force.
+func SaveAdvice(chip Chip, a Advice) error { return replaceJSON(chip.adviceFile(), a) }
+
+// loadRoster reads the roster and the advice. What cannot be read stays as it was, until the host announces it again.
+func (n *network) loadRoster() {
+	n.cfg.Chip = n.cfg.Chip.Current()
+	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil || errors.Is(err, fs.ErrNotExist) {
+		n.advice = Advice{}
+		_ = json.Unmarshal(text, &n.advice) // a loss of power may have left it empty, and the host writes it again
+	}
+}
+
+// rearrange gives the Node what loadRoster has read. An instance that now belongs elsewhere keeps its version, and
+// so is heard by nobody until it is killed.
+func (s *server) rearrange() {
+	if chip := s.network.cfg.Chip; chip.IsLocal(s.cfg.ID) && chip.Layout().Exists(s.cfg.ID) {
+		s.node.SetLayout(chip.Layout())
+	}
+	s.node.SetAiling(s.advice.Ailing)
+}
+
+// reload reads the faults and the roster, and starts to read the clocks of new hosts.
+func (x *exchange) reload(ctx context.Context) {
+	x.reloading.Lock()
+	defer x.reloading.Unlock()
+	c := x.chip()
+	x.firewall.load(c)
+	x.placed.Store(new(c.Layout()))
+	for ; len(c.Hosts) > 1 && x.sounded < len(c.Hosts); x.sounded++ {
+		if host := x.sounded; host != x.here {
+			go x.sound(ctx, host, max(soundEvery, soundGap*time.Duration(len(c.Hosts))))
+			go x.goRound(ctx, host)
+		}
+	}
+}
+
+func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
+
+// awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
+func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
+	for !x.chip().Roster().Concerns(host) && pause(ctx, soundEvery) {
+	}
+	return ctx.Err() == nil
+}
+
+// followRoster keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
+// learns nothing more. So it asks the members in turn, and does so even while all seems well: a seat moves without
+// breaking a line, and a leader that is cut off still answers. It asks sooner if a line has broken or the kernel is silent.
+func (a *Attachment) followRoster() {
+	const (
+		lookEvery = time.Second
+		askEvery  = 3 * time.Second
+	)
+	for turn, asked := 0, time.Now(); pause(a.life, lookEvery); {
+		a.mu.Lock()
+		old, broke, heard := a.chip, a.lineBroke, a.heard
+		a.lineBroke, a.heard = false, map[int]bool{}
+		a.mu.Unlock()
+		var decrees []members.Decree
+		if broke || len(heard) == 0 || time.Since(asked) >= askEvery {
+			hosts := old.Layout().Members()
+			turn, asked = turn+1, time.Now()
+			decrees = old.Current().askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
+		}
+		if chip := old.Knowing(decrees); chip.Roster().Len() > old.Roster().Len() {
+			a.update(func() {
+				a.chip = chip
+				a.client.SetLayout(chip.Layout())
+				for id, l := range a.lines {
+					// A silent line may go round by the host that was lost.
+					if !heard[id] || chip.HostOf(id) != old.HostOf(id) || !chip.Layout().Exists(id) {
+						a.giveUp(id, l)
+					}
+				}
+			})
+		}
+	}
+}
+
+// askDecrees returns none if the host does not answer in time.
+func (c Chip) askDecrees(ctx context.Context, host int, patience time.Duration) (decrees []members.Decree) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := c.callHost(ctx, host, request{Roster: true})
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	if conn.SetDeadline(time.Now().Add(patience)) != nil || readJSON(conn, &decrees) != nil {
+		return nil
+	}
+	return decrees
+}

@@ -1,0 +1,163 @@
+package instance
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"rookery/internal/replication/replica"
+)
+
+// The loop runs a kernel itself while that keeps coming to rest. Most windows answer a message or make a few
+// calls, and for those waking a thread, and being woken by it, would cost more than the work.
+const (
+	// turnTime is for how long the loop starts slices of a kernel before it looks at its sockets again.
+	turnTime = int64(100 * time.Microsecond)
+	// mostTurns is how many turns in a row it takes before the kernel goes to its thread.
+	mostTurns = 10
+	// mostOnLoop is how many kernels it runs so. A keeper that stands in for more leaves them all to their threads.
+	mostOnLoop = 7
+)
+
+// An engine is the loop's until the loop offers it to one of its threads. A humble thread may wait long for a core before it
+// takes the offer up, and all who need that kernel would wait with it. So the loop takes back an offer for work that has become urgent.
+const (
+	heldByLoop int32 = iota
+	offeredToThread
+	offeredToHumbleThread
+	heldByThread // or by a loop that has been relieved
+)
+
+func offerFor(humble bool) int32 {
+	if humble {
+		return offeredToHumbleThread
+	}
+	return offeredToThread
+}
+
+// runner is the thread on which an engine does its long work, so that the loop stays free for Raft.
+type runner struct {
+	engine  *replica.Engine
+	began   int64
+	poller  *poller
+	relief  *relief
+	binding *binding
+	// signals wake its two threads, by whether they are humble. Each is nil until it is first needed.
+	signals map[bool]chan struct{}
+	// holder says who may work the engine.
+	holder atomic.Int32
+	// turnEnds is when the loop's present turn with the engine ends, or zero.
+	turnEnds int64
+	turns    int // since the engine last had nothing to do
+}
+
+// drive works the engines that are the loop's. It returns Reported as soon as one has news for the Node,
+// TooLong if one wants another turn, and otherwise Stalled.
+func (s *server) drive() replica.Effort {
+	result := replica.Stalled
+	for i, r := range s.runners {
+		if !r.reclaim() {
+			s.poller.park()
+			continue
+		}
+		if !r.engine.Ready() {
+			continue
+		}
+		switch r.takeTurn(len(s.runners) > mostOnLoop) {
+		case replica.Reported:
+			return replica.Reported
+		case replica.Spent:
+			r.stop()
+			s.runners = slices.Delete(s.runners, i, i+1)
+			return replica.Reported
+		case replica.TooLong:
+			result = replica.TooLong
+		}
+	}
+	for _, r := range s.runners {
+		r.turnEnds = 0
+	}
+	return result
+}
+
+// reclaim reports whether the engine is the loop's, as it is again if it need not wait for the humble thread.
+func (r *runner) reclaim() bool {
+	holder := r.holder.Load()
+	return holder == heldByLoop || holder == offeredToHumbleThread && !r.engine.Humble() && r.holder.CompareAndSwap(holder, heldByLoop)
+}
+
+func (r *runner) takeTurn(busy bool) replica.Effort {
+	for {
+		t, allowed := now(), replica.Brief
+		if busy || r.engine.Humble() {
+			allowed, r.turns = replica.Nothing, mostTurns
+		} else if r.turnEnds == 0 {
+			r.turnEnds = t + turnTime
+		} else if t >= r.turnEnds {
+			allowed = replica.Nothing
+		}
+		r.relief.enter(r, t)
+		effort := r.engine.Work(allowed)
+		r.relief.leave(r)
+		switch {
+		case effort == replica.Worked:
+		case effort == replica.Stalled:
+			r.turns = 0
+			return effort
+		case effort != replica.TooLong:
+			return effort
+		case allowed == replica.Nothing && r.turns < mostTurns:
+			r.turns++
+			return effort
+		default:
+			r.wake()
+			return replica.Stalled
+		}
+	}
+}
+
+func (r *runner) wake() {
+	humble := r.engine.Humble()
+	if r.signals[humble] == nil {
+		r.signals[humble] = make(chan struct{}, 1)
+		go r.run(r.signals[humble], humble)
+	}
+	r.poller.park()
+	r.holder.Store(offerFor(humble))
+	select {
+	case r.signals[humble] <- struct{}{}:
+	default: // it has yet to see the signal for an offer that was taken back
+	}
+}
+
+func (r *runner) stop() {
+	for _, signal := range r.signals {
+		close(signal)
+	}
+}
+
+func (r *runner) run(signal <-chan struct{}, humble bool) {
+	becomeGuestThread(humble)
+	core := anyCore
+	for range signal {
+		core = r.binding.follow(core) // which may wait for that core
+		if !r.holder.CompareAndSwap(offerFor(humble), heldByThread) {
+			continue
+		}
+		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
+			core = r.binding.follow(core)
+			effort = r.engine.Work(replica.Anything)
+			if effort == replica.Reported {
+				r.poller.wake()
+			}
+			if r.engine.Humble() != humble {
+				break
+			}
+		}
+		// The loop may have fed the engine since it stalled, and left it to this thread.
+		r.holder.Store(heldByLoop)
+		if r.engine.Ready() {
+			r.poller.wake()
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package instance
+
+import (
+	"math/rand/v2"
+
+	"rookery/internal/replication/replica"
+)
+
+// Seal does for the disk of a dead instance what a clean stop would have: it syncs and marks it, so that a reboot does not age it.
+// A disk that is already in doubt stays so.
+func Seal(chip Chip, id int) error {
+	if err := CheckRoster(chip); err != nil {
+		return err
+	}
+	chip = chip.Current()
+	boot, err := chip.Boot()
+	if err != nil {
+		return err
+	}
+	unborn, err := chip.isUnborn(id)
+	if err != nil {
+		return err
+	}
+	disk, err := openDisk(chip.Dir(id))
+	if err != nil {
+		return err
+	}
+	defer disk.close()
+	return replica.NewNode(replica.Config{
+		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Boot: boot,
+		Host: nowhere{}, Disk: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), MaxLog: maxLog(chip.Kernels),
+	}).Close()
+}
+
+// nowhere is the replica.Host of a Node that is never stepped, and that nobody hears.
+type nowhere struct{}
+
+func (nowhere) Now() int64                                     { return now() }
+func (nowhere) Send(int, replica.Lane, []byte)                 {}
+func (nowhere) SendClient(uint64, []byte)                      {}
+func (nowhere) Flush()                                         {}
+func (nowhere) Background(work func() error, done func(error)) { done(work()) }
+func (nowhere) Logf(string, ...any)                            {}

@@ -1,0 +1,273 @@
+package instance
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"rookery/internal/machine"
+	"rookery/internal/parallel"
+	"rookery/internal/replication/replica"
+)
+
+// Serve runs an instance until ctx is done, and then syncs and marks its disk and returns nil. It also
+// returns nil, to be started again, when a disk that had failed works again.
+// Instances may start in any order. Messages for people go to the standard logger. Serve sets
+// GOMAXPROCS and the priority of its threads, so it wants a process of its own.
+func Serve(ctx context.Context, cfg Config, factory machine.Factory) error {
+	if err := serve(ctx, cfg, factory); err != nil {
+		return fmt.Errorf("instance %d: %w", cfg.ID, err)
+	}
+	return nil
+}
+
+func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	boot, err := cfg.Chip.Boot()
+	if err != nil {
+		return err
+	}
+	unborn, err := cfg.Chip.isUnborn(cfg.ID)
+	if err != nil {
+		return err
+	}
+	stopSamplingHeap()
+	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
+	parallel.SetThreads(leastThreads)
+	forLoops.setAll()
+	_ = slowMonitor() // without it, the host is only a little slower
+	paceCollections(cfg)
+	disk, err := openDisk(cfg.Chip.Dir(cfg.ID))
+	if err != nil {
+		return err
+	}
+	defer disk.close()
+	disk.made = cfg.MadeFile
+	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
+	if s.network, err = listen(cfg, s); err != nil {
+		return err
+	}
+	defer s.network.close()
+
+	var seed [32]byte
+	crand.Read(seed[:])
+	farApart := len(cfg.Chip.Hosts) > 1
+	room := newClaims(cfg, disk)
+	config := replica.Config{
+		Layout: cfg.Chip.Layout(), ID: cfg.ID, Chip: cfg.Chip.name(), First: cfg.First, Unborn: unborn, Arrived: cfg.Arrived, Memo: cfg.Memo, Boot: boot,
+		Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
+		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
+		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
+		Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
+	}
+	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
+	s.node = replica.NewNode(config)
+	if config.Unborn && !s.failed {
+		if err := cfg.Chip.noteBirth(cfg.ID); err != nil {
+			return err
+		}
+	}
+	s.rearrange()
+	s.scrubLater(0)
+	defer context.AfterFunc(ctx, s.stop)()
+	if s.relief, err = newRelief(s.loop); err != nil {
+		return err
+	}
+	defer s.relief.close()
+	go s.loop()
+	<-s.stopped
+	err = s.node.Close()
+	for _, r := range s.runners {
+		r.stop()
+	}
+	if s.failed && ctx.Err() == nil {
+		return nil
+	}
+	return err
+}
+
+func (s *server) stop() {
+	s.stopping.Store(true)
+	s.poller.wake()
+}
+
+// maxLog is how much a kernel may log or send before it is saved. Three instances keep that in memory.
+func maxLog(kernels int) int64 { return min(4<<20, (1000<<20)/int64(kernels)+1<<20) }
+
+// logRoom gives the logs of a host's kernels a thirty-second of its memory. Each is there three times, and then again as garbage.
+func logRoom(cfg Config) int64 { return cfg.Memory / 32 / int64(neighbours(cfg.Chip)) }
+
+// leastThreads is GOMAXPROCS at first. It grows with the kernels that run here: the loop must never wait for a place.
+const leastThreads = 4
+
+// maxReplay is how long a take-over may spend replaying. The promise is 2 s on 32 kernels and 3 s on
+// 256, and noticing, loading and chance need the rest.
+func maxReplay(kernels int) time.Duration {
+	return time.Second + time.Duration(min(kernels, 256))*4*time.Millisecond
+}
+
+// server is the event loop of an instance, and the Host of its Node.
+type server struct {
+	*network
+	cfg     Config
+	disk    *disk
+	node    *replica.Node
+	runners []*runner
+	threads int // GOMAXPROCS, once it has grown
+	relief  *relief
+	// finished has what Background is to call on the loop.
+	finished     chan func()
+	stopping     atomic.Bool
+	stopped      chan struct{}
+	failed       bool // its disk has
+	waitsForRoom bool
+	lookedAt     int64 // see lookForFiles
+}
+
+func (s *server) loop() {
+	var stalls stallWatch
+	for !s.stopping.Load() {
+		for len(s.finished) > 0 {
+			(<-s.finished)()
+		}
+		s.readMailIfHurried()
+		next := s.step()
+		stalls.stepped()
+		if !s.poller.brisk() {
+			s.relief.rest()
+		}
+		s.poll(next, s.node.Appetite())
+		stalls.polled(next, s.poller.woke)
+	}
+	close(s.stopped)
+}
+
+// readMailIfHurried reads the mail that was left unread, if what has just come makes it wanted after all.
+func (s *server) readMailIfHurried() {
+	if !s.poller.mailArmed && s.poller.mailRead != s.poller.woke && s.node.Appetite().From <= s.poller.woke {
+		s.dispatch(s.poller.readMail(0))
+	}
+}
+
+// step lets the Node and its engines do what is due, and returns when they next have something to do.
+func (s *server) step() int64 {
+	for {
+		next := s.stepNode()
+		for _, e := range s.node.Started() {
+			s.runners = append(s.runners, &runner{engine: e, began: now(), poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
+			if len(s.runners) >= max(s.threads, leastThreads) {
+				s.threads = 2 * len(s.runners)
+				parallel.SetThreads(s.threads)
+			}
+		}
+		next = min(next, s.awaitTurn())
+		switch s.drive() {
+		case replica.Stalled:
+			return next
+		case replica.TooLong:
+			return 0
+		}
+	}
+}
+
+// awaitTurn defers the kernel's long computations while it is not this instance's turn, and returns when that ends at the
+// latest. A stand-in is behind with its work, and waits only for the replays beside it.
+func (s *server) awaitTurn() int64 {
+	wants := claim{replays: s.countReplays()}
+	if wants.replays == 0 && len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID {
+		e := s.runners[0].engine
+		switch computing, idle := e.Computing(); {
+		case computing:
+			hints := e.Hints()
+			wants = claimFor(hints.Party)
+			wants.bulkySince, wants.behind = hints.BulkySince, hints.Behind
+		case !idle:
+			wants = s.turn.wants
+			wants.replays = 0
+		}
+	}
+	wait, until := s.askForTurn(wants)
+	for _, r := range s.runners {
+		r.engine.Defer(wait && wants.party != 0 || wants.replays > 0)
+	}
+	return until
+}
+
+// countReplays leaves out any that has gone on for very long. It may be waiting for a file, and others must not wait with it.
+func (s *server) countReplays() (count int) {
+	const longest = int64(10 * time.Second)
+	for _, r := range s.runners {
+		if r.engine.Replaying() && now() < r.began+longest {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *server) stepNode() int64 {
+	for {
+		next := s.node.Step()
+		if s.Flush(); !s.reportLosses() {
+			return next
+		}
+	}
+}
+
+// Now is part of replica.Host.
+func (s *server) Now() int64 { return now() }
+
+// Background is part of replica.Host.
+func (s *server) Background(work func() error, done func(error)) {
+	s.poller.park()
+	go func() {
+		err := work()
+		s.onLoop(func() { done(err) })
+	}()
+}
+
+// onLoop is for other goroutines.
+func (s *server) onLoop(f func()) {
+	s.finished <- f
+	s.poller.wake()
+}
+
+// Logf is part of replica.Host.
+func (s *server) Logf(format string, args ...any) { log.Printf(format, args...) }
+
+func (s *server) fromInstance(id int, frame []byte) { s.node.Receive(id, frame) }
+
+func (s *server) fromClient(frame []byte) (token uint64, kernel int, ok bool) {
+	return s.node.ReceiveClient(frame)
+}
+
+func (s *server) lostInstance(id int) { s.node.Down(id) }
+
+func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
+
+func (s *server) status() []byte {
+	s.lookForFiles()
+	told := s.node.Status()
+	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
+	status.Awaited, _ = awaited.Load().(string)
+	status.Seating, status.WaitsForRoom = told.Seating, s.waitsForRoom
+	s.describeDate(&status)
+	text, err := json.Marshal(status)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+var started = time.Now()
+
+// now is the host's clock as it was at the start, moved on by one that never goes back.
+func now() int64 { return started.UnixNano() + int64(time.Since(started)) }

@@ -1,0 +1,72 @@
+package instance
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+	"time"
+
+	"rookery/internal/replication/replica"
+)
+
+// The states of an instance. One that is dead or paused does not answer.
+const (
+	// Up: all its replicas have caught up and vote.
+	Up = replica.Up
+	// CatchingUp: some replica is rejoining its group, or recovering with it.
+	CatchingUp = replica.CatchingUp
+	// Refused: too many disks are bad to recover some kernel. Reason says which.
+	Refused = replica.Refused
+	// Failed: its disk is full or broken, so its replicas have stopped. Reason says how.
+	Failed = replica.Failed
+)
+
+// The states of a kernel, as told by the instance that leads it.
+const (
+	Running   = replica.Running
+	Replaying = replica.Replaying
+	// Waiting: its instance has not lately heard from a majority.
+	Waiting = replica.Waiting
+	// Halted: it panicked or diverged. Reason says how, and names the bundle.
+	Halted = replica.Halted
+)
+
+// Status is what one instance knows of itself.
+type Status struct {
+	ID     int    `json:"id"`
+	PID    int    `json:"pid"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// Kernels lists those that this instance leads. During a take-over a kernel may be listed by
+	// none, or by two: then the greater (Epoch, Term) is right.
+	Kernels []KernelStatus `json:"kernels"`
+	// Detours are the instances that this one reaches only through another.
+	Detours []replica.Detour `json:"detours,omitempty"`
+	// Awaited is what its kernels cannot go on without: see Await.
+	Awaited string          `json:"awaited,omitempty"`
+	Seating replica.Seating `json:"seating"`
+	// WaitsForRoom says that it has Failed for a full disk, and will start again by itself.
+	WaitsForRoom bool `json:"waits_for_room,omitempty"`
+	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.
+	Date       int64         `json:"date,omitempty"`
+	ClockAhead time.Duration `json:"clock_ahead,omitempty"`
+}
+
+// KernelStatus describes one kernel.
+type KernelStatus = replica.KernelStatus
+
+// Query asks instance id for its status. It fails at once if nothing listens there, and when ctx is
+// done if the instance is paused. Cuts do not affect it.
+func Query(ctx context.Context, chip Chip, id int) (Status, error) {
+	var status Status
+	frame, err := chip.ask(ctx, id, roleStatus)
+	if err == nil {
+		err = json.Unmarshal(frame, &status)
+	}
+	return status, err
+}
+
+var awaited atomic.Value
+
+// Await has this process's status say what a machine waits for, in the middle of a window. Nothing is awaited if that is empty.
+func Await(what string) { awaited.Store(what) }

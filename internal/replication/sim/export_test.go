@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"time"
+
+	"rookery/internal/replication/replica"
+)
+
+// Unwatch stops the shadow's objections from ending the run, to see what the chip notices by itself.
+func (c *Chip) Unwatch() { c.history.ignored = true }
+
+// HangUp tells every other instance that its socket to this one has closed, though the process lives.
+func (c *Chip) HangUp(id int) {
+	for _, other := range c.instances {
+		if p := other.process; p != nil && p.id != id {
+			p.hearDown(c.now, id)
+		}
+	}
+}
+
+// Echo makes the n-th frame from now arrive twice.
+func (c *Chip) Echo(n int, after time.Duration) {
+	c.net.echo, c.net.echoAfter = c.net.frames+n, after
+}
+
+// Damage changes, in place, each file of an instance whose name has this prefix.
+func (c *Chip) Damage(id int, prefix string, change func(data []byte) []byte) {
+	for name, f := range c.instances[id].disk.files {
+		if strings.HasPrefix(name, prefix) {
+			f.data = change(f.data)
+			f.synced = len(f.data)
+		}
+	}
+}
+
+// Files copies an instance's files.
+func (c *Chip) Files(id int) map[string]string {
+	files := map[string]string{}
+	for name, f := range c.instances[id].disk.files {
+		files[name] = string(f.data)
+	}
+	return files
+}
+
+// KillAtOperation makes an instance die in the middle of the n-th operation on its disk from now.
+func (c *Chip) KillAtOperation(id, n int) { c.instances[id].disk.fuse = n }
+
+// Unsync makes an instance's files as if they had just been written.
+func (c *Chip) Unsync(id int) {
+	for _, f := range c.instances[id].disk.files {
+		f.synced = 0
+	}
+}
+
+// Forbid makes the files that an instance has now impossible to open.
+func (c *Chip) Forbid(id int) {
+	for _, f := range c.instances[id].disk.files {
+		f.forbidden = true
+	}
+}
+
+// SetHung says whether the syncs of an instance's checkpoints hang.
+func (c *Chip) SetHung(id int, hung bool) { c.instances[id].disk.hung = hung }
+
+// Salvage brings back what it can from copies of all the disks.
+func (c *Chip) Salvage() []replica.Remnant {
+	var copies []replica.Copy
+	for id := range c.instances {
+		copies = append(copies, replica.Copy{Instance: id, Disk: c.Image(id).disk})
+	}
+	cfg := replica.Config{Layout: c.layout, Chip: c.opts.Name, Factory: c.opts.Factory, Host: &process{chip: c}}
+	return slices.Collect(replica.Salvage(cfg, copies, 1))[0].Remnants
+}
+
+// Ticks is how far a kernel has got. Between two leaders, that is where its last window began.
+func (c *Chip) Ticks(kernel int) uint64 {
+	if m := c.Machine(kernel); m != nil {
+		return m.Ticks()
+	}
+	return c.history.kernels[kernel].machine.Ticks()
+}
+
+// LosePowerLeavingZeros is LosePower on a file system that may lengthen a keeper's journal before it has written what is in it.
+func (c *Chip) LosePowerLeavingZeros(id int) {
+	d := c.instances[id].disk
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		if f := d.files[name]; strings.HasPrefix(name, "journal.") {
+			for sector := range slices.Chunk(f.data[f.synced:], sectorSize) {
+				if c.rand.IntN(2) == 0 {
+					clear(sector)
+				}
+			}
+			if f.synced < len(f.data) {
+				f.synced, f.replaced = len(f.data), nil // what came before the old end has reached the disk
+			}
+		}
+	}
+	c.LosePower(id)
+}
+
+// SetAside ends a host's processes, and has an empty machine take its name. What it returns puts the first machine back, memos and all.
+func (c *Chip) SetAside(h int) (putBack func()) {
+	host, kept := *c.hosts[h], map[int]instance{}
+	c.eachOn(h, func(in *instance) { kept[in.id] = *in })
+	c.LoseHost(h, true)
+	c.MendHost(h)
+	return func() {
+		c.LoseHost(h, true)
+		c.hosts[h].memo, c.hosts[h].layout = host.memo, host.layout
+		c.eachOn(h, func(in *instance) {
+			if old, was := kept[in.id]; was {
+				in.disk, in.memo = old.disk, old.memo
+			}
+		})
+		c.MendHost(h)
+	}
+}
+
+// ImageHost copies a host's folder. What it returns starts the host again with that copy.
+func (c *Chip) ImageHost(h int) (putBack func()) {
+	image := c.imageOfHost(h)
+	return func() {
+		c.restoreHost(h, image)
+		c.MendHost(h)
+	}
+}

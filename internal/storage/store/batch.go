@@ -1,0 +1,159 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+)
+
+// wholeInMemory is the size up to which a file is read once, into memory.
+const wholeInMemory = 4 << 20
+
+// batch is files on their way into the store, which share the wait for the disk.
+// It is safe for concurrent use.
+type batch struct {
+	store   Store
+	mu      sync.Mutex
+	pending map[image.Hash]string // temporary names
+	// reserved is the room that it must leave on the disk.
+	reserved uint64
+	// wary has it read a file that the store has already, before it does without its own copy.
+	wary bool
+}
+
+// inBatch calls fill, syncs what it has put, and only then gives those files their names.
+func (s Store) inBatch(fill func(*batch) error) error {
+	b := &batch{store: s, pending: map[image.Hash]string{}}
+	err := fill(b)
+	if err == nil {
+		err = b.commit()
+	}
+	for _, tmp := range b.pending {
+		os.Remove(tmp)
+	}
+	return s.writeError(err)
+}
+
+func (b *batch) commit() error {
+	paths := make([]string, 0, len(b.pending))
+	for _, tmp := range b.pending {
+		paths = append(paths, tmp)
+	}
+	if err := hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) }); err != nil {
+		return err
+	}
+	for h, tmp := range b.pending {
+		if err := os.Rename(tmp, b.store.object(h)); err != nil {
+			return err
+		}
+		delete(b.pending, h)
+	}
+	return nil
+}
+
+func (b *batch) has(h image.Hash) bool {
+	b.mu.Lock()
+	_, ok := b.pending[h]
+	b.mu.Unlock()
+	if !ok && b.wary {
+		b.store.removeIfDamaged(h)
+	}
+	return ok || b.store.Has(h)
+}
+
+func (b *batch) put(data []byte) (image.Hash, error) {
+	if h := image.Sum(data); b.has(h) {
+		return h, nil
+	}
+	h, _, err := b.copyIn(bytes.NewReader(data))
+	return h, err
+}
+
+// putReader keeps all that r holds, which is expected to be size bytes.
+func (b *batch) putReader(r io.Reader, size int64) (image.Hash, int64, error) {
+	if size > wholeInMemory {
+		return b.copyIn(r)
+	}
+	buf := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	if _, err := buf.ReadFrom(r); err != nil {
+		return image.Hash{}, 0, err
+	}
+	h, err := b.put(buf.Bytes())
+	return h, int64(buf.Len()), err
+}
+
+// CheckHoles fails for a file of some size and number of blocks that is not to be read. A file is named by all its bytes,
+// and holes cost nothing to make, so a job could leave one that would take hours to name.
+func CheckHoles(size, blocks int64) error {
+	const mostHoles, blockSize = 64 << 30, 512
+	if size-blocks*blockSize > mostHoles {
+		return fmt.Errorf("it has more than %d GiB of holes, which would take too long to read", mostHoles>>30)
+	}
+	return nil
+}
+
+func (b *batch) putFile(path string) (e image.Entry, err error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return e, err
+	}
+	defer f.Close()
+	return b.putOpen(f)
+}
+
+func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
+	info, err := f.Stat()
+	if err != nil {
+		return e, err
+	}
+	if !info.Mode().IsRegular() {
+		return e, fmt.Errorf("%s is not a regular file", f.Name())
+	}
+	if err := CheckHoles(info.Size(), info.Sys().(*syscall.Stat_t).Blocks); err != nil {
+		return e, fmt.Errorf("%s: %w: remove it, or move it out of the folder", f.Name(), err)
+	}
+	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
+	if info.Size() > wholeInMemory { // reading it twice is cheaper than a copy that was not needed
+		if e.Content, e.Size, err = Sum(io.NewSectionReader(f, 0, 1<<62)); err != nil || b.has(e.Content) {
+			return e, err
+		}
+	}
+	e.Content, e.Size, err = b.putReader(f, info.Size())
+	return e, err
+}
+
+// copyIn names the copy, not the source, so a source that changes cannot break the store's invariant.
+func (b *batch) copyIn(r io.Reader) (image.Hash, int64, error) {
+	tmp, err := os.CreateTemp(b.store.path("tmp"), "")
+	if err != nil {
+		return image.Hash{}, 0, err
+	}
+	if b.reserved > 0 {
+		r = &watchedReader{Reader: r, store: b.store, floor: b.reserved}
+	}
+	var h image.Hash
+	sum := sha256.New()
+	size, err := hostfile.CopySparse(tmp, io.TeeReader(r, sum))
+	if size > 0 {
+		h = image.Hash(sum.Sum(nil))
+	}
+	err = errors.Join(err, tmp.Chmod(0o444), tmp.Close())
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, twice := b.pending[h]; err != nil || twice || size == 0 {
+		os.Remove(tmp.Name())
+	} else {
+		b.pending[h] = tmp.Name()
+	}
+	return h, size, err
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+)
+
+// A Spare is a folder with second copies of files, laid out as a store. A chip keeps one beside its logs, which name
+// those files and cannot be replayed without them: the store is a cache, and has each only once.
+//
+// The logs need that disk too. So the spares never take more than a quarter of the room or the inodes that it would have
+// without them, and those that no job has been given for longest make way for new ones.
+type Spare string
+
+const (
+	spareShare = 4
+	// blockSize is what a file is taken to be rounded up to.
+	blockSize = 4096
+)
+
+// Restore gives a Receiver those of some files that it lacks and that there are spares of.
+func (p Spare) Restore(into Receiver, files []image.Hash) error { return Store(p).CopyTo(into, files) }
+
+// Keep returns when the spares of some trees of a store are on the disk, as far as there is room. It leaves out the
+// files of the chip's image, which a job's own root has too: those are many, and the image can be imported again.
+func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error {
+	files, err := from.Files(trees...)
+	ofImage, unread := from.Contents(chipImage)
+	if err = cmp.Or(err, unread); err != nil {
+		return err
+	}
+	leftOut := make(map[image.Hash]bool, len(ofImage))
+	for _, h := range ofImage {
+		leftOut[h] = true
+	}
+	files = slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] })
+	if err := Store(p).makeParts("objects", "tmp"); err != nil {
+		return unlessFull(err)
+	}
+	var lacking []image.Hash
+	var sizes []int64
+	var need int64
+	onDisk := p.measure()
+	for _, h := range slices.Backward(files) { // an index comes first, since it is of most use
+		if p.renew(h) {
+			continue
+		}
+		info, err := os.Stat(from.object(h))
+		if unlessAbsent(err) != nil {
+			return fmt.Errorf("one of the job's files: %w", unreadable(err))
+		} else if err != nil {
+			return fmt.Errorf("the store has just lost one of the job's files, so it was not started; run it again: %w", err)
+		}
+		lacking, sizes, need = append(lacking, h), append(sizes, onDisk(info)), need+onDisk(info)
+	}
+	if len(lacking) == 0 {
+		return Store(p).Sync() // whoever put them there may not have got so far
+	}
+	room, fits, used := p.makeRoom(need, files), lacking[:0], int64(0)
+	for i, h := range lacking {
+		if used+sizes[i] <= room {
+			fits, used = append(fits, h), used+sizes[i]
+		}
+	}
+	if err := p.book(os.O_APPEND, used); err != nil {
+		return unlessFull(err)
+	}
+	switch err := from.CopyTo(Store(p), fits); {
+	case errors.Is(err, errCameWrong):
+		return fmt.Errorf("the store's copy of one of the job's files was damaged, so it was not started; run it again: %w", err)
+	case err != nil:
+		return unlessFull(err)
+	}
+	return errors.Join(Store(p).Sync(), hostfile.SyncDir(string(p)), hostfile.SyncDir(filepath.Dir(string(p))))
+}
+
+func unlessFull(err error) error {
+	if hostfile.IsFull(err) {
+		return nil
+	}
+	return fmt.Errorf("keeping a second copy of the job's files: %w", err)
+}
+
+// measure returns what a file counts for. That is at least the disk's free bytes for each free inode, so one bound serves for both.
+func (p Spare) measure() func(fs.FileInfo) int64 {
+	var disk unix.Statfs_t
+	var least int64
+	if unix.Statfs(string(p), &disk) == nil && disk.Files > 0 {
+		least = int64(disk.Bavail) * disk.Bsize / int64(max(disk.Ffree, 1))
+	}
+	return func(info fs.FileInfo) int64 { return max(least, (info.Size()+blockSize-1)&^(blockSize-1)) }
+}
+
+// renew reports whether there is a spare of a file, and notes in its time that it has been wanted.
+func (p Spare) renew(h image.Hash) bool {
+	info, err := os.Lstat(Store(p).object(h))
+	if now := time.Now(); err == nil && now.Sub(info.ModTime()) > time.Minute {
+		_ = os.Chtimes(Store(p).object(h), now, now) // or else it only goes sooner
+	}
+	return err == nil
+}
+
+// book writes a number in the ledger, whose sum is at least what the spares take. That saves listing them for each
+// job, and needs no lock that a stopped client could hold.
+func (p Spare) book(how int, size int64) error {
+	f, err := os.OpenFile(Store(p).path("ledger"), os.O_WRONLY|os.O_CREATE|how, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(binary.Write(f, binary.LittleEndian, size), f.Close())
+}
+
+// makeRoom returns how much more the spares may take. If that is less than is needed, it first removes some that are not wanted.
+func (p Spare) makeRoom(need int64, wanted []image.Hash) int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(string(p), &disk) != nil || disk.Blocks == 0 {
+		return need
+	}
+	free, held := int64(disk.Bavail)*disk.Bsize, int64(0)
+	ledger, _ := os.ReadFile(Store(p).path("ledger"))
+	for ; len(ledger) >= 8; ledger = ledger[8:] {
+		held += int64(binary.LittleEndian.Uint64(ledger))
+	}
+	if room := (free+held)/spareShare - held; held > 0 && len(ledger) == 0 && room >= need {
+		return room
+	}
+	const abandoned = 24 * time.Hour
+	for _, info := range p.list("tmp") {
+		if time.Since(info.ModTime()) > abandoned {
+			os.Remove(Store(p).path("tmp", info.Name()))
+		}
+	}
+	all, keep, onDisk := p.list("objects"), map[string]bool{}, p.measure()
+	for _, h := range wanted {
+		keep[h.String()] = true
+	}
+	held = 0
+	for _, info := range all {
+		held += onDisk(info)
+	}
+	most := (free + held) / spareShare
+	for _, info := range all {
+		if held+min(need, most) > most && !keep[info.Name()] && os.Remove(Store(p).path("objects", info.Name())) == nil {
+			held -= onDisk(info)
+		}
+	}
+	_ = p.book(os.O_TRUNC, held) // or else they are listed again
+	return most - held
+}
+
+// list has the oldest first.
+func (p Spare) list(part string) (all []fs.FileInfo) {
+	entries, _ := os.ReadDir(Store(p).path(part))
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			all = append(all, info)
+		}
+	}
+	slices.SortFunc(all, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	return all
+}

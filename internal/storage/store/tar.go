@@ -1,0 +1,179 @@
+package store
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/bzip2"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"rookery/internal/storage/image"
+)
+
+// Decompress calls read with the plain bytes of r.
+func Decompress(r io.Reader, read func(io.Reader) error) error {
+	in := bufio.NewReaderSize(r, 1<<20)
+	start, _ := in.Peek(10)
+	switch {
+	case len(start) == 0:
+		return errors.New("the file is empty")
+	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
+		plain, err := gzip.NewReader(in)
+		if err != nil {
+			return err
+		}
+		return read(plain)
+	case bytes.HasPrefix(start, []byte("BZh")) && bytes.HasSuffix(start, []byte("1AY&SY")):
+		return read(bzip2.NewReader(in))
+	case bytes.HasPrefix(start, []byte("\xfd7zXZ\x00")):
+		cmd := exec.Command("xz", "-dc")
+		cmd.Stdin, cmd.Stderr = in, os.Stderr
+		return ReadOutput(cmd, read)
+	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(start, []byte("\x50\x2a\x4d\x18")): // pzstd begins with a frame to skip
+		plain, err := zstd.NewReader(in)
+		if err != nil {
+			return err
+		}
+		defer plain.Close()
+		return read(plain)
+	}
+	return read(in)
+}
+
+// ReadOutput runs cmd and gives its output to read.
+func ReadOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("%w: install %s", err, cmd.Args[0])
+	}
+	err = read(out)
+	out.Close()
+	if failure := cmd.Wait(); failure != nil {
+		err = errors.Join(err, fmt.Errorf("%s failed: %w", cmd.Args[0], failure))
+	}
+	return err
+}
+
+// AddTar adds an archive to the draft. It writes only under the hash of what it has read, so no name in the
+// archive ever becomes a name on the host.
+// No digest vouches for it, so it must be whole by its own account: members, then the blocks of zeros that end it, and nothing more.
+func (d *Draft) AddTar(r io.Reader) error {
+	in, members := &tarStream{r: r}, 0
+	err := d.files.readTar(in, func(m member) error {
+		members++
+		in.zeros = 0
+		return d.addMember(m)
+	})
+	switch {
+	case err != nil:
+		return err
+	case members == 0:
+		return errors.New("it is no tar archive, or one with nothing in it")
+	case in.zeros < endOfTar:
+		return errors.New("the archive is cut short")
+	}
+	if rest, err := io.Copy(io.Discard, in); err != nil || in.zeros < endOfTar+rest { // a decompressor checks its sum at the end
+		return cmp.Or(err, errors.New("there is more after the end of the archive"))
+	}
+	return nil
+}
+
+const endOfTar = 2 * 512
+
+// tarStream counts the zeros that it has read since anything else. Package tar takes an archive that stops between two members for whole.
+type tarStream struct {
+	r     io.Reader
+	zeros int64
+}
+
+func (s *tarStream) Read(b []byte) (int, error) {
+	n, err := s.r.Read(b)
+	other := len(bytes.TrimRight(b[:n], "\x00"))
+	if other > 0 {
+		s.zeros = 0
+	}
+	s.zeros += int64(n - other)
+	return n, err
+}
+
+// The types of GNU tar's for a directory in an incremental archive, and for the label of a volume.
+const typeDumpDir, typeLabel = 'D', 'V'
+
+// A member is one of an archive, whose bytes have been kept. A hard link or a device has no entry.
+type member struct {
+	*tar.Header
+	entry image.Entry
+}
+
+func (d *Draft) addMember(m member) error {
+	if m.Typeflag == tar.TypeLink {
+		if _, exists := d.Get(m.Linkname); exists || !d.leftOut[path.Clean("/"+m.Linkname)] {
+			return d.Link(m.Name, m.Linkname)
+		}
+	}
+	if m.entry.Mode == 0 { // the chip makes its own devices
+		d.Remove(m.Name)
+		d.leftOut[path.Clean("/"+m.Name)] = true
+		return nil
+	}
+	return d.Add(m.Name, m.entry)
+}
+
+// readTar reads no further than the end of the archive.
+func (b *batch) readTar(r io.Reader, each func(member) error) error {
+	archive := tar.NewReader(r)
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: header.ModTime.UnixNano(), Xattrs: xattrsOf(header)}
+		e.UID, e.GID = uint32(header.Uid), uint32(header.Gid)
+		switch header.Typeflag {
+		case tar.TypeDir, typeDumpDir:
+			e.Mode |= image.Dir
+		case tar.TypeSymlink:
+			e.Mode, e.Target = image.Symlink|0o777, header.Linkname
+		case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
+			e.Mode |= image.Regular
+			if e.Content, e.Size, err = b.putReader(archive, header.Size); err != nil {
+				return fmt.Errorf("%q: %w", header.Name, err)
+			}
+		case tar.TypeLink, tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
+			e = image.Entry{}
+		case tar.TypeXGlobalHeader, typeLabel:
+			continue
+		default:
+			return fmt.Errorf("%q is of the unknown type %q", header.Name, header.Typeflag)
+		}
+		if err := each(member{header, e}); err != nil {
+			return err
+		}
+	}
+}
+
+func xattrsOf(header *tar.Header) image.Xattrs {
+	values := map[string]string{}
+	for key, value := range header.PAXRecords {
+		if name, is := strings.CutPrefix(key, "SCHILY.xattr."); is {
+			values[name] = value
+		}
+	}
+	return ownXattrs(values)
+}
