@@ -63,7 +63,7 @@ func TestAHostIsLostJustAfterADrain(t *testing.T) {
 }
 
 // An instance that began with the first Layout would take the seats that a drain has given it for new, and so for lacking nothing.
-func TestAnEmptiedDiskIsBadThoughTheRosterWasUnreadable(t *testing.T) {
+func TestAnEmptiedDiskIsBadThoughTheMembershipWasUnreadable(t *testing.T) {
 	t.Parallel()
 	hosts, _, _ := startMembers(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
 	run(t, on(t, hosts[0], "hosts", "remove", "h3"))
@@ -89,7 +89,7 @@ func TestAnEmptiedDiskIsBadThoughTheRosterWasUnreadable(t *testing.T) {
 	}
 }
 
-func TestAHostThatHasLostTheRosterDoesNotStart(t *testing.T) {
+func TestAHostThatHasLostTheMembershipDoesNotStart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, "[[cores]]\ntype = 'a'\ncount = 8\n")
 	awaitWhole(t, c.hosts[0])

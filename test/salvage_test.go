@@ -124,7 +124,7 @@ func TestSalvageReadsAHostThatTheFirstFolderDoesNotKnow(t *testing.T) {
 }
 
 // Only a host that has joined later is left with the job, and the folder in which salvage is run does not know of that host.
-func TestSalvageFindsAHostThatItsRosterLacks(t *testing.T) {
+func TestSalvageFindsAHostThatItsMembershipLacks(t *testing.T) {
 	t.Parallel()
 	c, job := newBackedUp(t), t.TempDir()
 	c.replace(0)

@@ -19,8 +19,8 @@ import (
 
 var (
 	stride = flag.Int("stride", 97, "TestKillAtEveryRealStep makes one in so many of its kills")
-	// -prompt adds aimed kills of errands. It is off because they need an idle host: there 24 kills of 24 met their step, and on a
-	// crowded one 9 of 18. Turn it on after a change to errands. See journal/faults-on-real-processes.md.
+	// -prompt adds aimed kills of remote atomics. It is off because they need an idle host: there 24 kills of 24 met their step, and on a
+	// crowded one 9 of 18. Turn it on after a change to remote atomics. See journal/faults-on-real-processes.md.
 	prompt = flag.Bool("prompt", false, "the host has cores to spare, so TestKillAtEveryRealStep also plays the scene that needs those")
 )
 
@@ -59,7 +59,7 @@ const theOther = -1
 var settings = map[string]setting{
 	"series":    {flags: []string{"--least-moves", "8000"}, only: deltas}, // they go to whichever kernel is the source's partner just then
 	"allowance": {cores: "[[cores]]\ntype = 'a'\ncount = 8\nmemory = '16MiB'\n", only: ofKinds("kernel.askLoan", "kernel.loan")},
-	"errand":    {kernels: 16, only: ofKinds("vm.errand", "uint64"), gathers: "vm.acquire", prompt: true},
+	"atomic":    {kernels: 16, only: ofKinds("vm.remoteAtomic", "uint64"), gathers: "vm.acquire", prompt: true},
 	"synced":    {synced: true, guest: "process"},
 	"ahead":     {cores: "[[cores]]\ntype = 'a'\ncount = 8\n", hosts: 3, guest: "process"},
 }
@@ -92,7 +92,7 @@ var (
 		{"stores", lenders, 2, "fs.unprotect"},
 		{"watch", map[int]string{0: "watcher", 1: "maker", 2: "bystander"}, 2, "fs.tellWatcher"},
 		{"allowance", map[int]string{1: "borrower", theOther: "lender"}, 2, "kernel.loan"},
-		{"errand", map[int]string{1: "asker", theOther: "home"}, 2, "vm.errand"},
+		{"atomic", map[int]string{1: "asker", theOther: "home"}, 2, "vm.remoteAtomic"},
 		{"synced", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"}, // where a leader leaves its entries to the keepers' disks
 		{"ahead", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"},  // between hosts, where keepers escort messages
 	}

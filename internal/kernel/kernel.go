@@ -39,12 +39,12 @@ type Host struct {
 
 // Kernel implements machine.Machine. All its state hangs from its node; the rest are shortcuts.
 type Kernel struct {
-	node   *node.Node
-	memory *vm.Memory
-	table  *proc.Table
-	sched  *sched.Scheduler
-	turn   *turn
-	toll   *toll
+	node      *node.Node
+	memory    *vm.Memory
+	table     *proc.Table
+	sched     *sched.Scheduler
+	turn      *turn
+	surcharge *surcharge
 
 	noQuickPaths bool
 	vouch        func()
@@ -69,7 +69,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 }
 
 func (k *Kernel) adopt(n *node.Node) {
-	k.node, k.memory, k.table, k.sched, k.turn, k.toll = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n), tollPart.Of(n)
+	k.node, k.memory, k.table, k.sched, k.turn, k.surcharge = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n), surchargePart.Of(n)
 }
 
 // Node is the kernel's state, for tests to look at.
@@ -112,7 +112,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 }
 
 // Ticks implements machine.Machine.
-func (k *Kernel) Ticks() uint64 { return k.node.Ticks + k.toll.ticks }
+func (k *Kernel) Ticks() uint64 { return k.node.Ticks + k.surcharge.ticks }
 
 // Idle implements machine.Machine.
 func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }

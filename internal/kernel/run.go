@@ -85,7 +85,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
 	}
 	countInstructions(n, t, executed)
-	k.toll.charge(t, executed, trap.Cause != riscv.Budget || n.Ticks >= due)
+	k.surcharge.charge(t, executed, trap.Cause != riscv.Budget || n.Ticks >= due)
 	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {
 		elided, lacked := t.Mem.Elide(&t.Registers, trap)
 		if countInstructions(n, t, elided); elided > 0 {

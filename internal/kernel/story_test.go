@@ -225,7 +225,7 @@ func (s *stage) whereIs(tid proc.PID) string {
 // told are the messages that stories of migration show, by their types.
 var told = map[string]string{
 	"sched.seek": "have you room?", "sched.verdict": "a verdict", "sched.arrival": "a thread", "sched.SetAffinity": "set affinity",
-	"proc.join": "may I run its threads?", "proc.membership": "you may", "proc.moodChanged": "the process is ending",
+	"proc.join": "may I run its threads?", "proc.membership": "you may", "proc.groupStateChanged": "the process is ending",
 	"proc.threadEnded": "a thread has ended", "proc.dismiss": "forget the process", "proc.bury": "the process has ended",
 	"proc.killByID": "a signal", "vm.recallRange": "recall the page",
 }

@@ -251,7 +251,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	if s := tr.call.Sequel; s != nil {
 		t.Registers = s.Registers
 		countInTrap(t, s.Executed)
-		tollPart.Of(t.Task.Node).ticks += s.Executed * sequelToll
+		surchargePart.Of(t.Task.Node).ticks += s.Executed * sequelSurcharge
 	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
 	return nil
@@ -332,7 +332,7 @@ func (tr *trap) serveFault(t *proc.Thread) error {
 // reachPage brings the page to the instruction, or the instruction to the page.
 func (tr *trap) reachPage(t *proc.Thread) error {
 	if tr.observation == nil { // a debugger's step must end at a trap
-		done, err := t.Mem.RunErrand(&tr.outing, &t.Registers, tr.fault)
+		done, err := t.Mem.RunRemoteAtomic(&tr.outing, &t.Registers, tr.fault)
 		if done {
 			countInTrap(t, 1)
 		}

@@ -51,7 +51,7 @@ func (s *state) leave(i, to uint8, consigned bool) {
 // surrender gives the page up to its home, which may pass it on.
 func (s *state) surrender(from, passTo uint8, consigned bool) {
 	k := &s.kernels[from]
-	s.send(from, home, message{kind: surrender, from: passTo, consigned: consigned, tenure: k.tenure, bytes: true, latest: k.latest})
+	s.send(from, home, message{kind: surrender, from: passTo, consigned: consigned, ownerEpoch: k.ownerEpoch, bytes: true, latest: k.latest})
 	k.demote(absent)
 }
 
@@ -83,7 +83,7 @@ func (k *kernel) demote(keep level) {
 
 func (k *kernel) takeUp() {
 	if k.mapping = k.offer.level; k.page == absent {
-		k.page, k.latest, k.tenure = shared, k.offer.latest, k.offer.tenure
+		k.page, k.latest, k.ownerEpoch = shared, k.offer.latest, k.offer.ownerEpoch
 	}
 	k.offer = message{}
 	k.taken = true
@@ -113,7 +113,7 @@ func (s *state) atHolder(on uint8, m message) {
 		if m.bytes || k.page != absent || s.variant == TrustHeldGrant {
 			k.page = max(k.page, m.level)
 		}
-		k.mapping, k.tenure = max(k.mapping, m.mapping), max(k.tenure, m.tenure)
+		k.mapping, k.ownerEpoch = max(k.mapping, m.mapping), max(k.ownerEpoch, m.ownerEpoch)
 		k.received++
 		s.wake(m.who, k.page >= m.level)
 	case recallPage:
@@ -125,8 +125,8 @@ func (s *state) atHolder(on uint8, m message) {
 		for i := range k.passing {
 			k.passing[i].urgent = k.passing[i].kind != none && (k.passing[i].urgent || m.change != protect)
 		}
-	case errandDone:
-		s.errandDone(on, m)
+	case remoteAtomicDone:
+		s.remoteAtomicDone(on, m)
 	case reserveGrant:
 		k.loan = borrowed
 		k.received++
@@ -146,8 +146,8 @@ func (s *state) atHolder(on uint8, m message) {
 }
 
 func (s *state) wake(who uint8, pinning bool) {
-	if who == firstErrand {
-		s.serveErrands(true)
+	if who == firstRemoteAtomic {
+		s.serveRemoteAtomics(true)
 	} else if who != nobody {
 		s.threads[who].waiting, s.threads[who].pinning = false, pinning
 	}
@@ -158,7 +158,7 @@ func (s *state) serveHandOvers(on uint8) {
 	k := &s.kernels[on]
 	for i := 0; k.passing[i].kind != none; {
 		h := k.passing[i]
-		if k.tenure < h.tenure || h.next != 0 && k.page == owned && s.pinned(on) && !h.urgent {
+		if k.ownerEpoch < h.ownerEpoch || h.next != 0 && k.page == owned && s.pinned(on) && !h.urgent {
 			i++
 			continue
 		}
@@ -168,7 +168,7 @@ func (s *state) serveHandOvers(on uint8) {
 		case k.page != owned:
 			s.send(on, home, h)
 		default:
-			s.send(on, h.from, message{kind: pageGrant, who: h.who, level: owned, tenure: h.next, bytes: true, latest: k.latest})
+			s.send(on, h.from, message{kind: pageGrant, who: h.who, level: owned, ownerEpoch: h.next, bytes: true, latest: k.latest})
 			k.demote(absent)
 		}
 	}
@@ -177,10 +177,10 @@ func (s *state) serveHandOvers(on uint8) {
 // serveRecall answers a recall of the page, unless it must wait for the page or for a pin.
 func (s *state) serveRecall(on uint8) {
 	k := &s.kernels[on]
-	if k.recall.kind == none || k.tenure < k.recall.tenure && s.variant != RecallDoesNotWait {
+	if k.recall.kind == none || k.ownerEpoch < k.recall.ownerEpoch && s.variant != RecallDoesNotWait {
 		return
 	}
-	stale := k.page == owned && k.tenure != k.recall.tenure
+	stale := k.page == owned && k.ownerEpoch != k.recall.ownerEpoch
 	if k.page != absent && !stale && s.pinned(on) {
 		return
 	}
@@ -196,7 +196,7 @@ func (s *state) serveRecall(on uint8) {
 func (s *state) serveRangeRecall(on uint8) {
 	k := &s.kernels[on]
 	r := k.rangeRecall
-	if r.kind == none || r.from == on && k.tenure < r.tenure {
+	if r.kind == none || r.from == on && k.ownerEpoch < r.ownerEpoch {
 		return
 	}
 	if r.change != bringHome {

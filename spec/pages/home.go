@@ -26,7 +26,7 @@ func (s *state) atHome(from uint8, m message) {
 	case surrender:
 		s.surrendered(from, m)
 	case handOver: // its owner had surrendered the page
-		s.send(home, m.from, message{kind: pageGrant, who: m.who, level: owned, tenure: m.next, bytes: true, latest: own.latest})
+		s.send(home, m.from, message{kind: pageGrant, who: m.who, level: owned, ownerEpoch: m.next, bytes: true, latest: own.latest})
 		own.latest = false
 	case carried:
 		s.holders = 1 << m.from
@@ -38,8 +38,8 @@ func (s *state) atHome(from uint8, m message) {
 		s.withdrawOffer(m)
 	case takenUp:
 		s.takenUp(from, m)
-	case errand:
-		s.errand(m)
+	case remoteAtomic:
+		s.remoteAtomic(m)
 	case sleep, wake:
 		s.futex(m)
 	}
@@ -47,7 +47,7 @@ func (s *state) atHome(from uint8, m message) {
 
 // surrendered takes a page back, or passes it on to where its thread has gone.
 func (s *state) surrendered(from uint8, m message) {
-	if m.tenure != s.tenure && s.variant != TrustAnySurrender {
+	if m.ownerEpoch != s.ownerEpoch && s.variant != TrustAnySurrender {
 		return
 	}
 	s.holders, s.passers = s.holders&^(1<<from), 0
@@ -72,7 +72,7 @@ func (s *state) deliver(to uint8, withMapping bool) {
 		s.mappers |= 1 << to
 		s.countGrant(to, message{kind: mappingGrant, who: nobody, level: own.mapping})
 	}
-	s.countGrant(to, message{kind: pageGrant, who: nobody, level: owned, tenure: s.newTenure(to), bytes: true, latest: own.latest})
+	s.countGrant(to, message{kind: pageGrant, who: nobody, level: owned, ownerEpoch: s.newOwnerEpoch(to), bytes: true, latest: own.latest})
 	own.page, own.latest = absent, false
 }
 
@@ -126,10 +126,10 @@ func (s *state) acquire(r message) {
 	}
 }
 
-func (s *state) newTenure(owner uint8) uint8 {
-	s.tenure++
+func (s *state) newOwnerEpoch(owner uint8) uint8 {
+	s.ownerEpoch++
 	s.holders, s.exclusive = s.holders|1<<owner, true
-	return s.tenure
+	return s.ownerEpoch
 }
 
 // handOver reports whether r has been forwarded to the page's owner.
@@ -138,10 +138,10 @@ func (s *state) handOver(r message) bool {
 	if !s.exclusive || r.who == nobody || r.from == home || r.level != owned && owner != r.from {
 		return false
 	}
-	if r.kind, r.tenure = handOver, s.tenure; owner != r.from {
+	if r.kind, r.ownerEpoch = handOver, s.ownerEpoch; owner != r.from {
 		s.holders, s.passers = 0, s.passers|1<<owner
 		s.granted[r.from]++
-		r.next = s.newTenure(r.from)
+		r.next = s.newOwnerEpoch(r.from)
 	}
 	s.send(home, owner, r)
 	return true
@@ -157,7 +157,7 @@ func (s *state) recallConflicts(r message) bool {
 		s.recalling, s.unanswered = true, others
 		recall := message{kind: recallPage, level: owned - r.level}
 		if s.exclusive {
-			recall.tenure = s.tenure
+			recall.ownerEpoch = s.ownerEpoch
 		}
 		s.sendAll(others, recall)
 	}
@@ -198,9 +198,9 @@ func (s *state) grant(r message) bool {
 		grant.keeps, grant.bytes = true, false
 	}
 	if s.holders |= 1 << r.from; bytes && r.level == owned {
-		grant.tenure = s.newTenure(r.from)
+		grant.ownerEpoch = s.newOwnerEpoch(r.from)
 	} else if bytes {
-		grant.tenure = s.tenure
+		grant.ownerEpoch = s.ownerEpoch
 	}
 	s.countGrant(r.from, grant)
 	own.demote(keep)
@@ -230,7 +230,7 @@ func (s *state) raiseFence() {
 			s.fence |= s.holders | s.passers
 		}
 		if s.passers != 0 && s.variant != NoPromises {
-			recall.from, recall.tenure = s.holders.first(), s.tenure
+			recall.from, recall.ownerEpoch = s.holders.first(), s.ownerEpoch
 		}
 		s.abandon()
 	}
@@ -264,7 +264,7 @@ func (s *state) finishChange() {
 	own := &s.kernels[home]
 	if s.change != protect {
 		s.holders, s.passers, s.exclusive, own.page = 0, 0, false, owned
-		s.soundFrom = s.tenure
+		s.soundFrom = s.ownerEpoch
 	}
 	if s.change != bringHome {
 		if s.reserved {
@@ -296,7 +296,7 @@ func (s *state) offer(r message) {
 	} else if own.mapping != absent && !s.exclusive && s.line[0].kind == none && !s.pinned(home) && !s.mappers.has(r.from) {
 		own.demote(shared)
 		s.offered |= 1 << r.from
-		s.send(home, r.from, message{kind: offerGrant, level: own.mapping, tenure: s.tenure, latest: own.latest})
+		s.send(home, r.from, message{kind: offerGrant, level: own.mapping, ownerEpoch: s.ownerEpoch, latest: own.latest})
 	}
 }
 
@@ -334,9 +334,9 @@ func (s *state) takenUp(by uint8, m message) {
 func (s *state) futex(m message) {
 	switch {
 	case m.kind == wake:
-		s.soundFrom = max(s.soundFrom, s.tenure)
+		s.soundFrom = max(s.soundFrom, s.ownerEpoch)
 		s.missed = s.sleeper == changed
-	case s.missed && (m.tenure >= s.soundFrom || m.level == shared && s.variant == TrustReadersSleep || s.variant == TrustAnySleep):
+	case s.missed && (m.ownerEpoch >= s.soundFrom || m.level == shared && s.variant == TrustReadersSleep || s.variant == TrustAnySleep):
 		s.sleeper = lost
 	default:
 		s.sleeper, s.missed = awake, false

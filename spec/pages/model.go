@@ -1,22 +1,22 @@
 // Package pages is an exhaustive model of pages and mappings (internal/kernel/vm).
 //
 // Kernel 0 is home to one mapping of one page. Two threads fault on it, guess that they will need it, store to it,
-// send errands to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering
+// send remote atomics to it, take up offers of it, sleep on it as a futex, and migrate among three kernels, surrendering
 // it as they go. Meanwhile the home unmaps it, maps it anew, protects it or brings it home, and the threads unmap
 // and protect it from afar. It may begin as a heap's reserve, which is lent. Messages keep their order on each link, and are otherwise delivered in any
 // order. In place of bytes, each copy knows whether it is the latest.
 //
 // Safety: a page has one owner or only readers, every copy is the latest, no kernel has a mapping that allows
-// more than the last change to have returned, or knows a hole or a reserve where the last has mapped, an errand is done only
+// more than the last change to have returned, or knows a hole or a reserve where the last has mapped, a remote atomic is done only
 // on the latest copy and where a store is allowed, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// steps.go says what may happen. home.go, holder.go, errand.go and reserve.go say what the kernels then do, under the names
+// steps.go says what may happen. home.go, holder.go, remote atomic.go and reserve.go say what the kernels then do, under the names
 // that vm has in acquire.go, recall.go, handover.go, surrender.go, consign.go, edit.go, reclaim.go, release.go,
-// offer.go, vacancy.go, futex.go, arena.go, errand.go, reserve.go and loan.go. Not modelled:
+// offer.go, vacancy.go, futex.go, arena.go, remote atomic.go, reserve.go and loan.go. Not modelled:
 //   - the time of a hold or a stake, which only delays a recall as a pin does;
 //   - ranges of several pages, files, and fork;
-//   - forgetting: vm drops an unused line, and the tenure of a page whose range is recalled;
+//   - forgetting: vm drops an unused line, and the owner epoch of a page whose range is recalled;
 //   - a wake from another kernel than the one that changed the word, which reads the word first.
 package pages
 
@@ -73,12 +73,12 @@ const (
 	KeepHoles
 	// KeepPastWithdrawal trusts a promise to keep a copy, though the request has waited for an offer to be withdrawn.
 	KeepPastWithdrawal
-	// ErrandOnReadCopy does an errand on the home's copy while others may read theirs.
-	ErrandOnReadCopy
-	// ErrandChecksMappingOnce does not look at the mapping again when the page has come.
-	ErrandChecksMappingOnce
-	// AnswerOneErrand forgets the errands that have waited with another.
-	AnswerOneErrand
+	// RemoteAtomicOnReadCopy does a remote atomic on the home's copy while others may read theirs.
+	RemoteAtomicOnReadCopy
+	// RemoteAtomicChecksMappingOnce does not look at the mapping again when the page has come.
+	RemoteAtomicChecksMappingOnce
+	// AnswerOneRemoteAtomic forgets the remote atomics that have waited with another.
+	AnswerOneRemoteAtomic
 	// ConsignDuringChange sends a mapping after a thread while it is being recalled.
 	ConsignDuringChange
 	// ConsignPastFence sends the home's own page after a thread while its range is being recalled.
@@ -98,14 +98,14 @@ const (
 	kernels = 3
 	threads = 2
 	home    = 0
-	// nobody stands for the thread that waits for a guess, and firstErrand for the one that waits for the home's own request.
-	nobody      = threads
-	firstErrand = threads + 1
+	// nobody stands for the thread that waits for a guess, and firstRemoteAtomic for the one that waits for the home's own request.
+	nobody            = threads
+	firstRemoteAtomic = threads + 1
 )
 
 // Bounds says how many of each there may be in one run.
 type Bounds struct {
-	Asks, Moves, Changes, Offers, Sleeps, Errands uint8
+	Asks, Moves, Changes, Offers, Sleeps, RemoteAtomics uint8
 	// Consigns are moves too. After those of Moves only the page follows, and never from its home. After
 	// these the mapping does as well, from anywhere.
 	Consigns uint8
@@ -166,8 +166,8 @@ const (
 	takenUp
 	sleep
 	wake
-	errand
-	errandDone
+	remoteAtomic
+	remoteAtomicDone
 	stepIntoReserve
 	reserveGrant
 	recallLoan
@@ -187,13 +187,13 @@ type message struct {
 	// abandoned marks a recall of the page, or its answer, that no request waits for any more.
 	abandoned bool
 	change    change
-	// tenure is the one that is granted, recalled or ended, and next the one that a hand-over begins.
-	tenure, next uint8
-	urgent       bool
+	// ownerEpoch is the one that is granted, recalled or ended, and next the one that a hand-over begins.
+	ownerEpoch, next uint8
+	urgent           bool
 	// keeps says that the asker has a read copy, so that the grant needs no bytes.
 	keeps     bool
 	taken     bool // an offer
-	wakes     bool // an errand has changed the word of a futex
+	wakes     bool // a remote atomic has changed the word of a futex
 	consigned bool // a surrender
 	// A change may be released, by a caller that had received so many grants.
 	released bool
@@ -212,15 +212,15 @@ type thread struct {
 	on uint8
 	// pinning says that it has been granted the page and has not run since.
 	flying, waiting, pinning bool
-	onErrand                 bool
+	onRemoteAtomic           bool
 }
 
 type kernel struct {
-	mapping, page     level
-	latest            bool
-	tenure, received  uint8
-	hole, kept, taken bool
-	offer             message
+	mapping, page        level
+	latest               bool
+	ownerEpoch, received uint8
+	hole, kept, taken    bool
+	offer                message
 	// barred is a copy of the mapping of a reserve.
 	barred bool
 	loan   loan
@@ -248,7 +248,7 @@ type state struct {
 
 	// At the home: the page's line,
 	holders, passers, unanswered set
-	tenure, soundFrom            uint8
+	ownerEpoch, soundFrom        uint8
 	exclusive, recalling         bool
 	line                         queue
 	// the mapping's holders, and the change in progress with its fence and those that wait for it.
@@ -261,9 +261,9 @@ type state struct {
 	// Those who may have an offer, or know a hole.
 	offered, vacancy set
 	withdrawing      bool
-	// The threads whose errands wait for the page, and whether the next are to be declined.
-	errands   set
-	declining bool
+	// The threads whose remote atomics wait for the page, and whether the next are to be declined.
+	remoteAtomics set
+	declining     bool
 	// Whether the home takes the mapping for a reserve, who has borrowed that if not the home, and whether it has been called in.
 	reserved, calledIn bool
 	borrower           uint8
@@ -274,7 +274,7 @@ type state struct {
 	sleepsOn uint8
 	missed   bool // a wake has come before the sleep that it was meant for
 
-	trespassed bool // an errand has been done where a store could not have been
+	trespassed bool // a remote atomic has been done where a store could not have been
 }
 
 // Check visits every state of a variant, to see whether it is safe and makes progress.
@@ -321,7 +321,7 @@ func (s *state) violation() string {
 		return "a thread sleeps after its wake"
 	}
 	if s.trespassed {
-		return "an errand has changed a copy that is not the latest, or that its mapping does not allow"
+		return "a remote atomic has changed a copy that is not the latest, or that its mapping does not allow"
 	}
 	copies, owners := 0, 0
 	for i := range s.kernels {

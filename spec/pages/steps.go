@@ -47,7 +47,7 @@ func (s *state) threadSteps(i uint8, t thread, x *stepper) {
 	}
 	if t.on != home {
 		s.farSteps(t.on, x)
-		s.errandSteps(i, t, x)
+		s.remoteAtomicSteps(i, t, x)
 		s.reserveSteps(t.on, x)
 	}
 	for want := shared; want <= owned && s.left.Asks > 0; want++ {
@@ -97,7 +97,7 @@ func (s *state) farSteps(on uint8, x *stepper) {
 func (s *state) futexSteps(i uint8, t thread, x *stepper) {
 	k := &s.kernels[t.on]
 	if s.left.Sleeps > 0 && t.on != home && k.mapping != absent && k.page != absent {
-		request := message{kind: sleep, from: t.on, level: k.page, tenure: k.tenure}
+		request := message{kind: sleep, from: t.on, level: k.page, ownerEpoch: k.ownerEpoch}
 		x.Try(search.Step{Format: "thread %d checks the word and asks to sleep", A: i}, func(s *state) {
 			s.left.Sleeps--
 			s.sleeper, s.sleepsOn = checked, t.on
@@ -140,7 +140,7 @@ var (
 		rangeRecalled: "the answer to a recall of the range", surrender: "a surrender", handOff: "a thread",
 		carried: "news of where the page went", handOver: "a hand-over", edit: "a change", askOffer: "a request for an offer",
 		offerGrant: "an offer", recallOffer: "a recall of the offer", takenUp: "what was taken up", sleep: "a request to sleep", wake: "a wake",
-		errand: "an errand", errandDone: "the answer to an errand",
+		remoteAtomic: "a remote atomic", remoteAtomicDone: "the answer to a remote atomic",
 		stepIntoReserve: "a step into the reserve", reserveGrant: "the reserve", recallLoan: "a recall of the loan", loanEnded: "the end of the loan",
 	}
 )

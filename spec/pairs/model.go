@@ -1,7 +1,7 @@
 // Package pairs is an exhaustive model of two kernels that pass a page between them (internal/kernel/vm/pair.go).
 //
 // Kernel 0 is home to one page, which it grants to kernel 1 or 2 and recalls at any time. Either of those asks the home or the other for it, changes its word and
-// then wakes the futex, or checks the word and asks to sleep. Each grant begins a tenure in which the two are a pair. Messages keep their order on each link.
+// then wakes the futex, or checks the word and asks to sleep. Each grant begins an owner epoch in which the two are a pair. Messages keep their order on each link.
 //
 // Safety: at most one kernel has the page, the home gets it back from each recall, and no wake is missed.
 // Progress: when nothing more can happen, every request has been answered.
@@ -21,8 +21,8 @@ const (
 	AnswerWhileAway
 	// OwnerSleepsPaired lets an owner pass the page after it has asked to sleep.
 	OwnerSleepsPaired
-	// GuestSleepsInTenure dates a guest's copy by its partner's tenure.
-	GuestSleepsInTenure
+	// GuestSleepsInOwnerEpoch dates a guest's copy by its partner's owner epoch.
+	GuestSleepsInOwnerEpoch
 	// AskOvertakes asks for the page back by a faster way than it was passed.
 	AskOvertakes
 )
@@ -53,12 +53,12 @@ const (
 )
 
 type message struct {
-	kind   kind
-	tenure uint8
+	kind       kind
+	ownerEpoch uint8
 }
 
 type holder struct {
-	tenure                                uint8
+	ownerEpoch                            uint8
 	has, guest, away, paired              bool
 	asking, recalled, askedBack, owesWake bool
 }
@@ -71,9 +71,9 @@ type state struct {
 	checked, changed, stale, asleep, woke bool
 
 	// At the home:
-	owner, tenure, soundFrom uint8
-	recalling, lost          bool
-	waiting                  [kernels]bool
+	owner, ownerEpoch, soundFrom uint8
+	recalling, lost              bool
+	waiting                      [kernels]bool
 }
 
 // Check visits every state of a variant.
@@ -93,8 +93,8 @@ func (s *state) violation() string {
 	return ""
 }
 
-func (s *state) send(from, to uint8, k kind, tenure uint8) {
-	search.Push(s.links[from][to][:], message{k, tenure})
+func (s *state) send(from, to uint8, k kind, ownerEpoch uint8) {
+	search.Push(s.links[from][to][:], message{k, ownerEpoch})
 }
 
 func (v Variant) next(x *search.Stepper[state]) {
@@ -151,11 +151,11 @@ func (v Variant) act(x *search.Stepper[state], k uint8) {
 		s.send(k, home, wake, 0)
 	})
 	try(was.has && !x.From.checked, "asks to sleep", func(s *state, h *holder) {
-		sight := h.tenure
+		sight := h.ownerEpoch
 		if h.guest {
 			sight = 0
-			if v == GuestSleepsInTenure {
-				sight = s.holders[3-k].tenure
+			if v == GuestSleepsInOwnerEpoch {
+				sight = s.holders[3-k].ownerEpoch
 			}
 			s.giveBack(k)
 		}
@@ -179,7 +179,7 @@ func (v Variant) deliver(s *state, from, to uint8, m message) {
 	h := &s.holders[to]
 	switch m.kind {
 	case grant:
-		h.has, h.paired, h.asking, h.tenure = true, true, false, m.tenure
+		h.has, h.paired, h.asking, h.ownerEpoch = true, true, false, m.ownerEpoch
 	case recall:
 		h.recalled = true
 	case askPartner:
@@ -225,15 +225,15 @@ func (s *state) serve(from uint8, m message) {
 	case returned, returnedNothing:
 		s.owner, s.recalling, s.lost = home, false, m.kind == returnedNothing
 	case sleep:
-		s.asleep = m.tenure >= s.soundFrom
+		s.asleep = m.ownerEpoch >= s.soundFrom
 	case wake:
-		s.soundFrom, s.asleep, s.woke = s.tenure, false, true
+		s.soundFrom, s.asleep, s.woke = s.ownerEpoch, false, true
 	}
 	for k := uint8(1); k < kernels; k++ {
 		if s.waiting[k] && s.owner == home {
-			s.tenure++
+			s.ownerEpoch++
 			s.owner, s.waiting[k] = k, false
-			s.send(home, k, grant, s.tenure)
+			s.send(home, k, grant, s.ownerEpoch)
 		}
 	}
 	if s.waiting != [kernels]bool{} && !s.recalling {

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// A steward that waits for the chip to be fit for a change looks at it every censusEvery, and at a plan every planEvery.
+	// A controller that waits for the chip to be fit for a change looks at it every censusEvery, and at a plan every planEvery.
 	censusEvery = time.Second
 	planEvery   = 50 * time.Millisecond
 	// markEvery is for one that waits for a mark. It leaves time to hear of a member that needs none.
-	markEvery = pulseEvery / 2
+	markEvery = heartbeatEvery / 2
 	// A plan is soon given up, since the vacant seats leave no room for a fault. Each that is doubles how long the next
 	// may take, and how long it waits: the chip may just be slow.
 	shortestPlan, longestPlan = 2 * time.Second, 32 * time.Second
@@ -23,10 +23,10 @@ const (
 	steadyBeats = 6
 )
 
-// makeChanges proposes what is due, whenever it is this steward's turn.
-func (s *steward) makeChanges(ctx context.Context) {
+// makeChanges proposes what is due, whenever it is this controller's turn.
+func (s *controller) makeChanges(ctx context.Context) {
 	proposer := members.Proposer{Ask: s.chip.askAcceptor}
-	var seen *members.Roster
+	var seen *members.Membership
 	var seenAt, votedAt, planAt time.Time
 	planLasts := shortestPlan
 	for wait := markEvery; sleep(ctx, wait); {
@@ -76,7 +76,7 @@ func (s *steward) makeChanges(ctx context.Context) {
 
 // presides reports whether this is the first member that is well or, if none is, the first that is heard. One that stays
 // behind with the decrees is passed over: it may be unable to save them, and would never do what they ask.
-func (s *steward) presides(r *members.Roster) bool {
+func (s *controller) presides(r *members.Membership) bool {
 	heard := slices.DeleteFunc(r.Layout().Members(), func(host int) bool {
 		p := s.peer(host)
 		return !p.isHeard() || host != s.chip.Here && p.behind > steadyBeats
@@ -86,7 +86,7 @@ func (s *steward) presides(r *members.Roster) bool {
 }
 
 // due returns the most urgent change that is called for and safe, or none.
-func (s *steward) due(ctx context.Context, r *members.Roster, mayPlan bool) replica.Change {
+func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan bool) replica.Change {
 	var losses, plans []replica.Change
 	layout := r.Layout()
 	for host := range r.Hosts() {
@@ -122,7 +122,7 @@ func (s *steward) due(ctx context.Context, r *members.Roster, mayPlan bool) repl
 }
 
 // endOfPlan returns Finish or Cancel, or no change if it is too soon for either.
-func (s *steward) endOfPlan(ctx context.Context, r *members.Roster, overdue bool) replica.Change {
+func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overdue bool) replica.Change {
 	layout, finish := r.Layout(), replica.Change{Kind: replica.Finish}
 	next := layout.Apply(finish).Members()
 	needed := slices.Concat(layout.Members(), next)
@@ -130,20 +130,20 @@ func (s *steward) endOfPlan(ctx context.Context, r *members.Roster, overdue bool
 		return replica.Change{Kind: replica.Cancel}
 	}
 	if census := s.census(ctx, layout, next); census.Permits(layout, finish) {
-		return census.Finish(layout, func(host int) replica.MemoName { return s.pulseOf(host).Memo })
+		return census.Finish(layout, func(host int) replica.MemoName { return s.heartbeatOf(host).Memo })
 	}
 	return replica.Change{}
 }
 
-func (s *steward) pulseOf(host int) pulse {
+func (s *controller) heartbeatOf(host int) heartbeat {
 	if host == s.chip.Here {
-		return s.pulse(s.chip.roster().Len())
+		return s.heartbeat(s.chip.membership().Len())
 	}
-	return s.peer(host).pulse
+	return s.peer(host).heartbeat
 }
 
 // census asks the instances of those of some hosts that are heard.
-func (s *steward) census(ctx context.Context, layout replica.Layout, hosts []int) replica.Census {
+func (s *controller) census(ctx context.Context, layout replica.Layout, hosts []int) replica.Census {
 	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
 		return !slices.Contains(hosts, layout.HostOf(id)) || !s.peer(layout.HostOf(id)).isHeard()
 	})

@@ -19,7 +19,7 @@
 //	processes/trouble  why the supervisor cannot keep an instance up
 //	processes/supervisor.{lock,log}, and processes/host.lock for `rookery host`
 //
-// A chip on several hosts has such a folder on each, and commands reach the others through errands. It also has:
+// A chip on several hosts has such a folder on each, and commands reach the others through RPCs. It also has:
 //
 //	addresses.json     where this host now looks for the others, but for what decrees say
 //	members.json       the decrees by which the hosts have changed, as has members.copy.json
@@ -407,8 +407,8 @@ func (c *Chip) process(id int) process { return process(c.path("processes/" + st
 
 func (c *Chip) supervisor() process { return process(c.path("processes/supervisor")) }
 
-// office is the process of `rookery host`.
-func (c *Chip) office() process { return process(c.path("processes/host")) }
+// rpcServer is the process of `rookery host`.
+func (c *Chip) rpcServer() process { return process(c.path("processes/host")) }
 
 func (c *Chip) isDown() bool { return exists(c.path("down")) || c.owner != nil && c.owner.down.Load() }
 

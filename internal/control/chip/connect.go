@@ -19,7 +19,7 @@ import (
 )
 
 // A machine that is no host learns what the chip is from one host, and from then on depends on none in particular.
-// Its Here is instance.Outside, so every errand is another host's. Its State is only for the counters.
+// Its Here is instance.Outside, so every RPC is another host's. Its State is only for the counters.
 
 // Connect returns the chip that has a host at one of some addresses, which are separated by commas.
 func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
@@ -35,7 +35,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	err = c.onAnyHost(func(host int) error {
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 		defer cancel()
-		o, err := c.ask(ctx, host, errand{Verb: greet})
+		o, err := c.ask(ctx, host, rpc{Verb: greet})
 		if g = o.Greeting; err == nil && g.Founders == nil {
 			return fmt.Errorf("the host at %s is still waiting for the chip's other hosts", c.Hosts[host].Address)
 		}
@@ -81,7 +81,7 @@ func (c *Chip) onAnyHost(do func(host int) error) (failures error) {
 	return failures
 }
 
-// catchUp learns of new decrees, from the first host that answers. A host needs none of that, since it has its steward.
+// catchUp learns of new decrees, from the first host that answers. A host needs none of that, since it has its controller.
 // It reports whether one has answered whose decrees agree with those that are known here.
 func (c *Chip) catchUp(ctx context.Context) (agreed bool) {
 	if !c.IsOutside() {
@@ -90,29 +90,29 @@ func (c *Chip) catchUp(ctx context.Context) (agreed bool) {
 	_ = c.onAnyHost(func(host int) error { // the caller asks again
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 		defer cancel()
-		o, err := c.ask(ctx, host, errand{Verb: greet})
-		if err == nil && !slices.Equal(o.Greeting.Founders, c.Founders) { // any office greets
+		o, err := c.ask(ctx, host, rpc{Verb: greet})
+		if err == nil && !slices.Equal(o.Greeting.Founders, c.Founders) { // any RPC server greets
 			return errors.New("it belongs to another chip")
 		}
-		known := c.Instances().Knowing(o.Greeting.Decrees).Roster()
+		known := c.Instances().Knowing(o.Greeting.Decrees).Membership()
 		agreed = err == nil && members.Agree(known.Decrees(), o.Greeting.Decrees)
 		return err
 	})
 	return agreed
 }
 
-// otherHistory is catchUp, and returns the roster with which the chip has gone on from a backup, if that has parted ways with the one
-// that is known here. No later decree can be learnt then. It takes the word of most of that roster's members: one host may be of the history that was given up.
-func (c *Chip) otherHistory(ctx context.Context) *members.Roster {
+// otherHistory is catchUp, and returns the membership with which the chip has gone on from a backup, if that has parted ways with the one
+// that is known here. No later decree can be learnt then. It takes the word of most of that membership's members: one host may be of the history that was given up.
+func (c *Chip) otherHistory(ctx context.Context) *members.Membership {
 	if c.catchUp(ctx) {
 		return nil
 	}
-	hosts := make([]int, c.roster().Hosts()) // the backup's members may have been removed since it was made
+	hosts := make([]int, c.membership().Hosts()) // the backup's members may have been removed since it was made
 	for host := range hosts {
 		hosts[host] = host
 	}
 	heard := c.greetings(ctx, hosts)
-	known := c.roster().Decrees()
+	known := c.membership().Decrees()
 	best, backers := mostAgreed(slices.DeleteFunc(heard, func(g greeting) bool { return members.Agree(g.Decrees, known) }))
 	if theirs := members.Found(c.Kernels(), len(c.Hosts)).With(best.Decrees); 2*backers > len(theirs.Layout().Members()) {
 		return theirs
@@ -121,7 +121,7 @@ func (c *Chip) otherHistory(ctx context.Context) *members.Roster {
 }
 
 // awaitPutBack follows the hosts from outside. It fails once the chip has gone on in another history that matters, and returns nil when ctx is done.
-func (c *Chip) awaitPutBack(ctx context.Context, matters func(theirs *members.Roster) bool) error {
+func (c *Chip) awaitPutBack(ctx context.Context, matters func(theirs *members.Membership) bool) error {
 	const askEvery = 3 * time.Second
 	for sleep(ctx, askEvery) {
 		if theirs := c.otherHistory(ctx); theirs != nil && matters(theirs) {
@@ -131,9 +131,9 @@ func (c *Chip) awaitPutBack(ctx context.Context, matters func(theirs *members.Ro
 	return nil
 }
 
-// hasOtherHosts reports whether a roster of another history differs in more than its marks. Until it does, a client finds its way.
-func (c *Chip) hasOtherHosts(theirs *members.Roster) bool {
-	own := c.roster()
+// hasOtherHosts reports whether a membership of another history differs in more than its marks. Until it does, a client finds its way.
+func (c *Chip) hasOtherHosts(theirs *members.Membership) bool {
+	own := c.membership()
 	return !own.IsCoveredBy(theirs.Decrees()) || !theirs.IsCoveredBy(own.Decrees())
 }
 
@@ -141,7 +141,7 @@ func (c *Chip) hasOtherHosts(theirs *members.Roster) bool {
 // It fails if they cannot be followed any more, or are those of a chip that has been replaced.
 func (c *Chip) FollowHosts(ctx context.Context) error {
 	if c.IsOutside() {
-		return c.awaitPutBack(ctx, func(*members.Roster) bool { return true })
+		return c.awaitPutBack(ctx, func(*members.Membership) bool { return true })
 	}
 	for sleep(ctx, time.Second) {
 		// A new chip in the folder is shown rightly if it too is on this machine alone, and has the same cores.
@@ -162,7 +162,7 @@ func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
 	err = c.onAnyHost(func(host int) error {
 		ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 		defer cancel()
-		o, err := c.ask(ctx, host, errand{Verb: look})
+		o, err := c.ask(ctx, host, rpc{Verb: look})
 		f = o.Faults
 		return err
 	})
@@ -172,7 +172,7 @@ func (c *Chip) faults(ctx context.Context) (f instance.Faults, err error) {
 // askAboutImage is CheckImageIsWhole from outside. If no host answers, the job waits for the chip like any other.
 func (c *Chip) askAboutImage() (lost error) {
 	_ = c.onAnyHost(func(host int) error {
-		o, err := c.ask(context.Background(), host, errand{Verb: checkImage})
+		o, err := c.ask(context.Background(), host, rpc{Verb: checkImage})
 		if o.ImageLost != "" {
 			lost = fmt.Errorf("host %s: %s", c.hostName(host), o.ImageLost)
 		}
@@ -188,18 +188,18 @@ func (c *Chip) push(ctx context.Context, trees []image.Hash) error {
 		return err
 	}
 	return c.onAnyHost(func(host int) error {
-		o, err := c.ask(ctx, host, errand{Verb: lacks, Hashes: files})
+		o, err := c.ask(ctx, host, rpc{Verb: lacks, Hashes: files})
 		if err == nil && len(o.Lacking) > 0 {
-			_, err = c.askWith(ctx, host, errand{Verb: receive, Hashes: o.Lacking}, func(conn net.Conn) error { return c.Store.Send(conn, o.Lacking) })
+			_, err = c.askWith(ctx, host, rpc{Verb: receive, Hashes: o.Lacking}, func(conn net.Conn) error { return c.Store.Send(conn, o.Lacking) })
 		}
 		if err == nil {
-			_, err = c.ask(ctx, host, errand{Verb: secure, Hashes: trees})
+			_, err = c.ask(ctx, host, rpc{Verb: secure, Hashes: trees})
 		}
 		return err
 	})
 }
 
-// receiveFiles keeps the files that follow an errand, and the end of its line.
+// receiveFiles keeps the files that follow an RPC, and the end of its line.
 func (c *Chip) receiveFiles(rest io.Reader, files []image.Hash) error {
 	if _, err := io.CopyN(io.Discard, rest, 1); err != nil {
 		return err

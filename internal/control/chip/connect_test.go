@@ -55,9 +55,9 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 	loss := members.Decree{Change: replica.Change{Kind: replica.Lose, Host: 3}}
 	// caller knows some decrees, and so many of the four hosts have gone on from a backup.
 	caller := func(hosts int, known ...members.Decree) *Chip {
-		chips := offices(t, 4, 4)
+		chips := rpcServers(t, 4, 4)
 		for _, c := range chips[:hosts] {
-			check(t, instance.SaveRoster(c.Instances(), []members.Decree{restored}))
+			check(t, instance.SaveMembership(c.Instances(), []members.Decree{restored}))
 		}
 		c := outsider(t, chips[0])
 		c.Instances().Knowing(known)
@@ -86,16 +86,16 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 
 // The command still tries when the hosts come back from a backup, and before they have decreed a mark.
 func TestACommandTeachesNoHostADecree(t *testing.T) {
-	c := offices(t, 5, 5)[0]
+	c := rpcServers(t, 5, 5)[0]
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	restored := *c
 	restored.State, restored.Hosts = t.TempDir(), slices.Concat([]Host{{"a", l.Addr().String()}}, c.Hosts[1:])
-	s, err := newSteward(&restored, "restored", false, 0, func(string) {})
+	s, err := newController(&restored, "restored", false, 0, func(string) {})
 	check(t, err)
-	o := new(office)
+	o := new(rpcServer)
 	o.chip.Store(&restored)
-	o.steward.Store(s)
+	o.controller.Store(s)
 	go instance.ServeHost(t.Context(), o, l)
 
 	caller := outsider(t, &restored)
@@ -105,15 +105,15 @@ func TestACommandTeachesNoHostADecree(t *testing.T) {
 	if err := caller.RemoveHost(ctx, "d"); !errors.Is(err, members.ErrNoMajority) {
 		t.Errorf("it says: %v", err)
 	}
-	if restored.roster().Len() > 0 {
+	if restored.membership().Len() > 0 {
 		t.Error("a host has taken a decree of the history that was given up")
 	}
 }
 
 func TestAWaitForAHostEndsAtARestore(t *testing.T) {
-	chips := offices(t, 4, 4)
+	chips := rpcServers(t, 4, 4)
 	for _, c := range chips {
-		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Mark: "restored"}}))
+		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Mark: "restored"}}))
 	}
 	caller := outsider(t, chips[0])
 	caller.Instances().Knowing([]members.Decree{{Wish: members.Wish{Host: 3, Name: "d"}}})

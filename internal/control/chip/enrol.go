@@ -15,7 +15,7 @@ import (
 // A host that joins a running chip has a chip file that names itself and at least one member, in any order. So it
 // learns its place, and the founders', only from their greeting.
 
-// errEnrolled says that the host's state has been written, with another place than its office was opened for.
+// errEnrolled says that the host's state has been written, with another place than its RPC server was opened for.
 var errEnrolled = errors.New("the host has been enrolled")
 
 // readdressed gives hosts the addresses that the chip file has for them, which may have changed.
@@ -32,7 +32,7 @@ func readdressed(hosts, file []Host) []Host {
 // noteMoves is readdressed for the hosts whose addresses are in decrees. The chip file wins only where it has been changed,
 // and to an address that is new: one that is merely out of date must not undo a `hosts add`.
 func (c *Chip) noteMoves(file []Host) {
-	r, all := c.roster(), c.AllHosts()
+	r, all := c.membership(), c.AllHosts()
 	filed, moves := map[string]string{}, map[int]instance.Move{}
 	maps.Copy(filed, c.Filed)
 	maps.Copy(moves, c.Moves)
@@ -65,14 +65,14 @@ func (c *Chip) publishAddresses(moves map[int]instance.Move) error {
 func (c *Chip) followMoves(ctx context.Context, file []Host) {
 	const askEvery = time.Second
 	for settled := 0; sleep(ctx, askEvery); { // for so many decrees
-		if r := c.roster(); r.Len() != settled && c.learnMoves(ctx, r, file) {
+		if r := c.membership(); r.Len() != settled && c.learnMoves(ctx, r, file) {
 			settled = r.Len()
 		}
 	}
 }
 
 // learnMoves reports whether there is no more to learn until the next decree.
-func (c *Chip) learnMoves(ctx context.Context, r *members.Roster, file []Host) bool {
+func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []Host) bool {
 	all := c.AllHosts()
 	overruled := slices.DeleteFunc(slices.Clone(file), func(h Host) bool { return placeOf(all, h.Name) < 0 || slices.Contains(all, h) })
 	if len(overruled) == 0 {
@@ -99,8 +99,8 @@ func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.HostMemory = record.HostMemory
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
-	if len(record.Decrees) > c.roster().Len() {
-		if err := instance.SaveRoster(c.Instances(), record.Decrees); err != nil {
+	if len(record.Decrees) > c.membership().Len() {
+		if err := instance.SaveMembership(c.Instances(), record.Decrees); err != nil {
 			return false, err
 		}
 	}
@@ -110,7 +110,7 @@ func (c *Chip) adopt(record greeting, name string) (bool, error) {
 }
 
 // enrol returns the chip that has been founded, as soon as that knows of this host.
-func (o *office) enrol(ctx context.Context, waiting func(string)) (Chip, error) {
+func (o *rpcServer) enrol(ctx context.Context, waiting func(string)) (Chip, error) {
 	for {
 		c := *o.chip.Load()
 		self := c.Hosts[c.Here]
@@ -123,6 +123,6 @@ func (o *office) enrol(ctx context.Context, waiting func(string)) (Chip, error) 
 			return c, err
 		}
 		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
-		sleep(ctx, pulseEvery)
+		sleep(ctx, heartbeatEvery)
 	}
 }

@@ -21,7 +21,7 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// silenceLimit is how long a host may send nothing in the middle of a file, or of an errand. Only tests change it.
+// silenceLimit is how long a host may send nothing in the middle of a file, or of an RPC. Only tests change it.
 var silenceLimit = 15 * time.Second
 
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
@@ -106,7 +106,7 @@ func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bo
 	results := make(chan result, len(others))
 	for _, host := range others {
 		go func() {
-			o, err := c.ask(ctx, host, errand{Verb: v, Hashes: trees, From: c.Here})
+			o, err := c.ask(ctx, host, rpc{Verb: v, Hashes: trees, From: c.Here})
 			results <- result{o.Store, err}
 		}()
 	}
@@ -136,7 +136,7 @@ func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bo
 
 // others lists the other members from first on and round, and first itself even if it is none.
 func (c *Chip) others(first int) (hosts []int) {
-	r := c.roster()
+	r := c.membership()
 	for i := range r.Hosts() {
 		if host := (first + i) % r.Hosts(); host != c.Here && (host == first || r.Layout().IsMember(host)) {
 			hosts = append(hosts, host)
@@ -223,7 +223,7 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 			break
 		}
 		var received error
-		err := c.call(ctx, host, errand{Verb: send, Hashes: files}, func(conn net.Conn) error {
+		err := c.call(ctx, host, rpc{Verb: send, Hashes: files}, func(conn net.Conn) error {
 			received = into.Receive(impatient{conn}, files)
 			return received
 		})
@@ -274,7 +274,7 @@ func (c *Chip) diskOf(id int) *store.Disk {
 
 // sources lists the hosts that may have a file: the members, and after them those that were lost and may come back.
 func (c *Chip) sources() []int {
-	r, hosts := c.roster(), c.others(max(c.Here, c.entry))
+	r, hosts := c.membership(), c.others(max(c.Here, c.entry))
 	for host := range r.Hosts() {
 		if host != c.Here && r.Concerns(host) && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)

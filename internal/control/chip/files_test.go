@@ -27,11 +27,11 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// hangUps counts the calls to offices that are not open.
+// hangUps counts the calls to RPC servers that are not open.
 var hangUps atomic.Int32
 
-// offices makes a chip of so many hosts, with no instances. The offices of the first few are open, and the others hang up.
-func offices(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
+// RPC servers makes a chip of so many hosts, with no instances. The RPC servers of the first few are open, and the others hang up.
+func rpcServers(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
 	var hosts []Host
 	var listeners []net.Listener
 	for i := range count {
@@ -58,7 +58,7 @@ func offices(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Ch
 			}()
 			continue
 		}
-		o := new(office)
+		o := new(rpcServer)
 		o.chip.Store(c)
 		go instance.ServeHost(t.Context(), o, l)
 	}
@@ -67,7 +67,7 @@ func offices(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Ch
 
 func TestAFolderIsNotSecuredOnAMinority(t *testing.T) {
 	for open, secured := range map[int]bool{2: false, 3: true} {
-		c := offices(t, 5, open)[0]
+		c := rpcServers(t, 5, open)[0]
 		tree, err := c.Store.TakeIn(t.TempDir())
 		check(t, err)
 		if err := c.secureHere(t.Context(), []image.Hash{tree}); (err == nil) != secured {
@@ -77,10 +77,10 @@ func TestAFolderIsNotSecuredOnAMinority(t *testing.T) {
 }
 
 func TestAKernelAsksHostsThatWereLost(t *testing.T) {
-	chips := offices(t, 4, 4)
+	chips := rpcServers(t, 4, 4)
 	h, err := chips[3].Store.Put([]byte("one"))
 	check(t, err)
-	check(t, instance.SaveRoster(chips[0].Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	check(t, instance.SaveMembership(chips[0].Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
 	if slices.Contains(chips[0].Layout().Members(), 3) {
 		t.Fatal("the host is a member")
 	}
@@ -91,7 +91,7 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 // Two hosts with one store are one copy.
 func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
 	var one store.Store
-	chips := offices(t, 2, 2, func(c *Chip) {
+	chips := rpcServers(t, 2, 2, func(c *Chip) {
 		one = cmp.Or(one, c.Store)
 		c.Store = one
 	})
@@ -120,7 +120,7 @@ func TestPruneKeepsAFolderThatOnlyStoresHave(t *testing.T) {
 	if disk == "" {
 		return
 	}
-	chips := offices(t, 2, 2, func(c *Chip) {
+	chips := rpcServers(t, 2, 2, func(c *Chip) {
 		c.State = fmt.Sprint(disk, "/", c.Here)
 		check(t, os.Mkdir(c.State, 0o700))
 	})
@@ -142,7 +142,7 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 	for _, count := range []int{2, 5} {
 		small, err := store.Open(disk + "/store")
 		check(t, err)
-		chips := offices(t, count, min(count, 3), func(c *Chip) {
+		chips := rpcServers(t, count, min(count, 3), func(c *Chip) {
 			if c.Here == 1 {
 				c.Store = small
 			}
@@ -169,7 +169,7 @@ func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
 	}
 	small, err := store.Open(disk + "/store")
 	check(t, err)
-	chips := offices(t, 2, 2, func(c *Chip) {
+	chips := rpcServers(t, 2, 2, func(c *Chip) {
 		if c.Here == 1 {
 			c.Store = small
 		}
@@ -184,7 +184,7 @@ func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
 }
 
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
-	chips := offices(t, 3, 2, func(c *Chip) { c.entry = 2 })
+	chips := rpcServers(t, 3, 2, func(c *Chip) { c.entry = 2 })
 	silent.Clear()
 	before := hangUps.Load()
 	const files = 20
@@ -200,12 +200,12 @@ func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
 
 func TestAHostResumesBesideOneStranger(t *testing.T) {
 	for open, resumes := range map[int]bool{2: true, 3: false} {
-		chips := offices(t, 3, open, func(c *Chip) {
+		chips := rpcServers(t, 3, open, func(c *Chip) {
 			if c.Here > 0 {
 				c.Founders = []string{"of another chip"}
 			}
 		})
-		o := new(office)
+		o := new(rpcServer)
 		o.chip.Store(chips[0])
 		if _, _, err := o.greetAll(t.Context()); (err == nil) != resumes {
 			t.Errorf("with %d strangers of 2: %v", open-1, err)
@@ -215,7 +215,7 @@ func TestAHostResumesBesideOneStranger(t *testing.T) {
 
 // A move to another disk leaves the store no sign that the state is still somewhere.
 func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
-	chips := offices(t, 2, 2)
+	chips := rpcServers(t, 2, 2)
 	tree := noise(t, chips[0], 1)
 	check(t, chips[0].Secure(t.Context(), tree))
 	for i, c := range chips {
@@ -227,7 +227,7 @@ func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
 }
 
 func TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage(t *testing.T) {
-	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName = "named" })
+	chips := rpcServers(t, 3, 3, func(c *Chip) { c.ImageName = "named" })
 	tree := noise(t, chips[0], 1)
 	check(t, chips[0].Secure(t.Context(), tree))
 	files, err := chips[0].Store.Contents(tree)
@@ -255,7 +255,7 @@ func outsider(t *testing.T, host *Chip) *Chip {
 }
 
 func TestALostImageIsKnownFromOutside(t *testing.T) {
-	chips := offices(t, 3, 3, func(c *Chip) { c.ImageName, c.Image = "named", image.Sum([]byte("lost")) })
+	chips := rpcServers(t, 3, 3, func(c *Chip) { c.ImageName, c.Image = "named", image.Sum([]byte("lost")) })
 	if err := outsider(t, chips[0]).CheckImageIsWhole(); err == nil || !strings.Contains(err.Error(), "has lost") {
 		t.Errorf("it says: %v", err)
 	}
@@ -268,7 +268,7 @@ func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
 	}
 	small, err := store.Open(disk + "/store")
 	check(t, err)
-	caller := outsider(t, offices(t, 2, 2, func(c *Chip) { c.Store = small })[0])
+	caller := outsider(t, rpcServers(t, 2, 2, func(c *Chip) { c.Store = small })[0])
 	// It is more than the sockets hold. A host that is unreachable would be tried for minutes.
 	if err := caller.push(t.Context(), []image.Hash{noise(t, caller, 40)}); err == nil || isUnreachable(err) || !strings.Contains(err.Error(), "is full") {
 		t.Errorf("it says: %v", err)

@@ -45,7 +45,7 @@ type greeting struct {
 const greetingTimeout = 3 * time.Second
 
 // found waits until there is a record, and returns a greeting that has it.
-func (o *office) found(ctx context.Context, waiting func(string)) (record greeting, err error) {
+func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record greeting, err error) {
 	c := o.chip.Load()
 	stopped := until(ctx, func() bool {
 		var heard []greeting
@@ -83,9 +83,9 @@ func newRecord(all []greeting) (record greeting) {
 
 // greetAll returns each host's greeting, or the zero one, and why those are missing. It fails on a host
 // with which this one could never make a chip.
-func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []string, err error) {
+func (o *rpcServer) greetAll(ctx context.Context) (heard []greeting, silent []string, err error) {
 	c := o.chip.Load()
-	heard, errs, r := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts)), c.roster()
+	heard, errs, r := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts)), c.membership()
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	_ = parallel.Each(len(c.Hosts), len(c.Hosts), func(host int) error {
@@ -93,7 +93,7 @@ func (o *office) greetAll(ctx context.Context) (heard []greeting, silent []strin
 		if host != c.Here && !r.Concerns(host) { // its machine may serve another chip by now
 			answer, errs[host] = outcome{}, fmt.Errorf("host %s has been removed", c.Hosts[host].Name)
 		} else if host != c.Here {
-			answer, errs[host] = c.ask(ctx, host, errand{Verb: greet})
+			answer, errs[host] = c.ask(ctx, host, rpc{Verb: greet})
 		}
 		heard[host] = answer.Greeting
 		return nil

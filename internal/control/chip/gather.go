@@ -20,7 +20,7 @@ import (
 // other states, in asidesIn that folder.
 func (c *Chip) gather(ctx context.Context, host int, prefix, into string) error {
 	if host != c.Here {
-		return c.call(ctx, host, errand{Verb: disks, Prefix: prefix}, func(conn net.Conn) error { return unpackDisks(impatient{conn}, into) })
+		return c.call(ctx, host, rpc{Verb: disks, Prefix: prefix}, func(conn net.Conn) error { return unpackDisks(impatient{conn}, into) })
 	}
 	r, w := io.Pipe()
 	defer r.Close()

@@ -19,12 +19,12 @@ import (
 
 var errUnmarked = errors.New("all hosts have started again, and have yet to agree that they go on from here")
 
-// checkMarked is nil for a host that is marked. There is no steward on fewer than three hosts, and no decree.
-func (s *steward) checkMarked() error {
+// checkMarked is nil for a host that is marked. There is no controller on fewer than three hosts, and no decree.
+func (s *controller) checkMarked() error {
 	if s == nil {
 		return nil
 	}
-	r := s.chip.roster()
+	r := s.chip.membership()
 	if r.IsMarkedBy(s.process) || slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
 		p := s.peer(host)
 		return p.Marked && p.Known <= r.Len() || r.IsMarkedBy(p.Process)
@@ -38,7 +38,7 @@ func (s *steward) checkMarked() error {
 }
 
 // needsMark reports that there is no marked member to learn from.
-func (s *steward) needsMark(r *members.Roster) bool {
+func (s *controller) needsMark(r *members.Membership) bool {
 	return s.checkMarked() != nil && !slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
 		p := s.peer(host)
 		return p.Marked && p.isHeard()
@@ -51,7 +51,7 @@ func (c *Chip) greetings(ctx context.Context, hosts []int) []greeting {
 	defer cancel()
 	heard := make([]greeting, len(hosts))
 	_ = parallel.Each(len(hosts), max(1, len(hosts)), func(i int) error {
-		o, _ := c.askOffice(ctx, hosts[i], errand{Verb: greet})
+		o, _ := c.askRPCServer(ctx, hosts[i], rpc{Verb: greet})
 		heard[i] = o.Greeting
 		return nil
 	})
@@ -84,8 +84,8 @@ type outvoted []members.Decree
 func (outvoted) Error() string { return "this host is of a history that was given up" }
 
 // checkHistory returns an outvoted, or nil.
-func (s *steward) checkHistory(ctx context.Context) error {
-	r := s.chip.roster()
+func (s *controller) checkHistory(ctx context.Context) error {
+	r := s.chip.membership()
 	most := len(r.Layout().Members())/2 + 1
 	estranged := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).estranged })
 	if len(estranged) < most {
@@ -101,12 +101,12 @@ func (s *steward) checkHistory(ctx context.Context) error {
 // giveWay has a host that has stopped take the others' decrees. Its instances' disks are then for replica/lineage.go to judge. But if
 // it has seen seats move that have not moved for the others, nobody can, and it leaves all as it is.
 func (c *Chip) giveWay(theirs outvoted) error {
-	if !c.roster().IsCoveredBy(theirs) {
+	if !c.membership().IsCoveredBy(theirs) {
 		return fmt.Errorf("the chip has been put back to a backup, and %s is of the history that was given up, so this host stops: "+
 			"to have it join, start it with an empty folder, and run `rookery hosts add %s ADDRESS` if it is no member", c.State, c.hostName(c.Here))
 	}
 	if err := errors.Join(remove(c.voteFile()), hostfile.SyncDir(c.State)); err != nil {
 		return err
 	}
-	return instance.SaveRoster(c.Instances(), theirs)
+	return instance.SaveMembership(c.Instances(), theirs)
 }

@@ -39,11 +39,11 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	if err != nil {
 		return err
 	}
-	o := &office{process: rand.Text()}
+	o := &rpcServer{process: rand.Text()}
 	o.chip.Store(c)
-	// The office stays open while the instances stop, so that they can still reach each other.
-	open, closeOffice := context.WithCancel(context.WithoutCancel(ctx))
-	defer closeOffice()
+	// The RPC server stays open while the instances stop, so that they can still reach each other.
+	open, closeRPCServer := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeRPCServer()
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -52,7 +52,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		}
 	}()
 	beginAgain := func() (err error) {
-		closeOffice()
+		closeRPCServer()
 		<-closed
 		if s.Listener, err = net.Listen("tcp", s.Listener.Addr().String()); err != nil {
 			return err
@@ -60,7 +60,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return s.Serve(ctx, state)
 	}
 	if c, err = s.join(ctx, open, o); err == errEnrolled {
-		closeOffice()
+		closeRPCServer()
 		if <-closed; o.chip.Load().isDown() { // a new beginning would remove the mark
 			return nil
 		}
@@ -72,11 +72,11 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Close()
-	err = s.watch(ctx, c, o.steward.Load())
+	err = s.watch(ctx, c, o.controller.Load())
 	stopErr := c.downHere(context.WithoutCancel(ctx))
 	o.busy.Lock() // for good
 	if theirs, is := err.(outvoted); is && stopErr == nil {
-		closeOffice() // which ends the steward
+		closeRPCServer() // which ends the controller
 		c.Close()
 		if err := c.giveWay(theirs); err != nil {
 			return err
@@ -101,7 +101,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
 		}
 	} else if err == nil {
-		err = errors.Join(cmp.Or(c.checkBuild(), instance.CheckRoster(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
+		err = errors.Join(cmp.Or(c.checkBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
 	}
 	if err != nil {
 		return nil, err
@@ -116,7 +116,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
 		return nil, err
 	}
-	if err := c.office().claim(); err != nil {
+	if err := c.rpcServer().claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
 	if err := remove(c.path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
@@ -129,15 +129,15 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(instance.ForgetRoster(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
+		return c, errors.Join(instance.ForgetMembership(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
 	c.Moves = c.Instances().Moves // it may have learnt some since it last started
 	c.noteMoves(s.Description.Hosts)
 	if err := c.publishAddresses(c.Moves); err != nil {
 		return nil, err
 	}
-	if r := c.roster(); r.Len() > 0 {
-		_ = instance.SaveRoster(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
+	if r := c.membership(); r.Len() > 0 {
+		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
 }
@@ -156,8 +156,8 @@ func (s Share) agreesWith(c *Chip) error {
 	return nil
 }
 
-// join returns the chip with its instances started. Its steward works for as long as the office is open.
-func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
+// join returns the chip with its instances started. Its controller works for as long as the RPC server is open.
+func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error) {
 	c := *o.chip.Load()
 	said := ""
 	waiting := func(what string) {
@@ -173,7 +173,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 		}
 	} else {
 		if c, err = o.enrol(ctx, waiting); err == nil {
-			err = instance.BeginRoster(c.Instances())
+			err = instance.BeginMembership(c.Instances())
 		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
@@ -189,16 +189,16 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 	if opened := o.chip.Load(); c.Here != opened.Here || !sameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
 	}
-	var st *steward
+	var st *controller
 	if len(c.Hosts) >= replica.LeastHosts {
-		if st, err = newSteward(&c, o.process, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
+		if st, err = newController(&c, o.process, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
 			return nil, err
 		}
 	}
 	if c.owner, err = newOwner(c.State, tiedFlag, flags...); err != nil {
 		return nil, err
 	}
-	o.steward.Store(st)
+	o.controller.Store(st)
 	o.chip.Store(&c)
 	if st != nil {
 		st.run(open, slices.Contains(flags, firstFlag))
@@ -231,7 +231,7 @@ func (s Share) join(ctx, open context.Context, o *office) (_ *Chip, err error) {
 }
 
 // watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
-func (s Share) watch(ctx context.Context, c *Chip, st *steward) (err error) {
+func (s Share) watch(ctx context.Context, c *Chip, st *controller) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)

@@ -16,7 +16,7 @@ import (
 	"rookery/internal/replication/replica"
 )
 
-// Description.Hosts are those that founded the chip. The roster says what has become of them, and who has come since.
+// Description.Hosts are those that founded the chip. The membership says what has become of them, and who has come since.
 
 // The states of a host, besides Unreachable.
 const (
@@ -47,7 +47,7 @@ type HostStatus struct {
 // Layout says which instances there are now, and where.
 func (c *Chip) Layout() replica.Layout { return c.Instances().Layout() }
 
-func (c *Chip) roster() *members.Roster { return c.Instances().Roster() }
+func (c *Chip) membership() *members.Membership { return c.Instances().Membership() }
 
 // AllHosts lists the hosts by their places, members or not.
 func (c *Chip) AllHosts() []Host {
@@ -55,7 +55,7 @@ func (c *Chip) AllHosts() []Host {
 	hosts := make([]Host, len(chip.Hosts))
 	copy(hosts, c.Hosts)
 	for i := range hosts {
-		hosts[i] = Host{cmp.Or(chip.Roster().Wish(i).Name, hosts[i].Name), chip.Hosts[i]}
+		hosts[i] = Host{cmp.Or(chip.Membership().Wish(i).Name, hosts[i].Name), chip.Hosts[i]}
 	}
 	return hosts
 }
@@ -87,9 +87,9 @@ func (c *Chip) HostList(ctx context.Context) []HostStatus { return askAfresh(ctx
 // askAfresh asks a second time if the first has brought decrees. A machine outside has its own from one host, which may be
 // cut off and know nothing of its removal.
 func askAfresh[T any](ctx context.Context, c *Chip, ask func(context.Context) T) T {
-	known := c.roster().Len()
+	known := c.membership().Len()
 	answer := ask(ctx)
-	if c.IsOutside() && c.roster().Len() > known && ctx.Err() == nil {
+	if c.IsOutside() && c.membership().Len() > known && ctx.Err() == nil {
 		return ask(ctx)
 	}
 	return answer
@@ -98,10 +98,10 @@ func askAfresh[T any](ctx context.Context, c *Chip, ask func(context.Context) T)
 func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	r := c.roster()
+	r := c.membership()
 	hosts, layout := c.AllHosts(), r.Layout()
 	list := make([]HostStatus, r.Hosts())
-	pulses := make([]*pulse, len(list))
+	heartbeats := make([]*heartbeat, len(list))
 	_ = parallel.Each(len(list), max(1, len(list)), func(host int) error {
 		s, wanted := &list[host], r.Wish(host).Wanted
 		*s = HostStatus{Host: hosts[host], Member: layout.IsMember(host), State: Removed, Kernels: []int{}}
@@ -113,12 +113,12 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		if !r.Concerns(host) {
 			return nil
 		}
-		o, err := c.askOffice(ctx, host, errand{Verb: feel, Known: r.Len()})
+		o, err := c.askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
 		if c.IsOutside() {
-			c.Instances().Knowing(o.Pulse.Decrees)
+			c.Instances().Knowing(o.Heartbeat.Decrees)
 		}
-		if s.Vitals = o.Pulse.Vitals; err == nil && s.Member {
-			pulses[host] = &o.Pulse
+		if s.Vitals = o.Heartbeat.Vitals; err == nil && s.Member {
+			heartbeats[host] = &o.Heartbeat
 		}
 		switch {
 		case err != nil && s.Member:
@@ -129,16 +129,16 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 			s.State = Joining
 		case !wanted:
 			s.State = Leaving
-		case o.Pulse.Ailment != "":
+		case o.Heartbeat.Ailment != "":
 			s.State = Ailing
 		default:
 			s.State = HostUp
 		}
-		s.Reason = o.Pulse.Ailment
+		s.Reason = o.Heartbeat.Ailment
 		return nil
 	})
 	for host, s := range list {
-		if ailment := consensusOn(host, pulses); ailment != "" && s.State == HostUp {
+		if ailment := consensusOn(host, heartbeats); ailment != "" && s.State == HostUp {
 			list[host].State, list[host].Reason = Ailing, ailment
 		}
 	}
@@ -155,7 +155,7 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	if other := c.nameIn(before); other != "" && other != h.Name {
 		return false, fmt.Errorf("it is host %s that answers at %s: each host needs an address of its own", other, h.Address)
 	}
-	host, err := c.wish(ctx, func(r *members.Roster, hosts []Host) (members.Wish, error) {
+	host, err := c.wish(ctx, func(r *members.Membership, hosts []Host) (members.Wish, error) {
 		host := placeOf(hosts, h.Name)
 		taken := slices.IndexFunc(hosts, func(other Host) bool { return other.Address == h.Address })
 		switch {
@@ -175,7 +175,7 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	if _, err = c.askOffice(ctx, host, errand{Verb: greet}); errors.Is(err, instance.ErrRefused) {
+	if _, err = c.askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, instance.ErrRefused) {
 		return false, err
 	}
 	// One that was waiting to be added closes its port for a moment as soon as it learns of that.
@@ -193,7 +193,7 @@ func (c *Chip) greetAt(ctx context.Context, address string) (_ greeting, answere
 	defer cancel()
 	caller := &Chip{Here: instance.Outside, Key: c.Key, Build: c.Build}
 	caller.Hosts = []Host{{address, address}}
-	o, err := caller.ask(ctx, 0, errand{Verb: greet})
+	o, err := caller.ask(ctx, 0, rpc{Verb: greet})
 	if err != nil {
 		return greeting{}, false
 	}
@@ -213,7 +213,7 @@ func (c *Chip) RemoveHost(ctx context.Context, name string) error {
 	if _, err := c.HostNamed(name); err != nil {
 		return err
 	}
-	_, err := c.wish(ctx, func(r *members.Roster, hosts []Host) (members.Wish, error) {
+	_, err := c.wish(ctx, func(r *members.Membership, hosts []Host) (members.Wish, error) {
 		host := placeOf(hosts, name)
 		if host < 0 {
 			return members.Wish{}, fmt.Errorf("the chip has been put back to a backup that has no host %q", name)
@@ -229,7 +229,7 @@ func (c *Chip) RemoveHost(ctx context.Context, name string) error {
 	return err
 }
 
-func countWanted(r *members.Roster) (count int) {
+func countWanted(r *members.Membership) (count int) {
 	for host := range r.Hosts() {
 		if r.Wish(host).Wanted {
 			count++
@@ -238,8 +238,8 @@ func countWanted(r *members.Roster) (count int) {
 	return count
 }
 
-// wish has a wish decreed, which is made anew for each roster that it might follow. It returns the host that it is for.
-func (c *Chip) wish(ctx context.Context, makeWish func(*members.Roster, []Host) (members.Wish, error)) (host int, err error) {
+// wish has a wish decreed, which is made anew for each membership that it might follow. It returns the host that it is for.
+func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []Host) (members.Wish, error)) (host int, err error) {
 	const patience, longestPause = 30 * time.Second, 500 * time.Millisecond
 	if len(c.Hosts) < replica.LeastHosts {
 		return 0, fmt.Errorf("only a chip that began on %d hosts or more can change them: see docs/hosts.md", replica.LeastHosts)
@@ -251,16 +251,16 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Roster, []Host) 
 	defer cancel()
 	// The chip may be put back to a backup between two tries, and its hosts must not then learn from here what was given up.
 	proposer := members.Proposer{Ask: func(ctx context.Context, host int, req members.Request) (members.Answer, error) {
-		o, err := c.askOffice(ctx, host, errand{Verb: decide, Request: req, Known: len(req.Decrees)})
+		o, err := c.askRPCServer(ctx, host, rpc{Verb: decide, Request: req, Known: len(req.Decrees)})
 		return o.Answer, err
 	}}
 	for err = members.ErrNoMajority; ctx.Err() == nil; time.Sleep(rand.N(longestPause)) {
-		r := c.roster()
+		r := c.membership()
 		w, refusal := makeWish(r, c.AllHosts()[:r.Hosts()])
 		if refusal != nil {
 			return 0, refusal
 		}
-		var next *members.Roster
+		var next *members.Membership
 		if next, err = proposer.Propose(ctx, r, members.Decree{Wish: w}); err != nil {
 			continue
 		}
@@ -284,7 +284,7 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	go func() { abort(c.AwaitAnother(ctx)) }()
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
-		r := c.roster()
+		r := c.membership()
 		// A plan that was made for the opposite wish may still be finished.
 		return r.Layout().IsMember(host) == member && !r.Layout().Planning() || r.Wish(host).Wanted != member || c.isDown()
 	})
@@ -293,10 +293,10 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	} else if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list %s`): %w", c.Flags(), err)
 	}
-	if c.roster().Wish(host).Wanted == member {
+	if c.membership().Wish(host).Wanted == member {
 		err = c.Ready(ctx)
 	}
-	if c.roster().Wish(host).Wanted != member {
+	if c.membership().Wish(host).Wanted != member {
 		return fmt.Errorf("somebody has asked for the opposite for host %s meanwhile: see `rookery hosts list %s`", name, c.Flags())
 	}
 	return err
@@ -304,13 +304,13 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 
 // askAcceptor is a members.Ask.
 func (c *Chip) askAcceptor(ctx context.Context, host int, req members.Request) (members.Answer, error) {
-	o, err := c.askOffice(ctx, host, errand{Verb: decide, Request: req})
+	o, err := c.askRPCServer(ctx, host, rpc{Verb: decide, Request: req})
 	return o.Answer, err
 }
 
 // proclaim tells all hosts of new decrees at once, since two that differ in them do not work together. It waits only for
-// this one or, from outside, for any. One that misses them finds them in a pulse.
-func (c *Chip) proclaim(ctx context.Context, r *members.Roster) {
+// this one or, from outside, for any. One that misses them finds them in a heartbeat.
+func (c *Chip) proclaim(ctx context.Context, r *members.Membership) {
 	tell := func(host int) error {
 		ctx, cancel := context.WithTimeout(ctx, members.AskTime)
 		defer cancel()

@@ -27,23 +27,23 @@ func damage(t *testing.T, path, old, new string) {
 	check(t, os.WriteFile(path, bytes.Replace(text, []byte(old), []byte(new), 1), 0o600))
 }
 
-func TestADamagedRosterIsNotBelieved(t *testing.T) {
-	c := offices(t, 4, 0)[0]
+func TestADamagedMembershipIsNotBelieved(t *testing.T) {
+	c := rpcServers(t, 4, 0)[0]
 	chip := c.Instances()
-	check(t, instance.SaveRoster(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
+	check(t, instance.SaveMembership(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
 	damage(t, c.path("members.json"), `"host":3`, `"host":2`)
 	if members := c.Layout().Members(); !slices.Equal(members, []int{0, 1, 2}) {
 		t.Errorf("the members are %v", members)
 	}
-	check(t, instance.CheckRoster(chip))
+	check(t, instance.CheckMembership(chip))
 	damage(t, c.path("members.copy.json"), `"host":3`, `"host":2`)
-	if instance.CheckRoster(chip) == nil {
+	if instance.CheckMembership(chip) == nil {
 		t.Error("a host would start with no good copy")
 	}
 }
 
 func TestADamagedDescriptionIsRefused(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
 	check(t, err)
 	check(t, c.create())
 	_, err = Open(c.State)
@@ -63,7 +63,7 @@ func TestADamagedDescriptionIsRefused(t *testing.T) {
 }
 
 func TestALostDescriptionIsMadeAnew(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
 	check(t, err)
 	check(t, c.create())
 	for _, name := range []string{"chip.json", descriptionCopy} {
@@ -77,12 +77,12 @@ func TestALostDescriptionIsMadeAnew(t *testing.T) {
 }
 
 func TestAHostAnswersForNoOther(t *testing.T) {
-	c := offices(t, 4, 4)[0]
+	c := rpcServers(t, 4, 4)[0]
 	_, port, _ := net.SplitHostPort(c.Hosts[1].Address)
 	caller := *c
 	caller.Hosts = slices.Clone(c.Hosts)
 	caller.Hosts[2].Address = c.Hosts[1].Address
-	if _, err := caller.ask(t.Context(), 2, errand{Verb: listTrees}); err == nil {
+	if _, err := caller.ask(t.Context(), 2, rpc{Verb: listTrees}); err == nil {
 		t.Error("host b answers for c")
 	}
 	if _, err := c.AddHost(t.Context(), Host{"c", "localhost:" + port}); err == nil || !strings.Contains(err.Error(), "host b") {
@@ -91,11 +91,11 @@ func TestAHostAnswersForNoOther(t *testing.T) {
 }
 
 func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
-	c := offices(t, 3, 0)[0]
+	c := rpcServers(t, 3, 0)[0]
 	var decrees []members.Decree
 	add := func(address string) {
 		decrees = append(decrees, members.Decree{Wish: members.Wish{Host: 3, Name: "d", Wanted: true, Address: address}})
-		check(t, instance.SaveRoster(c.Instances(), decrees))
+		check(t, instance.SaveMembership(c.Instances(), decrees))
 	}
 	start := func(filed, want string) {
 		t.Helper()
@@ -115,47 +115,47 @@ func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
 }
 
 func TestARemovedHostsMachineMayServeAnotherChip(t *testing.T) {
-	chips := offices(t, 4, 1, func(c *Chip) {
+	chips := rpcServers(t, 4, 1, func(c *Chip) {
 		if c.Here == 0 {
 			c.Founders = []string{"of another chip"}
 		}
 	})
-	check(t, instance.SaveRoster(chips[1].Instances(), []members.Decree{
+	check(t, instance.SaveMembership(chips[1].Instances(), []members.Decree{
 		{Change: replica.Change{Kind: replica.Lose, Host: 0}}, {Wish: members.Wish{Host: 0, Name: "a"}},
 	}))
-	o := new(office)
+	o := new(rpcServer)
 	o.chip.Store(chips[1])
 	_, _, err := o.greetAll(t.Context())
 	check(t, err)
 }
 
-func TestAnErrandEndsWhenItsHostFreezes(t *testing.T) {
+func TestAnRPCEndsWhenItsHostFreezes(t *testing.T) {
 	defer func(old time.Duration) { silenceLimit = old }(silenceLimit)
 	silenceLimit = 100 * time.Millisecond
-	chips := offices(t, 2, 2)
+	chips := rpcServers(t, 2, 2)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	frozen := *chips[1]
 	frozen.State = t.TempDir()
-	go instance.ServeHost(t.Context(), silentOffice{frozen.Instances()}, listener)
+	go instance.ServeHost(t.Context(), silentRPCServer{frozen.Instances()}, listener)
 	caller := *chips[0]
 	caller.Hosts = []Host{caller.Hosts[0], {"b", listener.Addr().String()}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := caller.ask(ctx, 1, errand{Verb: listTrees}); !isUnreachable(err) || ctx.Err() != nil {
+	if _, err := caller.ask(ctx, 1, rpc{Verb: listTrees}); !isUnreachable(err) || ctx.Err() != nil {
 		t.Errorf("a frozen host: %v", err)
 	}
 }
 
-type silentOffice struct{ chip instance.Chip }
+type silentRPCServer struct{ chip instance.Chip }
 
-func (o silentOffice) Chip() instance.Chip                  { return o.chip }
-func (silentOffice) Answer(ctx context.Context, _ net.Conn) { <-ctx.Done() }
+func (o silentRPCServer) Chip() instance.Chip                  { return o.chip }
+func (silentRPCServer) Answer(ctx context.Context, _ net.Conn) { <-ctx.Done() }
 
-func TestAnOfficeShowsLifeDuringAnErrand(t *testing.T) {
-	chips := offices(t, 2, 2)
+func TestAnRPCServerShowsLifeDuringAnRPC(t *testing.T) {
+	chips := rpcServers(t, 2, 2)
 	check(t, chips[1].exclusively(func() error { // which a kill waits for
-		return chips[0].call(t.Context(), 1, errand{Verb: kill}, func(conn net.Conn) error {
+		return chips[0].call(t.Context(), 1, rpc{Verb: kill}, func(conn net.Conn) error {
 			_, err := impatient{conn}.Read(make([]byte, 1))
 			return err
 		})
@@ -176,7 +176,7 @@ func TestReadyEndsWhenTheChipIsTakenDown(t *testing.T) {
 
 // The caller can reach only its first host.
 func TestDownStopsItsRelayLast(t *testing.T) {
-	chips := offices(t, 4, 4)
+	chips := rpcServers(t, 4, 4)
 	caller := *chips[0]
 	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
 	for host := 1; host < len(chips); host++ {
@@ -198,7 +198,7 @@ func TestDownStopsItsRelayLast(t *testing.T) {
 
 // The caller can reach only its first host, which has been drained and still runs.
 func TestDownGoesThroughAHostThatIsNoMember(t *testing.T) {
-	chips := offices(t, 4, 4)
+	chips := rpcServers(t, 4, 4)
 	caller := *chips[0]
 	caller.Here, caller.State, caller.Hosts = instance.Outside, t.TempDir(), slices.Clone(caller.Hosts)
 	for host := 1; host < len(chips); host++ {
@@ -221,12 +221,12 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 	if disk == "" {
 		return
 	}
-	chips := offices(t, 3, 3, func(c *Chip) {
+	chips := rpcServers(t, 3, 3, func(c *Chip) {
 		c.State = fmt.Sprint(disk, "/", c.Here)
 		check(t, os.MkdirAll(c.path("processes"), 0o700))
 	})
-	for host, c := range chips { // an office writes before it first answers
-		_, err := c.askOffice(t.Context(), host, errand{Verb: greet})
+	for host, c := range chips { // an RPC server writes before it first answers
+		_, err := c.askRPCServer(t.Context(), host, rpc{Verb: greet})
 		check(t, err)
 	}
 	check(t, syscall.Mount("", disk, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
@@ -242,8 +242,8 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 
 // The plan to take the host in was made before it was asked to leave, and may yet be finished.
 func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
-	c := offices(t, 3, 0, func(c *Chip) { c.Cores[0].Count = 6 })[0]
-	check(t, instance.SaveRoster(c.Instances(), []members.Decree{
+	c := rpcServers(t, 3, 0, func(c *Chip) { c.Cores[0].Count = 6 })[0]
+	check(t, instance.SaveMembership(c.Instances(), []members.Decree{
 		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1", Wanted: true}},
 		{Change: replica.Change{Kind: replica.PlanAdd, Host: 3}},
 		{Wish: members.Wish{Host: 3, Name: "d", Address: "d:1"}},
@@ -256,9 +256,9 @@ func TestARemovalWaitsForThePlanThatItHasOvertaken(t *testing.T) {
 }
 
 func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
-	chips := offices(t, 3, 3)
+	chips := rpcServers(t, 3, 3)
 	for _, c := range chips {
-		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
+		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
 	}
 	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
 		t.Error("it goes on")
@@ -268,22 +268,22 @@ func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
 // The third host hears of the address last, and so has become the way round to the second. It now calls the wrong address too.
 func TestDownFindsAHostWhoseWrongAddressIsGoneRound(t *testing.T) {
 	wrong := []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}
-	chips := offices(t, 3, 3, func(c *Chip) {
+	chips := rpcServers(t, 3, 3, func(c *Chip) {
 		if c.Here != 2 {
-			check(t, instance.SaveRoster(c.Instances(), wrong))
+			check(t, instance.SaveMembership(c.Instances(), wrong))
 		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	check(t, until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
-	check(t, instance.SaveRoster(chips[2].Instances(), wrong))
+	check(t, instance.SaveMembership(chips[2].Instances(), wrong))
 	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
 		t.Error("it goes on")
 	}
 }
 
 func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
-	chips := offices(t, 4, 4, func(c *Chip) {
+	chips := rpcServers(t, 4, 4, func(c *Chip) {
 		if c.Here == 0 {
 			c.Founders = []string{"of another chip"}
 		}
@@ -293,7 +293,7 @@ func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
 		if host == 0 {
 			lost = 2
 		}
-		check(t, instance.SaveRoster(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
+		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: lost}}}))
 	}
 	silent.Clear()
 	caller := outsider(t, chips[1])

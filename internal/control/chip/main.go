@@ -78,7 +78,7 @@ func serve(state string, args []string) error {
 	if err := c.checkBuild(); err != nil { // an old supervisor may have started it in a new chip's folder
 		return err
 	}
-	if err := instance.CheckRoster(c.Instances()); err != nil {
+	if err := instance.CheckMembership(c.Instances()); err != nil {
 		return err
 	}
 	go c.keepSupervised(ctx, c.process(id).watchClaim())

@@ -12,17 +12,17 @@ import (
 )
 
 // The pools of memory follow the kernels, when the hosts change and while one is out and others stand in for it. The presiding
-// steward works them out, and hands them to kernel 0 as a client would. So they reach every kernel through its log, in one
+// controller works them out, and hands them to kernel 0 as a client would. So they reach every kernel through its log, in one
 // order, and a replay has them at the same point.
 
 const (
 	poolsEvery, poolsPatience = time.Second, 5 * time.Second
-	// Pools that are not the first are told again so often, in case a steward that no longer presides has had the last word.
+	// Pools that are not the first are told again so often, in case a controller that no longer presides has had the last word.
 	poolsAgain = 30 * time.Second
 )
 
-// keepPools is for all of a steward's life. first says that the chip has just been made.
-func (s *steward) keepPools(ctx context.Context, first bool) {
+// keepPools is for all of a controller's life. first says that the chip has just been made.
+func (s *controller) keepPools(ctx context.Context, first bool) {
 	var told message.Regroup
 	var toldAt time.Time
 	founded, standingIn := s.chip.firstPools(), !first
@@ -30,7 +30,7 @@ func (s *steward) keepPools(ctx context.Context, first bool) {
 		told = founded
 	}
 	for sleep(ctx, poolsEvery) {
-		r := s.chip.roster()
+		r := s.chip.membership()
 		layout := r.Layout()
 		heard := slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() })
 		if !s.presides(r) || 2*len(heard) <= len(layout.Members()) {
@@ -57,13 +57,13 @@ func (s *steward) keepPools(ctx context.Context, first bool) {
 }
 
 // hasShrunk reports whether a founder has been replaced by a host with less memory.
-func (s *steward) hasShrunk(host int) bool {
+func (s *controller) hasShrunk(host int) bool {
 	memory := s.peer(host).Memory
 	return host < len(s.chip.HostMemory) && memory != 0 && memory < s.chip.HostMemory[host]
 }
 
 // standIns returns the host of each kernel that runs elsewhere than its own instance is.
-func (s *steward) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
+func (s *controller) standIns(ctx context.Context, layout replica.Layout, hosts []int) map[int]int {
 	ids := slices.DeleteFunc(s.chip.All(), func(id int) bool {
 		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
 	})

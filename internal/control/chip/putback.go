@@ -32,7 +32,7 @@ func (c *Chip) fetchFromInstances(h image.Hash, into store.Receiver, asker int) 
 		hosts := c.sources()
 		doubts := make([]error, len(hosts))
 		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
-			_, doubts[i] = c.ask(context.Background(), hosts[i], errand{Verb: putBack, Hashes: []image.Hash{h}})
+			_, doubts[i] = c.ask(context.Background(), hosts[i], rpc{Verb: putBack, Hashes: []image.Hash{h}})
 			return nil
 		})
 		doubt = errors.Join(doubt, errors.Join(doubts...))

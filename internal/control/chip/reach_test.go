@@ -11,7 +11,7 @@ import (
 )
 
 func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: offices(t, 1, 0)[0].Store}, instance.Power)
+	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Power)
 	check(t, err)
 	check(t, c.create())
 	lock, err := os.Create(string(c.process(1)) + ".lock")

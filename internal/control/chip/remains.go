@@ -52,7 +52,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 			return r, fmt.Errorf("%s is not the state of another host of this chip", folder)
 		}
 		others = append(others, other)
-		c.Instances().Knowing(other.roster().Decrees()) // it may have joined since this host last ran
+		c.Instances().Knowing(other.membership().Decrees()) // it may have joined since this host last ran
 	}
 	var copies []string
 	next := func() string {
@@ -66,12 +66,12 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		}
 	}
 	r.Troubles = c.gatherRunning(ctx, others, next)
-	if !c.IsOutside() && c.roster().Len() == 0 && instance.CheckRoster(c.Instances()) != nil {
+	if !c.IsOutside() && c.membership().Len() == 0 && instance.CheckMembership(c.Instances()) != nil {
 		r.Troubles = append(r.Troubles, fmt.Sprintf("%s is missing or damaged, so any host that has joined the chip may have been left out; "+
 			"run `rookery host` on another, or name a copy of its state folder", c.path("members.json")))
 	}
 	for _, other := range others {
-		if other.Here >= c.roster().Hosts() {
+		if other.Here >= c.membership().Hosts() {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out %s, whose host is of another history than %s: one of them is from before a restore", other.State, c.State))
 		} else if err := other.gather(ctx, other.Here, "", next()); err != nil {
 			return r, err
@@ -96,17 +96,17 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 }
 
 // gatherRunning copies the disks of the other hosts, but for those whose folders are named, and says which gave nothing.
-// This host's roster may be old or lost, so it goes on to the hosts that those have heard of.
+// This host's membership may be old or lost, so it goes on to the hosts that those have heard of.
 func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() string) (troubles []string) {
 	var failures []error // by host
-	for len(failures) < c.roster().Hosts() {
+	for len(failures) < c.membership().Hosts() {
 		var heard []greeting
-		for host, known := len(failures), c.roster().Hosts(); host < known; host++ {
+		for host, known := len(failures), c.membership().Hosts(); host < known; host++ {
 			failures = append(failures, nil)
 			if host == c.Here || slices.ContainsFunc(named, func(other *Chip) bool { return other.Here == host }) {
 				continue
 			}
-			o, err := c.askOffice(ctx, host, errand{Verb: greet})
+			o, err := c.askRPCServer(ctx, host, rpc{Verb: greet})
 			if err == nil {
 				err = c.gather(ctx, host, "", next())
 			}
@@ -118,7 +118,7 @@ func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() str
 		c.Instances().Knowing(best.Decrees) // only now, since a host of another history would refuse one who has them
 	}
 	for host, err := range failures {
-		if err != nil && c.roster().Concerns(host) {
+		if err != nil && c.membership().Concerns(host) {
 			troubles = append(troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}

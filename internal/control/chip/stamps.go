@@ -64,7 +64,7 @@ func (s *Stamps) askAll(ctx context.Context, v verb, take func(outcome)) (failed
 	var wg sync.WaitGroup
 	for _, host := range slices.Compact(hosts) {
 		wg.Go(func() {
-			o, err := s.chip.ask(ctx, host, errand{Verb: v})
+			o, err := s.chip.ask(ctx, host, rpc{Verb: v})
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

@@ -208,7 +208,7 @@ func (c *Chip) awaitUnmixed(ctx context.Context, say func(string)) error {
 func (c *Chip) mayBeTheOneMixture(ctx context.Context) bool {
 	heard := c.greetings(ctx, c.others(c.Here))
 	// A backup that had no decrees yet has left the later ones, and the others must not learn those from here.
-	knowsAll := func(g greeting) bool { return len(g.Decrees) >= c.roster().Len() }
+	knowsAll := func(g greeting) bool { return len(g.Decrees) >= c.membership().Len() }
 	return slices.ContainsFunc(heard, knowsAll) && !slices.ContainsFunc(heard, func(g greeting) bool { return g.Mixed })
 }
 

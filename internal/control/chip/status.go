@@ -158,7 +158,7 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 	_ = c.byHost(ids, func(host int, share []int) error {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 		defer cancel()
-		o, err := c.ask(ctx, host, errand{Verb: look, IDs: share})
+		o, err := c.ask(ctx, host, rpc{Verb: look, IDs: share})
 		name := c.hostName(host)
 		for i, id := range share {
 			place, _ := slices.BinarySearch(ids, id)

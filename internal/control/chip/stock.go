@@ -92,7 +92,7 @@ func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 		}
 		have := c.notedTrees()
 		asking, cancel := context.WithTimeout(ctx, hostTimeout)
-		o, err := c.ask(asking, host, errand{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
+		o, err := c.ask(asking, host, rpc{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
 		cancel()
 		apart = apart || err == nil && store.AreApart(o.Store, c.Store.Identity())
 		for _, tree := range o.Trees {
@@ -113,14 +113,14 @@ func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 
 // isLeavingHung takes the host's own word. One that is only silent may have what nobody else has, and is waited for until it is lost.
 func (c *Chip) isLeavingHung(ctx context.Context, host int) bool {
-	r := c.roster()
+	r := c.membership()
 	if r.Wish(host).Wanted {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	o, err := c.askOffice(ctx, host, errand{Verb: feel, Known: r.Len()})
-	return err == nil && o.Pulse.Vitals.Disk >= diskHangs
+	o, err := c.askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
+	return err == nil && o.Heartbeat.Vitals.Disk >= diskHangs
 }
 
 // stockUp is stock, and fails too while the host is not stocked for another reason.
@@ -140,7 +140,7 @@ func (c *Chip) stockAll(ctx context.Context, leaving int) error {
 	defer cancel()
 	hosts := slices.DeleteFunc(c.Layout().Members(), func(host int) bool { return host == leaving })
 	return parallel.Each(len(hosts), len(hosts), func(i int) error {
-		_, err := c.ask(ctx, hosts[i], errand{Verb: stock})
+		_, err := c.ask(ctx, hosts[i], rpc{Verb: stock})
 		return err
 	})
 }
@@ -240,9 +240,9 @@ func (v *inventory) keepSpares() error {
 	return nil
 }
 
-// keepStocked begins when the host has the image, and a supervisor. After each round it tells the steward, if there is one, whether the host is stocked,
+// keepStocked begins when the host has the image, and a supervisor. After each round it tells the controller, if there is one, whether the host is stocked,
 // and what has failed. It is not stocked before it is marked (history.go).
-func (c *Chip) keepStocked(ctx context.Context, st *steward) {
+func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 	const (
 		lookEvery = 100 * time.Millisecond
 		// A round is this long after the last, if that has left the host stocked, and if not.
@@ -297,8 +297,8 @@ func replaceFile(path, text string) error {
 	return os.Rename(path+".new", path)
 }
 
-// noteStock is told of each round of keepStocked. There is no steward on fewer than three hosts.
-func (s *steward) noteStock(stocked bool, err error) {
+// noteStock is told of each round of keepStocked. There is no controller on fewer than three hosts.
+func (s *controller) noteStock(stocked bool, err error) {
 	if s == nil {
 		return
 	}

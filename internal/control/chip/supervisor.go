@@ -105,7 +105,7 @@ func supervise(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
-	if err := instance.CheckRoster(s.chip.Instances()); err != nil {
+	if err := instance.CheckMembership(s.chip.Instances()); err != nil {
 		return err
 	}
 	s.isDisowned = s.chip.supervisor().watchClaim()

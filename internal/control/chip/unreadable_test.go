@@ -25,7 +25,7 @@ func obstruct(t *testing.T, path string) {
 // A host that is stocked lets the other be taken away, with what may be the only copy.
 func TestAHostIsNotStockedWithWhatAnotherCannotRead(t *testing.T) {
 	for _, what := range []string{"index", "notes"} {
-		chips := offices(t, 2, 2)
+		chips := rpcServers(t, 2, 2)
 		tree := noise(t, chips[1], 1)
 		check(t, chips[1].noteTrees([]image.Hash{tree}))
 		obstruct(t, map[string]string{"index": string(chips[1].Store) + "/objects/" + tree.String(), "notes": chips[1].path("trees")}[what])
@@ -37,7 +37,7 @@ func TestAHostIsNotStockedWithWhatAnotherCannotRead(t *testing.T) {
 
 func TestAStoreWhoseIdentityIsUnreadableIsNoSecondCopy(t *testing.T) {
 	var one store.Store
-	chips := offices(t, 2, 2, func(c *Chip) {
+	chips := rpcServers(t, 2, 2, func(c *Chip) {
 		one = cmp.Or(one, c.Store)
 		c.Store = one
 	})
@@ -101,9 +101,9 @@ func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
 	}
 }
 
-// An instance may have failed to read the roster, and is then heard by nobody.
+// An instance may have failed to read the membership, and is then heard by nobody.
 func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
-	c := offices(t, 3, 0)[0]
+	c := rpcServers(t, 3, 0)[0]
 	check(t, os.MkdirAll(c.path("sockets"), 0o700))
 	dir, err := os.Open(c.path("sockets"))
 	check(t, err)
@@ -111,7 +111,7 @@ func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
 	instance0, err := net.ListenUnix("unix", &net.UnixAddr{Name: fmt.Sprintf("/proc/self/fd/%d/0", dir.Fd())}) // a path may be too long
 	check(t, err)
 	defer instance0.Close()
-	go (&steward{chip: c}).announce(t.Context())
+	go (&controller{chip: c}).announce(t.Context())
 	check(t, instance0.SetDeadline(time.Now().Add(time.Minute)))
 	call, err := instance0.Accept()
 	check(t, err)
@@ -119,7 +119,7 @@ func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
 }
 
 func TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder(t *testing.T) {
-	chips := offices(t, 2, 2)
+	chips := rpcServers(t, 2, 2)
 	if !chips[0].mayBeTheOneMixture(t.Context()) {
 		t.Fatal("the other folder is not heard to be in order")
 	}

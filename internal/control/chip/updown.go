@@ -40,7 +40,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 		return nil, err
 	}
 	err = c.exclusively(func() error {
-		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.office().pid() != 0 {
+		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.rpcServer().pid() != 0 {
 			return fmt.Errorf("%s already holds all or part of a chip: choose another folder", c.State)
 		}
 		err := instance.MarkUnborn(c.Instances())
@@ -65,18 +65,18 @@ func AwaitHost(ctx context.Context, state string) error {
 	if err != nil {
 		return err
 	}
-	office := (&Chip{State: state}).office()
-	if office.pid() == 0 {
+	rpcServer := (&Chip{State: state}).rpcServer()
+	if rpcServer.pid() == 0 {
 		return nil
 	}
 	begun := func() bool {
 		c, err := Open(state)
 		return err == nil && c.running() || err != nil && !errors.Is(err, ErrNoChip)
 	}
-	if err := until(ctx, func() bool { return office.pid() == 0 || begun() }); err != nil {
+	if err := until(ctx, func() bool { return rpcServer.pid() == 0 || begun() }); err != nil {
 		return fmt.Errorf("the host in %s is still waiting for the others: %w", state, err)
 	}
-	if office.pid() == 0 {
+	if rpcServer.pid() == 0 {
 		return fmt.Errorf("`rookery host` in %s has ended before the chip was ready: see what it said", state)
 	}
 	return nil
@@ -152,31 +152,31 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 	if len(c.Hosts) == 0 {
 		return c.downHere(ctx)
 	}
-	pulses, refusing := c.survey(ctx)
-	if !c.IsOutside() && !c.Layout().IsMember(c.Here) && !slices.ContainsFunc(c.others(c.Here), func(host int) bool { return pulses[host] != nil }) {
+	heartbeats, refusing := c.survey(ctx)
+	if !c.IsOutside() && !c.Layout().IsMember(c.Here) && !slices.ContainsFunc(c.others(c.Here), func(host int) bool { return heartbeats[host] != nil }) {
 		err := fmt.Errorf("the host in %s has left the chip, and none of the members that it knows of answers: there may be others by now, so use the state of a member", c.State)
-		_, own := c.ask(ctx, c.Here, errand{Verb: down})
+		_, own := c.ask(ctx, c.Here, rpc{Verb: down})
 		return errors.Join(err, own)
 	}
-	hidden := c.stillHeard(ctx, pulses, refusing)
+	hidden := c.stillHeard(ctx, heartbeats, refusing)
 	// A host that others are reached through goes after them. Or else their refusal to be reached would pass for their end.
-	r, relays := c.roster(), c.relays(ctx)
+	r, relays := c.membership(), c.relays(ctx)
 	errs, unheard := make([]error, r.Hosts()), make([]bool, r.Hosts())
 	takeDown := func(host int) {
 		ask, asking, member := c.ask, ctx, r.Layout().IsMember(host)
 		if host == c.Here && c.exclusively(c.markDown) != nil { // `rookery host` has no other way to learn of it
-			ask = c.askOffice
+			ask = c.askRPCServer
 		} else if host == c.Here { // one that is out of reach sees the mark, and stops by itself
 			waiting, cancel := context.WithTimeout(ctx, stopGrace)
 			defer cancel()
-			_ = until(waiting, func() bool { return c.checkInReach() == nil }) // or else the errand fails
+			_ = until(waiting, func() bool { return c.checkInReach() == nil }) // or else the RPC fails
 		}
 		if !member { // it may be gone for good
 			var cancel context.CancelFunc
 			asking, cancel = context.WithTimeout(ctx, hostTimeout)
 			defer cancel()
 		}
-		o, err := ask(asking, host, errand{Verb: down})
+		o, err := ask(asking, host, rpc{Verb: down})
 		c.Instances().Knowing(o.Decrees)
 		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
 		case refused && slices.Contains(hidden, host):
@@ -204,8 +204,8 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 		takeDown(host)
 	}
 	// A member takes a host in only while its instances run. So by now each has told of all those that it has taken in meanwhile.
-	for known := r.Len(); known < c.roster().Len(); known = r.Len() {
-		r = c.roster()
+	for known := r.Len(); known < c.membership().Len(); known = r.Len() {
+		r = c.membership()
 		for len(errs) < r.Hosts() {
 			errs, unheard = append(errs, nil), append(unheard, false)
 		}
@@ -220,25 +220,25 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 			say(fmt.Sprintf("host %s refuses the connection, and is taken to have stopped: if it is behind a firewall, stop it there", c.hostName(host)))
 		}
 	}
-	if slices.Contains(unheard, true) && !slices.ContainsFunc(pulses, func(p *pulse) bool { return p != nil }) {
+	if slices.Contains(unheard, true) && !slices.ContainsFunc(heartbeats, func(p *heartbeat) bool { return p != nil }) {
 		say(fmt.Sprintf("no host that is known in %s answers: if others have joined since its own last ran, use the state of one of those", c.State))
 	}
 	return errors.Join(errs...)
 }
 
-// survey returns by host the pulses of those that answer, and lists those that refuse the connection. It learns their decrees, and
+// survey returns by host the heartbeats of those that answer, and lists those that refuse the connection. It learns their decrees, and
 // asks whom those bring in: the folder of a host that has stopped knows nothing of later members.
-func (c *Chip) survey(ctx context.Context) (pulses []*pulse, refusing []int) {
-	for known := -1; known != c.roster().Len(); {
-		r := c.roster()
-		known, pulses, refusing = r.Len(), make([]*pulse, r.Hosts()), nil
-		errs := make([]error, len(pulses))
+func (c *Chip) survey(ctx context.Context) (heartbeats []*heartbeat, refusing []int) {
+	for known := -1; known != c.membership().Len(); {
+		r := c.membership()
+		known, heartbeats, refusing = r.Len(), make([]*heartbeat, r.Hosts()), nil
+		errs := make([]error, len(heartbeats))
 		asking, cancel := context.WithTimeout(ctx, queryTimeout)
-		_ = parallel.Each(len(pulses), len(pulses), func(host int) error {
-			o, err := c.askOffice(asking, host, errand{Verb: feel, Known: known})
+		_ = parallel.Each(len(heartbeats), len(heartbeats), func(host int) error {
+			o, err := c.askRPCServer(asking, host, rpc{Verb: feel, Known: known})
 			if errs[host] = err; err == nil {
-				pulses[host] = &o.Pulse
-				c.Instances().Knowing(o.Pulse.Decrees)
+				heartbeats[host] = &o.Heartbeat
+				c.Instances().Knowing(o.Heartbeat.Decrees)
 			}
 			return nil
 		})
@@ -249,20 +249,20 @@ func (c *Chip) survey(ctx context.Context) (pulses []*pulse, refusing []int) {
 			}
 		}
 	}
-	return pulses, refusing
+	return heartbeats, refusing
 }
 
 // stillHeard lists those of some hosts that go on answering others, or calling them. A firewall refuses a connection just as a host that has stopped does.
-func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []int {
-	const pulses = 2 // more than can have been on their way
-	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *pulse) bool { return p != nil && len(p.Hears) > 0 }) {
+func (c *Chip) stillHeard(ctx context.Context, before []*heartbeat, hosts []int) []int {
+	const heartbeats = 2 // more than can have been on their way
+	if len(hosts) == 0 || !slices.ContainsFunc(before, func(p *heartbeat) bool { return p != nil && len(p.Hears) > 0 }) {
 		return nil
 	}
-	sleep(ctx, (pulses+1)*pulseEvery)
+	sleep(ctx, (heartbeats+1)*heartbeatEvery)
 	after, _ := c.survey(ctx)
 	return slices.DeleteFunc(hosts, func(host int) bool {
 		for other, p := range before {
-			if p != nil && after[other] != nil && max(after[other].Hears[host].Pulses-p.Hears[host].Pulses, after[other].Asked[host]-p.Asked[host]) >= pulses {
+			if p != nil && after[other] != nil && max(after[other].Hears[host].Heartbeats-p.Hears[host].Heartbeats, after[other].Asked[host]-p.Asked[host]) >= heartbeats {
 				return false
 			}
 		}
@@ -271,7 +271,7 @@ func (c *Chip) stillHeard(ctx context.Context, before []*pulse, hosts []int) []i
 }
 
 // downAtFormerAddresses is for a host that `hosts add` has given another address. It runs on where it was until it is started again.
-func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, host int) (told bool, failures error) {
+func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Membership, host int) (told bool, failures error) {
 	former := map[string]bool{}
 	if host < len(c.Hosts) {
 		former[c.Hosts[host].Address] = true
@@ -290,8 +290,8 @@ func (c *Chip) downAtFormerAddresses(ctx context.Context, r *members.Roster, hos
 		if !c.IsOutside() { // or it would take this host's way round, whose relay calls the new address
 			caller.Here, caller.entry = instance.Outside, c.Here
 		}
-		caller.Moves = map[int]instance.Move{host: {Address: address, After: c.roster().Len()}}
-		if _, err := caller.ask(ctx, host, errand{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) {
+		caller.Moves = map[int]instance.Move{host: {Address: address, After: c.membership().Len()}}
+		if _, err := caller.ask(ctx, host, rpc{Verb: down}); !errors.Is(err, syscall.ECONNREFUSED) {
 			told, failures = true, errors.Join(failures, err)
 		}
 	}
@@ -331,7 +331,7 @@ func (c *Chip) downHere(ctx context.Context) error {
 		if err := c.checkInReach(); err != nil {
 			return err
 		}
-		maybeCopied := c.owner == nil && c.office().pid() == 0 && !c.running()
+		maybeCopied := c.owner == nil && c.rpcServer().pid() == 0 && !c.running()
 		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
 		if unmarked := c.markDown() != nil; unmarked && c.owner != nil {
 			c.owner.down.Store(true)

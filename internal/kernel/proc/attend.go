@@ -30,8 +30,8 @@ func (t *Thread) attendOnce() (done bool, err error) {
 			t.core = nil
 		}
 		return false, err
-	case t.autopsy != nil:
-		return false, t.autopsy.step(t)
+	case t.crashReport != nil:
+		return false, t.crashReport.step(t)
 	case t.framing:
 		return false, t.finishFrame()
 	case t.exit != nil && !t.taking.Begun():
@@ -41,7 +41,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	case t.taken != nil:
 		return false, t.act()
 	case t.taking.Begun():
-	case p.mood.Dying && p.mood.Survivor != t.TID:
+	case p.groupState.Dying && p.groupState.Survivor != t.TID:
 		t.exit = &threadExit{withOthers: true}
 		return false, nil
 	case t.held():
@@ -57,7 +57,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.taken, err = t.takeDue(wanted); t.taken != nil || err != nil {
 		return false, err
 	}
-	if p.mood.Dying && p.mood.Survivor != t.TID || t.held() || t.shown != nil || t.passed != nil {
+	if p.groupState.Dying && p.groupState.Survivor != t.TID || t.held() || t.shown != nil || t.passed != nil {
 		return false, nil // learnt while asking the home
 	}
 	if t.savedMask != nil {
@@ -142,11 +142,11 @@ func (t *Thread) claimHandler() error {
 
 // die ends the process for a signal. The thread may first write a core file, and tell the user.
 func (t *Thread) die(info abi.SigInfo, a *Attributes) {
-	if dumping.Has(info.Signal) && a.leavesCore() && !t.Process.mood.Dying {
+	if dumping.Has(info.Signal) && a.leavesCore() && !t.Process.groupState.Dying {
 		t.core = &coreDump{info: info, attributes: a}
 	}
 	if dumping.Has(info.Signal) && a.ToldOfCrashes != 0 {
-		t.beginAutopsy(info, a)
+		t.beginCrashReport(info, a)
 	} else {
 		t.ExitGroup(abi.StatusKilled(info.Signal))
 	}

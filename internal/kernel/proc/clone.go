@@ -147,7 +147,7 @@ func (c *Clone) beginFork(t *Thread) error {
 	if err := c.inquest.step(t); err != nil {
 		return err
 	}
-	if t.hasDueSignal() || t.held() || p.mood.Dying {
+	if t.hasDueSignal() || t.held() || p.groupState.Dying {
 		return abi.ERESTARTNOINTR
 	}
 	if err := p.table.births.begin(t.Task, &c.held); err != nil {
@@ -185,7 +185,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		c.child = nil
 	}
 	if c.vfork != nil && !c.vfork.over {
-		if t.heedFatalSignals(); !t.Process.mood.Dying {
+		if t.heedFatalSignals(); !t.Process.groupState.Dying {
 			return 0, t.AwaitSignal()
 		}
 	}
@@ -212,7 +212,7 @@ type addThread struct {
 
 func (r addThread) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
-	if p.mood.Dying {
+	if p.groupState.Dying {
 		return nil, abi.EAGAIN
 	}
 	p.tids = append(p.tids, r.TID)
@@ -264,7 +264,7 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
 	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
-	p.mood.Covers, p.directories = parent.mood.Covers, parent.directories.fork()
+	p.groupState.Covers, p.directories = parent.groupState.Covers, parent.directories.fork()
 	p.setQuota(parent.quota)
 	if parent.children == nil {
 		parent.children = map[PID]*child{}
@@ -280,7 +280,7 @@ func (c *Clone) process(t *Thread) error {
 	p.undoLists = []undoList{{name: c.chooseUndoList(t), threads: 1, shared: c.Flags&abi.CLONE_SYSVSEM != 0}}
 	p.publishTimed()
 	c.start(t, p)
-	if parent.mood.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
+	if parent.groupState.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
 		p.signal(abi.SigInfo{Signal: abi.SIGKILL})
 	}
 	for _, info := range parent.missed[c.after:] {

@@ -8,9 +8,9 @@ import (
 
 // SIGCONT discards the signals that would stop a process, also those that wait for one thread on another kernel. The home
 // orders the two: a stop signal for a thread first learns there how many SIGCONTs have come before it. Wherever the
-// thread is, it drops the signal when its process's mood shows more.
+// thread is, it drops the signal when its process's group state shows more.
 //
-// Invariant: a call that sends SIGCONT returns only when every member has that mood (effect.go), and the parent has heard that a stop has ended.
+// Invariant: a call that sends SIGCONT returns only when every member has that group state (effect.go), and the parent has heard that a stop has ended.
 
 func init() { codec.Register(announceStop{}, (*continuation)(nil), awaitContinuation{}) }
 
@@ -23,7 +23,7 @@ func (r announceStop) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	p.discard(abi.SIGCONT.Set())
-	return p.mood.Continues, nil
+	return p.groupState.Continues, nil
 }
 
 // signalStop is Signal for a stop signal that came after so many SIGCONTs.

@@ -151,7 +151,7 @@ func (c *coreDump) fileName(t *Thread) string {
 func (c *coreDump) gather(t *Thread) (err error) {
 	m := &c.left[0]
 	if len(c.resident) == 0 {
-		if !c.ask.Begun() && t.Process.mood.Killed {
+		if !c.ask.Begun() && t.Process.groupState.Killed {
 			return abi.EINTR
 		} else if c.offset >= c.limit().Bytes() {
 			c.left = nil

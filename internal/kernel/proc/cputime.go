@@ -75,7 +75,7 @@ func (t *Thread) ChargeNap(time int64) {
 func (t *Thread) ChargeClockSpin(time int64) {
 	const mostTicks = 64
 	t.chargeUser(time)
-	if t.Process.mood.Timed || len(t.timers) > 0 {
+	if t.Process.groupState.Timed || len(t.timers) > 0 {
 		t.Credit = min(t.Credit, 1+int64(t.Task.Node.Random()%mostTicks))
 	}
 }
@@ -111,7 +111,7 @@ func (p *Process) cost() Cost {
 func (t *Thread) CheckCPUTime() {
 	t.fireTimers()
 	p := t.Process
-	if !p.mood.Timed {
+	if !p.groupState.Timed {
 		return
 	}
 	t.count()
@@ -141,13 +141,13 @@ func (p *Process) checkCPUTime(running PID) {
 
 // publishTimed tells the threads whether anything waits for the process's CPU clock. It runs at the home.
 func (p *Process) publishTimed() {
-	m := p.mood
+	m := p.groupState
 	m.Timed = p.attributes.Limits[abi.RLIMIT_CPU].Cur != abi.RLIM_INFINITY
 	for _, timer := range p.timers {
 		m.Timed = m.Timed || timer.CPU && timer.due != 0
 	}
 	if !p.Dying() {
-		p.setMood(m)
+		p.setGroupState(m)
 	}
 }
 
@@ -202,7 +202,7 @@ func (s spent) Install(n *node.Node) {
 	if s.Memory != nil {
 		s.Memory.Install(n)
 	}
-	if p.mood.Timed {
+	if p.groupState.Timed {
 		p.checkCPUTime(s.Running)
 	}
 }

@@ -15,49 +15,49 @@ import (
 
 func init() { codec.Register(halt{}, tellDebugger{}, (*Debug)(nil), (*debugThread)(nil)) }
 
-// tracing is the part of a process's mood that belongs to a debugger. So it reaches every kernel that the
+// tracing is the part of a process's group state that belongs to a debugger. So it reaches every kernel that the
 // process's threads are on, and moves with the process. It ends at exec, and a child does not inherit it.
 type tracing struct {
 	Debugger machine.Peer // attached to the job's anchor, or 0
 	// Halted holds every thread but Only.
 	Halted bool
 	Only   PID
-	// Watchpoints is a pointer, so that moods can be compared.
+	// Watchpoints is a pointer, so that group states can be compared.
 	Watchpoints *[]riscv.Watchpoint
 }
 
 // Debugged reports whether the process has a debugger.
-func (p *Process) Debugged() bool { return p.mood.Debugger != 0 }
+func (p *Process) Debugged() bool { return p.groupState.Debugger != 0 }
 
 // Watchpoints are those of the process's debugger, if it has one.
 func (p *Process) Watchpoints() []riscv.Watchpoint {
-	if p.mood.Watchpoints == nil {
+	if p.groupState.Watchpoints == nil {
 		return nil
 	}
-	return *p.mood.Watchpoints
+	return *p.groupState.Watchpoints
 }
 
 // held reports that the thread must not run now.
 func (t *Thread) held() bool {
-	m := &t.Process.mood
+	m := &t.Process.groupState
 	return m.Stopped || m.Halted && m.Only != t.TID
 }
 
 // LapsedCovers are the breakpoints in its memory that no debugger waits at.
 func (p *Process) LapsedCovers() []riscv.Cover {
-	if p.mood.Covers == nil || p.mood.Debugger != 0 {
+	if p.groupState.Covers == nil || p.groupState.Debugger != 0 {
 		return nil
 	}
-	return *p.mood.Covers
+	return *p.groupState.Covers
 }
 
 // setCovers also tells the children that share its memory, which stay at its home while they do.
 func (p *Process) setCovers(covers *[]riscv.Cover) {
 	for _, sharer := range p.table.Processes() {
 		if sharer.Space == p.Space && sharer.atHome() {
-			m := sharer.mood
+			m := sharer.groupState
 			m.Covers = covers
-			sharer.setMood(m)
+			sharer.setGroupState(m)
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (p *Process) setCovers(covers *[]riscv.Cover) {
 // metLapsedTrap reports whether a fault was for a breakpoint or a watchpoint of a debugger that has since gone.
 func (t *Thread) metLapsedTrap(info abi.SigInfo) bool {
 	_, covered := riscv.CoverAt(t.Process.LapsedCovers(), t.Registers.PC)
-	return info.Signal == abi.SIGTRAP && t.Process.mood.Debugger == 0 && (covered || info.Code == abi.TRAP_HWBKPT)
+	return info.Signal == abi.SIGTRAP && t.Process.groupState.Debugger == 0 && (covered || info.Code == abi.TRAP_HWBKPT)
 }
 
 // haltsFor has a traced process halt for a fault, or for a signal that would kill it, and reports whether
@@ -78,7 +78,7 @@ func (t *Thread) haltsFor(info abi.SigInfo, fault, fatal bool) bool {
 	if fault && t.metLapsedTrap(info) {
 		return true
 	}
-	if t.Process.mood.Debugger == 0 || t.shown != nil || !fault && !fatal {
+	if t.Process.groupState.Debugger == 0 || t.shown != nil || !fault && !fatal {
 		return false
 	}
 	t.shown = &info
@@ -135,16 +135,16 @@ func (h halt) Serve(t *node.Task) (any, error) {
 }
 
 func (p *Process) halt(why debug.Halted) {
-	if m := p.mood; m.Debugger != 0 && (!m.Halted || m.Only != 0) {
+	if m := p.groupState; m.Debugger != 0 && (!m.Halted || m.Only != 0) {
 		m.tracing = tracing{Debugger: m.Debugger, Halted: true}
-		p.setMood(m)
+		p.setGroupState(m)
 		p.table.node.Tell(p.Job.Home, tellDebugger{m.Debugger, why})
 	}
 }
 
 // haltIfNoneRuns tells the debugger if the one thread that it has resumed is gone, or it would wait for ever.
 func (p *Process) haltIfNoneRuns() {
-	if m := p.mood; m.Only != 0 && !m.Dying && !slices.Contains(p.tids, m.Only) {
+	if m := p.groupState; m.Only != 0 && !m.Dying && !slices.Contains(p.tids, m.Only) {
 		p.halt(debug.Halted{TID: p.tids[0]})
 	}
 }
@@ -183,7 +183,7 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := p.mood
+	m := p.groupState
 	if m.Debugger == 0 || m.Dying {
 		return nil, abi.ESRCH
 	}
@@ -195,11 +195,11 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 		if m.Watchpoints = nil; len(d.Watchpoints) > 0 {
 			m.Watchpoints = new(d.Watchpoints)
 		}
-		p.setMood(m)
+		p.setGroupState(m)
 		p.haltIfNoneRuns()
 	case debug.Detach:
 		m.tracing = tracing{}
-		p.setMood(m)
+		p.setGroupState(m)
 	case debug.SetCovers:
 		p.setCovers(new(d.Covers))
 	case debug.ListThreads:
@@ -234,7 +234,7 @@ func (r *debugThread) Serve(task *node.Task) (any, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case t.Process.PID != r.PID || t.Process.mood.Debugger == 0:
+	case t.Process.PID != r.PID || t.Process.groupState.Debugger == 0:
 		return nil, abi.ESRCH
 	case !t.held():
 		// The news of the halt has not come yet, and the thread may move before it does.

@@ -56,12 +56,12 @@ func (p *Process) describe() Description {
 	d := Description{
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
 		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
-		Size: p.Space.Size(), Resident: p.Space.Resident(), Shared: p.Space.FilePages(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.mood.Pending,
+		Size: p.Space.Size(), Resident: p.Space.Resident(), Shared: p.Space.FilePages(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.groupState.Pending,
 	}
 	if p.running() != 0 {
 		d.State = Running
 	}
-	if p.mood.Stopped && p.stopping == nil {
+	if p.groupState.Stopped && p.stopping == nil {
 		d.State = Stopped
 	}
 	return d

@@ -8,29 +8,31 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// The mood goes to each member on a channel of its own, and a guest's news of its cause may find a shorter way.
+// The group state goes to each member on a channel of its own, and a guest's news of its cause may find a shorter way.
 //
 // Invariant: a call that sends a signal returns, and a thread that ends with the others shows any sign of that, only when every
-// member has the mood. No guest has a part in that wait, so it ends whenever the members' kernels run.
+// member has the group state. No guest has a part in that wait, so it ends whenever the members' kernels run.
 
 func init() {
-	codec.Register((*effect)(nil), heedMood{}, findExposed{}, exposure{}, followExposed{}, fetchActions{})
+	codec.Register((*effect)(nil), heedGroupState{}, findExposed{}, exposure{}, followExposed{}, fetchActions{})
 }
 
-// moodCount is how far the members are known to have followed the home.
-type moodCount struct {
+// groupStateCount is how far the members are known to have followed the home.
+type groupStateCount struct {
 	sent, heeded uint64
-	// asking says that a round of heedMood is out. All who wait share it, or each of 256 threads would ask 256 kernels.
+	// asking says that a round of heedGroupState is out. All who wait share it, or each of 256 threads would ask 256 kernels.
 	asking  bool
 	waiters node.Queue
 }
 
-// moodUnderWay reports, at the home, whether some member may have an older mood.
-func (p *Process) moodUnderWay() bool { return len(p.members) > 0 && p.moods.heeded < p.moods.sent }
+// groupStateUnderWay reports, at the home, whether some member may have an older group state.
+func (p *Process) groupStateUnderWay() bool {
+	return len(p.members) > 0 && p.groupStates.heeded < p.groupStates.sent
+}
 
 // awaitEffect adds to a round what the sender of a signal must wait for.
 func (p *Process) awaitEffect(t *node.Task, round *node.Round, signal abi.Signal) {
-	if signal != 0 && (p.moodUnderWay() || p.mayDieOf(signal)) {
+	if signal != 0 && (p.groupStateUnderWay() || p.mayDieOf(signal)) {
 		round.Ask(t, t.Node.ID, &effect{Signal: signal, process: p})
 	}
 	if c := p.continuation; signal == abi.SIGCONT && c != nil && !c.told {
@@ -38,7 +40,7 @@ func (p *Process) awaitEffect(t *node.Task, round *node.Round, signal abi.Signal
 	}
 }
 
-// effect is served at the home, and answered when every member has the mood of that moment.
+// effect is served at the home, and answered when every member has the group state of that moment.
 //
 // As in Linux, a fatal Signal that some thread does not block ends them all before its sender goes on. Left to the thread
 // that is to take it, it would let the others run meanwhile.
@@ -66,18 +68,18 @@ func (e *effect) Serve(t *node.Task) (any, error) {
 		if err := e.endIfFatal(t, p); err != nil {
 			return nil, err
 		}
-		e.begun, e.wanted = true, p.moods.sent
+		e.begun, e.wanted = true, p.groupStates.sent
 	}
-	count := &p.moods
+	count := &p.groupStates
 	if e.heeds.Len() == 0 {
-		if !p.moodUnderWay() || count.heeded >= e.wanted {
+		if !p.groupStateUnderWay() || count.heeded >= e.wanted {
 			return nil, nil
 		} else if count.asking {
 			return nil, count.waiters.Wait(t)
 		}
 		count.asking, e.asked = true, count.sent
 	}
-	if err := e.heeds.AskAll(t, p.members, heedMood{}); err != nil {
+	if err := e.heeds.AskAll(t, p.members, heedGroupState{}); err != nil {
 		return nil, err
 	}
 	count.asking, count.heeded = false, e.asked
@@ -156,7 +158,7 @@ func (p *Process) voidInquiries() {
 // endsOthers reports whether a signal that a thread does not block must end the process without waiting for that thread.
 // The only thread needs no such help, since it takes the signal before its next instruction.
 func (p *Process) endsOthers(signal abi.Signal) bool {
-	return signal != 0 && !p.Solitary() && !p.mood.Dying && !p.mood.Stopped && p.endsAtOnce(signal)
+	return signal != 0 && !p.Solitary() && !p.groupState.Dying && !p.groupState.Stopped && p.endsAtOnce(signal)
 }
 
 // mayDieOf is endsOthers at the home, for a signal that is still pending.
@@ -237,7 +239,7 @@ func (r fetchActions) Serve(t *node.Task) (any, error) {
 	return fetchAttributes(r).Serve(t)
 }
 
-// heedMood does nothing, but is answered after the mood that was sent before it.
-type heedMood struct{}
+// heedGroupState does nothing, but is answered after the group state that was sent before it.
+type heedGroupState struct{}
 
-func (heedMood) Serve(*node.Task) (any, error) { return nil, nil }
+func (heedGroupState) Serve(*node.Task) (any, error) { return nil, nil }

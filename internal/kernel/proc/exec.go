@@ -107,13 +107,13 @@ func (e *Exec) step(t *Thread) (err error) {
 func (e *Exec) endOthers(t *Thread) error {
 	p := t.Process
 	if !e.alone {
-		if p.mood.Dying {
+		if p.groupState.Dying {
 			return abi.EAGAIN // nobody sees it
 		}
 		e.alone = true
-		m := p.mood
+		m := p.groupState
 		m.Dying, m.Survivor, m.tracing = true, t.TID, tracing{}
-		p.setMood(m)
+		p.setGroupState(m)
 	}
 	if len(p.tids) > 1 {
 		return p.changed.Wait(t.Task)
@@ -179,15 +179,15 @@ func (e *Exec) commit(t *Thread) {
 	*t.Mem = *vm.NewAccessor(p.Space, t.Task)
 	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
-	t.Vectors, t.Gauge.Toll, t.Gauge.Work = nil, 0, 0
+	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
 	t.Sampler.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue
 	}
-	if m := p.mood; !p.Dying() {
+	if m := p.groupState; !p.Dying() {
 		m.Dying, m.Survivor, m.tracing, m.Covers = false, 0, tracing{}, nil
-		p.setMood(m)
+		p.setGroupState(m)
 	}
 	p.releaseVfork()
 	if e.loaded.tooLarge { // Linux finds that out only when the old program has gone
@@ -262,7 +262,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	thread := p.addThread(first)
 	thread.noteRun(e.loaded)
 	k.Queue.Yield(thread)
-	p.mood.Debugger = program.Debugger
+	p.groupState.Debugger = program.Debugger
 	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
 	return root, nil
 }

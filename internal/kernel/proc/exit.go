@@ -45,16 +45,16 @@ func (r terminate) Deliver(n *node.Node, _ node.ID) {
 }
 
 func (p *Process) terminate(status abi.WaitStatus) {
-	m := p.mood
+	m := p.groupState
 	if !p.Dying() {
-		p.status, m = status, mood{Dying: true, SharesMemory: !p.Space.Sole()}
+		p.status, m = status, groupState{Dying: true, SharesMemory: !p.Space.Sole()}
 	}
 	m.Killed = m.Killed || status == abi.StatusKilled(abi.SIGKILL)
-	p.setMood(m)
+	p.setGroupState(m)
 }
 
 // Dying reports that the process is on its way out.
-func (p *Process) Dying() bool { return p.mood.Dying && p.mood.Survivor == 0 }
+func (p *Process) Dying() bool { return p.groupState.Dying && p.groupState.Survivor == 0 }
 
 // threadExit is the end of a thread, where it is.
 type threadExit struct {
@@ -98,7 +98,7 @@ func (e *threadExit) step(t *Thread) error {
 	if err := e.robust.step(t); err != nil {
 		return err
 	}
-	if err := e.clearing.step(t, !p.Dying() || p.mood.SharesMemory); err != nil {
+	if err := e.clearing.step(t, !p.Dying() || p.groupState.SharesMemory); err != nil {
 		return err
 	}
 	t.passOn(^abi.SigSet(0))
@@ -151,7 +151,7 @@ func (r *threadEnded) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		r.counted, p.tids = true, remove(p.tids, r.TID)
-		if r.TID == r.PID && !p.mood.Dying {
+		if r.TID == r.PID && !p.groupState.Dying {
 			p.status = r.Status
 		}
 		if p.changed.WakeAll(); len(p.tids) > 0 {
@@ -269,7 +269,7 @@ func (r orphan) Serve(t *node.Task) (any, error) {
 	}
 	if err == nil && !r.Sibling {
 		p.exitSignal = abi.SIGCHLD
-		if p.signal(abi.SigInfo{Signal: p.deathWish}); p.deathWish != 0 && (p.moodUnderWay() || p.mayDieOf(p.deathWish)) {
+		if p.signal(abi.SigInfo{Signal: p.deathWish}); p.deathWish != 0 && (p.groupStateUnderWay() || p.mayDieOf(p.deathWish)) {
 			k.send(p.PID, p.Home, &effect{Signal: p.deathWish, process: p})
 			k.node.NoteAftermath()
 		}

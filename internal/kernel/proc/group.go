@@ -197,7 +197,7 @@ func (w *walk) Serve(t *node.Task) (any, error) {
 	}
 	p.lastWalk, w.permitted = w.Name, refusal == nil
 	if w.permitted && p.attributes.Group == w.Group {
-		w.stopped = p.mood.Stopped
+		w.stopped = p.groupState.Stopped
 		p.signal(w.Info)
 		p.awaitEffect(t, &w.round, w.Info.Signal)
 		if p.forks > 0 && w.Info.Signal != 0 && len(p.missed) < mostMissed {

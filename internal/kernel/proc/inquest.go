@@ -22,7 +22,7 @@ type inquest struct {
 // step returns ErrWait, nil, or ERESTARTNOINTR if the fork must let the other threads act first.
 func (q *inquest) step(t *Thread) error {
 	p := t.Process
-	if p.Solitary() || p.mood.Debugger != 0 {
+	if p.Solitary() || p.groupState.Debugger != 0 {
 		return nil
 	}
 	fatal := p.attributes.unhandled(p.signals.set &^ (harmless | stoppers))
@@ -52,6 +52,6 @@ type findTaker struct {
 func (r findTaker) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[r.PID]
 	return p != nil && slices.ContainsFunc(p.threads, func(taker *Thread) bool {
-		return taker.exit == nil && (r.Signals&^taker.Mask != 0 || taker.taking.Begun() || taker.taken != nil || taker.autopsy != nil)
+		return taker.exit == nil && (r.Signals&^taker.Mask != 0 || taker.taking.Begun() || taker.taken != nil || taker.crashReport != nil)
 	}), nil
 }

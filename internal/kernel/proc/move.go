@@ -27,8 +27,8 @@ type wholeProcess struct {
 	Space      *vm.Image
 	Files      *caps.TableImage
 	Attributes *Attributes
-	Mood       mood
-	Estate     estate
+	GroupState groupState
+	HomeState  homeState
 	Quota      Quota
 }
 
@@ -40,7 +40,7 @@ func (p *Process) Solitary() bool { return p.atHome() && len(p.tids) == 1 }
 // must go alone, and leave pointers under its own id, or FindThread would lose it.
 func (p *Process) Movable() bool {
 	return p.Solitary() && p.tids[0] == p.PID && len(p.members) == 0 && p.Space.Movable() && p.Files.Movable() &&
-		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.mood.Dying
+		p.anchors == 0 && !p.line.Busy() && p.vfork == nil && !p.groupState.Dying
 }
 
 // Pack takes a thread that is between calls out of this kernel, with its process if whole is set.
@@ -63,12 +63,12 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	delete(k.processes, p.PID)
 	k.dropCommand(p.attributes.Command)
 	p.peak = p.peakMemory()
-	estate := p.estate
-	estate.timers = slices.Clone(p.timers)
+	homeState := p.homeState
+	homeState.timers = slices.Clone(p.timers)
 	p.setTimers(nil)
 	p.changed.WakeAll()
 	return Parcel{PID: p.PID, Context: t.Context, Whole: &wholeProcess{
-		p.Job, p.Space.Pack(), p.Files.Export(), p.attributes, p.mood, estate, p.quota,
+		p.Job, p.Space.Pack(), p.Files.Export(), p.attributes, p.groupState, homeState, p.quota,
 	}}
 }
 
@@ -80,7 +80,7 @@ func (parcel *Parcel) Unpack(n *node.Node) *Thread {
 			command.holders = 0 // this is a copy, and those stayed behind
 		}
 		p := k.newProcess(parcel.PID, w.Job, w.Attributes)
-		p.Space, p.Files, p.mood, p.estate = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.Mood, w.Estate
+		p.Space, p.Files, p.groupState, p.homeState = w.Space.Unpack(n), caps.ImportTable(n, w.Files), w.GroupState, w.HomeState
 		p.setTimers(p.timers)
 		p.setQuota(w.Quota)
 		k.forgetTrail(traveller{ID: p.PID})

@@ -10,7 +10,7 @@ import (
 // or has ended. The home knows no masks, so every other thread asks by way of the first, wherever that is.
 //
 // Invariant: what a thread has left to the first is among the first's claimed signals. When that blocks one
-// of them or ends, the mood changes, and so the others look again.
+// of them or ends, the group state changes, and so the others look again.
 
 func init() { codec.Register((*takeLeftSignal)(nil), offerAgain{}) }
 
@@ -23,7 +23,7 @@ func (t *Thread) takeDue(wanted abi.SigSet) (info *abi.SigInfo, err error) {
 	} else {
 		info, err = t.takeAfterFirst(wanted)
 	}
-	t.continues = p.mood.Continues
+	t.continues = p.groupState.Continues
 	return info, err
 }
 
@@ -34,7 +34,7 @@ func (t *Thread) takeAfterFirst(wanted abi.SigSet) (*abi.SigInfo, error) {
 			if t.signals.set&wanted != 0 {
 				return t.takeOwn(wanted), nil
 			}
-			if t.deferred || p.mood.Pending&wanted == 0 {
+			if t.deferred || p.groupState.Pending&wanted == 0 {
 				return nil, nil
 			}
 			t.deferred = true
@@ -74,12 +74,12 @@ func (r *takeLeftSignal) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	// An ignored signal does not wake the first thread, so anyone may drop it.
-	return takeSignal{r.PID, r.Wanted &^ (r.Claimed &^ p.mood.Ignored), true}.Serve(t)
+	return takeSignal{r.PID, r.Wanted &^ (r.Claimed &^ p.groupState.Ignored), true}.Serve(t)
 }
 
 // hasDueSignal reports whether takeDue has anything to ask for.
 func (t *Thread) hasDueSignal() bool {
-	m := &t.Process.mood
+	m := &t.Process.groupState
 	return t.signals.set&^t.Mask != 0 || !t.deferred && m.Pending&^(m.Ignored|t.Mask) != 0
 }
 
@@ -94,10 +94,10 @@ func (t *Thread) passOn(set abi.SigSet) {
 type offerAgain struct{ PID PID }
 
 func (r offerAgain) Deliver(n *node.Node, _ node.ID) {
-	if p := Of(n).processes[r.PID]; p != nil && p.atHome() && p.mood.Pending != 0 {
-		m := p.mood
+	if p := Of(n).processes[r.PID]; p != nil && p.atHome() && p.groupState.Pending != 0 {
+		m := p.groupState
 		m.Offers++
-		p.setMood(m)
+		p.setGroupState(m)
 	}
 }
 
@@ -106,11 +106,11 @@ func (r offerAgain) Deliver(n *node.Node, _ node.ID) {
 // It may return ErrWait.
 func (t *Thread) Disturbed() (_ bool, err error) {
 	p := t.Process
-	if t.taken, err = t.takeDue(^t.Mask &^ p.mood.Ignored); err != nil {
+	if t.taken, err = t.takeDue(^t.Mask &^ p.groupState.Ignored); err != nil {
 		return false, err
 	}
 	t.Attention, t.deferred = true, false
-	if t.taken != nil || t.held() || p.mood.Dying {
+	if t.taken != nil || t.held() || p.groupState.Dying {
 		return true, nil
 	}
 	t.Task.Resume()

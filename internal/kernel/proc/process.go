@@ -13,7 +13,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(moodChanged{}, join{}, membership{}, dismiss{}) }
+func init() { codec.Register(groupStateChanged{}, join{}, membership{}, dismiss{}) }
 
 // Process is one kernel's record of a process.
 type Process struct {
@@ -32,18 +32,18 @@ type Process struct {
 	table      *Table
 	threads    []*Thread   // those that are here
 	attributes *Attributes // nil on a member that has no grant
-	mood       mood
+	groupState groupState
 	sizeLimit  sizeLimit
 	quota      Quota
-	// changed wakes whoever waits for the mood, for a signal or for a thread to end.
+	// changed wakes whoever waits for the group state, for a signal or for a thread to end.
 	changed node.Queue
 
 	// The rest is kept at the home.
 
-	estate
+	homeState
 	members      node.Set
 	dismissing   bool // see dismissMembers
-	moods        moodCount
+	groupStates  groupStateCount
 	inquiries    []*effect      // that wait to hear whether a thread elsewhere is exposed to their signal
 	line         coherence.Line // of the attributes
 	childChanged node.Queue
@@ -113,8 +113,8 @@ func (e *Effort) Add(other Effort) {
 	*e = Effort{e.Ran + other.Ran, e.Waited + other.Waited, e.Cost + other.Cost, e.Fights + other.Fights, e.Fought + other.Fought}
 }
 
-// estate is what moves with a process's home.
-type estate struct {
+// homeState is what moves with a process's home.
+type homeState struct {
 	// Settled is the time until which the balancer leaves threads that were brought together, and
 	// Gatherings how often that has been needed.
 	Settled    int64
@@ -146,8 +146,8 @@ type estate struct {
 	directories directories
 }
 
-// mood is what every thread must heed. The home tells the members whenever it changes.
-type mood struct {
+// groupState is what every thread must heed. The home tells the members whenever it changes.
+type groupState struct {
 	Pending abi.SigSet // a hint: the signals themselves are at the home
 	Ignored abi.SigSet // those of them that will do nothing when they are taken
 	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
@@ -187,23 +187,23 @@ func (p *Process) LastFork() int64 { return max(p.started, p.lastFork) }
 func (p *Process) Together() bool { return len(p.threads) == len(p.tids) }
 
 // Gathered reports whether its threads should run at the home, if they may.
-func (p *Process) Gathered() bool { return p.mood.Gathered }
+func (p *Process) Gathered() bool { return p.groupState.Gathered }
 
 // Gather, at the home, calls its threads there, or lets them go again.
 func (p *Process) Gather(gathered bool) {
-	m := p.mood
+	m := p.groupState
 	m.Gathered = gathered
-	p.setMood(m)
+	p.setGroupState(m)
 }
 
-func (p *Process) setMood(m mood) {
-	if m == p.mood {
+func (p *Process) setGroupState(m groupState) {
+	if m == p.groupState {
 		return
 	}
-	p.mood = m
-	p.moods.sent++
+	p.groupState = m
+	p.groupStates.sent++
 	for _, id := range p.members {
-		p.table.node.Tell(id, moodChanged{p.PID, m})
+		p.table.node.Tell(id, groupStateChanged{p.PID, m})
 	}
 	p.changed.WakeAll()
 	for _, t := range p.threads {
@@ -220,14 +220,14 @@ func (p *Process) setMood(m mood) {
 	p.pokeTakers()
 }
 
-type moodChanged struct {
-	PID  PID
-	Mood mood
+type groupStateChanged struct {
+	PID        PID
+	GroupState groupState
 }
 
-func (m moodChanged) Deliver(n *node.Node, _ node.ID) {
+func (m groupStateChanged) Deliver(n *node.Node, _ node.ID) {
 	if p := Of(n).processes[m.PID]; p != nil {
-		p.setMood(m.Mood)
+		p.setGroupState(m.GroupState)
 	}
 }
 
@@ -259,17 +259,17 @@ func (j join) Serve(t *node.Task) (any, error) {
 	if err := p.Space.Admit(t); err != nil {
 		return nil, err
 	}
-	if p.mood.Dying {
+	if p.groupState.Dying {
 		return nil, abi.ESRCH
 	}
 	p.members.Add(t.From)
-	return membership{j.Address, p.Job, p.Files.Name(), p.mood, p.sizeLimitOfMember(), p.quota}, nil
+	return membership{j.Address, p.Job, p.Files.Name(), p.groupState, p.sizeLimitOfMember(), p.quota}, nil
 }
 
 type membership struct {
 	Address
 	Job, Files node.Name
-	Mood       mood
+	GroupState groupState
 	SizeLimit  sizeLimit
 	Quota      Quota
 }
@@ -277,7 +277,7 @@ type membership struct {
 func (m membership) Install(n *node.Node) {
 	if k := Of(n); k.processes[m.PID] == nil {
 		k.processes[m.PID] = &Process{
-			PID: m.PID, Home: m.Space.Home, Job: m.Job, Account: k.account(m.Job), table: k, mood: m.Mood,
+			PID: m.PID, Home: m.Space.Home, Job: m.Job, Account: k.account(m.Job), table: k, groupState: m.GroupState,
 			Space: vm.Attach(n, m.Space), Files: caps.AttachTable(n, m.Files), sizeLimit: m.SizeLimit,
 		}
 		k.processes[m.PID].setQuota(m.Quota)

@@ -52,7 +52,7 @@ func (s *sending) Serve(t *node.Task) (any, error) {
 // settleSignals keeps the call that is being served from returning before what has been sent for the process is in force.
 func (p *Process) settleSignals() {
 	k := p.table
-	if p.mood.Pending != 0 && p.moodUnderWay() {
+	if p.groupState.Pending != 0 && p.groupStateUnderWay() {
 		k.send(p.PID, p.Home, &effect{process: p})
 	}
 	if slices.ContainsFunc(k.sendings, func(s *sending) bool { return s.process == p.PID }) {

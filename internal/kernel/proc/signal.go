@@ -107,14 +107,14 @@ func (t *Thread) ignoresNow(signal abi.Signal) bool {
 }
 
 func (p *Process) publishPending() {
-	m := p.mood
+	m := p.groupState
 	m.Pending, m.Ignored = p.signals.set, 0
 	for rest := m.Pending; rest != 0; rest &= rest - 1 {
 		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.attributes.ignores(signal) {
 			m.Ignored |= signal.Set()
 		}
 	}
-	p.setMood(m)
+	p.setGroupState(m)
 	p.voidInquiries()
 }
 
@@ -147,7 +147,7 @@ func (r discardSignal) Serve(t *node.Task) (any, error) {
 // One that is ignored cuts no call short, since a write would return a part of its bytes with no handler to
 // explain it. Whichever thread next leaves the kernel drops it.
 func (p *Process) pokeTakers() {
-	left := p.mood.Pending &^ p.mood.Ignored
+	left := p.groupState.Pending &^ p.groupState.Ignored
 	if left != 0 {
 		// As in Linux, the first thread is asked first. Python wakes for no signal that another has taken.
 		if first := p.table.threads[p.PID]; first != nil && left&^first.Mask != 0 && first.exit == nil {
@@ -156,7 +156,7 @@ func (p *Process) pokeTakers() {
 		}
 	}
 	for _, t := range p.threads {
-		t.Attention = t.Attention || p.mood.Ignored&^t.Mask != 0
+		t.Attention = t.Attention || p.groupState.Ignored&^t.Mask != 0
 		if left&^t.Mask != 0 && t.exit == nil {
 			t.poke()
 			left &= t.Mask
@@ -196,7 +196,7 @@ func (t *Thread) SetMask(mask abi.SigSet) {
 	if t.signals.set&^t.Mask != 0 {
 		t.poke()
 	}
-	if pending := t.Process.mood.Pending; pending&^t.Mask != 0 {
+	if pending := t.Process.groupState.Pending; pending&^t.Mask != 0 {
 		t.poke()
 	} else if pending != 0 {
 		t.Process.pokeTakers()
@@ -221,9 +221,9 @@ func (t *Thread) restoreMask() {
 
 // Pending returns the signals that wait for the thread or its process. It may return ErrWait.
 func (t *Thread) Pending(ask *node.Ask) (abi.SigSet, error) {
-	// Taking nothing brings the mood up to date.
+	// Taking nothing brings the group state up to date.
 	err := ask.Do(t.Task, t.Process.Home, takeSignal{PID: t.Process.PID})
-	return t.signals.set | t.Process.mood.Pending, err
+	return t.signals.set | t.Process.groupState.Pending, err
 }
 
 // TakeSignal removes a pending signal that is wanted. It returns nil if there is none, and may return
@@ -236,7 +236,7 @@ func (t *Thread) take(wanted abi.SigSet, due bool) (*abi.SigInfo, error) {
 		if !t.taking.Begun() && t.signals.set&wanted != 0 {
 			return t.takeOwn(wanted), nil
 		}
-		if !t.taking.Begun() && p.mood.Pending&wanted == 0 {
+		if !t.taking.Begun() && p.groupState.Pending&wanted == 0 {
 			return nil, nil
 		}
 		info, err := node.Do[abi.SigInfo](t.Task, &t.taking, p.Home, takeSignal{p.PID, wanted, due})
@@ -271,7 +271,7 @@ func (t *Thread) heedFatalSignals() {
 // endsAtOnce reports whether a signal that is not blocked ends the process with no help from a thread. As in Linux, one that
 // would dump core waits to be taken, and so does any that a debugger must see.
 func (p *Process) endsAtOnce(signal abi.Signal) bool {
-	return p.attributes != nil && p.mood.Debugger == 0 && !notFatalAtOnce.Has(signal) &&
+	return p.attributes != nil && p.groupState.Debugger == 0 && !notFatalAtOnce.Has(signal) &&
 		p.attributes.Action(signal).Handler == abi.SIG_DFL
 }
 
@@ -279,10 +279,10 @@ func (p *Process) endsAtOnce(signal abi.Signal) bool {
 // otherwise nil or ErrWait.
 func (t *Thread) GiveWay() error {
 	p := t.Process
-	if p.mood.Dying || t.held() {
+	if p.groupState.Dying || t.held() {
 		return abi.ERESTARTNOINTR
 	}
-	due := (t.signals.set | p.mood.Pending) &^ (t.Mask | harmless)
+	due := (t.signals.set | p.groupState.Pending) &^ (t.Mask | harmless)
 	if due == 0 {
 		return nil
 	}

@@ -32,7 +32,7 @@ func (p *Process) allowSharersGrowth(t *node.Task, round *node.Round) error {
 			return nil
 		}
 		for _, other := range p.table.Processes() {
-			if other != p && other.Space == p.Space && !other.mood.Dying && !other.attributes.MayGrow {
+			if other != p && other.Space == p.Space && !other.groupState.Dying && !other.attributes.MayGrow {
 				round.Ask(t, t.Node.ID, &change{PID: other.PID, Edit: AllowGrowth{}})
 			}
 		}
@@ -61,7 +61,7 @@ func boundsStack(resource int, limit uint64) bool {
 func (p *Process) planStack(a *Attributes, resource int) *stackChange {
 	s, limit := &stackChange{space: p.Space}, a.Limits[resource].Cur
 	switch {
-	case a.StackGrows || p.mood.Dying || !boundsStack(resource, limit):
+	case a.StackGrows || p.groupState.Dying || !boundsStack(resource, limit):
 		return nil
 	case resource == abi.RLIMIT_STACK && p.Space.Sole():
 		s.size = max(StackSize(limit), vm.PageSize)

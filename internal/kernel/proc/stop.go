@@ -24,18 +24,18 @@ type groupStop struct {
 }
 
 func (p *Process) beginStop(signal abi.Signal) {
-	if m := p.mood; !m.Stopped && !p.Dying() {
+	if m := p.groupState; !m.Stopped && !p.Dying() {
 		m.Stopped, p.stopping = true, &groupStop{signal, slices.Clone(p.tids)}
-		p.setMood(m)
+		p.setGroupState(m)
 	}
 }
 
 // resume ends a stop, and cancels any that is on its way home.
 func (p *Process) resume() {
-	m, wasStopped := p.mood, p.mood.Stopped
+	m, wasStopped := p.groupState, p.groupState.Stopped
 	m.Stopped, p.stopping = false, nil
 	m.Continues++
-	p.setMood(m)
+	p.setGroupState(m)
 	if wasStopped {
 		p.continuation = &continuation{report: p.report(abi.StatusContinued)}
 		p.table.node.Spawn(p.continuation)
@@ -45,7 +45,7 @@ func (p *Process) resume() {
 // noteStill tells the parent of a stop, if this thread was the last to park or end.
 func (p *Process) noteStill(tid PID) {
 	s := p.stopping
-	if s == nil || !p.mood.Stopped {
+	if s == nil || !p.groupState.Stopped {
 		return
 	}
 	if s.awaited = remove(s.awaited, tid); len(s.awaited) == 0 {
@@ -56,27 +56,27 @@ func (p *Process) noteStill(tid PID) {
 
 // parked reports whether the thread has told the home of its part in the present stop.
 func (t *Thread) parked() bool {
-	m := &t.Process.mood
+	m := &t.Process.groupState
 	return m.Stopped && t.parkedUntil == m.Continues+1
 }
 
 // park holds a thread that is between calls, for a stop or for a debugger.
 func (t *Thread) park() error {
 	p := t.Process
-	if p.mood.Stopped && !t.parked() {
-		t.parkedUntil = p.mood.Continues + 1
-		p.table.node.Tell(p.Home, parked{p.PID, t.TID, p.mood.Continues})
+	if p.groupState.Stopped && !t.parked() {
+		t.parkedUntil = p.groupState.Continues + 1
+		p.table.node.Tell(p.Home, parked{p.PID, t.TID, p.groupState.Continues})
 	}
 	return p.changed.Wait(t.Task)
 }
 
 type parked struct {
 	PID, TID  PID
-	Continues uint32 // the mood's, which tells one stop from the next
+	Continues uint32 // the group state's, which tells one stop from the next
 }
 
 func (r parked) Deliver(n *node.Node, _ node.ID) {
-	if p := Of(n).processes[r.PID]; p.mood.Continues == r.Continues {
+	if p := Of(n).processes[r.PID]; p.groupState.Continues == r.Continues {
 		p.noteStill(r.TID)
 	}
 }
@@ -85,7 +85,7 @@ func (r parked) Deliver(n *node.Node, _ node.ID) {
 type stop struct {
 	PID       PID
 	Signal    abi.Signal
-	Continues uint32 // the mood's, when the signal was taken
+	Continues uint32 // the group state's, when the signal was taken
 
 	orphaned node.Ask
 }
@@ -93,7 +93,7 @@ type stop struct {
 func (s *stop) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[s.PID]
 	orphaned, err := Orphaned(t, &s.orphaned, p.attributes.Group)
-	if err == nil && !orphaned && p.mood.Continues == s.Continues {
+	if err == nil && !orphaned && p.groupState.Continues == s.Continues {
 		p.beginStop(s.Signal)
 	}
 	return nil, err

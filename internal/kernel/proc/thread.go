@@ -32,9 +32,9 @@ type Context struct {
 	// Vectors is nil until it has needed them.
 	Vectors *vector.Registers
 	Ticks   uint64
-	// Gauge has the Toll that each of its instructions pays, as was found when its Ticks were At, and its Work on vectors since:
-	// see kernel/toll.go.
-	Gauge struct{ At, Toll, Work uint64 }
+	// Gauge has the Surcharge that each of its instructions pays, as was found when its Ticks were At, and its Work on vectors since:
+	// see kernel/surcharge.go.
+	Gauge struct{ At, Surcharge, Work uint64 }
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
 	// Rested is when a timer last woke it, or the thread that made it.
@@ -91,10 +91,10 @@ type Thread struct {
 	interrupted abi.Errno
 	savedMask   *abi.SigSet // the mask to put back after a call that waits with another
 	taking      node.Ask
-	deferred    bool         // it has asked for the process's signals since the mood or its mask changed, and got none
+	deferred    bool         // it has asked for the process's signals since the group state or its mask changed, and got none
 	taken       *abi.SigInfo // a signal that is on its way to a handler
 	claiming    node.Ask     // for that handler, if it may run only once
-	continues   uint32       // the mood's, when that was taken
+	continues   uint32       // the group state's, when that was taken
 	shown       *abi.SigInfo // one that it has halted for, to show a debugger
 	passed      *abi.SigInfo // one that the debugger has given it
 	parkedUntil uint32       // the count of SIGCONTs that ends the last stop that it parked for
@@ -102,7 +102,7 @@ type Thread struct {
 	counted     Cost         // how much of its CPU time its process has been charged
 	exec        *Exec        // while that waits
 	exit        *threadExit
-	autopsy     *autopsy
+	crashReport *crashReport
 	core        *coreDump
 	gone        bool
 	waits       uint32 `codec:"-"` // see NoteWait
@@ -192,7 +192,7 @@ func (p *Process) addThread(c Context) *Thread {
 	t.Mem = vm.NewAccessor(p.Space, t.Task)
 	t.Mem.Grower = t
 	t.Plans.Arrived, t.Plans.Reviewed = c.Ticks, c.Ticks
-	t.dropStops(p.mood.Continues)
+	t.dropStops(p.groupState.Continues)
 	p.threads = append(p.threads, t)
 	k.threads[t.TID] = t
 	delete(k.went, traveller{t.TID, true})
@@ -216,7 +216,7 @@ func (t *Thread) remove() {
 // Gone reports that the thread has ended, or left this kernel.
 func (t *Thread) Gone() bool { return t.gone }
 
-// poke makes the thread look at its signals and its process's mood, and cuts a wait short for that.
+// poke makes the thread look at its signals and its process's group state, and cuts a wait short for that.
 func (t *Thread) poke() {
 	t.Attention = true
 	t.Task.Interrupt()

@@ -601,7 +601,7 @@ static void borrow_memory(void) {
     end();
 }
 
-/* Kernels rush at one counter until its page is central. In the last round their additions are errands. */
+/* Kernels rush at one counter until its page is central. In the last round their additions are remote atomics. */
 enum { CROWD = 14, RUSHES = 6 };
 
 static struct { _Alignas(PAGE) int64_t value; } first_rush;
@@ -621,7 +621,7 @@ static void *rush(void *cpu) {
     return (void *)tickets;
 }
 
-static void run_errands(void) {
+static void run_atomics(void) {
     pthread_t threads[CROWD];
     long tickets = 0, all = CROWD * RUSHES;
     pages = private_memory(PAGE);
@@ -705,7 +705,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "scan")) delegate(recall_from_a_scan);
     else if (!strcmp(argv[1], "watch")) delegate(watch_from_afar);
     else if (!strcmp(argv[1], "allowance")) delegate(borrow_memory);
-    else if (!strcmp(argv[1], "errand")) delegate(run_errands);
+    else if (!strcmp(argv[1], "atomic")) delegate(run_atomics);
     else if (!strcmp(argv[1], "series")) force_moves();
     else withdraw(!strcmp(argv[1], "revoke"));
     puts("ok");

@@ -27,17 +27,17 @@ type Accessor struct {
 	// is done in a call, or ahead of its use.
 	Faults uint64
 
-	task        *node.Task
-	pins        []pageKey
-	coming      []consignment // that were sent after it when it last moved
-	inOrder     bool          // this step has asked for a page, keeping only the pins before it
-	awaited     pageKey
-	awaitedFrom int64
-	retry       retry
-	errands     errands
-	elisions    elisions
-	writes      []pendingWrite
-	failed      bool
+	task          *node.Task
+	pins          []pageKey
+	coming        []consignment // that were sent after it when it last moved
+	inOrder       bool          // this step has asked for a page, keeping only the pins before it
+	awaited       pageKey
+	awaitedFrom   int64
+	retry         retry
+	remoteAtomics remoteAtomics
+	elisions      elisions
+	writes        []pendingWrite
+	failed        bool
 }
 
 // Waits tells how a thread has waited for pages, so that threads that fight can be brought together.

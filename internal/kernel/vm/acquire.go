@@ -127,7 +127,7 @@ func (r acquire) recallConflicts(t *node.Task, o *Object, p *page) error {
 	}
 	recall := recallPage{Page: r.Page, Keep: !r.Write}
 	if line.exclusive() {
-		recall.Tenure, recall.Promised = line.tenure, len(line.passers) > 0
+		recall.OwnerEpoch, recall.Promised = line.ownerEpoch, len(line.passers) > 0
 	}
 	if err := line.Recall(t, others, recall); err != nil {
 		return err
@@ -178,10 +178,10 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	o.countGrant(t.From)
 	grant.Protected = r.Write && o.admitStorer(t.From)
 	if r.Write && !owns {
-		grant.Tenure = o.newTenure(p.line, t.From)
+		grant.OwnerEpoch = o.newOwnerEpoch(p.line, t.From)
 		o.enter(r.Page.Index, p, lineModified)
 	} else if !owns {
-		grant.Tenure = o.tenures
+		grant.OwnerEpoch = o.ownerEpochs
 		o.enter(r.Page.Index, p, max(p.line.state, lineShared))
 	}
 	return grant, nil
@@ -206,13 +206,13 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 
 // pageGrant answers acquire. Data is nil if the page is empty, or if the asker Held it.
 type pageGrant struct {
-	Page    pageKey
-	Mode    mode
-	Tenure  uint64
-	Data    []byte
-	Held    bool
-	Follows bool
-	Forked  bool // as in a page
+	Page       pageKey
+	Mode       mode
+	OwnerEpoch uint64
+	Data       []byte
+	Held       bool
+	Follows    bool
+	Forked     bool // as in a page
 	// Crowded says that several others wait for the page.
 	Crowded bool
 	Central bool
@@ -250,7 +250,7 @@ func (g pageGrant) Install(n *node.Node) {
 			o.space.fetched++
 		}
 	}
-	p.mode, p.tenure = max(p.mode, g.Mode), max(p.tenure, g.Tenure)
+	p.mode, p.ownerEpoch = max(p.mode, g.Mode), max(p.ownerEpoch, g.OwnerEpoch)
 	p.central = g.Central
 	if g.Handed {
 		p.noteTurn(g.By)

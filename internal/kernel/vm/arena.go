@@ -35,13 +35,13 @@ const (
 // An arena is a large aligned part of an address space, with a home of its own. There, mappings is the
 // truth. Elsewhere it holds the copies that have been granted.
 type arena struct {
-	number    uint64
-	mappings  []*Mapping // in order
-	pages     *Object
-	offers    offers
-	errands   []*errand // that are pending, at the home
-	vacancies vacancies
-	loans     *loans
+	number        uint64
+	mappings      []*Mapping // in order
+	pages         *Object
+	offers        offers
+	remoteAtomics []*remoteAtomic // that are pending, at the home
+	vacancies     vacancies
+	loans         *loans
 	// touched has the pages of sources that are resident, apart from codePages. The home has yet to hear of the unreported (touched.go).
 	touched, unreported pageSet
 	codePages           int

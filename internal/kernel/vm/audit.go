@@ -73,7 +73,7 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 		if p.mode == absent {
 			continue
 		}
-		me, tenure := o.memory.node.ID, p.tenure
+		me, ownerEpoch := o.memory.node.ID, p.ownerEpoch
 		if p.stay == guest { // the home knows it as its partner's
 			owner := Of(nodes[p.partner]).peek(o.id)
 			if owner == nil {
@@ -83,10 +83,10 @@ func auditPages(nodes []*node.Node, o, home *Object) error {
 			if theirs.stay < away || theirs.partner != me {
 				return fmt.Errorf("the owner of page %#x does not know of this guest", index)
 			}
-			me, tenure = p.partner, theirs.tenure
+			me, ownerEpoch = p.partner, theirs.ownerEpoch
 		}
 		line := home.pages.get(index).line
-		passing := line != nil && line.passers.Has(me) && tenure < line.tenure
+		passing := line != nil && line.passers.Has(me) && ownerEpoch < line.ownerEpoch
 		taken := line != nil && line.state == lineOffered && p.mode == shared && home.arena().offers.holders.Has(me)
 		if listed := passing || taken || line != nil && line.Holders().Has(me) || home.fenced(index) && home.fence.holders.Has(me); !listed {
 			return fmt.Errorf("the home does not know of this copy of page %#x", index)

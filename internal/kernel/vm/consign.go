@@ -35,9 +35,9 @@ func (u *uncopied) Decode(d *codec.Decoder) {
 }
 
 type passedPage struct {
-	Page   pageKey
-	Tenure uint64
-	Data   uncopied
+	Page       pageKey
+	OwnerEpoch uint64
+	Data       uncopied
 	// Diffed says that Data is a diff against zeros. A page is written to three logs at its home, and to three more
 	// at its destination, and that is most of what a move costs.
 	Diffed bool
@@ -80,7 +80,7 @@ func (x *Accessor) Consign(to node.ID) WorkingSet {
 func (m *Memory) wrap(key pageKey) passedPage {
 	o := m.object(key.Object)
 	p := o.pages.get(key.Index)
-	passed := passedPage{Page: key, Tenure: p.tenure, StoredAt: o.storedAt, Forked: p.copiesOnWrite()}
+	passed := passedPage{Page: key, OwnerEpoch: p.ownerEpoch, StoredAt: o.storedAt, Forked: p.copiesOnWrite()}
 	if p.frame != nil || key.Index < o.basePages {
 		passed.fill(o.bytes(key.Index))
 	}
@@ -131,14 +131,14 @@ func (s *shipment) Deliver(n *node.Node, from node.ID) {
 		if o == nil {
 			continue
 		}
-		if line := o.pages.get(index).line; s.To != n.ID && line.tenure == given.Tenure && !line.Busy() && !o.fenced(index) {
+		if line := o.pages.get(index).line; s.To != n.ID && line.ownerEpoch == given.OwnerEpoch && !line.Busy() && !o.fenced(index) {
 			o.strike(line, from)
 			o.storedAt = max(o.storedAt, given.StoredAt)
 			d.add(o, given, s.To)
 			o.enter(index, o.pages.at(index), lineModified)
 			continue
 		}
-		surrender{returnedPage{given.Page, given.bytes(&buffer), given.StoredAt}, given.Tenure}.Deliver(n, from)
+		surrender{returnedPage{given.Page, given.bytes(&buffer), given.StoredAt}, given.OwnerEpoch}.Deliver(n, from)
 		if s.To == n.ID {
 			o.doubt(index)
 		}
@@ -173,7 +173,7 @@ type delivery struct {
 
 // add lists the destination as the owner of a page that has no holder, and as a holder of its mapping.
 func (d *delivery) add(o *Object, given passedPage, to node.ID) {
-	given.Tenure = o.newTenure(o.pages.get(given.Page.Index).line, to)
+	given.OwnerEpoch = o.newOwnerEpoch(o.pages.get(given.Page.Index).line, to)
 	given.Protected = o.admitStorer(to)
 	o.countGrant(to)
 	d.Pages = append(d.Pages, given)
@@ -195,7 +195,7 @@ func (d *delivery) Deliver(n *node.Node, _ node.ID) {
 	}
 	var buffer [PageSize]byte
 	for _, p := range d.Pages {
-		pageGrant{Page: p.Page, Mode: owned, Tenure: p.Tenure, Data: p.bytes(&buffer), Follows: true, Forked: p.Forked, Protected: p.Protected}.Install(n)
+		pageGrant{Page: p.Page, Mode: owned, OwnerEpoch: p.OwnerEpoch, Data: p.bytes(&buffer), Follows: true, Forked: p.Forked, Protected: p.Protected}.Install(n)
 	}
 	Of(n).meet(d.Name)
 }

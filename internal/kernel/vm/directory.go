@@ -18,9 +18,9 @@ type pageLine struct {
 	coherence.Line
 	state  lineState
 	throng throng
-	// tenure is the last that was granted. The page may still be with the passers, who had earlier ones.
-	tenure  uint64
-	passers node.Set
+	// ownerEpoch is the last that was granted. The page may still be with the passers, who had earlier ones.
+	ownerEpoch uint64
+	passers    node.Set
 	// A request to sleep that was made with a copy older than soundFrom may have missed its wake (futex.go).
 	soundFrom uint64
 }
@@ -71,7 +71,7 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 	case lineShared, lineOffered:
 		sound = p.mode == shared
 	case lineModified, lineForwarding:
-		sound = holders == 1 && p.mode == absent && line.tenure <= o.tenures
+		sound = holders == 1 && p.mode == absent && line.ownerEpoch <= o.ownerEpochs
 	case lineFenced:
 		sound = holders == 0
 	}
@@ -91,7 +91,7 @@ func (o *Object) enter(index uint64, p *page, next lineState) {
 func (o *Object) lined(index uint64) *page {
 	p := o.pages.at(index)
 	if p.line == nil {
-		p.line, p.mode = &pageLine{soundFrom: o.tenures}, owned
+		p.line, p.mode = &pageLine{soundFrom: o.ownerEpochs}, owned
 		if o.lines++; o.lines%256 == 0 && o.space != nil {
 			o.space.recount()
 		}

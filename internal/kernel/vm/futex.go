@@ -18,7 +18,7 @@ func init() { codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}) }
 // Invariant: no wake is missed. A thread checks the word while its kernel holds the page, and asks to
 // sleep in the same step. To change the word, a waker needs the home to recall that copy, and the
 // answer to the recall travels behind the request to sleep. A page that is handed over does not pass the
-// home, so a request dates its copy, and is refused if a wake in a later tenure has come first.
+// home, so a request dates its copy, and is refused if a wake in a later owner epoch has come first.
 type FutexKey struct {
 	object ObjectID
 	offset uint64
@@ -67,7 +67,7 @@ func (x *Accessor) WakeKey(addr uint64, private bool) (FutexKey, error) {
 
 // Expect returns EAGAIN unless the word at addr has this value. It may return ErrWait.
 func (x *Accessor) Expect(addr uint64, value uint32) error {
-	x.errands.run = 0
+	x.remoteAtomics.run = 0
 	if addr%4 != 0 {
 		return abi.EINVAL
 	}
@@ -99,11 +99,11 @@ const ErrOvertaken = abi.ESTALE
 
 // A Sight dates the copy in which a word was checked, if that can matter.
 type Sight struct {
-	Far    bool
-	Tenure uint64
+	Far        bool
+	OwnerEpoch uint64
 }
 
-// Sight is for a FutexWait, in the step in which its word is checked. It ends the page's pairing, within which no tenure would
+// Sight is for a FutexWait, in the step in which its word is checked. It ends the page's pairing, within which no owner epoch would
 // tell a wake from before the check from one after it. A guest's copy passes for the oldest.
 func (k FutexKey) Sight(n *node.Node) Sight {
 	p := k.page(n)
@@ -111,9 +111,9 @@ func (k FutexKey) Sight(n *node.Node) Sight {
 		Of(n).object(k.object).unpair(k.offset >> pageShift)
 	}
 	if p.stay == guest {
-		p.tenure = 0
+		p.ownerEpoch = 0
 	}
-	return Sight{k.Home() != n.ID && p.mode != absent, p.tenure}
+	return Sight{k.Home() != n.ID && p.mode != absent, p.ownerEpoch}
 }
 
 // page returns the record of a word in private memory. No other is ever handed over.
@@ -141,7 +141,7 @@ type FutexWait struct {
 func (w *FutexWait) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	if w.sleeper == nil {
-		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.Tenure < line.soundFrom) {
+		if line := w.Key.page(t.Node).line; w.Sight.Far && (line == nil || w.Sight.OwnerEpoch < line.soundFrom) {
 			return nil, ErrOvertaken
 		}
 		w.sleeper = &sleeper{task: t, key: w.Key, bits: w.Bits, claim: w.Claim}
@@ -217,7 +217,7 @@ type FutexWake struct {
 func (w FutexWake) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	if line := w.Key.page(t.Node).line; line != nil {
-		line.soundFrom = max(line.soundFrom, line.tenure)
+		line.soundFrom = max(line.soundFrom, line.ownerEpoch)
 	}
 	taken := m.takeSleepers(w.Key, w.Count+w.Requeue, func(s *sleeper) bool {
 		if s.heir || w.Heir != 0 {

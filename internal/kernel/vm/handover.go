@@ -11,20 +11,20 @@ import (
 // forwards its request to the present one, who may itself still be waiting for the page. So the queue of
 // writers is a chain through their kernels, and the page moves along it at one message a turn.
 //
-// The home numbers each tenure of ownership, and whatever it sends to an owner names one. That is needed
+// The home numbers each owner epoch of ownership, and whatever it sends to an owner names one. That is needed
 // because a recall can now overtake the page.
 //
-// Invariant: the page visits every tenure in order. So once it has reached the last, which is the one that
+// Invariant: the page visits every owner epoch in order. So once it has reached the last, which is the one that
 // the home lists, no earlier owner has it.
 
 func init() { codec.Register((*handOver)(nil)) }
 
-// newTenure lists a kernel as the page's owner, at the home. The same step must enter Modified or Forwarding.
-func (o *Object) newTenure(line *pageLine, owner node.ID) uint64 {
-	o.tenures++
-	line.tenure = o.tenures
+// newOwnerEpoch lists a kernel as the page's owner, at the home. The same step must enter Modified or Forwarding.
+func (o *Object) newOwnerEpoch(line *pageLine, owner node.ID) uint64 {
+	o.ownerEpochs++
+	line.ownerEpoch = o.ownerEpochs
 	line.Add(owner)
-	return line.tenure
+	return line.ownerEpoch
 }
 
 // handOver returns what a request becomes if the page's owner can answer it, and otherwise nil.
@@ -34,7 +34,7 @@ func (r acquire) handOver(t *node.Task, o *Object, p *page) *handOver {
 	if !line.exclusive() || r.Guess || o.id.isFile() || t.From == t.Node.ID {
 		return nil
 	}
-	h := &handOver{Page: r.Page, Owner: line.Holders()[0], Tenure: line.tenure, Central: line.throng.central(t.Node)}
+	h := &handOver{Page: r.Page, Owner: line.Holders()[0], OwnerEpoch: line.ownerEpoch, Central: line.throng.central(t.Node)}
 	if h.Owner == t.From {
 		return h
 	}
@@ -44,18 +44,18 @@ func (r acquire) handOver(t *node.Task, o *Object, p *page) *handOver {
 	line.Remove(h.Owner)
 	line.passers.Add(h.Owner)
 	o.countGrant(t.From)
-	h.Next = o.newTenure(line, t.From)
+	h.Next = o.newOwnerEpoch(line, t.From)
 	o.enter(r.Page.Index, p, lineForwarding)
 	return h
 }
 
-// handOver has the Owner end its Tenure, and grant the Next to the kernel that asked. If that is the owner
+// handOver has the Owner end its OwnerEpoch, and grant the Next to the kernel that asked. If that is the owner
 // itself, which has asked twice, there is no Next and it only waits for the page.
 type handOver struct {
-	Page         pageKey
-	Owner        node.ID
-	Tenure, Next uint64
-	Central      bool
+	Page             pageKey
+	Owner            node.ID
+	OwnerEpoch, Next uint64
+	Central          bool
 	// Surrendered says that the owner had sent the page home, from where it goes on.
 	Surrendered bool
 	// A recall of the range makes it urgent, so that it waits for no hold.
@@ -83,7 +83,7 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 	if !slices.Contains(o.passing, h) {
 		o.passing = append(o.passing, h)
 	}
-	if err := o.awaitTenure(t, h.Page.Index, h.Tenure); err != nil {
+	if err := o.awaitOwnerEpoch(t, h.Page.Index, h.OwnerEpoch); err != nil {
 		return nil, err
 	}
 	if err := o.bringBack(t, h.Page.Index, awayAndWanted); err != nil {
@@ -110,21 +110,21 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 }
 
 func (h *handOver) grant(p *page) pageGrant {
-	return pageGrant{Page: h.Page, Mode: owned, Tenure: h.Next, Central: h.Central, Data: p.frame.data(), Forked: p.copiesOnWrite()}
+	return pageGrant{Page: h.Page, Mode: owned, OwnerEpoch: h.Next, Central: h.Central, Data: p.frame.data(), Forked: p.copiesOnWrite()}
 }
 
-// awaitTenure returns ErrWait while the page has yet to arrive for a tenure of this kernel.
-func (o *Object) awaitTenure(t *node.Task, index, tenure uint64) error {
-	if o.pages.get(index).tenure < tenure {
+// awaitOwnerEpoch returns ErrWait while the page has yet to arrive for an owner epoch of this kernel.
+func (o *Object) awaitOwnerEpoch(t *node.Task, index, ownerEpoch uint64) error {
+	if o.pages.get(index).ownerEpoch < ownerEpoch {
 		return o.arrivals.Wait(t)
 	}
 	return nil
 }
 
-// A promise is the last tenure of a page that may still be on its way along a chain.
+// A promise is the last owner epoch of a page that may still be on its way along a chain.
 type promise struct {
-	Owner         node.ID
-	Index, Tenure uint64
+	Owner             node.ID
+	Index, OwnerEpoch uint64
 }
 
 // clearChains returns nil once this kernel has passed on what it has of the pages that are recalled, and
@@ -143,7 +143,7 @@ func (r *recallRange) clearChains(t *node.Task, o *Object) error {
 	}
 	for ; len(r.Promises) > 0; r.Promises = r.Promises[1:] {
 		if p := r.Promises[0]; p.Owner == t.Node.ID {
-			if err := o.awaitTenure(t, p.Index, p.Tenure); err != nil {
+			if err := o.awaitOwnerEpoch(t, p.Index, p.OwnerEpoch); err != nil {
 				return err
 			}
 		}

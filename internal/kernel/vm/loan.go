@@ -33,9 +33,9 @@ type loan struct {
 	// At the home.
 	borrower node.ID
 	recalled bool
-	// At the borrower: the tenure of the last page, and whether the range has been unmapped.
-	tenure   uint64
-	Unmapped bool
+	// At the borrower: the owner epoch of the last page, and whether the range has been unmapped.
+	ownerEpoch uint64
+	Unmapped   bool
 	// Reserve marks the other kind of loan (reserve.go), of which the borrower has Opened so many pages.
 	Reserve bool
 	Opened  uint64
@@ -62,7 +62,7 @@ func (p protected) Install(n *node.Node) {
 	}
 	if a := Of(n).arena(p.Mapping.Arena); a != nil && p.Lent {
 		first := p.Pages[0].Page.Index
-		a.openLoan(loan{Pages: span{first, first + uint64(len(p.Pages))}, tenure: p.Pages[len(p.Pages)-1].Tenure})
+		a.openLoan(loan{Pages: span{first, first + uint64(len(p.Pages))}, ownerEpoch: p.Pages[len(p.Pages)-1].OwnerEpoch})
 	}
 }
 
@@ -224,7 +224,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	}
 	l := &a.loans.open[i]
 	for index := pages.First; index < pages.End; index++ {
-		if p := a.pages.pages.get(index); p.mode != owned || p.tenure > l.tenure || p.stay == guest {
+		if p := a.pages.pages.get(index); p.mode != owned || p.ownerEpoch > l.ownerEpoch || p.stay == guest {
 			return false // it has gone after a thread that moved
 		}
 	}

@@ -429,16 +429,16 @@ func (m *medley) wake(p *player) {
 	})
 }
 
-// add takes a ticket from the counter, by an errand if it can. So few kernels make no rush, so it stands in for one.
+// add takes a ticket from the counter, by a remote atomic if it can. So few kernels make no rush, so it stands in for one.
 func (m *medley) add(p *player) {
-	key, add := m.arenaKey(m.common), riscv.Errand{Op: riscv.AMOADD, Wide: true, Addr: m.common + 8, Operand: 1}
+	key, add := m.arenaKey(m.common), riscv.RemoteAtomic{Op: riscv.AMOADD, Wide: true, Addr: m.common + 8, Operand: 1}
 	if line := Of(m.Nodes[1]).object(key.Object).pages.get(key.Index).line; line != nil {
 		line.throng.credit, line.throng.rushed = 1, m.Nodes[1].Now()
 	}
 	m.begin(p, func(t *node.Task, ask *node.Ask) error {
 		ticket, err := uint64(0), error(errDeclined)
 		if p.on != key.Object.home {
-			ticket, err = node.Do[uint64](t, ask, key.Object.home, &errand{Arena: key.Object, Errand: add})
+			ticket, err = node.Do[uint64](t, ask, key.Object.home, &remoteAtomic{Arena: key.Object, RemoteAtomic: add})
 		}
 		if err == errDeclined {
 			var page *[PageSize]byte

@@ -37,7 +37,7 @@ type Object struct {
 	// received counts the grants of an arena, and granted those to each kernel (release.go).
 	received uint64
 	granted  map[node.ID]uint64
-	// passing are the requests to hand pages over that wait here, and arrivals all that wait for a tenure.
+	// passing are the requests to hand pages over that wait here, and arrivals all that wait for an owner epoch.
 	passing  []*handOver
 	arrivals node.Queue
 	// paired says that a page has been passed to or from here at some time (pair.go).
@@ -51,9 +51,9 @@ type Object struct {
 
 	// The rest is kept at the home.
 
-	lines   int // pages that have one
-	away    int // those of them that another kernel owns
-	tenures uint64
+	lines       int // pages that have one
+	away        int // those of them that another kernel owns
+	ownerEpochs uint64
 	// line orders the operations on ranges. For an arena that includes grants of mappings.
 	line     coherence.Line
 	fence    *fence

@@ -92,7 +92,7 @@ func (a *arena) canOffer(m *Mapping) bool {
 
 // offer is for a task that has passed the line. It begins at the first mapping that ends after addr.
 func (a *arena) offer(to node.ID, addr uint64) offerGrant {
-	o, grant, size := a.pages, offerGrant{Arena: a.pages.id, Since: a.pages.tenures}, 0
+	o, grant, size := a.pages, offerGrant{Arena: a.pages.id, Since: a.pages.ownerEpochs}, 0
 	ahead := a.mappings[a.search(addr):]
 	for _, m := range ahead[:min(len(ahead), mostOffered)] {
 		if size >= offerBytes || len(a.offers.pages) >= mostOnOffer || !a.canOffer(m) || m.holders.Has(to) {
@@ -188,7 +188,7 @@ func (a *arena) takeUp(addr uint64) *Mapping {
 	for n, data := range taken.Pages {
 		if p := o.pages.at(taken.Start>>pageShift + uint64(n)); p.mode == absent {
 			o.setFrame(p, o.frameOf(taken.Start>>pageShift+uint64(n), data))
-			p.mode, p.tenure = shared, f.since
+			p.mode, p.ownerEpoch = shared, f.since
 			a.node().Counters.PageTransfers++
 		}
 	}

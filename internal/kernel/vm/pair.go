@@ -10,7 +10,7 @@ import (
 // Two kernels that keep handing one page to each other pay three hops a turn, since each asks the home. So after a few turns
 // they leave the home out. The owner that it lists passes the page to its partner as a guest, and asks for it back: two hops each way.
 //
-// Invariant: a guest's stay lies within one tenure of the listed owner, who has the page back before it serves anything that
+// Invariant: a guest's stay lies within one owner epoch of the listed owner, who has the page back before it serves anything that
 // the home has sent about it. So the home cannot tell. A guest gives the page to nobody but its partner, and may do so at any time.
 
 func init() { codec.Register(askPartner{}, askBack{}, pagePassed{}, passRefused{}) }

@@ -11,22 +11,22 @@ func init() { codec.Register(recallPage{}, returnedPage{}) }
 type recallPage struct {
 	Page pageKey
 	Keep bool
-	// Tenure is 0 for a reader. If it is only Promised, the page may be behind this recall.
-	Tenure   uint64
-	Promised bool
+	// OwnerEpoch is 0 for a reader. If it is only Promised, the page may be behind this recall.
+	OwnerEpoch uint64
+	Promised   bool
 }
 
 func (r recallPage) Serve(t *node.Task) (any, error) {
 	m := Of(t.Node)
 	o := m.object(r.Page.Object)
 	if o != nil && r.Promised {
-		if err := o.awaitTenure(t, r.Page.Index, r.Tenure); err != nil {
+		if err := o.awaitOwnerEpoch(t, r.Page.Index, r.OwnerEpoch); err != nil {
 			return nil, err
 		}
 		r.Promised = false
 		return t.Become(r)
 	}
-	if o != nil && o.pages.get(r.Page.Index).tenure == r.Tenure {
+	if o != nil && o.pages.get(r.Page.Index).ownerEpoch == r.OwnerEpoch {
 		if err := o.bringBack(t, r.Page.Index, awayAndWanted); err != nil {
 			return nil, err
 		}
@@ -35,7 +35,7 @@ func (r recallPage) Serve(t *node.Task) (any, error) {
 		return nil, nil // it was given up, or the whole range was recalled while this waited
 	}
 	p := o.pages.at(r.Page.Index)
-	if p.mode == owned && p.tenure != r.Tenure || p.stay == guest {
+	if p.mode == owned && p.ownerEpoch != r.OwnerEpoch || p.stay == guest {
 		return nil, nil // and has since been handed here anew
 	}
 	if err := m.holds.wait(t, r.Page); err != nil {

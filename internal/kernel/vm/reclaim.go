@@ -135,7 +135,7 @@ func (o *Object) raiseFence(recall recallRange, others node.Set) {
 	o.eachLine(recall, func(index uint64, p *page) {
 		if line := p.line; len(line.passers) > 0 {
 			o.fence.holders.AddAll(line.passers)
-			o.fence.recall.Promises = append(o.fence.recall.Promises, promise{line.Holders()[0], index, line.tenure})
+			o.fence.recall.Promises = append(o.fence.recall.Promises, promise{line.Holders()[0], index, line.ownerEpoch})
 		}
 		o.fence.holders.AddAll(p.line.Abandon())
 		o.enter(index, p, lineFenced)

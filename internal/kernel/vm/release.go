@@ -61,7 +61,7 @@ func (o *Object) releasePages(s span) bool {
 			o.surrender(index, p)
 		}
 		o.demote(index, p, absent)
-		*p = page{tenure: p.tenure} // which a message on its way may name
+		*p = page{ownerEpoch: p.ownerEpoch} // which a message on its way may name
 	}
 	o.pages.prune(s)
 	return true

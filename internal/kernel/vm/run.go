@@ -37,9 +37,9 @@ type runGrant struct {
 }
 
 type runPage struct {
-	Index, Tenure uint64
-	Data          []byte
-	Forked        bool
+	Index, OwnerEpoch uint64
+	Data              []byte
+	Forked            bool
 }
 
 func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
@@ -59,7 +59,7 @@ func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 			run.Disputed = append(run.Disputed, index)
 		default:
 			grant := o.grantAtOnce(t, index, write)
-			run.Pages, run.Protected = append(run.Pages, runPage{index, grant.Tenure, grant.Data, grant.Forked}), grant.Protected
+			run.Pages, run.Protected = append(run.Pages, runPage{index, grant.OwnerEpoch, grant.Data, grant.Forked}), grant.Protected
 		}
 	}
 	return run
@@ -67,7 +67,7 @@ func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 
 func (g runGrant) Install(n *node.Node) {
 	for _, p := range g.Pages {
-		pageGrant{Page: pageKey{g.Object, p.Index}, Mode: g.Mode, Tenure: p.Tenure, Data: p.Data, Forked: p.Forked, Protected: g.Protected}.Install(n)
+		pageGrant{Page: pageKey{g.Object, p.Index}, Mode: g.Mode, OwnerEpoch: p.OwnerEpoch, Data: p.Data, Forked: p.Forked, Protected: g.Protected}.Install(n)
 	}
 }
 

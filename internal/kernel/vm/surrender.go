@@ -12,7 +12,7 @@ func init() { codec.Register(surrender{}) }
 // If a handOver crosses it, the home keeps the bytes for that, which comes back behind this.
 type surrender struct {
 	returnedPage
-	Tenure uint64
+	OwnerEpoch uint64
 }
 
 func (s surrender) Deliver(n *node.Node, from node.ID) {
@@ -22,7 +22,7 @@ func (s surrender) Deliver(n *node.Node, from node.ID) {
 	}
 	s.Install(n)
 	p := o.pages.at(s.Page.Index)
-	if p.line.tenure != s.Tenure {
+	if p.line.ownerEpoch != s.OwnerEpoch {
 		return
 	}
 	o.strike(p.line, from)
@@ -46,7 +46,7 @@ func (o *Object) surrender(index uint64, p *page) {
 	if p.frame != nil {
 		returned.Data = significant(p.frame.page())
 	}
-	o.memory.node.Tell(o.id.home, surrender{returned, p.tenure})
+	o.memory.node.Tell(o.id.home, surrender{returned, p.ownerEpoch})
 	o.letGo(index, p)
 }
 

@@ -31,9 +31,9 @@ type page struct {
 	// line is kept at the home while other kernels hold or want the page. Without one the home owns it,
 	// whatever mode says.
 	line *pageLine
-	// tenure dates the last copy that this kernel has had, away from the home (handover.go). For a read copy it
-	// is the last tenure that the home had granted, of any page.
-	tenure uint64
+	// owner epoch dates the last copy that this kernel has had, away from the home (handover.go). For a read copy it
+	// is the last owner epoch that the home had granted, of any page.
+	ownerEpoch uint64
 	pairing
 	mode mode
 	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
@@ -54,7 +54,7 @@ type hints struct {
 	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
 	// thread's working set.
 	unproven bool
-	// central marks a page that its home would rather keep, and run errands on (errand.go).
+	// central marks a page that its home would rather keep, and run remote atomics on (remote atomic.go).
 	central bool
 	// lost marks a page that this kernel has had to give up at some time.
 	lost bool

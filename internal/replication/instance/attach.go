@@ -45,7 +45,7 @@ type Attachment struct {
 	// connected gives the instance that each open line has reached. That takes a closed socket for the client's death, and soon ends its job.
 	// So a line that is given up stays open until the instance has answered on a later one, however long that takes.
 	connected map[*line]int
-	// Both are since followRoster last looked.
+	// Both are since followMembership last looked.
 	lineBroke bool
 	heard     map[int]bool // by instance
 
@@ -90,7 +90,7 @@ func newAttachment(chip Chip, kernel, via int) *Attachment {
 	a.client = replica.NewClient(chip.Layout(), kernel, via, binary.LittleEndian.Uint64(token[:])|1, a.queue)
 	a.timer = time.AfterFunc(0, func() { a.update(func() {}) })
 	if len(chip.Hosts) >= replica.LeastHosts {
-		go a.followRoster()
+		go a.followMembership()
 	}
 	return a
 }

@@ -47,7 +47,7 @@ type Chip struct {
 
 	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
 	Hosts []string `json:"hosts,omitempty"`
-	// Moves has, by host, addresses that take the place of the roster's.
+	// Moves has, by host, addresses that take the place of the membership's.
 	Moves map[int]Move `json:"moves,omitempty"`
 	// Here is this machine's place in Hosts, or Outside. Each host has a State of its own.
 	Here int `json:"here,omitempty"`
@@ -64,7 +64,7 @@ type Chip struct {
 	// Birth does that for a chip that has no hosts.
 	Birth string `json:"birth,omitempty"`
 
-	roster *members.Roster // nil while the hosts are those that founded the chip
+	membership *members.Membership // nil while the hosts are those that founded the chip
 }
 
 // Outside is the Here of a client that is on none of the hosts.
@@ -123,8 +123,8 @@ func (c Config) check() error {
 
 // Layout says where the logs are kept.
 func (c Chip) Layout() replica.Layout {
-	if c.roster != nil {
-		return c.roster.Layout()
+	if c.membership != nil {
+		return c.membership.Layout()
 	}
 	return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)}
 }

@@ -118,11 +118,11 @@ func TestAdviceThatCannotBeReadStaysAsItWas(t *testing.T) {
 	if err := SaveAdvice(chip, Advice{Shunned: []int{2}}); err != nil {
 		t.Fatal(err)
 	}
-	n.loadRoster()
+	n.loadMembership()
 	if err := errors.Join(os.Remove(chip.adviceFile()), os.Symlink(chip.adviceFile(), chip.adviceFile())); err != nil {
 		t.Fatal(err)
 	}
-	if n.loadRoster(); len(n.advice.Shunned) != 1 {
+	if n.loadMembership(); len(n.advice.Shunned) != 1 {
 		t.Errorf("the advice is %+v", n.advice)
 	}
 }

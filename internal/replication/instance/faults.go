@@ -47,7 +47,7 @@ func SetFaults(chip Chip, f Faults) error {
 	errs := make([]error, len(chip.Hosts)+1)
 	var wg sync.WaitGroup
 	for host := range chip.Hosts {
-		if host != chip.Here && chip.Roster().Concerns(host) {
+		if host != chip.Here && chip.Membership().Concerns(host) {
 			wg.Go(func() {
 				conn, err := chip.callHost(context.Background(), host, request{Faults: &f})
 				if err == nil {
@@ -93,7 +93,7 @@ func replaceJSON(path string, v any) error {
 	return err
 }
 
-// Announce has this host's instances and its exchange read the faults, the roster and the advice again. It returns when all
+// Announce has this host's instances and its exchange read the faults, the membership and the advice again. It returns when all
 // that answer have.
 func Announce(chip Chip) {
 	var wg sync.WaitGroup
@@ -136,7 +136,7 @@ func (f *filter) passes(from, to int) bool {
 }
 
 func (n *network) loadFaults() {
-	n.loadRoster()
+	n.loadMembership()
 	faults, err := CurrentFaults(n.cfg.Chip)
 	if err != nil {
 		log.Printf("cannot read %s, so the faults stay as they were: %v", n.cfg.Chip.faultsFile(), err)

@@ -56,16 +56,16 @@ type request struct {
 	Build    string
 	Identity string
 	// History is that of the decrees which the caller knows. One who only greets has none, and nor has a client, which keeps no state.
-	History  members.History
-	Instance int
-	Client   bool // the tunnel is an attachment's
-	Office   bool // the connection is for the host's Office, and there is no tunnel
-	Clock    bool // the connection is for reading the host's clock
-	Roster   bool // the connection is for reading the decrees that the host knows
-	Trunk    bool // the connection is a trunk, for Lane
-	Lane     replica.Lane
-	Direct   bool    // the trunk passes through no relay
-	Faults   *Faults // if set, they are for the host, and there is no tunnel
+	History    members.History
+	Instance   int
+	Client     bool // the tunnel is an attachment's
+	RPCServer  bool // the connection is for the host's RPCServer, and there is no tunnel
+	Clock      bool // the connection is for reading the host's clock
+	Membership bool // the connection is for reading the decrees that the host knows
+	Trunk      bool // the connection is a trunk, for Lane
+	Lane       replica.Lane
+	Direct     bool    // the trunk passes through no relay
+	Faults     *Faults // if set, they are for the host, and there is no tunnel
 	// Relay, if set, is a host to whose port the connection is to be joined.
 	Relay *int
 	// From is the host that has dialled the connection: the relay, if there is one.
@@ -140,7 +140,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	var answer reply
 	req.Build, req.Identity, req.To = c.Build, c.Identity, host
 	if req.Trunk {
-		req.History = c.Roster().History()
+		req.History = c.Membership().History()
 	}
 	if err = writeJSON(conn, req); err == nil {
 		err = readJSON(conn, &answer)
@@ -236,23 +236,23 @@ func (w *breakableWriter) foundBreak() bool {
 	return w.broken
 }
 
-// An Office is the program around a host's instances, which has business of its own with other hosts.
-type Office interface {
-	// Chip is asked for each connection. Only its roster may change, and its Identity, once, from empty.
+// An RPCServer is the program around a host's instances, which has business of its own with other hosts.
+type RPCServer interface {
+	// Chip is asked for each connection. Only its membership may change, and its Identity, once, from empty.
 	Chip() Chip
-	// Answer is given the far end of a CallOffice, which is closed when it returns.
+	// Answer is given the far end of a CallRPCServer, which is closed when it returns.
 	Answer(context.Context, net.Conn)
 }
 
-// CallOffice connects to the Office of another host, which has the same key and build, and decrees that agree with the history.
-func CallOffice(ctx context.Context, chip Chip, host int, history members.History) (net.Conn, error) {
-	return chip.callHost(ctx, host, request{Office: true, History: history})
+// CallRPCServer connects to the RPCServer of another host, which has the same key and build, and decrees that agree with the history.
+func CallRPCServer(ctx context.Context, chip Chip, host int, history members.History) (net.Conn, error) {
+	return chip.callHost(ctx, host, request{RPCServer: true, History: history})
 }
 
-// ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its Office through a
+// ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its RPCServer through a
 // TCP listener. It closes the listener and returns nil when ctx is done.
-func ServeHost(ctx context.Context, office Office, listener net.Listener) error {
-	config, err := tlsConfig(office.Chip().Key)
+func ServeHost(ctx context.Context, rpcServer RPCServer, listener net.Listener) error {
+	config, err := tlsConfig(rpcServer.Chip().Key)
 	if err != nil {
 		return err
 	}
@@ -262,7 +262,7 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 		}
 	}
 	forExchanges.setAll()
-	x, err := startExchange(ctx, office.Chip)
+	x, err := startExchange(ctx, rpcServer.Chip)
 	if err != nil {
 		return err
 	}
@@ -270,7 +270,7 @@ func ServeHost(ctx context.Context, office Office, listener net.Listener) error 
 	return acceptAll(ctx, listener, func(conn net.Conn) {
 		plain := &wire{Conn: conn}
 		callers.enter(plain)
-		go func() { office.Chip().answer(ctx, plain, config, office, x, callers) }()
+		go func() { rpcServer.Chip().answer(ctx, plain, config, rpcServer, x, callers) }()
 	})
 }
 
@@ -300,7 +300,7 @@ func acceptAll(ctx context.Context, listener net.Listener, serve func(net.Conn))
 	}
 }
 
-func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, office Office, x *exchange, callers *lobby) {
+func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcServer RPCServer, x *exchange, callers *lobby) {
 	if tcp, ok := plain.Conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = giveUpAfter(deadAfter)("", "", raw)
@@ -336,10 +336,10 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 		return
 	case req.Identity == c.Identity && c.Identity != "" && req.To != c.Here: // until then, places are only those of a chip file
 		err = errAnotherHost
-	case req.Identity == c.Identity && !req.History.Agrees(c.Roster().History()):
+	case req.Identity == c.Identity && !req.History.Agrees(c.Membership().History()):
 		err = members.ErrOtherHistory
-	case req.Office:
-		defer office.Answer(ctx, far)
+	case req.RPCServer:
+		defer rpcServer.Answer(ctx, far)
 	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):
 		near, err = c.dialVia(ctx, direct, *req.Relay, req.Patience, req.Client)
 	case req.Clock:
@@ -351,8 +351,8 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, offic
 		return
 	case req.Trunk && req.Lane >= 0 && req.Lane < replica.Lanes:
 		defer x.serveTrunk(far, req)
-	case req.Roster:
-		defer writeJSON(far, c.Roster().Decrees()) // the caller notices
+	case req.Membership:
+		defer writeJSON(far, c.Membership().Decrees()) // the caller notices
 	case req.Faults != nil:
 		err = setLocalFaults(c, *req.Faults)
 	case id < 0 || id >= c.Size() || !c.IsLocal(id): // one of the two ends has yet to learn of a change

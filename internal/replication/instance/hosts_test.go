@@ -44,15 +44,15 @@ func (c *testChip) serveHosts(hosts int) (stops []func()) {
 	return stops
 }
 
-type emptyOffice struct{ chip instance.Chip }
+type emptyRPCServer struct{ chip instance.Chip }
 
-func (o emptyOffice) Chip() instance.Chip            { return o.chip }
-func (emptyOffice) Answer(context.Context, net.Conn) {}
+func (o emptyRPCServer) Chip() instance.Chip            { return o.chip }
+func (emptyRPCServer) Answer(context.Context, net.Conn) {}
 
 func (c *testChip) serveHost(host int, listener net.Listener) (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = instance.ServeHost(ctx, emptyOffice{c.onHost(host)}, listener) })
+	serving.Go(func() { _ = instance.ServeHost(ctx, emptyRPCServer{c.onHost(host)}, listener) })
 	return func() { // the port is free when it returns
 		cancel()
 		serving.Wait()

@@ -13,7 +13,7 @@ import (
 
 // The link between two hosts can break while both still reach a third. Every connection between the two then makes a
 // detour: the third host joins it to one that it dials itself, and the two ends speak TLS through that. So trunks,
-// clients and errands all go round alike.
+// clients and RPCs all go round alike.
 //
 // Each exchange reads the other hosts' clocks anyway, and that is what shows a link to be broken.
 //

@@ -28,7 +28,7 @@ func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Se
 		var copies []replica.Copy
 		for i, state := range slices.Concat(states, aside) {
 			chip.State = state
-			for id := range chip.mostInstances() { // the roster may have been lost
+			for id := range chip.mostInstances() { // the membership may have been lost
 				if dir, err := os.Open(chip.Dir(id)); err == nil {
 					defer dir.Close()
 					copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})

@@ -9,7 +9,7 @@ import (
 // Seal does for the disk of a dead instance what a clean stop would have: it syncs and marks it, so that a reboot does not age it.
 // A disk that is already in doubt stays so.
 func Seal(chip Chip, id int) error {
-	if err := CheckRoster(chip); err != nil {
+	if err := CheckMembership(chip); err != nil {
 		return err
 	}
 	chip = chip.Current()

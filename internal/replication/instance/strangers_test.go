@@ -18,7 +18,7 @@ func TestAStrangerAtALostHostsAddressEndsNoClient(t *testing.T) {
 	c.must(err)
 	stranger := c.onHost(0)
 	stranger.Key, stranger.State = instance.NewKey(), t.TempDir()
-	go instance.ServeHost(c.ctx, emptyOffice{stranger}, listener)
+	go instance.ServeHost(c.ctx, emptyRPCServer{stranger}, listener)
 	_, err = call(c.ctx, c.attach(0, instance.AnyInstance), toy.Job{Hops: 100})
 	c.must(err)
 }

@@ -60,7 +60,7 @@ type Answer struct {
 
 // Storage is what an Acceptor needs of its host. Both ways of saving return when it is on the disk.
 type Storage interface {
-	SaveRoster(*Roster) error
+	SaveMembership(*Membership) error
 	SaveVote(Vote) error
 	// Misses reports whether a host has been silent for long enough to be called lost.
 	Misses(host int) bool
@@ -71,11 +71,11 @@ type Acceptor struct {
 	here    int
 	storage Storage
 
-	mu     sync.Mutex
-	roster *Roster
-	vote   Vote
-	blank  bool
-	claim  claim
+	mu         sync.Mutex
+	membership *Membership
+	vote       Vote
+	blank      bool
+	claim      claim
 	// process changes with the claim.
 	process uint64
 	// recalled says that it has taken over, under its claim, all that other processes may have done for the next decree.
@@ -83,9 +83,9 @@ type Acceptor struct {
 }
 
 // NewAcceptor takes what the host's disk has, with a nil vote if that has none. first says that the host has had no earlier process.
-func NewAcceptor(here int, storage Storage, roster *Roster, vote *Vote, first bool) *Acceptor {
-	a := &Acceptor{here: here, process: rand.Uint64(), storage: storage, roster: roster, vote: Vote{Number: roster.Len()}, blank: vote == nil && !first}
-	if vote != nil && vote.Number == roster.Len() {
+func NewAcceptor(here int, storage Storage, membership *Membership, vote *Vote, first bool) *Acceptor {
+	a := &Acceptor{here: here, process: rand.Uint64(), storage: storage, membership: membership, vote: Vote{Number: membership.Len()}, blank: vote == nil && !first}
+	if vote != nil && vote.Number == membership.Len() {
 		a.vote = *vote
 	}
 	if !first {
@@ -95,7 +95,7 @@ func NewAcceptor(here int, storage Storage, roster *Roster, vote *Vote, first bo
 }
 
 func (a *Acceptor) greatestClaim() claim {
-	return max(a.roster.claims[a.here], a.vote.Claims.byHost()[a.here])
+	return max(a.membership.claims[a.here], a.vote.Claims.byHost()[a.here])
 }
 
 func (a *Acceptor) claimAnew() {
@@ -104,14 +104,14 @@ func (a *Acceptor) claimAnew() {
 
 // votes reports whether it may vote on the next decree.
 func (a *Acceptor) votes() bool {
-	return a.claim == a.greatestClaim() && (a.recalled || a.claim == a.roster.claims[a.here])
+	return a.claim == a.greatestClaim() && (a.recalled || a.claim == a.membership.claims[a.here])
 }
 
-// State returns the roster and the vote, and whether it may vote on the next decree.
-func (a *Acceptor) State() (r *Roster, v Vote, votes bool) {
+// State returns the membership and the vote, and whether it may vote on the next decree.
+func (a *Acceptor) State() (r *Membership, v Vote, votes bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.roster, a.vote, a.votes()
+	return a.membership, a.vote, a.votes()
 }
 
 // Learn takes decrees that have been made, counted from the first.
@@ -122,16 +122,16 @@ func (a *Acceptor) Learn(decrees []Decree) error {
 }
 
 func (a *Acceptor) learn(decrees []Decree) error {
-	if !Agree(a.roster.decrees, decrees) {
+	if !Agree(a.membership.decrees, decrees) {
 		return ErrOtherHistory
 	}
-	next := a.roster.With(decrees)
-	if next == a.roster {
+	next := a.membership.With(decrees)
+	if next == a.membership {
 		return nil
 	}
-	err := a.storage.SaveRoster(next)
+	err := a.storage.SaveMembership(next)
 	if err == nil {
-		a.roster, a.vote, a.recalled = next, Vote{Number: next.Len()}, false
+		a.membership, a.vote, a.recalled = next, Vote{Number: next.Len()}, false
 		a.blank = a.blank && !a.votes()
 	}
 	return err
@@ -141,7 +141,7 @@ func (a *Acceptor) learn(decrees []Decree) error {
 func (a *Acceptor) Answer(req Request) Answer {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	current := a.learn(req.Decrees) == nil && len(req.Decrees) == a.roster.Len()
+	current := a.learn(req.Decrees) == nil && len(req.Decrees) == a.membership.Len()
 	if current {
 		a.note(req.Claims)
 	}
@@ -154,7 +154,7 @@ func (a *Acceptor) Answer(req Request) Answer {
 		granted = next == a.vote || a.cast(next) == nil
 	}
 	objects := req.Decree.Change.Kind == replica.Lose && !a.storage.Misses(req.Decree.Change.Host)
-	return Answer{a.roster.Decrees(), a.vote, granted, objects, a.blank, a.process}
+	return Answer{a.membership.Decrees(), a.vote, granted, objects, a.blank, a.process}
 }
 
 // note remembers claims even if it cannot save them: a host whose disk is full must not keep the others from recalling.
@@ -181,7 +181,7 @@ func (a *Acceptor) Claim() Request {
 	if a.claim < a.greatestClaim() {
 		a.claimAnew()
 	}
-	return Request{Decrees: a.roster.Decrees(), Claims: claimsOf(map[int]claim{a.here: a.claim})}
+	return Request{Decrees: a.membership.Decrees(), Claims: claimsOf(map[int]claim{a.here: a.claim})}
 }
 
 // Recall lets the host vote, if the answers to its Claim are enough. They are by host.
@@ -194,13 +194,13 @@ func (a *Acceptor) Recall(answers map[int]Answer) error {
 		}
 	}
 	answers = maps.Clone(answers)
-	maps.DeleteFunc(answers, func(_ int, answer Answer) bool { return !Agree(a.roster.decrees, answer.Decrees) })
+	maps.DeleteFunc(answers, func(_ int, answer Answer) bool { return !Agree(a.membership.decrees, answer.Decrees) })
 	for _, answer := range answers {
 		if answer.Vote.Number == a.vote.Number {
 			a.note(answer.Vote.Claims)
 		}
 	}
-	members, v, heard := a.roster.layout.Members(), a.vote, 0
+	members, v, heard := a.membership.layout.Members(), a.vote, 0
 	for _, host := range members {
 		answer, answered := answers[host]
 		if !answered || host == a.here || answer.Blank || answer.Vote.Number != v.Number || answer.Vote.Claims.byHost()[a.here] != a.claim {
@@ -214,7 +214,7 @@ func (a *Acceptor) Recall(answers map[int]Answer) error {
 			v.Accepted, v.Decree = answer.Vote.Accepted, answer.Vote.Decree
 		}
 	}
-	if heard <= len(members)-a.roster.majority() {
+	if heard <= len(members)-a.membership.majority() {
 		return nil
 	}
 	if err := a.cast(v); err != nil {

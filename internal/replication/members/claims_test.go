@@ -46,7 +46,7 @@ func (c cluster) recallFrom(t *testing.T, host int, others ...int) {
 	}
 }
 
-func (c cluster) decide(t *testing.T, r *Roster, name string, hosts ...int) *Roster {
+func (c cluster) decide(t *testing.T, r *Membership, name string, hosts ...int) *Membership {
 	p := Proposer{Ask: c.reaching(hosts...), round: 9}
 	r, _ = p.Propose(t.Context(), r, Decree{Wish: Wish{Name: name}})
 	return r

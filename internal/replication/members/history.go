@@ -12,7 +12,7 @@ import (
 // no member has voted for, and which were safe only for other disks. So when all members have started again, which is how a restore looks to
 // them, they decree a Mark (chip/history.go). No earlier list can extend theirs after that. spec/histories is the model.
 //
-// Invariant: a roster grows only by a list that begins with all of its own decrees.
+// Invariant: a membership grows only by a list that begins with all of its own decrees.
 
 // ErrOtherHistory says that two lists of decrees have parted ways.
 var ErrOtherHistory = errors.New("it is of another history of the chip, which has been put back to a backup")
@@ -32,7 +32,7 @@ func (h History) Agrees(other History) bool {
 }
 
 // History is that of all its decrees.
-func (r *Roster) History() History { return slices.Clip(r.history) }
+func (r *Membership) History() History { return slices.Clip(r.history) }
 
 // Agree reports whether one of two lists begins with the other.
 func Agree(a, b []Decree) bool {
@@ -41,13 +41,13 @@ func Agree(a, b []Decree) bool {
 }
 
 // IsMarkedBy reports whether a process has had its Mark decreed.
-func (r *Roster) IsMarkedBy(process string) bool {
+func (r *Membership) IsMarkedBy(process string) bool {
 	return process != "" && slices.ContainsFunc(r.decrees, func(d Decree) bool { return d.Mark == process })
 }
 
 // IsCoveredBy reports whether a list of another history has made all of r's changes and wishes, and those first.
 // To take it in r's place is then no more than to catch up.
-func (r *Roster) IsCoveredBy(decrees []Decree) bool {
+func (r *Membership) IsCoveredBy(decrees []Decree) bool {
 	own, other := effects(r.decrees), effects(decrees)
 	return len(own) <= len(other) && Agree(own, other)
 }

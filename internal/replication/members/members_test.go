@@ -23,8 +23,8 @@ type machine struct {
 }
 
 type disk struct {
-	roster *Roster
-	vote   *Vote
+	membership *Membership
+	vote       *Vote
 }
 
 // process is the Storage of one Acceptor. The disk is no longer its own once another has started.
@@ -43,9 +43,11 @@ func (p *process) save(change func()) error {
 	return nil
 }
 
-func (p *process) SaveRoster(r *Roster) error { return p.save(func() { p.saved.roster = r }) }
-func (p *process) SaveVote(v Vote) error      { return p.save(func() { p.saved.vote = &v }) }
-func (p *process) Misses(int) bool            { return p.misses }
+func (p *process) SaveMembership(r *Membership) error {
+	return p.save(func() { p.saved.membership = r })
+}
+func (p *process) SaveVote(v Vote) error { return p.save(func() { p.saved.vote = &v }) }
+func (p *process) Misses(int) bool       { return p.misses }
 
 func (m *machine) start(here int, from *disk, first bool) {
 	m.mu.Lock()
@@ -54,7 +56,7 @@ func (m *machine) start(here int, from *disk, first bool) {
 		m.saved = *from
 	}
 	p := &process{machine: m}
-	p.acceptor = NewAcceptor(here, p, m.saved.roster, m.saved.vote, first)
+	p.acceptor = NewAcceptor(here, p, m.saved.membership, m.saved.vote, first)
 	m.acceptor = p.acceptor
 }
 
@@ -66,7 +68,7 @@ func (m *machine) look() (*Acceptor, disk) {
 
 type cluster []*machine
 
-func newCluster(founders, all int) (c cluster, founding *Roster) {
+func newCluster(founders, all int) (c cluster, founding *Membership) {
 	founding = Found(16, founders)
 	for host := range all {
 		c = append(c, &machine{misses: true})
@@ -152,7 +154,7 @@ func TestNoTwoDecreesTakeOnePlace(t *testing.T) {
 				host := rand.IntN(len(c))
 				_, old := c[host].look()
 				time.Sleep(rand.N(10 * time.Second))
-				c[host].start(host, []*disk{nil, &old, {roster: founding}}[rand.IntN(3)], false)
+				c[host].start(host, []*disk{nil, &old, {membership: founding}}[rand.IntN(3)], false)
 				for votes := false; !votes && ctx.Err() == nil; time.Sleep(time.Second) {
 					acceptor, _ := c[host].look()
 					_, _, votes = acceptor.State()
@@ -174,7 +176,7 @@ func TestAGrantEndsWithItsProcess(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, founding := newCluster(3, 3)
 			wish := func(name string) Decree { return Decree{Wish: Wish{Name: name}} }
-			goOn, made := make(chan struct{}), make(chan *Roster)
+			goOn, made := make(chan struct{}), make(chan *Membership)
 			answer := func(host int, req Request) (Answer, error) {
 				acceptor, _ := c[host].look()
 				return acceptor.Answer(req), nil
@@ -195,7 +197,7 @@ func TestAGrantEndsWithItsProcess(t *testing.T) {
 			}()
 			synctest.Wait()
 
-			c[0].start(0, &disk{roster: founding}, false)
+			c[0].start(0, &disk{membership: founding}, false)
 			recalled := map[int]Answer{}
 			recalled[1], _ = answer(1, c[0].acceptor.Claim())
 			recalled[2], _ = answer(2, c[0].acceptor.Claim())

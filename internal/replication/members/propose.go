@@ -23,9 +23,9 @@ type Proposer struct {
 	round uint64 // the greatest that it has met
 }
 
-// Propose has one round decide the decree that follows r, and returns a longer roster. That may have another decree in its
+// Propose has one round decide the decree that follows r, and returns a longer membership. That may have another decree in its
 // place. With the zero Decree it only finishes what another proposer has begun.
-func (p *Proposer) Propose(ctx context.Context, r *Roster, d Decree) (*Roster, error) {
+func (p *Proposer) Propose(ctx context.Context, r *Membership, d Decree) (*Membership, error) {
 	p.round++
 	req := Request{Decrees: r.Decrees(), Ballot: Ballot{p.round, rand.Uint64()}, Decree: d}
 	promises, later := p.gather(ctx, r, req)
@@ -68,11 +68,11 @@ func consenting(answers []Answer) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Objects }))
 }
 
-// gather returns the answers that grant a request, or else a later roster that one has. It asks twice, and counts only the processes
+// gather returns the answers that grant a request, or else a later membership that one has. It asks twice, and counts only the processes
 // that grant both: there was then a moment at which they all had. A host that has started again in between may have recalled
 // from others who had yet to hear of the request, and so go back on its word. A process that has been
 // superseded, but lives, hears of that in the second request.
-func (p *Proposer) gather(ctx context.Context, r *Roster, req Request) (granted []Answer, later *Roster) {
+func (p *Proposer) gather(ctx context.Context, r *Membership, req Request) (granted []Answer, later *Membership) {
 	first, later := p.poll(ctx, r, req, func(Answer) bool { return true })
 	if len(first) < r.majority() {
 		return first, later
@@ -83,8 +83,8 @@ func (p *Proposer) gather(ctx context.Context, r *Roster, req Request) (granted 
 	})
 }
 
-// poll returns the answers that grant a request and count, as soon as they are enough, or else a later roster that one has.
-func (p *Proposer) poll(ctx context.Context, r *Roster, req Request, counts func(Answer) bool) (granted []Answer, later *Roster) {
+// poll returns the answers that grant a request and count, as soon as they are enough, or else a later membership that one has.
+func (p *Proposer) poll(ctx context.Context, r *Membership, req Request, counts func(Answer) bool) (granted []Answer, later *Membership) {
 	ctx, cancel := context.WithTimeout(ctx, AskTime)
 	defer cancel()
 	members := r.layout.Members()

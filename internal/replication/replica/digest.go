@@ -3,7 +3,7 @@ package replica
 import "github.com/zeebo/xxh3"
 
 // The log has a hash only for windows that their leader followed with another. What a leader did last, its
-// heir can check only against what came of it, which is messages. So each acknowledgement carries a digest
+// successor can check only against what came of it, which is messages. So each acknowledgement carries a digest
 // of all that it acknowledges, and the sender compares that with the messages that it made, or made again.
 // A divergence that no message shows has not been seen by anybody, and is as good a history as the first.
 

@@ -333,7 +333,7 @@ func (e *Engine) check(w *Window) error {
 	switch {
 	case w.previous != e.window:
 		return fmt.Errorf("diverged: window %d cuts %v, but the window before it is %v", w.Index, w.previous, e.window)
-	case !w.heir && (w.ticks != e.now.ticks || w.hash != e.now.hash):
+	case !w.successor && (w.ticks != e.now.ticks || w.hash != e.now.hash):
 		return fmt.Errorf("diverged: window %d began at tick %d with hash %#x, but at tick %d with hash %#x when it first ran",
 			e.window.index, e.now.ticks, e.now.hash, w.ticks, w.hash)
 	}

@@ -338,7 +338,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 			return
 		}
 		if m.index < g.store.log.lastIndex() {
-			g.passedOver = 0 // the heir cannot win
+			g.passedOver = 0 // the successor cannot win
 		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
 		if !g.mayVote() || m.kind == pb.MsgTimeoutNow && !g.couldRun() {

@@ -124,23 +124,23 @@ func replayStore(cfg Config, kernel int, s *store, end replayEnd) (_ *leader, er
 // pause. So does bad luck, so the kernel is tried again, at longer and longer intervals.
 func (g *group) coolOff() int64 {
 	const tolerated = 6
-	var heirs int
+	var successors int
 	var last int64
 	for _, e := range slices.Backward(g.store.log.since(g.store.log.base.index)) {
 		if !isWindow(e) {
 			continue
 		}
 		w := windowOf(e)
-		if !w.heir {
+		if !w.successor {
 			break
 		}
-		heirs, last = heirs+1, max(last, w.Now)
+		successors, last = successors+1, max(last, w.Now)
 	}
-	if heirs < tolerated {
+	if successors < tolerated {
 		return 0
 	}
-	wait := backoff(2*second, 600*second, heirs-tolerated)
-	g.logf("its last %d leaders were lost before they had replayed it; the next try comes %d s after the last", heirs, wait/second)
+	wait := backoff(2*second, 600*second, successors-tolerated)
+	g.logf("its last %d leaders were lost before they had replayed it; the next try comes %d s after the last", successors, wait/second)
 	return min(g.n.byHostClock(last), g.n.now) + wait
 }
 

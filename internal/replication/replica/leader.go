@@ -234,7 +234,7 @@ func (l *leader) feedUpTo(committed uint64) {
 // take records a committed window in the channels, and returns what it has for the machine.
 func (l *leader) take(w *Window) []machine.Input {
 	l.commits++
-	if w.heir && w.standIn {
+	if w.successor && w.standIn {
 		l.takeovers, l.lastReason = l.takeovers+1, w.reason
 	}
 	inputs := make([]machine.Input, 0, len(w.inputs))
@@ -364,7 +364,7 @@ func (l *leader) propose() {
 	}
 	ahead := l.windows.plan(w, &l.progress, l.held())
 	early := false
-	if !w.heir {
+	if !w.successor {
 		if l.saver.next = false; l.saveDue() {
 			l.saver.reserve(&l.progress)
 		}

@@ -73,7 +73,7 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	if g.fetch.room.claimed {
 		pulling = g.fetch.room.need
 	}
-	o := outlay{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.size), live: a.bytes, forFiles: a.forFiles}
+	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
 	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}
@@ -102,7 +102,7 @@ func (t *tracker) roomOf(b *backup, v *saver, p *progress) (_ tellRoom, known bo
 	}
 	l := &b.lodging
 	if t.n.reached(l.askAt) {
-		o := v.outlay(p, true)
+		o := v.reservation(p, true)
 		t.g.send(b.seat, frameAskRoom, &askRoom{o.bytes, o.forFiles, v.room.need.Files})
 		l.askAt = t.n.now + askRoomEvery
 		t.n.reached(l.askAt) // so that the Node steps then

@@ -160,8 +160,8 @@ func (r *room) slight(bytes int64) bool {
 // leastFree is what a chain leaves to the logs if it is to take the place of one that is no smaller, or has been promised its room.
 func (r *room) leastFree() int64 { return min(r.n.cfg.LogSpace/8, r.free/2) }
 
-// An outlay is what a checkpoint takes of each seat's disk.
-type outlay struct {
+// A reservation is what a checkpoint takes of each seat's disk.
+type reservation struct {
 	whole bool
 	// It writes so many bytes, and the seat has then grown by growth. The machine needs live of its chain.
 	bytes, growth, live int64
@@ -173,7 +173,7 @@ type outlay struct {
 
 // admits reports whether there is room for o on every seat, beside these claims. Seats that begin a new chain take turns
 // if they must, and each drops its old one before the next begins.
-func (r *room) admits(o outlay, others Claim) bool {
+func (r *room) admits(o reservation, others Claim) bool {
 	logs, left := r.n.cfg.LogSpace, r.free-others.Writing-r.seats*o.growth
 	// Whatever grows leaves the spare copy alone, or a seat with an old chain could never take the new one.
 	afterwards := left - others.Owed - max(o.live, others.Spare)

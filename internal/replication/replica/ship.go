@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Checkpoints travel beside Raft. The leader offers its newest to the backups (but see heir.go), and a backup pulls
+// Checkpoints travel beside Raft. The leader offers its newest to the backups (but see successor.go), and a backup pulls
 // the part of the chain that it lacks, chunk by chunk: so a slow backup has little waiting for it, and holds up nobody.
 
 // farChunks is how many chunks a backup asks for at once between hosts, where a round trip takes longer than one is in passing.
@@ -80,10 +80,10 @@ func (t *tracker) offerAll(transient bool) {
 	t.scheduleChores()
 }
 
-// copying reports that some heir is in the middle of the checkpoint.
+// copying reports that some successor is in the middle of the checkpoint.
 func (t *tracker) copying() bool {
 	return slices.ContainsFunc(t.backups, func(b *backup) bool {
-		return t.owes(b) && t.isHeir(b) && !t.n.reached(b.pulledAt+t.n.stretch(silence))
+		return t.owes(b) && t.isSuccessor(b) && !t.n.reached(b.pulledAt+t.n.stretch(silence))
 	})
 }
 
@@ -210,7 +210,7 @@ func (g *group) onOffer(o *offer) {
 	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
 		return // or checkpoints that come faster than they are synced would keep it from ever using one
 	}
-	// An heir may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
+	// A successor may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
 	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
 		g.dropFetch()
 		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now

@@ -1,6 +1,6 @@
 package replica
 
-// A leader that falls silent is given over a second to answer, and its heir may then need two to replay. So a backup
+// A leader that falls silent is given over a second to answer, and its successor may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
 // One that is about to oust an ailing leader does the same.
 //

@@ -71,7 +71,7 @@ type tracker struct {
 	retries int
 	retryAt int64
 	beatAt  int64
-	// sparing says that only the heirs need the checkpoint, and logged counts this term's bytes of log: see heir.go.
+	// sparing says that only the successors need the checkpoint, and logged counts this term's bytes of log: see successor.go.
 	sparing         bool
 	logged, yieldAt int64
 }

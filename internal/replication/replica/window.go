@@ -24,15 +24,15 @@ type Window struct {
 	previous position
 	// Cut is how long the previous window ran, if that is less than its Length.
 	Cut uint64
-	// heir marks a leader's first window. It knows nothing of the previous one, which runs in full.
-	heir bool
+	// successor marks a leader's first window. It knows nothing of the previous one, which runs in full.
+	successor bool
 	// saves marks every window at which a checkpoint is taken (losses.go).
 	saves bool
 	// standIn marks a window proposed away from the kernel's own instance.
 	standIn bool
-	// reason is why the stand-in took over, if heir is set too.
+	// reason is why the stand-in took over, if successor is set too.
 	reason string
-	// ticks and hash are the machine's just after it applied the previous window, unless heir is set.
+	// ticks and hash are the machine's just after it applied the previous window, unless successor is set.
 	ticks, hash uint64
 
 	Now, Set int64
@@ -65,8 +65,8 @@ func (w *Window) code(c *coder) {
 	c.uint(&w.weight)
 	w.previous.code(c)
 	c.uint(&w.Cut)
-	c.bools(&w.heir, &w.saves)
-	if c.bool(&w.standIn); w.heir && w.standIn {
+	c.bools(&w.successor, &w.saves)
+	if c.bool(&w.standIn); w.successor && w.standIn {
 		c.string(&w.reason)
 	}
 	c.uint(&w.ticks)

@@ -3,12 +3,12 @@ package replica
 import "slices"
 
 const (
-	// windowTime is about how long a window would take in full, on a core of its own. An heir must run
+	// windowTime is about how long a window would take in full, on a core of its own. A successor must run
 	// that much blind. A busy kernel gets its next window, and with it a new reading of the clock, half
 	// way through, or after renewEvery if it is kept waiting for a core.
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
-	// maxWindow bounds what an heir must run when ticks have become dearer than they were. A machine charges for the worst that
+	// maxWindow bounds what a successor must run when ticks have become dearer than they were. A machine charges for the worst that
 	// its work may cost, so the rate can be a hundred times too high for what follows.
 	minWindow, maxWindow = 200_000, 1 << 31
 )
@@ -95,8 +95,8 @@ func (ws *windows) due(p *progress, held bool) bool {
 
 // plan completes a window that has its time and its inputs. It returns how long the engine should have work for meanwhile.
 func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
-	w.previous, w.Cut, w.heir, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)
-	if w.heir {
+	w.previous, w.Cut, w.successor, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)
+	if w.successor {
 		return ws.pace.roundTrip
 	}
 	w.ticks, w.hash, w.weight = p.ticks, p.hash, weightOf(p.hints)
@@ -112,7 +112,7 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 // proposed notes that w is now the last window.
 func (ws *windows) proposed(w *Window) {
 	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
-	ws.inherited, ws.unproven = false, w.heir
+	ws.inherited, ws.unproven = false, w.successor
 	ws.flying = append(ws.flying, proposal{w.Index, ws.n.now})
 	if len(w.inputs) > 0 {
 		ws.slack.hurriedUntil = 0

@@ -16,7 +16,7 @@ func samples() []coded {
 	return []coded{
 		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
 		&batch{peer: 1, flags: flagPoke, stamp: -1, first: 1, messages: [][]byte{{1}, {}}, token: 2, failure: "no"},
-		&Window{Cut: inFull, heir: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
+		&Window{Cut: inFull, successor: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
 		&report{id: 9, members: m, doubt: doubtEmpty, lineage: l}, &welcome{1, 2, 3, m, l}, &offer{1, 2, 3, k, m},
 		&order{1, passLead, 2, "", 3, []uint64{4}, l}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},

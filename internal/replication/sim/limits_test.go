@@ -208,8 +208,8 @@ func TestIdleKernelIsHandedBackAfterAnEcho(t *testing.T) {
 }
 
 // Instance 2 is far behind, and has begun to copy a checkpoint that instance 1 lacks too, when their leader dies.
-// The heir needs it for a quorum, and has only an earlier checkpoint of the same chain to offer.
-func TestBackupTakesAnEarlierCheckpointFromAnHeir(t *testing.T) {
+// The successor needs it for a quorum, and has only an earlier checkpoint of the same chain to offer.
+func TestBackupTakesAnEarlierCheckpointFromASuccessor(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(8) {
 		s := begin(t, sim.Options{Kernels: 3, Seed: seed, MaxLog: 20_000})

@@ -26,13 +26,13 @@ var plantedBugs = []struct {
 	{"running an entry before it commits", "TestChaos", "has two histories", []edit{
 		{"leader.go", "committed := l.committed()", "committed := l.g.store.log.lastIndex()"},
 	}},
-	{"an heir cutting the window that it inherits", "TestChaos", "has two histories", []edit{
+	{"a successor cutting the window that it inherits", "TestChaos", "has two histories", []edit{
 		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 		// The chip's own guards would halt it first, and it is the shadow that is on trial.
 		{"post.go", "range p.staked {", "range p.staked[:0] {"},
 		{"post.go", "if c.forked() && breach", "if false && breach"},
 	}},
-	{"an heir cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|has two histories", []edit{
+	{"a successor cutting the window that it inherits, with the guards on", "TestChaos", "diverged|history is lost|has two histories", []edit{
 		{"windows.go", "ws.last, inFull,", "ws.last, 0,"},
 	}},
 	{"running past a proposed cut", "TestChaos", "has two histories", []edit{

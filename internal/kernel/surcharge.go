@@ -11,18 +11,18 @@ import (
 // So a thread is gauged now and then, and its instructions move the kernel's position on by what they are expected to cost.
 // The core counts what its vector instructions did cost, and if that is more, the position jumps by the rest.
 //
-// Invariant: only the position has the toll. No decision and no clock sees it. A thread is gauged, and the position jumps, only
+// Invariant: only the position has the surcharge. No decision and no clock sees it. A thread is gauged, and the position jumps, only
 // at places where every execution stops, so where else the core stops changes nothing.
 
-type toll struct {
+type surcharge struct {
 	ticks uint64 // by which the position is ahead of the node's Ticks
 	owed  int64  // for work on vectors, less what has been paid, since the last place where it could jump
 }
 
-var tollPart = node.NewPart(func(*node.Node) *toll { return new(toll) })
+var surchargePart = node.NewPart(func(*node.Node) *surcharge { return new(surcharge) })
 
-// sequelToll is for each instruction of a syscalls.Sequel, which the kernel fetches and decodes anew every time.
-const sequelToll = 200
+// sequelSurcharge is for each instruction of a syscalls.Sequel, which the kernel fetches and decodes anew every time.
+const sequelSurcharge = 200
 
 // A stretch between two gaugings takes at most about a second, whatever it turns out to hold.
 const (
@@ -42,20 +42,20 @@ func stretchOf(t *proc.Thread) uint64 {
 func (k *Kernel) affordable(t *proc.Thread, target uint64) uint64 {
 	g := &t.Gauge
 	if ran := t.Ticks - g.At; ran >= stretchOf(t) {
-		g.At, g.Toll, g.Work = t.Ticks, max(riscv.MeanCost(t.Process.Space, &t.Registers)-1, g.Work/ran), 0
+		g.At, g.Surcharge, g.Work = t.Ticks, max(riscv.MeanCost(t.Process.Space, &t.Registers)-1, g.Work/ran), 0
 	}
-	return min((target-k.Ticks()-1)/(1+g.Toll)+1, g.At+stretchOf(t)-t.Ticks)
+	return min((target-k.Ticks()-1)/(1+g.Surcharge)+1, g.At+stretchOf(t)-t.Ticks)
 }
 
 // charge follows a run of the core. certain says that it has stopped at a trap, or for something that is due.
-func (to *toll) charge(t *proc.Thread, executed uint64, certain bool) {
+func (to *surcharge) charge(t *proc.Thread, executed uint64, certain bool) {
 	g := &t.Gauge
-	to.ticks += executed * g.Toll
+	to.ticks += executed * g.Surcharge
 	v := t.Vectors
 	if v == nil {
 		return
 	}
-	to.owed += int64(v.Work - executed*g.Toll)
+	to.owed += int64(v.Work - executed*g.Surcharge)
 	g.Work, v.Work = g.Work+v.Work, 0
 	if certain || t.Ticks-g.At >= stretchOf(t) {
 		to.ticks, to.owed = to.ticks+uint64(max(to.owed, 0)), 0

@@ -3,7 +3,7 @@ package replica
 import pb "go.etcd.io/raft/v3/raftpb"
 
 // A checkpoint of a large heap only shortens a replay, and the next replaces it within seconds. So it goes to just enough
-// backups, the heirs, that any quorum has it. The others are spared: they keep an older checkpoint and all the log since, which
+// backups, the successors, that any quorum has it. The others are spared: they keep an older checkpoint and all the log since, which
 // is as safe. The seat that has least to replay should then take over, so a spared seat lets the others stand first, and
 // a stand-in that is still replaying yields to any seat whose checkpoint is well ahead of it. That may be the kernel's own
 // instance, which has the newest of all if it was only restarted.
@@ -40,7 +40,7 @@ func (t *tracker) spares(b *backup) bool {
 	const logPart = 4
 	unit := t.n.cfg.MaxLog
 	mostLog := min(max(t.g.store.log.base.size/logPart, sparedLogs*unit), mostLogs*unit)
-	return !t.isHeir(b) && t.n.now < b.arrears.since+sparedFor && t.logged-b.arrears.logged <= mostLog
+	return !t.isSuccessor(b) && t.n.now < b.arrears.since+sparedFor && t.logged-b.arrears.logged <= mostLog
 }
 
 // endSparing makes an offer as soon as it is due, since a log can grow fast.
@@ -54,8 +54,8 @@ func (t *tracker) endSparing() {
 	}
 }
 
-// isHeir holds for the first seats that are well, and the kernel's own in any case. For a small checkpoint it holds for all.
-func (t *tracker) isHeir(b *backup) bool {
+// isSuccessor holds for the first seats that are well, and the kernel's own in any case. For a small checkpoint it holds for all.
+func (t *tracker) isSuccessor(b *backup) bool {
 	before := 0
 	for _, other := range t.backups {
 		if other.seat < b.seat && (other.seat == 0 || t.isWell(other)) {

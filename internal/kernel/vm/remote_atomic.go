@@ -11,20 +11,20 @@ import (
 
 // When dozens of kernels each want a moment with one page, as at a barrier, even a chain of hand-overs is one
 // hop after another, and all who only read the page wait in it too. Such a page is central: its home keeps it,
-// and grants copies to read. Atomic operations go there as errands, and all that have come are done at once,
+// and grants copies to read. Atomic operations go there as remote atomics, and all that have come are done at once,
 // after one recall. A store, a reservation or a long run of operations still asks for the page, and if many do
 // so it stops being central.
 //
-// Being central is only a hint. An errand is an access by the home, under the home's own mapping and grant.
+// Being central is only a hint. A remote atomic is an access by the home, under the home's own mapping and grant.
 
-func init() { codec.Register((*errand)(nil)) }
+func init() { codec.Register((*remoteAtomic)(nil)) }
 
 // A throng is what a page's home knows of how it is asked for.
 type throng struct {
 	// askers have asked since the time from.
 	askers node.Set
 	from   int64
-	// credit grows with each rush, of which the last ended at rushed, and shrinks when errands will not do.
+	// credit grows with each rush, of which the last ended at rushed, and shrinks when remote atomics will not do.
 	credit int
 	rushed int64
 }
@@ -38,8 +38,8 @@ const (
 	rushCredit, shunCost    = 2, 1
 	leastCredit, mostCredit = -32, 8
 
-	// A thread runs at most so many errands with fewer than fightTicks between them, unless it sleeps.
-	mostErrands = 8
+	// A thread runs at most so many remote atomics with fewer than fightTicks between them, unless it sleeps.
+	mostRemoteAtomics = 8
 )
 
 // note counts a request from afar. One that shuns is to own the page, by a kernel that knew it to be central.
@@ -61,9 +61,9 @@ func (g *throng) central(n *node.Node) bool { return g.credit > 0 && n.Now()-g.r
 // errDeclined has the asker get the page in the usual way.
 const errDeclined = abi.EREMOTE
 
-type errand struct {
+type remoteAtomic struct {
 	Arena ObjectID
-	riscv.Errand
+	riscv.RemoteAtomic
 
 	// While it is pending at the home, and then its result.
 	task     *node.Task
@@ -72,8 +72,8 @@ type errand struct {
 	err      error
 }
 
-// Serve has the first errand on a page fetch it, and then do all that are pending.
-func (e *errand) Serve(t *node.Task) (any, error) {
+// Serve has the first remote atomic on a page fetch it, and then do all that are pending.
+func (e *remoteAtomic) Serve(t *node.Task) (any, error) {
 	if e.finished {
 		return e.value, e.err
 	}
@@ -81,21 +81,21 @@ func (e *errand) Serve(t *node.Task) (any, error) {
 	if a == nil {
 		return nil, errDeclined
 	}
-	alike := func(other *errand) bool { return other.Addr>>pageShift == key.Index }
+	alike := func(other *remoteAtomic) bool { return other.Addr>>pageShift == key.Index }
 	if e.task == nil {
-		e.task, a.errands = t, append(a.errands, e)
+		e.task, a.remoteAtomics = t, append(a.remoteAtomics, e)
 		if line := a.pages.pages.get(key.Index).line; line != nil {
 			line.throng.note(t, false)
 		}
 	}
-	if a.errands[slices.IndexFunc(a.errands, alike)] != e {
+	if a.remoteAtomics[slices.IndexFunc(a.remoteAtomics, alike)] != e {
 		return nil, node.ErrWait
 	}
 	page, err := a.centralPage(t, key)
 	if err == node.ErrWait {
 		return nil, err
 	}
-	a.errands = slices.DeleteFunc(a.errands, func(other *errand) bool {
+	a.remoteAtomics = slices.DeleteFunc(a.remoteAtomics, func(other *remoteAtomic) bool {
 		if other.finished = alike(other); other.finished {
 			if other.err = err; err == nil {
 				other.value = other.Do(page)
@@ -122,26 +122,26 @@ func (a *arena) centralPage(t *node.Task, key pageKey) (*[PageSize]byte, error) 
 	return a.pages.memory.modify(a.pages.own(key.Index, nil)), nil
 }
 
-// errands is what a thread keeps of this.
-type errands struct {
+// remoteAtomics is what a thread keeps of this.
+type remoteAtomics struct {
 	// run counts those in a row, of which the last was at tick.
 	run  int
 	tick uint64
 }
 
-// An Outing is a faulting instruction's attempt at an errand.
+// An Outing is a faulting instruction's attempt at a remote atomic.
 type Outing struct {
 	tried, over bool
 	ask         node.Ask
 	rd          uint8
 }
 
-// RunErrand has an instruction that has faulted done at the page's home, if that is the better way.
+// RunRemoteAtomic has an instruction that has faulted done at the page's home, if that is the better way.
 // It reports whether the instruction is finished, and may return ErrWait first. If not, Fault comes next.
-func (x *Accessor) RunErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) (done bool, err error) {
-	var request *errand
+func (x *Accessor) RunRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Trap) (done bool, err error) {
+	var request *remoteAtomic
 	if !o.tried {
-		request = x.planErrand(o, r, fault)
+		request = x.planRemoteAtomic(o, r, fault)
 		o.tried, o.over = true, request == nil
 	}
 	if o.over {
@@ -159,11 +159,11 @@ func (x *Accessor) RunErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) (d
 	if r.PC += 4; o.rd != 0 {
 		r.X[o.rd] = value
 	}
-	x.errands.tick = x.task.Node.Ticks
+	x.remoteAtomics.tick = x.task.Node.Ticks
 	return true, nil
 }
 
-func (x *Accessor) planErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) *errand {
+func (x *Accessor) planRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Trap) *remoteAtomic {
 	a := x.Space.arenaAt(fault.Addr)
 	if a == nil || fault.Access != riscv.Write || a.pages.atHome() {
 		return nil
@@ -171,16 +171,16 @@ func (x *Accessor) planErrand(o *Outing, r *riscv.Registers, fault riscv.Trap) *
 	if p := a.pages.pages.get(fault.Addr >> pageShift); !p.central || p.mode == owned {
 		return nil
 	}
-	if x.task.Node.Ticks-x.errands.tick > fightTicks {
-		x.errands.run = 0
+	if x.task.Node.Ticks-x.remoteAtomics.tick > fightTicks {
+		x.remoteAtomics.run = 0
 	}
 	in := riscv.Decode(x.Space.instruction(r.PC))
-	e, possible := riscv.ErrandOf(r, in)
-	if !possible || e.Addr != fault.Addr || x.errands.run >= mostErrands {
+	e, possible := riscv.RemoteAtomicOf(r, in)
+	if !possible || e.Addr != fault.Addr || x.remoteAtomics.run >= mostRemoteAtomics {
 		return nil
 	}
-	x.errands.run, o.rd = x.errands.run+1, in.Rd
-	return &errand{Arena: a.pages.id, Errand: e}
+	x.remoteAtomics.run, o.rd = x.remoteAtomics.run+1, in.Rd
+	return &remoteAtomic{Arena: a.pages.id, RemoteAtomic: e}
 }
 
 // instruction only looks. It returns 0, which is illegal, if the four bytes at pc are not all here.

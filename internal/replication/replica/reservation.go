@@ -10,7 +10,7 @@ type budget struct {
 	// copiedUntil is until when those are taken to be copying it, or to be waiting for their turn.
 	copiedUntil int64
 	// reserved is for the checkpoint that is next, or is being saved.
-	reserved outlay
+	reserved reservation
 	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at retryAt.
 	lacks, refusedAt, retryAt int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
@@ -124,7 +124,7 @@ func (v *saver) wasteful(p *progress) bool {
 
 // couldDropGarbage reports that it is wasteful, and that a new chain fits.
 func (v *saver) couldDropGarbage(p *progress) bool {
-	return v.wasteful(p) && v.room.admits(v.outlay(p, true), v.beside())
+	return v.wasteful(p) && v.room.admits(v.reservation(p, true), v.beside())
 }
 
 // couldSaveFiles reports that files wait to grow or to be written over, or soon would, and that a checkpoint would show how little room they take.
@@ -136,9 +136,9 @@ func (v *saver) couldSaveFiles(p *progress) bool {
 	return fits
 }
 
-// outlay estimates a checkpoint. What is new counts as if it did not compress.
-func (v *saver) outlay(p *progress, whole bool) outlay {
-	o := outlay{whole: whole, live: max(p.unsaved, min(v.live+p.unsaved, p.hints.Size)), forFiles: !transient(p)}
+// reservation estimates a checkpoint. What is new counts as if it did not compress.
+func (v *saver) reservation(p *progress, whole bool) reservation {
+	o := reservation{whole: whole, live: max(p.unsaved, min(v.live+p.unsaved, p.hints.Size)), forFiles: !transient(p)}
 	if whole {
 		o.bytes = o.live + v.queued
 		o.growth = max(0, o.bytes-v.store.log.base.size)
@@ -152,12 +152,12 @@ func (v *saver) outlay(p *progress, whole bool) outlay {
 }
 
 // choose returns the kind of checkpoint that is best, unless only the other fits beside these claims.
-func (v *saver) choose(p *progress, others Claim) (_ outlay, fits bool) {
-	best := v.outlay(p, v.startsChain(p))
+func (v *saver) choose(p *progress, others Claim) (_ reservation, fits bool) {
+	best := v.reservation(p, v.startsChain(p))
 	if v.room.host == nil || v.room.admits(best, others) {
 		return best, true
 	}
-	if other := v.outlay(p, !best.whole); !v.mustStartChain() && v.room.admits(other, others) {
+	if other := v.reservation(p, !best.whole); !v.mustStartChain() && v.room.admits(other, others) {
 		return other, true
 	}
 	return best, false
@@ -196,7 +196,7 @@ func (v *saver) reserve(p *progress) {
 	v.room.read(v.claim(p))
 }
 
-func (v *saver) refuse(p *progress, o outlay) {
+func (v *saver) refuse(p *progress, o reservation) {
 	v.lacks, v.refusedAt, v.retryAt = o.bytes, v.n.now, v.room.retryAt()
 	v.refusedSize = p.hints.Size
 	v.n.reached(v.retryAt) // so that the Node steps then

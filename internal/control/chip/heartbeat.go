@@ -21,26 +21,26 @@ import (
 )
 
 const (
-	pulseEvery = 500 * time.Millisecond
+	heartbeatEvery = 500 * time.Millisecond
 	// diskEvery is how often the disk is tried, and judgeEvery health judged. Clients of other hosts wait until that says it ails.
-	diskEvery, judgeEvery = pulseEvery / 2, pulseEvery / 4
+	diskEvery, judgeEvery = heartbeatEvery / 2, heartbeatEvery / 4
 	// The store may be on another disk, which is tried every storeEvery. That may well be a slower one, so it counts only from
 	// diskHangs on: a kernel that wants a file stands still with it.
 	storeEvery, diskHangs = time.Second, 5 * time.Second
-	// secondLook is the gap between pulses after a slow answer. It is for all hosts while a complaint is brewing, since theirs are too.
-	secondLook = pulseEvery / 5
-	// pulsePatience is how long a host has to answer before its connection is made anew.
-	pulsePatience = 3 * time.Second
+	// secondLook is the gap between heartbeats after a slow answer. It is for all hosts while a complaint is brewing, since theirs are too.
+	secondLook = heartbeatEvery / 5
+	// heartbeatPatience is how long a host has to answer before its connection is made anew.
+	heartbeatPatience = 3 * time.Second
 	// quiet is the silence after which a host is not counted on, though it is far from lost.
 	quiet = 2 * time.Second
 )
 
-// A pulse is what a steward says of its host.
-type pulse struct {
+// A heartbeat is what a controller says of its host.
+type heartbeat struct {
 	// Process names its `rookery host`, and Hears has those that answer it for the other hosts.
 	Process string
 	Hears   map[int]hearing `json:",omitempty"`
-	// Asked counts, by host, the pulses that it has been asked for.
+	// Asked counts, by host, the heartbeats that it has been asked for.
 	Asked map[int]int `json:",omitempty"`
 	// Known counts the decrees that it knows. It lists them for one who asks with fewer.
 	Known   int
@@ -60,52 +60,52 @@ type pulse struct {
 	Memo replica.MemoName
 }
 
-// A hearing counts the pulses that have come from one process.
+// A hearing counts the heartbeats that have come from one process.
 type hearing struct {
-	Process string
-	Pulses  int
+	Process    string
+	Heartbeats int
 }
 
-// peer is what a steward knows of another host.
+// peer is what a controller knows of another host.
 type peer struct {
-	pulse
-	// Time is counted in this steward's own beats, so that after a pause of its own it does not miss everybody.
+	heartbeat
+	// Time is counted in this controller's own beats, so that after a pause of its own it does not miss everybody.
 	missed, steady int
 	behind         int // how long it has known fewer decrees
 	reach          members.Reach
 	heard          hearing
-	asked          int // how many pulses it has asked for
+	asked          int // how many heartbeats it has asked for
 	// rival is the first that it told of another process in this host's place.
 	rival hearing
 	// estranged says that it refused the last call, for decrees that have parted ways.
 	estranged bool
 }
 
-func (p peer) silence() time.Duration { return time.Duration(p.missed) * pulseEvery }
+func (p peer) silence() time.Duration { return time.Duration(p.missed) * heartbeatEvery }
 
 func (p peer) isHeard() bool { return p.silence() <= quiet }
 
-func (s *steward) peer(host int) (p peer) {
+func (s *controller) peer(host int) (p peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if known := s.peers[host]; known != nil {
 		p = *known
 	}
 	if host == s.chip.Here {
-		p.pulse = s.own
+		p.heartbeat = s.own
 	}
 	return p
 }
 
-func (s *steward) update(change func()) {
+func (s *controller) update(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change()
 }
 
-// pulse is for one who knows so many decrees.
-func (s *steward) pulse(known int) pulse {
-	p, r := s.peer(s.chip.Here).pulse, s.chip.roster()
+// heartbeat is for one who knows so many decrees.
+func (s *controller) heartbeat(known int) heartbeat {
+	p, r := s.peer(s.chip.Here).heartbeat, s.chip.membership()
 	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
 	p.History, p.Asked = r.History(), map[int]int{}
 	s.update(func() {
@@ -119,10 +119,10 @@ func (s *steward) pulse(known int) pulse {
 	return p
 }
 
-// answerPulses answers each number with a pulse.
-func (s *steward) answerPulses(conn net.Conn, caller int) {
+// answerHeartbeats answers each number with a heartbeat.
+func (s *controller) answerHeartbeats(conn net.Conn, caller int) {
 	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
-	for known := s.chip.roster().Len(); out.Encode(s.pulse(known)) == nil && in.Decode(&known) == nil; {
+	for known := s.chip.membership().Len(); out.Encode(s.heartbeat(known)) == nil && in.Decode(&known) == nil; {
 		s.update(func() {
 			if p := s.peers[caller]; p != nil {
 				p.asked++
@@ -132,10 +132,10 @@ func (s *steward) answerPulses(conn net.Conn, caller int) {
 }
 
 // feelAll beats the time, and has every host felt from when it gets a place.
-func (s *steward) feelAll(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, pulseEvery) {
-		known := s.chip.roster().Len()
-		for host := range s.chip.roster().Hosts() {
+func (s *controller) feelAll(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, heartbeatEvery) {
+		known := s.chip.membership().Len()
+		for host := range s.chip.membership().Hosts() {
 			s.update(func() {
 				p := s.peers[host]
 				if p == nil {
@@ -161,31 +161,31 @@ func (s *steward) feelAll(ctx context.Context) {
 }
 
 // feel also calls a host that has been removed, though seldom: if this one is far behind, that may be the only one it knows of.
-func (s *steward) feel(ctx context.Context, host int, p *peer) {
+func (s *controller) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
 		address := s.chip.addressOf(host)
-		err := s.chip.call(ctx, host, errand{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
+		err := s.chip.call(ctx, host, rpc{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
 			s.update(func() { p.estranged = false })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
-			_ = conn.SetDeadline(time.Now().Add(pulsePatience)) // it fails only if the read will
-			for gap, err := pulseEvery, in.Decode(new(pulse)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
-				var told pulse
+			_ = conn.SetDeadline(time.Now().Add(heartbeatPatience)) // it fails only if the read will
+			for gap, err := heartbeatEvery, in.Decode(new(heartbeat)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
+				var told heartbeat
 				asked := time.Now()
 				s.update(func() { p.reach.Ask(asked) })
-				_ = conn.SetDeadline(asked.Add(pulsePatience))
-				if out.Encode(s.chip.roster().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.roster().History()) {
+				_ = conn.SetDeadline(asked.Add(heartbeatPatience))
+				if out.Encode(s.chip.membership().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.membership().History()) {
 					break
 				}
 				s.update(func() {
 					if told.Ailment != p.Ailment || !maps.Equal(told.Complaints, p.Complaints) {
 						s.announceSoon()
 					}
-					p.pulse, p.missed, gap = told, 0, pulseEvery
+					p.heartbeat, p.missed, gap = told, 0, heartbeatEvery
 					if told.Process != p.heard.Process {
 						p.heard = hearing{Process: told.Process}
 					}
-					p.heard.Pulses++
+					p.heard.Heartbeats++
 					if mine := told.Hears[s.chip.Here]; mine.Process != p.rival.Process {
 						p.rival = mine
 					}
@@ -194,7 +194,7 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 					}
 				})
 				if told.Decrees != nil {
-					go s.acceptor.Learn(told.Decrees) // if that fails, the next pulse has them too
+					go s.acceptor.Learn(told.Decrees) // if that fails, the next heartbeat has them too
 				}
 			}
 			return nil
@@ -204,20 +204,20 @@ func (s *steward) feel(ctx context.Context, host int, p *peer) {
 			s.say(err.Error())
 		}
 		s.update(func() { p.estranged = estranged })
-		for waited := time.Duration(0); sleep(ctx, pulseEvery) && waited < seldom && !s.chip.roster().Concerns(host); {
-			waited += pulseEvery
+		for waited := time.Duration(0); sleep(ctx, heartbeatEvery) && waited < seldom && !s.chip.membership().Concerns(host); {
+			waited += heartbeatEvery
 		}
 	}
 }
 
 // isReplaced reports whether most of the other members go on hearing another process in this host's place. That cannot be an
 // earlier one in this folder, which has ended. The two would take each other's seats without end.
-func (s *steward) isReplaced() bool {
-	const pulses = 3 // more than can have been on their way
+func (s *controller) isReplaced() bool {
+	const heartbeats = 3 // more than can have been on their way
 	others, count := s.chip.others(s.chip.Here), 0
 	for _, host := range others {
 		p := s.peer(host)
-		if now := p.Hears[s.chip.Here]; p.isHeard() && now.Process != s.process && now.Pulses >= p.rival.Pulses+pulses {
+		if now := p.Hears[s.chip.Here]; p.isHeard() && now.Process != s.process && now.Heartbeats >= p.rival.Heartbeats+heartbeats {
 			count++
 		}
 	}
@@ -268,7 +268,7 @@ func compute() error {
 }
 
 // examine keeps the host's vitals up to date, and its verdicts on them and on the other hosts' networks.
-func (s *steward) examine(ctx context.Context) {
+func (s *controller) examine(ctx context.Context) {
 	var disk, store, processor probe
 	var health members.Health
 	var room atomic.Int64
@@ -279,7 +279,7 @@ func (s *steward) examine(ctx context.Context) {
 		return instance.ProbeDisk(s.chip.Instances())
 	})
 	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
-	go processor.repeat(ctx, pulseEvery, compute)
+	go processor.repeat(ctx, heartbeatEvery, compute)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
 		for _, host := range s.chip.others(s.chip.Here) {
@@ -320,7 +320,7 @@ func diskTrouble(err error) (full bool, broken string) {
 }
 
 // judgeNetworks returns the median round trip to the other members, and the complaints of those to which it is far longer.
-func (s *steward) judgeNetworks() (usual time.Duration, complaints map[int]string) {
+func (s *controller) judgeNetworks() (usual time.Duration, complaints map[int]string) {
 	others, now := s.chip.others(s.chip.Here), time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -335,28 +335,28 @@ func (s *steward) judgeNetworks() (usual time.Duration, complaints map[int]strin
 		if complaint := reach.Judge(now, usual); complaint != "" {
 			complaints[host] = complaint
 		} else if reach.IsSuspect() {
-			s.alertUntil = now.Add(2 * pulseEvery)
+			s.alertUntil = now.Add(2 * heartbeatEvery)
 		}
 	}
 	return usual, complaints
 }
 
 // ailmentOf says why a member should run no kernels, if so: by its own word, or by that of the others that are heard.
-func (s *steward) ailmentOf(host int) string {
+func (s *controller) ailmentOf(host int) string {
 	hosts := s.chip.Layout().Members()
-	pulses := make([]*pulse, slices.Max(hosts)+1)
+	heartbeats := make([]*heartbeat, slices.Max(hosts)+1)
 	for _, other := range hosts {
 		if p := s.peer(other); p.isHeard() {
-			pulses[other] = &p.pulse
+			heartbeats[other] = &p.heartbeat
 		}
 	}
-	return cmp.Or(s.peer(host).Ailment, consensusOn(host, pulses))
+	return cmp.Or(s.peer(host).Ailment, consensusOn(host, heartbeats))
 }
 
-// consensusOn takes the pulses by host, with nil for those that have no say.
-func consensusOn(host int, pulses []*pulse) string {
+// consensusOn takes the heartbeats by host, with nil for those that have no say.
+func consensusOn(host int, heartbeats []*heartbeat) string {
 	var complaints []string
-	for other, p := range pulses {
+	for other, p := range heartbeats {
 		if p != nil && other != host {
 			complaints = append(complaints, p.Complaints[host])
 		}

@@ -15,26 +15,26 @@ import (
 	"rookery/internal/replication/instance"
 )
 
-// office answers the errands of other hosts.
-type office struct {
-	chip    atomic.Pointer[Chip]    // is replaced when the chip is founded
-	steward atomic.Pointer[steward] // is set then, on a chip that can change its hosts
+// RPC server answers the RPCs of other hosts.
+type rpcServer struct {
+	chip       atomic.Pointer[Chip]       // is replaced when the chip is founded
+	controller atomic.Pointer[controller] // is set then, on a chip that can change its hosts
 	// sought is the identity of the chip that the host has found, while it is not yet enrolled in that.
 	sought  atomic.Pointer[string]
 	process string
-	busy    sync.RWMutex // read-locked by an errand that must be answered before the host ends
+	busy    sync.RWMutex // read-locked by an RPC that must be answered before the host ends
 }
 
-// Chip implements instance.Office.
-func (o *office) Chip() instance.Chip { return o.chip.Load().Instances() }
+// Chip implements instance.RPCServer.
+func (o *rpcServer) Chip() instance.Chip { return o.chip.Load().Instances() }
 
-func (o *office) greeting() greeting {
+func (o *rpcServer) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.roster().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.mayBeMixed()}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.mayBeMixed()}
 }
 
 // isFor reports whether the host is in a chip, or is waiting to be taken into it.
-func (o *office) isFor(identity string) bool {
+func (o *rpcServer) isFor(identity string) bool {
 	if c := o.chip.Load(); c.Founders != nil {
 		return identity == c.Instances().Identity
 	}
@@ -42,9 +42,9 @@ func (o *office) isFor(identity string) bool {
 	return sought != nil && identity == *sought
 }
 
-// Answer implements instance.Office.
-func (o *office) Answer(ctx context.Context, conn net.Conn) {
-	var e errand
+// Answer implements instance.RPCServer.
+func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) {
+	var e rpc
 	var answer outcome
 	decoder := json.NewDecoder(conn)
 	err := decoder.Decode(&e)
@@ -52,7 +52,7 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		o.busy.RLock()
 		defer o.busy.RUnlock()
 	}
-	switch c, s := o.chip.Load(), o.steward.Load(); {
+	switch c, s := o.chip.Load(), o.controller.Load(); {
 	case err != nil:
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
@@ -81,11 +81,11 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 		err = errors.New("it belongs to another chip")
 	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
-		answer.Pulse = s.pulse(e.Known)
+		answer.Heartbeat = s.heartbeat(e.Known)
 	case e.Verb == keepFeeling && s != nil:
-		s.answerPulses(conn, e.From)
+		s.answerHeartbeats(conn, e.From)
 		return
-	case e.Verb == decide && e.Known > c.roster().Len():
+	case e.Verb == decide && e.Known > c.membership().Len():
 		err = errors.New("it has yet to learn of some decrees")
 	case e.Verb == decide && s != nil:
 		answer.Answer = s.acceptor.Answer(e.Request)
@@ -100,9 +100,9 @@ func (o *office) Answer(ctx context.Context, conn net.Conn) {
 	_ = json.NewEncoder(conn).Encode(answer) // the caller notices
 }
 
-// showLife writes a blank now and then until it is stopped, by which the caller tells a long errand from a host that is frozen.
+// showLife writes a blank now and then until it is stopped, by which the caller tells a long RPC from a host that is frozen.
 // A host whose disk hangs is no better, and writes none.
-func showLife(w io.Writer, s *steward) (stop func()) {
+func showLife(w io.Writer, s *controller) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var showing sync.WaitGroup
 	showing.Go(func() {

@@ -19,9 +19,9 @@ import (
 	"rookery/internal/storage/image"
 )
 
-// An errand is something that has to be done on a particular host. On another host than this, it
+// An RPC is something that has to be done on a particular host. On another host than this, it
 // crosses a connection of its own as JSON, and is answered with an outcome.
-type errand struct {
+type rpc struct {
 	Verb verb
 	// IDs are instances of that host.
 	IDs []int
@@ -31,7 +31,7 @@ type errand struct {
 	From int
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
-	// Known counts the decrees that one who feels the host's pulse knows, or that the host must know already to decide.
+	// Known counts the decrees that one who feels the host's heartbeat knows, or that the host must know already to decide.
 	Known int
 	// Identity is that of the caller's chip, and Request is for the host's acceptor.
 	Identity string
@@ -63,10 +63,10 @@ const (
 	stamps     verb = "stamps"
 	keepStamps verb = "keep stamps"
 	dropStamps verb = "drop stamps"
-	// These are for the steward, so even this host's own must go to its office.
+	// These are for the controller, so even this host's own must go to its RPC server.
 	decide      verb = "decide"
 	feel        verb = "feel"
-	keepFeeling verb = "keep feeling" // is answered with pulses, and no outcome
+	keepFeeling verb = "keep feeling" // is answered with heartbeats, and no outcome
 )
 
 type outcome struct {
@@ -81,7 +81,7 @@ type outcome struct {
 	Waits       []stamp.Wait   `json:",omitempty"`
 	Trees       []image.Hash   `json:",omitempty"`
 	Answer      members.Answer `json:",omitzero"`
-	Pulse       pulse          `json:",omitzero"`
+	Heartbeat   heartbeat      `json:",omitzero"`
 	// Decrees are those that a host knew when it had been taken down.
 	Decrees []members.Decree `json:",omitempty"`
 	// Detours gives the relay by which the host reaches each that it cannot reach directly.
@@ -105,15 +105,15 @@ type sighting struct {
 	Awaited      string
 }
 
-// unreachableError is the failure of an errand that may not have been done.
+// unreachableError is the failure of an RPC that may not have been done.
 type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
 
 func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)) }
 
-// carryOut does an errand on this host.
-func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
+// carryOut does an RPC on this host.
+func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	switch e.Verb {
 	case pull:
 		return outcome{Store: c.Store.Identity()}, c.pullTrees(ctx, e.Hashes, e.From)
@@ -165,7 +165,7 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
 	case down:
 		err = c.downHere(ctx)
-		o.Decrees = c.roster().Decrees() // which may have brought in a host that the caller does not know
+		o.Decrees = c.membership().Decrees() // which may have brought in a host that the caller does not know
 		return o, err
 	}
 	if err := c.checkInReach(); err != nil {
@@ -184,24 +184,24 @@ func (c *Chip) carryOut(ctx context.Context, e errand) (o outcome, err error) {
 		case pause:
 			return c.pauseHere(ctx, e.IDs)
 		}
-		return fmt.Errorf("no errand is called %q", e.Verb)
+		return fmt.Errorf("no RPC is called %q", e.Verb)
 	})
 }
 
-// ask has an errand done on a host, which may be this one.
-func (c *Chip) ask(ctx context.Context, host int, e errand) (o outcome, err error) {
+// ask has an RPC done on a host, which may be this one.
+func (c *Chip) ask(ctx context.Context, host int, e rpc) (o outcome, err error) {
 	if host == c.Here {
 		return c.carryOut(ctx, e)
 	}
-	return c.askOffice(ctx, host, e)
+	return c.askRPCServer(ctx, host, e)
 }
 
-func (c *Chip) askOffice(ctx context.Context, host int, e errand) (o outcome, err error) {
+func (c *Chip) askRPCServer(ctx context.Context, host int, e rpc) (o outcome, err error) {
 	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
 }
 
-// askWith has an errand done on another host, and writes what is to follow it. The host may refuse before it has read all that.
-func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.Conn) error) (o outcome, err error) {
+// askWith has an RPC done on another host, and writes what is to follow it. The host may refuse before it has read all that.
+func (c *Chip) askWith(ctx context.Context, host int, e rpc, write func(net.Conn) error) (o outcome, err error) {
 	err = c.call(ctx, host, e, func(conn net.Conn) error {
 		failed := make(chan error, 1)
 		go func() { // it ends with the connection
@@ -225,15 +225,15 @@ func (c *Chip) askWith(ctx context.Context, host int, e errand, write func(net.C
 	return o, err
 }
 
-// call sends an errand to another host, and has the answer read.
-func (c *Chip) call(ctx context.Context, host int, e errand, read func(net.Conn) error) error {
+// call sends an RPC to another host, and has the answer read.
+func (c *Chip) call(ctx context.Context, host int, e rpc, read func(net.Conn) error) error {
 	chip := c.Instances()
 	e.Identity = chip.Identity
 	var history members.History
 	if e.Verb != greet && !c.IsOutside() && !c.anyHistory {
-		history = chip.Roster().History()
+		history = chip.Membership().History()
 	}
-	conn, err := instance.CallOffice(ctx, chip, host, history)
+	conn, err := instance.CallRPCServer(ctx, chip, host, history)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -289,7 +289,7 @@ func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
 		return err
 	}
 	return c.byHost(ids, func(host int, ids []int) error {
-		_, err := c.ask(ctx, host, errand{Verb: v, IDs: ids})
+		_, err := c.ask(ctx, host, rpc{Verb: v, IDs: ids})
 		return err
 	})
 }

@@ -23,20 +23,20 @@ import (
 //
 // Invariant: a host's folder has the decrees, or a mark which says that it has never had any. So one that has lost them can tell.
 
-// rosters has the longest that this process has seen of each chip, which saves working the Layout out again.
-var rosters = struct {
+// memberships has the longest that this process has seen of each chip, which saves working the Layout out again.
+var memberships = struct {
 	sync.Mutex
-	byChip map[[2]string]*knownRoster // by state and identity
-}{byChip: map[[2]string]*knownRoster{}}
+	byChip map[[2]string]*knownMembership // by state and identity
+}{byChip: map[[2]string]*knownMembership{}}
 
-type knownRoster struct {
-	*members.Roster
+type knownMembership struct {
+	*members.Membership
 	files [2]fileStamp // as they were when they were last read
 }
 
 type fileStamp struct{ size, changed int64 }
 
-func (c Chip) rosterFiles() [2]string {
+func (c Chip) membershipFiles() [2]string {
 	return [2]string{filepath.Join(c.State, "members.copy.json"), filepath.Join(c.State, "members.json")}
 }
 
@@ -53,12 +53,12 @@ func readDecrees(path string) (decrees []members.Decree, err error) {
 	return decrees, err
 }
 
-// Roster is the one that c was made with: see Current.
-func (c Chip) Roster() *members.Roster {
-	if c.roster == nil {
+// Membership is the one that c was made with: see Current.
+func (c Chip) Membership() *members.Membership {
+	if c.membership == nil {
 		return members.Found(c.Kernels, len(c.Hosts))
 	}
-	return c.roster
+	return c.membership
 }
 
 // Current returns the chip as its hosts are now, as far as this host knows.
@@ -69,15 +69,15 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 	if c = c.readdressed(); !c.takesDecrees() {
 		return c
 	}
-	rosters.Lock()
-	defer rosters.Unlock()
-	known := rosters.byChip[[2]string{c.State, c.Identity}]
+	memberships.Lock()
+	defer memberships.Unlock()
+	known := memberships.byChip[[2]string{c.State, c.Identity}]
 	if known == nil {
-		known = &knownRoster{Roster: c.Roster()}
-		rosters.byChip[[2]string{c.State, c.Identity}] = known
+		known = &knownMembership{Membership: c.Membership()}
+		memberships.byChip[[2]string{c.State, c.Identity}] = known
 	}
 	// What cannot be read leaves the host behind the others, which is as safe as being late.
-	for i, path := range c.rosterFiles() {
+	for i, path := range c.membershipFiles() {
 		info, err := os.Stat(path)
 		if err != nil {
 			continue
@@ -85,20 +85,20 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 		if stamp := (fileStamp{info.Size(), info.ModTime().UnixNano()}); stamp != known.files[i] {
 			if saved, err := readDecrees(path); err == nil {
 				if !members.Agree(known.Decrees(), saved) {
-					known.Roster = members.Found(c.Kernels, known.Layout().Hosts)
+					known.Membership = members.Found(c.Kernels, known.Layout().Hosts)
 				}
-				known.Roster, known.files[i] = known.With(saved), stamp
+				known.Membership, known.files[i] = known.With(saved), stamp
 			}
 		}
 	}
-	known.Roster = known.With(decrees)
+	known.Membership = known.With(decrees)
 	if known.Len() == 0 {
 		return c
 	}
-	c.roster, c.Hosts = known.Roster, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
+	c.membership, c.Hosts = known.Membership, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
 	for host := range c.Hosts {
 		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
-		if move, moved := c.Moves[host]; moved && move.Holds(known.Roster, host) {
+		if move, moved := c.Moves[host]; moved && move.Holds(known.Membership, host) {
 			c.Hosts[host] = move.Address
 		}
 	}
@@ -115,7 +115,7 @@ type Move struct {
 }
 
 // Holds reports that no later decree has given the host another.
-func (m Move) Holds(r *members.Roster, host int) bool {
+func (m Move) Holds(r *members.Membership, host int) bool {
 	return !slices.ContainsFunc(r.Decrees()[min(m.After, r.Len()):], func(d members.Decree) bool {
 		return d.Wish.Host == host && d.Wish.Wanted
 	})
@@ -132,21 +132,21 @@ func (c Chip) mostHosts() int {
 
 func (c Chip) mostInstances() int { return c.Layout().InstancesWith(c.mostHosts()) }
 
-// BeginRoster is for a folder that is about to become a host's, and has been given whatever decrees there are.
-func BeginRoster(chip Chip) error {
-	if !chip.takesDecrees() || chip.Roster().Len() > 0 {
+// BeginMembership is for a folder that is about to become a host's, and has been given whatever decrees there are.
+func BeginMembership(chip Chip) error {
+	if !chip.takesDecrees() || chip.Membership().Len() > 0 {
 		return nil
 	}
 	return hostfile.Write(chip.noDecreesMark(), nil)
 }
 
-// SaveRoster returns when the decrees are on the disk. Announce puts them in force.
-func SaveRoster(chip Chip, decrees []members.Decree) error {
+// SaveMembership returns when the decrees are on the disk. Announce puts them in force.
+func SaveMembership(chip Chip, decrees []members.Decree) error {
 	text, err := json.Marshal(decrees)
 	if err != nil {
 		return err
 	}
-	for _, path := range chip.rosterFiles() {
+	for _, path := range chip.membershipFiles() {
 		if err := hostfile.Write(path, hostfile.WithSum(text)); err != nil {
 			return err
 		}
@@ -155,14 +155,14 @@ func SaveRoster(chip Chip, decrees []members.Decree) error {
 	return nil
 }
 
-// CheckRoster fails if the decrees are missing or damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
+// CheckMembership fails if the decrees are missing or damaged or cannot be read, and there is no good copy. Otherwise Current knows them from then on.
 // It comes before a process opens seats or starts instances: one that began with an old Layout would take the seats of the later ones
 // for new, and so an emptied disk for one that lacks nothing.
-func CheckRoster(chip Chip) (damage error) {
+func CheckMembership(chip Chip) (damage error) {
 	if _, err := os.Lstat(chip.noDecreesMark()); err != nil && chip.takesDecrees() { // first, since it goes only once they are there
-		damage = fmt.Errorf("%s is missing, and so is its copy: restore it, or start this host with an empty folder (%w)", chip.rosterFiles()[1], err)
+		damage = fmt.Errorf("%s is missing, and so is its copy: restore it, or start this host with an empty folder (%w)", chip.membershipFiles()[1], err)
 	}
-	for _, path := range chip.rosterFiles() {
+	for _, path := range chip.membershipFiles() {
 		switch decrees, err := readDecrees(path); {
 		case err == nil:
 			chip.Knowing(decrees)
@@ -174,15 +174,15 @@ func CheckRoster(chip Chip) (damage error) {
 	return damage
 }
 
-// ForgetRoster removes the decrees from the disk.
-func ForgetRoster(chip Chip) (err error) {
-	for _, path := range chip.rosterFiles() {
+// ForgetMembership removes the decrees from the disk.
+func ForgetMembership(chip Chip) (err error) {
+	for _, path := range chip.membershipFiles() {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return errors.Join(err, os.RemoveAll(chip.noDecreesMark()))
 }
 
-// Advice is what a host tells its instances of the hosts, besides the roster.
+// Advice is what a host tells its instances of the hosts, besides the membership.
 type Advice struct {
 	// Ailing hosts should run no kernels.
 	Ailing []int
@@ -196,8 +196,8 @@ func (c Chip) adviceFile() string { return filepath.Join(c.State, "advice.json")
 // SaveAdvice replaces the advice. Announce puts it in force.
 func SaveAdvice(chip Chip, a Advice) error { return replaceJSON(chip.adviceFile(), a) }
 
-// loadRoster reads the roster and the advice. What cannot be read stays as it was, until the host announces it again.
-func (n *network) loadRoster() {
+// loadMembership reads the membership and the advice. What cannot be read stays as it was, until the host announces it again.
+func (n *network) loadMembership() {
 	n.cfg.Chip = n.cfg.Chip.Current()
 	if text, err := os.ReadFile(n.cfg.Chip.adviceFile()); err == nil || errors.Is(err, fs.ErrNotExist) {
 		n.advice = Advice{}
@@ -205,7 +205,7 @@ func (n *network) loadRoster() {
 	}
 }
 
-// rearrange gives the Node what loadRoster has read. An instance that now belongs elsewhere keeps its version, and
+// rearrange gives the Node what loadMembership has read. An instance that now belongs elsewhere keeps its version, and
 // so is heard by nobody until it is killed.
 func (s *server) rearrange() {
 	if chip := s.network.cfg.Chip; chip.IsLocal(s.cfg.ID) && chip.Layout().Exists(s.cfg.ID) {
@@ -214,7 +214,7 @@ func (s *server) rearrange() {
 	s.node.SetAiling(s.advice.Ailing)
 }
 
-// reload reads the faults and the roster, and starts to read the clocks of new hosts.
+// reload reads the faults and the membership, and starts to read the clocks of new hosts.
 func (x *exchange) reload(ctx context.Context) {
 	x.reloading.Lock()
 	defer x.reloading.Unlock()
@@ -233,15 +233,15 @@ func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
 
 // awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
 func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
-	for !x.chip().Roster().Concerns(host) && pause(ctx, soundEvery) {
+	for !x.chip().Membership().Concerns(host) && pause(ctx, soundEvery) {
 	}
 	return ctx.Err() == nil
 }
 
-// followRoster keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
+// followMembership keeps an attachment up with the hosts. Its own host, if it has one, may have been lost or cut off, and then
 // learns nothing more. So it asks the members in turn, and does so even while all seems well: a seat moves without
 // breaking a line, and a leader that is cut off still answers. It asks sooner if a line has broken or the kernel is silent.
-func (a *Attachment) followRoster() {
+func (a *Attachment) followMembership() {
 	const (
 		lookEvery = time.Second
 		askEvery  = 3 * time.Second
@@ -257,7 +257,7 @@ func (a *Attachment) followRoster() {
 			turn, asked = turn+1, time.Now()
 			decrees = old.Current().askDecrees(a.life, hosts[turn%len(hosts)], lookEvery)
 		}
-		if chip := old.Knowing(decrees); chip.Roster().Len() > old.Roster().Len() {
+		if chip := old.Knowing(decrees); chip.Membership().Len() > old.Membership().Len() {
 			a.update(func() {
 				a.chip = chip
 				a.client.SetLayout(chip.Layout())
@@ -276,7 +276,7 @@ func (a *Attachment) followRoster() {
 func (c Chip) askDecrees(ctx context.Context, host int, patience time.Duration) (decrees []members.Decree) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := c.callHost(ctx, host, request{Roster: true})
+	conn, err := c.callHost(ctx, host, request{Membership: true})
 	if err != nil {
 		return nil
 	}

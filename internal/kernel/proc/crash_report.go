@@ -11,9 +11,9 @@ import (
 
 func init() { codec.Register(tellOfCrash{}) }
 
-// An autopsy tells the user where a thread was when a signal killed its process. It is made only for a client that has a
+// A crash report tells the user where a thread was when a signal killed its process. It is made only for a client that has a
 // terminal to show it on. The kernel looks the function up itself, since the program may be one that the job has just built.
-type autopsy struct {
+type crashReport struct {
 	client machine.Peer
 	crash  debug.Crash
 	found  bool // crash is complete
@@ -22,20 +22,20 @@ type autopsy struct {
 	ask     node.Ask
 }
 
-// beginAutopsy tells the other threads to end at once. This one keeps the address space alive until it has looked.
-func (t *Thread) beginAutopsy(info abi.SigInfo, a *Attributes) {
+// beginCrashReport tells the other threads to end at once. This one keeps the address space alive until it has looked.
+func (t *Thread) beginCrashReport(info abi.SigInfo, a *Attributes) {
 	crash := debug.Crash{PID: int32(t.Process.PID), Program: a.Exe, Signal: info.Signal, PC: t.Registers.PC}
 	if isFault(info) && (info.Signal == abi.SIGSEGV || info.Signal == abi.SIGBUS) && info.Code != abi.SI_KERNEL {
 		crash.Accessed = new(faultAddress(info))
 	}
-	t.autopsy = &autopsy{client: a.ToldOfCrashes, crash: crash}
-	if t.autopsy.crash.Illegal = isFault(info) && info.Signal == abi.SIGILL; t.autopsy.crash.Illegal {
-		t.autopsy.crash.Has = t.Task.Node.Self().Extensions
+	t.crashReport = &crashReport{client: a.ToldOfCrashes, crash: crash}
+	if t.crashReport.crash.Illegal = isFault(info) && info.Signal == abi.SIGILL; t.crashReport.crash.Illegal {
+		t.crashReport.crash.Has = t.Task.Node.Self().Extensions
 	}
 	t.Process.Terminate(abi.StatusKilled(info.Signal))
 }
 
-func (a *autopsy) step(t *Thread) error {
+func (a *crashReport) step(t *Thread) error {
 	if !a.found && a.examine(t) == node.ErrWait {
 		return node.ErrWait
 	}
@@ -44,13 +44,13 @@ func (a *autopsy) step(t *Thread) error {
 	if a.ask.Do(t.Task, t.Process.Job.Home, tellOfCrash{a.client, a.crash}) == node.ErrWait {
 		return node.ErrWait
 	}
-	t.autopsy = nil
+	t.crashReport = nil
 	t.ExitGroup(abi.StatusKilled(a.crash.Signal))
 	return nil
 }
 
 // examine fills in as much as it can find.
-func (a *autopsy) examine(t *Thread) error {
+func (a *crashReport) examine(t *Thread) error {
 	c := &a.crash
 	if c.Illegal && a.symbols.Header == nil {
 		var word [4]byte
@@ -70,7 +70,7 @@ func (a *autopsy) examine(t *Thread) error {
 	return a.findFunction(readerOf(t, source))
 }
 
-func (a *autopsy) findFunction(read debug.Reader) (err error) {
+func (a *crashReport) findFunction(read debug.Reader) (err error) {
 	const longestName = 200
 	if err := a.symbols.ReadTable(read); err != nil {
 		return err

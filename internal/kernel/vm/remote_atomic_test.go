@@ -27,7 +27,7 @@ func TestCrowdedPageStaysAtHome(t *testing.T) {
 		registers.X[11], registers.X[12] = 1, data.Start
 		return r.Start(on, func(t *node.Task, _ *node.Ask) (any, error) {
 			x.task = t
-			if done, err := x.RunErrand(&outing, &registers, riscv.Trap{Access: riscv.Write, Addr: data.Start}); done || err != nil {
+			if done, err := x.RunRemoteAtomic(&outing, &registers, riscv.Trap{Access: riscv.Write, Addr: data.Start}); done || err != nil {
 				return nil, err
 			}
 			word, err := x.Word(data.Start)

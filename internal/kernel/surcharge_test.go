@@ -11,7 +11,7 @@ import (
 	"rookery/internal/riscv/jit"
 )
 
-// The simulator's replay, in other slices and by the other engine, shows that the toll is the same.
+// The simulator's replay, in other slices and by the other engine, shows that the surcharge is the same.
 func TestCostlyInstructionsMoveThePositionFurther(t *testing.T) {
 	t.Parallel()
 	guest, translator := compile(t, "testdata/costly.c"), jit.New("")

@@ -18,33 +18,33 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// A steward is the part of `rookery host` that keeps the roster. Each feels the others' pulses (pulse.go) and votes. The first
+// A controller is the part of `rookery host` that keeps the membership. Each feels the others' heartbeats (heartbeat.go) and votes. The first
 // member that is well also proposes the changes that are due (changes.go). Two may do so at once, which costs only time.
-type steward struct {
+type controller struct {
 	chip     *Chip
-	process  string // the office's
+	process  string // the RPC server's
 	say      func(string)
 	acceptor *members.Acceptor
-	// changed has a token if the instances may not have been told the latest roster and advice.
+	// changed has a token if the instances may not have been told the latest membership and advice.
 	changed chan struct{}
 	// advising keeps old advice from being written over new.
 	advising sync.Mutex
 
 	mu      sync.Mutex
-	own     pulse
+	own     heartbeat
 	peers   map[int]*peer
 	shunned []int
 	// cannotKeep is why the store has failed to take the jobs' files, for as long as it does.
 	cannotKeep error
-	// alertUntil is how long pulses are felt at secondLook.
+	// alertUntil is how long heartbeats are felt at secondLook.
 	alertUntil time.Time
 }
 
 func (c *Chip) voteFile() string { return c.path("vote.json") }
 
-// newSteward reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
-func newSteward(c *Chip, process string, first bool, memory Bytes, say func(string)) (*steward, error) {
-	s := &steward{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
+// newController reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
+func newController(c *Chip, process string, first bool, memory Bytes, say func(string)) (*controller, error) {
+	s := &controller{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
 	s.own.Memory, s.own.Marked = memory, first
 	if c.Here < len(c.HostMemory) {
 		s.own.Memory = c.ownMemory()
@@ -56,15 +56,15 @@ func newSteward(c *Chip, process string, first bool, memory Bytes, say func(stri
 		err = s.SaveVote(*vote)
 	case errors.Is(err, fs.ErrNotExist) || err == nil && hostfile.UnmarshalSummed(text, vote) != nil:
 		vote, err = nil, nil
-	case vote.Number == c.roster().Len():
+	case vote.Number == c.membership().Len():
 		s.shun(*vote)
 	}
-	s.acceptor = members.NewAcceptor(c.Here, s, c.roster(), vote, first)
+	s.acceptor = members.NewAcceptor(c.Here, s, c.membership(), vote, first)
 	return s, err
 }
 
-// run starts all that a steward does, until ctx is done.
-func (s *steward) run(ctx context.Context, first bool) {
+// run starts all that a controller does, until ctx is done.
+func (s *controller) run(ctx context.Context, first bool) {
 	s.announceSoon()
 	go s.keepPools(ctx, first)
 	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges} {
@@ -72,10 +72,10 @@ func (s *steward) run(ctx context.Context, first bool) {
 	}
 }
 
-// SaveRoster is part of members.Storage, as are SaveVote and Misses.
-func (s *steward) SaveRoster(r *members.Roster) error {
-	old := s.chip.roster()
-	if err := instance.SaveRoster(s.chip.Instances(), r.Decrees()); err != nil {
+// SaveMembership is part of members.Storage, as are SaveVote and Misses.
+func (s *controller) SaveMembership(r *members.Membership) error {
+	old := s.chip.membership()
+	if err := instance.SaveMembership(s.chip.Instances(), r.Decrees()); err != nil {
 		return err
 	}
 	s.shun(members.Vote{})
@@ -96,7 +96,7 @@ func (s *steward) SaveRoster(r *members.Roster) error {
 	return nil
 }
 
-func (s *steward) SaveVote(v members.Vote) error {
+func (s *controller) SaveVote(v members.Vote) error {
 	text, err := json.Marshal(v)
 	if err == nil {
 		err = hostfile.Write(s.chip.voteFile(), hostfile.WithSum(text))
@@ -107,10 +107,10 @@ func (s *steward) SaveVote(v members.Vote) error {
 	return err
 }
 
-func (s *steward) Misses(host int) bool { return s.peer(host).silence() >= s.chip.Patience() }
+func (s *controller) Misses(host int) bool { return s.peer(host).silence() >= s.chip.Patience() }
 
 // shun keeps the instances from a host whose loss the vote is for, and reports whether it is for any.
-func (s *steward) shun(v members.Vote) bool {
+func (s *controller) shun(v members.Vote) bool {
 	defer s.announceSoon()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,17 +123,17 @@ func (s *steward) shun(v members.Vote) bool {
 
 // saveAdvice writes what the instances are to know, and returns the chip to announce it to. If that fails the disk is
 // full, and they have stopped anyway.
-func (s *steward) saveAdvice() instance.Chip {
+func (s *controller) saveAdvice() instance.Chip {
 	chip := s.chip.Instances()
 	s.advising.Lock()
 	defer s.advising.Unlock()
 	if instance.SaveAdvice(chip, s.advice()) != nil {
-		time.AfterFunc(pulseEvery, s.announceSoon)
+		time.AfterFunc(heartbeatEvery, s.announceSoon)
 	}
 	return chip
 }
 
-func (s *steward) advice() (a instance.Advice) {
+func (s *controller) advice() (a instance.Advice) {
 	for _, host := range s.chip.Layout().Members() {
 		if s.ailmentOf(host) != "" {
 			a.Ailing = append(a.Ailing, host)
@@ -145,7 +145,7 @@ func (s *steward) advice() (a instance.Advice) {
 	return a
 }
 
-func (s *steward) announceSoon() {
+func (s *controller) announceSoon() {
 	select {
 	case s.changed <- struct{}{}:
 	default:
@@ -157,7 +157,7 @@ func (s *steward) announceSoon() {
 const announceEvery = 10 * time.Second
 
 // announce never waits for an instance that is paused, which finds the call when it wakes.
-func (s *steward) announce(ctx context.Context) {
+func (s *controller) announce(ctx context.Context) {
 	var told instance.Advice
 	again := time.NewTicker(announceEvery)
 	defer again.Stop()
@@ -171,17 +171,17 @@ func (s *steward) announce(ctx context.Context) {
 		case <-s.changed:
 		}
 		advice, chip := s.advice(), s.saveAdvice()
-		if chip.Roster().Len() != decrees || !slices.Equal(advice.Ailing, told.Ailing) || !slices.Equal(advice.Shunned, told.Shunned) {
+		if chip.Membership().Len() != decrees || !slices.Equal(advice.Ailing, told.Ailing) || !slices.Equal(advice.Shunned, told.Shunned) {
 			_, _ = s.chip.supervisor().signal(lookAgain) // it looks by itself too
 			go instance.Announce(chip)
-			told, decrees = advice, chip.Roster().Len()
+			told, decrees = advice, chip.Membership().Len()
 		}
 	}
 }
 
 // recall gets the host its vote back, whenever it has none.
-func (s *steward) recall(ctx context.Context) {
-	for sleep(ctx, pulseEvery) {
+func (s *controller) recall(ctx context.Context) {
+	for sleep(ctx, heartbeatEvery) {
 		r, _, votes := s.acceptor.State()
 		if votes {
 			continue

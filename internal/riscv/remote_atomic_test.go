@@ -8,8 +8,8 @@ import (
 	"rookery/internal/riscv"
 )
 
-// Every instruction that can be an errand gives the same register and the same page as it does on the core.
-func TestErrandIsWhatTheCoreDoes(t *testing.T) {
+// Every instruction that can be a remote atomic gives the same register and the same page as it does on the core.
+func TestRemoteAtomicIsWhatTheCoreDoes(t *testing.T) {
 	const operands, ecall = 12<<15 | 10<<7, 0x73 // a0 from (a2)
 	var words []uint32
 	for _, kind := range []uint32{0x00, 0x01, 0x04, 0x08, 0x0c, 0x10, 0x14, 0x18, 0x1c} {
@@ -24,10 +24,10 @@ func TestErrandIsWhatTheCoreDoes(t *testing.T) {
 			binary.LittleEndian.PutUint64(frame.Bytes[0:], random.Uint64())
 			r, page := riscv.Registers{PC: codeAt}, *frame.Bytes
 			r.X[11], r.X[12] = random.Uint64(), dataAt
-			e, possible := riscv.ErrandOf(&r, riscv.Decode(word))
+			e, possible := riscv.RemoteAtomicOf(&r, riscv.Decode(word))
 			s.Core.Run(s.View, &r, 10)
 			if !possible || e.Do(&page) != r.X[10] || page != *frame.Bytes {
-				t.Fatalf("the errand of %#08x differs from what the core does", word)
+				t.Fatalf("the remote atomic of %#08x differs from what the core does", word)
 			}
 		}
 	}

@@ -12,22 +12,22 @@ import (
 
 // A kernel with a large heap computes for 10 s. Whatever has become of its backups' checkpoints, a take-over replays little of that.
 func TestTheSeatWithLeastToReplayTakesOver(t *testing.T) {
-	const own, heir, spared = 0, 9, 10
+	const own, successor, spared = 0, 9, 10
 	const computing, mostStall = 10 * time.Second, 3 * time.Second
 	nothing, kill := func(*script) {}, func(s *script) { s.Kill(own) }
 	for name, c := range map[string]struct{ before, fault func(*script) }{
 		"a pause": {nothing, func(s *script) { s.Pause(own) }},
 		"a kill": {nothing, func(s *script) {
-			if s.DiskUse(heir) < 2*s.DiskUse(spared) {
-				t.Errorf("the keepers have %d and %d bytes", s.DiskUse(heir), s.DiskUse(spared))
+			if s.DiskUse(successor) < 2*s.DiskUse(spared) {
+				t.Errorf("the keepers have %d and %d bytes", s.DiskUse(successor), s.DiskUse(spared))
 			}
 			kill(s)
 		}},
-		"a kill, after the heir was long away": {func(s *script) { s.Pause(heir) }, func(s *script) {
-			s.Resume(heir)
+		"a kill, after the heir was long away": {func(s *script) { s.Pause(successor) }, func(s *script) {
+			s.Resume(successor)
 			kill(s)
 		}},
-		"a restart, and no checkpoint gets through": {func(s *script) { s.SlowCheckpoints(time.Hour, heir, spared) }, func(s *script) {
+		"a restart, and no checkpoint gets through": {func(s *script) { s.SlowCheckpoints(time.Hour, successor, spared) }, func(s *script) {
 			kill(s)
 			s.Restart(own)
 		}},

@@ -1,6 +1,6 @@
 // Package members is how the hosts of a chip agree on who they are. It does no I/O.
 //
-// A Roster is the hosts that founded the chip and a row of Decrees. Each decree is one decision of Paxos among the members
+// A Membership is the hosts that founded the chip and a row of Decrees. Each decree is one decision of Paxos among the members
 // that the decrees before it leave (acceptor.go, propose.go). Each host also judges whether it is too slow to run
 // kernels (vitals.go), which needs no agreement.
 package members
@@ -36,8 +36,8 @@ type Wish struct {
 	Address string `json:"address,omitempty"`
 }
 
-// A Roster is never altered.
-type Roster struct {
+// A Membership is never altered.
+type Membership struct {
 	decrees []Decree
 	history History
 	layout  replica.Layout
@@ -45,22 +45,22 @@ type Roster struct {
 	claims  map[int]claim // the greatest to each host
 }
 
-// Found returns the roster of a new chip.
-func Found(kernels, hosts int) *Roster {
-	return &Roster{layout: replica.Layout{Kernels: kernels, Hosts: hosts}, wishes: map[int]Wish{}, claims: map[int]claim{}}
+// Found returns the membership of a new chip.
+func Found(kernels, hosts int) *Membership {
+	return &Membership{layout: replica.Layout{Kernels: kernels, Hosts: hosts}, wishes: map[int]Wish{}, claims: map[int]claim{}}
 }
 
 // Decrees lists all that have been made.
-func (r *Roster) Decrees() []Decree { return slices.Clip(r.decrees) }
+func (r *Membership) Decrees() []Decree { return slices.Clip(r.decrees) }
 
 // Len counts them.
-func (r *Roster) Len() int { return len(r.decrees) }
+func (r *Membership) Len() int { return len(r.decrees) }
 
 // Layout says which hosts are members, and what each runs.
-func (r *Roster) Layout() replica.Layout { return r.layout }
+func (r *Membership) Layout() replica.Layout { return r.layout }
 
 // Hosts counts the hosts that have a place, members or not.
-func (r *Roster) Hosts() int {
+func (r *Membership) Hosts() int {
 	count := r.layout.Hosts
 	for host := range r.wishes {
 		count = max(count, host+1)
@@ -69,7 +69,7 @@ func (r *Roster) Hosts() int {
 }
 
 // Wish returns the last that was made for a host. A founder is wanted unless one says otherwise.
-func (r *Roster) Wish(host int) Wish {
+func (r *Membership) Wish(host int) Wish {
 	if w, made := r.wishes[host]; made {
 		return w
 	}
@@ -77,14 +77,14 @@ func (r *Roster) Wish(host int) Wish {
 }
 
 // Concerns reports whether a host is a member or is to become one.
-func (r *Roster) Concerns(host int) bool { return r.layout.IsMember(host) || r.Wish(host).Wanted }
+func (r *Membership) Concerns(host int) bool { return r.layout.IsMember(host) || r.Wish(host).Wanted }
 
-// With returns the roster that has these decrees, counted from the first. One that has them all, or others in their places, is returned itself.
-func (r *Roster) With(decrees []Decree) *Roster {
+// With returns the membership that has these decrees, counted from the first. One that has them all, or others in their places, is returned itself.
+func (r *Membership) With(decrees []Decree) *Membership {
 	if len(decrees) <= r.Len() || !Agree(r.decrees, decrees) {
 		return r
 	}
-	next := &Roster{slices.Clone(decrees), r.History(), r.layout, maps.Clone(r.wishes), maps.Clone(r.claims)}
+	next := &Membership{slices.Clone(decrees), r.History(), r.layout, maps.Clone(r.wishes), maps.Clone(r.claims)}
 	for _, d := range decrees[r.Len():] {
 		for host, made := range d.Claims.byHost() {
 			next.claims[host] = max(next.claims[host], made)
@@ -98,4 +98,4 @@ func (r *Roster) With(decrees []Decree) *Roster {
 	return next
 }
 
-func (r *Roster) majority() int { return len(r.layout.Members())/2 + 1 }
+func (r *Membership) majority() int { return len(r.layout.Members())/2 + 1 }
