@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"rookery/internal/codec"
-	"rookery/internal/kernel/job/message"
 	"rookery/internal/replication/sim"
 )
 
@@ -80,23 +78,6 @@ func TestSettingTheDateForwardMovesOnlyTimersThatAreByTheDate(t *testing.T) {
 			t.Errorf("%s: a wait that should take %v took %v: %v", way, want, took, err)
 		}
 		chip.Close()
-	}
-}
-
-func TestAJobBeginsAfterItsFilesThoughTheDateWasSetBack(t *testing.T) {
-	t.Parallel()
-	guest := compile(t, "testdata/timekeepers.c")
-	chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})
-	defer chip.Close()
-	newest := chip.Now().UnixNano()
-	chip.Skew(-time.Hour, 0, 1, 2)
-	client, err := chip.Attach(0, sim.AnyInstance)
-	if err != nil {
-		t.Fatal(err)
-	}
-	client.Send(codec.Append(nil, message.Start{Args: []string{"/guest", "1"}, Newest: newest}))
-	if _, err := client.Recv(); err != nil || chip.Machine(0).Clock() <= newest {
-		t.Errorf("the job's newest file is %v in its future: %v", time.Duration(newest-chip.Machine(0).Clock()), err)
 	}
 }
 

@@ -141,7 +141,7 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 	}
 }
 
-func TestAHalfMadeFileDoesNotPassForFinished(t *testing.T) {
+func TestAHalfMadeFileKeepsItsTime(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/stragglers.c")
 	for how, status := range map[string]int{"making behind": message.Failure, "log": 0} {
@@ -149,12 +149,12 @@ func TestAHalfMadeFileDoesNotPassForFinished(t *testing.T) {
 			e, err := straggle(guest, seed, message.Start{Args: []string{how}, CopyBack: true}, nil)
 			isOld := func(c message.Change) bool { return c.Path != "" && time.Unix(0, c.Mtime).Year() == 1970 }
 			halfMade := status != 0 // an idle server's file is not
-			keptItsTime := func(c message.Change) bool { return c.Path == "log" && c.Mode != 0 && c.Mtime == c.Changed }
+			keptItsTime := func(c message.Change) bool { return c.Path == "log" && c.Mode != 0 && !isOld(c) }
 			if err == nil && !halfMade && !slices.ContainsFunc(e.changes, keptItsTime) {
 				return fmt.Errorf("%s: the job gave %+v, and not the log with its own time", how, e)
 			}
-			if err == nil && (e.status != status || slices.ContainsFunc(e.changes, isOld) != halfMade || strings.Contains(e.notes, "dated 1970") != halfMade) {
-				return fmt.Errorf("%s: the job gave %+v, and not status %d with a file that is dated 1970: %v", how, e, status, halfMade)
+			if err == nil && (e.status != status || slices.ContainsFunc(e.changes, isOld)) {
+				return fmt.Errorf("%s: the job gave %+v, and not status %d with true times", how, e, status)
 			}
 			return err
 		})

@@ -90,12 +90,8 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 	if m.Failure != "" {
 		return fmt.Errorf("copying the job's files back: %s; nothing was changed", m.Failure)
 	}
-	displaced := s.setUnfinishedAside(m)
 	for _, f := range s.changedFolders() {
-		err := s.retime(f, m.Time)
-		if err == nil {
-			err = s.keepOutranked(f)
-		}
+		err := f.staging.closeFile()
 		if err == nil {
 			err = cmp.Or(f.staging.takeAccess(f.base), f.staging.sync(), f.staging.listStaged(f.base))
 		}
@@ -120,15 +116,10 @@ func (s *session) finish(ctx context.Context, m message.Done) (failures error) {
 			return unsaved
 		}
 	}
-	if displaced && s.result.Status == 0 { // an idle server has written since the job ended. Its image is saved all the same
-		s.result.Status = message.Failure
-		s.note("some of the job's results are not under their names, so it has failed: a server should write only to /tmp or /dev/null")
-	}
 	if s.stranger && !m.Partial && !s.droppedAny() {
 		s.clearAfterFailed()
 	}
-	var stranded bool
-	s.withHistory(m, func() { stranded, failures = s.install(m) })
+	stranded, failures := s.install(m)
 	if failures = errors.Join(failures, s.syncTops()); stranded && s.mayDivert() {
 		return s.askAgain(ctx, failures)
 	}
@@ -193,11 +184,11 @@ func (s *session) install(m message.Done) (stranded bool, failures error) {
 	return stranded, failures
 }
 
-// syncTops comes last: the staging folders are gone and the seals are set, and the chip is about to forget the job.
+// syncTops comes last: the staging folders are gone, and the chip is about to forget the job.
 func (s *session) syncTops() (failures error) {
 	for _, f := range s.changedFolders() {
 		top, err := openFolder(f.dir)
-		if errors.Is(err, fs.ErrPermission) { // the job has closed it to the user, so it has no new seal, and was synced then
+		if errors.Is(err, fs.ErrPermission) { // the job has closed it to the user, so it was synced then
 			continue
 		} else if err == nil {
 			err = errors.Join(top.Sync(), top.Close())

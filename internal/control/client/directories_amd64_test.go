@@ -138,9 +138,6 @@ func TestALinkIsNotDatedWhereItsTargetWouldBe(t *testing.T) {
 	following[2].K = unix.SECCOMP_RET_ERRNO | uint32(unix.ENOENT)
 	filtered(t, following, func() {
 		err = st.add(message.Change{Path: "l", Mode: image.Symlink | 0o777, Target: "../f", Mtime: jobTime})
-		if err == nil {
-			_, err = st.retime(base, base, jobTime, jobTime-1) // the host's clock is behind
-		}
 	})
 	check(t, err)
 	in, err := newInstaller(st, base, newLimits(nil, nil))

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,14 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
-	"rookery/internal/storage/store"
 )
 
 // A Mount shows the job a folder of the host.
@@ -100,48 +97,31 @@ func (s *session) findAgain(was, now string) (string, error) {
 
 // A folder is a volume of the job's whose changes come back.
 type folder struct {
-	dir          string // its real path on the host
-	guest        string
-	taken, shown image.Hash
-	base         *image.Tree // as it was taken in
-	staging      *staging    // nil until there is a change
-	outputs      []store.Output
+	dir     string // its real path on the host
+	guest   string
+	taken   image.Hash
+	base    *image.Tree // as it was taken in
+	staging *staging    // nil until there is a change
 }
 
-// takeIn returns the trees of the job's folders.
-func (s *session) takeIn(ctx context.Context, places []store.Place) ([]store.Folder, error) {
-	if len(places) == 0 {
-		return nil, nil
+// takeIn returns the tree of one of the job's folders.
+func (s *session) takeIn(dir string) (image.Hash, error) {
+	removeEmpty(dir)
+	tree, hidden, err := s.chip.ForFolders().TakeInForJob(dir, ownFolders(s.chip)...)
+	for _, name := range hidden {
+		s.note("the job does not see %s, since Rookery gives such names to its own files", filepath.Join(dir, name))
 	}
-	for _, p := range places {
-		removeEmpty(p.Dir)
-	}
-	date := func() (time.Time, error) { return s.chip.Date(ctx) }
-	folders, err := s.chip.ForFolders().TakeInForJob(places, date, ownFolders(s.chip)...)
-	if err == nil && !s.chip.IsTemporary() {
-		s.chip.Store.NoteBeginning(places, s.start.TakenAt)
-	}
-	for i, f := range folders {
-		s.start.Newest = max(s.start.Newest, f.Newest)
-		s.noteSuspectTimes(f)
-		for _, name := range f.Hidden {
-			s.note("the job does not see %s, since Rookery gives such names to its own files", filepath.Join(places[i].Dir, name))
-		}
-		s.noteLateWrites(places[i].Dir)
-	}
-	return folders, err
+	s.noteLateWrites(dir)
+	return tree, err
 }
 
 // takeInFolders fills in the folders of the job's Start.
-func (s *session) takeInFolders(ctx context.Context) (err error) {
-	s.start.TakenAt = time.Now().UnixNano()
+func (s *session) takeInFolders() (err error) {
 	if s.job.Dir != "" {
 		if s.start.Dir, err = s.resolveFolder(s.job.Dir, true); err != nil {
 			return fmt.Errorf("--dir: %w", err)
 		}
 	}
-	var places []store.Place
-	first := len(s.start.Mounts)
 	for _, m := range s.job.Mounts {
 		m, err := s.resolveMount(m)
 		if err != nil {
@@ -150,21 +130,15 @@ func (s *session) takeInFolders(ctx context.Context) (err error) {
 		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir != "" }) {
 			return fmt.Errorf("--mount: two folders cannot both be %s", m.Guest)
 		}
-		places = append(places, store.Place{Dir: m.Host, Guest: m.Guest})
-		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Dir: m.Host})
+		tree, err := s.takeIn(m.Host)
+		if err != nil {
+			return err
+		}
+		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Dir: m.Host, Folder: tree})
 	}
 	if s.job.Dir != "" {
-		places = append(places, store.Place{Dir: s.start.Dir, Guest: "/job"})
-	}
-	folders, err := s.takeIn(ctx, places)
-	if err != nil {
-		return err
-	}
-	for i, f := range folders {
-		if i < len(s.job.Mounts) {
-			s.start.Mounts[first+i].Folder, s.start.Mounts[first+i].Taken = f.Shown, f.Taken
-		} else {
-			s.start.Folder, s.start.Taken = f.Shown, f.Taken
+		if s.start.Folder, err = s.takeIn(s.start.Dir); err != nil {
+			return err
 		}
 	}
 	slices.SortStableFunc(s.start.Mounts, func(a, b message.Mount) int { return cmp.Compare(len(a.Guest), len(b.Guest)) })
@@ -221,11 +195,11 @@ func (s *session) openFolders() (err error) {
 		return err
 	}
 	s.folders = []*folder{
-		message.JobFolder: {dir: s.start.Dir, guest: "/job", taken: s.start.Taken, shown: s.start.Folder},
+		message.JobFolder: {dir: s.start.Dir, guest: "/job", taken: s.start.Folder},
 		message.RootLayer: {dir: scratch, guest: "/"},
 	}
 	for _, m := range s.start.Mounts {
-		s.folders = append(s.folders, &folder{dir: m.Dir, guest: m.Guest, taken: m.Taken, shown: m.Folder})
+		s.folders = append(s.folders, &folder{dir: m.Dir, guest: m.Guest, taken: m.Folder})
 	}
 	for _, f := range s.folders {
 		if f.base, err = s.disk.OpenTree(f.taken); err != nil {

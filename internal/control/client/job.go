@@ -196,7 +196,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if err := s.mountHome(root); err != nil {
 		return err
 	}
-	if err := s.takeInFolders(ctx); err != nil {
+	if err := s.takeInFolders(); err != nil {
 		return err
 	}
 	s.start.Ways = s.waysInFolders()
@@ -206,9 +206,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if err := s.makeRoot(root); err != nil {
 		return err
 	}
-	trees := []image.Hash{s.start.Folder, s.start.Taken, s.start.Carried, s.start.Root}
+	trees := []image.Hash{s.start.Folder, s.start.Carried, s.start.Root}
 	for _, m := range s.start.Mounts {
-		trees = append(trees, m.Folder, m.Taken)
+		trees = append(trees, m.Folder)
 	}
 	return s.chip.Secure(ctx, slices.Compact(trees)...)
 }

@@ -7,7 +7,6 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
-	"rookery/internal/storage/image"
 )
 
 // Open opens the file, with the flags and mode of openat. The ticket must be used up. The Path's own
@@ -38,39 +37,6 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 			return ticket, err
 		}
 	}
-}
-
-// Read returns what an Open with those flags has let its caller read, if that is in one of a job's folders.
-func (p *Path) Read(flags uint32) (_ image.Name, is bool) {
-	if flags&abi.O_ACCMODE == abi.O_WRONLY || flags&(abi.O_TRUNC|abi.O_PATH) != 0 || !p.found.Volume.IsFolder() {
-		return 0, false
-	}
-	if p.found.Type != abi.S_IFREG {
-		return image.Listing, true
-	}
-	return image.NameOf(p.name), true
-}
-
-// Unwritten follows an Open. It reports whether the file is sure to hold no bytes from any guest.
-func (p *Path) Unwritten(n *node.Node) bool {
-	s, f := part.Of(n), p.found
-	switch {
-	case p.via != caps.Cap{}:
-		return false
-	case f.Volume.Kind == Dev:
-		return f.Inode.Serial < firstTerminal && devFiles[f.Inode.Serial].device != PtmxDevice
-	case !f.Volume.writable() || f.Type == abi.S_IFDIR:
-		return true
-	case f.Type != abi.S_IFREG || !f.inBase():
-		return false
-	}
-	now, known := s.peekAttributes(n, f)
-	return known && !now.Mapped && now.Ctime == s.tree(n, f.Volume).Mtime(f.node())
-}
-
-// NamesFileOfFolder follows a Stat. It reports whether that was by name, and of a regular file in one of a job's folders.
-func (p *Path) NamesFileOfFolder() bool {
-	return p.via == caps.Cap{} && p.found.Type == abi.S_IFREG && p.found.Volume.IsFolder()
 }
 
 func writes(flags uint32) bool { return flags&abi.O_ACCMODE != abi.O_RDONLY }

@@ -91,7 +91,7 @@ func (r dropHold) Serve(t *node.Task) (any, error) {
 func (r dropHold) apply(n *node.Node) {
 	s := part.Of(n)
 	s.countAccess(r.File, r.Access, -1)
-	if s.closed(n, r.File); !r.Stays {
+	if !r.Stays {
 		s.letGo(n, r.File)
 	}
 }

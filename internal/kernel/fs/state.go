@@ -53,9 +53,7 @@ type state struct {
 	accesses map[node.Name]accesses
 	// volumeWriters adds up those writers for each volume of a job.
 	volumeWriters map[node.Name]int32
-	// closes has who is to be told when the last writer of a file ends.
-	closes map[node.Name]*Closes
-	stakes map[stake]int // by how many jobs
+	stakes        map[stake]int // by how many jobs
 
 	buffer   []byte      `codec:"-"` // for what is read in one step
 	image    *image.Tree `codec:"-"`
@@ -69,7 +67,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		longWrites: map[node.Name]*longWrite{}, jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
-		volumeWriters: map[node.Name]int32{}, closes: map[node.Name]*Closes{}, stakes: map[stake]int{},
+		volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
 		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{},
 	}
 })
@@ -102,7 +100,7 @@ func (v *Volume) checkIndex(n *node.Node) error {
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
-	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.closes) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
+	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

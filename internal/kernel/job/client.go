@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"fmt"
 
 	"rookery/internal/abi"
@@ -130,9 +129,6 @@ func (c *client) step(t *node.Task) error {
 			return node.ErrWait
 		}
 	}
-	if j.stage == counting && j.tally.WantsReads && !c.gone { // the files are described with their Closes
-		return node.ErrWait
-	}
 	if err := c.sending.step(t, c); err != nil || c.gone {
 		return err
 	}
@@ -142,8 +138,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Time:  cmp.Or(sent.time, n.Date()), // also for a job that has nothing to send: it may have built into /tmp
-		Again: j.delivered, Watched: j.tally.WantsReads, Reads: j.tally.Reads,
+		Again: j.delivered,
 	})
 	if j.delivered = true; !j.start.Lasting {
 		j.discard(n, 0)

@@ -61,9 +61,7 @@ type job struct {
 	outlived   bool
 	standstill standstill
 	tally      proc.Tally
-	// talliedAt is a date until which the tally has all that was read.
-	talliedAt int64
-	notes     notes
+	notes      notes
 }
 
 type stage uint8
@@ -78,7 +76,6 @@ const (
 )
 
 func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
-	n.LearnDate(start.Newest + 1)          // the date may have been set back since the client read it
 	account, _ := accountOf(n, start.User) // the launch reports an error
 	owner := account.credentials.Owner()
 	j := &job{
@@ -179,17 +176,15 @@ func (j *job) drain(t *node.Task) error {
 		return err
 	}
 	j.exitTime = t.Node.Now()
-	j.tally.WantsReads = len(j.results()) > 0 && !j.discarded
-	j.talliedAt = t.Node.Date()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.taken
 	return nil
 }
 
-// count closes the job's accounts. Only a job whose counters are wanted, or the reads that went into its files, waits for that,
+// count closes the job's accounts. Only a job whose counters are wanted waits for that,
 // since it needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
-	if !j.tally.WantsReads && !j.start.Count {
+	if !j.start.Count {
 		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived})
 		return nil
 	}

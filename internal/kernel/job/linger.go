@@ -70,8 +70,6 @@ type lingering struct {
 	// cutBy is a signal by which the user has asked for the wait to end.
 	cutBy abi.Signal
 	over  bool
-	// restedAt is the date at which the job was a success though it left a file open for writing, or 0.
-	restedAt int64
 }
 
 // step returns nil once the job has all that it is going to get.
@@ -146,8 +144,6 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	case !gone && unfinished && j.exited.Status() == 0:
 		j.exited.Code = message.Failure
 		j.notes.add("that process may not have finished, so the job has failed: `wait` for it, or if it is a server, let it write only to /tmp or /dev/null")
-	case j.exited.Status() == 0:
-		l.restedAt = n.Date()
 	}
 }
 
@@ -165,8 +161,6 @@ type standstill struct {
 	readers int
 	// holding says that some of the processes may be held, and still that all are, and that none has a call to finish.
 	holding, still bool
-	// written has the inodes of the files that they have open for writing, once they are still.
-	written []node.Name
 }
 
 // step returns nil once the processes are as the readers need them.
@@ -183,7 +177,7 @@ func (s *standstill) step(t *node.Task, j *job) error {
 			s.holding = true
 			s.rest(t.Node)
 		default:
-			s.holding, s.still, s.written = true, now.Presence == before, now.Written
+			s.holding, s.still = true, now.Presence == before
 			j.changed.WakeAll()
 		}
 	}

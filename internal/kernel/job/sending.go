@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"path"
-	"slices"
 
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
@@ -18,21 +17,14 @@ import (
 // made, so one at a time would cost a round trip for each.
 const readers = 32
 
-// unfinishedTime is given to a file that is still being written. It is older than any source, so make builds that file again.
-// An idle server's file is as finished as its job, and keeps its time: dated so, it would hide its change from all that is made of it.
-const unfinishedTime = 24 * 60 * 60 * node.Second
-
 // sending streams what a job has changed to its client.
 type sending struct {
 	credit    int
-	time      int64 // when the changes were listed
 	notes     notes
 	failure   string // why the changes are not all there
 	partial   bool   // a file could not be sent
 	begun     bool
 	left      []result
-	written   []node.Name // see standstill
-	restedAt  int64       // see lingering
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -63,7 +55,7 @@ func (s *sending) step(t *node.Task, c *client) error {
 		if err := s.noteUnkept(t, j); err != nil {
 			return err
 		}
-		s.begun, s.left, s.written, s.restedAt = true, j.results(), j.standstill.written, j.lingering.restedAt
+		s.begun, s.left = true, j.results()
 	}
 	for len(s.left) > 0 {
 		if err := s.sendVolume(t, c); err != nil {
@@ -83,7 +75,6 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 		} else if err != nil {
 			s.failure = fmt.Sprintf("listing what the job changed: %v", err)
 		}
-		s.time = t.Node.Date()
 		s.changes, s.surveyed = changes, true
 		s.next = s.changes.Take(t.Node)
 	}
@@ -95,7 +86,7 @@ func (s *sending) sendVolume(t *node.Task, c *client) error {
 			s.changes, s.next = fs.Findings{}, nil // the reads that have begun are still seen through
 		}
 		for len(s.pieces) < readers && s.next != nil && s.skipHole(t) {
-			s.cut(t.Node, c.job)
+			s.cut(t.Node)
 		}
 		if len(s.pieces) == 0 && s.next == nil {
 			return nil
@@ -132,11 +123,11 @@ func (s *sending) skipHole(t *node.Task) bool {
 }
 
 // cut makes the next piece.
-func (s *sending) cut(n *node.Node, j *job) {
+func (s *sending) cut(n *node.Node) {
 	c := *s.next
 	p := &piece{path: c.Path, file: c.File, offset: s.offset}
 	if s.offset == 0 {
-		p.change = s.describe(j, c)
+		p.change = s.describe(c)
 	}
 	if m := p.change; s.offset > 0 || m != nil && m.Mode.Type() == image.Regular && m.Link == "" && m.Content == (image.Hash{}) {
 		p.size = int(min(c.Size-s.offset, caps.MaxTransfer))
@@ -147,7 +138,7 @@ func (s *sending) cut(n *node.Node, j *job) {
 	s.pieces = append(s.pieces, p)
 }
 
-func (s *sending) describe(j *job, c fs.Change) *message.Change {
+func (s *sending) describe(c fs.Change) *message.Change {
 	if c.Skipped != "" {
 		s.notes.add("%q was not copied back: %s", path.Join(s.left[0].path, c.Path), c.Skipped)
 		s.partial = s.partial || c.Skipped == fs.TooLong
@@ -160,18 +151,10 @@ func (s *sending) describe(j *job, c fs.Change) *message.Change {
 	case c.Path == ".":
 		c.Path = ""
 	}
-	unfinished := c.Mode.Type() == image.Regular && c.Ctime >= s.restedAt && slices.Contains(s.written, c.File.Inode)
-	if unfinished {
-		c.Mtime = unfinishedTime
-		s.notes.add("%q was still being written, so it is dated 1970, and make will not take it for finished", path.Join(s.left[0].path, c.Path))
+	return &message.Change{
+		Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content,
+		UID: c.UID, GID: c.GID, Xattrs: c.Xattrs, Origin: c.Origin, Link: c.Link,
 	}
-	m := &message.Change{Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Changed: max(c.Ctime, j.tally.Closes.Of(c.File)), Size: c.Size, Target: c.Target, Content: c.Content}
-	m.UID, m.GID, m.Xattrs, m.Origin, m.Link, m.Unfinished = c.UID, c.GID, c.Xattrs, c.Origin, c.Link, unfinished
-	m.Built = j.tally.Closes.Built(c.File)
-	if m.Late = j.outlived && (m.Changed >= j.talliedAt || j.tally.Closes.MayBeOpen(c.File)); !m.Late {
-		m.Inputs, m.Traced = j.tally.InputsOf(c.File, m.Changed)
-	}
-	return m
 }
 
 // fetch sets size to 0 once the bytes are here.

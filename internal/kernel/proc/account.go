@@ -1,15 +1,12 @@
 package proc
 
 import (
-	"maps"
 	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
-	"rookery/internal/storage/image"
 )
 
 func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }
@@ -25,9 +22,6 @@ type Account struct {
 	ToldOfDryPool bool
 	sent          node.Set
 	left, came    uint64 // threads
-	reads         image.Reads
-	closes        *fs.Closes
-	lessons       []lesson
 	// held keeps its threads from their next instruction, until they are released: see Census.
 	held     bool
 	released node.Queue
@@ -46,10 +40,6 @@ func (k *Table) account(job node.Name) *Account {
 		k.accounts[job] = a
 	}
 	return a
-}
-
-func (a *Account) noteRead(n *node.Node, name image.Name) {
-	a.reads.Note(image.Read{Name: name, At: n.Date()})
 }
 
 // A tour visits every kernel that a job has been on, from its anchor.
@@ -91,24 +81,14 @@ type Tally struct {
 	// Keep leaves the accounts open, for a Census. Another Tally must follow.
 	Keep     bool
 	Counters machine.Counters
-	// Reads, Closes and the lessons are filled in only if WantsReads is set.
-	WantsReads bool
-	Reads      []image.Read
-	Closes     fs.Closes
-	lessons    []lesson // in order
-	// fullAt is the date from which some are missing, or 0.
-	fullAt int64
 
 	tour tour
 }
 
 // Serve returns ErrWait or nil.
 func (r *Tally) Serve(t *node.Task) (any, error) {
-	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep, r.WantsReads} }, func(answer any) node.Set {
+	return nil, r.tour.step(t, func() node.Request { return audit{r.Job, r.Kill, r.Keep} }, func(answer any) node.Set {
 		r.add(answer.(Account).Counters)
-		r.Reads = answer.(Account).reads.With(r.Reads)
-		r.Closes.Add(answer.(Account).closes)
-		r.addLessons(answer.(Account).lessons)
 		return answer.(Account).sent
 	})
 }
@@ -123,8 +103,8 @@ func (r *Tally) add(c machine.Counters) {
 
 // audit is a Tally's visit. It answers with the Account.
 type audit struct {
-	Job                    node.Name
-	Kill, Keep, WantsReads bool
+	Job        node.Name
+	Kill, Keep bool
 }
 
 func (r audit) Serve(t *node.Task) (any, error) {
@@ -143,10 +123,5 @@ func (r audit) Serve(t *node.Task) (any, error) {
 	if !a.doomed && !r.Keep { // a thread of a doomed job may still be on its way here
 		delete(k.accounts, r.Job)
 	}
-	answer := Account{Counters: a.Counters, sent: slices.Clone(a.sent)}
-	if r.WantsReads {
-		answer.reads, answer.lessons, answer.closes = maps.Clone(a.reads), slices.Clone(a.lessons), new(fs.Closes)
-		answer.closes.Add(a.closes)
-	}
-	return answer, nil
+	return Account{Counters: a.Counters, sent: slices.Clone(a.sent)}, nil
 }

@@ -300,7 +300,7 @@ func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Proc
 // start makes the child's thread. It takes half of its parent's slice, so forking gains no time.
 func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	child := p.addThread(parent.inherit(c.tid))
-	child.UndoList, child.lore = c.chooseUndoList(parent), parent.bequeath(c.Flags)
+	child.UndoList = c.chooseUndoList(parent)
 	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
 	if c.Stack != 0 {
 		r.X[abi.RegSP] = c.Stack

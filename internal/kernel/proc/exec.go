@@ -68,7 +68,6 @@ func (e *Exec) step(t *Thread) (err error) {
 		} else if err != nil {
 			return err.(*LoadError).Errno
 		}
-		t.noteRun(e.loaded)
 	}
 	// The files have been opened. One of the threads that must end may be in a revoke that waits for these guards.
 	if err := t.Guards.Release(); err != nil {
@@ -260,7 +259,6 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	}
 	p.undoList(first.UndoList).threads++
 	thread := p.addThread(first)
-	thread.noteRun(e.loaded)
 	k.Queue.Yield(thread)
 	p.groupState.Debugger = program.Debugger
 	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})

@@ -61,7 +61,6 @@ type Context struct {
 	visited   node.Set
 	life      node.Name // zero unless it has taken over the first thread's id: see pointer
 	ownership ownership
-	lore      lore
 }
 
 // A Thread is on exactly one kernel, or in exactly one message.

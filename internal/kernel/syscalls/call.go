@@ -83,9 +83,6 @@ func (c *Call) Step() (uint64, error) {
 	if err != node.ErrWait {
 		c.bill.Refund(c.Node)
 	}
-	if err == nil && row.Hears {
-		c.Thread.LearnAnything()
-	}
 	if err == nil && (row.Changes || c.Changed) {
 		c.Node.Counters.StateChanges++
 		c.Thread.Process.Account.Counters.StateChanges++

@@ -30,7 +30,7 @@ func init() {
 		Syscall{Name: "sync", Run: func(*Call) (uint64, error) { return 0, nil }},
 		Syscall{Name: "readahead", Run: checkFile(canReadAhead), Gap: "advice is ignored"},
 		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
-		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Hears: true, Gap: "no huge pages"},
+		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Gap: "no huge pages"},
 	)
 	declareFcntl(fcntlAddSeals, abi.F_ADD_SEALS)
 	declareFcntl(func(c *Call) (uint64, error) {

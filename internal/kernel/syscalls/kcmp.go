@@ -14,7 +14,7 @@ import (
 func init() {
 	declare(
 		Syscall{Name: "kcmp", Run: sysKcmp, Gap: "not of contexts of I/O, undo lists or an epoll's files"},
-		Syscall{Name: "pidfd_getfd", Run: sysPidfdGetfd, Changes: true, Hears: true},
+		Syscall{Name: "pidfd_getfd", Run: sysPidfdGetfd, Changes: true},
 	)
 }
 

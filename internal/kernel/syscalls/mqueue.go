@@ -13,7 +13,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "mq_open", Run: sysMqOpen, Changes: true, Hears: true, Gap: "no /dev/mqueue"},
+		Syscall{Name: "mq_open", Run: sysMqOpen, Changes: true, Gap: "no /dev/mqueue"},
 		Syscall{Name: "mq_unlink", Run: sysMqUnlink, Changes: true},
 		Syscall{Name: "mq_timedsend", Run: sysMqSend},
 		Syscall{Name: "mq_timedreceive", Run: sysMqReceive},

@@ -136,12 +136,7 @@ func sysOpenat(c *Call) (uint64, error) {
 }
 
 func (s *openState) open(c *Call, flags uint32) (caps.Ticket, error) {
-	ticket, err := s.path.Open(c.Task, flags, uint32(c.Args[3]))
-	if err != nil {
-		return ticket, err
-	}
-	c.Thread.NoteOpen(&s.path.Path, flags)
-	return ticket, nil
+	return s.path.Open(c.Task, flags, uint32(c.Args[3]))
 }
 
 // openToChange sets the descriptor aside first, so that an open which fails for want of one has made or emptied nothing.
@@ -183,7 +178,6 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	if err != nil {
 		return stat, err
 	}
-	c.Thread.NoteStat(&p.Path)
 	if c.walk != nil && stat.Nlink == 0 {
 		c.walk.nameless = new(stat)
 		return stat, c.checkWalk()

@@ -9,7 +9,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "pipe2", Run: sysPipe2, Changes: true, Hears: true},
+		Syscall{Name: "pipe2", Run: sysPipe2, Changes: true},
 		Syscall{Name: "eventfd2", Run: sysEventfd2, Changes: true},
 		Syscall{Name: "timerfd_create", Run: sysTimerfdCreate, Changes: true},
 		Syscall{Name: "timerfd_settime", Run: sysTimerfdSettime},

@@ -10,8 +10,8 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "socket", Run: sysSocket, Changes: true, Hears: true, Gap: "unix sockets, TCP and UDP on loopback, and enough of netlink to list that; no raw sockets"},
-		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true, Hears: true},
+		Syscall{Name: "socket", Run: sysSocket, Changes: true, Gap: "unix sockets, TCP and UDP on loopback, and enough of netlink to list that; no raw sockets"},
+		Syscall{Name: "socketpair", Run: sysSocketpair, Changes: true},
 		Syscall{Name: "bind", Run: sysBind},
 		Syscall{Name: "listen", Run: sysListen},
 		Syscall{Name: "connect", Run: sysConnect},

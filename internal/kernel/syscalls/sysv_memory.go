@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	declare(Syscall{Name: "shmat", Run: sysShmat, Changes: true, Hears: true}, Syscall{Name: "shmdt", Run: sysShmdt, Changes: true})
+	declare(Syscall{Name: "shmat", Run: sysShmat, Changes: true}, Syscall{Name: "shmdt", Run: sysShmdt, Changes: true})
 }
 
 func sysShmat(c *Call) (uint64, error) {

@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	declare(Syscall{Name: "msgsnd", Run: sysMsgsnd}, Syscall{Name: "msgrcv", Run: sysMsgrcv, Hears: true})
+	declare(Syscall{Name: "msgsnd", Run: sysMsgsnd}, Syscall{Name: "msgrcv", Run: sysMsgrcv})
 }
 
 // messageTypeSize is that of the long which comes before a message's text.

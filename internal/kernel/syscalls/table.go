@@ -20,8 +20,6 @@ type Syscall struct {
 	// Changes says that success is a state change, as docs/interface.md counts them. A call that is
 	// one only at times sets Call.Changed instead.
 	Changes bool
-	// Hears says that success lets the caller get bytes from other processes, and not by a file that it opens (proc/lore.go).
-	Hears bool
 	// Gap says how the call falls short of Linux's, if it does.
 	Gap string
 }

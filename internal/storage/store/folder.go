@@ -70,8 +70,6 @@ type found struct {
 	stamp stamp
 	// unvouched says that it may change and keep its stamp: see stamp.
 	unvouched bool
-	// seal and misses are those of a directory, or "".
-	seal, misses string
 }
 
 // scan lists a folder.
@@ -96,6 +94,13 @@ type scan struct {
 // only files that may have changed since dir was last taken in.
 func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
 	return s.resolveAndTakeIn(new(scan), dir, skip)
+}
+
+// TakeInForJob is TakeIn for the real path of a job's folder. It also lists what it left out for having a name like a client's.
+func (s ForFolders) TakeInForJob(dir string, skip ...string) (tree image.Hash, hidden []string, err error) {
+	sc := &scan{reserved: s.Reserved}
+	tree, err = s.takeIn(sc, dir, skip)
+	return tree, sc.hidden, err
 }
 
 // TakeInImage is TakeIn for a root file system, whose files keep their owners, and in which no client keeps anything.
@@ -368,15 +373,14 @@ func (f *found) copy(b *batch, top *os.File) error {
 
 // noteXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
 func (f *found) noteXattrs(values map[string]string) {
-	f.seal, f.misses = values[sealName], values[missesName]
 	f.entry.Xattrs = ownXattrs(values)
 	f.unvouched = f.unvouched || f.entry.Xattrs != ""
 }
 
-// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, the labels of its security modules, seals and misses.
+// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, and the labels of its security modules.
 func ownXattrs(values map[string]string) image.Xattrs {
 	maps.DeleteFunc(values, func(name, _ string) bool {
-		return !image.IsXattrName(name) || name == sealName || name == missesName || strings.HasPrefix(name, "security.") && name != "security.capability"
+		return !image.IsXattrName(name) || strings.HasPrefix(name, "security.") && name != "security.capability"
 	})
 	return image.MakeXattrs(values)
 }

@@ -135,7 +135,7 @@ func (s Store) Prune() (freed int64, err error) {
 			if own := ownNames[sub]; own != nil && !own.MatchString(e.Name()) {
 				continue
 			}
-			if sub == "objects" && keep[e.Name()] || sub == "histories" && s.isLiveHistory(e.Name()) || sub == "marks" && s.isLiveMark(e.Name()) {
+			if sub == "objects" && keep[e.Name()] {
 				continue
 			}
 			size := sizeOfFiles(s.path(sub, e.Name()))
@@ -188,6 +188,10 @@ func (s Store) userLinks() (links []userLink, _ error) {
 		links = append(links, userLink{e.Name(), target})
 	}
 	return links, nil
+}
+
+func isNoLink(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EINVAL)
 }
 
 // findUsers also says where chips may have been moved from, if some chip that cannot be found still exists.

@@ -106,20 +106,6 @@ func TestACopyThatIsNotKeptLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestAHistoryThatIsUnreadableIsKept(t *testing.T) {
-	s, dir := must(Open(t.TempDir())), t.TempDir()
-	check(t, s.changeHistory(dir, func(h *history) { h.floor = 1 }))
-	path := s.path("histories", historyName(dir))
-	obstruct(t, path)
-	if s.changeHistory(dir, func(h *history) { h.floor++ }) == nil {
-		t.Error("it was taken for empty, and replaced")
-	}
-	must(s.Prune())
-	if _, err := os.Lstat(path); err != nil {
-		t.Errorf("it was pruned: %v", err)
-	}
-}
-
 func TestPruneRemovesNothingThatItCannotJudge(t *testing.T) {
 	for _, part := range []string{"users", "displaced"} {
 		s := must(Open(t.TempDir()))

@@ -43,12 +43,6 @@ type Start struct {
 	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.
 	Folder   image.Hash
 	CopyBack bool
-	// Taken is Folder with the times that its files have on the host. Only clients read it.
-	Taken image.Hash
-	// TakenAt is when it was taken in, by the client's clock.
-	TakenAt int64
-	// Newest is a date that the job is to begin after: that of the newest file in Folder which is not meant for the future.
-	Newest int64
 	// Dir is where the client took Folder from, for a client that attaches later.
 	Dir string
 	// Ways are the host's names in the job's folders that lead to one of those, or to the client's own files. No client lets the job change them.
@@ -112,13 +106,13 @@ func (s *Start) Trees() []image.Hash {
 	return trees
 }
 
-// A Mount is a folder that appears at Guest, which is clean and absolute. Folder, Taken and Dir are as in Start.
+// A Mount is a folder that appears at Guest, which is clean and absolute. Folder and Dir are as in Start.
 // With no Dir, it comes from the image and goes nowhere.
 type Mount struct {
-	Guest         string
-	ReadOnly      bool
-	Folder, Taken image.Hash
-	Dir           string
+	Guest    string
+	ReadOnly bool
+	Folder   image.Hash
+	Dir      string
 }
 
 // CopiesBack reports whether the job's changes there go to its client.
@@ -277,14 +271,6 @@ type Change struct {
 	Mode  image.Mode
 	Mtime int64
 	Size  int64
-	// Changed is when the job last changed it or had it open for writing, by its clock, whatever Mtime it has given.
-	Changed int64
-	// Unfinished says that it was still being written, and Built that a program like make had it written.
-	Unfinished, Built bool
-	// Late says that a process which outlived the job may have put more into it than the job's Reads tell.
-	// Traced says that only Inputs, of those, have gone into it.
-	Late, Traced bool
-	Inputs       []image.Name
 	// UID and GID are kept only in a saved image.
 	UID, GID uint32
 	Xattrs   image.Xattrs
@@ -300,7 +286,7 @@ type Change struct {
 
 // Cost is the credit that a Change takes.
 func (c Change) Cost() int {
-	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs) + 4*len(c.Inputs)
+	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs)
 }
 
 // Withdrawn takes back the last Change, whose file could not be read whole.
@@ -311,17 +297,12 @@ type Done struct {
 	Counters machine.Counters
 	// Notes are for the user: things that the kernels did to the job, or could not do for it.
 	Notes []string
-	// Time is by the job's clock, and no earlier than any time that this gave to a Change.
-	Time int64
 	// Failure, if not empty, says why the Changes are not all there.
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
 	// Again says that an earlier client has been sent all this too, and may have put some of it in place.
 	Again bool
-	// Watched says that Reads has what the job read in its folders, in order.
-	Watched bool
-	Reads   []image.Read
 }
 
 // List asks for the chip's processes.
