@@ -23,6 +23,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/machine"
 	"rookery/internal/storage/image"
 )
@@ -38,6 +39,8 @@ type Start struct {
 	Args, Env []string
 	// User is USER or USER:GROUP, each a name in the image or a number. It owns Folder. Empty is root.
 	User string
+	// Umask is the first process's. If it is nil, that is 022.
+	Umask *uint32
 	// Cwd is absolute, or relative to /job.
 	Cwd string
 	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.
@@ -48,6 +51,7 @@ type Start struct {
 	// Ways are the host's names in the job's folders that lead to one of those, or to the client's own files. No client lets the job change them.
 	Ways []string
 	// Root, if it is set, is the image with a directory at every mount point. The next four need it.
+	// Its "job" may be a symbolic link to one of them.
 	Root image.Hash
 	// Var is the path in Root of the directory that /var is or leads to, with no slash at either end, if Root has that.
 	Var string
@@ -109,6 +113,9 @@ func (s *Start) Trees() []image.Hash {
 // A Mount is a folder that appears at Guest, which is clean and absolute. Folder and Dir are as in Start.
 // With no Dir, it comes from the image and goes nowhere.
 type Mount struct {
+	// Live, unless it is zero, is the host's folder that appears there. Its server must have attached (package foldermsg).
+	Live foldermsg.Folder
+
 	Guest    string
 	ReadOnly bool
 	Folder   image.Hash
@@ -297,6 +304,8 @@ type Done struct {
 	Counters machine.Counters
 	// Notes are for the user: things that the kernels did to the job, or could not do for it.
 	Notes []string
+	// Problems name the files of its folders that were in conflict, or could not be changed. If there are any, the status is Failure.
+	Problems []string
 	// Failure, if not empty, says why the Changes are not all there.
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.

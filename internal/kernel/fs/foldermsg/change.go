@@ -1,0 +1,135 @@
+package foldermsg
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/storage/image"
+)
+
+func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Backlog{}, Restored{}) }
+
+// A Handle is the chip's name for a file. It is never used for another in one Journal.
+type Handle uint64
+
+// A State is a file as the chip has seen it.
+type State struct {
+	ID      FileID
+	Version Version
+}
+
+// A Target is a name, and what the chip takes to be there.
+type Target struct {
+	// Path is empty for an open file that has lost the names that the chip knew. If the server has no descriptor of
+	// it, a change is dropped with a Note.
+	Path string
+	// Dir is the directory that has the name. It is zero if it need not be checked.
+	Dir FileID
+	// Handle is 0 if nothing is there.
+	Handle Handle
+	Seen   State
+	// Follows says that an earlier change of the file had no Result yet. What that gave for it stands in the place of Seen.
+	Follows bool
+	// Content, if it is not zero, names the bytes of the version that was seen.
+	Content image.Hash
+}
+
+// An Op is a kind of Change.
+type Op uint8
+
+// The changes of names.
+const (
+	// Create makes File, of any type but a device, with Mode, Mtime and, for a symbolic link, LinkTarget. No umask applies.
+	// File.Handle is that of the new file.
+	Create Op = iota
+	// Link gives File the name To.
+	Link
+	// Remove takes File's name away. Mode has its type. A directory must be empty.
+	Remove
+	// Rename moves File to To, in the place of what is there.
+	Rename
+	// Exchange swaps File and To.
+	Exchange
+)
+
+// The changes of a file. Those of its bytes leave it dated Mtime, unless it has a later change of the host's in it.
+const (
+	// Write puts Data at Offset.
+	Write Op = Exchange + 1 + iota
+	// Append puts Data at the end, which on the chip was at Offset.
+	Append
+	// Truncate makes the file Size bytes long.
+	Truncate
+	// Punch turns Size bytes at Offset into zeros, and leaves the length alone.
+	Punch
+	// SetAttributes sets those that Sets names. It never conflicts.
+	SetAttributes
+)
+
+// Attributes is a set of a file's attributes.
+type Attributes uint8
+
+// The attributes that a Change can set.
+const (
+	SetsMode Attributes = 1 << iota
+	SetsAtime
+	SetsMtime
+	// SetsXattrs replaces all those in the namespace "user".
+	SetsXattrs
+)
+
+// MostData bounds the Data of one Change.
+const MostData = 1 << 20
+
+// A Change is one thing that a job has done to a folder.
+type Change struct {
+	Number uint64
+	Op     Op
+	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
+	Awaited  bool
+	File, To Target
+
+	Offset, Size int64
+	Data         []byte
+	Sets         Attributes
+	Mode         uint32
+	Atime, Mtime int64
+	LinkTarget   string
+	Xattrs       image.Xattrs
+}
+
+// A Result says that programs on the host can see a Change.
+type Result struct {
+	Number uint64
+	// Errno is only for a change that is Awaited.
+	Errno abi.Errno
+	// File and To are the files that those Targets stood for, as the change has left them. The Version is zero if the
+	// file has anything in it that the chip has not seen, as after an append that followed one of the host's. A Listing then tells of it.
+	File, To State
+	// Dirs are the versions in which a change of names has left the directories of File and To.
+	Dirs [2]Version
+	// Problem names the file and where each version is, for the user. The job's status is then 125. A Note is only shown.
+	Problem, Note string
+	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
+	Resend bool
+}
+
+// Sync asks for Synced as soon as can be. Unasked, a server syncs within a few seconds.
+type Sync struct{ Through uint64 }
+
+// Synced says that the changes up to a number would outlast the host's loss of power.
+type Synced struct{ Through uint64 }
+
+// A Backlog is the changes that a chip keeps for a folder. fs.Backlogs reads them from a chip that has stopped.
+//
+// As the first message of an attachment to the gateway of another chip, it has that keep them for the folder's next server.
+// A long one goes in parts, each on an attachment of its own and with the same Journal. Changes that it has already are ignored.
+type Backlog struct {
+	Folder Folder
+	// These are as in Serving. For changes that no server has seen, Journal is random and the others are 0.
+	Journal, Term, Synced, Sent uint64
+	// Changes are numbered on from Synced.
+	Changes []Change
+}
+
+// Restored answers a Backlog. Failure says why it was refused, if it was.
+type Restored struct{ Failure string }

@@ -1,0 +1,100 @@
+// Package foldermsg is what a kernel and the server of a host's folder say to each other, through codec.
+// spec/folders is the model.
+//
+// # Who talks to whom
+//
+// An Account is one user on one machine. All its folders are one tree on the chip, in which a file is known by its FileID,
+// so folders may overlap. One kernel, the account's Gateway, is home to the directories of that tree and orders its changes.
+// Accounts share no cache, so a job has exactly the rights of its server. They meet on the host, as any two programs do.
+//
+// A server serves one Folder, with its user's rights. It is an ordinary client of the gateway, on an attachment of its own.
+// So what it says is a logged input, and what it hears comes from committed windows: no fault can undo it.
+//
+//	server                     gateway
+//	Serve                ->
+//	                     <-    Standby, if the folder has a server. Serving follows when those before it have detached
+//	                     <-    Serving, and then every Change that has not been synced
+//	Result               <-    Change
+//	Listing              <-    List
+//	Fetched              <-    Fetch
+//	Locked               <-    Lock
+//	Checked              <-    Check
+//	Synced               <-    Sync
+//	Listing, Synced      ->    also unasked
+//	                     <-    Idle, when the last job has let go of the folder
+//
+// The server takes messages one at a time, and answers in their order. Only Synced may come late. The gateway acts on
+// what it hears in order too, so a Listing or a Fetched must show the host after every Change whose Result went before it.
+// Questions that were not answered are asked again of the next server. A client has Serving or Standby before it
+// sends the Start or the Attach of a job, and keeps a server attached until it has Done, which waits for one.
+//
+// Paths are relative to the folder's top, which is ".". The server resolves them beneath the top, and follows no link.
+//
+// # What the chip knows
+//
+// The chip remembers every Listing for as long as the folder has a server. The server remembers what it has told, with the
+// effects of the chip's own changes (a directory that the chip made counts as listed), and watches those directories. When they
+// differ from the host it sends a Listing of the differences, within 50 ms, in the order of the host's changes. It sends those
+// that it has been notified of before any answer. It does not echo the chip's own changes. A name that has moved is
+// reported at its new place first.
+//
+// Each job has a directory listed again when it first uses it, and the server then reads the directory, whatever its watch says.
+// Check comes before a job starts, and before it gets input or a signal. For Check, and after it has taken a Lock, the server reports all
+// that it has been notified of, and looks again at what no watch covers: directories that have none, or are on a file
+// system that others can change, files with several links, files that were lately fetched, and the locked file's directory.
+//
+// A server that can be lost apart from the chip fetches ahead: before the job starts it sends a whole Listing of every
+// directory, unasked, and gives Content in every Entry from then on.
+//
+// Bytes go to the chip by hash. Before a message names a hash, that is in the chip's store, as safely as the chip keeps its logs.
+// It stays there while the chip could read it or replay a read of it.
+//
+// # Changes
+//
+// The gateway numbers a folder's changes from 1, and keeps each until it is Synced. Changes of names are Awaited: the guest's
+// call waits for the Result. Such a change is made, or else fails with an Errno and leaves no trace. ESTALE says that the host is
+// not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
+// The gateway then lists those names and tries again. Versions do not matter to an awaited change.
+//
+// Changes of bytes and attributes are written behind, and so are all changes while there is no server. Those have
+// happened on the chip, and cannot fail:
+//
+//   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
+//     version under another name, and gives a Problem. Equal bytes are no conflict, and nor are an append, a write beyond
+//     the end, a directory that is there already, or the removal of what has gone.
+//   - If one cannot be made, the server keeps the chip's version of that file elsewhere, sends its later changes there, and gives a Problem.
+//   - If either leaves the server with only a part of the chip's version, it sets Resend.
+//   - If it can keep nothing, it detaches, and its client fails. The changes stay on the chip.
+//
+// The server keeps descriptors of the files that it has lately made or written, by Handle. So a file that the host renames or
+// removes, or whose mode forbids writing, takes the writes of a guest that has it open, as on Linux.
+// It never sets a set-id bit, other than the one that a directory has or inherits, and gives a Note instead.
+//
+// # Exactly once
+//
+// The server has a ledger on its machine, outside the folder, named by Serving.Journal. It holds the ledger's lock while it
+// makes a change, and stops for good if the ledger has a later Term than its own. So a server that was paused and
+// replaced does nothing more. Before a change it records the number and what it found at the targets, and afterwards the Result.
+//
+//   - A change with a recorded Result is answered with that, unless that has an Errno: then it is tried anew.
+//   - A change that was begun is in doubt. If the targets are as they were found, it is made. If they are as it would
+//     have left them, or left them half way, it is finished. Otherwise it is made as in a conflict.
+//   - The ledger is not synced with each change. If the machine has rebooted since it was written, or it is missing, every change
+//     after the last that was synced, up to Serving.Sent, is in doubt with no record of what was found. Each is made again
+//     unless its effect is there, and whatever else it would destroy is kept as in a conflict. An append is looked for at its Offset.
+//
+// Before it says Synced, the server syncs the files and directories, and then the ledger.
+//
+// # Times
+//
+// All times are by the chip's clock, in Unix nanoseconds, but those in a Version. The server adds or takes off one offset, which is
+// zero unless its machine's clock is measurably another than the chip's. It says Synced only once the clock by which
+// its machine dates files has passed the times that the chip's clock gave to those changes, so a later edit is newer.
+//
+// # Absence
+//
+// When a server detaches, its locks go with it. Jobs go on from what the chip has, and their changes are kept.
+// The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
+// gateway itself reports a conflict if a lock cannot be had again, if a locked file has changed, or if a job has read a file
+// after the host changed it.
+package foldermsg

@@ -1,0 +1,174 @@
+package foldermsg
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/storage/image"
+)
+
+func init() {
+	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, List{}, Listing{}, Fetch{}, Fetched{},
+		Lock{}, Locked{}, Check{}, Checked{})
+}
+
+// An Account names one user, with one set of groups, on one machine. It is a hash of those.
+// A chip that has only one client may be given 0, whose gateway is kernel 0.
+type Account uint64
+
+// Gateway is the kernel that the account's servers attach to.
+func (a Account) Gateway(kernels int) int { return int(a % Account(kernels)) }
+
+// A FileID names a file on its machine. The zero FileID names none.
+type FileID struct {
+	Device, Inode uint64
+	// Birth tells apart the files that have had one number, where the file system can.
+	Birth int64
+}
+
+// A Folder names a directory of the host's, as one account has it. It is only a name: the server of a job whose folder
+// has been moved or copied gives the Folder that the job was started with.
+type Folder struct {
+	Account Account
+	Top     FileID
+}
+
+// A Version tells one state of a file from another. Kernels only compare it. The zero Version is none that the host has had.
+type Version struct{ Size, Mtime, Ctime int64 }
+
+// A Stat describes a file of the host's.
+type Stat struct {
+	ID      FileID
+	Version Version
+	// Mode has the type too.
+	Mode, Links               uint32
+	Size, Atime, Mtime, Ctime int64
+	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
+	Denied uint8
+	// Foreign says that the account may not set its mode or its times.
+	Foreign bool
+	// Target is where a symbolic link points.
+	Target string
+	// Xattrs are those in the namespace "user".
+	Xattrs image.Xattrs
+	// Content names the bytes of a regular file in this Version. It is zero if it is empty, or they have not been fetched.
+	Content image.Hash
+}
+
+// Serve offers to serve a folder. It is the first message of its attachment.
+type Serve struct {
+	Folder Folder
+	// Privileged says that modes do not bind the account.
+	Privileged bool
+}
+
+// Standby says that another server has the folder for now.
+type Standby struct{}
+
+// Serving makes its receiver the folder's server.
+type Serving struct {
+	// Journal is random, and names the sequence in which the changes are numbered. Term counts its servers.
+	Journal, Term uint64
+	// Changes up to Synced are done with. Those up to Sent may have reached an earlier server, and no later one has.
+	Synced, Sent uint64
+	// Date is by the guests' clock.
+	Date int64
+}
+
+// Idle says that no job has the folder, and that all its changes are synced. If the server detaches while that is so, the chip
+// forgets the folder and its Journal, unless another is standing by.
+type Idle struct{}
+
+// List asks for a directory. Its answer has ESTALE if Path does not lead to Dir.
+type List struct {
+	Question uint64
+	// Dir is not checked if Path is ".".
+	Dir  FileID
+	Path string
+	// Whole asks for every name, whatever the chip has been told before.
+	Whole bool
+	// Names, if there are any, are all that need be looked at. Each must be in the answer, among Entries or Gone.
+	Names []string
+}
+
+// An Entry is a name in a directory.
+type Entry struct {
+	Name string
+	Stat Stat
+}
+
+// MostEntries is how many Entries, and how many names that are Gone, one Listing may have.
+const MostEntries = 4096
+
+// A Listing tells of a directory.
+type Listing struct {
+	// Question is 0 if it was not asked for.
+	Question uint64
+	// Dir is Folder.Top for the top.
+	Dir FileID
+	// Errno says why it could not be listed. Nothing else then counts.
+	Errno abi.Errno
+	// Stat is the directory's own.
+	Stat Stat
+	// Whole says that the directory has no other names than Entries. Otherwise the others are as the chip was last told.
+	Whole   bool
+	Entries []Entry // sorted by name
+	Gone    []string
+	// More says that the next message is a Listing with more Entries or Gone of this one.
+	More bool
+}
+
+// Fetch asks for the bytes of a regular file, in whatever version it has now.
+type Fetch struct {
+	Question uint64
+	File     Target
+}
+
+// Fetched answers Fetch. Errno is ESTALE if the file is not to be found.
+type Fetched struct {
+	Question uint64
+	Errno    abi.Errno
+	// Stat has the Content, and its Size.
+	Stat Stat
+}
+
+// A Range is a record lock. Last is math.MaxInt64 if it has no end.
+type Range struct {
+	Type        int16 // abi.F_RDLCK or abi.F_WRLCK
+	First, Last int64
+}
+
+// Lock gives all the locks that the server is to hold on a file from now on, through one open file of its own. It never waits.
+// At most one of them is new or stronger, unless the server has just come. If one cannot be had, the server keeps what it held.
+type Lock struct {
+	Question uint64
+	File     Target
+	// Flock is abi.F_RDLCK, abi.F_WRLCK or abi.F_UNLCK.
+	Flock int16
+	// Ranges are in order, and do not overlap.
+	Ranges []Range
+	// Test only asks whether the one Range could be had, as F_OFD_GETLK does.
+	Test bool
+}
+
+// Locked answers Lock. Errno is EAGAIN if a program of the host's is in the way, and ESTALE as in Fetched.
+type Locked struct {
+	Question uint64
+	Errno    abi.Errno
+	// Obstacle is what a Test has found in the way.
+	Obstacle Range
+}
+
+// Check asks for all that the host has changed until now.
+type Check struct{ Question uint64 }
+
+// Checked follows the Listings that a Check has led to.
+type Checked struct {
+	Question uint64
+	// Errno says why the folder cannot be used.
+	Errno abi.Errno
+	Top   Stat
+	Space Space
+}
+
+// Space is what statfs says of the folder, in bytes and in files.
+type Space struct{ Size, Free, Available, Files, FreeFiles uint64 }
