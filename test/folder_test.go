@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/storage/hostfile"
-	"rookery/internal/storage/store"
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.
@@ -95,24 +93,6 @@ func TestExtendedAttributesGoInAndComeBack(t *testing.T) {
 	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", "echo more >>a; ./setxattr empty user.of job; ./setxattr d trusted.of job")).ends(0, "trusted.of of "+dir+"/d")
 	for name, want := range map[string]string{"a": "a", "d": "d", "empty": "job", "copy/a": "a", "copy/d": "d", "copy/empty": "empty"} {
 		expect(t, name, hostfile.Xattrs(dir + "/" + name)["user.of"], want)
-	}
-}
-
-// To another store the edit could as well be an old output that was put back, so it has everything built again, and says so.
-func TestAnotherStoreTellsOfAnEditWithAnOldTime(t *testing.T) {
-	t.Parallel()
-	dir, program := t.TempDir(), compile(t, crossCompiler, "testdata/setxattr.c")
-	build := func() string {
-		cmd := rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--dir", dir, program, "out", "user.built", "yes")
-		cmd.Env = append(cmd.Environ(), store.HomeVariable+"="+t.TempDir())
-		return string(must(cmd.CombinedOutput())(t))
-	}
-	onHost(t, dir, "echo one >a.c; touch -d '2 hours ago' a.c; echo >out")
-	expect(t, "the first build", build(), "")
-	expect(t, "the second, with no edit", build(), "")
-	onHost(t, dir, "sleep 0.02; echo two >a.c; touch -d '1 hour ago' a.c")
-	if said := build(); !strings.Contains(said, "a.c was changed after a build that this store has not seen") {
-		t.Errorf("the third build said %q", said)
 	}
 }
 

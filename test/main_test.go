@@ -22,7 +22,7 @@ import (
 )
 
 // imageName is the Debian image that the tests make in the user's store, once.
-const imageName = "rookery-test-dpkg"
+const imageName = "rookery-test-git"
 
 // patience is how long one small program may take before it counts as hung. It is no measure of speed.
 var patience = flag.Duration("patience", 5*time.Minute, "when to call a small program hung")
@@ -62,7 +62,7 @@ var makeImage = sync.OnceValues(func() (image.Hash, error) {
 		return h, nil
 	}
 	b, _ := buildBinary()
-	if _, err := rig.Output(b.Command(context.Background(), "image", "debian", imageName)); err != nil {
+	if _, err := rig.Output(b.Command(context.Background(), "image", "debian", imageName, "--with", "git,ninja-build")); err != nil {
 		return image.Hash{}, err
 	}
 	return s.Named(imageName)

@@ -87,6 +87,12 @@ func (s *session) enter(text string) {
 	must(io.WriteString(s.stdin, text))(s.t)
 }
 
+// kill ends the command at once, and waits until it has gone.
+func (s *session) kill() {
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+}
+
 // ends waits for the command, and checks its status and that stderr has each of some words.
 func (s *session) ends(status int, words ...string) (stdout string) {
 	s.t.Helper()

@@ -1,0 +1,140 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+
+	"rookery/internal/harness/rig"
+	"rookery/internal/storage/store"
+)
+
+// A machine is one of the ways to run jobs that have folders. All of them keep one contract.
+type machine struct {
+	verb string    // run or exec
+	chip *rig.Chip // nil for run
+	// client prepares one of rookery's commands. The other client has another store, where a chip allows that.
+	client func(t *testing.T, other bool, command string, args ...string) *exec.Cmd
+}
+
+// lastingMachines have a chip that stays up.
+var lastingMachines = map[string]func(*testing.T) *machine{"exec": localMachine, "hosts": hostedMachine, "connect": remoteMachine}
+
+// onLastingMachines runs a test on each of them.
+func onLastingMachines(t *testing.T, test func(*testing.T, *machine)) {
+	t.Parallel()
+	for name, start := range lastingMachines {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, start(t))
+		})
+	}
+}
+
+// onAllMachines runs it with `rookery run` too.
+func onAllMachines(t *testing.T, test func(*testing.T, *machine)) {
+	onLastingMachines(t, test)
+	t.Run("run", func(t *testing.T) {
+		t.Parallel()
+		test(t, temporaryMachine(t))
+	})
+}
+
+// temporaryMachine gives each job a chip of its own.
+func temporaryMachine(t *testing.T) *machine {
+	debian(t)
+	return &machine{verb: "run", client: func(t *testing.T, _ bool, command string, args ...string) *exec.Cmd {
+		return rookery(t).Command(within(t, 1), append([]string{command, "--kernels", "3", "--image", imageName}, args...)...)
+	}}
+}
+
+func machineOf(chip *rig.Chip) *machine {
+	return &machine{verb: "exec", chip: chip, client: func(t *testing.T, _ bool, command string, args ...string) *exec.Cmd {
+		return on(t, chip, command, args...)
+	}}
+}
+
+// localMachine is a chip on one host, which has the folders.
+func localMachine(t *testing.T) *machine { return machineOf(up(t, 3)) }
+
+// threeHostsWithTheImage returns the first host of a new chip, and the flags with which a client connects to that.
+func threeHostsWithTheImage(t *testing.T) (first *rig.Chip, connect []string) {
+	debian(t)
+	root := t.TempDir()
+	hosts, addresses := threeHosts(t, root, 3)
+	must(0, os.WriteFile(root+"/chip.toml.key", make([]byte, 32), 0o600))(t)
+	var running []*session
+	for i, host := range hosts {
+		host.Binary = rookery(t) // its store has the image
+		cmd := host.Binary.Command(t.Context(), "host", "--state", host.State, "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i),
+			"--image", imageName, "--durability", "crash")
+		running = append(running, begin(t, cmd))
+	}
+	t.Cleanup(func() { // the end of the test's context has sent them SIGTERM
+		for _, host := range running {
+			_ = host.cmd.Wait()
+		}
+		eventually(func() bool { return len(processesNaming(root+"/")) == 0 })
+	})
+	for _, host := range running {
+		host.awaitSaid("ready")
+	}
+	return hosts[0], []string{"--connect", addresses[0], "--key", root + "/chip.toml.key"}
+}
+
+// hostedMachine is a chip on three hosts, of which the first has the folders.
+func hostedMachine(t *testing.T) *machine {
+	chip, _ := threeHostsWithTheImage(t)
+	return machineOf(chip)
+}
+
+// remoteMachine is a chip on three hosts, whose clients have the folders and use --connect.
+func remoteMachine(t *testing.T) *machine {
+	stores := map[bool]string{false: t.TempDir(), true: t.TempDir()}
+	chip, connect := threeHostsWithTheImage(t)
+	return &machine{verb: "exec", chip: chip, client: func(t *testing.T, other bool, command string, args ...string) *exec.Cmd {
+		args = slices.Concat([]string{command}, connect, args)
+		return rookery(t).With(store.HomeVariable, stores[other]).Command(within(t, 1), args...)
+	}}
+}
+
+// shell begins a job that runs a script.
+func (m *machine) shell(t *testing.T, script string, flags ...string) *session {
+	t.Helper()
+	return begin(t, m.client(t, false, m.verb, append(flags, "sh", "-ec", pinned+fails+script)...))
+}
+
+// jobWith returns the id of the job that has an argument.
+func (m *machine) jobWith(t *testing.T, argument string) string {
+	t.Helper()
+	jobs := jobsOf(t, m.chip)
+	i := slices.IndexFunc(jobs, func(job listedJob) bool { return slices.Contains(job.Args, argument) })
+	if i < 0 {
+		t.Fatalf("no job has the argument %s: %+v", argument, jobs)
+	}
+	return jobs[i].ID.String()
+}
+
+// strike causes a fault, and returns what mends it. The kind is kill, wipe, pause or cut, for an instance, or kill-server.
+func (m *machine) strike(t *testing.T, kind, instance string) (mend func()) {
+	if kind == "kill-server" {
+		for _, pid := range m.servers(t) {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended by itself
+		}
+		return func() {}
+	}
+	run(t, on(t, m.chip, "fault", kind, instance))
+	cure := map[string][]string{"kill": {"restart", instance}, "wipe": {"restart", instance}, "pause": {"resume", instance}, "cut": {"heal"}}
+	return func() {
+		run(t, on(t, m.chip, "fault", cure[kind]...))
+		awaitWhole(t, m.chip)
+	}
+}
+
+// servers lists the processes of the chip that serve folders.
+func (m *machine) servers(t *testing.T) []int {
+	return nil
+}
