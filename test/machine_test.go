@@ -101,31 +101,55 @@ func remoteMachine(t *testing.T) *machine {
 	}}
 }
 
-// shell begins a job that runs a script.
-func (m *machine) shell(t *testing.T, script string, flags ...string) *session {
-	t.Helper()
-	return begin(t, m.client(t, false, m.verb, append(flags, "sh", "-ec", pinned+fails+script)...))
-}
-
-// jobWith returns the id of the job that has an argument.
-func (m *machine) jobWith(t *testing.T, argument string) string {
-	t.Helper()
-	jobs := jobsOf(t, m.chip)
-	i := slices.IndexFunc(jobs, func(job listedJob) bool { return slices.Contains(job.Args, argument) })
-	if i < 0 {
-		t.Fatalf("no job has the argument %s: %+v", argument, jobs)
-	}
-	return jobs[i].ID.String()
-}
-
-// strike causes a fault, and returns what mends it. The kind is kill, wipe, pause or cut, for an instance, or kill-server.
-func (m *machine) strike(t *testing.T, kind, instance string) (mend func()) {
-	if kind == "kill-server" {
-		for _, pid := range m.servers(t) {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may have ended by itself
+// subtests makes one test of several that can share a machine.
+func subtests(tests map[string]func(*testing.T, *machine)) func(*testing.T, *machine) {
+	return func(t *testing.T, m *machine) {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(t, m)
+			})
 		}
-		return func() {}
 	}
+}
+
+// command prepares a job that runs a script.
+func (m *machine) command(t *testing.T, script string, flags ...string) *exec.Cmd {
+	return m.client(t, false, m.verb, append(flags, "sh", "-ec", pinned+fails+script)...)
+}
+
+// job begins one.
+func (m *machine) job(t *testing.T, script string, flags ...string) *session {
+	t.Helper()
+	return begin(t, m.command(t, script, flags...))
+}
+
+// shell returns once a shell runs as a job.
+func (m *machine) shell(t *testing.T, flags ...string) *shell {
+	t.Helper()
+	return newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd { return m.client(t, false, m.verb, append(flags, args...)...) })
+}
+
+// attach gives a shell a new client.
+func (m *machine) attach(sh *shell) {
+	sh.t.Helper()
+	sh.session = begin(sh.t, m.client(sh.t, sh.otherClient, "attach", m.listing(sh).ID.String()))
+	sh.await("begin")
+}
+
+// listing returns what `rookery jobs` says of a shell.
+func (m *machine) listing(sh *shell) listedJob {
+	sh.t.Helper()
+	jobs := jobsOf(sh.t, m.chip)
+	i := slices.IndexFunc(jobs, func(job listedJob) bool { return slices.Contains(job.Args, sh.tag) })
+	if i < 0 {
+		sh.t.Fatalf("no job has the argument %s: %+v", sh.tag, jobs)
+	}
+	return jobs[i]
+}
+
+// strike causes a fault, and returns what mends it. The kind is kill, wipe, pause or cut.
+func (m *machine) strike(t *testing.T, kind, instance string) (mend func()) {
 	run(t, on(t, m.chip, "fault", kind, instance))
 	cure := map[string][]string{"kill": {"restart", instance}, "wipe": {"restart", instance}, "pause": {"resume", instance}, "cut": {"heal"}}
 	return func() {
@@ -134,7 +158,29 @@ func (m *machine) strike(t *testing.T, kind, instance string) (mend func()) {
 	}
 }
 
-// servers lists the processes of the chip that serve folders.
-func (m *machine) servers(t *testing.T) []int {
-	return nil
+// servers lists the processes that serve a shell's folder: those of the chip, or else its client.
+func (m *machine) servers(sh *shell) []int {
+	return []int{sh.cmd.Process.Pid}
+}
+
+// killServers leaves the shell with a client.
+func (m *machine) killServers(sh *shell) {
+	for _, pid := range m.servers(sh) {
+		must(0, syscall.Kill(pid, syscall.SIGKILL))(sh.t)
+		if pid == sh.cmd.Process.Pid {
+			sh.kill()
+			m.attach(sh)
+		}
+	}
+}
+
+func (m *machine) pauseServers(sh *shell) (resume func()) {
+	pids := m.servers(sh)
+	signal := func(signal syscall.Signal) {
+		for _, pid := range pids {
+			must(0, syscall.Kill(pid, signal))(sh.t)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return func() { signal(syscall.SIGCONT) }
 }

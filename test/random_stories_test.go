@@ -46,7 +46,7 @@ var commands = []string{
 	"echo {n} >{file}; touch -d {date} {same}", "touch {source}", "touch -hd {date} {file}", "touch -d {date} {dir}", "cp -p {file} {file}", "cp {file} {file}",
 	"seq {n}00 >{other}", "truncate -s {n}00 {other}", "echo {n} | dd of={other} bs=1 seek={n}0 conv=notrunc", "chmod {mode} {file}", "chmod 7{mode2} {dir}",
 	"ln -f {file} {file}", "ln -sfr {file} {other}", "ln -sfn {name} {other}", "mv {file} {other}", "rm {other}", "rm -f {source}; echo {n} >{same}",
-	"mkdir -p {dir}", "rmdir {dir}", "rm -r doc/sub", "mv -T {dir} {dir}", "rm -rf copy; cp -a doc copy", "mkdir -p copy; tar c doc | tar xp -C copy",
+	"mkdir -p {dir}", "rmdir {dir}", "rm -r doc/sub", "mv -T {dir} {dir}", "rm -rf copy; cp -a doc copy", "mkdir -p copy; tar c --format=posix doc | tar xp -C copy",
 	"umask 077; mkdir -p {dir}; echo {n} >{other}", "set -C; echo {n} >{other}", "flock Makefile sh -c 'echo {n} >>{file}'",
 	"exec 3<{other}; rm {same}; cksum <&3", "exec 3>>{file}; mv {same} {other}; echo {n} >&3", "cksum {file}", "ls -R doc src", "readlink {other}",
 }
@@ -102,7 +102,7 @@ func randomStory(random *rand.Rand, steps int, lasting bool) story {
 			s = append(s, "look "+name)
 		case luck < 65 && lasting:
 			instance := pick(" 0", " 1", " 2")
-			fault := pick("kill-client "+name, "kill-client "+name, "kill-server all", "kill"+instance, "wipe"+instance, "pause"+instance, "cut"+instance)
+			fault := pick("kill-client "+name, "kill-server "+name, "pause-server "+name, "kill"+instance, "wipe"+instance, "pause"+instance, "cut"+instance)
 			s = append(s, "during "+fault, "in "+name+": "+expand(busy))
 		default:
 			s = append(s, "in "+name+": "+command)

@@ -26,15 +26,8 @@ type stage struct {
 	clock   string // is a file that is written to read the file system's clock
 	began   []time.Time
 	shells  map[string]*shell
-	during  []string // the fault for the next `in`
-	last    *session
-}
-
-// A shell is a job that runs each line of its input.
-type shell struct {
-	*session
-	tag         string // is its last argument, by which `rookery jobs` finds it
-	otherClient bool
+	during  []string    // the fault for the next `in`
+	stderr  *transcript // of the last step
 }
 
 func newStage(t *testing.T, m *machine) *stage {
@@ -68,11 +61,10 @@ func (s *stage) play(step string) string {
 	case "detach":
 		outcome = s.detached(words[1:], script)
 	case "start":
-		sh := &shell{tag: rand.Text()[:8], otherClient: slices.Contains(words, otherClient)}
-		sh.session = begin(s.t, s.job(words[2:], "sh", "-s", sh.tag))
-		sh.enter(s.prelude())
+		sh := newShell(s.t, s.prelude(), func(args ...string) *exec.Cmd { return s.job(words[2:], args...) })
+		sh.otherClient = slices.Contains(words, otherClient)
 		s.shells[words[1]] = sh
-		outcome = s.ask(sh, `find ${DIR:+.} $SRC /dev/null -type f -exec cat {} + | wc -l >/dev/null`)
+		outcome = s.ask(sh, `find . $SRC -type f -exec cat {} + >/dev/null`)
 	case "in":
 		outcome = s.ask(s.shells[words[1]], script)
 	case "look":
@@ -81,10 +73,11 @@ func (s *stage) play(step string) string {
 			outcome = "the job (+) does not see what the host does (-)\n" + difference(want, got)
 		}
 	case "end":
-		s.last = s.shells[words[1]].session
-		s.last.stdin.Close()
-		_ = s.last.cmd.Wait() // the status tells
-		outcome = fmt.Sprintln("status", s.last.cmd.ProcessState.ExitCode())
+		sh := s.shells[words[1]]
+		s.stderr = &sh.stderr
+		sh.stdin.Close()
+		_ = sh.cmd.Wait() // the status tells
+		outcome = fmt.Sprintln("status", sh.cmd.ProcessState.ExitCode())
 	case "fault":
 		s.strike(words[1:])()
 	case "during":
@@ -131,7 +124,7 @@ func (s *stage) job(flags []string, args ...string) *exec.Cmd {
 	for i, value := range flags[1:] {
 		switch flags[i] {
 		case "--dir":
-			dir, variables = filepath.Join(s.root, value), append(variables, "DIR=yes")
+			dir = filepath.Join(s.root, value)
 		case "--mount":
 			parts := strings.Split(value, ":")
 			guest, place := parts[1], parts[1]
@@ -160,10 +153,10 @@ func (s *stage) job(flags []string, args ...string) *exec.Cmd {
 
 // finish runs a command with no input.
 func (s *stage) finish(cmd *exec.Cmd) string {
-	cmd.Stdin = strings.NewReader("")
-	s.last = begin(s.t, cmd)
-	_ = cmd.Wait() // the status tells
-	return fmt.Sprintf("%sstatus %d\n", &s.last.stdout, cmd.ProcessState.ExitCode())
+	s.stderr = new(transcript)
+	cmd.Stderr = s.stderr
+	output, _ := cmd.Output() // the status tells
+	return fmt.Sprintf("%sstatus %d\n", output, cmd.ProcessState.ExitCode())
 }
 
 func (s *stage) detached(flags []string, script string) string {
@@ -176,18 +169,15 @@ func (s *stage) detached(flags []string, script string) string {
 
 // ask has a shell run a script, with the fault that `during` has asked for.
 func (s *stage) ask(sh *shell, script string) string {
-	step := len(s.began)
-	sh.enter(fmt.Sprintf("echo begin %d; (set -e; %s\n) </dev/null; echo status $? of %[1]d\n", step, script))
+	sh.send(script)
 	if s.during != nil {
-		sh.await(fmt.Sprintln("begin", step))
 		mend := s.strike(s.during)
 		defer mend()
 		s.during = nil
 	}
-	s.last = sh.session
-	sh.await(fmt.Sprintln(" of", step))
-	answer := regexp.MustCompile(fmt.Sprintf(`(?s)begin %d\n(.*status \d+) of %[1]d\n`, step))
-	return answer.FindStringSubmatch(sh.stdout.String())[1] + "\n"
+	s.stderr = &sh.stderr
+	output, status := sh.answer()
+	return fmt.Sprintf("%sstatus %d\n", output, status)
 }
 
 // strike causes a fault, and returns what mends it. Linux has none.
@@ -197,15 +187,18 @@ func (s *stage) strike(fault []string) (mend func()) {
 	case fault[0] == "kill-client":
 		sh := s.shells[fault[1]]
 		sh.kill()
-		sh.session = begin(s.t, s.machine.client(s.t, sh.otherClient, "attach", s.machine.jobWith(s.t, sh.tag)))
-		sh.await("begin")
+		s.machine.attach(sh)
+	case fault[0] == "kill-server":
+		s.machine.killServers(s.shells[fault[1]])
+	case fault[0] == "pause-server": // it wakes to find that a kernel has changed hands twice
+		resume := s.machine.pauseServers(s.shells[fault[1]])
+		s.machine.strike(s.t, "kill", "1")()
+		resume()
 	default:
 		return s.machine.strike(s.t, fault[0], fault[1])
 	}
 	return func() {}
 }
-
-func (s *stage) stderr() string { return s.last.stderr.String() }
 
 // unstable matches the files that hold times or inode numbers, and so differ from one run to the next.
 var unstable = regexp.MustCompile(`^\.(git|ninja_log)$`)

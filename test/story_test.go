@@ -20,7 +20,7 @@ import (
 //	in NAME: SCRIPT       sends that shell a command, and waits for its answer
 //	look NAME             wants that shell to see in p what the host does, to the nanosecond
 //	end NAME              ends that shell
-//	fault KIND WHOM       causes a fault and mends it: see machine.strike
+//	fault KIND WHOM       causes and mends a kill, wipe, pause or cut of an instance, or a kill-client, kill-server or pause-server of a shell
 //	during KIND WHOM      causes one while the next `in` runs
 //
 // FLAGS are --dir, --mount and --cwd, by default `--dir p`, and --other-client for a client with a store of its own.
@@ -50,7 +50,7 @@ func (s story) compare(t *testing.T, m *machine) {
 		want, got := linux.play(step), rookery.play(step)
 		if got != want {
 			t.Fatalf("Rookery (+) differs from Linux (-):\n%s\nIts stderr: %s\nafter step %d, the last of these:\n%s",
-				difference(want, got), rookery.stderr(), i, strings.Join(s[1:i+1], "\n"))
+				difference(want, got), rookery.stderr, i, strings.Join(s[1:i+1], "\n"))
 		}
 	}
 }

@@ -1,0 +1,156 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// failsOpenly wants an error of the host's to have reached the job, which then failed, or else the command's own status 125.
+// Either way stderr names the file and the cause.
+func (s *session) failsOpenly(file, cause string) {
+	s.t.Helper()
+	_ = s.cmd.Wait() // the status tells
+	said := strings.ToLower(s.stderr.String())
+	if s.cmd.ProcessState.ExitCode() <= 0 || !strings.Contains(said, strings.ToLower(file)) || !regexp.MustCompile(cause).MatchString(said) {
+		s.t.Errorf("the command ended with %v, and should name %s and %q: %s", s.cmd.ProcessState, file, cause, &s.stderr)
+	}
+}
+
+// onSmallDisk runs a script where the directory p is a file system of its own. `$job` begins a command line for a job in p.
+func onSmallDisk(t *testing.T, verb, options, script string) *session {
+	needMounts(t)
+	debian(t)
+	const flags = " --kernels 3 --image " + imageName
+	start := map[string]string{
+		"run":  `job="$rookery run` + flags + ` --dir p"`,
+		"exec": `$rookery up --state chip --durability crash` + flags + ` >&2; trap '$rookery down --state chip >&2' EXIT; job="$rookery exec --state chip --dir p"`,
+	}
+	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", "mkdir p; mount -t tmpfs -o "+options+" none p; "+start[verb]+"\n"+script)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "TMPDIR="+t.TempDir())
+	return begin(t, cmd)
+}
+
+func TestADiskThatRefusesAChangeFailsItsJob(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ options, script, file, cause string }{
+		"no room":   {"size=1m", `$job dd if=/dev/urandom of=big bs=1M count=4`, "big", "no space left"},
+		"an append": {"size=1m", `echo >p/log; cat /dev/zero >p/filler 2>&- || $job sh -c 'seq 10000 | tee -a log >/dev/null'`, "log", "no space left"},
+		"no inodes": {"nr_inodes=10", `$job sh -ec 'for i in $(seq 20); do mkdir dir$i; done'`, "dir", "no space left"},
+		"read-only": {"size=1m", `echo old >p/file; mount -o remount,ro p; $job sh -c 'echo new >file'`, "file", "read-only"},
+	} {
+		for _, verb := range []string{"run", "exec"} {
+			t.Run(name+"/"+verb, func(t *testing.T) {
+				t.Parallel()
+				onSmallDisk(t, verb, c.options, c.script).failsOpenly(c.file, c.cause)
+			})
+		}
+	}
+}
+
+// The job's write has succeeded, so the bytes must be somewhere: in a file that the command names, or on the chip.
+func TestWhatAFullDiskRefusesIsNotLost(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"run", "exec"} {
+		t.Run(verb, func(t *testing.T) {
+			t.Parallel()
+			onSmallDisk(t, verb, "size=1m", `$job sh -c 'seq 400000 >big' 2>said || status=$?
+				cat said >&2
+				[ $status != 1 ] || exit 0 # seq was told
+				test $status = 125
+				mount -o remount,size=8m p
+				for id in $(sed -n 's/.*keeps job \([0-9]*\).*/\1/p' said); do $rookery attach --state chip $id; done
+				for file in p/big $(grep -o '/[^ ,;:"]*' said); do seq 400000 | cmp -s - $file && rm $file && exit; done
+				exit 1`).ends(0, "o space left")
+		})
+	}
+}
+
+func TestAFolderThatHasGoneFailsItsJob(t *testing.T) {
+	onAllMachines(t, subtests(map[string]func(*testing.T, *machine){
+		"removed": func(t *testing.T, m *machine) {
+			root := folderWith(t, "mkdir p")
+			job := m.job(t, "echo ready; read x; echo result >"+root+"/p/file", "--dir", root+"/p")
+			job.await("ready")
+			onHost(t, root, "rmdir p; mkdir p")
+			job.enter("\n")
+			job.failsOpenly(root+"/p", "no such file|nonexistent|gone|removed")
+			expect(t, "another folder at that path", onHost(t, root, "ls -A p"), "")
+		},
+		"but not one that is moved": func(t *testing.T, m *machine) {
+			root := folderWith(t, "mkdir p")
+			sh := m.shell(t, "--dir", root+"/p")
+			onHost(t, root, "mv p moved; mkdir p")
+			sh.do("echo result >file")
+			sh.exits(0)
+			expect(t, "the folders", onHost(t, root, "grep -r ."), "moved/file:result\n")
+		},
+	}))
+}
+
+// With `run` the client serves the folder, and strace makes its calls on one name fail.
+func TestAFailedCallOfTheHostIsAnError(t *testing.T) {
+	t.Parallel()
+	m := temporaryMachine(t)
+	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
+		t.Skip("strace does not work here: ", err)
+	}
+	const opens, stats = "openat,openat2", "newfstatat,statx,fstat"
+	for name, c := range map[string]struct{ calls, path, script string }{
+		"open to read":  {opens + ",read,pread64,copy_file_range,mmap", "dir/file", "cat dir/file"},
+		"read":          {"read,pread64,copy_file_range,mmap,ioctl", "dir/file", "cat dir/file"},
+		"stat":          {stats, "dir/file", "cat dir/file"},
+		"list":          {"getdents64", "dir", "ls dir"},
+		"look up":       {"getdents64," + stats, "dir", "cat dir/file"},
+		"write":         {"write,pwrite64,ftruncate", "dir/file", "echo new | tee dir/file"},
+		"stat to write": {stats, "dir/file", "echo new | tee dir/file"},
+		"sync":          {"fsync,fdatasync,syncfs", "dir/file", "echo new | tee dir/file"},
+		"remove":        {"unlinkat,renameat,renameat2", "dir", "rm dir/file"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, trace := folderWith(t, "mkdir dir; echo old >dir/file"), t.TempDir()+"/trace"
+			job := m.command(t, c.script, "--dir", dir)
+			cmd := exec.CommandContext(within(t, 1), "strace", append([]string{"-f", "-b", "execve", "-o", trace,
+				"-P", dir + "/" + c.path, "-P", c.path, "-P", strings.TrimPrefix(c.path, "dir/"), "-e", "trace=" + c.calls, "-e", "inject=" + c.calls + ":error=EIO"}, job.Args...)...)
+			begin(t, cmd).failsOpenly(c.path, "input/output error")
+			onHost(t, dir, "grep -q INJECTED "+trace)
+		})
+	}
+}
+
+func TestAJobReachesNothingOutsideItsFolders(t *testing.T) {
+	const describe = `find outside -printf '%p %m %n %T@ %s\n' | sort; grep -r . outside`
+	const setUp = "mkdir -p p/d/e outside/e; echo secret | tee outside/file outside/e/file >/dev/null; echo inside >p/d/file"
+	tests := map[string]func(*testing.T, *machine){
+		"a link out of the folder dangles, and is named": func(t *testing.T, m *machine) {
+			root := folderWith(t, setUp+"; ln -s ../outside/file p/relative; ln -s $PWD/outside/file p/absolute")
+			for _, link := range []string{"relative", "absolute"} {
+				m.job(t, "test ! -e "+link, "--dir", root+"/p").ends(0, link)
+			}
+		},
+	}
+	// The job has been in d, and its shell still is in d/e.
+	for name, change := range map[string]string{
+		"a directory becomes a link": "mv p/d p/was; ln -s ../outside p/d",
+		"a file becomes a link":      "ln -sf ../../outside/file p/d/file",
+		"a directory is moved out":   "mv p/d/e outside/moved",
+	} {
+		tests[name] = func(t *testing.T, m *machine) {
+			root := folderWith(t, setUp)
+			sh := m.shell(t, "--dir", root+"/p", "--cwd", "d/e")
+			sh.do("ls -lR /job/")
+			onHost(t, root, change)
+			before := onHost(t, root, describe)
+			sh.send(`set +e; for d in /job/d /job/d/e . .. ../e /job/../outside; do cat $d/file; echo job >>$d/file; chmod 600 $d/file; echo job >$d/new; rm $d/file; done`)
+			if output, _ := sh.answer(); strings.Contains(output, "secret") {
+				t.Errorf("the job has read %q", output)
+			}
+			sh.exits(0)
+			expect(t, "what is outside", onHost(t, root, describe), before)
+		}
+	}
+	onAllMachines(t, subtests(tests))
+}
