@@ -3,6 +3,10 @@
 One entry for each decision: the problem, what was measured, what lost and what was guessed wrong. Start with
 [commit-first.md](commit-first.md) and [emulating-the-core.md](emulating-the-core.md), from which most of the rest follows.
 
+The code and these entries were written by language models. So were the tests, audits and reviews: every tester, reviewer, auditor or reader that an entry
+mentions was a model, and "independent" means one that had not written the code in question. "By hand" means outside the test suite.
+Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-tree.md) gives today's.
+
 ## The aim
 - [job-and-target.md](job-and-target.md): the main job and the number that matters, chosen before the design.
 - [prior-art.md](prior-art.md): what was taken from Barrelfish and Popcorn Linux, and what was not.
@@ -102,6 +106,7 @@ One entry for each decision: the problem, what was measured, what lost and what 
 - [long-reports.md](long-reports.md): a job of any length is modelled in parts; samples give the mix and the profile.
 - [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again, and the report says when the host may be left in it.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
+- [moving-the-tree.md](moving-the-tree.md): the packages grouped by the architecture, and private words given the field's names.
 
 ## Knowing that it works
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
