@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"time"
-
-	"github.com/BurntSushi/toml"
 
 	"rookery/chips"
 	"rookery/internal/replication/instance"
@@ -27,7 +24,7 @@ type Description struct {
 	// journal/modelled-time.md has the model.
 	Pace bool `toml:"pace" json:"pace"`
 	// Durability is empty if the command is to choose.
-	Durability instance.Durability `toml:"durability" json:"durability"`
+	Durability instance.Durability `toml:"durability,omitempty" json:"durability"`
 	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
 	// passes over processes with one thread and more than 4 MiB.
 	// That gives a load test its migrations: the typical day takes 5,000. It is off because such moves only cost: at 100 on 16
@@ -35,11 +32,11 @@ type Description struct {
 	// journal/hot-pages.md and journal/audit.md.
 	LeastMoves int `toml:"least_moves" json:"least_moves"`
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
-	Latency time.Duration `toml:"latency" json:"latency"`
-	Cores   []CoreType    `toml:"cores" json:"cores"`
+	Latency Duration   `toml:"latency,omitzero" json:"latency"`
+	Cores   []CoreType `toml:"cores" json:"cores"`
 	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
-	LostAfter time.Duration `toml:"lost_after" json:"lost_after,omitempty"`
-	Hosts     []Host        `toml:"hosts" json:"hosts"`
+	LostAfter Duration `toml:"lost_after,omitzero" json:"lost_after,omitempty"`
+	Hosts     []Host   `toml:"hosts" json:"hosts"`
 }
 
 // CoreType describes a run of equal cores.
@@ -59,42 +56,11 @@ type Host struct {
 	Address string `toml:"address" json:"address"`
 }
 
-// What a core has when its chip file does not say.
 const (
-	defaultClock  Hertz = 1e9
-	defaultMemory Bytes = 4 << 30
-	leastMemory   Bytes = 1 << 20
+	leastMemory Bytes = 1 << 20
+	// MaxLeastMoves bounds Description.LeastMoves, far above what a chip can do.
+	MaxLeastMoves = 1_000_000
 )
-
-// Load reads a chip file.
-func Load(path string) (Description, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return Description{}, fmt.Errorf("reading the chip file: %w", err)
-	}
-	d, err := Parse(string(text))
-	if err != nil {
-		return d, fmt.Errorf("chip file %s: %w; see docs/chip-file.md", path, err)
-	}
-	return d, nil
-}
-
-// Parse reads the text of a chip file.
-func Parse(text string) (d Description, err error) {
-	meta, err := toml.Decode(text, &d)
-	if err != nil {
-		return d, err
-	}
-	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return d, fmt.Errorf("unknown key %q", unknown[0].String())
-	}
-	for i := range d.Cores {
-		c := &d.Cores[i]
-		c.Clock, c.Memory = cmp.Or(c.Clock, defaultClock), cmp.Or(c.Memory, defaultMemory)
-		c.VLEN = cmp.Or(c.VLEN, c.ISA.leastVLEN())
-	}
-	return d, d.check()
-}
 
 // Corvid describes a chip of so many cores, big and little in the proportions of chips/corvid.toml.
 // The big ones come first, and there is at least one.
@@ -129,17 +95,27 @@ func (d Description) Kernels() (n int) {
 func (d Description) Replicated() bool { return d.Kernels() >= 3 }
 
 // MessageLatency is Latency, or its default.
-func (d Description) MessageLatency() time.Duration { return cmp.Or(d.Latency, time.Microsecond) }
+func (d Description) MessageLatency() time.Duration {
+	return cmp.Or(time.Duration(d.Latency), time.Microsecond)
+}
 
 // A host that is cut off has stopped well within leastPatience, so its lease has ended before it is removed.
 const defaultPatience, leastPatience = 20 * time.Second, 3 * time.Second
 
 // Patience is LostAfter, or its default.
-func (d Description) Patience() time.Duration { return cmp.Or(d.LostAfter, defaultPatience) }
+func (d Description) Patience() time.Duration {
+	return cmp.Or(time.Duration(d.LostAfter), defaultPatience)
+}
 
 // Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
 func (d Description) Same(other Description) bool {
 	return d.sameButForHosts(other) && sameNames(d.Hosts, other.Hosts)
+}
+
+// SameDurability reports whether saved work survives the same on two chips. "instance" is another name for "crash".
+func (d Description) SameDurability(other Description) bool {
+	crash := []instance.Durability{instance.Crash, instance.Instance}
+	return d.Durability == other.Durability || slices.Contains(crash, d.Durability) && slices.Contains(crash, other.Durability)
 }
 
 func sameNames(a, b []Host) bool {
@@ -147,7 +123,7 @@ func sameNames(a, b []Host) bool {
 }
 
 func (d Description) sameButForHosts(other Description) bool {
-	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
+	return d.Pace == other.Pace && d.SameDurability(other) && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		slices.Equal(d.Cores, other.Cores)
 }
 
@@ -180,8 +156,8 @@ func (d Description) check() error {
 	if err := d.Durability.Check(); err != nil && d.Durability != "" {
 		return err
 	}
-	if d.LeastMoves < 0 || d.Latency < 0 {
-		return errors.New("least_moves and latency cannot be negative")
+	if d.LeastMoves < 0 || d.LeastMoves > MaxLeastMoves {
+		return fmt.Errorf("least_moves is %d, and must be from 0 to %d", d.LeastMoves, MaxLeastMoves)
 	}
 	if len(d.Cores) == 0 {
 		return errors.New("there are no cores: add a [[cores]] table with a type and a count")
@@ -195,7 +171,7 @@ func (d Description) check() error {
 		case c.Memory < leastMemory:
 			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
 		}
-		if err := c.checkVLEN(); err != nil {
+		if err := cmp.Or(checkName("type of a core", c.Type), c.checkVLEN()); err != nil {
 			return err
 		}
 	}

@@ -72,7 +72,11 @@ func (isa ISA) MarshalText() ([]byte, error) { return []byte(isa.String()), nil 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (isa *ISA) UnmarshalText(text []byte) error {
-	names, err := splitISA(strings.ToLower(string(text)))
+	const maxLength = 4096
+	if len(text) > maxLength {
+		return fmt.Errorf("the isa is longer than the limit of %d bytes", maxLength)
+	}
+	names, err := splitISA(strings.ToLower(strings.TrimSpace(string(text))))
 	if err == nil {
 		*isa, err = isaOf(expand(names))
 	}
@@ -84,7 +88,7 @@ func (isa *ISA) UnmarshalText(text []byte) error {
 
 // firstExtension matches a name and its version, if it has one. A name that starts with z, s or x runs to
 // the next underscore, and any other is one letter.
-var firstExtension = regexp.MustCompile(`^(?:([zsx][a-z0-9]*?)(?:\d+(?:p\d+)?)?(?:_|$)|([a-rt-wy])(?:\d+(?:p\d+)?)?)_*`)
+var firstExtension = regexp.MustCompile(`^(?:([zsx][a-z0-9]*?)(?:(\d+)(?:p\d+)?)?(?:_|$)|([a-rt-wy])(?:(\d+)(?:p\d+)?)?)_*`)
 
 // splitISA returns the names in an ISA string, without their versions.
 func splitISA(text string) (names []string, err error) {
@@ -103,7 +107,11 @@ func splitISA(text string) (names []string, err error) {
 		if match == nil {
 			return nil, fmt.Errorf("has %q where the name of an extension should be", rest)
 		}
-		names, rest = append(names, match[1]+match[2]), rest[len(match[0]):]
+		name, major := match[1]+match[3], match[2]+match[4]
+		if major == "0" { // such as V 0.7, whose instructions are not those of V
+			return nil, fmt.Errorf("asks for a draft of %q, and Rookery has only ratified versions", name)
+		}
+		names, rest = append(names, name), rest[len(match[0]):]
 	}
 	return names, nil
 }

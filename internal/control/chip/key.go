@@ -34,7 +34,8 @@ func readKey(path string) ([]byte, error) {
 	if err := hostfile.CheckSecret(path); err != nil {
 		return nil, fmt.Errorf("the chip's key: %w", err)
 	}
-	key, err := os.ReadFile(path)
+	const maxKeyFile = 1 << 20
+	key, err := hostfile.ReadFileWithin(path, maxKeyFile)
 	if err == nil && len(key) != len(instance.NewKey()) {
 		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
 	}

@@ -30,7 +30,7 @@ type rack struct {
 func startRack(ctx context.Context, o Options, dir string) (*rack, *chip.Chip, error) {
 	r := &rack{binary: o.Binary, dir: dir, options: o.Chip}
 	if r.options.Description.LostAfter == 0 {
-		r.options.Description.LostAfter = lostAfter
+		r.options.Description.LostAfter = chip.Duration(lostAfter)
 	}
 	var err error
 	for range o.Hosts {

@@ -1,0 +1,200 @@
+package chip
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/BurntSushi/toml"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
+)
+
+// To add a key to the chip file, add a field to Description or CoreType, and check its range in Description.check.
+// A quantity has the type Duration, Hertz or Bytes. Those need a unit and refuse zero, so zero can stand for "not given".
+
+// The limits on a chip file. One with a table for each of 1,024 cores and hosts has about 200 KiB, and nests two deep.
+const (
+	maxChipFile = 1 << 20
+	maxNesting  = 8
+	maxName     = 255
+)
+
+// What a core has when its chip file does not say.
+const (
+	defaultClock  Hertz = 1e9
+	defaultMemory Bytes = 4 << 30
+)
+
+// Load reads a chip file.
+func Load(path string) (Description, error) {
+	text, err := hostfile.ReadFileWithin(path, maxChipFile)
+	if err != nil {
+		return Description{}, fmt.Errorf("reading the chip file: %w", err)
+	}
+	d, err := Parse(string(text))
+	if err != nil {
+		return d, fmt.Errorf("chip file %s: %w; see docs/chip-file.md", path, err)
+	}
+	return d, nil
+}
+
+// Parse reads the text of a chip file.
+func Parse(text string) (d Description, err error) {
+	// These are the keys whose zero value in a Description would pass for "not given".
+	var given struct {
+		Durability *string
+		Cores      []struct{ VLEN *int }
+	}
+	if err := decodeStrictly(text, &d, &given); err != nil {
+		return d, err
+	}
+	if given.Durability != nil {
+		if d.Durability, err = ParseDurability(*given.Durability); err != nil {
+			return d, err
+		}
+	}
+	for i := range d.Cores {
+		c := &d.Cores[i]
+		c.Clock, c.Memory = cmp.Or(c.Clock, defaultClock), cmp.Or(c.Memory, defaultMemory)
+		if given.Cores[i].VLEN == nil {
+			c.VLEN = c.ISA.leastVLEN()
+		}
+	}
+	if err := d.check(); err != nil {
+		return d, err
+	}
+	for _, h := range d.Hosts {
+		if err := h.Check(); err != nil {
+			return d, err
+		}
+	}
+	return d, nil
+}
+
+// ParseDurability reads a durability, in either case.
+func ParseDurability(text string) (instance.Durability, error) {
+	d := instance.Durability(strings.ToLower(strings.TrimSpace(text)))
+	return d, d.Check()
+}
+
+// Check refuses a host that no other could name or reach.
+func (h Host) Check() error {
+	host, port, errSplit := net.SplitHostPort(h.Address)
+	number, errPort := strconv.ParseUint(port, 10, 16)
+	if errSplit != nil || errPort != nil || number == 0 || strings.ContainsAny(host, " /,") || checkName("host", host) != nil {
+		return fmt.Errorf("the address of host %q is %q, and must be HOST:PORT, with a port from 1 to 65535", h.Name, h.Address)
+	}
+	return checkName("name of a host", h.Name)
+}
+
+// checkName refuses what would not fit on a line of a table, or of a file in /proc.
+func checkName(what, name string) error {
+	if len(name) > maxName || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("the %s is %.80q, and must have at most %d bytes and no control character", what, name, maxName)
+	}
+	return nil
+}
+
+// decodeStrictly decodes TOML into all, which must have a field for every key, and into some, which need not.
+func decodeStrictly(text string, all, some any) error {
+	if err := checkNesting(text); err != nil {
+		return err
+	}
+	var document toml.Primitive
+	meta, err := toml.Decode(text, &document)
+	if err != nil {
+		return err
+	}
+	if err := meta.PrimitiveDecode(document, all); err != nil {
+		return err
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return fmt.Errorf("unknown key %q: check its spelling, and its place (the chip's own keys come before the first table)", unknown[0].String())
+	}
+	var tables any
+	if err := meta.PrimitiveDecode(document, &tables); err != nil {
+		return err
+	}
+	if err := checkKeysDiffer(tables); err != nil {
+		return err
+	}
+	return meta.PrimitiveDecode(document, some)
+}
+
+// checkKeysDiffer refuses a table with two keys that differ only in case. The decoder would take one of them at random.
+func checkKeysDiffer(value any) (err error) {
+	switch value := value.(type) {
+	case map[string]any:
+		keys := slices.Sorted(maps.Keys(value))
+		for i, key := range keys {
+			first := slices.IndexFunc(keys, func(other string) bool { return strings.EqualFold(key, other) })
+			if first != i {
+				return fmt.Errorf("one key is given twice, as %q and as %q", keys[first], key)
+			}
+			err = cmp.Or(err, checkKeysDiffer(value[key]))
+		}
+	case []map[string]any:
+		for _, table := range value {
+			err = cmp.Or(err, checkKeysDiffer(table))
+		}
+	case []any:
+		for _, item := range value {
+			err = cmp.Or(err, checkKeysDiffer(item))
+		}
+	}
+	return err
+}
+
+// checkNesting bounds the brackets around a value and the dots in a key. The decoder has no bound of its own: its stack
+// grows with the depth, and its memory with the square of that.
+func checkNesting(text string) error {
+	brackets, dots := 0, 0
+	for rest := text; rest != ""; {
+		next := rest[1:]
+		switch rest[0] {
+		case '#':
+			_, next, _ = strings.Cut(rest, "\n")
+			dots = 0
+		case '"', '\'':
+			next = afterString(rest)
+		case '[', '{':
+			brackets++
+		case ']', '}':
+			brackets--
+		case '.':
+			dots++
+		case '=', ',', '\n':
+			dots = 0
+		}
+		if brackets > maxNesting || dots >= maxNesting {
+			line := 1 + strings.Count(text[:len(text)-len(rest)], "\n")
+			return fmt.Errorf("line %d nests keys or values deeper than the limit of %d", line, maxNesting)
+		}
+		rest = next
+	}
+	return nil
+}
+
+// afterString returns what follows the TOML string with which text begins.
+func afterString(text string) string {
+	quote := text[:1]
+	if triple := strings.Repeat(quote, 3); strings.HasPrefix(text, triple) {
+		quote = triple
+	}
+	for i := len(quote); i < len(text); i++ {
+		if strings.HasPrefix(text[i:], quote) {
+			return strings.TrimLeft(text[i:], quote) // a string in triple quotes may end with quotes of its own
+		}
+		if text[i] == '\\' && quote[0] == '"' {
+			i++
+		}
+	}
+	return ""
+}
