@@ -2,8 +2,8 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -69,8 +69,11 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 		if (o.Fault != "" || o.Minority) && !slices.Contains(bench.Faults(), o.Fault) {
 			return fmt.Errorf("--fault must be one of %v", bench.Faults())
 		}
-		if o.Scale <= 0 || o.Rate <= 0 || o.Wide <= 0 || o.Duration <= 0 {
-			return errors.New("--scale, --rate, --wide and --duration must be above 0")
+		if err := checkWorkloadFlags(cmd, args[0], o); err != nil {
+			return err
+		}
+		if _, err := chipFlags.description(); err != nil {
+			return err
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
 		if connects := state.address != "" || state.key != ""; connects || state.dir != "" {
@@ -115,6 +118,27 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	return cmd
 }
 
+// workloadsOf has the flags that only some workloads heed.
+var workloadsOf = map[string][]string{
+	"rate": {"day", "workday", "failover"}, "wide": {"day", "workday", "failover"},
+	"at-once": {"workday", "build"}, "fault": {"workday"}, "minority": {"workday"},
+	"parts": {"toolchains", "tree"}, "beside": {"toolchains"},
+}
+
+// checkWorkloadFlags refuses a flag that the workload would pass over.
+func checkWorkloadFlags(cmd *cobra.Command, workload string, o bench.Options) error {
+	for _, flag := range slices.Sorted(maps.Keys(workloadsOf)) {
+		if cmd.Flags().Changed(flag) && !slices.Contains(workloadsOf[flag], workload) {
+			return fmt.Errorf("--%s is only for %s", flag, strings.Join(workloadsOf[flag], ", "))
+		}
+	}
+	timed := slices.Contains(workloadsOf["rate"], workload) || o.AtOnce > 1
+	if !timed && cmd.Flags().Changed("duration") { // no error, since a script may give one duration to a series of workloads
+		say("%s does a fixed amount of work, so --duration does not apply: --scale makes it less", workload)
+	}
+	return nil
+}
+
 func findBinaryAndStore(o *bench.Options) (err error) {
 	if o.Binary.Path, err = os.Executable(); err == nil {
 		o.Store, err = store.Default()
@@ -124,7 +148,7 @@ func findBinaryAndStore(o *bench.Options) (err error) {
 
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
-	d, _ := f.description() // what is wrong with it, `rookery up` will say
+	d, _ := f.description() // the command has checked it
 	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Instance))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
@@ -136,6 +160,9 @@ func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	}
 	if f.cmd.Flags().Changed("least-moves") {
 		flags = append(flags, "--least-moves", strconv.Itoa(f.leastMoves))
+	}
+	if f.hostMemory != 0 {
+		flags = append(flags, "--host-memory", f.hostMemory.String())
 	}
 	return cmp.Or(f.image, benchImage), flags
 }

@@ -16,6 +16,7 @@ import (
 
 	"rookery/internal/harness/bench"
 	"rookery/internal/harness/check"
+	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, checkCommand) }
@@ -59,8 +60,8 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 	verbose := flags.BoolP("verbose", "v", false, "tell of each fault, even if stderr is no terminal")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if o.Patience <= 0 {
-			return errors.New("--patience must be above 0")
+		if len(o.Loads) == 0 && (flags.Changed("scale") || state.isSet() && flags.Changed("image")) {
+			return errors.New("--scale, and --image for a running chip, mean nothing without --load")
 		}
 		if err := chooseChip(&o, state, chipFlags); err != nil {
 			return err
@@ -101,7 +102,10 @@ func conclude(report check.Report, err error, asJSON bool) error {
 
 // chooseChip opens the running chip in state, or describes a new one.
 func chooseChip(o *check.Options, state *stateFlag, f *chipFlags) (err error) {
+	diary, errDiary := os.Stat(o.Diary) // it is read only at the end, and need not exist yet
 	switch {
+	case errDiary == nil && diary.Size() > check.MaxDiary:
+		err = fmt.Errorf("--diary: %w", hostfile.TooLargeError{Limit: check.MaxDiary})
 	case state.isSet():
 		o.Running, err = state.open()
 	case o.Diary != "":
@@ -117,12 +121,9 @@ func chooseChip(o *check.Options, state *stateFlag, f *chipFlags) (err error) {
 
 // prepareForLoads gives the chip the image, and the balancer the rate, that `rookery bench` would.
 func prepareForLoads(o *check.Options, f *chipFlags) (err error) {
-	if o.Bench.Scale <= 0 {
-		return errors.New("--scale must be above 0")
-	}
 	o.Chip.Image = cmp.Or(f.image, benchImage)
 	o.Bench.Image, o.Bench.Rate, o.Bench.Duration = o.Chip.Image, bench.DayRate, 10*time.Second
-	if slices.Contains(o.Loads, "day") && !f.cmd.Flags().Changed("least-moves") {
+	if slices.Contains(o.Loads, "day") && o.Chip.Description.LeastMoves == 0 && !f.cmd.Flags().Changed("least-moves") {
 		o.Chip.Description.LeastMoves = int(bench.DayMoves * o.Bench.Scale)
 	}
 	return findBinaryAndStore(&o.Bench)
@@ -147,7 +148,7 @@ func printVerdict(r check.Report) {
 		return
 	}
 	for _, v := range r.Violations[:min(len(r.Violations), mostShown)] {
-		fmt.Println("BROKEN:", v)
+		printText(os.Stdout, "BROKEN: %v\n", v)
 	}
 	fmt.Printf("%d violations: read %s/violations.txt\n", len(r.Violations), r.Evidence)
 }

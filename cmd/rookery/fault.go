@@ -59,8 +59,8 @@ func faultCommand() *cobra.Command {
 		return c.CutLink(args[0], args[1], oneWay)
 	}).Flags().BoolVar(&oneWay, "one-way", false, "drop only what A sends to B")
 	add("delay DURATION", "Hold every message between instances for so long", cobra.ExactArgs(1), func(c *chip.Chip, args []string) error {
-		d, err := time.ParseDuration(args[0])
-		if err != nil || d < 0 {
+		d, err := chip.ParseDuration(args[0])
+		if err != nil {
 			return fmt.Errorf("%q is not a delay: write it like 5ms", args[0])
 		}
 		return c.Delay(d)
@@ -86,8 +86,8 @@ func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, [
 		if err != nil {
 			return err
 		}
-		d, err := time.ParseDuration(args[1])
-		if err != nil || d < 0 {
+		d, err := chip.ParseDuration(args[1])
+		if err != nil {
 			return fmt.Errorf("%q is not a delay: write it like 400ms", args[1])
 		}
 		return slow(c, host, d)
@@ -95,8 +95,8 @@ func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, [
 }
 
 func skew(c *chip.Chip, args []string) error {
-	d, err := time.ParseDuration(args[1])
-	if err != nil || d < 0 || args[0] != "ahead" && args[0] != "behind" {
+	d, err := chip.ParseDuration(args[1])
+	if err != nil || args[0] != "ahead" && args[0] != "behind" {
 		return fmt.Errorf("%q is not a skew: write it like `ahead 10m` or `behind 60s`", args[0]+" "+args[1])
 	}
 	if args[0] == "behind" {

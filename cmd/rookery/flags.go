@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -73,13 +73,11 @@ func (f *chipFlags) description() (d chip.Description, err error) {
 		return d, errors.New("give either --kernels or --chip, and not both")
 	case f.file != "":
 		d, err = chip.Load(f.file)
-	case f.kernels < 1 || f.kernels > chip.MaxKernels:
-		return d, fmt.Errorf("--kernels is %d, and must be from 1 to %d", f.kernels, chip.MaxKernels)
 	default:
 		d = chip.Corvid(f.kernels)
 	}
-	if f.durability != "" {
-		d.Durability = instance.Durability(f.durability)
+	if err == nil && f.durability != "" {
+		d.Durability, err = chip.ParseDurability(f.durability)
 	}
 	if f.cmd.Flags().Changed("least-moves") {
 		d.LeastMoves = f.leastMoves
@@ -97,7 +95,11 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
 	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace || d.MessageLatency() != c.MessageLatency()):
 		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
-	case d.Durability != "" && d.Durability != c.Durability:
+	case len(d.Hosts) > 0 && len(c.Hosts) == 0:
+		return fmt.Errorf("the chip in %s is on this machine alone, and %s names hosts", c.State, f.file)
+	case d.LostAfter != 0 && len(c.Hosts) > 0 && d.Patience() != c.Patience():
+		return fmt.Errorf("the chip in %s has lost_after = %q, which only `rookery host` can change", c.State, c.Patience())
+	case d.Durability != "" && !d.SameDurability(c.Description):
 		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
 	case (d.LeastMoves != 0 || f.cmd.Flags().Changed("least-moves")) && d.LeastMoves != c.LeastMoves:
 		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)
@@ -109,25 +111,21 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 	return nil
 }
 
-// size is a flag for an amount of memory. It also takes the 512m and 4G of docker and systemd, which count in 1024s.
-type size struct{ *chip.Bytes }
-
-func (size) Type() string { return "size" }
-
-func (s size) String() string {
-	if *s.Bytes == 0 {
-		return ""
+// checkOutputsDiffer refuses two flags of a job that would write over each other. They may share a stream.
+func checkOutputsDiffer(cmd *cobra.Command) error {
+	writers := map[string]string{}
+	for _, flag := range []string{"stats", "strace-file", "report", "trace", "profile"} {
+		name := cmd.Flag(flag).Value.String()
+		path, err := filepath.Abs(name)
+		if name == "" || name == "-" || err != nil || filepath.Dir(path) == "/dev" || filepath.Dir(path) == "/dev/fd" {
+			continue
+		}
+		if other := writers[path]; other != "" {
+			return fmt.Errorf("--%s and --%s name the same file, %s", other, flag, name)
+		}
+		writers[path] = flag
 	}
-	return s.Bytes.String()
-}
-
-func (s size) Set(text string) error {
-	if strings.LastIndexAny(text, "kKmMgGtT") == len(text)-1 {
-		text = strings.ToUpper(text) + "iB"
-	} else if strings.Trim(text, "0123456789") == "" {
-		text += "B"
-	}
-	return s.UnmarshalText([]byte(text))
+	return nil
 }
 
 // mounts is a flag that adds a folder each time that it is given.
@@ -167,6 +165,8 @@ func (f *stateFlag) open() (*chip.Chip, error) {
 		return nil, errors.New("give either --state or --connect, and not both")
 	case f.address != "" && f.key == "":
 		return nil, errors.New("--connect needs the chip's key: copy it from a host, and give it with --key FILE")
+	case f.dir != "" && f.key != "":
+		return nil, errors.New("--key goes with --connect: a state folder has its own key")
 	case f.address != "":
 		return chip.Connect(context.Background(), f.address, f.key)
 	case f.dir == "":

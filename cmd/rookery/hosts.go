@@ -58,7 +58,11 @@ func hostsCommand() *cobra.Command {
 }
 
 func addHost(ctx context.Context, c *chip.Chip, args []string) error {
-	runs, err := c.AddHost(ctx, chip.Host{Name: args[0], Address: args[1]})
+	host := chip.Host{Name: args[0], Address: args[1]}
+	if err := host.Check(); err != nil {
+		return err
+	}
+	runs, err := c.AddHost(ctx, host)
 	if err != nil {
 		return err
 	}
@@ -74,7 +78,7 @@ func printHosts(w io.Writer, hosts []chip.HostStatus) error {
 	table := newTable(w)
 	fmt.Fprintln(table, "NAME\tADDRESS\tKERNELS\tSTATE")
 	for _, h := range hosts {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", h.Name, h.Address, len(h.Kernels), describeHost(h))
+		printText(table, "%s\t%s\t%d\t%s\n", h.Name, h.Address, len(h.Kernels), describeHost(h))
 	}
 	return table.Flush()
 }

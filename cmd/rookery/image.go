@@ -82,8 +82,8 @@ func imageDebianCommand() *cobra.Command {
 			return err
 		}
 		notes, err := debian.Make(ctx, debian.Options{Store: s, Name: args[0], With: *with, Waiting: showProgress})
-		for _, note := range notes {
-			say("%s", note)
+		for line := range strings.Lines(strings.Join(notes, "\n")) { // one note is all that dpkg said
+			say("%s", strings.TrimSuffix(line, "\n"))
 		}
 		return err
 	}
@@ -179,7 +179,7 @@ func listImages(w io.Writer) error {
 		for n := range image.Node(tree.Len()) {
 			size += tree.Size(n)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
+		printText(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
 	}
 	return errors.Join(append(damaged, table.Flush())...)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -125,8 +126,8 @@ func (f *insightFlags) write(args []string, result client.Result) error {
 	report.Command, report.WallSeconds, report.Counters, report.ChipWide = args, result.Wall.Seconds(), result.Counters, chip.ChipWide
 	f.profile.Describe(&report)
 	write := report.WriteText
-	switch filepath.Ext(f.report) {
-	case ".html":
+	switch strings.ToLower(filepath.Ext(f.report)) {
+	case ".html", ".htm":
 		write = report.WriteHTML
 	case ".json":
 		write = func(w io.Writer) error { return printJSON(w, report) }

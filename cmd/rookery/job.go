@@ -149,7 +149,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 		if len(args) == 0 {
 			return errors.New("there is no program to run")
 		}
-		return nil
+		return checkOutputsDiffer(cmd)
 	}
 	return f
 }

@@ -66,8 +66,8 @@ func printJobs(w io.Writer, jobs []message.Job) error {
 		if j.Attached {
 			attached = "attached"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
-			insight.Grouped(uint64(j.Output)), insight.Printable(cmp.Or(j.Dir, "-")), insight.Printable(strings.Join(j.Args, " ")))
+		printText(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
+			insight.Grouped(uint64(j.Output)), cmp.Or(j.Dir, "-"), strings.Join(j.Args, " "))
 	}
 	return table.Flush()
 }

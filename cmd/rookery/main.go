@@ -62,6 +62,8 @@ Start with "rookery demo".`,
 		completion.RunE = needSubcommand
 	}
 	adviseOnArguments(root)
+	checkValues(root)
+	root.PersistentPreRunE = func(*cobra.Command, []string) error { return checkEnvironment() }
 	return root
 }
 

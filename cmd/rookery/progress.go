@@ -24,7 +24,7 @@ func showProgress(what string) (done func()) {
 				stop <- struct{}{}
 				return
 			case <-time.After(500 * time.Millisecond):
-				fmt.Fprintf(os.Stderr, "\x1b7rookery: %s (%.0f s)\x1b[K\x1b8", what, time.Since(began).Seconds())
+				printText(os.Stderr, "\x1b7rookery: %s (%.0f s)\x1b[K\x1b8", what, time.Since(began).Seconds())
 			}
 		}
 	}()

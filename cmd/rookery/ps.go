@@ -12,7 +12,6 @@ import (
 
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/observe/insight"
 )
 
 func init() { commands = append(commands, psCommand) }
@@ -55,8 +54,8 @@ func printProcesses(w io.Writer, list []message.Process) error {
 		if command == "" {
 			command = "[" + p.Name + "]"
 		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%d\t%.2fs\t%.1fM\t%s\n",
-			p.PID, p.Parent, p.Kernel, p.State, p.Threads, p.CPU, float64(p.Memory)/(1<<20), insight.Printable(command))
+		printText(table, "%d\t%d\t%d\t%s\t%d\t%.2fs\t%.1fM\t%s\n",
+			p.PID, p.Parent, p.Kernel, p.State, p.Threads, p.CPU, float64(p.Memory)/(1<<20), command)
 	}
 	return table.Flush()
 }

@@ -44,14 +44,14 @@ is 1 if a kernel fails again.`,
 		status := 0
 		var unread error
 		for _, b := range bundles {
-			outcome := "replayed to the end of its log without failing"
+			var outcome any = "replayed to the end of its log without failing"
 			if failure, err := c.Replay(b); err != nil {
 				unread = errors.Join(unread, err)
 				continue
 			} else if failure != nil {
-				outcome, status = failure.Error(), 1
+				outcome, status = failure, 1
 			}
-			fmt.Printf("kernel %d, on instance %d: %s\n", b.Kernel, b.Instance, outcome)
+			printText(os.Stdout, "kernel %d, on instance %d: %s\n", b.Kernel, b.Instance, outcome)
 		}
 		return cmp.Or[error](unread, exitStatus(status))
 	}

@@ -2,14 +2,13 @@ package main
 
 import (
 	"errors"
-	"fmt"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/salvage"
-	"rookery/internal/observe/insight"
 )
 
 func init() { commands = append(commands, salvageCommand) }
@@ -45,9 +44,9 @@ On many hosts it reads the disks of all on which "rookery host" runs, and of any
 		done()
 		status := min(len(r.Troubles), 1)
 		for _, j := range r.Jobs {
-			fmt.Printf("job %d (%s: %s): %d files in %s\n", j.ID, j.State, insight.Printable(strings.Join(j.Args, " ")), j.Files, j.Folder)
+			printText(os.Stdout, "job %d (%s: %s): %d files in %s\n", j.ID, j.State, strings.Join(j.Args, " "), j.Files, j.Folder)
 			for _, lost := range j.Lost {
-				fmt.Printf("  lost: %s\n", insight.Printable(lost))
+				printText(os.Stdout, "  lost: %s\n", lost)
 				status = 1
 			}
 		}

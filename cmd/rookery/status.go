@@ -1,13 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,14 +50,14 @@ func printStatus(w io.Writer, s chip.Status) error {
 	}
 	for id, k := range s.Kernels {
 		inst := s.Instances[id]
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", id, k.CoreType, k.State, orDash(k.Instance, -1),
+		printText(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", id, k.CoreType, k.State, orDash(k.Instance, -1),
 			insight.Grouped(k.Instructions), inst.State, orDash(inst.PID, 0))
 		if k.Reason != "" {
 			reasons = append(reasons, k.Reason)
 		}
 	}
 	for _, inst := range s.Keepers {
-		fmt.Fprintf(table, "%d\tkeeper\t-\t-\t-\t%s\t%s\n", inst.ID, inst.State, orDash(inst.PID, 0))
+		printText(table, "%d\tkeeper\t-\t-\t-\t%s\t%s\n", inst.ID, inst.State, orDash(inst.PID, 0))
 	}
 	for _, inst := range s.All() {
 		if inst.Reason != "" {
@@ -91,7 +91,10 @@ func printStatus(w io.Writer, s chip.Status) error {
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)
 	if len(reasons) > 0 {
-		fmt.Fprintf(table, "\n%s\n", strings.Join(reasons, "\n"))
+		fmt.Fprintln(table)
+	}
+	for _, reason := range reasons {
+		printText(table, "%v\n", errors.New(reason)) // it may have an instance's last lines
 	}
 	return table.Flush()
 }

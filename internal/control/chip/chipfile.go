@@ -16,7 +16,7 @@ import (
 	"rookery/internal/storage/hostfile"
 )
 
-// To add a key to the chip file, add a field to Description or CoreType, and check its range in Description.check.
+// To add a key to the chip file, add a field to Description or CoreType, and check its range in Description.checkFile.
 // A quantity has the type Duration, Hertz or Bytes. Those need a unit and refuse zero, so zero can stand for "not given".
 
 // The limits on a chip file. One with a table for each of 1,024 cores and hosts has about 200 KiB, and nests two deep.
@@ -67,15 +67,21 @@ func Parse(text string) (d Description, err error) {
 			c.VLEN = c.ISA.leastVLEN()
 		}
 	}
-	if err := d.check(); err != nil {
-		return d, err
+	return d, cmp.Or(d.check(), d.checkFile())
+}
+
+// checkFile has the rules that bind a chip file, and not the stored description of a chip that an earlier release made.
+func (d Description) checkFile() (err error) {
+	if d.LeastMoves > MaxLeastMoves {
+		return fmt.Errorf("least_moves is %d, and must be from 0 to %d", d.LeastMoves, MaxLeastMoves)
+	}
+	for _, c := range d.Cores {
+		err = cmp.Or(err, checkName("type of a core", c.Type))
 	}
 	for _, h := range d.Hosts {
-		if err := h.Check(); err != nil {
-			return d, err
-		}
+		err = cmp.Or(err, h.Check())
 	}
-	return d, nil
+	return err
 }
 
 // ParseDurability reads a durability, in either case.

@@ -156,8 +156,8 @@ func (d Description) check() error {
 	if err := d.Durability.Check(); err != nil && d.Durability != "" {
 		return err
 	}
-	if d.LeastMoves < 0 || d.LeastMoves > MaxLeastMoves {
-		return fmt.Errorf("least_moves is %d, and must be from 0 to %d", d.LeastMoves, MaxLeastMoves)
+	if d.LeastMoves < 0 {
+		return errors.New("least_moves cannot be negative")
 	}
 	if len(d.Cores) == 0 {
 		return errors.New("there are no cores: add a [[cores]] table with a type and a count")
@@ -171,7 +171,7 @@ func (d Description) check() error {
 		case c.Memory < leastMemory:
 			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
 		}
-		if err := cmp.Or(checkName("type of a core", c.Type), c.checkVLEN()); err != nil {
+		if err := c.checkVLEN(); err != nil {
 			return err
 		}
 	}

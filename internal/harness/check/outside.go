@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
 )
 
 // A chip that is already running, on real hosts, is broken by other hands: a switch, a firewall, a plug.
@@ -34,12 +34,15 @@ func (b *breaker) endure() {
 	if b.Diary == "" {
 		return
 	}
-	text, err := os.ReadFile(b.Diary)
+	text, err := hostfile.ReadFileWithin(b.Diary, MaxDiary)
 	b.try(err)
 	faults, err := readDiary(string(text), b.chip, layouts, b.began, b.witnesses)
 	b.try(err)
 	b.record(func(h *History) { h.Faults = faults })
 }
+
+// MaxDiary bounds Options.Diary, in bytes.
+const MaxDiary = 16 << 20
 
 // A layoutAt says where the instances were seen at some time. A fault hits those that were then on its hosts.
 type layoutAt struct {

@@ -6,16 +6,23 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 )
 
-// Printable keeps what a guest has named from steering the user's terminal.
+// Printable keeps what a guest has named from steering the user's terminal. It escapes, as Go does, each character that has no
+// shape of its own, and each byte that is not UTF-8.
 func Printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
-			return r
+	var out strings.Builder
+	for text != "" {
+		r, size := utf8.DecodeRuneInString(text)
+		char := text[:size]
+		if !unicode.IsGraphic(r) || !utf8.ValidString(char) {
+			char = strings.Trim(strconv.Quote(char), `"`)
 		}
-		return '?'
-	}, text)
+		out.WriteString(char)
+		text = text[size:]
+	}
+	return out.String()
 }
 
 // Grouped writes a number with commas between its thousands.
