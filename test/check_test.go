@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"encoding/json"
 	"flag"
 	"os"
@@ -129,14 +128,7 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 func TestCheckRefusesAChipOfAnotherBuild(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
-	program := must(os.ReadFile(chip.Binary.Path))(t)
-	const note = "\x04\x00\x00\x00Go\x00\x00"
-	program[bytes.Index(program, []byte(note))+len(note)] ^= 1 // in its build id
 	other := *chip
-	other.Binary.Path = t.TempDir() + "/rookery"
-	// A child writes it, since one of another test could inherit this process's descriptor, and keep it busy.
-	write := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, other.Binary.Path)
-	write.Stdin = bytes.NewReader(program)
-	run(t, write)
+	other.Binary = otherSource(t)
 	begin(t, on(t, &other, "check", "--duration", "1s", "--evidence", t.TempDir())).ends(125, "another build")
 }

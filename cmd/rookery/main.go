@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -65,15 +64,6 @@ Start with "rookery demo".`,
 	checkValues(root)
 	root.PersistentPreRunE = func(*cobra.Command, []string) error { return checkEnvironment() }
 	return root
-}
-
-// version is what the Go toolchain recorded: a module's version, or one made from the commit.
-func version() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return "unknown"
-	}
-	return fmt.Sprintf("%s, built with %s", info.Main.Version, info.GoVersion)
 }
 
 // interruptible gives a context that ends with Ctrl-C, SIGTERM or one of more, so that the command can clean up.

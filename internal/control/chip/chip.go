@@ -9,6 +9,7 @@
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	down               is there while the chip is meant to be stopped
 //	image-whole        has the time at which the store last had all of the image
+//	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
 //	room               has how much of the store's disk was free when the supervisor began
 //	starts, starts.N   count the starts and stops (starts.go)
 //	uses-store         is what the store's links lead to, which keep it from being pruned
@@ -52,6 +53,7 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/release"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
@@ -87,8 +89,10 @@ type Chip struct {
 	OwnMemory Bytes `json:"own_memory,omitempty"`
 	// HostCores is how many cores this host had then.
 	HostCores int `json:"host_cores"`
-	// Build names the program that made the chip. No other could replay its logs.
+	// Build is the release.Version that made the chip. No other could replay its logs.
 	Build string `json:"build"`
+	// BinaryID is the hostfile.Build of that program. It only spares the same binary the 2 ms that it takes to hash its source.
+	BinaryID string `json:"binary_id,omitempty"`
 	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
 	Birth string `json:"birth,omitempty"`
 	// Fleeting tells the other processes of a chip what IsTemporary tells its owner.
@@ -184,8 +188,7 @@ func (c *Chip) decode(text []byte) error {
 	if len(text) > longestDescription {
 		return errors.New("it is too long")
 	}
-	// What an earlier build has made has no checksum, and can still be taken down.
-	if err := hostfile.UnmarshalSummed(text, c); err != nil && (err != hostfile.ErrNoSum || c.Build == hostfile.Build()) {
+	if err := hostfile.UnmarshalSummed(text, c); err != nil {
 		return err
 	}
 	return c.check()
@@ -257,7 +260,7 @@ func (c *Chip) CheckImage(nameOrDir string) error {
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
 func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
-	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: hostfile.Build()}
+	c = &Chip{Description: opts.Description, ImageName: opts.Image, Store: opts.Store, Build: release.Version(), BinaryID: hostfile.Build()}
 	if c.Durability == "" {
 		c.Durability = durability
 	}
@@ -298,6 +301,9 @@ func (c *Chip) create() error {
 	}
 	if c.IsTemporary() { // nothing will look for it after a reboot
 		return os.WriteFile(c.path("chip.json"), text, 0o600)
+	}
+	if err := keepBinary(c); err != nil {
+		return fmt.Errorf("keeping a copy of this program: %w", err)
 	}
 	return errors.Join(c.Store.Sync(), c.claimStore(c.notedTrees()...), hostfile.Write(c.path(descriptionCopy), text), hostfile.Write(c.path("chip.json"), text),
 		hostfile.SyncDir(filepath.Dir(c.State)))
@@ -390,14 +396,6 @@ func (c *Chip) CheckSame() error {
 		return nil
 	}
 	return fmt.Errorf("the chip in %s has been removed, and %w", c.State, ErrAnotherChip)
-}
-
-func (c *Chip) checkBuild() error {
-	if c.Build != hostfile.Build() {
-		return fmt.Errorf("the chip in %s was made by another build of rookery, and only that one can run it: "+
-			"use that build, or stop it with `rookery down` and start a chip in a new folder", c.State)
-	}
-	return nil
 }
 
 func (c *Chip) path(name string) string { return filepath.Join(c.State, name) }

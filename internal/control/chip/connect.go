@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"rookery/internal/release"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
@@ -27,7 +28,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Chip{Here: instance.Outside, Key: key, Build: hostfile.Build(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
+	c := &Chip{Here: instance.Outside, Key: key, Build: release.Version(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
 	for address := range strings.SplitSeq(addresses, ",") {
 		c.Hosts = append(c.Hosts, Host{Name: address, Address: address})
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/release"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 )
@@ -332,7 +333,8 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 	var near net.Conn
 	switch id := req.Instance; {
 	case req.Build != c.Build:
-		_ = writeJSON(far, reply{fmt.Sprintf("it runs build %s and this is build %s; use one binary everywhere", c.Build, req.Build), true})
+		_ = writeJSON(far, reply{fmt.Sprintf("it runs %s and this is %s; use one binary everywhere, or builds of one source: "+
+			"`rookery upgrade --state DIR` on every host moves a chip to another", release.Describe(c.Build), release.Describe(req.Build)), true})
 		return
 	case req.Identity == c.Identity && c.Identity != "" && req.To != c.Here: // until then, places are only those of a chip file
 		err = errAnotherHost

@@ -5,12 +5,14 @@ package hostfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/parallel"
@@ -18,11 +20,22 @@ import (
 
 // Write replaces the file at path, and returns when the new one is on the disk under that name.
 func Write(path string, data []byte) error {
+	return WriteWith(path, 0o600, func(f *os.File) error {
+		_, err := f.Write(data)
+		return err
+	})
+}
+
+// WriteWith is Write for contents that fill produces. If that fails, the old file stays.
+func WriteWith(path string, mode os.FileMode, fill func(*os.File) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	err = fill(f)
+	if err == nil && mode != 0o600 { // which CreateTemp has given it
+		err = f.Chmod(mode)
+	}
 	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
@@ -40,6 +53,25 @@ func SyncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// SameContents reports whether two files can both be read, and have the same bytes. It compares checksums.
+func SameContents(one, other string) bool {
+	var sums [2]xxh3.Uint128
+	for i, path := range []string{one, other} {
+		f, err := os.Open(path)
+		if err != nil {
+			return false
+		}
+		sum := xxh3.New()
+		_, err = io.Copy(sum, f)
+		f.Close()
+		if err != nil {
+			return false
+		}
+		sums[i] = sum.Sum128()
+	}
+	return sums[0] == sums[1]
 }
 
 // IsFull reports whether err comes from a disk, or a quota, that has no room left.

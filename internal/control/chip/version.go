@@ -1,0 +1,69 @@
+package chip
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/release"
+	"rookery/internal/storage/hostfile"
+)
+
+// BinaryName is the file in a state folder that holds the program which made the chip. Only that program can read the chip's
+// logs, so a later release runs it to get at the chip's contents.
+const BinaryName = "rookery.bin"
+
+// checkBuild fails unless this program was built from the same source as the one that made the chip.
+func (c *Chip) checkBuild() error {
+	if c.BinaryID != "" && c.BinaryID == hostfile.Build() || c.Build == release.Version() {
+		return nil
+	}
+	upgrade, maker := "rookery upgrade --state "+c.State, c.path(BinaryName)
+	if !exists(maker) {
+		upgrade, maker = upgrade+" --old BINARY", "the BINARY that made it"
+	}
+	return fmt.Errorf("the chip in %s was made by another build, %s, and this is %s: carry its files and jobs over with `%s`, or go on using %s",
+		c.State, release.Describe(c.Build), release.Describe(release.Version()), upgrade, maker)
+}
+
+// keepBinary puts this program in the chip's state folder, unless it is there.
+func keepBinary(c *Chip) error {
+	kept := c.path(BinaryName)
+	if exists(kept) {
+		return nil
+	}
+	program, err := os.Open(self)
+	if err != nil {
+		return err
+	}
+	defer program.Close()
+	info, err := program.Stat()
+	if err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(c.State, &disk); err != nil {
+		return err
+	}
+	// On a small disk the room is worth more to the logs: the program can be built again from its source, and they cannot.
+	const largestShare = 16
+	if uint64(info.Size())*largestShare > disk.Bavail*uint64(disk.Bsize) {
+		return nil
+	}
+	// Chips of one version share a copy where they can, which saves writing and syncing 40 MB for each.
+	for _, state := range c.Store.Users() {
+		other, err := Open(state)
+		if err == nil && other.Build == c.Build && os.Link(filepath.Join(state, BinaryName), kept) == nil {
+			if hostfile.SameContents(kept, self) {
+				return hostfile.SyncDir(c.State)
+			}
+			break
+		}
+	}
+	return hostfile.WriteWith(kept, 0o500, func(f *os.File) error {
+		_, err := f.ReadFrom(program)
+		return err
+	})
+}

@@ -1,0 +1,62 @@
+// Package release names this version of Rookery.
+//
+// Logs, checkpoints and messages have no stable format, and a replay must repeat every tick. So only builds of the very same
+// source may share a chip. Where and how they were built does not matter.
+package release
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery"
+)
+
+// Name is the release that this source is, or leads up to.
+const Name = "0.2.0"
+
+// First is the first release. It identified itself by Go's build id, kept no copy of its binary, and had no `export`.
+const First = "0.1.0"
+
+// Version is Name and a hash of the source, as in 0.2.0+5f3a9c0e12d47b86.
+var Version = sync.OnceValue(func() string {
+	sum, err := hashSource(rookery.Source)
+	if err != nil {
+		panic(err) // embedded files can always be read
+	}
+	return fmt.Sprintf("%s+%016x", Name, sum)
+})
+
+// hashSource hashes the names and contents of all files but tests. Commands do this as they start, so the hash is a fast one.
+func hashSource(source fs.FS) (uint64, error) {
+	sum, buffer := xxh3.New(), make([]byte, 32<<10)
+	err := fs.WalkDir(source, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		file, err := source.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		size, err := io.CopyBuffer(sum, file, buffer)
+		fmt.Fprintf(sum, "\x00%s\x00%d\x00", path, size)
+		return err
+	})
+	return sum.Sum64(), err
+}
+
+// IsFirst reports whether what a chip or a host gives as its version comes from release First.
+func IsFirst(version string) bool { return !strings.Contains(version, "+") }
+
+// Describe words a chip's or a host's version for the user.
+func Describe(version string) string {
+	if IsFirst(version) {
+		return fmt.Sprintf("rookery %s (build id %.20s)", First, version)
+	}
+	return "rookery " + version
+}

@@ -1,0 +1,70 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/harness/rig"
+)
+
+// otherSource returns a build that differs from the one under test in one byte of the source that it carries, and in its build id.
+func otherSource(t *testing.T) rig.Binary {
+	other := rookery(t)
+	program := must(os.ReadFile(other.Path))(t)
+	for _, before := range []string{"\x04\x00\x00\x00Go\x00\x00", "// Package release names "} {
+		at := bytes.Index(program, []byte(before))
+		if at < 0 {
+			t.Fatalf("the binary has no %q", before)
+		}
+		program[at+len(before)] ^= 1
+	}
+	other.Path = filepath.Join(t.TempDir(), "rookery")
+	// A child writes it, since one of another test could inherit this process's descriptor, and keep it busy.
+	write := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, other.Path)
+	write.Stdin = bytes.NewReader(program)
+	run(t, write)
+	return other
+}
+
+func versionOf(t *testing.T, b rig.Binary) string {
+	return strings.TrimSuffix(strings.Fields(run(t, b.Command(within(t, 1), "version")))[2], ",")
+}
+
+func TestBuildsOfOneSourceShareAChip(t *testing.T) {
+	t.Parallel()
+	chip, elsewhere := up(t, 3), t.TempDir()
+	run(t, exec.Command("sh", "-c", `cd .. && cp -r go.mod go.sum source.go chips cmd guest internal "$0"`, elsewhere))
+	build := exec.Command("go", "install", "-trimpath", "-ldflags=-s", "./cmd/rookery")
+	build.Dir, build.Env = elsewhere, append(os.Environ(), "GOBIN="+elsewhere+"/bin")
+	run(t, build)
+	rebuilt := *chip
+	rebuilt.Binary.Path = elsewhere + "/bin/rookery"
+
+	run(t, on(t, &rebuilt, "exec", "--", "sh", "-c", "echo result >/root/kept"))
+	run(t, on(t, chip, "down"))
+	run(t, on(t, &rebuilt, "salvage", "--into", t.TempDir()))
+	run(t, on(t, &rebuilt, "up"))
+	if got := run(t, on(t, chip, "exec", "--", "cat", "/root/kept")); got != "result\n" {
+		t.Errorf("after a rebuild, the file has %q", got)
+	}
+}
+
+func TestABuildOfOtherSourceNamesBothVersions(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	other := *chip
+	other.Binary = otherSource(t)
+	for _, command := range [][]string{{"up"}, {"exec", "true"}, {"jobs"}, {"salvage", "--into", t.TempDir()}} {
+		begin(t, on(t, &other, command[0], command[1:]...)).
+			ends(125, versionOf(t, chip.Binary), versionOf(t, other.Binary), "`rookery upgrade --state "+chip.State+"`")
+	}
+	kept := chip.Binary
+	kept.Path = filepath.Join(chip.State, "rookery.bin")
+	if versionOf(t, kept) != versionOf(t, chip.Binary) {
+		t.Error("the state folder has kept another binary")
+	}
+}
