@@ -260,7 +260,8 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 // stepMissing has a thread move to a core that can run its next instruction, if it may run on any.
 func (tr *trap) stepMissing(t *proc.Thread) error {
 	needs := tr.missing
-	if needs&riscv.V != 0 && t.Vectors == nil {
+	forbidden := needs&riscv.V != 0 && t.VectorControl.Off
+	if needs&riscv.V != 0 && t.Vectors == nil && !forbidden {
 		if tr.choice == nil {
 			tr.choice = new(proc.LengthChoice)
 		}
@@ -270,7 +271,8 @@ func (tr *trap) stepMissing(t *proc.Thread) error {
 		}
 		needs |= length
 	}
-	if tr.missing = 0; !sched.Require(t, needs) {
+	tr.missing = 0
+	if forbidden || !sched.Require(t, needs) {
 		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
 	}
 	return nil

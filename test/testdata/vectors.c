@@ -209,11 +209,68 @@ CHIP_CASE(cores_say_what_they_have) {
     long wanted[2] = {4, v}, mask = 0;
     OK(syscall(258, wanted, 1, sizeof mask, &mask, 1));
     CHECK_EQ(mask, (1 << PLAIN) - 1);
-    EXITS(CHILD(LONG, exec_helper("has_vectors")), 1);
+    EXITS(CHILD(LONG, exec_helper("has_vectors")), 0);
     EXITS(CHILD(PLAIN, exec_helper("has_vectors")), 0);
+}
+
+static char *contents(const char *path) {
     static char text[1 << 16];
-    OK(read(OK(open("/proc/cpuinfo", O_RDONLY)), text, sizeof text - 1));
-    CHECK(strstr(text, "rv64imafdcv_") && strstr(text, "_zvbb_") && strstr(text, "_zvl1024b\n") && strstr(text, "rv64imafdc_zicsr_zifencei\n"));
+    text[OK(read(OK(open(path, O_RDONLY)), text, sizeof text - 1))] = 0;
+    return text;
+}
+
+#define PLAIN_ISA "rv64imafdc_zicntr_zicsr_zifencei_zihintpause_zaamo_zalrsc_zca_zcd\n"
+
+CHIP_CASE(cpuinfo_promises_only_what_every_core_has) {
+    char *text = contents("/proc/cpuinfo");
+    int common = 0, plain = 0;
+    for (char *at = text; (at = strstr(at, "\nisa\t\t: " PLAIN_ISA)); at++) common++;
+    for (char *at = text; (at = strstr(at, "\nhart isa\t: " PLAIN_ISA)); at++) plain++;
+    CHECK_EQ(common, cpus);
+    CHECK_EQ(plain, cpus - PLAIN);
+    CHECK(strstr(text, "hart isa\t: rv64imafdcv_zic64b_zicbom_") && strstr(text, "_zfa_zfhmin_zca_zcb_zcd_zcmop_zba_zbb_zbs_zkt_zvbb_"));
+    CHECK(strstr(text, "_zvl1024b_supm\n"));
+}
+
+CHIP_CASE(equal_cores_are_a_cluster) {
+    CHECK_STR(contents("/sys/devices/system/cpu/cpu7/topology/cluster_cpus_list"), "6-7\n");
+    CHECK_STR(contents("/sys/devices/system/cpu/cpu7/topology/cluster_cpus"), "c0\n");
+    CHECK_STR(contents("/sys/devices/system/cpu/cpu7/topology/cluster_id"), "2\n");
+}
+
+CHIP_CASE(any_number_of_keys_is_probed) {
+    static long pairs[5000][2];
+    long mask = 0;
+    for (int i = 0; i < COUNT(pairs); i++) pairs[i][0] = 3;
+    OK(syscall(258, pairs, COUNT(pairs), 0, NULL, 0));
+    for (int i = 0; i < COUNT(pairs); i++) CHECK(pairs[i][0] == 3 && pairs[i][1] == 1);
+    pairs[2000][0] = 4, pairs[2000][1] = 1 << 2;
+    OK(syscall(258, pairs, COUNT(pairs), sizeof mask, &mask, 1));
+    CHECK_EQ(mask, (1 << PLAIN) - 1);
+    CHECK_ERR(syscall(258, NULL, -1L, 0, NULL, 0), EFAULT);
+}
+
+enum { SET_CONTROL = 69, GET_CONTROL, OFF = 1, ON, NEXT_OFF = OFF << 2, INHERIT = 1 << 4 };
+
+/* Expects the control in argv[1], and that vectors work once they are turned on. */
+HELPER(is_without_vectors) {
+    CHECK_EQ(prctl(GET_CONTROL), atoi(argv[1]));
+    DIES(CHILD(0, fill(0)), SIGILL);
+    OK(prctl(SET_CONTROL, ON));
+    fill(0);
+    return 0;
+}
+
+CHIP_CASE(vectors_are_turned_off_for_the_next_program) {
+    CHECK_EQ(prctl(GET_CONTROL), ON);
+    CHECK_ERR(prctl(SET_CONTROL, OFF), EPERM);
+    CHECK_ERR(prctl(SET_CONTROL, 3 << 2), EINVAL);
+    CHECK_ERR(prctl(SET_CONTROL, 1 << 5), EINVAL);
+    OK(prctl(SET_CONTROL, NEXT_OFF));
+    CHECK_EQ(prctl(GET_CONTROL), ON | NEXT_OFF);
+    EXITS(CHILD(0, exec_helper("is_without_vectors", "1")), 0);
+    OK(prctl(SET_CONTROL, NEXT_OFF | INHERIT));
+    EXITS(CHILD(0, exec_helper("is_without_vectors", "21")), 0);
 }
 
 CHIP_CASE(tags_are_ignored_once_asked_for) {

@@ -199,7 +199,7 @@ func (e *executable) mapAt(space *vm.Space, l *elfLayout, bias uint64) error {
 		return e.corrupt("it does not fit in memory")
 	}
 	for _, s := range l.segments {
-		if s.addr+bias < sigreturnAddress+vm.PageSize && s.addr+bias+s.size > vm.StackTop-vm.MaxStack {
+		if s.addr+bias < vdsoAddress+vm.PageSize && s.addr+bias+s.size > vm.StackTop-vm.MaxStack {
 			return &LoadError{Errno: abi.ENOMEM, Reason: e.Source.Path + " reaches the addresses that are kept for its stack"}
 		}
 	}

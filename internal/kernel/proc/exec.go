@@ -61,8 +61,8 @@ func (e *Exec) step(t *Thread) (err error) {
 	}
 	p := t.Process
 	if e.loaded == nil {
-		e.loader.pid, e.loader.affinity, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Affinity, t.Credentials, t.NoNewPrivileges
-		e.loader.guardian = t
+		e.loader.pid, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Credentials, t.NoNewPrivileges
+		e.loader.guardian, e.loader.vectorsOff = t, t.VectorControl.afterExec().Off
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -180,6 +180,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
+	t.VectorControl = t.VectorControl.afterExec()
 	t.Sampler.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial

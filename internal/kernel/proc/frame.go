@@ -8,8 +8,12 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-// sigreturnAddress is where every address space has the code that a handler returns to.
-const sigreturnAddress = vm.StackTop + 16*vm.PageSize
+const (
+	// vdsoAddress is where every address space has the vDSO.
+	vdsoAddress = vm.StackTop + 16*vm.PageSize
+	// sigreturnAddress is that of the code that a handler returns to.
+	sigreturnAddress = vdsoAddress + vm.SigreturnOffset
+)
 
 // Offsets in struct rt_sigframe, which is a siginfo_t and a ucontext_t.
 const (

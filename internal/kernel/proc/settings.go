@@ -22,6 +22,7 @@ type Settings struct {
 	// No timer makes use of it.
 	TimerSlack, FirstSlack uint64
 	NoNewPrivileges        bool
+	VectorControl          VectorControl
 	// Credentials are changed by Become.
 	Credentials *cred.Credentials
 }

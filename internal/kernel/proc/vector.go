@@ -70,18 +70,22 @@ func (c *Context) Bound() riscv.Extensions {
 }
 
 // hardwareAux returns the entries of the auxiliary vector that describe the cores. As on Linux, a program is told of what
-// every core that it may run on has.
-func hardwareAux(n *node.Node, affinity node.Set) []uint64 {
-	const always = 1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A')
-	longest := n.Config.LongestVector()
-	if longest == 0 {
-		return []uint64{abi.AT_HWCAP, always}
+// every core has, whatever its affinity, since that can change.
+func hardwareAux(n *node.Node, vectorsOff bool) []uint64 {
+	letters := uint64(1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A'))
+	signalFrame := frameSize
+	if longest := n.Config.LongestVector(); longest != 0 {
+		signalFrame += vectorFrameSize(longest)
+		if n.Config.Common(nil)&riscv.V != 0 && !vectorsOff {
+			letters |= 1 << ('V' - 'A')
+		}
 	}
-	letters := uint64(always)
-	if n.Config.Common(affinity)&riscv.V != 0 {
-		letters |= 1 << ('V' - 'A')
+	// A geometry has the size of a block in its low bits. The rest is not modelled, and 0 means unknown.
+	return []uint64{
+		abi.AT_HWCAP, letters, abi.AT_MINSIGSTKSZ, uint64(signalFrame+15) &^ 15, abi.AT_SYSINFO_EHDR, vdsoAddress,
+		abi.AT_L1I_CACHESIZE, 0, abi.AT_L1I_CACHEGEOMETRY, riscv.CacheBlock, abi.AT_L1D_CACHESIZE, 0, abi.AT_L1D_CACHEGEOMETRY, riscv.CacheBlock,
+		abi.AT_L2_CACHESIZE, 0, abi.AT_L2_CACHEGEOMETRY, 0, abi.AT_L3_CACHESIZE, 0, abi.AT_L3_CACHEGEOMETRY, 0,
 	}
-	return []uint64{abi.AT_HWCAP, letters, abi.AT_MINSIGSTKSZ, uint64(frameSize+vectorFrameSize(longest)+15) &^ 15}
 }
 
 // A vectorFrame is Linux's record of vector state, which begins in the last bytes of a signal frame. The registers come

@@ -11,7 +11,6 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/riscv"
 )
 
 // The files that describe the chip.
@@ -42,60 +41,6 @@ var chipFiles = []fixedFile{
 	{"sys/kernel/tainted", constant("0")},
 	{"sys/kernel/version", constant(abi.KernelVersion)},
 	{"sys/vm/overcommit_memory", constant("1")},
-}
-
-const cpus = "devices/system/cpu/"
-
-var sysFiles = []fixedFile{
-	{cpus + "online", text(allCPUs)},
-	{cpus + "possible", text(allCPUs)},
-	{cpus + "present", text(allCPUs)},
-	{cpus + "offline", constant("")},
-	{cpus + "kernel_max", text(func(n *node.Node, _ int) string { return strconv.Itoa(n.Kernels() - 1) })},
-	{cpus + "cpu#/online", constant("1")},
-	{cpus + "cpu#/cpufreq/cpuinfo_max_freq", text(kilohertz)},
-	{cpus + "cpu#/cpufreq/cpuinfo_min_freq", text(kilohertz)},
-	{cpus + "cpu#/topology/core_id", text(thisCPU)},
-	{cpus + "cpu#/topology/core_siblings_list", text(allCPUs)},
-	{cpus + "cpu#/topology/physical_package_id", constant("0")},
-	{cpus + "cpu#/topology/thread_siblings_list", text(thisCPU)},
-}
-
-func thisCPU(_ *node.Node, cpu int) string { return strconv.Itoa(cpu) }
-
-func allCPUs(n *node.Node, _ int) string { return cpuList(n.Everyone()) }
-
-// cpuList writes a set as ranges, such as "0-3,8".
-func cpuList(set node.Set) string {
-	var ranges []string
-	for first, last := 0, 0; first < len(set); first = last + 1 {
-		for last = first; last+1 < len(set) && set[last+1] == set[last]+1; last++ {
-		}
-		if ranges = append(ranges, fmt.Sprint(set[first])); last > first {
-			ranges[len(ranges)-1] += fmt.Sprint("-", set[last])
-		}
-	}
-	return strings.Join(ranges, ",")
-}
-
-func kilohertz(n *node.Node, cpu int) string { return fmt.Sprint(n.Config.Cores[cpu].Hertz / 1000) }
-
-// isaString begins with the extensions of one letter, as Linux's does, and names the subsets of V too.
-func isaString(has riscv.Extensions) string {
-	letters, names := "rv64imafdc", append([]string{"zicsr", "zifencei"}, (has&^riscv.V).Names()...)
-	if has&riscv.V != 0 {
-		letters, names = letters+"v", append(names, "zve32f", "zve32x", "zve64d", "zve64f", "zve64x", fmt.Sprintf("zvl%db", has.VLEN()))
-	}
-	return letters + "_" + strings.Join(names, "_")
-}
-
-func cpuinfo(n *node.Node, _ int) string {
-	var blocks []string
-	for id, core := range n.Config.Cores {
-		blocks = append(blocks, fmt.Sprintf("processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nuarch\t\t: rookery,%s\ncpu MHz\t\t: %d\n",
-			id, isaString(core.Extensions), core.Type, core.Hertz/1e6))
-	}
-	return strings.Join(blocks, "\n")
 }
 
 func uuid(t *node.Task, _ *fs.Query, _ int) (string, error) {

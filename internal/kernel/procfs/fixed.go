@@ -16,8 +16,8 @@ import (
 )
 
 func init() {
-	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles, settingFiles()))})
-	fs.Provide(fs.Sys, newFixed(sysFiles))
+	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles, settingFiles()), nil)})
+	fs.Provide(fs.Sys, newFixed(cpuFiles, cpuLinks))
 }
 
 // A reader makes a file's text, in steps. cpu is the number that stood for the "#" in its path.
@@ -31,52 +31,78 @@ func text(f func(n *node.Node, cpu int) string) reader {
 func constant(s string) reader { return text(func(*node.Node, int) string { return s }) }
 
 // A fixedFile is at a path in which one name may end in "#", which stands for the number of each CPU.
-// Without a reader it is a directory.
 type fixedFile struct {
 	path string
 	read reader
 }
 
-// fixed is a Provider whose names never change. A file's number is its place, with its CPU above that.
-type fixed []fixedFile
+// A fixedLink is a symbolic link. A "#" in its target stands for the same CPU as that in its path.
+type fixedLink struct{ path, target string }
 
-const cpuShift = 8
+// A fixedNode is a file, a link, or else a directory.
+type fixedNode struct {
+	fixedFile
+	target string
+}
 
-// newFixed adds the directories that the paths imply.
-func newFixed(files []fixedFile) fixed {
-	all := fixed{{path: "."}}
-	for _, f := range files {
-		for dir := path.Dir(f.path); all.find(dir) < 0; dir = path.Dir(dir) {
-			all = append(all, fixedFile{path: dir})
-		}
-		all = append(all, f)
+// fixed is a Provider whose names never change. It is sorted by path. A file's number is its place, with its CPU above that.
+type fixed []fixedNode
+
+const (
+	cpuShift  = 12
+	placeMask = 1<<cpuShift - 1
+)
+
+// newFixed adds the directories that the paths imply. A file without a reader is an empty directory.
+func newFixed(files []fixedFile, links []fixedLink) (all fixed) {
+	for _, file := range files {
+		all = append(all, fixedNode{fixedFile: file})
 	}
-	return all
+	for _, link := range links {
+		all = append(all, fixedNode{fixedFile{path: link.path}, link.target})
+	}
+	for _, leaf := range all {
+		for dir := leaf.path; dir != "."; {
+			dir = path.Dir(dir)
+			all = append(all, fixedNode{fixedFile: fixedFile{path: dir}})
+		}
+	}
+	slices.SortFunc(all, func(a, b fixedNode) int { return strings.Compare(a.path, b.path) })
+	return slices.CompactFunc(all, func(a, b fixedNode) bool { return a.path == b.path })
 }
 
+// find returns the place of a path, or -1.
 func (f fixed) find(path string) int {
-	return slices.IndexFunc(f, func(file fixedFile) bool { return file.path == path })
+	place, found := slices.BinarySearchFunc(f, path, func(n fixedNode, path string) int { return strings.Compare(n.path, path) })
+	if !found {
+		return -1
+	}
+	return place
 }
 
-func (f fixed) split(file uint64) (fixedFile, int) { return f[uint8(file)], int(file >> cpuShift) }
+func (f fixed) split(file uint64) (fixedNode, int) { return f[file&placeMask], int(file >> cpuShift) }
 
 func (f fixed) entry(place, cpu int) fs.Entry {
 	if !strings.Contains(f[place].path, "#") {
 		cpu = 0
 	}
 	file := uint64(place | cpu<<cpuShift)
-	return fs.Entry{Inode: node.Name{Serial: file}, Type: f.Attributes(file).Mode & abi.S_IFMT}
+	return fs.Entry{Inode: node.Name{Serial: file}, Type: f.Attributes(file).Mode & abi.S_IFMT, Target: forCPU(f[place].target, cpu)}
+}
+
+func forCPU(pattern string, cpu int) string {
+	return strings.Replace(pattern, "#", strconv.Itoa(cpu), 1)
 }
 
 func (f fixed) name(place, cpu int) string {
-	return strings.Replace(path.Base(f[place].path), "#", strconv.Itoa(cpu), 1)
+	return forCPU(path.Base(f[place].path), cpu)
 }
 
 func (f fixed) Lookup(t *node.Task, _ *fs.Query, dir uint64, name string) (fs.Entry, error) {
 	in, cpu := f.split(dir)
 	if name == ".." {
 		up := f.entry(f.find(path.Dir(in.path)), cpu)
-		up.Target = f.name(int(uint8(dir)), cpu)
+		up.Target = f.name(int(dir&placeMask), cpu)
 		return up, nil
 	}
 	if strings.Contains(name, "#") {
@@ -125,7 +151,9 @@ const (
 )
 
 func (f fixed) Attributes(file uint64) fs.Attributes {
-	if found, _ := f.split(file); found.read == nil {
+	if found, _ := f.split(file); found.target != "" {
+		return fs.Attributes{Mode: linkMode}
+	} else if found.read == nil {
 		return fs.Attributes{Mode: directoryMode}
 	} else if writerOf(found.path) != nil {
 		return fs.Attributes{Mode: fileMode | ownerWrites}

@@ -1,6 +1,8 @@
 package syscalls
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sched"
@@ -12,8 +14,16 @@ import (
 
 func init() { declare(Syscall{Name: "riscv_hwprobe", Run: sysHwprobe}) }
 
-// mostProbes bounds the keys of one riscv_hwprobe.
-const mostProbes = 256
+// probesPerStep is how many pairs riscv_hwprobe answers before it lets the kernel do other work.
+const probesPerStep = 1024
+
+// probing is how far a riscv_hwprobe has got.
+type probing struct {
+	cores node.Set // those chosen, less any that lack what is wanted
+	done  uint64   // pairs
+}
+
+var probingOf = stateOf[probing]()
 
 // The keys of riscv_hwprobe.
 const (
@@ -34,50 +44,62 @@ const (
 
 // sysHwprobe tells what all the chosen cores have, or which of them have what the caller wants.
 func sysHwprobe(c *Call) (_ uint64, err error) {
-	const whichCPUs = 1
-	flags, size, mask := c.Int(4), c.Args[2], c.Args[3]
-	if flags&^whichCPUs != 0 || c.Args[1] > mostProbes || flags == whichCPUs && (size == 0 || mask == 0) {
+	const whichCPUs, pairSize = 1, 16
+	count, size, mask, flags, s := c.Args[1], c.Args[2], c.Args[3], c.Int(4), probingOf(c)
+	if flags&^whichCPUs != 0 || flags == whichCPUs && (size == 0 || mask == 0) {
 		return 0, abi.EINVAL
 	}
-	var set node.Set
-	if size != 0 || mask != 0 {
+	if s.done == 0 && (size != 0 || mask != 0) {
 		// An empty set stands for all, when it is there to be filled.
-		if set, err = c.loadCPUSet(mask, size); err != nil && (err != abi.EINVAL || flags != whichCPUs) {
+		s.cores, err = c.loadCPUSet(mask, size)
+		if err != nil && (err != abi.EINVAL || flags != whichCPUs) {
 			return 0, err
 		}
 	}
-	pairs := make([][2]int64, c.Args[1])
-	if err := c.Load(c.Args[0], pairs); err != nil {
+	if s.done == 0 && len(s.cores) == 0 {
+		s.cores = slices.Clone(c.Node.Everyone())
+	}
+	if s.done != 0 && c.Thread.Process.Dying() {
+		return 0, abi.EINTR
+	}
+	if err := c.Mem.Flush(); err != nil {
 		return 0, err
 	}
-	if flags == whichCPUs {
-		c.Mem.Write(mask, coresThatHave(c.Node, set, pairs, size))
+	addr, pairs := c.Args[0]+s.done*pairSize, make([][2]int64, min(count-s.done, probesPerStep))
+	if err := c.Load(addr, pairs); err != nil {
+		return 0, err
 	}
-	common := c.Node.Config.Common(set)
-	for i := range pairs {
-		if answer := probe(pairs[i][0], common); flags != whichCPUs || answer[0] < 0 {
+	common := c.Node.Config.Common(s.cores)
+	for i, wanted := range pairs {
+		if flags == whichCPUs {
+			s.cores = slices.DeleteFunc(s.cores, func(id node.ID) bool { return !satisfies(c.Node.Config.Cores[id].Extensions, wanted) })
+		}
+		if answer := probe(wanted[0], common); flags != whichCPUs || answer[0] < 0 {
 			pairs[i] = answer
 		}
 	}
-	c.Store(c.Args[0], pairs)
+	c.Store(addr, pairs)
+	s.done += uint64(len(pairs))
+	if s.done < count {
+		return 0, c.Task.WakeAt(c.Node.Now() + 1)
+	}
+	if flags == whichCPUs {
+		bits := make([]byte, (c.Node.Kernels()+63)/64*8)
+		for _, id := range s.cores {
+			bits[id/8] |= 1 << (id % 8)
+		}
+		c.Mem.Write(mask, bits[:min(size, uint64(len(bits)))])
+	}
 	return 0, nil
 }
 
-// coresThatHave returns the mask, of at most size bytes, of the cores in a set that answer as the pairs do.
-func coresThatHave(n *node.Node, set node.Set, pairs [][2]int64, size uint64) []byte {
-	mask := make([]byte, (n.Kernels()+63)/64*8)
-	for id, core := range n.Config.Cores {
-		fits := set == nil || set.Has(node.ID(id))
-		for _, wanted := range pairs {
-			has := probe(wanted[0], core.Extensions)
-			if key := wanted[0]; key == probeBase || key == probeExtensions || key == probePerformance {
-				has[1] &= wanted[1] // these are sets
-			}
-			fits = fits && has == wanted && has[0] >= 0
-		}
-		mask[id/8] |= byte(truth(fits)) << (id % 8)
+// satisfies reports whether a core with some extensions answers a key with the value that is wanted.
+func satisfies(has riscv.Extensions, wanted [2]int64) bool {
+	answer := probe(wanted[0], has)
+	if key := wanted[0]; key == probeBase || key == probeExtensions || key == probePerformance {
+		answer[1] &= wanted[1] // these are sets
 	}
-	return mask[:min(size, uint64(len(mask)))]
+	return answer == wanted && answer[0] >= 0
 }
 
 // everyCoreProbes is F and D, C, Zihintpause, Zca, Zcd, Zicntr, Zaamo and Zalrsc.
@@ -124,14 +146,14 @@ func probe(key int64, has riscv.Extensions) [2]int64 {
 
 // controlHardware does the options of prctl that concern vectors and pointer masking.
 func controlHardware(c *Call) (uint64, error) {
-	const vectorsOn, lengthShift, longestMask = 2, 24, 16
+	const lengthShift, longestMask = 24, 16
 	t, arg := c.Thread, c.Args[1]
 	may := func(needs riscv.Extensions) bool { return sched.CanRequire(t, needs) }
 	switch option := c.Int(0); {
 	case option == abi.PR_RISCV_V_GET_CONTROL && may(riscv.V):
-		return vectorsOn, nil
-	case option == abi.PR_RISCV_V_SET_CONTROL && may(riscv.V) && arg&^vectorsOn == 0:
-		return 0, nil
+		return t.VectorControl.Get(), nil
+	case option == abi.PR_RISCV_V_SET_CONTROL && may(riscv.V):
+		return 0, t.VectorControl.Set(arg)
 	case [3]uint64(c.Args[2:]) != [3]uint64{} || !may(riscv.Supm):
 	case option == abi.PR_GET_TAGGED_ADDR_CTRL && arg == 0:
 		return uint64(t.Registers.IgnoredBits) << lengthShift, nil

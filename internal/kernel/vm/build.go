@@ -54,7 +54,7 @@ func (m *Listed) Blank() bool { return m.anonymous() && m.Resident == 0 }
 
 // Own reports whether its bytes may be found in no file.
 func (m *Listed) Own() bool {
-	return m.Source == nil || m.written || m.Shared && m.Source.unnamed()
+	return m.Source == nil || m.Source.builtin || m.written || m.Shared && m.Source.unnamed()
 }
 
 func (s *Source) unnamed() bool { return strings.HasSuffix(s.Path, " (deleted)") }

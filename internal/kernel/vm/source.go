@@ -38,12 +38,6 @@ type Source struct {
 	content []byte `codec:"-"`
 }
 
-// sigreturnPage is "li a7, 139; ecall". Unwinders know a signal frame by these very instructions.
-var sigreturnPage = [PageSize]byte{0x93, 0x08, 0xb0, 0x08, 0x73}
-
-// Sigreturn returns the source of the page that signal handlers return to.
-func Sigreturn() *Source { return &Source{builtin: true, Path: "[sigpage]"} }
-
 // Zeros reports that the source shows nothing but zeros.
 func (s *Source) Zeros() bool {
 	return s.Content == (image.Hash{}) && s.Object == (ObjectID{}) && s.Path == ""
@@ -52,7 +46,7 @@ func (s *Source) Zeros() bool {
 // bytes returns the immutable file.
 func (s *Source) bytes(n *node.Node) []byte {
 	if s.builtin {
-		return sigreturnPage[:]
+		return vdsoPage[:]
 	}
 	if s.content == nil && s.Content != (image.Hash{}) {
 		s.content = n.Disk.Content(s.Content)
