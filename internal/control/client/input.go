@@ -1,0 +1,227 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
+
+	"rookery/internal/kernel/job/message"
+)
+
+// inputChunk is the most that one message of input carries.
+const inputChunk = 256 << 10
+
+const controlC = 3
+
+// input sends stdin, as far as the kernel gives credit.
+type input struct {
+	link    *currentLink
+	granted chan struct{}
+	// interrupted is nudged when Ctrl-C is read.
+	interrupted chan struct{}
+	// unfinished says that another client has left the job in the middle of its input, after earlier bytes.
+	unfinished bool
+	// piecewise says that the job began with no input, so that whoever attaches is expected to add some.
+	piecewise bool
+	detached  bool // by its first client
+	earlier   int64
+
+	mu sync.Mutex
+	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
+	recent       []byte
+	offset, sent int64
+	credit       int
+	suspended    bool
+	// ended says that there is no more to read, and endSent that the link has been told.
+	ended, endSent bool
+	// cutBy is what has cut the input short, here or at an earlier client. It is set before the job is told of the end.
+	cutBy string
+}
+
+// describeInput tells a later client what the job would miss if this one were lost.
+func describeInput(r io.Reader) message.Source {
+	f, isFile := r.(*os.File)
+	if !isFile {
+		return message.Source{Some: r != nil}
+	}
+	info, err := f.Stat()
+	switch {
+	case err != nil:
+		return message.Source{}
+	case info.Mode()&fs.ModeCharDevice != 0:
+		return message.Source{Some: info.Sys().(*syscall.Stat_t).Rdev != nullDevice && !term.IsTerminal(int(f.Fd()))}
+	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
+		return message.Source{Some: true}
+	}
+	offset, _ := f.Seek(0, io.SeekCurrent)
+	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
+}
+
+// nullDevice is the number of /dev/null.
+const nullDevice = 1<<8 | 3
+
+// isOfProc reports whether f is in /proc, whose files have no size, whatever they hold.
+func isOfProc(f *os.File) bool {
+	var system unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &system) == nil && system.Type == unix.PROC_SUPER_MAGIC
+}
+
+// hasEnded reports whether r is a pipe or a socket that is empty, and that nobody can write to any more.
+func hasEnded(r io.Reader) bool {
+	f, isFile := r.(*os.File)
+	if !isFile {
+		return false
+	}
+	// The writers are looked at first, or the last one could write and leave in between.
+	fds := []unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLRDHUP}}
+	if _, err := unix.Poll(fds, 0); err != nil || fds[0].Revents&(unix.POLLHUP|unix.POLLRDHUP) == 0 {
+		return false
+	}
+	size, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCINQ)
+	return err == nil && size == 0
+}
+
+// inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
+func (in *input) inherit(r io.Reader, first message.Source, greeting *message.Attached) (sameFile bool) {
+	earlier, oneFile := greeting.EarlierInput, first.Regular && !greeting.ForeignInput
+	if in.cutBy = greeting.InputFailure; oneFile && describeInput(r) == first {
+		if _, err := r.(*os.File).Seek(earlier, io.SeekCurrent); err == nil {
+			return true
+		}
+	}
+	whole := oneFile && earlier == first.Size-first.Offset
+	in.unfinished, in.piecewise, in.earlier = !whole && (first.Some || earlier > 0), !first.Some, earlier
+	return false
+}
+
+// seam tells the user where this client's input was joined to that of another, if it was.
+func (in *input) seam() string {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.unfinished || in.piecewise || in.earlier == 0 || in.sent == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the job had %d bytes of input from an earlier client, and this one's followed those", in.earlier)
+}
+
+// update makes a change, sends what it allows, and returns how much more there is credit for.
+func (in *input) update(ctx context.Context, change func()) (room int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if change(); in.suspended {
+		return 0
+	}
+	unsent := in.recent[in.sent-in.offset:]
+	if size := min(len(unsent), in.credit); size > 0 {
+		in.link.send(ctx, message.Data{Stream: message.Stdin, Bytes: unsent[:size]})
+		in.sent, in.credit, unsent = in.sent+int64(size), in.credit-size, unsent[size:]
+	}
+	if in.ended && !in.endSent && len(unsent) == 0 {
+		in.link.send(ctx, message.End{Stream: message.Stdin, Failure: in.cutBy})
+		in.endSent = true
+	}
+	if old := in.sent - in.offset - message.Window; old > 0 {
+		in.recent, in.offset = in.recent[old:], in.offset+old
+	}
+	return in.credit
+}
+
+// add is for input that was read before the first credit.
+func (in *input) add(early []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.recent = append(in.recent, early...)
+}
+
+func (in *input) grant(ctx context.Context, credit int) {
+	in.update(ctx, func() { in.credit += credit })
+	nudge(in.granted)
+}
+
+// suspend holds the input back while there is no link.
+func (in *input) suspend() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.suspended, in.credit = true, 0
+}
+
+// gone counts the bytes that can no longer be sent again.
+func (in *input) gone() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.offset
+}
+
+// resume goes on after the bytes that the kernel has had.
+func (in *input) resume(ctx context.Context, received int64) {
+	in.update(ctx, func() { in.suspended, in.sent, in.endSent = false, received, false })
+}
+
+func (in *input) run(ctx context.Context, r io.Reader) {
+	if r != nil {
+		in.copy(ctx, r)
+	}
+	if ctx.Err() == nil {
+		in.update(ctx, func() { in.ended = true })
+	}
+}
+
+func (in *input) copy(ctx context.Context, r io.Reader) {
+	var buf []byte
+	for some := false; ctx.Err() == nil; {
+		room := min(in.update(ctx, func() {}), inputChunk)
+		if room == 0 {
+			select {
+			case <-in.granted:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if buf == nil {
+			buf = make([]byte, inputChunk)
+		}
+		n, err := r.Read(buf[:room])
+		in.update(ctx, func() { in.recent = append(in.recent, buf[:n]...) })
+		if bytes.IndexByte(buf[:n], controlC) >= 0 {
+			nudge(in.interrupted)
+		}
+		switch some = some || n > 0; {
+		case err == nil:
+			continue
+		case errors.Is(err, syscall.EAGAIN):
+			time.Sleep(retryPause)
+			continue
+		case err == errGivenBack:
+		case err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
+			in.update(ctx, func() { in.cutBy = err.Error() })
+		case in.unfinished && !some:
+			in.update(ctx, func() {
+				in.cutBy = fmt.Sprintf("its client was lost after %d bytes, and the next had no more", in.earlier)
+				if in.detached && in.earlier == 0 {
+					in.cutBy = "--detach sends none, and attach was given none"
+				}
+			})
+		}
+		return
+	}
+}
+
+// failure is not nil if the job has been given only a part of its input, which it cannot tell from the whole.
+func (in *input) failure() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.cutBy == "" {
+		return nil
+	}
+	return fmt.Errorf("reading the job's input: %s; the job took that for its end, so do not trust what it made", in.cutBy)
+}

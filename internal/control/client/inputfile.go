@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"rookery/internal/kernel/job/message"
+)
+
+// An inputFile is a stdin that is a regular file. Other commands share its offset: the next of a script, and any that run beside
+// this one. So it is read as stdio would: ahead of the job, and what the job has not taken is given back in the end.
+//
+// Invariant: the offset never goes back over a byte that another command has read, unless the job has moved it to before where it began.
+type inputFile struct {
+	mu       sync.Mutex
+	file     *os.File
+	supplied int64 // to the job, by all its clients
+	// aligned says that the job's positions are this file's: all that was supplied lies in it in one run, from origin on.
+	aligned bool
+	origin  int64
+	// What lies between from and to has been read by this client alone.
+	from, to  int64
+	givenBack bool
+}
+
+var errGivenBack = errors.New("the job has ended")
+
+func (f *inputFile) Read(b []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.givenBack {
+		return 0, errGivenBack
+	}
+	n, err := f.file.Read(b)
+	if n > 0 {
+		now := f.offset()
+		if now != f.to+int64(n) {
+			f.from = now - int64(n)
+		}
+		f.to, f.supplied = now, f.supplied+int64(n)
+		f.aligned = f.aligned && now == f.origin+f.supplied
+	}
+	return n, err
+}
+
+func (f *inputFile) offset() int64 {
+	offset, _ := f.file.Seek(0, io.SeekCurrent) // it cannot fail on a regular file
+	return offset
+}
+
+// giveBack is told how many bytes the job has taken in all.
+func (f *inputFile) giveBack(taken int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch unread := min(f.supplied-taken, f.to-f.from); {
+	case f.givenBack, taken == f.supplied:
+	case f.aligned && f.offset() == f.origin+f.supplied:
+		_, _ = f.file.Seek(taken-f.supplied, io.SeekCurrent)
+	case unread > 0 && f.offset() == f.to:
+		_, _ = f.file.Seek(-unread, io.SeekCurrent)
+	}
+	f.givenBack = true
+}
+
+var errNotAligned = errors.New("the job moved about in its file, and this client has another input, or another command has read a part of it")
+
+// piece reads at one of the job's positions, and leaves the offset alone.
+func (f *inputFile) piece(offset int64) ([]byte, error) {
+	if f == nil {
+		return nil, errNotAligned
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.aligned {
+		return nil, errNotAligned
+	}
+	return io.ReadAll(io.NewSectionReader(f.file, offset, message.PieceSize))
+}
+
+// sendPiece answers a Fetch.
+func (s *session) sendPiece(ctx context.Context, offset int64) {
+	data, err := s.inputFile.piece(offset)
+	piece := message.Piece{Offset: offset, Bytes: data}
+	if err != nil {
+		piece.Failure = err.Error()
+		s.input.update(ctx, func() { s.input.cutBy = piece.Failure })
+	}
+	s.link.send(ctx, piece)
+}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/job/message"
+)
+
+// output writes stdout or stderr, or both, on a goroutine of its own, so that a reader who stalls holds up
+// only that. Credit bounds what is queued.
+type output struct {
+	mu     sync.Mutex
+	queued []byte
+	// ends is where each stream will be when all that is queued has been written.
+	ends     [message.Streams]int64
+	finished bool
+	added    chan struct{}
+	told     [message.Streams]int64 // to the kernel, by copy
+
+	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
+	done  chan struct{}
+	err   error // once done is closed
+}
+
+func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
+	out := &output{added: make(chan struct{}, 1), done: make(chan struct{})}
+	if w == nil {
+		w = io.Discard
+	}
+	kept := s.stranger || s.outlivesClient()
+	go func() {
+		defer close(out.done)
+		switch out.err = out.copy(ctx, &s.link, w); {
+		case out.err == nil:
+		case readerLeft(out.err) && !s.stranger:
+			out.end(ctx, &s.link, message.End{Stream: stream})
+		case kept: // a full disk here must not cost the job its life, nor its output
+			nudge(s.broken)
+		default: // no other client will come, so this one must see the job through, and bring its files
+			if out.copy(ctx, &s.link, &drain{left: mostDrained, until: time.Now().Add(longestDrain)}) == errDrained {
+				out.end(ctx, &s.link, message.End{Stream: stream, Failure: out.err.Error()})
+			}
+		}
+	}()
+	return out
+}
+
+func (out *output) end(ctx context.Context, l *currentLink, m message.End) {
+	out.ended.Store(&m)
+	l.send(ctx, m)
+}
+
+// A job that is seen through may go on so far as if its output were written. Then its writes fail, since it may never
+// end otherwise.
+const (
+	mostDrained  = 64 << 20
+	longestDrain = time.Minute
+)
+
+var errDrained = errors.New("enough has been dropped")
+
+// A drain drops what is written to it, within bounds.
+type drain struct {
+	left  int
+	until time.Time
+}
+
+func (d *drain) Write(b []byte) (int, error) {
+	if d.left -= len(b); d.left < 0 || time.Now().After(d.until) {
+		return 0, errDrained
+	}
+	return len(b), nil
+}
+
+// readerLeft tells a reader who has had enough from an output that has failed.
+func readerLeft(err error) bool {
+	return errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrClosedPipe)
+}
+
+func isUnixSocket(w io.Writer) bool {
+	f, isFile := w.(interface{ Fd() uintptr })
+	if !isFile {
+		return false
+	}
+	domain, err := unix.GetsockoptInt(int(f.Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && domain == unix.AF_UNIX
+}
+
+func (out *output) add(d message.Data) {
+	out.mu.Lock()
+	out.queued = append(out.queued, d.Bytes...)
+	out.ends[d.Stream] += int64(len(d.Bytes))
+	out.mu.Unlock()
+	nudge(out.added)
+}
+
+// skip moves a stream on, past bytes that will not come.
+func (out *output) skip(stream message.Stream, size int64) {
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	out.ends[stream] += size
+}
+
+// finish says that nothing more will be added. The channel is closed when all has been written, or has failed.
+func (out *output) finish() <-chan struct{} {
+	out.mu.Lock()
+	out.finished = true
+	out.mu.Unlock()
+	nudge(out.added)
+	return out.done
+}
+
+func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error {
+	var batch []byte
+	var written [message.Streams]int64
+	nudge(out.added) // an earlier call may have failed with credit owed, or with the last batch
+	for last := false; !last; {
+		select {
+		case <-out.added:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		out.mu.Lock()
+		batch, out.queued, written, last = out.queued, batch[:0], out.ends, out.finished
+		out.mu.Unlock()
+		for rest := batch; len(rest) > 0; {
+			n, err := w.Write(rest)
+			if rest = rest[n:]; errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil {
+				time.Sleep(retryPause)
+			} else if errors.Is(err, syscall.ECONNRESET) && isUnixSocket(w) {
+				return syscall.EPIPE // its reader has left with bytes unread. On a network this may be a failure instead
+			} else if err != nil {
+				return err
+			}
+		}
+		// Each message costs the kernel a commit, so credit goes back in lumps.
+		for stream, offset := range written {
+			if owed := offset - out.told[stream]; owed >= message.Window/4 {
+				l.send(ctx, message.Credit{Stream: message.Stream(stream), Bytes: int(owed), Offset: offset})
+				out.told[stream] = offset
+			}
+		}
+	}
+	return nil
+}
