@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -240,7 +241,7 @@ func TestFinishedJobsAreBounded(t *testing.T) {
 			t.Errorf("the answer for job %d is %+v", id, answer)
 		}
 	}
-	if _, answer := answerTo(start); answer != (message.Attached{}) {
+	if _, answer := answerTo(start); !reflect.DeepEqual(answer, message.Attached{Lookahead: message.Lookahead{Marks: []message.Mark{{}}}}) {
 		t.Errorf("with room again, the answer is %+v", answer)
 	}
 }

@@ -35,11 +35,13 @@ type input struct {
 	piecewise bool
 	detached  bool // by its first client
 	earlier   int64
+	typed     bool // each credit is good for one read: see message.Source
 
 	mu sync.Mutex
 	// recent is what has been read from offset on. It has all that the kernel may not have had, which is at most a window.
 	recent       []byte
 	offset, sent int64
+	consumed     int64 // see message.Consumed
 	credit       int
 	suspended    bool
 	// ended says that there is no more to read, and endSent that the link has been told.
@@ -59,9 +61,10 @@ func describeInput(r io.Reader) message.Source {
 	case err != nil:
 		return message.Source{}
 	case info.Mode()&fs.ModeCharDevice != 0:
-		return message.Source{Some: info.Sys().(*syscall.Stat_t).Rdev != nullDevice && !term.IsTerminal(int(f.Fd()))}
+		typed := term.IsTerminal(int(f.Fd()))
+		return message.Source{Some: info.Sys().(*syscall.Stat_t).Rdev != nullDevice && !typed, Typed: typed}
 	case !info.Mode().IsRegular(), info.Size() == 0 && isOfProc(f):
-		return message.Source{Some: true}
+		return message.Source{Some: true, Pipe: pipeID(f)}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
 	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
@@ -79,16 +82,7 @@ func isOfProc(f *os.File) bool {
 // hasEnded reports whether r is a pipe or a socket that is empty, and that nobody can write to any more.
 func hasEnded(r io.Reader) bool {
 	f, isFile := r.(*os.File)
-	if !isFile {
-		return false
-	}
-	// The writers are looked at first, or the last one could write and leave in between.
-	fds := []unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLRDHUP}}
-	if _, err := unix.Poll(fds, 0); err != nil || fds[0].Revents&(unix.POLLHUP|unix.POLLRDHUP) == 0 {
-		return false
-	}
-	size, err := unix.IoctlGetInt(int(f.Fd()), unix.TIOCINQ)
-	return err == nil && size == 0
+	return isFile && (&peeker{fd: int(f.Fd())}).endsAfter(0)
 }
 
 // inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
@@ -123,8 +117,11 @@ func (in *input) update(ctx context.Context, change func()) (room int) {
 	}
 	unsent := in.recent[in.sent-in.offset:]
 	if size := min(len(unsent), in.credit); size > 0 {
-		in.link.send(ctx, message.Data{Stream: message.Stdin, Bytes: unsent[:size]})
+		in.link.send(ctx, message.Data{Stream: message.Stdin, Offset: in.consumed, Bytes: unsent[:size]})
 		in.sent, in.credit, unsent = in.sent+int64(size), in.credit-size, unsent[size:]
+		if in.typed {
+			in.credit = 0
+		}
 	}
 	if in.ended && !in.endSent && len(unsent) == 0 {
 		in.link.send(ctx, message.End{Stream: message.Stdin, Failure: in.cutBy})
@@ -144,7 +141,12 @@ func (in *input) add(early []byte) {
 }
 
 func (in *input) grant(ctx context.Context, credit int) {
-	in.update(ctx, func() { in.credit += credit })
+	in.update(ctx, func() {
+		in.credit += credit
+		if in.typed && in.endSent && in.cutBy == "" { // the job has had that Ctrl-D, and reads on
+			in.ended, in.endSent = false, false
+		}
+	})
 	nudge(in.granted)
 }
 
@@ -167,18 +169,36 @@ func (in *input) resume(ctx context.Context, received int64) {
 	in.update(ctx, func() { in.suspended, in.sent, in.endSent = false, received, false })
 }
 
-func (in *input) run(ctx context.Context, r io.Reader) {
-	if r != nil {
-		in.copy(ctx, r)
-	}
-	if ctx.Err() == nil {
-		in.update(ctx, func() { in.ended = true })
+// tell sends a message after the input so far, unless there is no link.
+func (in *input) tell(ctx context.Context, m any) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.suspended {
+		in.link.send(ctx, m)
 	}
 }
 
-func (in *input) copy(ctx context.Context, r io.Reader) {
+// dropUnsent forgets what the kernel has not been sent, and the end of the input.
+func (in *input) dropUnsent() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.recent, in.ended, in.endSent = in.recent[:in.sent-in.offset], false, false
+}
+
+func (in *input) dropCredit() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.credit = 0
+}
+
+// run reads and sends an input that cannot be looked into, up to its end. some says that it has had bytes before.
+func (in *input) run(ctx context.Context, r io.Reader, some bool) {
+	if r == nil {
+		in.end(ctx, nil, false)
+		return
+	}
 	var buf []byte
-	for some := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		room := min(in.update(ctx, func() {}), inputChunk)
 		if room == 0 {
 			select {
@@ -195,25 +215,36 @@ func (in *input) copy(ctx context.Context, r io.Reader) {
 		if bytes.IndexByte(buf[:n], controlC) >= 0 {
 			nudge(in.interrupted)
 		}
-		switch some = some || n > 0; {
-		case err == nil:
-			continue
-		case errors.Is(err, syscall.EAGAIN):
+		some = some || n > 0
+		if errors.Is(err, syscall.EAGAIN) {
 			time.Sleep(retryPause)
-			continue
-		case err == errGivenBack:
-		case err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
-			in.update(ctx, func() { in.cutBy = err.Error() })
-		case in.unfinished && !some:
-			in.update(ctx, func() {
-				in.cutBy = fmt.Sprintf("its client was lost after %d bytes, and the next had no more", in.earlier)
-				if in.detached && in.earlier == 0 {
-					in.cutBy = "--detach sends none, and attach was given none"
-				}
-			})
+		} else if err != nil {
+			in.end(ctx, err, some)
+			if !in.typed {
+				return
+			}
 		}
-		return
 	}
+}
+
+// end ends the input after a read that gave err. some says whether this client had any.
+func (in *input) end(ctx context.Context, err error, some bool) {
+	in.update(ctx, func() {
+		in.ended = true
+		if in.typed {
+			in.credit = 0
+		}
+		switch {
+		case err == errGivenBack:
+		case err != nil && err != io.EOF && !errors.Is(err, syscall.EBADF): // nohup leaves a stdin that is not open for reading
+			in.cutBy = err.Error()
+		case !in.unfinished || some:
+		case in.detached && in.earlier == 0:
+			in.cutBy = "--detach sends none, and attach was given none"
+		default:
+			in.cutBy = fmt.Sprintf("its client was lost after %d bytes, and the next had no more", in.earlier)
+		}
+	})
 }
 
 // failure is not nil if the job has been given only a part of its input, which it cannot tell from the whole.

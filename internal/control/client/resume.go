@@ -57,7 +57,7 @@ func (s *session) resume(ctx context.Context, l link) {
 // goOn sends again whatever the kernel says that it has not had.
 func (s *session) goOn(ctx context.Context, m message.Attached) {
 	s.resuming = false
-	s.input.resume(ctx, m.Input)
+	s.resumeInput(ctx, m)
 	if s.undelivered = len(s.signals) - m.Signals; s.undelivered == 0 {
 		s.ending = 0
 	}

@@ -54,6 +54,7 @@ type session struct {
 
 	input     *input
 	inputFile *inputFile // or nil
+	inputPipe *inputPipe // or nil
 	outputs   [message.Streams]*output
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
@@ -283,7 +284,7 @@ func (s *session) close(ctx context.Context, err error) error {
 		if seam := s.input.seam(); seam != "" {
 			s.note("%s", seam)
 		}
-		return cmp.Or(s.input.failure(), errOver)
+		return cmp.Or(s.input.failure(), s.inputPipe.failure(), errOver)
 	}
 	return errOver
 }
@@ -331,6 +332,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 		}
 	case message.Credit:
 		s.input.grant(ctx, m.Bytes)
+		s.inputPipe.wake()
+	case message.Taken:
+		s.inputPipe.taken(m)
 	case message.Fetch:
 		s.sendPiece(ctx, m.Offset)
 	case message.Measure:
@@ -380,6 +384,7 @@ func (s *session) exit(m message.Exited) {
 		return // it is told again after a resumption
 	}
 	s.end = new(m)
+	s.inputPipe.finish(m.Input)
 	if s.inputFile != nil { // now, since the copying of its files may fail
 		s.inputFile.giveBack(m.Input)
 	}

@@ -19,19 +19,50 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 		sameFile = s.input.inherit(s.job.Stdin, s.start.Input, greeting)
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
-		stdin := s.job.Stdin
-		if describeInput(stdin).Regular {
-			s.inputFile = &inputFile{file: stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
-			if stdin = s.inputFile; greeting != nil {
-				s.inputFile.supplied = greeting.EarlierInput
-			}
-		}
-		go s.input.run(ctx, stdin)
+		s.startInput(ctx, greeting, sameFile)
 	}
 	s.broken = make(chan struct{}, 1)
 	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.job.Stdout)
 	if s.outputs[message.Stderr] = s.outputs[message.Stdout]; !s.inOrder() {
 		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.job.Stderr)
+	}
+}
+
+func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
+	switch source := describeInput(s.job.Stdin); {
+	case source.Regular:
+		s.inputFile = &inputFile{file: s.job.Stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
+		if greeting != nil {
+			s.inputFile.supplied = greeting.EarlierInput
+		}
+		go s.input.run(ctx, s.inputFile, false)
+	case source.Pipe != message.PipeID{}:
+		peeker, err := newPeeker(s.job.Stdin.(*os.File))
+		if err != nil {
+			s.input.end(ctx, err, false)
+			return
+		}
+		s.inputPipe = &inputPipe{in: s.input, peeker: peeker}
+		if greeting != nil {
+			earlier := greeting.Lookahead
+			s.inputPipe.position = earlier.End
+			if earlier.Marks[0].Position < earlier.End {
+				s.inputPipe.inherited = &earlier
+			}
+		}
+		go s.inputPipe.run(ctx)
+	default:
+		s.input.typed = source.Typed && s.start.Terminal == nil
+		go s.input.run(ctx, s.job.Stdin, false)
+	}
+}
+
+// resumeInput goes on after what the kernel has had.
+func (s *session) resumeInput(ctx context.Context, m message.Attached) {
+	if s.inputPipe != nil {
+		s.inputPipe.resume(ctx, m)
+	} else {
+		s.input.resume(ctx, m.Input)
 	}
 }
 

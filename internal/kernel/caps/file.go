@@ -51,6 +51,8 @@ type Call struct {
 	Faults bool
 	// Hold tells an Awaiter to hold the bytes that it gives, if it could take them back (hold.go).
 	Hold bool
+	// Tentative tells a stream that a splice reads it, and may put the bytes back.
+	Tentative bool
 	// Limit bounds a write to a regular file.
 	Limit SizeLimit
 	// Series is for an Excluder.

@@ -84,13 +84,14 @@ func (x *transfer) end(t *node.Task, d *Description, moved bool) {
 
 // Read is the Operation that reads up to MaxTransfer bytes. Its answer is Data.
 type Read struct {
-	At     Position
-	Size   int
-	Flags  uint32 // status flags for this call alone
-	Caller Caller
-	Faults bool   // as in Call
-	Hold   bool   // the answer may be Held
-	Series Series // if it has a Rest, or the Read has Hold, the answer may be Unfinished
+	At        Position
+	Size      int
+	Flags     uint32 // status flags for this call alone
+	Caller    Caller
+	Faults    bool   // as in Call
+	Tentative bool   // as in Call
+	Hold      bool   // the answer may be Held
+	Series    Series // if it has a Rest, or the Read has Hold, the answer may be Unfinished
 
 	transfer transfer
 }
@@ -118,7 +119,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var data []byte
 	var err error
 	if r.Size > 0 {
-		x.call.Caller, x.call.Faults, x.call.Hold = r.Caller, r.Faults, r.Hold
+		x.call.Caller, x.call.Faults, x.call.Hold, x.call.Tentative = r.Caller, r.Faults, r.Hold, r.Tentative
 		if data, err = d.File().Read(t, &x.call, r.Size); err == node.ErrWait {
 			return nil, err
 		}

@@ -109,7 +109,7 @@ func (s *Splice) take(t *node.Task, d *caps.Description) error {
 			return err
 		}
 	}
-	s.read.Size, s.read.Flags = s.Size, s.Flags
+	s.read.Size, s.read.Flags, s.read.Tentative = s.Size, s.Flags, true
 	answer, err := s.read.Apply(t, d)
 	if err == node.ErrWait && s.To.Derived && s.revoke.Len() == 0 {
 		s.revoke.Ask(t, s.To.Home, s.To.Request(awaitRevoke{}))

@@ -41,6 +41,8 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 		in := j.streams.stdin
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
 		in.other = peer != j.starter && request.Input != j.start.Input
+		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
+		in.setSource(request.Input)
 	}
 	j.nonce, j.latest = request.Nonce, peer
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
@@ -153,7 +155,7 @@ func (c *client) step(t *node.Task) error {
 
 func (c *client) greet(n *node.Node) {
 	j, s := c.job, c.job.streams
-	answer := message.Attached{Input: s.stdin.received, Signals: j.signals}
+	answer := message.Attached{Input: s.stdin.received, Signals: j.signals, Lookahead: s.stdin.describeLookahead()}
 	answer.Output, answer.Sums = s.transcript.open(c)
 	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
@@ -167,7 +169,12 @@ func (c *client) greet(n *node.Node) {
 func (c *client) receive(n *node.Node, m any) {
 	switch j := c.job; m := m.(type) {
 	case message.Data:
+		j.streams.stdin.consumed(n, m.Offset)
 		j.streams.stdin.arrive(n, m.Bytes)
+	case message.Consumed:
+		j.streams.stdin.consumed(n, m.Position)
+	case message.RecallInput:
+		j.streams.stdin.recall(n)
 	case message.Piece:
 		if file := j.streams.file; file != nil {
 			file.arrive(n, m)

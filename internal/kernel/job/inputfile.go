@@ -148,7 +148,7 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, error) {
 	n, in, end := t.Node, f.in, offset+int64(size)
 	f.advance(n, min(end, f.tail()))
-	in.want(n)
+	in.want(n, size)
 	// What another client joins on may be a pipe, whose writer waits for an answer.
 	if f.head() < end && !in.ended && !(in.other && f.head() > offset) {
 		return nil, in.activity.Wait(t, false)

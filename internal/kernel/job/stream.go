@@ -61,32 +61,63 @@ type input struct {
 	// other says that the owner has another Source than the first client had, and foreign that such a one has sent something.
 	other, foreign bool
 	failure        string // see message.End
+	ahead          lookahead
+	typed          bool // see message.Source
+	// final says that the input cannot go on: the job is over, or the input had ended when a client came with another.
+	final bool
 }
 
-// want asks for more, once there is room for a good deal. Nothing is asked for before the first read
-// or poll.
-func (in *input) want(n *node.Node) {
-	if room := message.Window - in.data.Len() - in.credit; room >= message.Window/2 && !in.ended && in.client != 0 {
+// longestLine is the most that a terminal gives to one read.
+const longestLine = 4096
+
+// want asks for more, once there is room for a good deal. Nothing is asked for before the first read or poll.
+// A terminal is asked only for the bytes that a caller needs now.
+func (in *input) want(n *node.Node, needed int) {
+	in.report(n, 0)
+	room := message.Window - in.data.Len() - in.credit
+	worthwhile := room >= message.Window/4
+	if in.typed {
+		room, worthwhile = needed, needed > 0 && room == message.Window && !in.ended
+	}
+	if worthwhile && !in.final && in.client != 0 {
 		in.credit += room
 		n.TellClient(in.client, message.Credit{Stream: message.Stdin, Bytes: room})
 	}
+}
+
+// reopen takes back the end of the input: a FIFO may get a new writer, and a file may grow.
+func (in *input) reopen() {
+	in.ended = in.final
+	in.activity.Wake()
 }
 
 // arrive drops what a client had no credit for.
 func (in *input) arrive(n *node.Node, data []byte) {
 	data = data[:min(len(data), in.credit)]
 	in.received, in.foreign = in.received+int64(len(data)), in.foreign || in.other
-	if in.credit -= len(data); !in.closed {
+	in.credit -= len(data)
+	if in.typed {
+		in.credit = 0
+	}
+	if !in.closed && !in.final {
+		in.reopen()
+		in.extendSamples(data)
 		in.data.Put(n, data)
 		in.activity.Arrived()
 	}
 }
 
 func (in *input) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	if some, err := in.Await(t, c); !some {
+	if some, err := in.await(t, c, size); !some {
+		if err == nil && in.typed && in.failure == "" { // Ctrl-D ends one read
+			in.credit = 0
+			in.reopen()
+		}
 		return nil, err
 	}
-	defer in.want(t.Node)
+	if !c.Tentative && !c.Faults { // bytes that may be put back must not be reported as read
+		defer in.want(t.Node, 0)
+	}
 	data := in.data.Take(t.Node, size)
 	if in.taken += int64(len(data)); c.Hold {
 		in.activity.Hold(len(data))
@@ -100,14 +131,19 @@ func (in *input) Holding() bool { return in.activity.Held() > 0 }
 // Release implements caps.Awaiter.
 func (in *input) Release(*node.Node) { in.activity.Release() }
 
-func (in *input) Await(t *node.Task, c *caps.Call) (bool, error) {
+func (in *input) Await(t *node.Task, c *caps.Call) (bool, error) { return in.await(t, c, longestLine) }
+
+func (in *input) await(t *node.Task, c *caps.Call, size int) (bool, error) {
 	if err := in.activity.AwaitHeld(t, !c.Nonblocking() && in.data.Len() == 0); err != nil {
 		return false, err
 	}
-	if in.data.Len() > 0 || in.ended {
-		return in.data.Len() > 0, nil
+	if in.data.Len() > 0 {
+		return true, nil
 	}
-	in.want(t.Node)
+	in.want(t.Node, size)
+	if in.ended {
+		return false, nil
+	}
 	return false, in.activity.Wait(t, c.Nonblocking())
 }
 
@@ -128,13 +164,13 @@ func (in *input) PutBack(t *node.Task, data []byte) error {
 	return nil
 }
 
-// MadeRoom has nobody to wake: the client is given credit by the next read or poll.
-func (in *input) MadeRoom(*node.Node) {}
+// MadeRoom follows a splice.
+func (in *input) MadeRoom(n *node.Node) { in.want(n, 0) }
 
 func (in *input) Unread() (int, error) { return in.data.Len() + in.activity.Held(), nil }
 
 func (in *input) Poll(t *node.Task) caps.Readiness {
-	in.want(t.Node)
+	in.want(t.Node, longestLine)
 	return in.Glance(t)
 }
 
@@ -155,6 +191,7 @@ type output struct {
 	stream
 	which      message.Stream
 	transcript *transcript
+	stdin      *input
 	// orphaned says that the job is over. What its leftover processes write is dropped, so that a
 	// server that was left running does not die of its log.
 	orphaned bool
@@ -200,6 +237,7 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
 	data = data[:min(len(data), room)]
+	out.stdin.report(t.Node, mostMarks) // whoever sees this output may go on to read the pipe
 	out.transcript.write(t.Node, out.which, data)
 	return len(data), nil
 }

@@ -28,11 +28,11 @@ type streams struct {
 }
 
 func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
-	tr := newTranscript(lasting)
+	tr, stdin := newTranscript(lasting), &input{stream: newStream(n, owner)}
 	return &streams{
-		stdin:      &input{stream: newStream(n, owner)},
-		stdout:     &output{stream: newStream(n, owner), which: message.Stdout, transcript: tr},
-		stderr:     &output{stream: newStream(n, owner), which: message.Stderr, transcript: tr},
+		stdin:      stdin,
+		stdout:     &output{stream: newStream(n, owner), which: message.Stdout, transcript: tr, stdin: stdin},
+		stderr:     &output{stream: newStream(n, owner), which: message.Stderr, transcript: tr, stdin: stdin},
 		transcript: tr,
 	}
 }
@@ -40,6 +40,7 @@ func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
 // join starts the streams flowing to and from a client, for which the transcript has been opened.
 func (s *streams) join(n *node.Node, client machine.Peer) {
 	s.stdin.client = client
+	s.stdin.report(n, mostMarks)
 	s.stdin.activity.Changed() // so that those who wait ask it for input
 	s.transcript.send(n)
 	s.wakeWriters()
@@ -186,6 +187,7 @@ func (s *streams) lastRead(t *node.Task) error {
 
 // orphan ends the streams, and hangs the terminal up.
 func (s *streams) orphan(n *node.Node) {
+	s.stdin.final = true
 	s.stdin.end()
 	s.stdin.data.Clear(n)
 	if s.file != nil {

@@ -76,6 +76,7 @@ type Attached struct {
 	ForeignInput bool
 	// InputFailure is that with which one of them has ended it.
 	InputFailure string
+	Lookahead    Lookahead
 }
 
 // Collected says that the job's output has been written and its files are in place, so that it can be forgotten.

@@ -20,7 +20,7 @@ const (
 // only when the job wants to read: so a job leaves input that it does not want to whoever comes next.
 const Window = 1 << 20
 
-// Data is the next bytes of a stream. In Files it goes at Offset, and what is skipped is zeros.
+// Data is the next bytes of a stream. In Files it goes at Offset, and what is skipped is zeros. For Stdin see Consumed.
 type Data struct {
 	Stream Stream
 	Offset int64
@@ -53,6 +53,10 @@ type Source struct {
 	// Regular says that it is a regular file, and not of /proc. Then the rest tell it from another. Offset is where the input begins.
 	Regular             bool
 	Size, Mtime, Offset int64
+	// Pipe is set if the client sends it ahead without consuming it.
+	Pipe PipeID
+	// Typed says that it is a terminal, which cannot be looked into. Unless it is the job's own, each Credit is then good for one read.
+	Typed bool
 }
 
 // Fetch asks for a Piece of the first client's Source, which is a regular file.

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"rookery/internal/kernel/job/message"
+)
+
+const (
+	// pipeCheckEvery is how often a client that has sent bytes ahead looks for other readers, and confirms what it has consumed.
+	pipeCheckEvery = 10 * time.Millisecond
+	// turnRetry is the longest pause between two tries for the turn at a pipe.
+	turnRetry = 4 * time.Millisecond
+	// headSize is how much of the pipe such a check compares.
+	headSize = 4096
+	// bulkInput is how much a job reads before its pipe is widened. Linux bounds the size of all of a user's pipes together.
+	bulkInput = 64 << 10
+)
+
+var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes: " +
+	"do not trust what they made, and give each an input of its own")
+
+// An inputPipe sends a stdin that is a pipe or a stream socket. It sends ahead what waits there, and consumes only what the
+// job has read, so the rest is left to the next command.
+//
+// Invariant: the pipe begins with ahead, unless another program has read from it. While ahead has bytes, this client has the turn.
+type inputPipe struct {
+	in *input
+
+	mu     sync.Mutex // is taken before in.mu
+	peeker *peeker
+	// position is that of the pipe's first byte, and confirmed the last that the kernel was told.
+	position, confirmed int64
+	ahead               []byte
+	// inherited is what earlier clients sent ahead, until this one has found its place in that.
+	inherited *message.Lookahead
+	checkedAt time.Time
+	yieldedAt time.Time // when it last gave up its turn
+	recalling bool
+	// stale says that the pipe no longer begins with ahead, and shared that the job has read some of that all the same.
+	stale, shared bool
+	some          bool // the pipe has had bytes for the job
+	over          bool
+}
+
+func (p *inputPipe) run(ctx context.Context) {
+	stop := context.AfterFunc(ctx, p.wake)
+	defer stop()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ctx.Err() == nil && !p.over {
+		timeout := p.step(ctx)
+		p.mu.Unlock()
+		p.peeker.wait(timeout)
+		p.mu.Lock()
+	}
+	p.over = true
+	p.peeker.close()
+}
+
+func (p *inputPipe) wake() { p.change(func() {}) }
+
+// change does nothing once the pipe is no longer the job's.
+func (p *inputPipe) change(do func()) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.over {
+		do()
+		p.peeker.wake()
+	}
+}
+
+// step does what can be done now, and returns how soon it must be called again, or 0 if only news calls for that.
+func (p *inputPipe) step(ctx context.Context) time.Duration {
+	room := p.in.update(ctx, func() {})
+	if p.inherited != nil || room > 0 && !p.recalling {
+		if len(p.ahead) == 0 && (time.Since(p.yieldedAt) < 2*turnRetry || !p.peeker.takeTurn()) {
+			return 1 + rand.N(turnRetry)
+		}
+		p.findPlace()
+		p.sendAhead(ctx, room)
+	}
+	if len(p.ahead) == 0 {
+		p.peeker.endTurn()
+	}
+	if p.stale || time.Since(p.checkedAt) >= pipeCheckEvery {
+		p.check(ctx)
+	}
+	if len(p.ahead) == 0 && p.confirmed == p.position {
+		return 0
+	}
+	return pipeCheckEvery
+}
+
+func (p *inputPipe) sendAhead(ctx context.Context, room int) {
+	for room > 0 {
+		p.compareHead()
+		if p.stale {
+			return
+		}
+		data, err := p.peeker.peek(len(p.ahead), min(room, inputChunk))
+		switch {
+		case err == syscall.EINTR:
+			continue
+		case err == syscall.EAGAIN:
+			return
+		case len(data) == 0:
+			if err != nil || p.peeker.endsAfter(len(p.ahead)) {
+				p.in.end(ctx, err, p.some)
+			}
+			return
+		}
+		p.ahead, p.some, p.confirmed = append(p.ahead, data...), true, p.position
+		room = p.in.update(ctx, func() {
+			p.in.recent, p.in.consumed = append(p.in.recent, data...), p.position
+			p.in.ended, p.in.endSent = false, false // a FIFO may get a new writer
+		})
+	}
+}
+
+// compareHead notices that another program has read from the pipe.
+func (p *inputPipe) compareHead() {
+	if len(p.ahead) == 0 || p.stale {
+		return
+	}
+	head, _ := p.peeker.peek(0, min(len(p.ahead), headSize)) // an empty pipe shows in its size
+	p.stale = !bytes.HasPrefix(p.ahead, head) || p.peeker.unread() < len(p.ahead)
+}
+
+// check confirms what has been consumed, and recalls the rest if another reader has taken it or waits for it.
+func (p *inputPipe) check(ctx context.Context) {
+	p.checkedAt = time.Now()
+	if p.confirmed != p.position {
+		p.confirmed = p.position
+		p.in.tell(ctx, message.Consumed{Position: p.position})
+	}
+	p.compareHead()
+	if len(p.ahead) > 0 && !p.recalling && (p.stale || p.peeker.lockedByAnother(waiterByte)) {
+		p.recalling = true
+		p.in.dropUnsent()
+		p.in.tell(ctx, message.RecallInput{})
+	}
+}
+
+// findPlace finds out how much of what earlier clients sent is still in the pipe. If no mark fits, none is.
+func (p *inputPipe) findPlace() {
+	earlier := p.inherited
+	if earlier == nil {
+		return
+	}
+	p.inherited = nil
+	p.peeker.widen() // as the earlier client may have
+	for _, mark := range earlier.Marks {
+		size := int(earlier.End - mark.Position)
+		if size <= 0 {
+			break
+		}
+		data, _ := p.peeker.peek(0, size) // sendAhead meets any error again
+		if len(data) == size && bytes.HasPrefix(data, mark.Sample) {
+			p.position, p.ahead, p.some = mark.Position, bytes.Clone(data), true
+			break
+		}
+	}
+	p.consumeTo(earlier.Taken)
+}
+
+// consumeTo removes from the pipe what the job has read.
+func (p *inputPipe) consumeTo(position int64) {
+	if p.inherited != nil {
+		p.inherited.Taken = position
+		return
+	}
+	size := int(min(position-p.position, int64(len(p.ahead))))
+	if size <= 0 {
+		return
+	}
+	p.compareHead()
+	for rest := p.ahead[:size]; len(rest) > 0 && !p.stale; {
+		data, err := p.peeker.consume(min(len(rest), inputChunk))
+		p.stale = err != nil && err != syscall.EINTR || !bytes.HasPrefix(rest, data)
+		rest = rest[len(data):]
+	}
+	p.position, p.ahead, p.shared = p.position+int64(size), p.ahead[size:], p.shared || p.stale
+	p.stale = p.stale && len(p.ahead) > 0
+	if p.position >= bulkInput {
+		p.peeker.widen()
+	}
+}
+
+// taken acts at once, so that output which the job wrote after a read is seen only after that read has had its effect.
+func (p *inputPipe) taken(m message.Taken) {
+	p.change(func() {
+		p.consumeTo(m.Position)
+		if m.Recalled {
+			p.ahead, p.recalling, p.stale, p.yieldedAt = nil, false, false, time.Now()
+			p.peeker.endTurn()
+			p.in.dropCredit()
+		}
+	})
+}
+
+// resume makes up for the messages that were lost with a link.
+func (p *inputPipe) resume(ctx context.Context, m message.Attached) {
+	p.change(func() {
+		p.consumeTo(m.Lookahead.Taken)
+		p.confirmed = m.Lookahead.Marks[0].Position
+		p.in.resume(ctx, m.Input)
+		if p.recalling {
+			p.in.dropUnsent()
+			p.in.tell(ctx, message.RecallInput{})
+		}
+	})
+}
+
+// finish is told how far the job has read in all.
+func (p *inputPipe) finish(position int64) {
+	p.change(func() {
+		p.findPlace()
+		p.consumeTo(position)
+		p.over = true
+	})
+}
+
+// failure is not nil if some bytes may have gone both to the job and to another program.
+func (p *inputPipe) failure() error {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.shared {
+		return errSharedInput
+	}
+	return nil
+}

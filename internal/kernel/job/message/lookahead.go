@@ -1,0 +1,39 @@
+package message
+
+import "rookery/internal/codec"
+
+func init() { codec.Register(Taken{}, Consumed{}, RecallInput{}) }
+
+// A stdin that is a pipe or a stream socket is sent ahead without being consumed on the host. The client removes bytes
+// from it only when the job has read them. Positions here count the bytes that the job reads, from all its clients.
+
+// A PipeID tells a pipe or socket from the others of its host.
+type PipeID struct{ Device, Inode uint64 }
+
+// Taken tells the client how far the job has read.
+type Taken struct {
+	Position int64
+	// Recalled says that this answers RecallInput.
+	Recalled bool
+}
+
+// Consumed tells the kernel how far the client has removed the input from its pipe. The Offset of stdin's Data says the same.
+type Consumed struct{ Position int64 }
+
+// RecallInput has the kernel drop what the job has not read, with the end of the input and the client's credit.
+// The client sends no input until it has the answer. It is safe to repeat.
+type RecallInput struct{}
+
+// A Mark is a position at which a lost client may have left its pipe, with the first bytes that follow.
+type Mark struct {
+	Position int64
+	Sample   []byte
+}
+
+// Lookahead tells a client that attaches what the job has been sent.
+type Lookahead struct {
+	// Taken is as in the last Taken, and End is the position of the next byte to be sent.
+	Taken, End int64
+	// Marks are in order, and the first is what the last client has confirmed.
+	Marks []Mark
+}
