@@ -149,6 +149,13 @@ func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
 	if err != nil {
 		return err
 	}
+	tree, err := s.Disk().OpenTree(h)
+	if err != nil {
+		return err
+	}
+	if doubt := oci.Doubt(tree); doubt != "" {
+		say("warning: %s", doubt)
+	}
 	return s.SetName(name, h)
 }
 

@@ -33,9 +33,10 @@ const (
 // added. The zero Builder holds an empty root.
 type Builder struct {
 	// Env is the KEY=VALUE pairs that the tree gives its programs, if it is an image.
-	Env    []string
-	root   draft
-	linked uint64 // how many files Link has given a number
+	Env     []string
+	root    draft
+	linked  uint64 // how many files Link has given a number
+	implied int
 }
 
 type draft struct {
@@ -55,7 +56,7 @@ func (b *Builder) Add(path string, e Entry) error {
 	if b.root.Mode == 0 {
 		b.root.Entry = impliedDir
 	}
-	at := &b.root
+	at, made := &b.root, 0
 	for name := range strings.SplitSeq(path, "/") {
 		switch {
 		case name == "" || name == ".":
@@ -65,8 +66,12 @@ func (b *Builder) Add(path string, e Entry) error {
 		case at.Mode.Type() != Dir:
 			return fmt.Errorf("%q: what holds %q is not a directory", path, name)
 		}
+		if at.children[name] == nil {
+			made++
+		}
 		at = at.child(name)
 	}
+	b.implied += max(0, made-1)
 	if e.Mode.Type() != Dir {
 		if at == &b.root {
 			return fmt.Errorf("%q: the root must be a directory", path)
@@ -153,47 +158,62 @@ func (b *Builder) Remove(path string) {
 const mostLinks = 40
 
 // Resolve follows the links in a path as a program would whose root is the tree. Names that are not there
-// stay as they are. It fails if the links make a loop, or lead above the root.
+// stay as they are. It fails if the links make a loop.
 func (b *Builder) Resolve(path string) (string, error) {
-	real, above, err := Follow(path, func(name string) string {
-		if e, _ := b.Get(name); e.Mode.Type() == Symlink {
-			return e.Target
+	return Follow(path, &b.root, func(dir *draft, name string) (*draft, string) {
+		if dir == nil {
+			return nil, ""
 		}
-		return ""
+		child := dir.children[name]
+		if child != nil && child.Mode.Type() == Symlink {
+			return nil, child.Target
+		}
+		return child, ""
 	})
-	if above {
-		return "", fmt.Errorf("%q leaves the root", path)
-	}
-	return real, err
 }
 
-// Follow follows the links in a path of a root file system, and fails if they make a loop. target reads the link at a
-// real path, and gives "" for all else. As on Linux, ".." of the root is the root: above says that this was needed.
-func Follow(path string, target func(real string) string) (real string, above bool, _ error) {
-	var passed []string
+// Follow follows the links in a path of a root file system, and fails if they make a loop. As on Linux, ".." of the root
+// is the root. lookUp gives the target of a name that is a link, and otherwise its place, even if nothing is there.
+func Follow[Place any](path string, root Place, lookUp func(dir Place, name string) (_ Place, target string)) (real string, _ error) {
+	var names []string
+	places := []Place{root} // and then that of each of the names
 	for links, rest := 0, path; rest != ""; {
 		var name string
-		switch name, rest, _ = strings.Cut(rest, "/"); name {
+		name, rest, _ = strings.Cut(rest, "/")
+		switch name {
 		case "", ".":
 			continue
 		case "..":
-			above, passed = above || len(passed) == 0, passed[:max(0, len(passed)-1)]
+			names = names[:max(0, len(names)-1)]
 			continue
 		}
-		to := target(strings.Join(append(passed, name), "/"))
-		if to == "" {
-			passed = append(passed, name)
+		place, target := lookUp(places[len(names)], name)
+		if target == "" {
+			names = append(names, name)
+			places = append(places[:len(names)], place)
 			continue
 		}
-		if links++; links > mostLinks {
-			return "", above, fmt.Errorf("%q leads through a loop of symbolic links", path)
+		links++
+		if links > mostLinks {
+			return "", fmt.Errorf("%q leads through a loop of symbolic links", path)
 		}
-		if rest = to + "/" + rest; rest[0] == '/' {
-			passed = nil
+		rest = target + "/" + rest
+		if target[0] == '/' {
+			names = nil
 		}
 	}
-	return strings.Join(passed, "/"), above, nil
+	return strings.Join(names, "/"), nil
 }
+
+// Below returns a Builder whose root is the directory at path, which must exist. The two share what is in that.
+func (b *Builder) Below(path string) *Builder {
+	below := *b
+	below.root = *b.find(path)
+	return &below
+}
+
+// Implied counts the missing directories that Add has made.
+func (b *Builder) Implied() int { return b.implied }
 
 // MakeDirectories is mkdir -p. It does nothing if a file is in the way.
 func (b *Builder) MakeDirectories(path string) {

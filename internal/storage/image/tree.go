@@ -221,11 +221,12 @@ func (t *Tree) Find(path string) (n Node, ok bool) {
 
 // Reach is Find for a program whose root is the tree: it follows links.
 func (t *Tree) Reach(path string) (Node, bool) {
-	real, _, err := Follow(path, func(name string) string {
-		if n, ok := t.Find(name); ok && t.Mode(n).Type() == Symlink {
-			return t.Target(n)
+	const absent = ^Node(0) // which is no node's parent
+	real, err := Follow(path, Root, func(dir Node, name string) (Node, string) {
+		if n, ok := t.Lookup(dir, name); ok {
+			return n, t.Target(n)
 		}
-		return ""
+		return absent, ""
 	})
 	n, ok := t.Find(real)
 	return n, ok && err == nil

@@ -19,13 +19,15 @@ type Draft struct {
 	files *batch
 	// leftOut has the clean paths of the devices and FIFOs that archives have had. A hard link may name one.
 	leftOut map[string]bool
+	// layers sums up the layers that have been added.
+	layers imageSize
 }
 
 // Compose has fill make an image, and returns the name of its tree.
 func (s Store) Compose(fill func(*Draft) error) (h image.Hash, err error) {
 	err = s.inBatch(func(files *batch) error {
 		files.wary = true // its source may be gone by the time that a chip finds any damage
-		d := &Draft{new(image.Builder), files, map[string]bool{}}
+		d := &Draft{Builder: new(image.Builder), files: files, leftOut: map[string]bool{}}
 		if err := fill(d); err != nil {
 			return err
 		}

@@ -87,6 +87,8 @@ type scan struct {
 	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
 	owners         bool
 	topUID, topGID uint32
+	// size holds an image within its limits.
+	size imageSize
 	// reserved is ForFolders'.
 	reserved uint64
 }
@@ -205,6 +207,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
 	if sc.owners {
 		f.entry.UID, f.entry.GID = sc.ownerOf(path, &st)
+		if err := sc.size.add(path, st.Size, st.Size-st.Blocks*512); err != nil {
+			return err
+		}
 	}
 	switch f.entry.Mode.Type() {
 	case image.Regular:

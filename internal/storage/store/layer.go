@@ -22,7 +22,11 @@ func (d *Draft) AddLayer(r io.Reader) error {
 	var members []member
 	var whiteouts []string
 	replaced := map[string]bool{}
-	err := d.files.readTar(r, func(m member) error {
+	r, err := d.layers.lookAhead(r)
+	if err != nil {
+		return err
+	}
+	err = d.files.readTar(r, &d.layers, func(m member) error {
 		if !isInside(m.Name) || m.Typeflag == tar.TypeLink && !isInside(m.Linkname) {
 			return fmt.Errorf("%q is a path that leaves the root, or a link to one", m.Name)
 		}
@@ -34,7 +38,7 @@ func (d *Draft) AddLayer(r io.Reader) error {
 		return nil
 	})
 	if err == nil {
-		_, err = io.Copy(io.Discard, r) // a decompressor checks its sum at the end
+		_, err = skipPadding(r)
 	}
 	var hidden []string
 	for _, name := range whiteouts {

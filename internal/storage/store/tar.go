@@ -7,13 +7,16 @@ import (
 	"cmp"
 	"compress/bzip2"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -23,10 +26,11 @@ import (
 // Decompress calls read with the plain bytes of r.
 func Decompress(r io.Reader, read func(io.Reader) error) error {
 	in := bufio.NewReaderSize(r, 1<<20)
-	start, _ := in.Peek(10)
+	start, err := in.Peek(10)
+	if err != nil && err != io.EOF {
+		return err
+	}
 	switch {
-	case len(start) == 0:
-		return errors.New("the file is empty")
 	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		plain, err := gzip.NewReader(in)
 		if err != nil {
@@ -39,8 +43,8 @@ func Decompress(r io.Reader, read func(io.Reader) error) error {
 		cmd := exec.Command("xz", "-dc")
 		cmd.Stdin, cmd.Stderr = in, os.Stderr
 		return ReadOutput(cmd, read)
-	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(start, []byte("\x50\x2a\x4d\x18")): // pzstd begins with a frame to skip
-		plain, err := zstd.NewReader(in)
+	case bytes.HasPrefix(start, []byte("\x28\xb5\x2f\xfd")), isSkippableFrame(start):
+		plain, err := zstd.NewReader(in, zstd.WithDecoderMaxWindow(maxZstdWindow))
 		if err != nil {
 			return err
 		}
@@ -48,6 +52,14 @@ func Decompress(r io.Reader, read func(io.Reader) error) error {
 		return read(plain)
 	}
 	return read(in)
+}
+
+// maxZstdWindow is the largest that zstd makes, with --long=31.
+const maxZstdWindow = 1 << 31
+
+// isSkippableFrame reports whether a stream begins with one of zstd's sixteen kinds of frame for other data, as pzstd's does.
+func isSkippableFrame(start []byte) bool {
+	return len(start) >= 4 && binary.LittleEndian.Uint32(start)&^0xf == 0x184d2a50
 }
 
 // ReadOutput runs cmd and gives its output to read.
@@ -71,8 +83,13 @@ func ReadOutput(cmd *exec.Cmd, read func(io.Reader) error) error {
 // archive ever becomes a name on the host.
 // No digest vouches for it, so it must be whole by its own account: members, then the blocks of zeros that end it, and nothing more.
 func (d *Draft) AddTar(r io.Reader) error {
+	var size imageSize
+	r, err := size.lookAhead(r)
+	if err != nil {
+		return err
+	}
 	in, members := &tarStream{r: r}, 0
-	err := d.files.readTar(in, func(m member) error {
+	err = d.files.readTar(in, &size, func(m member) error {
 		members++
 		in.zeros = 0
 		return d.addMember(m)
@@ -81,17 +98,28 @@ func (d *Draft) AddTar(r io.Reader) error {
 	case err != nil:
 		return err
 	case members == 0:
-		return errors.New("it is no tar archive, or one with nothing in it")
+		return errors.New("it is empty, or no tar archive, or one with nothing in it")
 	case in.zeros < endOfTar:
 		return errors.New("the archive is cut short")
 	}
-	if rest, err := io.Copy(io.Discard, in); err != nil || in.zeros < endOfTar+rest { // a decompressor checks its sum at the end
+	rest, err := skipPadding(in)
+	if err != nil || in.zeros < endOfTar+rest {
 		return cmp.Or(err, errors.New("there is more after the end of the archive"))
 	}
 	return nil
 }
 
 const endOfTar = 2 * 512
+
+// skipPadding reads what follows an archive, since a decompressor checks its sum only at the end.
+func skipPadding(r io.Reader) (int64, error) {
+	const maxPadding = 64 << 20
+	n, err := io.Copy(io.Discard, io.LimitReader(r, maxPadding+1))
+	if n > maxPadding {
+		err = fmt.Errorf("there is more after the end of the archive than the limit of %d MiB", maxPadding>>20)
+	}
+	return n, err
+}
 
 // tarStream counts the zeros that it has read since anything else. Package tar takes an archive that stops between two members for whole.
 type tarStream struct {
@@ -119,6 +147,9 @@ type member struct {
 }
 
 func (d *Draft) addMember(m member) error {
+	if d.Implied() > maxImpliedDirs {
+		return fmt.Errorf("its paths need more directories that it does not list than the limit of %d", maxImpliedDirs)
+	}
 	if m.Typeflag == tar.TypeLink {
 		if _, exists := d.Get(m.Linkname); exists || !d.leftOut[path.Clean("/"+m.Linkname)] {
 			return d.Link(m.Name, m.Linkname)
@@ -133,7 +164,7 @@ func (d *Draft) addMember(m member) error {
 }
 
 // readTar reads no further than the end of the archive.
-func (b *batch) readTar(r io.Reader, each func(member) error) error {
+func (b *batch) readTar(r io.Reader, size *imageSize, each func(member) error) error {
 	archive := tar.NewReader(r)
 	for {
 		header, err := archive.Next()
@@ -141,9 +172,16 @@ func (b *batch) readTar(r io.Reader, each func(member) error) error {
 			return nil
 		}
 		if err != nil {
+			return fmt.Errorf("it is not a whole tar archive: %w", err)
+		}
+		if err := size.addMember(header); err != nil {
 			return err
 		}
-		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: header.ModTime.UnixNano(), Xattrs: xattrsOf(header)}
+		if min(header.Uid, header.Gid) < math.MinInt32 || max(header.Uid, header.Gid) > math.MaxUint32 { // some systems call nobody -2
+			return fmt.Errorf("%q belongs to %d:%d, which does not fit in 32 bits", header.Name, header.Uid, header.Gid)
+		}
+		mtime := header.ModTime.Sub(time.Unix(0, 0)) // which stops at the ends of its range, as a file system does
+		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: mtime.Nanoseconds(), Xattrs: xattrsOf(header)}
 		e.UID, e.GID = uint32(header.Uid), uint32(header.Gid)
 		switch header.Typeflag {
 		case tar.TypeDir, typeDumpDir:

@@ -3,6 +3,7 @@
 package oci
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"debug/elf"
@@ -28,11 +29,30 @@ type opener = func(path string) (io.ReadCloser, error)
 type container struct {
 	config *v1.ConfigFile
 	// layers give the bytes of each, lowest first, which may be compressed.
-	layers []func() (io.ReadCloser, error)
+	layers []layerOpener
+	// label tells it from the others of its source.
+	label string
 }
 
-func (c container) platform() string {
-	return cmp.Or(c.config.OS, "linux") + "/" + cmp.Or(c.config.Architecture, "unknown")
+type layerOpener = func() (io.ReadCloser, error)
+
+func newContainer(config []byte, layers []layerOpener, read *jsonSize) (container, error) {
+	if err := read.add(config); err != nil {
+		return container{}, err
+	}
+	if len(layers) > maxLayers {
+		return container{}, fmt.Errorf("it has more layers than the limit of %d", maxLayers)
+	}
+	parsed, err := v1.ParseConfigFile(bytes.NewReader(config))
+	return container{config: parsed, layers: layers}, err
+}
+
+func (c container) platform() string { return platformName(c.config.OS, c.config.Architecture) }
+
+func (c container) fits() bool { return c.platform() == platform.String() }
+
+func platformName(os, architecture string) string {
+	return cmp.Or(os, "linux") + "/" + cmp.Or(architecture, "unknown")
 }
 
 func wrongPlatform(found ...string) error {
@@ -48,9 +68,6 @@ func (c container) keep(ctx context.Context, s store.Store) (image.Hash, error) 
 // unpack gives the draft the container's tree in the place of its own.
 func (c container) unpack(ctx context.Context, d *store.Draft) error {
 	sums := c.config.RootFS.DiffIDs
-	if c.platform() != platform.String() {
-		return wrongPlatform(c.platform())
-	}
 	if len(sums) != len(c.layers) {
 		return fmt.Errorf("the image is damaged: it has %d layers, and its configuration lists %d", len(c.layers), len(sums))
 	}
@@ -59,13 +76,13 @@ func (c container) unpack(ctx context.Context, d *store.Draft) error {
 	})}
 	for i, open := range c.layers {
 		if err := addLayer(ctx, d, open, sums[i]); err != nil {
-			return fmt.Errorf("layer %d of %d (%.19s) is damaged or unsafe: %w", i+1, len(sums), sums[i], err)
+			return fmt.Errorf("layer %d of %d (%.19s) is damaged, unsafe or too large: %w", i+1, len(sums), sums[i], err)
 		}
 	}
 	return d.NameMachine()
 }
 
-func addLayer(ctx context.Context, d *store.Draft, open func() (io.ReadCloser, error), want v1.Hash) error {
+func addLayer(ctx context.Context, d *store.Draft, open layerOpener, want v1.Hash) error {
 	sum, err := v1.Hasher(want.Algorithm)
 	if err != nil {
 		return err

@@ -157,7 +157,7 @@ func TestBadImagesLeaveNothing(t *testing.T) {
 	for _, write := range formats {
 		refuses(t, write(t, build("amd64", compression.GZip, "a=1")), "another architecture (linux/amd64)")
 		refuses(t, write(t, riscv("a=1"), riscv("a=2")), "2 images")
-		for _, escape := range []string{"../a=1", "d/../../.wh.a", "a=>../b", "l->../.. l/a=1", "l->/elsewhere l/a=1"} {
+		for _, escape := range []string{"../a=1", "d/../../.wh.a", "a=>../b", "l->/elsewhere l/a=1"} {
 			refuses(t, write(t, riscv("good=1", escape)), "leaves the root")
 		}
 	}

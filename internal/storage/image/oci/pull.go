@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
+	"path"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -15,6 +17,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
 
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -59,42 +62,44 @@ func (s secure) RoundTrip(r *http.Request) (*http.Response, error) {
 	return nil, fmt.Errorf("plain HTTP to %s would show your password to the network, and anyone there could supply the image: give --insecure to allow it", r.URL.Host)
 }
 
-func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (c container, _ error) {
-	found, err := remote.Get(ref, remote.WithContext(ctx), remote.WithTransport(way), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithPlatform(platform))
+func locate(ctx context.Context, ref name.Reference, way http.RoundTripper) (*container, error) {
+	puller, err := remote.NewPuller(remote.WithTransport(boundedManifests{way}), remote.WithAuthFromKeychain(authn.DefaultKeychain))
 	if err != nil {
-		return c, err
+		return nil, err
 	}
-	if found.MediaType.IsIndex() {
-		if err := checkPlatforms(found); err != nil {
-			return c, err
+	manifest := func(ref name.Reference) (io.ReadCloser, error) {
+		found, err := puller.Get(ctx, ref)
+		if _, is := errors.AsType[*http.MaxBytesError](err); is {
+			err = fmt.Errorf("reading an index or manifest: %w", hostfile.TooLargeError{Limit: maxManifest})
 		}
+		if err != nil {
+			return nil, err
+		}
+		return io.NopCloser(bytes.NewReader(found.Manifest)), nil
 	}
-	img, err := found.Image()
+	top, err := readJSON(manifest(ref))
 	if err != nil {
-		return c, err
+		return nil, err
 	}
-	if c.config, err = img.ConfigFile(); err != nil {
-		return c, err
-	}
-	layers, err := img.Layers()
-	for _, layer := range layers {
-		c.layers = append(c.layers, layer.Compressed)
-	}
-	return c, err
+	return source{
+		manifest: func(digest v1.Hash) (io.ReadCloser, error) { return manifest(ref.Context().Digest(digest.String())) },
+		blob: func(digest v1.Hash) (io.ReadCloser, error) {
+			layer, err := puller.Layer(ctx, ref.Context().Digest(digest.String()))
+			if err != nil {
+				return nil, err
+			}
+			return layer.Compressed()
+		},
+	}.chooseFrom(top)
 }
 
-// checkPlatforms says what an index has, if that is not what is wanted.
-func checkPlatforms(found *remote.Descriptor) error {
-	index, err := v1.ParseIndexManifest(bytes.NewReader(found.Manifest))
-	if err != nil {
-		return err
+// boundedManifests stops the library from reading more of a manifest than an import would.
+type boundedManifests struct{ http.RoundTripper }
+
+func (b boundedManifests) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := b.RoundTripper.RoundTrip(r)
+	if err == nil && path.Base(path.Dir(r.URL.Path)) == "manifests" {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxManifest)
 	}
-	var others []string
-	for _, d := range index.Manifests {
-		if d.Platform == nil || d.Platform.Satisfies(platform) {
-			return nil
-		}
-		others = append(others, d.Platform.String())
-	}
-	return wrongPlatform(others...)
+	return response, err
 }
