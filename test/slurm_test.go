@@ -122,3 +122,42 @@ func signalAHostOfABatchJob(t *testing.T, host int, sig syscall.Signal) {
 	run(t, on(t, chip, "exec", "sh", "-c", pinned+"pinned 2 sleep 2; touch /tmp/go"))
 	batch.ends(3)
 }
+
+// Here Slurm is only its variables and a script for scontrol, so no task is ended for another's failure.
+func TestAStepThatCannotResumeTheChipFailsOnEveryNode(t *testing.T) {
+	t.Parallel()
+	shared, tools := t.TempDir(), t.TempDir()
+	const scontrol = "#!/bin/sh\nif [ $2 = hostnames ]; then echo $3; else echo NodeAddr=127.0.0.1; fi\n"
+	must(0, os.WriteFile(tools+"/script", []byte(scontrol), 0o644))(t)
+	onHost(t, tools, "install script scontrol; mkdir old new; echo 1 >old/version; echo 2 >new/version")
+	steps := 0
+	step := func(nodes, image string) (tasks []*session) {
+		steps++
+		for node := range strings.FieldsSeq(nodes) {
+			cmd := rookery(t).Command(within(t, 1), "host", "--state", shared, "--kernels", "3", "--host-memory", "500m", "--image", tools+"/"+image)
+			cmd.Env = append(cmd.Environ(), "PATH="+tools+":"+os.Getenv("PATH"), "SLURMD_NODENAME="+node, "SLURM_STEP_NODELIST="+nodes,
+				fmt.Sprint("SLURM_STEP_NUM_TASKS=", len(strings.Fields(nodes))), fmt.Sprint("SLURM_STEP_ID=", steps))
+			tasks = append(tasks, begin(t, cmd))
+		}
+		return tasks
+	}
+	runs := func() {
+		tasks := step("a b c", "old")
+		for _, task := range tasks {
+			task.awaitSaid("the chip is ready")
+		}
+		run(t, on(t, &rig.Chip{Binary: rookery(t), State: shared + "/a"}, "down"))
+		for _, task := range tasks {
+			task.ends(0)
+		}
+	}
+	runs()
+	for _, c := range []struct{ nodes, image, words string }{
+		{"b c d", "old", "--nodelist=a,b,c"}, {"a b c d", "old", "--nodelist=a,b,c"}, {"c", "old", "--nodelist=a,b,c"}, {"a b c", "new", "has the image"},
+	} {
+		for _, task := range step(c.nodes, c.image) {
+			task.ends(125, c.words)
+		}
+	}
+	runs()
+}

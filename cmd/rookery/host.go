@@ -57,6 +57,9 @@ func placeShare(ctx context.Context, share *chip.Share, state, chipFile, name st
 	case state == "":
 		return "", "", errors.New("give a folder for this host's state with --state DIR")
 	case len(hosts) == 0 && chip.UnderSlurm():
+		if node := os.Getenv("SLURMD_NODENAME"); name != "" && name != node {
+			return "", "", fmt.Errorf("under srun this host has the name of its node, %s: leave out --name", node)
+		}
 		if state, err = hostfile.Abs(state); err != nil {
 			return "", "", err
 		}

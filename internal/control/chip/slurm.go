@@ -3,6 +3,7 @@ package chip
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -46,7 +47,13 @@ func (s *Share) FromSlurm(ctx context.Context, shared string) (state string, err
 	if err := hostfile.MakePrivate(board); err != nil {
 		return "", err
 	}
-	if err := hostfile.Write(filepath.Join(board, name), []byte(net.JoinHostPort(address, strconv.Itoa(port)))); err != nil {
+	// A node's folder may be on its own disk, so only it can tell whether the step fits. The others must not wait for it if not.
+	state = filepath.Join(shared, name)
+	posting, misfit := net.JoinHostPort(address, strconv.Itoa(port)), s.checkStep(state, names)
+	if misfit != nil {
+		posting = refusalPrefix + misfit.Error()
+	}
+	if err := errors.Join(misfit, hostfile.Write(filepath.Join(board, name), []byte(posting))); err != nil {
 		return "", err
 	}
 	for _, other := range names {
@@ -63,9 +70,41 @@ func (s *Share) FromSlurm(ctx context.Context, shared string) (state string, err
 		if err != nil {
 			return "", err
 		}
+		if why, refused := strings.CutPrefix(string(text), refusalPrefix); refused {
+			return "", fmt.Errorf("node %s cannot start: %s", other, why)
+		}
 		s.Description.Hosts = append(s.Description.Hosts, Host{other, string(text)})
 	}
-	return filepath.Join(shared, name), nil
+	return state, nil
+}
+
+// refusalPrefix begins what a node posts in the place of its address, if it cannot take part in the step.
+const refusalPrefix = "refused: "
+
+// checkStep fails if this node's folder holds a chip that a step on these nodes, with this image, cannot resume.
+// Nobody attends a batch job: it would wait for `hosts add` until its time limit, or build with the wrong image.
+func (s *Share) checkStep(state string, nodes []string) error {
+	c, err := Open(state)
+	if err != nil || len(c.Hosts) == 0 {
+		return nil // Serve makes a chip, or says what is wrong with the folder
+	}
+	var members []string
+	for _, host := range c.Layout().Members() {
+		members = append(members, c.hostName(host))
+	}
+	isStranger := func(node string) bool { return placeOf(c.AllHosts(), node) < 0 }
+	isAbsent := func(member string) bool { return !slices.Contains(nodes, member) }
+	if slices.ContainsFunc(nodes, isStranger) || slices.ContainsFunc(members, isAbsent) {
+		return fmt.Errorf("%s holds a chip of other nodes than %s: resume it with --nodelist=%s, or give another folder for a new chip",
+			state, strings.Join(nodes, ","), strings.Join(members, ","))
+	}
+	if s.Image == "" || c.hostName(c.Here) != members[0] { // as when the chip was founded, only the first host's image counts
+		return nil
+	}
+	if err := c.CheckImage(s.Image); err != nil {
+		return fmt.Errorf("%w: give another folder for a chip with the image %s", err, s.Image)
+	}
+	return nil
 }
 
 func nodeAddress(ctx context.Context, name string) (string, error) {
