@@ -1,7 +1,11 @@
 // Package chips holds the chip files that are built into the binary.
 package chips
 
-import _ "embed"
+import (
+	_ "embed"
+	"maps"
+	"slices"
+)
 
 // Corvid is the text of corvid.toml.
 //
@@ -12,3 +16,9 @@ var Corvid string
 //
 //go:embed rva23.toml
 var RVA23 string
+
+// BuiltIn has the text of each chip that --chip knows by name.
+var BuiltIn = map[string]string{"corvid": Corvid, "rva23": RVA23}
+
+// Names lists the built-in chips in order.
+func Names() []string { return slices.Sorted(maps.Keys(BuiltIn)) }

@@ -36,8 +36,7 @@ func versionOf(t *testing.T, b rig.Binary) string {
 
 func TestBuildsOfOneSourceShareAChip(t *testing.T) {
 	t.Parallel()
-	chip, elsewhere := up(t, 3), t.TempDir()
-	run(t, exec.Command("sh", "-c", `cd .. && cp -r go.mod go.sum source.go chips cmd guest internal "$0"`, elsewhere))
+	chip, elsewhere := up(t, 3), copySource(t)
 	build := exec.Command("go", "install", "-trimpath", "-ldflags=-s", "./cmd/rookery")
 	build.Dir, build.Env = elsewhere, append(os.Environ(), "GOBIN="+elsewhere+"/bin")
 	run(t, build)

@@ -2,9 +2,12 @@ package chip
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"rookery/chips"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 )
@@ -32,8 +36,17 @@ const (
 	defaultMemory Bytes = 4 << 30
 )
 
-// Load reads a chip file.
+// Load reads a chip file, or takes the name of a built-in chip. A file of that name comes first, but a folder does not.
 func Load(path string) (Description, error) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.IsDir() {
+		if text, isBuiltIn := chips.BuiltIn[strings.ToLower(path)]; isBuiltIn {
+			return Parse(text)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return Description{}, fmt.Errorf("reading the chip file: %w; the built-in chips are %s", err, strings.Join(chips.Names(), " and "))
+	}
 	text, err := hostfile.ReadFileWithin(path, maxChipFile)
 	if err != nil {
 		return Description{}, fmt.Errorf("reading the chip file: %w", err)
