@@ -36,7 +36,7 @@ func verdict(t *testing.T, b rig.Binary, flags ...string) (report check.Report, 
 // TestPromises does one fault of each kind: to a chip on which every instance holds every log, and to
 // ones on which the majority rule has work to do.
 func TestPromises(t *testing.T) {
-	for kernels, durability := range map[string]string{"5": "power", "9": "crash", "10": "instance"} {
+	for kernels, durability := range map[string]string{"5": "power", "9": "crash", "10": "crash"} {
 		t.Run(kernels, func(t *testing.T) {
 			t.Parallel()
 			report, explained := verdict(t, rookery(t), "--kernels", kernels, "--durability", durability,

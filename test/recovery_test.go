@@ -51,7 +51,7 @@ func (d *desk) holds(note string) {
 func TestALastingChipOutlivesThreeKillsAndABadDisk(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
-	d.found("8", "instance")
+	d.found("8", "crash")
 	var said struct{ Durability string }
 	must(0, json.Unmarshal([]byte(d.do("status", "--json")), &said))(t)
 	expect(t, "its durability", said.Durability, "crash")

@@ -10,7 +10,7 @@ import (
 
 func TestATemporaryChipOutlivesThreeKillsAndABadDisk(t *testing.T) {
 	t.Parallel()
-	for _, flags := range [][]string{nil, {"--durability", "instance"}} {
+	for _, flags := range [][]string{nil, {"--durability", "crash"}} {
 		tmp := must(os.MkdirTemp(scratch, ""))(t)
 		cmd := runInImage(t, append(flags, "--kernels", "8", "sh", "-c", "while read line; do echo $line; done")...)
 		cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp)

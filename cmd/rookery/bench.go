@@ -149,7 +149,7 @@ func findBinaryAndStore(o *bench.Options) (err error) {
 // forBench returns the image, and the other flags for `rookery up`, with a benchmark's defaults.
 func (f *chipFlags) forBench(kernels int) (image string, flags []string) {
 	d, _ := f.description() // the command has checked it
-	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Instance))}
+	flags = []string{"--durability", string(cmp.Or(d.Durability, instance.Power))}
 	if f.cmd.Flags().Changed("kernels") {
 		flags = append(flags, "--kernels", strconv.Itoa(f.kernels))
 	} else if f.file == "" {

@@ -12,12 +12,12 @@ import (
 
 func TestBenchMeasuresTheDurabilityThatWasAskedFor(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "chip.toml")
-	must(os.WriteFile(file, []byte("durability = 'power'\n[[cores]]\ntype = 'a'\ncount = 3\n"), 0o600))
+	must(os.WriteFile(file, []byte("durability = 'crash'\n[[cores]]\ntype = 'a'\ncount = 3\n"), 0o600))
 	for args, want := range map[string]string{
-		"":                                       "instance",
-		"--durability power":                     "power",
-		"--chip " + file:                         "power",
-		"--chip " + file + " --durability crash": "crash",
+		"":                                       "power",
+		"--durability crash":                     "crash",
+		"--chip " + file:                         "crash",
+		"--chip " + file + " --durability power": "power",
 	} {
 		cmd := new(cobra.Command)
 		f := addChipFlags(cmd)

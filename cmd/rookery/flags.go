@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"rookery/chips"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
 	"rookery/internal/replication/instance"
@@ -35,16 +37,16 @@ func addChipFlagsWith(cmd *cobra.Command, kernels int) *chipFlags {
 	f := &chipFlags{cmd: cmd}
 	flags := cmd.Flags()
 	flags.IntVar(&f.kernels, "kernels", kernels, "a chip of `N` cores, a quarter of them big")
-	flags.StringVar(&f.file, "chip", "", "the chip that `FILE.toml` describes")
+	flags.StringVar(&f.file, "chip", "", "the chip that a `FILE` describes, or one that is built in: "+strings.Join(chips.Names(), ", "))
 	flags.StringVar(&f.image, "image", "", "the root file system: the `NAME` of an image, or a folder")
-	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host and check), or crash (of all processes, and a bad disk too; the default for run, demo and bench). instance means crash")
+	flags.StringVar(&f.durability, "durability", "", "`WHAT` saved work survives: power (a loss of it; the default for up, host, check and bench), or crash (of all processes, and a bad disk too; the default for run and demo)")
 	// Off by default: chip.Description.LeastMoves says why, and when to turn it on.
 	flags.IntVar(&f.leastMoves, "least-moves", 0, "make the balancer move at least `N` running threads a second")
 	flags.Var(size{&f.hostMemory}, "host-memory", "the `SIZE` of memory for the whole chip on this host, such as 16GiB (default: all that the host has, or its control group)")
-	must(cmd.MarkFlagFilename("chip", "toml"))
+	must(cmd.RegisterFlagCompletionFunc("chip", cobra.FixedCompletions(chips.Names(), cobra.ShellCompDirectiveDefault)))
 	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	must(cmd.RegisterFlagCompletionFunc("durability",
-		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash), string(instance.Instance)}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{string(instance.Power), string(instance.Crash)}, cobra.ShellCompDirectiveNoFileComp)))
 	return f
 }
 
@@ -99,7 +101,7 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return fmt.Errorf("the chip in %s is on this machine alone, and %s names hosts", c.State, f.file)
 	case d.LostAfter != 0 && len(c.Hosts) > 0 && d.Patience() != c.Patience():
 		return fmt.Errorf("the chip in %s has lost_after = %q, which only `rookery host` can change", c.State, c.Patience())
-	case d.Durability != "" && !d.SameDurability(c.Description):
+	case d.Durability != "" && d.Durability != c.Durability:
 		return fmt.Errorf("the chip in %s has durability %q", c.State, c.Durability)
 	case (d.LeastMoves != 0 || f.cmd.Flags().Changed("least-moves")) && d.LeastMoves != c.LeastMoves:
 		return fmt.Errorf("the chip in %s has least_moves = %d", c.State, c.LeastMoves)

@@ -191,6 +191,9 @@ func (c *Chip) decode(text []byte) error {
 	if err := hostfile.UnmarshalSummed(text, c); err != nil {
 		return err
 	}
+	if c.Durability == "instance" { // the first release had this second name for it
+		c.Durability = instance.Crash
+	}
 	return c.check()
 }
 

@@ -112,18 +112,12 @@ func (d Description) Same(other Description) bool {
 	return d.sameButForHosts(other) && sameNames(d.Hosts, other.Hosts)
 }
 
-// SameDurability reports whether saved work survives the same on two chips. "instance" is another name for "crash".
-func (d Description) SameDurability(other Description) bool {
-	crash := []instance.Durability{instance.Crash, instance.Instance}
-	return d.Durability == other.Durability || slices.Contains(crash, d.Durability) && slices.Contains(crash, other.Durability)
-}
-
 func sameNames(a, b []Host) bool {
 	return slices.EqualFunc(a, b, func(a, b Host) bool { return a.Name == b.Name })
 }
 
 func (d Description) sameButForHosts(other Description) bool {
-	return d.Pace == other.Pace && d.SameDurability(other) && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
+	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		slices.Equal(d.Cores, other.Cores)
 }
 

@@ -2,6 +2,7 @@ package chip
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -50,7 +51,8 @@ func TestBadChipFilesAreExplained(t *testing.T) {
 		"[[cores]]\ncount = 1":                       "no type",
 		"[[cores]]\ntype = 'a'\ncount = 0":           "from 1 to 1024",
 		strings.Repeat(core, 513):                    "1026 cores",
-		"durability = 'always'\n" + core:             `"power", "crash" or "instance"`,
+		"durability = 'always'\n" + core:             `"power" or "crash"`,
+		"durability = 'instance'\n" + core:           `"power" or "crash"`,
 		core + "[[hosts]]\nname = 'h'":               "HOST:PORT",
 		core + "[[hosts]]\naddress = 'h:7400'":       "name",
 	} {
@@ -75,5 +77,22 @@ func TestParseInstances(t *testing.T) {
 func TestBuildIsKnown(t *testing.T) {
 	if id := hostfile.Build(); len(id) < 20 || !strings.Contains(id, "/") { // a hash of the whole program has none
 		t.Errorf("this program's build id reads as %q", id)
+	}
+}
+
+func TestEveryShippedChipIsBuiltIn(t *testing.T) {
+	files, _ := filepath.Glob("../../../chips/*.toml")
+	if len(files) == 0 {
+		t.Fatal("no chip is shipped")
+	}
+	for _, file := range files {
+		want, err := Load(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		name := strings.TrimSuffix(filepath.Base(file), ".toml")
+		if got, err := Load(name); err != nil || !got.Same(want) {
+			t.Errorf("--chip %s gives %+v, %v", name, got, err)
+		}
 	}
 }

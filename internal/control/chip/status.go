@@ -97,9 +97,6 @@ func (c *Chip) status(ctx context.Context) Status {
 	go func() { hosts <- c.feelHosts(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
-	if s.Durability == instance.Instance {
-		s.Durability = instance.Crash
-	}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
 	newest := make([]instance.KernelStatus, c.Kernels())

@@ -23,15 +23,12 @@ const (
 	Power Durability = "power"
 	// Crash only writes it: it survives the end of every process, but not a reboot.
 	Crash Durability = "crash"
-	// Instance is Crash. It once wrote to one disk, and to sockets that the keepers read later, which does not survive the end of
-	// three processes and a bad disk at once.
-	Instance Durability = "instance"
 )
 
 // Check fails for what is no durability.
 func (d Durability) Check() error {
-	if d != Power && d != Crash && d != Instance {
-		return fmt.Errorf("durability is %q, and must be %q, %q or %q", d, Power, Crash, Instance)
+	if d != Power && d != Crash {
+		return fmt.Errorf("durability is %q, and must be %q or %q", d, Power, Crash)
 	}
 	return nil
 }
