@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -138,8 +139,17 @@ func (mounts) String() string { return "" }
 
 func (f mounts) Set(text string) error {
 	m, err := client.ParseMount(text)
+	_, option, hasOption := strings.Cut(filepath.Base(m.Guest), ":")
+	switch {
+	case err != nil:
+		return err
+	case hasOption && filepath.Base(m.Guest) != filepath.Base(m.Host): // docker's ":ro,z" would give a writable folder of that name
+		return fmt.Errorf("%q is no option of a mount: write HOST[:GUEST][:ro]", option)
+	case len(m.Guest) >= syscall.PathMax:
+		return fmt.Errorf("GUEST is longer than the limit of %d bytes", syscall.PathMax-1)
+	}
 	*f.list = append(*f.list, m)
-	return err
+	return nil
 }
 
 // stateFlag says where a chip that outlives the command is: in a folder, or on hosts of which this machine is none.

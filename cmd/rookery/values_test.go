@@ -43,6 +43,8 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		"run --gdb -2 true":                   "from 0 to 65535",
 		"run --memory 512 true":               "512MiB",
 		"run --memory 0 true":                 "positive",
+		"run --mount a:/b:ro,z true":          "no option",
+		"run --mount a:/b:RO true":            "no option",
 		"run --dir= true":                     "empty",
 		"run --report --kernels=3 true":       "that is a flag",
 		"run --dir a --dir b true":            "only once",
@@ -64,6 +66,7 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 	} {
 		refused(t, line, words)
 	}
+	refused(t, "run --mount a:"+strings.Repeat("/b", 5000)+" true", "limit of 4095")
 	t.Setenv(chip.EngineVariable, "interp")
 	refused(t, "run true", chip.EngineVariable)
 }

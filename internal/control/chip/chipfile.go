@@ -27,6 +27,8 @@ import (
 const (
 	maxChipFile = 1 << 20
 	maxNesting  = 8
+	maxKey      = 64
+	maxValues   = 50_000
 	maxName     = 255
 )
 
@@ -123,7 +125,7 @@ func checkName(what, name string) error {
 
 // decodeStrictly decodes TOML into all, which must have a field for every key, and into some, which need not.
 func decodeStrictly(text string, all, some any) error {
-	if err := checkNesting(text); err != nil {
+	if err := checkShape(text); err != nil {
 		return err
 	}
 	var document toml.Primitive
@@ -171,30 +173,46 @@ func checkKeysDiffer(value any) (err error) {
 	return err
 }
 
-// checkNesting bounds the brackets around a value and the dots in a key. The decoder has no bound of its own: its stack
-// grows with the depth, and its memory with the square of that.
-func checkNesting(text string) error {
-	brackets, dots := 0, 0
+// checkShape bounds what the decoder does not: its stack grows with the depth of a value, and it keeps each value's whole key,
+// with the names of all the tables above it.
+func checkShape(text string) error {
+	var brackets, values int
+	var dots, length int // of the key or value that is being read
 	for rest := text; rest != ""; {
-		next := rest[1:]
+		next, problem := rest[1:], ""
 		switch rest[0] {
+		case ' ', '\t', '\r':
 		case '#':
 			_, next, _ = strings.Cut(rest, "\n")
-			dots = 0
+			dots, length = 0, 0
 		case '"', '\'':
 			next = afterString(rest)
+			length += len(rest) - len(next)
 		case '[', '{':
 			brackets++
+			values++
 		case ']', '}':
 			brackets--
+		case '=', ',':
+			values++
 		case '.':
 			dots++
-		case '=', ',', '\n':
-			dots = 0
+		default:
+			length++
 		}
-		if brackets > maxNesting || dots >= maxNesting {
-			line := 1 + strings.Count(text[:len(text)-len(rest)], "\n")
-			return fmt.Errorf("line %d nests keys or values deeper than the limit of %d", line, maxNesting)
+		switch {
+		case brackets > maxNesting || dots >= maxNesting:
+			problem = fmt.Sprintf("nests keys or values deeper than the limit of %d", maxNesting)
+		case length > maxKey && (rest[0] == '=' || rest[0] == ']'):
+			problem = fmt.Sprintf("has a key longer than the limit of %d bytes", maxKey)
+		case values > maxValues:
+			problem = fmt.Sprintf("passes the limit of %d values and tables", maxValues)
+		}
+		if problem != "" {
+			return fmt.Errorf("line %d %s", 1+strings.Count(text[:len(text)-len(rest)], "\n"), problem)
+		}
+		if strings.IndexByte("=,]}\n", rest[0]) >= 0 {
+			dots, length = 0, 0
 		}
 		rest = next
 	}
@@ -210,6 +228,9 @@ func afterString(text string) string {
 	for i := len(quote); i < len(text); i++ {
 		if strings.HasPrefix(text[i:], quote) {
 			return strings.TrimLeft(text[i:], quote) // a string in triple quotes may end with quotes of its own
+		}
+		if text[i] == '\n' && len(quote) == 1 { // it was left open, which the decoder will say
+			return text[i:]
 		}
 		if text[i] == '\\' && quote[0] == '"' {
 			i++

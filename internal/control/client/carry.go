@@ -20,6 +20,10 @@ func (s *session) carry() (image.Hash, error) {
 	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV || strings.Contains(program, "/") && s.wasTakenIn(program) {
 		return image.Hash{}, nil
 	}
+	const maxProgram = 8 << 30
+	if info, err := os.Stat(program); err == nil && info.Size() > maxProgram {
+		return image.Hash{}, fmt.Errorf("carrying %s in: it is larger than the limit of %d GiB: give its folder with --dir", program, maxProgram>>30)
+	}
 	file, err := filepath.EvalSymlinks(program)
 	if err != nil {
 		return image.Hash{}, err
