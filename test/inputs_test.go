@@ -25,3 +25,11 @@ func TestAGuestsNameStaysTextInAMessage(t *testing.T) {
 		t.Errorf("Rookery said %q", said)
 	}
 }
+
+func TestAnOversizedListOfUsersIsNotRead(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	onHost(t, root, "mkdir etc; truncate -s 17M etc/passwd")
+	own := rookery(t).With("ROOKERY_HOME", t.TempDir())
+	begin(t, own.Command(within(t, 1), "run", "--kernels", "1", "--image", root, "--user", "a", "true")).ends(125, "limit of 16 MiB")
+}

@@ -83,6 +83,9 @@ func rows(table string, fields int) (all [][]string) {
 	return all
 }
 
+// maxAccountFile bounds /etc/passwd and /etc/group, which are read whole. It has room for some 200,000 users.
+const maxAccountFile = 16 << 20
+
 // accountOf returns root's, with no home, for a job that names no user.
 func accountOf(n *node.Node, user string) (account, error) {
 	if user == "" {
@@ -92,6 +95,9 @@ func accountOf(n *node.Node, user string) (account, error) {
 	var texts [2]string
 	for i, name := range []string{"passwd", "group"} {
 		if file, found := tree.Reach("etc/" + name); found && tree.Content(file) != (image.Hash{}) {
+			if tree.Size(file) > maxAccountFile {
+				return account{}, fmt.Errorf("--user %s: the image's /etc/%s is larger than the limit of %d MiB", user, name, maxAccountFile>>20)
+			}
 			if !n.CanRead(tree.Content(file)) {
 				return account{}, fmt.Errorf("--user %s: the store has lost the image's /etc/%s: import the same image again", user, name)
 			}
