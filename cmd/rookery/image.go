@@ -82,8 +82,8 @@ func imageDebianCommand() *cobra.Command {
 			return err
 		}
 		notes, err := debian.Make(ctx, debian.Options{Store: s, Name: args[0], With: *with, Waiting: showProgress})
-		for _, note := range notes {
-			say("%s", note)
+		for line := range strings.Lines(strings.Join(notes, "\n")) { // one note is all that dpkg said
+			say("%s", strings.TrimSuffix(line, "\n"))
 		}
 		return err
 	}
@@ -149,6 +149,13 @@ func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
 	if err != nil {
 		return err
 	}
+	tree, err := s.Disk().OpenTree(h)
+	if err != nil {
+		return err
+	}
+	if doubt := oci.Doubt(tree); doubt != "" {
+		say("warning: %s", doubt)
+	}
 	return s.SetName(name, h)
 }
 
@@ -179,7 +186,7 @@ func listImages(w io.Writer) error {
 		for n := range image.Node(tree.Len()) {
 			size += tree.Size(n)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
+		printText(table, "%s\t%s\t%.1fM\t%.12s\n", name, insight.Grouped(uint64(tree.Len())), float64(size)/(1<<20), h)
 	}
 	return errors.Join(append(damaged, table.Flush())...)
 }
