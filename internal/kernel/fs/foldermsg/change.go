@@ -65,6 +65,9 @@ const (
 	SetAttributes
 )
 
+// Skip does nothing. It is sent again in the place of a change that the gateway knows to have failed.
+const Skip = SetAttributes + 1
+
 // Attributes is a set of a file's attributes.
 type Attributes uint8
 
