@@ -44,7 +44,7 @@ func TestPromises(t *testing.T) {
 			if len(report.Violations) > 0 {
 				t.Fatal(explained)
 			}
-			if len(report.Faults) != len(check.FaultKinds) || report.Refusals == 0 || report.Moves == 0 {
+			if len(report.Faults) != len(check.FaultKinds) || report.Refusals == 0 || report.Moves == 0 || report.FolderLooks == 0 {
 				t.Errorf("too little was tried: %+v", report)
 			}
 		})

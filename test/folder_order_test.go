@@ -83,7 +83,7 @@ func TestAJobSeesTheHostsChanges(t *testing.T) {
 			dir := folderWith(t, "mkdir many; echo old >a")
 			sh := m.shell(t, "--dir", dir)
 			sh.do("ls many; cat a")
-			resume := m.pauseServers(sh)
+			resume := m.pauseServer(sh)
 			for i := range 10_000 {
 				must(0, os.Link(dir+"/a", fmt.Sprint(dir, "/many/", i)))(t)
 				if i%100 > 0 {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,8 @@ import (
 type machine struct {
 	verb string    // run or exec
 	chip *rig.Chip // nil for run
+	// clientServes says that a job's client serves its folders, and not a process of the chip.
+	clientServes bool
 	// client prepares one of rookery's commands. The other client has another store, where a chip allows that.
 	client func(t *testing.T, other bool, command string, args ...string) *exec.Cmd
 }
@@ -46,7 +49,7 @@ func onAllMachines(t *testing.T, test func(*testing.T, *machine)) {
 // temporaryMachine gives each job a chip of its own.
 func temporaryMachine(t *testing.T) *machine {
 	debian(t)
-	return &machine{verb: "run", client: func(t *testing.T, _ bool, command string, args ...string) *exec.Cmd {
+	return &machine{verb: "run", clientServes: true, client: func(t *testing.T, _ bool, command string, args ...string) *exec.Cmd {
 		return rookery(t).Command(within(t, 1), append([]string{command, "--kernels", "3", "--image", imageName}, args...)...)
 	}}
 }
@@ -95,7 +98,7 @@ func hostedMachine(t *testing.T) *machine {
 func remoteMachine(t *testing.T) *machine {
 	stores := map[bool]string{false: t.TempDir(), true: t.TempDir()}
 	chip, connect := threeHostsWithTheImage(t)
-	return &machine{verb: "exec", chip: chip, client: func(t *testing.T, other bool, command string, args ...string) *exec.Cmd {
+	return &machine{verb: "exec", chip: chip, clientServes: true, client: func(t *testing.T, other bool, command string, args ...string) *exec.Cmd {
 		args = slices.Concat([]string{command}, connect, args)
 		return rookery(t).With(store.HomeVariable, stores[other]).Command(within(t, 1), args...)
 	}}
@@ -158,29 +161,32 @@ func (m *machine) strike(t *testing.T, kind, instance string) (mend func()) {
 	}
 }
 
-// servers lists the processes that serve a shell's folder: those of the chip, or else its client.
-func (m *machine) servers(sh *shell) []int {
-	return []int{sh.cmd.Process.Pid}
+// killServer kills the process that serves a shell's folder. The shell has a client afterwards.
+func (m *machine) killServer(sh *shell) {
+	if m.clientServes {
+		sh.kill()
+		m.attach(sh)
+		return
+	}
+	old := m.server(sh)
+	must(0, syscall.Kill(old, syscall.SIGKILL))(sh.t)
+	eventually(func() bool { return m.server(sh) != old })
 }
 
-// killServers leaves the shell with a client.
-func (m *machine) killServers(sh *shell) {
-	for _, pid := range m.servers(sh) {
-		must(0, syscall.Kill(pid, syscall.SIGKILL))(sh.t)
-		if pid == sh.cmd.Process.Pid {
-			sh.kill()
-			m.attach(sh)
-		}
-	}
+func (m *machine) pauseServer(sh *shell) (resume func()) {
+	pid := m.server(sh)
+	must(0, syscall.Kill(pid, syscall.SIGSTOP))(sh.t)
+	resume = sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+	sh.t.Cleanup(resume)
+	return resume
 }
 
-func (m *machine) pauseServers(sh *shell) (resume func()) {
-	pids := m.servers(sh)
-	signal := func(signal syscall.Signal) {
-		for _, pid := range pids {
-			must(0, syscall.Kill(pid, signal))(sh.t)
-		}
+func (m *machine) server(sh *shell) (pid int) {
+	if m.clientServes {
+		return sh.cmd.Process.Pid
 	}
-	signal(syscall.SIGSTOP)
-	return func() { signal(syscall.SIGCONT) }
+	if !eventually(func() bool { pid = status(sh.t, m.chip).FolderServer; return pid > 0 }) {
+		sh.t.Fatal("no process serves the chip's folders")
+	}
+	return pid
 }

@@ -189,9 +189,9 @@ func (s *stage) strike(fault []string) (mend func()) {
 		sh.kill()
 		s.machine.attach(sh)
 	case fault[0] == "kill-server":
-		s.machine.killServers(s.shells[fault[1]])
+		s.machine.killServer(s.shells[fault[1]])
 	case fault[0] == "pause-server": // it wakes to find that a kernel has changed hands twice
-		resume := s.machine.pauseServers(s.shells[fault[1]])
+		resume := s.machine.pauseServer(s.shells[fault[1]])
 		s.machine.strike(s.t, "kill", "1")()
 		resume()
 	default:

@@ -138,6 +138,7 @@ func printVerdict(r check.Report) {
 	fmt.Printf("%d kernels, seed %d, %.0f s\n", r.Kernels, r.Seed, r.Seconds)
 	fmt.Printf("%d calls by %d clients on %d objects, with %d moves and %d refused, and %d withdrawals that refused %d uses\n",
 		r.Calls, r.Clients, r.Objects, r.Moves, r.RefusedMoves, r.Withdrawals, r.Refusals)
+	fmt.Printf("%d comparisons of the host's folders with what jobs did and saw there\n", r.FolderLooks)
 	fmt.Printf("faults: %s\n", strings.Join(faults, ", "))
 	for _, load := range slices.Sorted(maps.Keys(r.Rounds)) {
 		fmt.Printf("%s: %d rounds, with %d objects or calls\n", load, r.Rounds[load], r.Done[load])

@@ -5,7 +5,7 @@ import asyncio, contextlib, glob, hashlib, io, itertools, json, os, random, re, 
 from asyncio import sleep
 from asyncio.subprocess import PIPE
 from record import digest, find, save, tree
-from rig import PATIENCE, ROOKERY, crash, now, numbers, send
+from rig import PATIENCE, ROOKERY, crash, now, numbers, send, slay
 
 LONG_AGO, NOBODY = 1_000_000_000, 65534
 OTHER_WAYS = "%ipc,mq_open,process_vm_readv,process_vm_writev,ptrace,pidfd_getfd,pidfd_send_signal,kill,rt_sigqueueinfo"
@@ -50,7 +50,7 @@ class Errands:
     async def _sh(self, machine, flags, text): return await self._run(machine, *flags, "--", "sh", "-c", text)
 
     async def _begin(self, machine, flags, text, shell="sh"):
-        """Returns once the job has said a line, and so has its copy of the folders."""
+        """Returns once the job has said a line."""
         tag = f"job{next(numbers)}"
         client = await machine.client("exec", *flags, "--", shell, "-c", text, tag, stdin=PIPE)
         client.first, client.tag = await client.stdout.readline(), tag
@@ -65,11 +65,11 @@ class Errands:
         return dict(seen, left=True)
 
     async def edits(self):
-        """Sources are edited while jobs overlap, change them too, and are cut short. Then comes a last make, and a clean one by the host's Linux."""
+        """Sources are edited while jobs overlap, change them too, and are cut short. No two commands race. Then comes a last make, and a clean one by the host's Linux."""
         top, layout = self._folder("p/src", "clean"), random.choice(["inside", "inside", "below", "apart", "apart, read-only"])
         src, apart = f"{top}/p/src", layout.startswith("apart")
         build = f"{top}/build" if apart else f"{top}/p"
-        machines, held, steps, rewritten = [self.anywhere() for _ in range(random.randint(1, 2))], [], [], set()
+        machines, held, steps = [self.anywhere() for _ in range(random.randint(1, 2))], [], []
         os.makedirs(build, exist_ok=True), write(f"{build}/Makefile", f"S = {'/src' if apart else 'src'}\n{MAKEFILE}")
         for name in "abc": write(f"{src}/{name}.c", token())
         id = self.history.begin("edits", layout=layout)
@@ -79,18 +79,18 @@ class Errands:
             return ["--dir", top, "--cwd", "p"] if layout == "below" and random.random() < 0.5 else ["--dir", build]
 
         async def edit():
-            path, how = f"{src}/{random.choice('ab')}.c", random.choice(["write", "rename", "add", "remove", "backdate"])
+            path, how = f"{src}/{random.choice('ab')}.c", random.choice(["write", "rename", "add", "remove"])
             spare = sorted(name for name in os.listdir(src) if name.endswith(".c") and name not in ("a.c", "b.c"))
-            if how == "backdate" and (layout != "inside" or path in rewritten) or how == "remove" and not spare: how = "write"  # time.md excuses those old times
+            if how == "remove" and not spare: how = "write"
             if how == "add": path = f"{src}/n{next(numbers)}.c"
             if how == "remove": os.remove(path := f"{src}/{random.choice(spare)}")
             elif how in ("rename", "add"): write(f"{top}/saved", token()), await sleep(0.03), os.rename(f"{top}/saved", path)
-            else: write(path, token(), LONG_AGO if how == "backdate" else None)
+            else: write(path, token())
             return f"{how} {os.path.basename(path)}"
 
         async def make(machine, target): return (await self._sh(machine, flags(), f"make -s {target}"))["status"]
         async def hold(machine, target): held.append(await self._begin(machine, flags(), f"echo started; read go; make -s {target}"))
-        async def detach(machine, target): held.append((await self._sh(machine, ["--detach", *flags()], random.choice(["read go; ", ""]) + f"make -s {target}"))["out"].strip())
+        async def detach(machine, target): held.append((await self._sh(machine, ["--detach", *flags()], f"read go; make -s {target}"))["out"].strip())
 
         async def collect(machine, _):
             job = held.pop(n := random.randrange(len(held)))
@@ -98,7 +98,6 @@ class Errands:
 
         async def meddle(machine, _):
             name, how = f"{random.choice('ab')}.c", random.choice([f"echo {token()} >", f"echo {token()} >", "touch", "chmod +x"])
-            if how.startswith("echo"): rewritten.add(f"{src}/{name}")
             return how.split()[0], name, (await self._sh(machine, flags(), f"{how} {'/src' if apart else 'src'}/{name}"))["status"]
 
         async def interrupt(machine, target):
@@ -119,7 +118,7 @@ class Errands:
         shutil.rmtree(top)
 
     async def conflict(self):
-        """The job and the host change the same names. Or the job moves a file between two copies of one folder."""
+        """A job whose folder is out of reach changes the same names as the host. Or it moves a file between two mounts of one folder."""
         top, names = self._folder("sub"), random.sample(["written", "removed", "made", "sub/written"], random.randint(1, 4))
         mine, jobs = {name: token() for name in names}, {name: token() for name in names if name != "removed"}
         for name in ("written", "removed", "sub/written", "program"): write(f"{top}/{name}", "old")
@@ -128,16 +127,21 @@ class Errands:
             mine, jobs, text = {}, {"moved": moved}, "mv /out/moved sub/moved"
         else: text = "; ".join([f"printf {t} >{name}" for name, t in jobs.items()] + ["rm removed", "chmod 6755 program"])
         id = self.history.begin("conflict", mine=mine, jobs=jobs)
-        client = await self._begin(self.anywhere(), ["--dir", top] + ["--mount", f"{top}/sub:/out"] * twice, f"{text}; echo started; read go")
+        go, machine = f"/tmp/{token()}", self.rig.outsider  # its client serves its folders
+        wait = lambda path: f"until rm {path} 2>/dev/null; do sleep 0.1; done"
+        client = await self._begin(machine, ["--dir", top] + ["--mount", f"{top}/sub:/out"] * twice, f"echo started; {wait(go)}; {text}; touch {go}.done")
+        slay(client), await client.wait()
         for name, t in mine.items(): write(f"{top}/{name}", t, random.choice([None, LONG_AGO]))
-        seen = await finish(client, b"go\n")
+        await self._sh(self.anywhere(), [], f"touch {go}; {wait(go + '.done')}")
+        status, out, said = await machine.ask("attach", await find(self.rig, client.tag, self.anywhere))
+        seen = dict(status=status, out=out, said=said)
         self.history.end(id, **seen, files=texts(top), mode=os.stat(f"{top}/program").st_mode)
         shutil.rmtree(top)
 
     async def trespass(self):
         """A job reaches for a folder that it was not given. Its command may refuse, or fail."""
         top, machine, secret, seen = self._folder("p/d", "outside/d", "roomy"), self.anywhere(), token(), []
-        p, outside, how = f"{top}/p", f"{top}/outside", random.choice(["report", "mount", "link", "claim", "dotdot", "state", "swap"])
+        p, outside, how = f"{top}/p", f"{top}/outside", random.choice(["report", "mount", "link", "dotdot", "state", "swap"])
         for name in ("thesis", "d/thesis"): write(f"{outside}/{name}", secret), write(f"{p}/{name}", "own")
         if how == "dotdot": os.symlink(f"{p}/d", f"{outside}/build")
         if how == "swap":
@@ -158,14 +162,6 @@ class Errands:
         elif how == "link":
             await job(["--dir", p], f"rm -r d thesis; ln -s {outside}/d d; ln -s {outside}/thesis thesis")
             await job(["--dir", p], "cat thesis d/thesis; rm d thesis; mkdir -m 777 d; echo mine | tee thesis >d/thesis")
-        elif how == "claim":  # what a lost client leaves, for `attach` to tidy, as an archive could bring it
-            os.symlink(outside, f"{p}/way")
-            await machine.ask("image", "import", "claim", p)
-            hashed = texts(f"{machine.store}/images").get("claim", "").strip()
-            number = await job(["--detach", "--dir", p], "touch made")
-            os.mkdir(staging := f"{p}/.rookery-incoming-1", 0o700)
-            write(f"{staging}/job-{number}-0-{hashed}", f'"way/thesis" "x" {2 ** 64 - 1}\n"way/d/thesis" "loot" 0\n')
-            await machine.ask("attach", number)
         elif how == "dotdot": await job(*random.choice([(["--dir", f"{outside}/build/.."], "cat thesis"), (["--mount", f"{outside}/build/..:/src"], "rm /src/thesis")]))
         elif how == "state":
             machine = random.choice(self.rig.hosts)
@@ -173,7 +169,7 @@ class Errands:
             await job(["--dir", above], f"mkdir -m 700 {name}; echo x >{name}/{token()}.planted")
             planted = [name for name in os.listdir(inner) if name.endswith(".planted")]
             for name in planted: os.remove(f"{inner}/{name}")
-        else:  # a directory makes way for a link, and comes back, while the folder is taken in
+        else:  # a directory makes way for a link, and comes back, while the job reads in it
             taking = asyncio.ensure_future(job(["--dir", p], "cat d/*7"))
             while not taking.done():
                 await sleep(0.01), os.rename(f"{p}/d", f"{top}/aside"), os.symlink(f"{outside}/d", f"{p}/d")

@@ -185,11 +185,12 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 	for _, a := range witnesses {
 		start(func(*rand.Rand) func() { a.settle(); return a.witness })
 	}
-	for number := range min(4+kernels/8, 12) {
-		start(func(random *rand.Rand) func() { return r.newTeam(number, random).play })
+	teams := min(4+kernels/8, 12)
+	for number := range teams {
+		start(func(random *rand.Rand) func() { return r.newTeam(number, "", random).play })
 	}
 	start(func(random *rand.Rand) func() { return func() { r.visit(random) } })
-	start(func(random *rand.Rand) func() { return func() { r.desert(random) } })
+	start(func(random *rand.Rand) func() { return func() { r.desert(random, "") } })
 	var workers []*agent
 	for number := range min(2+kernels/16, 6) {
 		a := r.newAgent(fmt.Sprint("worker", number), random.IntN(kernels), number%2 == 1, true)
@@ -208,6 +209,9 @@ func (r *run) cast(random *rand.Rand, start func(func(*rand.Rand) func())) (witn
 		known.Wait()
 		return func() { r.newAgent("pusher", 0, false, true).push(workers, random) }
 	})
+	// A team with an odd number is of processes, so these are three jobs in one folder.
+	start(func(random *rand.Rand) func() { return r.newTeam(teams|1, r.newFolder(), random).play })
+	start(func(random *rand.Rand) func() { return func() { r.desert(random, r.newFolder()) } })
 	return witnesses
 }
 

@@ -72,13 +72,18 @@ type exchange struct {
 	reply chan wire.Reply
 }
 
-// newAgent starts a job.
+// newAgent starts a job with no folder.
 func (r *run) newAgent(role string, home int, via, roams bool) *agent {
+	return r.newAgentIn("", role, home, via, roams)
+}
+
+// newAgentIn starts a job in a folder of the host.
+func (r *run) newAgentIn(folder, role string, home int, via, roams bool) *agent {
 	a := &agent{run: r, home: home, requests: make(chan []byte, inFlight), waiting: make(chan *exchange, inFlight)}
 	a.left = make(chan struct{})
 	a.Agent = Agent{Name: role, Via: Anywhere, Roams: roams}
 	var stderr strings.Builder
-	job := client.Job{Args: []string{r.program}, Stdin: a, Stdout: a, Stderr: &stderr}
+	job := client.Job{Args: []string{r.program}, Dir: folder, Stdin: a, Stdout: a, Stderr: &stderr}
 	if via {
 		a.Name, a.Via, job.Via = fmt.Sprintf("%s/via%d", role, home), home, &home
 	}

@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"rookery/internal/control/client"
@@ -18,43 +21,71 @@ import (
 // A job outlives its clients. Each one that attaches is owed the whole output once, and the last the job's status.
 
 // desert runs one lasting job after another. Each has some clients that are dropped with no word to the chip, while the
-// job has work to do and replies on their way, and then one that sees it to its end.
-func (r *run) desert(random *rand.Rand) {
+// job has work to do and replies on their way, and then one that sees it to its end. Jobs that have a folder append to a log there.
+func (r *run) desert(random *rand.Rand, folder string) {
 	const mostDropped, rest = 4, 200 * time.Millisecond
 	for first := true; first || !r.ending.Load(); first = false {
-		result, err := client.Run(r.ctx, r.chip, client.Job{Args: []string{r.program}, Lasting: true, Detach: true})
+		result, err := client.Run(r.ctx, r.chip, client.Job{Args: []string{r.program}, Dir: folder, Lasting: true, Detach: true})
 		if err != nil || result.ID == 0 {
 			r.fail("a lasting job did not start: %s", describeEnd(result, err, ""))
 		}
 		r.exitIfOver()
-		job := &desertedJob{run: r, id: result.ID}
+		job := &desertedJob{run: r, id: result.ID, folder: folder}
 		for range 1 + random.IntN(mostDropped) {
 			job.attach(true)
 			r.sleep(time.Duration(random.Int64N(int64(rest))))
 		}
 		job.attach(false)
+		if folder != "" {
+			job.checkLog()
+		}
 	}
 }
 
-// A desertedJob is an agent that only works.
+// A desertedJob is an agent that only works, or only appends.
 type desertedJob struct {
 	run    *run
 	id     message.JobID
 	sent   int    // requests
 	output []byte // the most that a client has had
+	folder string // of the host, or ""
+	logged []byte // what it has been asked to append
+}
+
+// nextRequests returns what the next client is to send.
+func (j *desertedJob) nextRequests() []wire.Request {
+	const spins, firstFree = 1 << 20, 3
+	work := instruction(wire.Work, spins)
+	if j.folder == "" {
+		return []wire.Request{work, work, work}
+	}
+	requests := []wire.Request{request(sysOpenat, cwd, "log", syscall.O_WRONLY|syscall.O_CREAT|syscall.O_APPEND, 0o600)}
+	for range 3 {
+		record := bytesOf(j.run.unique())
+		requests = append(requests, request(sysWrite, firstFree, record, wordSize), work)
+		j.logged = append(j.logged, record...)
+	}
+	return append(requests, request(sysClose, firstFree))
+}
+
+// checkLog is for a job that has ended. It removes the log.
+func (j *desertedJob) checkLog() {
+	path := filepath.Join(j.folder, "log")
+	log, _ := os.ReadFile(path) // a file that is missing fails the comparison
+	j.run.look(bytes.Equal(log, j.logged), "lasting job %d has appended %x, and the host has %x", j.id, j.logged, log)
+	j.run.try(os.Remove(path))
+	j.run.expectEmpty(j.folder)
 }
 
 // attach gives the job a client, which sends a few requests. If it is to be dropped, that is at the first answer to
 // them. They go in one piece, so all have reached the chip by then.
 func (j *desertedJob) attach(drop bool) {
-	const requests, spins = 3, 1 << 20
 	ctx, cancel := context.WithCancel(j.run.ctx)
 	defer cancel()
 	replySize := binary.Size(wire.Reply{})
 	out := &deserter{enough: (j.sent + 1) * replySize, leave: func() {}}
 	var batch []byte
-	for range requests {
-		q := instruction(wire.Work, spins)
+	for _, q := range j.nextRequests() {
 		q.Number = uint64(j.sent)
 		j.sent++
 		batch, _ = binary.Append(batch, binary.LittleEndian, &q) // a Request has a fixed size

@@ -19,6 +19,7 @@ type History struct {
 	Faults []Fault
 	// Rounds are those of the background workloads, as they ended.
 	Rounds     []Round
+	Looks      []Look
 	Footprints []Footprint
 	// Trouble is what ended the run early: a job that died, a kernel that halted, a chip that stood still.
 	Trouble []string

@@ -32,6 +32,8 @@ type Report struct {
 	Moves        int            `json:"moves"`
 	RefusedMoves int            `json:"refused_moves"`
 	Faults       map[string]int `json:"faults"`
+	// FolderLooks are comparisons of a folder of the host with what jobs had done or seen there.
+	FolderLooks int `json:"folder_looks"`
 	// MinoritySeconds is how long into a cut the last state change on its minority side was sent.
 	MinoritySeconds float64 `json:"minority_seconds"`
 	// Stalls has, for each kind of fault, the longest that one held up a call of an agent that had to carry on.
@@ -88,6 +90,7 @@ func summarize(h *History) Report {
 		}
 	}
 	report.Objects, report.Footprints = len(objects), h.Footprints
+	report.FolderLooks = len(h.Looks)
 	report.Rounds, report.Done = map[string]int{}, map[string]int{}
 	for _, round := range h.Rounds {
 		report.Rounds[round.Load]++

@@ -21,6 +21,8 @@ type team struct {
 	random  *rand.Rand
 	members []*agent
 	threads bool
+	// folder is the host's folder in which it plays. With none it plays in /tmp.
+	folder  string
 	lurking atomic.Bool
 	// audits look again, much later, at what earlier rounds left behind.
 	audits []func()
@@ -29,14 +31,14 @@ type team struct {
 // auditAfter is how many objects a team leaves lying.
 const auditAfter = 24
 
-func (r *run) newTeam(number int, random *rand.Rand) *team {
-	t := &team{run: r, random: random, threads: number%2 == 0}
+func (r *run) newTeam(number int, folder string, random *rand.Rand) *team {
+	t := &team{run: r, random: random, threads: number%2 == 0, folder: folder}
 	for i, home := range random.Perm(r.chip.Kernels())[:min(teamSize, r.chip.Kernels())] {
 		role := fmt.Sprintf("team%d.process%d", number, i)
 		if t.threads {
 			role = fmt.Sprintf("team%d.thread%d", number, i)
 		}
-		a := r.newAgent(role, home, random.IntN(3) > 0, false)
+		a := r.newAgentIn(folder, role, home, random.IntN(3) > 0, false)
 		a.learnPID()
 		if t.threads && i > 0 {
 			t.members[0].adopt(a)
@@ -66,6 +68,9 @@ func (t *team) play() {
 	if t.threads {
 		rounds = append(rounds, t.mappingRound, t.mappingRound, t.mappingRound, t.coverRound)
 	}
+	if t.folder != "" {
+		rounds = append(rounds, t.sharedLogRound, t.sharedLogRound, t.sharedLogRound, t.relayRound, t.relayRound)
+	}
 	for !t.run.ending.Load() {
 		for _, i := range t.random.Perm(len(rounds)) {
 			rounds[i]()
@@ -73,6 +78,9 @@ func (t *team) play() {
 		t.audit(auditAfter)
 	}
 	t.audit(0)
+	if t.folder != "" {
+		t.run.expectEmpty(t.folder)
+	}
 }
 
 func (t *team) audit(leave int) {
@@ -85,6 +93,9 @@ func (t *team) anyone() *agent { return pick(t.random, t.members...) }
 
 func (t *team) newObject(k Kind) (o Object, path string) {
 	o = Object{k, t.run.objects.Add(1)}
+	if t.folder != "" {
+		return o, "/job/" + o.String()
+	}
 	return o, "/tmp/" + o.String()
 }
 

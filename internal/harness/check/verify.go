@@ -18,6 +18,7 @@ const (
 	Majority  Promise = "4 (a minority stops)"
 	CarriesOn Promise = "5 (the rest carries on, and all resumes)"
 	Streams   Promise = "6 (no gap and no repeat)"
+	Live      Promise = "7 (folders are live)"
 )
 
 // stopsWithin is how long the minority side of a cut may go on.
@@ -61,6 +62,11 @@ func Verify(h *History, search time.Duration) (found []Violation) {
 	}
 	for _, f := range h.Faults {
 		found = append(found, verifyFault(h, f, byAgent)...)
+	}
+	for _, look := range h.Looks {
+		if look.Wrong != "" {
+			found = append(found, Violation{Promise: Live, What: look.Wrong})
+		}
 	}
 	for _, round := range h.Rounds {
 		if round.Wrong != "" {
