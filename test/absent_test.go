@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,9 +23,9 @@ var expiry = flag.Bool("expiry", false, "wait out the two minutes after which th
 // rewrite is a job that gives every file in its folder new contents, renames one, and says when it is about to end.
 const rewrite = `for n in $(seq 40); do seq $1 $(($1 + n * 4000)) >file$n; done; mv mark* mark$1; echo ending`
 
-// TestCopyBackUnderFaults aims faults at the copy itself: at the kernel that sends it, at all at once, and at the client.
-// What the client confirms is all there, and no file is ever partly written.
-func TestCopyBackUnderFaults(t *testing.T) {
+// TestChangesArriveUnderFaults aims faults at a job's last changes: at the kernel that sends them, at all at once, and at the client.
+// What a client confirms is all there.
+func TestChangesArriveUnderFaults(t *testing.T) {
 	t.Parallel()
 	const kernels = 3
 	chip, dir, want, random := up(t, kernels), t.TempDir(), t.TempDir(), rand.New(rand.NewPCG(*harriedSeed, 5))
@@ -34,7 +33,6 @@ func TestCopyBackUnderFaults(t *testing.T) {
 	onHost(t, dir, "touch mark")
 	onHost(t, want, "touch mark")
 	for round := range 14 + int(*harriedGuests) {
-		old := contents(t, dir)
 		onHost(t, want, fmt.Sprintf("set %d; %s", round, rewrite))
 		job := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", rewrite, "sh", strconv.Itoa(round)))
 		job.await("ending")
@@ -55,29 +53,18 @@ func TestCopyBackUnderFaults(t *testing.T) {
 		case 6:
 			_ = job.cmd.Process.Kill() // it may have ended
 			_ = job.cmd.Wait()
-			now, due := contents(t, dir), contents(t, want)
-			for n := 1; n <= 40; n++ {
-				if name := fmt.Sprint("file", n); now[name] != old[name] && now[name] != due[name] {
-					t.Fatalf("round %d: %s is neither old nor new", round, name)
-				}
+			for _, left := range jobsOf(t, chip) { // none, if the client was too quick
+				expect(t, "what attach gave", string(must(on(t, chip, "attach", left.ID.String()).CombinedOutput())(t)), "ending\n")
 			}
-			onHost(t, dir, "rm -rf mark* .rookery-incoming-*; touch mark")
-			continue
 		}
-		job.ends(0)
+		if job.cmd.ProcessState == nil {
+			job.ends(0)
+		}
 		expect(t, "what the command said", job.stderr.String(), "")
 		expect(t, fmt.Sprint("round ", round), onHost(t, dir, "cksum *"), onHost(t, want, "cksum *"))
 		expect(t, "what is in the folder", onHost(t, dir, "ls -A"), onHost(t, want, "ls -A"))
 		awaitWhole(t, chip)
 	}
-}
-
-func contents(t *testing.T, dir string) map[string]string {
-	files := map[string]string{}
-	for _, path := range must(filepath.Glob(dir + "/file*"))(t) {
-		files[filepath.Base(path)] = string(must(os.ReadFile(path))(t))
-	}
-	return files
 }
 
 // idle is a job that leaves a file, and can be found by its number.
@@ -94,8 +81,8 @@ func TestTimeoutBehindACut(t *testing.T) {
 	job.await("ready")
 	id := jobsOf(t, chip)[0].ID.String()
 	run(t, on(t, chip, "fault", "cut", "1"))
-	job.ends(124, "timed out", "nothing was copied back", "rookery attach --state "+chip.State+" "+id)
-	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
+	job.ends(124, "timed out", "rookery attach --state "+chip.State+" "+id)
+	expect(t, "the folder", onHost(t, dir, "ls -A"), "partial\n")
 	if !eventually(func() bool { return !strings.Contains(run(t, on(t, chip, "ps")), "1001") }) {
 		t.Errorf("the job is left: %s", run(t, on(t, chip, "ps")))
 	}

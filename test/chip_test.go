@@ -127,7 +127,7 @@ func TestFullDisk(t *testing.T) {
 	needMounts(t)
 	for name, script := range map[string]string{
 		"folder": `echo old >$small/a; $run --dir $small sh -c 'echo new >a; seq 2000000 >big' || s=$?
-			test "$(ls -A $small) $(cat $small/a)" = "a old"; exit $s`,
+			test "$(cat $small/a)" = new; seq 2000000 | cmp - $TMPDIR/rookery-results-*/big; exit $s`,
 		"store": `seq 2000000 >big; ROOKERY_HOME=$small $rookery image import x . || s=$?; test -z "$(find $small -type f)"; exit $s`,
 		"state": `mkfifo in; TMPDIR=$small $run sh -c 'echo started; cat >/tmp/big' <in >out & exec 3>in
 			until test -s out; do sleep 0.05; done; cat /dev/zero >$small/filler 2>/dev/null || seq 20000000 >&3 || true; wait $!`,

@@ -163,13 +163,12 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 	}
 }
 
-// The job is shown other times than the host has, and another client brings its files back.
-func TestTimesThatAJobWasShownDoNotComeBack(t *testing.T) {
+func TestTimesInTheFuturePassUnchanged(t *testing.T) {
 	t.Parallel()
 	chip, p := up(t, 3), newProject(t)
 	onHost(t, p.dir, "touch -d +1hour moved changed; touch -d 2200-01-01 far")
 	before := p.mtime("moved")
-	id := detach(t, chip, "--dir", p.dir, "sh", "-ec", "mv moved here; echo x >changed; touch -r far farther; touch new; test new -nt here")
+	id := detach(t, chip, "--dir", p.dir, "sh", "-ec", "mv moved here; echo x >changed; touch -r far farther; touch new; test new -ot here")
 	run(t, on(t, chip, "attach", id))
 	expect(t, "the folder", onHost(t, p.dir, "LC_ALL=C ls -A | xargs"), "Makefile b.c changed far farther here new\n")
 	if !p.mtime("here").Equal(before) || !p.mtime("farther").Equal(p.mtime("far")) || p.mtime("changed").After(time.Now()) {

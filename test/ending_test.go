@@ -239,7 +239,7 @@ func TestInputThatAJobDoesNotReadIsLeft(t *testing.T) {
 	expect(t, "a pipe that was only checked", onHost(t, dir, "seq 2 | { "+exec+" "+glance+"; cat; }"), "1\n2\n")
 }
 
-func TestUnreadInputIsLeftThoughTheFilesCannotComeBack(t *testing.T) {
+func TestUnreadInputIsLeftThoughTheFolderHasGone(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()
 	onHost(t, dir, "seq 4 >input; mkdir job")
@@ -251,7 +251,7 @@ func TestUnreadInputIsLeftThoughTheFilesCannotComeBack(t *testing.T) {
 	s.await("ready")
 	onHost(t, dir, "rm -r job")
 	run(t, on(t, chip, "exec", "touch", "/tmp/go"))
-	s.ends(125, "copying the job's files back")
+	s.failsOpenly("made", "nonexistent|no such file")
 	expect(t, "the rest of the input", string(must(io.ReadAll(input))(t)), "2\n3\n4\n")
 }
 

@@ -2,8 +2,10 @@ package test
 
 import (
 	"crypto/rand"
+	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 // An absence is a shell whose client has been killed while it waits to run a script.
@@ -207,4 +209,21 @@ func TestEachChangeReachesTheHostOnce(t *testing.T) {
 		}
 		append(s, "end A").compare(t, m)
 	})
+}
+
+// The job has made all its changes while it had no client, so the next is killed in the midst of applying them.
+func TestAClientIsKilledWhileItAppliesChanges(t *testing.T) {
+	t.Parallel()
+	m, dir := remoteMachine(t), folderWith(t, "for i in $(seq 1000 2999) big; do echo old >$i; done")
+	job := m.leave(t, dir, ":", "for i in [12]*; do echo new >>$i; done; yes | head -c 60000000 >big")
+	job.run()
+	for _, name := range []string{"1000", "2000", "big"} {
+		client := begin(t, m.client(t, false, "attach", m.listing(job.shell).ID.String()))
+		for wait := within(t, 1); wait.Err() == nil && must(os.Stat(dir+"/"+name))(t).Size() <= int64(len("old\n")); {
+			time.Sleep(100 * time.Microsecond)
+		}
+		client.kill()
+	}
+	job.collect(0)
+	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat [12]* | paste - - | uniq -c | xargs; yes | head -c 60000000 | cmp - big"), "2001\n2000 old new\n")
 }

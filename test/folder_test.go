@@ -12,7 +12,7 @@ import (
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.
-func TestFolderComesBack(t *testing.T) {
+func TestAScriptLeavesWhatItDoesOnLinux(t *testing.T) {
 	t.Parallel()
 	const before = `mkdir -p keep gone/deep moved/sub becomes-file; for f in keep/a keep/b keep/c gone/deep/a moved/sub/a becomes-file/a becomes-dir old; do echo $f >$f; done
 		ln -s /etc/passwd out; ln -s a keep/link; find . -exec touch -h -d @1000 {} +`
@@ -30,21 +30,9 @@ func TestFolderComesBack(t *testing.T) {
 	}
 }
 
-func TestConflictKeepsBoth(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	onHost(t, dir, "echo old >a; echo old >b")
-	s := begin(t, runInImage(t, "--dir", dir, "sh", "-c", "echo job >a; rm b; echo ready; read x"))
-	s.await("ready")
-	onHost(t, dir, "echo host >a; echo host >b")
-	s.enter("\n")
-	s.ends(0, "a.rookery", "removed "+dir+"/b")
-	expect(t, "the folder", onHost(t, dir, "grep -r . | sort"), "a.rookery:job\na:host\nb:host\n")
-}
-
-// TestCopyBackStaysInItsFolder has a job turn folders into links and links into folders, which a careless
-// copy would follow.
-func TestCopyBackStaysInItsFolder(t *testing.T) {
+// TestAJobStaysInItsFolder has a job turn folders into links and links into folders, which a careless
+// server would follow.
+func TestAJobStaysInItsFolder(t *testing.T) {
 	t.Parallel()
 	outside, dir := t.TempDir(), t.TempDir()
 	onHost(t, outside, "echo secret >file; mkdir sub; echo secret >sub/file")
@@ -76,7 +64,7 @@ func TestProgramOfTheFolderIsBusyWhileItMoves(t *testing.T) {
 	run(t, rookery(t).Command(within(t, 1), "run", "--kernels", "8", "--dir", dir, "--", program, "write_roamer", "./roamer"))
 }
 
-func TestExtendedAttributesGoInAndComeBack(t *testing.T) {
+func TestExtendedAttributesPassBothWays(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	onHost(t, dir, "mkdir d; echo a >a; : >empty")

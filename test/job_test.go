@@ -50,7 +50,7 @@ func TestInputThatCannotBeRead(t *testing.T) {
 	}
 	count(must(os.Open(dir))(t)).ends(125, "reading the job's input", "is a directory")
 	count(must(os.OpenFile(os.DevNull, os.O_WRONLY, 0))(t)).ends(0) // as nohup leaves it
-	expect(t, "what was copied back", onHost(t, dir, "cat count"), "0\n0\n")
+	expect(t, "the file", onHost(t, dir, "cat count"), "0\n0\n")
 }
 
 func TestAFailedSpliceLeavesItsBytesInStdin(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -101,7 +99,7 @@ func TestAJobOutlivesItsClient(t *testing.T) {
 	if job := jobsOf(t, chip)[0]; job.Status == nil || *job.Status != 7 || job.Kernel != 1 {
 		t.Errorf("the job is listed as %+v", job)
 	}
-	expect(t, "the folder, before the job is collected", onHost(t, dir, "ls -A"), "moved\n")
+	expect(t, "the folder, before the job is collected", onHost(t, dir, "ls -A"), "here\nsaid\n")
 
 	last := begin(t, on(t, chip, "attach", id))
 	expect(t, "stdout", last.ends(7), counted(100000)+"heard one\n"+counted(500000))
@@ -136,7 +134,6 @@ func TestDetach(t *testing.T) {
 	run(t, on(t, chip, "exec", "sh", "-c", "until test -e /tmp/ready; do sleep 0.01; done"))
 	run(t, on(t, chip, "kill", id))
 	onHost(t, dir, "mv a b")
-	begin(t, on(t, chip, "attach", id)).ends(125, "--dir")
 	begin(t, on(t, chip, "attach", "--dir", dir+"/b", id)).ends(3)
 	expect(t, "the file", onHost(t, dir, "cat b/made"), "x\n")
 
@@ -176,31 +173,6 @@ func TestKeptOutputIsBounded(t *testing.T) {
 		t.Errorf("got %d bytes, which should be the last 4 MiB", len(rest))
 	}
 	s.awaitSaid(fmt.Sprintf("the first %d bytes of the job's stdout are left out", len(all)-len(rest)))
-}
-
-func TestAFullDiskKeepsTheResults(t *testing.T) {
-	t.Parallel()
-	needMounts(t)
-	chip := up(t, 3)
-	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=4m none $small
-		head -c 3m /dev/zero >$small/filler
-		$rookery exec --state $state --dir $small sh -c 'echo out; seq 400000 >big; exit 3' || echo $?
-		id=$($rookery jobs --state $state | awk '$2 == "finished" { print $1 }')
-		$rookery attach --state $state $id || echo $?
-		rm $small/filler; ls -A $small
-		$rookery attach --state $state $id || echo $?
-		seq 400000 | cmp - $small/big`)
-	cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+chip.Binary.Path, "state="+chip.State)
-	expect(t, "three tries", begin(t, cmd).ends(0, "no space left", "rookery attach"), "out\n125\nout\n125\nout\n3\n")
-	awaitNoJobs(t, chip)
-
-	// The chip of `run` ends with it, so the files go elsewhere.
-	env := append(cmd.Env, "TMPDIR="+t.TempDir())
-	cmd = exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=1m none $small; mkdir $small/d
-		$rookery run --kernels 3 --image `+imageName+` --dir $small sh -c 'echo out; seq 900000 >d/big' || echo $?
-		ls -A $small/d; seq 900000 | cmp - $TMPDIR/rookery-results-*/d/big`)
-	cmd.Env = env
-	expect(t, "run", begin(t, cmd).ends(0, "no space left", "/rookery-results-"), "out\n125\n")
 }
 
 // A tap stands in for an instance's socket. Breaking it looks to the chip like the death of the client.
@@ -384,61 +356,6 @@ func TestAClientOutlivesItsHostsFolder(t *testing.T) {
 	}
 }
 
-func TestAClientIsKilledWhileItCopies(t *testing.T) {
-	t.Parallel()
-	chip, dir := up(t, 3), t.TempDir()
-	onHost(t, dir, "echo old >big")
-	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "yes | head -c 60000000 >big"))
-	eventually(func() bool { return len(must(filepath.Glob(dir+"/.rookery-incoming-*/[0-9]*"))(t)) > 0 })
-	_ = s.cmd.Process.Kill()
-	_ = s.cmd.Wait()
-	expect(t, "what the client left", onHost(t, dir, "cat big; ls -A | grep -c incoming"), "old\n1\n")
-	begin(t, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())).ends(0)
-	expect(t, "the folder", onHost(t, dir, "ls -A; yes | head -c 60000000 | cmp - big"), "big\n")
-}
-
-func TestAttachClearsAwayAfterAClientThatFailed(t *testing.T) {
-	t.Parallel()
-	needMounts(t)
-	chip := up(t, 3)
-	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
-		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
-		for try in 1 2; do $rookery attach --state $state $id || ls -A | grep -c incoming; done
-		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f; ls -A . sub`)
-	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State)
-	expect(t, "the folder", begin(t, cmd).ends(0, "no space left"), "1\n1\n.:\nsub\n\nsub:\nf\n")
-}
-
-// The second attach cannot collect the file, and the chip may end before a third.
-func TestAFailedClientsFolderStaysUntilAttachHasAllTheFiles(t *testing.T) {
-	t.Parallel()
-	needMounts(t)
-	chip := up(t, 3)
-	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
-		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
-		$rookery attach --state $state $id || (ulimit -f 8; $rookery attach --state $state $id) || cat .rookery-incoming-*/* | grep -x 49999
-		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f; ls -A . sub`)
-	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State)
-	expect(t, "the folder", begin(t, cmd).ends(0, "file too large"), "49999\n.:\nsub\n\nsub:\nf\n")
-}
-
-// The user has been told to look in the folder. And a job of another chip has the same id and the same input.
-func TestAttachLeavesWhatIsNotItsOwnInAFailedClientsFolder(t *testing.T) {
-	t.Parallel()
-	needMounts(t)
-	chip, other := up(t, 3), up(t, 3)
-	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs -o size=64k none sub
-		id=$($rookery exec --state $state --dir . --detach sh -c 'seq 50000 >sub/f' </dev/null)
-		twin=$($rookery exec --state $other --dir . --detach touch g </dev/null)
-		$rookery attach --state $state $id || $rookery attach --state $other $twin
-		echo edited >>"$(grep -lx 49999 .rookery-incoming-*/*)"
-		$rookery attach --state $state $id || for dir in .rookery-incoming-*; do grep -qx edited $dir/* || echo added >$dir/notes; done
-		mount -o remount,size=1m sub; $rookery attach --state $state $id; seq 50000 | cmp - sub/f
-		cat .rookery-incoming-*/* | grep -x -e edited -e added | sort`)
-	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "rookery="+rookery(t).Path, "state="+chip.State, "other="+other.State)
-	expect(t, "what is left", begin(t, cmd).ends(0, "has changed since"), "added\nedited\n")
-}
-
 // With no majority a client says why it waits, and Ctrl-C gets the user out, however often it is pressed.
 func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
 	t.Parallel()
@@ -462,24 +379,6 @@ func TestAHeldUpClientSaysWhyAndCanBeLeft(t *testing.T) {
 	again.enter("word\n")
 	again.ends(0)
 	expect(t, "the file", onHost(t, dir, "cat said"), "word\n")
-}
-
-func TestAClientIsKilledWhileItPutsFilesInPlace(t *testing.T) {
-	t.Parallel()
-	chip, dir := up(t, 3), t.TempDir()
-	onHost(t, dir, "for i in $(seq 1000 2999); do echo old >$i; done")
-	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "for i in *; do echo new >$i; done"))
-	for wait := within(t, 1); wait.Err() == nil; time.Sleep(100 * time.Microsecond) {
-		if text, _ := os.ReadFile(dir + "/1000"); string(text) == "new\n" {
-			break
-		}
-	}
-	_ = s.cmd.Process.Kill()
-	_ = s.cmd.Wait()
-	for _, job := range jobsOf(t, chip) { // none, if the client was too quick
-		begin(t, on(t, chip, "attach", job.ID.String())).ends(0)
-	}
-	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat * | uniq"), "2000\nnew\n")
 }
 
 // The disk that holds a build's log fills up. That is the client's trouble, and the job must not get SIGPIPE for it.

@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,36 +42,22 @@ func TestAJobCannotWriteInTheStateFolderOrTheStore(t *testing.T) {
 	must(store.Open(dir + "/store"))(t)
 	onHost(t, dir, "ln -s chip link")
 	byLink := &rig.Chip{Binary: chip.Binary, State: dir + "/link"}
-	begin(t, on(t, byLink, "exec", "--dir", dir, "sh", "-ec", `mkdir -m 777 chip; ln -s /nowhere chip/planted; echo >store/translations/planted
-		rm link; mkdir link; mkdir .rookery-incoming-1; echo >.rookery-incoming-1/planted`)).ends(0, "Rookery's own", "chip.rookery")
-	expect(t, "the folder", onHost(t, dir, "find . -name planted | LC_ALL=C sort | xargs; readlink link; stat -c %a chip"),
-		"./chip.rookery/planted ./job.rookery-incoming-1.rookery/planted ./store.rookery/translations/planted\nchip\n700\n")
+	begin(t, on(t, byLink, "exec", "--dir", dir, "sh", "-ec", fails+`fails mkdir -m 777 chip; fails chmod 777 chip; fails ln -s /nowhere chip/planted
+		fails touch store/translations/planted; fails mv chip moved; fails rm link; mkdir other; fails mv -T other store`)).ends(0, "Rookery's own")
+	expect(t, "the folder", onHost(t, dir, "find . -name planted; readlink link; stat -c %a chip"), "chip\n700\n")
 	for _, inside := range []string{"/chip", "/chip/processes", "/store", "/store/translations"} {
 		begin(t, on(t, chip, "exec", "--dir", dir+inside, "true")).ends(125, "Rookery's own")
 	}
 }
 
-func TestNoFileOfTheUsersIsHiddenInSilence(t *testing.T) {
+func TestNoFileOfTheUsersIsHidden(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	onHost(t, dir, `echo one >.rookery-incoming-notes; echo two >.rookery-incoming-1; mkdir .rookery-old-work .rookery-incoming-empty
-		echo three >.rookery-old-work/f; mkdir -m 755 .rookery-old-2; echo >.rookery-incoming-3-4`)
-	job := begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `test -d .rookery-incoming-empty
-		test "$(cat .rookery-incoming-notes .rookery-incoming-1 .rookery-old-work/f | tr -d "\n")" = onetwothree`))
-	job.ends(0, "does not see", "/.rookery-old-2,", "/.rookery-incoming-3-4,")
-}
-
-func TestAPrivateDirectoryOfTheUsersIsNotTakenForAClients(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	onHost(t, dir, "mkdir -m 700 .rookery-incoming-1 .rookery-old-12345678901234; echo >.rookery-incoming-1-2")
-	clients := filepath.Base(must(store.MakeClientsFolder(dir, store.OldPrefix))(t))
-	job := begin(t, runInImage(t, "--dir", dir, "touch", "made"))
-	job.ends(0, "does not see", "/.rookery-incoming-1,", "/.rookery-old-12345678901234,", "/.rookery-incoming-1-2,")
-	onHost(t, dir, "rm -d .rookery-incoming-1 .rookery-incoming-1-2 .rookery-old-12345678901234")
-	if said := job.stderr.String(); strings.Contains(said, clients) {
-		t.Errorf("a client's own folder is named: %s", said)
-	}
+	onHost(t, dir, "mkdir -m 700 .rookery-incoming-1 .rookery-old-12345678901234 rookery-results-1; touch .rookery-incoming-1-2 a.rookery a.rookery-host .rookery-incoming-1/f")
+	const list = "find . | LC_ALL=C sort"
+	before := onHost(t, dir, list)
+	expect(t, "what the job sees", run(t, runInImage(t, "--dir", dir, "sh", "-ec", "touch made; rm made;"+list)), before)
+	expect(t, "the folder", onHost(t, dir, list), before)
 }
 
 func TestAJobCannotRedirectAMount(t *testing.T) {
@@ -82,22 +67,24 @@ func TestAJobCannotRedirectAMount(t *testing.T) {
 		for _, detached := range []bool{false, true} {
 			root := t.TempDir()
 			onHost(t, root, "mkdir p; mkdir -m 700 ssh; "+made)
-			args := []string{"--dir", root + "/p", "--mount", root + "/p/out:/out", "sh", "-ec", "rm -r out; ln -s ../ssh out; chmod 777 /out; echo key >/out/keys"}
+			args := []string{"--dir", root + "/p", "--mount", root + "/p/out:/out", "sh", "-c", "mv out was; ln -sT ../ssh out; chmod 777 /out; echo key >/out/keys"}
 			cmd := on(t, chip, "exec", args...)
 			if detached {
 				cmd = on(t, chip, "attach", detach(t, chip, args...))
 			}
-			begin(t, cmd).ends(0, "out.rookery")
-			expect(t, made, onHost(t, root, "stat -c %a ssh; ls ssh; cat p/out/keys"), "700\nkey\n")
+			begin(t, cmd).ends(0)
+			expect(t, made, onHost(t, root, "stat -c %a ssh; ls ssh; find . -name keys -exec cat {} +"), "700\nkey\n")
 		}
 	}
 
-	// Another job, which has no such mount, makes the link while the first waits to be collected.
+	// Another job, which has no such mount, makes the link while the first waits for a client.
 	root := t.TempDir()
 	onHost(t, root, "mkdir -p p/out ssh")
-	id := detach(t, chip, "--dir", root+"/p/out", "touch", "keys")
+	id := detach(t, chip, "--dir", root+"/p/out", "sh", "-c", "read x; touch keys")
 	run(t, on(t, chip, "exec", "--dir", root+"/p", "sh", "-ec", "rmdir out; ln -s ../ssh out"))
-	begin(t, on(t, chip, "attach", id)).ends(125, "--dir")
+	if said, err := on(t, chip, "attach", id).CombinedOutput(); err == nil {
+		t.Errorf("a job has succeeded in a folder that was removed: %s", said)
+	}
 	expect(t, "the folder outside", onHost(t, root, "ls ssh"), "")
 }
 
@@ -110,8 +97,8 @@ func TestAReportFollowsNoLinkOfAJob(t *testing.T) {
 		job := func(name, script string) *session {
 			return begin(t, in(root+"/p", on(t, chip, "exec", "--dir", ".", flag, name, "sh", "-ec", script)))
 		}
-		job("out", "ln -sf ../thesis out; ln -s ../thesis next; ln -s .. up; ln -s d near").ends(0, "out.rookery")
-		job("d/thesis", "rm -r d; ln -s .. d").ends(0)
+		job("out", fails+"fails ln -sf ../thesis out; ln -s ../thesis next; ln -s .. up; ln -s d near").ends(0, "out")
+		job("d/thesis", "rm -r d; ln -s .. d").ends(1, "thesis")
 		job("next", ":").ends(125, "is a link")
 		job("up/thesis", ":").ends(125, "is a link")
 		job("near/out", ":").ends(0)

@@ -12,7 +12,7 @@ import (
 )
 
 // A lap is a script of which only the middle is timed. It is one job, since the peer keeps no files from one to the
-// next. It runs in an empty folder outside the job's, so nothing is copied back: its answer is what after prints.
+// next. It runs in an empty folder outside the job's, so nothing reaches the host: its answer is what after prints.
 type lap struct {
 	dir                  string
 	before, timed, after string

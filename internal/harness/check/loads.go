@@ -45,9 +45,11 @@ func (r *run) repeat(load background) {
 		r.try(err)
 		var stdout, stderr strings.Builder
 		round := Round{Load: load.name, Command: strings.Join(next.Job.Args, " "), Start: r.now()}
-		result, err := client.Run(r.ctx, r.chip, client.Job{
-			Args: next.Job.Args, Dir: next.Job.Dir, Stdin: strings.NewReader(next.Stdin), Stdout: &stdout, Stderr: &stderr,
-		})
+		job := client.Job{Args: next.Job.Args, Cwd: "/job", Stdin: strings.NewReader(next.Stdin), Stdout: &stdout, Stderr: &stderr}
+		if next.Job.Dir != "" { // outputs may hold its path, and must equal qemu-user's
+			job.Mounts = []client.Mount{{Host: next.Job.Dir, Guest: "/job"}}
+		}
+		result, err := client.Run(r.ctx, r.chip, job)
 		r.exitIfOver()
 		if round.End = r.now(); err != nil || result.Status != 0 || len(result.Notes) > 0 {
 			round.Wrong = describeEnd(result, err, stderr.String())

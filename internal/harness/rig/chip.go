@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,11 +113,9 @@ func (c *Chip) Down() error {
 func (c *Chip) Command(ctx context.Context, job Job) *exec.Cmd {
 	args := c.command("exec")
 	if job.Dir != "" {
-		args = append(args, "--dir", job.Dir)
+		args = append(args, "--mount", job.Dir+":/job") // outputs may hold this path, and must equal those of a Peer
 	}
-	if job.Cwd != "" {
-		args = append(args, "--cwd", job.Cwd)
-	}
+	args = append(args, "--cwd", path.Join("/job", job.Cwd))
 	for _, setting := range job.Env {
 		args = append(args, "-e", setting)
 	}

@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"os/exec"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
 
@@ -27,44 +25,34 @@ func TestALongPathLosesNothing(t *testing.T) {
 	expect(t, "the next job", run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", `ls; find . -name a -execdir cat {} +; rm -r d`)), "d\nprecious\n")
 	expect(t, "the folder", onHost(t, dir, "ls -A"), "")
 
-	// These paths are too long for the kernel to list.
+	// These paths are longer than any buffer of Linux's or the kernel's.
 	onHost(t, dir, "echo moved >a; echo replaced >b")
 	onHost(t, other, "echo mounted >c")
-	begin(t, on(t, chip, "exec", "--dir", dir, "--mount", other+":/other", "sh", "-ec", "mkdir d; mv a b /other/c d; echo new >b;"+bury("140"))).
-		ends(125, "too long", "nothing that it removed was removed", ".rookery-old-")
-	expect(t, "the folders", onHost(t, dir, "cat a b .rookery-old-*/b "+other+"/c"), "moved\nnew\nreplaced\nmounted\n")
+	begin(t, on(t, chip, "exec", "--dir", dir, "--mount", other+":/other", "sh", "-ec", "mkdir d; mv a b /other/c d; echo new >b;"+bury("140"))).ends(0)
+	const texts = "find . -type f -execdir cat {} + | sort"
+	expect(t, "the folder", onHost(t, dir, texts), "mounted\nmoved\nnew\nreplaced\n")
+	expect(t, "the next job", run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", texts)), onHost(t, dir, texts))
 }
 
 func TestAFileThatMovesBetweenTwoMountsOfAFolderStays(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
-	for _, job := range []string{"mv /out/f /job/dist/f", "mv /job/dist/f /out/f", "mv /out/f /job/dist/f; echo new >/out/f"} {
+	for _, job := range []string{"mv /out/f /job/dist/f", "mv /job/dist/f /out/f", "cp /out/f /job/dist/f"} {
 		dir := t.TempDir()
 		onHost(t, dir, "mkdir dist; echo precious >dist/f")
-		begin(t, on(t, chip, "exec", "--dir", dir, "--mount", dir+"/dist:/out", "sh", "-ec", job)).ends(0, "conflict")
+		begin(t, on(t, chip, "exec", "--dir", dir, "--mount", dir+"/dist:/out", "sh", "-ec", job)).ends(1, "the same file")
 		expect(t, job, onHost(t, dir, "cat dist/f"), "precious\n")
 	}
 }
 
-// The chip of `run` ends with it, so what its folder refuses goes elsewhere, and only what that refuses too is lost.
-func TestRunKeepsWhatItsFolderRefuses(t *testing.T) {
+// The chip of `run` ends with it, so one file that is too large for any folder must not take the others along.
+func TestRunKeepsTheRestBesideAFileThatIsTooLarge(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ limit, meanwhile, want string }{
-		"a file that is too large anywhere": {"ulimit -f 4000000", ":", "after result\n"},
-		"a folder that has gone":            {":", "rmdir p", "after big result\n"},
-	} {
-		root := t.TempDir()
-		onHost(t, root, "mkdir tmp; mkdir -m 775 p")
-		job := runInImage(t, "--dir", root+"/p", "sh", "-ec", "echo ready; read x; echo >after; truncate -s 9G big; echo >result")
-		cmd := exec.CommandContext(within(t, 1), "sh", append([]string{"-ec", `trap "" XFSZ; ` + c.limit + `; exec "$@"`, "sh"}, job.Args...)...)
-		cmd.Env = append(job.Environ(), "TMPDIR="+root+"/tmp")
-		s := begin(t, cmd)
-		s.await("ready")
-		onHost(t, root, c.meanwhile)
-		s.enter("\n")
-		s.ends(125, "/rookery-results-")
-		expect(t, name, onHost(t, root, "cd tmp/rookery-results-*; stat -c %a .; ls -A | xargs"), "700\n"+c.want)
-	}
+	root := folderWith(t, "mkdir tmp p")
+	job := runInImage(t, "--dir", root+"/p", "sh", "-c", "echo >after; truncate -s 9G big; status=$?; echo >result; exit $status")
+	job.Env = append(job.Env, "TMPDIR="+root+"/tmp")
+	begin(t, after(t, `trap "" XFSZ; ulimit -f 4000000`, job)).failsOpenly("big", "too large")
+	onHost(t, root, `test -s p/after; test -s p/result; test -z "$(find tmp -mindepth 1 -maxdepth 1 -perm /077)"`)
 }
 
 func TestAccessIsAsLinuxWouldLeaveIt(t *testing.T) {
@@ -111,7 +99,7 @@ func TestHolesAreNeitherSentNorStored(t *testing.T) {
 	}
 	begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", job)).ends(0)
 	expect(t, "the files", onHost(t, dir, "stat -c %s big; dd if=big bs=1 skip=1T count=7 status=none; tail -c 4 small"), "2199023255552\nmiddle\nend\n")
-	begin(t, on(t, chip, "exec", "--dir", dir, "true")).ends(125, "big", "holes")
+	expect(t, "a job beside them", run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "stat -c %s big; tail -c 4 small")), "2199023255552\nend\n")
 	must(0, os.Remove(dir+"/big"))(t)
 	begin(t, on(t, chip, "exec", "--dir", dir, "mv", "small", "moved")).ends(0)
 	s, _ := debian(t)
@@ -122,7 +110,7 @@ func TestHolesAreNeitherSentNorStored(t *testing.T) {
 	}
 }
 
-func TestOddFilesComeBackAsTheyWereLeft(t *testing.T) {
+func TestOddFilesStayAsTheyWereLeft(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	onHost(t, dir, "mkdir d; for f in a d/a pipe far; do echo old >$f; done; touch -d 2400-01-01 far")
@@ -131,7 +119,7 @@ func TestOddFilesComeBackAsTheyWereLeft(t *testing.T) {
 }
 
 // The folder's file system loses power as soon as the command has returned.
-func TestACopyBackOutlastsALossOfPower(t *testing.T) {
+func TestAJobsChangesOutlastALossOfPower(t *testing.T) {
 	t.Parallel()
 	needTwoUsers(t)
 	root := t.TempDir()
@@ -143,7 +131,6 @@ func TestACopyBackOutlastsALossOfPower(t *testing.T) {
 	onHost(t, root, "mkdir disk/p; echo old >disk/p/file")
 	begin(t, runInImage(t, "--dir", root+"/disk/p", "sh", "-ec", "echo new >file; mkdir -m 500 keys; touch -d @1000 keys")).ends(0)
 	const list = "cd disk/p; ls -A; cat file; stat -c '%a %Y' keys"
-	seals := hostfile.Xattrs(root + "/disk/p")
 	const shutDown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
 	disk := must(os.Open(root + "/disk"))(t)
 	must(0, errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, noLogFlush), disk.Close()))(t)
@@ -151,9 +138,6 @@ func TestACopyBackOutlastsALossOfPower(t *testing.T) {
 	onHost(t, root, "umount -l disk; cp image copy; mv copy image")
 	must(0, mount())(t)
 	expect(t, "the folder", onHost(t, root, list), "file\nkeys\nnew\n500 1000\n")
-	if !maps.Equal(seals, hostfile.Xattrs(root+"/disk/p")) {
-		t.Error("the folder has lost its seal")
-	}
 }
 
 // Each step is a job of its own, and must see and leave what it does on the host.
@@ -195,18 +179,18 @@ func TestHardLinksOfAnImageStayOneFile(t *testing.T) {
 	}
 }
 
-func TestAHardLinkBetweenTwoMountsIsSaidToBeACopy(t *testing.T) {
+func TestAHardLinkBetweenTwoMountsFails(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	for _, outside := range []string{"a", "z"} { // either name may come first
-		job := runInImage(t, "--dir", ".", "sh", "-ec", "mkdir $0; echo new >sub/f; ln sub/f $0/f", outside)
+		job := runInImage(t, "--dir", ".", "sh", "-ec", "mkdir $0; echo new >sub/f; ln sub/f $0/f || cp sub/f $0/f", outside)
 		cmd := exec.CommandContext(within(t, 1), "unshare", append([]string{"-Urm", "sh", "-ec", `mkdir sub; mount -t tmpfs none sub; "$@"; cat */f`, "sh"}, job.Args...)...)
 		cmd.Dir = t.TempDir()
-		expect(t, "the files", begin(t, cmd).ends(0, "is a copy"), "new\nnew\n")
+		expect(t, "the files", begin(t, cmd).ends(0, "cross-device"), "new\nnew\n")
 	}
 }
 
-func TestHardLinksComeBackToAnotherMount(t *testing.T) {
+func TestHardLinksAreMadeOnAnotherMount(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	job := runInImage(t, "--dir", ".", "sh", "-ec", "cd sub; mkdir d; echo new >>a; ln a d/c")
@@ -216,15 +200,10 @@ func TestHardLinksComeBackToAnotherMount(t *testing.T) {
 	expect(t, "the folder", run(t, cmd), "a\nb\nd\n")
 }
 
-// The disk has inodes for the job's files, and for half of its directories.
-func TestRunKeepsWhatCannotBePutInPlace(t *testing.T) {
+// The disk has inodes for only some of the job's files. Each that the job was not refused must be there.
+func TestRunKeepsAllThatFitsOnItsDisk(t *testing.T) {
 	t.Parallel()
-	needMounts(t)
-	debian(t)
-	cmd := exec.CommandContext(within(t, 1), "unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o nr_inodes=34 none $small
-		$rookery run --kernels 3 --image `+imageName+` --dir $small sh -ec 'for i in $(seq 20); do mkdir d$i; echo $i >d$i/f; done; mkdir -m 750 empty' || echo $?
-		cd $small; (cat d*/f; sed -n 's/.*\td\(.*\).f$/\1/p' .rookery-incoming-*/names) | sort -u | wc -l
-		cd $TMPDIR/rookery-results-*; cat d*/f | sort -u | wc -l; stat -c %a empty`)
-	cmd.Env = append(os.Environ(), "small="+t.TempDir(), "rookery="+rookery(t).Path, "TMPDIR="+t.TempDir())
-	expect(t, "run", begin(t, cmd).ends(0, "no space left", "/rookery-results-"), "125\n20\n20\n750\n")
+	job := onSmallDisk(t, "run", "nr_inodes=33", `$job sh -c 'for i in $(seq 20); do mkdir d$i && echo $i >d$i/f && echo $i; done' >made || echo $?
+		cat p/d*/f | sort -n | cmp - made; wc -l <made`)
+	expect(t, "the status, and the count of files", job.ends(0, "No space left"), "1\n16\n")
 }
