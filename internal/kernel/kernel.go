@@ -31,7 +31,7 @@ type Host struct {
 	Engine riscv.Engine
 	// Overflow, if set, takes the memory that the host has no room for.
 	Overflow riscv.Overflow
-	// Vouch, if set, is called when the kernel has run, before anything can come of that. It ends the process if code or a file may have been damaged.
+	// Vouch, if set, is called before a message, a hash or a checkpoint leaves the kernel. It ends the process if code or a file may have been damaged.
 	Vouch func()
 	// NoQuickPaths sends every trap the general way, so that tests can compare the two.
 	NoQuickPaths bool
@@ -48,6 +48,8 @@ type Kernel struct {
 
 	noQuickPaths bool
 	vouch        func()
+	// sent says that a message has been sent since vouch was last called.
+	sent bool
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
@@ -61,7 +63,10 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 	k := &Kernel{noQuickPaths: host.NoQuickPaths, vouch: host.Vouch}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	core.SetOverflow(host.Overflow)
-	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: send}))
+	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: func(to machine.Peer, payload []byte) {
+		k.sent = true
+		send(to, payload)
+	}}))
 	if k.memory.Pooled() {
 		k.node.Spawn(new(borrower))
 	}
@@ -72,14 +77,20 @@ func (k *Kernel) adopt(n *node.Node) {
 	k.node, k.memory, k.table, k.sched, k.turn, k.surcharge = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n), surchargePart.Of(n)
 }
 
+// vouchForReads comes before anything leaves the kernel that may depend on the host's files.
+func (k *Kernel) vouchForReads() {
+	k.sent = false
+	if k.vouch != nil {
+		k.vouch()
+	}
+}
+
 // Node is the kernel's state, for tests to look at.
 func (k *Kernel) Node() *node.Node { return k.node }
 
 // Apply implements machine.Machine.
 func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
-	if k.vouch != nil {
-		defer k.vouch() // a request may be answered from a file
-	}
+	defer k.vouchForReads() // a request may be answered from a file, and the hash is taken next
 	n := k.node
 	n.Ticks++
 	n.Urgent = false
@@ -154,6 +165,7 @@ func (k *Kernel) Counters() machine.Counters { return k.node.Counters }
 
 // Save implements machine.Machine. Pages and the records of files are in blocks, and everything else is the root.
 func (k *Kernel) Save(w machine.Saver, whole bool) {
+	defer k.vouchForReads()
 	k.queued = queued(k.node) // first, since it may make parts, and a root must not show whether Unsaved has been called
 	saving := k.memory.Save(w, whole)
 	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)

@@ -99,7 +99,7 @@ func serve(state string, args []string) error {
 	}
 	disk := c.diskOf(id)
 	disk.Guard()
-	jit.VouchForTextsWith(disk.Vouch)
+	jit.VouchForTextsWith(disk.VouchFor)
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.putBack(disk, file), store.ErrCannotKeep) }
 	go c.keepStored(ctx, disk)
 	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Overflow: instance.NewOverflow(cfg)}))

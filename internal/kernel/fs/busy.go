@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -120,7 +119,12 @@ func (in *inode) mayRunUncounted(n *node.Node, file Ref) bool {
 		return false
 	}
 	content := part.Of(n).tree(n, file.Volume).Content(file.node())
-	return content != (image.Hash{}) && n.CanRead(content) && bytes.HasPrefix(n.Disk.Content(content), []byte("\x7fELF"))
+	if content == (image.Hash{}) || !n.CanRead(content) {
+		return false
+	}
+	var magic [4]byte
+	n.Disk.ReadAt(content, magic[:], 0)
+	return string(magic[:]) == "\x7fELF"
 }
 
 // A census finds out whether a file has an access of some kind.

@@ -121,12 +121,12 @@ func (s *state) readHere(t *node.Task, a *Attributes, in *inode, offset int64, s
 		return nil, nil
 	case !t.Node.CanRead(a.Content):
 		return nil, abi.EIO
-	case !a.hasObject():
-		return window(t.Node.Disk.Content(a.Content), offset, size), nil
 	}
 	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
 	var err error
-	if in != nil {
+	if !a.hasObject() {
+		size = t.Node.Disk.ReadAt(a.Content, s.buffer, offset)
+	} else if in != nil {
 		size, err = in.object.ReadAt(t, s.buffer, offset)
 	} else {
 		size, err = vm.ReadObject(t, a.Object, a.Size, s.buffer, offset)

@@ -63,7 +63,10 @@ func (o *Object) Touched() (bytes uint64) {
 // grant brings the base content with it.
 func (o *Object) beneath(index uint64) *[PageSize]byte {
 	if index < o.basePages {
-		return pageOf(o.memory.node.Disk.Content(o.base), index)
+		if o.mappedBase == nil {
+			o.mappedBase = o.memory.node.Disk.Map(o.base)
+		}
+		return pageOf(o.mappedBase.Bytes, index)
 	}
 	return &zeros
 }

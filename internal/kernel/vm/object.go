@@ -31,6 +31,8 @@ type Object struct {
 	frames int
 	sweep  sweep
 	layout *riscv.Layout `codec:"-"` // of a large file
+	// mappedBase has the bytes of base, once they have been wanted.
+	mappedBase *image.Mapped `codec:"-"`
 	// cuts are a file's truncates (cut.go). Away from the home they are a grant, while knowsCuts.
 	cuts      cuts
 	knowsCuts bool

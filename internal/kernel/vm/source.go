@@ -35,7 +35,7 @@ type Source struct {
 
 	// builtin is a page that the kernel itself provides, in place of Content.
 	builtin bool
-	content []byte `codec:"-"`
+	content *image.Mapped `codec:"-"`
 }
 
 // Zeros reports that the source shows nothing but zeros.
@@ -48,10 +48,13 @@ func (s *Source) bytes(n *node.Node) []byte {
 	if s.builtin {
 		return vdsoPage[:]
 	}
-	if s.content == nil && s.Content != (image.Hash{}) {
-		s.content = n.Disk.Content(s.Content)
+	if s.Content == (image.Hash{}) {
+		return nil
 	}
-	return s.content
+	if s.content == nil {
+		s.content = n.Disk.Map(s.Content)
+	}
+	return s.content.Bytes
 }
 
 // Read reads the file for the kernel's own use: at least one byte, or an error.

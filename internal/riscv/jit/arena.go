@@ -102,7 +102,8 @@ func unmap(memory []byte) {
 		return
 	}
 	releasePrivate(memory)
-	if _, file := unguard(memory); file != nil {
+	file := unguard(memory).file
+	if file != nil {
 		file.Close()
 	}
 	if unix.Munmap(memory) == nil { // a failure only wastes address space

@@ -102,23 +102,28 @@ func (e cacheEntry) copyImage(file *os.File, size int) image {
 	_, imageErr := file.ReadAt(memory, 0)
 	_, sumErr := file.ReadAt(written, int64(size))
 	sum.Write(memory)
-	if imageErr != nil || sumErr != nil || !slices.Equal(written, sum.Sum(nil)) || unix.Mprotect(memory, executable) != nil {
+	whole := imageErr == nil && sumErr == nil && slices.Equal(written, sum.Sum(nil))
+	if !whole {
+		os.Remove(file.Name()) // so that nobody reads it again
+	}
+	if !whole || unix.Mprotect(memory, executable) != nil {
 		unmap(memory)
 		return nil
 	}
 	return memory
 }
 
+// mapImage maps a file that may be an image, without checking its bytes.
 func (e cacheEntry) mapImage(file *os.File) image {
 	var info unix.Stat_t
 	if unix.Fstat(int(file.Fd()), &info) != nil {
 		return nil
 	}
-	if info.Size < 4*headerWords+checksumSize || info.Size > cacheLimit || int(info.Uid) != os.Geteuid() || !e.intact(file, &info) {
+	if info.Size < 4*headerWords+checksumSize || info.Size > cacheLimit || int(info.Uid) != os.Geteuid() {
 		os.Remove(file.Name()) // so that nobody reads it again
 		return nil
 	}
-	memory, err := mapCode(int(file.Fd()), int(info.Size-checksumSize), executable, unix.MAP_PRIVATE)
+	memory, err := mapCode(int(file.Fd()), int(info.Size-checksumSize), executable, unix.MAP_SHARED) // so that it can be watched
 	if err != nil {
 		return nil
 	}

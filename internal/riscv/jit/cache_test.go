@@ -84,7 +84,7 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 	for name, spoil := range map[string]func(entry cacheEntry) error{
 		"cut short": func(entry cacheEntry) error { return os.Truncate(string(entry), 100) },
 		"one bit is wrong, and its time is as before": func(entry cacheEntry) error {
-			if entry.load() == nil { // which leaves a receipt
+			if entry.load() == nil {
 				return errors.New("it cannot be loaded")
 			}
 			time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
@@ -125,15 +125,8 @@ func TestABadCacheOnlyCostsTime(t *testing.T) {
 func BenchmarkLoad(b *testing.B) {
 	entry := cacheEntry(cacheDir(b) + "/image")
 	unmap(entry.store(make(image, 146<<20)))
-	for name, receipt := range map[string]bool{"first": false, "later": true} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if !receipt {
-					os.Remove(string(entry) + ".checked")
-				}
-				unmap(entry.load())
-			}
-		})
+	for b.Loop() {
+		unmap(entry.load())
 	}
 }
 

@@ -1,16 +1,15 @@
 package jit
 
 import (
+	"encoding/binary"
 	"hash"
 	"hash/crc32"
 	"io"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/storage/hostfile"
 )
@@ -18,15 +17,27 @@ import (
 // A file of the cache ends with a CRC-32C of its name and its image.
 const checksumSize = crc32.Size
 
-func (e cacheEntry) newChecksum() hash.Hash {
+func (e cacheEntry) newChecksum() hash.Hash32 {
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	sum.Write([]byte(filepath.Base(string(e))))
 	return sum
 }
 
-// intact reports whether an open file of this entry is as it was written.
-func (e cacheEntry) intact(file *os.File, info *unix.Stat_t) bool {
-	return hostfile.Intact(info, string(e)+".checked", func() bool { return e.matches(file, info.Size) })
+// watch compares the mapped image of this entry with its checksum, and from then on looks for rot beneath it.
+// It returns nil if the file is not as it was written.
+func (e cacheEntry) watch(file *os.File, m image) *hostfile.Watch {
+	var written [checksumSize]byte
+	if _, err := file.ReadAt(written[:], int64(len(m))); err != nil {
+		return nil
+	}
+	w := &hostfile.Watch{Mapping: m, Damaged: func() {
+		// The process is started again, and its kernels are replayed from their logs.
+		log.Fatalf("%s has been damaged on the disk, and its code cannot be trusted any more", e)
+	}}
+	if !w.StartIfSumIs(e.newChecksum().Sum32(), binary.BigEndian.Uint32(written[:])) {
+		return nil
+	}
+	return w
 }
 
 // matches reads a file of this entry, and compares it with its checksum.
@@ -55,6 +66,5 @@ func (e cacheEntry) writeChecked(file *os.File, d draft) bool {
 	if err == nil {
 		_, err = file.Write(sum.Sum(nil))
 	}
-	// Its time is set back, so that a write within the same tick of the clock voids a receipt too.
-	return file.Close() == nil && err == nil && os.Chtimes(file.Name(), time.Time{}, time.Now().Add(-2*time.Second)) == nil
+	return file.Close() == nil && err == nil
 }

@@ -81,7 +81,7 @@ func (u *user) run(t *testing.T, generation int) {
 }
 
 // The files of a cache, by kind.
-var kinds = map[string]string{"image": "*-[0-9]", "copy": "*-????????????????", "receipt": "*.checked", "lock": "*.lock0", "samples": "*.samples"}
+var kinds = map[string]string{"image": "*-[0-9]", "copy": "*-????????????????", "lock": "*.lock0", "samples": "*.samples"}
 
 // Each kind of file suffers each damage while one process is using it. That process, and one that starts afterwards,
 // must both go on to the last generation and compute what is right.
@@ -145,7 +145,6 @@ func TestAMappedFileKeepsItsBytes(t *testing.T) {
 	}
 }
 
-// A store through a mapping need not move a file's times, and so would not void a receipt.
 func TestAFileThatIsBeingWrittenIsNotUsed(t *testing.T) {
 	entry := cacheEntry(cacheDir(t) + "/image")
 	unmap(entry.store(noise(riscv.PageSize)))
@@ -166,11 +165,6 @@ func TestAFileThatIsBeingWrittenIsNotUsed(t *testing.T) {
 func TestAStaleFileIsNotRun(t *testing.T) {
 	for name, plant := range map[string]func(t *testing.T, other, ours cacheEntry) error{
 		"another program's": func(_ *testing.T, other, ours cacheEntry) error { return os.Rename(string(other), string(ours)) },
-		"with its receipt": func(t *testing.T, other, ours cacheEntry) error {
-			err := os.Rename(string(other), string(ours))
-			receipt, _ := os.ReadFile(string(other) + ".checked")
-			return errors.Join(err, os.WriteFile(string(ours)+".checked", receipt, 0o600))
-		},
 		"another build's": func(_ *testing.T, other, ours cacheEntry) error {
 			build, _ := hostIdentity()
 			cacheEntry(strings.Replace(string(ours), build, "0123456789abcdef", 1)).store(other.load())
@@ -320,7 +314,7 @@ func TestSamplesAreOpenInOneProcessAtATime(t *testing.T) {
 func TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor(t *testing.T) {
 	dir := cacheDir(t)
 	var inTime atomic.Bool
-	VouchForTextsWith(func() {
+	VouchForTextsWith(func([]byte) {
 		if images, _ := filepath.Glob(filepath.Join(dir, kinds["image"])); len(images) == 0 && settled(dir) {
 			inTime.Store(true)
 		}

@@ -157,11 +157,11 @@ func (f *file) first() (_ image, done func()) {
 	return loaded, func() { unmap(loaded) }
 }
 
-var textVoucher atomic.Pointer[func()]
+var textVoucher atomic.Pointer[func(text []byte)]
 
 // VouchForTextsWith has a function called between making a translation and sharing it. That ends the process if a text may have
 // changed meanwhile, since the cache would keep the wrong code under the right name.
-func VouchForTextsWith(vouch func()) { textVoucher.Store(&vouch) }
+func VouchForTextsWith(vouch func(text []byte)) { textVoucher.Store(&vouch) }
 
 // build returns the image of src from the cache if it can be put there, or else from private memory, or nil.
 func build(src *source, entry cacheEntry) image {
@@ -176,7 +176,7 @@ func build(src *source, entry cacheEntry) image {
 	var shared image
 	if d, err := translateOnAllCores(src, room); err == nil {
 		if vouch := textVoucher.Load(); vouch != nil {
-			(*vouch)()
+			(*vouch)(src.text)
 		}
 		if shared = entry.storeDraft(d); shared == nil && d.size() <= len(room) && claimPrivate(room[:d.size()]) {
 			built := room[:0]

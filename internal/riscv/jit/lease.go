@@ -30,8 +30,14 @@ import (
 type lease struct {
 	mutex  sync.Mutex
 	memory []byte
-	entry  cacheEntry
-	file   *os.File // nil once nothing is left to guard
+	backing
+}
+
+// A backing is the file that a mapping shows. It is zero once nothing is left to guard.
+type backing struct {
+	entry cacheEntry
+	file  *os.File
+	watch *hostfile.Watch
 }
 
 // leases has the lease of each guarded mapping, by its first byte.
@@ -71,7 +77,8 @@ var (
 	vouched atomic.Int64
 )
 
-// Vouch returns only if no mapped file has changed until now. A process that has been stopped for longer than Linux keeps a
+// Vouch returns only if no mapped file has been overwritten until now; hostfile.CheckWatched does the same for rot.
+// A process that has been stopped for longer than Linux keeps a
 // writer waiting runs on for a moment before it hears the signal, and nothing may come of what it does then.
 func Vouch() {
 	const trust = time.Second // far less than a writer waits
@@ -93,7 +100,7 @@ func Vouch() {
 	vouched.Store(int64(now))
 }
 
-// guard keeps a file open, and so its lease, until its mapping is unmapped. It reports whether it can.
+// guard keeps a file open, and so its lease, until its mapping is unmapped. It reports whether it can, and the file is whole.
 func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writers) bool {
 	leases.watched.Do(watchLeases)
 	leases.Lock()
@@ -101,9 +108,13 @@ func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writ
 	if writers == hostfile.CannotTell || len(leases.all) >= mostLeases() {
 		return false
 	}
+	watch := entry.watch(file, memory)
+	if watch == nil {
+		return false
+	}
 	// Linux would signal the thread that asked, which may have ended by then.
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETOWN, os.Getpid())
-	l := &lease{memory: memory, entry: entry, file: file}
+	l := &lease{memory: memory, backing: backing{entry, file, watch}}
 	leases.all[&memory[0]] = l
 	if l.broken() { // its signal may have come too early
 		go l.yield()
@@ -111,20 +122,23 @@ func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writ
 	return true
 }
 
-// unguard takes a mapping's lease off the list, and returns what it was on. The file is nil if there was none.
-func unguard(memory []byte) (cacheEntry, *os.File) {
+// unguard takes a mapping's lease off the list, stops its watch, and returns what it was on, if anything.
+func unguard(memory []byte) backing {
 	leases.Lock()
 	l := leases.all[&memory[0]]
 	delete(leases.all, &memory[0])
 	leases.Unlock()
 	if l == nil {
-		return "", nil
+		return backing{}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	file := l.file
-	l.file = nil
-	return l.entry, file
+	was := l.backing
+	l.backing = backing{}
+	if was.file != nil {
+		was.watch.Stop()
+	}
+	return was
 }
 
 func (l *lease) broken() bool {
@@ -154,7 +168,8 @@ func (l *lease) move() error {
 	if err != nil {
 		return err
 	}
-	entry, file := unguard(spare)
+	next := unguard(spare)
+	l.watch.Stop()
 	releasePrivate(spare) // its address is about to be free for others
 	size := uintptr(len(l.memory))
 	if _, err := unix.MremapPtr(unsafe.Pointer(&spare[0]), size, unsafe.Pointer(&l.memory[0]), size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED); err != nil {
@@ -162,7 +177,11 @@ func (l *lease) move() error {
 	}
 	codeMappings.Add(-1) // the two have become one
 	l.file.Close()
-	l.entry, l.file = entry, file
+	l.backing = next
+	if l.file != nil {
+		l.watch.Mapping = l.memory
+		l.watch.Start()
+	}
 	return nil
 }
 

@@ -4,7 +4,7 @@ package image
 
 // Disk gives a kernel the immutable files.
 //
-// A kernel's behaviour must not depend on the host, so Tree and Content never fail: a hash that is in a log
+// A kernel's behaviour must not depend on the host, so only CanGive may fail: a hash that is in a log
 // and not on the disk is a panic, which halts the kernel with a report. A call that can fail asks Node.CanRead first.
 type Disk interface {
 	// CanGive reports whether Content would succeed, or Tree for an index. Once it has said so, that holds for ever.
@@ -15,8 +15,18 @@ type Disk interface {
 
 	// Content returns the bytes of a file that is not empty. They are read-only, start on a page
 	// boundary and stay valid for ever; their capacity reaches to the next page boundary, with zeros.
+	// The host has to watch them for damage from then on, so Map and ReadAt are cheaper.
 	Content(Hash) []byte
+
+	// Map is Content for a caller that reads the bytes only for as long as it keeps the result.
+	Map(Hash) *Mapped
+
+	// ReadAt copies a file's bytes from an offset on, and returns how many there were.
+	ReadAt(file Hash, to []byte, offset int64) int
 }
+
+// Mapped is a file that is being read in place. Its Bytes are as Disk.Content describes them.
+type Mapped struct{ Bytes []byte }
 
 // PageSize is the alignment of what Disk.Content returns.
 const PageSize = 4096

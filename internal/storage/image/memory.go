@@ -63,6 +63,15 @@ func (d *MemoryDisk) Tree(h Hash) *Tree {
 	return t
 }
 
+// Map implements Disk.
+func (d *MemoryDisk) Map(h Hash) *Mapped { return &Mapped{d.Content(h)} }
+
+// ReadAt implements Disk.
+func (d *MemoryDisk) ReadAt(h Hash, to []byte, offset int64) int {
+	data := d.Content(h)
+	return copy(to, data[min(offset, int64(len(data))):])
+}
+
 // CanGive implements Disk.
 func (d *MemoryDisk) CanGive(h Hash) bool { return d.contents[h] != nil || d.trees[h] != nil }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +49,7 @@ type Disk struct {
 	contents map[image.Hash][]byte
 	unused   map[image.Hash][]byte // see Hold
 	trees    map[image.Hash]*image.Tree
+	watched  map[image.Hash]*watchedFile // see rot.go
 	mappings *atomic.Int64
 	spare    []byte // the unused end of the newest chunk
 	// chunk is the file that that shows, unless it is memory. spareAt is where spare starts in it.
@@ -61,11 +61,15 @@ type Disk struct {
 // Disk returns a new view of the store. What it maps stays until the process ends.
 func (s Store) Disk() *Disk {
 	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash][]byte{}, unused: map[image.Hash][]byte{},
-		trees: map[image.Hash]*image.Tree{}}
+		trees: map[image.Hash]*image.Tree{}, watched: map[image.Hash]*watchedFile{}}
 }
 
 // Content implements image.Disk.
-func (d *Disk) Content(h image.Hash) []byte { return insist(d, d.Read, h) }
+func (d *Disk) Content(h image.Hash) []byte {
+	data := insist(d, d.Read, h)
+	d.watchedFile(h).watchForever()
+	return data
+}
 
 // ErrNotYet is in the error of a Fetch that may succeed later.
 var ErrNotYet = errors.New("it has yet to be put back")
@@ -104,7 +108,7 @@ func (d *Disk) CanGive(h image.Hash) bool {
 	return err == nil
 }
 
-// Read is Content for callers that can handle an error.
+// Read is Content for callers that can handle an error. Vouch does not cover what is read from its result.
 func (d *Disk) Read(h image.Hash) ([]byte, error) {
 	d.mu.RLock()
 	data := d.contents[h]
@@ -165,6 +169,7 @@ func (d *Disk) OpenTree(h image.Hash) (*image.Tree, error) {
 				return nil, fmt.Errorf("%s: %w", d.store.object(h), errChanged)
 			}
 		}
+		d.watched[h].watchForever()
 		if t, err = image.Open(index); err != nil {
 			return nil, fmt.Errorf("%s: %w", d.store.object(h), err)
 		}
@@ -177,6 +182,7 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 	if data := d.contents[h]; data != nil {
 		return data, nil
 	}
+	delete(d.watched, h) // that of a file which was only held
 	data, err := d.readLocked(h)
 	if err != nil && d.unused[h] != nil {
 		if data = make([]byte, len(d.unused[h])); copyIfWhole(data, d.unused[h], h) {
@@ -239,20 +245,25 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	}
 	leased := d.guard != nil && lease(fd) // first, so that what stat says stays true
 	var st unix.Stat_t
-	var mapped, intact bool
+	var mapped bool
+	var sums hostfile.Sums
 	switch err = unix.Fstat(fd, &st); {
 	case err != nil || st.Size == 0:
 	case (leased || d.guard == nil) && d.mayMap(st.Size):
 		if data, err = d.mapFile(fd, int(st.Size)); err == nil {
-			mapped, err = true, unlessItFaults(func() { intact = d.store.isIntact(h, &st, data) })
+			mapped, err = true, hostfile.UnlessItFaults(func() { sums = d.store.check(h, &st, data) })
 		}
 	default:
 		if data, err = d.copyLocked(fd, int(st.Size)); err == nil {
-			err = unlessItFaults(func() { intact = d.store.isIntactCopy(h, data) })
+			err = hostfile.UnlessItFaults(func() { sums = d.store.checkCopy(h, data) })
 		}
-		if intact { // or else each new try would take more room
+		if sums != nil { // or else each new try would take more room
 			d.spare, d.spareAt = d.spare[cap(data):], d.spareAt+int64(cap(data))
 		}
+	}
+	intact := sums != nil
+	if intact && d.guard != nil && (mapped || d.chunk != nil) {
+		d.noteMappingLocked(h, data, sums)
 	}
 	if leased && mapped && intact {
 		d.guard.keep(fd, h)
@@ -270,21 +281,6 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		return nil, errDamaged
 	}
 	return data, nil
-}
-
-// unlessItFaults is for a read of a mapping. Linux answers that with SIGBUS where a read of the file would fail, as for a bad sector.
-func unlessItFaults(read func()) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		p := recover()
-		if _, faulted := p.(interface{ Addr() uintptr }); faulted {
-			err = unix.EIO
-		} else if p != nil {
-			panic(p)
-		}
-	}()
-	read()
-	return nil
 }
 
 // removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays

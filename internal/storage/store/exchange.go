@@ -250,15 +250,13 @@ func (s Store) readTree(h image.Hash) (*image.Tree, error) {
 	if h == (image.Hash{}) {
 		return image.Empty(), nil
 	}
-	var st unix.Stat_t
-	unknown := unix.Stat(s.object(h), &st)
 	index, err := os.ReadFile(s.object(h))
-	if err = cmp.Or(err, unknown); isGone(err) {
+	if isGone(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, unreadable(err)
 	}
-	if !s.isIntact(h, &st, index) {
+	if s.checkCopy(h, index) == nil {
 		s.removeDamaged(h)
 		return nil, fmt.Errorf("%s: %w", s.object(h), errDamaged)
 	}

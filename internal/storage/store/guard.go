@@ -25,7 +25,7 @@ import (
 // sends SIGIO. The store is given a new file under the name, and the mappings move to that before the writer gets the old one.
 // A file that cannot have a lease is copied, and the copy is checked.
 //
-// Invariant: once Vouch has returned, no byte that the Disk had given until then has been overwritten.
+// Invariant: once Vouch has returned, no byte that the Disk had given until then has been overwritten, or has rotted (rot.go).
 
 type guard struct {
 	store   Store
@@ -57,6 +57,7 @@ func (d *Disk) Vouch() {
 			g.yieldAll()
 			g.vouched.Store(int64(now))
 		}
+		hostfile.CheckWatched()
 	}
 }
 

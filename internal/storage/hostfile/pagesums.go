@@ -1,0 +1,51 @@
+package hostfile
+
+import (
+	"hash/crc32"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// SumBlock is how many bytes each checksum of a Sums covers.
+const SumBlock = 4096
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sums lets any part of a file be checked without reading the rest. It has a seed, and then the running CRC-32C
+// at the end of each block. So the last is the checksum of the whole file.
+type Sums []uint32
+
+// SumsOf returns the Sums of a file's bytes.
+func SumsOf(seed uint32, data []byte) Sums {
+	sums := append(make(Sums, 0, len(data)/SumBlock+2), seed)
+	for at := 0; at < len(data); at += SumBlock {
+		seed = crc32.Update(seed, castagnoli, data[at:min(at+SumBlock, len(data))])
+		sums = append(sums, seed)
+	}
+	return sums
+}
+
+// Whole is the checksum of all the file.
+func (s Sums) Whole() uint32 { return s[len(s)-1] }
+
+// Match reports whether part is what the file has at an offset. It must begin with a block, and end with one or with the file.
+func (s Sums) Match(part []byte, offset int) bool {
+	first, end := offset/SumBlock, (offset+len(part)+SumBlock-1)/SumBlock
+	return crc32.Update(s[first], castagnoli, part) == s[end]
+}
+
+// UnlessItFaults runs a read of a mapped file. Linux answers that with SIGBUS where read(2) would fail, as for a bad sector.
+func UnlessItFaults(read func()) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		p := recover()
+		if _, faulted := p.(interface{ Addr() uintptr }); faulted {
+			err = unix.EIO
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	read()
+	return nil
+}
