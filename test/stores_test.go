@@ -366,7 +366,7 @@ func TestAJobWhoseIndexIsLostOnItsWayIsRefused(t *testing.T) {
 	onHost(t, dir, ": >telltale")
 	run(t, on(t, chip, "fault", "pause", "0"))
 	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "telltale"))
-	if !eventually(func() bool { return len(must(filepath.Glob(chip.State+"/files/objects/*"))(t)) > 0 }) {
+	if !eventually(func() bool { return onHost(t, chip.State, "grep -rls telltale files/objects || true") != "" }) {
 		t.Fatal("there is no second copy")
 	}
 	onHost(t, home, "rm $(grep -rl telltale objects "+chip.State+"/files/objects)")

@@ -91,6 +91,9 @@ func (c *Chip) diagnose(instances []InstanceStatus) error {
 			}
 			return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
 		}
+		if inst.lostFile && len(inst.leads) > 0 {
+			return fmt.Errorf("instance %d waits for %s; the chip then goes on by itself", inst.ID, inst.awaited)
+		}
 		for _, k := range inst.leads {
 			if k.State == instance.Halted {
 				return errors.New(k.Reason)

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -101,7 +102,10 @@ func serve(state string, args []string) error {
 	disk.Guard()
 	jit.VouchForTextsWith(disk.VouchFor)
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.putBack(disk, file), store.ErrCannotKeep) }
+	disk.WaitsForLost, cfg.LostFile = true, disk.Lost
 	go c.keepStored(ctx, disk)
+	var spares sync.WaitGroup
+	spares.Go(func() { c.keepSpares(ctx, disk) })
 	err = instance.Serve(ctx, cfg, c.factoryOn(disk, kernel.Host{Overflow: instance.NewOverflow(cfg)}))
 	if !c.Fleeting || ctx.Err() == nil { // or else the chip ends for good
 		_ = c.putBack(disk, disk.Unstored()...) // it has logged why
@@ -109,6 +113,7 @@ func serve(state string, args []string) error {
 	if err != nil || ctx.Err() == nil {
 		return err
 	}
+	spares.Wait()
 	_ = touch(c.process(id).sealMark()) // without it, `down` only does the same again
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"slices"
 	"time"
 
@@ -88,6 +89,35 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 			whole, rest = began, max(rest, min(restShare*time.Since(began), 4*lookEvery))
 		}
 	}
+}
+
+// keepSpares gives each file that an instance has read a second copy in the state folder, within seconds. A replay cannot do without
+// those files, and the store has only one copy of the image's. It returns when ctx is done and it has tried once more.
+func (c *Chip) keepSpares(ctx context.Context, disk *store.Disk) {
+	// All are gone through again now and then, since spares that nobody has wanted for long make way for others.
+	const lookEvery, renewEvery = 2500 * time.Millisecond, 10 * time.Minute
+	kept, renewed := 0, time.Now()
+	for running := !c.IsTemporary(); running; {
+		running = sleep(ctx, lookEvery)
+		if time.Since(renewed) > renewEvery {
+			kept, renewed = 0, time.Now()
+		}
+		used := disk.Used()
+		if kept == len(used) || !c.needsSpares() {
+			continue
+		}
+		err := c.spare().KeepUsed(c.Store, used[kept:])
+		if err != nil {
+			log.Print(err)
+		}
+		kept = len(used)
+	}
+}
+
+// needsSpares reports that no host is known to have another store. Hosts that share one have spares of their jobs' files already.
+func (c *Chip) needsSpares() bool {
+	_, err := os.Stat(string(c.spare()))
+	return len(c.Hosts) < 2 || err == nil
 }
 
 func (c *Chip) putBack(disk *store.Disk, files ...image.Hash) error {

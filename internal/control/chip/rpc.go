@@ -103,6 +103,7 @@ type sighting struct {
 	WaitsForRoom bool
 	Detours      []replica.Detour
 	Awaited      string
+	LostFile     bool
 }
 
 // unreachableError is the failure of an RPC that may not have been done.

@@ -79,6 +79,7 @@ type InstanceStatus struct {
 	Reason string `json:"reason,omitempty"`
 
 	awaited      string
+	lostFile     bool
 	leads        []instance.KernelStatus
 	clockAhead   time.Duration
 	detours      []replica.Detour
@@ -166,6 +167,7 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
+				s.lostFile = o.Instances[i].LostFile
 				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
 			}
 			if s.State == instance.Up && s.seating.Version < version {
@@ -210,7 +212,7 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 			told = instance.Status{State: Silent}
 		}
 		s.State, s.Reason, s.Leads, s.ClockAhead = told.State, told.Reason, told.Kernels, told.ClockAhead
-		s.Detours, s.Awaited = told.Detours, told.Awaited
+		s.Detours, s.Awaited, s.LostFile = told.Detours, told.Awaited, told.LostFile
 		s.Seating, s.WaitsForRoom = told.Seating, told.WaitsForRoom
 	}
 	return s

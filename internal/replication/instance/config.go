@@ -106,6 +106,8 @@ type Config struct {
 	MadeFile func() `json:"-"`
 	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.
 	PutBack func(file [32]byte) (held bool) `json:"-"`
+	// LostFile, if it is set, describes a file that a machine waits for and of which no copy is left, or returns nil.
+	LostFile func() error `json:"-"`
 }
 
 func (c Config) check() error {

@@ -258,6 +258,11 @@ func (s *server) status() []byte {
 	told := s.node.Status()
 	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
 	status.Awaited, _ = awaited.Load().(string)
+	if s.cfg.LostFile != nil {
+		if lost := s.cfg.LostFile(); lost != nil {
+			status.Awaited, status.LostFile = "a file of which no copy is left: "+lost.Error(), true
+		}
+	}
 	status.Seating, status.WaitsForRoom = told.Seating, s.waitsForRoom
 	s.describeDate(&status)
 	text, err := json.Marshal(status)

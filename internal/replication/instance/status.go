@@ -45,6 +45,8 @@ type Status struct {
 	// Awaited is what its kernels cannot go on without: see Await.
 	Awaited string          `json:"awaited,omitempty"`
 	Seating replica.Seating `json:"seating"`
+	// LostFile says that what is Awaited will not come unless the user brings it back.
+	LostFile bool `json:"lost_file,omitempty"`
 	// WaitsForRoom says that it has Failed for a full disk, and will start again by itself.
 	WaitsForRoom bool `json:"waits_for_room,omitempty"`
 	// Date is in Unix nanoseconds, or zero while it is not known. The host's own clock is ClockAhead of it.

@@ -186,7 +186,11 @@ func (l *leader) loadEngine() error {
 		}
 		l.restore(&saved)
 	}
-	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, verdictsIn(l.g.store.log))
+	verdicts := verdictsIn(l.g.store.log)
+	if len(verdicts) > 0 {
+		l.saver.readAt = l.n.now
+	}
+	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, verdicts)
 	return nil
 }
 
@@ -370,6 +374,11 @@ func (l *leader) propose() {
 		}
 		w.saves = l.saver.next
 		l.post.stakeClaims()
+		if w.saves {
+			l.saver.readAt = 0
+		} else if len(l.unlogged.untold) > 0 {
+			l.saver.readAt = l.n.now
+		}
 		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
 		early = l.runsAhead() && !w.saves && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)

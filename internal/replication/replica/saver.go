@@ -61,6 +61,8 @@ type saver struct {
 	heaps int64
 	// peak is the greatest weight since.
 	peak uint64
+	// readAt is when the kernel was last seen to read a file that a replay would need, or zero if there is none.
+	readAt int64
 
 	budget
 }
@@ -112,6 +114,13 @@ func (v *saver) couldShed(p *progress) bool {
 	return p.idle && p.hints.Lasting > muchSpare/4 && v.n.reached(v.orderedAt+trimAfter)
 }
 
+// couldForgetReads reports that a kernel has come to rest, and that only its replay still needs the files that it has read. If those
+// were lost, the kernel could not be restarted. An idle kernel would otherwise keep its log, and that need, for ever.
+func (v *saver) couldForgetReads(p *progress) bool {
+	const rest, mostUnsaved = 15 * second, 16 << 20
+	return v.readAt != 0 && p.idle && p.unsaved < mostUnsaved && v.n.reached(v.readAt+rest)
+}
+
 // longestLog bounds the part of a log that grows with its machine. Every seat has the log in memory, and no allowance counts it.
 // A large machine may have a small part of its size, or it would do nothing but be saved.
 func (cfg *Config) longestLog(size int64) int64 {
@@ -144,7 +153,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 		return v.fits(p)
 	}
 	free := v.wanted || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
-	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.pastItsPeak(p) && !v.couldDropGarbage(p) {
+	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.pastItsPeak(p) && !v.couldDropGarbage(p) && !v.couldForgetReads(p) {
 		return false
 	}
 	// Whatever the estimate says, the kernel does not spend most of its time being saved.

@@ -34,7 +34,7 @@ func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 		return check()
 	}
 	defer f.Close()
-	awaitLock(f)
+	AwaitLock(f, checkPatience)
 	if vouched() {
 		return true
 	}
@@ -58,15 +58,13 @@ func Leave(path string, receipt []byte) {
 	}
 }
 
-const (
-	// checkPatience is how long a process waits for another's check. That one may have been stopped.
-	checkPatience = 300 * time.Millisecond
-	checkPoll     = 2 * time.Millisecond
-)
+// checkPatience is how long a process waits for another's check. That one may have been stopped.
+const checkPatience = 300 * time.Millisecond
 
-// awaitLock locks a file until it is closed, or gives up.
-func awaitLock(f *os.File) {
-	for start := time.Now(); time.Since(start) < checkPatience; time.Sleep(checkPoll) {
+// AwaitLock locks a file until it is closed, or gives up after some time.
+func AwaitLock(f *os.File, patience time.Duration) {
+	const tries = 150
+	for start := time.Now(); time.Since(start) < patience; time.Sleep(patience / tries) {
 		if unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK {
 			return
 		}

@@ -35,7 +35,7 @@ func TestAStoppedCheckerHoldsNobodyUpAndVouchesForNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer held.Close()
-	awaitLock(held)
+	AwaitLock(held, checkPatience)
 	if Intact(new(unix.Stat_t), path, func() bool { return false }) {
 		t.Error("a bad file was accepted")
 	}

@@ -5,7 +5,7 @@ package image
 // Disk gives a kernel the immutable files.
 //
 // A kernel's behaviour must not depend on the host, so only CanGive may fail: a hash that is in a log
-// and not on the disk is a panic, which halts the kernel with a report. A call that can fail asks Node.CanRead first.
+// and not on the disk is waited for, or is a panic. A call that can fail asks Node.CanRead first.
 type Disk interface {
 	// CanGive reports whether Content would succeed, or Tree for an index. Once it has said so, that holds for ever.
 	CanGive(Hash) bool

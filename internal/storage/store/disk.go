@@ -39,15 +39,19 @@ type Disk struct {
 	Fetch func(h image.Hash, into Receiver) error
 	// GivesUp, likewise, is for one who can do without any file: Content and Tree then panic where they would wait.
 	GivesUp bool
+	// WaitsForLost, likewise, has them wait even for a file of which no copy is left, since the user may bring it back.
+	WaitsForLost bool
 
 	store  Store
 	guard  *guard   // see Guard
 	missed sync.Map // has the files whose loss has been logged
+	lost   sync.Map // has the error of each file that WaitsForLost waits for
 	spoilt sync.Map // has those that cannot be put back (putback.go)
 
 	mu       sync.RWMutex
 	contents map[image.Hash][]byte
 	unused   map[image.Hash][]byte // see Hold
+	used     []image.Hash          // has those of contents and unused, in the order in which they were read
 	trees    map[image.Hash]*image.Tree
 	watched  map[image.Hash]*watchedFile // see rot.go
 	mappings *atomic.Int64
@@ -74,18 +78,38 @@ func (d *Disk) Content(h image.Hash) []byte {
 // ErrNotYet is in the error of a Fetch that may succeed later.
 var ErrNotYet = errors.New("it has yet to be put back")
 
-// insist is for a kernel that has no way to do without a file. It waits while there is hope, and otherwise halts.
+// insist is for a kernel that has no way to do without a file. It waits while there is hope, and otherwise panics.
 func insist[T any](d *Disk, get func(image.Hash) (T, error), h image.Hash) T {
-	for {
+	for tries := 0; ; tries++ {
 		got, err := get(h)
 		if err == nil {
+			if tries > 0 {
+				d.lost.Delete(h)
+			}
 			return got
-		} else if d.GivesUp || !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrUnreadable) {
+		}
+		lost := !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrUnreadable)
+		if d.GivesUp || lost && !d.WaitsForLost {
 			panic(err)
 		}
-		log.Printf("waiting, since %v", err)
+		if lost {
+			d.lost.Store(h, err)
+		}
+		if tries%60 == 0 {
+			log.Printf("waiting, since %v", err)
+		}
 		time.Sleep(time.Second)
 	}
+}
+
+// Lost describes a file that a kernel waits for, and of which no copy is left. It is nil if there is none.
+func (d *Disk) Lost() error {
+	for h, err := range d.lost.Range {
+		if !d.store.Has(h.(image.Hash)) {
+			return err.(error)
+		}
+	}
+	return nil
 }
 
 // readPatience is how long a file may be unreadable before the calls that want it fail. Only tests change it.
@@ -202,7 +226,7 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",
 			d.store, h, err)
 	}
-	d.contents[h] = data
+	d.contents[h], d.used = data, append(d.used, h)
 	d.spoilt.Delete(h) // that was what it held before
 	return data, nil
 }

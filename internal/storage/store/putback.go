@@ -25,13 +25,20 @@ func (d *Disk) Hold(h image.Hash) {
 		return
 	}
 	if data, err := d.readLocked(h); err == nil {
-		d.unused[h] = data
+		d.unused[h], d.used = data, append(d.used, h)
 	}
 }
 
 func copyIfWhole(to, mapped []byte, h image.Hash) bool {
 	_, err := io.ReadFull(mapping{bytes.NewReader(mapped)}, to)
 	return err == nil && image.Sum(to) == h
+}
+
+// Used lists the files that the Disk has read, oldest first. The list only grows, and the caller must not change it.
+func (d *Disk) Used() []image.Hash {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.Clip(d.used)
 }
 
 // Unstored lists the files that the Disk has read, and that the store has lost since.

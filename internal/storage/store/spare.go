@@ -34,7 +34,7 @@ const (
 func (p Spare) Restore(into Receiver, files []image.Hash) error { return Store(p).CopyTo(into, files) }
 
 // Keep returns when the spares of some trees of a store are on the disk, as far as there is room. It leaves out the
-// files of the chip's image, which a job's own root has too: those are many, and the image can be imported again.
+// files of the chip's image, which a job's own root has too: those are many, and few are ever used (KeepUsed).
 func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error {
 	files, err := from.Files(trees...)
 	ofImage, unread := from.Contents(chipImage)
@@ -45,7 +45,30 @@ func (p Spare) Keep(from Store, trees []image.Hash, chipImage image.Hash) error 
 	for _, h := range ofImage {
 		leftOut[h] = true
 	}
-	files = slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] })
+	return p.keepFiles(from, slices.DeleteFunc(files, func(h image.Hash) bool { return leftOut[h] }))
+}
+
+// KeepUsed is Keep for single files, which an instance has read. It passes over those that the store has lost.
+// All of a host's instances read the same compiler, so they take turns.
+func (p Spare) KeepUsed(from Store, files []image.Hash) error {
+	lacking := slices.DeleteFunc(slices.Clone(files), func(h image.Hash) bool { return p.renew(h) || !from.Has(h) })
+	if len(lacking) == 0 {
+		return nil
+	}
+	err := os.Mkdir(string(p), 0o700) // but not its parent, which may have been removed on purpose
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return unlessFull(err)
+	}
+	dir, err := os.Open(string(p))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	hostfile.AwaitLock(dir, 5*time.Second) // its holder may have been stopped
+	return p.keepFiles(from, lacking)
+}
+
+func (p Spare) keepFiles(from Store, files []image.Hash) error {
 	if err := Store(p).makeParts("objects", "tmp"); err != nil {
 		return unlessFull(err)
 	}

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/store"
+)
+
+// rotSectors changes a text in the image of a mounted disk, where Linux does not see it happen.
+func rotSectors(t *testing.T, disk, diskImage, right, wrong string) {
+	f := must(os.OpenFile(diskImage, os.O_RDWR, 0))(t)
+	defer f.Close()
+	onHost(t, disk, "sync -f .")
+	found := false
+	for start, err := f.Seek(0, unix.SEEK_DATA); err == nil; start, err = f.Seek(start, unix.SEEK_DATA) {
+		data := make([]byte, must(f.Seek(start, unix.SEEK_HOLE))(t)-start)
+		must(f.ReadAt(data, start))(t)
+		if at := bytes.Index(data, []byte(right)); at >= 0 {
+			must(f.WriteAt([]byte(wrong), start+int64(at)))(t)
+			found = true
+		}
+		start += int64(len(data))
+	}
+	if !found {
+		t.Fatalf("%q is not on the disk", right)
+	}
+}
+
+// evict has Linux drop a file from memory, as it would for want of that, although a process has it mapped.
+func evict(t *testing.T, pid int, path string) {
+	process := must(unix.PidfdOpen(pid, 0))(t)
+	defer unix.Close(process)
+	for line := range strings.Lines(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid)))(t))) {
+		var start, end uintptr
+		must(fmt.Sscanf(line, "%x-%x", &start, &end))(t)
+		if strings.HasSuffix(line, path+"\n") {
+			unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(process), uintptr(unsafe.Pointer(&[2]uintptr{start, end - start})), 1, unix.MADV_PAGEOUT, 0, 0)
+		}
+	}
+	f := must(os.Open(path))(t)
+	defer f.Close()
+	must(0, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))(t)
+}
+
+func TestAGuestNeverReadsRotInAFileThatIsInUse(t *testing.T) {
+	t.Parallel()
+	program := compile(t, crossCompiler, "testdata/rereader.c")
+	for _, way := range []string{"read", "mapped", "rewritten"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			disk, diskImage := ownDisk(t)
+			home, root, line := disk+"/store", smallImage(t), "right "+rand.Text()+"\n"
+			content := line + strings.Repeat(".", 4<<20)
+			must(0, os.WriteFile(root+"/source", []byte(content), 0o644))(t)
+			chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "1", "--image", root)
+			// One large write gives the file large folios, which Linux evicts on request even if one process maps them twice.
+			must(0, os.WriteFile(disk+"/copy", []byte(content), 0o400))(t)
+			must(0, os.Rename(disk+"/copy", objectIn(home, content)))(t)
+			args := []string{program, way, "/source"}
+			if way == "rewritten" {
+				args = []string{"--dir", root, program, way, "source"}
+			}
+			s := begin(t, on(t, chip, "exec", args...))
+			s.await(line)
+			if !eventually(func() bool { return isThere(objectIn(chip.State+"/files", content)) }) {
+				t.Fatal("the file gets no second copy")
+			}
+			rotSectors(t, disk, diskImage, line, "wrong")
+			evict(t, status(t, chip).Instances[0].PID, objectIn(home, content))
+			if !bytes.HasPrefix(must(os.ReadFile(objectIn(home, content)))(t), []byte("wrong")) {
+				t.Skip("this Linux does not evict a page on request if it is mapped twice")
+			}
+			s.enter("\n")
+			s.await(line + line)
+			s.stdin.Close()
+			expect(t, "the output", s.ends(0), line+line)
+		})
+	}
+}
