@@ -12,6 +12,7 @@ const (
 	errSpread again = iota // at the shard that the name's hash picks
 	errBusy                // after a while, having let go of all names
 	errMoves               // with the volume's moves of directories held up
+	errAbsent              // when a live folder has a server again
 )
 
 func (again) Error() string { return "the request must be made again" }

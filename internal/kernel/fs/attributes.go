@@ -31,6 +31,7 @@ type want uint8
 const (
 	wantName want = iota
 	wantAttributes
+	wantFetched // the attributes, of a file whose bytes are on the chip
 	wantContent
 	wantTimes   // the attributes, with times that are up to date
 	wantProgram // the attributes, or ETXTBSY if it is open for writing
@@ -38,8 +39,10 @@ const (
 
 // metBy reports whether a call can go by attributes that it has found without asking.
 func (w want) metBy(a *Attributes) bool {
-	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written)
+	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched)
 }
+
+func (w want) needsBytes() bool { return w == wantFetched || w == wantContent || w == wantProgram }
 
 // peekAttributes returns a file's attributes if that takes no message.
 func (s *state) peekAttributes(n *node.Node, f Node) (Attributes, bool) {
@@ -89,6 +92,7 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	// The home has no grant that a writer would recall, so an exec there takes its turn.
 	if !ask.Begun() && !(w == wantProgram && f.Volume.writable() && s.inodes.Look(f.Inode) != nil) {
 		if a, ok := s.peekAttributes(t.Node, f); ok && w.metBy(&a) {
+			a.setOwner(f.Volume.shown(a.owner()))
 			return a, nil
 		}
 		if w == wantTimes && f.Inode.Home != t.Node.ID {
@@ -99,6 +103,7 @@ func (s *state) acquire(t *node.Task, ask *node.Ask, f Node, w want) (Attributes
 	if err != nil {
 		return Attributes{}, err
 	}
+	g.Attributes.setOwner(f.Volume.shown(g.Attributes.owner()))
 	return g.Attributes, nil
 }
 
@@ -149,10 +154,17 @@ type fetchAttributes struct {
 	collected bool
 	stores    node.Ask
 	census    *census
+	fetch     node.Ask
 }
 
 func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
+	if r.fetch.Begun() {
+		if err := r.fetch.Do(t, n.ID, nil); err != nil {
+			return nil, err
+		}
+		r.fetch = node.Ask{}
+	}
 	in, err := s.inode(n, r.File)
 	if err != nil {
 		return nil, err
@@ -166,8 +178,15 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
 	}
+	if in.Unfetched && (r.Want.needsBytes() || r.Size > 0) {
+		s.endTurn(t, r.File.Inode, in)
+		if err := r.fetch.Do(t, n.ID, &fetchBytes{File: r.File}); err != nil {
+			return nil, err
+		}
+		return r.Serve(t)
+	}
 	if r.Want == wantTimes {
-		if err := in.collectStores(t, &r.stores); err != nil {
+		if err := in.collectStores(t, r.File.Inode, &r.stores); err != nil {
 			return nil, err
 		}
 	}
@@ -187,7 +206,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	g := in.grant(t, r.File, r.Want)
-	g.Data = data
+	if g.Data = data; r.Want == wantTimes && in.live != nil && t.From != n.ID {
+		g.Neighbours = s.neighboursOf(t, r.File)
+	}
 	return g, nil
 }
 
@@ -234,11 +255,15 @@ func (s *state) grantable(n *node.Node, r Ref) *inode {
 type grantAttributes struct {
 	Inode      node.Name // zero if they are good only for once
 	Attributes Attributes
-	Content    []byte // all of a small file, as part of the grant
-	Data       []byte // what was to be read, unless there is Content
+	Content    []byte      // all of a small file, as part of the grant
+	Data       []byte      // what was to be read, unless there is Content
+	Neighbours *grantNames // see grantNeighbours
 }
 
 func (g *grantAttributes) Install(n *node.Node) {
+	if g.Neighbours != nil {
+		g.Neighbours.Install(n)
+	}
 	if g.Inode == (node.Name{}) {
 		return
 	}

@@ -48,7 +48,7 @@ func (s *state) countAccess(file Ref, kind access, more int32) {
 	if s.accesses[file.Inode] = a; a.Count[writing]+a.Count[running] == 0 {
 		delete(s.accesses, file.Inode)
 	}
-	if volume := file.Volume.Name(); kind == writing && file.Volume.Kind == Job {
+	if volume := file.Volume.Name(); kind == writing && (file.Volume.Kind == Job || file.Volume.Kind == Live) {
 		if s.volumeWriters[volume] += more; s.volumeWriters[volume] == 0 {
 			delete(s.volumeWriters, volume)
 		}

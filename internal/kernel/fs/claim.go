@@ -45,6 +45,7 @@ type claim struct {
 	recalled bool   // the class has been
 	prepared bool
 	report   node.Ask
+	names    listWait
 }
 
 // lock returns nil when it is t's turn. The slot then shows the name as it is.
@@ -81,6 +82,9 @@ func (c *claim) join(t *node.Task, p place) error {
 		return sh.waits.Wait(t)
 	case !sh.hasShare(n, p.Name):
 		return errSpread
+	}
+	if p.Dir.Volume.Kind == Live && p.Name != ".." {
+		gatewayPart.Of(n).unpackIfEvicted(n, p.Dir)
 	}
 	c.shard, c.slot = sh, sh.slot(n, p.Name)
 	if c.slot.claims++; c.slot.claims == 1 {

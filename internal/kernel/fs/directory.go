@@ -97,8 +97,9 @@ func (p polled) Install(n *node.Node) {
 		in.Mtime, in.directory.stamped = p.Changed, p.Changed
 	}
 	in.Ctime = max(in.Ctime, p.Changed)
-	in.directory.subdirs += p.Subdirs
-	in.Links = 2 + uint32(max(in.directory.subdirs, 0))
+	if in.directory.subdirs += p.Subdirs; in.Links > 1 { // some of the hosts' file systems do not count
+		in.Links = 2 + uint32(max(in.directory.subdirs, 0))
+	}
 	if !p.Busy {
 		in.directory.changing.Remove(p.Shard)
 	}

@@ -126,8 +126,7 @@ func (g *GetSeals) Apply(t *node.Task, d *caps.Description) (any, error) {
 	return a.Seals, err
 }
 
-// Inspect is the Operation of fsync and of advice about caching, which have only to check the file: a write is
-// saved when it returns. Its answer is Inspected.
+// Inspect is the Operation of advice about caching, which has only to check the file. Its answer is Inspected.
 type Inspect struct{}
 
 // Inspected is what is known of an open file with no message to its inode's home.

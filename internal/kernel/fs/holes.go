@@ -31,6 +31,9 @@ func (r seekHole) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if in.Unfetched {
+		return r.find(in.Size, nil)
+	}
 	return r.find(in.Size, in.object)
 }
 

@@ -31,10 +31,13 @@ type Attributes struct {
 	WasProgram, Written bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool
-	Device   uint64
+	// Unfetched says that its bytes are only on the host, whatever Object has. Denied and Foreign are as in a foldermsg.Stat.
+	Unfetched, Foreign bool
+	Denied             uint8
+	Device             uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
-	// Number is the st_ino of a file that has moved, and so has a new name. Otherwise it is zero.
+	// Number is the st_ino of a file that is the host's, or has moved and so has a new name. Otherwise it is zero.
 	Number uint64
 }
 
@@ -42,7 +45,7 @@ func (a *Attributes) hasObject() bool { return a.Object != vm.ObjectID{} }
 
 // isSmall reports whether the file's bytes can be granted with its attributes, and recalled with them.
 func (a *Attributes) isSmall() bool {
-	return a.hasObject() && !a.Mapped && a.Size > 0 && a.Size <= smallFile
+	return a.hasObject() && !a.Mapped && !a.Unfetched && a.Size > 0 && a.Size <= smallFile
 }
 
 func (a *Attributes) stat(r Ref) abi.Stat {
@@ -75,6 +78,7 @@ type inode struct {
 	line      coherence.Line
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
+	live      *liveInode
 	xattrs    *xattrs
 	trails    []trail // see locate.go
 	lostName  bool    // some name of it has been removed
@@ -140,7 +144,9 @@ func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner)
 	}
 	vm.Of(t.Node).AddOverhead(inodeOverhead)
 	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
-	in.UID, in.GID = owner.UID, owner.GID
+	if in.setOwner(v.stored(owner)); v.Kind == Live {
+		in.live, in.Denied = &liveInode{gateway: v.Anchor}, v.deniedBy(mode)
+	}
 	s.inodes.Set(r.Inode, in)
 	return r, in, nil
 }
@@ -179,7 +185,9 @@ func (s *state) failTurn(t *node.Task, name node.Name, in *inode, err error) err
 // whether their holders have it open.
 func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	switch {
-	case in.Links > 0 || in.kept || in.opens > 0 || len(in.users) > 0 || in.line.Busy() || in.ownershipBusy():
+	case in.isLinked() || in.kept || in.isOpen() || in.line.Busy() || in.ownershipBusy():
+	case in.live != nil && in.live.kept:
+		in.tellIfUnused(n, name)
 	case len(in.line.Holders()) > 0:
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
 	default:

@@ -55,6 +55,7 @@ func NewInotify(n *node.Node, flags uint32) caps.Ticket {
 }
 
 func (in *inotify) take(t *node.Task, _ *node.Round, e event) {
+	e.File = e.File.key()
 	w := in.watches[e.File]
 	if w == nil || e.Unlinked && w.mask&abi.IN_EXCL_UNLINK != 0 {
 		return
@@ -167,6 +168,11 @@ func (p *Path) Watchable(t *node.Task, onlyDirectory bool) (Node, error) {
 	case p.found.Type == foreign:
 		return Node{}, abi.EINVAL
 	}
+	if p.found.Type == abi.S_IFDIR && p.found.Volume.Kind == Live { // its server watches it once it has been listed
+		if err := p.ask.Do(t, p.found.Inode.Home, &listShard{Dir: p.found.Ref, After: math.MaxInt64}); err == node.ErrWait {
+			return Node{}, err
+		}
+	}
 	return p.found, p.require(t, abi.R_OK, wantAttributes)
 }
 
@@ -199,7 +205,7 @@ func (op *AddWatch) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (op *AddWatch) add(t *node.Task, in *inotify) error {
-	file := op.File.Ref
+	file := op.File.key()
 	w := in.watches[file]
 	switch {
 	case w != nil && op.Mask&abi.IN_MASK_CREATE != 0:

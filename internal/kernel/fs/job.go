@@ -57,6 +57,9 @@ type Contents struct {
 	Owner    cred.Owner
 }
 
+// NewVolume makes one of a job's volumes, anchored on n, to be mounted at once.
+func NewVolume(n *node.Node, c Contents) Volume { return part.Of(n).newVolume(n, c, 0) }
+
 // newVolume makes one of a job's volumes. role is rootNumber, or 0.
 func (s *state) newVolume(n *node.Node, c Contents, role uint32) Volume {
 	const volumes = 1 << 29

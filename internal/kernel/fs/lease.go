@@ -173,7 +173,7 @@ func (b *LeaseBreak) Before(t *node.Task, p *Path, flags uint32) error {
 // Step breaks the leases of the file that p has led to, which is opened with these flags.
 func (b *LeaseBreak) Step(t *node.Task, p *Path, flags uint32) error {
 	if b.round.Len() == 0 {
-		for _, i := range watchPart.Of(t.Node).interests[p.found.Ref] {
+		for _, i := range watchPart.Of(t.Node).interests[p.found.key()] {
 			if i.mask == aboutToOpen {
 				b.round.Ask(t, i.watcher.Home, &breakLease{Watcher: i.watcher, Flags: flags})
 			}

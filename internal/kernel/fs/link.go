@@ -60,6 +60,7 @@ type linking struct {
 	searching bool // the name that it was opened by is of no use
 	search    node.Round
 	backoff   backoff
+	rewrite   node.Ask
 }
 
 func (p *Path) countLink(t *node.Task, to *Path) error {
@@ -105,7 +106,11 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 	}
 	l := allocate(&p.progress().linking)
 	if links, _ := edit[uint32](t, &p.ask, p.found.Ref, nil); links == 1 { // O_TMPFILE has made it, and it has had no name
-		return to.addName(t, &to.ask, file)
+		old, err := to.addName(t, &to.ask, file)
+		if err == nil && !old.exists() && p.found.Volume.Kind == Live {
+			_, err = edit[any](t, &l.rewrite, p.found.Ref, rewrite{})
+		}
+		return old, err
 	}
 	if named && !l.searching {
 		if old, err := p.linkFrom(t, place{Dir: p.dir, Name: p.name}, to, file); err != abi.ESTALE {
@@ -129,6 +134,9 @@ type findName struct{ File Ref }
 
 func (r findName) Serve(t *node.Task) (any, error) {
 	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
+	if v.Kind == Live {
+		return gatewayPart.Of(n).findName(r.File)
+	}
 	var places []place
 	for _, sh := range s.shards.Unordered() {
 		if sh.dir.Volume != v || sh.phase == removed {
@@ -196,7 +204,7 @@ func (r *linkFrom) step(t *node.Task) (Entry, error) {
 		return r.File, nil
 	}
 	answer, err := changePlace[added](t, &r.to, m.To.Dir, m.To.Name, func(at place) node.Request {
-		return &addName{At: at, Entry: r.File, GivesWay: m.compare() < 0}
+		return &addName{At: at, Entry: r.File, GivesWay: m.compare() < 0, From: m.fromIfLive()}
 	})
 	return answer.Old, err
 }

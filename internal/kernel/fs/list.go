@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
@@ -20,6 +21,8 @@ type Listed struct {
 	Position uint64
 	Name     string
 	Entry    Entry
+	// Number, unless it is 0, is its st_ino.
+	Number uint64
 }
 
 const (
@@ -39,7 +42,7 @@ type page struct {
 // add reports whether there was room.
 func (p *page) add(position uint64, name string, e Entry) bool {
 	if p.More = len(p.Names) == pageNames; !p.More && e.exists() {
-		p.Names = append(p.Names, Listed{position, name, e})
+		p.Names = append(p.Names, Listed{Position: position, Name: name, Entry: e})
 	}
 	return !p.More
 }
@@ -65,6 +68,7 @@ type listShard struct {
 	inDoubt []string
 	claim   claim
 	loans   reclaim
+	names   listWait
 }
 
 // outwait lets the changes end that were under way when the request came. Later ones are not waited for.
@@ -86,6 +90,9 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	if err := r.outwait(t); err != nil {
 		return nil, err
 	}
+	if err := r.names.step(t, r.Dir, false); err != nil {
+		return nil, err
+	}
 	sh, err := s.shard(n, r.Dir)
 	if err != nil {
 		return nil, err
@@ -105,6 +112,9 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 		}
 		return e
 	}
+	if r.After < dotPosition && r.Dir.Volume.Kind == Live {
+		p.add(dotPosition, ".", Entry{Inode: r.Dir.Inode, Type: abi.S_IFDIR})
+	}
 	if r.After < parentPosition {
 		p.add(parentPosition, "..", view("..", s.lookupBase(n, r.Dir, "..")))
 	}
@@ -115,6 +125,9 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 		if added.slot != nil && !p.add(added.at, added.slot.name, added.slot.entry) {
 			break
 		}
+	}
+	if r.Dir.Volume.Kind == Live {
+		gatewayPart.Of(n).addNumbers(p.Names)
 	}
 	n.Charge(64 * len(p.Names))
 	return p, nil

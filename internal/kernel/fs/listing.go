@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -103,7 +104,7 @@ func (op Unlist) Apply(t *node.Task, d *caps.Description) (any, error) {
 func (l *listing) take(size int) (records []byte) {
 	for len(l.ahead.Names) > 0 && len(records)+abi.DirentSize(l.ahead.Names[0].Name) <= size {
 		next := l.ahead.Names[0]
-		number := Ref{l.opened.Volume, next.Entry.Inode}.number()
+		number := cmp.Or(next.Number, Ref{l.opened.Volume, next.Entry.Inode}.number())
 		records = abi.AppendDirent(records, number, next.Position, next.Entry.Type, next.Name)
 		l.ahead.Names, l.from = l.ahead.Names[1:], next.Position
 	}
@@ -116,6 +117,7 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	case !op.waiting && dir.Volume.checkIndex(n) != nil:
 		err = abi.EIO
 	case dir.Volume.writable():
+		noteLook(n, &dir, ".")
 		p, err = s.listWritable(t, &op.query.Round, dir, after)
 	case dir.Volume.computed():
 		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
@@ -144,7 +146,7 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (names []Listed) {
 	for i, name := range mountNames {
 		if root, ok := s.mounted(n, c, dir, name); ok && firstAdded+uint64(i) > after {
-			names = append(names, Listed{firstAdded + uint64(i), name, Entry{Inode: root.Inode, Type: abi.S_IFDIR}})
+			names = append(names, Listed{Position: firstAdded + uint64(i), Name: name, Entry: Entry{Inode: root.Inode, Type: abi.S_IFDIR}})
 		}
 	}
 	return names
@@ -152,12 +154,15 @@ func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (nam
 
 // listDots returns those of "." and ".." that belong before names.
 func (s *state) listDots(n *node.Node, dir Ref, names []Listed, after uint64) (dots []Listed) {
+	if len(names) > 0 && names[0].Position == dotPosition {
+		return nil
+	}
 	if after < dotPosition {
-		dots = append(dots, Listed{dotPosition, ".", Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
+		dots = append(dots, Listed{Position: dotPosition, Name: ".", Entry: Entry{Inode: dir.Inode, Type: abi.S_IFDIR}})
 	}
 	if after < parentPosition && (len(names) == 0 || names[0].Position != parentPosition) {
 		up, _ := s.knownParent(n, nil, dir)
-		dots = append(dots, Listed{parentPosition, "..", Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
+		dots = append(dots, Listed{Position: parentPosition, Name: "..", Entry: Entry{Inode: up.Inode, Type: abi.S_IFDIR}})
 	}
 	return dots
 }

@@ -36,6 +36,8 @@ type lock struct {
 	Type        int16 // abi.F_RDLCK and so on
 	Whole       bool  // it is flock's, and has nothing to do with record locks
 	First, Last int64
+	// Folder is the number of the live folder through which it was set, if any.
+	Folder uint32
 }
 
 func (l lock) overlaps(other lock) bool {
@@ -50,7 +52,7 @@ func (l lock) conflicts(other lock) bool {
 // joins reports whether two neighbouring locks of one owner can become one. They cannot if a revoke may end
 // just one of them.
 func (l lock) joins(other lock) bool {
-	return l.Type == other.Type && (l.Via == other.Via || !l.Revocable && !other.Revocable)
+	return l.Type == other.Type && l.Folder == other.Folder && (l.Via == other.Via || !l.Revocable && !other.Revocable)
 }
 
 type lockTable struct {
@@ -120,7 +122,9 @@ func (s *state) locksChanged(n *node.Node, file Ref, lt *lockTable) {
 }
 
 func lockHome(n *node.Node, file Ref) node.ID {
-	if file.Volume.writable() {
+	if file.Volume.Kind == Live {
+		return file.Volume.Anchor
+	} else if file.Volume.writable() {
 		return file.Inode.Home
 	}
 	return node.ID(file.Inode.Serial % uint64(n.Kernels()))
@@ -133,10 +137,15 @@ type setLock struct {
 	Test, Wait bool
 
 	wait *lockWait // once a process has had to wait
+	host *hostLockWait
 }
 
 func (r *setLock) Serve(t *node.Task) (any, error) {
-	answer, err := r.step(t)
+	step := r.step
+	if r.File.Volume.Kind == Live {
+		step = r.stepLive
+	}
+	answer, err := step(t)
 	if err != node.ErrWait && r.wait != nil {
 		r.wait.end(t.Node)
 	}
@@ -145,7 +154,7 @@ func (r *setLock) Serve(t *node.Task) (any, error) {
 
 func (r *setLock) step(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
-	lt := s.locks[r.File]
+	lt := s.locks[r.File.key()]
 	if lt == nil {
 		lt = new(lockTable)
 	}
@@ -167,7 +176,7 @@ func (r *setLock) step(t *node.Task) (any, error) {
 		return nil, abi.ENOLCK
 	}
 	lt.set(r.Lock)
-	s.locksChanged(t.Node, r.File, lt)
+	s.locksChanged(t.Node, r.File.key(), lt)
 	return nil, nil
 }
 
@@ -220,11 +229,13 @@ type unlockAll struct {
 	Owner lockOwner
 }
 
+func (r unlockAll) ends(l lock) bool { return l.Owner == r.Owner || l.Via == r.Owner.File }
+
 func (r unlockAll) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
-	if lt := s.locks[r.File]; lt != nil {
-		lt.locks = slices.DeleteFunc(lt.locks, func(l lock) bool { return l.Owner == r.Owner || l.Via == r.Owner.File })
-		s.locksChanged(t.Node, r.File, lt)
+	if lt := s.locks[r.File.key()]; lt != nil {
+		lt.locks = slices.DeleteFunc(lt.locks, r.ends)
+		s.locksChanged(t.Node, r.File.key(), lt)
 	}
 	return nil, nil
 }
@@ -235,6 +246,9 @@ func (h *handle) Unlock(t *node.Task, c *caps.Call, process int32, through node.
 }
 
 func unlock(t *node.Task, c *caps.Call, file Ref, owner lockOwner) error {
+	if file.Volume.Kind == Live {
+		return c.Ask.Do(t, lockHome(t.Node, file), &unlockLive{unlockAll: unlockAll{file, owner}})
+	}
 	return c.Ask.Do(t, lockHome(t.Node, file), unlockAll{file, owner})
 }
 

@@ -14,6 +14,8 @@ const (
 	calmClass    = 20 * node.Millisecond
 	largestClass = 512
 	largestScan  = 1 << 14
+	// A live folder has no base, so a class that guests leave alone may be larger there.
+	largestHostClass = 4096
 	// A class of up to smallClass such names is cheap enough to send with every answer.
 	smallClass = 8
 	// Failing that, a file's name is granted singly once it has been looked up so often. Most
@@ -73,6 +75,11 @@ type lookupName struct {
 }
 
 func (r *lookupName) Serve(t *node.Task) (any, error) {
+	if r.Name != ".." {
+		if err := r.claim.awaitNames(t, r.Dir); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.claim.lock(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
 		return nil, err
 	}
@@ -81,13 +88,16 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 		return nil, r.claim.release(t, abi.ENOENT)
 	}
 	g := &grantNames{Dir: r.Dir.Inode, Entry: sl.entry}
-	if t.From != t.Node.ID {
+	if live := r.Dir.Volume.Kind == Live; t.From != t.Node.ID && (!live || sh.grantCurrent(t, &r.Dir, sl, g)) {
 		sh.grant(t, sl, g, r.Follower)
+		if live && r.wantsNeighbours(t, sl, g) {
+			sh.grantNeighbours(t, r.Dir.Volume, sl, g, true)
+		}
 		pristine := g.Classes&(1<<sl.class) != 0 && sl.inBase && !sl.shadow
 		if r.Want != wantName && !pristine && sl.entry.exists() && !sl.entry.isDir() {
 			g.Attributes = part.Of(t.Node).volunteerAttributes(t, Ref{r.Dir.Volume, sl.entry.Inode}, r.Want)
 		}
-		if r.Scanning && !r.Follower {
+		if r.Scanning && !r.Follower && !live {
 			sh.grantAll(t, r.Dir, g)
 		}
 	}
@@ -117,8 +127,12 @@ func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames, follower bool) {
 }
 
 func (sh *shard) worthGranting(n *node.Node, c *class) bool {
+	largest := largestClass
+	if sh.dir.Volume.Kind == Live && n.Now()-c.changed >= calmDirectory {
+		largest = largestHostClass
+	}
 	return c.changing == 0 && n.Now()-c.changed >= calmClass &&
-		c.size <= largestClass && (c.size == 0 || sh.slots.byName.Len() <= largestScan)
+		c.size <= largest && (c.size == 0 || sh.slots.byName.Len() <= largestScan)
 }
 
 func (sh *shard) differencesIn(n *node.Node, class uint8) map[string]Entry {
@@ -144,7 +158,10 @@ type grantNames struct {
 	Class       uint8 // the one among them that has Differences
 	Differences map[string]Entry
 	Attributes  *grantAttributes
-	// These are for a scan.
+	// Listed says for which mounts of a live folder the grants hold.
+	Listed listedFor
+
+	// These are for a scan, and for grantNeighbours.
 	OtherClasses    []grantNames
 	OtherAttributes []*grantAttributes
 }

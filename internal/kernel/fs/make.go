@@ -38,7 +38,7 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 	switch {
 	case p.namesNoEntry():
 		return abi.EEXIST
-	case p.dir.Volume.writable() && !p.tooLong() && (isDir || p.rest == ""):
+	case p.dir.Volume.mayChange() && !p.tooLong() && (isDir || p.rest == ""):
 		if p.knownToExist(t.Node) {
 			return abi.EEXIST
 		}
@@ -75,13 +75,22 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 }
 
 func (p *Path) makeAndName(t *node.Task, file NewFile, hold bool) (Entry, error) {
-	n, s, m := t.Node, part.Of(t.Node), p.progress()
 	if !p.ask.Begun() {
 		if err := p.rely(t, nil, func() error { return p.mayName(t) }); err == node.ErrWait {
 			return Entry{}, err
 		} else if err != nil {
 			return p.takenOr(t, err)
 		}
+	}
+	if p.dir.Volume.Kind == Live && file.Mode&abi.S_IFMT != abi.S_IFREG {
+		return p.makeInFolder(t, file)
+	}
+	return p.makeHere(t, file, hold)
+}
+
+func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
+	n, s, m := t.Node, part.Of(t.Node), p.progress()
+	if !p.ask.Begun() {
 		if p.finder.ask.Begun() {
 			return p.takenOr(t, abi.ENOSPC)
 		}
@@ -128,6 +137,9 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 	}
 	p.progress().made, p.progress().group = made, inheritedGroup{}
 	in.Device, in.Endpoint = file.Device, file.Endpoint
+	if in.live != nil {
+		in.live.kept = true
+	}
 	if in.directory == nil {
 		in.Size = int64(len(file.Target))
 		return nil

@@ -78,7 +78,7 @@ func (s *state) mounted(n *node.Node, c *Context, dir Ref, name string) (Node, b
 // so a walk could only get there from a descriptor, or by a link of /proc. Both ask here.
 func (c *Context) admits(v *Volume) bool {
 	switch v.Kind {
-	case Job:
+	case Job, Live:
 		return *v == c.Job || c.Mounts.has(*v)
 	case Image:
 		return v.Base == image.Hash{} || v.Base == c.Carried || v.Number&rootNumber != 0 || c.Mounts.has(*v)
@@ -104,7 +104,7 @@ func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 		}
 	case dir == madeUpVar:
 		up.Target = "var"
-	case v.Kind == Job && dir == v.root():
+	case (v.Kind == Job || v.Kind == Live) && dir == v.root():
 		up.Target = "job"
 	case v.writable() || dir.Inode.Serial != 0:
 		return Node{}, false
@@ -137,8 +137,8 @@ type Mounted struct {
 // List lists what a process has mounted, each after any that it is in.
 func (c *Context) List() (list []Mounted) {
 	add := func(path string, v Volume) {
-		types := [kinds]string{Image: "erofs", Shared: "tmpfs", Job: "tmpfs", Dev: "devtmpfs", Proc: "proc", Sys: "sysfs"}
-		list = append(list, Mounted{path, types[v.Kind], v.device(), v.writable() || v.Kind == Proc})
+		types := [kinds]string{Image: "erofs", Shared: "tmpfs", Job: "tmpfs", Live: "hostfs", Dev: "devtmpfs", Proc: "proc", Sys: "sysfs"}
+		list = append(list, Mounted{path, types[v.Kind], v.device(), v.mayChange() || v.Kind == Proc})
 	}
 	var root Volume
 	if c.Mounts != nil {
@@ -153,7 +153,7 @@ func (c *Context) List() (list []Mounted) {
 			add(path, Volume{Kind: Shared})
 		}
 	}
-	if c.Job.Kind == Job {
+	if c.Job.Kind == Job && (c.Mounts == nil || c.Mounts.has(c.Job)) {
 		add("/job", c.Job)
 	}
 	for _, m := range slices.Backward(c.Mounts.all()) {

@@ -59,7 +59,9 @@ func withTable(t *testing.T, writable bool) *chip {
 	c.job = MountRoot(c.Nodes[0], c.job, c.tree(root), "var", writable)
 	for _, at := range []string{"/opt/fixed", "/job/a/b"} {
 		m, contents := new(Mounting), Contents{Base: c.tree([]string{"d/f"}), Writable: at == "/job/a/b"}
-		c.must(0, func(t *node.Task, _ *node.Ask) (any, error) { return m.Step(t, c.job, at, contents) })
+		c.must(0, func(t *node.Task, _ *node.Ask) (any, error) {
+			return nil, m.Step(t, c.job, at, func() Volume { return NewVolume(t.Node, contents) })
+		})
 	}
 	return c
 }

@@ -28,6 +28,8 @@ func (r *moveDirectory) Serve(t *node.Task) (any, error) {
 				return nil, abi.ENOENT
 			}
 			r.line = job.moves
+		} else if v.Kind == Live {
+			r.line = gatewayPart.Of(t.Node).moves
 		}
 	}
 	answer, err := r.step(t)
@@ -53,7 +55,7 @@ func (r *moveDirectory) step(t *node.Task) (renamed, error) {
 }
 
 func movesHome(n *node.Node, v Volume) node.ID {
-	if v.Kind == Job {
+	if v.Kind == Job || v.Kind == Live {
 		return v.Anchor
 	}
 	return top(n, rootHome).Inode.Home

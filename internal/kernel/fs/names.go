@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -24,8 +26,15 @@ type addName struct {
 	Group inheritedGroup
 	// Returned is the sender's last loan from this shard, until the first step ends it.
 	Returned *borrowed
+	// In a live folder, a New file has Mode and Mtime and its home would Enrol, and a link is From a name that the sender holds.
+	Mode  uint32
+	Mtime int64
+	Enrol *enrol
+	From  *place
 
-	claim claim
+	claim    claim
+	host     *nameChange
+	enrolled bool
 }
 
 func (r *addName) Serve(t *node.Task) (any, error) {
@@ -33,19 +42,32 @@ func (r *addName) Serve(t *node.Task) (any, error) {
 		r.Returned.Deliver(t.Node, t.From)
 		r.Returned = nil
 	}
+	if r.Enrol != nil && !r.enrolled {
+		_, _ = r.Enrol.Serve(t) // it cannot fail
+		r.enrolled = true
+	}
 	answer, err := r.step(t)
-	return answer, r.claim.release(t, err)
+	if r.claim.release(t, err) == errBusy && r.host != nil && r.From == nil {
+		r.host = nil
+		return r.Serve(t)
+	}
+	answer.Enrolled = r.Enrol
+	return answer, err
 }
 
 // added has what was there already, or the Group with which to ask again, or else perhaps a loan of the new name.
 type added struct {
-	Old   Entry
-	Group *inheritedGroup
-	Home  node.ID
-	Loan  *borrowed
+	Old      Entry
+	Group    *inheritedGroup
+	Home     node.ID
+	Loan     *borrowed
+	Enrolled *enrol
 }
 
 func (a added) Install(n *node.Node) {
+	if a.Enrolled != nil {
+		a.Enrolled.Install(n)
+	}
 	if a.Loan != nil {
 		part.Of(n).borrow(n, a.Home, a.Loan)
 	}
@@ -53,6 +75,14 @@ func (a added) Install(n *node.Node) {
 
 func (r *addName) step(t *node.Task) (added, error) {
 	c := &r.claim
+	if r.host != nil {
+		return added{}, r.set(t)
+	}
+	if r.From == nil {
+		if err := c.awaitNames(t, r.At.Dir); err != nil {
+			return added{}, err
+		}
+	}
 	if err := c.lockSecond(t, r.At, r.GivesWay); err != nil {
 		return added{}, err
 	}
@@ -79,8 +109,15 @@ func (r *addName) step(t *node.Task) (added, error) {
 	if loan := c.lend(t, r.Entry); loan != nil {
 		return added{Home: t.Node.ID, Loan: loan}, nil
 	}
-	c.set(t, r.Entry)
-	return added{}, nil
+	return added{}, r.set(t)
+}
+
+func (r *addName) set(t *node.Task) error {
+	err := r.writeThrough(t)
+	if err == nil {
+		r.claim.set(t, r.Entry)
+	}
+	return err
 }
 
 // removeName takes a name away, and answers with what it stood for. A directory goes with its name.
@@ -93,6 +130,7 @@ type removeName struct {
 
 	claim  claim
 	remove node.Ask
+	host   *nameChange
 }
 
 func (r *removeName) Serve(t *node.Task) (any, error) {
@@ -102,6 +140,9 @@ func (r *removeName) Serve(t *node.Task) (any, error) {
 
 func (r *removeName) step(t *node.Task) (Entry, error) {
 	c := &r.claim
+	if err := c.awaitNames(t, r.At.Dir); err != nil {
+		return Entry{}, err
+	}
 	if err := c.lock(t, r.At); err != nil {
 		return Entry{}, err
 	}
@@ -120,11 +161,14 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	if err := mayUnhook(t.Node, r.At, false); err != nil && !r.remove.Begun() {
 		return old, err
 	}
+	r.host = cmp.Or(r.host, removal(r.At, old))
 	if old.isDir() {
 		dir := Ref{r.At.Dir.Volume, old.Inode}
-		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: r.At}); err != nil {
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: r.At, Host: r.host}); err != nil {
 			return old, err
 		}
+	} else if err := r.host.step(t); err != nil {
+		return old, err
 	}
 	c.shard.noteOwn(t, old)
 	c.set(t, Entry{})

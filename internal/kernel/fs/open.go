@@ -52,8 +52,10 @@ func wanted(flags uint32) want {
 	switch {
 	case flags&(abi.O_TRUNC|abi.O_PATH) != 0:
 		return wantName
-	case writes(flags):
+	case flags&abi.O_ACCMODE == abi.O_WRONLY:
 		return wantAttributes
+	case writes(flags):
+		return wantFetched
 	}
 	return wantContent
 }
@@ -91,7 +93,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 // create makes an open regular file under the last name, or returns what is there.
 func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
 	seen := p.seen() != nil && *p.seen() == place{Dir: p.dir, Name: p.name}
-	if seen || !p.dir.Volume.writable() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
+	if seen || !p.dir.Volume.mayChange() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 		if err == nil && old.Type == 0 && seen {
 			err = abi.ERESTARTNOINTR
@@ -182,7 +184,7 @@ func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
 func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	n, s := t.Node, part.Of(t.Node)
 	kind, truncates := accessOf(flags), flags&abi.O_TRUNC != 0
-	if !p.found.Volume.writable() && (writes(flags) || truncates) {
+	if !p.found.Volume.mayChange() && (writes(flags) || truncates) {
 		return caps.Ticket{}, abi.EROFS
 	}
 	// Nobody knows who has a file of the base open, so its home hears of each writer in case it becomes a program.
@@ -191,6 +193,9 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		a, err := s.acquire(t, &p.ask, p.found, wanted(flags))
 		if err != nil {
 			return caps.Ticket{}, err
+		}
+		if flags&abi.O_PATH == 0 && uint32(a.Denied)&cred.OpenAccess(flags) != 0 {
+			return caps.Ticket{}, abi.EACCES
 		}
 		if kind == writing && a.isProgram() {
 			atHome, p.progress().opensAtHome = true, true
@@ -207,6 +212,9 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 			}
 			return caps.Ticket{}, err
 		}
+	}
+	if wanted(flags).needsBytes() {
+		noteRead(n, &p.found.Ref)
 	}
 	return p.ticket(n, p.newRegular().begin(n, kind), flags), nil
 }
@@ -250,7 +258,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	if !dir.Volume.writable() {
+	if !dir.Volume.mayChange() {
 		return caps.Ticket{}, abi.EROFS
 	}
 	group, err := node.Do[inheritedGroup](t, &p.progress().second, dir.Inode.Home, askGroup{dir})

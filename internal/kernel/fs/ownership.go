@@ -26,6 +26,9 @@ func (a *Attributes) ownership() cred.File {
 
 func (a *Attributes) setOwnership(f cred.File) { a.Mode, a.UID, a.GID = f.Mode, f.UID, f.GID }
 
+func (a *Attributes) owner() cred.Owner     { return cred.Owner{UID: a.UID, GID: a.GID} }
+func (a *Attributes) setOwner(o cred.Owner) { a.UID, a.GID = o.UID, o.GID }
+
 // grantedOwnership leaves out, for any file but a directory, all that a sticky directory does not look at.
 func (a *Attributes) grantedOwnership() cred.File {
 	if a.Mode&abi.S_IFMT == abi.S_IFDIR {
@@ -36,6 +39,12 @@ func (a *Attributes) grantedOwnership() cred.File {
 
 // ownershipOf is for a file of a writable volume. It may return ErrWait.
 func (s *state) ownershipOf(t *node.Task, file Ref) (cred.File, error) {
+	ownership, err := s.storedOwnership(t, file)
+	ownership.Owner = file.Volume.shown(ownership.Owner)
+	return ownership, err
+}
+
+func (s *state) storedOwnership(t *node.Task, file Ref) (cred.File, error) {
 	if file.Inode.Home == t.Node.ID {
 		// Only a change is waited for. Two that waited for each other's fetches would do so for ever.
 		if in := s.inodes.Look(file.Inode); in != nil && in.ownersChanger != nil {

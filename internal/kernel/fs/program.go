@@ -123,10 +123,12 @@ func (o *OpenProgram) open(t *node.Task) error {
 		o.watched.report.Used(p.Subject(), abi.IN_OPEN)
 		o.watched.report.Used(p.Subject(), abi.IN_ACCESS)
 	}
-	if a.hasObject() || o.watched != nil { // immutable content is kept open only so that its close is told
+	noteRead(t.Node, &p.found.Ref)
+	counted := a.hasObject() || p.found.Volume.Kind == Live
+	if counted || o.watched != nil { // immutable content is kept open only so that its close is told
 		s.hold(t.Node, p.found.Ref)
 		file := p.newRegular()
-		if a.hasObject() && !o.Interpreter {
+		if counted && !o.Interpreter {
 			file.begin(t.Node, running)
 		}
 		source = file.keep(t.Node, source)

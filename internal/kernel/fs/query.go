@@ -35,13 +35,25 @@ func (p *Path) Access(t *node.Task, mode uint32) error {
 			return err
 		}
 		asksMode := p.caller.Credentials != nil || mode&abi.X_OK != 0 && p.found.Type != abi.S_IFDIR
-		if !asksMode && (p.found.Volume.writable() || mode&abi.W_OK == 0) {
-			return nil
+		var err error
+		if asksMode || !p.found.Volume.mayChange() && mode&abi.W_OK != 0 {
+			err = p.checks().file.of(func() error { return p.permit(t, p.found, mode, wantAttributes) })
 		}
-		if err := p.permit(t, p.found, mode, wantAttributes); !p.stale(err) {
+		if err == nil && p.found.Volume.Kind == Live {
+			err = p.permitOnHost(t, mode)
+		}
+		if !p.stale(err) {
 			return err
 		}
 	}
+}
+
+func (p *Path) permitOnHost(t *node.Task, mode uint32) error {
+	a, err := part.Of(t.Node).attributesOf(t, &p.ask, p.found)
+	if err == nil && uint32(a.Denied)&mode != 0 {
+		return abi.EACCES
+	}
+	return err
 }
 
 // Readlink returns what a symbolic link says.
@@ -129,6 +141,10 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 		st.Type = abi.PROC_SUPER_MAGIC
 	case v.Kind == Sys:
 		st.Type = abi.SYSFS_MAGIC
+	case v.Kind == Live:
+		if err := addHostUsage(t, &p.ask, v, &st); err != nil {
+			return abi.Statfs{}, err
+		}
 	case v.writable():
 		if err := addUsage(t, &p.progress().round, &st); err != nil {
 			return abi.Statfs{}, err

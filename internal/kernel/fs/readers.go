@@ -38,7 +38,7 @@ func (o origin) file() Ref { return o.Subject.file.Ref }
 // closeIsWanted may err towards yes: in a writable volume the file may be in another directory by now.
 func (o origin) closeIsWanted(n *node.Node) bool {
 	w, file, mask := watchPart.Of(n), o.file(), closeEvent(o.Writes)
-	return w.wants(file, mask) || w.wants(o.Subject.at.Dir, mask) || file.Volume.writable() && w.volumes[file.Volume]&mask != 0
+	return w.wants(file, mask) || w.wants(o.Subject.at.Dir, mask) || file.Volume.writable() && w.volumes[file.Volume.key()]&mask != 0
 }
 
 // MappingArrived implements vm.Origin.

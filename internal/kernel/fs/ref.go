@@ -18,7 +18,8 @@ type Kind uint8
 const (
 	Image     Kind = iota
 	Shared         // /tmp, /var/tmp, /dev/shm and /root
-	Job            // one job's /job, or another folder or a root that it can write
+	Job            // a /job, a /root or a root that is one job's own
+	Live           // a folder of the host's (folder.go)
 	Anonymous      // files that never have a name
 	Dev
 	Proc
@@ -36,26 +37,51 @@ type Volume struct {
 	Base image.Hash
 	// Owner, unless it is root, owns all that is in Base.
 	Owner cred.Owner
+
+	// A Live volume is one mount of a folder. Its Anchor is the gateway, and its Number the folder's. Other mounts may have the same inodes.
+	// Top is the serial of the folder's own, and Mount numbers the mount.
+	Top   uint64
+	Mount uint32
+	// Privileged is as in foldermsg.Serve.
+	ReadOnly, Privileged bool
 }
 
-// Name names the job whose /job this is. Its home is the anchor.
-func (v Volume) Name() node.Name { return node.Name{Home: v.Anchor, Serial: uint64(v.Number)} }
+// Name tells the volume from all others, and names the job whose /job this is. Its home is the anchor.
+func (v Volume) Name() node.Name {
+	return node.Name{Home: v.Anchor, Serial: uint64(v.Mount)<<32 | uint64(v.Number)}
+}
 
 // rootNumber is set in the Number of a volume that is a job's root.
 const rootNumber = 1
 
 // isRoot reports whether r is "/" to some job.
 func (r *Ref) isRoot() bool {
-	if r.Volume.Number&rootNumber != 0 {
+	if r.Volume.Number&rootNumber != 0 && r.Volume.Kind != Live {
 		return *r == r.Volume.root()
 	}
 	return *r == Ref{}
 }
 
 // IsFolder reports whether it is a job's /job, or one of its mounts.
-func (v Volume) IsFolder() bool { return v.Number != 0 && v.Number&rootNumber == 0 }
+func (v Volume) IsFolder() bool { return v.Kind == Live || v.Number != 0 && v.Number&rootNumber == 0 }
 
-func (v Volume) writable() bool { return v.Kind == Shared || v.Kind == Job || v.Kind == Anonymous }
+// writable reports whether its files can change, and so have homes. mayChange reports whether they can be changed through it.
+func (v Volume) writable() bool  { return v.Kind >= Shared && v.Kind <= Anonymous }
+func (v Volume) mayChange() bool { return v.writable() && !v.ReadOnly }
+
+// key is the same for all volumes that may share files.
+func (v Volume) key() Volume {
+	if v.Kind == Live {
+		return Volume{Kind: Live}
+	}
+	return v
+}
+
+// key is what a file's locks and watches are filed under, whichever mount it is seen through.
+func (r Ref) key() Ref { return Ref{r.Volume.key(), r.Inode} }
+
+func liveKey(inode node.Name) Ref { return Ref{Volume{Kind: Live}, inode} }
+
 func (v Volume) computed() bool { return v.Kind >= Dev }
 
 // A Ref names a file of any type. It is a plain value that keeps nothing alive. The zero Ref is "/".
@@ -80,7 +106,12 @@ func (v Volume) baseInode(at image.Node) node.Name {
 	return node.Name{Home: v.Anchor, Serial: baseBit | uint64(v.Number)<<32 | uint64(at)}
 }
 
-func (v Volume) root() Ref { return Ref{v, v.baseInode(image.Root)} }
+func (v Volume) root() Ref {
+	if v.Kind == Live {
+		return Ref{v, node.Name{Home: v.Anchor, Serial: v.Top}}
+	}
+	return Ref{v, v.baseInode(image.Root)}
+}
 
 func (r Ref) inBase() bool     { return r.Inode.Serial&baseBit != 0 }
 func (r Ref) isTop() bool      { return r.Volume.Kind == Shared && r.Inode.Serial&topBit != 0 }
@@ -104,6 +135,9 @@ func (r Ref) number() uint64 {
 
 // device is st_dev.
 func (v Volume) device() uint64 {
+	if v.Kind == Live {
+		return abi.Device(1+uint32(v.Anchor), 0)
+	}
 	if v.Kind == Job || v.Number != 0 {
 		return abi.Device(1+uint32(v.Anchor), v.Number)
 	}

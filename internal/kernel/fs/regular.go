@@ -25,6 +25,7 @@ type regular struct {
 	created bool       // by the open
 	access  access     // which is counted where the hold is
 	name    *node.Name // nil until it is mapped or leased (readers.go)
+	flush   *node.Ask  // see closeLive
 }
 
 // WasCreated is the Operation of F_CREATED_QUERY. Its answer is a bool.
@@ -50,7 +51,7 @@ func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
-	if in == nil || !in.hasObject() || offset >= in.Size {
+	if in == nil || !in.hasObject() || in.Unfetched || offset >= in.Size {
 		return nil, false
 	}
 	return in.object.Peek(offset, int(min(int64(size), in.Size-offset)))
@@ -77,7 +78,7 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
-		if a, ok := s.peekAttributes(t.Node, file); ok && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
+		if a, ok := s.peekAttributes(t.Node, file); ok && !a.Unfetched && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
 			err := awaitCopies(t, c, &a, size)
 			if err == nil {
 				return s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
@@ -143,6 +144,9 @@ func (f *regular) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if err == node.ErrWait && w != nil && f.opened.Inode.Home == t.Node.ID {
 		w.Data = slices.Clone(data)
 	}
+	if err == nil {
+		err = f.syncWrite(t, c)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -159,7 +163,7 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 // once for all kernels. Any other mapping must follow later writes and truncates.
 func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 	if c.State == nil && !c.MayStore {
-		a, err := part.Of(t.Node).attributesOf(t, &c.Ask, f.opened.Node)
+		a, err := part.Of(t.Node).acquire(t, &c.Ask, f.opened.Node, wantFetched)
 		if err == nil && !t.Node.CanRead(a.Content) {
 			return vm.Source{}, abi.EIO
 		}
@@ -189,6 +193,13 @@ func (f *regular) source(a *Attributes) vm.Source {
 }
 
 func (f *regular) Close(t *node.Task, c *caps.Call) error {
+	if f.opened.Volume.Kind == Live && f.access == writing {
+		return f.closeLive(t, c)
+	}
+	return f.close(t, c)
+}
+
+func (f *regular) close(t *node.Task, c *caps.Call) error {
 	if t.Node.Watching && !c.Ask.Begun() || c.State != nil {
 		return f.closeWatched(t, c)
 	}

@@ -21,7 +21,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if p.namesNoEntry() {
 		return refuseRemoval(p.name, isDir)
 	}
-	if p.dir.Volume.Kind == Image { // Linux asks a mount for leave to write before it looks for the name
+	if p.dir.Volume.Kind == Image || p.dir.Volume.ReadOnly { // Linux asks a mount for leave to write before it looks for the name
 		return abi.EROFS
 	}
 	if isDir && p.caller.Mounts.covers(p.dir, p.name) {

@@ -61,7 +61,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return abi.EBUSY
 	case to.namesNoEntry():
 		return abi.EEXIST
-	case !p.dir.Volume.writable():
+	case !p.dir.Volume.mayChange():
 		return abi.EROFS
 	case p.caller.Mounts.covers(p.dir, p.name), p.caller.Mounts.covers(to.dir, to.name):
 		return p.renameMountPoint(t, to, flags)
@@ -257,6 +257,9 @@ func (m *move) claimFrom(t *node.Task, c *claim) error {
 		part.Of(t.Node).noteDropped(t, m.To)
 		m.To.Dropped = false
 	}
+	if err := c.awaitNames(t, m.From.Dir, m.To.Dir); err != nil {
+		return err
+	}
 	return c.lock(t, m.From)
 }
 
@@ -314,6 +317,7 @@ type moveTo struct {
 	done    bool
 	old     Entry
 	parents [2]node.Ask
+	host    *nameChange
 }
 
 func (r *moveTo) Serve(t *node.Task) (any, error) {
@@ -342,6 +346,7 @@ func (r *moveTo) replace(t *node.Task) error {
 	if err := c.prepare(t, true); err != nil {
 		return err
 	}
+	r.host = cmp.Or(r.host, m.onHost(r.Moved, r.old))
 	if !r.old.exists() {
 		if err := c.mayAdd(t); err != nil {
 			return err
@@ -350,9 +355,12 @@ func (r *moveTo) replace(t *node.Task) error {
 		return err
 	} else if r.old.isDir() && !m.exchange() {
 		dir := Ref{m.To.Dir.Volume, r.old.Inode}
-		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: m.To}); err != nil {
+		if err := r.remove.Do(t, dir.Inode.Home, &removeDirectory{Dir: dir, At: m.To, Host: r.host}); err != nil {
 			return err
 		}
+	}
+	if err := r.host.step(t); err != nil {
+		return err
 	}
 	c.set(t, r.Moved)
 	r.done = true

@@ -158,7 +158,7 @@ func (r *Report) Step(t *node.Task) error {
 	}
 	var tellings []*tellWatcher
 	for _, e := range r.events {
-		for _, i := range watchPart.Of(t.Node).interests[e.File] {
+		for _, i := range watchPart.Of(t.Node).interests[e.File.key()] {
 			if i.mask&e.Mask == 0 {
 				continue
 			}
@@ -181,7 +181,7 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 	w, mask := watchPart.Of(t.Node), d.mask
 	known := d.file.Type != 0 && d.file.Type != foreign
 	if mask == abi.IN_DELETE_SELF {
-		if r.lost.Begun() || d.IsRegular() && !d.open && d.at.Name != "" && w.volumes[d.file.Volume] != 0 {
+		if r.lost.Begun() || d.IsRegular() && !d.open && d.at.Name != "" && w.volumes[d.file.Volume.key()] != 0 {
 			if err := r.lost.Do(t, d.file.Inode.Home, noteLost{d.file.Ref, d.at}); err != nil {
 				return err
 			}
@@ -197,7 +197,7 @@ func (r *Report) interpret(t *node.Task, d *deed) error {
 		mask |= abi.IN_ISDIR
 	}
 	unlinked := false
-	if d.toFile && d.toDirectory && known && (r.name.Begun() || r.searching || w.volumes[d.file.Volume]&mask != 0) {
+	if d.toFile && d.toDirectory && known && (r.name.Begun() || r.searching || w.volumes[d.file.Volume.key()]&mask != 0) {
 		var err error
 		if unlinked, err = r.findName(t, &d.Subject); err != nil {
 			return err

@@ -19,7 +19,10 @@ func init() {
 type removeDirectory struct {
 	Dir Ref
 	At  place
+	// Host, in a live folder, is the change that removes it there.
+	Host *nameChange
 
+	names         listWait
 	loans         reclaim
 	homes         node.Set
 	seal, verdict node.Round
@@ -31,6 +34,9 @@ type removeDirectory struct {
 func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	if r.homes == nil {
+		if err := r.names.step(t, r.Dir, true); err != nil && err != abi.EACCES { // the host can tell of one that cannot be read
+			return nil, err
+		}
 		sh, err := part.Of(n).shard(n, r.Dir)
 		if err != nil {
 			return nil, err
@@ -49,7 +55,13 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	if err := r.seal.AskAll(t, r.homes, &sealShard{Dir: r.Dir}); err != nil {
 		return nil, err
 	}
-	if refusal := r.refusal(); refusal != nil {
+	refusal := r.refusal()
+	if refusal == nil {
+		refusal = r.Host.step(t)
+	}
+	if refusal == node.ErrWait {
+		return nil, refusal
+	} else if refusal != nil {
 		if err := r.verdict.AskAll(t, r.homes, unsealShard{r.Dir}); err != nil {
 			return nil, err
 		}
@@ -84,7 +96,7 @@ func (sh *shard) seal() error {
 	switch {
 	case sh.present > len(sh.inDoubt()):
 		return abi.ENOTEMPTY
-	case sh.present > 0:
+	case sh.present > 0, sh.dir.Volume.Kind == Live && len(sh.claimed) > 0: // the host may be making a name
 		return errBusy
 	}
 	sh.enter(sealed)

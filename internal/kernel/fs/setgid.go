@@ -77,7 +77,12 @@ func (r askGroup) Serve(t *node.Task) (any, error) {
 func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
 	for m := p.progress(); ; p.ask = (node.Ask{}) {
 		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
-			return &addName{At: at, Entry: e, New: true, Group: m.group}
+			add := &addName{At: at, Entry: e, New: true, Group: m.group}
+			if v := at.Dir.Volume; v.Kind == Live {
+				in := part.Of(t.Node).inodes.Look(e.Inode)
+				add.Mode, add.Mtime, add.Enrol = in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
+			}
+			return add
 		})
 		if err != nil || answer.Group == nil {
 			return answer.Old, err

@@ -112,7 +112,7 @@ func (h *heat) high(n *node.Node) bool {
 // startSpreading spreads the directory, if it is at rest. A hot directory mostly is: nothing in it is
 // granted, so a change takes one step.
 func (sh *shard) startSpreading(n *node.Node) {
-	if sh.spread || sh.tooLarge || sh.phase != inUse || len(sh.claimed) > 0 {
+	if sh.spread || sh.tooLarge || sh.phase != inUse || len(sh.claimed) > 0 || sh.dir.Volume.Kind == Live {
 		return
 	}
 	if len(sh.loans) > 0 {
@@ -172,7 +172,7 @@ func (sh *shard) deal(n *node.Node) []*adoptShard {
 	}
 	for sl := range sh.differences {
 		share := shares[shardIndex(n, sl.name)]
-		share.Names = append(share.Names, Listed{sl.position, sl.name, sl.entry})
+		share.Names = append(share.Names, Listed{Position: sl.position, Name: sl.name, Entry: sl.entry})
 	}
 	return shares
 }

@@ -101,6 +101,7 @@ func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
+	left += folderLeftovers(n)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

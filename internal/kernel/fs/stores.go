@@ -15,7 +15,7 @@ import (
 func init() { codec.Register(share{}, unprotect{}, grantStores{}, watchMappings{}) }
 
 // share readies a file for a mapping that must see later changes, and answers with its attributes.
-// The file is copied back if it could ever have been stored to.
+// A Survey lists the file if it could ever have been stored to.
 type share struct{ MayStore bool }
 
 func (e share) apply(t *node.Task, in *inode) (any, error) {
@@ -53,7 +53,7 @@ func (grantStores) apply(t *node.Task, in *inode) (any, error) {
 }
 
 // collectStores brings the times up to date. It is for the task whose turn it is.
-func (in *inode) collectStores(t *node.Task, ask *node.Ask) error {
+func (in *inode) collectStores(t *node.Task, name node.Name, ask *node.Ask) error {
 	if !in.Storing {
 		return nil
 	}
@@ -61,6 +61,9 @@ func (in *inode) collectStores(t *node.Task, ask *node.Ask) error {
 	if err == nil {
 		in.noteStores(stores.Last)
 		in.Holes = stores.Holes
+	}
+	if stores.Last != 0 && in.live != nil {
+		noteStored(t.Node, name)
 	}
 	return err
 }
@@ -79,11 +82,11 @@ func (a *Attributes) noteStores(at int64) {
 
 // refuseIfMapped goes before F_SEAL_WRITE, for the task whose turn it is. Mappings are not counted, so every kernel
 // looks for one.
-func (in *inode) refuseIfMapped(t *node.Task, stores *node.Ask, mappings *search) error {
+func (in *inode) refuseIfMapped(t *node.Task, name node.Name, stores *node.Ask, mappings *search) error {
 	if err := vm.Of(t.Node).AwaitMappings(t, in.Object); err != nil {
 		return err
 	}
-	if err := in.collectStores(t, stores); err != nil {
+	if err := in.collectStores(t, name, stores); err != nil {
 		return err
 	}
 	return mappings.step(t, Ref{}, watchMappings{Object: in.Object}, watchMappings{Object: in.Object, End: true})

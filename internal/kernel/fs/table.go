@@ -81,7 +81,8 @@ func MountRoot(n *node.Node, ctx Context, base image.Hash, varPath string, writa
 	sharesHome := !writable && lookupTree(tree, root, "root").isDir()
 	for _, name := range mountNames {
 		mount, exists := s.mounted(n, &ctx, Ref{}, name)
-		if exists && name != "var" && (name != "root" || sharesHome) {
+		isLink := name == "job" && !lookupTree(tree, root, name).isDir()
+		if exists && !isLink && name != "var" && (name != "root" || sharesHome) {
 			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
 		}
 	}
@@ -105,24 +106,24 @@ type Mounting struct {
 	way     way
 }
 
-// Step mounts a new volume at a clean, absolute path, and returns its top.
-func (m *Mounting) Step(t *node.Task, ctx Context, at string, c Contents) (Ref, error) {
+// Step mounts a volume at a clean, absolute path. It calls volume only when it is going to succeed.
+func (m *Mounting) Step(t *node.Task, ctx Context, at string, volume func() Volume) error {
 	err := m.reach(t, ctx, at)
 	if err == node.ErrWait {
-		return Ref{}, err
+		return err
 	}
 	p := m.path
 	if *m = (Mounting{}); err != nil {
-		return Ref{}, err
+		return err
 	}
 	if p.namesNoEntry() {
-		return Ref{}, abi.EINVAL
+		return abi.EINVAL
 	}
-	mount := Mount{p.dir, p.name, part.Of(t.Node).newVolume(t.Node, c, 0).root(), at}
+	mount := Mount{p.dir, p.name, volume().root(), at}
 	table := ctx.Mounts
 	// The latest of those at one name is found first.
 	table.List = slices.Insert(table.List, 0, mount)
-	return mount.Top, nil
+	return nil
 }
 
 // reach leaves m.path at the mount point.

@@ -58,6 +58,9 @@ func edit[Answer any](t *node.Task, ask *node.Ask, file Ref, e Edit) (Answer, er
 	if !file.Volume.writable() {
 		return none, editUnwritable(t, ask, file, e)
 	}
+	if _, maps := e.(share); file.Volume.ReadOnly && !maps {
+		return none, abi.EROFS
+	}
 	var request node.Request
 	if !ask.Begun() {
 		if file.inBase() && file.Volume.checkIndex(t.Node) != nil {
@@ -93,6 +96,7 @@ type update struct {
 	exposing       image.Node // the name that expose is for, unless that is the first
 	mappings       *search
 	census         *census
+	live           *liveUpdate
 	telling        node.Round // the shards of a directory, once its group for children has changed
 }
 
@@ -100,6 +104,11 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
 	if r.expose.Begun() && r.exposeBaseNames(t) == node.ErrWait {
 		return nil, node.ErrWait // it has claimed the name, and must let go of it even if the job has ended
+	}
+	if err := r.live.resume(t); err != nil {
+		return nil, err
+	} else if r.live != nil && r.live.after.Begun() {
+		return r.live.answer, r.live.after.Do(t, n.ID, nil)
 	}
 	if err := r.telling.Wait(); err != nil {
 		return nil, err
@@ -109,8 +118,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if r.telling.Len() > 0 {
-		s.endTurn(t, r.File.Inode, in)
-		return nil, nil
+		return r.finish(t, in, nil, nil)
 	}
 	if r.Dropped {
 		in.line.Remove(t.From)
@@ -132,11 +140,18 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		s.endTurn(t, r.File.Inode, in)
 		return nil, long.waiters.Wait(t)
 	}
+	if first := r.admit(n, in); first != nil {
+		s.endTurn(t, r.File.Inode, in)
+		if err := r.live.before.Do(t, n.ID, first); err == node.ErrWait {
+			return nil, err
+		}
+		return r.Serve(t)
+	}
 	if err := r.recall(t, in); err != nil {
 		return nil, s.failTurn(t, r.File.Inode, in, err)
 	}
 	oldGroup := in.groupForChildren()
-	answer, err := r.Edit.apply(t, in)
+	answer, err := r.apply(t, in)
 	if err == node.ErrWait {
 		return nil, err
 	}
@@ -150,20 +165,43 @@ func (r *update) Serve(t *node.Task) (any, error) {
 	if group := in.groupForChildren(); group != oldGroup && len(in.directory.changing) > 0 {
 		return nil, r.telling.AskAll(t, in.directory.changing, tellGroup{r.File.Inode, group})
 	}
-	s.endTurn(t, r.File.Inode, in)
-	return answer, err
+	return r.finish(t, in, answer, err)
+}
+
+func (r *update) apply(t *node.Task, in *inode) (any, error) {
+	if in.live != nil {
+		return r.applyLive(t, in)
+	}
+	return r.Edit.apply(t, in)
+}
+
+// finish ends the turn, and returns what the edit did.
+func (r *update) finish(t *node.Task, in *inode, answer any, err error) (any, error) {
+	part.Of(t.Node).endTurn(t, r.File.Inode, in)
+	if err != nil || !r.flushesAtOnce(t.Node, in) {
+		return answer, err
+	}
+	r.live.answer = answer
+	return answer, r.live.after.Do(t, t.Node.ID, &flushFile{File: r.File.Inode})
 }
 
 // recall takes the attributes back. If the edit is sure to cut pages off, that is done now, so that a
 // kernel that holds both is asked once.
 func (r *update) recall(t *node.Task, in *inode) error {
+	if r.live != nil && r.live.refusal != nil {
+		return nil
+	} else if r.live != nil && mayReachHost(r.Edit) {
+		if err := awaitEnrolment(t, r.File.Volume.folder()); err != nil {
+			return err
+		}
+	}
 	if _, setsTimes := r.Edit.(SetTimes); setsTimes {
-		if err := in.collectStores(t, &r.stores); err != nil {
+		if err := in.collectStores(t, r.File.Inode, &r.stores); err != nil {
 			return err
 		}
 	}
 	if e, ok := r.Edit.(AddSeals); ok && e.Seals&abi.F_SEAL_WRITE != 0 && in.Mapped && in.sealable() {
-		if err := in.refuseIfMapped(t, &r.stores, allocate(&r.mappings)); err != nil {
+		if err := in.refuseIfMapped(t, r.File.Inode, &r.stores, allocate(&r.mappings)); err != nil {
 			return err
 		}
 	}

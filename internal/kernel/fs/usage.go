@@ -51,7 +51,7 @@ func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
 // inodeOverhead is about what a file with one name takes of the host's memory, beside its pages.
 const inodeOverhead = 2 << 10
 
-// Overhead is about what the files that are homed here take, beside their pages, and the chip's watches.
+// Overhead is about what the files that are homed here take, beside their pages, and the chip's watches, and the changes that are kept for hosts.
 func Overhead(n *node.Node) uint64 {
-	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost)
+	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n))
 }

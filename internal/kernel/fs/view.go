@@ -17,6 +17,7 @@ type view struct {
 	differences map[uint8]map[string]Entry
 	names       map[string]Entry // granted singly
 	spread      bool             // a hint, which never becomes wrong
+	checks      checkList        // of a live folder's directory
 }
 
 // view finds or makes the view of a directory, to which so much is about to be added.
@@ -45,7 +46,8 @@ const (
 func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
 		switch sl := sh.slots.byName.Look(name); {
-		case sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
+		case dir.Volume.Kind == Live && name != ".." && !isCurrent(n, &dir),
+			sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
 			return Entry{}, asInBase
@@ -59,7 +61,7 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 		return Entry{}, known
 	}
 	v := s.views[dir.Inode]
-	if v == nil {
+	if v == nil || dir.Volume.Kind == Live && name != ".." && !v.checks.covers(&dir.Volume) {
 		return Entry{}, unknown
 	}
 	if class := classOf(name); v.classes&(1<<class) != 0 {
@@ -88,7 +90,9 @@ func (g *grantNames) Install(n *node.Node) {
 		return
 	}
 	v := part.Of(n).view(g.Dir, 1+len(g.Differences))
-	v.classes |= g.Classes
+	if v.classes |= g.Classes; g.Listed.Folder != 0 {
+		v.checks.add(g.Listed)
+	}
 	if len(g.Differences) > 0 {
 		if v.differences == nil {
 			v.differences = map[uint8]map[string]Entry{}
@@ -116,7 +120,7 @@ func (s *state) forgetName(dir node.Name, name string) {
 // is sure to hold none when the request arrives.
 func (s *state) dropName(dir Ref, name string) bool {
 	s.forgetName(dir.Inode, name)
-	return s.asking == 0
+	return s.asking == 0 && dir.Volume.Kind != Live // there a request may wait for the host before it is looked at
 }
 
 // recallName takes back a name and its class.

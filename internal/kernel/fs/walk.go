@@ -85,9 +85,10 @@ type progress struct {
 	backoff     backoff
 	holding     Holding
 	seen        *place // see NameTurn.Forgo
-	followed    bool   // open is set
-	opensAtHome bool   // the file has turned out to be a program
-	holdsMoves  bool   // the rename has met errMoves
+	folderLink  *folderLink
+	followed    bool // open is set
+	opensAtHome bool // the file has turned out to be a program
+	holdsMoves  bool // the rename has met errMoves
 }
 
 func (p *Path) progress() *progress {
@@ -267,6 +268,12 @@ func (p *Path) pass(t *node.Task, follow bool, w want) error {
 	if err != nil {
 		return err
 	}
+	if found.Type != abi.S_IFDIR {
+		noteLook(t.Node, &p.dir, p.name)
+	}
+	if found.Type == 0 {
+		p.tellIfDangling(t.Node)
+	}
 	return p.arrive(found, follow || p.rest != "")
 }
 
@@ -301,6 +308,9 @@ func (p *Path) follow(t *node.Task) error {
 		p.progress().programAt = link.At
 		return p.jump(t.Node, link.File)
 	case link.Path != "":
+		if p.found.Volume.Kind == Live {
+			p.progress().folderLink = &folderLink{p.found.Ref, len(p.rest)}
+		}
 		p.enter(link.Path + p.rest)
 		return nil
 	case link.Cap == caps.Cap{}:

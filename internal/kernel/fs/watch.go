@@ -94,7 +94,7 @@ func (w *watches) publish(n *node.Node) {
 }
 
 func (w *watches) wants(file Ref, mask uint32) bool {
-	return slices.ContainsFunc(w.interests[file], func(i interest) bool { return i.mask&mask != 0 })
+	return slices.ContainsFunc(w.interests[file.key()], func(i interest) bool { return i.mask&mask != 0 })
 }
 
 // setInterest goes from a watcher's home to every kernel. A Mask of 0 ends the watches.
@@ -107,6 +107,7 @@ type setInterest struct {
 func (r setInterest) Serve(t *node.Task) (any, error) {
 	w := watchPart.Of(t.Node)
 	for _, file := range r.Files {
+		file = file.key()
 		rest := slices.DeleteFunc(w.interests[file], func(i interest) bool { return i.watcher == r.Watcher })
 		if r.Mask != 0 {
 			rest = append(rest, interest{r.Watcher, r.Mask})

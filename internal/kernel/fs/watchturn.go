@@ -57,7 +57,7 @@ func (nt *NameTurn) Take(t *node.Task, paths ...*Path) error {
 func (nt *NameTurn) look(t *node.Task, paths []*Path) (err error) {
 	for ; nt.looked < len(paths); nt.looked++ {
 		p := paths[nt.looked]
-		if !nt.finder.ask.Begun() && watchPart.Of(t.Node).volumes[p.dir.Volume] == 0 {
+		if !nt.finder.ask.Begun() && watchPart.Of(t.Node).volumes[p.dir.Volume.key()] == 0 {
 			continue
 		}
 		if nt.before[nt.looked], err = nt.finder.lookup(t, &p.caller, p.dir, p.name, wantName); err == node.ErrWait {
@@ -74,7 +74,7 @@ func (nt *NameTurn) choose(n *node.Node, paths []*Path) bool {
 	var directories []node.Name
 	for i, p := range paths {
 		file := nt.before[i]
-		watched = watched || len(w.interests[p.dir]) > 0 || file.Type != 0 && len(w.interests[file.Ref]) > 0
+		watched = watched || len(w.interests[p.dir.key()]) > 0 || file.Type != 0 && len(w.interests[file.key()]) > 0
 		directories = append(directories, p.dir.Inode)
 	}
 	if watched {

@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/event"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -74,7 +75,10 @@ func Receive(n *node.Node, in machine.Input) {
 	defer n.Drain()
 	s := part.Of(n)
 	c := s.clients[in.From]
-	if in.Detached {
+	if in.Detached && fs.IsFolderServer(n, in.From, nil) {
+		fs.ReceiveFromServer(n, in.From, nil)
+		return
+	} else if in.Detached {
 		proc.RemoveObserver(n, in.From)
 		if c != nil {
 			c.detach(n)
@@ -88,7 +92,9 @@ func Receive(n *node.Node, in machine.Input) {
 	case m == any(event.Receipt{}):
 		proc.TakeReceipt(n, in.From)
 	case c != nil:
-		c.receive(n, m)
+		c.admit(n, m)
+	case m != nil && fs.IsFolderServer(n, in.From, m):
+		fs.ReceiveFromServer(n, in.From, m)
 	default:
 		s.open(n, in.From, m)
 	}

@@ -25,7 +25,8 @@ type client struct {
 
 	greeted, toldExit bool
 	sending           sending
-	reading           bool // it is counted among the standstill's readers
+	gate              *inputGate // or nil
+	reading           bool       // it is counted among the standstill's readers
 	// gone says that it has detached, or been displaced.
 	gone bool
 }
@@ -67,6 +68,7 @@ func (c *client) leave(n *node.Node) {
 	if c.gone {
 		return
 	}
+	c.gate.releaseAll(n)
 	c.gone, c.job.client = true, nil
 	delete(part.Of(n).clients, c.peer)
 	c.job.streams.part()
@@ -113,7 +115,7 @@ func (c *client) step(t *node.Task) error {
 		}
 	}
 	if !c.toldExit {
-		if tr := j.streams.transcript; j.stage <= draining || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
+		if tr := j.streams.transcript; j.stage <= draining || j.unsettled || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait
 		}
 		n.TellClient(c.peer, j.exited)
@@ -140,7 +142,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Again: j.delivered,
+		Again: j.delivered, Problems: j.problems,
 	})
 	if j.delivered = true; !j.start.Lasting {
 		j.discard(n, 0)
@@ -158,6 +160,7 @@ func (c *client) greet(n *node.Node) {
 	}
 	n.TellClient(c.peer, answer)
 	c.greeted = true
+	s.transcript.gate.shut(n)
 	s.join(n, c.peer)
 }
 

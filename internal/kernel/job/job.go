@@ -47,7 +47,8 @@ type job struct {
 	delivered               bool // a client has been sent Done
 
 	view    fs.Context
-	mounted []fs.Ref // the top of each of start.Mounts
+	mounted []fs.Ref    // the top of each of start.Mounts
+	folders []fs.Volume // those that are live
 	streams *streams
 	launch  launch
 	root    *proc.Root       // or else
@@ -62,6 +63,9 @@ type job struct {
 	standstill standstill
 	tally      proc.Tally
 	notes      notes
+	// unsettled says that it has ended, and that the hosts of its folders have yet to confirm its changes. problems are as in Done.
+	unsettled bool
+	problems  []string
 }
 
 type stage uint8
@@ -178,6 +182,9 @@ func (j *job) drain(t *node.Task) error {
 	j.exitTime = t.Node.Now()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.taken
+	if j.unsettled = len(j.folders) > 0; j.unsettled {
+		t.Node.Spawn(&settling{job: j})
+	}
 	return nil
 }
 
@@ -212,6 +219,9 @@ func (j *job) forget(n *node.Node) {
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
 	fs.ReleaseJob(n, j.view)
+	for _, v := range j.folders {
+		fs.UnmountFolder(n, v)
+	}
 	sysctl.End(n, j.view.Job.Name())
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {

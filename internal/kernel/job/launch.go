@@ -22,6 +22,7 @@ const carriedDir = "/host/"
 
 // launch starts a job's first process.
 type launch struct {
+	folder   node.Round
 	mounting fs.Mounting
 	chdir    fs.Chdir
 	search   fs.FolderSearch

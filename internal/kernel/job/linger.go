@@ -9,7 +9,7 @@ import (
 )
 
 // A job's first process often ends before the last stage of its pipeline has, as after `exec > >(tee log)`. So the job
-// lasts while any of its processes holds its output, or has a file open for writing in a folder that is copied back.
+// lasts while any of its processes holds its output, or has a file open for writing in a folder of the host's, or in a root that is to be saved.
 // But a server that was left running must not hold the job for ever, so there is a patience.
 //
 // Invariant: patience is spent only while those processes get on, or sleep by their own choice. No wait for a kernel
@@ -39,10 +39,8 @@ func (l *lookout) look(t *node.Task, j *job, hold bool) (now *proc.Census, befor
 		if t.Node.Now() < l.next {
 			return nil, before, t.WakeAt(l.next)
 		}
-		l.census = &proc.Census{Job: j.root.Job, Hold: hold}
-		for _, r := range j.results() {
-			l.census.Volumes = append(l.census.Volumes, r.top.Volume.Name())
-		}
+		l.census = &proc.Census{Job: j.root.Job, Hold: hold, Volumes: j.keptVolumes()}
+
 	}
 	if err := l.census.Step(t); err != nil {
 		return nil, before, err
@@ -76,7 +74,7 @@ type lingering struct {
 func (l *lingering) step(t *node.Task, j *job) error {
 	for !l.over {
 		open := j.streams.awaitClose(t)
-		if j.discarded || !open && len(j.results()) == 0 {
+		if j.discarded || !open && len(j.keptVolumes()) == 0 {
 			break
 		}
 		if l.census == nil {
@@ -101,7 +99,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	case gone && now.Presence != before:
 		return // look again at once
 	case !l.held && (gone || !now.Writing):
-		l.over, j.outlived = true, !gone
+		l.over, j.outlived = true, !gone && len(j.results()) > 0
 		return
 	}
 	written := j.streams.transcript.written()
@@ -135,7 +133,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		return
 	}
 	if now.Writing {
-		j.notes.add("the job has ended, but a process that it left running still has a file of its folders open for writing: what that writes from now on is not copied back")
+		j.notes.add("the job has ended, but a process that it left running still has a file of its folders open for writing: what that writes from now on may not reach the host")
 	}
 	unfinished := ran || now.Busy > 0 || now.Travelling() || now.Soonest != machine.Never || j.streams.awaitInput()
 	switch {

@@ -28,6 +28,7 @@ type transcript struct {
 	size    int64  // of the chunks, with their cost
 	chunks  uint64 // how many have been begun
 	reader  *reader
+	gate    *outputGate
 }
 
 // A streamLog is one stream's part of a transcript: the chunks from first up to next.
@@ -105,10 +106,11 @@ func (tr *transcript) room(n *node.Node, stream message.Stream) int {
 	switch {
 	case tr.reader == nil:
 		return int(max(0, tr.limit(n)-tr.size+tr.droppable()))
-	case tr.behind(stream):
-		return 0
+	case tr.reader.cursors[stream].deaf:
+		return tr.reader.cursors[stream].credit
 	}
-	return tr.reader.cursors[stream].credit
+	at := &tr.reader.cursors[stream]
+	return int(max(0, int64(at.credit)-(tr.logs[stream].end-at.offset)))
 }
 
 // limit is the size that the transcript may grow to.
@@ -156,6 +158,7 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
 		log.end += int64(size)
 		tr.grow(n, size)
 	}
+	tr.gate.wake(n)
 	tr.send(n)
 	tr.trim(n, stream)
 }
@@ -179,11 +182,11 @@ func (tr *transcript) send(n *node.Node) {
 			}
 		}
 		at := &r.cursors[which]
-		if oldest == nil || at.credit == 0 {
+		if oldest == nil || at.credit == 0 || at.offset >= tr.gate.limit(which) {
 			return
 		}
 		data := oldest.bytes[at.offset-oldest.offset:]
-		data = data[:min(len(data), at.credit)]
+		data = data[:min(int64(len(data)), int64(at.credit), tr.gate.limit(which)-at.offset)]
 		n.TellClient(r.client, message.Data{Stream: which, Bytes: data})
 		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
 		if !tr.lasting {

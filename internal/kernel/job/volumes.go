@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
@@ -18,6 +19,9 @@ func newView(n *node.Node, start *message.Start, owner cred.Owner) fs.Context {
 	view := fs.MountJob(n, start.Folder, start.Carried, owner)
 	if start.Root != (image.Hash{}) {
 		view = fs.MountRoot(n, view, start.Root, start.Var, start.WritableRoot)
+	}
+	if start.Umask != nil {
+		view.Umask = *start.Umask & 0o777
 	}
 	return view
 }
@@ -30,10 +34,17 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 		if m.Dir != "" { // what comes from the image keeps its owners
 			contents.Owner = owner
 		}
-		top, err := l.mounting.Step(t, j.view, m.Guest, contents)
-		switch err {
+		volume := func() fs.Volume { return fs.NewVolume(t.Node, contents) }
+		if m.Live != (foldermsg.Folder{}) {
+			live, err := l.openFolder(t, j, m, owner)
+			if err != nil {
+				return err
+			}
+			volume = func() fs.Volume { return live }
+		}
+		switch err := l.mounting.Step(t, j.view, m.Guest, volume); err {
 		case nil:
-			j.mounted = append(j.mounted, top)
+			j.mounted, l.folder = append(j.mounted, j.view.Mounts.List[0].Top), node.Round{}
 		case node.ErrWait:
 			return err
 		case abi.EROFS:
@@ -44,7 +55,30 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 			return fmt.Errorf("--mount: nothing can be mounted at %s (%w): give another place", m.Guest, err)
 		}
 	}
+	if folders := j.view.WritableFolders(); folders != nil {
+		j.streams.transcript.gate = &outputGate{job: j, folders: folders}
+	}
 	return nil
+}
+
+// openFolder returns the volume of a live folder. That waits for its server, unless the job is stopped meanwhile.
+func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Owner) (fs.Volume, error) {
+	v, err := fs.MountFolder(t, &l.folder, m.Live, m.ReadOnly, owner)
+	switch err {
+	case nil:
+		if !slices.Contains(j.folders, v) {
+			j.folders = append(j.folders, v)
+		}
+	case node.ErrWait:
+		if j.stopping != nil {
+			l.folder.Interrupt(t)
+		}
+	case abi.ERESTARTNOINTR:
+		err = fmt.Errorf("the job was stopped while it waited for the server of %s", m.Dir)
+	default:
+		err = fmt.Errorf("the folder %s cannot be used: %w", m.Dir, err)
+	}
+	return v, err
 }
 
 // A result is a volume whose changes go to the job's client.
@@ -68,6 +102,17 @@ func (j *job) results() (list []result) {
 		list = append(list, result{message.RootLayer, j.view.Mounts.Root, "/"})
 	}
 	return list
+}
+
+// keptVolumes names those whose files outlast the job.
+func (j *job) keptVolumes() (names []node.Name) {
+	for _, v := range j.view.WritableFolders() {
+		names = append(names, v.Name())
+	}
+	for _, r := range j.results() {
+		names = append(names, r.top.Volume.Name())
+	}
+	return names
 }
 
 // noteUnkept tells the user of files that the job has left in a /job which goes nowhere.

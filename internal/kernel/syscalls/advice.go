@@ -78,7 +78,14 @@ func sysMsync(c *Call) (uint64, error) {
 	if flags&abi.MS_INVALIDATE != 0 {
 		change.Terms.IfLocked = abi.EBUSY
 	}
-	return changeRange(c, change, abi.ENOMEM)
+	s := rangeOf(c)
+	if s.sync == nil {
+		if _, err := changeRange(c, change, abi.ENOMEM); err != nil || flags&abi.MS_SYNC == 0 {
+			return 0, err
+		}
+		s.sync = new(folderSync)
+	}
+	return 0, syncFolders(c, s.sync)
 }
 
 // mostMincore bounds the answer, at 64 GiB of pages.

@@ -23,11 +23,11 @@ func init() {
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
 		Syscall{Name: "fallocate", Run: sysFallocate, Changes: true, Gap: "no FALLOC_FL_ZERO_RANGE and no shifting, as on tmpfs"},
-		Syscall{Name: "fsync", Run: checkFile(canSync)},
-		Syscall{Name: "fdatasync", Run: checkFile(canSync)},
+		Syscall{Name: "fsync", Run: syncFile(canSync)},
+		Syscall{Name: "fdatasync", Run: syncFile(canSync)},
 		Syscall{Name: "sync_file_range", Run: checkFile(canSyncRange)},
-		Syscall{Name: "syncfs", Run: checkFile(func(*Call, fs.Inspected) error { return nil })},
-		Syscall{Name: "sync", Run: func(*Call) (uint64, error) { return 0, nil }},
+		Syscall{Name: "syncfs", Run: syncFile(func(*Call, fs.Inspected) error { return nil })},
+		Syscall{Name: "sync", Run: func(c *Call) (uint64, error) { return 0, syncFolders(c, syncOf(c)) }},
 		Syscall{Name: "readahead", Run: checkFile(canReadAhead), Gap: "advice is ignored"},
 		Syscall{Name: "fadvise64", Run: checkFile(canAdvise), Gap: "advice is ignored"},
 		Syscall{Name: "memfd_create", Run: sysMemfdCreate, Changes: true, Gap: "no huge pages"},
@@ -177,9 +177,37 @@ func sysFallocate(c *Call) (uint64, error) {
 	})
 }
 
+var syncOf = stateOf[folderSync]()
+
+type folderSync struct {
+	folders []fs.Volume
+	round   node.Round
+}
+
+// syncFolders has the hosts sync the caller's live folders. Any other write is saved when it returns.
+func syncFolders(c *Call, s *folderSync) error {
+	if s.folders == nil {
+		a, err := c.Attributes()
+		if err != nil {
+			return err
+		}
+		s.folders = a.FS.WritableFolders()
+	}
+	_, err := fs.SyncFolders(c.Task, &s.round, s.folders, fs.Durable)
+	return err
+}
+
 func checkFile(check func(c *Call, file fs.Inspected) error) handler {
+	return inspectFile(func() caps.Operation { return fs.Inspect{} }, check)
+}
+
+func syncFile(check func(c *Call, file fs.Inspected) error) handler {
+	return inspectFile(func() caps.Operation { return new(fs.SyncFile) }, check)
+}
+
+func inspectFile(operation func() caps.Operation, check func(c *Call, file fs.Inspected) error) handler {
 	return func(c *Call) (uint64, error) {
-		file, err := apply[fs.Inspected](c, fs.Inspect{})
+		file, err := apply[fs.Inspected](c, operation())
 		if err != nil {
 			return 0, err
 		}

@@ -186,6 +186,7 @@ func refuseMmap(c *Call, refusal abi.Errno) error {
 type rangeState struct {
 	change vm.Change
 	limits memoryLimits
+	sync   *folderSync // once msync has done the rest
 }
 
 var rangeOf = stateOf[rangeState]()

@@ -26,15 +26,35 @@ func (o *Object) NextData(offset int64) int64 {
 }
 
 // NextHole is NextData for a page that is neither.
-func (o *Object) NextHole(offset int64) int64 {
+func (o *Object) NextHole(offset int64) int64 { return o.NextHoleBefore(offset, o.size) }
+
+// NextHoleBefore is NextHole, and returns end if there is none before that.
+func (o *Object) NextHoleBefore(offset, end int64) int64 {
 	next := max(uint64(offset)>>pageShift, o.basePages)
-	for index, p := range o.pages.each(span{next, everything.End}) {
+	for index, p := range o.pages.each(span{next, max(next, RoundUp(uint64(end))>>pageShift)}) {
 		if index != next || p.frame == nil && p.line == nil {
 			break
 		}
 		next++
 	}
-	return min(max(int64(next<<pageShift), offset), o.size)
+	return min(max(int64(next<<pageShift), offset), end)
+}
+
+// NextTouched returns the first run of at most so many bytes, from an offset on, that are in pages which some kernel has.
+// It begins where a page does, and is empty if there is none.
+func (o *Object) NextTouched(offset, most int64) (start, end int64) {
+	for index, p := range o.pages.each(span{RoundUp(uint64(offset)) >> pageShift, everything.End}) {
+		at := int64(index << pageShift)
+		if p.frame == nil && p.line == nil {
+			continue
+		} else if start == end {
+			start = at
+		} else if at != end || end-start >= most {
+			break
+		}
+		end = at + PageSize
+	}
+	return start, min(end, o.size)
 }
 
 // filled reports, at the home, that a page has a frame, or an owner elsewhere that may have given it one.

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/storage/image"
 )
 
-func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Backlog{}, Restored{}) }
+func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Backlog{}, GetBacklog{}) }
 
 // A Handle is the chip's name for a file. It is never used for another in one Journal.
 type Handle uint64
@@ -122,17 +122,16 @@ type Sync struct{ Through uint64 }
 // Synced says that the changes up to a number would outlast the host's loss of power.
 type Synced struct{ Through uint64 }
 
-// A Backlog is the changes that a chip keeps for a folder. fs.Backlogs reads them from a chip that has stopped.
-//
-// As the first message of an attachment to the gateway of another chip, it has that keep them for the folder's next server.
-// A long one goes in parts, each on an attachment of its own and with the same Journal. Changes that it has already are ignored.
+// GetBacklog, as the first message of an attachment to the gateway, asks for a folder's Backlog. It changes nothing.
+type GetBacklog struct{ Folder Folder }
+
+// A Backlog is the changes that a chip keeps for a folder. It lacks the last writes to files that are still open.
 type Backlog struct {
 	Folder Folder
-	// These are as in Serving. For changes that no server has seen, Journal is random and the others are 0.
+	// These are as in Serving.
 	Journal, Term, Synced, Sent uint64
-	// Changes are numbered on from Synced.
+	// Changes are numbered on from Synced, or from the last of the part before.
 	Changes []Change
+	// More says that another part follows.
+	More bool
 }
-
-// Restored answers a Backlog. Failure says why it was refused, if it was.
-type Restored struct{ Failure string }

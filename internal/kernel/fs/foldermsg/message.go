@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, List{}, Listing{}, Fetch{}, Fetched{},
+	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, List{}, Listing{}, Fetch{}, Fetched{},
 		Lock{}, Locked{}, Check{}, Checked{})
 }
 
@@ -73,6 +73,12 @@ type Serving struct {
 	// Date is by the guests' clock.
 	Date int64
 }
+
+// AskDate asks for Date. A server may send it at any time after Serve.
+type AskDate struct{}
+
+// Date is by the guests' clock.
+type Date struct{ Now int64 }
 
 // Idle says that no job has the folder, and that all its changes are synced. If the server detaches while that is so, the chip
 // forgets the folder and its Journal, unless another is standing by.

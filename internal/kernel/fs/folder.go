@@ -1,0 +1,305 @@
+package fs
+
+import (
+	"fmt"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/coherence"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/shelf"
+	"rookery/internal/machine"
+)
+
+// A live folder is a folder of the host's, of which the chip keeps a cache. Package foldermsg has the protocol with its server.
+//
+// The cache is made of ordinary shards and inodes, so other kernels use it by ordinary grants. All its directories are homed at
+// the gateway, and so are the files that came from the host. A regular file that a guest makes is homed where it is made.
+//
+// This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
+// changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, brought
+// up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
+// notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
+// folder_sync.go orders all that against input and output, folder_locks.go has the locks, and folder_absence.go what follows a server's return.
+
+func init() { codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}) }
+
+// A gateway is a kernel's state for the accounts that it is the gateway of.
+type gateway struct {
+	folders []*folder
+	mounts  map[uint32]*FolderReport
+	// lastNumber is the last that was given to a folder or a mount. So a later job's mount has a greater one.
+	lastNumber uint32
+
+	files   shelf.Map[node.Name, *hostFile] // by inode
+	inodes  shelf.Map[hostKey, *inodeName]
+	packed  shelf.Map[hostKey, *packedListing]
+	devices []uint64
+	// orphans are the directories that the host has taken away from where they were. They may turn up elsewhere.
+	orphans []node.Name
+	cache   cacheQueue
+	moves   *coherence.Line
+
+	// clock orders what is asked of servers and what is heard from them.
+	clock uint64
+	inbox []node.Request
+	// changed wakes all that wait for anything here.
+	changed node.Queue
+}
+
+var gatewayPart = node.NewPart(func(*node.Node) *gateway {
+	return &gateway{mounts: map[uint32]*FolderReport{}, moves: new(coherence.Line)}
+})
+
+// A folder lasts while it has a server or a mount.
+type folder struct {
+	name   foldermsg.Folder
+	number uint32
+	top    node.Name
+	mounts int
+
+	// servers are in the order in which they came. The first serves.
+	servers    []machine.Peer
+	privileged bool
+	questions  []*question
+	// partial is the beginning of a Listing that comes in parts.
+	partial  *foldermsg.Listing
+	toldIdle bool
+	journal  journal
+
+	// directories are those that have been listed for it, and packed the listings that it has a share in.
+	directories []node.Name
+	packed      []hostKey
+	listers     map[node.Name]*lister
+	fetchers    map[node.Name]*fetcher
+	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
+	writers map[node.ID]uint64
+	// written are the files whose bytes have been flushed since the folder was last idle.
+	written []node.Name
+	// resending counts the files that are being flushed anew because the server has asked for that, and resent is the last change of those that have been.
+	resending int
+	resent    uint64
+	// stale counts the changes of names that have met ESTALE since one was made.
+	stale int
+	// space is as the server last said.
+	space foldermsg.Space
+	// users are the kernels that have looked names up in it.
+	users node.Set
+	// locked has the files on which its server holds locks, each with the mount that took the last.
+	locked  map[node.Name]uint32
+	absence absence
+}
+
+// A folderKey names a folder across the chip.
+type folderKey struct {
+	Gateway node.ID
+	Number  uint32
+}
+
+func (v Volume) folder() folderKey { return folderKey{v.Anchor, v.Number} }
+
+// volume is for what the gateway does in the folder on behalf of no job.
+func (f *folder) volume() Volume {
+	return Volume{Kind: Live, Anchor: f.top.Home, Number: f.number, Top: f.top.Serial, Privileged: f.privileged}
+}
+
+// folder returns nil for one that is no more.
+func (g *gateway) folder(number uint32) *folder {
+	for _, f := range g.folders {
+		if f.number == number {
+			return f
+		}
+	}
+	return nil
+}
+
+func (g *gateway) find(name foldermsg.Folder) *folder {
+	for _, f := range g.folders {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+// open finds or makes a folder.
+func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
+	if f := g.find(name); f != nil {
+		return f
+	}
+	g.lastNumber++
+	f := &folder{
+		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
+		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
+	}
+	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
+	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
+		f.top = g.addFile(n, f, top)
+	}
+	g.folders = append(g.folders, f)
+	return f
+}
+
+// tidy follows whatever may have left a folder with no use.
+func (g *gateway) tidy(n *node.Node, f *folder) {
+	switch j := &f.journal; {
+	case f.mounts > 0:
+	case len(f.servers) == 0:
+		g.close(n, f)
+	case j.synced < j.last:
+		f.askSync(n, j.last)
+	case !f.toldIdle:
+		f.toldIdle = true
+		g.dropWrittenPages(n, f)
+		g.dropOrphans(n)
+		n.TellClient(f.servers[0], foldermsg.Idle{})
+	}
+}
+
+// close forgets a folder. Changes that are left are those of jobs that were discarded.
+func (g *gateway) close(n *node.Node, f *folder) {
+	g.folders = slices.DeleteFunc(g.folders, func(other *folder) bool { return other == f })
+	for j := &f.journal; j.answered < j.last; {
+		g.takeResult(n, f, &foldermsg.Result{Number: j.answered + 1})
+	}
+	f.journal.dropThrough(n, f.journal.last)
+	g.forgetFolder(n, f)
+	g.pump(n)
+}
+
+// A FolderReport is what the user of a job has to be told of one of its folders. See foldermsg.Result.
+type FolderReport struct{ Problems, Notes []string }
+
+// mostReported bounds each of those lists.
+const mostReported = 1000
+
+func addLine(lines *[]string, line string) {
+	switch {
+	case line == "" || len(*lines) > mostReported || slices.Contains(*lines, line):
+	case len(*lines) == mostReported:
+		*lines = append(*lines, "and more of the like")
+	default:
+		*lines = append(*lines, line)
+	}
+}
+
+// report does nothing once the mount's job has been forgotten.
+func (g *gateway) report(mount uint32, problem, note string) {
+	if r := g.mounts[mount]; r != nil {
+		addLine(&r.Problems, problem)
+		addLine(&r.Notes, note)
+	}
+}
+
+// MountFolder returns a volume through which a job sees a live folder, with all that the host has changed until now.
+// It must be given to UnmountFolder. While there is no server it waits, and can be interrupted.
+func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, readOnly bool, owner cred.Owner) (Volume, error) {
+	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name}); err != nil {
+		return Volume{}, err
+	}
+	answer, err := round.Answer(0)
+	v, _ := answer.(Volume)
+	v.ReadOnly, v.Owner = readOnly, owner
+	return v, err
+}
+
+type mountFolder struct {
+	Folder foldermsg.Folder
+
+	mount uint32
+	check hostCheck
+}
+
+func (r *mountFolder) Serve(t *node.Task) (any, error) {
+	n, g := t.Node, gatewayPart.Of(t.Node)
+	f := g.open(n, r.Folder)
+	if r.mount == 0 {
+		g.lastNumber++
+		r.mount, f.toldIdle = g.lastNumber, false
+		g.mounts[r.mount] = new(FolderReport)
+		f.mounts++
+	}
+	_, err := r.check.step(t, f)
+	if err == errAbsent {
+		r.check = hostCheck{gathering: r.check.gathering}
+		err = g.awaitServer(t, f)
+	}
+	v := f.volume()
+	v.Mount = r.mount
+	if err != nil && err != node.ErrWait {
+		UnmountFolder(n, v)
+	}
+	return v, err
+}
+
+// UnmountFolder ends a job's use of a live folder. A process that outlives the job has the folder for as long as the chip does.
+func UnmountFolder(n *node.Node, v Volume) { n.Tell(v.Anchor, unmountFolder{v.Number, v.Mount}) }
+
+type unmountFolder struct{ Folder, Mount uint32 }
+
+func (u unmountFolder) Deliver(n *node.Node, _ node.ID) {
+	g := gatewayPart.Of(n)
+	f := g.folder(u.Folder)
+	delete(g.mounts, u.Mount)
+	f.mounts--
+	g.tidy(n, f)
+	g.changed.WakeAll()
+}
+
+// In a live folder, all that no guest has given away belongs to the user of whichever job looks. Its inode has cred.NoID for that.
+
+// shown returns an owner as the volume's job sees it.
+func (v *Volume) shown(o cred.Owner) cred.Owner {
+	return v.exchange(o, cred.Owner{UID: cred.NoID, GID: cred.NoID}, v.Owner)
+}
+
+// stored undoes shown.
+func (v *Volume) stored(o cred.Owner) cred.Owner {
+	return v.exchange(o, v.Owner, cred.Owner{UID: cred.NoID, GID: cred.NoID})
+}
+
+func (v *Volume) exchange(o, from, to cred.Owner) cred.Owner {
+	if v.Kind == Live && o.UID == from.UID {
+		o.UID = to.UID
+	}
+	if v.Kind == Live && o.GID == from.GID {
+		o.GID = to.GID
+	}
+	return o
+}
+
+// A folderLink is the symbolic link in a live folder that a walk has last followed.
+type folderLink struct {
+	link Ref
+	// rest is the length of the path that came after it.
+	rest int
+}
+
+// tellIfDangling follows a name that was not found. The user is told if a link of the host's has led there, out of the job's folders.
+func (p *Path) tellIfDangling(n *node.Node) {
+	if p.more == nil || p.more.folderLink == nil || p.dir.Volume.Kind == Live {
+		return
+	}
+	if l := p.more.folderLink; len(p.rest) >= l.rest {
+		n.Tell(l.link.Volume.Anchor, noteDangling{l.link})
+	}
+}
+
+type noteDangling struct{ Link Ref }
+
+func (d noteDangling) Deliver(n *node.Node, _ node.ID) {
+	g, v := gatewayPart.Of(n), d.Link.Volume
+	if f, link := g.folder(v.Number), g.files.Look(d.Link.Inode); f != nil && link != nil && link.isTheHosts() {
+		g.report(v.Mount, "", fmt.Sprintf("the link %q leads to %q, which is outside the job's folders, so the job finds nothing there: add it with --mount",
+			g.describe(f, d.Link.Inode), link.target))
+	}
+}
+
+// folderLeftovers is zero on a kernel once no folder is served or mounted.
+func folderLeftovers(n *node.Node) int {
+	g, w := gatewayPart.Of(n), writerPart.Of(n)
+	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments)
+}

@@ -1,0 +1,254 @@
+package fs
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// While a folder has no server, jobs go on from what the chip has. That may be out of date, and what they make of it would pass for
+// newer than the host's change. So each kernel notes when it last opened each file for reading, and when a server is back,
+// a file that was read after the host had changed it is a conflict. So is one that was locked. So is a name that was looked up or
+// listed, unless the job looks again once the server is back, as one does that waits for a file.
+
+func init() { codec.Register(takeReads{}, reads{}, (*catchUp)(nil), (*relock)(nil)) }
+
+const (
+	// mostReads is how many a kernel keeps before it passes them on.
+	mostReads = 1024
+	// usualDelay is how long a change of the host's may take to arrive. A read within that is a race, with or without a server.
+	usualDelay = 50 * node.Millisecond
+)
+
+type absence struct {
+	// missed says that jobs have had to do without a server, and catchingUp counts the catchUps that are under way.
+	missed     bool
+	catchingUp int
+	// locked is as in a folder, for the locks that servers have taken away with them.
+	locked   map[node.Name]uint32
+	suspects []suspect
+}
+
+// A suspect is a name that a job has looked at, last at a date, after the host had changed it.
+type suspect struct {
+	at   hostName
+	look mountRead
+	path string
+}
+
+func (a *absence) noteLocks(locked map[node.Name]uint32) {
+	if a.locked == nil {
+		a.locked = map[node.Name]uint32{}
+	}
+	maps.Copy(a.locked, locked)
+	a.missed = a.missed || len(locked) > 0
+}
+
+type mountRead struct {
+	Mount uint32
+	Date  int64
+}
+
+// A readKey is of a name in a directory, which is "." for a listing. With no Name it is of the bytes of the file Dir.
+type readKey struct {
+	at    hostName
+	mount uint32
+}
+
+// readLog has the reads that no gateway has been told of, by gateway.
+type readLog struct{ dates map[node.ID]map[readKey]int64 }
+
+var readLogPart = node.NewPart(func(*node.Node) *readLog { return &readLog{map[node.ID]map[readKey]int64{}} })
+
+// noteRead follows an open for reading, and noteLook a lookup or a listing, in any volume.
+func noteRead(n *node.Node, file *Ref) { noteLook(n, file, "") }
+
+func noteLook(n *node.Node, file *Ref, name string) {
+	v := &file.Volume
+	if v.Kind != Live {
+		return
+	}
+	log := readLogPart.Of(n)
+	if len(log.dates[v.Anchor]) >= mostReads {
+		n.Tell(v.Anchor, log.take(v.Anchor))
+	}
+	if log.dates[v.Anchor] == nil {
+		log.dates[v.Anchor] = map[readKey]int64{}
+	}
+	log.dates[v.Anchor][readKey{hostName{file.Inode, name}, v.Mount}] = n.Date()
+}
+
+func (log *readLog) take(gateway node.ID) (r reads) {
+	dates := log.dates[gateway]
+	delete(log.dates, gateway)
+	inOrder := func(a, b readKey) int {
+		return cmp.Or(compareInodes(a.at.Dir, b.at.Dir), cmp.Compare(a.at.Name, b.at.Name), cmp.Compare(a.mount, b.mount))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(dates), inOrder) {
+		r.Names, r.By = append(r.Names, key.at), append(r.By, mountRead{key.mount, dates[key]})
+	}
+	return r
+}
+
+// reads go to the gateway's records, as a notice or as the answer to takeReads.
+type reads struct {
+	Names []hostName
+	By    []mountRead
+}
+
+func (r reads) Deliver(n *node.Node, _ node.ID) { r.Install(n) }
+
+func (r reads) Install(n *node.Node) {
+	g := gatewayPart.Of(n)
+	for i, read := range r.By {
+		at := r.Names[i]
+		switch file := g.files.Get(at.Dir); {
+		case file == nil || g.mounts[read.Mount] == nil:
+		case at.Name == "":
+			file.reads = g.withRead(file.reads, read)
+		case file.directory.looks == nil:
+			file.directory.looks = map[string][]mountRead{at.Name: {read}}
+		default:
+			file.directory.looks[at.Name] = g.withRead(file.directory.looks[at.Name], read)
+		}
+	}
+}
+
+// withRead keeps the last read of each mount that is left.
+func (g *gateway) withRead(list []mountRead, read mountRead) []mountRead {
+	read.Date = max(read.Date, lastRead(list, read.Mount))
+	return append(slices.DeleteFunc(list, func(old mountRead) bool { return old.Mount == read.Mount || g.mounts[old.Mount] == nil }), read)
+}
+
+func lastRead(list []mountRead, mount uint32) int64 {
+	if i := slices.IndexFunc(list, func(read mountRead) bool { return read.Mount == mount }); i >= 0 {
+		return list[i].Date
+	}
+	return 0
+}
+
+type takeReads struct{}
+
+func (takeReads) Serve(t *node.Task) (any, error) { return readLogPart.Of(t.Node).take(t.From), nil }
+
+// gatherReads goes before a server comes or goes.
+func gatherReads(t *node.Task, f *folder, round *node.Round) error {
+	return round.AskAll(t, f.users, takeReads{})
+}
+
+// blameIfUsed is told of each file that the host has changed or replaced, and when it did.
+func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
+	if f.absence.catchingUp == 0 {
+		return
+	}
+	for _, at := range g.files.Look(name).names {
+		g.suspect(f, at, at, changedAt)
+	}
+	if mount := f.absence.locked[name]; mount != 0 {
+		g.report(mount, fmt.Sprintf(changedMeanwhile+", though the job had a lock on it", g.describe(f, name)), "")
+	}
+	for _, read := range g.files.Look(name).reads {
+		if read.Date > changedAt+usualDelay {
+			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
+		}
+	}
+}
+
+const changedMeanwhile = "%q was changed on the host while the folder was out of the job's reach"
+
+// suspect is told of each name that the host has changed, with a name that would have shown that.
+func (g *gateway) suspect(f *folder, changed, shownBy hostName, changedAt int64) {
+	for _, look := range g.files.Look(shownBy.Dir).directory.looks[shownBy.Name] {
+		if f.absence.catchingUp > 0 && look.Date > changedAt+usualDelay {
+			path, _ := g.pathTo(f, changed) // its old path will do while it is moving
+			f.absence.suspects = append(f.absence.suspects, suspect{shownBy, look, path})
+		}
+	}
+}
+
+// judgeSuspects reports those that a job which has ended has not looked at again. It may return ErrWait.
+func (g *gateway) judgeSuspects(t *node.Task, f *folder, mount uint32, round *node.Round) error {
+	if round.Len() == 0 && len(f.absence.suspects) == 0 {
+		return nil
+	}
+	if err := gatherReads(t, f, round); err != nil {
+		return err
+	}
+	f.absence.suspects = slices.DeleteFunc(f.absence.suspects, func(s suspect) bool {
+		if dir := g.files.Look(s.at.Dir); s.look.Mount == mount && (dir == nil || lastRead(dir.directory.looks[s.at.Name], mount) <= s.look.Date) {
+			g.report(mount, fmt.Sprintf(changedMeanwhile+", and the job went by what was there before: run it again", s.path), "")
+		}
+		return s.look.Mount == mount || g.mounts[s.look.Mount] == nil
+	})
+	return nil
+}
+
+func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
+	f.absence.missed = false
+	f.absence.catchingUp++
+	n.Spawn(&catchUp{folder: f})
+}
+
+// catchUp has a server that has come take the locks again, and list and watch the directories that jobs have used.
+type catchUp struct {
+	folder *folder
+
+	begun bool
+	left  []node.Name
+	round node.Round
+}
+
+func (r *catchUp) Serve(t *node.Task) (any, error) {
+	const atOnce = 64
+	n, g, f := t.Node, gatewayPart.Of(t.Node), r.folder
+	if !r.begun {
+		r.begun, r.left = true, slices.Clone(f.directories)
+		for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
+			r.round.Ask(t, n.ID, &relock{folder: f, file: file})
+		}
+	}
+	for {
+		if err := r.round.Wait(); err != nil {
+			return nil, err
+		}
+		if r.round = (node.Round{}); len(r.left) == 0 || !f.reachable() {
+			break
+		}
+		for ; len(r.left) > 0 && r.round.Len() < atOnce; r.left = r.left[1:] {
+			r.round.Ask(t, n.ID, &lister{folder: f, dir: r.left[0], all: true})
+		}
+	}
+	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
+		f.absence.locked = nil
+	}
+	g.changed.WakeAll()
+	return nil, nil
+}
+
+// relock has a new server take the locks on one file.
+type relock struct {
+	folder *folder
+	file   node.Name
+
+	locking hostLocking
+}
+
+func (r *relock) Serve(t *node.Task) (any, error) {
+	g, f := gatewayPart.Of(t.Node), r.folder
+	if err := r.locking.takeTurn(t, r.file); err != nil {
+		return nil, err
+	}
+	err := r.locking.step(t, f, r.file, locksOn(t.Node, r.file), false)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	r.locking.end(t, r.file)
+	if err != nil && err != errAbsent && g.files.Look(r.file) != nil {
+		g.report(f.locked[r.file], fmt.Sprintf("the job lost its lock on %q while the folder was out of its reach (%v)", g.describe(f, r.file), err), "")
+	}
+	return nil, nil
+}

@@ -1,0 +1,315 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
+)
+
+// What an Edit of a live folder's file needs first, and what it leaves for the host.
+
+func init() { codec.Register(rewrite{}) }
+
+// A liveUpdate is what an update of such a file remembers.
+type liveUpdate struct {
+	// before is a fetch or a flush that it needs, and after the flush that it ends with. It does not have the turn during either.
+	before, after node.Ask
+	admitted      bool
+	refusal       error
+	answer        any
+}
+
+// mayReachHost reports whether an edit can leave something to flush.
+func mayReachHost(e Edit) bool {
+	switch e := e.(type) {
+	case *write, Resize, *Allocate, PunchHole, SetMode, SetOwner, SetTimes, SetXattr, grantStores, rewrite:
+		return true
+	case share:
+		return e.MayStore
+	}
+	return false
+}
+
+// needsBytes reports whether an edit of a file that is Unfetched must fetch it.
+func (in *inode) needsBytes(e Edit) bool {
+	switch e := e.(type) {
+	case *write:
+		return !e.Append || in.object != nil || in.live.fetching > 0
+	case Resize:
+		return e.Size > 0 || in.object != nil && !e.GrowOnly
+	case *Allocate, PunchHole, share, grantStores:
+		return true
+	}
+	return false
+}
+
+// refusalOnHost is the error that the host would give an edit.
+func (in *inode) refusalOnHost(e Edit) error {
+	var owns, writes bool
+	switch e := e.(type) {
+	case SetMode:
+		owns = true
+	case SetTimes:
+		owns, writes = !e.touches(), in.Foreign
+	case SetXattr:
+		writes = strings.HasPrefix(e.Name, userSpace)
+	case Resize:
+		writes = e.ByName
+	}
+	if owns && in.Foreign {
+		return abi.EPERM
+	} else if writes && in.Denied&abi.W_OK != 0 {
+		return abi.EACCES
+	}
+	return nil
+}
+
+// prerequisite returns what must be done before an update can have its turn, or nil.
+func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
+	if in.Unfetched && in.needsBytes(r.Edit) {
+		return &fetchBytes{File: r.File}
+	}
+	d := writerPart.Of(n).dirty[r.File.Inode]
+	if d != nil && mayReachHost(r.Edit) && (d.volume.folder() != r.File.Volume.folder() || len(d.next.tail) >= foldermsg.MostData/2) {
+		return &flushFile{File: r.File.Inode}
+	}
+	return nil
+}
+
+// resume sees a prerequisite through. It returns ErrWait or nil.
+func (u *liveUpdate) resume(t *node.Task) error {
+	if u == nil || !u.before.Begun() {
+		return nil
+	}
+	err := u.before.Do(t, t.Node.ID, nil)
+	if err == node.ErrWait {
+		return err
+	}
+	u.before, u.refusal = node.Ask{}, err
+	return nil
+}
+
+// admit is for an update that has the turn. If it returns a request, the update must give the turn up, and have that served first.
+func (r *update) admit(n *node.Node, in *inode) node.Request {
+	if in.live == nil {
+		return nil
+	}
+	u := allocate(&r.live)
+	if u.admitted || u.refusal != nil {
+		return nil
+	}
+	if u.refusal = in.refusalOnHost(r.Edit); u.refusal != nil {
+		return nil
+	}
+	first := in.prerequisite(n, r)
+	u.admitted = first == nil
+	return first
+}
+
+// applyLive applies the edit, and notes what it has changed.
+func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
+	if r.live.refusal != nil {
+		return nil, r.live.refusal
+	}
+	v := &r.File.Volume
+
+	was := in.Attributes
+	in.setOwner(v.shown(in.owner()))
+	if w, appends := r.Edit.(*write); appends && in.Unfetched {
+		answer, err = w.appendUnfetched(t.Node, in)
+	} else {
+		answer, err = r.Edit.apply(t, in)
+	}
+	if shown := v.shown(was.owner()); in.owner() == shown {
+		in.setOwner(was.owner())
+	} else {
+		in.setOwner(v.stored(in.owner()))
+	}
+	if err != nil || !mayReachHost(r.Edit) {
+		return answer, err
+	}
+	if in.Unfetched = in.Unfetched && in.Size > 0; in.Mode&0o777 != was.Mode&0o777 {
+		in.Denied = v.deniedBy(in.Mode)
+	}
+	if in.live.kept {
+		if changed := in.dirtOf(r.Edit, &was); !changed.isClean() {
+			markDirty(t.Node, r.File, in, changed)
+		}
+	}
+	return answer, nil
+}
+
+// deniedBy returns the accesses that the host refuses the owner of a file with a mode.
+func (v *Volume) deniedBy(mode uint32) uint8 {
+	if v.Privileged {
+		return 0
+	}
+	return uint8(^mode >> 6 & 7)
+}
+
+// appendUnfetched makes a file longer whose bytes the chip does not have. So a line for a long log does not cost the whole log.
+func (e *write) appendUnfetched(n *node.Node, in *inode) (any, error) {
+	e.Offset = in.Size
+	size := allowed(len(e.Data), e.Offset, e.Limit)
+	if size == 0 {
+		return nil, caps.ErrOverLimit
+	}
+	in.Size += int64(size)
+	in.written(n, e.By)
+	return e.Offset, nil
+}
+
+// dirtOf says what an edit that has succeeded has changed.
+func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
+	switch e := e.(type) {
+	case *write:
+		data := e.Data[:allowed(len(e.Data), e.Offset, e.Limit)]
+		if in.live.appended = e.Append; in.Unfetched {
+			d.tail, d.tailAt = data, e.Offset
+		} else {
+			d.extents, d.overwrites = []extent{{e.Offset, e.Offset + int64(len(data))}}, !e.Append
+		}
+	case Resize:
+		if in.Size < was.Size || !e.GrowOnly && in.Size == 0 {
+			d.cuts, d.cut = true, in.Size
+		}
+		d.grows = in.Size > was.Size
+	case *Allocate:
+		d.grows = in.Size > was.Size
+	case PunchHole:
+		d.extents, d.overwrites = []extent{{e.Start, max(e.Start, min(e.End, in.Size))}}, true
+	case SetMode:
+		d.sets = foldermsg.SetsMode
+	case SetTimes:
+		if e.Atime.Nsec != abi.UTIME_OMIT {
+			d.sets |= foldermsg.SetsAtime
+		}
+		if e.Mtime.Nsec != abi.UTIME_OMIT {
+			d.sets |= foldermsg.SetsMtime
+		}
+	case SetXattr:
+		if strings.HasPrefix(e.Name, userSpace) {
+			d.sets = foldermsg.SetsXattrs
+		}
+	case share, grantStores:
+		d.mayStore = true
+	case rewrite:
+		if d.sets = foldermsg.SetsMode | foldermsg.SetsMtime; in.userXattrs() != "" {
+			d.sets |= foldermsg.SetsXattrs
+		}
+		if in.Mode&abi.S_IFMT == abi.S_IFREG && !in.Unfetched {
+			d.cuts, d.extents, d.overwrites, d.grows = true, []extent{{0, in.Size}}, true, true
+		}
+	}
+	if in.Mode != was.Mode {
+		d.sets |= foldermsg.SetsMode
+	}
+	if d.isClean() && in.Mtime != was.Mtime {
+		d.sets = foldermsg.SetsMtime
+	}
+	return d
+}
+
+// flushesAtOnce reports whether the update must end with a flush. Otherwise one follows when the file is closed.
+func (r *update) flushesAtOnce(n *node.Node, in *inode) bool {
+	if in.live == nil || writerPart.Of(n).dirty[r.File.Inode] == nil {
+		return false
+	}
+	switch e := r.Edit.(type) {
+	case rewrite:
+		return true
+	case Resize:
+		return e.ByName && !e.Opens
+	case SetMode, SetOwner, SetTimes, SetXattr:
+		return part.Of(n).accesses[r.File.Inode].Count[writing] == 0
+	}
+	return false
+}
+
+// rewrite is the Edit that has all of a file sent to the host: after a conflict, or when O_TMPFILE has made it and it gets its first name.
+type rewrite struct{}
+
+func (rewrite) apply(_ *node.Task, in *inode) (any, error) {
+	in.live.kept = !in.live.released
+	return nil, nil
+}
+
+// userSpace begins the names of the extended attributes that pass between the host and the chip.
+const userSpace = "user."
+
+func isUserXattr(x Xattr) bool { return strings.HasPrefix(x.Name, userSpace) }
+
+func (in *inode) userXattrs() image.Xattrs {
+	if !in.Extended {
+		return ""
+	}
+	return packXattrs(slices.DeleteFunc(slices.Clone(in.xattrs.list), func(x Xattr) bool { return !isUserXattr(x) }))
+}
+
+// An extent is the bytes from start up to end.
+type extent struct{ start, end int64 }
+
+// dirt is how a file differs from what the host has been sent. The host is brought up to date by the cut, then the extents or
+// the tail, then the size, and then the attributes.
+type dirt struct {
+	// cuts says that the file has been as short as cut.
+	cuts bool
+	cut  int64
+	// extents are in order, and apart. overwrites says that they are not all from appends.
+	extents    []extent
+	overwrites bool
+	// tail is what has been appended, at tailAt, to a file that is Unfetched.
+	tail   []byte
+	tailAt int64
+	// grows says that it has been made longer other than by a write.
+	grows bool
+	sets  foldermsg.Attributes
+	// mayStore says that a mapping could change it, and stored that one has.
+	mayStore, stored bool
+}
+
+func (d *dirt) isClean() bool {
+	return !d.cuts && len(d.extents)+len(d.tail) == 0 && !d.grows && d.sets == 0 && !d.mayStore && !d.stored
+}
+
+// add takes in what has happened afterwards.
+func (d *dirt) add(later dirt) {
+	if later.cuts {
+		if !d.cuts || later.cut < d.cut {
+			d.cuts, d.cut = true, later.cut
+		} else {
+			d.grows = d.grows || later.cut > d.cut
+		}
+		d.tail = nil
+		d.extents = slices.DeleteFunc(d.extents, func(e extent) bool { return e.start >= later.cut })
+		if last := len(d.extents) - 1; last >= 0 {
+			d.extents[last].end, d.overwrites = min(d.extents[last].end, later.cut), true
+		}
+	}
+	for _, e := range later.extents {
+		d.addExtent(e)
+	}
+	if len(d.tail) == 0 {
+		d.tailAt = later.tailAt
+	}
+	d.tail = append(d.tail, later.tail...)
+	d.grows, d.sets = d.grows || later.grows, d.sets|later.sets
+	d.overwrites = d.overwrites || later.overwrites || d.grows
+	d.mayStore, d.stored = d.mayStore || later.mayStore, d.stored || later.stored
+}
+
+func (d *dirt) addExtent(e extent) {
+	first, _ := slices.BinarySearchFunc(d.extents, e.start, func(old extent, start int64) int { return cmp.Compare(old.end, start) })
+	last := first
+	for ; last < len(d.extents) && d.extents[last].start <= e.end; last++ {
+		e = extent{min(e.start, d.extents[last].start), max(e.end, d.extents[last].end)}
+	}
+	d.extents = slices.Replace(d.extents, first, last, e)
+}

@@ -1,0 +1,330 @@
+package fs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// A tree may have millions of files, and a shard's name with its inode and its record takes about a kilobyte. So a directory that
+// has only been fetched ahead stays packed, as it was listed, and the files of those that were listed longest ago are packed again.
+
+func init() { codec.Register((*eviction)(nil), recallFiles{}, dropPages{}) }
+
+// A packedListing has names of a directory that are not in its shard.
+type packedListing struct {
+	entries []packedEntry // sorted by name
+	// folders are those whose servers count on the chip to remember it.
+	folders []uint32
+}
+
+func (*packedListing) Settled() bool { return true }
+
+type packedEntry struct {
+	foldermsg.Entry
+	// position is the one that it had in the shard, or 0.
+	position uint64
+}
+
+func (e packedEntry) compare(name string) int { return strings.Compare(e.Name, name) }
+
+// packListing takes in a listing of a directory that no job has used.
+func (g *gateway) packListing(f *folder, key hostKey, l *foldermsg.Listing) {
+	p := g.packed.Get(key)
+	switch {
+	case p == nil && !l.Whole:
+		return
+	case p == nil:
+		p = new(packedListing)
+		g.packed.Set(key, p)
+	}
+	if l.Whole {
+		p.entries = make([]packedEntry, 0, len(l.Entries))
+	}
+	if !slices.Contains(p.folders, f.number) {
+		p.folders, f.packed = append(p.folders, f.number), append(f.packed, key)
+	}
+	for _, name := range l.Gone {
+		if i, found := slices.BinarySearchFunc(p.entries, name, packedEntry.compare); found {
+			p.entries = slices.Delete(p.entries, i, i+1)
+		}
+	}
+	for _, e := range l.Entries {
+		if i, found := slices.BinarySearchFunc(p.entries, e.Name, packedEntry.compare); found {
+			p.entries[i].Entry = e
+		} else {
+			p.entries = slices.Insert(p.entries, i, packedEntry{Entry: e})
+		}
+	}
+}
+
+// unpack puts a directory's packed names in its shard, if it has any. Nothing of such a directory is granted.
+func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
+	dir := g.files.Look(name)
+	p := g.packed.Look(dir.key())
+	if p == nil || dir.directory.listed {
+		return
+	}
+	g.packed.Delete(dir.key())
+	d, sh := g.files.Get(name).directory, part.Of(n).shards.Get(name)
+	d.listed, d.evicted = true, false
+	n.Charge(256 * len(p.entries))
+	sh.slots.added = slices.DeleteFunc(sh.slots.added, func(p position) bool { return p.slot == nil })
+	sh.slots.holes = 0
+	for i := range p.entries {
+		e, at := &p.entries[i], hostName{name, p.entries[i].Name}
+		file := g.recognise(f, &e.Stat)
+		if known := g.files.Look(file); known == nil {
+			file = g.addFile(n, f, &e.Stat)
+		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file)) {
+			g.doubt(n, f, at)
+			continue
+		} else if known.directory != nil {
+			g.disown(n, f, file) // which recalls its ".."
+		}
+		if e.position != 0 { // a listing that is under way must find it where it was
+			sl := sh.slot(n, e.Name)
+			sl.position = e.position
+			sh.slots.added = append(sh.slots.added, position{sl.position, sl})
+			sh.class(sl.class).size++
+		}
+		g.putName(n, at, g.files.Look(file).entry(file))
+	}
+	slices.SortFunc(sh.slots.added, func(a, b position) int { return cmp.Compare(a.at, b.at) })
+	g.noteListed(f, name, 0)
+	g.noteCached(n, name, len(p.entries))
+}
+
+// unpackIfEvicted is for a call's second claim, which does not wait for names: its directory may have been evicted since the first.
+func (g *gateway) unpackIfEvicted(n *node.Node, dir Ref) {
+	if f := g.folder(dir.Volume.Number); f != nil && g.isDirectory(dir.Inode) {
+		g.unpack(n, f, dir.Inode)
+	}
+}
+
+// A cacheQueue has the directories to which files of the host's have been added, oldest first.
+type cacheQueue struct {
+	added []cachedFiles
+	files int
+}
+
+type cachedFiles struct {
+	dir   node.Name
+	files int
+}
+
+// The gateway keeps mostCached files unpacked, and the last leastCached directories however large they are. Tests lower them.
+var mostCached, leastCached = 1 << 15, 16
+
+func (g *gateway) noteCached(n *node.Node, dir node.Name, files int) {
+	if files == 0 {
+		return
+	}
+	c := &g.cache
+	c.added, c.files = append(c.added, cachedFiles{dir, files}), c.files+files
+	for c.files > min(mostCached, capacity(n)/4) && len(c.added) > leastCached {
+		g.post(n, &eviction{dir: c.added[0].dir})
+		c.added, c.files = c.added[1:], c.files-c.added[0].files
+	}
+}
+
+// An eviction packs the files of a directory that are as the host has them, and not in use. It is served from the inbox.
+type eviction struct {
+	dir node.Name
+
+	begun  bool
+	files  []Listed // whose turns it has
+	freeze freeze
+}
+
+func (e *eviction) Serve(t *node.Task) (any, error) {
+	n, s, g := t.Node, part.Of(t.Node), gatewayPart.Of(t.Node)
+	if !e.begun {
+		if !g.isQuiet(n, e.dir) {
+			return nil, nil
+		}
+		e.begun = true
+		e.recall(t, g)
+	}
+	if err := e.freeze.round.Wait(); err != nil {
+		return nil, err
+	}
+	quiet, packed := g.isQuiet(n, e.dir), new(packedListing)
+	for _, l := range e.files {
+		name, in := l.Entry.Inode, s.inodes.Get(l.Entry.Inode)
+		for _, holder := range slices.Clone(in.line.Holders()) {
+			in.line.Remove(holder)
+		}
+		s.endTurn(t, name, in)
+		if quiet && s.shards.Look(e.dir).entry(l.Name) == l.Entry && g.isEvictable(n, name) {
+			packed.entries = append(packed.entries, packedEntry{foldermsg.Entry{Name: l.Name, Stat: hostStat(g.files.Look(name), in)}, l.Position})
+			g.putName(n, hostName{e.dir, l.Name}, Entry{})
+			g.release(n, name)
+		}
+	}
+	if len(packed.entries) > 0 {
+		slices.SortFunc(packed.entries, func(a, b packedEntry) int { return a.compare(b.Name) })
+		dir := g.files.Get(e.dir)
+		dir.directory.listed, dir.directory.evicted, dir.directory.looks = false, true, nil
+		g.packed.Set(dir.key(), packed)
+	}
+	e.freeze.thaw(g)
+	return nil, nil
+}
+
+// recall takes back the directory's names and its files' attributes, which shows who has them open.
+func (e *eviction) recall(t *node.Task, g *gateway) {
+	s, held := part.Of(t.Node), map[node.ID][]node.Name{}
+	for _, added := range s.shards.Look(e.dir).slots.added {
+		if sl := added.slot; sl != nil && g.isEvictable(t.Node, sl.entry.Inode) {
+			line := &s.inodes.Get(sl.entry.Inode).line
+			_ = line.Lock(t) // nobody has the turn
+			for _, holder := range line.Holders() {
+				held[holder] = append(held[holder], sl.entry.Inode)
+			}
+			e.files = append(e.files, Listed{Position: sl.position, Name: sl.name, Entry: sl.entry})
+		}
+	}
+	if len(e.files) > 0 {
+		e.freeze.add(t, e.dir)
+	}
+	for _, holder := range slices.Sorted(maps.Keys(held)) {
+		e.freeze.round.Ask(t, holder, recallFiles{held[holder]})
+	}
+}
+
+// isQuiet reports whether a directory is listed, and nothing is being done in it. Nothing is evicted while a server is
+// away, since the records say what has been read meanwhile.
+func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
+	if !g.isDirectory(name) {
+		return false
+	}
+	dir, sh := g.files.Look(name), part.Of(n).shards.Look(name)
+	isAway := func(c listedFor) bool {
+		return !g.folder(c.Folder).reachable() || g.folder(c.Folder).absence.catchingUp > 0
+	}
+	d := dir.directory
+	return d.listed && len(d.pending)+len(d.doubts)+len(sh.claimed) == 0 && sh.phase == inUse && dir.seen.ID != foldermsg.FileID{} &&
+		!slices.ContainsFunc(d.checks, isAway)
+}
+
+func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
+	s, file := part.Of(n), g.files.Look(name)
+	in := s.inodes.Look(name)
+	if in == nil || !file.isTheHosts() || file.directory != nil || file.links != 1 || file.overlooked || g.unanswered(file.lastChange) {
+		return false
+	}
+	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
+		in.live.fetching == 0 && writerPart.Of(n).dirty[name] == nil && len(watchPart.Of(n).interests[liveKey(name)]) == 0
+}
+
+func hostStat(file *hostFile, in *inode) foldermsg.Stat {
+	return foldermsg.Stat{
+		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
+		Denied: in.Denied, Foreign: in.Foreign, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
+	}
+}
+
+type recallFiles struct{ Inodes []node.Name }
+
+func (r recallFiles) Serve(t *node.Task) (any, error) {
+	for _, name := range r.Inodes {
+		part.Of(t.Node).dropAttributes(t.Node, name)
+	}
+	return nil, nil
+}
+
+// dropWrittenPages gives back the memory of the files that jobs have written. The next job that reads one fetches it.
+func (g *gateway) dropWrittenPages(n *node.Node, f *folder) {
+	for _, name := range f.written {
+		if file := g.files.Get(name); file != nil {
+			file.written = false
+			if g.sharer(name, f) == nil && file.seen.Version != (foldermsg.Version{}) {
+				n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: dropPages{name, file.flushes}})
+			}
+		}
+	}
+	f.written = nil
+}
+
+// sharer returns a folder other than f that has a file, or nil.
+func (g *gateway) sharer(name node.Name, f *folder) *folder {
+	for _, other := range g.folders {
+		if other != f && g.isBeneath(name, other.top) {
+			return other
+		}
+	}
+	return nil
+}
+
+// dropPages is the Edit for one such file. It does nothing if that has been changed since the host had all of it.
+type dropPages struct {
+	Inode   node.Name
+	Flushes uint64
+}
+
+func (e dropPages) apply(t *node.Task, in *inode) (any, error) {
+	if in.isFlushed(t.Node, e.Inode, e.Flushes) && in.object != nil && !in.isOpen() {
+		in.dropObject()
+		in.Unfetched = in.Size > 0
+	}
+	return nil, nil
+}
+
+// forgetFolder drops all that was cached only for a folder that is no more.
+func (g *gateway) forgetFolder(n *node.Node, f *folder) {
+	for _, key := range f.packed {
+		if p := g.packed.Get(key); p != nil && slices.Contains(p.folders, f.number) {
+			if p.folders = slices.DeleteFunc(p.folders, func(number uint32) bool { return number == f.number }); len(p.folders) == 0 {
+				g.packed.Delete(key)
+			}
+		}
+	}
+	for _, name := range f.directories {
+		if dir := g.files.Get(name); dir != nil {
+			dir.directory.checks = slices.DeleteFunc(dir.directory.checks, func(c listedFor) bool { return c.Folder == f.number })
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(f.writers)) {
+		n.Post(id, &flushFolder{Folder: f.volume().folder(), Last: true})
+	}
+	g.orphans = append(g.orphans, f.top)
+	g.dropOrphans(n)
+	if len(g.folders) == 0 {
+		g.cache, g.devices = cacheQueue{}, nil
+	}
+}
+
+// dropOrphans forgets the directories that are in no folder, with all that is beneath them.
+func (g *gateway) dropOrphans(n *node.Node) {
+	for len(g.orphans) > 0 {
+		name := g.orphans[len(g.orphans)-1]
+		g.orphans = g.orphans[:len(g.orphans)-1]
+		if !g.isDirectory(name) || len(g.files.Look(name).names) > 0 || g.sharer(name, nil) != nil {
+			continue
+		}
+		sh := part.Of(n).shards.Get(name)
+		for _, child := range sh.names() {
+			if e := sh.entry(child); !g.putName(n, hostName{name, child}, Entry{}) {
+				continue
+			} else if e.isDir() {
+				g.orphans = append(g.orphans, e.Inode)
+			} else {
+				g.release(n, e.Inode)
+			}
+		}
+		remove := &removeShard{Dir: sh.dir}
+		remove.end(n)
+		n.Post(n.ID, remove)
+		if dir := g.files.Look(name); dir.directory.evicted {
+			g.packed.Delete(dir.key())
+		}
+		g.release(n, name)
+	}
+}

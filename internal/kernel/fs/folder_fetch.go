@@ -1,0 +1,365 @@
+package fs
+
+import (
+	"bytes"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/storage/image"
+)
+
+// How the inode of a live folder's file comes to have the host's version, and its bytes.
+//
+// Invariant: a version of the host's replaces the chip's only if the host has had all the chip's changes to that file. Otherwise it
+// is overlooked, and asked for again once they have been answered. The server then finds any conflict.
+
+func init() {
+	codec.Register((*refresh)(nil), refreshed{}, (*fetchBytes)(nil), (*askBytes)(nil), (*fetcher)(nil), (*resender)(nil))
+}
+
+// refresh adds to a round the update that brings a file up to date with what a server has said, if it needs one.
+func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.Name, stat *foldermsg.Stat, asked uint64) {
+	n, file := t.Node, g.files.Look(name)
+	if file == nil || file.released || file.mode&abi.S_IFMT != stat.Mode&abi.S_IFMT {
+		return
+	}
+	same := file.seen.Version == stat.Version
+	if same && file.mode == stat.Mode && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
+		return
+	}
+	file = g.files.Get(name)
+	switch {
+	case file.directory != nil && (len(file.directory.pending) > 0 || !file.news.admits(f.number, asked)):
+		return
+	case g.unanswered(file.lastChange) || !file.news.admits(f.number, asked):
+		file.overlooked = true
+		g.afterChanges(n, f, name, file)
+		return
+	}
+	g.clock++
+	file.news.note(f.number, g.clock)
+	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
+	if in := part.Of(n).inodes.Get(name); same && file.mode == stat.Mode && in != nil && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
+		in.takeContent(stat)
+		file.content = stat.Content
+		return
+	}
+	e := &refresh{Inode: name, Folder: f.number, Stat: *stat, Same: same, Flushes: file.flushes}
+	round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: e})
+}
+
+// refresh is the Edit that gives an inode the host's version. Its answer is a refreshed.
+type refresh struct {
+	Inode  node.Name
+	Folder uint32
+	Stat   foldermsg.Stat
+	// Same says that the inode has that version, if perhaps not its bytes.
+	Same bool
+	// Flushes is how many the gateway has had.
+	Flushes uint64
+
+	copied int64
+}
+
+func (in *inode) isFlushed(n *node.Node, name node.Name, flushes uint64) bool {
+	return writerPart.Of(n).dirty[name] == nil && in.live.flushes == flushes
+}
+
+// isOpen is exact only once the attributes have been recalled.
+func (in *inode) isOpen() bool { return in.opens > 0 || len(in.users) > 0 }
+
+func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
+	n, stat := t.Node, &e.Stat
+	answer := refreshed{Inode: e.Inode, Folder: e.Folder, Stat: e.Stat}
+	if in.directory != nil {
+		(&pollShard{Dir: e.Inode}).poll(n).Install(n)
+	}
+	if in.takeLinks(stat); !in.isFlushed(n, e.Inode, e.Flushes) {
+		return answer, nil
+	}
+	hasBytes := stat.Size == 0 || stat.Content != image.Hash{}
+	switch {
+	case e.Same && !hasBytes:
+	case in.object == nil || !in.isOpen():
+		in.dropObject()
+		in.takeContent(stat)
+	case !hasBytes:
+		in.Unfetched, answer.Mapped = true, !in.live.appended || in.Mapped
+	case !e.Same || in.Unfetched:
+		if err := e.copyIn(t, in); err != nil {
+			return nil, err
+		}
+		in.Unfetched, in.Holes, in.live.pageSums = false, 0, nil
+	}
+	if !e.Same {
+		in.takeVersion(stat)
+	}
+	if in.Mode != stat.Mode && in.owners != nil {
+		for _, holder := range in.owners.Holders() {
+			n.Post(holder, recallOwnership{e.Inode}) // a call that relies on the old mode may be waiting for the server
+		}
+	}
+	in.takeRights(stat)
+	answer.Taken = true
+	return answer, nil
+}
+
+// copyIn writes the host's bytes over the pages of a file that may be mapped, where they differ.
+func (e *refresh) copyIn(t *node.Task, in *inode) error {
+	if !t.Node.CanRead(e.Stat.Content) {
+		return abi.EIO
+	}
+	had, piece := make([]byte, 16*vm.PageSize), make([]byte, 16*vm.PageSize)
+	for e.copied < e.Stat.Size {
+		wanted := piece[:min(int64(len(piece)), e.Stat.Size-e.copied)]
+		t.Node.Disk.ReadAt(e.Stat.Content, wanted, e.copied)
+		size, err := in.object.ReadAt(t, had[:len(wanted)], e.copied)
+		if err == nil && !bytes.Equal(had[:size], wanted) {
+			err = in.object.WriteAt(t, wanted, e.copied)
+		}
+		if err != nil {
+			return err
+		}
+		t.Node.Charge(len(wanted))
+		e.copied += int64(len(wanted))
+	}
+	return in.object.Truncate(t, e.Stat.Size, nil, nil)
+}
+
+func (in *inode) dropObject() {
+	if in.object != nil {
+		in.object.Destroy()
+		in.object, in.Object, in.Mapped, in.Storing, in.Holes, in.live.pageSums = nil, vm.ObjectID{}, false, false, 0, nil
+	}
+}
+
+// takeContent is for an inode with no object.
+func (in *inode) takeContent(stat *foldermsg.Stat) {
+	if stat.Mode&abi.S_IFMT == abi.S_IFREG {
+		in.Content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
+	}
+}
+
+func (in *inode) takeRights(stat *foldermsg.Stat) {
+	in.WasProgram = in.isProgram()
+	in.Mode, in.Denied, in.Foreign = stat.Mode, stat.Denied, stat.Foreign
+}
+
+func (in *inode) takeLinks(stat *foldermsg.Stat) {
+	if in.Links = stat.Links; in.directory != nil {
+		in.directory.subdirs = int32(stat.Links) - 2
+	}
+}
+
+func (in *inode) takeVersion(stat *foldermsg.Stat) {
+	in.Size, in.Atime, in.Mtime, in.Ctime = stat.Size, stat.Atime, stat.Mtime, stat.Ctime
+	if in.userXattrs() == stat.Xattrs {
+		return
+	}
+	next := *allocate(&in.xattrs)
+	next.list = slices.DeleteFunc(slices.Clone(next.list), isUserXattr)
+	for name, value := range stat.Xattrs.All() {
+		next.list = append(next.list, Xattr{name, []byte(value)})
+	}
+	in.xattrs, in.Extended = &next, len(next.list) > 0
+}
+
+// refreshed takes effect on arrival, so that a flush that follows it is known to build on that version.
+type refreshed struct {
+	Inode  node.Name
+	Folder uint32
+	Stat   foldermsg.Stat
+	Taken  bool
+	// Mapped says that mappings may show the old bytes until the new ones are fetched.
+	Mapped bool
+}
+
+func (r refreshed) Install(n *node.Node) {
+	g := gatewayPart.Of(n)
+	f, file := g.folder(r.Folder), g.files.Get(r.Inode)
+	if f == nil || file == nil {
+		return
+	}
+	if file.links = r.Stat.Links; !r.Taken {
+		file.overlooked = true
+		return
+	}
+	was, now := file.seen.Version, r.Stat.Version
+	rewritten := was.Size != now.Size || was.Mtime != now.Mtime
+	if file.content != (image.Hash{}) && r.Stat.Content != (image.Hash{}) {
+		rewritten = file.content != r.Stat.Content
+	}
+	rewritten = rewritten && file.mode&abi.S_IFMT == abi.S_IFREG
+	if rewritten && was != (foldermsg.Version{}) {
+		g.blameIfUsed(f, r.Inode, r.Stat.Ctime)
+	}
+	if rewritten {
+		tellWatchers(n, file.events(r.Inode, abi.IN_MODIFY, abi.IN_CLOSE_WRITE))
+	} else if file.mode != r.Stat.Mode || was != now && file.directory == nil {
+		tellWatchers(n, file.events(r.Inode, abi.IN_ATTRIB))
+	}
+	if was != now || r.Stat.Content != (image.Hash{}) {
+		file.content = r.Stat.Content
+	}
+	file.seen.Version, file.mode = now, r.Stat.Mode
+	if r.Mapped {
+		g.fetch(n, f, r.Inode).forMappings = true
+	}
+}
+
+func (file *hostFile) events(name node.Name, masks ...uint32) (events []event) {
+	for _, mask := range masks {
+		for _, at := range file.names {
+			events = append(events, nameEvent(at, file.entry(name), mask))
+		}
+		events = append(events, nameEvent(hostName{Dir: name}, file.entry(name), mask))
+	}
+	return events
+}
+
+// fetchBytes is served at the home of a file that is Unfetched, for a task that does not have its turn.
+type fetchBytes struct {
+	File Ref
+
+	counted      bool
+	flush, fetch node.Ask
+}
+
+func (r *fetchBytes) Serve(t *node.Task) (any, error) {
+	s := part.Of(t.Node)
+	if !r.counted {
+		in, err := s.inode(t.Node, r.File)
+		if err != nil {
+			return nil, err
+		}
+		in.live.fetching++
+		r.counted = true
+	}
+	err := r.flush.Do(t, t.Node.ID, &flushFile{File: r.File.Inode})
+	if err == nil {
+		err = r.fetch.Do(t, r.File.Volume.Anchor, &askBytes{File: r.File})
+	}
+	if in := s.inodes.Get(r.File.Inode); in != nil && err != node.ErrWait {
+		in.live.fetching--
+	}
+	return nil, err
+}
+
+// askBytes is fetchBytes at the gateway. When it has been answered, the inode most likely has its bytes.
+type askBytes struct {
+	File Ref
+
+	fetcher *fetcher
+}
+
+func (r *askBytes) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	if r.fetcher != nil && !r.fetcher.done {
+		return nil, g.changed.Wait(t)
+	} else if r.fetcher != nil && r.fetcher.err != errAbsent {
+		return nil, r.fetcher.err
+	}
+	f, file := g.folder(r.File.Volume.Number), g.files.Look(r.File.Inode)
+	if f == nil || file == nil {
+		return nil, abi.ESTALE
+	}
+	if g.unanswered(file.lastChange) && file.lastChange.folder != f.number {
+		if f = g.folder(file.lastChange.folder); f.reachable() {
+			return nil, g.changed.Wait(t)
+		}
+	}
+	if !f.reachable() {
+		return nil, g.awaitServer(t, f)
+	}
+	r.fetcher = g.fetch(t.Node, f, r.File.Inode)
+	return nil, g.changed.Wait(t)
+}
+
+// A fetcher asks the server for one file's bytes.
+type fetcher struct {
+	folder      *folder
+	file        node.Name
+	forMappings bool
+
+	question *question
+	tries    int
+	done     bool
+	err      error
+}
+
+// fetch returns the file's fetcher, which it starts if there is none.
+func (g *gateway) fetch(n *node.Node, f *folder, file node.Name) *fetcher {
+	if f.fetchers[file] == nil {
+		f.fetchers[file] = &fetcher{folder: f, file: file}
+		n.Spawn(f.fetchers[file])
+	}
+	return f.fetchers[file]
+}
+
+func (r *fetcher) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	err := r.step(t, g)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	r.done, r.err = true, err
+	delete(r.folder.fetchers, r.file)
+	g.changed.WakeAll()
+	return nil, nil
+}
+
+func (r *fetcher) step(t *node.Task, g *gateway) error {
+	for {
+		if r.question != nil && !r.question.done {
+			return r.question.wait(t)
+		}
+		file := g.files.Look(r.file)
+		if file == nil || file.released {
+			return abi.ESTALE
+		}
+		if r.question != nil {
+			at, beneath := g.nameIn(r.folder, file)
+			if r.tries++; r.question.err != abi.ESTALE || !beneath || r.tries == mostTries {
+				return r.question.err
+			}
+			g.doubtPath(t.Node, r.folder, at)
+			r.question = nil
+		}
+		target, err := g.target(r.folder, r.file)
+		if err != nil {
+			return g.changed.Wait(t)
+		}
+		r.question = g.ask(t.Node, r.folder, r.file, func(number uint64) any { return foldermsg.Fetch{Question: number, File: target} })
+	}
+}
+
+// resend has all of the file of a change flushed again.
+func (g *gateway) resend(n *node.Node, f *folder, c *change) {
+	if g.files.Look(c.files[0]) != nil {
+		v := f.volume()
+		v.Mount = c.mount
+		f.resending++
+		n.Spawn(&resender{folder: f, file: Ref{v, c.files[0]}})
+	}
+}
+
+type resender struct {
+	folder *folder
+	file   Ref
+
+	ask node.Ask
+}
+
+func (r *resender) Serve(t *node.Task) (any, error) {
+	if _, err := edit[any](t, &r.ask, r.file, rewrite{}); err == node.ErrWait {
+		return nil, err
+	}
+	r.folder.resending--
+	r.folder.resent = r.folder.journal.last
+	gatewayPart.Of(t.Node).changed.WakeAll()
+	return nil, nil
+}

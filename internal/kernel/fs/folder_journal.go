@@ -1,0 +1,301 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/shelf"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+	"rookery/internal/storage/image"
+)
+
+// A journal has the changes that jobs have made to a folder, until its host has synced them.
+//
+// Invariant: a change is sent only after all earlier ones of its folder, and after the Results of the earlier ones that
+// overlapping folders have for the same files and names.
+type journal struct {
+	// name and term are as in foldermsg.Serving.
+	name, term uint64
+
+	changes shelf.Map[uint64, *change]
+	// synced <= heard <= sent <= last, of the present server. answered and everSent are the greatest that heard and sent have been.
+	synced, heard, sent, last uint64
+	answered, everSent        uint64
+
+	syncWanted, syncSent uint64
+	// bytes is the size of all that are kept, and inFlight of those between heard and sent.
+	bytes, inFlight int
+	// stalled says that the next change waits for one of a folder that has no server.
+	stalled  bool
+	awaiting []*nameChange
+}
+
+// A changeRef names a change. Its zero value is one that has been answered.
+type changeRef struct {
+	folder uint32
+	number uint64
+}
+
+type change struct {
+	message foldermsg.Change
+	mount   uint32
+	// files and names go with the message's File and To. previous is the change of each file that came before.
+	files    [2]node.Name
+	names    [2]hostName
+	previous [2]changeRef
+	// needs are the changes of other folders that go before it.
+	needs []changeRef
+}
+
+func (*change) Settled() bool { return true }
+
+func (c *change) size() int {
+	const overhead = 512
+	m := &c.message
+	return overhead + len(m.Data) + len(m.File.Path) + len(m.To.Path) + len(m.LinkTarget) + len(m.Xattrs)
+}
+
+func (c *change) targets() [2]*foldermsg.Target {
+	return [...]*foldermsg.Target{&c.message.File, &c.message.To}
+}
+
+func handleFor(file node.Name) foldermsg.Handle {
+	return foldermsg.Handle(file.Serial<<16 | uint64(file.Home))
+}
+
+func (j *journal) add(n *node.Node, c *change) {
+	j.last++
+	c.message.Number = j.last
+	j.changes.Set(j.last, c)
+	j.bytes += c.size()
+	vm.Of(n).Keep(int64(c.size()))
+}
+
+func (j *journal) dropThrough(n *node.Node, number uint64) {
+	for j.synced < number {
+		j.synced++
+		size := j.changes.Look(j.synced).size()
+		j.changes.Delete(j.synced)
+		j.bytes -= size
+		vm.Of(n).Keep(-int64(size))
+	}
+}
+
+// stopAwaiting has the awaited changes that have not been sent happen on the chip.
+func (j *journal) stopAwaiting() {
+	j.awaiting = slices.DeleteFunc(j.awaiting, func(c *nameChange) bool {
+		if c.done = c.number > j.sent; c.done {
+			j.changes.Get(c.number).message.Awaited = false
+		}
+		return c.done
+	})
+}
+
+// askSync has the server sync the changes up to a number, once it has been sent them.
+func (f *folder) askSync(n *node.Node, through uint64) {
+	j := &f.journal
+	j.syncWanted = max(j.syncWanted, through)
+	if len(f.servers) > 0 && max(j.syncSent, j.synced) < j.syncWanted && j.syncWanted <= j.sent {
+		j.syncSent = j.syncWanted
+		n.TellClient(f.servers[0], foldermsg.Sync{Through: j.syncSent})
+	}
+}
+
+// record adds a change, whose Targets have their paths, to a folder's journal. send must follow.
+func (g *gateway) record(n *node.Node, f *folder, c *change) {
+	f.journal.add(n, c)
+	this := changeRef{f.number, c.message.Number}
+	need := func(earlier changeRef) {
+		if earlier.folder != f.number && g.unanswered(earlier) {
+			c.needs = append(c.needs, earlier)
+		}
+	}
+	for i, name := range c.files {
+		if file := g.files.Get(name); file != nil {
+			c.previous[i], file.lastChange = file.lastChange, this
+			need(c.previous[i])
+			g.eachAbove(file.parent(), func(_ node.Name, dir *hostFile) { need(dir.lastChange) })
+		}
+	}
+	for _, at := range c.names {
+		if dir := g.files.Get(at.Dir); dir != nil {
+			need(dir.directory.pending[at.Name].change)
+			dir.directory.setPending(at.Name, this)
+			g.eachAbove(at.Dir, func(_ node.Name, dir *hostFile) { need(dir.lastChange) })
+		}
+	}
+}
+
+func (g *gateway) unanswered(c changeRef) bool {
+	if c.number == 0 {
+		return false
+	}
+	f := g.folder(c.folder)
+	return f != nil && f.journal.answered < c.number
+}
+
+// blocker returns the folder whose change the next of f's waits for, or nil.
+func (g *gateway) blocker(f *folder) *folder {
+	if next := f.journal.changes.Look(f.journal.sent + 1); next != nil {
+		if i := slices.IndexFunc(next.needs, g.unanswered); i >= 0 {
+			return g.folder(next.needs[i].folder)
+		}
+	}
+	return nil
+}
+
+func (g *gateway) waitsForAbsent(f *folder) bool {
+	for f = g.blocker(f); f != nil; f = g.blocker(f) {
+		if len(f.servers) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// nextChange counts the next change as sent, and returns it with all that is known by now of its files.
+func (g *gateway) nextChange(f *folder) foldermsg.Change {
+	j := &f.journal
+	j.sent++
+	c := j.changes.Look(j.sent)
+	j.everSent, j.inFlight = max(j.everSent, j.sent), j.inFlight+c.size()
+	if j.sent <= j.answered {
+		return c.message
+	}
+	c = j.changes.Get(j.sent)
+	g.presumeAll(c)
+	return c.message
+}
+
+func (g *gateway) presumeAll(c *change) {
+	for i, target := range c.targets() {
+		if file := g.files.Look(c.files[i]); file != nil {
+			g.presume(target, file, c.previous[i])
+		}
+	}
+}
+
+// presume fills in what the chip has seen of a file, whose last change was previous.
+func (g *gateway) presume(target *foldermsg.Target, file *hostFile, previous changeRef) {
+	target.Seen, target.Content, target.Follows = file.seen, file.content, g.unanswered(previous)
+	if target.Follows {
+		target.Content = image.Hash{}
+	}
+}
+
+func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) {
+	j := &f.journal
+	c := j.changes.Look(result.Number)
+	if c == nil || result.Number <= j.heard || result.Number > j.answered+1 {
+		return
+	}
+	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
+	g.report(c.mount, result.Problem, result.Note)
+	if result.Resend {
+		g.resend(n, f, c)
+	}
+	if result.Number <= j.answered {
+		return
+	}
+	j.answered = result.Number
+	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
+		j.awaiting[0].done, j.awaiting[0].errno = true, result.Errno
+		j.awaiting = slices.Delete(j.awaiting, 0, 1)
+	}
+	g.clock++
+	for i, state := range [...]foldermsg.State{result.File, result.To} {
+		g.settleName(n, f, c.names[i], result, result.Dirs[i])
+		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
+	}
+	if c.message.Awaited {
+		m := &j.changes.Get(result.Number).message
+		if m.Awaited = false; result.Errno != 0 {
+			m.Op = foldermsg.Skip
+		}
+	}
+}
+
+// settleName takes in the Result of a change of a name.
+func (g *gateway) settleName(n *node.Node, f *folder, at hostName, result *foldermsg.Result, version foldermsg.Version) {
+	dir := g.files.Get(at.Dir)
+	if dir == nil {
+		return
+	}
+	d := dir.directory
+	if d.news.note(f.number, g.clock); result.Errno == 0 {
+		dir.seen.Version = version
+		dir.news.note(f.number, g.clock)
+	}
+	pending := d.pending[at.Name]
+	if pending.change != (changeRef{f.number, result.Number}) {
+		return
+	}
+	delete(d.pending, at.Name)
+	if abandoned := g.folder(f.number) == nil; pending.overlooked || abandoned {
+		g.doubt(n, f, at)
+	}
+}
+
+// settleFile takes in the Result of a change of a file.
+func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *foldermsg.Result, state foldermsg.State, op foldermsg.Op) {
+	file := g.files.Get(name)
+	if file == nil {
+		return
+	}
+	if file.news.note(f.number, g.clock); result.Errno == 0 {
+		if state.ID != (foldermsg.FileID{}) && name != f.top {
+			g.identify(name, file, state.ID)
+		}
+		file.seen.Version = state.Version
+		if op >= foldermsg.Write && op <= foldermsg.Punch || state.Version == (foldermsg.Version{}) {
+			file.content = image.Hash{}
+		}
+	}
+	g.afterChanges(n, f, name, file)
+}
+
+// afterChanges does what had to wait until a file had no change on its way, if that is so now.
+func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *hostFile) {
+	switch {
+	case g.unanswered(file.lastChange):
+	case file.released:
+		g.files.Delete(name)
+	case file.overlooked:
+		file.overlooked = false
+		if at, beneath := g.nameIn(f, file); beneath {
+			g.doubt(n, f, at)
+		}
+	}
+}
+
+// tellBacklog answers a GetBacklog.
+func (g *gateway) tellBacklog(n *node.Node, peer machine.Peer, name foldermsg.Folder) {
+	j := new(journal)
+	if f := g.find(name); f != nil {
+		j = &f.journal
+	}
+	part, bytes := foldermsg.Backlog{Folder: name, Journal: j.name, Term: j.term, Synced: j.synced, Sent: j.everSent, More: true}, 0
+	for number := j.synced + 1; number <= j.last; number++ {
+		c := *j.changes.Look(number)
+		if c.message.Awaited = false; number > j.answered {
+			g.presumeAll(&c)
+		}
+		part.Changes = append(part.Changes, c.message)
+		if bytes += c.size(); bytes >= foldermsg.MostData {
+			n.TellClient(peer, part)
+			part.Changes, bytes = nil, 0
+		}
+	}
+	part.More = false
+	n.TellClient(peer, part)
+}
+
+// journalBytes is the size of all the changes that a kernel keeps.
+func journalBytes(n *node.Node) (bytes int) {
+	for _, f := range gatewayPart.Of(n).folders {
+		bytes += f.journal.bytes
+	}
+	return bytes
+}

@@ -1,0 +1,343 @@
+package fs
+
+import (
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// When the names that the chip has of a live folder's directory may be used, and how they are asked for.
+//
+// Invariant: while its folder has a server, a job uses a directory only after the answer to a List that was sent after the job
+// was started. Grants say up to which mount that is so, and so a new job recalls nothing.
+
+func init() { codec.Register((*lister)(nil)) }
+
+type hostDirectory struct {
+	// listed says that its shard has all its names. evicted says that it had, and that the rest are packed.
+	listed, evicted bool
+	// frozen says that its grants are being recalled, so that names can change with no claim.
+	frozen bool
+	checks checkList
+	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
+	doubts  map[string]uint64
+	pending map[string]pendingName
+	looks   map[string][]mountRead // see folder_absence.go
+	news    newsOrder
+}
+
+// A pendingName has a change with no Result.
+type pendingName struct {
+	change changeRef
+	// overlooked says that the host has told of the name meanwhile.
+	overlooked bool
+}
+
+func (d *hostDirectory) setPending(name string, c changeRef) {
+	if d.pending == nil {
+		d.pending = map[string]pendingName{}
+	}
+	d.pending[name] = pendingName{c, d.pending[name].overlooked}
+}
+
+// A listedFor says that a directory has been listed by a folder's server since the mounts up to a number were made.
+type listedFor struct{ Folder, Mount uint32 }
+
+type checkList []listedFor
+
+func (l checkList) index(folder uint32) int {
+	return slices.IndexFunc(l, func(c listedFor) bool { return c.Folder == folder })
+}
+
+func (l checkList) covers(v *Volume) bool {
+	i := l.index(v.Number)
+	return i >= 0 && l[i].Mount >= v.Mount
+}
+
+// add reports whether the folder is new to the list.
+func (l *checkList) add(c listedFor) bool {
+	if i := l.index(c.Folder); i >= 0 {
+		(*l)[i].Mount = max((*l)[i].Mount, c.Mount)
+		return false
+	}
+	*l = append(*l, c)
+	return true
+}
+
+// expire has every job list the directory again.
+func (l checkList) expire(folder uint32) {
+	if i := l.index(folder); i >= 0 {
+		l[i].Mount = 0
+	}
+}
+
+func (g *gateway) noteListed(f *folder, name node.Name, mount uint32) {
+	if g.files.Get(name).directory.checks.add(listedFor{f.number, mount}) {
+		f.directories = g.appendKnown(f.directories, name)
+	}
+}
+
+// appendKnown adds to a list of files, and now and then drops those that have no record any more.
+func (g *gateway) appendKnown(list []node.Name, name node.Name) []node.Name {
+	if size := len(list); size >= 1024 && size&(size-1) == 0 {
+		known := slices.DeleteFunc(slices.Clone(list), func(name node.Name) bool { return g.files.Look(name) == nil })
+		if len(known) <= size/2 {
+			list = known
+		}
+	}
+	return append(list, name)
+}
+
+// isCurrent reports, at the gateway, whether a directory's names may be used and granted with no word from the host.
+func isCurrent(n *node.Node, dir *Ref) bool {
+	file := gatewayPart.Of(n).files.Look(dir.Inode)
+	if file == nil || len(file.names) == 0 && dir.Inode.Serial != dir.Volume.Top {
+		return false
+	}
+	d := file.directory
+	return d.listed && !d.frozen && len(d.doubts) == 0 && d.checks.covers(&dir.Volume)
+}
+
+// A listWait is a task's wait for the names of directories. Its zero value is ready.
+type listWait struct{ lister *lister }
+
+// step returns nil if the directory's names may be used in this step. Its doubts count unless ignoresDoubts is set, which a task
+// that holds a claim must do: a name that is claimed stays in doubt.
+func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
+	if dir.Volume.Kind != Live {
+		return nil
+	}
+	n, g := t.Node, gatewayPart.Of(t.Node)
+	if l := w.lister; l != nil && l.done && l.dir == dir.Inode {
+		if w.lister = nil; l.err != nil && l.err != errAbsent {
+			return l.err
+		}
+	}
+	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
+	if f == nil || file == nil || len(file.names) == 0 && dir.Inode != f.top {
+		return abi.ENOENT
+	}
+	f.users.Add(t.From)
+	d := file.directory
+	if d.frozen {
+		return g.changed.Wait(t)
+	}
+	// With no server, or if the host has yet to make the directory, what the chip has must do. catchUp lists it again.
+	makesDo := !f.reachable() || file.seen.ID == foldermsg.FileID{}
+	if makesDo || d.evicted {
+		g.unpack(n, f, dir.Inode)
+	}
+	if makesDo && d.listed {
+		g.noteListed(f, dir.Inode, dir.Volume.Mount)
+		f.absence.missed = f.absence.missed || !f.reachable()
+		return nil
+	}
+	if d.listed && d.checks.covers(&dir.Volume) && (ignoresDoubts || len(d.doubts) == 0) {
+		return nil
+	}
+	if !f.reachable() {
+		return g.awaitServer(t, f)
+	}
+	w.lister = g.list(n, f, dir.Inode, !d.listed || !d.checks.covers(&dir.Volume))
+	return g.changed.Wait(t)
+}
+
+// awaitNames goes before the first claim of a call, with all the directories in which it is going to claim names.
+func (c *claim) awaitNames(t *node.Task, dirs ...Ref) error {
+	for i := 0; i < len(dirs) && c.slot == nil; i++ {
+		if err := c.names.step(t, dirs[i], false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// doubt has the host asked about a name before its directory is used again.
+func (g *gateway) doubt(n *node.Node, f *folder, at hostName) {
+	dir := g.files.Get(at.Dir)
+	if dir == nil {
+		return
+	}
+	if dir.directory.doubts == nil {
+		dir.directory.doubts = map[string]uint64{}
+	}
+	dir.directory.doubts[at.Name] = g.clock
+	g.list(n, f, at.Dir, false)
+}
+
+// doubtPath doubts a name, and those of the directories above it.
+func (g *gateway) doubtPath(n *node.Node, f *folder, at hostName) {
+	for g.isBeneath(at.Dir, f.top) {
+		if g.doubt(n, f, at); at.Dir == f.top {
+			return
+		}
+		at = g.files.Look(at.Dir).names[0]
+	}
+}
+
+// A lister asks for one directory: for all its names, or only for those that are in doubt.
+type lister struct {
+	folder *folder
+	dir    node.Name
+	all    bool
+
+	question *question
+	tries    int
+	done     bool
+	err      error
+}
+
+// list returns the directory's lister, which it starts if there is none. One that is under way may not be enough for the caller.
+func (g *gateway) list(n *node.Node, f *folder, dir node.Name, all bool) *lister {
+	if f.listers[dir] == nil {
+		f.listers[dir] = &lister{folder: f, dir: dir, all: all}
+		n.Spawn(f.listers[dir])
+	}
+	return f.listers[dir]
+}
+
+func (l *lister) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	err := l.step(t, g)
+	if err == node.ErrWait {
+		return nil, err
+	}
+	if l.done, l.err = true, err; l.folder.listers[l.dir] == l {
+		delete(l.folder.listers, l.dir)
+	}
+	if dir := g.files.Look(l.dir); err == nil && dir != nil && len(dir.directory.doubts) > 0 {
+		g.list(t.Node, l.folder, l.dir, false)
+	}
+	g.changed.WakeAll()
+	return nil, nil
+}
+
+// mostTries bounds how often the host is asked about a file that is never where the chip has just been told it is.
+const mostTries = 8
+
+func (l *lister) step(t *node.Task, g *gateway) error {
+	for {
+		if l.question == nil {
+			if err := l.ask(t, g); err != nil || l.question == nil {
+				return err
+			}
+		}
+		err, dir := l.question.wait(t), g.files.Look(l.dir)
+		if err != abi.ESTALE || l.tries == mostTries || dir == nil {
+			return err
+		}
+		l.question = nil
+		if l.tries++; len(dir.names) > 0 {
+			g.doubtPath(t.Node, l.folder, dir.names[0])
+		}
+	}
+}
+
+// ask puts the question, unless there is nothing to ask any more.
+func (l *lister) ask(t *node.Task, g *gateway) error {
+	dir := g.files.Look(l.dir)
+	if dir == nil {
+		return abi.ENOENT
+	}
+	target, err := g.target(l.folder, l.dir)
+	if err != nil {
+		return g.changed.Wait(t)
+	} else if target.Path == "" {
+		return abi.ENOENT
+	}
+	d, m := dir.directory, foldermsg.List{Dir: dir.seen.ID, Path: target.Path}
+	switch {
+	case m.Dir == foldermsg.FileID{} && g.unanswered(dir.lastChange) && l.folder.reachable():
+		return g.changed.Wait(t)
+	case m.Dir == foldermsg.FileID{}:
+		return errAbsent
+	case !d.listed && g.packed.Look(dir.key()) == nil, l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
+		m.Whole = true
+	case !l.all && len(d.doubts) == 0:
+		return nil
+	case !l.all:
+		m.Names = slices.Sorted(maps.Keys(d.doubts))
+	}
+	l.question = g.ask(t.Node, l.folder, l.dir, func(number uint64) any {
+		m.Question = number
+		return m
+	})
+	return nil
+}
+
+// grantCurrent is grant for a live folder. It reports whether more than ".." may be granted.
+func (sh *shard) grantCurrent(t *node.Task, dir *Ref, sl *slot, g *grantNames) bool {
+	file := gatewayPart.Of(t.Node).files.Look(dir.Inode)
+	if isCurrent(t.Node, dir) {
+		g.Listed = file.directory.checks[file.directory.checks.index(dir.Volume.Number)]
+		return true
+	}
+	if sl.name == ".." && file != nil && !file.directory.frozen {
+		sh.grantSingly(t, sl)
+		g.Name = sl.name
+	}
+	return false
+}
+
+func (sh *shard) grantSingly(t *node.Task, sl *slot) {
+	sl.line.Add(t.From)
+	sh.readers.Add(t.From)
+}
+
+// neighbourhood is how many files of a live folder are granted at once. Whoever looks at one of the host's files, as make and git
+// do, is going to look at those beside it, and they seldom change.
+const neighbourhood = 128
+
+func (r *lookupName) wantsNeighbours(t *node.Task, sl *slot, g *grantNames) bool {
+	s := part.Of(t.Node)
+	if r.Want == wantName || r.Follower || sl.position == 0 || !s.isAtRest(sl.entry.Inode) {
+		return false
+	}
+	return g.Classes&(1<<sl.class) == 0 || !s.inodes.Look(sl.entry.Inode).line.Holders().Has(t.From)
+}
+
+// grantNeighbours grants the attributes of the host's files that are listed near a name, and the names that are of no granted class.
+func (sh *shard) grantNeighbours(t *node.Task, v Volume, near *slot, g *grantNames, withNames bool) {
+	s := part.Of(t.Node)
+	first := sh.firstAfter(near.position-1) / neighbourhood * neighbourhood
+	for _, added := range sh.slots.added[first:min(first+neighbourhood, len(sh.slots.added))] {
+		sl := added.slot
+		if sl == nil || sl == near || sl.claims > 0 || !s.isAtRest(sl.entry.Inode) {
+			continue
+		}
+		file := Ref{v, sl.entry.Inode}
+		if in := s.grantable(t.Node, file); in != nil {
+			g.OtherAttributes = append(g.OtherAttributes, in.grant(t, file, wantAttributes))
+		}
+		if withNames && g.Classes&(1<<sl.class) == 0 {
+			sh.grantSingly(t, sh.slots.byName.Get(sl.name))
+			g.OtherClasses = append(g.OtherClasses, grantNames{Dir: g.Dir, Name: sl.name, Entry: sl.entry})
+		}
+	}
+}
+
+// isAtRest reports whether a file of a live folder is homed here, and has no bytes that a guest has written.
+func (s *state) isAtRest(file node.Name) bool {
+	in := s.inodes.Look(file)
+	return in != nil && in.live != nil && in.object == nil
+}
+
+// neighboursOf is grantNeighbours for a kernel that has a file's name, and asks for its attributes.
+func (s *state) neighboursOf(t *node.Task, r Ref) *grantNames {
+	file := gatewayPart.Of(t.Node).files.Look(r.Inode)
+	if file == nil || len(file.names) == 0 || file.directory != nil || !s.isAtRest(r.Inode) {
+		return nil
+	}
+	sh := s.shards.Get(file.names[0].Dir)
+	sl := sh.slots.byName.Look(file.names[0].Name)
+	if sl == nil || sl.position == 0 {
+		return nil
+	}
+	g := new(grantNames)
+	sh.grantNeighbours(t, r.Volume, sl, g, false)
+	return g
+}

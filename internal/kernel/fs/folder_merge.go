@@ -1,0 +1,384 @@
+package fs
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// How a Listing is taken into the chip's names.
+//
+// A merge must not wait for a claim, whose holder may be waiting for the server's next message. So it freezes the directory, recalls
+// all its grants, and changes the names in one step. It leaves out those that a guest is changing, and has them listed again.
+
+func init() { codec.Register((*tellEvents)(nil)) }
+
+type listingMerge struct {
+	listing  *foldermsg.Listing
+	question *question // or nil
+
+	dir            node.Name
+	begun, applied bool
+	freeze         freeze
+	refreshes      node.Round
+	events         []event
+}
+
+// A freeze takes back all that was granted of some directories, and keeps them from being used until thaw.
+type freeze struct {
+	dirs  []node.Name
+	round node.Round
+}
+
+func (z *freeze) add(t *node.Task, dir node.Name) {
+	file := gatewayPart.Of(t.Node).files.Get(dir)
+	if file == nil || file.released || file.directory.frozen {
+		return
+	}
+	file.directory.frozen, z.dirs = true, append(z.dirs, dir)
+	sh := part.Of(t.Node).shards.Get(dir)
+	for _, reader := range sh.readers {
+		z.round.Ask(t, reader, recallDirectory{dir})
+	}
+	sh.readers = nil
+}
+
+func (z *freeze) thaw(g *gateway) {
+	for _, dir := range z.dirs {
+		if file := g.files.Get(dir); file != nil {
+			file.directory.frozen = false
+		}
+	}
+}
+
+// asked is as for newsOrder.admits.
+func (m *listingMerge) asked() uint64 {
+	if m.question == nil {
+		return 0
+	}
+	return m.question.number
+}
+
+func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
+	if !m.begun {
+		if m.listing.Errno != 0 && m.question != nil || !m.findDirectory(t.Node, g, f) {
+			return nil
+		}
+		m.begun = true
+		if m.applied = m.listing.Errno != 0; m.applied {
+			m.freeze.add(t, m.dir)
+			g.files.Get(m.dir).directory.checks.expire(f.number)
+		} else {
+			m.freezeAffected(t, g, f)
+		}
+	}
+	if err := m.freeze.round.Wait(); err != nil {
+		return err
+	}
+	if !m.applied && g.isDirectory(m.dir) {
+		m.applied = true
+		m.apply(t, g, f)
+	}
+	if err := m.refreshes.Wait(); err != nil {
+		return err
+	}
+	m.freeze.thaw(g)
+	if q := m.question; q != nil && g.isDirectory(m.dir) && len(q.message.(foldermsg.List).Names) == 0 {
+		g.noteListed(f, m.dir, q.lastMount)
+	}
+	tellWatchers(t.Node, m.events)
+	return nil
+}
+
+// isDirectory reports whether a directory still exists on the chip.
+func (g *gateway) isDirectory(name node.Name) bool {
+	file := g.files.Look(name)
+	return file != nil && !file.released && file.directory != nil
+}
+
+// findDirectory reports whether the listing is of a directory that is in use. If not, it is packed away.
+func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
+	key := hostKey{f.name.Account, m.listing.Dir}
+	if m.question != nil {
+		m.dir = m.question.subject
+	} else if known := g.inodes.Look(key); known != nil {
+		m.dir = known.name
+	}
+	if g.isDirectory(m.dir) {
+		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted {
+			g.unpack(n, f, m.dir)
+			return true
+		}
+	}
+	if m.question == nil && m.listing.Errno == 0 {
+		g.packListing(f, key, m.listing)
+	}
+	return false
+}
+
+// A difference is a name that stands for another file on the host than on the chip. stat is nil if it stands for none there.
+type difference struct {
+	name string
+	stat *foldermsg.Stat
+}
+
+// differences has the new names before those that have gone, so that a file which has moved is never without one.
+func (m *listingMerge) differences(n *node.Node, g *gateway, f *folder) (list []difference) {
+	sh, l := part.Of(n).shards.Look(m.dir), m.listing
+	n.Charge(64 * (len(l.Entries) + len(l.Gone)))
+	named := make(map[string]bool, len(l.Entries))
+	for i := range l.Entries {
+		e := &l.Entries[i]
+		named[e.Name] = true
+		if had := sh.entry(e.Name); isEntryName(e.Name) && (!had.exists() || had.Inode != g.recognise(f, &e.Stat)) {
+			list = append(list, difference{e.Name, &e.Stat})
+		}
+	}
+	gone := l.Gone
+	if l.Whole {
+		gone = sh.names()
+	}
+	for _, name := range gone {
+		if !named[name] && isEntryName(name) && sh.entry(name).exists() {
+			list = append(list, difference{name: name})
+		}
+	}
+	return list
+}
+
+func isEntryName(name string) bool {
+	return name != "" && name != "." && name != ".." && !strings.Contains(name, "/")
+}
+
+// entry and names are for a shard that has no base.
+func (sh *shard) entry(name string) Entry {
+	if sl := sh.slots.byName.Look(name); sl != nil {
+		return sl.entry
+	}
+	return Entry{}
+}
+
+func (sh *shard) names() (names []string) {
+	for _, added := range sh.slots.added {
+		if added.slot != nil {
+			names = append(names, added.slot.name)
+		}
+	}
+	return names
+}
+
+// freezeAffected freezes the directory if its names differ, and any that has moved into it, with the one that this has left.
+func (m *listingMerge) freezeAffected(t *node.Task, g *gateway, f *folder) {
+	for _, d := range m.differences(t.Node, g, f) {
+		if m.freeze.add(t, m.dir); d.stat == nil {
+			continue
+		}
+		if moved := g.recognise(f, d.stat); g.isDirectory(moved) {
+			m.freeze.add(t, moved)
+			m.freeze.add(t, g.files.Look(moved).parent())
+		}
+	}
+}
+
+func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
+	n, l, d := t.Node, m.listing, g.files.Get(m.dir).directory
+	g.clock++
+	m.resolveDoubts(d)
+	isNews, added := d.news.admits(f.number, m.asked()), 0
+	differences := m.differences(n, g, f)
+	for _, diff := range differences {
+		at := hostName{m.dir, diff.name}
+		if pending, is := d.pending[diff.name]; is {
+			d.pending[diff.name] = pendingName{pending.change, true}
+		} else if !isNews || !g.isFree(n, at) || !m.change(n, g, f, at, diff.stat) {
+			g.doubt(n, f, at)
+		} else {
+			added += count(diff.stat != nil)
+			d.news.note(f.number, g.clock)
+		}
+	}
+	if !d.listed {
+		d.listed, m.events = l.Whole, nil
+	}
+	sh := part.Of(n).shards.Look(m.dir)
+	for i := range l.Entries {
+		e := &l.Entries[i]
+		if had := sh.entry(e.Name); had.exists() && had.Inode == g.recognise(f, &e.Stat) {
+			g.refresh(t, &m.refreshes, f, had.Inode, &e.Stat, m.asked())
+		}
+	}
+	if l.Stat.Mode&abi.S_IFMT == abi.S_IFDIR {
+		g.refresh(t, &m.refreshes, f, m.dir, &l.Stat, m.asked())
+	}
+	g.noteListed(f, m.dir, 0)
+	g.noteCached(n, m.dir, added)
+}
+
+// resolveDoubts drops those that the question was about, unless they have been raised anew since.
+func (m *listingMerge) resolveDoubts(d *hostDirectory) {
+	if m.question == nil {
+		return
+	}
+	names := m.question.message.(foldermsg.List).Names
+	if m.listing.Whole {
+		names = slices.Sorted(maps.Keys(d.doubts))
+	}
+	for _, name := range names {
+		if d.doubts[name] < m.question.number {
+			delete(d.doubts, name)
+		}
+	}
+}
+
+// isFree reports whether a name can be changed with no claim.
+func (g *gateway) isFree(n *node.Node, at hostName) bool {
+	d, sl := g.files.Look(at.Dir).directory, part.Of(n).shards.Look(at.Dir).slots.byName.Look(at.Name)
+	_, pending := d.pending[at.Name]
+	return d.frozen && !pending && (sl == nil || sl.claims == 0) && part.Of(n).shards.Look(at.Dir).phase == inUse
+}
+
+// change makes a name stand for what it does on the host, and reports whether that could be decided.
+func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, stat *foldermsg.Stat) bool {
+	var now Entry
+	changedAt := m.listing.Stat.Ctime
+	if stat != nil {
+		name := g.recognise(f, stat)
+		switch {
+		case name == node.Name{}:
+			name = g.addFile(n, f, stat)
+		case !g.isDirectory(name):
+		case g.isBeneath(at.Dir, name): // it is mounted within itself, or the names above are out of date
+			return true
+		case !m.uproot(n, g, name):
+			return false
+		}
+		if file := g.files.Get(name); len(file.names) == 0 && file.links == 0 {
+			file.seen.Version = foldermsg.Version{} // so that its inode hears of the name
+		}
+		now, changedAt = g.files.Look(name).entry(name), stat.Ctime
+	}
+	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
+	if old.exists() {
+		g.blameIfUsed(f, old.Inode, changedAt)
+	} else {
+		g.suspect(f, at, at, changedAt)
+	}
+	if old.exists() != now.exists() {
+		g.suspect(f, at, hostName{at.Dir, "."}, changedAt)
+	}
+	m.noteEvents(n, g, at, old, now)
+	if g.putName(n, at, now) {
+		g.disown(n, f, old.Inode)
+	}
+	return true
+}
+
+// uproot takes a directory that has moved away from where it was, if it can.
+func (m *listingMerge) uproot(n *node.Node, g *gateway, name node.Name) bool {
+	dir := g.files.Look(name)
+	if !g.isFree(n, hostName{name, ".."}) || dir.moving > 0 || g.unanswered(dir.lastChange) {
+		return false
+	}
+	if len(dir.names) > 0 {
+		was := dir.names[0]
+		if !g.isFree(n, was) {
+			return false
+		}
+		g.putName(n, was, Entry{})
+		m.events = append(m.events, nameEvent(was, dir.entry(name), abi.IN_MOVED_FROM))
+	}
+	return true
+}
+
+// putName changes a name of which nothing is granted, in the shard and in the records. It reports whether that leaves a file with none.
+func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
+	s := part.Of(n)
+	sh := s.shards.Get(at.Dir)
+	sl := sh.slot(n, at.Name)
+	if sl.entry.exists() {
+		nameless = g.dropName(sl.entry.Inode, at)
+	}
+	sh.put(n, sl, e)
+	sh.tidy(sl)
+	g.addName(e.Inode, at)
+	if e.isDir() {
+		child := s.shards.Get(e.Inode)
+		child.put(n, child.slot(n, ".."), parentEntry(sh.dir, at.Name))
+	}
+	return nameless
+}
+
+// disown is for a file whose last name the host has taken.
+func (g *gateway) disown(n *node.Node, f *folder, name node.Name) {
+	file := g.files.Get(name)
+	if file.directory == nil {
+		file.links = 0
+		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: new(loseNames)})
+		return
+	}
+	g.orphans = g.appendKnown(g.orphans, name)
+	for _, reader := range part.Of(n).shards.Look(name).readers {
+		n.Post(reader, recallDirectory{name})
+	}
+}
+
+// noteEvents tells a change of a name as the events that most likely made it.
+func (m *listingMerge) noteEvents(n *node.Node, g *gateway, at hostName, old, now Entry) {
+	if !n.Watching {
+		return
+	}
+	add := func(e Entry, masks ...uint32) {
+		for _, mask := range masks {
+			m.events = append(m.events, nameEvent(at, e, mask))
+		}
+	}
+	hasMoved := func(e Entry) bool {
+		return slices.ContainsFunc(m.events[max(0, len(m.events)-pageNames):], func(earlier event) bool { return earlier.Cookie == cookieOf(e) })
+	}
+	isLast := old.exists() && len(g.files.Look(old.Inode).names) == 1
+	if isLast {
+		m.events = append(m.events, event{File: liveKey(old.Inode), Mask: abi.IN_ATTRIB}, event{File: liveKey(old.Inode), Mask: abi.IN_DELETE_SELF})
+	}
+	switch {
+	case !now.exists() && hasMoved(old):
+		from := nameEvent(at, old, abi.IN_MOVED_FROM)
+		m.events = slices.Insert(m.events, slices.IndexFunc(m.events, func(to event) bool { return to.Cookie == from.Cookie }), from)
+	case !now.exists():
+		add(old, abi.IN_DELETE)
+	case old.exists() || hasMoved(now) || len(g.files.Look(now.Inode).names) > 0:
+		add(now, abi.IN_MOVED_TO)
+	case now.Type == abi.S_IFREG:
+		add(now, abi.IN_CREATE, abi.IN_MODIFY, abi.IN_CLOSE_WRITE)
+	default:
+		add(now, abi.IN_CREATE)
+	}
+}
+
+func cookieOf(e Entry) uint32 { return 1<<31 | uint32(e.Inode.Serial)<<10 | uint32(e.Inode.Home) }
+
+func nameEvent(at hostName, e Entry, mask uint32) event {
+	told := event{File: liveKey(at.Dir), Name: at.Name, Mask: mask}
+	if mask&(abi.IN_MOVED_FROM|abi.IN_MOVED_TO) != 0 {
+		told.Cookie = cookieOf(e)
+	}
+	if e.isDir() {
+		told.Mask |= abi.IN_ISDIR
+	}
+	return told
+}
+
+// tellWatchers reports changes of the host's.
+func tellWatchers(n *node.Node, events []event) {
+	if n.Watching && len(events) > 0 {
+		n.Spawn(&tellEvents{Report{events: events}})
+	}
+}
+
+type tellEvents struct{ report Report }
+
+func (r *tellEvents) Serve(t *node.Task) (any, error) { return nil, r.report.Step(t) }

@@ -1,0 +1,266 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// A change of a name in a live folder is written through: the call holds its claims until the host has made the change, and only
+// then makes it on the chip. So O_EXCL, mkdir and rename are atomic among the host's programs too, and the host's errors are the call's.
+
+func init() { codec.Register((*makeAtGateway)(nil), madeAtGateway{}) }
+
+// A nameChange is the host's part in such a call.
+type nameChange struct {
+	op     foldermsg.Op
+	volume Volume
+	// names and entries are the message's File and To.
+	names   [2]hostName
+	entries [2]Entry
+	mode    uint32
+	mtime   int64
+
+	flush         node.Ask
+	number        uint64
+	done, settled bool
+	errno         abi.Errno
+}
+
+func (p place) hostName() hostName { return hostName{p.Dir.Inode, p.Name} }
+
+// step must be seen through, and if it returns nil the call must make the change.
+// It returns errBusy if the chip's names were out of date. The call must then let go of its claims, and start again.
+// A nil change is that of a call in any other volume.
+func (c *nameChange) step(t *node.Task) error {
+	if c == nil {
+		return nil
+	}
+	g := gatewayPart.Of(t.Node)
+	if c.number == 0 && !c.done {
+		if err := c.begin(t, g); err == node.ErrWait {
+			return err
+		} else if err != nil {
+			c.done, c.settled, c.errno = true, true, err.(abi.Errno)
+		}
+	}
+	if !c.done {
+		return g.changed.Wait(t)
+	}
+	if !c.settled {
+		c.settled = true
+		c.settle(t.Node, g)
+	}
+	switch c.errno {
+	case 0:
+		return nil
+	case abi.ESTALE:
+		return errBusy
+	}
+	return c.errno
+}
+
+func (c *nameChange) begin(t *node.Task, g *gateway) error {
+	n, f, moved := t.Node, g.folder(c.volume.Number), c.entries[0]
+	// A file that is given a name must be whole under it.
+	if c.flush.Begun() || f != nil && c.op != foldermsg.Create && c.op != foldermsg.Remove && f.writers[moved.Inode.Home] != 0 {
+		if err := c.flush.Do(t, moved.Inode.Home, &flushFile{File: moved.Inode}); err != nil {
+			return err
+		}
+	}
+	if f == nil {
+		return abi.ENOENT
+	}
+	entry := &change{
+		message: foldermsg.Change{Op: c.op, Awaited: f.reachable(), Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
+		mount:   c.volume.Mount, files: [...]node.Name{moved.Inode, c.entries[1].Inode}, names: c.names,
+	}
+	for i, target := range entry.targets() {
+		if c.names[i] == (hostName{}) {
+			continue
+		}
+		var err error
+		if *target, err = g.targetAt(f, c.names[i], entry.files[i]); err == errBusy {
+			return g.changed.Wait(t)
+		} else if err != nil {
+			return err
+		}
+	}
+	if c.op == foldermsg.Create {
+		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
+		if moved.isDir() {
+			file.directory = &hostDirectory{listed: true}
+		}
+		g.files.Set(moved.Inode, file)
+	}
+	g.record(n, f, entry)
+	c.countMoving(g, 1)
+	if c.number, c.done = entry.message.Number, !entry.message.Awaited; !c.done {
+		f.journal.awaiting = append(f.journal.awaiting, c)
+	}
+	g.send(n, f)
+	return nil
+}
+
+func (c *nameChange) countMoving(g *gateway, more int32) {
+	for _, e := range c.entries {
+		if file := g.files.Get(e.Inode); file != nil {
+			file.moving += more
+		}
+	}
+}
+
+// mostStale bounds how many changes in a row may find the host other than it has just said it is.
+const mostStale = 256
+
+// settle brings the records up to date with what has come of the change.
+func (c *nameChange) settle(n *node.Node, g *gateway) {
+	defer g.changed.WakeAll()
+	c.countMoving(g, -1)
+	f := g.folder(c.volume.Number)
+	if f == nil { // its job has been discarded
+		c.errno = abi.ENOENT
+	}
+	if c.errno == 0 {
+		f.stale = 0
+		c.apply(n, g, f)
+		return
+	}
+	if c.op == foldermsg.Create {
+		g.files.Delete(c.entries[0].Inode)
+	}
+	if c.errno == abi.ESTALE {
+		g.doubtPath(n, f, c.names[0])
+		g.doubtPath(n, f, c.names[1])
+		if f.stale++; f.stale > mostStale {
+			c.errno, f.stale = abi.EIO, 0
+		}
+	}
+}
+
+func (c *nameChange) apply(n *node.Node, g *gateway, f *folder) {
+	moved, old, from, to := c.entries[0], c.entries[1], c.names[0], c.names[1]
+	switch c.op {
+	case foldermsg.Create:
+		g.link(moved.Inode, from)
+		if moved.isDir() {
+			g.noteListed(f, moved.Inode, c.volume.Mount)
+		}
+	case foldermsg.Link:
+		g.link(moved.Inode, to)
+	case foldermsg.Remove:
+		g.unlink(n, f, moved.Inode, from)
+	case foldermsg.Rename:
+		g.move(moved.Inode, from, to)
+		g.unlink(n, f, old.Inode, to)
+	case foldermsg.Exchange:
+		g.move(moved.Inode, from, to)
+		g.move(old.Inode, to, from)
+	}
+}
+
+func (g *gateway) link(name node.Name, at hostName) {
+	g.addName(name, at)
+	g.files.Get(name).links++
+}
+
+func (g *gateway) move(name node.Name, from, to hostName) {
+	g.dropName(name, from)
+	g.addName(name, to)
+}
+
+func (g *gateway) unlink(n *node.Node, f *folder, name node.Name, at hostName) {
+	file := g.files.Get(name)
+	if file == nil {
+		return
+	}
+	file.links -= min(1, file.links)
+	switch nameless := g.dropName(name, at); {
+	case !nameless:
+	case file.directory != nil:
+		g.packed.Delete(file.key())
+		g.release(n, name)
+	case file.links == 0:
+		g.release(n, name)
+	default:
+		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: &loseNames{KeepsCount: true}})
+	}
+}
+
+// writeThrough is the host's part in addName.
+func (r *addName) writeThrough(t *node.Task) error {
+	v := r.At.Dir.Volume
+	if v.Kind == Live && r.host == nil {
+		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime}
+		if r.From != nil {
+			r.host.op, r.host.names = foldermsg.Link, [...]hostName{r.From.hostName(), r.At.hostName()}
+		} else if !r.New { // O_TMPFILE has made it, and its bytes and attributes follow
+			r.host.mode, r.host.mtime = 0o600, t.Node.Date()
+		}
+	}
+	return r.host.step(t)
+}
+
+// fromIfLive is the From of a link's addName.
+func (m *move) fromIfLive() *place {
+	if m.From.Dir.Volume.Kind != Live {
+		return nil
+	}
+	return new(m.From)
+}
+
+// removal returns the host's part in removeName, or nil.
+func removal(at place, old Entry) *nameChange {
+	if at.Dir.Volume.Kind != Live {
+		return nil
+	}
+	return &nameChange{op: foldermsg.Remove, volume: at.Dir.Volume, names: [2]hostName{at.hostName()}, entries: [2]Entry{old}}
+}
+
+// onHost returns the host's part in a rename, or nil.
+func (m *move) onHost(moved, old Entry) *nameChange {
+	if m.To.Dir.Volume.Kind != Live {
+		return nil
+	}
+	c := &nameChange{op: foldermsg.Rename, volume: m.To.Dir.Volume, names: [...]hostName{m.From.hostName(), m.To.hostName()}, entries: [...]Entry{moved, old}}
+	if m.exchange() {
+		c.op = foldermsg.Exchange
+	}
+	return c
+}
+
+// makeAtGateway makes any file of a live folder but a regular one, so that it is homed there. Its caller has checked that it may.
+type makeAtGateway struct {
+	At    Location
+	File  NewFile
+	Umask uint32
+	By    *cred.Credentials
+
+	path *Path
+}
+
+type madeAtGateway struct {
+	Made Ref
+	Old  Entry
+}
+
+func (r *makeAtGateway) Serve(t *node.Task) (any, error) {
+	if r.path == nil {
+		r.path = &Path{caller: Caller{Context: Context{Umask: r.Umask}, Credentials: r.By}, dir: r.At.Dir, name: r.At.Name}
+	}
+	old, err := r.path.makeHere(t, r.File, false)
+	return madeAtGateway{r.path.progress().made, old}, err
+}
+
+// makeInFolder is makeHere for such a file.
+func (p *Path) makeInFolder(t *node.Task, file NewFile) (Entry, error) {
+	if kind := file.Mode & abi.S_IFMT; kind == abi.S_IFCHR || kind == abi.S_IFBLK {
+		return p.takenOr(t, abi.EPERM)
+	}
+	request := &makeAtGateway{At: Location{p.dir, p.name}, File: file, Umask: p.caller.Umask, By: p.caller.Credentials}
+	answer, err := node.Do[madeAtGateway](t, &p.ask, p.dir.Volume.Anchor, request)
+	p.progress().made = answer.Made
+	return answer.Old, err
+}

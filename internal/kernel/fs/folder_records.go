@@ -1,0 +1,352 @@
+package fs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
+)
+
+// What the gateway knows of each file of a live folder: its names, and the host's file that it stands for.
+//
+// Invariant: a file's inode lives until the gateway releases it, which it does only when the file has no name.
+
+func init() { codec.Register(releaseInode{}, noteUnused{}, (*loseNames)(nil)) }
+
+// A hostKey names a file of the host's, in one account's tree.
+type hostKey struct {
+	account foldermsg.Account
+	id      foldermsg.FileID
+}
+
+type inodeName struct{ name node.Name }
+
+func (*inodeName) Settled() bool { return true }
+
+// A hostName is a name in a directory of a live folder.
+type hostName struct {
+	Dir  node.Name
+	Name string
+}
+
+type hostFile struct {
+	account foldermsg.Account
+	seen    foldermsg.State
+	// content names the bytes of that version, if the inode has been given them.
+	content     image.Hash
+	mode, links uint32
+	target      string
+	// number is its st_ino, or 0 if a guest has made it.
+	number uint64
+	names  []hostName
+
+	lastChange changeRef
+	// flushes counts those that have come from its home.
+	flushes uint64
+	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
+	moving int32
+	news   newsOrder
+	reads  []mountRead
+	// overlooked says that the host has told of another version while the chip had changes on their way.
+	overlooked bool
+	written    bool // it is among some folder's written files
+	released   bool
+
+	directory *hostDirectory
+}
+
+func (*hostFile) Settled() bool { return true }
+
+func (file *hostFile) isTheHosts() bool { return file.number != 0 }
+
+func (file *hostFile) key() hostKey { return hostKey{file.account, file.seen.ID} }
+
+func (file *hostFile) entry(name node.Name) Entry {
+	return Entry{name, file.mode & abi.S_IFMT, file.target}
+}
+
+// parent is the directory of its first name, or zero.
+func (file *hostFile) parent() node.Name {
+	if len(file.names) == 0 {
+		return node.Name{}
+	}
+	return file.names[0].Dir
+}
+
+// A newsOrder tells whether what a server says of something is newer than what the chip has. One server's messages come in
+// order. But where folders overlap, another's may overtake them, and then only an answer to a later question is sure to be new.
+type newsOrder struct {
+	// folder is the one whose server was last heard of it, at last. Any other was last heard at before.
+	folder       uint32
+	last, before uint64
+}
+
+func (o *newsOrder) note(folder uint32, now uint64) {
+	if folder != o.folder {
+		o.folder, o.before = folder, o.last
+	}
+	o.last = now
+}
+
+// admits is given the number of the question that was answered, or 0.
+func (o *newsOrder) admits(folder uint32, asked uint64) bool {
+	others := o.last
+	if folder == o.folder {
+		others = o.before
+	}
+	return others == 0 || asked > others
+}
+
+// recognise returns the inode that stands for a file of the host's, or zero.
+func (g *gateway) recognise(f *folder, stat *foldermsg.Stat) node.Name {
+	if known := g.inodes.Look(hostKey{f.name.Account, stat.ID}); known != nil {
+		if file := g.files.Look(known.name); file.mode&abi.S_IFMT == stat.Mode&abi.S_IFMT && file.target == stat.Target {
+			return known.name
+		}
+	}
+	return node.Name{}
+}
+
+// identify says which file of the host's an inode stands for.
+func (g *gateway) identify(name node.Name, file *hostFile, id foldermsg.FileID) {
+	if file.seen.ID == id {
+		return
+	}
+	g.unindex(name, file)
+	if file.seen.ID = id; !file.released {
+		g.inodes.Set(file.key(), &inodeName{name})
+	}
+}
+
+func (g *gateway) unindex(name node.Name, file *hostFile) {
+	if known := g.inodes.Look(file.key()); known != nil && known.name == name {
+		g.inodes.Delete(file.key())
+	}
+}
+
+// addFile makes an inode, with no name yet, for a file of the host's.
+func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Name {
+	device := slices.Index(g.devices, stat.ID.Device)
+	if device < 0 {
+		device, g.devices = len(g.devices), append(g.devices, stat.ID.Device)
+	}
+	s, name := part.Of(n), n.NewName()
+	file := &hostFile{
+		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, mode: stat.Mode, links: stat.Links,
+		target: stat.Target, number: max(1, stat.ID.Inode^uint64(device)<<56),
+	}
+	file.news.note(f.number, g.clock)
+	g.files.Set(name, file)
+	g.identify(name, file, stat.ID)
+
+	in := &inode{live: &liveInode{gateway: n.ID, kept: true}}
+	in.UID, in.GID, in.Number, in.Seals = cred.NoID, cred.NoID, file.number, abi.F_SEAL_SEAL
+	if stat.Mode&abi.S_IFMT == abi.S_IFDIR {
+		file.directory, in.directory = new(hostDirectory), new(directoryState)
+		sh := newShard(Ref{f.volume(), name})
+		sh.put(n, sh.slot(n, ".."), Entry{Inode: name, Type: abi.S_IFDIR})
+		s.shards.Set(name, sh)
+	}
+	in.takeRights(stat)
+	in.takeLinks(stat)
+	in.takeVersion(stat)
+	in.takeContent(stat)
+	s.inodes.Set(name, in)
+	return name
+}
+
+// addName gives a file a name, in the records alone.
+func (g *gateway) addName(name node.Name, at hostName) {
+	if file := g.files.Get(name); file != nil {
+		file.names = append(file.names, hostName{at.Dir, strings.Clone(at.Name)})
+	}
+}
+
+// dropName undoes addName, and reports whether that was the last.
+func (g *gateway) dropName(name node.Name, at hostName) bool {
+	file := g.files.Get(name)
+	if file == nil {
+		return false
+	}
+	file.names = slices.DeleteFunc(file.names, func(had hostName) bool { return had == at })
+	return len(file.names) == 0
+}
+
+// eachAbove visits a directory and those above it.
+func (g *gateway) eachAbove(name node.Name, visit func(node.Name, *hostFile)) {
+	for dir := g.files.Look(name); dir != nil; dir = g.files.Look(name) {
+		visit(name, dir)
+		name = dir.parent()
+	}
+}
+
+// isBeneath is true of top itself too.
+func (g *gateway) isBeneath(dir, top node.Name) (is bool) {
+	g.eachAbove(dir, func(name node.Name, _ *hostFile) { is = is || name == top })
+	return is
+}
+
+// nameIn returns a name that a file has in a folder.
+func (g *gateway) nameIn(f *folder, file *hostFile) (hostName, bool) {
+	for _, at := range file.names {
+		if g.isBeneath(at.Dir, f.top) {
+			return at, true
+		}
+	}
+	return hostName{}, false
+}
+
+// findName is the request of that name, on any kernel.
+func (g *gateway) findName(r Ref) (any, error) {
+	if f, file := g.folder(r.Volume.Number), g.files.Look(r.Inode); f != nil && file != nil {
+		if at, beneath := g.nameIn(f, file); beneath {
+			return place{Dir: Ref{r.Volume, at.Dir}, Name: at.Name}, nil
+		}
+	}
+	return nil, abi.ENOENT
+}
+
+// pathTo returns the path of a name. The error is ENOENT if it is not in the folder, and errBusy while a directory above it is moving.
+func (g *gateway) pathTo(f *folder, at hostName) (path string, err error) {
+	names := []string{at.Name}
+	for at.Dir != f.top {
+		dir := g.files.Look(at.Dir)
+		if dir == nil || len(dir.names) == 0 {
+			return "", abi.ENOENT
+		}
+		if dir.moving > 0 {
+			err = errBusy
+		}
+		at = dir.names[0]
+		names = append(names, at.Name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/"), err
+}
+
+// targetAt describes a name, and the file that is there or zero. The errors are those of pathTo.
+func (g *gateway) targetAt(f *folder, at hostName, file node.Name) (target foldermsg.Target, err error) {
+	if target.Path, err = g.pathTo(f, at); err == nil && at.Dir != f.top {
+		target.Dir = g.files.Look(at.Dir).seen.ID
+	}
+	if file != (node.Name{}) {
+		target.Handle = handleFor(file)
+	}
+	return target, err
+}
+
+// target describes a file that has a record, by any of its names. The only error is errBusy.
+func (g *gateway) target(f *folder, name node.Name) (target foldermsg.Target, err error) {
+	file := g.files.Look(name)
+	target.Handle = handleFor(name)
+	if name == f.top {
+		target.Path = "."
+	} else if at, beneath := g.nameIn(f, file); beneath {
+		target, err = g.targetAt(f, at, name)
+	}
+	if g.presume(&target, file, file.lastChange); file.moving > 0 {
+		err = errBusy
+	}
+	target.Follows = target.Follows && file.lastChange.folder == f.number
+	return target, err
+}
+
+// describe names a file for the user.
+func (g *gateway) describe(f *folder, name node.Name) string {
+	target, _ := g.target(f, name) // its old path will do while it is moving
+	return cmp.Or(target.Path, "a file that has lost its name")
+}
+
+// addNumbers gives the host's files in a listing the numbers that they have there.
+func (g *gateway) addNumbers(names []Listed) {
+	for i := range names {
+		if file := g.files.Look(names[i].Entry.Inode); file != nil {
+			names[i].Number = file.number
+		}
+	}
+}
+
+// release lets the inode of a file with no name go, once it is closed.
+func (g *gateway) release(n *node.Node, name node.Name) {
+	file := g.files.Get(name)
+	g.unindex(name, file)
+	if file.released = true; !g.unanswered(file.lastChange) {
+		g.files.Delete(name)
+	}
+	n.Tell(name.Home, releaseInode{name})
+}
+
+// A liveInode is what the inode of a file in a live folder has that others lack.
+type liveInode struct {
+	gateway node.ID
+	// kept says that the gateway has a record of it, and released that it has had one.
+	kept, released bool
+	// nameless asks that the gateway be told when it is open nowhere.
+	nameless bool
+	// appended says that the last write was an append.
+	appended bool
+	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.
+	flushes  uint64
+	fetching int32
+	// pageSums are those of the pages that a mapping may have changed, as they were last flushed.
+	pageSums map[int64]uint64
+}
+
+// isLinked reports whether a name may lead to the file.
+func (in *inode) isLinked() bool {
+	if l := in.live; l != nil && (l.kept || l.released) {
+		return l.kept && !l.nameless
+	}
+	return in.Links > 0
+}
+
+type releaseInode struct{ Inode node.Name }
+
+func (r releaseInode) Deliver(n *node.Node, _ node.ID) {
+	s := part.Of(n)
+	if in := s.inodes.Get(r.Inode); in != nil {
+		in.live.kept, in.live.released = false, true
+		s.reap(n, r.Inode, in)
+	}
+}
+
+// loseNames is the Edit for a file whose last name the host has taken. It may have another that the chip does not know, so it
+// keeps its record while it is open.
+type loseNames struct {
+	// KeepsCount says that a guest has taken the name, and counts that itself.
+	KeepsCount bool
+}
+
+func (e *loseNames) apply(_ *node.Task, in *inode) (any, error) {
+	if in.live.nameless = true; !e.KeepsCount {
+		in.Links = 0
+	}
+	return nil, nil
+}
+
+// tellIfUnused is reap for such a file.
+func (in *inode) tellIfUnused(n *node.Node, name node.Name) {
+	if len(in.line.Holders()) > 0 {
+		n.Spawn(&update{File: Ref{Inode: name}, Edit: &loseNames{KeepsCount: true}})
+	} else if writerPart.Of(n).dirty[name] == nil {
+		in.live.nameless = false
+		n.Post(in.live.gateway, noteUnused{name})
+	}
+}
+
+// noteUnused tells the gateway that such a file is open no more.
+type noteUnused struct{ Inode node.Name }
+
+func (u noteUnused) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	if file := g.files.Look(u.Inode); file != nil && len(file.names) == 0 && !file.released {
+		g.release(t.Node, u.Inode)
+	}
+	return nil, nil
+}

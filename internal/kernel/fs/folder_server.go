@@ -1,0 +1,326 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+// The gateway's end of the conversation with the servers of live folders.
+//
+// Invariant: what servers say is acted on in order, each message to its end, by one task. So when an answer is handed to
+// its asker, all that the server had reported before it has been recalled from every kernel. That task never waits for
+// anything that waits for a server.
+
+func init() { codec.Register(readInbox{}, (*fromServer)(nil)) }
+
+// IsFolderServer reports whether an attachment is that of a folder's server, given what it has just sent, if anything.
+func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
+	switch m.(type) {
+	case foldermsg.Serve, foldermsg.GetBacklog:
+		return true
+	}
+	_, is := serversPart.Of(n).folders[peer]
+	return is
+}
+
+// servers has the folder that each attachment has offered to serve.
+type servers struct {
+	folders map[machine.Peer]foldermsg.Folder
+}
+
+var serversPart = node.NewPart(func(*node.Node) *servers { return &servers{map[machine.Peer]foldermsg.Folder{}} })
+
+// ReceiveFromServer takes in a message from such an attachment, or nil for its end.
+func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
+	g, folders := gatewayPart.Of(n), serversPart.Of(n).folders
+	switch m := m.(type) {
+	case foldermsg.AskDate:
+		n.TellClient(peer, foldermsg.Date{Now: n.Date()})
+		return
+	case foldermsg.GetBacklog:
+		g.tellBacklog(n, peer, m.Folder)
+		return
+	case foldermsg.Serve:
+		if _, again := folders[peer]; again {
+			return
+		}
+		folders[peer] = m.Folder
+	}
+	g.post(n, &fromServer{folder: folders[peer], peer: peer, message: m})
+	if m == nil {
+		delete(folders, peer)
+	}
+}
+
+// post adds to the inbox.
+func (g *gateway) post(n *node.Node, r node.Request) {
+	if g.inbox = append(g.inbox, r); len(g.inbox) == 1 {
+		n.Spawn(readInbox{})
+	}
+}
+
+type readInbox struct{}
+
+func (readInbox) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	if _, err := g.inbox[0].Serve(t); err == node.ErrWait {
+		return nil, err
+	}
+	g.changed.WakeAll()
+	g.inbox[0] = nil
+	if g.inbox = g.inbox[1:]; len(g.inbox) == 0 {
+		return nil, nil
+	}
+	t.Wake() // those who have waited for this message go before the next
+	return nil, node.ErrWait
+}
+
+type fromServer struct {
+	folder  foldermsg.Folder
+	peer    machine.Peer
+	message any
+
+	merge *listingMerge
+	round node.Round
+}
+
+func (r *fromServer) Serve(t *node.Task) (any, error) {
+	n, g := t.Node, gatewayPart.Of(t.Node)
+	f := g.open(n, r.folder)
+	if serve, offers := r.message.(foldermsg.Serve); offers || r.message == nil {
+		if err := gatherReads(t, f, &r.round); err != nil {
+			return nil, err
+		}
+		if offers {
+			g.attach(n, f, r.peer, serve)
+		} else {
+			g.detach(n, f, r.peer)
+		}
+		return nil, nil
+	}
+	if f.servers[0] != r.peer {
+		return nil, nil
+	}
+	return nil, r.act(t, g, f)
+}
+
+func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
+	n := t.Node
+	switch m := r.message.(type) {
+	case foldermsg.Result:
+		g.takeResult(n, f, &m)
+		g.pump(n)
+	case foldermsg.Synced:
+		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
+		g.tidy(n, f)
+	case foldermsg.Listing:
+		if r.merge == nil {
+			whole := f.assemble(m)
+			if whole == nil {
+				return nil
+			}
+			r.merge = &listingMerge{listing: whole, question: f.question(m.Question)}
+		}
+		if err := r.merge.step(t, g, f); err != nil {
+			return err
+		}
+		f.answer(m.Question, m.Errno, nil)
+	case foldermsg.Fetched:
+		if err := r.refreshSubject(t, g, f, m.Question, m.Errno, &m.Stat); err != nil {
+			return err
+		}
+		if errno, failed := firstError(&r.round).(abi.Errno); failed {
+			m.Errno = errno
+		}
+		f.answer(m.Question, m.Errno, nil)
+	case foldermsg.Checked:
+		if err := r.refreshSubject(t, g, f, m.Question, m.Errno, &m.Top); err != nil {
+			return err
+		}
+		f.answer(m.Question, m.Errno, m)
+	case foldermsg.Locked:
+		f.answer(m.Question, m.Errno, m)
+	}
+	return nil
+}
+
+// refreshSubject takes in what an answer says of the file that was asked about.
+func (r *fromServer) refreshSubject(t *node.Task, g *gateway, f *folder, number uint64, errno abi.Errno, stat *foldermsg.Stat) error {
+	if q := f.question(number); q != nil && errno == 0 && r.round.Len() == 0 {
+		g.refresh(t, &r.round, f, q.subject, stat, q.number)
+	}
+	return r.round.Wait()
+}
+
+// assemble returns nil until it is given the last part of a Listing.
+func (f *folder) assemble(part foldermsg.Listing) *foldermsg.Listing {
+	if before := f.partial; before != nil {
+		part.Entries, part.Gone = append(before.Entries, part.Entries...), append(before.Gone, part.Gone...)
+	}
+	if f.partial = nil; part.More {
+		f.partial = &part
+		return nil
+	}
+	return &part
+}
+
+func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg.Serve) {
+	f.servers, f.privileged = append(f.servers, peer), m.Privileged
+	if len(f.servers) > 1 {
+		n.TellClient(peer, foldermsg.Standby{})
+	} else {
+		g.beginTerm(n, f)
+		g.tidy(n, f)
+	}
+}
+
+func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
+	served := f.servers[0] == peer
+	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
+	if served {
+		j := &f.journal
+		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
+		for _, q := range f.questions {
+			q.sent = false
+		}
+		g.goOnAlone(f)
+		f.absence.noteLocks(f.locked)
+		if len(f.servers) > 0 {
+			g.beginTerm(n, f)
+		}
+	}
+	g.pump(n)
+	g.tidy(n, f)
+}
+
+func (g *gateway) beginTerm(n *node.Node, f *folder) {
+	j := &f.journal
+	j.term, f.toldIdle = j.term+1, false
+	n.TellClient(f.servers[0], foldermsg.Serving{Journal: j.name, Term: j.term, Synced: j.synced, Sent: j.everSent, Date: n.Date()})
+	g.pump(n)
+}
+
+// reachable reports whether what is sent to the folder's server now can expect an answer.
+func (f *folder) reachable() bool { return len(f.servers) > 0 && !f.journal.stalled }
+
+// goOnAlone ends the waits for what has not been sent, since it will not be for now.
+func (g *gateway) goOnAlone(f *folder) {
+	f.absence.missed = f.absence.missed || len(f.directories) > 0
+	f.journal.stopAwaiting()
+	f.questions = slices.DeleteFunc(f.questions, func(q *question) bool {
+		if !q.sent {
+			q.done, q.err = true, errAbsent
+		}
+		return !q.sent
+	})
+	g.changed.WakeAll()
+}
+
+// awaitServer is for a task that has met errAbsent, and cannot go on without a server. It returns ErrWait, unless there is
+// none and the task has been interrupted.
+func (g *gateway) awaitServer(t *node.Task, f *folder) error {
+	if f.reachable() {
+		t.Wake()
+	} else if t.Interrupted() {
+		return abi.ERESTARTNOINTR
+	}
+	return g.changed.Wait(t)
+}
+
+// A question is a List, a Fetch, a Lock or a Check.
+type question struct {
+	// number is by the gateway's clock.
+	number  uint64
+	message any
+	// subject is the file that it is about.
+	subject node.Name
+	// after is the last change that goes before it, and lastMount the last mount that was made before it.
+	after     uint64
+	lastMount uint32
+
+	sent, done bool
+	answer     any
+	err        error
+}
+
+// ask puts a question. build makes its message, given its number.
+func (g *gateway) ask(n *node.Node, f *folder, subject node.Name, build func(number uint64) any) *question {
+	if !f.reachable() {
+		return &question{done: true, err: errAbsent}
+	}
+	g.clock++
+	q := &question{number: g.clock, message: build(g.clock), subject: subject, after: f.journal.last, lastMount: g.lastNumber}
+	f.questions = append(f.questions, q)
+	g.send(n, f)
+	return q
+}
+
+// wait returns ErrWait, and then nil, the answer's Errno or errAbsent.
+func (q *question) wait(t *node.Task) error {
+	if !q.done {
+		return gatewayPart.Of(t.Node).changed.Wait(t)
+	}
+	return q.err
+}
+
+func (f *folder) question(number uint64) *question {
+	for _, q := range f.questions {
+		if q.number == number {
+			return q
+		}
+	}
+	return nil
+}
+
+func (f *folder) answer(number uint64, errno abi.Errno, answer any) {
+	q := f.question(number)
+	if q == nil {
+		return
+	}
+	f.questions = slices.DeleteFunc(f.questions, func(other *question) bool { return other == q })
+	if q.done, q.answer = true, answer; errno != 0 {
+		q.err = errno
+	}
+}
+
+// pump sends all that can be sent. One folder's changes may have waited for another's.
+func (g *gateway) pump(n *node.Node) {
+	for _, f := range g.folders {
+		g.send(n, f)
+	}
+	g.changed.WakeAll()
+}
+
+// mostInFlight bounds the bytes of the changes that a server has been sent and has not answered.
+const mostInFlight = 8 << 20
+
+// send passes on a folder's changes and questions, in the order in which they were made.
+func (g *gateway) send(n *node.Node, f *folder) {
+	j := &f.journal
+	if len(f.servers) == 0 {
+		return
+	}
+	for {
+		for _, q := range f.questions {
+			if !q.sent && q.after <= j.sent {
+				q.sent = true
+				n.TellClient(f.servers[0], q.message)
+			}
+		}
+		if j.sent == j.last || j.inFlight > mostInFlight || g.blocker(f) != nil {
+			break
+		}
+		n.TellClient(f.servers[0], g.nextChange(f))
+	}
+	f.askSync(n, 0)
+	if j.stalled = g.waitsForAbsent(f); j.stalled {
+		g.goOnAlone(f)
+	} else if f.absence.missed {
+		g.beginCatchingUp(n, f)
+	}
+}

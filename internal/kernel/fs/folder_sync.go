@@ -1,0 +1,227 @@
+package fs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// The two barriers that order a live folder against all else that passes between the host and the chip.
+
+func init() {
+	codec.Register((*syncFolder)(nil), FolderReport{}, (*checkFolder)(nil), (*SyncFile)(nil))
+}
+
+// A Depth says how far changes are to have got.
+type Depth uint8
+
+const (
+	// Visible changes can be seen by the host's programs. If the folder has no server, that is waited for while the volume is mounted.
+	Visible Depth = iota
+	// Durable ones are on the host's disk. While there is no server, it only means that they are saved on the chip.
+	Durable
+	// Final is Durable, but waits for a server as Visible does, and for what that finds has been missed.
+	Final
+)
+
+// SyncFolders returns nil once all that was changed in some live folders before its first call has got to a depth.
+// It then returns what there is to report, too. Its only error is ErrWait.
+func SyncFolders(t *node.Task, round *node.Round, volumes []Volume, depth Depth) (all FolderReport, _ error) {
+	for _, v := range volumes[round.Len():] {
+		round.Ask(t, v.Anchor, &syncFolder{Volume: v, Depth: depth})
+	}
+	if err := round.Wait(); err != nil {
+		return all, err
+	}
+	for i := range round.Len() {
+		answer, _ := round.Answer(i)
+		report, _ := answer.(FolderReport)
+		all.Problems, all.Notes = append(all.Problems, report.Problems...), append(all.Notes, report.Notes...)
+	}
+	return all, nil
+}
+
+// WritableFolders lists the live folders that a process can change.
+func (c *Context) WritableFolders() (volumes []Volume) {
+	for _, m := range c.Mounts.all() {
+		if v := m.Top.Volume; v.Kind == Live && !v.ReadOnly {
+			volumes = append(volumes, v)
+		}
+	}
+	return volumes
+}
+
+// A gathering has all that a folder's writers have changed put in its journal.
+type gathering struct {
+	begun bool
+	round node.Round
+}
+
+func (a *gathering) step(t *node.Task, f *folder) error {
+	if !a.begun {
+		a.begun = true
+		for _, id := range slices.Sorted(maps.Keys(f.writers)) {
+			a.round.Ask(t, id, &flushFolder{Folder: f.volume().folder()})
+		}
+	}
+	return a.round.Wait()
+}
+
+type syncFolder struct {
+	Volume Volume
+	Depth  Depth
+
+	folder    *folder
+	gathering gathering
+	gathered  bool
+	through   uint64
+	reads     node.Round
+}
+
+func (r *syncFolder) Serve(t *node.Task) (any, error) {
+	g := gatewayPart.Of(t.Node)
+	if r.folder = cmp.Or(r.folder, g.folder(r.Volume.Number)); r.folder == nil {
+		return nil, nil
+	}
+	f, j := r.folder, &r.folder.journal
+	if !r.gathered && !r.Volume.ReadOnly {
+		if err := r.gathering.step(t, f); err != nil {
+			return nil, err
+		}
+		r.gathered, r.through = true, j.last
+	}
+	reached := j.answered
+	if r.through = max(r.through, f.resent); r.Depth >= Durable {
+		f.askSync(t.Node, r.through)
+		reached = j.synced
+	}
+	report, done := g.mounts[r.Volume.Mount], reached >= r.through && f.resending == 0
+	switch {
+	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.stalled):
+		return nil, nil
+	case !done && j.stalled:
+		g.report(r.Volume.Mount, "its changes wait for those of another job in the same folder, which has no client: see `rookery jobs`", "")
+	case !done || len(f.servers) == 0 || f.absence.catchingUp > 0:
+		return nil, g.changed.Wait(t)
+	}
+	if err := g.judgeSuspects(t, f, r.Volume.Mount, &r.reads); err != nil {
+		return nil, err
+	}
+	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes)}, nil
+}
+
+// SyncFile is the Operation of fsync. It is Inspect, and also makes the changes to a live folder Durable.
+type SyncFile struct{ ask node.Ask }
+
+// Apply implements caps.Operation.
+func (op *SyncFile) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if h := handleOf(d); h != nil && h.opened.Volume.Kind == Live {
+		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable}); err != nil {
+			return nil, err
+		}
+	}
+	return Inspect{}.Apply(t, d)
+}
+
+// syncWrite follows a write, for the sake of O_SYNC and O_DSYNC.
+func (f *regular) syncWrite(t *node.Task, c *caps.Call) error {
+	v := f.opened.Volume
+	if v.Kind != Live || c.Flags&abi.O_DSYNC == 0 || c.Series.Rest > 0 {
+		return nil
+	}
+	if c.State == nil {
+		c.State = new(SyncFile)
+	}
+	return c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable})
+}
+
+// CheckFolders returns nil once the chip has all that the host had changed in some live folders before its first call.
+// It waits for their servers while they are mounted. Its only error is ErrWait.
+func CheckFolders(t *node.Task, round *node.Round, volumes []Volume) error {
+	for _, v := range volumes[round.Len():] {
+		round.Ask(t, v.Anchor, &checkFolder{Folder: v.Number, Mount: v.Mount})
+	}
+	return round.Wait()
+}
+
+// checkFolder answers with a foldermsg.Checked.
+type checkFolder struct {
+	Folder uint32
+	// Mount, unless it is 0, is the one on whose behalf a server is waited for.
+	Mount uint32
+
+	folder *folder
+	check  hostCheck
+}
+
+func (r *checkFolder) Serve(t *node.Task) (any, error) {
+	if r.folder = cmp.Or(r.folder, gatewayPart.Of(t.Node).folder(r.Folder)); r.folder == nil {
+		return nil, abi.ENOENT
+	}
+	checked, err := r.check.step(t, r.folder)
+	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil && !r.folder.journal.stalled {
+		r.check = hostCheck{gathering: r.check.gathering}
+		return nil, g.awaitServer(t, r.folder)
+	} else if err == errAbsent {
+		return foldermsg.Checked{Space: r.folder.space}, nil
+	}
+	return checked, err
+}
+
+// A hostCheck is a Check. It flushes first, since the host's version of a file is overlooked while the chip has changes to it.
+type hostCheck struct {
+	gathering gathering
+	question  *question
+	mappings  mappingWait
+}
+
+func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ error) {
+	if err := c.gathering.step(t, f); err != nil {
+		return checked, err
+	}
+	if c.question == nil {
+		c.question = gatewayPart.Of(t.Node).ask(t.Node, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number} })
+	}
+	if err := c.question.wait(t); err != nil {
+		return checked, err
+	}
+	checked = c.question.answer.(foldermsg.Checked)
+	f.space = checked.Space
+	return checked, c.mappings.step(t, f)
+}
+
+// A mappingWait waits until mappings show the changes of the host's that were known at its first step.
+type mappingWait struct {
+	begun    bool
+	fetchers []*fetcher
+}
+
+func (w *mappingWait) step(t *node.Task, f *folder) error {
+	if !w.begun {
+		w.begun = true
+		for _, file := range slices.SortedFunc(maps.Keys(f.fetchers), compareInodes) {
+			w.fetchers = append(w.fetchers, f.fetchers[file])
+		}
+	}
+	if slices.ContainsFunc(w.fetchers, func(r *fetcher) bool { return r.forMappings && !r.done }) {
+		return gatewayPart.Of(t.Node).changed.Wait(t)
+	}
+	return nil
+}
+
+// addHostUsage fills in the counts of a live folder, which are the host's.
+func addHostUsage(t *node.Task, ask *node.Ask, v Volume, st *abi.Statfs) error {
+	checked, err := node.Do[foldermsg.Checked](t, ask, v.Anchor, &checkFolder{Folder: v.Number})
+	space := checked.Space
+	st.Blocks, st.Free, st.Available = space.Size/abi.BlockSize, space.Free/abi.BlockSize, space.Available/abi.BlockSize
+	if st.Files, st.FreeFiles = space.Files, space.FreeFiles; v.ReadOnly {
+		st.Flags |= abi.ST_RDONLY
+	}
+	return err
+}

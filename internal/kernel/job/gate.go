@@ -1,0 +1,143 @@
+package job
+
+import (
+	"math"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+// A job's live folders reach the host by other ways than its streams do. Two gates keep them in order: output waits until the host has
+// the changes that were made before it, and input waits until the chip has those that the host made before it.
+
+func init() { codec.Register((*outputGate)(nil), (*inputGate)(nil), (*settling)(nil)) }
+
+// An outputGate holds a transcript back from its reader. All its methods take nil for the gate of a job that needs none.
+type outputGate struct {
+	job     *job
+	folders []fs.Volume
+	// open is how much of each stream may be sent, and opening how much may once the present round is over.
+	open, opening [message.Streams]int64
+	round         node.Round
+	busy          bool
+}
+
+// limit is how much of a stream may be sent.
+func (g *outputGate) limit(stream message.Stream) int64 {
+	if g == nil {
+		return math.MaxInt64
+	}
+	return g.open[stream]
+}
+
+// wake follows a write.
+func (g *outputGate) wake(n *node.Node) {
+	if g != nil && !g.busy && g.job.streams.transcript.reader != nil {
+		g.busy = true
+		n.Spawn(g)
+	}
+}
+
+// shut is for a new reader. What was let through while a folder had no server must wait for the one that has come with it.
+func (g *outputGate) shut(n *node.Node) {
+	if g != nil {
+		g.open, g.opening = [message.Streams]int64{}, [message.Streams]int64{}
+		g.wake(n)
+	}
+}
+
+func (g *outputGate) Serve(t *node.Task) (any, error) {
+	for tr := g.job.streams.transcript; ; g.round = (node.Round{}) {
+		if g.round.Len() == 0 {
+			for _, stream := range outputStreams {
+				g.opening[stream] = tr.logs[stream].end
+			}
+			if g.busy = g.opening != g.open; !g.busy {
+				return nil, nil
+			}
+		}
+		if _, err := fs.SyncFolders(t, &g.round, g.folders, fs.Visible); err != nil {
+			return nil, err
+		}
+		g.open = g.opening
+		tr.send(t.Node)
+		g.job.streams.wakeWriters()
+		g.job.changed.WakeAll()
+	}
+}
+
+// An inputGate holds back what a client sends to a job's processes.
+type inputGate struct {
+	client *client
+	// The first checking of held go on once the present round is over.
+	held     []any
+	checking int
+	round    node.Round
+}
+
+// admit passes a message on to the job, at once or when the chip has caught up with the host.
+func (c *client) admit(n *node.Node, m any) {
+	switch m.(type) {
+	case message.Data, message.End, message.Signal, message.Size:
+		if c.gate == nil && len(c.job.folders) > 0 && c.job.stage <= draining {
+			c.gate = &inputGate{client: c}
+			n.Spawn(c.gate)
+		}
+		if c.gate != nil {
+			c.gate.held = append(c.gate.held, m)
+			return
+		}
+	}
+	c.receive(n, m)
+}
+
+func (g *inputGate) Serve(t *node.Task) (any, error) {
+	for ; len(g.held) > 0 || g.round.Len() > 0; g.round = (node.Round{}) {
+		if g.round.Len() == 0 {
+			g.checking = len(g.held)
+		}
+		if err := fs.CheckFolders(t, &g.round, g.client.job.folders); err != nil {
+			return nil, err
+		}
+		g.release(t.Node, min(g.checking, len(g.held)))
+	}
+	g.client.gate = nil
+	return nil, nil
+}
+
+func (g *inputGate) release(n *node.Node, count int) {
+	for _, m := range g.held[:count] {
+		g.client.receive(n, m)
+	}
+	g.held = slices.Delete(g.held, 0, count)
+}
+
+// releaseAll is for a client that leaves: the next must be told of all the input that the job has had.
+func (g *inputGate) releaseAll(n *node.Node) {
+	if g != nil {
+		g.release(n, len(g.held))
+	}
+}
+
+// settling waits until the hosts have all that a job which has ended has changed, and keeps what they have to report.
+type settling struct {
+	job   *job
+	round node.Round
+}
+
+func (s *settling) Serve(t *node.Task) (any, error) {
+	j := s.job
+	report, err := fs.SyncFolders(t, &s.round, j.folders, fs.Final)
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range report.Notes {
+		j.notes.add("%s", note)
+	}
+	j.problems, j.unsettled = report.Problems, false
+	j.changed.WakeAll()
+	return nil, nil
+}
