@@ -262,6 +262,9 @@ func (c *Chip) Disk() *store.Disk { return c.diskOf(noInstance) }
 
 func (c *Chip) diskOf(id int) *store.Disk {
 	disk := c.Store.Disk()
+	if c.Fleeting {
+		disk.Private = c.Store.Private(c.State)
+	}
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
 		err := c.fetch(h, into)
 		if errors.Is(err, errNoCopy) || errors.Is(err, store.ErrUnreadable) {

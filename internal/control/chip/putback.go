@@ -97,7 +97,7 @@ func (c *Chip) keepSpares(ctx context.Context, disk *store.Disk) {
 	// All are gone through again now and then, since spares that nobody has wanted for long make way for others.
 	const lookEvery, renewEvery = 2500 * time.Millisecond, 10 * time.Minute
 	kept, renewed := 0, time.Now()
-	for running := !c.IsTemporary(); running; {
+	for running := !c.Fleeting; running; {
 		running = sleep(ctx, lookEvery)
 		if time.Since(renewed) > renewEvery {
 			kept, renewed = 0, time.Now()

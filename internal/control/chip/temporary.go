@@ -50,6 +50,10 @@ func (c *Chip) IsTemporary() bool { return c.owner != nil && c.owner.tie == temp
 // it keeps just what `rookery replay` needs.
 func removeState(state string) error {
 	if len(bundles(state)) == 0 {
+		c, err := readDescription(state, "chip.json")
+		if err == nil { // or else the chip never ran a job
+			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with the next prune
+		}
 		return os.RemoveAll(state)
 	}
 	var all []string

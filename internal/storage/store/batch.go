@@ -29,6 +29,8 @@ type batch struct {
 	reserved uint64
 	// wary has it read a file that the store has already, before it does without its own copy.
 	wary bool
+	// unsynced is ForFolders'.
+	unsynced bool
 }
 
 // inBatch calls fill, syncs what it has put, and only then gives those files their names.
@@ -44,12 +46,19 @@ func (s Store) inBatch(fill func(*batch) error) error {
 	return s.writeError(err)
 }
 
-func (b *batch) commit() error {
+func (b *batch) sync() error {
+	if b.unsynced {
+		return nil
+	}
 	paths := make([]string, 0, len(b.pending))
 	for _, tmp := range b.pending {
 		paths = append(paths, tmp)
 	}
-	if err := hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) }); err != nil {
+	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) })
+}
+
+func (b *batch) commit() error {
+	if err := b.sync(); err != nil {
 		return err
 	}
 	for h, tmp := range b.pending {

@@ -41,6 +41,8 @@ type Disk struct {
 	GivesUp bool
 	// WaitsForLost, likewise, has them wait even for a file of which no copy is left, since the user may bring it back.
 	WaitsForLost bool
+	// Private, likewise, has more files, which are never copied to the store: see Store.Private.
+	Private Store
 
 	store  Store
 	guard  *guard   // see Guard
@@ -260,8 +262,17 @@ func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
 
 var errDamaged = errors.New("it was damaged, and has been put aside")
 
+// holder is the store to read a file from.
+func (d *Disk) holder(h image.Hash) Store {
+	if d.Private != "" && d.Private.Has(h) {
+		return d.Private
+	}
+	return d.store
+}
+
 func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
-	fd, err := unix.Open(d.store.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	from := d.holder(h)
+	fd, err := unix.Open(from.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if isGone(err) {
 		return nil, err
 	} else if err != nil {
@@ -275,11 +286,11 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	case err != nil || st.Size == 0:
 	case (leased || d.guard == nil) && d.mayMap(st.Size):
 		if data, err = d.mapFile(fd, int(st.Size)); err == nil {
-			mapped, err = true, hostfile.UnlessItFaults(func() { sums = d.store.check(h, &st, data) })
+			mapped, err = true, hostfile.UnlessItFaults(func() { sums = from.check(h, &st, data) })
 		}
 	default:
 		if data, err = d.copyLocked(fd, int(st.Size)); err == nil {
-			err = hostfile.UnlessItFaults(func() { sums = d.store.checkCopy(h, data) })
+			err = hostfile.UnlessItFaults(func() { sums = from.checkCopy(h, data) })
 		}
 		if sums != nil { // or else each new try would take more room
 			d.spare, d.spareAt = d.spare[cap(data):], d.spareAt+int64(cap(data))
@@ -301,7 +312,7 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	if err != nil {
 		return nil, unreadable(err)
 	} else if !intact {
-		d.store.removeDamaged(h)
+		from.removeDamaged(h)
 		return nil, errDamaged
 	}
 	return data, nil

@@ -99,6 +99,8 @@ func (s Store) Receive(r io.Reader, hashes []image.Hash) error { return s.receiv
 type ForFolders struct {
 	Store
 	Reserved uint64
+	// Unsynced has PutOpen skip the wait for the disk. It is for a Private store, which nobody reads after a reboot.
+	Unsynced bool
 }
 
 // Receive implements Receiver.

@@ -48,7 +48,7 @@ func (d *Disk) Unstored() []image.Hash {
 	d.mu.RUnlock()
 	return slices.DeleteFunc(held, func(h image.Hash) bool {
 		_, spoilt := d.spoilt.Load(h)
-		return spoilt || d.store.Has(h)
+		return spoilt || d.holder(h).Has(h)
 	})
 }
 
@@ -63,7 +63,7 @@ func (d *Disk) PutBack(reserved uint64, files ...image.Hash) (failure error) {
 			data = d.unused[h]
 		}
 		d.mu.RUnlock()
-		if data == nil || d.store.Has(h) {
+		if data == nil || d.holder(h).Has(h) {
 			continue
 		}
 		size := binary.LittleEndian.AppendUint64(nil, uint64(len(data)))

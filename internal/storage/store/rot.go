@@ -108,7 +108,7 @@ func (d *Disk) VouchFor(part []byte) {
 
 // endForRot ends the process, since its kernels may have seen wrong bytes. They are replayed from their logs, with another copy of the file.
 func (d *Disk) endForRot(h image.Hash) {
-	os.Remove(d.store.receipt(h))
-	d.store.removeIfDamaged(h)
-	log.Fatalf("%s has been damaged on the disk, and what was read of it cannot be trusted any more", d.store.object(h))
+	os.Remove(d.holder(h).receipt(h))
+	d.holder(h).removeIfDamaged(h)
+	log.Fatalf("%s has been damaged on the disk, and what was read of it cannot be trusted any more", d.holder(h).object(h))
 }
