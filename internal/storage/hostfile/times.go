@@ -80,13 +80,13 @@ func MountOf(dir int, name string) uint64 {
 func ChangesWillShow(fd int) bool {
 	writers := Lease(fd)
 	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
-	return writers == NoWriter || writers == MaybeMapped && writeBack(fd)
+	return writers == NoWriter || writers == MaybeMapped && WriteBack(fd)
 }
 
-// writeBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's
+// WriteBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's
 // extents, since overlayfs does not pass sync_file_range on, fsync would also wait for the disk's cache, and this
 // fails where the layer is a tmpfs.
-func writeBack(fd int) bool {
+func WriteBack(fd int) bool {
 	const fiemap, syncFirst = 0xc020660b, 1 // FS_IOC_FIEMAP, FIEMAP_FLAG_SYNC
 	request := struct {
 		start, length            uint64
@@ -99,7 +99,7 @@ func writeBack(fd int) bool {
 // CleanPages has the next store through any mapping of a file move its times, where that can be done.
 func CleanPages(path string) {
 	if fd, err := openToLook(unix.AT_FDCWD, path); err == nil {
-		writeBack(fd)
+		WriteBack(fd)
 		unix.Close(fd)
 	}
 }

@@ -29,7 +29,7 @@ func Lease(fd int) Writers {
 	switch _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); {
 	case err == unix.EAGAIN:
 		return SomeWriter
-	case err != nil || !isLocal(&system):
+	case err != nil || !IsLocal(&system):
 		return CannotTell
 	case system.Type == unix.OVERLAYFS_SUPER_MAGIC:
 		return MaybeMapped
@@ -37,8 +37,8 @@ func Lease(fd int) Writers {
 	return NoWriter
 }
 
-// isLocal reports whether a file system is known to have no writers but those that this host's Linux sees.
-func isLocal(system *unix.Statfs_t) bool {
+// IsLocal reports whether a file system is known to have no writers but those that this host's Linux sees.
+func IsLocal(system *unix.Statfs_t) bool {
 	switch uint32(system.Type) {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
 		return true

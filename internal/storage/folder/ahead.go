@@ -1,0 +1,159 @@
+package folder
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
+)
+
+// isOutOfReach reports whether an error would also meet the job, or shows only that a name has just changed. Neither keeps a job from starting.
+func isOutOfReach(err error) bool {
+	switch unix.Errno(errnoOf(err)) {
+	case unix.EACCES, unix.EPERM, unix.ESTALE, unix.ENOENT, unix.EFBIG:
+		return true
+	}
+	return false
+}
+
+// fetchAll gives the chip every name and file that it lacks, so that a job can go on without this server.
+func (s *server) fetchAll(ctx context.Context) error {
+	var listings []foldermsg.Listing
+	visited := map[foldermsg.FileID]bool{}
+	for paths := []string{"."}; len(paths) > 0 && ctx.Err() == nil; paths = paths[1:] {
+		d, listing, err := s.listAhead(paths[0])
+		if isOutOfReach(err) {
+			continue
+		} else if err != nil {
+			return s.abandon(ctx, listings, fmt.Errorf("%s: %w", s.hostPath(paths[0]), err))
+		}
+		if listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 {
+			listings = append(listings, listing)
+		}
+		for name, told := range d.told {
+			if told.mode&unix.S_IFMT == unix.S_IFDIR && !visited[told.id] {
+				paths, visited[told.id] = append(paths, path.Join(d.path, name)), true
+			}
+		}
+	}
+	if err := s.addContents(ctx, listings, anySize); err != nil {
+		return s.abandon(ctx, listings, err)
+	}
+	return s.sendListings(ctx, listings)
+}
+
+// abandon sends the listings that have been noted as told, and returns why there are no more.
+func (s *server) abandon(ctx context.Context, listings []foldermsg.Listing, cause error) error {
+	_ = s.sendListings(ctx, listings) // the next receive fails too
+	return cause
+}
+
+// listAhead is compare for a whole directory, and also reports the files whose bytes the chip has not been given.
+func (s *server) listAhead(path string) (*directory, foldermsg.Listing, error) {
+	dir, err := s.openDir(path)
+	if err != nil {
+		return nil, foldermsg.Listing{}, err
+	}
+	defer dir.close()
+	d := s.track(dir, path)
+	for name := range d.unfetched {
+		s.doubt(d, name)
+	}
+	listing, err := s.compare(d, dir, scope{rereadUpTo: anySize})
+	if err == nil {
+		d.unfetched = nil
+	}
+	return d, listing, err
+}
+
+// addSmallContents is for changes that the host makes while a job runs. A large file may be a log that keeps growing, and each
+// version would take the store's room, so that waits until it is asked for or the next job starts.
+func (s *server) addSmallContents(ctx context.Context, listings []foldermsg.Listing) {
+	const small = 256 << 10
+	if s.config.Ahead && len(listings) > 0 {
+		_ = s.addContents(ctx, listings, small) // a job that wants one of them gets the error
+	}
+}
+
+// addContents fetches the files of some listings that are up to a size, and names their bytes there.
+func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, most int64) error {
+	type wanted struct {
+		dir *directory
+		*foldermsg.Entry
+	}
+	var all []wanted
+	for _, l := range listings {
+		d := s.dirs[l.Dir]
+		for i, e := range l.Entries {
+			if e.Stat.Mode&unix.S_IFMT != unix.S_IFREG || e.Stat.Size == 0 || e.Stat.Denied&unix.R_OK != 0 {
+				continue
+			}
+			d.noteUnfetched(e.Name)
+			if e.Stat.Size <= most {
+				all = append(all, wanted{d, &l.Entries[i]})
+			}
+		}
+	}
+	var readings []*reading
+	for some := range slices.Chunk(all, descriptorShare()) {
+		var open []*reading
+		var dir file
+		var err error
+		for i, w := range some {
+			if i == 0 || w.dir != some[i-1].dir {
+				dir.close()
+				dir, err = s.openKnown(w.dir.path, w.dir.id)
+			}
+			r := &reading{err: err}
+			if err == nil {
+				r = s.beginAt(dir, w.Name, w.Stat.ID)
+			}
+			open = append(open, r)
+		}
+		dir.close()
+		err = s.copyIn(open)
+		for i, r := range open {
+			r.close()
+			if err == nil && r.err != nil && !isOutOfReach(r.err) {
+				err = fmt.Errorf("%s: %w", s.hostPath(path.Join(some[i].dir.path, some[i].Name)), r.err)
+			}
+		}
+		if err != nil {
+			return err
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		readings = append(readings, open...)
+	}
+	if err := s.secure(ctx, readings); err != nil {
+		return err
+	}
+	for i, w := range all {
+		r := readings[i]
+		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
+			w.Stat.Content = r.entry.Content
+			delete(w.dir.unfetched, w.Name)
+		}
+	}
+	return nil
+}
+
+func (s *server) beginAt(dir file, name string, id foldermsg.FileID) *reading {
+	f, err := s.open(place{dir: dir, name: name, found: status{id: id}})
+	if err != nil {
+		return &reading{err: err}
+	}
+	return s.begin(f)
+}
+
+func (d *directory) noteUnfetched(name string) {
+	if d.unfetched == nil {
+		d.unfetched = map[string]bool{}
+	}
+	d.unfetched[name] = true
+}

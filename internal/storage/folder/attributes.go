@@ -1,0 +1,210 @@
+package folder
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
+)
+
+// setID are the bits by which a guest could make a program that runs as the host's user.
+const setID = unix.S_ISUID | unix.S_ISGID
+
+const accessACL, defaultACL = "system.posix_acl_access", "system.posix_acl_default"
+
+// changeAttributes makes a SetAttributes.
+func (a *attempt) changeAttributes() error {
+	f, at, err := a.find(a.File)
+	if err == unix.ESTALE && a.top.id != a.folder.Top { // in a copy of the folder, the path is all that there is to go by
+		f, at, err = a.findByPath(a.File.Path)
+	}
+	if err == unix.ESTALE { // the host has removed or replaced the file since
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.close()
+	if a.Sets&foldermsg.SetsMode != 0 {
+		if err := a.checkMode(f); err != nil {
+			return err
+		}
+	}
+	known := !f.isRegular() || a.isHalfMade(f) || a.isSeen(a.File, f.status)
+	if !known {
+		unseen, err := a.hasUnseenBytes(a.File, f)
+		known = err == nil && !unseen
+	}
+	wasTold := a.isTold(at, f.status)
+	a.intent.Found, a.intent.Known = a.stateOf(f.status), known
+	if err := a.record(); err != nil {
+		return err
+	}
+	sets := a.Sets
+	if !known { // an older time would hide the host's later edit from make
+		sets &^= foldermsg.SetsMtime
+	}
+	a.dirty.add(f)
+	if err := a.setAttributes(f, sets); err != nil {
+		return err
+	}
+	now, err := a.systems.stat(f.fd, "")
+	if err != nil {
+		return err
+	}
+	known = known && now.size() == f.size()
+	a.result.File = foldermsg.State{ID: a.chipID(now)}
+	if known {
+		a.result.File = a.stateOf(now)
+	}
+	a.noteOwn(at, now, known && wasTold && a.result.Note == "")
+	return nil
+}
+
+func (s *server) findByPath(path string) (file, event, error) {
+	p, err := s.locate(path)
+	if err != nil {
+		return file{}, event{}, err
+	}
+	defer p.close()
+	f, err := s.open(p)
+	return f, s.nameOf(p), err
+}
+
+// checkMode fails if a file must not get the change's mode.
+func (a *attempt) checkMode(f file) error {
+	if f.isDir() {
+		return a.guard.checkMode(f.status, a.Mode)
+	}
+	p, err := a.locate(a.File.Path)
+	defer p.close()
+	if err != nil || p.found.id != f.id || a.Mode&^f.mode&0o022 == 0 {
+		return nil
+	}
+	return a.guard.checkChange(p.dir, p.name, p.found)
+}
+
+func (a *attempt) setAttributes(f file, sets foldermsg.Attributes) error {
+	if sets&foldermsg.SetsXattrs != 0 { // first, since it takes the right to write
+		err := a.setXattrs(f)
+		if err == unix.EOPNOTSUPP {
+			a.result.Note = fmt.Sprintf("the extended attributes of %s were not set, since its file system has none", a.hostPath(a.File.Path))
+		} else if err != nil {
+			return err
+		}
+	}
+	if sets&foldermsg.SetsMode != 0 && !f.isSymlink() && a.Mode&^unix.S_IFMT != f.perm() {
+		if err := f.chmod(a.permitted(f.status, a.Mode)); err != nil {
+			return err
+		}
+	}
+	return a.setTimes(f, sets)
+}
+
+// permitted is a mode without the set-id bits, but for the one that a directory has already.
+func (a *attempt) permitted(st status, mode uint32) uint32 {
+	refused := mode & setID
+	if st.isDir() {
+		refused &^= st.mode & unix.S_ISGID
+	}
+	if refused != 0 {
+		a.result.Note = fmt.Sprintf("%s was not given the set-id bits that the job asked for: Rookery sets none on the host", a.hostPath(a.File.Path))
+	}
+	return mode &^ (unix.S_IFMT | refused)
+}
+
+func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
+	if sets&(foldermsg.SetsAtime|foldermsg.SetsMtime) == 0 || f.isSymlink() && a.systems.of(f.status).mayFollowLinks {
+		return nil
+	}
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Nsec: unix.UTIME_OMIT}}
+	if a.systems.of(f.status).mayFollowLinks { // one made with libfuse 2 takes both times or none
+		times = []unix.Timespec{unix.NsecToTimespec(f.atime), unix.NsecToTimespec(f.version.Mtime)}
+	}
+	if sets&foldermsg.SetsAtime != 0 {
+		times[0] = unix.NsecToTimespec(a.clock.toHost(a.Atime))
+	}
+	mtime := a.clock.toHost(a.Mtime)
+	ahead := time.Until(time.Unix(0, mtime))
+	// A time that the chip cannot hold was shown to the job as the nearest that fits, and stays as it is.
+	if sets&foldermsg.SetsMtime != 0 && !(hostfile.IsFarthest(mtime) && mtime == f.version.Mtime) {
+		times[1] = unix.NsecToTimespec(mtime)
+		if ahead < mostAhead {
+			a.dirty.newest = max(a.dirty.newest, mtime)
+		}
+	}
+	err := retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), times, 0) })
+	if err == unix.EPERM && f.uid != self().uid { // the chip lets a job give another user's file no time but the present
+		return retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), nil, 0) })
+	}
+	return err
+}
+
+func (a *attempt) setXattrs(f file) error {
+	if !f.isRegular() && !f.isDir() {
+		return unix.EOPNOTSUPP
+	}
+	had, err := userXattrs(pathOf(f.fd), unix.Listxattr, unix.Getxattr)
+	if err != nil {
+		return err
+	}
+	wanted := maps.Collect(a.Xattrs.All())
+	for name := range had {
+		if _, stays := wanted[name]; stays {
+			continue
+		}
+		err := retry(func() error { return unix.Removexattr(pathOf(f.fd), name) })
+		if err != nil && err != unix.ENODATA {
+			return err
+		}
+	}
+	for name, value := range wanted {
+		// Other namespaces would let a guest grant a program the host's privileges.
+		if old, there := had[name]; there && old == value || !strings.HasPrefix(name, "user.") {
+			continue
+		}
+		if err := retry(func() error { return unix.Setxattr(pathOf(f.fd), name, []byte(value), 0) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dress gives a new file its mode, which this process's umask may have cut, and its time. A file system that keeps neither
+// still gets the file, so it cannot fail. Under a default ACL Linux applies no umask, and a chmod would widen what that allows.
+func (a *attempt) dress(dir, f file) {
+	perm := a.permitted(f.status, a.Mode) | f.mode&unix.S_ISGID
+	if !f.isSymlink() && perm != f.perm() {
+		_, err := unix.Getxattr(pathOf(dir.fd), defaultACL, nil)
+		if err == unix.ENODATA || err == unix.EOPNOTSUPP {
+			_ = f.chmod(perm)
+		}
+	}
+	_ = a.setTimes(f, foldermsg.SetsMtime)
+}
+
+// copyAccess lets those use a new file who could use an old one. With an ACL, the group's bits of the mode are its mask, so the mode comes last.
+func copyAccess(old, f file) error {
+	owner := -1
+	if self().privileged {
+		owner = int(old.uid)
+	}
+	if err := unix.Chown(pathOf(f.fd), owner, int(old.gid)); err != nil {
+		return err
+	}
+	acl := make([]byte, largestXattr)
+	size, err := unix.Getxattr(pathOf(old.fd), accessACL, acl)
+	if err == nil {
+		err = unix.Setxattr(pathOf(f.fd), accessACL, acl[:size], 0)
+	} else if err == unix.ENODATA || err == unix.EOPNOTSUPP {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	return f.chmod(old.perm() &^ setID)
+}

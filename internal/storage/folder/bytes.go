@@ -1,0 +1,294 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
+)
+
+// changeBytes makes a Write, Append, Truncate or Punch.
+func (a *attempt) changeBytes() error {
+	p, err := a.locate(a.File.Path)
+	defer p.close()
+	fd, held := a.handles.get(a.File.Handle)
+	var f file
+	switch {
+	case held && (err == unix.ESTALE || err == unix.EACCES || err == nil && !a.isExpected(a.File, p.found)):
+		// The host has moved or removed a file that the job has open.
+		p = place{}
+		f, err = a.systems.duplicate(fd)
+	case a.File.Path == "":
+		a.result.Note = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
+		return nil
+	case err != nil:
+	case p.found.exists():
+		err = a.guard.checkChange(p.dir, p.name, p.found)
+		if err == nil {
+			f, err = a.open(p)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { f.close() }()
+	known, harmful := false, true
+	if f.isRegular() {
+		known, harmful, err = a.assess(f)
+		if err != nil {
+			return err
+		}
+	}
+	if harmful && p.path == "" && f.links > 0 {
+		return errors.New("the host has moved it and changed it too")
+	} else if harmful && p.path != "" {
+		fresh, err := a.replace(p, f)
+		if err != nil {
+			return err
+		}
+		f.close()
+		f, known = fresh, a.Op != foldermsg.Append || a.Offset == 0
+		a.earlier, a.blind = nil, false
+	}
+	return a.write(p, f, known)
+}
+
+// assess tells whether the chip knows all the bytes of a file, and whether the change would destroy any that it does not.
+func (a *attempt) assess(f file) (known, harmful bool, _ error) {
+	if a.isHalfMade(f) {
+		return true, false, nil
+	}
+	if a.Op == foldermsg.Append { // which harms nothing, so the file is not worth reading
+		return a.isSeen(a.File, f.status), false, nil
+	}
+	unseen, err := a.hasUnseenBytes(a.File, f)
+	if err != nil || !unseen {
+		return true, false, err
+	}
+	switch {
+	case a.Op == foldermsg.Truncate:
+		return a.Size == 0 && f.size() == 0, a.Size < f.size(), nil
+	case a.Offset >= f.size():
+		return false, false, nil
+	case a.Op == foldermsg.Punch:
+		return false, true, nil
+	}
+	there, err := readAt(f, a.Offset, len(a.Data))
+	return false, !bytes.HasPrefix(a.Data, there), err
+}
+
+// isHalfMade reports whether a file is as an earlier server found it, but for all or a part of this change.
+func (a *attempt) isHalfMade(f file) bool {
+	const longestCall = int64(time.Second)
+	e := a.earlier
+	if e == nil || !e.Known || e.Found.ID != a.chipID(f.status) || f.version.Ctime > e.Time+longestCall {
+		return false
+	}
+	before, after := e.Found.Version.Size, a.sizeAfter(e.Found.Version.Size)
+	return min(before, after) <= f.size() && f.size() <= max(before, after)
+}
+
+func (a *attempt) sizeAfter(before int64) int64 {
+	switch a.Op {
+	case foldermsg.Write:
+		return max(before, a.Offset+int64(len(a.Data)))
+	case foldermsg.Append:
+		return before + int64(len(a.Data))
+	case foldermsg.Truncate:
+		return a.Size
+	}
+	return before
+}
+
+// replace puts a new, empty file at a place, and keeps what was there. old is that, if there is anything.
+func (a *attempt) replace(p place, old file) (file, error) {
+	if err := a.guard.checkNew(p.dir, p.name); err != nil {
+		return file{}, err
+	}
+	a.result.Resend = a.Op != foldermsg.Append && !a.emptiesFile()
+	if old.exists() {
+		if err := a.keepHostVersion(p); err != nil {
+			return file{}, err
+		}
+	} else if a.result.Resend { // or else it is as after >> or >, which would have made the file again
+		a.problem("%s was removed on the host while the job changed it: the job's version is there now", a.hostPath(p.path))
+	}
+	if err := makeNode(p.dir.fd, p.name, unix.S_IFREG|0o600, ""); err != nil {
+		return file{}, err
+	}
+	f, err := a.systems.open(p.dir.fd, p.name)
+	if err != nil {
+		return file{}, err
+	}
+	if old.isRegular() {
+		_ = copyAccess(old, f) // or else it stays private
+	} else if a.Mode != 0 {
+		_ = f.chmod(a.Mode & 0o777) // likewise
+	}
+	a.dirty.add(p.dir)
+	return f, nil
+}
+
+func (a *attempt) emptiesFile() bool { return a.Op == foldermsg.Truncate && a.Size == 0 }
+
+// write changes a file. p is its place, if it has one, and known says that the chip knows all its bytes.
+func (a *attempt) write(p place, f file, known bool) error {
+	a.intent.Found, a.intent.Known = a.stateOf(f.status), known
+	if a.earlier != nil && a.earlier.Found.ID == a.intent.Found.ID {
+		a.intent.Found = a.earlier.Found
+	}
+	c := a.Change
+	if c.Op == foldermsg.Append && a.inDoubt() {
+		from := a.Offset
+		if a.earlier != nil {
+			from = a.intent.Found.Version.Size
+		}
+		done, err := appendedAlready(f, from, c.Data)
+		if err != nil {
+			return err
+		}
+		c.Data = c.Data[done:]
+		a.intent.Found.Version.Size = min(from, f.size())
+	}
+	wasTold := p.path != "" && a.isTold(a.nameOf(p), f.status)
+	if err := a.record(); err != nil {
+		return err
+	}
+	if f.mode&setID != 0 && self().privileged { // Linux does this for any other user
+		if err := f.chmod(f.perm() &^ setID); err != nil {
+			return err
+		}
+		a.result.Note, wasTold = fmt.Sprintf("%s has lost its set-id bits, since the job wrote to it", a.hostPath(a.File.Path)), false
+	}
+	a.dirty.add(f)
+	if err := writeBytes(f, c); err != nil {
+		return err
+	}
+	if p.path != "" && a.guard.own.IsTrustedName(p.name) && a.guard.own.ForgedByFile(p.name, hostfile.At(p.dir.fd, p.name)) {
+		return errors.Join(errForged, writeBytes(f, foldermsg.Change{Op: foldermsg.Truncate}))
+	}
+	now, err := a.systems.stat(f.fd, "")
+	if err != nil {
+		return err
+	}
+	size := a.sizeAfter(a.intent.Found.Version.Size)
+	if known && now.size() == size {
+		_ = a.setTimes(f, foldermsg.SetsMtime) // a file of another user's keeps the time of the write itself
+		now, err = a.systems.stat(f.fd, "")
+		if err != nil {
+			return err
+		}
+	}
+	known = known && now.size() == size
+	delete(a.copies, f.id)
+	a.result.File = foldermsg.State{ID: a.chipID(now)}
+	if known {
+		a.result.File = a.stateOf(now)
+	}
+	a.handles.keep(a.File.Handle, f)
+	if p.path != "" {
+		a.noteOwn(a.nameOf(p), now, known && wasTold && now.mode == f.mode)
+		a.noteUse(a.nameOf(p))
+	}
+	return nil
+}
+
+// reopenAsOwner opens a file whatever its mode, if that is the user's to change. The job's call to open has been checked
+// already, and the mode may have changed since: git writes its objects through files that it made read-only.
+func reopenAsOwner(f file, flags int) (*os.File, error) {
+	open, err := f.reopen(flags)
+	if err != unix.EACCES || f.uid != self().uid {
+		return open, err
+	}
+	now, err := statAt(f.fd, "")
+	if err != nil {
+		return nil, err
+	}
+	if err := f.chmod(now.perm() | 0o600); err != nil {
+		return nil, unix.EACCES
+	}
+	open, err = f.reopen(flags)
+	if failure := f.chmod(now.perm()); failure != nil {
+		open.Close()
+		return nil, failure
+	}
+	return open, err
+}
+
+// writeBytes keeps the file open only for the one change. A program that is open for writing could not be run on the host.
+func writeBytes(f file, c foldermsg.Change) error {
+	flags := unix.O_WRONLY
+	if c.Op == foldermsg.Append {
+		flags |= unix.O_APPEND
+	}
+	w, err := reopenAsOwner(f, flags)
+	if err != nil {
+		return err
+	}
+	switch c.Op {
+	case foldermsg.Write:
+		_, err = w.WriteAt(c.Data, c.Offset)
+	case foldermsg.Append:
+		_, err = w.Write(c.Data)
+	case foldermsg.Truncate:
+		err = w.Truncate(c.Size)
+	case foldermsg.Punch:
+		err = punch(w, c.Offset, min(c.Size, f.size()-c.Offset))
+	}
+	return cmp.Or(err, w.Close()) // NFS reports a full disk only now
+}
+
+func punch(w *os.File, offset, size int64) error {
+	if size <= 0 {
+		return nil
+	}
+	err := retry(func() error {
+		return unix.Fallocate(int(w.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+	})
+	if err != unix.EOPNOTSUPP {
+		return err
+	}
+	zeros := make([]byte, min(size, foldermsg.MostData))
+	for end := offset + size; offset < end; offset += int64(len(zeros)) {
+		if _, err := w.WriteAt(zeros[:min(int64(len(zeros)), end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAt returns fewer bytes where the file ends.
+func readAt(f file, offset int64, size int) ([]byte, error) {
+	r, err := reopenAsOwner(f, unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(io.NewSectionReader(r, offset, int64(size)))
+}
+
+// appendedAlready returns how much of some data an earlier server has appended, to a file that was at least so long before.
+// The host's own appends may come before the data, and after it.
+func appendedAlready(f file, from int64, data []byte) (int, error) {
+	const step = 4 * foldermsg.MostData
+	for offset := from; offset < f.size(); offset += step {
+		there, err := readAt(f, offset, step+len(data))
+		switch {
+		case err != nil:
+			return 0, err
+		case bytes.Contains(there, data):
+			return len(data), nil
+		case offset == from && bytes.HasPrefix(data, there): // SIGKILL can cut a long write short
+			return len(there), nil
+		}
+	}
+	return 0, nil
+}

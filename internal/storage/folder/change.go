@@ -1,0 +1,159 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// An attempt is a Change that is being made.
+type attempt struct {
+	*server
+	foldermsg.Change
+	result foldermsg.Result
+	intent intent
+	// earlier is the intent of a server that began this change and was lost, or nil.
+	earlier *intent
+	// blind says that an earlier server may have made the change, and has left no record.
+	blind bool
+}
+
+func (a *attempt) inDoubt() bool { return a.earlier != nil || a.blind }
+
+// change makes a Change once, however often it comes, and answers it.
+func (s *server) change(ctx context.Context, c foldermsg.Change) error {
+	result, done := s.ledger.results[c.Number]
+	if done && result.Errno == 0 {
+		s.dirty.addSystem(s.top) // its server may not have synced it
+		s.recall(c)
+	} else {
+		if err := s.ledger.lock(ctx); err != nil {
+			return err
+		}
+		a := &attempt{server: s, Change: c, earlier: s.ledger.begun(c.Number), blind: c.Number <= s.ledger.BlindThrough}
+		err := a.carryOut()
+		s.ledger.unlock()
+		if err != nil {
+			return err
+		}
+		result = a.result
+	}
+	s.applied = c.Number
+	return s.send(ctx, result)
+}
+
+// recall is for a change that an earlier server has made. The chip is about to learn its Result, after which the host may have
+// changed the same names again. So it must be told of those anew.
+func (s *server) recall(c foldermsg.Change) {
+	for _, t := range []foldermsg.Target{c.File, c.To} {
+		if d := s.dirs[t.Dir]; d != nil && t.Path != "" && t.Path != "." {
+			s.remember(d, path.Base(t.Path), summary{})
+			s.watcher.suspect(event{d.id, path.Base(t.Path)})
+		}
+	}
+}
+
+// carryOut fails only if the server cannot go on.
+func (a *attempt) carryOut() error {
+	a.result.Number, a.intent.Number = a.Number, a.Number
+	if a.earlier != nil {
+		a.result.Problem, a.result.Resend = a.earlier.Problem, a.earlier.Resend
+	}
+	err := a.make()
+	switch {
+	case a.ledger.failure != nil:
+		return a.ledger.failure
+	case err != nil && a.Awaited:
+		a.result = foldermsg.Result{Number: a.Number, Errno: errnoOf(err)}
+		if why, refused := errors.AsType[refusal](err); refused {
+			a.result.Note = fmt.Sprintf("the job may not change %s: it %s", a.hostPaths(), why)
+		}
+	case err != nil:
+		if lost := a.rescue(err); lost != nil {
+			return fmt.Errorf("%s cannot be changed (%w), and the job's version cannot be kept elsewhere (%w)", a.hostPaths(), cause(err), lost)
+		}
+	}
+	if a.Number == a.ledger.BlindThrough {
+		a.judgeSuspects()
+	}
+	return a.ledger.finish(a.Change, a.result)
+}
+
+func (a *attempt) make() error {
+	if d, diverted := a.ledger.diverted[a.File.Handle]; diverted && a.Op != foldermsg.Remove {
+		return d.Cause // or else a file that lacks some of its bytes could be renamed over a good one
+	}
+	switch a.Op {
+	case foldermsg.Create, foldermsg.Remove, foldermsg.Link, foldermsg.Rename, foldermsg.Exchange:
+		return a.changeNames()
+	case foldermsg.Write, foldermsg.Append, foldermsg.Truncate, foldermsg.Punch:
+		return a.changeBytes()
+	case foldermsg.SetAttributes:
+		return a.changeAttributes()
+	}
+	return unix.ENOSYS
+}
+
+// record notes in the ledger that the host is about to be changed.
+func (a *attempt) record() error {
+	a.intent.Problem, a.intent.Resend, a.intent.Time = a.result.Problem, a.result.Resend, time.Now().UnixNano()
+	return a.ledger.begin(a.intent)
+}
+
+func (a *attempt) problem(format string, args ...any) {
+	if a.result.Problem != "" {
+		a.result.Problem += "; "
+	}
+	a.result.Problem += fmt.Sprintf(format, args...)
+}
+
+// hostPaths names the change's targets for the user.
+func (a *attempt) hostPaths() string {
+	if a.To.Path == "" {
+		return a.hostPath(a.File.Path)
+	}
+	return a.hostPath(a.File.Path) + " to " + a.hostPath(a.To.Path)
+}
+
+// cause drops the path of an error, which is one in /proc and would mean nothing to the user.
+func cause(err error) error {
+	if why, refused := errors.AsType[refusal](err); refused {
+		return fmt.Errorf("it %w", why)
+	} else if err == unix.ESTALE {
+		return errors.New("it or its directory has gone")
+	} else if errno, ok := errors.AsType[unix.Errno](err); ok {
+		return errno
+	}
+	return err
+}
+
+// isTold reports whether the chip knows a file as it is now.
+func (s *server) isTold(at event, st status) bool {
+	d := s.dirs[at.dir]
+	return d != nil && d.told[at.name] == s.summarize(st)
+}
+
+// noteOwn keeps a change that the chip has made from being reported back to it. Unless the chip knows all that the file has
+// now, it is reported all the same.
+func (s *server) noteOwn(at event, now status, known bool) {
+	d := s.dirs[at.dir]
+	if d == nil || at.name == "." {
+		return
+	}
+	s.remember(d, at.name, s.summarize(now))
+	if s.config.Ahead && now.isRegular() { // the chip need not keep what it has written
+		d.noteUnfetched(at.name)
+	}
+	if !known {
+		s.doubt(d, at.name)
+		s.watcher.suspect(at)
+	}
+}
+
+func (s *server) nameOf(p place) event { return event{s.chipID(p.dir.status), p.name} }

@@ -1,0 +1,57 @@
+package folder
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A clock turns this machine's times into the chip's, and back.
+type clock struct {
+	// offset is how far this machine is ahead.
+	offset int64
+}
+
+func (c clock) toChip(t int64) int64 { return shifted(t, -c.offset) }
+func (c clock) toHost(t int64) int64 { return shifted(t, c.offset) }
+
+// shifted leaves a time alone if the sum would overflow.
+func shifted(t, by int64) int64 {
+	if sum := t + by; (sum > t) == (by > 0) {
+		return sum
+	}
+	return t
+}
+
+// clockSlack is by how much the clocks may differ before times are moved, since users rely on times passing unchanged.
+// awaitFileClock makes up for a chip that is ahead by less. One that is behind by less can only cause a needless rebuild.
+const clockSlack = int64(200 * time.Millisecond)
+
+// measure takes a reading of the chip's clock that was made between two moments, and reports whether the offset has changed.
+// It prefers no offset, and then the one that it had. A new one errs on the high side, so that what a job writes is never
+// dated before an earlier edit on the host. awaitFileClock covers the other side.
+func (c *clock) measure(date int64, asked, answered time.Time) (changed bool) {
+	least, most := asked.UnixNano()-date, answered.UnixNano()-date
+	fits := func(offset int64) bool { return least-clockSlack <= offset && offset <= most+clockSlack }
+	before := c.offset
+	if fits(0) {
+		c.offset = 0
+	} else if !fits(c.offset) {
+		c.offset = most
+	}
+	return c.offset != before
+}
+
+// mostAhead is how far ahead of this machine's clock a time can be, and still be taken for the chip's present.
+const mostAhead = 500 * time.Millisecond
+
+// awaitFileClock returns when Linux dates files after a time. It dates them by a clock that lags by up to a tick.
+func awaitFileClock(after int64) {
+	for deadline := time.Now().Add(2 * mostAhead); time.Now().Before(deadline); time.Sleep(500 * time.Microsecond) {
+		var now unix.Timespec
+		err := unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now)
+		if err != nil || now.Nano() > after {
+			return
+		}
+	}
+}

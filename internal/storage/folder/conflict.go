@@ -1,0 +1,183 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"path"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// KeptSuffix ends the name under which the host's version of a file is kept in a conflict. A number follows if that is taken.
+const KeptSuffix = ".rookery-host"
+
+// sameWrites reports whether two versions differ at most in their ctimes, as after a chmod, a link or a rename.
+func sameWrites(a, b foldermsg.Version) bool { return a.Size == b.Size && a.Mtime == b.Mtime }
+
+// isSeen reports whether a file has the very version that the chip knows.
+func (s *server) isSeen(t foldermsg.Target, st status) bool {
+	now := s.stateOf(st)
+	return now == s.expected(t) || now == s.ledger.left[t.Handle]
+}
+
+// hasUnseenBytes reports whether a regular file may have other bytes than the chip takes its Target to have.
+func (s *server) hasUnseenBytes(t foldermsg.Target, f file) (bool, error) {
+	c := s.copies[f.id]
+	comparable := t.Content != image.Hash{} && !t.Follows
+	if s.isSeen(t, f.status) && !(comparable && c.doubtful && c.version == f.version) {
+		return false, nil
+	}
+	if comparable && f.size() == t.Seen.Version.Size {
+		content, err := f.sum()
+		return content != t.Content, err
+	}
+	// In a copy of the folder no file is the one that the chip saw, and only sizes and times can tell.
+	sameFile := s.isExpected(t, f.status) || s.top.id != s.folder.Top
+	return !sameFile || !sameWrites(f.version, s.expected(t).Version), nil
+}
+
+// clear comes before what is at a place is removed or replaced. If that would destroy something that the chip has not seen,
+// it keeps that under another name, and reports that the place is free.
+func (a *attempt) clear(t foldermsg.Target, p place, wantDir bool) (free bool, _ error) {
+	if a.Awaited { // the call has yet to return, so it comes after all that the host has done, as it might on Linux
+		return false, nil
+	}
+	unseen, err := a.holdsUnseen(t, p, wantDir)
+	if err != nil || !unseen {
+		return false, err
+	}
+	return true, a.keepHostVersion(p)
+}
+
+func (a *attempt) holdsUnseen(t foldermsg.Target, p place, wantDir bool) (bool, error) {
+	if p.found.isDir() != wantDir {
+		return true, nil
+	}
+	f, err := a.open(p)
+	if err != nil {
+		return false, err
+	}
+	defer f.close()
+	switch {
+	case f.isDir():
+		names, err := readNames(f)
+		return len(names) > 0, err
+	case f.size() == 0:
+		return false, nil
+	}
+	if !f.isRegular() {
+		t.Content = image.Hash{}
+	}
+	return a.hasUnseenBytes(t, f)
+}
+
+// haveSameBytes reports whether two places have regular files with equal bytes.
+func (s *server) haveSameBytes(a, b place) (bool, error) {
+	if a.found.size() != b.found.size() {
+		return false, nil
+	}
+	return s.isPrefix(a, b)
+}
+
+// isPrefix reports whether two places have regular files, of which the second begins with all of the first.
+func (s *server) isPrefix(short, long place) (bool, error) {
+	var sums [2]image.Hash
+	for i, p := range []place{short, long} {
+		if !p.found.isRegular() || store.CheckHoles(p.found.size(), p.found.blocks) != nil {
+			return false, nil
+		}
+		f, err := s.open(p)
+		if err != nil {
+			return false, err
+		}
+		r, err := f.reopen(unix.O_RDONLY)
+		f.close()
+		if err == unix.EACCES {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		sums[i], _, err = store.Sum(io.LimitReader(r, short.found.size()))
+		r.Close()
+		if err != nil {
+			return false, err
+		}
+	}
+	return sums[0] == sums[1], nil
+}
+
+// A conflict is a path whose version on the host has been kept at another.
+type conflict struct{ path, kept string }
+
+func (a *attempt) reportConflict(c conflict) {
+	a.problem("%s was changed both by the job and on the host: the host's version is kept as %s", a.hostPath(c.path), a.hostPath(c.kept))
+}
+
+// keepHostVersion frees a place, by giving what is there a name beside it.
+func (a *attempt) keepHostVersion(p place) error {
+	if err := a.guard.checkChange(p.dir, p.name, p.found); err != nil {
+		return err
+	}
+	before := a.result.Problem
+	for n := 1; ; n++ {
+		name := withSuffix(p.name, numbered(KeptSuffix, n))
+		c := conflict{p.path, path.Join(path.Dir(p.path), name)}
+		if !a.blind {
+			a.reportConflict(c) // first, so that the ledger has it if this server is lost
+		}
+		if err := a.record(); err != nil {
+			return err
+		}
+		err := renameToFreeName(p.dir.fd, p.name, p.dir.fd, name)
+		if err == nil {
+			if a.blind {
+				a.suspects = append(a.suspects, c)
+			}
+			a.dirty.add(p.dir)
+			a.watcher.suspect(event{a.chipID(p.dir.status), name})
+			return nil
+		}
+		a.result.Problem = before
+		if err != unix.EEXIST {
+			return fmt.Errorf("keeping the host's version: %w", err)
+		}
+	}
+}
+
+func numbered(suffix string, n int) string {
+	if n == 1 {
+		return suffix
+	}
+	return suffix + "-" + strconv.Itoa(n)
+}
+
+// withSuffix shortens a name if it must.
+func withSuffix(name, suffix string) string {
+	return name[:min(len(name), unix.NAME_MAX-len(suffix))] + suffix
+}
+
+// judgeSuspects comes when all the changes of which there was no record have been made again. What they found in their way may
+// have been their own work. If all its bytes are in the new version too, there was no conflict.
+func (a *attempt) judgeSuspects() {
+	for _, c := range a.suspects {
+		if !a.dropIfRepeated(c) {
+			a.reportConflict(c)
+		}
+	}
+	a.suspects = nil
+}
+
+// dropIfRepeated keeps the file after any error.
+func (s *server) dropIfRepeated(c conflict) bool {
+	kept, _ := s.locate(c.kept)
+	defer kept.close()
+	now, _ := s.locate(c.path)
+	defer now.close()
+	repeated, _ := s.isPrefix(kept, now)
+	return repeated && unix.Unlinkat(kept.dir.fd, kept.name, 0) == nil
+}

@@ -1,0 +1,223 @@
+package folder
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/parallel"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// Contents is where a chip finds the bytes of files.
+type Contents interface {
+	// PutOpen is as in store.ForFolders.
+	PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error
+	// Has reports whether what was put is still there.
+	Has(image.Hash) bool
+	// Secure returns when files that have been put are as safe as the chip's logs.
+	Secure(context.Context, []image.Entry) error
+}
+
+// copiers is how many files are read at once.
+const copiers = 8
+
+// A fileCopy records the bytes that a file had when it was fetched.
+type fileCopy struct {
+	version foldermsg.Version // as statx gave it before the reading
+	content image.Hash        // zero if the file has changed since
+	// doubtful says that the file may change and keep its version: it has a writer, it was changed within the last tick of the
+	// clock, or its file system does not date every change.
+	doubtful bool
+	// silentChanges counts the times that it has.
+	silentChanges int64
+}
+
+// versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
+func (s *server) versionOf(st status) foldermsg.Version {
+	if c := s.copies[st.id]; c.version == st.version {
+		st.version.Ctime -= c.silentChanges
+	}
+	return st.version
+}
+
+func (s *server) stateOf(st status) foldermsg.State {
+	return foldermsg.State{ID: s.chipID(st), Version: s.versionOf(st)}
+}
+
+// isDoubtful is asked before an open file is read. Otherwise a writer could finish in between.
+func isDoubtful(r *os.File, st status, on system) bool {
+	tick := 50 * time.Millisecond
+	if st.version.Ctime%1e9 == 0 {
+		tick = 2 * time.Second
+	}
+	if !on.keepsTimes {
+		return true
+	}
+	if !hostfile.ChangesWillShow(int(r.Fd())) {
+		if st.size() > rereadMaxSize { // it is seldom read again, so have the next store through a mapping move its times
+			hostfile.WriteBack(int(r.Fd()))
+		}
+		return true
+	}
+	return st.version.Ctime >= time.Now().Add(-tick).UnixNano()
+}
+
+// reread finds out whether a file whose copy is doubtful has changed and kept its version.
+func (s *server) reread(p place) error {
+	c := s.copies[p.found.id]
+	if !c.doubtful || c.version != p.found.version {
+		return nil
+	}
+	f, err := s.open(p)
+	if err == unix.ESTALE { // it has just been replaced, which the next look finds
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.close()
+	r, err := f.reopen(unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	c.doubtful = isDoubtful(r, f.status, s.systems.of(f.status))
+	content, _, err := store.Sum(r)
+	if err != nil {
+		return err
+	}
+	if content != c.content {
+		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1}
+	}
+	s.copies[p.found.id] = c
+	return nil
+}
+
+// A reading is a file on its way into the Contents.
+type reading struct {
+	file
+	entry    image.Entry
+	doubtful bool
+	secured  bool // by an earlier reading
+	err      error
+}
+
+// begin returns a reading that is complete already if the file's last copy is sure to be good.
+func (s *server) begin(f file) *reading {
+	r := &reading{file: f}
+	if c := s.copies[f.id]; c.version == f.version && !c.doubtful && c.content != (image.Hash{}) && s.config.Contents.Has(c.content) {
+		r.entry, r.secured = image.Entry{Content: c.content, Size: f.size()}, true
+	}
+	return r
+}
+
+// copyIn fails only if the Contents can take nothing. The failure of one file goes in its reading.
+func (s *server) copyIn(readings []*reading) error {
+	var due []*reading
+	for _, r := range readings {
+		if r.err == nil && !r.secured {
+			due = append(due, r)
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	return s.config.Contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error {
+		return parallel.Each(len(due), copiers, func(i int) error {
+			due[i].err = due[i].copy(put, s.systems.of(due[i].status))
+			return nil
+		})
+	})
+}
+
+func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error {
+	if store.CheckHoles(r.size(), r.blocks) != nil {
+		return unix.EFBIG
+	}
+	open, err := r.reopen(unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer open.Close()
+	r.doubtful = isDoubtful(open, r.status, on)
+	r.entry, err = put(open)
+	return err
+}
+
+// secure makes the copies safe, and only then remembers them.
+func (s *server) secure(ctx context.Context, readings []*reading) error {
+	var entries []image.Entry
+	for _, r := range readings {
+		if r.err == nil && !r.secured && r.entry.Size > 0 {
+			entries = append(entries, r.entry)
+		}
+	}
+	if len(entries) > 0 {
+		if err := s.config.Contents.Secure(ctx, entries); err != nil {
+			return err
+		}
+	}
+	for _, r := range readings {
+		if r.err != nil || r.secured {
+			continue
+		}
+		c := fileCopy{version: r.version, content: r.entry.Content, doubtful: r.doubtful}
+		if old := s.copies[r.id]; old.version == c.version {
+			c.silentChanges = old.silentChanges
+			if old.content != (image.Hash{}) && old.content != c.content {
+				c.silentChanges++
+			}
+		}
+		s.copies[r.id] = c
+	}
+	return nil
+}
+
+// fetch answers some Fetches, which share the wait for the disk.
+//
+// A file that the host writes meanwhile is given as a reader on the host would find it, under the version that it had before.
+// That version is then out of date, so a Listing follows.
+func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
+	readings := make([]*reading, len(questions))
+	for i, q := range questions {
+		f, name, err := s.find(q.File)
+		defer f.close()
+		if err == nil && !f.isRegular() {
+			err = unix.ESTALE
+		}
+		readings[i] = s.begin(f)
+		readings[i].err = err
+		s.noteUse(name)
+	}
+	failure := s.copyIn(readings)
+	if failure == nil {
+		failure = s.secure(ctx, readings)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for i, r := range readings {
+		answer := foldermsg.Fetched{Question: questions[i].Question}
+		err := r.err
+		if err == nil && !r.secured {
+			err = failure
+		}
+		if err == nil {
+			answer.Stat, err = s.describe(r.fd, "", r.status)
+			answer.Stat.Content, answer.Stat.Size = r.entry.Content, r.entry.Size
+		}
+		if err != nil && err != unix.ESTALE && err != unix.EACCES {
+			s.tell("%s could not be read for the job: %v", s.hostPath(questions[i].File.Path), err)
+		}
+		answer.Errno = errnoOf(err)
+		if err := s.send(ctx, answer); err != nil {
+			return err
+		}
+	}
+	return nil
+}

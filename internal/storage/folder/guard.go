@@ -1,0 +1,167 @@
+package folder
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/hostfile"
+)
+
+// A job's folder may hold things that Rookery itself trusts: a state folder, a store, a key, and the names that lead to a
+// folder or a file on the command line. Whoever can change those can act as the user.
+//
+// Invariant: no job reads or changes a state folder, a store or a key, replaces a name that leads to one or to something on
+// its command line, or makes a folder pass for a state folder or a store.
+
+// OwnFolders recognises Rookery's own folders, of any chip, by what is in them. Its arguments are paths.
+type OwnFolders interface {
+	// IsOwn reports whether a directory is a state folder or a store.
+	IsOwn(dir string) bool
+	// ForgedByName reports whether a directory would pass for one if it had anything at a name.
+	ForgedByName(dir, name string) bool
+	// IsTrustedName reports whether the bytes of a file with this name can make its directory pass for one.
+	IsTrustedName(name string) bool
+	// ForgedByFile reports whether the file at a path would do so under that name.
+	ForgedByFile(name, file string) bool
+}
+
+// A Name is an entry of a directory. It stays the same when the directory is moved, or the file is replaced.
+type Name struct {
+	Dir  inode
+	Name string
+}
+
+// Limits are what one command keeps from its job, besides the OwnFolders.
+type Limits struct {
+	// Hidden names are not listed, and cannot be made.
+	Hidden []Name
+	// Fixed names cannot be written, removed or replaced.
+	Fixed []Name
+	// Private directories lead to something of Rookery's own. A job cannot let other users write them, nor shut their owner out.
+	Private []inode
+}
+
+// Hide hides what a path leads to, and protects the way to it.
+func (l *Limits) Hide(path string) {
+	real, way, err := hostfile.Resolve(path)
+	if err == nil {
+		l.Hidden = appendName(l.Hidden, real)
+	}
+	for _, step := range way {
+		l.Fixed = appendName(l.Fixed, step)
+		st, err := statAt(unix.AT_FDCWD, step)
+		if err == nil && st.isDir() && !slices.Contains(l.Private, st.inode()) {
+			l.Private = append(l.Private, st.inode())
+		}
+	}
+}
+
+// Fix keeps a job from changing where a path leads, or the file that is there.
+func (l *Limits) Fix(path string) {
+	_, way, _ := hostfile.Resolve(path) // the way is known as far as it goes
+	for _, step := range way {
+		l.Fixed = appendName(l.Fixed, step)
+	}
+}
+
+// appendName leaves out a real path at which this user can see nothing.
+func appendName(names []Name, real string) []Name {
+	dir, last := split(real)
+	parent, err := statAt(unix.AT_FDCWD, dir+"/.")
+	if err != nil {
+		return names
+	}
+	_, err = statAt(unix.AT_FDCWD, real)
+	if name := (Name{parent.inode(), last}); err == nil && !slices.Contains(names, name) {
+		return append(names, name)
+	}
+	return names
+}
+
+// A guard enforces the Limits of all the jobs that a server has.
+type guard struct {
+	own           OwnFolders
+	hidden, fixed map[inode][]string // by directory
+	private       map[inode]bool
+}
+
+func newGuard(own OwnFolders) *guard {
+	return &guard{own, map[inode][]string{}, map[inode][]string{}, map[inode]bool{}}
+}
+
+func (g *guard) add(l Limits) {
+	addNames := func(to map[inode][]string, names []Name) {
+		for _, n := range names {
+			if !slices.Contains(to[n.Dir], n.Name) {
+				to[n.Dir] = append(to[n.Dir], n.Name)
+			}
+		}
+	}
+	addNames(g.hidden, l.Hidden)
+	addNames(g.fixed, l.Fixed)
+	for _, dir := range l.Private {
+		g.private[dir] = true
+	}
+}
+
+// isAmong reports whether a name in a directory is one of some others, or another spelling of one. st describes what is there.
+func isAmong(names []string, d file, name string, st status) bool {
+	return slices.ContainsFunc(names, func(other string) bool {
+		if other == name {
+			return true
+		}
+		theirs, err := statAt(d.fd, other)
+		return err == nil && theirs.inode() == st.inode()
+	})
+}
+
+// hides reports whether what is at a name is kept from every job.
+func (g *guard) hides(d file, name string, st status) bool {
+	return isAmong(g.hidden[d.inode()], d, name, st) || st.isDir() && g.own.IsOwn(hostfile.At(d.fd, name))
+}
+
+// A refusal is an error that Rookery gives where Linux would give none, so the user is told why. It follows the file's name.
+type refusal string
+
+const (
+	errOwn     refusal = "is Rookery's own"
+	errDevice  refusal = "is a device of the host's"
+	errFixed   refusal = "is, or leads to, one of Rookery's own folders or something on its command line"
+	errForged  refusal = "would make its folder pass for one of Rookery's own"
+	errExposed refusal = "leads to one of Rookery's own folders, and must stay private"
+)
+
+func (r refusal) Error() string { return string(r) }
+func (r refusal) Unwrap() error { return unix.EPERM }
+
+// checkChange fails if what is at a name must not be written, removed, moved or replaced.
+func (g *guard) checkChange(d file, name string, st status) error {
+	switch {
+	case g.hides(d, name, st):
+		return errOwn
+	case isAmong(g.fixed[d.inode()], d, name, st):
+		return errFixed
+	}
+	return nil
+}
+
+// checkNew fails if nothing may be put at a name.
+func (g *guard) checkNew(d file, name string) error {
+	switch {
+	case slices.Contains(g.hidden[d.inode()], name):
+		return errOwn
+	case g.own.ForgedByName(hostfile.At(d.fd, "."), name):
+		return errForged
+	}
+	return nil
+}
+
+// checkMode fails if a directory must not have a mode.
+func (g *guard) checkMode(st status, mode uint32) error {
+	gained, lost := mode&^st.mode, st.mode&^mode
+	if g.private[st.inode()] && (gained&0o022 != 0 || lost&(unix.S_ISVTX|0o100) != 0) {
+		return errExposed
+	}
+	return nil
+}

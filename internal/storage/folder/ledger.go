@@ -1,0 +1,292 @@
+package folder
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A ledger records which changes have been made, so that a server which follows one that was lost makes each only once.
+//
+// It is two files. JOURNAL.term has the Term of the latest server, and is locked while a change is made. JOURNAL.log has one
+// record in JSON on each line. A ledger with no files serves a chip that ends with this process.
+type ledger struct {
+	journal, term uint64
+	stem          string // of the files' paths
+	termFile, log *os.File
+	// size is that of the log, and compactSize what that was when it was last written anew.
+	size, compactSize int
+	// failure is the first of a write. No change is made after that.
+	failure error
+
+	ledgerHead
+	// intent is that of the last change which was begun, unless it has a Result.
+	intent *intent
+	// results are those of the changes that the chip may send again.
+	results map[uint64]foldermsg.Result
+	// left has the state in which the chip's last change left each file.
+	left     map[foldermsg.Handle]foldermsg.State
+	diverted map[foldermsg.Handle]diversion
+}
+
+type ledgerHead struct {
+	Boot string
+	Term uint64
+	// Synced is the last change that is on the disk.
+	Synced uint64
+	// BlindThrough is the last change that may have been made although the ledger has no record of it.
+	BlindThrough uint64
+}
+
+// An intent is what a server found just before it changed the host.
+type intent struct {
+	Number uint64
+	Time   int64
+	// Found is what was at File, and Known says that the chip knew all its bytes.
+	Found   foldermsg.State
+	Known   bool   `json:",omitempty"`
+	Problem string `json:",omitempty"`
+	Resend  bool   `json:",omitempty"`
+}
+
+// A record is one line of the log. A zero State in Left says that the file has gone.
+type record struct {
+	Head     *ledgerHead                          `json:",omitempty"`
+	Intent   *intent                              `json:",omitempty"`
+	Results  []foldermsg.Result                   `json:",omitempty"`
+	Left     map[foldermsg.Handle]foldermsg.State `json:",omitempty"`
+	Diverted map[foldermsg.Handle]diversion       `json:",omitempty"`
+}
+
+// errReplaced says that the chip has given the folder to another server.
+var errReplaced = errors.New("another server has taken the folder over")
+
+func newLedger(journal uint64) *ledger {
+	return &ledger{journal: journal, results: map[uint64]foldermsg.Result{}, left: map[foldermsg.Handle]foldermsg.State{},
+		diverted: map[foldermsg.Handle]diversion{}}
+}
+
+// openLedger takes over the ledger of a journal in a folder, after which no earlier server makes any change.
+func openLedger(ctx context.Context, dir string, m foldermsg.Serving) (l *ledger, err error) {
+	l = newLedger(m.Journal)
+	l.term, l.stem = m.Term, filepath.Join(dir, fmt.Sprintf("%016x", m.Journal))
+	l.termFile, err = os.OpenFile(l.stem+".term", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = l.lock(ctx)
+	if err == nil {
+		err = l.takeOver(m)
+		l.unlock()
+	}
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *ledger) takeOver(m foldermsg.Serving) error {
+	if _, err := l.termFile.WriteAt(binary.LittleEndian.AppendUint64(nil, m.Term), 0); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(l.stem + ".log")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for line := range bytes.Lines(text) {
+		var r record
+		if json.Unmarshal(line, &r) != nil { // a record that was cut short, so its change was not begun or is in doubt
+			break
+		}
+		l.apply(r)
+	}
+	if l.Boot != self().boot { // a record may have reached the disk without its change
+		l.distrust()
+	}
+	if l.Boot != self().boot || l.Term+1 != m.Term {
+		l.BlindThrough = m.Sent
+	}
+	// A chip that has been put back to a backup gives out the same numbers again.
+	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number <= m.Synced || number > m.Sent })
+	if l.intent != nil && l.intent.Number > m.Sent {
+		l.intent = nil
+	}
+	l.Boot, l.Term, l.Synced = self().boot, m.Term, min(l.Synced, m.Sent)
+	return l.compact()
+}
+
+// distrust forgets the changes that have not been synced.
+func (l *ledger) distrust() {
+	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number > l.Synced })
+	l.intent = nil
+}
+
+func (l *ledger) apply(r record) {
+	if r.Head != nil {
+		l.ledgerHead = *r.Head
+	}
+	for _, result := range r.Results {
+		l.results[result.Number] = result
+		if l.begun(result.Number) != nil {
+			l.intent = nil
+		}
+	}
+	if r.Intent != nil {
+		l.intent = r.Intent
+	}
+	for handle, state := range r.Left {
+		l.left[handle] = state
+		if state == (foldermsg.State{}) {
+			delete(l.left, handle)
+		}
+	}
+	maps.Copy(l.diverted, r.Diverted)
+}
+
+// compact writes the log anew, as one record.
+func (l *ledger) compact() error {
+	all := record{Head: &l.ledgerHead, Intent: l.intent, Left: l.left, Diverted: l.diverted}
+	for _, result := range l.results {
+		all.Results = append(all.Results, result)
+	}
+	log, err := os.OpenFile(l.stem+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	size, err := writeRecord(log, all)
+	if err == nil {
+		err = os.Rename(log.Name(), l.stem+".log")
+	}
+	if err != nil {
+		log.Close()
+		return errors.Join(err, os.Remove(log.Name()))
+	}
+	l.log.Close()
+	l.log, l.size, l.compactSize = log, size, size
+	return nil
+}
+
+func writeRecord(w io.Writer, r record) (int, error) {
+	line, err := json.Marshal(r)
+	if err != nil {
+		return 0, err
+	}
+	return w.Write(append(line, '\n'))
+}
+
+// add needs the lock.
+func (l *ledger) add(r record) error {
+	const slack = 8 << 20
+	l.apply(r)
+	if l.log == nil || l.failure != nil {
+		return l.failure
+	}
+	size, err := writeRecord(l.log, r)
+	l.size += size
+	if err == nil && l.size > 2*l.compactSize+slack {
+		err = l.compact()
+	}
+	if err != nil {
+		l.failure = fmt.Errorf("recording the job's changes: %w", err)
+	}
+	return l.failure
+}
+
+func (l *ledger) begin(i intent) error { return l.add(record{Intent: &i}) }
+
+// begun returns the intent of a change that has no Result, or nil.
+func (l *ledger) begun(number uint64) *intent {
+	if l.intent != nil && l.intent.Number == number {
+		return l.intent
+	}
+	return nil
+}
+
+func (l *ledger) finish(c foldermsg.Change, result foldermsg.Result) error {
+	r := record{Results: []foldermsg.Result{result}}
+	if result.Errno == 0 {
+		r.Left = map[foldermsg.Handle]foldermsg.State{c.To.Handle: result.To}
+		r.Left[c.File.Handle] = result.File
+		delete(r.Left, 0)
+	}
+	if d, diverted := l.diverted[c.File.Handle]; diverted {
+		r.Diverted = map[foldermsg.Handle]diversion{c.File.Handle: d}
+	}
+	return l.add(r)
+}
+
+// noteSynced is for changes that are on the disk. It forgets the Results up to heard, which the chip will not ask for again.
+func (l *ledger) noteSynced(through, heard uint64) error {
+	maps.DeleteFunc(l.results, func(number uint64, _ foldermsg.Result) bool { return number <= heard })
+	head := l.ledgerHead
+	head.Synced = through
+	return l.add(record{Head: &head})
+}
+
+// noteUnsynced is for changes that the disk has failed to take. The next server makes them again.
+func (l *ledger) noteUnsynced() error {
+	head := l.ledgerHead
+	head.Boot = "failed"
+	return l.add(record{Head: &head})
+}
+
+// lock fails with errReplaced if a later server has opened the ledger. It waits for one that is making a change.
+func (l *ledger) lock(ctx context.Context) error {
+	if l.termFile == nil {
+		return nil
+	}
+	for {
+		err := unix.Flock(int(l.termFile.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			break
+		} else if err != unix.EWOULDBLOCK && err != unix.EINTR {
+			return fmt.Errorf("locking %s: %w", l.termFile.Name(), err)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	var latest [8]byte
+	_, err := l.termFile.ReadAt(latest[:], 0)
+	if binary.LittleEndian.Uint64(latest[:]) > l.term {
+		err = errReplaced
+	}
+	if err != nil && err != io.EOF {
+		l.unlock()
+		return err
+	}
+	return nil
+}
+
+func (l *ledger) unlock() {
+	if l.termFile != nil {
+		_ = unix.Flock(int(l.termFile.Fd()), unix.LOCK_UN) // it cannot fail
+	}
+}
+
+func (l *ledger) close() {
+	l.termFile.Close()
+	l.log.Close()
+}
+
+// remove is for a journal that the chip is done with.
+func (l *ledger) remove() {
+	if l.stem != "" {
+		os.Remove(l.stem + ".log")
+		os.Remove(l.stem + ".term")
+	}
+}

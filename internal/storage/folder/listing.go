@@ -1,0 +1,251 @@
+package folder
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A directory is one that the chip has been told of.
+type directory struct {
+	id   foldermsg.FileID
+	path string // at which it was last seen
+	told map[string]summary
+	own  summary // of the directory itself
+	// whole says that told has every name, and not just some that were asked for.
+	whole bool
+	// linked has the names of its files that have other names, through which they can change with no event here.
+	linked map[string]bool
+	// unfetched has the files whose bytes a server that fetches ahead has yet to give.
+	unfetched map[string]bool
+	// covered says that inotify reports its changes.
+	covered bool
+	// lost says that it could not be read after an event, so that any of its names may have changed.
+	lost bool
+}
+
+// A summary is enough of a Stat to tell whether the chip must be sent a new one. All else moves the ctime when it changes.
+type summary struct {
+	id          foldermsg.FileID
+	version     foldermsg.Version
+	mode, links uint32
+}
+
+func (s *server) summarize(st status) summary {
+	return summary{s.chipID(st), s.versionOf(st), st.mode, st.links}
+}
+
+func summaryOf(st foldermsg.Stat) summary { return summary{st.ID, st.Version, st.Mode, st.Links} }
+
+// track returns the record of an open directory, and watches it. The watch comes before any reading, so no change falls between the two.
+func (s *server) track(dir file, path string) *directory {
+	id := s.chipID(dir.status)
+	d := s.dirs[id]
+	if d == nil {
+		d = &directory{id: id, path: path, told: map[string]summary{}, linked: map[string]bool{}}
+		s.dirs[id] = d
+	}
+	d.covered = s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
+	s.relocate(d, path)
+	return d
+}
+
+// relocate notes where a directory is now, and so all that are below it.
+func (s *server) relocate(d *directory, to string) {
+	if d.path == to {
+		return
+	}
+	from := d.path
+	d.path = to
+	for name, told := range d.told {
+		if below := s.dirs[told.id]; below != nil && below.path == from+"/"+name {
+			s.relocate(below, to+"/"+name)
+		}
+	}
+}
+
+// remember notes what the chip takes to be at a name.
+func (s *server) remember(d *directory, name string, told summary) {
+	d.told[name] = told
+	delete(d.linked, name)
+	if told.mode&unix.S_IFMT == unix.S_IFREG && told.links > 1 {
+		d.linked[name] = true
+	} else if below := s.dirs[told.id]; below != nil && told.id != s.folder.Top {
+		s.relocate(below, path.Join(d.path, name))
+	}
+}
+
+// doubt has a name reported at the next look, whatever is found there.
+func (s *server) doubt(d *directory, name string) {
+	if told, there := d.told[name]; there {
+		told.version = foldermsg.Version{}
+		d.told[name] = told
+	}
+}
+
+func (d *directory) forget(name string) {
+	delete(d.told, name)
+	delete(d.linked, name)
+}
+
+// list answers a List.
+func (s *server) list(ctx context.Context, m foldermsg.List) error {
+	if m.Path == "." {
+		m.Dir = s.folder.Top
+	}
+	dir, err := s.openKnown(m.Path, m.Dir)
+	if err != nil {
+		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
+	}
+	defer dir.close()
+	d := s.track(dir, m.Path)
+	s.inUse[d.id] = d
+	listing, err := s.compare(d, dir, scope{names: m.Names, all: m.Whole || len(m.Names) > 0, rereadUpTo: anySize})
+	if err != nil {
+		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
+	}
+	listing.Question = m.Question
+	s.addSmallContents(ctx, []foldermsg.Listing{listing})
+	return s.sendListing(ctx, listing)
+}
+
+// openKnown is openDir, and fails with ESTALE if the path leads to another directory.
+func (s *server) openKnown(path string, id foldermsg.FileID) (file, error) {
+	dir, err := s.openDir(path)
+	if err == nil && s.chipID(dir.status) != id {
+		dir.close()
+		return file{}, unix.ESTALE
+	}
+	return dir, err
+}
+
+// A scope says how much of a directory to look at.
+type scope struct {
+	names []string // none for all
+	// all has names reported even if they have not changed.
+	all bool
+	// rereadUpTo is the size up to which a file is read again if it could have changed and kept its times.
+	rereadUpTo int64
+}
+
+const anySize = 1 << 62
+
+// compare returns how a directory differs from what the chip has been told. The caller must send that. If it fails, it has noted nothing.
+func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing, err error) {
+	l.Dir = d.id
+	l.Stat, err = s.describe(dir.fd, "", dir.status)
+	if err != nil {
+		return l, err
+	}
+	names, everyName := slices.Clone(sc.names), len(sc.names) == 0
+	if everyName {
+		l.Whole = sc.all || !d.whole
+		names, err = readNames(dir)
+		if err != nil {
+			return l, err
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	for _, name := range names {
+		entry, changed, err := s.compareName(d, dir, name, sc)
+		_, wasThere := d.told[name]
+		switch {
+		case err == unix.ENOENT && !l.Whole && (wasThere || sc.all):
+			l.Gone = append(l.Gone, name)
+		case err == unix.ENOENT:
+		case err != nil:
+			return l, err
+		case changed:
+			l.Entries = append(l.Entries, entry)
+		}
+	}
+	if l.Whole {
+		d.told, d.whole = make(map[string]summary, len(l.Entries)), true
+		clear(d.linked)
+	}
+	if everyName {
+		d.lost = false
+		for name := range d.told {
+			if _, there := slices.BinarySearch(names, name); !there {
+				l.Gone = append(l.Gone, name)
+			}
+		}
+		slices.Sort(l.Gone)
+	}
+	d.own = summaryOf(l.Stat)
+	for _, name := range l.Gone {
+		d.forget(name)
+	}
+	for _, e := range l.Entries {
+		s.remember(d, e.Name, summaryOf(e.Stat))
+	}
+	return l, nil
+}
+
+// compareName fails with ENOENT if there is nothing at the name that a job may see.
+func (s *server) compareName(d *directory, dir file, name string, sc scope) (e foldermsg.Entry, changed bool, _ error) {
+	if !isName(name) || path.Base(name) != name {
+		return e, false, unix.EINVAL
+	}
+	st, err := s.systems.stat(dir.fd, name)
+	if err != nil {
+		return e, false, err
+	}
+	if st.isDevice() || s.guard.hides(dir, name, st) {
+		return e, false, unix.ENOENT
+	}
+	if st.isRegular() && st.size() <= sc.rereadUpTo {
+		if err := s.reread(place{dir: dir, name: name, found: st}); err != nil {
+			return e, false, err
+		}
+	}
+	if !sc.all && d.told[name] == s.summarize(st) {
+		return e, false, nil
+	}
+	e.Name = name
+	e.Stat, err = s.describe(dir.fd, name, st)
+	if err == unix.EINVAL && st.isSymlink() { // it has just been replaced by something else
+		return s.compareName(d, dir, name, sc)
+	}
+	return e, true, err
+}
+
+func readNames(dir file) ([]string, error) {
+	r, err := dir.reopen(unix.O_RDONLY | unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return r.Readdirnames(0)
+}
+
+// sendListing sends a long one in parts.
+func (s *server) sendListing(ctx context.Context, l foldermsg.Listing) error {
+	for entries, gone := l.Entries, l.Gone; ; {
+		l.Entries, l.Gone = entries[:min(len(entries), foldermsg.MostEntries)], nil
+		entries = entries[len(l.Entries):]
+		if len(entries) == 0 { // a name that has moved is reported at its new place first
+			l.Gone = gone[:min(len(gone), foldermsg.MostEntries)]
+			gone = gone[len(l.Gone):]
+		}
+		l.More = len(entries)+len(gone) > 0
+		err := s.send(ctx, l)
+		if err != nil || !l.More {
+			return err
+		}
+	}
+}
+
+func (s *server) sendListings(ctx context.Context, listings []foldermsg.Listing) error {
+	for _, l := range listings {
+		if err := s.sendListing(ctx, l); err != nil {
+			return err
+		}
+	}
+	return nil
+}

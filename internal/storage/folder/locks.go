@@ -1,0 +1,214 @@
+package folder
+
+import (
+	"context"
+	"math"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A lockedFile has the locks that the chip's jobs hold on one file, all together. The chip keeps those apart.
+type lockedFile struct {
+	// Each kind of lock has its own open file, since only record locks need one that is open for writing.
+	flocked, ranged *os.File
+	flock           int16
+	ranges          []foldermsg.Range
+}
+
+func (l *lockedFile) close() {
+	l.flocked.Close()
+	l.ranged.Close()
+}
+
+// lock answers a Lock.
+func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
+	l := s.locks[m.File.Handle]
+	if l == nil {
+		l = &lockedFile{flock: abi.F_UNLCK}
+	}
+	answer := foldermsg.Locked{Question: m.Question}
+	gains := !m.Test && l.gains(m)
+	name, err := s.openForLocks(l, m)
+	if err == nil && m.Test {
+		answer.Obstacle, err = l.test(m.Ranges)
+	} else if err == nil {
+		err = l.set(m.Flock, m.Ranges)
+	}
+	s.locks[m.File.Handle] = l
+	if l.flock == abi.F_UNLCK && len(l.ranges) == 0 {
+		l.close()
+		delete(s.locks, m.File.Handle)
+	}
+	answer.Errno = errnoOf(err)
+	if gains && err == nil {
+		s.noteUse(name)
+		if err := s.reportAfterLock(ctx, m.File); err != nil {
+			return err
+		}
+	}
+	return s.send(ctx, answer)
+}
+
+// reportAfterLock reports what the lock's last holder has changed.
+func (s *server) reportAfterLock(ctx context.Context, t foldermsg.Target) error {
+	p, err := s.locate(t.Path)
+	if err == nil {
+		// Stores through a mapping cause no event. A small directory is read whole, for a database's other files.
+		const small = 64
+		e := s.nameOf(p)
+		if d := s.dirs[e.dir]; d != nil && len(d.told) <= small || e.name == "." {
+			e.name = ""
+		}
+		s.watcher.suspect(e)
+		p.close()
+	}
+	if err := s.reportEvents(ctx); err != nil {
+		return err
+	}
+	return s.reportUnwatched(ctx)
+}
+
+// openForLocks opens what a Lock needs and l lacks. It returns the file's name if it had to look for that.
+func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
+	needsFlocked, needsRanged := l.flocked == nil && !m.Test && m.Flock != abi.F_UNLCK, l.ranged == nil && len(m.Ranges) > 0
+	if !needsFlocked && !needsRanged {
+		return event{}, nil
+	}
+	f, name, err := s.find(m.File)
+	if err != nil {
+		return name, err
+	}
+	defer f.close()
+	if needsFlocked && s.systems.of(f.status).local {
+		l.flocked, err = reopenAny(f, unix.O_RDONLY, unix.O_WRONLY)
+	} else if needsFlocked { // NFS makes a record lock of it
+		l.flocked, err = reopenAny(f, unix.O_RDWR, unix.O_RDONLY, unix.O_WRONLY)
+	}
+	if needsRanged && err == nil {
+		l.ranged, err = reopenAny(f, unix.O_RDWR, unix.O_RDONLY, unix.O_WRONLY)
+	}
+	return name, err
+}
+
+// reopenAny opens a file in the first of some ways that it allows.
+func reopenAny(f file, ways ...int) (open *os.File, err error) {
+	for _, flags := range ways {
+		open, err = f.reopen(flags)
+		if err != unix.EACCES && err != unix.EPERM && err != unix.EROFS && err != unix.EISDIR && err != unix.ETXTBSY {
+			break
+		}
+	}
+	return open, err
+}
+
+// gains reports whether a Lock asks for anything that is not held.
+func (l *lockedFile) gains(m foldermsg.Lock) bool {
+	return m.Flock != abi.F_UNLCK && m.Flock != l.flock && l.flock != abi.F_WRLCK ||
+		slices.ContainsFunc(m.Ranges, func(r foldermsg.Range) bool { return !l.covers(r) })
+}
+
+// covers reports whether all of a range is held, at least as strongly.
+func (l *lockedFile) covers(r foldermsg.Range) bool {
+	for _, held := range l.ranges {
+		if held.First > r.First || held.Last < r.First || held.Type == abi.F_RDLCK && r.Type == abi.F_WRLCK {
+			continue
+		}
+		if held.Last >= r.Last {
+			return true
+		}
+		r.First = held.Last + 1
+	}
+	return false
+}
+
+// set leaves the locks as they were if it fails.
+func (l *lockedFile) set(flock int16, ranges []foldermsg.Range) error {
+	var err error
+	for _, r := range ranges { // what can be refused comes before anything is given up
+		if err == nil && !l.covers(r) {
+			err = l.setRange(r)
+		}
+	}
+	if err == nil && flock != l.flock {
+		err = l.setFlock(flock)
+		if err != nil {
+			_ = l.setFlock(l.flock) // Linux gives up a shared lock before it tries for the exclusive one
+		}
+	}
+	if err != nil {
+		_ = l.setRanges(l.ranges) // which only gives up what has just been taken
+		return err
+	}
+	l.flock, l.ranges = flock, ranges
+	return l.setRanges(ranges)
+}
+
+func (l *lockedFile) setFlock(kind int16) error {
+	how := unix.LOCK_UN
+	switch kind {
+	case abi.F_RDLCK:
+		how = unix.LOCK_SH
+	case abi.F_WRLCK:
+		how = unix.LOCK_EX
+	}
+	return retry(func() error { return unix.Flock(int(l.flocked.Fd()), how|unix.LOCK_NB) })
+}
+
+// setRanges locks some ranges, and unlocks all between them.
+func (l *lockedFile) setRanges(ranges []foldermsg.Range) error {
+	if l.ranged == nil {
+		return nil
+	}
+	next := int64(0)
+	for _, r := range ranges {
+		if r.First > next {
+			if err := l.setRange(foldermsg.Range{Type: abi.F_UNLCK, First: next, Last: r.First - 1}); err != nil {
+				return err
+			}
+		}
+		err := l.setRange(r)
+		if err != nil || r.Last == math.MaxInt64 {
+			return err
+		}
+		next = r.Last + 1
+	}
+	return l.setRange(foldermsg.Range{Type: abi.F_UNLCK, First: next, Last: math.MaxInt64})
+}
+
+func hostRange(r foldermsg.Range) *unix.Flock_t {
+	lock := &unix.Flock_t{Type: r.Type, Start: r.First}
+	if r.Last != math.MaxInt64 {
+		lock.Len = r.Last - r.First + 1
+	}
+	return lock
+}
+
+func (l *lockedFile) setRange(r foldermsg.Range) error {
+	err := retry(func() error { return unix.FcntlFlock(l.ranged.Fd(), unix.F_OFD_SETLK, hostRange(r)) })
+	if err == unix.EACCES {
+		return unix.EAGAIN
+	}
+	return err
+}
+
+// test fails with EAGAIN if a program on the host holds a lock that is in the way of the one range, and returns that lock.
+func (l *lockedFile) test(ranges []foldermsg.Range) (foldermsg.Range, error) {
+	if len(ranges) != 1 {
+		return foldermsg.Range{}, unix.EINVAL
+	}
+	lock := hostRange(ranges[0])
+	err := retry(func() error { return unix.FcntlFlock(l.ranged.Fd(), unix.F_OFD_GETLK, lock) })
+	if err != nil || lock.Type == unix.F_UNLCK {
+		return foldermsg.Range{Type: abi.F_UNLCK}, err
+	}
+	obstacle := foldermsg.Range{Type: lock.Type, First: lock.Start, Last: math.MaxInt64}
+	if lock.Len != 0 {
+		obstacle.Last = lock.Start + lock.Len - 1
+	}
+	return obstacle, unix.EAGAIN
+}

@@ -1,0 +1,386 @@
+package folder
+
+import (
+	"cmp"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
+)
+
+// changeNames makes a Create, Remove, Link, Rename or Exchange.
+func (a *attempt) changeNames() error {
+	from, err := a.reach(a.File, a.Op != foldermsg.Create)
+	if err == unix.ESTALE && a.Op == foldermsg.Remove && !a.Awaited { // it has gone with its directory
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer from.close()
+	var to place
+	if a.Op != foldermsg.Create && a.Op != foldermsg.Remove {
+		to, err = a.reach(a.To, a.To.Handle != 0)
+		if err != nil {
+			return err
+		}
+		defer to.close()
+	}
+	a.intent.Found = a.stateOf(from.found)
+	switch a.Op {
+	case foldermsg.Create:
+		err = a.create(from)
+	case foldermsg.Remove:
+		err = a.remove(from)
+	case foldermsg.Link:
+		err = a.link(from, to)
+	case foldermsg.Rename:
+		err = a.rename(from, to)
+	case foldermsg.Exchange:
+		err = a.exchange(from, to)
+	}
+	if a.Awaited && (err == unix.EEXIST && !to.found.isDir() || err == unix.ENOENT && a.Op != foldermsg.Create) {
+		return unix.ESTALE // the host has come between the look and the call
+	} else if err != nil {
+		return err
+	}
+	a.result.Dirs = [2]foldermsg.Version{a.noteDirectory(from.dir), a.noteDirectory(to.dir)}
+	return nil
+}
+
+// reach locates a Target. If the change is awaited, the host must be as that presumes.
+func (a *attempt) reach(t foldermsg.Target, occupied bool) (place, error) {
+	if t.Path == "." {
+		return place{}, unix.EBUSY
+	}
+	p, err := a.locate(t.Path)
+	if err != nil || !a.Awaited {
+		return p, err
+	}
+	otherDir := t.Dir != foldermsg.FileID{} && t.Dir != a.chipID(p.dir.status)
+	if otherDir || occupied != p.found.exists() || occupied && !a.isExpected(t, p.found) {
+		p.close()
+		return place{}, unix.ESTALE
+	}
+	return p, nil
+}
+
+// noteDirectory is for one whose names have been changed. It returns its version, or zero if that cannot be had.
+func (a *attempt) noteDirectory(dir file) foldermsg.Version {
+	if !dir.exists() {
+		return foldermsg.Version{}
+	}
+	a.dirty.add(dir)
+	now, _ := a.systems.stat(dir.fd, "")
+	if d := a.dirs[a.chipID(dir.status)]; d != nil && d.own == a.summarize(dir.status) {
+		d.own = a.summarize(now)
+	}
+	return now.version
+}
+
+// arrived returns the state of a file that has been given a new name, and notes it there. before is its status under the old one.
+func (a *attempt) arrived(t foldermsg.Target, before status, wasTold bool, at place) foldermsg.State {
+	now, err := a.systems.stat(at.dir.fd, at.name)
+	untouched := err == nil && now.id == before.id && sameWrites(now.version, before.version)
+	seen := untouched && (before.isDir() || a.isExpected(t, before) && a.isSeen(t, before) || a.inDoubt() && sameWrites(now.version, a.expected(t).Version))
+	if !seen {
+		a.noteOwn(a.nameOf(at), before, false)
+		return foldermsg.State{ID: a.chipID(before)}
+	}
+	if c, fetched := a.copies[now.id]; fetched && c.version == before.version { // a new name moves the ctime, and changes no byte
+		c.version = now.version
+		a.copies[now.id] = c
+	}
+	a.noteOwn(a.nameOf(at), now, wasTold)
+	return a.stateOf(now)
+}
+
+func (a *attempt) vacated(p place) {
+	if d := a.dirs[a.chipID(p.dir.status)]; d != nil {
+		d.forget(p.name)
+	}
+}
+
+// letGo closes the descriptors of a file that is about to lose its last name. They would keep its room, and on NFS its directory.
+func (a *attempt) letGo(t foldermsg.Target, st status) {
+	if !st.isRegular() || st.links > 1 {
+		return
+	}
+	a.handles.drop(t.Handle)
+	if !a.systems.of(st).local {
+		a.dirty.remove(st)
+		a.syncing.Wait()
+	}
+}
+
+// destroyed forgets a file that has lost a name, if that was its last.
+func (a *attempt) destroyed(st status) {
+	if st.isDir() || st.links == 1 {
+		a.dirty.remove(st)
+		delete(a.copies, st.id)
+		delete(a.dirs, st.id)
+		delete(a.inUse, st.id)
+	}
+}
+
+func (a *attempt) create(p place) error {
+	if err := a.guard.checkNew(p.dir, p.name); err != nil {
+		return err
+	}
+	kind := a.Mode & unix.S_IFMT
+	if kind == unix.S_IFLNK && a.guard.own.IsTrustedName(p.name) {
+		return errForged
+	}
+	there, err := a.isCreated(p)
+	if err != nil {
+		return err
+	}
+	if !there && p.found.exists() {
+		if err := a.keepHostVersion(p); err != nil {
+			return err
+		}
+	}
+	if !there {
+		if err := a.record(); err != nil {
+			return err
+		}
+		if err := makeNode(p.dir.fd, p.name, a.Mode&^setID, a.LinkTarget); err != nil {
+			return err
+		}
+	}
+	f, err := a.systems.open(p.dir.fd, p.name)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	if f.kind() != kind {
+		return unix.EEXIST
+	}
+	// A program on the host may have written the new file already.
+	empty := !f.isRegular() || f.size() == 0
+	if empty && (!there || a.inDoubt()) {
+		a.dress(p.dir, f)
+	}
+	now, err := a.systems.stat(f.fd, "")
+	if err != nil {
+		return err
+	}
+	a.result.File = a.stateOf(now)
+	empty = !now.isRegular() || now.size() == 0
+	if !empty {
+		a.result.File.Version = foldermsg.Version{}
+	}
+	a.noteOwn(a.nameOf(p), now, empty && now.mode == a.Mode)
+	a.dirty.add(f)
+	if f.isRegular() {
+		a.handles.keep(a.File.Handle, f)
+	} else if f.isDir() {
+		d := a.track(f, p.path)
+		d.told, d.whole, d.own, a.inUse[d.id] = map[string]summary{}, true, a.summarize(now), d
+		a.watcher.suspect(event{dir: d.id}) // for what the host has put there before the watch
+	}
+	return nil
+}
+
+// isCreated reports whether what is at a place will do for what the change makes.
+func (a *attempt) isCreated(p place) (bool, error) {
+	switch {
+	case p.found.kind() != a.Mode&unix.S_IFMT:
+		return false, nil
+	case p.found.isRegular():
+		return p.found.size() == 0, a.guard.checkChange(p.dir, p.name, p.found)
+	case p.found.isSymlink():
+		target, err := readLink(p.dir.fd, p.name)
+		return target == a.LinkTarget, err
+	}
+	return true, nil
+}
+
+func makeNode(dir int, name string, mode uint32, target string) error {
+	switch perm := mode &^ unix.S_IFMT; mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		fd, err := openAt(dir, name, unix.O_RDONLY|unix.O_CREAT|unix.O_EXCL, perm)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	case unix.S_IFDIR:
+		return retry(func() error { return unix.Mkdirat(dir, name, perm) })
+	case unix.S_IFLNK:
+		return retry(func() error { return unix.Symlinkat(target, dir, name) })
+	case unix.S_IFIFO, unix.S_IFSOCK:
+		return retry(func() error { return unix.Mknodat(dir, name, mode, 0) })
+	}
+	return unix.EPERM
+}
+
+func (a *attempt) remove(p place) error {
+	replaced := a.earlier != nil && a.earlier.Found.ID != a.chipID(p.found) // since an earlier server removed it
+	_, diverted := a.ledger.diverted[a.File.Handle]
+	if !p.found.exists() || replaced || diverted && !a.isExpected(a.File, p.found) {
+		a.vacated(p)
+		a.watcher.suspect(a.nameOf(p))
+		return nil
+	}
+	if err := a.guard.checkChange(p.dir, p.name, p.found); err != nil {
+		return err
+	}
+	free, err := a.clear(a.File, p, a.Mode&unix.S_IFMT == unix.S_IFDIR)
+	if err != nil {
+		return err
+	}
+	if !free {
+		if err := a.unlink(p); err != nil {
+			return err
+		}
+	}
+	a.vacated(p)
+	return nil
+}
+
+func (a *attempt) unlink(p place) error {
+	flags := 0
+	if p.found.isDir() {
+		flags = unix.AT_REMOVEDIR
+	}
+	return a.takeName(a.File, p, &a.result.File, func() error { return unix.Unlinkat(p.dir.fd, p.name, flags) })
+}
+
+// takeName makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
+func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, call func() error) error {
+	var survivor file
+	if p.found.exists() && !p.found.isDir() && p.found.links > 1 && a.isSeen(t, p.found) {
+		survivor, _ = a.open(p) // without it, the chip learns the new version from a Listing
+		defer survivor.close()
+	}
+	a.letGo(t, p.found)
+	if err := a.record(); err != nil {
+		return err
+	}
+	if err := retry(call); err != nil {
+		return err
+	}
+	a.destroyed(p.found)
+	state.ID = p.found.id
+	if survivor.exists() {
+		now, err := a.systems.stat(survivor.fd, "")
+		if err == nil && sameWrites(now.version, p.found.version) {
+			*state = a.stateOf(now)
+		}
+	}
+	return nil
+}
+
+// checkArrival fails if what is at one place must not get the name of another.
+func (a *attempt) checkArrival(from, to place) error {
+	if !from.found.exists() {
+		return unix.ENOENT
+	}
+	if a.guard.own.IsTrustedName(to.name) && !from.found.isDir() {
+		if from.found.links > 1 || a.guard.own.ForgedByFile(to.name, hostfile.At(from.dir.fd, from.name)) {
+			return errForged
+		}
+	}
+	err := cmp.Or(a.guard.checkChange(from.dir, from.name, from.found), a.guard.checkNew(to.dir, to.name))
+	if err != nil || !to.found.exists() {
+		return err
+	}
+	return a.guard.checkChange(to.dir, to.name, to.found)
+}
+
+func (a *attempt) link(from, to place) error {
+	if a.isExpected(a.File, to.found) { // an earlier server has made it
+		a.result.File = a.arrived(a.File, to.found, false, to)
+		return nil
+	}
+	if a.guard.own.IsTrustedName(from.name) || a.guard.own.IsTrustedName(to.name) { // it could be written under its other name
+		return errForged
+	}
+	if err := a.checkArrival(from, to); err != nil {
+		return err
+	}
+	if to.found.exists() {
+		if err := a.keepHostVersion(to); err != nil {
+			return err
+		}
+	}
+	wasTold := a.isTold(a.nameOf(from), from.found)
+	if err := a.record(); err != nil {
+		return err
+	}
+	if err := retry(func() error { return unix.Linkat(from.dir.fd, from.name, to.dir.fd, to.name, 0) }); err != nil {
+		return err
+	}
+	a.arrived(a.File, from.found, wasTold, from)
+	a.result.File = a.arrived(a.File, from.found, wasTold, to)
+	return nil
+}
+
+func (a *attempt) rename(from, to place) error {
+	if !a.Awaited && a.isExpected(a.File, to.found) && !a.isExpected(a.File, from.found) { // an earlier server has made it
+		a.vacated(from)
+		a.watcher.suspect(a.nameOf(from))
+		a.result.File = a.arrived(a.File, to.found, false, to)
+		return nil
+	}
+	if err := a.checkArrival(from, to); err != nil {
+		return err
+	}
+	if to.found.exists() && !a.Awaited {
+		same, err := a.haveSameBytes(from, to)
+		free := false
+		if err == nil && !same {
+			free, err = a.clear(a.To, to, from.found.isDir())
+		}
+		if err != nil {
+			return err
+		} else if free {
+			to.found = status{}
+		}
+	}
+	wasTold := a.isTold(a.nameOf(from), from.found)
+	err := a.takeName(a.To, to, &a.result.To, func() error {
+		if to.found.exists() {
+			return unix.Renameat(from.dir.fd, from.name, to.dir.fd, to.name)
+		}
+		return renameToFreeName(from.dir.fd, from.name, to.dir.fd, to.name)
+	})
+	if err != nil {
+		return err
+	}
+	a.vacated(from)
+	a.result.File = a.arrived(a.File, from.found, wasTold, to)
+	return nil
+}
+
+// renameToFreeName fails with EEXIST if the new name is taken. NFS and most of FUSE cannot test that in the same call.
+func renameToFreeName(fromDir int, from string, toDir int, to string) error {
+	err := retry(func() error { return unix.Renameat2(fromDir, from, toDir, to, unix.RENAME_NOREPLACE) })
+	if err != unix.EINVAL && err != unix.ENOSYS {
+		return err
+	}
+	_, err = statAt(toDir, to)
+	if err != unix.ENOENT {
+		return cmp.Or(err, error(unix.EEXIST))
+	}
+	return retry(func() error { return unix.Renameat(fromDir, from, toDir, to) })
+}
+
+func (a *attempt) exchange(from, to place) error {
+	if !a.Awaited && a.isExpected(a.File, to.found) { // an earlier server has made it
+		a.result.File, a.result.To = a.arrived(a.File, to.found, false, to), a.arrived(a.To, from.found, false, from)
+		return nil
+	}
+	if err := cmp.Or(a.checkArrival(from, to), a.checkArrival(to, from)); err != nil {
+		return err
+	}
+	fileTold, otherTold := a.isTold(a.nameOf(from), from.found), a.isTold(a.nameOf(to), to.found)
+	if err := a.record(); err != nil {
+		return err
+	}
+	if err := retry(func() error { return unix.Renameat2(from.dir.fd, from.name, to.dir.fd, to.name, unix.RENAME_EXCHANGE) }); err != nil {
+		return err
+	}
+	a.result.File, a.result.To = a.arrived(a.File, from.found, fileTold, to), a.arrived(a.To, to.found, otherTold, from)
+	return nil
+}

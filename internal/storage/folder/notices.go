@@ -1,0 +1,155 @@
+package folder
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A look is a part of a directory that may have changed.
+type look struct {
+	dir *directory
+	scope
+}
+
+// report sends the differences that some looks find, in their order.
+func (s *server) report(ctx context.Context, looks []look) error {
+	var listings []foldermsg.Listing
+	// A directory that has been moved is found again only by the look at its new parent, which may come later. Hence two passes.
+	for pass := 0; pass < 2; pass++ {
+		var missed []look
+		for _, l := range looks {
+			listing, changed, err := s.differences(l)
+			switch {
+			case err == unix.ESTALE && pass == 0:
+				missed = append(missed, l)
+			case err != nil:
+				if err != unix.ESTALE && !l.dir.lost {
+					listings = append(listings, foldermsg.Listing{Dir: l.dir.id, Errno: errnoOf(err)})
+				}
+				l.dir.lost = true
+			case changed:
+				listings = append(listings, listing)
+			}
+		}
+		looks = missed
+	}
+	s.addSmallContents(ctx, listings)
+	return s.sendListings(ctx, listings)
+}
+
+func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error) {
+	dir, err := s.openKnown(l.dir.path, l.dir.id)
+	if err != nil {
+		return foldermsg.Listing{}, false, err
+	}
+	defer dir.close()
+	if !l.dir.whole { // the user may have no right to read it
+		l.names = slices.AppendSeq(l.names, maps.Keys(l.dir.told))
+		if len(l.names) == 0 {
+			return foldermsg.Listing{}, false, nil
+		}
+	} else if l.dir.lost {
+		l.names = nil
+	}
+	before := l.dir.own
+	listing, err := s.compare(l.dir, dir, l.scope)
+	return listing, listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 || l.dir.own != before, err
+}
+
+// reportEvents reports all that inotify has told of until now.
+func (s *server) reportEvents(ctx context.Context) error {
+	events, overflowed := s.watcher.take()
+	var looks []look
+	for _, e := range events {
+		d, last := s.dirs[e.dir], len(looks)-1
+		switch {
+		case d == nil:
+		case e.name == "":
+			looks = append(looks, look{dir: d})
+		case last >= 0 && looks[last].dir == d && looks[last].names != nil:
+			looks[last].names = append(looks[last].names, e.name)
+		default:
+			looks = append(looks, look{d, scope{names: []string{e.name}}})
+		}
+	}
+	if overflowed { // the others are listed again before any job uses them
+		for _, d := range s.inUse {
+			looks = append(looks, look{dir: d})
+		}
+	}
+	return s.report(ctx, looks)
+}
+
+// Of the files that were last fetched or written, so many are looked at again with no event. The very last are also read again
+// if they are small, and could have changed and kept their times.
+const (
+	recentFiles   = 1024
+	rereadFiles   = 16
+	rereadMaxSize = 1 << 20
+)
+
+// noteUse adds a name to the recent ones.
+func (s *server) noteUse(name event) {
+	if name == (event{}) || slices.Contains(s.recent[max(0, len(s.recent)-rereadFiles):], name) {
+		return
+	}
+	s.recent = append(s.recent[max(0, len(s.recent)+1-recentFiles):], name)
+}
+
+// reportUnwatched looks at what can change with no event.
+func (s *server) reportUnwatched(ctx context.Context) error {
+	names := map[*directory][]string{}
+	var looks []look
+	for _, d := range s.inUse {
+		if !d.covered || d.lost {
+			looks = append(looks, look{dir: d})
+		} else if len(d.linked) > 0 {
+			names[d] = slices.Collect(maps.Keys(d.linked))
+		}
+	}
+	for i, e := range s.recent {
+		switch d := s.dirs[e.dir]; {
+		case d == nil:
+		case i >= len(s.recent)-rereadFiles && s.copies[d.told[e.name].id].doubtful:
+			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: rereadMaxSize}})
+		case d.covered:
+			names[d] = append(names[d], e.name)
+		}
+	}
+	for d, names := range names {
+		looks = append(looks, look{d, scope{names: names}})
+	}
+	return s.report(ctx, looks)
+}
+
+// check answers a Check.
+func (s *server) check(ctx context.Context, m foldermsg.Check) error {
+	if err := s.reportUnwatched(ctx); err != nil {
+		return err
+	}
+	answer, err := s.describeTop()
+	answer.Question, answer.Errno = m.Question, errnoOf(err)
+	return s.send(ctx, answer)
+}
+
+func (s *server) describeTop() (answer foldermsg.Checked, _ error) {
+	st, err := s.systems.stat(s.top.fd, "")
+	if err != nil {
+		return answer, err
+	} else if st.links == 0 {
+		return answer, unix.ENOENT
+	}
+	answer.Top, err = s.describe(s.top.fd, "", st)
+	if err != nil {
+		return answer, err
+	}
+	disk, err := statfs(s.top.fd)
+	block := uint64(disk.Frsize)
+	answer.Space = foldermsg.Space{Size: disk.Blocks * block, Free: disk.Bfree * block, Available: disk.Bavail * block, Files: disk.Files, FreeFiles: disk.Ffree}
+	return answer, err
+}

@@ -1,0 +1,141 @@
+package folder
+
+import (
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+func isName(name string) bool { return name != "" && name != "." && name != ".." }
+
+// openDir opens the directory at a path. It fails with ESTALE if the path leads to none.
+func (s *server) openDir(path string) (file, error) {
+	dir, err := s.systems.duplicate(s.top.fd)
+	if err != nil || path == "." {
+		return dir, err
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		next, err := s.enter(dir, name)
+		dir.close()
+		if err != nil {
+			return file{}, err
+		}
+		dir = next
+	}
+	return dir, nil
+}
+
+func (s *server) enter(dir file, name string) (file, error) {
+	if !isName(name) {
+		return file{}, unix.EINVAL
+	}
+	next, err := s.systems.open(dir.fd, name)
+	switch {
+	case err == unix.ENOENT:
+		return file{}, unix.ESTALE
+	case err != nil:
+		return file{}, err
+	case !next.isDir() || s.guard.hides(dir, name, next.status):
+		next.close()
+		return file{}, unix.ESTALE
+	}
+	return next, nil
+}
+
+// chipID is the chip's name for a file. That of the top stays the same when the folder is replaced by a copy.
+func (s *server) chipID(st status) foldermsg.FileID {
+	if st.id == s.top.id {
+		return s.folder.Top
+	}
+	return st.id
+}
+
+// A place is a name in an open directory, and what was found there. That of the top is "." in the top.
+type place struct {
+	dir        file
+	name, path string
+	found      status
+}
+
+// locate returns the place of a path, which must be closed.
+func (s *server) locate(path string) (place, error) {
+	dirPath, name := ".", path
+	if slash := strings.LastIndexByte(path, '/'); slash >= 0 {
+		dirPath, name = path[:slash], path[slash+1:]
+	}
+	if path == "" {
+		return place{}, unix.ESTALE
+	} else if path != "." && !isName(name) {
+		return place{}, unix.EINVAL
+	}
+	dir, err := s.openDir(dirPath)
+	if err != nil {
+		return place{}, err
+	}
+	p := place{dir, name, path, dir.status}
+	if path == "." {
+		return p, nil
+	}
+	p.found, err = s.systems.stat(dir.fd, name)
+	switch {
+	case err == unix.ENOENT:
+		return p, nil
+	case err != nil:
+	case s.guard.hides(dir, name, p.found):
+		err = errOwn
+	case p.found.isDevice():
+		err = errDevice
+	default:
+		return p, nil
+	}
+	dir.close()
+	return place{}, err
+}
+
+func (p place) close() { p.dir.close() }
+
+// open opens what was found at a place. It fails with ESTALE if that is no longer there.
+func (s *server) open(p place) (file, error) {
+	if p.name == "." { // which takes no right to search it
+		return s.systems.duplicate(p.dir.fd)
+	}
+	f, err := s.systems.open(p.dir.fd, p.name)
+	if err == unix.ENOENT || err == nil && f.id != p.found.id {
+		f.close()
+		return file{}, unix.ESTALE
+	}
+	return f, err
+}
+
+// expected is the state that the chip takes a file to have.
+func (s *server) expected(t foldermsg.Target) foldermsg.State {
+	if left, known := s.ledger.left[t.Handle]; known && (t.Follows || t.Seen.ID == foldermsg.FileID{}) {
+		return left
+	}
+	return t.Seen
+}
+
+// isExpected reports whether a file is the one that a Target stands for.
+func (s *server) isExpected(t foldermsg.Target, st status) bool {
+	return st.exists() && s.chipID(st) == s.expected(t).ID
+}
+
+// find opens the file that a Target stands for, or fails with ESTALE. It also returns its name, if it still has that.
+func (s *server) find(t foldermsg.Target) (file, event, error) {
+	p, err := s.locate(t.Path)
+	defer p.close()
+	if s.isExpected(t, p.found) {
+		f, err := s.open(p)
+		return f, s.nameOf(p), err
+	}
+	if fd, held := s.handles.get(t.Handle); held {
+		f, err := s.systems.duplicate(fd)
+		return f, event{}, err
+	}
+	if err == nil {
+		err = unix.ESTALE
+	}
+	return file{}, event{}, err
+}

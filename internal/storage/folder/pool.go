@@ -1,0 +1,249 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// Config is what the servers of one process need of their chip.
+type Config struct {
+	// Account is that of the folders which are shared for the first time.
+	Account  foldermsg.Account
+	Dial     func(context.Context, foldermsg.Account) (Link, error)
+	Contents Contents
+	Own      OwnFolders
+	// Ledgers returns the folder in which every server of this user on this machine has its ledger. It is nil if the chip ends with this process.
+	Ledgers func() (string, error)
+	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
+	Ahead bool
+	// Linger is for how long a server goes on once no job has its folder. If it is 0, a server ends with its last Share.
+	Linger time.Duration
+	// Began, if it is set, is told of each Share, with the top that is served. Ended is told when a server has stopped, with nil if it was not needed.
+	Began func(o Offer, top Top)
+	Ended func(f foldermsg.Folder, err error)
+}
+
+// A Top is a directory that has been shared, and where it was then.
+type Top struct {
+	ID   foldermsg.FileID
+	Path string
+}
+
+// Identify describes an open directory.
+func Identify(dir *os.File) (Top, error) {
+	st, err := systems{}.stat(int(dir.Fd()), "")
+	if err != nil {
+		return Top{}, err
+	}
+	return topOf(file{int(dir.Fd()), st}), nil
+}
+
+func topOf(dir file) Top {
+	path, _ := os.Readlink(pathOf(dir.fd)) // or else it has none that could be used
+	return Top{dir.id, path}
+}
+
+// An Offer goes with the descriptor of a folder that a job is to have.
+type Offer struct {
+	// Folder is the name by which the job knows it, or zero for a new job.
+	Folder foldermsg.Folder
+	Limits Limits
+}
+
+// A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
+type Report struct{ Note, Failure string }
+
+// A Pool has the servers of one process for one chip. It is safe for concurrent use.
+type Pool struct {
+	config  Config
+	mu      sync.Mutex
+	servers map[foldermsg.Folder]*server
+}
+
+// NewPool returns one with no server yet.
+func NewPool(config Config) *Pool {
+	return &Pool{config: config, servers: map[foldermsg.Folder]*server{}}
+}
+
+// A Share keeps a folder served, for one client.
+type Share struct {
+	Folder foldermsg.Folder
+
+	server *server
+	limits Limits
+	report func(Report)
+	// ready is closed when a job may be started, or failure says why not.
+	ready   chan struct{}
+	failure error
+	askedIn *session // belongs to the server's goroutine
+}
+
+// ErrNotServed says that a folder was offered with no descriptor, and that no server has it.
+var ErrNotServed = errors.New("nothing serves the folder")
+
+// Share returns when a job can be given a directory. It makes a descriptor of its own. If dir is nil, the folder must have a
+// server already. report is called from another goroutine, and must not wait.
+func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Report)) (*Share, error) {
+	var top file
+	known := systems{}
+	if dir != nil {
+		var err error
+		top, err = known.duplicate(int(dir.Fd()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if o.Folder == (foldermsg.Folder{}) {
+		o.Folder = foldermsg.Folder{Account: p.config.Account, Top: top.id}
+	}
+	share := &Share{Folder: o.Folder, limits: o.Limits, report: report, ready: make(chan struct{})}
+	if err := p.join(share, o, top, known); err != nil {
+		return nil, err
+	}
+	var err error
+	select {
+	case <-share.ready:
+		err = share.failure
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		share.Close()
+		return nil, err
+	}
+	return share, nil
+}
+
+// join gives a share its server. It takes over top, which may be the zero file.
+func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.servers[o.Folder]
+	for ; s != nil && (s.ending || s.yieldsTo(top)); s = p.servers[o.Folder] {
+		s.ending = true
+		s.stop()
+		p.mu.Unlock()
+		<-s.ended
+		p.mu.Lock()
+	}
+	switch {
+	case s != nil:
+		if top.exists() && top.id != s.top.id {
+			share.report(Report{Note: "the job still works in its first folder, which is " + s.hostPath(".")})
+		}
+		top.close()
+	case top.exists():
+		s = p.startLocked(o.Folder, top, known)
+	default:
+		return ErrNotServed
+	}
+	share.server, s.shares = s, append(s.shares, share)
+	if p.config.Began != nil {
+		p.config.Began(o, topOf(s.top))
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// yieldsTo reports whether another directory is to be served under the folder's name. The one that the name was made for stays
+// for as long as it exists, since other jobs may be working in it.
+func (s *server) yieldsTo(top file) bool {
+	if !top.exists() || top.id == s.top.id {
+		return false
+	}
+	now, err := statAt(s.top.fd, "")
+	return s.top.id != s.folder.Top || err != nil || now.links == 0
+}
+
+func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *server {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &server{
+		pool: p, config: p.config, folder: folder, top: top, systems: known, stop: stop, dirty: newDirtySet(),
+		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
+	}
+	p.servers[folder] = s
+	go func() {
+		err := s.run(ctx)
+		if err == errUnwanted || ctx.Err() != nil {
+			err = nil
+		}
+		stop()
+		p.remove(s, err)
+	}()
+	return s
+}
+
+// remove is for a server that has stopped.
+func (p *Pool) remove(s *server, failure error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, share := range s.shares {
+		why := failure
+		if why == nil {
+			why = errors.New("another client has said that the job's folder is elsewhere")
+		}
+		if share.isReady() {
+			share.report(Report{Failure: why.Error()})
+		}
+		share.settle(why)
+	}
+	if p.config.Ended != nil {
+		p.config.Ended(s.folder, failure)
+	}
+	s.dirty.close()
+	s.top.close()
+	delete(p.servers, s.folder)
+	close(s.ended)
+}
+
+func (p *Pool) sharesOf(s *server) []*Share {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(s.shares)
+}
+
+// retireIfUnshared reports whether a server has no share. It then gets no other.
+func (p *Pool) retireIfUnshared(s *server) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.ending = s.ending || len(s.shares) == 0
+	return s.ending
+}
+
+func (sh *Share) isReady() bool {
+	select {
+	case <-sh.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// settle ends the wait for a share, unless that is over. Only the server's goroutine calls it.
+func (sh *Share) settle(failure error) {
+	if !sh.isReady() {
+		sh.failure = failure
+		close(sh.ready)
+	}
+}
+
+// Close gives the share up. A server that does not linger has stopped when its last share's Close returns.
+func (sh *Share) Close() {
+	s := sh.server
+	s.pool.mu.Lock()
+	s.shares = slices.DeleteFunc(s.shares, func(other *Share) bool { return other == sh })
+	s.pool.mu.Unlock()
+	if s.config.Linger == 0 && s.pool.retireIfUnshared(s) {
+		s.stop()
+		<-s.ended
+	}
+}

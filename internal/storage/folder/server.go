@@ -1,0 +1,425 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A Link is an attachment to a folder's gateway.
+type Link interface {
+	// Send and Receive fail with ErrExpired if another Link may be asked for.
+	Send(ctx context.Context, message any) error
+	Receive(ctx context.Context) (any, error)
+	Close() error
+}
+
+// ErrExpired ends a Link of which the chip has heard nothing for too long.
+var ErrExpired = errors.New("the attachment has expired")
+
+const (
+	// eventDelay lets the host's events gather, so that a file which is written all the time costs the chip few commits.
+	eventDelay = 10 * time.Millisecond
+	// What no watch covers is looked at every leastPoll, or so seldom that it takes one part in pollShare of the time.
+	leastPoll, pollShare = 40 * time.Millisecond, 50
+	// syncDelay is how long a change may stay unsynced if nobody asks.
+	syncDelay = time.Second
+)
+
+// A server serves one folder, over one Link after another.
+type server struct {
+	pool   *Pool
+	config Config
+	folder foldermsg.Folder
+	// wake says that the shares have changed, and ended is closed when the server has let go of everything.
+	wake, ended chan struct{}
+	stop        context.CancelFunc
+
+	// These are guarded by the pool's lock.
+	shares []*Share
+	ending bool
+
+	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
+	top     file
+	systems systems
+	guard   *guard // has the limits of all its shares since it was last idle
+	clock   clock
+	copies  map[foldermsg.FileID]fileCopy
+	ledger  *ledger
+	dirty   *dirtySet
+	refuge  string
+	*session
+}
+
+// A session is the state of a server that lasts for one Link.
+type session struct {
+	link          Link
+	offered       time.Time // when Serve was sent
+	serving, idle bool
+	dateQuestions []dateQuestion
+	watcher       *watcher
+	dirs          map[foldermsg.FileID]*directory
+	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
+	recent        []event                         // names: see noteUse
+	handles       handles
+	locks         map[foldermsg.Handle]*lockedFile
+	suspects      []conflict // see judgeSuspects
+	// diverged says that the chip has changes which the host has refused.
+	diverged bool
+
+	// These number changes. Invariant: syncHeard <= synced <= syncStarted <= applied.
+	applied, syncWanted, syncStarted, synced, syncHeard uint64
+
+	syncing  sync.WaitGroup
+	syncDone chan syncOutcome
+}
+
+// A dateQuestion is an AskDate that has no answer yet. The answer also shows that the chip has heard all that was sent before.
+type dateQuestion struct {
+	asked  time.Time
+	synced uint64
+	shares []*Share // that are ready then
+}
+
+var (
+	// errUnwanted ends a server that nobody needs.
+	errUnwanted = errors.New("no job has the folder")
+	// errDiverged ends a session, so that the chip forgets what it takes the folder to have.
+	errDiverged = errors.New("the chip's view of the folder is not the host's")
+)
+
+// run returns when the server is no longer wanted, or cannot go on.
+func (s *server) run(ctx context.Context) error {
+	for {
+		link, err := s.config.Dial(ctx, s.folder.Account)
+		if err != nil {
+			return err
+		}
+		s.session = &session{
+			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
+			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{},
+		}
+		err = s.converse(ctx)
+		if failure := s.endSession(ctx); failure != nil {
+			return failure
+		}
+		if !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
+			return err
+		}
+	}
+}
+
+// endSession fails if a sync that was under way has.
+func (s *server) endSession(ctx context.Context) (err error) {
+	s.syncing.Wait()
+	if len(s.syncDone) > 0 {
+		if outcome := <-s.syncDone; outcome.err != nil {
+			err = s.endSync(ctx, outcome)
+		}
+	}
+	for _, l := range s.locks { // first, so that the next server finds them free
+		l.close()
+	}
+	s.link.Close()
+	s.handles.close()
+	go s.watcher.close() // Linux takes milliseconds over that
+	if s.serving {
+		if s.idle || s.applied == 0 {
+			s.ledger.remove()
+		}
+		s.ledger.close()
+	}
+	return err
+}
+
+// An arrival is a message from the gateway, or the reason why there will be no more.
+type arrival struct {
+	message any
+	err     error
+}
+
+func listen(ctx context.Context, link Link) <-chan arrival {
+	arrivals := make(chan arrival, 256)
+	go func() {
+		for next := (arrival{}); next.err == nil; {
+			next.message, next.err = link.Receive(ctx)
+			select {
+			case arrivals <- next:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return arrivals
+}
+
+// converse is one session. It always ends with an error.
+func (s *server) converse(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	arrivals := listen(ctx, s.link)
+	s.offered = time.Now()
+	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged})
+	if err == nil {
+		err = s.takeShares(ctx)
+	}
+	// Each of these is nil while it is not running.
+	var gathered, poll, syncDue, lingered <-chan time.Time
+	pollEvery := leastPoll
+	for err == nil {
+		busy := s.serving && !s.idle
+		var events <-chan struct{}
+		if busy && gathered == nil {
+			events = s.watcher.ready
+		}
+		if busy && poll == nil {
+			poll = time.After(pollEvery)
+		}
+		if s.applied > s.syncStarted && syncDue == nil {
+			syncDue = time.After(syncDelay)
+		}
+		if !s.idle {
+			lingered = nil
+		} else if lingered == nil && s.config.Linger > 0 {
+			lingered = time.After(s.config.Linger)
+		}
+		select {
+		case next := <-arrivals:
+			err = s.handleAll(ctx, next, arrivals)
+		case <-s.wake:
+			err = s.takeShares(ctx)
+		case <-events:
+			gathered = time.After(eventDelay)
+		case <-gathered:
+			gathered, err = nil, s.reportEvents(ctx)
+		case <-poll:
+			began := time.Now()
+			err = s.poll(ctx)
+			poll, pollEvery = nil, max(leastPoll, min(pollShare*time.Since(began), 5*time.Second))
+		case <-syncDue:
+			syncDue = nil
+			s.startSync()
+		case outcome := <-s.syncDone:
+			err = s.endSync(ctx, outcome)
+		case <-lingered:
+			lingered = nil
+			if s.pool.retireIfUnshared(s) {
+				err = errUnwanted
+			}
+		case <-ctx.Done():
+			err = errUnwanted
+		}
+	}
+	return err
+}
+
+func (s *server) poll(ctx context.Context) error {
+	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
+		return err
+	}
+	return s.reportUnwatched(ctx)
+}
+
+// handleAll handles one message. If that is a Fetch, those that wait behind it are answered with it.
+func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan arrival) error {
+	var fetches []foldermsg.Fetch
+	for {
+		m, is := next.message.(foldermsg.Fetch)
+		if !is {
+			break
+		}
+		fetches, next = append(fetches, m), arrival{}
+		if len(arrivals) > 0 && len(fetches) < descriptorShare() {
+			next = <-arrivals
+		}
+	}
+	if len(fetches) > 0 {
+		if err := s.serve(ctx, fetches); err != nil {
+			return err
+		}
+	}
+	if next.err != nil || next.message == nil {
+		return next.err
+	}
+	return s.handle(ctx, next.message)
+}
+
+func (s *server) handle(ctx context.Context, message any) error {
+	switch m := message.(type) {
+	case foldermsg.Standby:
+		return nil
+	case foldermsg.Serving:
+		return s.beginServing(ctx, m)
+	case foldermsg.Date:
+		return s.takeDate(ctx, m)
+	case foldermsg.Idle:
+		return s.becomeIdle()
+	case foldermsg.Sync:
+		s.syncWanted = m.Through
+		s.startSync()
+		return nil
+	}
+	return s.serve(ctx, message)
+}
+
+// serve answers what a job has asked for.
+func (s *server) serve(ctx context.Context, request any) error {
+	if !s.serving {
+		return fmt.Errorf("the kernel sent %T to a server that is standing by", request)
+	}
+	s.idle = false
+	if err := s.reportEvents(ctx); err != nil {
+		return err
+	}
+	switch m := request.(type) {
+	case foldermsg.List:
+		return s.list(ctx, m)
+	case []foldermsg.Fetch:
+		return s.fetch(ctx, m)
+	case foldermsg.Lock:
+		return s.lock(ctx, m)
+	case foldermsg.Check:
+		return s.check(ctx, m)
+	case foldermsg.Change:
+		err := s.change(ctx, m)
+		if s.applied == s.syncWanted || len(s.dirty.files) >= descriptorShare()/2 {
+			s.startSync()
+		}
+		return err
+	}
+	return fmt.Errorf("the kernel sent an unexpected %T", request)
+}
+
+func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
+	if s.config.Ledgers != nil {
+		dir, err := s.config.Ledgers()
+		if err != nil {
+			return err
+		}
+		s.ledger, err = openLedger(ctx, dir, m)
+		if err != nil {
+			return fmt.Errorf("recording the job's changes: %w", err)
+		}
+	} else if s.ledger == nil || s.ledger.journal != m.Journal {
+		s.ledger = newLedger(m.Journal)
+		s.ledger.BlindThrough = m.Sent
+	}
+	s.serving = true
+	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
+	s.setClock(m.Date, s.offered)
+	if s.config.Ahead && len(s.dateQuestions) == 0 { // it has stood by, and fetches once it has made the waiting changes
+		return s.askDate(ctx, []*Share{})
+	}
+	return nil
+}
+
+func (s *server) becomeIdle() error {
+	s.idle, s.recent = true, nil
+	clear(s.inUse)
+	s.handles.close()
+	clear(s.ledger.left)
+	s.guard = newGuard(s.config.Own)
+	s.addLimits()
+	if s.diverged {
+		clear(s.ledger.diverted)
+		s.refuge = ""
+		return errDiverged
+	}
+	return nil
+}
+
+// addLimits adds the limits of the present shares, and returns those.
+func (s *server) addLimits() []*Share {
+	shares := s.pool.sharesOf(s)
+	for _, share := range shares {
+		s.guard.add(share.limits)
+	}
+	return shares
+}
+
+// takeShares prepares for the jobs of any new shares.
+func (s *server) takeShares(ctx context.Context) error {
+	var fresh []*Share
+	for _, share := range s.addLimits() {
+		if share.askedIn != s.session && !share.isReady() {
+			fresh, share.askedIn = append(fresh, share), s.session
+		}
+	}
+	if fresh == nil {
+		return nil
+	}
+	return s.askDate(ctx, fresh)
+}
+
+// askDate has the whole folder fetched when the answer comes, if shares is not nil and the server fetches ahead.
+func (s *server) askDate(ctx context.Context, shares []*Share) error {
+	s.dateQuestions = append(s.dateQuestions, dateQuestion{time.Now(), s.synced, shares})
+	return s.send(ctx, foldermsg.AskDate{})
+}
+
+func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
+	if len(s.dateQuestions) == 0 {
+		return errors.New("the kernel sent a date that was not asked for")
+	}
+	q := s.dateQuestions[0]
+	s.dateQuestions = s.dateQuestions[1:]
+	s.syncHeard = max(s.syncHeard, q.synced)
+	if q.shares == nil {
+		return nil
+	}
+	s.setClock(m.Now, q.asked)
+	var failure error
+	if s.config.Ahead && s.serving {
+		failure = s.fetchAll(ctx)
+	}
+	if errors.Is(failure, ErrExpired) || ctx.Err() != nil {
+		return errors.Join(failure, ctx.Err())
+	}
+	for _, share := range q.shares {
+		share.settle(failure)
+	}
+	return nil
+}
+
+func (s *server) setClock(date int64, asked time.Time) {
+	if !s.clock.measure(date, asked, time.Now()) {
+		return
+	}
+	for _, d := range s.dirs { // every time that the chip has been told is wrong now
+		for name := range d.told {
+			s.doubt(d, name)
+		}
+	}
+}
+
+func (s *server) send(ctx context.Context, message any) error { return s.link.Send(ctx, message) }
+
+// tell gives a note to the clients whose jobs have the folder.
+func (s *server) tell(format string, args ...any) {
+	for _, share := range s.pool.sharesOf(s) {
+		share.report(Report{Note: fmt.Sprintf(format, args...)})
+	}
+}
+
+// hostPath names a file of the folder for the user, wherever the folder is by now.
+func (s *server) hostPath(name string) string {
+	top, _ := os.Readlink(pathOf(s.top.fd)) // or else the path is relative
+	return printable(path.Join(top, name))
+}
+
+// printable quotes a path that could disturb a terminal.
+func printable(path string) string {
+	if strings.ContainsFunc(path, func(r rune) bool { return !unicode.IsGraphic(r) || r == unicode.ReplacementChar }) {
+		return strconv.Quote(path)
+	}
+	return path
+}

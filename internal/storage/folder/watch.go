@@ -1,0 +1,158 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+const watchedEvents = unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO | unix.IN_MODIFY | unix.IN_ATTRIB |
+	unix.IN_CLOSE_WRITE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
+
+// A watcher collects inotify's events for the directories that have been listed.
+//
+// Events are only hints. inotify misses stores through a mapping, writes through a hard link in another directory, and
+// other machines' changes. So a directory that cannot be watched is no error: its changes are only noticed later.
+type watcher struct {
+	file *os.File // nil if Linux has no inotify instance left for this user
+	fd   int
+	// ready gets a value when there may be events to take.
+	ready chan struct{}
+
+	mu         sync.Mutex
+	dirs       map[int32]foldermsg.FileID // by watch
+	pending    map[event]int              // the rank of each one's latest occurrence
+	count      int                        // of all events so far
+	overflowed bool
+	buf        []byte
+}
+
+// An event says that a name in a directory may have changed. The name "" is the directory itself.
+type event struct {
+	dir  foldermsg.FileID
+	name string
+}
+
+// mostEvents bounds those that are pending. Any more count as an overflow.
+const mostEvents = 1 << 16
+
+func newWatcher() *watcher {
+	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}}
+	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return w
+	}
+	w.fd, w.file, w.buf = fd, os.NewFile(uintptr(fd), "inotify"), make([]byte, 64<<10)
+	go w.collect()
+	return w
+}
+
+func (w *watcher) close() {
+	if w.file != nil {
+		w.file.Close()
+	}
+}
+
+// add watches an open directory, and reports whether it could.
+func (w *watcher) add(dir int, id foldermsg.FileID) bool {
+	if w.file == nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	watch, err := unix.InotifyAddWatch(w.fd, pathOf(dir), watchedEvents)
+	if err != nil {
+		return false
+	}
+	w.dirs[int32(watch)] = id
+	return true
+}
+
+// collect empties Linux's queue whenever it has events, until the watcher is closed.
+func (w *watcher) collect() {
+	conn, err := w.file.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Read(func(uintptr) (done bool) { // it fails when the file is closed
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.readLocked()
+		w.signalLocked()
+		return false
+	})
+}
+
+func (w *watcher) signalLocked() {
+	if len(w.pending) > 0 || w.overflowed {
+		select {
+		case w.ready <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// suspect adds an event that Linux may not send.
+func (w *watcher) suspect(e event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.count++
+	w.pending[e] = 2 * w.count
+	w.signalLocked()
+}
+
+// take returns the events of all that has happened until now, each once, in the order of their latest occurrences.
+// overflowed says that some are missing.
+func (w *watcher) take() (events []event, overflowed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil {
+		w.readLocked()
+	}
+	if len(w.pending) > 0 {
+		events = slices.SortedFunc(maps.Keys(w.pending), func(a, b event) int { return w.pending[a] - w.pending[b] })
+		w.pending = map[event]int{}
+	}
+	overflowed, w.overflowed = w.overflowed, false
+	return events, overflowed
+}
+
+func (w *watcher) readLocked() {
+	for {
+		n, err := retryFor(func() (int, error) { return unix.Read(w.fd, w.buf) })
+		if err != nil {
+			w.overflowed = w.overflowed || err != unix.EAGAIN
+			return
+		}
+		for rest := w.buf[:n]; len(rest) >= unix.SizeofInotifyEvent; {
+			watch, mask := int32(binary.NativeEndian.Uint32(rest)), binary.NativeEndian.Uint32(rest[4:])
+			end := unix.SizeofInotifyEvent + int(binary.NativeEndian.Uint32(rest[12:]))
+			w.noteLocked(watch, mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00")))
+			rest = rest[end:]
+		}
+	}
+}
+
+func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
+	if mask&unix.IN_Q_OVERFLOW != 0 || len(w.pending) >= mostEvents {
+		w.overflowed = true
+	}
+	w.count++
+	rank := 2 * w.count
+	if mask&unix.IN_MOVED_FROM != 0 {
+		rank += 3 // after the next event, which is the arrival at the new name
+	}
+	if dir, known := w.dirs[watch]; known && !w.overflowed {
+		w.pending[event{dir, name}] = rank
+	}
+	if mask&unix.IN_IGNORED != 0 {
+		delete(w.dirs, watch)
+	}
+}
