@@ -42,7 +42,11 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 		if err != nil {
 			return err
 		}
-		if share.Key, err = chip.LoadKey(cmp.Or(*key, keyFile)); err != nil {
+		share.KeyFile, err = hostfile.Abs(cmp.Or(*key, keyFile))
+		if err != nil {
+			return err
+		}
+		if share.Key, err = chip.LoadKey(share.KeyFile); err != nil {
 			return err
 		}
 		return share.Serve(ctx, dir)

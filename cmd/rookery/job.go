@@ -25,8 +25,9 @@ func init() { commands = append(commands, runCommand, execCommand) }
 
 const jobHelp = `
 
---dir appears to the job as /job, and what the job changes there is copied back when it ends. So it is for each
---mount that is not read-only. With no --dir, the job starts in your own working folder if a --mount has that.
+--dir and --mount give the job your own folders, live: it sees what you change there, and you see what it changes.
+A folder has the same path as on the host, and /job is a link to that of --dir, where the job starts.
+With no --dir, it starts in your own working folder if a --mount has that.
 A PROGRAM that is a riscv64 file on the host is carried in. The exit status is the guest's, or 128 plus
 its signal; 124 is a timeout, 125 Rookery's own failure, 126 and 127 a program that cannot be run or found.`
 
@@ -69,8 +70,8 @@ func execCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
-	// Detaching frees the terminal, and gains no speed. It is off because only a client brings back the output, the status and the
-	// files. Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
+	// Detaching frees the terminal, and gains no speed. It is off because only a client brings back the output and the status.
+	// Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
 	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
@@ -124,7 +125,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	f := new(jobFlags)
 	flags := cmd.Flags()
 	flags.SetInterspersed(false)
-	flags.StringVar(&f.job.Dir, "dir", "", "show the host's folder `DIR` as /job, and copy back what changes")
+	flags.StringVar(&f.job.Dir, "dir", "", "work in the host's folder `DIR`, to which /job leads")
 	flags.Var(mounts{&f.job.Mounts}, "mount", "show another folder, as `HOST[:GUEST][:ro]`; GUEST is HOST's own path unless given. Repeat it for more")
 	// A layer lets a job write outside its folders. It is off because lookups in the image then need messages: a build of Lua sent
 	// about 4,500 for 2,500 to 3,700, and `true` took 53 ms for 21. Turn it on to install packages. See journal/own-roots.md.

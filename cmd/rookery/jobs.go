@@ -31,7 +31,7 @@ func jobsCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 A job is running, finished, or blocked: it has no client, and has written all the output that the chip keeps.
-It is listed until a client has had its output, files and status, or "rookery kill --discard" drops them.`
+It is listed until a client has had its output and status, or "rookery kill --discard" drops them.`
 	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
@@ -95,14 +95,15 @@ func onJob(cmd *cobra.Command, act func(context.Context, *chip.Chip, message.Job
 func attachCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attach --state DIR ID",
-		Short: "Get a job back: its output from the start, its files and its status",
+		Short: "Get a job back: its output from the start, and its status",
 	}
 	cmd.Long = cmd.Short + `.
 
-It goes on as "rookery exec" does: it passes stdin and signals to the job, waits for it, copies back what it
-changed, and exits with its status. Then the chip forgets the job. A client that the job had is told to leave.`
+It goes on as "rookery exec" does: it passes stdin and signals to the job, waits for it, and exits with its status.
+If its folders were out of reach, the changes that the chip has kept are made now. Then the chip forgets the job.
+A client that the job had is told to leave.`
 	job := client.Job{OwnStore: store.Default}
-	cmd.Flags().StringVar(&job.Dir, "dir", "", "copy back to `DIR`, if the job's folder is no longer where it was")
+	cmd.Flags().StringVar(&job.Dir, "dir", "", "use `DIR` as the job's folder, if that is no longer where it was")
 	cmd.Flags().Var(mounts{&job.Mounts}, "mount", "likewise for a folder that it had mounted, as `HOST:GUEST`")
 	must(cmd.MarkFlagDirname("dir"))
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
@@ -123,10 +124,11 @@ func killCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + `: by SIGTERM, and a second later by SIGKILL for all of its processes.
 
-Its output and what it has made are kept for "rookery attach", unless --discard is given.`
+Its output and its status are kept for "rookery attach", unless --discard is given. What it has changed in
+its folders stays changed.`
 	// This frees what the chip keeps for the job; how much was not measured. It is off because the results are then lost. Turn it on
 	// for a job that nobody will collect. See journal/lasting-jobs.md.
-	discard := cmd.Flags().Bool("discard", false, "drop the job's output and files too, also if it has finished")
+	discard := cmd.Flags().Bool("discard", false, "drop the job's output and status too, also if it has finished")
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
 		already, err := client.Kill(ctx, c, id, *discard)
 		if already && !*discard {

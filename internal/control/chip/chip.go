@@ -7,6 +7,7 @@
 //	counters           the highest counts that a status has shown
 //	counts/N/          counts the files that instance N has made (starts.go)
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
+//	folders/           says where the folders are that this host serves (folder_server.go)
 //	down               is there while the chip is meant to be stopped
 //	image-whole        has the time at which the store last had all of the image
 //	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
@@ -18,7 +19,7 @@
 //	processes/N.held   is there while instance N is meant to stay dead
 //	processes/N.sealed is there if its last process synced and marked its disk
 //	processes/trouble  why the supervisor cannot keep an instance up
-//	processes/supervisor.{lock,log}, and processes/host.lock for `rookery host`
+//	processes/supervisor.{lock,log}, processes/folders.{lock,log,socket}, and processes/host.lock for `rookery host`
 //
 // A chip on several hosts has such a folder on each, and commands reach the others through RPCs. It also has:
 //
@@ -103,6 +104,8 @@ type Chip struct {
 	Here     int      `json:"here,omitempty"`
 	Key      []byte   `json:"key,omitempty"`
 	Founders []string `json:"founders,omitempty"`
+	// KeyFile is where this machine has the key, which no job may read.
+	KeyFile string `json:"key_file,omitempty"`
 	// Filed has the addresses that the chip file last gave, by name. Moves has those that replace a decree's (enrol.go).
 	Filed map[string]string     `json:"filed,omitempty"`
 	Moves map[int]instance.Move `json:"moves,omitempty"`
@@ -197,9 +200,14 @@ func (c *Chip) decode(text []byte) error {
 	return c.check()
 }
 
+// isDescriptionName ignores case, as some file systems do.
+func isDescriptionName(name string) bool {
+	return strings.EqualFold(name, "chip.json") || strings.EqualFold(name, descriptionCopy)
+}
+
 // MakesState reports whether the file at path, if it had that name in some folder, could make Open take the folder for a chip's.
 func MakesState(name, path string) bool {
-	if !strings.EqualFold(name, "chip.json") && !strings.EqualFold(name, descriptionCopy) {
+	if !isDescriptionName(name) {
 		return false
 	}
 	if _, err := os.Readlink(path); err == nil { // what it leads to may come later

@@ -1,8 +1,6 @@
 package chip
 
 import (
-	"context"
-	"fmt"
 	"time"
 
 	"rookery/internal/replication/instance"
@@ -31,17 +29,6 @@ func clocksOf(instances []InstanceStatus) (c Clocks) {
 		}
 	}
 	return c
-}
-
-// Date returns a time that the guests' clock will have reached in any job that is started afterwards.
-func (c *Chip) Date(ctx context.Context) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, cutLimit)
-	defer cancel()
-	date, err := c.Instances().Date(ctx)
-	if err != nil {
-		return date, fmt.Errorf("no host can tell the chip's date (see `rookery status %s`): %w", c.Flags(), err)
-	}
-	return date, nil
 }
 
 // Skew makes a host's clock seem so far ahead to the chip and its clients, in place of any earlier skew.

@@ -29,6 +29,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 		return nil, err
 	}
 	c := &Chip{Here: instance.Outside, Key: key, Build: release.Version(), flags: fmt.Sprintf("--connect %s --key %s", addresses, keyFile)}
+	c.KeyFile = keyFile
 	for address := range strings.SplitSeq(addresses, ",") {
 		c.Hosts = append(c.Hosts, Host{Name: address, Address: address})
 	}

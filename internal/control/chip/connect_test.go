@@ -35,7 +35,7 @@ func TestFilesFromOutsideWaitForTheHosts(t *testing.T) {
 	if c.Store, err = store.Open(t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
-	tree, err := c.Store.TakeIn(t.TempDir())
+	tree, err := c.Store.TakeInImage(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

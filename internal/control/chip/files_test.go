@@ -68,7 +68,7 @@ func rpcServers(t *testing.T, count, open int, changes ...func(*Chip)) (chips []
 func TestAFolderIsNotSecuredOnAMinority(t *testing.T) {
 	for open, secured := range map[int]bool{2: false, 3: true} {
 		c := rpcServers(t, 5, open)[0]
-		tree, err := c.Store.TakeIn(t.TempDir())
+		tree, err := c.Store.TakeInImage(t.TempDir())
 		check(t, err)
 		if err := c.secureHere(t.Context(), []image.Hash{tree}); (err == nil) != secured {
 			t.Errorf("with %d hosts of 5: %v", open, err)
@@ -95,7 +95,7 @@ func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
 		one = cmp.Or(one, c.Store)
 		c.Store = one
 	})
-	tree, err := chips[0].Store.TakeIn(t.TempDir())
+	tree, err := chips[0].Store.TakeInImage(t.TempDir())
 	check(t, err)
 	check(t, chips[0].Secure(context.Background(), tree))
 	if !store.Store(chips[0].spare()).Has(tree) {
@@ -110,7 +110,7 @@ func noise(t *testing.T, c *Chip, files int) image.Hash {
 		rand.Read(data)
 		check(t, os.WriteFile(fmt.Sprint(dir, "/", i), data, 0o600))
 	}
-	tree, err := c.Store.TakeIn(dir)
+	tree, err := c.Store.TakeInImage(dir)
 	check(t, err)
 	return tree
 }

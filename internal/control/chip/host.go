@@ -26,6 +26,8 @@ type Share struct {
 	Listener net.Listener
 	// Key is the chip's secret: see LoadKey.
 	Key []byte
+	// KeyFile is the absolute path of the file that has it.
+	KeyFile string
 	// Say is told how things stand.
 	Say func(string)
 }
@@ -109,6 +111,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if exists(c.replacedFile()) {
 		return nil, c.replacedError()
 	}
+	c.KeyFile = s.KeyFile
 	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
 	if err := c.makePrivate(); err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 const (
 	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
 	supervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
+	foldersCommand    = "_folders"    // STATE
 	firstFlag         = "--first"
 	arrivedFlag       = "--arrived"
 	relapsesFlag      = "--relapses"
@@ -32,10 +33,10 @@ const (
 	temporaryFlag     = "--temporary"
 )
 
-// Main returns at once, unless this process was started as an instance or a supervisor: then it does
+// Main returns at once, unless this process was started as an instance, a supervisor or a folder server: then it does
 // that work and exits. Call it first in main, or in TestMain.
 func Main() {
-	if len(os.Args) < 3 || os.Args[1] != instanceCommand && os.Args[1] != supervisorCommand {
+	if len(os.Args) < 3 || !slices.Contains([]string{instanceCommand, supervisorCommand, foldersCommand}, os.Args[1]) {
 		return
 	}
 	// Linux has named it after the link that it was started by. The name is only for people.
@@ -43,9 +44,12 @@ func Main() {
 	log.SetFlags(log.LstdFlags | log.Lmicroseconds)
 	state, rest := os.Args[2], os.Args[3:]
 	var err error
-	if os.Args[1] == supervisorCommand {
+	switch os.Args[1] {
+	case supervisorCommand:
 		err = supervise(state, rest)
-	} else {
+	case foldersCommand:
+		err = serveFolders(state)
+	default:
 		err = serve(state, rest)
 	}
 	if err != nil && !errors.Is(err, errTaken) {

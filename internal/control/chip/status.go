@@ -49,6 +49,8 @@ type Status struct {
 	Durability instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
 	Supervisor int `json:"supervisor"`
+	// FolderServer is the pid of this host's, or 0.
+	FolderServer int `json:"folder_server"`
 }
 
 // KernelStatus describes one kernel.
@@ -97,7 +99,7 @@ func (c *Chip) status(ctx context.Context) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
 	all, own := c.query(ctx, c.All()), c.Kernels()
-	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
+	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid(), FolderServer: c.FolderServer()}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
 	newest := make([]instance.KernelStatus, c.Kernels())

@@ -38,7 +38,7 @@ const (
 	relapseWithin = 90 * time.Second
 )
 
-// supervisor restarts instances that die. Its only other duties are to have them take turns at the
+// supervisor restarts instances that die, and the folder server. Its only other duties are to have them take turns at the
 // host's cores, and to keep their memos. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
 	chip     *Chip
@@ -48,6 +48,7 @@ type supervisor struct {
 	wards    []ward      // by instance
 	children map[int]int // instances by pid
 	memos    memos
+	folders  ward // the folder server
 	// isDisowned reports that the state folder has been removed, even if there is another in its place.
 	isDisowned func() bool
 }
@@ -144,6 +145,13 @@ func (s *supervisor) reapChildren() {
 		if pid <= 0 || err != nil {
 			return
 		}
+		if pid == s.folders.pid {
+			s.folders.pid = 0
+			if status.Exited() { // by itself, and so may the next
+				s.folders.notBefore = s.folders.started.Add(time.Second)
+			}
+			continue
+		}
 		id := s.children[pid]
 		delete(s.children, pid)
 		w := &s.wards[id]
@@ -199,7 +207,28 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 	// Keepers come first, or every other instance would keep trying to connect to them.
 	first, _ := slices.BinarySearch(due, s.chip.Instances().Kernels)
 	s.startAll(slices.Concat(due[first:], due[:first]), abort)
-	return wait, false
+	return min(wait, s.tendFolderServer()), false
+}
+
+// tendFolderServer starts that if it should run and does not. It returns how soon to look again.
+func (s *supervisor) tendFolderServer() time.Duration {
+	w, p := &s.folders, s.chip.folderServer()
+	if s.chip.Fleeting || w.pid != 0 {
+		return lastBackoff
+	} else if p.pid() != 0 || time.Now().Before(w.notBefore) {
+		return adoptedPoll
+	}
+	l := launch{args: []string{foldersCommand, s.chip.State}, output: p.log()}
+	if s.tied {
+		l.sys.Pdeathsig = syscall.SIGKILL
+	}
+	var err error
+	w.started = time.Now()
+	w.pid, err = l.start()
+	if err != nil {
+		log.Printf("the folder server could not be started: %v", err)
+	}
+	return lastBackoff
 }
 
 func (s *supervisor) startAll(ids []int, abort <-chan struct{}) {
@@ -283,6 +312,11 @@ func (s *supervisor) follow() {
 }
 
 func (s *supervisor) killChildren() {
+	if s.folders.pid != 0 {
+		_ = unix.Kill(s.folders.pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
+		defer reap(s.folders.pid)
+		s.folders.pid = 0
+	}
 	for pid := range s.children {
 		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
 	}

@@ -340,6 +340,10 @@ func (c *Chip) downHere(ctx context.Context) error {
 				return err
 			}
 		}
+		// The chip keeps each change until it has been synced, so the folder server has nothing to finish.
+		if err := stop(ctx, []process{c.folderServer()}, syscall.SIGKILL); err != nil {
+			return err
+		}
 		graceful, cancel := context.WithTimeout(ctx, stopGrace)
 		defer cancel()
 		if stop(graceful, c.processes(c.local()), syscall.SIGTERM) != nil {

@@ -17,7 +17,7 @@ import (
 // A file of the job's own folders comes first, and so needs no carrying. Where the way to it cannot be followed from here, the kernel finds it.
 func (s *session) carry() (image.Hash, error) {
 	program := s.job.Args[0]
-	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV || strings.Contains(program, "/") && s.wasTakenIn(program) {
+	if machine, ok := machineOf(program); !ok || machine != elf.EM_RISCV || strings.Contains(program, "/") && s.isInFolder(program) {
 		return image.Hash{}, nil
 	}
 	const maxProgram = 8 << 30
@@ -59,7 +59,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 func (s *session) refuse(m message.Refused) {
 	program := s.start.Args[0]
 	s.result.Status = m.Status
-	if !m.Absent || s.start.Carried != (image.Hash{}) || s.wasTakenIn(program) {
+	if !m.Absent || s.start.Carried != (image.Hash{}) || s.isInFolder(program) {
 		s.note("%s", m.Reason)
 		return
 	}

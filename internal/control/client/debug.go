@@ -59,8 +59,8 @@ func (s *session) startDebugger(ctx context.Context) *debugger {
 
 // readForDebugger asks the chip for a file that has not come from the host, which it has only if the process has mapped it.
 func (s *session) readForDebugger(name string, ask func(debug.Request) debug.Answer) debug.Reader {
-	if strings.HasPrefix(name, "/host/") || s.readInJob(name, s.readAsGiven) != nil {
-		return s.readProgram(name, s.readAsGiven)
+	if strings.HasPrefix(name, "/host/") || s.readInJob(name) != nil {
+		return s.readProgram(name)
 	}
 	read := func(buf []byte, offset int64) (int, error) {
 		answer := ask(debug.Request{Op: debug.ReadMapped, Data: []byte(name), Addr: uint64(offset), Size: uint64(len(buf))})

@@ -1,5 +1,4 @@
-// Package client runs jobs on a chip: it takes a folder in, carries the job's streams and signals,
-// and copies back what the job changed.
+// Package client runs jobs on a chip: it has the job's folders served, and carries its streams and signals.
 package client
 
 import (
@@ -18,7 +17,6 @@ import (
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
 
@@ -30,11 +28,11 @@ type Job struct {
 	User string
 	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
 	Env []string
-	// Dir is the host's folder that the job sees as /job. Without it /job starts empty, and is lost.
+	// Dir is the host's folder that the job works in, and to which /job is a link. Without it /job starts empty, and is lost.
 	Dir string
 	// NoteUnkept asks for a note if files are lost so.
 	NoteUnkept bool
-	// Mounts are more folders. What the job changes in those that are not read-only is copied back too.
+	// Mounts are more folders.
 	Mounts []Mount
 	// Outputs are the files that CreateOutput has made. The job cannot replace them.
 	Outputs []string
@@ -86,7 +84,7 @@ type Job struct {
 	Crashed func(debug.Crash)
 	// Debugger, if set, is where gdb connects. The first process waits for it, before its first instruction.
 	Debugger net.Listener
-	// Prepared, if set, is called when the folder has been taken in, which may take long, and may
+	// Prepared, if set, is called when the job's folders are being served, which may take long, and may
 	// still set the streams and the signals; and the terminal, if the job can have one.
 	Prepared func(job *Job, terminal bool)
 	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
@@ -117,21 +115,24 @@ type Result struct {
 	// Counters are the job's own; but messages, page transfers, commits and take-overs are those of
 	// the whole chip while it ran.
 	Counters chip.Counters
-	// Wall runs from asking for the job until its folder has been copied back.
+	// Wall runs from asking for the job until its changes are on the host's disk.
 	Wall time.Duration
 	// ReadProgram returns a reader of a program of the job's by the name that it was started by, or nil.
 	ReadProgram func(name string) debug.Reader
 }
 
-// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then nothing is
-// copied back, and a job that is not Lasting is killed. Only the failure of a stream lets such a job run on, and is told afterwards.
+// Run runs a job to its end. An error is Rookery's own failure, or the end of ctx; then
+// a job that is not Lasting is killed. Only the failure of a stream lets such a job run on, and is told afterwards.
 func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	failed := Result{Status: message.Failure}
 	s, err := newSession(c, job)
+	defer s.closeFolders()
 	if err == nil {
 		err = s.prepare(ctx)
 	}
-	if err != nil {
+	if errors.Is(err, errTimedOut) {
+		return Result{Status: message.TimedOut, Notes: []string{fmt.Sprintf("timed out after %v before the chip took the job's folders", job.Timeout)}}, nil
+	} else if err != nil {
 		return failed, err
 	}
 	if job.Prepared != nil {
@@ -156,7 +157,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		return result, err
 	}
 	s.result.Wall = time.Since(began)
-	s.result.ReadProgram = func(name string) debug.Reader { return s.readProgram(name, readOnHost) }
+	s.result.ReadProgram = s.readProgramLater
 	if job.Stats {
 		own, all := &s.result.Counters, c.Status(ctx).Since(before)
 		own.Messages, own.PageTransfers, own.Commits, own.Takeovers = all.Messages, all.PageTransfers, all.Commits, all.Takeovers
@@ -165,14 +166,28 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	return s.result, nil
 }
 
-// prepare puts all that the job needs of the host in the store, and writes its Start.
+// errTimedOut ends the preparation of a job whose timeout has passed.
+var errTimedOut = errors.New("timed out")
+
+// ownUmask is this process's. It is read from /proc, since the call that tells it also changes it. It is nil if it is not shown there.
+func ownUmask() *uint32 {
+	text, _ := os.ReadFile("/proc/self/status")
+	_, rest, _ := strings.Cut(string(text), "\nUmask:")
+	var mask uint32
+	if _, err := fmt.Sscanf(rest, "%o", &mask); err != nil {
+		return nil
+	}
+	return &mask
+}
+
+// prepare makes all that the job needs of the host available to the chip, and writes its Start.
 func (s *session) prepare(ctx context.Context) (err error) {
 	job := s.job
 	if len(job.Args) == 0 {
 		return errors.New("there is no program to run")
 	}
 	defer job.Waiting("taking the job's files in")()
-	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, CopyBack: job.Dir != "", Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
+	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, Umask: ownUmask(), Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Profile, s.start.Lockstep = job.Profile, job.Lockstep
@@ -196,37 +211,38 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if err := s.mountHome(root); err != nil {
 		return err
 	}
-	if err := s.takeInFolders(); err != nil {
+	if err := s.placeFolders(root); err != nil {
 		return err
 	}
-	s.start.Ways = s.waysInFolders()
+	s.openFolders()
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
 	if err := s.makeRoot(root); err != nil {
 		return err
 	}
-	trees := []image.Hash{s.start.Folder, s.start.Carried, s.start.Root}
-	for _, m := range s.start.Mounts {
-		trees = append(trees, m.Folder)
+	if err := s.chip.Secure(ctx, s.start.Trees()...); err != nil {
+		return err
 	}
-	return s.chip.Secure(ctx, slices.Compact(trees)...)
+	if job.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, job.Timeout, errTimedOut)
+		defer cancel()
+	}
+	return s.shareFolders(ctx)
 }
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
-func (s *session) adopt(start message.Start) (err error) {
-	s.start = start
-	if start.CopyBack {
-		if s.start.Dir, err = s.findAgain(start.Dir, s.job.Dir); err != nil {
-			return fmt.Errorf("the job's files have nowhere to go (%w): say where its folder is with --dir", err)
-		}
-	} else if s.job.Dir != "" {
-		return errors.New("the job was given no --dir, so it has no files to copy back")
-	}
-	if err := s.redirectMounts(); err != nil {
+func (s *session) adopt(ctx context.Context, start message.Start) error {
+	s.start, s.jobPath = start, jobPathOf(start)
+	if err := s.redirectFolders(); err != nil {
 		return err
 	}
-	if err := s.openFolders(); err != nil {
+	s.openFolders()
+	done := s.job.Waiting("taking the job's folders up")
+	err := s.shareFolders(ctx)
+	done()
+	if err != nil {
 		return err
 	}
 	if s.job.Prepared != nil {

@@ -14,7 +14,7 @@ import (
 
 // An attachment expires when its client is not heard for long, as after a pause or behind a cut. Its job goes on,
 // and the client takes it up again on a new attachment. Each side then tells the other how much it has had of every
-// stream, so nothing is lost or repeated. Only the copy of the files starts again.
+// stream, so nothing is lost or repeated. Only the copy of a root layer starts again.
 
 // dialled is what came of asking for a new link.
 type dialled struct {
@@ -47,11 +47,11 @@ func (s *session) resume(ctx context.Context, l link) {
 	l.send(ctx, request)
 	s.link.Store(&l)
 	s.listen(ctx, l)
-	s.dropStaging()
+	s.dropLayer()
 	if s.debugger != nil && !s.exited {
 		s.note("--gdb: the chip lost touch with this client, so the process runs on without its debugger")
 	}
-	s.missedEvents = s.missedEvents || s.start.Observe && s.diverted == nil
+	s.missedEvents = s.missedEvents || s.start.Observe
 }
 
 // goOn sends again whatever the kernel says that it has not had.
@@ -130,7 +130,8 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	}
 	s.link.Store(&l)
 	defer func() { s.link.Load().Close() }()
-	if err := s.adopt(*greeting.Start); err != nil {
+	defer s.closeFolders()
+	if err := s.adopt(ctx, *greeting.Start); err != nil {
 		return Result{Status: message.Failure}, fmt.Errorf("%w; %s", err, s.kept())
 	}
 	s.first, s.latest, s.greeted = l.Peer(), l.Peer(), true

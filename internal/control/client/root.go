@@ -43,13 +43,21 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 			err = cmp.Or(err, b.Add(point, image.Entry{Mode: image.Dir | 0o755}))
 		}
 	}
+	if s.jobPath != "" {
+		err = cmp.Or(err, b.Add("job", image.Entry{Mode: image.Symlink | 0o777, Target: s.jobPath}))
+	}
 	for _, m := range s.start.Mounts {
 		b.MakeDirectories(m.Guest) // where it cannot, the kernel says why
 	}
 	if err == nil {
-		s.start.Root, err = s.chip.Store.PutTree(b)
+		s.start.Root, err = s.chip.JobFiles().PutTree(b)
 	}
 	return err
+}
+
+func inTree(tree *image.Tree, name string) bool {
+	_, exists := tree.Find(name)
+	return exists
 }
 
 func isLink(tree *image.Tree, name string) bool {
@@ -122,7 +130,7 @@ func (s *session) waysToMounts() (edits []store.Edit, _ error) {
 			continue
 		}
 		points = append(points, point)
-		if above := path.Dir(point); !inTree(tree, above) {
+		if above := path.Dir(point); !inTree(tree, above) && m.Guest != s.jobPath { // an image does not depend on where it was built
 			edits = append(edits, store.Edit{Path: above, Entry: image.Entry{Mode: image.Dir | 0o755}})
 		}
 	}
@@ -146,14 +154,11 @@ func (s *session) saveImage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if st := s.folders[message.RootLayer].staging; st != nil {
-		if err := st.closeFile(); err != nil {
+	if s.layer != nil {
+		if err := s.layer.closeFile(); err != nil {
 			return err
 		}
-		for i, c := range st.changes {
-			entry := image.Entry{Mode: c.Mode, Mtime: c.Mtime, Target: c.Target, UID: c.UID, GID: c.GID, Xattrs: c.Xattrs}
-			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i), Link: c.Link})
-		}
+		edits = append(edits, s.layer.edits...)
 	}
 	h, err := s.chip.Store.Derive(s.chip.Image, edits)
 	if err != nil {

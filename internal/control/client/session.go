@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/machine"
 	"rookery/internal/replication/instance"
+	"rookery/internal/storage/folder"
 	"rookery/internal/storage/store"
 )
 
@@ -36,9 +38,11 @@ type session struct {
 	id      message.JobID
 	start   message.Start
 	disk    *store.Disk
-	folders []*folder // by message.Volume
-	ways    []string  // the host's names that lead to all that the command was given (limits.go)
-	fresh   bool      // the chip has only just been started
+	folders []*hostFolder
+	jobPath string   // where /job leads, if it is a link
+	given   []string // the folders' paths as the user gave them
+	reports folder.Reports
+	fresh   bool // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool
 
@@ -59,10 +63,8 @@ type session struct {
 	broken    chan struct{} // is nudged when an output fails, if that ends the session
 	received  [message.Streams]int64
 	sums      [message.Streams]message.Sum
-	filling   *folder  // that had the last change
-	owed      int      // credit for changes
-	diverted  error    // why the files go to another folder than the job's
-	refuge    string   // which that is
+	layer     *layer   // nil until its first change comes
+	owed      int      // credit for those changes
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
 	debugger  *debugger
@@ -71,7 +73,7 @@ type session struct {
 
 	exited       bool
 	overdue      bool // the timeout has passed by this host's clock
-	installed    bool // all the job's files are in place
+	complete     bool // Done has come, and any image has been saved
 	missedEvents bool
 	signals      []message.Signal // all that it has sent
 	// ending is the last signal that should end the job, until the kernel has delivered them all.
@@ -101,6 +103,7 @@ func newSession(c *chip.Chip, job Job) (*session, error) {
 	}
 	return &session{
 		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
+		reports: folder.NewReports(),
 	}, c.CheckUsable()
 }
 
@@ -170,7 +173,7 @@ func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, 
 func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeting *message.Attached) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer s.dropStaging()
+	defer s.dropLayer()
 	s.startStreams(ctx, greeting)
 	if greeting != nil {
 		s.takeTerminal()
@@ -223,6 +226,8 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 		s.resume(ctx, d.link)
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	case report := <-s.reports:
+		return s.takeReport(report)
 	case size := <-resized:
 		s.job.Terminal.Size = size
 		s.link.send(ctx, size)
@@ -247,7 +252,7 @@ func (s *session) await(ctx context.Context, timeout <-chan time.Time) error {
 		return errOver
 	case <-s.tired:
 		s.result.Status = 128 + int(s.tiredBy)
-		s.note("interrupted while the job's files were coming: nothing was copied back, and %s", cmp.Or(s.kept(), "they are lost"))
+		s.note("interrupted while the job's files were coming: the image was not saved, and %s", cmp.Or(s.kept(), "they are lost"))
 		return errOver
 	case <-s.broken:
 		return errOver
@@ -269,13 +274,10 @@ func (s *session) close(ctx context.Context, err error) error {
 	switch whole, err := s.flush(ctx); {
 	case err != nil:
 		return s.withAdvice(err)
-	case whole && s.installed:
+	case whole && s.complete:
 		s.collect(ctx)
-	case s.installed:
+	case s.complete:
 		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
-	}
-	if s.diverted != nil && s.installed {
-		return fmt.Errorf("%w; the files that the job made or changed are in %s", s.diverted, s.refuge)
 	}
 	if s.missedEvents {
 		return errors.New("the job ran to its end, but this client was out of touch for minutes, so some of its calls were not recorded")
@@ -356,11 +358,10 @@ func (s *session) handle(ctx context.Context, m any) error {
 			}
 			return nil
 		}
-		return s.stage(ctx, m.Cost(), func(st *staging) error { return st.write(m) })
+		return s.collectLayer(ctx, m.Cost(), func(l *layer) error { return l.write(m) })
 	case message.Change:
-		return s.stageChange(ctx, m)
-	case message.Withdrawn:
-		return s.stage(ctx, 0, (*staging).withdraw)
+		return s.collectLayer(ctx, m.Cost(), func(l *layer) error { return l.add(m) })
+	case message.Withdrawn: // Done will say that the layer is not whole
 	case debug.Answer:
 		offer(s.debugger.answers, m)
 	case debug.Halted:
@@ -377,6 +378,26 @@ func (s *session) handle(ctx context.Context, m any) error {
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
 	}
 	return nil
+}
+
+// finish takes the job's last word.
+func (s *session) finish(ctx context.Context, m message.Done) error {
+	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
+	if len(m.Problems) > 0 {
+		s.result.Status = message.Failure
+	}
+	for len(s.reports) > 0 {
+		_ = s.takeReport(<-s.reports) // the job has no more need of a server
+	}
+	if s.start.SaveImage != "" {
+		if err := s.finishImage(ctx, m); err != nil {
+			return s.saveError(err)
+		}
+	} else if m.Failure != "" {
+		return errors.New(m.Failure)
+	}
+	s.complete = true
+	return errOver
 }
 
 func (s *session) exit(m message.Exited) {
@@ -444,7 +465,7 @@ func (s *session) signal(ctx context.Context, m message.Signal, ending syscall.S
 // tire is for a signal by which the user wants the job over. If only its files are still to come, they get a moment more.
 // Where leaving would lose them, that takes a second signal.
 func (s *session) tire(by syscall.Signal) {
-	if s.filling == nil || s.tired != nil {
+	if s.layer == nil || s.tired != nil {
 		return
 	}
 	if s.tiredBy != 0 || s.kept() != "" {
@@ -482,7 +503,7 @@ func (s *session) leave(ctx context.Context) {
 	if h := s.chip.Status(ctx).Holdup(s.job.Via); h.Holds() {
 		s.note("%v", h)
 	}
-	s.note("the chip does not answer: nothing was copied back, and %s", cmp.Or(s.kept(), "the job ends with this command"))
+	s.note("the chip does not answer, and %s", cmp.Or(s.kept(), "the job ends with this command"))
 }
 
 // flush waits until the job's output has been written, unless the user wants it over.

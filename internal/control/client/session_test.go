@@ -14,7 +14,7 @@ import (
 // The kernel answers a signal at once when the job has ended, and goes on sending its files.
 func TestASecondSignalEndsTheWaitForFiles(t *testing.T) {
 	signals := make(chan os.Signal, 1)
-	s := &session{job: Job{Signals: signals}, exited: true, filling: new(folder), resuming: true}
+	s := &session{job: Job{Signals: signals}, exited: true, layer: new(layer), resuming: true}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for range 2 {
@@ -65,5 +65,12 @@ func TestAReaderMayLeaveAUnixSocket(t *testing.T) {
 		if err := out.copy(t.Context(), nil, resetSocket{socket}); readerLeft(err) != left {
 			t.Errorf("in the domain %d it ends with %v", domain, err)
 		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

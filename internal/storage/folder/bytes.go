@@ -67,7 +67,7 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return true, false, nil
 	}
 	if a.Op == foldermsg.Append { // which harms nothing, so the file is not worth reading
-		return a.isSeen(a.File, f.status), false, nil
+		return a.isUnwritten(a.File, f.status), false, nil
 	}
 	unseen, err := a.hasUnseenBytes(a.File, f)
 	if err != nil || !unseen {

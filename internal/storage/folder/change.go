@@ -86,8 +86,15 @@ func (a *attempt) carryOut() error {
 }
 
 func (a *attempt) make() error {
+	if a.Op == foldermsg.Skip {
+		return nil
+	}
 	if d, diverted := a.ledger.diverted[a.File.Handle]; diverted && a.Op != foldermsg.Remove {
-		return d.Cause // or else a file that lacks some of its bytes could be renamed over a good one
+		// A file that lacks some of its bytes must not be renamed over a good one.
+		if d.Cause == unix.ESTALE { // which would have the chip try again
+			return unix.ENOENT
+		}
+		return d.Cause
 	}
 	switch a.Op {
 	case foldermsg.Create, foldermsg.Remove, foldermsg.Link, foldermsg.Rename, foldermsg.Exchange:

@@ -36,9 +36,15 @@ func (s *server) hasUnseenBytes(t foldermsg.Target, f file) (bool, error) {
 		content, err := f.sum()
 		return content != t.Content, err
 	}
-	// In a copy of the folder no file is the one that the chip saw, and only sizes and times can tell.
-	sameFile := s.isExpected(t, f.status) || s.top.id != s.folder.Top
-	return !sameFile || !sameWrites(f.version, s.expected(t).Version), nil
+	return !s.isUnwritten(t, f.status), nil
+}
+
+// isUnwritten reports whether a file can be taken, unread, to have the bytes that the chip knows, although its ctime may have moved.
+// That is so if it has the very time of the chip's last write, which no other writer would give it. In a copy of the folder every
+// ctime has moved, and only sizes and times can tell.
+func (s *server) isUnwritten(t foldermsg.Target, st status) bool {
+	_, chipsOwn := s.ledger.left[t.Handle]
+	return s.isSeen(t, st) || sameWrites(st.version, s.expected(t).Version) && (chipsOwn && s.isExpected(t, st) || s.top.id != s.folder.Top)
 }
 
 // clear comes before what is at a place is removed or replaced. If that would destroy something that the chip has not seen,

@@ -82,7 +82,7 @@ func (a *attempt) noteDirectory(dir file) foldermsg.Version {
 func (a *attempt) arrived(t foldermsg.Target, before status, wasTold bool, at place) foldermsg.State {
 	now, err := a.systems.stat(at.dir.fd, at.name)
 	untouched := err == nil && now.id == before.id && sameWrites(now.version, before.version)
-	seen := untouched && (before.isDir() || a.isExpected(t, before) && a.isSeen(t, before) || a.inDoubt() && sameWrites(now.version, a.expected(t).Version))
+	seen := untouched && (before.isDir() || a.isUnwritten(t, before) || a.inDoubt() && sameWrites(now.version, a.expected(t).Version))
 	if !seen {
 		a.noteOwn(a.nameOf(at), before, false)
 		return foldermsg.State{ID: a.chipID(before)}

@@ -18,6 +18,8 @@ type Config struct {
 	Dial     func(context.Context, foldermsg.Account) (Link, error)
 	Contents Contents
 	Own      OwnFolders
+	// Now reads this machine's clock.
+	Now func() time.Time
 	// Ledgers returns the folder in which every server of this user on this machine has its ledger. It is nil if the chip ends with this process.
 	Ledgers func() (string, error)
 	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
@@ -58,6 +60,22 @@ type Offer struct {
 
 // A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
 type Report struct{ Note, Failure string }
+
+// Reports is a queue from servers to a client.
+type Reports chan Report
+
+// NewReports returns an empty one.
+func NewReports() Reports { return make(Reports, 64) }
+
+// Add never waits. It drops a note if many are waiting, and so keeps room for failures, of which the first is enough.
+func (q Reports) Add(r Report) {
+	if r.Failure != "" || len(q) < cap(q)/2 {
+		select {
+		case q <- r:
+		default:
+		}
+	}
+}
 
 // A Pool has the servers of one process for one chip. It is safe for concurrent use.
 type Pool struct {

@@ -167,7 +167,7 @@ func (s *server) converse(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	arrivals := listen(ctx, s.link)
-	s.offered = time.Now()
+	s.offered = s.config.Now()
 	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged})
 	if err == nil {
 		err = s.takeShares(ctx)
@@ -362,7 +362,7 @@ func (s *server) takeShares(ctx context.Context) error {
 
 // askDate has the whole folder fetched when the answer comes, if shares is not nil and the server fetches ahead.
 func (s *server) askDate(ctx context.Context, shares []*Share) error {
-	s.dateQuestions = append(s.dateQuestions, dateQuestion{time.Now(), s.synced, shares})
+	s.dateQuestions = append(s.dateQuestions, dateQuestion{s.config.Now(), s.synced, shares})
 	return s.send(ctx, foldermsg.AskDate{})
 }
 
@@ -391,7 +391,7 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 }
 
 func (s *server) setClock(date int64, asked time.Time) {
-	if !s.clock.measure(date, asked, time.Now()) {
+	if !s.clock.measure(date, asked, s.config.Now()) {
 		return
 	}
 	for _, d := range s.dirs { // every time that the chip has been told is wrong now

@@ -38,28 +38,6 @@ func Nanoseconds(t unix.Timespec) int64 {
 	return t.Nano()
 }
 
-// SetMtime dates a name in an open directory, and follows no link.
-func SetMtime(dir int, name string, mtime unix.Timespec) error {
-	return setMtime(unix.UtimesNanoAt, dir, name, mtime)
-}
-
-func setMtime(set func(int, string, []unix.Timespec, int) error, dir int, name string, mtime unix.Timespec) error {
-	var was, st unix.Stat_t
-	unseen := unix.Fstatat(dir, name, &was, unix.AT_SYMLINK_NOFOLLOW) != nil
-	if err := set(dir, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return err
-	}
-	// A file system made with libfuse 2, such as bindfs, may answer that with success and do nothing: it takes both times or none.
-	// Any time but the old one is the wanted one as it is kept there, or that of an edit since, which must not be set back.
-	if unseen || was.Mtim == mtime || unix.Fstatat(dir, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mtim != was.Mtim {
-		return nil
-	}
-	if err := set(dir, name, []unix.Timespec{st.Atim, mtime}, unix.AT_SYMLINK_NOFOLLOW); err == unix.ENOENT {
-		return err // it has followed a link
-	}
-	return nil // one that keeps no times at all is still to get the files
-}
-
 // IsImage reports whether a file system is of a kind that a program makes whole, with whatever times it likes.
 func IsImage(system *unix.Statfs_t) bool {
 	return uint32(system.Type) == unix.SQUASHFS_MAGIC || uint32(system.Type) == unix.EROFS_SUPER_MAGIC_V1
@@ -94,12 +72,4 @@ func WriteBack(fd int) bool {
 	}{length: 1, flags: syncFirst}
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fiemap, uintptr(unsafe.Pointer(&request)))
 	return errno == 0
-}
-
-// CleanPages has the next store through any mapping of a file move its times, where that can be done.
-func CleanPages(path string) {
-	if fd, err := openToLook(unix.AT_FDCWD, path); err == nil {
-		WriteBack(fd)
-		unix.Close(fd)
-	}
 }

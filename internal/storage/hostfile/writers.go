@@ -11,7 +11,7 @@ const (
 	// SomeWriter and NoWriter are certain.
 	SomeWriter
 	NoWriter
-	// MaybeMapped is the best that overlayfs says: it overlooks a mapping whose descriptor has been closed. See Unused.
+	// MaybeMapped is the best that overlayfs says: it overlooks a mapping whose descriptor has been closed.
 	MaybeMapped
 )
 
@@ -44,19 +44,4 @@ func IsLocal(system *unix.Statfs_t) bool {
 		return true
 	}
 	return KeepsTimes(system)
-}
-
-// FindWriters is Lease for one moment, and for a regular file at a name.
-func FindWriters(dir int, name string) Writers {
-	fd, err := openToLook(dir, name)
-	if err != nil {
-		return CannotTell
-	}
-	defer unix.Close(fd)
-	return Lease(fd)
-}
-
-// openToLook neither follows a link nor waits for a FIFO.
-func openToLook(dir int, name string) (int, error) {
-	return unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 }

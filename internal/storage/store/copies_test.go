@@ -22,7 +22,7 @@ func stampedFolder(t *testing.T, s Store, content string) (dir string, tree imag
 	dir = t.TempDir()
 	check(t, os.WriteFile(dir+"/a", []byte(content), 0o600))
 	time.Sleep(100 * time.Millisecond) // so that it is stamped
-	return dir, must(s.TakeIn(dir))
+	return dir, must(s.TakeInImage(dir))
 }
 
 func TestAFileThatTheStoreHasLostIsTakenInAgain(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAFileThatTheStoreHasLostIsTakenInAgain(t *testing.T) {
 	dir, _ := stampedFolder(t, s, "one")
 	h := image.Sum([]byte("one"))
 	check(t, os.Remove(s.object(h)))
-	if must(s.TakeIn(dir)); !s.Has(h) {
+	if must(s.TakeInImage(dir)); !s.Has(h) {
 		t.Error("the file is still missing")
 	}
 }
@@ -222,7 +222,7 @@ func TestSparesLeaveTheImageOut(t *testing.T) {
 	s, p := must(Open(t.TempDir())), Spare(t.TempDir()+"/files")
 	dir, base := stampedFolder(t, s, "one")
 	check(t, os.WriteFile(dir+"/b", []byte("two"), 0o600))
-	root, one := must(s.TakeIn(dir)), image.Sum([]byte("one"))
+	root, one := must(s.TakeInImage(dir)), image.Sum([]byte("one"))
 	check(t, p.Keep(s, []image.Hash{root}, base))
 	if lacking := Store(p).Lacking(must(s.Files(root))); !slices.Equal(lacking, []image.Hash{one}) {
 		t.Errorf("there are no spares of %v", lacking)

@@ -13,15 +13,15 @@ func TestAnOldFileIsNotTakenForWrittenBecauseOfItsName(t *testing.T) {
 	if err := errors.Join(err, os.Mkdir(dir+latin, 0o700), os.WriteFile(dir+latin+"/a", []byte("old"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	taken, err := s.TakeIn(dir)
+	taken, err := s.TakeInImage(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	place, err := s.PlaceForDisplaced(dir, taken)
-	if err := errors.Join(err, os.Rename(dir+latin, place+latin)); err != nil {
-		t.Fatal(err)
-	}
-	if written, err := s.WrittenLate(dir), s.checkDisplaced(); len(written) > 0 || err != nil {
-		t.Errorf("%q count as written, and pruning gives %v", written, err)
+	job := s.path("displaced", "folder", "1")
+	check(t, errors.Join(os.MkdirAll(job+"/files", 0o700), os.Symlink(taken.String(), job+"/tree"), os.Rename(dir+latin, job+"/files"+latin)))
+	check(t, s.checkDisplaced())
+	check(t, os.WriteFile(job+"/files"+latin+"/a", []byte("new"), 0o600))
+	if s.checkDisplaced() == nil {
+		t.Error("a late write would be pruned")
 	}
 }

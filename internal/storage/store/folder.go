@@ -3,13 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,45 +19,6 @@ import (
 
 // copiers is how many files are read at once. More would only queue for the store's folders.
 const copiers = 8
-
-// These begin the names of what clients keep in a job's folder: what they are copying back, and folders of old files.
-const (
-	StagingPrefix = ".rookery-incoming-"
-	OldPrefix     = ".rookery-old-"
-)
-
-// Clients come and go while a folder is listed, at any depth, so only the name can tell what is theirs. These are the very
-// names that they give, to their folders and to the files that they keep outside those. Any other is the user's.
-var (
-	clientsFolder = regexp.MustCompile(`^(` + regexp.QuoteMeta(StagingPrefix) + `|` + regexp.QuoteMeta(OldPrefix) + `)\d+$`)
-	clientsFile   = regexp.MustCompile(`^` + regexp.QuoteMeta(StagingPrefix) + `\d+(-old)?-\d+$`)
-)
-
-// IsClientsFolder reports whether a directory has a name that clients give to their own.
-func IsClientsFolder(name string) bool { return clientsFolder.MatchString(name) }
-
-// A client's number ends in digits that follow from the others, so a name that a user has thought of does not pass for one.
-const drawnDigits, checkDigits = 8, 6
-
-func withCheck(drawn string) string {
-	return fmt.Sprintf("%s%0*d", drawn, checkDigits, crc32.ChecksumIEEE([]byte(drawn))%1e6)
-}
-
-// MakeClientsFolder makes a private directory in dir, whose name begins with one of the two prefixes, and returns its path.
-func MakeClientsFolder(dir, prefix string) (string, error) {
-	for {
-		path := filepath.Join(dir, prefix+withCheck(fmt.Sprintf("%0*d", drawnDigits, rand.N(100_000_000))))
-		if err := os.Mkdir(path, 0o700); !errors.Is(err, fs.ErrExist) {
-			return path, err
-		}
-	}
-}
-
-// IsMadeByClient reports whether a directory's name is one that MakeClientsFolder gives.
-func IsMadeByClient(name string) bool {
-	number := name[strings.LastIndexByte(name, '-')+1:]
-	return IsClientsFolder(name) && len(number) > drawnDigits && number == withCheck(number[:drawnDigits])
-}
 
 // found is one name in a folder.
 type found struct {
@@ -78,36 +35,27 @@ type scan struct {
 	skip    []inode
 	systems map[uint64]system // by device
 	found   []found
-	// hidden lists what was left out for its name, and may not be a client's.
-	hidden []string
 	// linked numbers the files that have other names.
 	linked map[inode]uint64
-	// owners says to note who owns each file. The owner of the top, and its group, stand for root.
-	owners         bool
+	// The owner of the top, and its group, stand for root.
 	topUID, topGID uint32
 	// size holds an image within its limits.
 	size imageSize
-	// reserved is ForFolders'.
-	reserved uint64
 }
 
-// TakeIn keeps a copy of the folder dir, and returns the name of its tree. It follows no link inside
-// dir, and leaves out devices, sockets and FIFOs, what clients keep there, the store itself, and the folders in skip. It reads
-// only files that may have changed since dir was last taken in.
-func (s Store) TakeIn(dir string, skip ...string) (image.Hash, error) {
-	return s.resolveAndTakeIn(new(scan), dir, skip)
-}
-
-// TakeInForJob is TakeIn for the real path of a job's folder. It also lists what it left out for having a name like a client's.
-func (s ForFolders) TakeInForJob(dir string, skip ...string) (tree image.Hash, hidden []string, err error) {
-	sc := &scan{reserved: s.Reserved}
-	tree, err = s.takeIn(sc, dir, skip)
-	return tree, sc.hidden, err
-}
-
-// TakeInImage is TakeIn for a root file system, whose files keep their owners, and in which no client keeps anything.
+// TakeInImage keeps a copy of the root file system in dir, and returns the name of its tree. It follows no link inside
+// dir, and leaves out devices, sockets and FIFOs, and the store itself. It reads only files that may have changed since
+// dir was last taken in.
 func (s Store) TakeInImage(dir string) (image.Hash, error) {
-	return s.resolveAndTakeIn(&scan{owners: true}, dir, nil)
+	var h image.Hash
+	real, _, err := hostfile.Resolve(dir)
+	if err == nil {
+		h, err = s.scanAndCopy(new(scan), real, []string{string(s)})
+	}
+	if err != nil {
+		return h, fmt.Errorf("taking in %s: %w", dir, err)
+	}
+	return h, nil
 }
 
 // ImportImage is TakeInImage for a folder that may be removed next. So it also reads the files that the store had already,
@@ -131,23 +79,6 @@ func (s Store) ImportImage(dir string) (h image.Hash, err error) {
 	return h, fmt.Errorf("the store %s does not keep its files whole: set %s to a folder on another disk", s, HomeVariable)
 }
 
-func (s Store) resolveAndTakeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
-	real, _, err := hostfile.Resolve(dir)
-	if err != nil {
-		return image.Hash{}, fmt.Errorf("taking in %s: %w", dir, err)
-	}
-	return s.takeIn(sc, real, skip)
-}
-
-// takeIn is for a real path (hostfile.Resolve). It leaves in sc what the tree was made from.
-func (s Store) takeIn(sc *scan, dir string, skip []string) (image.Hash, error) {
-	h, err := s.scanAndCopy(sc, dir, append(skip[:len(skip):len(skip)], string(s)))
-	if err != nil {
-		return h, fmt.Errorf("taking in %s: %w", dir, err)
-	}
-	return h, nil
-}
-
 func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, err error) {
 	began := time.Now()
 	top, err := sc.list(dir, skip)
@@ -156,7 +87,7 @@ func (s Store) scanAndCopy(sc *scan, dir string, skip []string) (h image.Hash, e
 	}
 	defer top.Close()
 	unknown := s.readStamps(sc.top).fill(s, sc.found)
-	if err := s.copyAll(top, unknown, sc.reserved); err != nil {
+	if err := s.copyAll(top, unknown); err != nil {
 		return h, err
 	}
 	sc.found = slices.DeleteFunc(sc.found, func(f found) bool { return f.entry.Mode == 0 }) // removed before it could be read
@@ -205,16 +136,11 @@ func (sc *scan) visit(parent int, name, path string) error {
 	if err := unix.Fstatat(parent, name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return unlessGone(err, path)
 	}
-	if !sc.owners && sc.leavesOut(name, path, &st) {
-		return nil
-	}
 	f := found{path: path, stamp: stampOf(&st)}
 	f.entry = image.Entry{Mode: image.Mode(st.Mode), Mtime: f.stamp.mtime}
-	if sc.owners {
-		f.entry.UID, f.entry.GID = sc.ownerOf(path, &st)
-		if err := sc.size.add(path, st.Size, st.Size-st.Blocks*512); err != nil {
-			return err
-		}
+	f.entry.UID, f.entry.GID = sc.ownerOf(path, &st)
+	if err := sc.size.add(path, st.Size, st.Size-st.Blocks*512); err != nil {
+		return err
 	}
 	switch f.entry.Mode.Type() {
 	case image.Regular:
@@ -249,25 +175,6 @@ func (sc *scan) visit(parent int, name, path string) error {
 		}
 	}
 	return nil
-}
-
-// leavesOut reports whether a name is a client's. It notes one that may be the user's all the same: a client's folder is private
-// and has a client's number, and its file is named after such a folder, which is usually at the top.
-func (sc *scan) leavesOut(name, path string, st *unix.Stat_t) bool {
-	switch isDir := st.Mode&unix.S_IFMT == unix.S_IFDIR; {
-	case isDir && IsClientsFolder(name):
-		if st.Mode&0o077 != 0 || !IsMadeByClient(name) {
-			sc.hidden = append(sc.hidden, path)
-		}
-	case !isDir && clientsFile.MatchString(name):
-		number, _, _ := strings.Cut(name[len(StagingPrefix):], "-")
-		if _, err := os.Lstat(sc.top + "/" + StagingPrefix + number); err != nil || !IsMadeByClient(StagingPrefix+number) {
-			sc.hidden = append(sc.hidden, path)
-		}
-	default:
-		return false
-	}
-	return true
 }
 
 func (sc *scan) numberOf(file inode) uint64 {
@@ -336,9 +243,8 @@ func unlessGone(err error, path string) error {
 }
 
 // copyAll puts files in the store, and fills in their size and content.
-func (s Store) copyAll(top *os.File, files []*found, reserved uint64) error {
+func (s Store) copyAll(top *os.File, files []*found) error {
 	return s.inBatch(func(b *batch) error {
-		b.reserved = reserved
 		return parallel.Each(len(files), copiers, func(i int) error { return files[i].copy(b, top) })
 	})
 }

@@ -29,7 +29,7 @@ func TestAnotherImageOfAFileSystemInTheSamePlaceIsRead(t *testing.T) {
 		if said, err := sh("mount -t squashfs -o ro " + device + " sdk"); err != nil {
 			t.Skip(said)
 		}
-		h, err := s.TakeIn(work + "/sdk")
+		h, err := s.TakeInImage(work + "/sdk")
 		must(sh("umount -l sdk"))
 		if check(t, err); describe(s, h) != "h 100600 "+version {
 			t.Errorf("version %s was taken in as %q", version, describe(s, h))

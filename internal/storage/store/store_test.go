@@ -54,16 +54,16 @@ func describe(s Store, h image.Hash) string {
 func TestTakeIn(t *testing.T) {
 	dir := t.TempDir()
 	s := must(Open(dir + "/store"))
-	check(t, os.MkdirAll(dir+"/sub/state", 0o700))
+	check(t, os.MkdirAll(dir+"/sub", 0o700))
 	check(t, os.WriteFile(dir+"/sub/a", []byte("text"), 0o600))
 	check(t, os.WriteFile(dir+"/empty", nil, 0o700))
 	check(t, os.Symlink("/etc", dir+"/link"))
 	check(t, syscall.Mkfifo(dir+"/fifo", 0o600))
 	want := "empty 100700\nlink 120777 /etc\nsub 40700\nsub/a 100600 text"
-	if got := describe(s, must(s.TakeIn(dir, dir+"/sub/state"))); got != want {
+	if got := describe(s, must(s.TakeInImage(dir))); got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
-	if _, err := s.TakeIn(dir + "/missing"); err == nil {
+	if _, err := s.TakeInImage(dir + "/missing"); err == nil {
 		t.Error("a missing folder was taken in")
 	}
 }
@@ -78,7 +78,7 @@ func TestTakeInSeesEveryWrite(t *testing.T) {
 		if i%10 == 0 {
 			time.Sleep(60 * time.Millisecond)
 		}
-		if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 "+text {
+		if got := describe(s, must(s.TakeInImage(dir))); got != "a 100600 "+text {
 			t.Fatalf("wrote %s and took in %q", text, got)
 		}
 	}
@@ -136,10 +136,10 @@ func halfWritten(t *testing.T, dir string) []byte {
 
 func seesStores(t *testing.T, home, dir string, mapped []byte) {
 	s := must(Open(home))
-	must(s.TakeIn(dir))
+	must(s.TakeInImage(dir))
 	copy(mapped, "done")
 	check(t, syscall.Munmap(mapped))
-	if got := describe(s, must(s.TakeIn(dir))); got != "a 100644 done" {
+	if got := describe(s, must(s.TakeInImage(dir))); got != "a 100644 done" {
 		t.Errorf("took in %q", got)
 	}
 }
@@ -152,7 +152,7 @@ func TestTakeInRemembersOwnFiles(t *testing.T) {
 		t.Skip("not on ext4")
 	}
 	check(t, syscall.Munmap(halfWritten(t, dir)))
-	must(s.TakeIn(dir))
+	must(s.TakeInImage(dir))
 	if known := s.readStamps(dir); len(known) != 1 {
 		t.Errorf("it remembers %d files of 1", len(known))
 	}
@@ -169,7 +169,7 @@ func TestTakeInForgetsWhatAnOlderBuildRemembered(t *testing.T) {
 	check(t, os.Rename(s.stampsPath(dir), s.path("folders", image.Sum([]byte(dir)).String())))
 	copy(mapped, "done")
 	check(t, syscall.Munmap(mapped))
-	if got := describe(s, must(s.TakeIn(dir))); got != "a 100644 done" {
+	if got := describe(s, must(s.TakeInImage(dir))); got != "a 100644 done" {
 		t.Errorf("took in %q", got)
 	}
 }
@@ -184,12 +184,12 @@ func TestTakeInSeesStoresOnTmpfs(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	check(t, os.WriteFile(dir+"/a", []byte("old"), 0o600))
 	time.Sleep(60 * time.Millisecond) // so that its stamp has settled
-	must(s.TakeIn(dir))
+	must(s.TakeInImage(dir))
 	f := must(os.OpenFile(dir+"/a", os.O_RDWR, 0))
 	mapped := must(syscall.Mmap(int(f.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
 	copy(mapped, bytes.ToUpper(mapped))
 	check(t, errors.Join(syscall.Munmap(mapped), f.Close()))
-	if got := describe(s, must(s.TakeIn(dir))); got != "a 100600 OLD" {
+	if got := describe(s, must(s.TakeInImage(dir))); got != "a 100600 OLD" {
 		t.Errorf("took in %q", got)
 	}
 }
@@ -284,10 +284,10 @@ func BenchmarkTakeInUnchanged(b *testing.B) {
 	}
 	time.Sleep(time.Second)
 	began := time.Now()
-	must(s.TakeIn(dir))
+	must(s.TakeInImage(dir))
 	first := time.Since(began)
 	for b.Loop() {
-		must(s.TakeIn(dir))
+		must(s.TakeInImage(dir))
 	}
 	b.ReportMetric(first.Seconds(), "s/first")
 }
@@ -297,7 +297,7 @@ func TestPruneKeepsWhatIsNeeded(t *testing.T) {
 	check(t, s.SetName("x", must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))))
 	check(t, os.WriteFile(dir+"/b", []byte("job"), 0o600))
 	time.Sleep(60 * time.Millisecond) // so that its stamp is kept
-	job := must(s.TakeIn(dir))
+	job := must(s.TakeInImage(dir))
 
 	check(t, s.NeededBy(state))
 	if _, err := s.Prune(); err == nil || !s.Has(job) {
@@ -313,7 +313,7 @@ func TestPruneKeepsWhatIsNeeded(t *testing.T) {
 	if freed := must(s.Prune()); freed == 0 || s.Has(job) {
 		t.Errorf("freed %d bytes", freed)
 	}
-	if got := describe(s, must(s.Named("x"))) + ", " + describe(s, must(s.TakeIn(dir))); got != "a 100000 x, b 100600 job" {
+	if got := describe(s, must(s.Named("x"))) + ", " + describe(s, must(s.TakeInImage(dir))); got != "a 100000 x, b 100600 job" {
 		t.Errorf("afterwards: %q", got)
 	}
 }
@@ -334,7 +334,7 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 		s, dir, content := must(Open(t.TempDir())), t.TempDir(), make([]byte, size)
 		check(t, os.WriteFile(dir+"/a", content, 0o600))
 		time.Sleep(100 * time.Millisecond) // so that the file is stamped
-		must(s.TakeIn(dir))
+		must(s.TakeInImage(dir))
 		h := image.Sum(content)
 		must(s.Disk().Read(h))            // which leaves a receipt
 		time.Sleep(20 * time.Millisecond) // a tick of the file system's clock
@@ -344,7 +344,7 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 		if _, err := s.Disk().Read(h); !errors.Is(err, errDamaged) {
 			t.Errorf("reading %d damaged bytes gave the error %v", size, err)
 		}
-		must(s.TakeIn(dir))
+		must(s.TakeInImage(dir))
 		if image.Sum(must(s.Disk().Read(h))) != h {
 			t.Errorf("%d bytes are still damaged", size)
 		}

@@ -1,0 +1,125 @@
+package chip
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/folder"
+)
+
+// errOtherAccount says that the folder server has other rights than this process.
+var errOtherAccount = errors.New("the folder server is another user's")
+
+// A handover is a client's connection to the folder server (folder_server.go), for one folder.
+type handover struct {
+	chip    *Chip
+	dir     *os.File // or nil
+	offer   folder.Offer
+	conn    *net.UnixConn
+	replies *gob.Decoder
+}
+
+// shareWithServer hands a folder to this host's server, and again to each that replaces it.
+func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
+	h := &handover{chip: c, dir: dir, offer: o}
+	if err := h.connect(ctx); err != nil {
+		return SharedFolder{}, err
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	done := make(chan struct{})
+	shared := SharedFolder{h.offer.Folder, func() {
+		cancel()
+		<-done
+	}}
+	go func() {
+		defer close(done)
+		var err error
+		for ; err == nil; err = h.connect(ctx) {
+			h.relay(ctx, report)
+		}
+		if ctx.Err() == nil {
+			report(folder.Report{Failure: err.Error()})
+		}
+	}()
+	return shared, nil
+}
+
+// relay passes reports on until the server or ctx ends, and closes the connection.
+func (h *handover) relay(ctx context.Context, report func(folder.Report)) {
+	conn := h.conn
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for {
+		var next folder.Report
+		if h.replies.Decode(&next) != nil {
+			return
+		}
+		report(next)
+	}
+}
+
+// connect waits for a server for as long as the chip is down, and for a while if it is up.
+func (h *handover) connect(ctx context.Context) error {
+	var reply folderReply
+	var failure error
+	since := time.Now()
+	err := until(ctx, func() bool {
+		reply, failure = h.offerOnce(ctx)
+		if failure != nil && !h.chip.running() {
+			since = time.Now()
+		}
+		return failure == nil || time.Since(since) > cutLimit
+	})
+	switch {
+	case err != nil:
+		return err
+	case failure != nil:
+		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.chip.folderServer().lastWords())
+	case reply.OtherAccount:
+		err = errOtherAccount
+	case reply.NotServed:
+		err = folder.ErrNotServed
+	case reply.Failure != "":
+		err = errors.New(reply.Failure)
+	default:
+		h.offer.Folder = reply.Folder
+		return nil
+	}
+	h.conn.Close()
+	return err
+}
+
+// offerOnce leaves the connection open unless it fails.
+func (h *handover) offerOnce(ctx context.Context) (reply folderReply, _ error) {
+	if ctx.Err() != nil {
+		return reply, ctx.Err()
+	}
+	conn, err := atFolderSocket(h.chip, func(address *net.UnixAddr) (*net.UnixConn, error) { return net.DialUnix("unix", nil, address) })
+	if err != nil {
+		return reply, err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var rights []byte
+	if h.dir != nil {
+		rights = unix.UnixRights(int(h.dir.Fd()))
+	}
+	h.conn, h.replies = conn, gob.NewDecoder(conn)
+	_, _, err = conn.WriteMsgUnix([]byte{0}, rights, nil)
+	if err == nil {
+		err = gob.NewEncoder(conn).Encode(folderRequest{folder.OwnAccount(), h.offer})
+	}
+	if err == nil {
+		err = h.replies.Decode(&reply)
+	}
+	if err != nil {
+		conn.Close()
+	}
+	return reply, err
+}

@@ -1,0 +1,237 @@
+package chip
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/folder"
+	"rookery/internal/storage/hostfile"
+)
+
+// Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. A client hands it
+// a folder over a unix socket: one byte with the folder's descriptor, and then a folderRequest. It gets a folderReply, and
+// then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served.
+//
+// The server opens no path that a client or a job names. But descriptors do not outlive it, and a detached job has no client
+// to send them again. So it notes where Linux says that each folder is, and the next server takes that up only if it finds
+// the very same directory there.
+
+const (
+	folderSocket = "folders.socket" // in processes/
+	// folderLinger is how long the chip's cache of a folder stays warm after its last job. Meanwhile its disk cannot be unmounted.
+	folderLinger = time.Minute
+)
+
+type folderRequest struct {
+	// Account is the client's.
+	Account foldermsg.Account
+	Offer   folder.Offer
+}
+
+type folderReply struct {
+	Folder       foldermsg.Folder
+	Failure      string
+	OtherAccount bool
+	NotServed    bool
+}
+
+// A folderRecord is a file in folders/.
+type folderRecord struct {
+	Offer folder.Offer
+	Top   folder.Top
+}
+
+func (c *Chip) folderServer() process { return process(c.path("processes/folders")) }
+
+// FolderServer returns the pid of this host's folder server, or 0.
+func (c *Chip) FolderServer() int { return c.folderServer().pid() }
+
+// serveFolders is the life of a folder server.
+func serveFolders(state string) error {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
+	c, err := Open(state)
+	if err != nil {
+		return err
+	}
+	if err := c.folderServer().claim(); err != nil || c.isDown() {
+		return err
+	}
+	if err := c.checkBuild(); err != nil {
+		return err
+	}
+	listener, err := c.listenForFolders()
+	if err != nil {
+		return err
+	}
+	config := c.folderConfig(len(c.Hosts) > 1)
+	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
+	pool := folder.NewPool(config)
+	records, _ := os.ReadDir(c.path("folders")) // without them, the folders are out of reach until `attach`
+	for _, record := range records {
+		go c.resumeFolder(pool, filepath.Join(c.path("folders"), record.Name()))
+	}
+	go func() {
+		for {
+			conn, err := listener.AcceptUnix()
+			if err != nil {
+				log.Print(err)
+				time.Sleep(time.Second)
+				continue
+			}
+			go serveFolderClient(pool, conn)
+		}
+	}()
+	for isDisowned := c.folderServer().watchClaim(); !isDisowned() && !c.isDown() && !isGone(c.path("processes/"+folderSocket)); {
+		time.Sleep(time.Second)
+	}
+	return nil
+}
+
+// atFolderSocket gives the socket's address, by way of a descriptor, since an address may have only 108 bytes.
+func atFolderSocket[T any](c *Chip, use func(*net.UnixAddr) (T, error)) (none T, _ error) {
+	dir, err := os.Open(c.path("processes"))
+	if err != nil {
+		return none, err
+	}
+	defer dir.Close()
+	return use(&net.UnixAddr{Net: "unix", Name: hostfile.At(int(dir.Fd()), folderSocket)})
+}
+
+func (c *Chip) listenForFolders() (*net.UnixListener, error) {
+	return atFolderSocket(c, func(address *net.UnixAddr) (*net.UnixListener, error) {
+		_ = os.Remove(address.Name) // an earlier server's
+		unix.Umask(0o177)           // so that only the chip's user can connect
+		defer unix.Umask(0o022)
+		return net.ListenUnix("unix", address)
+	})
+}
+
+func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
+	defer conn.Close()
+	dir, err := receiveDescriptor(conn)
+	defer dir.Close()
+	var request folderRequest
+	if err != nil || gob.NewDecoder(conn).Decode(&request) != nil {
+		return
+	}
+	replies := gob.NewEncoder(conn)
+	if request.Account != folder.OwnAccount() {
+		_ = replies.Encode(folderReply{OtherAccount: true}) // or else the client has gone
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, conn) // an error is an end too
+	}()
+	reports := folder.NewReports()
+	share, err := pool.Share(ctx, dir, request.Offer, reports.Add)
+	dir.Close()
+	if err != nil {
+		_ = replies.Encode(folderReply{Failure: err.Error(), NotServed: err == folder.ErrNotServed}) // likewise
+		return
+	}
+	defer share.Close()
+	for err = replies.Encode(folderReply{Folder: share.Folder}); err == nil; {
+		select {
+		case report := <-reports:
+			err = replies.Encode(report)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// receiveDescriptor returns nil if the first byte comes with none.
+func receiveDescriptor(conn *net.UnixConn) (*os.File, error) {
+	control := make([]byte, unix.CmsgLen(4))
+	_, size, flags, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
+	if err == nil && flags&unix.MSG_CTRUNC != 0 {
+		return nil, unix.EMFILE
+	} else if err != nil || size == 0 {
+		return nil, err
+	}
+	header, data, _, err := unix.ParseOneSocketControlMessage(control[:size])
+	if err != nil {
+		return nil, err
+	}
+	fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
+	if err != nil || len(fds) == 0 {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fds[0]), "a client's folder"), nil
+}
+
+func (c *Chip) folderRecordPath(f foldermsg.Folder) string {
+	return c.path(fmt.Sprintf("folders/%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
+}
+
+func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
+	var text bytes.Buffer
+	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
+	if old, _ := os.ReadFile(c.folderRecordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
+		_ = os.Mkdir(c.path("folders"), 0o700) // if it is missing still, the write says so
+		err = replaceFile(c.folderRecordPath(o.Folder), text.String())
+	}
+	if err != nil {
+		log.Printf("the next server will not find %s until a client attaches: %v", top.Path, err)
+	}
+}
+
+func (c *Chip) forgetFolder(f foldermsg.Folder, failure error) {
+	if failure != nil {
+		log.Print(failure)
+		return
+	}
+	os.Remove(c.folderRecordPath(f))
+}
+
+// resumeFolder serves a folder that an earlier server had, until the chip says that no job has it.
+func (c *Chip) resumeFolder(pool *folder.Pool, path string) {
+	var record folderRecord
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&record)
+	}
+	if err == nil {
+		err = record.share(pool)
+	}
+	if err != nil {
+		log.Printf("the folder %q is out of reach until a client attaches: %v", record.Top.Path, err)
+		os.Remove(path)
+	}
+}
+
+func (r folderRecord) share(pool *folder.Pool) error {
+	dir, err := hostfile.OpenReal(r.Top.Path, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	found, err := folder.Identify(dir)
+	if err != nil {
+		return err
+	} else if found.ID != r.Top.ID {
+		return errors.New("another directory is there now")
+	}
+	share, err := pool.Share(context.Background(), dir, r.Offer, func(folder.Report) {})
+	if err != nil {
+		return err
+	}
+	share.Close()
+	return nil
+}

@@ -1,0 +1,141 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/folder"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// A SharedFolder is a folder of this machine's that the chip's jobs can be given.
+type SharedFolder struct {
+	Folder foldermsg.Folder
+	// Close says that this client has no more need of it.
+	Close func()
+}
+
+// ShareFolder has an open directory served to the chip. The arguments are those of folder.Pool.Share, and dir must stay open until Close.
+//
+// On a host of a chip that stays up, that host's folder server does it, and goes on without this process for as long as a
+// job has the folder. Anywhere else this process does it, and so it does if that server has other rights than it has itself.
+func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
+	if !c.IsOutside() && !c.Fleeting {
+		shared, err := c.shareWithServer(ctx, dir, o, report)
+		if err != errOtherAccount {
+			return shared, err
+		}
+	}
+	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.folderConfig(!c.IsTemporary())))
+	share, err := pool.(*folder.Pool).Share(ctx, dir, o, report)
+	if err != nil {
+		return SharedFolder{}, err
+	}
+	return SharedFolder{share.Folder, share.Close}, nil
+}
+
+// ownPools has this process's *folder.Pool for each chip, by its state folder.
+var ownPools sync.Map
+
+func (c *Chip) folderConfig(ahead bool) folder.Config {
+	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock, Ahead: ahead}
+	if !c.IsTemporary() { // whose account is 0, so that the gateway is the first kernel to start
+		config.Account, config.Ledgers = folder.OwnAccount(), c.ledgerFolder
+	}
+	return config
+}
+
+// ledgerFolder does not depend on the environment or on the state folder, so that any server of this user's on this machine
+// finds what the last one has done. Where another user has taken its name, or there is no /var/tmp, it is in the store.
+func (c *Chip) ledgerFolder() (string, error) {
+	const abandoned = 30 * 24 * time.Hour
+	dir := fmt.Sprint("/var/tmp/rookery-ledgers-", os.Geteuid())
+	now := time.Now()
+	if hostfile.MakePrivate(dir) != nil || os.Chtimes(dir, now, now) != nil {
+		dir = filepath.Join(c.Store.Scratch(), "ledgers")
+		if err := hostfile.MakePrivate(dir); err != nil {
+			return "", err
+		}
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && now.Sub(info.ModTime()) > abandoned {
+			os.Remove(filepath.Join(dir, e.Name()))
+		}
+	}
+	return dir, err
+}
+
+// JobFiles is where the files go that are made or fetched for a job. Those of a temporary chip end with it.
+func (c *Chip) JobFiles() store.ForFolders {
+	if c.Fleeting {
+		return store.ForFolders{Store: c.Store.Private(c.State), Unsynced: true}
+	}
+	return c.ForFolders()
+}
+
+// contents implements folder.Contents.
+type contents struct {
+	store.ForFolders
+	chip *Chip
+}
+
+// Secure puts the files in a tree, since trees are what hosts keep track of.
+func (c contents) Secure(ctx context.Context, files []image.Entry) error {
+	if c.chip.Fleeting {
+		return nil
+	}
+	var b image.Builder
+	for _, f := range files {
+		if err := b.Add(f.Content.String(), image.Entry{Mode: image.Regular | 0o400, Size: f.Size, Content: f.Content}); err != nil {
+			return err
+		}
+	}
+	tree, err := c.PutTree(&b)
+	if err != nil {
+		return err
+	}
+	return c.chip.Secure(ctx, tree)
+}
+
+// gatewayLink implements folder.Link.
+type gatewayLink struct{ *instance.Attachment }
+
+func (c *Chip) dialGateway(ctx context.Context, account foldermsg.Account) (folder.Link, error) {
+	a, err := instance.Attach(ctx, c.Instances(), account.Gateway(c.Kernels()), instance.AnyInstance)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.CheckSame(); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return gatewayLink{a}, nil
+}
+
+func (l gatewayLink) Send(ctx context.Context, message any) error {
+	return asFolderError(l.Attachment.Send(ctx, codec.Append(nil, message)))
+}
+
+func (l gatewayLink) Receive(ctx context.Context) (any, error) {
+	message, err := node.ReadAsClient(func() ([]byte, error) { return l.Recv(ctx) })
+	return message, asFolderError(err)
+}
+
+func asFolderError(err error) error {
+	if errors.Is(err, instance.ErrExpired) {
+		return folder.ErrExpired
+	}
+	return err
+}

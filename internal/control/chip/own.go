@@ -1,0 +1,56 @@
+package chip
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"rookery/internal/storage/folder"
+	"rookery/internal/storage/store"
+)
+
+// ownFolders implements folder.OwnFolders.
+type ownFolders struct{}
+
+func (ownFolders) IsOwn(dir string) bool               { return IsState(dir) || store.IsStore(dir) }
+func (ownFolders) ForgedByName(dir, name string) bool  { return store.MakesStore(dir, name) }
+func (ownFolders) IsTrustedName(name string) bool      { return isDescriptionName(name) }
+func (ownFolders) ForgedByFile(name, file string) bool { return MakesState(name, file) }
+
+// trustedFolders lists the chip's state, and those parts of its store and of that store's other chips that it can find.
+func (c *Chip) trustedFolders() []string {
+	others := slices.DeleteFunc(c.Store.Users(), func(dir string) bool { return !IsState(dir) })
+	return slices.Concat([]string{c.State}, c.Store.Parts(), others)
+}
+
+// FolderLimits keeps the chip's own files from a job, should they be in its folders.
+func (c *Chip) FolderLimits() (limits folder.Limits) {
+	for _, dir := range c.trustedFolders() {
+		limits.Hide(dir)
+	}
+	if c.KeyFile != "" {
+		limits.Hide(c.KeyFile)
+	}
+	return limits
+}
+
+// CheckNotOwn fails for a real path that is, or is inside, a state folder or a part of a store.
+func (c *Chip) CheckNotOwn(real string) error {
+	var trusted []os.FileInfo
+	for _, dir := range c.trustedFolders() {
+		if info, err := os.Stat(dir); err == nil {
+			trusted = append(trusted, info)
+		}
+	}
+	for dir, below := real, ""; ; dir, below = filepath.Dir(dir), filepath.Base(dir) {
+		info, _ := os.Stat(dir) // nil is the same file as no other
+		isTrusted := slices.ContainsFunc(trusted, func(other os.FileInfo) bool { return os.SameFile(info, other) })
+		if isTrusted || IsState(dir) || store.IsStore(dir) && (below == "" || store.IsPart(below)) {
+			return fmt.Errorf("a job cannot be given %s to write, since %s is Rookery's own: use a folder outside it", real, dir)
+		}
+		if dir == "/" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+)
+
+// A Mount shows the job a folder of the host.
+type Mount struct {
+	Host string
+	// Guest is an absolute path. If it is empty it is Host's own.
+	Guest    string
+	ReadOnly bool
+}
+
+// ParseMount reads HOST[:GUEST][:ro].
+func ParseMount(text string) (m Mount, _ error) {
+	rest, writable := strings.CutSuffix(text, ":rw")
+	if !writable {
+		rest, m.ReadOnly = strings.CutSuffix(rest, ":ro")
+	}
+	m.Host = rest
+	if colon := strings.LastIndex(rest, ":/"); colon >= 0 {
+		m.Host, m.Guest = rest[:colon], rest[colon+1:]
+	} else if _, err := os.Stat(rest); err != nil && strings.Contains(rest, ":") {
+		return m, errors.New("write HOST[:GUEST][:ro], where GUEST begins with a slash")
+	}
+	if m.Host == "" {
+		return m, errors.New("write HOST[:GUEST][:ro], where HOST is a folder")
+	}
+	return m, nil
+}
+
+// resolveMount returns m with a real path for Host, and a clean and absolute one for Guest.
+func (s *session) resolveMount(m Mount) (_ Mount, err error) {
+	if m.Guest == "" { // it is what the user calls the folder, links and all
+		m.Guest, err = hostfile.Abs(m.Host)
+		if err != nil {
+			return m, fmt.Errorf("--mount: %w", err)
+		}
+	}
+	m.Guest = path.Clean(m.Guest)
+	m.Host, err = s.resolveFolder(m.Host, !m.ReadOnly)
+	switch {
+	case errors.Is(err, unix.ENOTDIR):
+		return m, fmt.Errorf("--mount: %s is not a folder: mount the one that holds it", m.Host)
+	case err != nil:
+		return m, fmt.Errorf("--mount: %w", err)
+	case m.Guest == "/":
+		return m, errors.New("--mount: nothing can be mounted at /: give a root with --image")
+	}
+	return m, nil
+}
+
+// placeFolders adds the job's folders to the mounts of its Start.
+func (s *session) placeFolders(root *image.Tree) error {
+	var mounts []message.Mount
+	for _, m := range s.job.Mounts {
+		m, err := s.resolveMount(m)
+		if err != nil {
+			return err
+		}
+		mounts = append(mounts, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Dir: m.Host})
+	}
+	if s.job.Dir != "" {
+		dir, err := s.resolveFolder(s.job.Dir, true)
+		if err != nil {
+			return fmt.Errorf("--dir: %w", err)
+		}
+		s.start.Dir, s.jobPath = dir, path.Join(displacedFolders, dir)
+		if isFreePath(dir, root, mounts) {
+			s.jobPath = dir
+		}
+		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: s.jobPath, Dir: dir})
+	}
+	for _, m := range mounts {
+		given := m.Guest
+		m.Guest = s.throughJobLink(m.Guest)
+		if m == (message.Mount{Guest: s.jobPath, Dir: s.start.Dir}) {
+			continue
+		}
+		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir != "" }) {
+			return fmt.Errorf("--mount: two folders cannot both be %s", given)
+		}
+		s.start.Mounts = append(s.start.Mounts, m)
+	}
+	slices.SortStableFunc(s.start.Mounts, func(a, b message.Mount) int { return cmp.Compare(len(a.Guest), len(b.Guest)) })
+	if s.job.Dir == "" && s.job.Cwd == "" {
+		s.start.Cwd = ownPlaceIn(s.start.Mounts)
+	}
+	return nil
+}
+
+// displacedFolders comes before the host's path of a --dir, where that means something else to the job.
+const displacedFolders = "/folders"
+
+// isFreePath reports whether a folder can appear at its real path, and hide nothing of the image's, the chip's or another mount's.
+func isFreePath(dir string, root *image.Tree, others []message.Mount) bool {
+	within := func(outer string) bool { return hostfile.Within(dir, outer) }
+	if slices.Contains([]string{"/", "/root", "/tmp", "/var", "/var/tmp", "/dev/shm"}, dir) {
+		return false
+	}
+	if slices.ContainsFunc([]string{"/dev", "/host", "/job", "/proc", "/sys", displacedFolders}, within) && !within("/dev/shm") {
+		return false
+	}
+	for _, m := range others {
+		if within(m.Guest) && (m.Guest != m.Dir || m.Guest == dir && m.ReadOnly) {
+			return false
+		}
+	}
+	for above := dir; above != "/"; above = path.Dir(above) {
+		node, exists := root.Find(above[1:])
+		if !exists {
+			continue
+		}
+		if root.Mode(node).Type() != image.Dir {
+			return false
+		}
+		if _, count := root.Children(node); above == dir && count > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// throughJobLink replaces /job, if that is a link, at the start of a clean path.
+func (s *session) throughJobLink(guest string) string {
+	if s.jobPath == "" || !hostfile.Within(guest, "/job") {
+		return guest
+	}
+	return s.jobPath + strings.TrimPrefix(guest, "/job")
+}
+
+// jobPathOf returns where /job leads in a job that another client has started, or "" if it is no link.
+func jobPathOf(start message.Start) string {
+	displaced := path.Join(displacedFolders, start.Dir)
+	if start.Dir != "" && slices.ContainsFunc(start.Mounts, func(m message.Mount) bool { return m.Guest == displaced && m.Dir == start.Dir }) {
+		return displaced
+	}
+	return start.Dir
+}
+
+// ownPlaceIn returns the job's path for this process's working directory, or "" if no mount has that.
+func ownPlaceIn(mounts []message.Mount) (place string) {
+	here, err := filepath.EvalSymlinks("/proc/self/cwd")
+	if err != nil {
+		return ""
+	}
+	nearest := ""
+	for _, m := range mounts {
+		if rest, _ := filepath.Rel(m.Dir, here); m.Dir != "" && filepath.IsLocal(rest) && len(m.Dir) > len(nearest) {
+			nearest, place = m.Dir, path.Join(m.Guest, rest)
+		}
+	}
+	return place
+}

@@ -1,0 +1,170 @@
+package folder
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
+)
+
+func TestAListingHasTheHostsAttributes(t *testing.T) {
+	g := serving(t, "echo text >b; chmod 640 b; touch -d @1000.5 b; ln b c; ln -s 'no where' a; mkdir d")
+	l := g.list(".")
+	expect(t, "the names", namesIn(l), "a b c d")
+	expect(t, "whole", l.Whole, true)
+	b := l.Entries[1].Stat
+	expect(t, "the file", [4]int64{int64(b.Mode), int64(b.Links), b.Size, b.Mtime}, [4]int64{unix.S_IFREG | 0o640, 2, 5, 1000.5e9})
+	expect(t, "its other name", l.Entries[2].Stat.ID, b.ID)
+	expect(t, "the link", l.Entries[0].Stat.Target, "no where")
+	expect(t, "a second listing", namesIn(g.list(".")), "")
+}
+
+func TestALongListingComesInParts(t *testing.T) {
+	g := serving(t, "seq 5000 | xargs touch")
+	first := g.list(".")
+	last := g.receive().(foldermsg.Listing)
+	expect(t, "the parts", [2]bool{first.More, last.More}, [2]bool{true, false})
+	expect(t, "the names", len(first.Entries)+len(last.Entries), 5000)
+}
+
+func TestTheHostsChangesAreReported(t *testing.T) {
+	for script, want := range map[string]string{
+		"echo more >>d/a":                    "a",
+		"rm d/a":                             "-a",
+		"mv d/a b":                           "b -a",
+		"mv d e; : >e/new":                   "e -d new",
+		"echo through its other name >../to": "linked",
+	} {
+		t.Run(script, func(t *testing.T) {
+			g := serving(t, "mkdir d; echo >d/a; echo >linked; ln linked ../to")
+			g.list(".")
+			g.list("d")
+			g.host(script)
+			expect(t, "the news", g.news(), want)
+		})
+	}
+}
+
+func TestAChangeIsReportedUnasked(t *testing.T) {
+	g := serving(t, ":")
+	g.list(".")
+	g.host("mkdir new")
+	expect(t, "the notice", namesIn(g.receive().(foldermsg.Listing)), "new")
+}
+
+func TestTheChipsOwnChangesAreNotEchoed(t *testing.T) {
+	g := serving(t, "echo old >old")
+	g.list(".")
+	create := g.creating("a", unix.S_IFREG|0o666)
+	g.succeed(create, writing(foldermsg.Write, following(create), 0, "text"))
+	g.succeed(g.naming(foldermsg.Rename, "a", "b"), g.removing("old"))
+	expect(t, "the news", g.news(), "")
+}
+
+func TestLostEventsAreMadeUpFor(t *testing.T) {
+	g := serving(t, "mkdir d")
+	g.list("d")
+	w := g.share.server.watcher
+	w.mu.Lock()
+	clear(w.dirs)
+	g.host(": >d/new")
+	w.noteLocked(-1, unix.IN_Q_OVERFLOW, "")
+	w.mu.Unlock()
+	expect(t, "the news", g.news(), "new")
+}
+
+// Only the first store to a page moves the file's times, and none causes an event.
+func TestAStoreThroughAMappingIsFound(t *testing.T) {
+	g := serving(t, "printf old >a")
+	f, err := os.OpenFile(g.dir+"/a", os.O_RDWR, 0)
+	g.check(err)
+	defer f.Close()
+	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_WRITE, unix.MAP_SHARED)
+	g.check(err)
+	defer unix.Munmap(mapped)
+	copy(mapped, "one")
+	g.list(".")
+	before := g.fetch("a").Stat
+	copy(mapped, "two")
+	expect(t, "the news", g.news(), "a")
+	after := g.fetch("a").Stat
+	expect(t, "the bytes", after.Content, image.Sum([]byte("two")))
+	expect(t, "the same version", after.Version == before.Version, false)
+}
+
+func TestFetchedBytesAreInTheStore(t *testing.T) {
+	g := serving(t, "seq 1000000 >a; mkfifo pipe")
+	data, err := g.store.Disk().Read(g.fetch("a").Stat.Content)
+	g.check(err)
+	expect(t, "the bytes are the file's", string(data) == g.host("cat a"), true)
+	expect(t, "a FIFO", g.fetch("pipe").Errno, abi.Errno(unix.ESTALE))
+}
+
+func TestFetchingAheadGivesEverything(t *testing.T) {
+	g := newGateway(t, "mkdir -p d/e; printf deep >d/e/a")
+	g.ahead = true
+	g.serve()
+	ask[foldermsg.Checked](g, foldermsg.Check{Question: 1})
+	expect(t, "the names", namesIn(g.notices...), "d e a")
+	expect(t, "the bytes", g.notices[2].Entries[0].Stat.Content, image.Sum([]byte("deep")))
+}
+
+func TestAWrongClockGivesOneOffset(t *testing.T) {
+	g := newGateway(t, "touch -d @10000 a")
+	g.skew = time.Hour
+	shown := g.serve().list(".").Entries[0].Stat.Mtime
+	expect(t, "the time on the chip", time.Duration(shown).Round(100*time.Second), 13600*time.Second)
+	copied := g.creating("b", unix.S_IFREG|0o644)
+	copied.Mtime = shown
+	g.succeed(copied)
+	expect(t, "a copy's time on the host", g.host("stat -c %.9Y b"), "10000.000000000\n")
+}
+
+func TestNothingOutsideTheFolderIsReached(t *testing.T) {
+	const describe = "cd ../out; stat -c '%n %a %.9Y' . *; cat *"
+	g := serving(t, "mkdir ../out; echo secret >../out/file; ln -s ../out dir; ln -s ../out/file link")
+	before := g.host(describe)
+	for _, name := range []string{"dir/file", "../out/file", "link", g.dir + "/../out/file"} {
+		expect(t, "the bytes of "+name, g.fetch(name).Stat.Content, image.Hash{})
+		g.change(&foldermsg.Change{Op: foldermsg.SetAttributes, File: g.target(name), Sets: foldermsg.SetsMode | foldermsg.SetsMtime})
+		g.change(writing(foldermsg.Append, g.target(name), 7, "job"))
+		g.change(g.removing(name))
+	}
+	for _, name := range []string{"dir", "..", "dir/."} {
+		expect(t, "the names in "+name, namesIn(g.list(name)), "")
+		g.change(g.creating(name+"/new", unix.S_IFDIR|0o755))
+	}
+	expect(t, "what is outside", g.host(describe), before)
+}
+
+func TestRookerysOwnFilesAreKeptFromJobs(t *testing.T) {
+	g := newGateway(t, "mkdir -p way/state other; : >other/.own; echo key >key; echo report >report; printf forged >draft")
+	g.limits.Hide(g.dir + "/way/state")
+	g.limits.Hide(g.dir + "/key")
+	g.limits.Fix(g.dir + "/report")
+	g.serve()
+	expect(t, "the names", namesIn(g.list("."), g.list("way"), g.list("other")), "draft report way")
+	expect(t, "the key", g.fetch("key").Stat.Content, image.Hash{})
+	for _, c := range []*foldermsg.Change{
+		g.removing("key"), g.removing("report"), g.removing("way/state"), g.naming(foldermsg.Rename, "way", "moved"),
+		g.naming(foldermsg.Link, "report", "alias"), g.naming(foldermsg.Rename, "draft", "report"),
+		g.naming(foldermsg.Rename, "draft", "trusted"), g.creating(".own", unix.S_IFREG), g.creating("trusted", unix.S_IFLNK),
+	} {
+		g.refuse(c, unix.EPERM)
+	}
+	g.succeed(g.creating("trusted", unix.S_IFREG|0o644))
+	for _, c := range []*foldermsg.Change{
+		writing(foldermsg.Write, g.target("report"), 0, "job"), writing(foldermsg.Write, g.target("trusted"), 0, "forged"),
+		{Op: foldermsg.SetAttributes, File: g.target("way"), Sets: foldermsg.SetsMode, Mode: 0o777},
+	} {
+		expect(t, "the problem names "+c.File.Path, strings.Contains(g.change(c).Problem, c.File.Path), true)
+	}
+	g.wantFiles("draft:forged key:key report:report")
+	expect(t, "the mode", g.host("stat -c %a way"), "755\n")
+}
