@@ -222,3 +222,17 @@ func TestDevTTYIsNoSecondTerminal(t *testing.T) {
 	s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", append([]string{"-c", `exec "$@" >/dev/tty`, "sh"}, job.Args...)...))
 	s.ends(0)
 }
+
+func TestKeysThatAreQuotedInAnUnfinishedLineAreInput(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	run(t, on(t, chip, "fault", "pause", "0-2")) // so that the job starts only after the keys
+	s, _ := beginOnTerminal(t, on(t, chip, "exec", "sh", "-c", "echo ready; echo $(od -An -tx1) came."))
+	s.enter("1\ra\x16\x04\x16\x03z\x16\x04")
+	s.await("z^\b^D")
+	run(t, on(t, chip, "fault", "resume", "0-2"))
+	s.await("ready")
+	s.enter("\r\x04")
+	s.await("31 0a 61 04 03 7a 04 0a came.")
+	s.ends(0)
+}

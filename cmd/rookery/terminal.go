@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"os/signal"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -48,7 +47,7 @@ func lendTerminal(job *client.Job) (restore func()) {
 		mu.Lock()
 		defer mu.Unlock()
 		if fd := int(os.Stdin.Fd()); !taken {
-			taken, typed = true, readTypedLines(fd)
+			taken, typed = true, readTypedAhead(fd)
 			_, _ = term.MakeRaw(fd) // it fails if the terminal has gone
 		}
 		return typed
@@ -81,50 +80,6 @@ func lendTerminal(job *client.Job) (restore func()) {
 			_ = unix.IoctlSetTermios(int(os.Stdin.Fd()), unix.TCSETS, found) // it fails if the terminal has gone
 		}
 	}
-}
-
-// isBeingTaken reports whether modes are those that another client's readTypedLines has set, on its way to raw ones.
-func isBeingTaken(modes *unix.Termios) bool {
-	return modes.Cc[unix.VEOF] == 0 && modes.Lflag&unix.ISIG == 0
-}
-
-// readTypedLines returns the keys of the lines that wait in a terminal. Linux keeps an end of file as a zero byte, which would
-// pass for input once the terminal is raw. So those that are there are read as lines, and any later one stays the key that it was.
-func readTypedLines(fd int) (keys []byte) {
-	const endOfFile, quote, queueSize = 4, 'V' & 0x1f, 4096
-	// special are the keys that mean something to the job's terminal. One that is inside a line was quoted, and must be again.
-	const special = "\x03\x04\n\r\x11\x12\x13\x15\x16\x17\x1a\x1c\x7f"
-	modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
-	if err != nil || modes.Lflag&unix.ICANON == 0 {
-		return nil
-	}
-	edited, _ := unix.IoctlGetInt(fd, unix.TIOCINQ) // so many bytes are in lines that were typed while every key had its meaning
-	modes.Cc[unix.VEOF], modes.Lflag = 0, modes.Lflag&^unix.ISIG
-	if unix.IoctlSetTermios(fd, unix.TCSETS, modes) != nil {
-		return nil
-	}
-	for line, taken := make([]byte, queueSize), 0; taken < queueSize; {
-		waiting := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
-		if _, err := unix.Poll(waiting, 0); err == unix.EINTR {
-			continue
-		} else if waiting[0].Revents != unix.POLLIN {
-			break
-		}
-		n, err := unix.Read(fd, line)
-		if err != nil {
-			break
-		}
-		for i, key := range line[:n] {
-			if i < edited && strings.IndexByte(special, key) >= 0 && (key != '\n' || i < n-1) {
-				keys = append(keys, quote)
-			}
-			keys = append(keys, key)
-		}
-		if edited, taken = edited-n, taken+max(n, 1); n == 0 || line[n-1] != '\n' {
-			keys = append(keys, endOfFile)
-		}
-	}
-	return keys
 }
 
 func terminalSize() message.Size {

@@ -19,7 +19,7 @@
 
 **Cost.** A job that has made its terminal raw by then gets the Ctrl-V too, as it was typed.
 
-**Still open.** The same in a line that is not yet ended when the job starts (test/open/n56-quoted-ctrl-d-is-lost). Linux tells neither its bytes nor its length until the terminal is raw, and by then a Ctrl-D that was typed
+**Left open at first, and [fixed since](../standard-streams.md).** The same in a line that is not yet ended when the job starts. Linux tells neither its bytes nor its length until the terminal is raw, and by then a Ctrl-D that was typed
 just after the switch looks the same as one that was quoted before. To quote those too would now and then lose a true end of input, and leave the job waiting, which is worse.
 
 **Attack.** An independent attack pasted lines behind the command, while the user's shell had the terminal raw. Linux makes one line of those and gives no key in it a meaning. Now so does the job, where before a return ended a line. They are echoed again as quoted keys.
