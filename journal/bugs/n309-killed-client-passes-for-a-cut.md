@@ -1,4 +1,4 @@
-# n309: a client that is killed with unread output passes for one that is cut off (open)
+# n309: a client that is killed with unread output passes for one that is cut off
 
 **How it showed.** Clients were killed while their jobs wrote without a pause, or after they had been stopped. Many of those that reached their kernel over TCP were not missed within 15 s, where an idle one is after 2 s.
 Their jobs count them as slow readers for two minutes, and so wait once they have written 1 MiB. Nothing is lost, and `attach` takes the job at once.
@@ -7,6 +7,9 @@ Their jobs count them as slow readers for two minutes, and so wait once they hav
 
 **Cause.** Linux resets a connection that is closed with unread bytes. A host takes a reset for a broken network (`joinClient`), since a firewall or a router sends the same.
 
-**Still open.** No fix was tried. To take a reset for a death would end the attachments of living clients, which is worse. It would take a second connection from each client, on which nothing is ever sent to it.
+**Fix.** To take a reset for a death would end the attachments of living clients. So each tunnel has a second connection beside it, on which the client is sent nothing, and which a death therefore closes in good order (instance/liveness.go).
+A client that lives writes a byte before it closes that one, so a tunnel that it gives up behind a cut is no death.
 
-**Test.** [test/open](../../test/open/n309-killed-client-passes-for-a-cut) expects it.
+**Cost.** One more TLS handshake for each tunnel, off the critical path. A client that dies before that is done still counts as silent.
+
+**Test.** `TestStreamsFromOutside`.

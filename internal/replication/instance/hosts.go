@@ -67,6 +67,9 @@ type request struct {
 	Lane       replica.Lane
 	Direct     bool    // the trunk passes through no relay
 	Faults     *Faults // if set, they are for the host, and there is no tunnel
+	// Tunnel names an attachment's tunnel. With Liveness, the connection only shows whether that one's client lives.
+	Tunnel   string
+	Liveness bool
 	// Relay, if set, is a host to whose port the connection is to be joined.
 	Relay *int
 	// From is the host that has dialled the connection: the relay, if there is one.
@@ -353,6 +356,8 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 		return
 	case req.Trunk && req.Lane >= 0 && req.Lane < replica.Lanes:
 		defer x.serveTrunk(far, req)
+	case req.Liveness:
+		defer serveLiveness(far, req.Tunnel)
 	case req.Membership:
 		defer writeJSON(far, c.Membership().Decrees()) // the caller notices
 	case req.Faults != nil:
@@ -367,7 +372,9 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 		answer.Error = err.Error()
 	}
 	_ = writeJSON(far, answer) // if it fails, so will the tunnel
-	if _ = far.SetDeadline(time.Time{}); near != nil && req.Client {
+	if _ = far.SetDeadline(time.Time{}); near != nil && req.Tunnel != "" {
+		joinNamedClient(ctx, req.Tunnel, near, far)
+	} else if near != nil && req.Client {
 		joinClient(ctx, near, far)
 	} else if near != nil {
 		join(near, far)

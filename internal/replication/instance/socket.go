@@ -139,11 +139,10 @@ func (c Chip) dial(ctx context.Context, id int, r role) (net.Conn, error) {
 
 func (c Chip) connect(ctx context.Context, id int, r role) (net.Conn, error) {
 	if !c.IsLocal(id) {
-		req := request{Instance: id, Client: r == roleClient}
-		if req.Client {
-			req.Patience = clientPatience
+		if r == roleClient {
+			return c.callAsClient(ctx, id)
 		}
-		return c.callHost(ctx, c.HostOf(id), req)
+		return c.callHost(ctx, c.HostOf(id), request{Instance: id})
 	}
 	dir, err := c.openSockets()
 	if err != nil {
