@@ -29,7 +29,7 @@ That wait can be interrupted, and goes on where it was. While a client with anot
 **Cost.** A mapping of any part takes all of the file into the chip's memory until stdin is closed, or fails with `ENOMEM`. It does not follow what the host writes there later. As on Linux, epoll now refuses the file.
 More programs now seek in it, such as `wc -c` and `tail`, and so end with 125 if the job is given another input by `attach`.
 
-**Still open.** [test/open/n189](../../test/open/n189-redirected-output-is-a-pipe): a stdout or stderr that is a file is a pipe in every way, and a seek fails with `ESPIPE`. That was thought through and not built. A write returns once it is in the transcript, which the next client is given from its start,
+**Left open at first, and [fixed since](../standard-streams.md):** a stdout or stderr that is a file is a pipe in every way, and a seek fails with `ESPIPE`. That was thought through and not built. A write returns once it is in the transcript, which the next client is given from its start,
 and that client may have a pipe, or a file that others append to. A program that finds that it can seek goes back to mend a header, as `zip` does, where it now streams. Its output could then not be given to such a client at all,
 so a job that now outlives its client would lose it. For stdin the like costs only a run, since the input is still on the host. To keep the whole output on the chip as a file would end streaming, and bound its size.
 A stdin from the host's `/proc` is a pipe too, and `/proc/self/fd/0` names every stdin as one. What has been read ahead stays as it was read, and once the end has been met the file grows no more.

@@ -12,7 +12,9 @@
 
 **Cost.** A signal, a kill or a revoke waits for the round trip, or for five seconds if the client is stopped: `rookery kill` then ends such a process with 137, not 143. After those five, or with no client, the call still gives the last size that was known: nobody can tell it a better one. The call's checkpoint has one more field.
 
-**Still open.** [test/open/n261](../../test/open/n261-absent-client-leaves-an-old-size) shows the old size, with no client and with a stopped one. Only a client can see the file.
-To wait for one instead would hold up every detached job that so much as looks at its stdin, and was not tried.
+**Second fix.** After the five seconds the call now lets the signal in and begins again, so a stopped client no longer causes an old size (`TestASignalDoesNotMakeTheSizeOfStdinStale`).
+
+**Still open.** [test/open/n261](../../test/open/n261-absent-client-leaves-an-old-size) shows the old size with no client. Only a client can see the file.
+To wait for one instead would hold up every detached job that so much as looks at its stdin. [No design avoids both](../standard-streams.md#what-no-design-avoids).
 
 An independent attack measured stdin from four threads under a fast timer, beside an exec and with a client that was stopped for a while, and found nothing.

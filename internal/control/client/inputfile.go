@@ -90,3 +90,33 @@ func (s *session) sendPiece(ctx context.Context, offset int64) {
 	}
 	s.link.send(ctx, piece)
 }
+
+// measureInput answers a Measure. What the job has itself written to the file counts.
+func (s *session) measureInput(ctx context.Context) {
+	answer := func(io.Writer) {
+		now := describeInput(s.job.Stdin)
+		grown := s.input.measured(ctx, now)
+		if grown {
+			go s.input.run(ctx, s.inputFile, true)
+		}
+	}
+	for stream, file := range s.start.OutputFiles {
+		if file != nil && file.IsStdin {
+			s.outputs[stream].afterQueued(answer)
+			return
+		}
+	}
+	answer(nil)
+}
+
+// measured tells the kernel how the file is now, and reports whether it has grown since its end was read.
+func (in *input) measured(ctx context.Context, now message.Source) (grown bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	grown = in.ended && in.cutBy == "" && now.Regular && now.Some
+	if grown {
+		in.ended, in.endSent = false, false
+	}
+	in.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size, Mtime: now.Mtime, More: !in.endSent})
+	return grown
+}

@@ -138,6 +138,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		job.Prepared(&s.job, true)
 	}
 	s.start.OneOutput, s.start.Closed, s.start.Input = s.job.OneOutput, s.job.Closed, describeInput(s.job.Stdin)
+	s.describeOutputs()
 	if job.Detach && hasEnded(s.job.Stdin) {
 		s.start.Input.Some = false
 	}

@@ -19,6 +19,7 @@ import (
 type output struct {
 	mu     sync.Mutex
 	queued []byte
+	steps  []outputStep // among queued, in order
 	// ends is where each stream will be when all that is queued has been written.
 	ends     [message.Streams]int64
 	finished bool
@@ -28,6 +29,14 @@ type output struct {
 	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
 	done  chan struct{}
 	err   error // once done is closed
+}
+
+// An outputStep takes the place of the plain write of the queued bytes from start to end. There may be none.
+type outputStep struct {
+	start, end int
+	edit       message.Edit
+	// answer, if set, replies to a question about where the output goes. It is called even if the output has failed.
+	answer func(w io.Writer)
 }
 
 func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
@@ -47,6 +56,7 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		default: // no other client will come, so this one must see the job through, and bring its files
 			if out.copy(ctx, &s.link, &drain{left: mostDrained, until: time.Now().Add(longestDrain)}) == errDrained {
 				out.end(ctx, &s.link, message.End{Stream: stream, Failure: out.err.Error()})
+				_ = out.copy(ctx, &s.link, io.Discard) // questions still need their answers
 			}
 		}
 	}()
@@ -96,8 +106,19 @@ func isUnixSocket(w io.Writer) bool {
 
 func (out *output) add(d message.Data) {
 	out.mu.Lock()
+	if d.Edit.Kind != message.NoEdit {
+		out.steps = append(out.steps, outputStep{start: len(out.queued), end: len(out.queued) + len(d.Bytes), edit: d.Edit})
+	}
 	out.queued = append(out.queued, d.Bytes...)
 	out.ends[d.Stream] += int64(len(d.Bytes))
+	out.mu.Unlock()
+	nudge(out.added)
+}
+
+// afterQueued has answer called once all that is queued has been written.
+func (out *output) afterQueued(answer func(w io.Writer)) {
+	out.mu.Lock()
+	out.steps = append(out.steps, outputStep{start: len(out.queued), end: len(out.queued), answer: answer})
 	out.mu.Unlock()
 	nudge(out.added)
 }
@@ -130,16 +151,11 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		}
 		out.mu.Lock()
 		batch, out.queued, written, last = out.queued, batch[:0], out.ends, out.finished
+		steps := out.steps
+		out.steps = nil
 		out.mu.Unlock()
-		for rest := batch; len(rest) > 0; {
-			n, err := w.Write(rest)
-			if rest = rest[n:]; errors.Is(err, syscall.EAGAIN) && ctx.Err() == nil {
-				time.Sleep(retryPause)
-			} else if errors.Is(err, syscall.ECONNRESET) && isUnixSocket(w) {
-				return syscall.EPIPE // its reader has left with bytes unread. On a network this may be a failure instead
-			} else if err != nil {
-				return err
-			}
+		if err := writeBatch(w, batch, steps); err != nil {
+			return err
 		}
 		// Each message costs the kernel a commit, so credit goes back in lumps.
 		for stream, offset := range written {
@@ -147,6 +163,51 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 				l.send(ctx, message.Credit{Stream: message.Stream(stream), Bytes: int(owed), Offset: offset})
 				out.told[stream] = offset
 			}
+		}
+	}
+	return nil
+}
+
+func writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
+	done := 0
+	for _, step := range steps {
+		if err == nil {
+			err = writeAll(w, batch[done:step.start])
+		}
+		if step.answer != nil {
+			step.answer(w)
+		} else if err == nil {
+			err = applyEdit(w, step.edit, batch[step.start:step.end])
+		}
+		done = step.end
+	}
+	if err != nil {
+		return err
+	}
+	return writeAll(w, batch[done:])
+}
+
+func applyEdit(w io.Writer, e message.Edit, data []byte) error {
+	if editor, edits := w.(editor); edits {
+		return editor.edit(e, data)
+	}
+	if e.Writes() {
+		return writeAll(w, data)
+	}
+	return nil
+}
+
+func writeAll(w io.Writer, data []byte) error {
+	for len(data) > 0 {
+		n, err := w.Write(data)
+		data = data[n:]
+		switch {
+		case errors.Is(err, syscall.EAGAIN):
+			time.Sleep(retryPause)
+		case errors.Is(err, syscall.ECONNRESET) && isUnixSocket(w):
+			return syscall.EPIPE // its reader has left with bytes unread. On a network this may be a failure instead
+		case err != nil:
+			return err
 		}
 	}
 	return nil

@@ -338,8 +338,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.Fetch:
 		s.sendPiece(ctx, m.Offset)
 	case message.Measure:
-		now := describeInput(s.job.Stdin)
-		s.link.send(ctx, message.Measured{Known: now.Regular, Size: now.Size})
+		s.measureInput(ctx)
+	case message.InspectOutput:
+		s.inspectOutput(ctx, m)
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0

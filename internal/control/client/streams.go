@@ -22,9 +22,18 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 		s.startInput(ctx, greeting, sameFile)
 	}
 	s.broken = make(chan struct{}, 1)
-	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.job.Stdout)
-	if s.outputs[message.Stderr] = s.outputs[message.Stdout]; !s.inOrder() {
-		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.job.Stderr)
+	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.writerFor(message.Stdout, s.job.Stdout, greeting))
+	s.outputs[message.Stderr] = s.outputs[message.Stdout]
+	if !s.inOrder() {
+		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.writerFor(message.Stderr, s.job.Stderr, greeting))
+	}
+}
+
+// describeOutputs tells a new job which of its outputs are files.
+func (s *session) describeOutputs() {
+	s.start.OutputFiles[message.Stdout] = describeOutput(s.job.Stdout, s.job.Stdin)
+	if !s.job.OneOutput {
+		s.start.OutputFiles[message.Stderr] = describeOutput(s.job.Stderr, s.job.Stdin)
 	}
 }
 

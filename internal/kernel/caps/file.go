@@ -41,6 +41,8 @@ type Call struct {
 	// Offset is where a Sized file is to read or write. A Write that appends sets it to where the data
 	// went. The File does not move it on.
 	Offset int64
+	// AtRootOffset says that Offset is that of the root description, and will move on: see HostShared.
+	AtRootOffset bool
 	// Spliced tells a stream to take what fits of a write, and not to wait for room.
 	Spliced bool
 	// Packets are the parts of such a write that were packets in the pipe that they come from.
@@ -122,6 +124,12 @@ type Endless interface {
 // Distant is a Sized file whose bytes come from outside the chip, so that a Read may wait for ever.
 type Distant interface {
 	Distant()
+}
+
+// HostShared is a Distant file whose root description shares its offset with programs on the host.
+type HostShared interface {
+	HostOffset(t *node.Task, c *Call) (int64, error)
+	SetHostOffset(t *node.Task, c *Call, offset int64) error
 }
 
 // Directory is a File that refuses even a read of no bytes, with EISDIR.

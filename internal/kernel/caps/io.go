@@ -44,7 +44,7 @@ func (x *transfer) begin(t *node.Task, d *Description, need Rights, at Position,
 		d.Position.Unlock(t)
 		return abi.EINVAL
 	}
-	x.begun, x.call = true, Call{Flags: d.Flags | flags, Offset: at.Offset}
+	x.begun, x.call = true, Call{Flags: d.Flags | flags, Offset: at.Offset, AtRootOffset: x.holds && !d.Cap.Derived}
 	return nil
 }
 
@@ -72,7 +72,7 @@ func (d *Description) admit(need Rights, at Position, sized bool) error {
 
 func (x *transfer) advance(t *node.Task, count int) {
 	t.Node.Charge(count)
-	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), Caller: x.call.Caller, Spliced: x.call.Spliced, Limit: x.call.Limit}
+	x.call = Call{Flags: x.call.Flags, Offset: x.call.Offset + int64(count), AtRootOffset: x.call.AtRootOffset, Caller: x.call.Caller, Spliced: x.call.Spliced, Limit: x.call.Limit}
 }
 
 func (x *transfer) end(t *node.Task, d *Description, moved bool) {
@@ -295,6 +295,9 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	file, sized := d.File().(Sized)
 	_, endless := file.(Endless)
 	_, distant := file.(Distant)
+	if _, shared := file.(HostShared); shared { // it must hear of every seek
+		distant = false
+	}
 	switch {
 	case s.Whence < abi.SEEK_SET || s.Whence > abi.SEEK_HOLE:
 		return nil, abi.EINVAL
@@ -311,7 +314,7 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	if err := d.takeOffset(t, abi.ERESTARTNOINTR); err != nil {
 		return nil, err
 	}
-	offset, err := s.target(t, d, file)
+	offset, err := s.move(t, d, file)
 	if err == node.ErrWait {
 		return nil, err
 	}
@@ -324,6 +327,24 @@ func (s *Seek) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	d.Offset = offset
 	return offset, nil
+}
+
+// move is target, and keeps the offset of a HostShared file in step with the host's.
+func (s *Seek) move(t *node.Task, d *Description, file Sized) (int64, error) {
+	shared, isShared := file.(HostShared)
+	if !isShared || d.Cap.Derived {
+		return s.target(t, d, file)
+	}
+	offset, err := shared.HostOffset(t, &s.call)
+	if err != nil {
+		return 0, err
+	}
+	d.Offset = offset
+	offset, err = s.target(t, d, file)
+	if err != nil || offset < 0 {
+		return offset, err
+	}
+	return offset, shared.SetHostOffset(t, &s.call, offset)
 }
 
 func (s *Seek) target(t *node.Task, d *Description, file Sized) (int64, error) {

@@ -71,13 +71,37 @@ type EditOpen struct {
 	// ByPath says that the capability was named in a path, and so may be one that O_PATH made.
 	ByPath bool
 
-	ask node.Ask
+	ask  node.Ask
+	call caps.Call
+}
+
+// A Resizable is a regular file that is not of the tree: a job's output.
+type Resizable interface {
+	// EditSpace applies a Resize, an *Allocate or a PunchHole, within the Call's Limit.
+	EditSpace(t *node.Task, c *caps.Call, e Edit) error
+}
+
+// editsSpace reports whether an Edit is one for EditSpace, and returns its limit.
+func editsSpace(e Edit) (limit caps.SizeLimit, is bool) {
+	switch e := e.(type) {
+	case Resize:
+		return e.Limit, true
+	case *Allocate:
+		return e.Limit, true
+	}
+	_, is = e.(PunchHole)
+	return limit, is
 }
 
 // Apply implements caps.Operation.
 func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err := e.refusal(d); err != nil {
 		return nil, err
+	}
+	file, resizable := d.File().(Resizable)
+	if limit, ofSpace := editsSpace(e.Edit); resizable && ofSpace {
+		e.call.Limit = limit
+		return nil, file.EditSpace(t, &e.call, e.Edit)
 	}
 	if h := handleOf(d); h != nil {
 		return edit[any](t, &e.ask, h.opened.Ref, e.Edit)
@@ -90,7 +114,9 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (e *EditOpen) refusal(d *caps.Description) error {
-	_, isRegular := d.File().(*regular)
+	_, inTree := d.File().(*regular)
+	_, resizable := d.File().(Resizable)
+	isRegular := inTree || resizable
 	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
 	switch e.Edit.(type) {
 	case Resize:
@@ -106,7 +132,7 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	case AddSeals:
 		if !mayWrite {
 			return abi.EPERM
-		} else if !isRegular {
+		} else if !inTree {
 			return abi.EINVAL
 		}
 	}

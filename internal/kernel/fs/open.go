@@ -256,7 +256,7 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		rights |= p.via.Rights & caps.MayMap
 	}
 	derive := caps.Reopen{Rights: rights, Flags: flags}
-	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
+	if flags&abi.O_TRUNC != 0 && (p.found.Type == abi.S_IFREG || p.found.Type == foreign) {
 		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
 	}
 	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
@@ -269,6 +269,9 @@ type truncateAndDerive struct {
 }
 
 func (op *truncateAndDerive) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if _, resizable := d.File().(Resizable); !resizable && handleOf(d) == nil { // O_TRUNC does nothing to a pipe or the like
+		return op.derive.Apply(t, d)
+	}
 	if _, err := op.truncate.Apply(t, d); err != nil {
 		return nil, err
 	}

@@ -175,6 +175,8 @@ func (c *client) receive(n *node.Node, m any) {
 		j.streams.stdin.consumed(n, m.Position)
 	case message.RecallInput:
 		j.streams.stdin.recall(n)
+	case message.OutputState:
+		j.streams.inspected(m)
 	case message.Piece:
 		if file := j.streams.file; file != nil {
 			file.arrive(n, m)

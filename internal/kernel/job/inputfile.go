@@ -67,38 +67,40 @@ func (f *inputFile) tail() int64 { return f.head() + int64(f.in.data.Len()) }
 // measuring is the state of a call that needs the size.
 type measuring struct {
 	earlierQuestions int
-	giveUpAt         int64 // 0 until it is interrupted
+	grace            grace
 }
 
-// measureGrace is how long an interrupted call still waits for the size. It cannot fail, since fstat knows no EINTR,
-// nor start again, which would never end under a fast timer. But a client that is stopped must not keep a signal from its process.
-const measureGrace = 5 * node.Second
-
 // Size implements caps.Sized. The host may change the file, and programs such as `wc -c` and tail believe what they are told.
-// So until the stream has ended the client is asked, if there is one.
+// So the client is asked, if there is one.
 func (f *inputFile) Size(t *node.Task, c *caps.Call) (int64, error) {
-	if f.in.client == 0 || f.in.ended || f.in.other || f.in.foreign {
+	if !f.canMeasure() {
 		return f.knownSize()
 	}
+	err := f.measure(t, c)
+	return f.source.Size, err
+}
+
+func (f *inputFile) canMeasure() bool {
+	return f.in.client != 0 && !f.in.final && !f.in.other && !f.in.foreign
+}
+
+// measure returns nil once the client has answered a question that was asked after the call began.
+func (f *inputFile) measure(t *node.Task, c *caps.Call) error {
 	if c.State == nil {
 		c.State = &measuring{earlierQuestions: f.questions}
 	}
 	m := c.State.(*measuring)
 	if f.answered > m.earlierQuestions {
-		return f.knownSize()
+		return nil
 	}
-	if t.Interrupted() {
-		m.giveUpAt = cmp.Or(m.giveUpAt, t.Node.Now()+measureGrace)
-		if t.Node.Now() >= m.giveUpAt {
-			return f.knownSize()
-		}
-		_ = t.WakeAt(m.giveUpAt)
+	if m.grace.isSpent(t) {
+		return abi.ERESTARTNOINTR
 	}
 	if !f.questioning {
 		t.Node.TellClient(f.in.client, message.Measure{})
 		f.questions, f.questioning = f.questions+1, true
 	}
-	return 0, f.answers.Wait(t)
+	return f.answers.Wait(t)
 }
 
 // measured drops an answer that was not asked for.
@@ -108,6 +110,12 @@ func (f *inputFile) measured(m message.Measured) {
 	}
 	if m.Known && m.Size != f.source.Size {
 		f.source.Size, f.hasPiece = max(0, m.Size), false
+	}
+	if m.Known {
+		f.in.stat.Mtime = m.Mtime
+	}
+	if m.More {
+		f.in.reopen()
 	}
 	f.answered, f.questioning = f.questions, false
 	f.answers.WakeAll()
@@ -136,10 +144,17 @@ func (f *inputFile) Distant() {}
 
 // Read is short only at the end, and knows no EAGAIN, as on any file.
 func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	end := c.Offset + int64(size)
+	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
+	if f.canMeasure() && (inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size) {
+		if err := f.measure(t, c); err != nil { // the file may have grown
+			return nil, err
+		}
+	}
 	switch {
-	case f.own == nil, f.in.ended && c.Offset >= f.tail():
+	case f.own == nil, f.in.ended && c.Offset >= f.tail() && (inStream || !f.canMeasure() || c.Offset >= f.source.Size):
 		return nil, nil
-	case c.Offset < f.head()-int64(f.behind.Len()) || c.Offset > f.tail():
+	case !inStream:
 		return f.readPiece(t, c.Offset, size)
 	}
 	return f.readStream(t, c.Offset, size)
@@ -306,7 +321,7 @@ func (f *inputFile) Close(t *node.Task, _ *caps.Call) error {
 // Stat tells of a pipe while a client with another input carries the stream on, since nobody knows its size then.
 func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 	stat := f.in.stat
-	if size, err := f.Size(t, c); err == node.ErrWait {
+	if size, err := f.Size(t, c); err == node.ErrWait || err == abi.ERESTARTNOINTR {
 		return stat, err
 	} else if err == nil {
 		stat.Mode, stat.Size = stat.Mode&^abi.S_IFMT|abi.S_IFREG, size

@@ -191,6 +191,7 @@ type output struct {
 	stream
 	which      message.Stream
 	transcript *transcript
+	file       *outputFile // through which guests write, or nil
 	stdin      *input
 	// orphaned says that the job is over. What its leftover processes write is dropped, so that a
 	// server that was left running does not die of its log.
@@ -237,9 +238,14 @@ func (out *output) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, out.activity.Wait(t, c.Nonblocking())
 	}
 	data = data[:min(len(data), room)]
-	out.stdin.report(t.Node, mostMarks) // whoever sees this output may go on to read the pipe
-	out.transcript.write(t.Node, out.which, data)
+	out.put(t.Node, message.Edit{}, data)
 	return len(data), nil
+}
+
+// put is the one way into the transcript.
+func (out *output) put(n *node.Node, edit message.Edit, data []byte) {
+	out.stdin.report(n, mostMarks) // whoever sees this output may go on to read the pipe
+	out.transcript.write(n, out.which, edit, data)
 }
 
 func (out *output) Poll(t *node.Task) caps.Readiness {

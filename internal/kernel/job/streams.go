@@ -52,6 +52,11 @@ func (s *streams) part() {
 	if s.file != nil {
 		s.file.part()
 	}
+	for _, out := range []*output{s.stdout, s.stderr} {
+		if out.file != nil {
+			out.file.part()
+		}
+	}
 	s.wakeWriters()
 }
 
@@ -59,6 +64,12 @@ func (s *streams) confirm(n *node.Node, m message.Credit) {
 	if s.output(m.Stream) != nil {
 		s.transcript.confirm(n, m)
 		s.wakeWriters()
+	}
+}
+
+func (s *streams) inspected(m message.OutputState) {
+	if out := s.output(m.Stream); out != nil && out.file != nil {
+		out.file.answered(m)
 	}
 }
 
@@ -85,15 +96,15 @@ func (s *streams) wakeWriters() {
 func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	if start.Terminal == nil {
 		stdin := s.openStdin(n, start.Input)
-		stdout := caps.NewRoot(n, s.stdout, abi.O_WRONLY, s.stdout.path())
-		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, stdout, !start.OneOutput)}, tty, nil
+		stdout := s.stdout.open(n, start)
+		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, start, stdout, !start.OneOutput)}, tty, nil
 	}
 	pair, err := terminal.NewPair(n, winsize(*start.Terminal), s.stdin.stat.UID)
 	if err != nil {
 		return tickets, tty, err
 	}
 	slave, _ := caps.Find(n, pair.Slave.Cap)
-	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, pair.Slave, start.StderrApart)}
+	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, start, pair.Slave, start.StderrApart)}
 	s.master, s.stdout.screened = &pair.Master, true
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
@@ -108,10 +119,17 @@ func (s *streams) openStdin(n *node.Node, source message.Source) (stdin caps.Tic
 	return stdin
 }
 
+func (out *output) open(n *node.Node, start *message.Start) caps.Ticket {
+	if file := start.OutputFiles[out.which]; file != nil && file.Offset >= 0 && file.Size >= 0 {
+		return openOutputFile(n, out, *file)
+	}
+	return caps.NewRoot(n, out, abi.O_WRONLY, out.path())
+}
+
 // openStderr returns a stream of its own, or else another reference to stdout.
-func (s *streams) openStderr(n *node.Node, stdout caps.Ticket, apart bool) caps.Ticket {
+func (s *streams) openStderr(n *node.Node, start *message.Start, stdout caps.Ticket, apart bool) caps.Ticket {
 	if apart {
-		return caps.NewRoot(n, s.stderr, abi.O_WRONLY, s.stderr.path())
+		return s.stderr.open(n, start)
 	}
 	s.stderr.closed = true
 	d, _ := caps.Find(n, stdout.Cap)
@@ -168,12 +186,13 @@ func (s *streams) awaitClose(t *node.Task) (open bool) {
 	return s.isOpen()
 }
 
-// stalled reports whether a writer would have to wait for the job's client.
+// stalled reports whether a writer would have to wait for the job's client, or a call waits for its answer.
 func (s *streams) stalled(n *node.Node) bool {
 	full := func(out *output) bool {
-		return out.isOpen() && !out.ended && s.transcript.room(n, out.which) < s.leastRoom()
+		asking := out.file != nil && out.file.question != nil
+		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
-	return full(s.stdout) || full(s.stderr)
+	return full(s.stdout) || full(s.stderr) || s.file != nil && s.file.questioning
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.
@@ -258,7 +277,7 @@ func (s *screen) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		if last = err != nil && err != abi.EIO || t.Interrupted(); err == nil && !out.ended && !out.orphaned {
-			out.transcript.write(t.Node, out.which, data.Bytes) // even if the room has gone meanwhile, as when a client comes or goes
+			out.put(t.Node, message.Edit{}, data.Bytes) // even if the room has gone meanwhile, as when a client comes or goes
 		}
 	}
 	out.screened = false

@@ -44,6 +44,7 @@ type chunk struct {
 	order  uint64 // among those of both streams
 	offset int64
 	before message.Sum // up to offset
+	edit   message.Edit
 	bytes  []byte
 }
 
@@ -139,13 +140,13 @@ func (tr *transcript) behind(stream message.Stream) bool {
 	return at.offset < tr.logs[stream].end && !at.deaf
 }
 
-func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
+func (tr *transcript) write(n *node.Node, stream message.Stream, edit message.Edit, data []byte) {
 	log := tr.logs[stream]
 	for len(data) > 0 {
 		last := log.chunks.Get(log.next - 1)
-		if last == nil || last.order != tr.chunks || len(last.bytes) == chunkSize {
+		if last == nil || last.order != tr.chunks || len(last.bytes) == chunkSize || !edit.Writes() || last.edit.After(int64(len(last.bytes))) != edit {
 			tr.chunks++
-			last = &chunk{order: tr.chunks, offset: log.end, before: log.sum}
+			last = &chunk{order: tr.chunks, offset: log.end, before: log.sum, edit: edit}
 			log.chunks.Set(log.next, last)
 			log.next++
 			tr.grow(n, chunkCost)
@@ -153,7 +154,7 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, data []byte) {
 		size := min(len(data), chunkSize-len(last.bytes))
 		log.sum = log.sum.With(data[:size])
 		last.bytes, data = append(last.bytes, data[:size]...), data[size:]
-		log.end += int64(size)
+		log.end, edit = log.end+int64(size), edit.After(int64(size))
 		tr.grow(n, size)
 	}
 	tr.send(n)
@@ -184,7 +185,7 @@ func (tr *transcript) send(n *node.Node) {
 		}
 		data := oldest.bytes[at.offset-oldest.offset:]
 		data = data[:min(len(data), at.credit)]
-		n.TellClient(r.client, message.Data{Stream: which, Bytes: data})
+		n.TellClient(r.client, message.Data{Stream: which, Bytes: data, Edit: oldest.edit.After(at.offset - oldest.offset)})
 		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
 		if !tr.lasting {
 			tr.logs[which].confirmed = at.offset

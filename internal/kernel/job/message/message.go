@@ -83,6 +83,8 @@ type Start struct {
 	StderrApart bool
 	// Input is what the first client has for stdin, for a client that attaches later.
 	Input Source
+	// OutputFiles describes those of stdout and stderr that are regular files.
+	OutputFiles [Streams]*OutputFile
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
 	OneOutput bool
 	// Closed says which of descriptors 0, 1 and 2 the first process begins without.

@@ -25,6 +25,7 @@ type Data struct {
 	Stream Stream
 	Offset int64
 	Bytes  []byte
+	Edit   Edit // for stdout and stderr
 }
 
 // Cost is the credit that Data takes in Files, where even zeros are work.
@@ -77,6 +78,8 @@ type Measure struct{}
 
 // Measured answers Measure.
 type Measured struct {
-	Known bool
-	Size  int64
+	Known       bool
+	Size, Mtime int64
+	// More takes back the End of Stdin, since the file has grown.
+	More bool
 }

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/job/message"
+)
+
+// describeOutput returns nil unless w is a regular file that is open for writing.
+func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
+	f, isFile := w.(*os.File)
+	if !isFile {
+		return nil
+	}
+	source := describeInput(f)
+	info, errStat := f.Stat()
+	flags, errFlags := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
+	if !source.Regular || errStat != nil || errFlags != nil || flags&unix.O_ACCMODE == unix.O_RDONLY {
+		return nil
+	}
+	described := &message.OutputFile{
+		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
+		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
+	}
+	if input, isFile := stdin.(*os.File); isFile {
+		inputInfo, err := input.Stat()
+		described.IsStdin = err == nil && os.SameFile(info, inputInfo)
+	}
+	return described
+}
+
+// nextWrite is where a plain write to a file lands.
+func nextWrite(f *message.OutputFile) int64 {
+	if f.Appends {
+		return f.Size
+	}
+	return f.Offset
+}
+
+// An editor is where an output goes that the job takes for a file.
+type editor interface {
+	io.Writer
+	edit(e message.Edit, data []byte) error
+}
+
+// writerFor returns an editor of w, or w itself if the job's output is no file. A terminal, too, is simply shown what the job
+// writes in the order in which it does. So is any output whose beginning the chip no longer has.
+func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *message.Attached) io.Writer {
+	first := s.start.OutputFiles[stream]
+	switch {
+	case w == nil || isDevice(w) || greeting != nil && greeting.Output[stream] > 0:
+		return w
+	case s.inOrder() && !s.start.OneOutput:
+		return joinedOutput{w}
+	case first == nil:
+		return w
+	}
+	own := describeOutput(w, nil)
+	if own == nil {
+		return &sequentialOutput{to: w, appends: first.Appends, offset: first.Offset, end: nextWrite(first)}
+	}
+	f := &outputFile{file: w.(*os.File), appends: first.Appends}
+	if s.stranger {
+		f.floor, f.shift = nextWrite(own), nextWrite(own)-nextWrite(first)
+		f.otherMode = own.Appends != first.Appends
+	}
+	return f
+}
+
+func isDevice(w io.Writer) bool {
+	f, isFile := w.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// An outputFile does to a file on the host what the job does to its stdout or stderr.
+type outputFile struct {
+	file    *os.File
+	appends bool // the job's plain writes do
+	// A client that attaches adds shift to the job's positions, and leaves alone what its file holds before floor.
+	shift, floor int64
+	// otherMode says that the file differs in O_APPEND from the job's, so that its offset cannot follow the job's edits.
+	otherMode bool
+	// byPosition says that the job's offset is kept in offset, and is not the file's.
+	byPosition bool
+	offset     int64
+}
+
+func (f *outputFile) Write(data []byte) (int, error) {
+	if !f.byPosition {
+		return f.file.Write(data)
+	}
+	edit := message.Edit{Kind: message.WriteAt, Position: f.offset}
+	if f.appends {
+		edit.Kind = message.Append
+	}
+	if err := f.edit(edit, data); err != nil {
+		return 0, err
+	}
+	end, err := f.file.Seek(0, io.SeekEnd) // where the next command goes on
+	f.offset += int64(len(data))
+	if f.appends {
+		f.offset = end - f.shift
+	}
+	return len(data), err
+}
+
+func (f *outputFile) edit(e message.Edit, data []byte) error {
+	if f.otherMode && !f.byPosition {
+		f.byPosition, f.offset = true, max(f.floor, describeInput(f.file).Offset)-f.shift
+	}
+	fd, position := int(f.file.Fd()), e.Position+f.shift
+	switch e.Kind {
+	case message.Append:
+		return f.withFlags(os.O_WRONLY|os.O_APPEND, func(file *os.File) (int, error) { return file.Write(data) })
+	case message.Seek:
+		f.offset, f.byPosition = e.Position, f.byPosition || position < f.floor
+		if f.byPosition {
+			return nil
+		}
+		_, err := f.file.Seek(position, io.SeekStart)
+		return err
+	case message.Truncate:
+		if position < f.floor { // the job has cut off what the first file held before it, so its output now begins earlier
+			f.shift, position = f.floor-e.Position, f.floor
+		}
+		return f.file.Truncate(position)
+	}
+	below := max(0, f.floor-position)
+	if e.Kind == message.WriteAt {
+		return f.writeAt(data[min(below, int64(len(data))):], position+below)
+	}
+	if e.Length <= below {
+		return nil
+	}
+	modes := map[message.EditKind]uint32{message.Reserve: unix.FALLOC_FL_KEEP_SIZE, message.PunchHole: unix.FALLOC_FL_KEEP_SIZE | unix.FALLOC_FL_PUNCH_HOLE}
+	return os.NewSyscallError("fallocate", unix.Fallocate(fd, modes[e.Kind], position+below, e.Length-below))
+}
+
+func (f *outputFile) writeAt(data []byte, position int64) error {
+	flags, err := unix.FcntlInt(f.file.Fd(), unix.F_GETFL, 0)
+	if err == nil && flags&unix.O_APPEND != 0 { // with which Linux appends whatever the position
+		return f.withFlags(os.O_WRONLY, func(file *os.File) (int, error) { return file.WriteAt(data, position) })
+	}
+	_, err = f.file.WriteAt(data, position)
+	return err
+}
+
+// withFlags opens the file again, as the job has. The flags of the descriptor that it came by belong to other commands too.
+func (f *outputFile) withFlags(flags int, use func(*os.File) (int, error)) error {
+	file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", f.file.Fd()), flags, 0)
+	if err != nil {
+		return err
+	}
+	_, err = use(file)
+	return errors.Join(err, file.Close())
+}
+
+// inspect answers in the job's positions.
+func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
+	state := message.OutputState{Stream: m.Stream}
+	f, isFile := w.(*outputFile)
+	if !isFile {
+		return state
+	}
+	now := describeInput(f.file)
+	state.Known, state.Offset, state.Size, state.Mtime = now.Regular, max(f.floor, now.Offset)-f.shift, now.Size-f.shift, now.Mtime
+	if f.byPosition {
+		state.Offset = f.offset
+	}
+	if m.Length > 0 {
+		var err error
+		state.Bytes, err = io.ReadAll(io.NewSectionReader(f.file, m.Position+f.shift, int64(m.Length)))
+		state.Known = err == nil && m.Position+f.shift >= f.floor
+	}
+	return state
+}
+
+var errNotSequential = errors.New("the job has moved about in the file that was its output, and this one cannot follow: give `rookery attach` a file for each output that the job had one for")
+
+// A sequentialOutput gives a pipe what the job writes to a file, for as long as that is written in order.
+type sequentialOutput struct {
+	to      io.Writer
+	appends bool
+	// These are the job's offset, and the position of the pipe's next byte.
+	offset, end int64
+	begun       bool
+}
+
+func (s *sequentialOutput) Write(data []byte) (int, error) {
+	if s.appends {
+		s.offset = s.end
+	}
+	if err := s.edit(message.Edit{Kind: message.WriteAt, Position: s.offset}, data); err != nil {
+		return 0, err
+	}
+	s.offset = s.end
+	return len(data), nil
+}
+
+func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
+	switch {
+	case e.Kind == message.Append, e.Kind == message.WriteAt && e.Position == s.end:
+		s.end, s.begun = s.end+int64(len(data)), true
+		return writeAll(s.to, data)
+	case e.Kind == message.Seek:
+		s.offset = e.Position
+	case e.Kind == message.Truncate && (e.Position == s.end || e.Position < s.end && !s.begun):
+		s.end = e.Position
+	case e.Kind != message.Reserve:
+		return errNotSequential
+	}
+	return nil
+}
+
+// A joinedOutput takes both of a job's outputs, which were apart. It can follow neither to another position.
+type joinedOutput struct{ to io.Writer }
+
+func (j joinedOutput) Write(data []byte) (int, error) { return len(data), writeAll(j.to, data) }
+
+func (j joinedOutput) edit(e message.Edit, data []byte) error {
+	if e.Kind != message.Append {
+		return errNotSequential
+	}
+	return writeAll(j.to, data)
+}
+
+// inspectOutput answers on the link that asked, since the kernel asks anew on another.
+func (s *session) inspectOutput(ctx context.Context, m message.InspectOutput) {
+	asker := s.link.Load()
+	s.outputs[m.Stream].afterQueued(func(w io.Writer) { asker.send(ctx, inspect(w, m)) })
+}

@@ -1,0 +1,62 @@
+package message
+
+import "rookery/internal/codec"
+
+func init() { codec.Register(InspectOutput{}, OutputState{}) }
+
+// An OutputFile describes a stdout or stderr that is a regular file, as the job's first client found it.
+type OutputFile struct {
+	Offset, Size, Mtime int64
+	Permissions         uint32
+	Appends, Readable   bool
+	// IsStdin says that stdin is the same file.
+	IsStdin bool
+}
+
+// An Edit has Data do something else to an OutputFile than a plain write does. Edits are a part of their stream, so they
+// come once and in order with it. One that writes nothing takes up one byte of the stream, which has no meaning.
+type Edit struct {
+	Kind             EditKind
+	Position, Length int64
+}
+
+// EditKind says what an Edit does.
+type EditKind uint8
+
+// The kinds of Edit. Only NoEdit and Seek move the file's offset.
+const (
+	NoEdit    EditKind = iota
+	WriteAt            // writes at Position
+	Append             // writes at the end
+	Seek               // to Position
+	Truncate           // to Position
+	Allocate           // Length bytes from Position on, and lengthens the file to hold them
+	Reserve            // the same, and leaves its length alone
+	PunchHole          // turns Length bytes from Position on into zeros
+)
+
+// Writes reports whether the bytes that come with the Edit go into the file.
+func (e Edit) Writes() bool { return e.Kind <= Append }
+
+// After returns the Edit for what follows its first count bytes.
+func (e Edit) After(count int64) Edit {
+	if e.Kind == WriteAt {
+		e.Position += count
+	}
+	return e
+}
+
+// InspectOutput asks for the state of an OutputFile, once all that was sent before is in it, and for Length of its bytes.
+type InspectOutput struct {
+	Stream   Stream
+	Position int64
+	Length   int
+}
+
+// OutputState answers InspectOutput. It is not Known if the client has no such file, or cannot read it.
+type OutputState struct {
+	Stream              Stream
+	Known               bool
+	Offset, Size, Mtime int64
+	Bytes               []byte
+}

@@ -1,0 +1,330 @@
+package job
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*outputFile)(nil), (*inspecting)(nil)) }
+
+// An outputFile is a stdout or stderr that is a regular file on the host.
+//
+// Writes, seeks and truncations go into the transcript, so they wait for no client. The job's first description stands for
+// the host's, whose offset other commands share: its writes are plain ones, and land wherever that offset then is. A call that
+// shows the offset or the size asks the client, since those commands may have written too. If no client answers, the
+// job goes on with the figures that follow from its own calls.
+type outputFile struct {
+	out   *output
+	state message.OutputFile // as it will be once the whole transcript is in the file
+	edits int                // counts those that are no plain writes
+
+	question *inspection // that the client has yet to answer, or nil
+	answers  node.Queue
+}
+
+// An inspection is one message.InspectOutput.
+type inspection struct {
+	askedAt int64
+	// before and edits are the outputFile's at the time.
+	before message.OutputFile
+	edits  int
+	// answer is nil while it is awaited, and stays so if the client has left.
+	answer *message.OutputState
+}
+
+// inspecting is the state of a call that waits for the client.
+type inspecting struct {
+	// earlier was asked before the call began, so its answer may be too old.
+	earlier, own *inspection
+	grace        grace
+}
+
+func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
+	if c.State == nil {
+		c.State = &inspecting{earlier: f.question}
+	}
+	return c.State.(*inspecting)
+}
+
+func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ticket {
+	out.file = &outputFile{out: out, state: state}
+	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
+	if state.IsStdin { // cat and grep refuse to read what they write
+		out.stat.Ino = out.stdin.stat.Ino
+	}
+	flags := uint32(abi.O_WRONLY)
+	if state.Readable {
+		flags = abi.O_RDWR
+	}
+	if state.Appends {
+		flags |= abi.O_APPEND
+	}
+	ticket := caps.NewRoot(n, out.file, flags, out.path())
+	d, _ := caps.Find(n, ticket.Cap)
+	d.Offset = state.Offset
+	return ticket
+}
+
+// Distant implements caps.Distant.
+func (f *outputFile) Distant() {}
+
+// hasClient reports whether anyone could answer a question.
+func (f *outputFile) hasClient() bool {
+	return f.out.transcript.reader != nil && !f.out.ended && !f.out.orphaned
+}
+
+// ask sends a question, unless one is open or some of the output has yet to be sent.
+func (f *outputFile) ask(n *node.Node, position int64, length int) (asked bool) {
+	tr := f.out.transcript
+	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) {
+		return false
+	}
+	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits}
+	n.TellClient(tr.reader.client, message.InspectOutput{Stream: f.out.which, Position: position, Length: length})
+	return true
+}
+
+// wait has the task woken by an answer, or by any change of the output.
+func (f *outputFile) wait(t *node.Task) error {
+	f.out.activity.Report(t, 0)
+	return f.answers.Wait(t)
+}
+
+// refresh brings the state up to what other commands have done to the file. Nearly every program looks at its stdout, so
+// a client that is stopped or out of touch is waited for only once, and for a bounded time.
+func (f *outputFile) refresh(t *node.Task, c *caps.Call) error {
+	call := inspectingOf(f, c)
+	if !f.hasClient() || call.own != nil && call.own.answer != nil {
+		return nil
+	}
+	f.ask(t.Node, 0, 0)
+	call.grace.begin(t)
+	deadline := call.grace.endsAt
+	if f.question != nil {
+		deadline = f.question.askedAt + clientGrace
+		if f.question != call.earlier {
+			call.own = f.question
+		}
+	}
+	if t.Node.Now() >= deadline {
+		return nil
+	}
+	_ = t.WakeAt(deadline)
+	return f.wait(t)
+}
+
+// answered drops an answer that was not asked for.
+func (f *outputFile) answered(m message.OutputState) {
+	q := f.question
+	if q == nil {
+		return
+	}
+	m.Bytes = slices.Clone(m.Bytes)
+	q.answer, f.question = &m, nil
+	f.answers.WakeAll()
+	if !m.Known || q.edits != f.edits {
+		return
+	}
+	// Plain writes that were made since the question follow what the client saw.
+	offset, size := max(0, m.Offset), max(0, m.Size)
+	if !f.state.Appends {
+		offset += f.state.Offset - q.before.Offset
+	} else if f.state != q.before {
+		offset = size + f.state.Size - q.before.Size
+	}
+	if f.state != q.before {
+		size = max(size, offset)
+	} else {
+		f.out.stat.Mtime = m.Mtime
+	}
+	f.state.Offset, f.state.Size = offset, size
+}
+
+// part forgets what a client that has gone was asked.
+func (f *outputFile) part() {
+	f.question = nil
+	f.answers.WakeAll()
+}
+
+// Size implements caps.Sized.
+func (f *outputFile) Size(t *node.Task, c *caps.Call) (int64, error) {
+	err := f.refresh(t, c)
+	return f.state.Size, err
+}
+
+func (f *outputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
+	size, err := f.Size(t, c)
+	stat := f.out.stat
+	stat.Size = size
+	return stat, err
+}
+
+// HostOffset implements caps.HostShared.
+func (f *outputFile) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
+	err := f.refresh(t, c)
+	return f.state.Offset, err
+}
+
+// SetHostOffset implements caps.HostShared.
+func (f *outputFile) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
+	if offset == f.state.Offset {
+		return nil
+	}
+	return f.record(t, c, message.Edit{Kind: message.Seek, Position: offset}, nil)
+}
+
+// Write is never short for want of room, and knows no EAGAIN, as on any file.
+func (f *outputFile) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	appends := c.Flags&abi.O_APPEND != 0
+	if c.AtRootOffset {
+		c.Offset = f.state.Offset
+	}
+	edit := message.Edit{Kind: message.WriteAt, Position: c.Offset}
+	if appends {
+		c.Offset, edit = f.state.Size, message.Edit{Kind: message.Append}
+	}
+	switch {
+	case c.Offset >= c.Limit.Bytes():
+		return 0, caps.ErrOverLimit
+	case c.Offset >= fs.MaxSize:
+		return 0, abi.EFBIG
+	}
+	data = data[:min(int64(len(data)), min(c.Limit.Bytes(), fs.MaxSize)-c.Offset)]
+	if c.AtRootOffset && appends == f.state.Appends {
+		edit = message.Edit{}
+	}
+	if err := f.record(t, c, edit, data); err != nil {
+		return 0, err
+	}
+	if end := c.Offset + int64(len(data)); c.AtRootOffset && end != f.state.Offset { // the job has changed O_APPEND
+		f.apply(t.Node, message.Edit{Kind: message.Seek, Position: end}, nil)
+	}
+	return len(data), nil
+}
+
+// EditSpace implements fs.Resizable.
+func (f *outputFile) EditSpace(t *node.Task, c *caps.Call, e fs.Edit) error {
+	var edit message.Edit
+	var size int64 // that it gives the file, at least
+	switch e := e.(type) {
+	case fs.Resize:
+		edit, size = message.Edit{Kind: message.Truncate, Position: e.Size}, e.Size
+	case fs.PunchHole:
+		edit = message.Edit{Kind: message.PunchHole, Position: e.Start, Length: e.End - e.Start}
+	case *fs.Allocate:
+		edit = message.Edit{Kind: message.Reserve, Position: e.Start, Length: e.End - e.Start}
+		if !e.KeepSize {
+			edit.Kind, size = message.Allocate, e.End
+		}
+	}
+	switch {
+	case size > max(f.state.Size, c.Limit.Bytes()):
+		return caps.ErrOverLimit
+	case size > fs.MaxSize:
+		return abi.EFBIG
+	}
+	return f.record(t, c, edit, nil)
+}
+
+// record applies an edit, whole, once the transcript has any room.
+func (f *outputFile) record(t *node.Task, c *caps.Call, edit message.Edit, data []byte) error {
+	switch {
+	case f.out.ended:
+		return abi.EIO
+	case f.out.orphaned || f.out.room(t, 1) > 0:
+		f.apply(t.Node, edit, data)
+		return nil
+	case t.Interrupted() && !c.Continues, inspectingOf(f, c).grace.isSpent(t):
+		return abi.ERESTARTNOINTR
+	}
+	return f.wait(t)
+}
+
+func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
+	state, length := &f.state, int64(len(data))
+	switch edit.Kind {
+	case message.NoEdit:
+		if state.Appends {
+			state.Offset = state.Size
+		}
+		state.Offset += length
+		state.Size = max(state.Size, state.Offset)
+	case message.WriteAt:
+		state.Size = max(state.Size, edit.Position+length)
+	case message.Append:
+		state.Size += length
+	case message.Seek:
+		state.Offset = edit.Position
+	case message.Truncate:
+		state.Size = edit.Position
+	case message.Allocate:
+		state.Size = max(state.Size, edit.Position+edit.Length)
+	}
+	if edit.Kind != message.NoEdit {
+		f.edits++
+	}
+	if edit.Kind != message.Seek {
+		f.out.stat.Mtime, f.out.stat.Ctime = n.Date(), n.Date()
+	}
+	if !edit.Writes() {
+		data = []byte{0}
+	}
+	if !f.out.orphaned {
+		f.out.put(n, edit, data)
+	}
+}
+
+// Read is for a file that is open for reading too. Like a read of stdin, it waits for a client.
+func (f *outputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	call := inspectingOf(f, c)
+	if call.own != nil && call.own.answer != nil {
+		answer := call.own.answer
+		if !answer.Known {
+			return nil, abi.EIO
+		}
+		data := answer.Bytes[:min(size, len(answer.Bytes))]
+		if c.AtRootOffset && len(data) > 0 {
+			f.apply(t.Node, message.Edit{Kind: message.Seek, Position: c.Offset + int64(len(data))}, nil)
+		}
+		return data, nil
+	}
+	switch {
+	case f.out.orphaned:
+		return nil, nil
+	case f.out.ended:
+		return nil, abi.EIO
+	case call.grace.isSpent(t):
+		return nil, abi.ERESTARTNOINTR
+	}
+	if c.AtRootOffset && call.own == nil {
+		c.Offset = f.state.Offset
+	}
+	asked := f.ask(t.Node, c.Offset, size)
+	if asked {
+		call.own = f.question
+	}
+	return nil, f.wait(t)
+}
+
+// Map implements caps.Mapper, as every regular file does. It refuses, since the pages have no home on the chip.
+func (f *outputFile) Map(*node.Task, *caps.Call) (vm.Source, error) { return vm.Source{}, abi.ENODEV }
+
+func (f *outputFile) Close(t *node.Task, c *caps.Call) error { return f.out.Close(t, c) }
+
+// Inode implements fs.Unnamed.
+func (f *outputFile) Inode() *abi.Stat { return f.out.Inode() }
+
+// Locks is for package fs.
+func (f *outputFile) Locks() *fs.StreamLocks { return f.out.Locks() }
+
+// Unlock implements caps.Locker.
+func (f *outputFile) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	return f.out.Unlock(t, c, process, through)
+}

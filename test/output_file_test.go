@@ -1,0 +1,105 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+)
+
+func TestAnOutputThatIsAFileIsOneToTheJob(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, program := range []string{
+		`echo abc; s=$(stat -L -c '%F %s %a' /proc/$$/fd/1); echo $s; test -f /dev/stdout`,
+		`perl -e 'syswrite STDOUT, "....body"; $at = sysseek STDOUT, 0, 1; sysseek STDOUT, -8, 1; syswrite STDOUT, $at'`,
+		`perl -e 'syswrite STDOUT, sysseek(STDOUT, 0, 2); sysseek STDOUT, 100, 0; syswrite STDOUT, "far"; sysseek STDOUT, 2, 0'`,
+		`echo long line; perl -e 'truncate STDOUT, 9 or die; print -s STDOUT'`,
+		`echo one; echo two >/dev/stdout; echo three; echo four >>/dev/stdout; echo 5`,
+		`perl -MFcntl -e '$f = fcntl STDOUT, F_GETFL, 0; fcntl STDOUT, F_SETFL, $f ^ O_APPEND; sysseek STDOUT, 1, 0; syswrite STDOUT, $f & (O_APPEND | 3); fcntl STDOUT, F_SETFL, 0 + $f'`,
+		`seq 400000; printf XX | dd bs=1 seek=5 conv=notrunc,fsync status=none`,
+		`f=$(mktemp); seq 99999 >$f; cat $f $f; rm $f`,
+		`trap "" XFSZ; ulimit -f 1; seq 1000 2>/dev/null || :`,
+		`echo back; perl -e 'open F, "<&=1"; sysseek F, 2, 0; sysread F, $b, 7; syswrite STDOUT, "[$b]"'`,
+	} {
+		likeTheHost(t, chip, "cat >program <<'END'\n"+program+`
+END
+			around() { echo before; $job sh -ec "$(cat program)"; echo after; }
+			for f in 1 2 3; do seq 9 >$f; done
+			around >1; around >>2; around 1<>3; around >4 2>&1; $job sh -ec "exec >&2; $(cat program)" 2>5
+			cksum 1 2 3 4 5; head -c 50 1 2 3 4 5`)
+	}
+	for _, script := range []string{
+		// Commands that share a file's offset lose nothing to each other.
+		`{ for n in 1 2 3; do $job sh -c 'for i in $(seq 30); do seq 300; done' & done; wait; } >log; sort log | cksum`,
+		// What the host writes meanwhile shows in the size and the offset.
+		`mkfifo go; { $job perl -e 'syswrite STDOUT, "a"; <STDIN>; print -s STDOUT, " ", sysseek STDOUT, 0, 1' <go &
+			{ until [ -s log ]; do sleep 0.01; done; echo host; echo >&3; } 3>go; wait; } >log; cat log`,
+		`echo x >f; $job cat <f >>f 2>/dev/null || echo refused; cat f`,
+		// A stdin grows after its end was met, by the job's own write and by the host's.
+		`: >f; $job perl -e 'for (1 .. 3) { sysread STDIN, $b, 9 and die; syswrite STDOUT, $_; sysread STDIN, $b, 9; print STDERR $b }' <f 2>&1 >>f`,
+		`seq 2 >f; { $job sh -c 'cat; echo end; until read x; do :; done; echo $x'; cat; } <f | { sed /end/q; seq 3 4 >>f; cat; }`,
+	} {
+		likeTheHost(t, chip, script)
+	}
+}
+
+// mendsItsHeader writes much, and then goes back, as zip does.
+const mendsItsHeader = `echo ........; seq 200000; perl -e '$size = -s STDOUT; truncate STDOUT, $size - 7; sysseek STDOUT, 0, 0;
+	syswrite STDOUT, sprintf "%8d", $size; sysseek STDOUT, 0, 2'; echo end`
+
+func mended() string { return " 1288904\n" + counted(199999) + "end\n" }
+
+func writing(t *testing.T, name string, flags int, cmd *exec.Cmd) *session {
+	file := must(os.OpenFile(name, os.O_WRONLY|os.O_CREATE|flags, 0o644))(t)
+	defer file.Close()
+	cmd.ExtraFiles, cmd.Path, cmd.Args = []*os.File{file}, "/bin/sh", append([]string{"sh", "-c", `exec "$@" >&3`, "sh"}, cmd.Args...)
+	return begin(t, cmd)
+}
+
+func TestAttachGivesTheFileThatTheJobHasMade(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	for signal, flags := range map[syscall.Signal]int{syscall.SIGKILL: os.O_TRUNC, syscall.SIGSTOP: os.O_APPEND} {
+		first := writing(t, dir+"/first", os.O_TRUNC, on(t, chip, "exec", "sh", "-c", "echo ready >&2; "+awaitGo+"; test -f /dev/stdout && touch /tmp/past; "+mendsItsHeader))
+		first.awaitSaid("ready")
+		must(0, first.cmd.Process.Signal(signal))(t)
+		run(t, on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "touch /tmp/go; until rm /tmp/past 2>/dev/null; do sleep 0.02; done"))
+		id := jobsOf(t, chip)[0].ID.String()
+		begin(t, on(t, chip, "attach", id)).ends(125, "moved about in the file", "the chip keeps job")
+		_ = first.cmd.Process.Kill()
+		_ = first.cmd.Wait()
+
+		onHost(t, dir, "echo kept >second")
+		writing(t, dir+"/second", flags, on(t, chip, "attach", id)).ends(0)
+		want := map[int]string{os.O_APPEND: "kept\n"}[flags] + mended()
+		expect(t, "the file", onHost(t, dir, "cat second"), want)
+	}
+}
+
+func TestAFileIsEditedOnceWhileHarried(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	chip, dir := up(t, kernels), t.TempDir()
+	for faults := harry(t, chip, kernels); faults.Load() < 4 && !t.Failed(); {
+		writing(t, dir+"/out", os.O_TRUNC, on(t, chip, "exec", "sh", "-c", mendsItsHeader)).ends(0)
+		expect(t, "the file", onHost(t, dir, "cat out"), mended())
+	}
+}
+
+// The signal's handler runs while the client is stopped, and the fstat then begins again.
+func TestASignalDoesNotMakeTheSizeOfStdinStale(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, "seq 5 >input")
+	file := must(os.Open(dir + "/input"))(t)
+	defer file.Close()
+	s := begin(t, reading(file, on(t, chip, "exec", "-e", "PERL_SIGNALS=unsafe", "perl", "-e", `syswrite STDOUT, "ready ";
+		select undef, undef, undef, 0.02 until -e "/tmp/go"; $SIG{ALRM} = sub { mkdir "/tmp/handled" }; alarm 1; print -s STDIN`)))
+	s.await("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	onHost(t, dir, "seq 6 9 >>input")
+	run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until [ -e /tmp/handled ]; do sleep 0.02; done"))
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	expect(t, "the size", s.ends(0), "ready 18")
+}
