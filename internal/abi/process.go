@@ -103,13 +103,13 @@ const RLIM_INFINITY = ^uint64(0)
 
 // Rusage is struct rusage.
 type Rusage struct {
-	User, System      Timeval
-	MaxRSS            int64 // KiB
-	_                 [3]int64
-	MinorFaults       uint64
-	_                 [7]int64
-	VoluntarySwitches uint64
-	_                 int64
+	User, System        Timeval
+	MaxRSS              int64 // KiB
+	_                   [3]int64
+	MinorFaults         uint64
+	_                   [7]int64
+	VoluntarySwitches   uint64
+	InvoluntarySwitches uint64
 }
 
 // Operations of prctl.

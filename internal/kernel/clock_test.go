@@ -133,8 +133,10 @@ func TestNoTimerIsLateWhenTheDateIsSetBack(t *testing.T) {
 func TestTheClockIsFreshWhenItIsRead(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/stopwatch.c")
+	config := guest.config(3, 0)
+	config.Cores[0].Hertz = 32e9 // far faster than the simulated host, so that CPU time leaves the clock behind
 	for _, way := range []string{"spin", "work"} {
-		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factory(3, 0)})
+		chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factoryOf(config)})
 		finish, err := start(chip, way)
 		if err == nil {
 			err = finish()

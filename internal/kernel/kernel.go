@@ -67,6 +67,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 		k.sent = true
 		send(to, payload)
 	}}))
+	k.node.Boot()
 	if k.memory.Pooled() {
 		k.node.Spawn(new(borrower))
 	}
@@ -96,6 +97,10 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	n.Urgent = false
 	n.NoteDateSet(set)
 	n.BeginWindow(now, seed)
+	n.AccountForWindow(k.wanted())
+	if t := k.table.Current; t != nil {
+		t.SetDiscount(n.DiscountFor(proc.Slice))
+	}
 	k.sched.BeginWindow()
 	disk := machine.DiskHasRoom
 	if last := len(inputs) - 1; last >= 0 && inputs[last].Disk != machine.DiskHasRoom {

@@ -53,6 +53,7 @@ func (k *Kernel) runThreads(target uint64, onlyUrgent bool) {
 			k.node.Ticks++
 			k.table.Current = k.table.Queue.Next()
 			k.table.Current.Registers.Reservation = 0
+			k.table.Current.SetDiscount(k.node.DiscountFor(proc.Slice))
 		case t.Calling:
 			t.Calling = false
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
@@ -176,7 +177,11 @@ func (k *Kernel) yield(t *proc.Thread, willingly bool) {
 	k.settle()
 }
 
+// leaveCore is for a thread that still wants it.
 func (k *Kernel) leaveCore(t *proc.Thread) {
+	if k.table.Queue.Len() > 0 {
+		t.CountPreemption()
+	}
 	k.watch(t, false)
 	k.table.Current = nil
 }

@@ -135,14 +135,13 @@ func (k *Kernel) resume(t *proc.Thread, yielded bool) {
 // csrTime is the counter that shows the clock. The others show ticks.
 const csrTime = 0xc01
 
-// timeBase is the nanoseconds in a unit of the time counter, which runs at 1 GHz. The clock moves
-// slowly within a window, and at a coarser rate programs that order events by it see too many ties.
+// timeBase is the nanoseconds in a unit of the time counter, which runs at 1 GHz.
 const timeBase = 1
 
 func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
 	value := t.Ticks
 	if why.CSR == csrTime {
-		value = uint64(k.node.Now() / timeBase)
+		value = uint64(k.node.Show(node.Uptime) / timeBase)
 	}
 	if why.Rd != 0 {
 		t.Registers.X[why.Rd] = value
@@ -159,7 +158,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 		n.Urgent = n.Urgent || sched.Of(n).Pressed(t)
 	}
 	err := tr.step(t)
-	t.ChargeKernel(trapTicks + task.Node.Ticks - began)
+	t.ChargeKernel(task.Node, trapTicks+task.Node.Ticks-began)
 	t.ChargeStride(task.Node.Ticks - began)
 	switch {
 	case err != nil && t.Mem.Waiting():

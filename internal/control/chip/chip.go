@@ -95,6 +95,8 @@ type Chip struct {
 	BinaryID string `json:"binary_id,omitempty"`
 	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
 	Birth string `json:"birth,omitempty"`
+	// Booted is when the chip was made or founded, in Unix nanoseconds. Guests count their uptime from it.
+	Booted int64 `json:"booted,omitempty"`
 	// Fleeting tells the other processes of a chip what IsTemporary tells its owner.
 	Fleeting bool `json:"fleeting,omitempty"`
 
@@ -276,7 +278,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 	if err := checkLimits(c.Description); err != nil {
 		return nil, err
 	}
-	c.Birth = rand.Text()
+	c.Birth, c.Booted = rand.Text(), time.Now().UnixNano()
 	c.HostMemory, c.HostCores = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}, runtime.GOMAXPROCS(0)
 	if err := c.checkHostMemory(c.HostMemory[0]); err != nil {
 		return nil, err

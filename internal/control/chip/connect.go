@@ -47,7 +47,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 		return nil, fmt.Errorf("cannot connect to the chip: %w", err)
 	}
 	c.Description, c.Founders, c.ImageName, c.Image, c.entry = g.Description, g.Founders, g.ImageName, g.Image, g.Here
-	c.Moves, c.HostMemory = g.Moves, g.HostMemory // kernels that are replayed here need the shares that they ran with
+	c.Moves, c.HostMemory, c.Booted = g.Moves, g.HostMemory, g.Booted // kernels that are replayed here need the configuration that they ran with
 	if c.Store, err = store.Default(); err != nil {
 		return nil, err
 	}

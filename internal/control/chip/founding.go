@@ -36,8 +36,10 @@ type greeting struct {
 	Decrees   []members.Decree
 	// HostMemory is that of each of the Founders, or before there are any that of this host.
 	HostMemory []Bytes
-	Filed      map[string]string
-	Moves      map[int]instance.Move
+	// Booted is the chip's, or before there are Founders the time by this host's clock.
+	Booted int64
+	Filed  map[string]string
+	Moves  map[int]instance.Move
 	// Mixed says that a backup has been copied over its folder, or that it cannot tell (starts.go).
 	Mixed bool
 }
@@ -69,8 +71,10 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 	return record, cmp.Or(stopped, err)
 }
 
-// newRecord takes the image of the first host that was given one.
+// newRecord takes the image of the first host that was given one. The chip boots at the median of the hosts' clocks.
 func newRecord(all []greeting) (record greeting) {
+	byClock := slices.SortedFunc(slices.Values(all), func(a, b greeting) int { return cmp.Compare(a.Booted, b.Booted) })
+	record.Booted = byClock[(len(all)-1)/2].Booted
 	for _, g := range all {
 		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
 		record.HostMemory = append(record.HostMemory, g.HostMemory...)

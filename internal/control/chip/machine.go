@@ -9,6 +9,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/replication/instance"
 	"rookery/internal/riscv/jit"
+	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
 
@@ -44,6 +45,12 @@ const fewestCores = 8
 
 func (c *Chip) kernelConfig() node.Config {
 	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1}
+	identity := c.Birth
+	if len(c.Founders) > 0 {
+		identity = c.Founders[0]
+	}
+	hash := image.Sum([]byte("boot " + identity))
+	config.Booted, config.BootID = c.Booted, [16]byte(hash[:])
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
 		config.HostCores = max(c.HostCores, fewestCores)
 	}

@@ -30,7 +30,11 @@ func (o *rpcServer) Chip() instance.Chip { return o.chip.Load().Instances() }
 
 func (o *rpcServer) greeting() greeting {
 	c := o.chip.Load()
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, c.Filed, c.Instances().Moves, c.mayBeMixed()}
+	booted := c.Booted
+	if c.Founders == nil {
+		booted = c.Instances().Clock().UnixNano()
+	}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, booted, c.Filed, c.Instances().Moves, c.mayBeMixed()}
 }
 
 // isFor reports whether the host is in a chip, or is waiting to be taken into it.

@@ -97,3 +97,36 @@ func TestTimersFireWhereEveryWindowIsLate(t *testing.T) {
 		t.Errorf("only %d ns have passed", n.Now()-2*hour)
 	}
 }
+
+// runWindows has a kernel with a core of 1 GHz compute for a second, on a host that runs so many instructions a second.
+// It returns the kernel, and how far a guest saw the clock lead in the last window.
+func runWindows(hostRate uint64) (n *node.Node, lead int64) {
+	const windows = 100
+	n = node.New(0, node.Host{Config: &node.Config{Cores: []node.Core{{Hertz: 1e9}}, Booted: hour}})
+	n.Boot()
+	for window := range int64(windows) {
+		n.BeginWindow(hour+window*second/windows, 0)
+		n.AccountForWindow(true)
+		n.Ticks += hostRate / windows
+		n.Counters.Instructions += hostRate / windows
+		lead = n.Show(node.Uptime) - (window+1)*second/windows
+	}
+	return n, lead
+}
+
+func TestAFastHostDiscountsCPUTimeAndLeavesNoLead(t *testing.T) {
+	for _, hostRate := range []uint64{2e9, 4e9, 20e9} {
+		n, lead := runWindows(hostRate)
+		counted := int64(hostRate - n.Discount().Of(hostRate))
+		if lead > 5*node.Millisecond || counted < second*8/10 || counted > second*12/10 {
+			t.Errorf("at %d instructions a second, the clock leads by %d ns, and a second of work counts as %d ns", hostRate, lead, counted)
+		}
+	}
+}
+
+func TestASlowHostShowsAsStolenTime(t *testing.T) {
+	n, lead := runWindows(25e7)
+	if unused := n.Unused(); lead > 0 || n.Discount() != 0 || unused.Idle != 0 || unused.Stolen/(second/100) != 74 {
+		t.Errorf("the lead is %d ns, the discount %d, and the unused time %+v", lead, n.Discount(), unused)
+	}
+}

@@ -21,22 +21,26 @@ type calendar struct {
 // noticedJump is the least jump of the date for which timers are woken. One that is by the date may be so late.
 const noticedJump = 10 * Millisecond
 
-// A Clock is one of the two.
+// A Clock is one of the two, or the monotonic one as guests see it.
 type Clock uint8
 
-// The clocks that Now and Date read.
+// The clocks that Now and Date read, and the time since the chip was made.
 const (
 	Monotonic Clock = iota
 	Realtime
+	Uptime
 )
 
 // Date is CLOCK_REALTIME, in Unix nanoseconds. Like Now, it never goes back and is never behind that of a message.
 func (n *Node) Date() int64 { return n.Now() + n.calendar.ahead }
 
-// Read returns Now or Date.
+// Read returns the time by a clock.
 func (n *Node) Read(c Clock) int64 {
-	if c == Realtime {
+	switch c {
+	case Realtime:
 		return n.Date()
+	case Uptime:
+		return n.Now() - n.Config.Booted
 	}
 	return n.Now()
 }
@@ -77,11 +81,13 @@ func (n *Node) setDateAhead(ahead int64) {
 	}
 }
 
-// WakeBy is WakeAt by either clock. The date may run slow, so the task may be stepped before it has come.
+// WakeBy is WakeAt by any clock. The date may run slow, so the task may be stepped before it has come.
 func (t *Task) WakeBy(c Clock, time int64) error {
 	if c == Realtime && time != machine.Never {
 		time = shift(time, -t.Node.calendar.ahead)
 		t.byDate = true
+	} else if c == Uptime {
+		time = shift(time, t.Node.Config.Booted)
 	}
 	return t.WakeAt(time)
 }

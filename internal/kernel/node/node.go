@@ -35,6 +35,9 @@ type Config struct {
 	ManyHosts bool
 	// HostCores, unless it is 0, is about how many kernels can compute at once.
 	HostCores int
+	// Booted is when the chip was made, as Now would have shown it. BootID tells the chip from any other.
+	Booted int64
+	BootID [16]byte
 }
 
 // Core describes one core.
@@ -92,8 +95,10 @@ type Node struct {
 
 	ID ID
 	// Ticks is the kernel's position. Add to it to charge for long work.
-	Ticks    uint64
-	Counters machine.Counters
+	Ticks uint64
+	// SystemTicks is the system time of all threads that have run here.
+	SystemTicks uint64
+	Counters    machine.Counters
 	// Load is how many threads want this core. It rides on every message.
 	Load int
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).
@@ -108,6 +113,7 @@ type Node struct {
 	Pools Pools
 
 	clock    clock
+	fine     fineClock
 	host     hostClock
 	calendar calendar
 	random   uint64

@@ -22,45 +22,6 @@ func init() {
 // reportTicks is how far a member's count may grow before the home must hear of it.
 const reportTicks = 2 * Slice
 
-// Duration is the CPU time of so many ticks: one a cycle, on the chip's first core.
-func Duration(n *node.Node, ticks uint64) int64 {
-	return int64(float64(ticks) * 1e9 / float64(max(n.Config.Cores[0].Hertz, 1)))
-}
-
-// A Cost is CPU time in ticks: that of a program's own instructions, and that of the kernel on its behalf.
-// The counts of page faults and of calls that have waited go wherever it does.
-type Cost struct{ User, System, Faults, Sleeps uint64 }
-
-func (c Cost) plus(d Cost) Cost {
-	return Cost{c.User + d.User, c.System + d.System, c.Faults + d.Faults, c.Sleeps + d.Sleeps}
-}
-
-func (c Cost) minus(d Cost) Cost {
-	return Cost{c.User - d.User, c.System - d.System, c.Faults - d.Faults, c.Sleeps - d.Sleeps}
-}
-
-// Times is a Cost with its times in nanoseconds.
-type Times struct {
-	User, System   int64
-	Faults, Sleeps uint64
-}
-
-// Times converts it.
-func (c Cost) Times(n *node.Node) Times {
-	return Times{Duration(n, c.User), Duration(n, c.System), c.Faults, c.Sleeps}
-}
-
-// CountFault is for a page fault that has been served, and that counts even if it has made no page.
-func (t *Thread) CountFault() { t.Mem.Faults = max(t.Mem.Faults, 1) }
-
-// CountSleep is for a call that has begun to wait.
-func (t *Thread) CountSleep() { t.charged.Sleeps++ }
-
-// Total is what a CPU clock shows.
-func (t Times) Total() int64 { return t.User + t.System }
-
-func (c *Context) cost() Cost { return c.charged.plus(Cost{User: c.Ticks}) }
-
 // CPUTime is the thread's own.
 func (t *Thread) CPUTime() Times { return t.cost().Times(t.Task.Node) }
 
@@ -81,30 +42,18 @@ func (t *Thread) ChargeClockSpin(time int64) {
 }
 
 func (t *Thread) chargeUser(time int64) {
+	t.Task.Node.NoteSpin(time)
 	t.charged.User += uint64(float64(time) * float64(t.Task.Node.Config.Cores[0].Hertz) / 1e9)
 }
 
 // ChargeKernel adds to the thread's system time. Long calls can make that grow far within one slice.
-func (t *Thread) ChargeKernel(ticks uint64) {
+func (t *Thread) ChargeKernel(n *node.Node, ticks uint64) {
 	t.charged.System += ticks
+	n.SystemTicks += ticks
 	t.charged.Faults, t.Mem.Faults = t.charged.Faults+t.Mem.Faults, 0
 	if t.charged.System%Slice < ticks && !t.gone {
 		t.CheckCPUTime()
 	}
-}
-
-// count adds what the thread has lately cost to this kernel's count for its process.
-func (t *Thread) count() {
-	p := t.Process
-	p.ownCost, t.counted = p.ownCost.plus(t.cost().minus(t.counted)), t.cost()
-}
-
-// cost is this kernel's count. At the home, that is the process's clock.
-func (p *Process) cost() Cost {
-	for _, t := range p.threads {
-		t.count()
-	}
-	return p.ownCost
 }
 
 // CheckCPUTime sends the signals that the thread's running has made due. It is called between time slices.

@@ -142,6 +142,7 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if r.Nice != nil {
+		thread.count() // what it has run so far was at the old value
 		thread.Nice = *r.Nice
 	}
 	if r.Policy != nil {

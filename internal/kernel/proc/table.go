@@ -44,6 +44,10 @@ type Table struct {
 	// tookAlong has those of the processes in went that a search for a file's users must follow (pursue.go).
 	tookAlong map[PID]baggage
 
+	// spent is what threads have cost on this core, and spentNicely the user time of those with a nice value above 0.
+	spent       Cost
+	spentNicely uint64
+
 	load   loadAverages
 	births births
 	// sendings are the signals that this kernel has sent of itself, and that are still on their way.

@@ -56,6 +56,7 @@ type Context struct {
 	claimed    abi.SigSet // what others have left to it as the first thread, since it last passed signals on
 	timers     []Timer    // on its own CPU clock
 	charged    Cost       // its CPU time, beyond Ticks
+	discounts  discounts
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline  int64
 	visited   node.Set
@@ -206,6 +207,7 @@ func (t *Thread) remove() {
 	p := t.Process
 	t.Mem.Unpin()
 	t.count()
+	p.table.node.CatchUp()
 	t.gone = true
 	t.Left.WakeAll()
 	p.threads = remove(p.threads, t)

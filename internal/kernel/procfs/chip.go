@@ -97,7 +97,7 @@ type askUsage struct{}
 func (askUsage) Serve(t *node.Task) (any, error) {
 	n := t.Node
 	u := usage{
-		Busy: clockTicks(proc.Duration(n, n.Counters.Instructions)), Memory: n.ShareOf(n.ID),
+		Busy: clockTicks(n.Config.Duration(n.Counters.Instructions)), Memory: n.ShareOf(n.ID),
 		Running: n.Load, Statistics: proc.OwnStatistics(n),
 	}
 	u.Idle = max(0, clockTicks(n.Now())-u.Busy)

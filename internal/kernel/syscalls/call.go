@@ -82,6 +82,7 @@ func (c *Call) Step() (uint64, error) {
 	}
 	if err != node.ErrWait {
 		c.bill.Refund(c.Node)
+		c.countTransfer(row, result, err)
 	}
 	if err == nil && row.Hears {
 		c.Thread.LearnAnything()
@@ -95,6 +96,18 @@ func (c *Call) Step() (uint64, error) {
 		}
 	}
 	return result, err
+}
+
+func (c *Call) countTransfer(row *Syscall, bytes uint64, err error) {
+	if err != nil {
+		bytes = 0
+	}
+	if row.Reads && err != ErrGoHome {
+		c.Thread.CountRead(bytes)
+	}
+	if row.Writes && err != ErrGoHome {
+		c.Thread.CountWrite(bytes)
+	}
 }
 
 // errCutShort comes from a handler with a result that is not 0, and is short because the call was interrupted.

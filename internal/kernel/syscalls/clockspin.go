@@ -6,8 +6,9 @@ import (
 	"rookery/internal/kernel/sched"
 )
 
-// The clock learns the time only from the log, so it all but stands for a whole window and then jumps. A thread would
-// see that if it reads the clock over and over, or late in a window. Such a thread gives up the rest of the window first.
+// The clock learns the time only from the log. In between it runs by CPU time, which falls behind where the host is slower
+// than the core. A thread would see it jump if it reads it over and over, or late in a window. Such a thread gives up the
+// rest of the window first.
 
 const (
 	// Readings are in a row if no more than clockSpinTicks, and no call that does anything, come between them.

@@ -13,8 +13,8 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "sendfile", Run: sysSendfile},
-		Syscall{Name: "copy_file_range", Run: sysCopyFileRange},
+		Syscall{Name: "sendfile", Run: sysSendfile, Reads: true, Writes: true},
+		Syscall{Name: "copy_file_range", Run: sysCopyFileRange, Reads: true, Writes: true},
 		Syscall{Name: "splice", Run: sysSplice, Gap: "cannot read a terminal"},
 	)
 }

@@ -75,6 +75,8 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 	wait := &vm.FutexWait{Key: key, Bits: bits, Deadline: deadline, Sight: key.Sight(c.Node)}
 	if absolute && c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
 		wait.Clock = node.Realtime
+	} else if absolute {
+		wait.Clock = node.Uptime
 	}
 	return c.Ask.Do(c.Task, key.Home(), wait)
 }

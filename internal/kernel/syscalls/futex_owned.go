@@ -61,6 +61,7 @@ func (s *futexLocking) lock(c *Call, op int) (err error) {
 			if s.deadline, err = c.Timespec(c.Args[3]); err != nil {
 				return err
 			}
+			s.clock = node.Uptime
 			if op == abi.FUTEX_LOCK_PI || c.Int(1)&abi.FUTEX_CLOCK_REALTIME != 0 {
 				s.clock = node.Realtime
 			}

@@ -120,7 +120,7 @@ func sysSchedGetparam(c *Call) (uint64, error) {
 func sysSchedInterval(c *Call) (uint64, error) {
 	_, err := c.tune(proc.Tune{})
 	if err == nil {
-		c.storeTimespec(c.Args[1], proc.Duration(c.Node, proc.Slice))
+		c.storeTimespec(c.Args[1], c.Node.Config.Duration(proc.Slice))
 	}
 	return 0, err
 }

@@ -120,6 +120,7 @@ func quickPread(t *proc.Thread, args *[6]uint64) bool {
 		return false
 	}
 	t.Plans.FileCalls++
+	t.CountRead(uint64(len(data)))
 	if errno != 0 {
 		t.Return(0, errno)
 		return true
@@ -138,11 +139,11 @@ func quickClockGettime(n *node.Node, t *proc.Thread, args *[6]uint64) bool {
 		return false
 	}
 	countReading(t)
-	now := n.Now()
+	which := node.Uptime
 	if id == abi.CLOCK_REALTIME {
-		now = n.Date()
+		which = node.Realtime
 	}
-	ts := abi.NewTimespec(now)
+	ts := abi.NewTimespec(n.Show(which))
 	binary.LittleEndian.PutUint64(reading[:], uint64(ts.Sec))
 	binary.LittleEndian.PutUint64(reading[8:], uint64(ts.Nsec))
 	to.Write(reading[:])

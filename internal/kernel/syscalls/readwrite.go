@@ -10,16 +10,16 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "read", Run: transferCall(caps.MayRead, readChunk, formPlain)},
-		Syscall{Name: "readv", Run: transferCall(caps.MayRead, readChunk, formVector)},
-		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset)},
-		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset)},
-		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags)},
-		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain)},
-		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector)},
-		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset)},
-		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset)},
-		Syscall{Name: "pwritev2", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset|formFlags)},
+		Syscall{Name: "read", Run: transferCall(caps.MayRead, readChunk, formPlain), Reads: true},
+		Syscall{Name: "readv", Run: transferCall(caps.MayRead, readChunk, formVector), Reads: true},
+		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset), Reads: true},
+		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset), Reads: true},
+		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags), Reads: true},
+		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Writes: true},
+		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector), Writes: true},
+		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset), Writes: true},
+		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset), Writes: true},
+		Syscall{Name: "pwritev2", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset|formFlags), Writes: true},
 	)
 }
 

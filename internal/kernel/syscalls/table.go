@@ -22,6 +22,8 @@ type Syscall struct {
 	Changes bool
 	// Hears says that success lets the caller get bytes from other processes, and not by a file that it opens (proc/lore.go).
 	Hears bool
+	// Reads and Writes say that the result is a count of bytes for /proc/PID/io.
+	Reads, Writes bool
 	// Gap says how the call falls short of Linux's, if it does.
 	Gap string
 }

@@ -19,7 +19,7 @@ func init() {
 		}},
 		Syscall{Name: "clock_nanosleep", Run: sysClockNanosleep},
 		Syscall{Name: "times", Run: sysTimes},
-		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, minor faults, sleeps, and the most memory that the process has had"},
+		Syscall{Name: "getrusage", Run: sysGetrusage, Gap: "only CPU time, minor faults, context switches, and the most memory that the process has had"},
 		Syscall{Name: "getitimer", Run: sysGetitimer},
 		Syscall{Name: "setitimer", Run: sysSetitimer},
 		Syscall{Name: "timer_create", Run: sysTimerCreate},
@@ -52,7 +52,7 @@ func (which clock) ofNode() (_ node.Clock, is bool) {
 	if which.kind == dateClock {
 		return node.Realtime, true
 	}
-	return node.Monotonic, which.kind == monotonicClock
+	return node.Uptime, which.kind == monotonicClock
 }
 
 // clockOf decodes a clock id. A negative one has the owner in its high bits, where 0 means the caller.
@@ -76,14 +76,19 @@ func (c *Call) clockOf(id int) clock {
 	}
 }
 
+// onlyForReading reports whether Linux has no sleeps or timers on a clock.
+func onlyForReading(id int) bool {
+	return id == abi.CLOCK_MONOTONIC_RAW || id == abi.CLOCK_REALTIME_COARSE || id == abi.CLOCK_MONOTONIC_COARSE
+}
+
 // readClock may use the call's Ask. Of threads, only those of the caller's process have clocks that it can read.
 func (c *Call) readClock(which clock) (int64, error) {
 	var r node.Request
 	switch {
 	case which.kind == dateClock:
-		return c.Node.Date(), nil
+		return c.Node.Show(node.Realtime), nil
 	case which.kind == monotonicClock:
-		return c.Node.Now(), nil
+		return c.Node.Show(node.Uptime), nil
 	case which == clock{threadClock, c.Thread.TID}:
 		return c.Thread.CPUTime().Total(), nil
 	case which.kind == threadClock:
@@ -136,7 +141,7 @@ func sysGettimeofday(c *Call) (uint64, error) {
 	if err := c.awaitFreshTime(); err != nil {
 		return 0, err
 	}
-	if now := abi.NewTimeval(c.Node.Date()); c.Args[0] != 0 {
+	if now := abi.NewTimeval(c.Node.Show(node.Realtime)); c.Args[0] != 0 {
 		c.storeWords(c.Args[0], uint64(now.Sec), uint64(now.Usec))
 	}
 	if c.Args[1] != 0 {
@@ -147,7 +152,7 @@ func sysGettimeofday(c *Call) (uint64, error) {
 
 func sysClockNanosleep(c *Call) (uint64, error) {
 	switch which := c.clockOf(c.Int(0)); {
-	case c.Int(0) == abi.CLOCK_THREAD_CPUTIME_ID:
+	case c.Int(0) == abi.CLOCK_THREAD_CPUTIME_ID || onlyForReading(c.Int(0)):
 		return 0, abi.EOPNOTSUPP
 	case which == clock{threadClock, c.Thread.TID}:
 		return 0, abi.EINVAL
@@ -218,7 +223,7 @@ func sysTimes(c *Call) (uint64, error) {
 		own, children := usage.Own, usage.Children
 		c.Store(c.Args[0], [...]int64{own.User / unit, own.System / unit, children.User / unit, children.System / unit})
 	}
-	return uint64(c.Node.Now() / unit), err
+	return uint64(c.Node.Show(node.Uptime) / unit), err
 }
 
 func sysGetrusage(c *Call) (uint64, error) {
@@ -243,7 +248,7 @@ func sysGetrusage(c *Call) (uint64, error) {
 func rusage(u proc.Usage) abi.Rusage {
 	return abi.Rusage{
 		User: abi.NewTimeval(u.Own.User), System: abi.NewTimeval(u.Own.System), MaxRSS: int64(u.Peak >> 10),
-		MinorFaults: u.Own.Faults, VoluntarySwitches: u.Own.Sleeps,
+		MinorFaults: u.Own.Faults, VoluntarySwitches: u.Own.Sleeps, InvoluntarySwitches: u.Own.Preemptions,
 	}
 }
 
@@ -338,6 +343,8 @@ func sysTimerCreate(c *Call) (uint64, error) {
 	switch {
 	case which.kind == noClock:
 		return 0, abi.EINVAL
+	case onlyForReading(c.Int(0)):
+		return 0, abi.EOPNOTSUPP
 	case event.How == abi.SIGEV_NONE:
 		event.Signal = 0
 	case event.Signal < 1 || event.Signal > int32(abi.MaxSignal):
