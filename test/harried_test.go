@@ -84,7 +84,7 @@ func TestGuestsWhileHarried(t *testing.T) {
 	}
 	const kernels = 8
 	for _, source := range must(filepath.Glob("../guest/tests/*.c"))(t) {
-		if subject := strings.TrimSuffix(filepath.Base(source), ".c"); subject != "hostile" { // which needs a chip with little memory
+		if subject := strings.TrimSuffix(filepath.Base(source), ".c"); subject != "hostile" && subject != "totals" { // these need little memory, and no silent kernel
 			t.Run(subject, func(t *testing.T) {
 				t.Parallel()
 				program, chip := compile(t, crossCompiler, source), upWith(t, rookery(t), "--kernels", strconv.Itoa(kernels))

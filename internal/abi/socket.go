@@ -28,8 +28,11 @@ const (
 	IPPROTO_IPV6 = 41
 )
 
-// NETLINK_ROUTE is the protocol that tells of interfaces and addresses.
-const NETLINK_ROUTE = 0
+// The protocols of netlink that a chip has.
+const (
+	NETLINK_ROUTE     = 0
+	NETLINK_SOCK_DIAG = 4
+)
 
 // Options at SOL_SOCKET.
 const (
@@ -106,6 +109,8 @@ const (
 	SIOCGIFNETMASK = 0x891b
 	SIOCGIFMTU     = 0x8921
 	SIOCGIFHWADDR  = 0x8927
+	SIOCGIFTXQLEN  = 0x8942
+	SIOCETHTOOL    = 0x8946
 	SIOCGIFINDEX   = 0x8933
 	IFNAMSIZ       = 16
 )

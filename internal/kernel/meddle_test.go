@@ -19,7 +19,7 @@ import (
 // TestEachCase runs every case of some files of guest/tests, on any number of cores, and nothing may be left after it.
 func TestEachCase(t *testing.T) {
 	t.Parallel()
-	for _, subject := range []string{"meddle", "answers"} {
+	for _, subject := range []string{"meddle", "answers", "figures", "network"} {
 		path := "../../guest/tests/" + subject + ".c"
 		source, err := os.ReadFile(path)
 		if err != nil {

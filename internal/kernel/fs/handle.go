@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -182,13 +183,25 @@ type computed struct {
 	// These say who opened it.
 	pid  int32
 	job  Volume
+	by   *cred.Credentials
 	text []byte
 	made bool
 }
 
 func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
+// addressed returns nil for a text.
+func (f *computed) addressed() Addressed {
+	if p, ok := providers[f.opened.Volume.Kind].(Addressed); ok && p.IsAddressed(f.opened.Inode.Serial) {
+		return p
+	}
+	return nil
+}
+
 func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if p := f.addressed(); p != nil {
+		return p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, size, nil)
+	}
 	if c.Offset == 0 || !f.made || c.State != nil {
 		text, err := providers[f.opened.Volume.Kind].Read(t, f.query(c), f.opened.Inode.Serial)
 		if err != nil {
@@ -205,12 +218,16 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 
 // Write takes a whole text at a time, wherever the offset is.
 func (f *computed) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if p := f.addressed(); p != nil {
+		written, err := p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, len(data), data)
+		return len(written), err
+	}
 	return len(data), providers[f.opened.Volume.Kind].Write(t, f.query(c), f.opened.Inode.Serial, data)
 }
 
 func (f *computed) query(c *caps.Call) *Query {
 	if c.State == nil {
-		c.State = &Query{PID: f.pid, Job: f.job}
+		c.State = &Query{PID: f.pid, Job: f.job, Credentials: f.by}
 	}
 	return c.State.(*Query)
 }

@@ -23,6 +23,7 @@ type lease struct {
 	// target differs from kind while the lease is being broken, until the deadline.
 	kind, target int
 	deadline     int64
+	taker        int32 // the process that asked for it
 	changed      node.Queue
 }
 
@@ -65,6 +66,7 @@ func (op *SetLease) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if w.lease.kind != w.lease.target && op.Kind == abi.F_WRLCK {
 		return nil, abi.EAGAIN
 	}
+	w.lease.taker = op.PID
 	op.old, op.file, op.open = w.lease.kind, w.file, file.origin(t.Node)
 	if op.old != abi.F_WRLCK { // a weaker one holds only once it is confirmed
 		w.lease.set(op.Kind)

@@ -36,6 +36,7 @@ type lock struct {
 	Type        int16 // abi.F_RDLCK and so on
 	Whole       bool  // it is flock's, and has nothing to do with record locks
 	First, Last int64
+	Taker       int32 // the process that called flock
 }
 
 func (l lock) overlaps(other lock) bool {
@@ -303,6 +304,7 @@ func lockable(n *node.Node, d *caps.Description) (Ref, error) {
 type Flock struct {
 	Type int16 // abi.F_RDLCK and so on
 	Wait bool
+	PID  int32 // the caller
 
 	ask node.Ask
 }
@@ -317,7 +319,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EBADF
 	}
 	l := newLock(t.Node, d, 0, f.Type)
-	l.Whole = true
+	l.Whole, l.Taker = true, f.PID
 	return nil, f.ask.Do(t, lockHome(t.Node, file), &setLock{File: file, Lock: l, Wait: f.Wait})
 }
 

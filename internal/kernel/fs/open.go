@@ -178,7 +178,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
 		return caps.Ticket{}, abi.EACCES
 	case kind == abi.S_IFREG:
-		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job}, flags), nil
+		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}, flags), nil
 	}
 	return p.openSpecial(t, flags)
 }

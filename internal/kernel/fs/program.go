@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
@@ -114,7 +116,7 @@ func (o *OpenProgram) open(t *node.Task) error {
 		return abi.EIO
 	}
 	opened := p.opened()
-	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name, File: opened.mapped()}
+	source := vm.Source{Content: a.Content, Object: a.Object, Path: o.name, File: opened.mapped(), Device: opened.Volume.device(), Inode: cmp.Or(a.Number, opened.number())}
 	if !a.hasObject() {
 		source.Origin = origin{Subject: opened.subject(), Open: t.Node.NewName()}
 	}

@@ -29,6 +29,13 @@ type Provider interface {
 	Link(t *node.Task, q *Query, file uint64) (Link, error)
 }
 
+// An Addressed Provider has files that are no texts, but are read and written at the caller's offset.
+type Addressed interface {
+	IsAddressed(file uint64) bool
+	// Access reads size bytes or, if there is data, writes that. It returns the bytes that it has moved.
+	Access(t *node.Task, q *Query, file uint64, offset int64, size int, data []byte) ([]byte, error)
+}
+
 // Unborn stands for the PID of a job's first process while its program is looked for, so that /proc/self/cwd and
 // /proc/self/root lead where they will once it runs. No process has it.
 const Unborn = abi.FUTEX_TID_MASK

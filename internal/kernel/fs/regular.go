@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -182,6 +183,7 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 
 func (f *regular) source(a *Attributes) vm.Source {
 	source := vm.Source{Content: a.Content, Object: a.Object, Path: f.opened.Name, File: f.opened.mapped()}
+	source.Device, source.Inode = f.opened.Volume.device(), cmp.Or(a.Number, f.opened.number())
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write
 	}
@@ -233,5 +235,5 @@ func NewAnonymous(n *node.Node, size int64) vm.Source {
 	made, in := Ref{Volume{Kind: Anonymous}, n.NewName()}, newInode(n, abi.S_IFREG|0o777)
 	in.Links, in.opens, in.Size = 0, 1, size
 	part.Of(n).inodes.Set(made.Inode, in)
-	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Transient: true, Path: "/dev/zero (deleted)"})
+	return unnamed(made).keep(n, vm.Source{Object: in.pages(n).ID(), Transient: true, Path: "/dev/zero (deleted)", Device: made.Volume.device(), Inode: made.number()})
 }

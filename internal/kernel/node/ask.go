@@ -207,3 +207,16 @@ func (r *Round) AskAll(t *Task, kernels Set, request Request) error {
 	}
 	return r.Wait()
 }
+
+// Gather has every kernel serve a request whose answer is a list, and joins those. It may return ErrWait.
+func Gather[T any](t *Task, r *Round, request Request) (all []T, _ error) {
+	if err := r.AskAll(t, t.Node.Everyone(), request); err != nil {
+		return nil, err
+	}
+	for i := range r.Len() {
+		answer, _ := r.Answer(i)
+		some, _ := answer.([]T)
+		all = append(all, some...)
+	}
+	return all, nil
+}

@@ -65,3 +65,11 @@ func (c *Core) Rationed() bool { return c.Nominal != 0 }
 func (n *Node) MostMapped() uint64 {
 	return cmp.Or(n.Self().Nominal, n.Self().Memory) * uint64(n.Kernels())
 }
+
+// TotalMemory is the whole chip's, in bytes.
+func (n *Node) TotalMemory() (bytes uint64) {
+	for id := range n.Kernels() {
+		bytes += n.ShareOf(ID(id))
+	}
+	return bytes
+}

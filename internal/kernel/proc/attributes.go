@@ -55,11 +55,19 @@ type Attributes struct {
 // Command is what a program was started with.
 type Command struct {
 	Argv, Env []string
-	// Aux is the auxiliary vector, which the loader adds.
-	Aux []byte
+	// Aux is the auxiliary vector. The loader adds it, and the Layout.
+	Aux    []byte
+	Layout Layout
 
 	// holders is how many processes that are homed here share it, since a fork. See Table.holdCommand.
 	holders int
+}
+
+// Layout has the addresses at which the parts of a program were loaded.
+type Layout struct {
+	Code, CodeEnd, Data, DataEnd, Heap uint64
+	// Stack is the first stack pointer. The strings of the environment follow those of the arguments.
+	Stack, Arguments, Environment, EnvironmentEnd uint64
 }
 
 // abridged leaves out the environment, and all but the first arguments.

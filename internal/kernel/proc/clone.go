@@ -265,6 +265,7 @@ func (c *Clone) process(t *Thread) error {
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
 	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
 	p.groupState.Covers, p.directories = parent.groupState.Covers, parent.directories.fork()
+	p.groupState.OOMAdjust, p.groupState.LeastOOMAdjust, p.forked = parent.groupState.OOMAdjust, parent.groupState.LeastOOMAdjust, true
 	p.setQuota(parent.quota)
 	if parent.children == nil {
 		parent.children = map[PID]*child{}

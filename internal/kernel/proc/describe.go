@@ -12,6 +12,7 @@ import (
 
 func init() {
 	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), (*NameThread)(nil), DeathWish{})
+	codec.Register(ListChildren{}, Children(nil))
 }
 
 // State is what ps shows a process to be doing.
@@ -36,15 +37,24 @@ type Description struct {
 	Kernels node.Set
 	Job     node.Name
 	Threads []PID
-	// Started is a date, in nanoseconds.
+	// Started is a time of Node.Now.
 	Started         int64
 	Time, ChildTime Times
 	// Size is the bytes mapped, Resident those of private memory, and Shared those of files that are resident. All count only what its home holds.
 	Size, Resident, Shared uint64
 	// Peak is the most memory that it has had, as far as its home has heard.
-	Peak    uint64
-	Files   node.Name
+	Peak  uint64
+	Files node.Name
+	Space node.Name
+	// Break is the end of its heap.
+	Break   uint64
 	Pending abi.SigSet
+	// ExitSignal is what its parent gets when it ends, and Status is a zombie's.
+	ExitSignal abi.Signal
+	Status     abi.WaitStatus
+	// OnlyForked says that it still runs its parent's program.
+	OnlyForked bool
+	OOMAdjust  int16
 
 	rooted bool    // of a zombie: its group lists it
 	execed bool    // of a zombie
@@ -57,6 +67,7 @@ func (p *Process) describe() Description {
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
 		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
 		Size: p.Space.Size(), Resident: p.Space.Resident(), Shared: p.Space.FilePages(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.groupState.Pending,
+		Space: p.Space.Name(), Break: p.Space.HeapEnd(), ExitSignal: p.exitSignal, Status: p.status, OnlyForked: p.forked && !p.execed, OOMAdjust: p.groupState.OOMAdjust,
 	}
 	if p.running() != 0 {
 		d.State = Running
@@ -114,17 +125,9 @@ func (r *describe) Serve(t *node.Task) (any, error) {
 
 // List describes every process on the chip but Init, in order, without their environments. It may return ErrWait.
 func List(t *node.Task, round *node.Round) ([]Description, error) {
-	if err := round.AskAll(t, t.Node.Everyone(), &describeAll{}); err != nil {
-		return nil, err
-	}
-	var all []Description
-	for i := range round.Len() {
-		answer, _ := round.Answer(i)
-		some, _ := answer.([]Description)
-		all = append(all, some...)
-	}
+	all, err := node.Gather[Description](t, round, &describeAll{})
 	slices.SortFunc(all, func(a, b Description) int { return int(a.PID - b.PID) })
-	return all, nil
+	return all, err
 }
 
 // describeAll lists the processes whose pids this kernel made. Asking their makers, and not their
@@ -206,6 +209,21 @@ func (r *MeasureMemory) Serve(t *node.Task) (any, error) {
 		r.space = p.Space
 	}
 	return r.space.Measure(t, &r.ask, 0, 0)
+}
+
+// ListChildren answers with a process's Children. Serve it on any kernel.
+type ListChildren struct{ PID PID }
+
+// Children are in order, and include zombies.
+type Children []PID
+
+// Serve implements node.Request.
+func (r ListChildren) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return Children(slices.Sorted(maps.Keys(p.children))), nil
 }
 
 // SetName is the Edit that renames a process.

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"rookery/internal/abi"
@@ -191,6 +192,19 @@ func (e *executable) addSegment(t *node.Task, l *elfLayout, s segment) (err erro
 // biasFor returns the least bias that keeps the segments aligned, and puts them at addr or above.
 func (l *elfLayout) biasFor(addr uint64) uint64 {
 	return (addr - l.start + l.align - 1) &^ (l.align - 1)
+}
+
+// layoutAt gives the bounds of the code and of the data as Linux finds them. The data is the last segment's.
+func (l *elfLayout) layoutAt(bias uint64) Layout {
+	at := Layout{Heap: l.end + bias}
+	for _, s := range l.segments {
+		start, end := s.addr+bias, s.addr+bias+s.fileSize
+		if s.prot&riscv.Execute != 0 {
+			at.Code, at.CodeEnd = min(cmp.Or(at.Code, start), start), max(at.CodeEnd, end)
+		}
+		at.Data, at.DataEnd = max(at.Data, start), max(at.DataEnd, end)
+	}
+	return at
 }
 
 // mapAt maps the segments, moved by bias.

@@ -29,6 +29,8 @@ type Victim struct {
 	Kernel node.ID
 	PID    PID
 	Bytes  uint64
+	// Badness is Bytes as its oom_score_adj has them count.
+	Badness int64
 }
 
 const (
@@ -97,7 +99,7 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 			if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
 				bytes += p.attributes.Command.cost()
 			}
-			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes}})
+			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes, Badness(k.node, bytes, p.groupState.OOMAdjust)}})
 		}
 	}
 	return h
@@ -118,7 +120,7 @@ func (h *Holdings) add(one Holding) {
 		return
 	}
 	h.Jobs[i].Bytes += one.Bytes
-	if one.Largest.Bytes > h.Jobs[i].Largest.Bytes {
+	if one.Largest.Badness > h.Jobs[i].Largest.Badness {
 		h.Jobs[i].Largest = one.Largest
 	}
 }
@@ -142,6 +144,7 @@ func (h *Holdings) Victim() (_ Victim, found bool) {
 // Condemn kills a process for want of memory.
 func (p *Process) Condemn() {
 	p.Condemned, p.table.freeingUntil = true, p.table.node.Now()+freeingTime
+	p.table.oomKills++
 	p.Account.culledUntil = p.table.node.Now() + cullTime
 	p.Terminate(abi.StatusKilled(abi.SIGKILL))
 }

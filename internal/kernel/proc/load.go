@@ -198,6 +198,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 		return err
 	}
 	space.StartHeap(main.end + bias)
+	l.Layout = main.layoutAt(bias)
 	result.registers.PC = main.entry + bias
 	if helper != nil {
 		if helper.movable {
@@ -230,6 +231,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 		Start: vdsoAddress, End: vdsoAddress + vm.PageSize, Prot: riscv.Read | riscv.Execute, Source: vm.VDSO(),
 	})
 	result.registers.X[abi.RegSP] = vm.StackTop - uint64(len(stack))
+	l.Layout.Stack = result.registers.X[abi.RegSP]
 	space.Fill(result.registers.X[abi.RegSP], stack)
 	if most := a.Limits[abi.RLIMIT_AS].Cur; min(most, a.DataLimit()) != abi.RLIM_INFINITY {
 		used := space.Totals()
@@ -256,6 +258,8 @@ func (l *loader) stack(n *node.Node, aux []uint64) []byte {
 	}
 	text = append(text, make([]byte, 8+-(len(text)+8)&15)...)
 	base := vm.StackTop - uint64(len(text))
+	at := &l.Layout
+	at.Arguments, at.Environment, at.EnvironmentEnd = base+uint64(offsets[0]), base+uint64(offsets[len(l.Argv)]), base+uint64(offsets[len(offsets)-1])
 
 	words := []uint64{uint64(len(l.Argv))}
 	for _, count := range []int{len(l.Argv), len(l.Env)} {

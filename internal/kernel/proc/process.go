@@ -120,20 +120,20 @@ type homeState struct {
 	Settled    int64
 	Gatherings int
 
-	tids       []PID
-	signals    signalQueue
-	status     abi.WaitStatus
-	exitSignal abi.Signal
-	deathWish  abi.Signal // sent when the parent ends
-	execed     bool
-	children   map[PID]*child
-	reports    []PID // children with something to tell
-	rooted     bool  // listed by its group
-	lastWalk   node.Name
-	timers     []*Timer
-	lastTimer  int
-	started    int64
-	lastFork   int64
+	tids           []PID
+	signals        signalQueue
+	status         abi.WaitStatus
+	exitSignal     abi.Signal
+	deathWish      abi.Signal // sent when the parent ends
+	forked, execed bool
+	children       map[PID]*child
+	reports        []PID // children with something to tell
+	rooted         bool  // listed by its group
+	lastWalk       node.Name
+	timers         []*Timer
+	lastTimer      int
+	started        int64
+	lastFork       int64
 	// ownCost is this kernel's count of its CPU time, which a member keeps too: see cputime.go.
 	ownCost Cost
 	// childCost is the CPU time of the children that it has waited for.
@@ -153,6 +153,8 @@ type groupState struct {
 	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
 	Timed   bool       // a timer or a limit waits for its CPU clock
 	Stopped bool
+	// OOMAdjust is oom_score_adj, and LeastOOMAdjust the lowest that needs no privilege.
+	OOMAdjust, LeastOOMAdjust int16
 	// Gathered says that its threads should run at the home, if they may.
 	Gathered bool
 	// Continues counts the SIGCONTs, each of which cancels a stop that is on its way home.

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-// What sysinfo tells of the whole chip.
+// What sysinfo and /proc tell of the whole chip.
 //
 // Invariant: a Poll has each kernel's figures as they were after it began, unless that kernel has been silent for pollPatience.
 // Then it has its last, since no job is to hang for a kernel that it has nothing else to do with.
@@ -20,6 +20,24 @@ type Statistics struct {
 	Used  uint64 // bytes
 	Tasks int
 	Loads [3]uint64 // of LoadOne
+
+	// The rest is only in what a Poll finds.
+
+	// Anonymous and Files are the bytes of Used that are pages.
+	Anonymous, Files uint64
+	Running          int
+	// Spent is what all threads have cost since boot, and SpentNicely their user time at a nice value above 0.
+	Spent       Cost
+	SpentNicely uint64
+	node.Unused
+	Alarms, Forks, OOMKills uint64
+	Latest                  Birth
+}
+
+// A Birth says when a PID was given out.
+type Birth struct {
+	PID  PID
+	Time int64
 }
 
 // Add adds another kernel's.
@@ -28,13 +46,35 @@ func (s *Statistics) Add(other Statistics) {
 	for i := range s.Loads {
 		s.Loads[i] += other.Loads[i]
 	}
+	s.Anonymous, s.Files, s.Running = s.Anonymous+other.Anonymous, s.Files+other.Files, s.Running+other.Running
+	s.Spent, s.SpentNicely = s.Spent.plus(other.Spent), s.SpentNicely+other.SpentNicely
+	s.Idle, s.Stolen = s.Idle+other.Idle, s.Stolen+other.Stolen
+	s.Alarms, s.Forks, s.OOMKills = s.Alarms+other.Alarms, s.Forks+other.Forks, s.OOMKills+other.OOMKills
+	if other.Latest.Time > s.Latest.Time {
+		s.Latest = other.Latest
+	}
 }
 
-// OwnStatistics are this kernel's.
+// OwnStatistics are this kernel's, as far as sysinfo needs them.
 func OwnStatistics(n *node.Node) Statistics {
 	k := Of(n)
-	return Statistics{min(vm.Of(n).Used(), vm.Of(n).Allowance()), len(k.threads) + len(k.zombies), k.load.averages}
+	return Statistics{Used: min(vm.Of(n).Used(), vm.Of(n).Allowance()), Tasks: len(k.threads) + len(k.zombies), Loads: k.load.averages}
 }
+
+// fullStatistics takes time for each of the kernel's threads.
+func fullStatistics(n *node.Node) Statistics {
+	k, s := Of(n), OwnStatistics(n)
+	for _, p := range k.Processes() {
+		p.cost()
+	}
+	s.Anonymous, s.Files, s.Running = vm.Of(n).AnonymousBytes(), vm.Of(n).FileBytes(), n.Load
+	s.Spent, s.SpentNicely, s.Unused = k.spent, k.spentNicely, n.Unused()
+	s.Alarms, s.Forks, s.OOMKills, s.Latest = n.Alarms, k.forks, k.oomKills, k.latest
+	return s
+}
+
+// LastHeard returns one kernel's part of the sum that a Poll has just given.
+func LastHeard(n *node.Node, id node.ID) Statistics { return pollsPart.Of(n).heard[id].Statistics }
 
 // polls is what a kernel has asked the others. Each has one question at a time, which serves all Polls that began before it.
 type polls struct {
@@ -68,11 +108,11 @@ func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
 		s.begun++
 		p.number = s.begun
 	}
-	s.heard[n.ID] = heard{Statistics: OwnStatistics(n), serves: s.begun}
+	s.heard[n.ID].serves = s.begun
 	var until int64
 	for id := range s.heard {
 		h := &s.heard[id]
-		if sum.Add(h.Statistics); h.serves >= p.number {
+		if h.serves >= p.number {
 			continue
 		}
 		if !h.asking {
@@ -84,6 +124,13 @@ func (p *Poll) Step(t *node.Task) (sum Statistics, _ error) {
 	if n.Now() < until {
 		_ = s.answered.Wait(t)
 		return sum, t.WakeAt(until)
+	}
+	s.heard[n.ID].Statistics = fullStatistics(n)
+	for id := range s.heard {
+		sum.Add(s.heard[id].Statistics)
+	}
+	if current := Of(n).Current; current == nil || current.Task != t {
+		sum.Running++ // the caller, which was no kernel's load while it waited
 	}
 	return sum, nil
 }
@@ -107,4 +154,4 @@ func (q *question) Serve(t *node.Task) (any, error) {
 
 type askStatistics struct{}
 
-func (askStatistics) Serve(t *node.Task) (any, error) { return OwnStatistics(t.Node), nil }
+func (askStatistics) Serve(t *node.Task) (any, error) { return fullStatistics(t.Node), nil }

@@ -47,6 +47,9 @@ type Table struct {
 	// spent is what threads have cost on this core, and spentNicely the user time of those with a nice value above 0.
 	spent       Cost
 	spentNicely uint64
+	// forks counts the PIDs that it has given out, and oomKills the processes that it has killed for want of memory.
+	forks, oomKills uint64
+	latest          Birth
 
 	load   loadAverages
 	births births
@@ -115,6 +118,7 @@ func (k *Table) newPID() PID {
 			k.serial = 0
 		} else if !k.taken[PID(pid)] && k.groups[PID(pid)] == nil {
 			k.taken[PID(pid)] = true
+			k.forks, k.latest = k.forks+1, Birth{PID(pid), k.node.Now()}
 			return PID(pid)
 		}
 	}

@@ -37,6 +37,8 @@ type Context struct {
 	Gauge struct{ At, Surcharge, Work uint64 }
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
+	// Started is when it was made, or 0 for a job's first thread.
+	Started int64
 	// Rested is when a timer last woke it, or the thread that made it.
 	Rested int64
 	// Observer is the client that is told of its events, or 0.
@@ -238,7 +240,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		Rested: t.Rested, Sampler: t.Sampler.inherit(), Stride: t.Stride.inherit(t.Ticks),
+		Started: t.Task.Node.Now(), Rested: t.Rested, Sampler: t.Sampler.inherit(), Stride: t.Stride.inherit(t.Ticks),
 		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}

@@ -17,6 +17,7 @@ type ThreadDescription struct {
 	// Name is empty unless the thread has named itself.
 	Name             string
 	Kernel           node.ID
+	Started          int64
 	Time             Times
 	Pending, Blocked abi.SigSet
 	Affinity         node.Set
@@ -55,7 +56,7 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 			return nil, err
 		}
 		r.found = ThreadDescription{
-			TID: t.TID, State: Running, Name: t.Name, Kernel: task.Node.ID, Time: t.CPUTime(),
+			TID: t.TID, State: Running, Name: t.Name, Kernel: task.Node.ID, Started: t.Started, Time: t.CPUTime(),
 			Pending: t.signals.set, Blocked: t.Mask, Affinity: t.Affinity, Settings: t.Settings,
 		}
 		if t.inCall() {

@@ -2,55 +2,89 @@ package procfs
 
 import (
 	"fmt"
-	"strconv"
+	"math"
 	"strings"
 
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/vm"
 )
 
 // The files that describe the chip.
 
-func init() { codec.Register(askUsage{}, usage{}) }
-
 var chipFiles = []fixedFile{
 	{"cpuinfo", text(cpuinfo)},
 	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs")},
-	{"loadavg", fromUsage(loadavg)},
-	{"meminfo", fromUsage(meminfo)},
-	{"stat", fromUsage(cpuTimes)},
-	{"uptime", fromUsage(uptime)},
-	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery)")},
-	{"sys/fs/inotify/max_queued_events", constant(strconv.Itoa(fs.MostQueuedEvents))},
-	{"sys/fs/inotify/max_user_watches", constant(strconv.Itoa(fs.MostWatches))},
+	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery) " + abi.KernelVersion)},
+	{"devices", constant("Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n136 pts\n\nBlock devices:")},
+	{"tty/drivers", constant("/dev/tty             /dev/tty        5       0 system:/dev/tty\n" +
+		"/dev/ptmx            /dev/ptmx       5       2 system\n" +
+		"pty_slave            /dev/pts      136 0-1048575 pty:slave")},
+
+	// A chip has no arguments at boot, and no block devices, swap or modules.
+	{"cmdline", constant("")},
+	{"diskstats", empty},
+	{"partitions", empty},
+	{"swaps", constant("Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority")},
+	{"modules", empty},
+
+	{"sys/fs/file-max", number(math.MaxInt64)}, // only memory bounds the open files of the whole chip
+	{"sys/fs/leases-enable", constant("1")},
+	{"sys/fs/overflowgid", constant(overflowID)},
+	{"sys/fs/overflowuid", constant(overflowID)},
+	{"sys/fs/protected_fifos", constant("0")},
+	{"sys/fs/protected_regular", constant("0")},
+	{"sys/fs/suid_dumpable", constant("0")},
+	{"sys/fs/inotify/max_queued_events", number(fs.MostQueuedEvents)},
+	{"sys/fs/inotify/max_user_watches", number(fs.MostWatches)},
 	{"sys/fs/lease-break-time", constant(fmt.Sprint(fs.LeaseBreakTime / node.Second))},
-	{"sys/fs/nr_open", constant(strconv.Itoa(caps.MaxDescriptors))},
+	{"sys/fs/nr_open", number(caps.MaxDescriptors)},
 	{"sys/fs/protected_hardlinks", constant("1")},
 	{"sys/fs/protected_symlinks", constant("0")},
-	{"sys/kernel/cap_last_cap", constant(strconv.Itoa(abi.CAP_LAST_CAP))},
-	{"sys/kernel/ngroups_max", constant(strconv.Itoa(abi.NGROUPS_MAX))},
+	{"sys/kernel/arch", constant("riscv64")},
+	{"sys/kernel/core_uses_pid", constant("0")},
+	{"sys/kernel/overflowgid", constant(overflowID)},
+	{"sys/kernel/overflowuid", constant(overflowID)},
+	{"sys/kernel/randomize_va_space", constant("0")},
+	{"sys/kernel/cap_last_cap", number(abi.CAP_LAST_CAP)},
+	{"sys/kernel/ngroups_max", number(abi.NGROUPS_MAX)},
 	{"sys/kernel/osrelease", constant(abi.KernelRelease)},
 	{"sys/kernel/ostype", constant("Linux")},
-	{"sys/kernel/pid_max", constant(strconv.Itoa(proc.MaxPID + 1))},
-	{"sys/kernel/random/entropy_avail", constant(strconv.Itoa(abi.EntropyBits))},
+	{"sys/kernel/pid_max", number(proc.MaxPID + 1)},
+	{"sys/kernel/random/entropy_avail", number(abi.EntropyBits)},
+	{"sys/kernel/random/poolsize", number(abi.EntropyBits)},
+	{"sys/kernel/random/boot_id", text(func(n *node.Node, _ int) string { return uuidText(n.Config.BootID) })},
 	{"sys/kernel/random/uuid", uuid},
 	{"sys/kernel/tainted", constant("0")},
 	{"sys/kernel/version", constant(abi.KernelVersion)},
+	{"sys/vm/max_map_count", number(vm.MostMappings)},
+	{"sys/vm/mmap_min_addr", number(vm.Bottom)},
 	{"sys/vm/overcommit_memory", constant("1")},
 }
+
+const overflowID = "65534"
+
+// deviceFolders are those of /sys in which tools look for kinds of device that a chip has none of.
+var deviceFolders = []fixedFile{{path: "block"}, {path: "class/block"}, {path: "class/power_supply"}, {path: "dev/block"}}
+
+func empty(*node.Task, *fs.Query, int) (string, error) { return "", nil }
 
 func uuid(t *node.Task, _ *fs.Query, _ int) (string, error) {
 	if err := t.AwaitRandom(); err != nil {
 		return "", err
 	}
-	b := make([]byte, 16)
-	t.Node.FillRandom(b)
+	var b [16]byte
+	t.Node.FillRandom(b[:])
+	return uuidText(b) + "\n", nil
+}
+
+// uuidText writes random bytes as a UUID of version 4.
+func uuidText(b [16]byte) string {
 	b[6], b[8] = b[6]&0x0f|0x40, b[8]&0x3f|0x80
-	return fmt.Sprintf("%x-%x-%x-%x-%x\n", b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
+	return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
 }
 
 const (
@@ -83,79 +117,3 @@ func mounts(format string) processText {
 }
 
 var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
-
-// usage is what one kernel says of itself, or the sum over all.
-type usage struct {
-	Busy, Idle int64 // in ticks of abi.ClockTicks
-	Memory     uint64
-	Running    int
-	proc.Statistics
-}
-
-type askUsage struct{}
-
-func (askUsage) Serve(t *node.Task) (any, error) {
-	n := t.Node
-	u := usage{
-		Busy: clockTicks(n.Config.Duration(n.Counters.Instructions)), Memory: n.ShareOf(n.ID),
-		Running: n.Load, Statistics: proc.OwnStatistics(n),
-	}
-	u.Idle = max(0, clockTicks(n.Now())-u.Busy)
-	return u, nil
-}
-
-func clockTicks(ns int64) int64 { return ns / (node.Second / abi.ClockTicks) }
-
-// fromUsage is a reader that asks every kernel.
-func fromUsage(f func(n *node.Node, total usage, each []usage) string) reader {
-	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
-		if err := q.Round.AskAll(t, t.Node.Everyone(), askUsage{}); err != nil {
-			return "", err
-		}
-		sum := usage{Running: 1} // the reader, which is no kernel's load while it waits for the answers
-		each := make([]usage, q.Round.Len())
-		for i := range each {
-			answer, _ := q.Round.Answer(i)
-			u := answer.(usage)
-			each[i], sum = u, usage{sum.Busy + u.Busy, sum.Idle + u.Idle, sum.Memory + u.Memory, sum.Running + u.Running, sum.Statistics}
-			sum.Add(u.Statistics)
-		}
-		return f(t.Node, sum, each), nil
-	}
-}
-
-func loadavg(_ *node.Node, total usage, _ []usage) string {
-	var b strings.Builder
-	for _, load := range total.Loads {
-		hundredths := (load*100 + proc.LoadOne/2) / proc.LoadOne
-		fmt.Fprintf(&b, "%d.%02d ", hundredths/100, hundredths%100)
-	}
-	return fmt.Sprintf("%s%d/%d 0\n", &b, total.Running, total.Tasks)
-}
-
-func meminfo(_ *node.Node, total usage, _ []usage) string {
-	var b strings.Builder
-	free := total.Memory - min(total.Used, total.Memory)
-	sizes := []uint64{total.Memory, free, free, 0, 0, 0, 0}
-	for i, name := range []string{"MemTotal:", "MemFree:", "MemAvailable:", "Buffers:", "Cached:", "SwapTotal:", "SwapFree:"} {
-		fmt.Fprintf(&b, "%-15s %8d kB\n", name, sizes[i]>>10)
-	}
-	return b.String()
-}
-
-// The chip has no moment of booting that all kernels know, so times since boot count from 1970, or from as much later
-// as the date has been set forward, as CLOCK_BOOTTIME does.
-func uptime(n *node.Node, total usage, _ []usage) string {
-	now := clockTicks(n.Now())
-	return fmt.Sprintf("%d.%02d %d.%02d\n", now/100, now%100, total.Idle/100, total.Idle%100)
-}
-
-func cpuTimes(n *node.Node, total usage, each []usage) string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "cpu  %d 0 0 %d 0 0 0 0 0 0\n", total.Busy, total.Idle)
-	for id, u := range each {
-		fmt.Fprintf(&b, "cpu%d %d 0 0 %d 0 0 0 0 0 0\n", id, u.Busy, u.Idle)
-	}
-	fmt.Fprintf(&b, "btime %d\nprocs_running %d\nprocs_blocked 0\n", max(0, n.Date()-n.Now())/node.Second, total.Running)
-	return b.String()
-}

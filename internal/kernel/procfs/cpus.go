@@ -117,7 +117,7 @@ func cacheFiles(index, kind string) []fixedFile {
 	return []fixedFile{
 		{dir + "level", constant("1")},
 		{dir + "type", constant(kind)},
-		{dir + "coherency_line_size", constant(strconv.Itoa(riscv.CacheBlock))},
+		{dir + "coherency_line_size", number(riscv.CacheBlock)},
 		{dir + "shared_cpu_map", asMask(thisCPU)},
 		{dir + "shared_cpu_list", asList(thisCPU)},
 	}
@@ -163,9 +163,10 @@ func capacity(n *node.Node, cpu int) string {
 
 // cpuinfo has, as Linux's does, what all cores share in "isa" and each core's own extensions in "hart isa".
 // The three ids are 0, which RISC-V defines as "not implemented". riscv_hwprobe gives the same.
+// All cores have one "uarch", or else lscpu would number those of each type from 0, and scripts would count too few.
 func cpuinfo(n *node.Node, _ int) string {
-	const block = "processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nmmu\t\t: sv48\nuarch\t\t: rookery,%s\n" +
-		"mvendorid\t: 0x0\nmarchid\t\t: 0x0\nmimpid\t\t: 0x0\nhart isa\t: %s\ncpu MHz\t\t: %d\n"
+	const block = "processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nmmu\t\t: sv48\nuarch\t\t: rookery,core\n" +
+		"mvendorid\t: 0x0\nmarchid\t\t: 0x0\nmimpid\t\t: 0x0\nhart isa\t: %s\ncore type\t: %s\ncpu MHz\t\t: %d\n"
 	shortest := slices.MinFunc(n.Config.Cores, func(a, b node.Core) int { return cmp.Compare(a.Extensions.VLEN(), b.Extensions.VLEN()) })
 	common := isaString(n.Config.Common(nil).WithVLEN(shortest.Extensions.VLEN()))
 	var blocks []string
@@ -174,7 +175,7 @@ func cpuinfo(n *node.Node, _ int) string {
 		if id == 0 || core.Extensions != n.Config.Cores[id-1].Extensions {
 			own = isaString(core.Extensions)
 		}
-		blocks = append(blocks, fmt.Sprintf(block, id, common, core.Type, own, core.Hertz/1e6))
+		blocks = append(blocks, fmt.Sprintf(block, id, common, own, core.Type, core.Hertz/1e6))
 	}
 	return strings.Join(blocks, "\n")
 }

@@ -12,10 +12,10 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-// fdinfo has an open file's offset and flags, and the watches of an instance of inotify.
+// fdinfo has an open file's offset, flags, mount and inode, the watches of an instance of inotify, and the process of a pidfd.
 func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (string, error) {
 	entries, err := descriptorsOf(t, q, f.pid)
-	i := slices.IndexFunc(entries, func(e caps.Entry) bool { return e.FD == int(f.index-1) })
+	i := slices.IndexFunc(entries, func(e caps.Entry) bool { return e.FD == f.fd() })
 	if err != nil || i < 0 {
 		return "", cmp.Or[error](err, abi.ENOENT)
 	}
@@ -23,6 +23,8 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	if q.Round.Len() == 0 {
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(caps.Describe{}))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(fs.ListWatches{}))
+		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(new(caps.Stat)))
+		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(proc.NamedPID{}))
 	}
 	if err := q.Round.Wait(); err != nil {
 		return "", err
@@ -37,5 +39,14 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	}
 	answer, _ = q.Round.Answer(1)
 	watches, _ := answer.(string)
-	return fmt.Sprintf("pos:\t%d\nflags:\t0%o\n%s", status.Offset, status.Flags, watches), nil
+	text := fmt.Sprintf("pos:\t%d\nflags:\t0%o\n", status.Offset, status.Flags)
+	answer, err = q.Round.Answer(2)
+	if stat, ok := answer.(abi.Stat); ok && err == nil {
+		text += fmt.Sprintf("mnt_id:\t%d\nino:\t%d\n", fs.MountID(stat.Dev), stat.Ino)
+	}
+	answer, _ = q.Round.Answer(3)
+	if named, ok := answer.(proc.Named); ok {
+		text += fmt.Sprintf("Pid:\t%d\nNSpid:\t%[1]d\n", cmp.Or(named.PID, -1))
+	}
+	return text + watches, nil
 }

@@ -1,7 +1,8 @@
-// Package procfs computes /proc and /sys: the parts that libc, Go, nproc and ps read.
+// Package procfs computes /proc and /sys: the parts that C libraries and the usual tools read.
+// What is not known is left out, and not shown as zero. docs/proc.md lists both.
 //
 // Nothing is kept. A file's number says what it is, and its text is made when it is read, by asking the
-// homes of what it describes. Only a few settings (settings.go), and a thread's name, can be written.
+// homes of what it describes. Only a few settings (settings.go), and a few files of a process, can be written.
 package procfs
 
 import (
@@ -16,8 +17,8 @@ import (
 )
 
 func init() {
-	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, sysvFiles, settingFiles()), nil)})
-	fs.Provide(fs.Sys, newFixed(cpuFiles, cpuLinks))
+	fs.Provide(fs.Proc, processes{newFixed(slices.Concat(chipFiles, usageFiles, networkFiles, sysvFiles, settingFiles()), nil)})
+	fs.Provide(fs.Sys, newFixed(slices.Concat(cpuFiles, nodeUsageFiles, interfaceFiles(), deviceFolders), cpuLinks))
 }
 
 // A reader makes a file's text, in steps. cpu is the number that stood for the "#" in its path.
@@ -29,6 +30,8 @@ func text(f func(n *node.Node, cpu int) string) reader {
 }
 
 func constant(s string) reader { return text(func(*node.Node, int) string { return s }) }
+
+func number(value int) reader { return constant(strconv.Itoa(value)) }
 
 // A fixedFile is at a path in which one name may end in "#", which stands for the number of each CPU.
 type fixedFile struct {

@@ -1,10 +1,10 @@
 package procfs
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
@@ -29,10 +29,7 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 	if err != nil {
 		return "", err
 	}
-	if q.State == nil {
-		q.State = new(mappedPaths)
-	}
-	found := q.State.(*mappedPaths)
+	found := stateOf[mappedPaths](q)
 	if err := found.step(t, mappings, d.Attributes.FS.Mounts); err != nil {
 		return "", err
 	}
@@ -42,7 +39,9 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 			m.Source = new(*m.Source)
 			m.Source.Path = found.paths[i]
 		}
-		b.WriteString(describe(d, &m))
+		if m.ShownStart < m.End {
+			b.WriteString(describe(d, &m))
+		}
 	}
 	return b.String(), nil
 }
@@ -66,7 +65,7 @@ func (f *mappedPaths) step(t *node.Task, mappings []vm.Listed, mounts *fs.Mounts
 	return nil
 }
 
-func mapsLine(_ *proc.Description, m *vm.Listed) string {
+func mapsLine(d *proc.Description, m *vm.Listed) string {
 	rights := []byte("---p")
 	for i, access := range []riscv.Access{riscv.Read, riscv.Write, riscv.Execute} {
 		if m.Prot&access != 0 {
@@ -76,27 +75,80 @@ func mapsLine(_ *proc.Description, m *vm.Listed) string {
 	if m.Shared {
 		rights[3] = 's'
 	}
-	switch line := fmt.Sprintf("%08x-%08x %s ", m.Start, m.End, rights); {
+	var source vm.Source
+	var offset uint64
+	switch heap := command(d).Layout.Heap; {
 	case m.Source != nil && m.Source.Path != "":
-		return fmt.Sprintf("%-72s %s\n", fmt.Sprintf("%s%08x 00:00 0", line, m.Offset), m.Source.Path)
+		source, offset = *m.Source, m.Offset
 	case m.End == vm.StackTop:
-		return fmt.Sprintf("%-72s [stack]\n", line+"00000000 00:00 0")
-	default:
-		return line + "00000000 00:00 0 \n"
+		source.Path = "[stack]"
+	case m.Start < d.Break && m.End > heap:
+		source.Path = "[heap]"
+	}
+	return rangeLine(m.ShownStart, m.End, string(rights), offset, &source)
+}
+
+func rangeLine(start, end uint64, rights string, offset uint64, source *vm.Source) string {
+	line := fmt.Sprintf("%08x-%08x %s %08x %s %d", start, end, rights, offset, deviceText(source.Device), source.Inode)
+	if source.Path == "" {
+		return line + " \n"
+	}
+	return fmt.Sprintf("%-72s %s\n", line, strings.ReplaceAll(source.Path, "\n", `\012`))
+}
+
+const smapsLine = "%-16s%8d kB\n"
+
+// residency divides up a mapping's resident bytes. No kernel knows who else has touched a page of a file, so those
+// all count as shared, and in full towards Pss.
+func residency(m *vm.Listed) []figure {
+	ofFile, locked := m.Resident-min(m.Anonymous, m.Resident), uint64(0)
+	if m.Marks&vm.Locked != 0 {
+		locked = m.Resident
+	}
+	return []figure{
+		{"Rss", m.Resident}, {"Pss", m.Proportional + ofFile}, {"Shared_Clean", ofFile}, {"Shared_Dirty", m.Inherited},
+		{"Private_Clean", 0}, {"Private_Dirty", m.Anonymous - m.Inherited}, {"Referenced", m.Resident}, {"Anonymous", m.Anonymous},
+		{"Swap", 0}, {"SwapPss", 0}, {"Locked", locked},
 	}
 }
 
-// smaps takes all the pages of a file to be in memory. It does not know which are shared.
+func vmFlags(m *vm.Listed) string {
+	text := "VmFlags: "
+	for _, flag := range []struct {
+		name string
+		set  bool
+	}{
+		{"rd", m.Prot&riscv.Read != 0}, {"wr", m.Prot&riscv.Write != 0}, {"ex", m.Prot&riscv.Execute != 0}, {"sh", m.Shared},
+		{"gd", m.Marks&vm.GrowsDown != 0 || m.End == vm.StackTop}, {"lo", m.Marks&vm.Locked != 0}, {"lf", m.Marks&vm.OnFault != 0},
+		{"dc", m.Marks&vm.DontFork != 0}, {"wf", m.Marks&vm.WipeOnFork != 0},
+	} {
+		if flag.set {
+			text += flag.name + " "
+		}
+	}
+	return text + "\n"
+}
+
 func smaps(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
 	return listMappings(t, q, d, func(d *proc.Description, m *vm.Listed) string {
-		b, locked := bytes.NewBufferString(mapsLine(d, m)), uint64(0)
-		if m.Marks&vm.Locked != 0 {
-			locked = m.Resident
-		}
-		sizes := []uint64{m.End - m.Start, vm.PageSize, vm.PageSize, m.Resident, 0, locked}
-		for i, name := range []string{"Size:", "KernelPageSize:", "MMUPageSize:", "Rss:", "Swap:", "Locked:"} {
-			fmt.Fprintf(b, "%-16s%8d kB\n", name, sizes[i]>>10)
-		}
-		return b.String()
+		sizes := []figure{{"Size", m.End - m.ShownStart}, {"KernelPageSize", vm.PageSize}, {"MMUPageSize", vm.PageSize}}
+		return mapsLine(d, m) + kilobytes(smapsLine, append(sizes, residency(m)...)) + vmFlags(m)
 	})
+}
+
+func smapsRollup(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (string, error) {
+	if !hasProgram(d) {
+		return "", abi.ESRCH
+	}
+	mappings, err := proc.Maps(t, &q.Asks[1], d.PID)
+	if err != nil || len(mappings) == 0 {
+		return "", err
+	}
+	sum := residency(new(vm.Listed))
+	for _, m := range mappings {
+		for i, f := range residency(&m) {
+			sum[i].value += f.value
+		}
+	}
+	return rangeLine(mappings[0].Start, mappings[len(mappings)-1].End, "---p", 0, &vm.Source{Path: "[rollup]"}) + kilobytes(smapsLine, sum), nil
 }

@@ -48,7 +48,7 @@ func (p processes) Permit(t *node.Task, q *fs.Query, file uint64, access uint32)
 	switch {
 	case f.pid == 0 || access&^static.Mode == 0 && !kinds[f.kind].private:
 		return q.Credentials.Permit(static, access)
-	case f.pid == q.PID && (f.kind == descriptors || kinds[f.kind].writable && f.index != 0 && access&abi.X_OK == 0): // whoever owns them
+	case f.pid == q.PID && (f.kind == descriptors || kinds[f.kind].write != nil && f.index != 0 && access&abi.X_OK == 0): // whoever owns them
 		return nil
 	}
 	d, err := describe(t, q, f.pid)

@@ -24,6 +24,31 @@ type processFile struct {
 	index int32
 }
 
+// The index of fd/N has the descriptor's rights to read and write above its number, for the link's mode shows them.
+const (
+	rightsShift = 28
+	readWrite   = caps.MayRead | caps.MayWrite
+)
+
+func (f processFile) fd() int { return int(f.index&(1<<rightsShift-1)) - 1 }
+
+// of is a descriptor's file in this directory.
+func (f processFile) of(fd int, c caps.Cap) processFile {
+	f.index = int32(fd + 1)
+	if !c.PathOnly {
+		f.index |= int32(c.Rights&readWrite) << rightsShift
+	}
+	return f
+}
+
+// has reports whether /proc/PID, or /proc/PID/task/TID, lists a kind.
+func (f processFile) has(k kind) bool {
+	if f.index == 0 {
+		return k != childList
+	}
+	return k != threads
+}
+
 type kind uint8
 
 const (
@@ -39,28 +64,43 @@ const (
 
 // firstOfProcess is the first of the texts that are the same for every thread. A file's number has four bits for its kind,
 // so those share one, and are told apart where the thread would be.
-const firstOfProcess = firstText + 3
+const firstOfProcess = firstText + 6
+
+// These two texts are special: one is only in a thread's directory, and the other is read by address.
+const (
+	childList = firstText
+	mem       = firstOfProcess
+)
 
 var kinds = [...]struct {
 	name string
 	text processText
 	// private says that only a debugger may read it, and ownerOnly that its mode lets in no other user.
-	private, ownerOnly, writable bool
+	private, ownerOnly bool
+	write              func(t *node.Task, q *fs.Query, f processFile, text string) error
 }{
 	descriptors: {name: "fd", ownerOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true},
 	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
-	firstText: {name: "comm", text: withThread(comm), writable: true},
-	{name: "stat", text: measured(stat)},
+	childList: {name: "children", text: children},
+	{name: "comm", text: comm, write: nameThread},
+	{name: "io", text: transfers, private: true, ownerOnly: true},
+	{name: "personality", text: personality, private: true, ownerOnly: true},
+	{name: "stat", text: stat},
 	{name: "status", text: status},
-	firstOfProcess: {name: "cmdline", text: described(cmdline)},
-	{name: "environ", text: described(environ), private: true, ownerOnly: true},
+	mem: {name: "mem", private: true, ownerOnly: true},
+	{name: "cgroup", text: described(func(*proc.Description) string { return "" })}, // no hierarchy is mounted
+	{name: "cmdline", text: cmdline},
+	{name: "environ", text: environ, private: true, ownerOnly: true},
+	{name: "oom_score", text: oomScore},
+	{name: "oom_score_adj", text: described(oomAdjust), write: setOOMAdjust},
 	{name: "maps", text: maps, private: true},
 	{name: "mountinfo", text: mounts(mountinfoLine)},
 	{name: "mounts", text: mounts(mountsLine)},
-	{name: "statm", text: measured(described(statm))},
+	{name: "statm", text: statm},
 	{name: "auxv", text: described(auxv), private: true, ownerOnly: true},
 	{name: "limits", text: described(limits)},
 	{name: "smaps", text: smaps, private: true},
+	{name: "smaps_rollup", text: smapsRollup, private: true},
 }
 
 // The links that depend on who looks have numbers of their own, with no pid.
@@ -68,6 +108,7 @@ const (
 	selfLink = 1<<29 + iota
 	threadSelfLink
 	mountsLink
+	netLink
 )
 
 func (f processFile) serial() uint64 {
@@ -87,11 +128,13 @@ func parse(serial uint64) processFile {
 
 func (f processFile) mode() uint32 {
 	switch {
-	case kinds[f.kind].writable:
-		return fileMode | ownerWrites
+	case kinds[f.kind].write != nil || f.kind == mem:
+		return fileMode&^f.closedToOthers() | ownerWrites
+	case f.kind == descriptors && f.index != 0:
+		return abi.S_IFLNK | [...]uint32{caps.MayRead: 0o500, caps.MayWrite: 0o300, readWrite: 0o700}[f.index>>rightsShift]
 	case f.kind >= firstText || f.kind == descriptorFacts && f.index != 0:
 		return fileMode &^ f.closedToOthers()
-	case f.kind >= cwd || f.kind == descriptors && f.index != 0:
+	case f.kind >= cwd:
 		return linkMode
 	}
 	return directoryMode &^ f.closedToOthers()
@@ -157,9 +200,11 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 		return p.fixed.Lookup(t, q, dir, name)
 	case name == "..":
 		return f.parent(), nil
+	case f.kind == top && name == "net": // all processes have one network
+		return link(netLink, strings.Repeat("../../", oneIf(f.index != 0))+"../net"), nil
 	case f.kind == top:
 		for k := range kind(len(kinds)) {
-			if kinds[k].name == name {
+			if kinds[k].name == name && f.has(k) {
 				return f.child(k).entry(), nil
 			}
 		}
@@ -171,9 +216,11 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 		}
 		return processFile{pid: f.pid, index: int32(number)}.entry(), nil
 	default:
-		_, err := descriptor(t, q, f.pid, number)
-		f.index = int32(number + 1)
-		return f.entry(), err
+		c, err := descriptor(t, q, f.pid, number)
+		if err != nil {
+			return fs.Entry{}, err
+		}
+		return f.of(number, c).entry(), nil
 	}
 	return fs.Entry{}, nil
 }
@@ -249,11 +296,11 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 		return names, err
 	case f.kind == top:
 		for k := top + 1; int(k) < len(kinds); k++ {
-			if k != threads || f.index == 0 {
+			if f.has(k) {
 				add(kinds[k].name, f.child(k))
 			}
 		}
-		return names, nil
+		return append(names, fs.Listed{Name: "net", Entry: link(netLink, "")}), nil
 	case f.kind == threads:
 		d, err := describe(t, q, f.pid)
 		for _, tid := range d.Threads {
@@ -263,7 +310,7 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 	default:
 		entries, err := descriptorsOf(t, q, f.pid)
 		for _, e := range entries {
-			add(strconv.Itoa(e.FD), processFile{f.pid, f.kind, int32(e.FD + 1)})
+			add(strconv.Itoa(e.FD), f.of(e.FD, e.Cap))
 		}
 		return names, err
 	}
@@ -292,16 +339,13 @@ func (p processes) Read(t *node.Task, q *fs.Query, file uint64) ([]byte, error) 
 	return []byte(s), err
 }
 
-// Write names a thread, which only its own process may do.
 func (p processes) Write(t *node.Task, q *fs.Query, file uint64, text []byte) error {
 	f := parse(file)
 	if f.pid == 0 {
 		return p.fixed.Write(t, q, file, text)
-	} else if f.pid != q.PID {
-		return abi.EINVAL
 	}
-	name, _, _ := strings.Cut(string(text), "\x00")
-	return q.Asks[0].Do(t, t.Node.ID, &proc.NameThread{TID: cmp.Or(f.index, f.pid), Name: proc.ShortName(name)})
+	value, _, _ := strings.Cut(string(text), "\x00")
+	return kinds[f.kind].write(t, q, f, value)
 }
 
 func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
@@ -312,7 +356,7 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 		}
 	}
 	if f.kind == descriptors {
-		c, err := descriptor(t, q, f.pid, int(f.index-1))
+		c, err := descriptor(t, q, f.pid, f.fd())
 		return fs.Link{Cap: c}, err
 	}
 	d, err := describe(t, q, f.pid)

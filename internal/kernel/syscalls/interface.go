@@ -14,7 +14,7 @@ func init() {
 	declareIoctl(ofSocket(ioctlListInterfaces), abi.SIOCGIFCONF)
 	declareIoctl(ofSocket(ioctlInterface),
 		abi.SIOCGIFNAME, abi.SIOCGIFINDEX, abi.SIOCGIFFLAGS, abi.SIOCGIFADDR, abi.SIOCGIFNETMASK, abi.SIOCGIFMTU, abi.SIOCGIFHWADDR,
-		abi.SIOCSIFFLAGS)
+		abi.SIOCGIFTXQLEN, abi.SIOCSIFFLAGS, abi.SIOCETHTOOL)
 }
 
 func ofSocket(run handler) handler {
@@ -54,6 +54,8 @@ func ioctlInterface(c *Call) (uint64, error) {
 		return 0, abi.ENODEV
 	} else if c.Int(1) == abi.SIOCSIFFLAGS { // no guest may change the machine
 		return 0, abi.EPERM
+	} else if c.Int(1) == abi.SIOCETHTOOL { // loopback has no speed and no driver
+		return 0, abi.EOPNOTSUPP
 	}
 	c.Store(c.Args[2], describeInterface(uint32(c.Args[1])))
 	return 0, nil

@@ -12,7 +12,7 @@ func init() {
 }
 
 func sysFlock(c *Call) (uint64, error) {
-	op := &fs.Flock{Wait: c.Int(1)&abi.LOCK_NB == 0}
+	op := &fs.Flock{Wait: c.Int(1)&abi.LOCK_NB == 0, PID: c.Thread.Process.PID}
 	switch c.Int(1) &^ abi.LOCK_NB {
 	case abi.LOCK_SH:
 		op.Type = abi.F_RDLCK

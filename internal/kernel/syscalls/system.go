@@ -67,9 +67,7 @@ func storeSysinfo(c *Call, chip proc.Statistics) {
 		Unit        uint32
 		_           uint32
 	}
-	for i := range c.Node.Config.Cores {
-		info.Total += c.Node.ShareOf(node.ID(i))
-	}
+	info.Total = c.Node.TotalMemory()
 	info.Uptime, info.Loads, info.Free = (c.Node.Show(node.Uptime)+node.Second-1)/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
 	info.Processes, info.Unit = uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)

@@ -28,8 +28,8 @@ const (
 	// In the others it begins up to 60 times arenaOffset below the end, so an empty one has a gap for up to largestGap.
 	arenaOffset = 48 << 20
 	largestGap  = arenaSize - 61*arenaOffset
-	// mostMappings is Linux's usual limit, applied to each arena.
-	mostMappings = 65530
+	// MostMappings is Linux's usual limit, applied to each arena.
+	MostMappings = 65530
 )
 
 // An arena is a large aligned part of an address space, with a home of its own. There, mappings is the

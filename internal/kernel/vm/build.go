@@ -47,6 +47,11 @@ type Listed struct {
 	Mapping
 	// Resident is how many of its bytes are in memory, with those of a file that have been touched.
 	Resident uint64
+	// Anonymous is the part of that which is in no file, and Inherited what of that a fork has left shared with other processes.
+	// Proportional is Anonymous with each page divided among its sharers.
+	Anonymous, Inherited, Proportional uint64
+	// ShownStart is Start, but for the first thread's stack: see Totals.
+	ShownStart uint64
 }
 
 // Blank reports that it is known to hold only zeros.
@@ -96,21 +101,31 @@ func (r listMappings) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		for _, m := range a.mappings {
-			all = append(all, Listed{*m.part(m.Start, m.End), a.resident(m)})
+			all = append(all, a.listed(m))
 		}
 	}
 	return all, nil
 }
 
-func (a *arena) resident(m *Mapping) (bytes uint64) {
-	if m.entered && m.isCode() || m.populated() {
-		return m.End - m.Start
-	}
-	bytes = uint64(a.touched.countIn(spanOf(m.Start, m.End))) * PageSize
+func (a *arena) listed(m *Mapping) Listed {
+	l := Listed{Mapping: *m.part(m.Start, m.End), ShownStart: a.shownStart(m)}
 	for _, p := range a.pages.pages.each(spanOf(m.Start, m.End)) {
-		if p.filled() {
-			bytes += PageSize
+		if !p.filled() {
+			continue
 		}
+		sharers := uint64(1)
+		if p.frame != nil && p.frame.refs > 1 {
+			sharers = uint64(p.frame.refs)
+			l.Inherited += PageSize
+		}
+		l.Anonymous, l.Proportional = l.Anonymous+PageSize, l.Proportional+PageSize/sharers
 	}
-	return bytes
+	l.Resident = l.Anonymous + uint64(a.touched.countIn(spanOf(m.Start, m.End)))*PageSize
+	if m.entered && m.isCode() || m.populated() {
+		l.Resident = m.End - m.Start
+	}
+	if m.anonymous() { // locked pages count before they are made
+		l.Anonymous, l.Proportional = l.Resident, l.Proportional+l.Resident-l.Anonymous
+	}
+	return l
 }

@@ -80,7 +80,7 @@ func (e *edit) stopAtHole(a *arena) {
 
 func (e *edit) check(a *arena) error {
 	start, end := e.Mapping.Start, e.Mapping.End
-	if len(a.mappings) >= mostMappings && e.mayAddMapping(a) {
+	if len(a.mappings) >= MostMappings && e.mayAddMapping(a) {
 		return abi.ENOMEM
 	}
 	switch e.Action {

@@ -18,6 +18,9 @@ type heap struct {
 // StartHeap sets the first break of a new space.
 func (s *Space) StartHeap(addr uint64) { s.heap.start, s.heap.end = addr, addr }
 
+// HeapEnd is the break. Only the root knows it.
+func (s *Space) HeapEnd() uint64 { return s.heap.end }
+
 // Break moves the break to addr if that maps no more than room bytes, and returns where it is. New pages have
 // the marks. It may return ErrWait.
 func (s *Space) Break(t *node.Task, ask *node.Ask, addr, room uint64, marks Marks) (uint64, error) {

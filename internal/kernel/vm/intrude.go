@@ -8,7 +8,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-// An Intrusion is a debugger's read or write, at the root of a space whose threads are halted. It stays
+// An Intrusion is a debugger's read or write, at the root of a space. It stays
 // within one page. A write to private memory is made whatever its protection, as a breakpoint needs.
 type Intrusion struct {
 	accessor *Accessor
@@ -50,7 +50,7 @@ func (in *Intrusion) Step() ([]byte, error) {
 
 func (in *Intrusion) store() error {
 	x, start := in.accessor, RoundDown(in.addr)
-	if in.opening == nil {
+	if in.opening == nil && !in.opened {
 		_, m, err := x.Space.mapping(x.task, in.addr, 0)
 		if err != nil {
 			return err
@@ -58,11 +58,13 @@ func (in *Intrusion) store() error {
 		if m.Shared && m.Prot&riscv.Write == 0 || in.addr-start+uint64(len(in.data)) > PageSize {
 			return abi.EFAULT
 		}
-		in.opening = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot | riscv.Write}}
-		in.closing = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot}}
+		if m.Prot&riscv.Write == 0 {
+			in.opening = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot | riscv.Write}}
+			in.closing = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot}}
+		}
 	}
 	if !in.opened {
-		if _, err := in.opening.Step(x.task, x.Space); err != nil {
+		if err := in.protect(in.opening); err != nil {
 			return err
 		}
 		in.opened = true
@@ -75,10 +77,18 @@ func (in *Intrusion) store() error {
 		}
 		in.written, x.failed = true, err != nil
 	}
-	if _, err := in.closing.Step(x.task, x.Space); err != nil {
+	if err := in.protect(in.closing); err != nil {
 		return err
 	}
 	return x.Flush()
+}
+
+// protect makes a change, unless the page needs none.
+func (in *Intrusion) protect(change *Change) (err error) {
+	if change != nil {
+		_, err = change.Step(in.accessor.task, in.accessor.Space)
+	}
+	return err
 }
 
 // A FileIntrusion is a debugger's read of a file that a space has mapped, at its root. It may be of any part of the file.

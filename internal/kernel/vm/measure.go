@@ -21,21 +21,24 @@ type Totals struct {
 	StackMapped         uint64
 	// Private is what is not shared, and Data what of that can be written.
 	Private, Data uint64
+	// Code is what can be executed and not written.
+	Code uint64
 }
 
 func (sum *Totals) add(other Totals) {
 	sum.Size, sum.Stack, sum.StackMapped = sum.Size+other.Size, sum.Stack+other.Stack, sum.StackMapped+other.StackMapped
 	sum.Locked, sum.Private, sum.Data = sum.Locked+other.Locked, sum.Private+other.Private, sum.Data+other.Data
+	sum.Code += other.Code
 }
 
 func (a *arena) totals(start, end uint64) (sum Totals) {
 	for _, m := range a.within(start, end) {
-		from, to := max(m.Start, start), min(m.End, end)
-		isStack := m.Start >= StackTop-MaxStack && m.End <= StackTop
-		if isStack && m.Marks&GrowsDown == 0 {
-			from = min(max(from, a.stackFloor()), to)
-		}
+		to, isStack := min(m.End, end), m.isFirstStack()
+		from := min(max(a.shownStart(m), start), to)
 		size := to - from
+		if m.Prot&(riscv.Execute|riscv.Write) == riscv.Execute {
+			sum.Code += size
+		}
 		if m.Marks&Locked != 0 {
 			sum.Locked += size
 		}
@@ -49,6 +52,16 @@ func (a *arena) totals(start, end uint64) (sum Totals) {
 		}
 	}
 	return sum
+}
+
+func (m *Mapping) isFirstStack() bool { return m.Start >= StackTop-MaxStack && m.End <= StackTop }
+
+// shownStart is where a mapping would begin on Linux.
+func (a *arena) shownStart(m *Mapping) uint64 {
+	if m.isFirstStack() && m.Marks&GrowsDown == 0 {
+		return min(max(m.Start, a.stackFloor()), m.End)
+	}
+	return m.Start
 }
 
 // FirstStack is how much stack Linux gives a new program, with short arguments.
@@ -76,6 +89,9 @@ type Measured struct {
 	// Private and Files are the bytes of the whole space that are resident, on whatever kernels.
 	Private, Files uint64
 }
+
+// Resident is all that is.
+func (m Measured) Resident() uint64 { return m.Private + m.Files }
 
 // Measure adds up a space and the range [start, end), from any kernel that knows it. It may return ErrWait.
 func (s *Space) Measure(t *node.Task, ask *node.Ask, start, end uint64) (Measured, error) {

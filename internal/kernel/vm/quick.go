@@ -13,7 +13,7 @@ import (
 // undisputed returns the arena of a range, if this kernel can change it without a word to any other.
 func (s *Space) undisputed(start, end uint64) *arena {
 	a := s.arenaAt(start)
-	if a == nil || end > a.end() || !a.pages.atHome() || a.pages.line.Busy() || len(a.mappings) >= mostMappings {
+	if a == nil || end > a.end() || !a.pages.atHome() || a.pages.line.Busy() || len(a.mappings) >= MostMappings {
 		return nil
 	}
 	if a.pages.lines > 0 { // what is on offer has them too

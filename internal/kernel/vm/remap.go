@@ -74,7 +74,7 @@ func (r *remap) destination(a *arena) (uint64, error) {
 	switch {
 	case !a.covers(r.Start, end):
 		return 0, abi.EFAULT
-	case len(a.mappings) >= mostMappings:
+	case len(a.mappings) >= MostMappings:
 		return 0, abi.ENOMEM
 	case r.To != 0:
 		return r.To, nil

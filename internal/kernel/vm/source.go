@@ -30,6 +30,8 @@ type Source struct {
 	// value of a registered type.
 	Path string
 	File any
+	// Device and Inode are the file's, as stat gives them.
+	Device, Inode uint64
 	// Origin is nil unless Content was mapped from a file.
 	Origin Origin
 

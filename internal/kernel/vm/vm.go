@@ -89,6 +89,9 @@ func Of(n *node.Node) *Memory { return part.Of(n) }
 // Used is how many bytes count against the kernel's limit.
 func (m *Memory) Used() uint64 { return uint64(m.frames)*PageSize + m.records }
 
+// AnonymousBytes is how much of that holds pages that are in no file.
+func (m *Memory) AnonymousBytes() uint64 { return uint64(max(0, m.frames-m.fileFrames)) * PageSize }
+
 // FileBytes is how much of that holds files.
 func (m *Memory) FileBytes() uint64 { return uint64(m.fileFrames) * PageSize }
 

@@ -96,6 +96,10 @@ func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 	if len(m.rights) > 0 {
 		s.watchCarrier(n)
 	}
+	if !s.unix() && !s.netlink() {
+		traffic := &part.Of(n).traffic
+		traffic.Bytes, traffic.Packets = traffic.Bytes+uint64(len(data)), traffic.Packets+1
+	}
 	in.data.Put(n, data)
 	m.length = len(data)
 	if last := len(in.messages) - 1; s.kind == abi.SOCK_STREAM && last >= 0 && continues(in.messages[last], m) {

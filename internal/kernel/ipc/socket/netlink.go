@@ -7,43 +7,20 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// A netlink socket is a datagram socket that answers itself. It knows enough of NETLINK_ROUTE to list
-// the chip's one interface and its addresses, which is how getifaddrs and its like find them.
+// A netlink socket is a datagram socket that answers itself. This file frames the messages. NETLINK_ROUTE is in loopback.go,
+// and NETLINK_SOCK_DIAG in diag.go.
 
 const (
 	netlinkHeaderSize = 16
+	// netlinkDatagram bounds each part of a long answer, so that a buffer of a page is enough.
+	netlinkDatagram = 4096
 
 	netlinkError, netlinkDone = 2, 3
-	newLink, getLink          = 16, 18
-	newAddress, getAddress    = 20, 22
 
-	multipart = 2
+	flagMultipart, flagAck, flagsDump = 2, 4, 0x300
+	// flagCapped says that an error repeats only the header of the request.
+	flagCapped = 0x100
 )
-
-// The chip's one interface.
-const (
-	InterfaceName  = "lo"
-	InterfaceIndex = 1
-
-	loopbackType, upLoopbackRunning, loopbackMTU = 772, 0x10049, 65536
-)
-
-// InterfaceFact is what an ioctl tells of the interface.
-func InterfaceFact(command uint32) []byte {
-	switch command {
-	case abi.SIOCGIFFLAGS:
-		return word(upLoopbackRunning)[:2]
-	case abi.SIOCGIFADDR:
-		return Address{Family: abi.AF_INET, ip: loopback4}.Bytes()
-	case abi.SIOCGIFNETMASK:
-		return Address{Family: abi.AF_INET, ip: ip{12: 255}}.Bytes()
-	case abi.SIOCGIFMTU:
-		return word(loopbackMTU)
-	case abi.SIOCGIFHWADDR:
-		return word(loopbackType)
-	}
-	return word(InterfaceIndex)
-}
 
 var le = binary.LittleEndian
 
@@ -55,47 +32,88 @@ func attribute(b []byte, kind uint16, value []byte) []byte {
 	return append(b, make([]byte, -len(value)&3)...)
 }
 
-// loopbackLink is a struct ifinfomsg, and its attributes.
-func loopbackLink() []byte {
-	const address, name, mtu = 1, 3, 4
-	b := le.AppendUint16([]byte{abi.AF_UNSPEC, 0}, loopbackType)
-	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, InterfaceIndex), upLoopbackRunning), 0)
-	return attribute(attribute(attribute(b, name, []byte(InterfaceName+"\x00")), mtu, word(loopbackMTU)), address, make([]byte, 6))
+func appendWords(b []byte, words ...int) []byte {
+	for _, w := range words {
+		b = le.AppendUint32(b, uint32(w))
+	}
+	return b
 }
 
-// loopbackAddress is a struct ifaddrmsg, and its attributes.
-func loopbackAddress(family, prefix byte, ip []byte) []byte {
-	const permanent, hostScope, address = 0x80, 254, 1
-	return attribute(le.AppendUint32([]byte{family, prefix, permanent, hostScope}, InterfaceIndex), address, ip)
+// A netlinkReply collects the messages that answer a request.
+type netlinkReply struct {
+	request   []byte
+	port      uint16
+	multipart bool
+	datagrams [][]byte
 }
 
-// answer puts the answer to a request in the socket's own inbox.
-func (s *socket) answer(n *node.Node, request []byte) error {
+func (r *netlinkReply) kind() uint16  { return le.Uint16(r.request[4:]) }
+func (r *netlinkReply) flags() uint16 { return le.Uint16(r.request[6:]) }
+func (r *netlinkReply) isDump() bool  { return r.flags()&flagsDump != 0 }
+func (r *netlinkReply) body() []byte  { return r.request[netlinkHeaderSize:] }
+
+// attribute returns the value of one of the request's attributes, which follow a head of so many bytes, or nil.
+func (r *netlinkReply) attribute(headSize int, kind uint16) []byte {
+	for body, at := r.body(), headSize; at+4 <= len(body); {
+		size := int(le.Uint16(body[at:]))
+		if size < 4 || at+size > len(body) {
+			break
+		}
+		if le.Uint16(body[at+2:]) == kind {
+			return body[at+4 : at+size]
+		}
+		at += (size + 3) &^ 3
+	}
+	return nil
+}
+
+func (r *netlinkReply) add(kind uint16, body []byte) {
+	var flags uint16
+	if r.multipart {
+		flags = flagMultipart
+	} else if kind == netlinkError {
+		flags = flagCapped
+	}
+	message := le.AppendUint16(le.AppendUint16(word(netlinkHeaderSize+len(body)), kind), flags)
+	message = append(appendWords(append(message, r.request[8:12]...), int(r.port)), body...)
+	if last := len(r.datagrams) - 1; last >= 0 && len(r.datagrams[last])+len(message) <= netlinkDatagram {
+		r.datagrams[last] = append(r.datagrams[last], message...)
+	} else {
+		r.datagrams = append(r.datagrams, message)
+	}
+}
+
+// answer puts the answer to a request in the socket's own inbox. It may return ErrWait.
+func (s *socket) answer(t *node.Task, round *node.Round, request []byte) error {
 	if len(request) <= netlinkHeaderSize {
 		return abi.EINVAL
 	}
-	if s.room() <= 0 {
+	if round.Len() == 0 && s.room() <= 0 {
 		return abi.ENOBUFS
 	}
-	var reply []byte
-	add := func(kind, flags uint16, body []byte) {
-		reply = le.AppendUint16(le.AppendUint16(le.AppendUint32(reply, uint32(netlinkHeaderSize+len(body))), kind), flags)
-		reply = append(le.AppendUint32(append(reply, request[8:12]...), uint32(s.own.port)), body...)
+	r := &netlinkReply{request: request, port: s.own.port}
+	r.multipart = r.isDump()
+	serve := r.answerRoute
+	if s.netlinkProtocol == abi.NETLINK_SOCK_DIAG {
+		serve = r.answerDiag
 	}
-	switch family := request[netlinkHeaderSize]; le.Uint16(request[4:]) {
-	case getLink:
-		add(newLink, multipart, loopbackLink())
-		add(netlinkDone, multipart, word(0))
-	case getAddress:
-		if family != abi.AF_INET6 {
-			add(newAddress, multipart, loopbackAddress(abi.AF_INET, 8, loopback4[12:]))
-		}
-		if family != abi.AF_INET {
-			add(newAddress, multipart, loopbackAddress(abi.AF_INET6, 128, loopback6[:]))
-		}
-		add(netlinkDone, multipart, word(0))
-	default:
-		add(netlinkError, 0, append(word(-int(abi.EOPNOTSUPP)), request[:netlinkHeaderSize]...))
+	err := serve(t, round)
+	errno, failed := err.(abi.Errno)
+	switch {
+	case err == node.ErrWait:
+		return err
+	case r.multipart && !failed:
+		r.add(netlinkDone, word(0))
+	case failed || r.flags()&flagAck != 0:
+		r.multipart = false
+		r.add(netlinkError, append(word(-int(errno)), request[:netlinkHeaderSize]...))
 	}
-	return s.put(n, message{from: Address{Family: abi.AF_NETLINK}}, reply)
+	m := message{from: Address{Family: abi.AF_NETLINK}}
+	if err := admit(t.Node, m); err != nil {
+		return err
+	}
+	for _, datagram := range r.datagrams {
+		s.enqueue(t.Node, m, datagram)
+	}
+	return nil
 }

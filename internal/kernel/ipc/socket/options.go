@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -217,7 +218,7 @@ func (s *socket) fact(name int) (any, error) {
 	case abi.SO_DOMAIN:
 		return word(s.family), nil
 	case abi.SO_PROTOCOL:
-		return word(protocolOf(s.family, s.kind)), nil
+		return word(cmp.Or(s.netlinkProtocol, protocolOf(s.family, s.kind))), nil
 	case abi.SO_ACCEPTCONN:
 		if s.listening {
 			return word(1), nil

@@ -43,6 +43,7 @@ type Send struct {
 	receiver      node.Name
 	binder        binder
 	find, deliver node.Ask
+	survey        node.Round // for the answer to a request of netlink
 }
 
 // Apply implements caps.Operation.
@@ -84,7 +85,7 @@ func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
 		return 0, abi.EMSGSIZE
 	}
 	if s.netlink() {
-		return len(op.Bytes), s.answer(t.Node, op.Bytes)
+		return len(op.Bytes), s.answer(t, &op.survey, op.Bytes)
 	}
 	op.patience.begin(s, status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0, sendTimeout)
 	if s.datagram() {

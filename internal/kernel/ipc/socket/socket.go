@@ -22,6 +22,7 @@ type state struct {
 	sockets   map[node.Name]*socket // homed here
 	names     map[key][]binding     // homed here
 	portTurn  int
+	traffic   Traffic    // that these sockets have received
 	queued    int        // descriptors in the inboxes of these sockets
 	collector *collector // while there may be some
 }
@@ -39,15 +40,16 @@ func Leftovers(n *node.Node) int {
 const socketDevice = 0x8
 
 type socket struct {
-	name         node.Name
-	cap          caps.Cap // its root
-	stat         abi.Stat
-	family, kind int
-	identity     Identity // who made it, connected it or listens on it
-	options      options
-	activity     ipc.Activity
-	async        asyncEdges
-	locks        fs.StreamLocks
+	name            node.Name
+	cap             caps.Cap // its root
+	stat            abi.Stat
+	family, kind    int
+	netlinkProtocol int
+	identity        Identity // who made it, connected it or listens on it
+	options         options
+	activity        ipc.Activity
+	async           asyncEdges
+	locks           fs.StreamLocks
 
 	own      Address
 	bound    bool // it is bound to own
@@ -95,7 +97,11 @@ func New(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol i
 	if err := check(family, kind&abi.SOCK_TYPE_MASK, protocol); err != nil {
 		return caps.Ticket{}, err
 	}
-	return newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK).root(n, uint32(kind)), nil
+	s := newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK)
+	if s.netlink() {
+		s.netlinkProtocol = protocol
+	}
+	return s.root(n, uint32(kind)), nil
 }
 
 // NewPair makes two sockets on n that are connected to each other.
@@ -115,7 +121,7 @@ func NewPair(n *node.Node, pid int32, by *cred.Credentials, family, kind, protoc
 
 func check(family, kind, protocol int) error {
 	switch {
-	case family == abi.AF_NETLINK && kind == abi.SOCK_DGRAM && protocol == abi.NETLINK_ROUTE:
+	case family == abi.AF_NETLINK && kind == abi.SOCK_DGRAM && (protocol == abi.NETLINK_ROUTE || protocol == abi.NETLINK_SOCK_DIAG):
 	case family != abi.AF_UNIX && family != abi.AF_INET && family != abi.AF_INET6:
 		return abi.EAFNOSUPPORT
 	case kind == abi.SOCK_RAW && family != abi.AF_UNIX && protocol == 0:

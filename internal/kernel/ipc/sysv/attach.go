@@ -60,7 +60,7 @@ func (a *Attach) Serve(t *node.Task) (any, error) {
 	}
 	s.note(1, t.Node.Now())
 	size := vm.RoundUp(s.bytes)
-	return Attached{vm.Source{Object: s.pages, Right: attachment{s.cap, s.id, size}, Path: s.path}, size, d.Share()}, nil
+	return Attached{vm.Source{Object: s.pages, Right: attachment{s.cap, s.id, size}, Path: s.path, Inode: uint64(s.id)}, size, d.Share()}, nil
 }
 
 // Install implements node.Installer.

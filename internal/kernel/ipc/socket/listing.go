@@ -1,0 +1,130 @@
+package socket
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// What /proc/net and netlink tell of the chip's sockets and its traffic. Both ask every kernel.
+
+func init() { codec.Register(listSockets{}, []Listed(nil), askTraffic{}, []Traffic(nil)) }
+
+// A State is one of TCP's, by Linux's number. Other sockets borrow them.
+type State uint8
+
+// The states that a socket can be seen in. One that has been closed is gone at once, so none is in TIME_WAIT.
+const (
+	Established State = 1
+	SynSent     State = 2
+	FinWait2    State = 5
+	Closed      State = 7
+	CloseWait   State = 8
+	Listening   State = 10
+)
+
+// Listed describes a socket.
+type Listed struct {
+	Family, Kind int
+	State        State
+	Own, Peer    Address
+	// Unread is the bytes that wait to be read or, for a listener, the connections that wait to be accepted.
+	Unread, Backlog int
+	UID             uint32
+	// PeerInode is 0 unless the other end is open and on the same kernel, as that of a connection always is.
+	Inode, PeerInode    uint64
+	ReadShut, WriteShut bool
+}
+
+// List describes every socket on the chip. It may return ErrWait.
+func List(t *node.Task, round *node.Round) ([]Listed, error) {
+	return node.Gather[Listed](t, round, listSockets{})
+}
+
+type listSockets struct{}
+
+func (listSockets) Serve(t *node.Task) (any, error) {
+	sockets := part.Of(t.Node).sockets
+	var all []Listed
+	for _, name := range slices.SortedFunc(maps.Keys(sockets), func(a, b node.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
+		all = append(all, sockets[name].listed(t.Node))
+	}
+	t.Node.Ticks += uint64(len(all))
+	return all, nil
+}
+
+func (s *socket) listed(n *node.Node) Listed {
+	l := Listed{
+		Family: s.family, Kind: s.kind, State: s.state(), Own: s.own, Peer: Address{Family: s.family},
+		Unread: s.inbox.data.Len() + s.activity.Held(), UID: s.stat.UID, Inode: s.stat.Ino, ReadShut: s.readShut, WriteShut: s.writeShut,
+	}
+	if s.listening {
+		l.Unread, l.Backlog = len(s.arrivals), s.backlog
+	}
+	if s.connected {
+		l.Own, l.Peer = s.source(s.peerAddress), s.peerAddress
+	}
+	if other := s.other(n); other != nil {
+		l.PeerInode = other.stat.Ino
+	}
+	return l
+}
+
+func (s *socket) state() State {
+	switch {
+	case s.listening:
+		return Listening
+	case s.tcp() && (s.connecting || s.retrying):
+		return SynSent
+	case !s.connected || s.over():
+		return Closed
+	case s.sentEnd:
+		return FinWait2
+	case s.gotEnd:
+		return CloseWait
+	}
+	return Established
+}
+
+// InTable reports whether Linux lists the socket among those of an IP family and a kind. It leaves out the ones that no packet could reach.
+func (l *Listed) InTable(family, kind int) bool {
+	return l.Family == family && l.Kind == kind && l.Own.port != 0 && (kind == abi.SOCK_DGRAM || l.State != Closed)
+}
+
+// IP returns the four or sixteen bytes of an address of an IP family.
+func (a Address) IP() []byte {
+	if a.Family == abi.AF_INET {
+		return a.ip[12:]
+	}
+	return a.ip[:]
+}
+
+// Port returns that of an address of an IP family.
+func (a Address) Port() uint16 { return a.port }
+
+// Traffic is what has crossed the loopback interface. There are no headers, and a packet is a datagram or what one write has delivered.
+type Traffic struct{ Bytes, Packets uint64 }
+
+// TotalTraffic is the whole chip's. It may return ErrWait.
+func TotalTraffic(t *node.Task, round *node.Round) (sum Traffic, _ error) {
+	each, err := node.Gather[Traffic](t, round, askTraffic{})
+	for _, one := range each {
+		sum = Traffic{sum.Bytes + one.Bytes, sum.Packets + one.Packets}
+	}
+	return sum, err
+}
+
+type askTraffic struct{}
+
+func (askTraffic) Serve(t *node.Task) (any, error) { return []Traffic{part.Of(t.Node).traffic}, nil }
+
+// The limits that /proc/sys/net shows.
+const (
+	MaxBacklog                  = maxBacklog
+	BufferSize                  = bufferSize
+	FirstFreePort, LastFreePort = firstFreePort, lastFreePort
+)
