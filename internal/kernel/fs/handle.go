@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -71,13 +72,37 @@ type EditOpen struct {
 	// ByPath says that the capability was named in a path, and so may be one that O_PATH made.
 	ByPath bool
 
-	ask node.Ask
+	ask  node.Ask
+	call caps.Call
+}
+
+// A Resizable is a regular file that is not of the tree: a job's output.
+type Resizable interface {
+	// EditSpace applies a Resize, an *Allocate or a PunchHole, within the Call's Limit.
+	EditSpace(t *node.Task, c *caps.Call, e Edit) error
+}
+
+// editsSpace reports whether an Edit is one for EditSpace, and returns its limit.
+func editsSpace(e Edit) (limit caps.SizeLimit, is bool) {
+	switch e := e.(type) {
+	case Resize:
+		return e.Limit, true
+	case *Allocate:
+		return e.Limit, true
+	}
+	_, is = e.(PunchHole)
+	return limit, is
 }
 
 // Apply implements caps.Operation.
 func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if err := e.refusal(d); err != nil {
 		return nil, err
+	}
+	file, resizable := d.File().(Resizable)
+	if limit, ofSpace := editsSpace(e.Edit); resizable && ofSpace {
+		e.call.Limit = limit
+		return nil, file.EditSpace(t, &e.call, e.Edit)
 	}
 	if h := handleOf(d); h != nil {
 		return edit[any](t, &e.ask, h.opened.Ref, e.Edit)
@@ -90,7 +115,9 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (e *EditOpen) refusal(d *caps.Description) error {
-	_, isRegular := d.File().(*regular)
+	_, inTree := d.File().(*regular)
+	_, resizable := d.File().(Resizable)
+	isRegular := inTree || resizable
 	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
 	switch e.Edit.(type) {
 	case Resize:
@@ -106,7 +133,7 @@ func (e *EditOpen) refusal(d *caps.Description) error {
 	case AddSeals:
 		if !mayWrite {
 			return abi.EPERM
-		} else if !isRegular {
+		} else if !inTree {
 			return abi.EINVAL
 		}
 	}
@@ -155,13 +182,25 @@ type computed struct {
 	// These say who opened it.
 	pid  int32
 	job  Volume
+	by   *cred.Credentials
 	text []byte
 	made bool
 }
 
 func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
 
+// addressed returns nil for a text.
+func (f *computed) addressed() Addressed {
+	if p, ok := providers[f.opened.Volume.Kind].(Addressed); ok && p.IsAddressed(f.opened.Inode.Serial) {
+		return p
+	}
+	return nil
+}
+
 func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if p := f.addressed(); p != nil {
+		return p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, size, nil)
+	}
 	if c.Offset == 0 || !f.made || c.State != nil {
 		text, err := providers[f.opened.Volume.Kind].Read(t, f.query(c), f.opened.Inode.Serial)
 		if err != nil {
@@ -178,12 +217,16 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 
 // Write takes a whole text at a time, wherever the offset is.
 func (f *computed) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if p := f.addressed(); p != nil {
+		written, err := p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, len(data), data)
+		return len(written), err
+	}
 	return len(data), providers[f.opened.Volume.Kind].Write(t, f.query(c), f.opened.Inode.Serial, data)
 }
 
 func (f *computed) query(c *caps.Call) *Query {
 	if c.State == nil {
-		c.State = &Query{PID: f.pid, Job: f.job}
+		c.State = &Query{PID: f.pid, Job: f.job, Credentials: f.by}
 	}
 	return c.State.(*Query)
 }

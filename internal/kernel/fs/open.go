@@ -146,7 +146,7 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
 		return caps.Ticket{}, abi.EACCES
 	case kind == abi.S_IFREG:
-		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job}, flags), nil
+		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}, flags), nil
 	}
 	return p.openSpecial(t, flags)
 }
@@ -230,7 +230,7 @@ func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
 		rights |= p.via.Rights & caps.MayMap
 	}
 	derive := caps.Reopen{Rights: rights, Flags: flags}
-	if flags&abi.O_TRUNC != 0 && p.found.Type == abi.S_IFREG {
+	if flags&abi.O_TRUNC != 0 && (p.found.Type == abi.S_IFREG || p.found.Type == foreign) {
 		return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &truncateAndDerive{EditOpen{Edit: Resize{By: p.caller.Credentials}}, derive})
 	}
 	return caps.DoCap[caps.Ticket](t, &p.ask, p.via, &derive)
@@ -243,6 +243,9 @@ type truncateAndDerive struct {
 }
 
 func (op *truncateAndDerive) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if _, resizable := d.File().(Resizable); !resizable && handleOf(d) == nil { // O_TRUNC does nothing to a pipe or the like
+		return op.derive.Apply(t, d)
+	}
 	if _, err := op.truncate.Apply(t, d); err != nil {
 		return nil, err
 	}

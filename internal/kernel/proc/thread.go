@@ -37,6 +37,8 @@ type Context struct {
 	Gauge struct{ At, Surcharge, Work uint64 }
 	// Truce is the time until which the balancer leaves it where it went to stop a fight, or a streak of calls.
 	Truce int64
+	// Started is when it was made, or 0 for a job's first thread.
+	Started int64
 	// Rested is when a timer last woke it, or the thread that made it.
 	Rested int64
 	// Observer is the client that is told of its events, or 0.
@@ -56,6 +58,7 @@ type Context struct {
 	claimed    abi.SigSet // what others have left to it as the first thread, since it last passed signals on
 	timers     []Timer    // on its own CPU clock
 	charged    Cost       // its CPU time, beyond Ticks
+	discounts  discounts
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline  int64
 	visited   node.Set
@@ -205,6 +208,7 @@ func (t *Thread) remove() {
 	p := t.Process
 	t.Mem.Unpin()
 	t.count()
+	p.table.node.CatchUp()
 	t.gone = true
 	t.Left.WakeAll()
 	p.threads = remove(p.threads, t)
@@ -235,7 +239,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		Rested: t.Rested, Sampler: t.Sampler.inherit(), Stride: t.Stride.inherit(t.Ticks),
+		Started: t.Task.Node.Now(), Rested: t.Rested, Sampler: t.Sampler.inherit(), Stride: t.Stride.inherit(t.Ticks),
 		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}

@@ -20,6 +20,8 @@ type Syscall struct {
 	// Changes says that success is a state change, as docs/interface.md counts them. A call that is
 	// one only at times sets Call.Changed instead.
 	Changes bool
+	// Reads and Writes say that the result is a count of bytes for /proc/PID/io.
+	Reads, Writes bool
 	// Gap says how the call falls short of Linux's, if it does.
 	Gap string
 }
