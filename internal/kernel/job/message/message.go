@@ -123,7 +123,7 @@ type Mount struct {
 }
 
 // CopiesBack reports whether the job's changes there go to its client.
-func (m Mount) CopiesBack() bool { return !m.ReadOnly && m.Dir != "" }
+func (m Mount) CopiesBack() bool { return !m.ReadOnly && m.Dir != "" && m.Live == (foldermsg.Folder{}) }
 
 // HasResults reports whether the job may have files to send back.
 func (s *Start) HasResults() bool {
