@@ -73,6 +73,8 @@ type Options struct {
 	Store store.Store
 	// HostMemory is for the whole chip on this host. Zero is all that the host has, or its control group.
 	HostMemory Bytes
+	// FolderServer gives a temporary chip a process that serves its folders, as one that stays up has.
+	FolderServer bool
 }
 
 // Chip is a handle on a chip's state folder. It is safe for concurrent use.
@@ -100,6 +102,8 @@ type Chip struct {
 	Booted int64 `json:"booted,omitempty"`
 	// Fleeting tells the other processes of a chip what IsTemporary tells its owner.
 	Fleeting bool `json:"fleeting,omitempty"`
+	// OwnerServes says that it has no folder server, since its jobs end with the process that owns it.
+	OwnerServes bool `json:"owner_serves,omitempty"`
 
 	// These are for a chip that has hosts. Here is the place of this one among them, and Founders tells
 	// the chip from any other (founding.go).

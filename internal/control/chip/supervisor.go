@@ -213,7 +213,7 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 // tendFolderServer starts that if it should run and does not. It returns how soon to look again.
 func (s *supervisor) tendFolderServer() time.Duration {
 	w, p := &s.folders, s.chip.folderServer()
-	if s.chip.Fleeting || w.pid != 0 {
+	if s.chip.OwnerServes || w.pid != 0 {
 		return lastBackoff
 	} else if p.pid() != 0 || time.Now().Before(w.notBefore) {
 		return adoptedPoll

@@ -27,7 +27,7 @@ func Temporary(opts Options) (*Chip, error) {
 	if err := hostfile.CheckPrivate(c.State); errors.Is(err, hostfile.ErrNotPrivate) {
 		return nil, fmt.Errorf("the chip's state: %w; TMPDIR says where it goes", err)
 	}
-	c.Fleeting = true
+	c.Fleeting, c.OwnerServes = true, !opts.FolderServer
 	// The supervisor comes before the folder, so there is no moment at which nobody would remove it.
 	if c.owner, err = newOwner(c.State, temporaryFlag, firstFlag); err != nil {
 		return nil, err

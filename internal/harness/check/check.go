@@ -112,6 +112,7 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 		}
 		defer r.rack.close()
 	} else if r.chip == nil {
+		o.Chip.FolderServer = true
 		if r.chip, err = chip.Temporary(o.Chip); err != nil {
 			return report, err
 		}

@@ -31,7 +31,7 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew"}
+var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew", "kill-server", "pause-server"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -45,7 +45,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disk(id), b.random) })
 		},
-		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew,
+		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew, "kill-server": b.killServer, "pause-server": b.pauseServer,
 		"lose-hosts": b.loseHosts, "late-host": b.lateHost, "swap-host": b.swapHost, "old-host": b.oldHost, "host-link": b.cutHostLink,
 		"slow-host": b.slowHost, "slow-processor": b.slowProcessor, "slow-network": b.slowNetwork, "full-host": b.fullHost, "slow-everywhere": b.slowEverywhere,
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"rookery/internal/harness/check/wire"
 )
@@ -123,4 +124,45 @@ func (t *team) relayRound() {
 			"a job has renamed %s to %s with errno %d, and the host has %q", from, to, reply.Errno, there)
 	}
 	t.audits = append(t.audits, func() { t.anyone().remove(name(turns), removeDir) })
+}
+
+// killServer kills the process that serves the folders, and its successors while they take up its work.
+func (b *breaker) killServer() {
+	f, pid := Fault{Kind: "kill-server", What: "kill the folders' server", Start: b.now()}, 0
+	for range 1 + b.random.IntN(5) {
+		pid = b.awaitServer(pid)
+		b.rest(0, 300)
+		b.try(syscall.Kill(pid, syscall.SIGKILL))
+	}
+	b.perhapsRestart(&f)
+	b.hold(f, 0, nil)
+}
+
+func (b *breaker) pauseServer() {
+	f, pid := Fault{Kind: "pause-server", What: "pause the folders' server", Start: b.now()}, b.awaitServer(0)
+	b.try(syscall.Kill(pid, syscall.SIGSTOP))
+	defer syscall.Kill(pid, syscall.SIGCONT)
+	b.perhapsRestart(&f)
+	b.hold(f, time.Duration(1+b.random.IntN(4))*time.Second, nil)
+}
+
+// awaitServer returns the pid of the folders' server, once there is another than the old one.
+func (b *breaker) awaitServer(old int) int {
+	for deadline := b.now() + b.Patience; ; b.sleep(10 * time.Millisecond) {
+		if pid := b.chip.FolderServer(); pid > 0 && pid != old {
+			return pid
+		}
+		if b.now() > deadline {
+			b.fail("no process has served the folders for %v", b.Patience)
+		}
+	}
+}
+
+// perhapsRestart adds the restart of an instance to a fault, half of the time.
+func (b *breaker) perhapsRestart(f *Fault) {
+	if b.random.IntN(2) == 0 {
+		id := b.victim()
+		f.What += fmt.Sprint(", and restart ", id)
+		b.try(b.chip.Restart(id))
+	}
 }
