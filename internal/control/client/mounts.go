@@ -100,6 +100,10 @@ func (s *session) placeFolders(root *image.Tree) error {
 	if s.job.Dir == "" && s.job.Cwd == "" {
 		s.start.Cwd = ownPlaceIn(s.start.Mounts)
 	}
+	// The kernel takes a relative path from the job's own /job, which a link or a mount may have replaced.
+	if len(s.start.Mounts) > 0 && !path.IsAbs(s.start.Cwd) {
+		s.start.Cwd = strings.TrimSuffix("/job/"+s.start.Cwd, "/")
+	}
 	return nil
 }
 
