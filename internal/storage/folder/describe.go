@@ -21,7 +21,7 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 		described.Target, err = readLink(dir, name)
 		return described, err
 	}
-	described.Denied, err = denied(dir, name, st)
+	described.Denied, described.ReadOnly, err = denied(dir, name, st)
 	if err != nil || !st.isRegular() && !st.isDir() {
 		return described, err
 	}
@@ -36,7 +36,7 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 }
 
 // denied asks the host, since modes do not tell of ACLs, read-only mounts, or a file server that does not trust root.
-func denied(dir int, name string, st status) (refused uint8, _ error) {
+func denied(dir int, name string, st status) (refused uint8, readOnly bool, _ error) {
 	flags := unix.AT_EACCESS | unix.AT_SYMLINK_NOFOLLOW
 	if name == "" {
 		dir, name, flags = unix.AT_FDCWD, pathOf(dir), unix.AT_EACCESS
@@ -48,18 +48,18 @@ func denied(dir int, name string, st status) (refused uint8, _ error) {
 		refused = unix.X_OK
 	}
 	if ask((unix.R_OK|unix.W_OK|unix.X_OK)&^refused) == nil {
-		return refused, nil
+		return refused, readOnly, nil
 	}
 	for _, right := range []uint8{unix.R_OK, unix.W_OK, unix.X_OK} {
 		switch err := ask(right); err {
 		case nil, unix.ETXTBSY:
 		case unix.EACCES, unix.EPERM, unix.EROFS:
-			refused |= right
+			refused, readOnly = refused|right, readOnly || err == unix.EROFS
 		default:
-			return 0, err
+			return 0, false, err
 		}
 	}
-	return refused, nil
+	return refused, readOnly, nil
 }
 
 // largestXattr is Linux's bound on a value, and on a list of names.

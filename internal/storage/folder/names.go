@@ -45,6 +45,11 @@ func (a *attempt) changeNames() error {
 		return err
 	}
 	a.result.Dirs = [2]foldermsg.Version{a.noteDirectory(from.dir), a.noteDirectory(to.dir)}
+	for i, version := range a.result.Dirs {
+		if version != (foldermsg.Version{}) {
+			a.result.DirMtimes[i] = a.clock.toChip(version.Mtime)
+		}
+	}
 	return nil
 }
 

@@ -82,19 +82,24 @@ func (d *dirtySet) sync() error {
 	}
 	for _, f := range d.systems {
 		if err := retry(func() error { return unix.Syncfs(int(f.Fd())) }); err != nil {
-			return err
+			return syncError("the file system of ", f, err)
 		}
 	}
 	due := slices.DeleteFunc(slices.Collect(maps.Keys(d.files)), func(i inode) bool { return d.systems[i.Device] != nil })
 	err := parallel.Each(len(due), atOnce, func(i int) error {
 		err := d.files[due[i]].Sync()
-		if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) { // it has no sync, or has been removed
+		if err == nil || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) { // it has no sync, or has been removed
 			return nil
 		}
-		return err
+		return syncError("", d.files[due[i]], err)
 	})
 	awaitFileClock(d.newest)
 	return err
+}
+
+func syncError(what string, f *os.File, err error) error {
+	path, _ := os.Readlink(pathOf(int(f.Fd()))) // it is only for the user
+	return fmt.Errorf("%s%s could not be written to the disk: %w", what, printable(path), cause(err))
 }
 
 // A syncOutcome ends a sync of the changes up to a number.
@@ -121,7 +126,7 @@ func (s *server) endSync(ctx context.Context, o syncOutcome) error {
 	}
 	var err error
 	if o.err != nil {
-		err = errors.Join(fmt.Errorf("the job's changes in %s could not be written to the disk: %w", s.hostPath("."), cause(o.err)), s.ledger.noteUnsynced())
+		err = errors.Join(o.err, s.ledger.noteUnsynced())
 	} else {
 		err = s.ledger.noteSynced(o.through, s.syncHeard)
 	}

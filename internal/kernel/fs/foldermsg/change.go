@@ -110,6 +110,8 @@ type Result struct {
 	File, To State
 	// Dirs are the versions in which a change of names has left the directories of File and To.
 	Dirs [2]Version
+	// DirMtimes are their times, by the chip's clock, or 0.
+	DirMtimes [2]int64
 	// Problem names the file and where each version is, for the user. The job's status is then 125. A Note is only shown.
 	Problem, Note string
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.

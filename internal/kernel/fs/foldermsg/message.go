@@ -44,6 +44,8 @@ type Stat struct {
 	Size, Atime, Mtime, Ctime int64
 	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
 	Denied uint8
+	// ReadOnly says that W_OK is denied because the file system is read-only.
+	ReadOnly bool
 	// Foreign says that the account may not set its mode or its times.
 	Foreign bool
 	// Target is where a symbolic link points.
