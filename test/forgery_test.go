@@ -14,7 +14,7 @@ func TestAJobCannotPrepareAStateFolderOrAStore(t *testing.T) {
 	onHost(t, root, "mkdir p; echo precious >thesis; cp "+chip.State+"/chip.json p/text")
 	begin(t, on(t, chip, "exec", "--dir", root+"/p", "sh", "-c", `mkdir -p new/processes; ln -s ../../../thesis new/processes/0.log
 		mkdir whole linked; cp text whole/chip.json; ln -s ../text linked/chip.json
-		mkdir -p signed/.is-a-rookery-store old; cd old; mkdir objects images folders translations; ln -s ../.. tmp; true`)).ends(0, "pass for")
+		mkdir -p signed/.is-a-rookery-store old; cd old; mkdir objects images folders translations; ln -s ../.. tmp; true`)).ends(125, "pass for")
 	for folder, refusal := range map[string]string{"new": "is a link", "whole": "", "linked": ""} {
 		planted := &rig.Chip{Binary: chip.Binary, State: root + "/p/" + folder}
 		begin(t, on(t, planted, "status")).ends(125, "there is no chip")

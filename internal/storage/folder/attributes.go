@@ -29,9 +29,11 @@ func (a *attempt) changeAttributes() error {
 		return err
 	}
 	defer f.close()
-	if a.Sets&foldermsg.SetsMode != 0 {
-		if err := a.checkMode(f); err != nil {
-			return err
+	sets := a.Sets
+	if sets&foldermsg.SetsMode != 0 {
+		if why := a.checkMode(f); why != nil {
+			sets &^= foldermsg.SetsMode
+			a.result.Note = fmt.Sprintf("%s keeps its mode: %v", a.hostPaths(), cause(why))
 		}
 	}
 	known := !f.isRegular() || a.isHalfMade(f) || a.isSeen(a.File, f.status)
@@ -44,7 +46,6 @@ func (a *attempt) changeAttributes() error {
 	if err := a.record(); err != nil {
 		return err
 	}
-	sets := a.Sets
 	if !known { // an older time would hide the host's later edit from make
 		sets &^= foldermsg.SetsMtime
 	}

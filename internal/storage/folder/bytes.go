@@ -173,7 +173,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 		return err
 	}
 	if p.path != "" && a.guard.own.IsTrustedName(p.name) && a.guard.own.ForgedByFile(p.name, hostfile.At(p.dir.fd, p.name)) {
-		return errors.Join(errForged, writeBytes(f, foldermsg.Change{Op: foldermsg.Truncate}))
+		return errors.Join(errForged, writeBytes(f, foldermsg.Change{Op: foldermsg.Truncate}), unix.Unlinkat(p.dir.fd, p.name, 0))
 	}
 	now, err := a.systems.stat(f.fd, "")
 	if err != nil {

@@ -98,6 +98,17 @@ func (s *server) reread(p place) error {
 	return nil
 }
 
+// restoreCopy gives the Contents a file's bytes again if they have lost them, since the chip goes on naming them.
+func (s *server) restoreCopy(p place) {
+	c := s.copies[p.found.id]
+	if c.version != p.found.version || s.config.Contents.Has(c.content) {
+		return
+	}
+	r := s.beginAt(p.dir, p.name, p.found.id)
+	defer r.close()
+	_ = s.copyIn([]*reading{r}) // or else the chip looks for another copy
+}
+
 // A reading is a file on its way into the Contents.
 type reading struct {
 	file

@@ -204,11 +204,17 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 			return e, false, err
 		}
 	}
+	if sc.rereadUpTo == anySize {
+		s.restoreCopy(place{dir: dir, name: name, found: st})
+	}
 	if !sc.all && d.told[name] == s.summarize(st) {
 		return e, false, nil
 	}
 	e.Name = name
 	e.Stat, err = s.describe(dir.fd, name, st)
+	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write
+		e.Stat.Denied |= unix.W_OK
+	}
 	if err == unix.EINVAL && st.isSymlink() { // it has just been replaced by something else
 		return s.compareName(d, dir, name, sc)
 	}
