@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -74,6 +76,7 @@ func (r *pollShard) poll(n *node.Node) polled {
 	answer := polled{Dir: r.Dir, Shard: n.ID}
 	if sh := part.Of(n).shards.Get(r.Dir); sh != nil {
 		answer.Changed, answer.Subdirs, answer.Busy = sh.changed, sh.subdirs, len(sh.claimed) > 0
+		answer.OnHost = sh.changedOnHost
 		sh.subdirs, sh.reported = 0, sh.reported && answer.Busy
 	}
 	return answer
@@ -81,11 +84,11 @@ func (r *pollShard) poll(n *node.Node) polled {
 
 // polled takes effect on arrival, so that it cannot undo a report that was sent after it.
 type polled struct {
-	Dir     node.Name
-	Shard   node.ID
-	Changed int64
-	Subdirs int32
-	Busy    bool // a change may be under way, and will not be reported again
+	Dir             node.Name
+	Shard           node.ID
+	Changed, OnHost int64
+	Subdirs         int32
+	Busy            bool // a change may be under way, and will not be reported again
 }
 
 func (p polled) Install(n *node.Node) {
@@ -94,9 +97,9 @@ func (p polled) Install(n *node.Node) {
 		return
 	}
 	if p.Changed > in.directory.stamped {
-		in.Mtime, in.directory.stamped = p.Changed, p.Changed
+		in.Mtime, in.directory.stamped = cmp.Or(p.OnHost, p.Changed), p.Changed
 	}
-	in.Ctime = max(in.Ctime, p.Changed)
+	in.Ctime = max(in.Ctime, cmp.Or(p.OnHost, p.Changed))
 	if in.directory.subdirs += p.Subdirs; in.Links > 1 { // some of the hosts' file systems do not count
 		in.Links = 2 + uint32(max(in.directory.subdirs, 0))
 	}

@@ -283,11 +283,14 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	if e.Lost != (Location{}) {
 		in.noteTrail(trail{e.Lost, e.Lost, true})
 	}
-	in.Links += uint32(e.Count)
+	links := in.Links + uint32(e.Count)
+	if !in.isCountedAtGateway() {
+		in.Links = links
+	}
 	in.lostName = in.lostName || e.Count < 0 && !e.Unmade
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
 	in.Ctime = t.Node.ChangeTime()
-	return in.Links, nil
+	return links, nil
 }
 
 // stamp moves the ctime of a file that has been renamed, and notes its new name.

@@ -85,10 +85,10 @@ func noteLook(n *node.Node, file *Ref, name string) {
 func (log *readLog) take(gateway node.ID) (r reads) {
 	dates := log.dates[gateway]
 	delete(log.dates, gateway)
-	inOrder := func(a, b readKey) int {
+	compare := func(a, b readKey) int {
 		return cmp.Or(compareInodes(a.at.Dir, b.at.Dir), cmp.Compare(a.at.Name, b.at.Name), cmp.Compare(a.mount, b.mount))
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(dates), inOrder) {
+	for _, key := range slices.SortedFunc(maps.Keys(dates), compare) {
 		r.Names, r.By = append(r.Names, key.at), append(r.By, mountRead{key.mount, dates[key]})
 	}
 	return r

@@ -63,9 +63,23 @@ func (in *inode) refusalOnHost(e Edit) error {
 	case Resize:
 		writes = e.ByName
 	}
-	if owns && in.Foreign {
+	switch {
+	case owns && in.ReadOnly:
+		return abi.EROFS
+	case owns && in.Foreign:
 		return abi.EPERM
-	} else if writes && in.Denied&abi.W_OK != 0 {
+	case writes:
+		return in.permitOnHost(abi.W_OK)
+	}
+	return nil
+}
+
+// permitOnHost refuses an access that the host would. It refuses none outside live folders.
+func (a *Attributes) permitOnHost(access uint32) error {
+	switch denied := uint32(a.Denied) & access; {
+	case denied&abi.W_OK != 0 && a.ReadOnly:
+		return abi.EROFS
+	case denied != 0:
 		return abi.EACCES
 	}
 	return nil

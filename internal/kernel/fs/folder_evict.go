@@ -85,8 +85,11 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file)) {
 			g.doubt(n, f, at)
 			continue
-		} else if known.directory != nil {
-			g.disown(n, f, file) // which recalls its ".."
+		} else if len(known.names) == 0 {
+			g.doubt(n, f, at)
+		}
+		if g.isDirectory(file) {
+			postRecalls(n, file)
 		}
 		if e.position != 0 { // a listing that is under way must find it where it was
 			sl := sh.slot(n, e.Name)
@@ -117,18 +120,20 @@ type cacheQueue struct {
 type cachedFiles struct {
 	dir   node.Name
 	files int
+	time  int64
 }
 
 // The gateway keeps mostCached files unpacked, and the last leastCached directories however large they are. Tests lower them.
 var mostCached, leastCached = 1 << 15, 16
 
+// noteCached evicts nothing that was added since the kernel last heard anything, or two calls could evict each other's names for ever.
 func (g *gateway) noteCached(n *node.Node, dir node.Name, files int) {
 	if files == 0 {
 		return
 	}
 	c := &g.cache
-	c.added, c.files = append(c.added, cachedFiles{dir, files}), c.files+files
-	for c.files > min(mostCached, capacity(n)/4) && len(c.added) > leastCached {
+	c.added, c.files = append(c.added, cachedFiles{dir, files, n.LearntTime()}), c.files+files
+	for c.files > min(mostCached, capacity(n)/4) && len(c.added) > leastCached && c.added[0].time < n.LearntTime() {
 		g.post(n, &eviction{dir: c.added[0].dir})
 		c.added, c.files = c.added[1:], c.files-c.added[0].files
 	}
@@ -217,7 +222,7 @@ func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
 func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 	s, file := part.Of(n), g.files.Look(name)
 	in := s.inodes.Look(name)
-	if in == nil || !file.isTheHosts() || file.directory != nil || file.links != 1 || file.overlooked || g.unanswered(file.lastChange) {
+	if in == nil || !file.isTheHosts() || file.directory != nil || file.links != 1 || len(file.names) != 1 || file.overlooked || g.unanswered(file.lastChange) {
 		return false
 	}
 	return in.object == nil && !in.isOpen() && !in.line.Busy() && in.owners == nil && in.UID == cred.NoID && in.GID == cred.NoID &&
@@ -227,7 +232,7 @@ func (g *gateway) isEvictable(n *node.Node, name node.Name) bool {
 func hostStat(file *hostFile, in *inode) foldermsg.Stat {
 	return foldermsg.Stat{
 		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
-		Denied: in.Denied, Foreign: in.Foreign, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
+		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
 	}
 }
 

@@ -28,7 +28,8 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 		return
 	}
 	same := file.seen.Version == stat.Version
-	if same && file.mode == stat.Mode && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
+	unchanged := same && file.mode == stat.Mode && file.links == stat.Links
+	if unchanged && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
 		return
 	}
 	file = g.files.Get(name)
@@ -42,8 +43,9 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	g.clock++
 	file.news.note(f.number, g.clock)
+	file.links = stat.Links
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
-	if in := part.Of(n).inodes.Get(name); same && file.mode == stat.Mode && in != nil && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
+	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(stat)
 		file.content = stat.Content
 		return
@@ -146,7 +148,7 @@ func (in *inode) takeContent(stat *foldermsg.Stat) {
 
 func (in *inode) takeRights(stat *foldermsg.Stat) {
 	in.WasProgram = in.isProgram()
-	in.Mode, in.Denied, in.Foreign = stat.Mode, stat.Denied, stat.Foreign
+	in.Mode, in.Denied, in.Foreign, in.ReadOnly = stat.Mode, stat.Denied, stat.Foreign, stat.ReadOnly
 }
 
 func (in *inode) takeLinks(stat *foldermsg.Stat) {
@@ -184,7 +186,7 @@ func (r refreshed) Install(n *node.Node) {
 	if f == nil || file == nil {
 		return
 	}
-	if file.links = r.Stat.Links; !r.Taken {
+	if !r.Taken {
 		file.overlooked = true
 		return
 	}
@@ -263,7 +265,7 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 	} else if r.fetcher != nil && r.fetcher.err != errAbsent {
 		return nil, r.fetcher.err
 	}
-	f, file := g.folder(r.File.Volume.Number), g.files.Look(r.File.Inode)
+	f, file := g.folderOf(r.File), g.files.Look(r.File.Inode)
 	if f == nil || file == nil {
 		return nil, abi.ESTALE
 	}

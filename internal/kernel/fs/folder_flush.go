@@ -427,10 +427,7 @@ type recordFlush struct {
 
 func (r *recordFlush) Serve(t *node.Task) (any, error) {
 	n, g := t.Node, gatewayPart.Of(t.Node)
-	f := g.folder(r.File.Volume.Number)
-	if f == nil { // a process has outlived its job's folder
-		f = g.sharer(r.File.Inode, nil)
-	}
+	f := g.folderOf(r.File)
 	if !r.recorded {
 		if !r.record(n, g, f) {
 			return nil, g.changed.Wait(t)

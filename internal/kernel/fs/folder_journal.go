@@ -27,9 +27,10 @@ type journal struct {
 	syncWanted, syncSent uint64
 	// bytes is the size of all that are kept, and inFlight of those between heard and sent.
 	bytes, inFlight int
-	// stalled says that the next change waits for one of a folder that has no server.
-	stalled  bool
-	awaiting []*nameChange
+	// stalled says that the next change waits for one of a folder that has no server, since stalledAt.
+	stalled   bool
+	stalledAt int64
+	awaiting  []*nameChange
 }
 
 // A changeRef names a change. Its zero value is one that has been answered.
@@ -116,6 +117,11 @@ func (g *gateway) record(n *node.Node, f *folder, c *change) {
 		if file := g.files.Get(name); file != nil {
 			c.previous[i], file.lastChange = file.lastChange, this
 			need(c.previous[i])
+			for _, other := range g.folders { // their earlier changes may have paths through a directory that is to move
+				if file.directory != nil && c.message.Op <= foldermsg.Exchange && g.isBeneath(file.parent(), other.top) {
+					need(changeRef{other.number, other.journal.last})
+				}
+			}
 			g.eachAbove(file.parent(), func(_ node.Name, dir *hostFile) { need(dir.lastChange) })
 		}
 	}
@@ -136,23 +142,24 @@ func (g *gateway) unanswered(c changeRef) bool {
 	return f != nil && f.journal.answered < c.number
 }
 
-// blocker returns the folder whose change the next of f's waits for, or nil.
-func (g *gateway) blocker(f *folder) *folder {
-	if next := f.journal.changes.Look(f.journal.sent + 1); next != nil {
-		if i := slices.IndexFunc(next.needs, g.unanswered); i >= 0 {
-			return g.folder(next.needs[i].folder)
-		}
+// isBlocked reports whether a folder's next change waits for another folder's.
+func (g *gateway) isBlocked(f *folder) bool {
+	return slices.ContainsFunc(f.journal.nextNeeds(), g.unanswered)
+}
+
+func (j *journal) nextNeeds() []changeRef {
+	if next := j.changes.Look(j.sent + 1); next != nil {
+		return next.needs
 	}
 	return nil
 }
 
+// waitsForAbsent reports whether that is, in the end, for a folder with no server. It goes from change to earlier change, and so ends.
 func (g *gateway) waitsForAbsent(f *folder) bool {
-	for f = g.blocker(f); f != nil; f = g.blocker(f) {
-		if len(f.servers) == 0 {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(f.journal.nextNeeds(), func(need changeRef) bool {
+		other := g.folder(need.folder)
+		return g.unanswered(need) && (len(other.servers) == 0 || other.journal.sent < need.number && g.waitsForAbsent(other))
+	})
 }
 
 // nextChange counts the next change as sent, and returns it with all that is known by now of its files.
@@ -206,7 +213,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 	g.clock++
 	for i, state := range [...]foldermsg.State{result.File, result.To} {
-		g.settleName(n, f, c.names[i], result, result.Dirs[i])
+		g.settleName(n, f, c.names[i], result, i)
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
 	if c.message.Awaited {
@@ -217,15 +224,18 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 }
 
-// settleName takes in the Result of a change of a name.
-func (g *gateway) settleName(n *node.Node, f *folder, at hostName, result *foldermsg.Result, version foldermsg.Version) {
+// settleName takes in the Result of a change, for the name of its File or its To.
+func (g *gateway) settleName(n *node.Node, f *folder, at hostName, result *foldermsg.Result, which int) {
 	dir := g.files.Get(at.Dir)
 	if dir == nil {
 		return
 	}
 	d := dir.directory
 	if d.news.note(f.number, g.clock); result.Errno == 0 {
-		dir.seen.Version = version
+		dir.seen.Version = result.Dirs[which]
+		if sh := part.Of(n).shards.Get(at.Dir); sh != nil {
+			sh.changedOnHost = result.DirMtimes[which]
+		}
 		dir.news.note(f.number, g.clock)
 	}
 	pending := d.pending[at.Name]
@@ -262,10 +272,14 @@ func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *ho
 	case g.unanswered(file.lastChange):
 	case file.released:
 		g.files.Delete(name)
-	case file.overlooked:
+	case file.overlooked && file.moving == 0:
 		file.overlooked = false
-		if at, beneath := g.nameIn(f, file); beneath {
-			g.doubt(n, f, at)
+		for _, at := range file.names {
+			if g.isBeneath(at.Dir, f.top) {
+				g.doubt(n, f, at)
+			} else if other := g.sharer(at.Dir, f); other != nil {
+				g.doubt(n, other, at)
+			}
 		}
 	}
 }

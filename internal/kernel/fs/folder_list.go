@@ -211,6 +211,9 @@ func (l *lister) Serve(t *node.Task) (any, error) {
 	}
 	if dir := g.files.Look(l.dir); err == nil && dir != nil && len(dir.directory.doubts) > 0 {
 		g.list(t.Node, l.folder, l.dir, false)
+	} else if err != nil && err != errAbsent && g.isDirectory(l.dir) { // the server does not watch it
+		g.files.Get(l.dir).directory.checks.expire(l.folder.number)
+		postRecalls(t.Node, l.dir)
 	}
 	g.changed.WakeAll()
 	return nil, nil

@@ -29,7 +29,7 @@ type hostLocking struct {
 	line      *coherence.Line // once it has asked for its turn
 	gathering gathering
 	question  *question
-	mappings  mappingWait
+	followUp  followUp
 }
 
 func (h *hostLocking) takeTurn(t *node.Task, file node.Name) error {
@@ -82,7 +82,7 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 	} else if err != nil {
 		return err
 	}
-	return h.mappings.step(t, f)
+	return h.followUp.step(t, f)
 }
 
 // unionOf returns the locks that a folder's server must hold.

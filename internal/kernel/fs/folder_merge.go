@@ -257,9 +257,7 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case !m.uproot(n, g, name):
 			return false
 		}
-		if file := g.files.Get(name); len(file.names) == 0 && file.links == 0 {
-			file.seen.Version = foldermsg.Version{} // so that its inode hears of the name
-		}
+
 		now, changedAt = g.files.Look(name).entry(name), stat.Ctime
 	}
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
@@ -318,10 +316,15 @@ func (g *gateway) disown(n *node.Node, f *folder, name node.Name) {
 	file := g.files.Get(name)
 	if file.directory == nil {
 		file.links = 0
-		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: new(loseNames)})
+		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Nameless: true}})
 		return
 	}
 	g.orphans = g.appendKnown(g.orphans, name)
+	postRecalls(n, name)
+}
+
+// postRecalls takes back the names of a directory that cannot be found, and does not wait for that.
+func postRecalls(n *node.Node, name node.Name) {
 	for _, reader := range part.Of(n).shards.Look(name).readers {
 		n.Post(reader, recallDirectory{name})
 	}

@@ -24,6 +24,7 @@ type nameChange struct {
 	mtime   int64
 
 	flush         node.Ask
+	links         node.Round
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
@@ -51,7 +52,10 @@ func (c *nameChange) step(t *node.Task) error {
 	}
 	if !c.settled {
 		c.settled = true
-		c.settle(t.Node, g)
+		c.settle(t, g)
+	}
+	if err := c.links.Wait(); err != nil {
+		return err
 	}
 	switch c.errno {
 	case 0:
@@ -91,7 +95,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
 		if moved.isDir() {
-			file.directory = &hostDirectory{listed: true}
+			file.directory, file.links = &hostDirectory{listed: true}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}
@@ -116,16 +120,24 @@ func (c *nameChange) countMoving(g *gateway, more int32) {
 const mostStale = 256
 
 // settle brings the records up to date with what has come of the change.
-func (c *nameChange) settle(n *node.Node, g *gateway) {
+func (c *nameChange) settle(t *node.Task, g *gateway) {
+	n := t.Node
 	defer g.changed.WakeAll()
 	c.countMoving(g, -1)
 	f := g.folder(c.volume.Number)
 	if f == nil { // its job has been discarded
 		c.errno = abi.ENOENT
+	} else {
+		defer c.askAgain(n, g, f)
 	}
 	if c.errno == 0 {
 		f.stale = 0
-		c.apply(n, g, f)
+		for _, at := range c.names {
+			if sh := part.Of(n).shards.Get(at.Dir); sh != nil && f.journal.answered < c.number {
+				sh.changedOnHost = 0
+			}
+		}
+		c.apply(t, g, f)
 		return
 	}
 	if c.op == foldermsg.Create {
@@ -140,7 +152,16 @@ func (c *nameChange) settle(n *node.Node, g *gateway) {
 	}
 }
 
-func (c *nameChange) apply(n *node.Node, g *gateway, f *folder) {
+// askAgain is for files of which the host has told while they were moving.
+func (c *nameChange) askAgain(n *node.Node, g *gateway, f *folder) {
+	for _, e := range c.entries {
+		if file := g.files.Get(e.Inode); file != nil {
+			g.afterChanges(n, f, e.Inode, file)
+		}
+	}
+}
+
+func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	moved, old, from, to := c.entries[0], c.entries[1], c.names[0], c.names[1]
 	switch c.op {
 	case foldermsg.Create:
@@ -150,11 +171,12 @@ func (c *nameChange) apply(n *node.Node, g *gateway, f *folder) {
 		}
 	case foldermsg.Link:
 		g.link(moved.Inode, to)
+		c.tellLinks(t, g, moved.Inode)
 	case foldermsg.Remove:
-		g.unlink(n, f, moved.Inode, from)
+		c.unlink(t, g, moved.Inode, from)
 	case foldermsg.Rename:
 		g.move(moved.Inode, from, to)
-		g.unlink(n, f, old.Inode, to)
+		c.unlink(t, g, old.Inode, to)
 	case foldermsg.Exchange:
 		g.move(moved.Inode, from, to)
 		g.move(old.Inode, to, from)
@@ -171,22 +193,24 @@ func (g *gateway) move(name node.Name, from, to hostName) {
 	g.addName(name, to)
 }
 
-func (g *gateway) unlink(n *node.Node, f *folder, name node.Name, at hostName) {
+func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostName) {
 	file := g.files.Get(name)
 	if file == nil {
 		return
 	}
-	file.links -= min(1, file.links)
-	switch nameless := g.dropName(name, at); {
-	case !nameless:
-	case file.directory != nil:
+	if file.links -= min(1, file.links); file.directory != nil {
 		g.packed.Delete(file.key())
-		g.release(n, name)
-	case file.links == 0:
-		g.release(n, name)
-	default:
-		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: &loseNames{KeepsCount: true}})
 	}
+	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0) {
+		g.release(t.Node, name)
+	} else {
+		c.tellLinks(t, g, name)
+	}
+}
+
+func (c *nameChange) tellLinks(t *node.Task, g *gateway, name node.Name) {
+	file := g.files.Look(name)
+	c.links.Ask(t, name.Home, &update{File: Ref{c.volume, name}, Edit: setLinks{file.links, len(file.names) == 0}})
 }
 
 // writeThrough is the host's part in addName.

@@ -17,7 +17,7 @@ import (
 //
 // Invariant: a file's inode lives until the gateway releases it, which it does only when the file has no name.
 
-func init() { codec.Register(releaseInode{}, noteUnused{}, (*loseNames)(nil)) }
+func init() { codec.Register(releaseInode{}, noteUnused{}, setLinks{}, onlyRecall{}) }
 
 // A hostKey names a file of the host's, in one account's tree.
 type hostKey struct {
@@ -202,6 +202,22 @@ func (g *gateway) nameIn(f *folder, file *hostFile) (hostName, bool) {
 	return hostName{}, false
 }
 
+// folderOf returns the folder through which an open file can be reached, or nil. That is its own, unless another job has moved it
+// out of that and into another folder.
+func (g *gateway) folderOf(r Ref) *folder {
+	own, file := g.folder(r.Volume.Number), g.files.Look(r.Inode)
+	has := func(f *folder) bool {
+		_, beneath := g.nameIn(f, file)
+		return beneath || r.Inode == f.top
+	}
+	if file == nil || own != nil && has(own) {
+		return own
+	} else if i := slices.IndexFunc(g.folders, has); i >= 0 {
+		return g.folders[i]
+	}
+	return own
+}
+
 // findName is the request of that name, on any kernel.
 func (g *gateway) findName(r Ref) (any, error) {
 	if f, file := g.folder(r.Volume.Number), g.files.Look(r.Inode); f != nil && file != nil {
@@ -298,10 +314,15 @@ type liveInode struct {
 	pageSums map[int64]uint64
 }
 
+// isCountedAtGateway reports whether the inode is told its Links. The host changes those too, so only the gateway can count them.
+func (in *inode) isCountedAtGateway() bool {
+	return in.live != nil && (in.live.kept || in.live.released)
+}
+
 // isLinked reports whether a name may lead to the file.
 func (in *inode) isLinked() bool {
-	if l := in.live; l != nil && (l.kept || l.released) {
-		return l.kept && !l.nameless
+	if in.isCountedAtGateway() {
+		return in.live.kept && !in.live.nameless
 	}
 	return in.Links > 0
 }
@@ -311,29 +332,37 @@ type releaseInode struct{ Inode node.Name }
 func (r releaseInode) Deliver(n *node.Node, _ node.ID) {
 	s := part.Of(n)
 	if in := s.inodes.Get(r.Inode); in != nil {
-		in.live.kept, in.live.released = false, true
+		in.live.kept, in.live.released, in.Links = false, true, 0
+		if len(in.line.Holders()) > 0 && in.isOpen() {
+			n.Spawn(&update{File: Ref{Inode: r.Inode}, Edit: dropAllLinks{}})
+		}
 		s.reap(n, r.Inode, in)
 	}
 }
 
-// loseNames is the Edit for a file whose last name the host has taken. It may have another that the chip does not know, so it
-// keeps its record while it is open.
-type loseNames struct {
-	// KeepsCount says that a guest has taken the name, and counts that itself.
-	KeepsCount bool
+// setLinks is the Edit by which the gateway tells a file how many names it has.
+type setLinks struct {
+	Links uint32
+	// Nameless says that the chip knows none of them. It may have some on the host, so it keeps its record while it is open.
+	Nameless bool
 }
 
-func (e *loseNames) apply(_ *node.Task, in *inode) (any, error) {
-	if in.live.nameless = true; !e.KeepsCount {
-		in.Links = 0
+func (e setLinks) apply(_ *node.Task, in *inode) (any, error) {
+	if !in.live.released {
+		in.Links, in.live.nameless = e.Links, e.Nameless
 	}
 	return nil, nil
 }
 
-// tellIfUnused is reap for such a file.
+// onlyRecall is the Edit that shows who has a file open.
+type onlyRecall struct{}
+
+func (onlyRecall) apply(*node.Task, *inode) (any, error) { return nil, nil }
+
+// tellIfUnused is reap for a file that is nameless.
 func (in *inode) tellIfUnused(n *node.Node, name node.Name) {
 	if len(in.line.Holders()) > 0 {
-		n.Spawn(&update{File: Ref{Inode: name}, Edit: &loseNames{KeepsCount: true}})
+		n.Spawn(&update{File: Ref{Inode: name}, Edit: onlyRecall{}})
 	} else if writerPart.Of(n).dirty[name] == nil {
 		in.live.nameless = false
 		n.Post(in.live.gateway, noteUnused{name})

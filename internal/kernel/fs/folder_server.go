@@ -312,12 +312,15 @@ func (g *gateway) send(n *node.Node, f *folder) {
 				n.TellClient(f.servers[0], q.message)
 			}
 		}
-		if j.sent == j.last || j.inFlight > mostInFlight || g.blocker(f) != nil {
+		if j.sent == j.last || j.inFlight > mostInFlight || g.isBlocked(f) {
 			break
 		}
 		n.TellClient(f.servers[0], g.nextChange(f))
 	}
 	f.askSync(n, 0)
+	if !j.stalled {
+		j.stalledAt = n.Now()
+	}
 	if j.stalled = g.waitsForAbsent(f); j.stalled {
 		g.goOnAlone(f)
 	} else if f.absence.missed {

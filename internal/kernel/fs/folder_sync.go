@@ -103,17 +103,29 @@ func (r *syncFolder) Serve(t *node.Task) (any, error) {
 	}
 	report, done := g.mounts[r.Volume.Mount], reached >= r.through && f.resending == 0
 	switch {
-	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.stalled):
+	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):
 		return nil, nil
-	case !done && j.stalled:
+	case j.isStuck(t):
 		g.report(r.Volume.Mount, "its changes wait for those of another job in the same folder, which has no client: see `rookery jobs`", "")
-	case !done || len(f.servers) == 0 || f.absence.catchingUp > 0:
+	case !done || !f.reachable() || f.absence.catchingUp > 0:
 		return nil, g.changed.Wait(t)
 	}
 	if err := g.judgeSuspects(t, f, r.Volume.Mount, &r.reads); err != nil {
 		return nil, err
 	}
 	return FolderReport{slices.Clone(report.Problems), slices.Clone(report.Notes)}, nil
+}
+
+// stallPatience is how long a job waits for the server of another job's folder. One that was killed is back by then.
+const stallPatience = 10 * node.Second
+
+// isStuck reports whether the journal has been stalled for that long, and has the task woken when it will have been.
+func (j *journal) isStuck(t *node.Task) bool {
+	if j.stalled && t.Node.Now() < j.stalledAt+stallPatience {
+		_ = t.WakeAt(j.stalledAt + stallPatience)
+		return false
+	}
+	return j.stalled
 }
 
 // SyncFile is the Operation of fsync. It is Inspect, and also makes the changes to a live folder Durable.
@@ -165,7 +177,7 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 		return nil, abi.ENOENT
 	}
 	checked, err := r.check.step(t, r.folder)
-	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil && !r.folder.journal.stalled {
+	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil && !r.folder.journal.isStuck(t) {
 		r.check = hostCheck{gathering: r.check.gathering}
 		return nil, g.awaitServer(t, r.folder)
 	} else if err == errAbsent {
@@ -178,7 +190,7 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 type hostCheck struct {
 	gathering gathering
 	question  *question
-	mappings  mappingWait
+	followUp  followUp
 }
 
 func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ error) {
@@ -193,26 +205,46 @@ func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ 
 	}
 	checked = c.question.answer.(foldermsg.Checked)
 	f.space = checked.Space
-	return checked, c.mappings.step(t, f)
+	if err := c.followUp.step(t, f); err != nil {
+		return checked, err
+	} else if !f.reachable() {
+		return checked, errAbsent
+	}
+	return checked, nil
 }
 
-// A mappingWait waits until mappings show the changes of the host's that were known at its first step.
-type mappingWait struct {
-	begun    bool
+// A followUp comes after the answer to a Check or a Lock. It waits for the questions that what the server has reported has led to.
+type followUp struct {
+	stage    int
+	listers  []*lister
 	fetchers []*fetcher
 }
 
-func (w *mappingWait) step(t *node.Task, f *folder) error {
-	if !w.begun {
-		w.begun = true
-		for _, file := range slices.SortedFunc(maps.Keys(f.fetchers), compareInodes) {
-			w.fetchers = append(w.fetchers, f.fetchers[file])
+func (w *followUp) step(t *node.Task, f *folder) error {
+	changed := &gatewayPart.Of(t.Node).changed
+	if w.stage == 0 {
+		if f.absence.catchingUp > 0 { // a new server reports nothing of a directory until it has listed it
+			return changed.Wait(t)
 		}
+		w.stage, w.listers = 1, inOrder(f.listers)
+	}
+	if slices.ContainsFunc(w.listers, func(l *lister) bool { return !l.done }) {
+		return changed.Wait(t)
+	}
+	if w.stage == 1 {
+		w.stage, w.fetchers = 2, inOrder(f.fetchers)
 	}
 	if slices.ContainsFunc(w.fetchers, func(r *fetcher) bool { return r.forMappings && !r.done }) {
-		return gatewayPart.Of(t.Node).changed.Wait(t)
+		return changed.Wait(t)
 	}
 	return nil
+}
+
+func inOrder[T any](byInode map[node.Name]T) (all []T) {
+	for _, inode := range slices.SortedFunc(maps.Keys(byInode), compareInodes) {
+		all = append(all, byInode[inode])
+	}
+	return all
 }
 
 // addHostUsage fills in the counts of a live folder, which are the host's.

@@ -31,10 +31,10 @@ type Attributes struct {
 	WasProgram, Written bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool
-	// Unfetched says that its bytes are only on the host, whatever Object has. Denied and Foreign are as in a foldermsg.Stat.
-	Unfetched, Foreign bool
-	Denied             uint8
-	Device             uint64
+	// Unfetched says that its bytes are only on the host, whatever Object has. Denied, Foreign and ReadOnly are as in a foldermsg.Stat.
+	Unfetched, Foreign, ReadOnly bool
+	Denied                       uint8
+	Device                       uint64
 	// Endpoint is what was bound to a socket's node.
 	Endpoint node.Name
 	// Number is the st_ino of a file that is the host's, or has moved and so has a new name. Otherwise it is zero.

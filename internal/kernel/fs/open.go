@@ -132,6 +132,11 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err := p.mayOpen(t, flags); err != nil {
 		return caps.Ticket{}, err
 	}
+	if v := &p.found.Volume; v.Kind == Live && !v.Privileged && p.found.Type == abi.S_IFDIR && flags&abi.O_PATH == 0 && p.via == (caps.Cap{}) {
+		if err := p.permitOnHost(t, abi.R_OK); err != nil {
+			return caps.Ticket{}, err
+		}
+	}
 	switch kind := p.found.Type; {
 	case p.via != caps.Cap{} && (p.via.Derived || !p.via.PathOnly):
 		return p.reopen(t, flags)
@@ -194,8 +199,8 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 		if err != nil {
 			return caps.Ticket{}, err
 		}
-		if flags&abi.O_PATH == 0 && uint32(a.Denied)&cred.OpenAccess(flags) != 0 {
-			return caps.Ticket{}, abi.EACCES
+		if err := a.permitOnHost(cred.OpenAccess(flags)); err != nil && flags&abi.O_PATH == 0 {
+			return caps.Ticket{}, err
 		}
 		if kind == writing && a.isProgram() {
 			atHome, p.progress().opensAtHome = true, true

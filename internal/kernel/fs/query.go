@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
@@ -50,10 +52,7 @@ func (p *Path) Access(t *node.Task, mode uint32) error {
 
 func (p *Path) permitOnHost(t *node.Task, mode uint32) error {
 	a, err := part.Of(t.Node).attributesOf(t, &p.ask, p.found)
-	if err == nil && uint32(a.Denied)&mode != 0 {
-		return abi.EACCES
-	}
-	return err
+	return cmp.Or(err, a.permitOnHost(mode))
 }
 
 // Readlink returns what a symbolic link says.

@@ -36,7 +36,9 @@ type shard struct {
 	reported bool
 	group    inheritedGroup
 	changed  int64
-	subdirs  int32 // added since it last asked
+	// changedOnHost, unless it is 0, is the time that a live folder's host has given that change.
+	changedOnHost int64
+	subdirs       int32 // added since it last asked
 
 	loans      []*loan
 	favour     int

@@ -83,7 +83,11 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if err := l.mountFolders(t, j, account.credentials.Owner()); err != nil {
 		return err
 	}
-	view, err := l.chdir.Step(t, j.view, account.credentials, start.Cwd)
+	cwd := start.Cwd
+	if !path.IsAbs(cwd) {
+		cwd = "/job/" + cwd
+	}
+	view, err := l.chdir.Step(t, j.view, account.credentials, cwd)
 	if err == node.ErrWait {
 		return err
 	} else if err != nil {
