@@ -62,6 +62,12 @@ func TestAJobsFolderIsTheHosts(t *testing.T) {
 				}
 			}
 		},
+		"a program knows its own output in its folder": func(t *testing.T, m *machine) {
+			dir := folderWith(t, "echo text >file")
+			job := in(dir, m.command(t, "test file -ef /dev/stdout; fails cat file", "--dir", dir))
+			begin(t, after(t, "exec >>file", job)).ends(0, "input file is output file")
+			expect(t, "the file", onHost(t, dir, "cat file"), "text\n")
+		},
 		"a job has its client's umask": func(t *testing.T, m *machine) {
 			dir := t.TempDir()
 			for mask, want := range map[string]string{"0077": "600\n700\n", "0002": "664\n775\n", "0000": "666\n777\n"} {

@@ -18,7 +18,7 @@ import (
 var HostFaultKinds = []string{"lose-hosts", "late-host", "swap-host", "old-host", "host-link", "slow-host", "slow-processor", "slow-network", "full-host", "slow-everywhere"}
 
 // FaultsOnHosts is those and the others that a chip on several hosts can be put through.
-var FaultsOnHosts = slices.Concat(HostFaultKinds, []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "wipe", "corrupt", "storm"})
+var FaultsOnHosts = slices.Concat(HostFaultKinds, []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "wipe", "corrupt", "storm", "kill-server", "pause-server"})
 
 func (b *breaker) members() []int { return b.chip.Layout().Members() }
 
