@@ -60,9 +60,9 @@ func (sh *shell) do(script string) (output string) {
 	return sh.done()
 }
 
-// exits ends the shell's input, and checks its status and that stderr has each of some words.
+// exits ends the shell, and checks its status and that stderr has each of some words.
 func (sh *shell) exits(status int, words ...string) {
 	sh.t.Helper()
-	sh.stdin.Close()
+	sh.enter("exit 0\n")
 	sh.ends(status, words...)
 }

@@ -75,7 +75,7 @@ func (s *stage) play(step string) string {
 	case "end":
 		sh := s.shells[words[1]]
 		s.stderr = &sh.stderr
-		sh.stdin.Close()
+		sh.enter("exit 0\n")
 		_ = sh.cmd.Wait() // the status tells
 		outcome = fmt.Sprintln("status", sh.cmd.ProcessState.ExitCode())
 	case "fault":
