@@ -106,14 +106,13 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 		if n == nil {
 			continue
 		}
-		described, views := job.Anchored(n)
-		for i, d := range described {
-			w := writer{Job: Job{Job: d, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: kernels, disk: disk, seen: map[fs.Ref]bool{}}
+		for _, d := range job.Anchored(n) {
+			w := writer{Job: Job{Job: d.Job, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: kernels, disk: disk, seen: map[fs.Ref]bool{}}
 			w.top, w.linked = top, map[fs.Ref]string{}
-			if err := w.copy(ctx, place{top, fmt.Sprint(d.ID), "."}, w.remains.Top(views[i])); err != nil {
+			if err := w.copy(ctx, place{top, fmt.Sprint(d.ID), "."}, fs.Node{Ref: d.Top, Type: abi.S_IFDIR}); err != nil {
 				return err
 			}
-			if err := w.copyMounts(ctx, views[i].Mounts); err != nil {
+			if err := w.copyMounts(ctx, d.Mounts, d.Top); err != nil {
 				return err
 			}
 			r.Jobs = append(r.Jobs, w.Job)
@@ -137,12 +136,12 @@ func (w *writer) lose(path string, why any) {
 
 // copyMounts puts the folders that the job could write beside its own, under their paths. One that is inside another
 // comes later, and takes the place of its mount point.
-func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts) error {
+func (w *writer) copyMounts(ctx context.Context, table *fs.Mounts, own fs.Ref) error {
 	if table == nil {
 		return nil
 	}
 	for _, m := range slices.Backward(table.List) {
-		if m.Path == "" || !m.Top.Writable() {
+		if m.Path == "" || m.Top == own || !m.Top.Writable() {
 			continue
 		}
 		name := filepath.Join(filepath.Base(w.Folder)+".mounts", m.Path)
@@ -210,6 +209,8 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 		return nil
 	case !known:
 		return fmt.Errorf("it was on kernel %d", f.Inode.Home)
+	case a.Unfetched:
+		return w.copyAppended(at, f)
 	default:
 		if whole, err := w.copyFile(at, a); err != nil || !whole {
 			return err
@@ -225,6 +226,16 @@ func (w *writer) write(ctx context.Context, at place, f fs.Node) error {
 	}
 	mtime := time.Unix(0, a.Mtime)
 	return errors.Join(at.dir.Chmod(at.name, mode), at.dir.Chtimes(at.name, mtime, mtime)) // some file systems take both times or none
+}
+
+// copyAppended is for a file whose bytes only the host has.
+func (w *writer) copyAppended(at place, f fs.Node) error {
+	data := w.remains.Appended(f)
+	if len(data) == 0 {
+		return nil
+	}
+	w.Files++
+	return at.dir.WriteFile(at.name+".rookery-appended", data, 0o600)
 }
 
 // copyXattrs sets only the user's own, since others can grant privileges too.

@@ -82,7 +82,7 @@ func (g *gateway) unpack(n *node.Node, f *folder, name node.Name) {
 		file := g.recognise(f, &e.Stat)
 		if known := g.files.Look(file); known == nil {
 			file = g.addFile(n, f, &e.Stat)
-		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file)) {
+		} else if known.directory != nil && (len(known.names) > 0 || g.isBeneath(name, file) || g.isMoving(name)) {
 			g.doubt(n, f, at)
 			continue
 		} else if len(known.names) == 0 {

@@ -34,7 +34,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	file = g.files.Get(name)
 	switch {
-	case file.directory != nil && (len(file.directory.pending) > 0 || !file.news.admits(f.number, asked)):
+	case file.directory != nil && file.mode == stat.Mode && (len(file.directory.pending) > 0 || !file.news.admits(f.number, asked)):
 		return
 	case g.unanswered(file.lastChange) || !file.news.admits(f.number, asked):
 		file.overlooked = true

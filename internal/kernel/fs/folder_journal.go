@@ -258,8 +258,9 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		if state.ID != (foldermsg.FileID{}) && name != f.top {
 			g.identify(name, file, state.ID)
 		}
-		file.seen.Version = state.Version
-		if op >= foldermsg.Write && op <= foldermsg.Punch || state.Version == (foldermsg.Version{}) {
+		unseen := state.Version == foldermsg.Version{}
+		file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
+		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
 			file.content = image.Hash{}
 		}
 	}

@@ -254,7 +254,7 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 		case !g.isDirectory(name):
 		case g.isBeneath(at.Dir, name): // it is mounted within itself, or the names above are out of date
 			return true
-		case !m.uproot(n, g, name):
+		case g.isMoving(at.Dir), !m.uproot(n, g, name):
 			return false
 		}
 

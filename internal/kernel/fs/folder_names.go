@@ -76,6 +76,8 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	if f == nil {
 		return abi.ENOENT
+	} else if g.isBeneath(c.names[1].Dir, moved.Inode) || g.isBeneath(c.names[0].Dir, c.entries[1].Inode) {
+		return abi.EINVAL // the host has moved a directory since the call looked
 	}
 	entry := &change{
 		message: foldermsg.Change{Op: c.op, Awaited: f.reachable(), Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},

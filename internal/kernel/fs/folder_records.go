@@ -192,6 +192,12 @@ func (g *gateway) isBeneath(dir, top node.Name) (is bool) {
 	return is
 }
 
+// isMoving reports whether a directory, or one above it, is. Another that was put in it meanwhile could close a cycle.
+func (g *gateway) isMoving(dir node.Name) (is bool) {
+	g.eachAbove(dir, func(_ node.Name, above *hostFile) { is = is || above.moving > 0 })
+	return is
+}
+
 // nameIn returns a name that a file has in a folder.
 func (g *gateway) nameIn(f *folder, file *hostFile) (hostName, bool) {
 	for _, at := range file.names {

@@ -5,20 +5,23 @@ import (
 	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
 )
 
 // Remains reads a job's volume straight from the kernels of a chip that has stopped, with no message and no grant.
-// Those that are lost are nil, but the volume's anchor is not. The others may be behind each other.
+// Those that are lost are nil, but a job's anchor is not. The others may be behind each other.
 type Remains []*node.Node
-
-// Top is a job's folder.
-func (Remains) Top(ctx Context) Node { return directory(ctx.Job.root()) }
 
 // List returns what is in a directory, and whether all its shards were there, and its folder's index if it needs that.
 func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 	anchor, entries := r[dir.Volume.Anchor], map[string]Entry{}
+	if anchor == nil {
+		return nil, nil, false
+	} else if dir.Volume.Kind == Live {
+		gatewayPart.Of(anchor).unpackIfEvicted(anchor, dir.Ref)
+	}
 	if whole = !r.lacksIndex(dir); whole && dir.inBase() {
 		tree := part.Of(anchor).tree(anchor, dir.Volume)
 		for child := range children(tree, dir.node()) {
@@ -53,6 +56,23 @@ func (r Remains) shard(home node.ID, dir Ref) *shard {
 		return nil
 	}
 	return part.Of(r[home]).shards.Look(dir.Inode)
+}
+
+// Appended returns what jobs have appended to a file that is Unfetched, as far as its host has not confirmed that.
+func (r Remains) Appended(f Node) (data []byte) {
+	if n := r[f.Volume.Anchor]; n != nil {
+		for _, folder := range gatewayPart.Of(n).folders {
+			for number := folder.journal.answered + 1; number <= folder.journal.last; number++ {
+				if c := folder.journal.changes.Look(number); c.files[0] == f.Inode && c.message.Op == foldermsg.Append {
+					data = append(data, c.message.Data...)
+				}
+			}
+		}
+	}
+	if d := writerPart.Of(r[f.Inode.Home]).dirty[f.Inode]; d != nil {
+		data = append(data, d.next.tail...)
+	}
+	return data
 }
 
 // Xattrs is for a file whose Attributes are known.

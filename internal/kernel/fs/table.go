@@ -69,7 +69,7 @@ func (m *Mounts) has(v Volume) bool {
 }
 
 // Writable reports whether the file is in a volume that can be changed.
-func (r Ref) Writable() bool { return r.Volume.writable() }
+func (r Ref) Writable() bool { return r.Volume.mayChange() }
 
 // MountRoot gives a job a table, and a root that starts as a tree which has the FixedMountPoints. If the root is
 // writable, /root is a part of it. So it is if it is a link. /var may be one too: varPath is where the tree has the

@@ -7,12 +7,29 @@ import (
 	"rookery/internal/machine"
 )
 
-// Anchored returns the jobs of a kernel that has stopped, and the view of the tree that each has.
-func Anchored(n *node.Node) (jobs []message.Job, views []fs.Context) {
+// A Stopped is a job of a kernel that has stopped.
+type Stopped struct {
+	message.Job
+	// Top is the directory that is, or that is led to by, its /job.
+	Top    fs.Ref
+	Mounts *fs.Mounts
+}
+
+// Anchored returns the jobs of such a kernel.
+func Anchored(n *node.Node) (jobs []Stopped) {
 	for _, j := range part.Of(n).jobs {
 		if !j.discarded {
-			jobs, views = append(jobs, j.describe(n, machine.MaxPayload)), append(views, j.view)
+			jobs = append(jobs, Stopped{j.describe(n, machine.MaxPayload), j.top(), j.view.Mounts})
 		}
 	}
-	return jobs, views
+	return jobs
+}
+
+func (j *job) top() fs.Ref {
+	for i, top := range j.mounted {
+		if m := j.start.Mounts[i]; m.Dir != "" && m.Dir == j.start.Dir && !m.ReadOnly {
+			return top
+		}
+	}
+	return j.view.Top()
 }
