@@ -114,8 +114,8 @@ func TestOddFilesStayAsTheyWereLeft(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	onHost(t, dir, "mkdir d; for f in a d/a pipe far; do echo old >$f; done; touch -d 2400-01-01 far")
-	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `ln a b; ln d/a c; ln -s a s; ln -P s t; rm pipe; mkfifo pipe; test far -nt a; mv far farther`)).ends(0, "FIFO")
-	onHost(t, dir, `test a -ef b; test d/a -ef c; test $(stat -c %h t) = 2; test ! -e pipe; test farther -nt a`)
+	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", `ln a b; ln d/a c; ln -s a s; ln -P s t; rm pipe; mkfifo pipe; test far -nt a; mv far farther`)).ends(0)
+	onHost(t, dir, `test a -ef b; test d/a -ef c; test $(stat -c %h t) = 2; test -p pipe; test farther -nt a`)
 }
 
 // The folder's file system loses power as soon as the command has returned.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,7 @@ func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
 	described := &message.OutputFile{
 		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
 		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
+		Device: info.Sys().(*syscall.Stat_t).Dev, Inode: info.Sys().(*syscall.Stat_t).Ino,
 	}
 	if input, isFile := stdin.(*os.File); isFile {
 		inputInfo, err := input.Stat()

@@ -125,6 +125,8 @@ func (s *fakeServer) step() {
 			s.results[m.Number] = s.change(&m)
 		}
 		s.outbox = append(s.outbox, s.results[m.Number])
+	case foldermsg.Ping:
+		s.outbox = append(s.outbox, m)
 	case foldermsg.Sync:
 		s.outbox = append(s.outbox, foldermsg.Synced(m))
 	case foldermsg.List:

@@ -25,7 +25,9 @@ import (
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks, and folder_absence.go what follows a server's return.
 
-func init() { codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}) }
+func init() {
+	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{})
+}
 
 // A gateway is a kernel's state for the accounts that it is the gateway of.
 type gateway struct {
@@ -34,10 +36,10 @@ type gateway struct {
 	// lastNumber is the last that was given to a folder or a mount. So a later job's mount has a greater one.
 	lastNumber uint32
 
-	files   shelf.Map[node.Name, *hostFile] // by inode
-	inodes  shelf.Map[hostKey, *inodeName]
-	packed  shelf.Map[hostKey, *packedListing]
-	devices []uint64
+	files  shelf.Map[node.Name, *hostFile] // by inode
+	inodes shelf.Map[hostKey, *inodeName]
+	packed shelf.Map[hostKey, *packedListing]
+
 	// orphans are the directories that the host has taken away from where they were. They may turn up elsewhere.
 	orphans []node.Name
 	cache   cacheQueue
@@ -60,6 +62,8 @@ type folder struct {
 	number uint32
 	top    node.Name
 	mounts int
+	// path is the host's for it, as the last job gave that.
+	path string
 
 	// servers are in the order in which they came. The first serves.
 	servers    []machine.Peer
@@ -68,7 +72,10 @@ type folder struct {
 	// partial is the beginning of a Listing that comes in parts.
 	partial  *foldermsg.Listing
 	toldIdle bool
-	journal  journal
+	// watched says that it has a watchdog, and silent how many pings have been sent since the server was last heard.
+	watched bool
+	silent  int
+	journal journal
 
 	// directories are those that have been listed for it, and packed the listings that it has a share in.
 	directories []node.Name
@@ -103,7 +110,7 @@ func (v Volume) folder() folderKey { return folderKey{v.Anchor, v.Number} }
 
 // volume is for what the gateway does in the folder on behalf of no job.
 func (f *folder) volume() Volume {
-	return Volume{Kind: Live, Anchor: f.top.Home, Number: f.number, Top: f.top.Serial, Privileged: f.privileged}
+	return Volume{Kind: Live, Anchor: f.top.Home, Number: f.number, Top: f.top.Serial, Device: f.name.Top.Device, Privileged: f.privileged}
 }
 
 // folder returns nil for one that is no more.
@@ -196,8 +203,8 @@ func (g *gateway) report(mount uint32, problem, note string) {
 
 // MountFolder returns a volume through which a job sees a live folder, with all that the host has changed until now.
 // It must be given to UnmountFolder. While there is no server it waits, and can be interrupted.
-func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, readOnly bool, owner cred.Owner) (Volume, error) {
-	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name}); err != nil {
+func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, hostPath string, readOnly bool, owner cred.Owner) (Volume, error) {
+	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name, Path: hostPath}); err != nil {
 		return Volume{}, err
 	}
 	answer, err := round.Answer(0)
@@ -208,6 +215,7 @@ func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, readOnl
 
 type mountFolder struct {
 	Folder foldermsg.Folder
+	Path   string
 
 	mount uint32
 	check hostCheck
@@ -218,7 +226,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 	f := g.open(n, r.Folder)
 	if r.mount == 0 {
 		g.lastNumber++
-		r.mount, f.toldIdle = g.lastNumber, false
+		r.mount, f.toldIdle, f.path = g.lastNumber, false, r.Path
 		g.mounts[r.mount] = new(FolderReport)
 		f.mounts++
 	}
@@ -295,6 +303,20 @@ func (d noteDangling) Deliver(n *node.Node, _ node.ID) {
 	if f, link := g.folder(v.Number), g.files.Look(d.Link.Inode); f != nil && link != nil && link.isTheHosts() {
 		g.report(v.Mount, "", fmt.Sprintf("the link %q leads to %q, which is outside the job's folders, so the job finds nothing there: add it with --mount",
 			g.describe(f, d.Link.Inode), link.target))
+	}
+}
+
+// noteXattr tells the user of an extended attribute that stays on the chip.
+type noteXattr struct {
+	File Ref
+	Name string
+}
+
+func (x noteXattr) Deliver(n *node.Node, _ node.ID) {
+	g, v := gatewayPart.Of(n), x.File.Volume
+	if f := g.folder(v.Number); f != nil && g.files.Look(x.File.Inode) != nil {
+		g.report(v.Mount, "", fmt.Sprintf("the extended attribute %s of %s was not set on the host: only those in the namespace \"user\" are",
+			x.Name, g.describe(f, x.File.Inode)))
 	}
 }
 

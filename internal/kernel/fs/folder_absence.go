@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"rookery/internal/codec"
@@ -164,8 +165,8 @@ const changedMeanwhile = "%q was changed on the host while the folder was out of
 func (g *gateway) suspect(f *folder, changed, shownBy hostName, changedAt int64) {
 	for _, look := range g.files.Look(shownBy.Dir).directory.looks[shownBy.Name] {
 		if f.absence.catchingUp > 0 && look.Date > changedAt+usualDelay {
-			path, _ := g.pathTo(f, changed) // its old path will do while it is moving
-			f.absence.suspects = append(f.absence.suspects, suspect{shownBy, look, path})
+			below, _ := g.pathTo(f, changed) // its old path will do while it is moving
+			f.absence.suspects = append(f.absence.suspects, suspect{shownBy, look, path.Join(f.path, below)})
 		}
 	}
 }

@@ -152,6 +152,9 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	if in.Unfetched = in.Unfetched && in.Size > 0; in.Mode&0o777 != was.Mode&0o777 {
 		in.Denied = v.deniedBy(in.Mode)
 	}
+	if x, sets := r.Edit.(SetXattr); sets && !isUserXattr(x.Xattr) && !x.Remove {
+		t.Node.Tell(v.Anchor, noteXattr{r.File, x.Name})
+	}
 	if in.live.kept {
 		if changed := in.dirtOf(r.Edit, &was); !changed.isClean() {
 			markDirty(t.Node, r.File, in, changed)

@@ -302,7 +302,7 @@ func (g *gateway) forgetFolder(n *node.Node, f *folder) {
 	g.orphans = append(g.orphans, f.top)
 	g.dropOrphans(n)
 	if len(g.folders) == 0 {
-		g.cache, g.devices = cacheQueue{}, nil
+		g.cache = cacheQueue{}
 	}
 }
 

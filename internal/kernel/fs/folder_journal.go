@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/kernel/fs/foldermsg"
@@ -102,6 +103,7 @@ func (f *folder) askSync(n *node.Node, through uint64) {
 		j.syncSent = j.syncWanted
 		n.TellClient(f.servers[0], foldermsg.Sync{Through: j.syncSent})
 	}
+	f.watch(n)
 }
 
 // record adds a change, whose Targets have their paths, to a folder's journal. send must follow.
@@ -278,8 +280,8 @@ func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *ho
 		for _, at := range file.names {
 			if g.isBeneath(at.Dir, f.top) {
 				g.doubt(n, f, at)
-			} else if other := g.sharer(at.Dir, f); other != nil {
-				g.doubt(n, other, at)
+			} else {
+				g.doubt(n, cmp.Or(g.sharer(at.Dir, f), f), at)
 			}
 		}
 	}

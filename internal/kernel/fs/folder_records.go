@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 
@@ -132,14 +133,14 @@ func (g *gateway) unindex(name node.Name, file *hostFile) {
 
 // addFile makes an inode, with no name yet, for a file of the host's.
 func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Name {
-	device := slices.Index(g.devices, stat.ID.Device)
-	if device < 0 {
-		device, g.devices = len(g.devices), append(g.devices, stat.ID.Device)
+	number := stat.ID.Inode
+	if stat.ID.Device != f.name.Top.Device { // a folder is one device to guests, whatever is mounted in it
+		number ^= (stat.ID.Device%65521 + 1) << 47
 	}
 	s, name := part.Of(n), n.NewName()
 	file := &hostFile{
 		account: f.name.Account, seen: foldermsg.State{Version: stat.Version}, content: stat.Content, mode: stat.Mode, links: stat.Links,
-		target: stat.Target, number: max(1, stat.ID.Inode^uint64(device)<<56),
+		target: stat.Target, number: max(1, number),
 	}
 	file.news.note(f.number, g.clock)
 	g.files.Set(name, file)
@@ -282,7 +283,7 @@ func (g *gateway) target(f *folder, name node.Name) (target foldermsg.Target, er
 // describe names a file for the user.
 func (g *gateway) describe(f *folder, name node.Name) string {
 	target, _ := g.target(f, name) // its old path will do while it is moving
-	return cmp.Or(target.Path, "a file that has lost its name")
+	return path.Join(f.path, cmp.Or(target.Path, "(a file that has lost its name)"))
 }
 
 // addNumbers gives the host's files in a listing the numbers that they have there.

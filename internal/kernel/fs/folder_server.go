@@ -38,7 +38,12 @@ var serversPart = node.NewPart(func(*node.Node) *servers { return &servers{map[m
 // ReceiveFromServer takes in a message from such an attachment, or nil for its end.
 func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	g, folders := gatewayPart.Of(n), serversPart.Of(n).folders
+	if f := g.find(folders[peer]); f != nil && len(f.servers) > 0 && f.servers[0] == peer {
+		f.silent = 0
+	}
 	switch m := m.(type) {
+	case foldermsg.Ping:
+		return
 	case foldermsg.AskDate:
 		n.TellClient(peer, foldermsg.Date{Now: n.Date()})
 		return
@@ -173,6 +178,7 @@ func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg
 	f.servers, f.privileged = append(f.servers, peer), m.Privileged
 	if len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
+		f.watch(n)
 	} else {
 		g.beginTerm(n, f)
 		g.tidy(n, f)

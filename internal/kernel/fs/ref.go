@@ -39,9 +39,9 @@ type Volume struct {
 	Owner cred.Owner
 
 	// A Live volume is one mount of a folder. Its Anchor is the gateway, and its Number the folder's. Other mounts may have the same inodes.
-	// Top is the serial of the folder's own, and Mount numbers the mount.
-	Top   uint64
-	Mount uint32
+	// Top is the serial of the folder's own, Device is the host's for that, and Mount numbers the mount.
+	Top, Device uint64
+	Mount       uint32
 	// Privileged is as in foldermsg.Serve.
 	ReadOnly, Privileged bool
 }
@@ -136,7 +136,7 @@ func (r Ref) number() uint64 {
 // device is st_dev.
 func (v Volume) device() uint64 {
 	if v.Kind == Live {
-		return abi.Device(1+uint32(v.Anchor), 0)
+		return HostDevice(v.Device)
 	}
 	if v.Kind == Job || v.Number != 0 {
 		return abi.Device(1+uint32(v.Anchor), v.Number)
@@ -145,6 +145,12 @@ func (v Volume) device() uint64 {
 		return abi.Device(0, 15)
 	}
 	return abi.Device(0, 16+uint32(v.Kind))
+}
+
+// HostDevice is the st_dev that guests see for a device of a host's. Its major number is above those of the chip's own.
+func HostDevice(device uint64) uint64 {
+	major, minor := abi.SplitDevice(device)
+	return abi.Device(major|1<<11, minor)
 }
 
 // MountID is the number that /proc/PID/mountinfo has for the first mount of a device. The next few are for its others.

@@ -56,8 +56,10 @@ func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
 func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ticket {
 	out.file = &outputFile{out: out, state: state}
 	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
-	if state.IsStdin { // cat and grep refuse to read what they write
-		out.stat.Ino = out.stdin.stat.Ino
+	// cat, grep and tar refuse to read what they write, which may also be in a live folder.
+	out.stat.Dev, out.stat.Ino = fs.HostDevice(state.Device), state.Inode
+	if state.IsStdin {
+		out.stdin.stat.Dev, out.stdin.stat.Ino = out.stat.Dev, out.stat.Ino
 	}
 	flags := uint32(abi.O_WRONLY)
 	if state.Readable {

@@ -63,7 +63,7 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 
 // openFolder returns the volume of a live folder. That waits for its server, unless the job is stopped meanwhile.
 func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Owner) (fs.Volume, error) {
-	v, err := fs.MountFolder(t, &l.folder, m.Live, m.ReadOnly, owner)
+	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Dir, m.ReadOnly, owner)
 	switch err {
 	case nil:
 		if !slices.Contains(j.folders, v) {

@@ -152,6 +152,14 @@ func listen(ctx context.Context, link Link) <-chan arrival {
 	go func() {
 		for next := (arrival{}); next.err == nil; {
 			next.message, next.err = link.Receive(ctx)
+			switch next.message.(type) {
+			case foldermsg.Ping:
+				if next.err = link.Send(ctx, next.message); next.err == nil {
+					continue
+				}
+			case foldermsg.Dismissed:
+				next.err = ErrExpired
+			}
 			select {
 			case arrivals <- next:
 			case <-ctx.Done():

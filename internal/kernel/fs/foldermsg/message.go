@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, List{}, Listing{}, Fetch{}, Fetched{},
+	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
 		Lock{}, Locked{}, Check{}, Checked{})
 }
 
@@ -81,6 +81,12 @@ type AskDate struct{}
 
 // Date is by the guests' clock.
 type Date struct{ Now int64 }
+
+// Ping is sent back at once, whatever the server is busy with.
+type Ping struct{}
+
+// Dismissed says that the server has been silent for seconds, and counts as detached. It may serve again on a new attachment.
+type Dismissed struct{}
 
 // Idle says that no job has the folder, and that all its changes are synced. If the server detaches while that is so, the chip
 // forgets the folder and its Journal, unless another is standing by.

@@ -11,6 +11,8 @@ type OutputFile struct {
 	Appends, Readable   bool
 	// IsStdin says that stdin is the same file.
 	IsStdin bool
+	// Device and Inode are the host's.
+	Device, Inode uint64
 }
 
 // An Edit has Data do something else to an OutputFile than a plain write does. Edits are a part of their stream, so they
