@@ -340,6 +340,57 @@ CASE(links_to_a_file_with_several_names_follow_each_its_own) {
     link_says(first, "z");
 }
 
+static void descriptor_says(int fd, const char *name) {
+    char link[40];
+    sprintf(link, "/proc/self/fd/%d", fd);
+    link_says(link, name);
+}
+
+CASE(link_is_not_misled_by_an_old_name_that_is_given_again) {
+    on_cpu(0);
+    int first = OK(creat("a", 0644));
+    EXITS(CHILD(1, OK(rename("a", "b")); OK(link("b", "a"))), 0);
+    on_cpu(2);
+    int second = OK(open("a", O_RDONLY));
+    descriptor_says(first, "b"), descriptor_says(second, "a");
+    OK(unlink("a")), OK(link("b", "a"));
+    descriptor_says(second, "a (deleted)"), descriptor_says(OK(open("a", O_RDONLY)), "a");
+}
+
+CASE(link_outlasts_the_directories_of_its_file) {
+    int fd = OK(creat("a", 0644));
+    EXITS(CHILD(1, OK(mkdir("d", 0755)); OK(mkdir("d/e", 0755)); OK(rename("a", "d/e/b")); OK(unlink("d/e/b"))), 0);
+    OK(rmdir("d/e")), OK(rename("d", "f")), OK(rmdir("f"));
+    descriptor_says(fd, "f/e/b (deleted)");
+}
+
+CASE(links_follow_hundreds_of_changes_to_the_names_of_one_file) {
+    enum { NAMES = 40, OPENS = 200 };
+    int exists[NAMES] = {0}, count = 0;
+    struct { int fd, name, removed; } opens[OPENS];
+    char from[32], to[32];
+    OK(close(OK(creat("file", 0644))));
+    srand(1);
+    for (int step = 0; step < 600; step++) {
+        if (step % 50 == 0) on_cpu(step / 50);
+        int a = rand() % NAMES, b = rand() % NAMES, removing = exists[b];
+        sprintf(from, "%d", a), sprintf(to, "%d", b);
+        if (!exists[a]) {
+            OK(link("file", from)), exists[a] = 1;
+            if (count < OPENS) opens[count].fd = OK(open(from, O_RDONLY)), opens[count].name = a, opens[count++].removed = 0;
+            continue;
+        }
+        OK(removing ? unlink(from) : rename(from, to));
+        exists[b] = 1, exists[a] = 0;
+        for (int i = 0; i < count; i++)
+            if (opens[i].name == a && !opens[i].removed) opens[i].removed = removing, opens[i].name = removing ? a : b;
+    }
+    for (int i = 0; i < count; i++) {
+        sprintf(to, "%d%s", opens[i].name, opens[i].removed ? " (deleted)" : "");
+        descriptor_says(opens[i].fd, to);
+    }
+}
+
 CASE(link_to_a_renamed_file_outlasts_many_other_names) {
     char renamed[40], removed[40];
     sprintf(renamed, "/proc/self/fd/%d", OK(creat("first", 0644)));

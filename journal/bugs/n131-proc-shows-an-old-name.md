@@ -26,9 +26,28 @@ While a rename had not returned, the link said " (deleted)". That is [n156](n156
 
 **Cost.** A mapping of a file that can be renamed is about 100 bytes larger in messages and checkpoints, and a read of `maps` looks its path up. A rename and an unlink tell the inode the old name, and it keeps up to 16 trails.
 
-**Still open** ([test/open/n131](../../test/open/n131-proc-shows-a-wrong-name)). Trails tell names apart by their text. So a name that is given to the same file again, by `link`, is taken for the one that it was opened by. Beyond 16 trails, those of removed names are forgotten first ([n252](n252-renamed-file-loses-its-trail.md)), and then the oldest stands for all that are forgotten.
-Either way the path leads, or led, to the right file. To be exact, each open would have to hold its name, as Linux's hold a dentry, and the inode hear of it: a message for each open, where now there is mostly none.
-Nor does an open file hold its directory. Once that has ceased to exist, the link falls back on the path that the file was opened by, with " (deleted)".
-By the code, and not seen: after two renames of one file have raced, the link may keep the name that the first gave it.
-
 An independent attack held links and `maps` against Linux through renames, exchanges and removals, and found [n252](n252-renamed-file-loses-its-trail.md).
+
+## Names that come back, many names, and directories that are gone
+**How it showed.** After `rename(a, b); link(b, a)` a file opened as `a` showed `a`, where Linux shows `b`. Beyond 16 names it showed another link. A file that was renamed, and then removed with its directory, showed its first name.
+
+**Cause.** Trails told names apart by their text alone, an inode forgot all but 16, and an open file does not hold its directory.
+
+**A wrong guess.** This page said that to be exact, each open must tell the inode, at a message for each. It need not.
+
+| design | cost of an open | why not, or why |
+|---|---|---|
+| each open holds its name at the inode, as a dentry | a message | most opens send none today |
+| each link has a number, which its directory entry carries | none | exact under races too, but every entry, grant and tree needs the number, and the host's folders have none. Removed names must still be remembered for unknown openers |
+| an open notes the date of its walk, and the inode dates each step | one reading of the clock | chosen. Clocks ride on messages, so the dates order an open against every change that it could know of |
+
+**Fix** (fs/trails.go). `readlink` follows the steps after the open's date. An inode keeps its latest 16, and passes older ones to its kernel while the file may be open. A kernel also remembers the `..` of the directories that it has removed.
+Of two renames of a file with one name that reach the inode in the wrong order, the earlier is now ignored.
+
+**Test.** In guest/tests/opens.c, all held against Linux: `link_is_not_misled_by_an_old_name_that_is_given_again`, `link_outlasts_the_directories_of_its_file` and `links_follow_hundreds_of_changes_to_the_names_of_one_file`.
+
+**Cost.** A `readlink` whose name still leads to the file asks the inode too, unless its kernel has the file's attributes and they are older than the open.
+
+**What remains.** Each kernel remembers 4,096 such steps and 4,096 directories. Some bound is needed while opens send nothing: the home cannot tell which of any number of past names somebody holds, and its memory is finite.
+That is no proof that no design avoids it, since the first in the table does, at its price. Past the bound a link shows an earlier name of the same file, with " (deleted)".
+And by the code, not seen: if one hard link is renamed away and made again while an open of it is under way, that open may follow the older one.

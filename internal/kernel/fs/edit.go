@@ -280,13 +280,13 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	case e.Count > 0 && in.Links >= maxLinks:
 		return nil, abi.EMLINK
 	}
+	in.Ctime = t.Node.ChangeTime()
 	if e.Lost != (Location{}) {
-		in.noteTrail(trail{e.Lost, e.Lost, true})
+		in.noteTrail(t.Node, e.Lost, Location{})
 	}
 	in.Links += uint32(e.Count)
 	in.lostName = in.lostName || e.Count < 0 && !e.Unmade
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
-	in.Ctime = t.Node.ChangeTime()
 	return in.Links, nil
 }
 
@@ -300,7 +300,7 @@ func (e stamp) apply(t *node.Task, in *inode) (any, error) {
 
 func (in *inode) noteRename(n *node.Node, e stamp) {
 	in.Ctime = n.ChangeTime()
-	in.noteTrail(trail{From: e.From, To: e.To})
+	in.noteTrail(n, e.From, e.To)
 }
 
 // dropAllLinks is for a directory that has been removed, and for the end of a job.

@@ -19,6 +19,8 @@ type opened struct {
 	// which only the volume is known.
 	Dir  Ref
 	Name string
+	// Since is as in a Sighting.
+	Since int64
 	// These are set only by identify.
 	Cap  caps.Cap
 	Path string

@@ -76,8 +76,10 @@ type inode struct {
 	object    *vm.Object `codec:"-"` // what Attributes.Object names
 	directory *directoryState
 	xattrs    *xattrs
-	trails    []trail // see locate.go
-	lostName  bool    // some name of it has been removed
+	trail     []trailStep // see trails.go
+	lostName  bool        // some name of it has been removed
+	// earlierSteps is what its steps are filed under in the kernel's nameHistory, if it has any there.
+	earlierSteps node.Name
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
 	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.

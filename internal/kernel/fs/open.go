@@ -185,11 +185,11 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 
 func (p *Path) opened() opened {
 	if p.more != nil {
-		if o := (opened{Node: p.found, Dir: p.more.programAt.Dir, Name: p.more.programAt.Name}); o.mayMove() {
+		if o := (opened{Node: p.found, Dir: p.more.programAt.Dir, Name: p.more.programAt.Name, Since: p.more.programAt.Since}); o.mayMove() {
 			return o
 		}
 	}
-	return opened{Node: p.found, Dir: p.dir, Name: p.name}
+	return opened{Node: p.found, Dir: p.dir, Name: p.name, Since: p.since}
 }
 
 // held keeps what was found alive, as an open file does on Linux, until closeHeld. The open must succeed in this step.

@@ -18,7 +18,7 @@ type Program struct {
 	// File is what /proc/PID/exe opens. It is not set if that would get round a capability.
 	File Node
 	// At is where File was found.
-	At Location
+	At Sighting
 	// Ownership has the set-id bits only if they count, which they do not by way of a capability that was lent.
 	Ownership cred.File
 	Granted   cred.Granted
@@ -133,9 +133,9 @@ func (o *OpenProgram) open(t *node.Task) error {
 		}
 		source = file.keep(t.Node, source)
 	}
-	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Location{opened.Dir, opened.Name}, Ownership: a.ownership(), Granted: granted}
+	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Sighting{Location{opened.Dir, opened.Name}, opened.Since}, Ownership: a.ownership(), Granted: granted}
 	if p.via.Derived {
-		o.program.File, o.program.At, o.program.Granted = Node{}, Location{}, cred.Granted{}
+		o.program.File, o.program.At, o.program.Granted = Node{}, Sighting{}, cred.Granted{}
 		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID
 	}
 	return nil

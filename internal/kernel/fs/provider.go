@@ -60,7 +60,7 @@ type Link struct {
 	Path string
 	// File, if it is set, is what Path once named, and where the link leads whatever is there now.
 	File Node
-	At   Location // where File was then
+	At   Sighting // where File was then
 	Cap  caps.Cap
 	Dir  Ref
 }

@@ -64,7 +64,7 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		case err != nil:
 			return "", err
 		case link.At.Dir.Volume.writable() && p.caller.admits(&link.At.Dir.Volume):
-			m.open = opened{Node: link.File, Dir: link.At.Dir, Name: link.At.Name, Path: link.Path}
+			m.open = opened{Node: link.File, Dir: link.At.Dir, Name: link.At.Name, Since: link.At.Since, Path: link.Path}
 		case link.Path != "":
 			return link.Path, nil
 		case link.Cap == caps.Cap{}:

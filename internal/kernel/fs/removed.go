@@ -159,6 +159,9 @@ func (r askLastParent) Serve(t *node.Task) (any, error) {
 	if in := part.Of(t.Node).inodes.Look(r.Dir.Inode); in != nil && in.directory.lastParent.exists() {
 		return in.directory.lastParent, nil
 	}
+	if parent := rememberedParent(t.Node, r.Dir.Inode); parent.exists() {
+		return parent, nil
+	}
 	return nil, abi.ENOENT
 }
 

@@ -59,6 +59,7 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	if r.verdict.Len() == 0 {
 		if in, err := s.inode(n, r.Dir); err == nil {
 			in.directory.lastParent = Entry{r.At.Dir.Inode, abi.S_IFDIR, r.At.Name}
+			noteRemoved(n, r.Dir.Inode, in.directory.lastParent)
 		}
 	}
 	for i := r.verdict.Len(); i < len(r.homes); i++ {

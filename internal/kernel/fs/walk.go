@@ -51,6 +51,7 @@ type Path struct {
 	name  string // to be looked up in dir. It is empty for "/"
 	rest  string // what follows name
 	found Node
+	since int64 // see Sighting
 	// via is the capability by which found was reached, if that was not by a name.
 	via      caps.Cap
 	links    uint8
@@ -79,7 +80,7 @@ type progress struct {
 	second      node.Ask
 	round       node.Round
 	open        opened   // where a link of /proc leads
-	programAt   Location // of the file that /proc/PID/exe has led to
+	programAt   Sighting // of the file that /proc/PID/exe has led to
 	locator     locator
 	namer       Namer
 	backoff     backoff
@@ -120,6 +121,7 @@ func RefusedPath(refusal abi.Errno) Path { return Path{refusal: refusal} }
 
 func (p *Path) start(t *node.Task) error {
 	from := directory(p.caller.Cwd)
+	p.since = t.Node.Date()
 	switch {
 	case p.refusal != 0:
 		return p.refusal
@@ -138,7 +140,7 @@ func (p *Path) start(t *node.Task) error {
 		}
 		p.finder.ask = node.Ask{}
 		if from = open.Node; p.whole == "" {
-			p.via, p.dir, p.name = open.Cap, open.Dir, open.Name
+			p.via, p.dir, p.name, p.since = open.Cap, open.Dir, open.Name, open.Since
 		}
 	}
 	switch {
@@ -314,7 +316,7 @@ func (p *Path) follow(t *node.Task) error {
 	if open.Type == foreign && !p.caller.admits(&open.Dir.Volume) {
 		return abi.EACCES
 	}
-	p.via, p.dir, p.name = link.Cap, open.Dir, open.Name
+	p.via, p.dir, p.name, p.since = link.Cap, open.Dir, open.Name, open.Since
 	return p.jump(t.Node, open.Node)
 }
 

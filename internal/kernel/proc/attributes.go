@@ -46,7 +46,7 @@ type Attributes struct {
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
 	ExeFile   fs.Node
-	ExeAt     fs.Location
+	ExeAt     fs.Sighting
 	Command   *Command // abridged, away from the home
 	// Actions is nil while all are the default.
 	Actions *[abi.MaxSignal]abi.SigAction

@@ -56,7 +56,7 @@ type loaded struct {
 	dynamic     bool
 	exe         string
 	exeFile     fs.Node
-	exeAt       fs.Location
+	exeAt       fs.Sighting
 	credentials *cred.Credentials
 	// secure says that it has more privilege than its caller, and unreadable that the caller may only execute it.
 	secure, unreadable bool
