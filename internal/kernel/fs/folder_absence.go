@@ -149,13 +149,17 @@ func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
 	for _, at := range g.files.Look(name).names {
 		g.suspect(f, at, at, changedAt)
 	}
-	if mount := f.absence.locked[name]; mount != 0 {
-		g.report(mount, fmt.Sprintf(changedMeanwhile+", though the job had a lock on it", g.describe(f, name)), "")
-	}
+	g.blameIfLocked(f, name)
 	for _, read := range g.files.Look(name).reads {
 		if read.Date > changedAt+usualDelay {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
 		}
+	}
+}
+
+func (g *gateway) blameIfLocked(f *folder, name node.Name) {
+	if mount := f.absence.locked[name]; mount != 0 {
+		g.report(mount, fmt.Sprintf(changedMeanwhile+", though the job had a lock on it", g.describe(f, name)), "")
 	}
 }
 

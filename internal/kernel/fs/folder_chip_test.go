@@ -31,6 +31,8 @@ type liveChip struct {
 	saved    []checkpoint
 	// fault, if it is set, is called between any two messages.
 	fault func()
+	// restartsOthers has try save and load another kernel than the caller's between any two messages.
+	restartsOthers bool
 }
 
 const testGateway = 1
@@ -120,6 +122,9 @@ func (c *liveChip) stepAny() bool {
 // finishes reports whether a call returns within some seconds.
 func (c *liveChip) finishes(call *nodetest.Call) bool {
 	for steps, waits := 0, 0; !call.Done && waits < 100 && steps < 100_000; steps++ {
+		if id := node.ID(c.random.IntN(len(c.Nodes))); c.restartsOthers && id != call.Task.Node.ID {
+			c.restart(id)
+		}
 		if !c.stepAny() {
 			c.pass(50 * node.Millisecond)
 			waits++

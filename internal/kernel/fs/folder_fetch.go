@@ -27,7 +27,8 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	if file == nil || file.released || file.mode&abi.S_IFMT != stat.Mode&abi.S_IFMT {
 		return
 	}
-	same := file.seen.Version == stat.Version
+	// A store through a mapping of the host's may change nothing but the bytes.
+	same := file.seen.Version == stat.Version && (stat.Content == file.content || stat.Content == image.Hash{} || file.content == image.Hash{})
 	unchanged := same && file.mode == stat.Mode && file.links == stat.Links
 	if unchanged && (stat.Content == image.Hash{} || stat.Content == file.content && f.fetchers[name] == nil) {
 		return

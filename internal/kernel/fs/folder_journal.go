@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
@@ -202,6 +203,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
 	g.report(c.mount, result.Problem, result.Note)
+	f.refused = f.refused || result.Problem != "" || result.Errno != 0 && result.Errno != abi.ESTALE
 	if result.Resend {
 		g.resend(n, f, c)
 	}
@@ -214,6 +216,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
 	}
 	g.clock++
+	if !c.message.Awaited { // guests may have seen the chip's time for the directories, so the next listing must bring the host's
+		result.Dirs = [2]foldermsg.Version{}
+	}
 	for i, state := range [...]foldermsg.State{result.File, result.To} {
 		g.settleName(n, f, c.names[i], result, i)
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
@@ -264,6 +269,9 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
 		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
 			file.content = image.Hash{}
+		}
+		if unseen && result.Problem == "" {
+			g.blameIfLocked(f, name)
 		}
 	}
 	g.afterChanges(n, f, name, file)

@@ -80,7 +80,7 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 		return abi.EINVAL // the host has moved a directory since the call looked
 	}
 	entry := &change{
-		message: foldermsg.Change{Op: c.op, Awaited: f.reachable(), Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
+		message: foldermsg.Change{Op: c.op, Mode: c.mode | moved.Type, Mtime: c.mtime, LinkTarget: moved.Target},
 		mount:   c.volume.Mount, files: [...]node.Name{moved.Inode, c.entries[1].Inode}, names: c.names,
 	}
 	for i, target := range entry.targets() {
@@ -94,10 +94,11 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
+	entry.message.Awaited = !c.goesBehind(n, g, f) && f.reachable()
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
 		if moved.isDir() {
-			file.directory, file.links = &hostDirectory{listed: true}, 1
+			file.directory, file.links = &hostDirectory{listed: true, born: birth{c.volume.Mount, n.Now()}}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}

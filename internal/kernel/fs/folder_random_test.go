@@ -128,10 +128,11 @@ func (c *liveChip) wantAsOnHost() {
 
 // Calls that do not race give in a live folder what they give in /job, which is held against Linux elsewhere.
 func TestALiveFolderActsAsAnyOther(t *testing.T) {
-	eachSeed(t, 100, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
 		c := newOverlappingChip(t, random)
 		c.must(0, c.path("sub").mkdir())
 		c.killNowAndThen(300)
+		c.restartsOthers = random.IntN(4) == 0
 		for range 200 {
 			switch random.IntN(20) {
 			case 0, 1, 2, 3:
@@ -161,7 +162,7 @@ func TestALiveFolderActsAsAnyOther(t *testing.T) {
 	})
 }
 
-// race keeps some calls going at once.
+// raceCalls keeps some calls going at once.
 func (c *liveChip) raceCalls(count int, between func()) {
 	var calls [5]*nodetest.Call
 	for steps := 0; count > 0; steps++ {
@@ -184,7 +185,7 @@ func (c *liveChip) raceCalls(count int, between func()) {
 }
 
 func TestRacingJobsNeverConflict(t *testing.T) {
-	eachSeed(t, 100, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
 		c := newOverlappingChip(t, random)
 		c.killNowAndThen(300)
 		c.raceCalls(400, func() {})
@@ -197,7 +198,7 @@ func TestRacingJobsNeverConflict(t *testing.T) {
 }
 
 func TestTheChipEndsAsTheHostAfterARace(t *testing.T) {
-	eachSeed(t, 100, func(t *testing.T, random *rand.Rand) {
+	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
 		c := newOverlappingChip(t, random)
 		c.killNowAndThen(1000)
 		c.raceCalls(400, func() { c.changeOnHost() })

@@ -1,0 +1,224 @@
+package fs
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/node"
+)
+
+// oneFolder runs a test with the host's directory at /a. That has the file f.
+func oneFolder(t *testing.T, test func(t *testing.T, c *liveChip, s *fakeServer)) {
+	eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
+		c := newLiveChip(t, random, "sub")
+		c.host.write("f", "old")
+		s := c.serve(".")
+		c.mount(s, "/a", false)
+		test(t, c, s)
+		c.end()
+	})
+}
+
+func (c *liveChip) wantText(on node.ID, name, want string) {
+	c.t.Helper()
+	if got := c.must(on, c.path(name).reading()); got != want {
+		c.t.Errorf("%s has %q on kernel %d, want %q", name, got, on, want)
+	}
+}
+
+func (c *liveChip) wantOnHost(name, want string) {
+	c.t.Helper()
+	if f := c.host.find(name); f == nil || string(f.data) != want {
+		c.t.Errorf("the host's %s is %+v, want %q", name, f, want)
+	}
+}
+
+func (c *liveChip) wantProblem(part string) {
+	c.t.Helper()
+	if problems := strings.Join(c.sync(Final).Problems, "\n"); !strings.Contains(problems, part) || (problems == "") != (part == "") {
+		c.t.Errorf("the problems are %q, want %q", problems, part)
+	}
+}
+
+func TestAJobPaysOnlyForWhatItUses(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		want := func(what string, lists, fetches int) {
+			if t.Helper(); s.lists != lists || s.fetches != fetches {
+				t.Errorf("after %s there have been %d Lists and %d Fetches, want %d and %d", what, s.lists, s.fetches, lists, fetches)
+			}
+		}
+		want("the mount", 0, 0)
+		c.write(2, "/a/f", abi.O_APPEND, "er")
+		want("an append", 1, 0)
+		c.wantText(0, "/a/f", "older")
+		c.wantText(2, "/a/f", "older")
+		want("two reads", 1, 1)
+		c.rest()
+		c.costs(0, "a second read", 2, c.path("/a/f").reading())
+		c.costs(0, "a name that is not there", 2, c.path("/a/missing.h").reading())
+		c.mount(s, "/b", true)
+		c.wantText(2, "/b/f", "older")
+		want("a second job's read", 2, 1)
+	})
+}
+
+func TestWritesToAnOpenFileReachTheHost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		file := c.must(2, c.path("/a/log").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket)
+		c.costs(0, "a write", 2, using(file, &caps.Write{Bytes: []byte("1")}))
+		c.sync(Visible)
+		c.wantOnHost("log", "1")
+		c.sync(Visible) // after which kernel 2 is no longer among the writers
+		c.must(2, using(file, &caps.Write{Bytes: []byte("2")}))
+		c.sync(Visible)
+		c.wantOnHost("log", "12")
+
+		c.host.put("sub/rotated", c.host.find("log"))
+		c.host.put("log", nil)
+		c.check()
+		c.must(2, using(file, &caps.Write{Bytes: []byte("3")}))
+		c.rest()
+		c.wantOnHost("sub/rotated", "123")
+		file.Drop(c.Nodes[2])
+	})
+}
+
+func TestLargeAndSparseFilesReachTheHost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		const size = 3 * foldermsg.MostData
+		file, want := c.must(2, c.path("/a/big").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket), make([]byte, 2*size)
+		for at := 0; at < size; at += caps.MaxTransfer {
+			piece := bytes.Repeat([]byte{byte(1 + at/caps.MaxTransfer)}, caps.MaxTransfer)
+			c.must(2, using(file, &caps.Write{Bytes: piece}))
+			copy(want[at:], piece)
+		}
+		c.must(2, using(file, &EditOpen{Edit: PunchHole{Start: 5000, End: 500_000}}))
+		c.must(2, using(file, &EditOpen{Edit: Resize{Size: 2 * size}}))
+		clear(want[5000:500_000])
+		if c.sync(Durable); !bytes.Equal(c.host.find("big").data, want) {
+			t.Error("the host has other bytes")
+		}
+		file.Drop(c.Nodes[2])
+	})
+}
+
+func TestAReadOnlyMountSharesTheCacheAndChangesNothing(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.mount(s, "/b", true)
+		c.write(0, "/a/f", abi.O_TRUNC, "new")
+		c.wantText(2, "/b/f", "new")
+		for what, call := range map[string]action{
+			"write": c.path("/b/f").writing(0, "x"), "create": c.path("/b/g").creating(), "chmod": c.path("/b/f").editing(SetMode{}),
+			"unlink": c.path("/b/f").removing(false), "rename": c.path("/b/f").renaming(c.path("/b/g"), 0), "link": c.path("/b/f").linking(c.path("/b/g")),
+		} {
+			if _, err := c.try(2, call); err != abi.EROFS {
+				t.Errorf("%s gave %v", what, err)
+			}
+		}
+	})
+}
+
+func TestALockExcludesTheHostAndOrdersTheFile(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		file, onHost := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket), c.host.find("f")
+		onHost.flockedByHost = true
+		if _, err := c.try(2, using(file, &Flock{Type: abi.F_WRLCK})); err != abi.EAGAIN {
+			t.Errorf("a lock that the host has gave %v", err)
+		}
+		waiting := c.Start(2, using(file, &Flock{Type: abi.F_WRLCK, Wait: true}))
+		if c.finishes(waiting) {
+			t.Fatal("the wait ended while the host had the lock")
+		}
+		c.host.write("f", "host")
+		if onHost.flockedByHost = false; !c.finishes(waiting) || s.flocks[onHost] != abi.F_WRLCK {
+			t.Fatal("the lock was not taken")
+		}
+		c.wantText(2, "/a/f", "host")
+		c.must(2, using(file, &caps.Write{Bytes: []byte("guest")}))
+		if c.must(2, using(file, &Flock{Type: abi.F_UNLCK})); s.flocks[onHost] != abi.F_UNLCK {
+			t.Error("the server has kept the lock")
+		}
+		c.wantOnHost("f", "guest")
+		c.wantProblem("")
+		file.Drop(c.Nodes[2])
+	})
+}
+
+func TestAJobGoesOnWithNoServer(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.wantText(2, "/a/f", "old")
+		c.kill(s)
+		c.must(2, c.path("/a/d").mkdir())
+		c.write(2, "/a/d/new", 0, "text")
+		c.must(0, c.path("/a/d/new").renaming(c.path("/a/f"), 0))
+		c.sync(Durable)
+		unfetched, final := c.Start(2, c.path("/a/sub/x").reading()), c.Start(0, syncing(c.mounts, Final))
+		if c.finishes(unfetched) || c.finishes(final) {
+			t.Fatal("what needs a server did not wait for one")
+		}
+		if c.attach(s); !c.finishes(unfetched) || unfetched.Err != abi.ENOENT || !c.finishes(final) {
+			t.Fatal("the waits did not end")
+		}
+		c.wantOnHost("f", "text")
+		c.wantProblem("")
+	})
+}
+
+func TestWhatWasUsedWithNoServerAndHadChangedIsAProblem(t *testing.T) {
+	stat := func(c *liveChip) { c.must(2, step(c.path("/a/f").Stat)) }
+	for name, story := range map[string]struct {
+		away, back func(*liveChip)
+		problem    string
+	}{
+		"not used":        {func(*liveChip) {}, func(*liveChip) {}, ""},
+		"read":            {func(c *liveChip) { c.wantText(2, "/a/f", "old") }, stat, "read the old version"},
+		"looked at":       {stat, func(*liveChip) {}, "went by what was there before"},
+		"looked at again": {stat, stat, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+				c.wantText(2, "/a/f", "old")
+				c.kill(s)
+				c.host.write("f", "new")
+				c.rest()
+				story.away(c)
+				c.attach(s)
+				c.rest()
+				story.back(c)
+				c.wantProblem(story.problem)
+			})
+		})
+	}
+}
+
+func TestASilentServerIsDismissed(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		c.attach(s) // and the first attachment neither ends nor answers
+		c.write(2, "/a/g", 0, "text")
+		c.wantProblem("")
+		c.wantOnHost("g", "text")
+	})
+}
+
+func TestALongRunOfRemovalsGoesBehind(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		names := numbered("sub/%d", 2*longRun)
+		for _, name := range names {
+			c.host.write(name, "")
+		}
+		for _, name := range names {
+			c.must(testGateway, c.path("/a/"+name).removing(false))
+		}
+		if len(c.host.find("sub").names) == 0 {
+			t.Error("the last removal waited for the host")
+		}
+		if c.wantProblem(""); len(c.host.find("sub").names) > 0 {
+			t.Error("some files are left")
+		}
+	})
+}
