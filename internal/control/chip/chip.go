@@ -12,6 +12,7 @@
 //	image-whole        has the time at which the store last had all of the image
 //	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
 //	room               has how much of the store's disk was free when the supervisor began
+//	roots/             names the roots that jobs with mounts have had (roots.go)
 //	starts, starts.N   count the starts and stops (starts.go)
 //	uses-store         is what the store's links lead to, which keep it from being pruned
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found

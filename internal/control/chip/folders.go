@@ -91,10 +91,13 @@ type contents struct {
 	chip *Chip
 }
 
-// Secure puts the files in a tree, since trees are what hosts keep track of.
+// Secure puts the files in a tree if there are several hosts, since trees are what those keep track of.
 func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if c.chip.Fleeting {
 		return nil
+	}
+	if len(c.chip.Hosts) == 0 {
+		return c.secureOnOneHost(files)
 	}
 	var b image.Builder
 	for _, f := range files {
@@ -107,6 +110,17 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 		return err
 	}
 	return c.chip.Secure(ctx, tree)
+}
+
+func (c contents) secureOnOneHost(files []image.Entry) error {
+	hashes := make([]image.Hash, len(files))
+	for i, f := range files {
+		hashes[i] = f.Content
+	}
+	synced := make(chan error, 1)
+	go func() { synced <- c.Sync() }()
+	err := c.chip.spare().KeepUsed(c.Store, hashes)
+	return errors.Join(err, <-synced)
 }
 
 // gatewayLink implements folder.Link.

@@ -219,10 +219,10 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	if err := s.makeRoot(root); err != nil {
+	if err := s.chip.Secure(ctx, s.start.Trees()...); err != nil {
 		return err
 	}
-	if err := s.chip.Secure(ctx, s.start.Trees()...); err != nil {
+	if err := s.secureRoot(ctx, root); err != nil {
 		return err
 	}
 	if job.Timeout > 0 {

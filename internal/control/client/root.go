@@ -8,17 +8,39 @@ import (
 	"slices"
 	"strings"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
 
-// makeRoot gives the job a root of its own, if it needs one: the image, with a directory at each mount point.
-func (s *session) makeRoot(tree *image.Tree) (err error) {
+// secureRoot gives the job a root of its own, if it needs one, and returns when that is safe on the chip.
+func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
 		return nil
 	}
+	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.chip.Image, s.start.WritableRoot, s.start.Carried != image.Hash{}, s.jobPath)
+	for _, m := range s.start.Mounts {
+		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir == "")
+	}
+	key := image.Sum(inputs)
+	if root, found := s.chip.SecuredRoot(key); found {
+		s.start.Root, s.start.Var = root.Tree, root.Var
+		return nil
+	}
+	if err := s.makeRoot(tree); err != nil {
+		return err
+	}
+	if err := s.chip.Secure(ctx, s.start.Root); err != nil {
+		return err
+	}
+	s.chip.NoteSecuredRoot(key, chip.JobRoot{Tree: s.start.Root, Var: s.start.Var})
+	return nil
+}
+
+// makeRoot makes the image with a directory at each mount point. All that it depends on must be in secureRoot's key.
+func (s *session) makeRoot(tree *image.Tree) (err error) {
 	b := image.BuilderOf(tree, image.Root)
 	points := slices.Clone(fs.FixedMountPoints)
 	if s.start.Carried != (image.Hash{}) {

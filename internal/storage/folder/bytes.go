@@ -191,7 +191,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 	delete(a.copies, f.id)
 	a.result.File = foldermsg.State{ID: a.chipID(now)}
 	if known {
-		a.result.File = a.stateOf(now)
+		a.result.File, a.copies[f.id] = a.stateOf(now), fileCopy{version: now.version}
 	}
 	a.handles.keep(a.File.Handle, f)
 	if p.path != "" {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 // changed the same names again. So it must be told of those anew.
 func (s *server) recall(c foldermsg.Change) {
 	for _, t := range []foldermsg.Target{c.File, c.To} {
-		if d := s.dirs[t.Dir]; d != nil && t.Path != "" && t.Path != "." {
+		if d := s.dirs[cmp.Or(t.Dir, s.folder.Top)]; d != nil && t.Path != "" && t.Path != "." {
 			s.remember(d, path.Base(t.Path), summary{})
 			s.watcher.suspect(event{d.id, path.Base(t.Path)})
 		}

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"path"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +32,7 @@ const copiers = 8
 // A fileCopy records the bytes that a file had when it was fetched.
 type fileCopy struct {
 	version foldermsg.Version // as statx gave it before the reading
-	content image.Hash        // zero if the file has changed since
+	content image.Hash        // zero if the file has changed since, or has the chip's own bytes
 	// doubtful says that the file may change and keep its version: it has a writer, it was changed within the last tick of the
 	// clock, or its file system does not date every change.
 	doubtful bool
@@ -164,7 +166,7 @@ func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error
 func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
-		if r.err == nil && !r.secured && r.entry.Size > 0 {
+		if r.err == nil && r.entry.Size > 0 && r.entry.Content != s.copies[r.id].content {
 			entries = append(entries, r.entry)
 		}
 	}
@@ -194,6 +196,11 @@ func (s *server) secure(ctx context.Context, readings []*reading) error {
 // A file that the host writes meanwhile is given as a reader on the host would find it, under the version that it had before.
 // That version is then out of date, so a Listing follows.
 func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
+	for _, q := range questions { // first, since no answer may be older than a listing that comes before it
+		if err := s.fetchNeighbours(ctx, event{cmp.Or(q.File.Dir, s.folder.Top), path.Base(q.File.Path)}); err != nil {
+			return err
+		}
+	}
 	readings := make([]*reading, len(questions))
 	for i, q := range questions {
 		f, name, err := s.find(q.File)

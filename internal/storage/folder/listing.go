@@ -16,6 +16,8 @@ type directory struct {
 	path string // at which it was last seen
 	told map[string]summary
 	own  summary // of the directory itself
+	// sorted has the names that told had at some time.
+	sorted []string
 	// whole says that told has every name, and not just some that were asked for.
 	whole bool
 	// linked has the names of its files that have other names, through which they can change with no event here.

@@ -168,3 +168,15 @@ func TestRookerysOwnFilesAreKeptFromJobs(t *testing.T) {
 	g.wantFiles("draft:forged key:key report:report")
 	expect(t, "the mode", g.host("stat -c %a way"), "755\n")
 }
+
+func TestAJobThatReadsManyFilesIsGivenTheirNeighbours(t *testing.T) {
+	g := serving(t, "for name in .env a b c d e f g; do printf $name >$name; done; seq 100000 >large")
+	g.list(".")
+	for _, name := range []string{"a", "b", "c", "d"} {
+		g.fetch(name)
+	}
+	expect(t, "the news after a few", g.news(), "")
+	g.fetch("f")
+	expect(t, "the bytes of the next", g.notices[0].Entries[2].Stat.Content, image.Sum([]byte("g")))
+	expect(t, "the news after more", g.news(), "e f g")
+}

@@ -70,6 +70,7 @@ type session struct {
 	dirs          map[foldermsg.FileID]*directory
 	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
 	recent        []event                         // names: see noteUse
+	fetches       int                             // since it was last idle
 	handles       handles
 	locks         map[foldermsg.Handle]*lockedFile
 	suspects      []conflict // see judgeSuspects
@@ -331,7 +332,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 }
 
 func (s *server) becomeIdle() error {
-	s.idle, s.recent = true, nil
+	s.idle, s.recent, s.fetches = true, nil, 0
 	clear(s.inUse)
 	s.handles.close()
 	clear(s.ledger.left)
