@@ -44,7 +44,8 @@ func expectKept(t *testing.T, dir string, said *transcript, texts ...string) {
 	t.Helper()
 	for _, text := range texts {
 		name, _, _ := strings.Cut(onHost(t, dir, "grep -rlx '"+text+"' || true"), "\n")
-		if name == "" || !strings.Contains(said.String(), name) {
+		outermost, _, _ := strings.Cut(name, "/") // a directory is named for all that is in it
+		if name == "" || !strings.Contains(said.String(), outermost) {
 			t.Errorf("%q is in the file %q, and the command said: %s", text, name, said)
 		}
 	}
@@ -149,11 +150,11 @@ func TestAJobGoesOnWithoutItsFolder(t *testing.T) {
 // Nothing tells the chip of this edit: inotify misses it, and the job gets no input.
 func TestAnUnseenEditIsNotOverwritten(t *testing.T) {
 	onAllMachines(t, func(t *testing.T, m *machine) {
-		root := folderWith(t, "mkdir p signals; echo old >p/file; ln p/file link")
-		sh := m.shell(t, "--dir", root+"/p", "--mount", root+"/signals:/signals")
-		sh.send(`cat file; until [ -e /signals/go ]; do sleep 0.01; done; text=$(cat file); printf '%s\njob\n' "$text" >file`)
+		root := folderWith(t, "mkdir p; echo old >p/file; ln p/file link")
+		sh := m.shell(t, "--dir", root+"/p")
+		sh.send(`cat file; until [ -e go ]; do sleep 0.01; done; text=$(cat file); printf '%s\njob\n' "$text" >file`)
 		sh.await("old")
-		onHost(t, root, "echo host >link; : >signals/go")
+		onHost(t, root, "echo host >link; : >p/go")
 		sh.done()
 		if onHost(t, root, "cat p/file") == "host\njob\n" {
 			sh.exits(0)

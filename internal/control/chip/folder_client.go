@@ -17,6 +17,11 @@ import (
 // errOtherAccount says that the folder server has other rights than this process.
 var errOtherAccount = errors.New("the folder server is another user's")
 
+// errHostLost says that no folder server is going to answer, although the chip may go on.
+var errHostLost = errors.New("this host has stopped")
+
+func (c *Chip) hasLostOwnHost() bool { return len(c.Hosts) > 1 && !c.IsOutside() && !c.running() }
+
 // A handover is a client's connection to the folder server (folder_server.go), for one folder.
 type handover struct {
 	chip    *Chip
@@ -26,7 +31,8 @@ type handover struct {
 	replies *gob.Decoder
 }
 
-// shareWithServer hands a folder to this host's server, and again to each that replaces it.
+// shareWithServer hands a folder to this host's server, and again to each that replaces it. If the host is lost,
+// this process serves the folder from then on.
 func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
 	h := &handover{chip: c, dir: dir, offer: o}
 	if err := h.connect(ctx); err != nil {
@@ -43,6 +49,14 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 		var err error
 		for ; err == nil; err = h.connect(ctx) {
 			h.relay(ctx, report)
+		}
+		if err == errHostLost || err == errOtherAccount {
+			var own SharedFolder
+			own, err = c.shareItself(ctx, dir, h.offer, report)
+			if err == nil {
+				defer own.Close()
+				<-ctx.Done()
+			}
 		}
 		if ctx.Err() == nil {
 			report(folder.Report{Failure: err.Error()})
@@ -69,17 +83,20 @@ func (h *handover) relay(ctx context.Context, report func(folder.Report)) {
 func (h *handover) connect(ctx context.Context) error {
 	var reply folderReply
 	var failure error
-	since := time.Now()
+	since, lost := time.Now(), false
 	err := until(ctx, func() bool {
 		reply, failure = h.offerOnce(ctx)
 		if failure != nil && !h.chip.running() {
 			since = time.Now()
 		}
-		return failure == nil || time.Since(since) > cutLimit
+		lost = failure != nil && h.chip.hasLostOwnHost()
+		return failure == nil || lost || time.Since(since) > cutLimit
 	})
 	switch {
 	case err != nil:
 		return err
+	case lost:
+		return errHostLost
 	case failure != nil:
 		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.chip.folderServer().lastWords())
 	case reply.OtherAccount:

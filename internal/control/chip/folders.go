@@ -33,10 +33,15 @@ type SharedFolder struct {
 func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
 	if !c.IsOutside() && !c.OwnerServes {
 		shared, err := c.shareWithServer(ctx, dir, o, report)
-		if err != errOtherAccount {
+		if err != errOtherAccount && err != errHostLost {
 			return shared, err
 		}
 	}
+	return c.shareItself(ctx, dir, o, report)
+}
+
+// shareItself has this process serve a folder.
+func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
 	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.folderConfig(!c.IsTemporary())))
 	share, err := pool.(*folder.Pool).Share(ctx, dir, o, report)
 	if err != nil {
@@ -108,6 +113,11 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	tree, err := c.PutTree(&b)
 	if err != nil {
 		return err
+	}
+	if c.chip.hasLostOwnHost() {
+		outside := *c.chip
+		outside.Here, outside.entry = instance.Outside, c.chip.Here
+		return outside.Secure(ctx, tree)
 	}
 	return c.chip.Secure(ctx, tree)
 }

@@ -113,6 +113,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 			if err == nil {
 				r = s.beginAt(dir, w.Name, w.Stat.ID)
 			}
+			r.name = event{w.dir.id, w.Name}
 			open = append(open, r)
 		}
 		dir.close()

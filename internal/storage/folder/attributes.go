@@ -57,12 +57,17 @@ func (a *attempt) changeAttributes() error {
 	if err != nil {
 		return err
 	}
-	known = known && now.size() == f.size()
-	a.result.File = foldermsg.State{ID: a.chipID(now)}
-	if known {
-		a.result.File = a.stateOf(now)
+	isTouch := sets&foldermsg.SetsMtime != 0 && a.config.Now().Sub(time.Unix(0, a.clock.toHost(a.Mtime))).Abs() < 2*time.Second
+	if isTouch && !f.isSymlink() && a.isDatedElsewhere(now) {
+		if err := f.touch(); err != nil {
+			return err
+		}
+		now, err = a.systems.stat(f.fd, "")
+		if err != nil {
+			return err
+		}
 	}
-	a.noteOwn(at, now, known && wasTold && a.result.Note == "")
+	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note == "")
 	return nil
 }
 
@@ -140,7 +145,7 @@ func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
 	}
 	err := retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), times, 0) })
 	if err == unix.EPERM && f.uid != self().uid { // the chip lets a job give another user's file no time but the present
-		return retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), nil, 0) })
+		return f.touch()
 	}
 	return err
 }
@@ -185,7 +190,9 @@ func (a *attempt) dress(dir, f file) {
 			_ = f.chmod(perm)
 		}
 	}
-	_ = a.setTimes(f, foldermsg.SetsMtime)
+	if !a.isDatedElsewhere(f.status) {
+		_ = a.setTimes(f, foldermsg.SetsMtime)
+	}
 }
 
 // copyAccess lets those use a new file who could use an old one. With an ACL, the group's bits of the mode are its mask, so the mode comes last.

@@ -180,7 +180,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 		return err
 	}
 	size := a.sizeAfter(a.intent.Found.Version.Size)
-	if known && now.size() == size {
+	if known && now.size() == size && !a.isDatedElsewhere(now) {
 		_ = a.setTimes(f, foldermsg.SetsMtime) // a file of another user's keeps the time of the write itself
 		now, err = a.systems.stat(f.fd, "")
 		if err != nil {
@@ -189,15 +189,12 @@ func (a *attempt) write(p place, f file, known bool) error {
 	}
 	known = known && now.size() == size
 	delete(a.copies, f.id)
-	a.result.File = foldermsg.State{ID: a.chipID(now)}
 	if known {
-		a.result.File, a.copies[f.id] = a.stateOf(now), fileCopy{version: now.version}
+		a.copies[f.id] = fileCopy{version: now.version}
 	}
+	a.leave(a.nameOf(p), now, known, wasTold && now.mode == f.mode)
+	a.noteUse(a.nameOf(p))
 	a.handles.keep(a.File.Handle, f)
-	if p.path != "" {
-		a.noteOwn(a.nameOf(p), now, known && wasTold && now.mode == f.mode)
-		a.noteUse(a.nameOf(p))
-	}
 	return nil
 }
 

@@ -77,7 +77,13 @@ func (a *attempt) carryOut() error {
 		}
 	case err != nil:
 		if lost := a.rescue(err); lost != nil {
-			return fmt.Errorf("%s cannot be changed (%w), and the job's version cannot be kept elsewhere (%w)", a.hostPaths(), cause(err), lost)
+			lost = fmt.Errorf("%s cannot be changed (%w), and the job's version cannot be kept elsewhere (%w)", a.hostPaths(), cause(err), lost)
+			if a.config.Ledgers != nil { // the chip keeps it for another try
+				return lost
+			}
+			// Nothing can save this file, but the job's others may fit.
+			a.problem("%v, so it is lost", lost)
+			a.ledger.diverted[a.File.Handle] = diversion{Cause: unix.Errno(errnoOf(err))}
 		}
 	}
 	if a.Number == a.ledger.BlindThrough {
@@ -139,6 +145,20 @@ func cause(err error) error {
 		return errno
 	}
 	return err
+}
+
+// leave gives the Result of a change that has left a file in a state. known says that the chip knows all its bytes, and
+// told that it knows its attributes too.
+func (a *attempt) leave(at event, now status, known, told bool) {
+	a.result.File = foldermsg.State{ID: a.chipID(now)}
+	if known {
+		a.result.File = a.stateOf(now)
+	}
+	if known && a.isDatedElsewhere(now) { // so that the chip takes the times from the Listing that follows
+		a.result.File.Version.Ctime--
+		told = false
+	}
+	a.noteOwn(at, now, known && told)
 }
 
 // isTold reports whether the chip knows a file as it is now.

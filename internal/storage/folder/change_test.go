@@ -134,6 +134,7 @@ func TestAConflictKeepsBothVersions(t *testing.T) {
 		"unread, and removed":  {remove, "echo host >a; touch -d @1000 a", "a.rookery-host:host z:job"},
 		"the job replaces":     {replace, "echo host >a", "a:job a.rookery-host:host"},
 		"a filled directory":   {one(func(g *gateway) *foldermsg.Change { return g.removing("d") }), "echo host >d/f", "a:olds d.rookery-host/f:host z:job"},
+		"a replaced directory": {one(func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Rename, "z", "d/z") }), "rmdir d; echo host >d", "a:olds d.rookery-host:host d/z:job"},
 		"none: only a touch":   {rewrite, "touch a; chmod 600 a", "a:job z:job"},
 		"none: equal bytes":    {replace, "echo job >a", "a:job"},
 		"none: both remove":    {remove, "rm a", "z:job"},
@@ -164,12 +165,11 @@ func TestWritesFollowAFileThatTheHostMoves(t *testing.T) {
 }
 
 func TestWhatTheHostRefusesIsKeptElsewhere(t *testing.T) {
-	g := serving(t, "mkdir d; echo good >product")
-	create := g.creating("d/tmp", unix.S_IFREG|0o644)
-	g.host("rmdir d")
+	g := serving(t, "echo good >product")
+	create := g.creating(strings.Repeat("x", unix.NAME_MAX+1), unix.S_IFREG|0o644)
 	kept := regexp.MustCompile(`\S*rookery-results\S*`).FindString(g.change(create).Problem)
 	g.succeed(writing(foldermsg.Write, following(create), 0, "job"))
-	g.refuse(&foldermsg.Change{Op: foldermsg.Rename, File: following(create), To: g.target("product")}, unix.ENOENT)
+	g.refuse(&foldermsg.Change{Op: foldermsg.Rename, File: following(create), To: g.target("product")}, unix.ENAMETOOLONG)
 	expect(t, "the job's version", g.host("cat "+kept), "job")
 	g.wantFiles("product:good")
 }

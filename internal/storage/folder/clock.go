@@ -55,3 +55,10 @@ func awaitFileClock(after int64) {
 		}
 	}
 }
+
+// isDatedElsewhere is asked of a file that has just been changed. It reports that a file server has dated it, by a wrong clock.
+// The host's edits are dated by that clock too, so the job's files must keep those times and not get the chip's, as on Linux.
+func (s *server) isDatedElsewhere(now status) bool {
+	const coarsest = 3 * time.Second // some keep only whole seconds, or even ones
+	return !s.systems.of(now).local && s.config.Now().Sub(time.Unix(0, now.version.Ctime)).Abs() > coarsest
+}

@@ -155,6 +155,39 @@ func (a *attempt) keepHostVersion(p place) error {
 	}
 }
 
+// locateAnew is locate for a path whose directory the host has removed, moved or replaced. It makes that again.
+func (a *attempt) locateAnew(name string) (place, error) {
+	dir := path.Dir(name)
+	if dir == "." {
+		return place{}, unix.ESTALE
+	}
+	p, err := a.locate(dir)
+	if err == unix.ESTALE {
+		p, err = a.locateAnew(dir)
+	} else if err == nil && !p.found.exists() {
+		a.problem("%s was removed on the host while the job added to it: it has been made again, with what the job added", a.hostPath(dir))
+	}
+	if err != nil {
+		return place{}, err
+	}
+	defer p.close()
+	err = a.guard.checkNew(p.dir, p.name)
+	if err == nil && p.found.exists() {
+		err = a.keepHostVersion(p)
+	}
+	if err == nil {
+		err = a.record()
+	}
+	if err == nil {
+		err = makeNode(p.dir.fd, p.name, unix.S_IFDIR|0o700, "") // its mode is not known, and may have been this
+	}
+	if err != nil {
+		return place{}, err
+	}
+	a.dirty.add(p.dir)
+	return a.locate(name)
+}
+
 func numbered(suffix string, n int) string {
 	if n == 1 {
 		return suffix

@@ -52,22 +52,23 @@ func (s *server) stateOf(st status) foldermsg.State {
 	return foldermsg.State{ID: s.chipID(st), Version: s.versionOf(st)}
 }
 
-// isDoubtful is asked before an open file is read. Otherwise a writer could finish in between.
-func isDoubtful(r *os.File, st status, on system) bool {
+// judge is asked before an open file is read, since otherwise a writer could finish in between. It tells whether the copy will be
+// doubtful, and whether that is because a program on this machine may have the file open for writing.
+func judge(r *os.File, st status, on system) (doubtful, written bool) {
 	tick := 50 * time.Millisecond
 	if st.version.Ctime%1e9 == 0 {
 		tick = 2 * time.Second
 	}
-	if !on.keepsTimes {
-		return true
+	written = on.local && !hostfile.ChangesWillShow(int(r.Fd()))
+	if written && on.keepsTimes && (st.size() > rereadMaxSize || st.uid != self().uid) {
+		// Such a file is too costly to read again and again, or Linux will not tell of its writers. Once its pages are clean,
+		// the next store through a mapping moves its times.
+		doubtful = !hostfile.WriteBack(int(r.Fd()))
+		written = st.uid == self().uid || self().privileged
+	} else {
+		doubtful = written || !on.keepsTimes
 	}
-	if !hostfile.ChangesWillShow(int(r.Fd())) {
-		if st.size() > rereadMaxSize { // it is seldom read again, so have the next store through a mapping move its times
-			hostfile.WriteBack(int(r.Fd()))
-		}
-		return true
-	}
-	return st.version.Ctime >= time.Now().Add(-tick).UnixNano()
+	return doubtful || st.version.Ctime >= time.Now().Add(-tick).UnixNano(), written
 }
 
 // reread finds out whether a file whose copy is doubtful has changed and kept its version.
@@ -88,7 +89,7 @@ func (s *server) reread(p place) error {
 		return err
 	}
 	defer r.Close()
-	c.doubtful = isDoubtful(r, f.status, s.systems.of(f.status))
+	c.doubtful, _ = judge(r, f.status, s.systems.of(f.status))
 	content, _, err := store.Sum(r)
 	if err != nil {
 		return err
@@ -114,10 +115,11 @@ func (s *server) restoreCopy(p place) {
 // A reading is a file on its way into the Contents.
 type reading struct {
 	file
-	entry    image.Entry
-	doubtful bool
-	secured  bool // by an earlier reading
-	err      error
+	entry             image.Entry
+	name              event // or zero
+	doubtful, written bool  // see judge
+	secured           bool  // by an earlier reading
+	err               error
 }
 
 // begin returns a reading that is complete already if the file's last copy is sure to be good.
@@ -157,7 +159,7 @@ func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error
 		return err
 	}
 	defer open.Close()
-	r.doubtful = isDoubtful(open, r.status, on)
+	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
 	return err
 }
@@ -187,6 +189,9 @@ func (s *server) secure(ctx context.Context, readings []*reading) error {
 			}
 		}
 		s.copies[r.id] = c
+		if r.written && r.name != (event{}) {
+			s.watcher.noteWriter(r.name)
+		}
 	}
 	return nil
 }
@@ -209,7 +214,7 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 			err = unix.ESTALE
 		}
 		readings[i] = s.begin(f)
-		readings[i].err = err
+		readings[i].name, readings[i].err = name, err
 		s.noteUse(name)
 	}
 	failure := s.copyIn(readings)

@@ -189,6 +189,11 @@ func (f file) chmod(perm uint32) error {
 	return retry(func() error { return unix.Chmod(pathOf(f.fd), perm) })
 }
 
+// touch has the file system date a file by its own clock.
+func (f file) touch() error {
+	return retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), nil, 0) })
+}
+
 func readLink(dir int, name string) (string, error) {
 	var buf [unix.PathMax]byte
 	n, err := retryFor(func() (int, error) { return unix.Readlinkat(dir, name, buf[:]) })

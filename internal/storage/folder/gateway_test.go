@@ -75,8 +75,9 @@ type gateway struct {
 	dir, ledgers string
 	store        store.Store
 	limits       Limits
-	skew         time.Duration
-	ahead        bool
+	// skew is that of the chip's clock, and ownSkew that of the server's.
+	skew, ownSkew time.Duration
+	ahead         bool
 
 	pipe
 	share        *Share
@@ -105,7 +106,8 @@ func (g *gateway) serve() *gateway {
 	links := make(chan Link, 1)
 	links <- skewedPipe{g.pipe, g.skew}
 	pool := NewPool(Config{
-		Contents: testContents{store.ForFolders{Store: g.store, Unsynced: true}}, Own: markedFolders{}, Ahead: g.ahead, Now: time.Now,
+		Contents: testContents{store.ForFolders{Store: g.store, Unsynced: true}}, Own: markedFolders{}, Ahead: g.ahead,
+		Now:     func() time.Time { return time.Now().Add(g.ownSkew) },
 		Ledgers: func() (string, error) { return g.ledgers, nil },
 		Dial: func(context.Context, foldermsg.Account) (Link, error) {
 			if len(links) == 0 {
@@ -146,6 +148,17 @@ func (g *gateway) host(script string) string {
 		g.Fatalf("%s: %v: %s", script, err, output)
 	}
 	return string(output)
+}
+
+// mapFile maps the first three bytes of a file for writing.
+func (g *gateway) mapFile(name string) []byte {
+	f, err := os.OpenFile(g.dir+"/"+name, os.O_RDWR, 0)
+	g.check(err)
+	defer f.Close()
+	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_WRITE, unix.MAP_SHARED)
+	g.check(err)
+	g.Cleanup(func() { g.check(unix.Munmap(mapped)) })
+	return mapped
 }
 
 // wantFiles compares the lines of all files, each after its path and a colon, with some words.

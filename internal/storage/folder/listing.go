@@ -75,7 +75,7 @@ func (s *server) remember(d *directory, name string, told summary) {
 	d.told[name] = told
 	delete(d.linked, name)
 	if told.mode&unix.S_IFMT == unix.S_IFREG && told.links > 1 {
-		d.linked[name] = true
+		d.linked[name], s.linking[d] = true, true
 	} else if below := s.dirs[told.id]; below != nil && told.id != s.folder.Top {
 		s.relocate(below, path.Join(d.path, name))
 	}
@@ -105,7 +105,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	}
 	defer dir.close()
 	d := s.track(dir, m.Path)
-	s.inUse[d.id] = d
+	s.inUse[d.id], s.linking[d] = d, true
 	listing, err := s.compare(d, dir, scope{names: m.Names, all: m.Whole || len(m.Names) > 0, rereadUpTo: anySize})
 	if err != nil {
 		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -82,12 +81,7 @@ func TestLostEventsAreMadeUpFor(t *testing.T) {
 // Only the first store to a page moves the file's times, and none causes an event.
 func TestAStoreThroughAMappingIsFound(t *testing.T) {
 	g := serving(t, "printf old >a")
-	f, err := os.OpenFile(g.dir+"/a", os.O_RDWR, 0)
-	g.check(err)
-	defer f.Close()
-	mapped, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_WRITE, unix.MAP_SHARED)
-	g.check(err)
-	defer unix.Munmap(mapped)
+	mapped := g.mapFile("a")
 	copy(mapped, "one")
 	g.list(".")
 	before := g.fetch("a").Stat
@@ -163,7 +157,8 @@ func TestRookerysOwnFilesAreKeptFromJobs(t *testing.T) {
 		writing(foldermsg.Write, g.target("report"), 0, "job"), writing(foldermsg.Write, g.target("trusted"), 0, "forged"),
 		{Op: foldermsg.SetAttributes, File: g.target("way"), Sets: foldermsg.SetsMode, Mode: 0o777},
 	} {
-		expect(t, "the problem names "+c.File.Path, strings.Contains(g.change(c).Problem, c.File.Path), true)
+		r := g.change(c)
+		expect(t, "the user is told of "+c.File.Path, strings.Contains(r.Problem+r.Note, c.File.Path), true)
 	}
 	g.wantFiles("draft:forged key:key report:report")
 	expect(t, "the mode", g.host("stat -c %a way"), "755\n")
@@ -179,4 +174,51 @@ func TestAJobThatReadsManyFilesIsGivenTheirNeighbours(t *testing.T) {
 	g.fetch("f")
 	expect(t, "the bytes of the next", g.notices[0].Entries[2].Stat.Content, image.Sum([]byte("g")))
 	expect(t, "the news after more", g.news(), "e f g")
+}
+
+// The chip has been given the bytes unasked, so the file is not among the recent ones.
+func TestAMappingOfAFileThatWasFetchedAheadIsFound(t *testing.T) {
+	for name, mapsFirst := range map[string]bool{"mapped before": true, "mapped after": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newGateway(t, "printf old >a")
+			g.ahead = true
+			if !mapsFirst {
+				g.serve().list(".")
+			}
+			mapped := g.mapFile("a")
+			copy(mapped, "one")
+			if mapsFirst {
+				g.serve().list(".")
+			}
+			g.news()
+			copy(mapped, "two")
+			ask[foldermsg.Checked](g, foldermsg.Check{Question: 1})
+			expect(t, "the bytes", g.notices[len(g.notices)-1].Entries[0].Stat.Content, image.Sum([]byte("two")))
+		})
+	}
+}
+
+func TestAChangeWithNoEventKeepsItsOrder(t *testing.T) {
+	g := serving(t, "echo >file; ln file ../link")
+	g.list(".")
+	g.host("echo new >../link; : >signal")
+	expect(t, "the first news", g.receive().(foldermsg.Listing).Entries[0].Name, "file")
+}
+
+// The file system passes for a network's, and its clock is an hour behind this machine's and the chip's.
+func TestAFileServerWithAWrongClockDatesTheJobsFiles(t *testing.T) {
+	g := newGateway(t, ":")
+	g.skew, g.ownSkew = time.Hour, time.Hour
+	g.serve().list(".")
+	g.toServer <- foldermsg.Idle{} // so that the server is at rest
+	again, err := g.share.server.pool.Share(t.Context(), nil, Offer{Folder: g.share.Folder}, g.reports.Add)
+	g.check(err)
+	defer again.Close()
+	g.share.server.systems[g.share.Folder.Top.Device] = system{}
+	create := g.creating("product", unix.S_IFREG|0o644)
+	write := writing(foldermsg.Append, following(create), 0, "text")
+	write.Mtime = time.Now().Add(time.Hour).UnixNano()
+	g.succeed(create, write)
+	g.host("sleep 0.02; touch edit; test edit -nt product")
+	expect(t, "the chip is told", strings.Contains(g.news(), "product"), true)
 }

@@ -12,6 +12,9 @@ import (
 // changeNames makes a Create, Remove, Link, Rename or Exchange.
 func (a *attempt) changeNames() error {
 	from, err := a.reach(a.File, a.Op != foldermsg.Create)
+	if err == unix.ESTALE && a.Op == foldermsg.Create && !a.Awaited {
+		from, err = a.locateAnew(a.File.Path)
+	}
 	if err == unix.ESTALE && a.Op == foldermsg.Remove && !a.Awaited { // it has gone with its directory
 		return nil
 	} else if err != nil {
@@ -21,6 +24,9 @@ func (a *attempt) changeNames() error {
 	var to place
 	if a.Op != foldermsg.Create && a.Op != foldermsg.Remove {
 		to, err = a.reach(a.To, a.To.Handle != 0)
+		if err == unix.ESTALE && from.found.exists() && a.Op != foldermsg.Exchange && !a.Awaited {
+			to, err = a.locateAnew(a.To.Path)
+		}
 		if err != nil {
 			return err
 		}
@@ -170,12 +176,7 @@ func (a *attempt) create(p place) error {
 	if err != nil {
 		return err
 	}
-	a.result.File = a.stateOf(now)
-	empty = !now.isRegular() || now.size() == 0
-	if !empty {
-		a.result.File.Version = foldermsg.Version{}
-	}
-	a.noteOwn(a.nameOf(p), now, empty && now.mode == a.Mode)
+	a.leave(a.nameOf(p), now, !now.isRegular() || now.size() == 0, now.mode == a.Mode)
 	a.dirty.add(f)
 	if f.isRegular() {
 		a.handles.keep(a.File.Handle, f)

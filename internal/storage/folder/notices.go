@@ -3,11 +3,13 @@ package folder
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/image"
 )
 
 // A look is a part of a directory that may have changed.
@@ -65,13 +67,18 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 func (s *server) reportEvents(ctx context.Context) error {
 	events, overflowed := s.watcher.take()
 	var looks []look
+	if len(events) > 0 { // a change with no event may have come before them
+		const few = 32
+		looks = slices.DeleteFunc(s.silentFiles(few, 0), func(l look) bool { return slices.Contains(events, event{l.dir.id, l.names[0]}) })
+	}
+	silent := len(looks)
 	for _, e := range events {
 		d, last := s.dirs[e.dir], len(looks)-1
 		switch {
 		case d == nil:
 		case e.name == "":
 			looks = append(looks, look{dir: d})
-		case last >= 0 && looks[last].dir == d && looks[last].names != nil:
+		case last >= silent && looks[last].dir == d && looks[last].names != nil:
 			looks[last].names = append(looks[last].names, e.name)
 		default:
 			looks = append(looks, look{d, scope{names: []string{e.name}}})
@@ -88,7 +95,7 @@ func (s *server) reportEvents(ctx context.Context) error {
 // Of the files that were last fetched or written, so many are looked at again with no event. The very last are also read again
 // if they are small, and could have changed and kept their times.
 const (
-	recentFiles   = 1024
+	recentFiles   = 128
 	rereadFiles   = 16
 	rereadMaxSize = 1 << 20
 )
@@ -101,28 +108,64 @@ func (s *server) noteUse(name event) {
 	s.recent = append(s.recent[max(0, len(s.recent)+1-recentFiles):], name)
 }
 
+// silentFiles returns a look at each file in use that can change with no event: it has other names, or a program may have
+// mapped it. If there are more than most, it returns none.
+func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
+	add := func(d *directory, name string) {
+		looks = append(looks, look{d, scope{names: []string{name}, rereadUpTo: rereadUpTo}})
+	}
+	for _, e := range s.watcher.openFiles() {
+		// The server itself keeps files open until it has synced them.
+		if d := s.inUse[e.dir]; d != nil && s.copies[d.told[e.name].id].content != (image.Hash{}) {
+			add(d, e.name)
+		}
+	}
+	rereadUpTo = 0 // a write through another name moves the times
+	for d := range s.linking {
+		if s.inUse[d.id] != d || len(d.linked) == 0 {
+			delete(s.linking, d)
+			continue
+		} else if len(looks)+len(d.linked) > most {
+			return nil
+		}
+		for name := range d.linked {
+			add(d, name)
+		}
+	}
+	if len(looks) > most {
+		return nil
+	}
+	return looks
+}
+
 // reportUnwatched looks at what can change with no event.
 func (s *server) reportUnwatched(ctx context.Context) error {
-	names := map[*directory][]string{}
 	var looks []look
 	for _, d := range s.inUse {
 		if !d.covered || d.lost {
 			looks = append(looks, look{dir: d})
-		} else if len(d.linked) > 0 {
-			names[d] = slices.Collect(maps.Keys(d.linked))
 		}
+	}
+	type group struct {
+		dir        *directory
+		rereadUpTo int64
+	}
+	names := map[group][]string{}
+	for _, l := range s.silentFiles(math.MaxInt/2, rereadMaxSize) {
+		g := group{l.dir, l.rereadUpTo}
+		names[g] = append(names[g], l.names...)
 	}
 	for i, e := range s.recent {
-		switch d := s.dirs[e.dir]; {
-		case d == nil:
-		case i >= len(s.recent)-rereadFiles && s.copies[d.told[e.name].id].doubtful:
-			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: rereadMaxSize}})
-		case d.covered:
-			names[d] = append(names[d], e.name)
+		g := group{dir: s.dirs[e.dir]}
+		if i >= len(s.recent)-rereadFiles {
+			g.rereadUpTo = rereadMaxSize
+		}
+		if g.dir != nil {
+			names[g] = append(names[g], e.name)
 		}
 	}
-	for d, names := range names {
-		looks = append(looks, look{d, scope{names: names}})
+	for g, names := range names {
+		looks = append(looks, look{g.dir, scope{names: names, rereadUpTo: g.rereadUpTo}})
 	}
 	return s.report(ctx, looks)
 }

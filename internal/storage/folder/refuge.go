@@ -19,7 +19,7 @@ import (
 
 // A diversion says where the changes of a file go in the place of the folder.
 type diversion struct {
-	Path  []byte // which need not be UTF-8
+	Path  []byte // which need not be UTF-8. It is nil if they go nowhere
 	Cause unix.Errno
 }
 
@@ -31,6 +31,10 @@ func (a *attempt) rescue(failure error) error {
 	d, diverted := a.ledger.diverted[a.File.Handle]
 	ofBytes := a.Op == foldermsg.Write || a.Op == foldermsg.Append || a.Op == foldermsg.Truncate || a.Op == foldermsg.Punch
 	switch {
+	case diverted && d.Path == nil:
+		if a.To.Path != "" {
+			a.problem("%s was left as it was, since the job's version is lost", a.hostPath(a.To.Path))
+		}
 	case diverted && (ofBytes || a.Op == foldermsg.SetAttributes):
 		return a.changeInRefuge(string(d.Path))
 	case diverted:

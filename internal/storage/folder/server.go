@@ -69,6 +69,7 @@ type session struct {
 	watcher       *watcher
 	dirs          map[foldermsg.FileID]*directory
 	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
+	linking       map[*directory]bool             // has all of those that have linked files
 	recent        []event                         // names: see noteUse
 	fetches       int                             // since it was last idle
 	handles       handles
@@ -107,7 +108,7 @@ func (s *server) run(ctx context.Context) error {
 		}
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
-			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{},
+			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx); failure != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 const watchedEvents = unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO | unix.IN_MODIFY | unix.IN_ATTRIB |
-	unix.IN_CLOSE_WRITE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
+	unix.IN_OPEN | unix.IN_CLOSE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF | unix.IN_ONLYDIR | unix.IN_EXCL_UNLINK
 
 // A watcher collects inotify's events for the directories that have been listed.
 //
@@ -26,10 +26,12 @@ type watcher struct {
 	// ready gets a value when there may be events to take.
 	ready chan struct{}
 
-	mu         sync.Mutex
-	dirs       map[int32]foldermsg.FileID // by watch
-	pending    map[event]int              // the rank of each one's latest occurrence
-	count      int                        // of all events so far
+	mu      sync.Mutex
+	dirs    map[int32]foldermsg.FileID // by watch
+	pending map[event]int              // the rank of each one's latest occurrence
+	count   int                        // of all events so far
+	// opens counts how often each file is open, and so may be mapped. It is not exact, since Linux merges equal events.
+	opens      map[event]int
 	overflowed bool
 	buf        []byte
 }
@@ -44,7 +46,7 @@ type event struct {
 const mostEvents = 1 << 16
 
 func newWatcher() *watcher {
-	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}}
+	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w
@@ -108,6 +110,28 @@ func (w *watcher) suspect(e event) {
 	w.signalLocked()
 }
 
+// mostOpens bounds the files that are known to be open.
+const mostOpens = 4096
+
+// noteWriter is for a file that may have been opened before its directory was watched.
+func (w *watcher) noteWriter(e event) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil {
+		w.readLocked()
+	}
+	if len(w.opens) < mostOpens {
+		w.opens[e] = max(w.opens[e], 1)
+	}
+}
+
+// openFiles lists those that some program has open.
+func (w *watcher) openFiles() []event {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Keys(w.opens))
+}
+
 // take returns the events of all that has happened until now, each once, in the order of their latest occurrences.
 // overflowed says that some are missing.
 func (w *watcher) take() (events []event, overflowed bool) {
@@ -149,8 +173,19 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	if mask&unix.IN_MOVED_FROM != 0 {
 		rank += 3 // after the next event, which is the arrival at the new name
 	}
-	if dir, known := w.dirs[watch]; known && !w.overflowed {
-		w.pending[event{dir, name}] = rank
+	dir, known := w.dirs[watch]
+	e := event{dir, name}
+	switch {
+	case !known || mask&unix.IN_ISDIR != 0:
+	case mask&unix.IN_OPEN != 0 && len(w.opens) < mostOpens:
+		w.opens[e]++
+	case mask&unix.IN_CLOSE != 0 && w.opens[e] > 1:
+		w.opens[e]--
+	case mask&(unix.IN_CLOSE|unix.IN_DELETE|unix.IN_MOVE) != 0:
+		delete(w.opens, e)
+	}
+	if known && !w.overflowed && mask&(unix.IN_OPEN|unix.IN_CLOSE_NOWRITE) == 0 {
+		w.pending[e] = rank
 	}
 	if mask&unix.IN_IGNORED != 0 {
 		delete(w.dirs, watch)
