@@ -38,10 +38,10 @@ func ask(chip *sim.Chip, request any) (*sim.Client, any, error) {
 
 // haul is all that one client has had of a job.
 type haul struct {
-	output, file []byte
-	offsets      [message.Streams]int64
-	status       int
-	done         bool
+	output  []byte
+	offsets [message.Streams]int64
+	status  int
+	done    bool
 }
 
 // follow acts as the job's client for at most so many messages.
@@ -56,10 +56,6 @@ func (h *haul) follow(client *sim.Client, messages int) error {
 		case message.Credit:
 			tell(client, message.Data{Stream: message.Stdin, Bytes: []byte("word\n")})
 		case message.Data:
-			if m.Stream == message.Files {
-				h.file = append(h.file, m.Bytes...)
-				continue
-			}
 			h.output = append(h.output, m.Bytes...)
 			h.offsets[m.Stream] += int64(len(m.Bytes))
 			tell(client, message.Credit{Stream: m.Stream, Bytes: len(m.Bytes), Offset: h.offsets[m.Stream]})
@@ -85,7 +81,11 @@ func TestAJobOutlivesClientsAndInstances(t *testing.T) {
 		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factory(kernels, 0), Lossy: seed%2 == 0})
 		defer chip.Close()
 		random := rand.New(rand.NewPCG(seed, 1))
-		client, _, err := ask(chip, message.Start{Args: []string{"/guest", fmt.Sprint(lines)}, Lasting: true, CopyBack: true, Detached: seed%3 == 0})
+		folder, err := serveFolder(chip)
+		if err != nil {
+			return err
+		}
+		client, _, err := ask(chip, guest.withFolder(message.Start{Args: []string{"/guest", fmt.Sprint(lines)}, Lasting: true, Detached: seed%3 == 0}))
 		if err != nil {
 			return err
 		}
@@ -105,8 +105,8 @@ func TestAJobOutlivesClientsAndInstances(t *testing.T) {
 			if err := h.follow(client, random.IntN(2*lines)); err != nil {
 				return err
 			}
-			if !strings.HasPrefix(want.String(), string(h.output)) || h.done && (len(h.output) != want.Len() || string(h.file) != "word\n" || h.status != 7) {
-				return fmt.Errorf("got %d bytes of %d, the file %q and status %d", len(h.output), want.Len(), h.file, h.status)
+			if !strings.HasPrefix(want.String(), string(h.output)) || h.done && (len(h.output) != want.Len() || string(folder.read("said")) != "word\n" || h.status != 7) {
+				return fmt.Errorf("got %d bytes of %d, the file %q and status %d", len(h.output), want.Len(), folder.read("said"), h.status)
 			}
 			if h.done {
 				whole++

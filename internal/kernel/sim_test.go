@@ -15,6 +15,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/harness/seeds"
 	"rookery/internal/kernel"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -28,6 +29,7 @@ import (
 type program struct {
 	disk  image.MemoryDisk
 	image image.Hash
+	root  image.Hash // the image, with the mount points that every job has
 }
 
 func compile(t testing.TB, source string, flags ...string) *program {
@@ -43,6 +45,11 @@ func compile(t testing.TB, source string, flags ...string) *program {
 	}
 	p := new(program)
 	p.image = p.disk.PutFiles(map[string][]byte{"guest": binary})
+	root := image.BuilderOf(p.disk.Tree(p.image), image.Root)
+	for _, point := range fs.FixedMountPoints {
+		root.MakeDirectories(point)
+	}
+	p.root = p.disk.PutTree(root)
 	return p
 }
 

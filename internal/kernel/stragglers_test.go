@@ -12,12 +12,15 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/replication/sim"
+	"rookery/internal/storage/image"
 )
 
 // An ending is all that a client gets of a job whose first process leaves a child behind.
 type ending struct {
 	output  int
-	files   string
+	names   int
+	files   string // the bytes of all those in its folder
+	mtime   int64  // the last that it has given one
 	changes []message.Change
 	status  int
 	notes   string
@@ -28,6 +31,10 @@ type ending struct {
 func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Chip, *sim.Client, any)) (e ending, _ error) {
 	chip := sim.New(sim.Options{Kernels: sceneKernels, Seed: seed, Factory: guest.factory(sceneKernels, 0)})
 	defer chip.Close()
+	folder, err := serveFolder(chip)
+	if err != nil {
+		return e, err
+	}
 	client, err := chip.Attach(0, 0)
 	if err != nil {
 		return e, err
@@ -47,8 +54,6 @@ func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Ch
 		case message.Data:
 			if m.Stream == message.Stdout {
 				e.output += len(m.Bytes)
-			} else if m.Stream == message.Files {
-				e.files += string(m.Bytes)
 			}
 		case message.Change:
 			e.changes = append(e.changes, m)
@@ -58,6 +63,8 @@ func straggle(guest *program, seed uint64, job message.Start, heard func(*sim.Ch
 			e.status = m.Status()
 		case message.Done:
 			e.notes, e.took = strings.Join(m.Notes, "\n")+m.Failure, chip.Now().Sub(began)
+			e.names = len(folder.names)
+			e.files, e.mtime = string(folder.read("log"))+string(folder.read("half")), folder.mtime
 			return e, client.Close()
 		}
 	}
@@ -92,7 +99,7 @@ func TestAJobWaitsForItsLastStage(t *testing.T) {
 		"that sleeps first":       {job: message.Start{Args: []string{"late"}}, output: len("late")},
 		"that awaits an alarm":    {job: message.Start{Args: []string{"alarm"}}, output: len("late")},
 		"that has a timeout":      {job: message.Start{Args: []string{"semaphore"}}, output: len("late")},
-		"that writes only a file": {job: message.Start{Args: []string{"file"}, CopyBack: true}, files: "late"},
+		"that writes only a file": {job: guest.withFolder(message.Start{Args: []string{"file"}}), files: "late"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 1, func(seed uint64) error {
@@ -125,7 +132,7 @@ func TestAServerDoesNotHoldItsJob(t *testing.T) {
 		"sleeping for long":    {job: message.Start{Args: []string{"sleeper"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
 		"waking often":         {job: message.Start{Args: []string{"ticker"}}, within: 30 * time.Second, status: message.Failure, note: "holds its output"},
 		"waiting for input":    {job: message.Start{Args: []string{"reader"}}, within: 4 * time.Second, status: message.Failure, note: "holds its output"},
-		"with a log":           {job: message.Start{Args: []string{"log"}, CopyBack: true}, within: 4 * time.Second, note: "open for writing"},
+		"with a log":           {job: guest.withFolder(message.Start{Args: []string{"log"}}), within: 4 * time.Second, note: "open for writing"},
 		"at a signal":          {job: message.Start{Args: []string{"ticker"}}, heard: interrupt, within: 4 * time.Second, status: 128 + 15, note: "holds its output"},
 		"at the timeout":       {job: message.Start{Args: []string{"ticker"}, Timeout: int64(2 * time.Second)}, within: 4 * time.Second, status: message.TimedOut},
 	} {
@@ -146,14 +153,8 @@ func TestAHalfMadeFileKeepsItsTime(t *testing.T) {
 	guest := compile(t, "testdata/stragglers.c")
 	for how, status := range map[string]int{"making behind": message.Failure, "log": 0} {
 		eachSeed(t, 1, func(seed uint64) error {
-			e, err := straggle(guest, seed, message.Start{Args: []string{how}, CopyBack: true}, nil)
-			isOld := func(c message.Change) bool { return c.Path != "" && time.Unix(0, c.Mtime).Year() == 1970 }
-			halfMade := status != 0 // an idle server's file is not
-			keptItsTime := func(c message.Change) bool { return c.Path == "log" && c.Mode != 0 && !isOld(c) }
-			if err == nil && !halfMade && !slices.ContainsFunc(e.changes, keptItsTime) {
-				return fmt.Errorf("%s: the job gave %+v, and not the log with its own time", how, e)
-			}
-			if err == nil && (e.status != status || slices.ContainsFunc(e.changes, isOld)) {
+			e, err := straggle(guest, seed, guest.withFolder(message.Start{Args: []string{how}}), nil)
+			if err == nil && (e.status != status || e.names != 1 || time.Unix(0, e.mtime).Year() == 1970) {
 				return fmt.Errorf("%s: the job gave %+v, and not status %d with true times", how, e, status)
 			}
 			return err
@@ -161,13 +162,17 @@ func TestAHalfMadeFileKeepsItsTime(t *testing.T) {
 	}
 }
 
-// A file that a leftover process keeps moving has exactly one name at any time, and must come back with one.
+// A file that a leftover process keeps moving has exactly one name at any time, and must be saved with one.
 func TestChangesAreListedAtAStandstill(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/stragglers.c")
-	folder := guest.disk.PutFiles(map[string][]byte{"a/f": []byte("precious")})
+	root := image.BuilderOf(guest.disk.Tree(guest.root), image.Root)
+	if err := root.Add("a/f", guest.disk.PutFile(0o644, []byte("precious"))); err != nil {
+		t.Fatal(err)
+	}
+	job := message.Start{Args: []string{"mover"}, Root: guest.disk.PutTree(root), WritableRoot: true, SaveImage: "saved", Cwd: "/"}
 	eachSeed(t, 8, func(seed uint64) error {
-		e, err := straggle(guest, seed, message.Start{Args: []string{"mover"}, Folder: folder, CopyBack: true}, nil)
+		e, err := straggle(guest, seed, job, nil)
 		removed := slices.ContainsFunc(e.changes, func(c message.Change) bool { return c.Path == "a/f" && c.Mode == 0 })
 		moved := slices.ContainsFunc(e.changes, func(c message.Change) bool { return c.Path == "z/y/f" })
 		if err == nil && (removed != moved || e.notes != "") {
@@ -187,7 +192,7 @@ func TestAJobThatIsStoppedMayRemoveWhatIsHalfMade(t *testing.T) {
 	} {
 		for _, how := range []string{"making", "making apart", "making behind", "making stopped"} {
 			t.Run(name+", "+how, func(t *testing.T) {
-				job := message.Start{Args: []string{how}, CopyBack: true}
+				job := guest.withFolder(message.Start{Args: []string{how}})
 				if end == nil {
 					job.Timeout = int64(2 * time.Second)
 				}
@@ -212,7 +217,7 @@ func TestAFaultTakesNothingOfTheTimeToCleanUp(t *testing.T) {
 	guest := compile(t, "testdata/stragglers.c")
 	for _, how := range []string{"making", "making apart"} {
 		t.Run(how, func(t *testing.T) {
-			job := message.Start{Args: []string{how}, CopyBack: true, Timeout: int64(2 * time.Second)}
+			job := guest.withFolder(message.Start{Args: []string{how}, Timeout: int64(2 * time.Second)})
 			eachSeed(t, 2, func(seed uint64) error {
 				e, err := straggle(guest, seed, job, func(chip *sim.Chip, _ *sim.Client, m any) {
 					if _, ok := m.(message.Attached); ok {

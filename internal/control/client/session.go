@@ -481,7 +481,7 @@ func (s *session) silence() <-chan time.Time {
 	switch {
 	case !s.overdue && s.ending == 0:
 		return nil
-	case s.start.HasResults() && (s.ending == 0 || s.kept() == ""), s.exited && s.ending == 0 && s.kept() == "":
+	case s.start.SaveImage != "" && (s.ending == 0 || s.kept() == ""), s.exited && s.ending == 0 && s.kept() == "":
 		wait = patienceWithFiles
 	}
 	return time.After(wait - time.Since(s.heardAt))

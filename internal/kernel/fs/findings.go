@@ -12,7 +12,7 @@ import (
 //
 // Invariant: Findings hold names, and a path is built only when its Change is taken.
 
-// A finding is a Change whose Path is only its last name, and which has no Origin or Link yet.
+// A finding is a Change whose Path is only its last name, and which has no Link yet.
 type finding struct {
 	Change
 	// at is what the base has at its path. If that is nothing it is the root, and above is its directory.
@@ -101,9 +101,6 @@ func (l *Findings) Take(n *node.Node) *Change {
 	c := f.Change
 	if c.Path = f.path(tree); f.first != nil {
 		c.Link = f.first.path(tree)
-	}
-	if f.above != nil && c.File.inBase() && c.File.node() != f.at {
-		c.Origin = tree.Path(c.File.node())
 	}
 	return &c
 }

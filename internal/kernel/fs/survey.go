@@ -11,16 +11,14 @@ import (
 
 func init() { codec.Register((*surveyFile)(nil)) }
 
-// A Change is one way in which a job's folder differs from the tree that it started as.
+// A Change is one way in which a job's volume differs from the tree that it started as.
 type Change struct {
 	// Path is relative to the top of its volume, and "." for that itself.
 	Path string
-	// Removed says that what the tree has at Path is gone with all below it, and nothing that can be copied back has taken its place.
+	// Removed says that what the tree has at Path is gone with all below it, and nothing that can be saved has taken its place.
 	Removed bool
-	// Skipped says why what is at Path cannot be copied back, if it cannot.
+	// Skipped says why what is at Path cannot be saved, if it cannot.
 	Skipped string
-	// Origin is the path that the tree has it at, if that is another.
-	Origin string
 	// Link is the Path of the first Change of the same file, if this is a later one.
 	Link string
 

@@ -142,9 +142,9 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Again: j.delivered, Problems: j.problems,
+		Problems: j.problems,
 	})
-	if j.delivered = true; !j.start.Lasting {
+	if !j.start.Lasting {
 		j.discard(n, 0)
 	}
 	return nil

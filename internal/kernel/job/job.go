@@ -1,6 +1,6 @@
 // Package job is a kernel's end of the conversation in package message. The kernel that a client first
-// attaches to anchors its job: it starts the first process, is home to the job's streams and folder,
-// and keeps its output, files and status until a client has collected them.
+// attaches to anchors its job: it starts the first process, is home to the job's streams,
+// and keeps its output, its status and a root that is to be saved until a client has collected them.
 //
 // A job (job.go) is kernel state like any other, so it survives whatever its kernel does. Clients (client.go)
 // come and go, one at a time.
@@ -44,7 +44,6 @@ type job struct {
 	interrupted, terminated bool
 	discarded               bool
 	collected               bool // by the starter
-	delivered               bool // a client has been sent Done
 
 	view    fs.Context
 	mounted []fs.Ref    // the top of each of start.Mounts
@@ -58,7 +57,7 @@ type job struct {
 	stopping            *stop
 	exited              message.Exited
 	lingering           lingering
-	// outlived says that it has files to give back, and has left processes that could change them. Its accounts then stay open.
+	// outlived says that it has a root to save, and has left processes that could change that. Its accounts then stay open.
 	outlived   bool
 	standstill standstill
 	tally      proc.Tally

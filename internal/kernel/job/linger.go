@@ -99,7 +99,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	case gone && now.Presence != before:
 		return // look again at once
 	case !l.held && (gone || !now.Writing):
-		l.over, j.outlived = true, !gone && len(j.results()) > 0
+		l.over, j.outlived = true, !gone && j.savesRoot()
 		return
 	}
 	written := j.streams.transcript.written()
@@ -120,7 +120,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	if l.spent < busyPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
 		return
 	}
-	l.over, j.outlived = true, !gone && len(j.results()) > 0
+	l.over, j.outlived = true, !gone && j.savesRoot()
 	if now.Writing && (l.cutBy != 0 || j.interrupted && j.exited.Status() != 0) {
 		// The user wants the job over. What is half written would pass for a result, unless its make can remove it.
 		j.cutShort(l.cutBy)
@@ -153,7 +153,7 @@ func (j *job) cutShort(by abi.Signal) {
 }
 
 // A standstill holds the processes that outlive a job while a client lists and reads its files. A listing is no snapshot:
-// a file that was moved meanwhile could be missed in both places, and would then be removed from the host.
+// a file that was moved meanwhile could be missed in both places, and would then be missing from the image.
 type standstill struct {
 	lookout
 	readers int

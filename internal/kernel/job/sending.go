@@ -17,14 +17,13 @@ import (
 // made, so one at a time would cost a round trip for each.
 const readers = 32
 
-// sending streams what a job has changed to its client.
+// sending streams what a job has changed in its root to its client.
 type sending struct {
 	credit    int
 	notes     notes
 	failure   string // why the changes are not all there
 	partial   bool   // a file could not be sent
 	begun     bool
-	left      []result
 	survey    fs.Survey
 	surveyed  bool
 	changes   fs.Findings
@@ -55,21 +54,17 @@ func (s *sending) step(t *node.Task, c *client) error {
 		if err := s.noteUnkept(t, j); err != nil {
 			return err
 		}
-		s.begun, s.left = true, j.results()
+		s.begun = true
 	}
-	for len(s.left) > 0 {
-		if err := s.sendVolume(t, c); err != nil {
-			return err
-		}
-		s.left, s.surveyed, s.withdrawn, s.sparse = s.left[1:], false, "", false
+	if !j.savesRoot() {
+		return nil
 	}
-	return nil
+	return s.sendRoot(t, c)
 }
 
-// sendVolume sends the changes of the first that is left.
-func (s *sending) sendVolume(t *node.Task, c *client) error {
+func (s *sending) sendRoot(t *node.Task, c *client) error {
 	if !s.surveyed {
-		changes, err := s.survey.Step(t, s.left[0].top)
+		changes, err := s.survey.Step(t, c.job.view.Mounts.Root)
 		if err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -140,7 +135,7 @@ func (s *sending) cut(n *node.Node) {
 
 func (s *sending) describe(c fs.Change) *message.Change {
 	if c.Skipped != "" {
-		s.notes.add("%q was not copied back: %s", path.Join(s.left[0].path, c.Path), c.Skipped)
+		s.notes.add("%q was not saved: %s", path.Join("/", c.Path), c.Skipped)
 		s.partial = s.partial || c.Skipped == fs.TooLong
 	}
 	switch {
@@ -153,7 +148,7 @@ func (s *sending) describe(c fs.Change) *message.Change {
 	}
 	return &message.Change{
 		Path: c.Path, Mode: c.Mode, Mtime: c.Mtime, Size: c.Size, Target: c.Target, Content: c.Content,
-		UID: c.UID, GID: c.GID, Xattrs: c.Xattrs, Origin: c.Origin, Link: c.Link,
+		UID: c.UID, GID: c.GID, Xattrs: c.Xattrs, Link: c.Link,
 	}
 }
 
@@ -173,14 +168,13 @@ func (p *piece) fetch(t *node.Task) {
 
 func (s *sending) send(n *node.Node, to machine.Peer, p *piece) {
 	if p.change != nil {
-		p.change.Volume = s.left[0].volume
 		s.credit -= p.change.Cost()
 		n.TellClient(to, *p.change)
 	}
 	switch {
 	case p.failed && s.withdrawn != p.path:
 		s.withdrawn, s.partial = p.path, true
-		s.notes.add("%q was not copied back: a process that outlived the job changed it meanwhile", path.Join(s.left[0].path, p.path))
+		s.notes.add("%q was not saved: a process that outlived the job changed it meanwhile", path.Join("/", p.path))
 		n.TellClient(to, message.Withdrawn{})
 	case p.hasData && s.withdrawn != p.path:
 		data := message.Data{Stream: message.Files, Offset: p.offset, Bytes: p.data}

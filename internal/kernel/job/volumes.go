@@ -31,9 +31,6 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 	for len(j.mounted) < len(j.start.Mounts) {
 		m := j.start.Mounts[len(j.mounted)]
 		contents := fs.Contents{Base: m.Folder, Writable: !m.ReadOnly}
-		if m.Dir != "" { // what comes from the image keeps its owners
-			contents.Owner = owner
-		}
 		volume := func() fs.Volume { return fs.NewVolume(t.Node, contents) }
 		if m.Live != (foldermsg.Folder{}) {
 			live, err := l.openFolder(t, j, m, owner)
@@ -81,43 +78,23 @@ func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Ow
 	return v, err
 }
 
-// A result is a volume whose changes go to the job's client.
-type result struct {
-	volume message.Volume
-	top    fs.Ref
-	path   string // for the user
-}
-
-// results is for a job that has exited.
-func (j *job) results() (list []result) {
-	if j.start.CopyBack {
-		list = append(list, result{message.JobFolder, j.view.Top(), ""})
-	}
-	for i, m := range j.start.Mounts {
-		if m.CopiesBack() {
-			list = append(list, result{message.FirstMount + message.Volume(i), j.mounted[i], m.Guest})
-		}
-	}
-	if j.start.SaveImage != "" && j.exited.Status() == 0 {
-		list = append(list, result{message.RootLayer, j.view.Mounts.Root, "/"})
-	}
-	return list
-}
+// savesRoot reports whether a job that has exited is to send the changes of its root to its client.
+func (j *job) savesRoot() bool { return j.start.SaveImage != "" && j.exited.Status() == 0 }
 
 // keptVolumes names those whose files outlast the job.
 func (j *job) keptVolumes() (names []node.Name) {
 	for _, v := range j.view.WritableFolders() {
 		names = append(names, v.Name())
 	}
-	for _, r := range j.results() {
-		names = append(names, r.top.Volume.Name())
+	if j.savesRoot() {
+		names = append(names, j.view.Mounts.Root.Volume.Name())
 	}
 	return names
 }
 
 // noteUnkept tells the user of files that the job has left in a /job which goes nowhere.
 func (s *sending) noteUnkept(t *node.Task, j *job) error {
-	if j.start.CopyBack || !j.start.Unkept {
+	if !j.start.Unkept {
 		return nil
 	}
 	names, err := s.survey.Names(t, j.view.Top())

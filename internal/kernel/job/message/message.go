@@ -20,8 +20,6 @@
 package message
 
 import (
-	"slices"
-
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/machine"
@@ -37,19 +35,16 @@ func init() {
 type Start struct {
 	// Args[0] is looked for along the PATH in Env, unless it has a slash.
 	Args, Env []string
-	// User is USER or USER:GROUP, each a name in the image or a number. It owns Folder. Empty is root.
+	// User is USER or USER:GROUP, each a name in the image or a number. It owns the job's folders. Empty is root.
 	User string
 	// Umask is the first process's. If it is nil, that is 022.
 	Umask *uint32
 	// Cwd is absolute, or relative to /job.
 	Cwd string
-	// Folder is the tree that appears as /job. Its changes are sent back only if CopyBack is set.
-	Folder   image.Hash
-	CopyBack bool
-	// Dir is where the client took Folder from, for a client that attaches later.
+	// Folder is the tree that /job starts as, if no folder of the host's is there.
+	Folder image.Hash
+	// Dir is the host's path of the folder that was given with --dir, for people.
 	Dir string
-	// Ways are the host's names in the job's folders that lead to one of those, or to the client's own files. No client lets the job change them.
-	Ways []string
 	// Root, if it is set, is the image with a directory at every mount point. The next four need it.
 	// Its "job" may be a symbolic link to one of them.
 	Root image.Hash
@@ -87,7 +82,7 @@ type Start struct {
 	OneOutput bool
 	// Closed says which of descriptors 0, 1 and 2 the first process begins without.
 	Closed [3]bool
-	// Unkept asks for a note if it leaves files in a /job that is not sent back.
+	// Unkept asks for a note if it leaves files in a /job that is not the host's.
 	Unkept bool
 	// Count asks for the job's counters.
 	Count bool
@@ -112,35 +107,16 @@ func (s *Start) Trees() []image.Hash {
 	return trees
 }
 
-// A Mount is a folder that appears at Guest, which is clean and absolute. Folder and Dir are as in Start.
-// With no Dir, it comes from the image and goes nowhere.
+// A Mount is a folder that appears at Guest, which is clean and absolute.
 type Mount struct {
-	// Live, unless it is zero, is the host's folder that appears there. Its server must have attached (package foldermsg).
-	Live foldermsg.Folder
-
 	Guest    string
 	ReadOnly bool
-	Folder   image.Hash
-	Dir      string
+	// Live, unless it is zero, is the host's folder that appears there, and Dir its path. Its server must attach (package foldermsg).
+	Live foldermsg.Folder
+	Dir  string
+	// Folder is the tree that any other starts as. Its changes go nowhere.
+	Folder image.Hash
 }
-
-// CopiesBack reports whether the job's changes there go to its client.
-func (m Mount) CopiesBack() bool { return !m.ReadOnly && m.Dir != "" && m.Live == (foldermsg.Folder{}) }
-
-// HasResults reports whether the job may have files to send back.
-func (s *Start) HasResults() bool {
-	return s.CopyBack || s.SaveImage != "" || slices.ContainsFunc(s.Mounts, Mount.CopiesBack)
-}
-
-// Volume says which part of a job's tree a Change is in.
-type Volume int
-
-// The volumes. Those of Start.Mounts are numbered on from the first.
-const (
-	JobFolder Volume = iota
-	RootLayer
-	FirstMount
-)
 
 // Signal is for the job's first process, or its whole process group. Number 0 does nothing to them.
 type Signal struct {
@@ -198,16 +174,14 @@ func (e Exited) Status() int {
 	return e.Code
 }
 
-// Change says what is now at a path in a volume. A directory comes before anything in it, and what is
-// not mentioned is as it was taken in. No path is mentioned twice.
+// Change says what is now at a path in a root that is to be saved. A directory comes before anything in it, and what is
+// not mentioned is as in Root. No path is mentioned twice.
 type Change struct {
-	Volume Volume
-	Path   string // "" is its top
+	Path string // "" is its top
 	// Mode is zero if the path, and all that was below it, is gone.
-	Mode  image.Mode
-	Mtime int64
-	Size  int64
-	// UID and GID are kept only in a saved image.
+	Mode     image.Mode
+	Mtime    int64
+	Size     int64
 	UID, GID uint32
 	Xattrs   image.Xattrs
 	// Target is where a symbolic link points.
@@ -216,13 +190,11 @@ type Change struct {
 	// of the same file. With neither, Data follows.
 	Content image.Hash
 	Link    string
-	// Origin is the path at which it was taken in, if that is another.
-	Origin string
 }
 
 // Cost is the credit that a Change takes.
 func (c Change) Cost() int {
-	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Origin) + len(c.Xattrs)
+	return 64 + len(c.Path) + len(c.Target) + len(c.Link) + len(c.Xattrs)
 }
 
 // Withdrawn takes back the last Change, whose file could not be read whole.
@@ -239,8 +211,6 @@ type Done struct {
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
-	// Again says that an earlier client has been sent all this too, and may have put some of it in place.
-	Again bool
 }
 
 // List asks for the chip's processes.
