@@ -52,7 +52,7 @@ func TestRunKeepsTheRestBesideAFileThatIsTooLarge(t *testing.T) {
 	job := runInImage(t, "--dir", root+"/p", "sh", "-c", "echo >after; truncate -s 9G big; status=$?; echo >result; exit $status")
 	job.Env = append(job.Env, "TMPDIR="+root+"/tmp")
 	begin(t, after(t, `trap "" XFSZ; ulimit -f 4000000`, job)).failsOpenly("big", "too large")
-	onHost(t, root, `test -s p/after; test -s p/result; test -z "$(find tmp -mindepth 1 -maxdepth 1 -perm /077)"`)
+	onHost(t, root, `test -s p/after; test -s p/result; ! find tmp -mindepth 1 -maxdepth 1 -perm /077 -ls | grep .`)
 }
 
 func TestAccessIsAsLinuxWouldLeaveIt(t *testing.T) {

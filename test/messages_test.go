@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 func TestMessagesOfAChange(t *testing.T) {
 	chip := upWith(t, rookery(t), "--kernels", "64")
 	program := compile(t, crossCompiler, "testdata/recalls.c")
-	cmd := chip.Command(within(t, 1), rig.Job{Dir: filepath.Dir(program), Args: []string{"./recalls"}})
+	cmd := chip.Command(within(t, 1), rig.Job{Args: []string{program}})
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	stdin, stdout := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -28,9 +29,11 @@ func TestRandomStoriesComeOutAsOnLinux(t *testing.T) {
 }
 
 // aProject is built by make and by ninja, and has two branches in git.
+// The host's ninja has outputs of its own, since it may be a version that cannot read the log of the image's.
 const aProject = `host: cd p; mkdir src doc; rm a.c; for f in a b c; do echo $f >src/$f.c; done; echo h >src/h.h; echo text >doc/x; ` +
 	`printf 'prog: a.o b.o c.o\n\tcat $^ >$@\n%%.o: src/%%.c src/h.h\n\tcat $^ >$@\n' >Makefile; ` +
-	`printf 'rule cat\n command = cat $in >$out\nbuild out/a: cat src/a.c src/h.h\nbuild out/all: cat out/a src/b.c\n' >build.ninja; ` +
+	`printf 'builddir = .ninja\nrule cat\n command = cat $in >$out\nbuild out/a: cat src/a.c src/h.h\nbuild out/all: cat out/a src/b.c\n' >build.ninja; ` +
+	`sed 's,.ninja,.ninja/host,; s,out/,out/host-,g' build.ninja >host.ninja; mkdir .ninja; ` +
 	`printf '*.o\nprog*\nout\n.ninja*\nwork\n' >.gitignore; git init -qb one; git config gc.auto 0; git config maintenance.auto false; git add -A; git commit -qm one; ` +
 	`git checkout -qb two; echo two >src/a.c; git mv doc/x doc/y; ln -s h.h src/link; chmod +x src/b.c; git add -A; git commit -qm two`
 
@@ -88,7 +91,7 @@ func randomStory(random *rand.Rand, steps int, lasting bool) story {
 		name, command := pick("A", "B"), expand(pick(commands...))
 		switch luck := random.IntN(100); {
 		case luck < 25:
-			s = append(s, "host: cd p; "+command)
+			s = append(s, "host: cd p; "+strings.Replace(command, "ninja", "ninja -f host.ninja", 1))
 		case luck < 28 && lasting:
 			s = append(s, "detach: "+command)
 		case luck < 45:

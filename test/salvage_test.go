@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/rig"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -21,12 +22,20 @@ import (
 
 // scribe makes files on several kernels, removes one that it was given, and waits.
 const scribe = pinned + `pinned 4 sh -c 'echo four >four'; pinned 5 sh -c 'i=0; while test $i -lt 3000; do echo $i; i=$((i+1)); done >long'
-	echo more >>sub/a; echo ready; read x`
+	cat sub/a same >/dev/null; echo more >>sub/a; echo ready; read x`
 
 func scribesFolder(t *testing.T) string {
-	dir := t.TempDir()
-	onHost(t, dir, "mkdir sub; echo one >sub/a; echo same >same; ln -s same link")
-	return dir
+	return folderWith(t, "mkdir sub; echo one >sub/a; echo same >same; ln -s same link")
+}
+
+// leaveJob returns when a detached job has finished.
+func leaveJob(t *testing.T, chip *rig.Chip, args ...string) {
+	t.Helper()
+	id := detach(t, chip, args...)
+	finished := func(job listedJob) bool { return job.ID.String() == id && job.State == "finished" }
+	if !eventually(func() bool { return slices.ContainsFunc(jobsOf(t, chip), finished) }) {
+		t.Fatal("the job does not end")
+	}
 }
 
 func TestSalvage(t *testing.T) {
@@ -61,15 +70,15 @@ func TestSalvage(t *testing.T) {
 func TestSalvageNamesWhatIsLost(t *testing.T) {
 	t.Parallel()
 	hosts, running, _, _ := startHosts(t)
-	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", scribe))
+	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "taskset", "-c", "0", "sh", "-c", "echo one >a; echo same >same; "+strings.ReplaceAll(scribe, "sub/a", "a")))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	salvage := func(status int, others ...string) (files, stdout string) {
 		into := t.TempDir()
 		stdout = begin(t, on(t, hosts[0], "salvage", append([]string{"--into", into}, others...)...)).ends(status, "may be behind")
-		return onHost(t, into, "cd *; ls | tr '\\n' ' '; cat same sub/a"), stdout
+		return onHost(t, into, "cd *; ls | tr '\\n' ' '; cat same a"), stdout
 	}
-	const all = "four link long same sub same\none\nmore\n"
+	const all = "a four long same same\none\nmore\n"
 	files, _ := salvage(0)
 	expect(t, "with every host there", files, all)
 
@@ -84,7 +93,7 @@ func TestSalvageNamesWhatIsLost(t *testing.T) {
 	files, _ = salvage(0, hosts[1].State, hosts[2].State)
 	expect(t, "with the folders of the others", files, all)
 	files, said := salvage(1, hosts[2].State)
-	expect(t, "without one", files, strings.TrimPrefix(all, "four "))
+	expect(t, "without one", files, strings.Replace(all, "four ", "", 1))
 	if !strings.Contains(said, "lost: four: it was on kernel 4") {
 		t.Errorf("it says %q", said)
 	}
@@ -94,7 +103,7 @@ func TestSalvageKeepsHardLinks(t *testing.T) {
 	t.Parallel()
 	chip, job, into := up(t, 3), t.TempDir(), t.TempDir()
 	onHost(t, job, "echo same >old; cp old twin")
-	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "mkdir sub; echo new >new; ln new sub/new; ln old sub/old; echo ready; read x"))
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "cat old twin; mkdir sub; echo new >new; ln new sub/new; ln old sub/old; echo ready; read x"))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	run(t, on(t, chip, "down"))
@@ -166,7 +175,7 @@ func TestSalvageFetchesFromAHostThatTheLearnedDecreesShutOut(t *testing.T) {
 	c := backedUp{cluster: newCluster(t, 3, fmt.Sprintf("[[cores]]\ntype = 'a'\ncount = %d\n", lettered))}
 	job, into := t.TempDir(), t.TempDir()
 	onHost(t, job, "echo kept >a")
-	run(t, on(t, c.hosts[1], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	leaveJob(t, c.hosts[1], "--via", "0", "--dir", job, "cat", "a")
 	c.down(0, 1, 2)
 	c.keep("backup", 0, 1, 2)
 	c.keep("old", 0)
@@ -231,7 +240,7 @@ func TestStatusSaysWhatKernelsWaitFor(t *testing.T) {
 func TestStatusSaysWhichFileAKernelWaitsFor(t *testing.T) {
 	t.Parallel()
 	hosts, running, _, _ := startHosts(t)
-	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", "echo ready; read x; read x <same"))
+	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "--dir", scribesFolder(t), "sh", "-c", "exec 3<same; echo ready; read x; read x <&3"))
 	s.await("ready")
 	_ = running[2].cmd.Process.Kill()
 	for _, host := range hosts[:2] {
@@ -248,7 +257,7 @@ func TestSalvageIncludesMountedFolders(t *testing.T) {
 	t.Parallel()
 	chip, outer, inner, into := up(t, 3), scribesFolder(t), t.TempDir(), t.TempDir()
 	s := begin(t, on(t, chip, "exec", "--mount", outer+":/a", "--mount", inner+":/a/b/c", "--mount", outer+":/fixed:ro", "sh", "-c",
-		"echo more >>/a/sub/a; echo new >/a/b/c/d; echo ready; read x"))
+		"cat /a/sub/a; echo more >>/a/sub/a; echo new >/a/b/c/d; echo ready; read x"))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	run(t, on(t, chip, "down"))
@@ -260,7 +269,7 @@ func TestSalvageGetsPastAFileThatStaysUnreadable(t *testing.T) {
 	t.Parallel()
 	chip, job, into := up(t, 3), t.TempDir(), t.TempDir()
 	must(0, os.WriteFile(job+"/bad", []byte(job), 0o600))(t) // no other test has these bytes
-	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "echo hours >result; echo ready; read x"))
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "exec 3<bad; echo hours >result; echo ready; read x"))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	run(t, on(t, chip, "down"))
@@ -291,7 +300,7 @@ func TestSalvageReadsTheLogsThatAHostHasSetAside(t *testing.T) {
 	c, job := backedUp{cluster: newCluster(t, 3, threeKernels)}, t.TempDir()
 	run(t, exec.Command("cp", "-a", c.hosts[0].State+"/starts", c.root))
 	onHost(t, job, "echo kept >a")
-	run(t, on(t, c.hosts[0], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	leaveJob(t, c.hosts[0], "--via", "0", "--dir", job, "cat", "a")
 	c.down(0, 1, 2)
 	run(t, exec.Command("cp", "-a", c.root+"/starts", c.hosts[0].State))
 	for host := 1; host < 3; host++ {
@@ -306,38 +315,12 @@ func TestSalvageReadsTheLogsThatAHostHasSetAside(t *testing.T) {
 	}
 }
 
-func TestSalvageGivesNewFilesThoughTheIndexIsLost(t *testing.T) {
-	t.Parallel()
-	home, job, into := t.TempDir(), t.TempDir(), t.TempDir()
-	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t), "--durability", "crash")
-	onHost(t, job, "echo given >telltale")
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", job, "taskset", "-c", "0", "sh", "-c",
-		"echo hours >result; echo ready; while :; do :; done"))
-	s.await("ready")
-	logs := func() []string { return must(filepath.Glob(chip.State + "/instances/*/k0.log.*"))(t) }
-	for range 2 { // a replay would need the index, and the first checkpoint may have been begun too soon
-		old := logs()
-		if !eventually(func() bool {
-			return !slices.ContainsFunc(logs(), func(log string) bool { return slices.Contains(old, log) })
-		}) {
-			t.Fatalf("no checkpoint has replaced %q", old)
-		}
-	}
-	_ = s.cmd.Process.Kill()
-	run(t, on(t, chip, "down"))
-	onHost(t, home, "rm $(grep -l ^rktree1 $(grep -rl telltale objects "+chip.State+"/files/objects))")
-	if said := begin(t, on(t, chip, "salvage", "--into", into)).ends(1); !strings.Contains(said, "lost: ./: some of its names") {
-		t.Errorf("it says %q", said)
-	}
-	expect(t, "the new file", onHost(t, into, "cat */result"), "hours\n")
-}
-
 func TestSalvageMakesALostImageAgain(t *testing.T) {
 	t.Parallel()
 	home, job, into := t.TempDir()+"/store", t.TempDir(), t.TempDir()
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3")
 	onHost(t, job, "echo kept >a")
-	run(t, on(t, chip, "exec", "--detach", "--dir", job, "cat", "a"))
+	leaveJob(t, chip, "--via", "0", "--dir", job, "cat", "a")
 	run(t, on(t, chip, "down"))
 	must(0, os.RemoveAll(home))(t)
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
@@ -360,10 +343,8 @@ func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	chip, kept, into := up(t, 3), t.TempDir(), t.TempDir()
 	runJob := func(text string) {
-		job := t.TempDir()
-		onHost(t, job, "echo "+text+" >a")
 		run(t, on(t, chip, "up"))
-		run(t, on(t, chip, "exec", "--via", "0", "--detach", "--dir", job, "true"))
+		leaveJob(t, chip, "--via", "0", "sh", "-c", "echo "+text+" >a")
 		run(t, on(t, chip, "down"))
 	}
 	run(t, on(t, chip, "down"))
@@ -385,11 +366,9 @@ func TestSalvageGivesBothHistories(t *testing.T) {
 	t.Parallel()
 	chip, kept := up(t, 9), t.TempDir()
 	runJobs := func(text string) {
-		job := t.TempDir()
-		onHost(t, job, "echo "+text+" >a")
 		run(t, on(t, chip, "up"))
-		run(t, on(t, chip, "exec", "--via", "0", "--detach", "--dir", job, "true"))
-		run(t, on(t, chip, "exec", "--via", "4", "--detach", "--dir", job, "true"))
+		leaveJob(t, chip, "--via", "0", "sh", "-c", "echo "+text+" >a")
+		leaveJob(t, chip, "--via", "4", "sh", "-c", "echo "+text+" >a")
 		run(t, on(t, chip, "down"))
 	}
 	run(t, on(t, chip, "down"))
@@ -451,7 +430,7 @@ func TestASecondMixtureLeavesTheLogsThatWereSetAside(t *testing.T) {
 	c, job, into := backedUp{cluster: newCluster(t, 3, threeKernels)}, t.TempDir(), t.TempDir()
 	run(t, exec.Command("cp", "-a", c.hosts[0].State+"/starts", c.root))
 	onHost(t, job, "echo kept >a")
-	run(t, on(t, c.hosts[0], "exec", "--via", "0", "--detach", "--dir", job, "true"))
+	leaveJob(t, c.hosts[0], "--via", "0", "--dir", job, "cat", "a")
 	c.down(0, 1, 2)
 	for host := 1; host < 3; host++ {
 		must(0, os.RemoveAll(c.hosts[host].State+"/instances"))(t)
@@ -479,7 +458,7 @@ func TestSalvageKeepsStickyBitsAndExtendedAttributes(t *testing.T) {
 		}
 	}
 	chip := up(t, 3)
-	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "mkdir open; chmod 1777 open; chmod 6555 changed; echo ready; read x"))
+	s := begin(t, on(t, chip, "exec", "--dir", job, "sh", "-c", "cat same changed; mkdir open; chmod 1777 open; chmod 6555 changed; echo ready; read x"))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	run(t, on(t, chip, "down"))

@@ -201,7 +201,7 @@ func (s *stage) strike(fault []string) (mend func()) {
 }
 
 // unstable matches the files that hold times or inode numbers, and so differ from one run to the next.
-var unstable = regexp.MustCompile(`^\.(git|ninja_log)$`)
+var unstable = regexp.MustCompile(`^\.(git|ninja|ninja_log)$`)
 
 // files describes the folders. A time that a clock gave is told as the step in which it fell.
 func (s *stage) files() string {

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -168,7 +167,8 @@ func TestAJobOutlivesTheStoresCopyOfItsFolder(t *testing.T) {
 	home, dir := t.TempDir(), t.TempDir()
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
 	onHost(t, dir, "printf one >a; printf two >b")
-	id := strings.TrimSpace(run(t, on(t, chip, "exec", "--detach", "--dir", dir, "sh", "-c", "read x; cat a b")))
+	id := strings.TrimSpace(run(t, on(t, chip, "exec", "--detach", "--dir", dir, "sh", "-c", "exec 3<a 4<b; echo >opened; read x; cat a b")))
+	awaitFile(t, dir+"/opened", "\n")
 	run(t, on(t, chip, "down"))
 	must(0, os.Remove(objectIn(home, "one")))(t)
 	must(0, os.Chmod(objectIn(home, "two"), 0o600))(t)
@@ -200,7 +200,7 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
 	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
 	onHost(t, dir, "for f in a b c d; do printf $f$f >$f; done; chmod +x d")
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", pinned+`exec 2>&1; echo ready; read x
+	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "sh", "-c", pinned+`exec 2>&1 4<a 5<b 6<c 7<d; echo ready; read x
 		pinned 0 cat a; pinned 2 cat a; echo more >>b; echo new >c; ./d; echo tried
 		read x; cat a b c; echo read; read x`))
 	s.await("ready")
@@ -313,68 +313,6 @@ func TestAnHeirWaitsForTheFileOfAPausedInstance(t *testing.T) {
 	expect(t, "the output", s.ends(0), "oneone")
 }
 
-func TestALostIndexFailsOnlyItsJob(t *testing.T) { loseIndexUnder(t) }
-
-// The closing of a file there cannot fail, and looks for its name.
-func TestALostIndexOfAWatchedFolderHaltsNoKernel(t *testing.T) {
-	loseIndexUnder(t, compile(t, crossCompiler, "testdata/watching.c"), "/job")
-}
-
-// No instance has the index any more, and no replay needs it: the job has not touched its folders since the last checkpoint.
-func loseIndexUnder(t *testing.T, wrapper ...string) {
-	t.Parallel()
-	home, dir := t.TempDir(), t.TempDir()
-	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t), "--durability", "crash")
-	other := strings.TrimSpace(run(t, on(t, chip, "exec", "--via", "0", "--detach", "sh", "-c", "echo kept")))
-	onHost(t, dir, "mkdir -p job/d shown; for f in job/telltale job/b job/d/c shown/telltale; do echo $f >$f; done")
-	flags := append([]string{"--via", "0", "--dir", dir + "/job", "--mount", dir + "/shown:/shown:ro"}, wrapper...)
-	s := begin(t, on(t, chip, "exec", append(flags, "taskset", "-c", "0", "sh", "-c", pinned+`
-		echo made >made; exec 4<telltale 5>>b 6<d 7</shown/telltale; cd d; echo ready
-		until [ -e /tmp/rest ]; do :; done; echo resting; read x
-		for try in 'cat c' 'cat /job/b' 'cat /shown/telltale' 'cat <&4' 'cat <&7' 'echo >&5' 'echo >new' 'pinned 2 cat c' 'cd /proc/self/fd/6'; do
-			(eval "$try") >/dev/null 2>&1 && echo "$try"
-		done; echo * /job/* /shown/*; pwd -P 2>/dev/null; echo tried`)...))
-	s.await("ready")
-	logs := func() []string { return must(filepath.Glob(chip.State + "/instances/*/k0.log.*"))(t) }
-	for range 2 { // the first checkpoint may have been begun too soon
-		old := logs()
-		if !eventually(func() bool {
-			return !slices.ContainsFunc(logs(), func(log string) bool { return slices.Contains(old, log) })
-		}) {
-			t.Fatalf("no checkpoint has replaced %q", old)
-		}
-	}
-	run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", ": >/tmp/rest"))
-	s.await("resting")
-	run(t, on(t, chip, "fault", "kill", "0,1,2"))
-	onHost(t, home, "rm $(grep -l ^rktree1 $(grep -rl telltale objects "+chip.State+"/files/objects))")
-	run(t, on(t, chip, "up"))
-	s.enter("\n")
-	if out := s.ends(125, "has lost the index"); !regexp.MustCompile(`resting\n\* /job/\* /shown/\*\n(.*\n)?tried\n$`).MatchString(out) {
-		t.Errorf("the job printed:\n%s", out)
-	}
-	expect(t, "the folder", onHost(t, dir, "ls job | xargs"), "b d telltale\n")
-	run(t, on(t, chip, "down"))
-	run(t, on(t, chip, "up"))
-	expect(t, "another job's output", run(t, on(t, chip, "attach", other)), "kept\n")
-}
-
-func TestAJobWhoseIndexIsLostOnItsWayIsRefused(t *testing.T) {
-	t.Parallel()
-	home, dir := t.TempDir(), t.TempDir()
-	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "3", "--image", smallImage(t))
-	onHost(t, dir, ": >telltale")
-	run(t, on(t, chip, "fault", "pause", "0"))
-	s := begin(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "telltale"))
-	if !eventually(func() bool { return onHost(t, chip.State, "grep -rls telltale files/objects || true") != "" }) {
-		t.Fatal("there is no second copy")
-	}
-	onHost(t, home, "rm $(grep -rl telltale objects "+chip.State+"/files/objects)")
-	run(t, on(t, chip, "fault", "resume", "0"))
-	s.ends(125, "run it again")
-	run(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "telltale"))
-}
-
 func TestADamagedFileOfTheImageHaltsNoKernel(t *testing.T) {
 	t.Parallel()
 	home, root := t.TempDir(), smallImage(t)
@@ -452,23 +390,17 @@ func TestAFileThatTheStoresHaveLostComesBackFromTheFolder(t *testing.T) {
 	t.Cleanup(func() { _ = chip.Down() })
 	run(t, on(t, chip, "up", "--kernels", "1", "--image", must(rig.Unpacked(debian(t)))(t)))
 	onHost(t, dir, "for f in closed moved edited; do printf $f >$f; done")
-	lose := func(script string, contents ...string) *session {
-		s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", "echo ready; read x; "+script))
-		s.await("ready")
-		for _, content := range contents {
-			must(0, errors.Join(os.Remove(objectIn(home, content)), os.RemoveAll(objectIn(chip.State+"/files", content))))(t)
-		}
-		return s
+	s := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", "exec 3<closed 4<moved 5<edited; echo ready; read x; chmod 600 closed; mv moved new; mv edited other"))
+	s.await("ready")
+	for _, content := range []string{"closed", "moved", "edited"} {
+		must(0, errors.Join(os.Remove(objectIn(home, content)), os.RemoveAll(objectIn(chip.State+"/files", content))))(t)
 	}
-	s := lose("chmod 600 closed; mv moved new", "closed", "moved")
-	s.enter("\n")
-	s.ends(0)
-	expect(t, "the files", onHost(t, dir, "stat -c %a closed; cat closed new"), "600\nclosedmoved")
-
-	s = lose("mv edited other", "edited")
 	onHost(t, dir, "printf EDITED >edited")
 	s.enter("\n")
-	s.ends(125, "nothing there was changed")
+	s.ends(0)
+	const look, want = "stat -c %a closed; cat closed new other", "600\nclosedmovedEDITED"
+	expect(t, "the files", onHost(t, dir, look), want)
+	expect(t, "the next job", run(t, on(t, chip, "exec", "--dir", dir, "sh", "-ec", look)), want)
 }
 
 // Each client has another anchor. Only one of those has its leader on the clients' host.

@@ -56,6 +56,13 @@ func (b *breaker) rebuild() {
 		b.try(err)
 		b.try(os.Mkdir(p.dir, 0o700))
 	}
+	// After the clock has been set back, an edit is older than what was built before. Then the user has to clean, as on Linux.
+	for _, name := range chain[1:] {
+		product := filepath.Join(p.dir, name)
+		if info, err := os.Stat(product); err == nil && info.ModTime().After(b.chip.Instances().Clock().Add(time.Second)) {
+			b.try(os.Remove(product))
+		}
+	}
 	p.edits++
 	source, text := filepath.Join(p.dir, chain[0]), strconv.Itoa(p.edits)
 	b.try(os.WriteFile(source, []byte(text), 0o644))
