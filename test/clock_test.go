@@ -155,6 +155,7 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 		awaitStatus("host h1: its "+words, true)
 		running[wrong].awaitSaid("this host's " + words)
 		expectRightClock("after a restart")
+		near.clockMoved(by)
 		near.editAndBuild("from the host whose clock is wrong", hosts[wrong], by, by)
 		far.editAndBuild("from another", hosts[0], 0, 0)
 		run(t, on(t, hosts[0], "fault", "kill", strconv.Itoa(wrong)))
@@ -164,6 +165,7 @@ func TestOneOfFiveHostsCannotMoveTheClock(t *testing.T) {
 		expectRightClock("after a hand-back")
 		skew(t, hosts[wrong], 0)
 		awaitStatus("clock", false)
+		near.clockMoved(-by)
 		near.editAndBuild("with the clock mended", hosts[wrong], 0, 0)
 	}
 	run(t, on(t, hosts[0], "down"))
@@ -241,6 +243,7 @@ func TestTheSlowerOfTwoHostsLeavesNoMark(t *testing.T) {
 	buildBoth("at first", 0)
 	skew(t, hosts[1], by)
 	awaitStatus(true)
+	slow.clockMoved(by)
 	buildBoth("with one clock slow", by)
 	skew(t, hosts[1], 0)
 	awaitStatus(false)

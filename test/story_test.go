@@ -46,11 +46,17 @@ func readStories(t *testing.T, file string) map[int]story {
 func (s story) compare(t *testing.T, m *machine) {
 	s = slices.Concat(story{firstStep}, s)
 	linux, rookery := newStage(t, nil), newStage(t, m)
-	for i, step := range s {
+	var played []string
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("that was in step %d, the last of these:\n%s", len(played)-1, strings.Join(played[1:], "\n"))
+		}
+	})
+	for _, step := range s {
+		played = append(played, step)
 		want, got := linux.play(step), rookery.play(step)
 		if got != want {
-			t.Fatalf("Rookery (+) differs from Linux (-):\n%s\nIts stderr: %s\nafter step %d, the last of these:\n%s",
-				difference(want, got), rookery.stderr, i, strings.Join(s[1:i+1], "\n"))
+			t.Fatalf("Rookery (+) differs from Linux (-):\n%s\nIts stderr: %s", difference(want, got), rookery.stderr)
 		}
 	}
 }
