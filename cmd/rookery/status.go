@@ -32,7 +32,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		s := c.Status(cmd.Context())
+		s := c.Inspect(cmd.Context())
 		if *asJSON {
 			return printJSON(os.Stdout, s)
 		}

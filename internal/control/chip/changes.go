@@ -148,7 +148,7 @@ func (s *controller) census(ctx context.Context, layout replica.Layout, hosts []
 		return !slices.Contains(hosts, layout.HostOf(id)) || !s.peer(layout.HostOf(id)).isHeard()
 	})
 	census := replica.Census{}
-	for _, inst := range s.chip.query(ctx, ids) {
+	for _, inst := range s.chip.query(ctx, ids, readBack) {
 		if inst.onlyUnstocked { // a change of seats takes no copy of a folder away, but for the one that waits for stockAll
 			inst.State = instance.Up
 		}

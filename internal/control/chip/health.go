@@ -29,7 +29,7 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 			return true
 		}
 		layout := c.Layout()
-		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }))
+		asked := c.query(ctx, slices.DeleteFunc(waiting, func(id int) bool { return !layout.Exists(id) }), glance)
 		waiting = waiting[:0]
 		for _, inst := range asked {
 			if inst.State != instance.Up {
@@ -39,7 +39,7 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 		if err = c.diagnose(asked); err != nil || len(waiting) > 0 {
 			return err != nil
 		}
-		s := c.Status(ctx)
+		s := c.Inspect(ctx)
 		err = c.diagnose(s.All())
 		return err != nil || s.Ready()
 	})
@@ -71,7 +71,7 @@ func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) 
 		}
 		ids := all[next:min(next+watchedEachSecond, len(all))]
 		next += len(ids)
-		some := c.query(ctx, ids)
+		some := c.query(ctx, ids, glance)
 		if err := c.diagnose(some); err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (s *controller) standIns(ctx context.Context, layout replica.Layout, hosts 
 		return !slices.Contains(hosts, layout.HostOf(id)) || layout.Keepers() > 0 && !layout.IsKeeper(id)
 	})
 	away := map[int]int{}
-	for _, inst := range s.chip.query(ctx, ids) {
+	for _, inst := range s.chip.query(ctx, ids, glance) {
 		for _, k := range inst.leads {
 			if host := layout.HostOf(inst.ID); host != layout.HostOf(k.ID) {
 				away[k.ID] = host

@@ -29,7 +29,7 @@ func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
 	refuses("wipe", c.Wipe(1))
 	refuses("resume", c.Resume(1))
 	refuses("exec", c.CheckUsable())
-	if c.isDown() || c.process(1).held() || c.lookAt(t.Context(), 1).State == Down {
+	if c.isDown() || c.process(1).held() || c.lookAt(t.Context(), 1, glance).State == Down {
 		t.Error("it is marked, or shown as down")
 	}
 }

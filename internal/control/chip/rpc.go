@@ -29,6 +29,8 @@ type rpc struct {
 	Hashes []image.Hash
 	// From is the caller, too, of one who keeps feeling.
 	From int
+	// Depth is that of a look.
+	Depth depth `json:",omitzero"`
 	// Prefix starts the names of the files that are wanted of the disks.
 	Prefix string
 	// Known counts the decrees that one who feels the host's heartbeat knows, or that the host must know already to decide.
@@ -159,7 +161,7 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		return o, c.stockUp(ctx)
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
-		o.Instances, o.Detours = c.lookHere(ctx, e.IDs), c.Instances().Detours(ctx)
+		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
 		o.Unstocked, o.Mixed = c.unstocked(), c.whyMixed()
 		return o, nil
 	case resume:

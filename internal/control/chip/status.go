@@ -91,12 +91,27 @@ type InstanceStatus struct {
 }
 
 // Status asks every instance at once. It answers during any fault.
-func (c *Chip) Status(ctx context.Context) Status { return askAfresh(ctx, c, c.status) }
+func (c *Chip) Status(ctx context.Context) Status {
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, glance) })
+}
 
-func (c *Chip) status(ctx context.Context) Status {
+// Inspect is Status for one who may then take a disk away: each instance first reads its files back. That is too dear for polling.
+func (c *Chip) Inspect(ctx context.Context) Status {
+	return askAfresh(ctx, c, func(ctx context.Context) Status { return c.status(ctx, readBack) })
+}
+
+// A depth is how hard an instance looks at its disk before it gives its status.
+type depth uint8
+
+const (
+	glance   depth = iota // instance.Query
+	readBack              // instance.Inspect
+)
+
+func (c *Chip) status(ctx context.Context, d depth) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
-	all, own := c.query(ctx, c.All()), c.Kernels()
+	all, own := c.query(ctx, c.All(), d), c.Kernels()
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid()}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
@@ -151,12 +166,12 @@ func (s Status) Ready() bool {
 }
 
 // query asks some instances, which are given in order.
-func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
+func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 	list, version := make([]InstanceStatus, len(ids)), c.Layout().Version()
 	_ = c.byHost(ids, func(host int, share []int) error {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 		defer cancel()
-		o, err := c.ask(ctx, host, rpc{Verb: look, IDs: share})
+		o, err := c.ask(ctx, host, rpc{Verb: look, IDs: share, Depth: d})
 		name := c.hostName(host)
 		for i, id := range share {
 			place, _ := slices.BinarySearch(ids, id)
@@ -188,16 +203,16 @@ func (c *Chip) query(ctx context.Context, ids []int) []InstanceStatus {
 	return list
 }
 
-func (c *Chip) lookHere(ctx context.Context, ids []int) []sighting {
+func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
 	list := make([]sighting, len(ids))
 	_ = parallel.Each(len(ids), 256, func(i int) error {
-		list[i] = c.lookAt(ctx, ids[i])
+		list[i] = c.lookAt(ctx, ids[i], d)
 		return nil
 	})
 	return list
 }
 
-func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
+func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
 	s.InstanceStatus = InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
 	switch {
 	case s.PID == 0 && !c.process(id).isElsewhere():
@@ -207,7 +222,11 @@ func (c *Chip) lookAt(ctx context.Context, id int) (s sighting) {
 	default:
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		defer cancel()
-		told, err := instance.Query(ctx, c.Instances(), id)
+		ask := instance.Query
+		if d == readBack {
+			ask = instance.Inspect
+		}
+		told, err := ask(ctx, c.Instances(), id)
 		if err != nil {
 			told = instance.Status{State: Silent}
 		}

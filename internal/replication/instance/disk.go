@@ -28,6 +28,8 @@ type disk struct {
 // syncDir is a variable so that a test can see it called.
 var syncDir = hostfile.SyncDir
 
+func newDisk(dir *os.File) *disk { return &disk{dir: dir, touches: newTouches(int(dir.Fd()))} }
+
 func openDisk(path string) (*disk, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -39,7 +41,7 @@ func openDisk(path string) (*disk, error) {
 	// A process that was killed holds its lock until Linux has freed its memory.
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(2 * time.Millisecond) {
 		if err = unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-			return &disk{dir: dir, touches: newTouches(int(dir.Fd()))}, nil
+			return newDisk(dir), nil
 		}
 		if err != unix.EWOULDBLOCK || time.Now().After(deadline) {
 			dir.Close()
@@ -72,7 +74,7 @@ func (d *disk) Open(name string) (replica.File, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.Path(name), Err: err}
 	}
-	return &file{File: os.NewFile(uintptr(fd), d.Path(name)), name: name, touches: d.touches}, nil
+	return &file{File: os.NewFile(uintptr(fd), d.Path(name)), writes: d.touches.of(name)}, nil
 }
 
 // Remove leaves the freeing of the file's pages, which can take long, to another goroutine.
@@ -103,8 +105,7 @@ func (d *disk) Sync() error {
 
 type file struct {
 	*os.File
-	name    string // in the folder
-	touches *touches
+	writes *ownWrites
 }
 
 func (f *file) Size() (int64, error) {
@@ -137,7 +138,9 @@ func (f *file) WriteAt(data []byte, at int64) (written int, err error) {
 		return 0, err
 	}
 	closed := conn.Control(func(fd uintptr) {
-		f.touches.around(int(fd), f.name, func() { written, err = f.write(int(fd), data, at) })
+		f.writes.begin(int(fd))
+		defer f.writes.end()
+		written, err = f.write(int(fd), data, at)
 	})
 	return written, cmp.Or(closed, err)
 }

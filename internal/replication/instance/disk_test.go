@@ -37,7 +37,7 @@ func TestSyncCoversTheFoldersThatWereMade(t *testing.T) {
 	}
 }
 
-func TestAnothersWriteShowsAmidTheInstancesOwn(t *testing.T) {
+func TestAnothersWriteShowsThoughTheInstanceWritesNext(t *testing.T) {
 	d, err := openDisk(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -51,9 +51,10 @@ func TestAnothersWriteShowsAmidTheInstancesOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer log.Close()
-	for at := range int64(100) {
+	for at := range int64(12) {
 		touches := at%3 == 2
 		if touches {
+			time.Sleep(2 * time.Duration(clockTick))
 			err = os.WriteFile(d.Path("log"), make([]byte, at), 0o600)
 		}
 		if _, own := log.WriteAt([]byte{1}, at); errors.Join(err, own) != nil {
@@ -65,7 +66,7 @@ func TestAnothersWriteShowsAmidTheInstancesOwn(t *testing.T) {
 	}
 }
 
-// writtenLog returns a disk with a file that has just been written, and when that began.
+// writtenLog returns a disk with a file that has just been written, and when that began by the clock that dates files and their copies.
 func writtenLog(t *testing.T) (*disk, time.Time) {
 	d, err := openDisk(t.TempDir())
 	if err != nil {
@@ -80,7 +81,11 @@ func writtenLog(t *testing.T) (*disk, time.Time) {
 		t.Fatal(err)
 	}
 	defer log.Close()
-	began := time.Now()
+	made, err := os.Stat(d.Path("log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := made.ModTime()
 	if _, err := log.WriteAt([]byte("right"), 0); err != nil {
 		t.Fatal(err)
 	}

@@ -22,6 +22,8 @@ type handler interface {
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
 	status() []byte
+	// inspect is called on a goroutine of its own, and may take long.
+	inspect() []byte
 	rearrange()
 }
 
@@ -343,6 +345,8 @@ func (n *network) greet(c *conn, frame []byte) {
 		}
 	case roleStatus:
 		n.queue(c, n.handler.status())
+	case roleInspect:
+		n.answerAside(c, func(*os.File) []byte { return n.handler.inspect() })
 	case roleFaults:
 		n.loadFaults()
 		n.handler.rearrange()

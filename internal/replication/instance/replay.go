@@ -18,7 +18,7 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 		return err
 	}
 	defer dir.Close()
-	return replica.Replay(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}, Disk: &disk{dir: dir}}, kernel)
+	return replica.Replay(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}, Disk: newDisk(dir)}, kernel)
 }
 
 // Salvage brings back what it can of each kernel, from copies of the hosts' State folders, and from folders like them with what the
@@ -31,7 +31,7 @@ func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Se
 			for id := range chip.mostInstances() { // the membership may have been lost
 				if dir, err := os.Open(chip.Dir(id)); err == nil {
 					defer dir.Close()
-					copies = append(copies, replica.Copy{Instance: id, Disk: &disk{dir: dir}, Aside: i >= len(states)})
+					copies = append(copies, replica.Copy{Instance: id, Disk: newDisk(dir), Aside: i >= len(states)})
 				}
 			}
 		}

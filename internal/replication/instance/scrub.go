@@ -2,33 +2,103 @@ package instance
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/storage/hostfile"
 )
 
-// An instance's files are read back after a rest, which is longer if they are large. See replica/scrub.go.
+// An instance's files are read back after a rest, which is longer if they are large, and whenever somebody asks whether it is safe to
+// take another disk away (Inspect). See replica/scrub.go.
 const (
 	scrubRest = 30 * time.Second
 	scrubRate = 2 << 20 // bytes a second
+	// uncachedEvery is how many of those rounds go by for each that reads from the disk itself, and not from the host's cache.
+	uncachedEvery = 16
+	// inspectPatience is how long Inspect waits for the files to be read back.
+	inspectPatience = 2 * time.Second
 	// lookGap is the least time from one look that reads files back to the next.
 	lookGap = int64(200 * time.Millisecond)
 	// lookBytes is how much a look reads back. It holds up the loop.
 	lookBytes = 1 << 20
 )
 
-// scrubLater is given the bytes that the last round read. The instances of a host do not all wake at once.
-func (s *server) scrubLater(bytes int64) {
+// scrubLater is given the number of the round, and the bytes that the last one read. The instances of a host do not all wake at once.
+func (s *server) scrubLater(round int, bytes int64) {
 	time.AfterFunc(scrubRest+rand.N(scrubRest/2)+time.Duration(bytes/scrubRate)*time.Second, func() {
-		s.onLoop(func() {
-			s.lookForFiles()
-			s.node.Scrub(s.scrubLater)
-		})
+		if (round+s.cfg.ID)%uncachedEvery == 0 && round >= uncachedEvery {
+			s.disk.reloadCache()
+		}
+		s.onLoop(func() { s.scrub(func(bytes int64) { s.scrubLater(round+1, bytes) }) })
 	})
 }
 
-// lookForFiles also comes before each status, since whoever sees every instance up may take the next disk.
+// scrubs lets one round of reading back serve all who have asked before it began.
+type scrubs struct {
+	running bool
+	waiting []func(bytes int64)
+}
+
+// scrub calls done once a round has ended that began after this call.
+func (s *server) scrub(done func(bytes int64)) {
+	s.scrubs.waiting = append(s.scrubs.waiting, done)
+	s.startScrub()
+}
+
+func (s *server) startScrub() {
+	served := s.scrubs.waiting
+	if s.scrubs.running || len(served) == 0 {
+		return
+	}
+	s.scrubs = scrubs{running: true}
+	s.lookForFiles()
+	s.node.Scrub(func(bytes int64) {
+		for _, done := range served {
+			done(bytes)
+		}
+		s.scrubs.running = false
+		s.startScrub()
+	})
+}
+
+// inspect answers Inspect. It is not called on the loop.
+func (s *server) inspect() []byte {
+	answers := make(chan Status, 2)
+	s.onLoop(func() { s.scrub(func(int64) { answers <- s.describe() }) })
+	late := time.AfterFunc(inspectPatience, func() {
+		s.onLoop(func() {
+			status := s.describe()
+			if status.State == Up {
+				status.Reason = "its files are still being read back, so damage in them may not show yet"
+			}
+			answers <- status
+		})
+	})
+	defer late.Stop()
+	return (<-answers).encode()
+}
+
+// reloadCache has Linux read the files from the disk again, since its cache would hide rot there until the next reboot.
+// All of this is only advice.
+func (d *disk) reloadCache() {
+	entries, _ := os.ReadDir(d.dir.Name())
+	for _, entry := range entries {
+		f, err := hostfile.OpenRegular(d.Path(entry.Name()), os.O_RDONLY)
+		if err != nil {
+			continue
+		}
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+		_, _ = io.Copy(io.Discard, f) // the blanks at a log's end too, or each write there would wait for a read
+		f.Close()
+	}
+}
+
+// lookForFiles also comes before each status. It is quick, and finds most damage that a program has done.
 func (s *server) lookForFiles() {
 	if s.failed {
 		return

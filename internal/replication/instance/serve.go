@@ -3,7 +3,6 @@ package instance
 import (
 	"context"
 	crand "crypto/rand"
-	"encoding/json"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -77,7 +76,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		}
 	}
 	s.rearrange()
-	s.scrubLater(0)
+	s.scrubLater(1, 0)
 	defer context.AfterFunc(ctx, s.stop)()
 	if s.relief, err = newRelief(s.loop); err != nil {
 		return err
@@ -131,6 +130,7 @@ type server struct {
 	failed       bool // its disk has
 	waitsForRoom bool
 	lookedAt     int64 // see lookForFiles
+	scrubs       scrubs
 }
 
 func (s *server) loop() {
@@ -253,7 +253,9 @@ func (s *server) lostInstance(id int) { s.node.Down(id) }
 
 func (s *server) lostClient(token uint64, kernel int) { s.node.ClientGone(token, kernel) }
 
-func (s *server) status() []byte {
+func (s *server) status() []byte { return s.describe().encode() }
+
+func (s *server) describe() Status {
 	s.lookForFiles()
 	told := s.node.Status()
 	status := Status{ID: s.cfg.ID, PID: os.Getpid(), State: told.State, Reason: told.Reason, Kernels: told.Kernels, Detours: told.Detours}
@@ -265,11 +267,7 @@ func (s *server) status() []byte {
 	}
 	status.Seating, status.WaitsForRoom = told.Seating, s.waitsForRoom
 	s.describeDate(&status)
-	text, err := json.Marshal(status)
-	if err != nil {
-		panic(err)
-	}
-	return text
+	return status
 }
 
 var started = time.Now()

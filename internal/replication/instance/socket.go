@@ -49,6 +49,7 @@ const (
 	roleInstance
 	roleClient
 	roleStatus   // it is sent one frame
+	roleInspect  // it is sent the same, once the files have been read back
 	roleFaults   // the faults have changed; it is sent one frame when they are in force
 	rolePutBack  // it sends a file's hash, and is sent one frame once Config.PutBack has returned
 	roleProfile  // it sends one frame, and is sent one

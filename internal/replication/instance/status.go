@@ -60,8 +60,26 @@ type KernelStatus = replica.KernelStatus
 // Query asks instance id for its status. It fails at once if nothing listens there, and when ctx is
 // done if the instance is paused. Cuts do not affect it.
 func Query(ctx context.Context, chip Chip, id int) (Status, error) {
+	return chip.askStatus(ctx, id, roleStatus)
+}
+
+// Inspect is Query for one who may then take a disk away. The instance first reads all its files back, so it is not Up if one was
+// damaged before the call. If that takes more than two seconds, it answers without waiting, and its Reason says so.
+func Inspect(ctx context.Context, chip Chip, id int) (Status, error) {
+	return chip.askStatus(ctx, id, roleInspect)
+}
+
+func (s Status) encode() []byte {
+	text, err := json.Marshal(s)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+func (c Chip) askStatus(ctx context.Context, id int, r role) (Status, error) {
 	var status Status
-	frame, err := chip.ask(ctx, id, roleStatus)
+	frame, err := c.ask(ctx, id, r)
 	if err == nil {
 		err = json.Unmarshal(frame, &status)
 	}
