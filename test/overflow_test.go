@@ -26,12 +26,16 @@ func heldBy(host *rig.Chip) (mib int) {
 	return kib >> 10
 }
 
-// Each guest holds most of what a host offers. Then a host has two of them, and neither may be killed or stopped.
-func TestAHostWithTooManyGuestsKeepsToItsMemory(t *testing.T) {
+func needDisk(t *testing.T) {
 	var disk unix.Statfs_t
 	if unix.Statfs(t.TempDir(), &disk) != nil || disk.Type == unix.TMPFS_MAGIC {
 		t.Skip("the state folders would be in memory")
 	}
+}
+
+// Each guest holds most of what a host offers. Then a host has two of them, and neither may be killed or stopped.
+func TestAHostWithTooManyGuestsKeepsToItsMemory(t *testing.T) {
+	needDisk(t)
 	const limit, each = 512, 270
 	program := compile(t, crossCompiler, "testdata/heap.c")
 	for _, name := range []string{"an heir", "a stand-in that grows"} {
@@ -58,6 +62,42 @@ func TestAHostWithTooManyGuestsKeepsToItsMemory(t *testing.T) {
 				if held := heldBy(host); held > limit {
 					t.Errorf("host %d holds %d MiB", i, held)
 				}
+			}
+			for _, guest := range guests {
+				guest.stdin.Close()
+				guest.ends(0)
+			}
+		})
+	}
+}
+
+// Each instance that has led a large kernel has a heap of its own, beside the guests' pages.
+func TestAHostKeepsToItsMemoryThroughManyTakeOvers(t *testing.T) {
+	t.Parallel()
+	needDisk(t)
+	const limit = 1024
+	program := compile(t, crossCompiler, "testdata/heap.c")
+	for _, cores := range [][]int{{0, 7}, {0, 2, 5, 7}} {
+		t.Run(fmt.Sprint(len(cores), " guests"), func(t *testing.T) {
+			t.Parallel()
+			chip := upWith(t, rookery(t), "--kernels", "8", "--host-memory", fmt.Sprint(limit, "m"))
+			var guests []*session
+			for i, core := range cores {
+				guests = append(guests, begin(t, on(t, chip, "exec", "--via", "1", program, fmt.Sprint(core), fmt.Sprint(504/len(cores)))))
+				guests[i].await("round 1\n")
+			}
+			for turn := range 12 {
+				core := fmt.Sprint(cores[turn%len(cores)])
+				run(t, on(t, chip, "fault", "pause", core))
+				for _, guest := range guests {
+					guest.enter("\n")
+					guest.await(fmt.Sprintf("round %d\n", turn+2))
+				}
+				if held := heldBy(chip); held > limit {
+					t.Errorf("after take-over %d the host holds %d MiB", turn+1, held)
+				}
+				run(t, on(t, chip, "fault", "resume", core))
+				awaitWhole(t, chip)
 			}
 			for _, guest := range guests {
 				guest.stdin.Close()

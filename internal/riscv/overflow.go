@@ -14,8 +14,8 @@ import (
 
 // An Overflow is where frames go that the host has no memory for. It changes nothing but speed.
 type Overflow interface {
-	// Wanted reports whether more frames should go there now, for a core that has at least so many bytes of them.
-	Wanted(has int64) bool
+	// Wanted reports whether more frames should go there now, for a core that has at least so many bytes of them, of which some are there already.
+	Wanted(has, onDisk int64) bool
 	// Open returns the descriptor of an empty file that no other process has.
 	Open() (int, error)
 }
@@ -40,11 +40,16 @@ func (o *overflow) has(number int) bool { return len(o.blocks) > 0 && o.blocks[n
 // isInFile reports whether a frame is in the file that windows show.
 func (p *framePool) isInFile(number int) bool { return number < p.inFile && !p.overflow.has(number) }
 
+func (p *framePool) wantsOverflow() bool {
+	o := &p.overflow
+	return o.to != nil && o.to.Wanted(int64(p.taken)*PageSize, min(int64(len(o.blocks))*blockSize, int64(p.taken)*PageSize))
+}
+
 // isCrowded is asked for each page that the host would have to back, in a block that cannot move because others of its pages may be in use.
 func (p *framePool) isCrowded() bool {
 	o := &p.overflow
 	if o.holdsFor--; o.holdsFor < 0 {
-		o.crowded, o.holdsFor = o.to != nil && o.to.Wanted(int64(p.taken)*PageSize), blockPages
+		o.crowded, o.holdsFor = p.wantsOverflow(), blockPages
 	}
 	return o.crowded
 }
@@ -72,7 +77,7 @@ func (p *framePool) addOverflow() {
 // Where the disk refuses, the block stays in memory.
 func (p *framePool) mayOverflow(first int) bool {
 	o := &p.overflow
-	if o.to == nil || o.has(first) || !o.to.Wanted(int64(p.taken)*PageSize) {
+	if o.has(first) || !p.wantsOverflow() {
 		return false
 	}
 	if o.blocks == nil {

@@ -15,7 +15,7 @@ type testOverflow struct {
 	wanted bool
 }
 
-func (o *testOverflow) Wanted(int64) bool { return o.wanted }
+func (o *testOverflow) Wanted(_, _ int64) bool { return o.wanted }
 
 func (o *testOverflow) Open() (int, error) {
 	return unix.Open(o.dir+"/overflow", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)

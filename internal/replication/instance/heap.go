@@ -72,6 +72,14 @@ type collections struct {
 	percent int
 }
 
+// afterEachCollection calls f after the next collection, and so on.
+func afterEachCollection(f func()) {
+	runtime.AddCleanup(new([32]byte), func(f func()) {
+		f()
+		afterEachCollection(f)
+	}, f)
+}
+
 func paceCollections(cfg Config) {
 	var host unix.Sysinfo_t
 	if percent := readMetric("/gc/gogc:percent"); percent != usualGarbage || unix.Sysinfo(&host) != nil {
@@ -80,11 +88,8 @@ func paceCollections(cfg Config) {
 	memory := cmp.Or(uint64(cfg.Memory), uint64(host.Totalram)*uint64(host.Unit))
 	// A core's memory is meant to bound its instance, so the garbage is never ample beyond that.
 	allowance := min(256<<20, memory/8/uint64(neighbours(cfg.Chip)), cmp.Or(uint64(cfg.CoreMemory), memory))
-	(&collections{allowance: allowance, large: memory / 32, percent: usualGarbage}).watch()
+	afterEachCollection((&collections{allowance: allowance, large: memory / 32, percent: usualGarbage}).collected)
 }
-
-// watch has collected called after the next collection.
-func (c *collections) watch() { runtime.AddCleanup(new([32]byte), (*collections).collected, c) }
 
 func (c *collections) collected() {
 	switch gap := now() - c.last; {
@@ -106,7 +111,6 @@ func (c *collections) collected() {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	c.watch()
 }
 
 func readMetric(name string) uint64 {

@@ -27,15 +27,21 @@ const (
 
 // newHoldings returns nil if the host's memory is not known, or the file cannot be made. Nothing then waits for room.
 func newHoldings(cfg Config) replica.Memory {
+	file := openRoll(cfg, holdingsFile(cfg))
+	if file == nil {
+		return nil
+	}
+	return &holdings{cfg: cfg, file: file, byKernel: map[int]int64{}}
+}
+
+// openRoll opens one of the empty files whose locks are counted, or returns nil.
+func openRoll(cfg Config, path string) *os.File {
 	if cfg.Memory == 0 {
 		return nil
 	}
 	_ = os.Mkdir(holdingsDir(cfg), 0o700)
-	file, err := os.OpenFile(holdingsFile(cfg), os.O_RDONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil
-	}
-	return &holdings{cfg: cfg, file: file, byKernel: map[int]int64{}}
+	file, _ := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+	return file
 }
 
 func holdingsDir(cfg Config) string  { return filepath.Join(cfg.Chip.State, "holdings") }
@@ -46,23 +52,30 @@ func mostHeld(cfg Config) int64 { return cfg.Memory / 8 * 7 }
 
 func (h *holdings) Hold(kernel int, bytes int64) {
 	h.sum, h.byKernel[kernel] = h.sum-h.byKernel[kernel]+bytes, bytes
-	start := int64(h.cfg.ID) * holdingSpan
-	if h.sum > 0 { // a length of 0 would mean all the rest
-		_ = unix.FcntlFlock(h.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: start, Len: h.sum})
-	}
-	_ = unix.FcntlFlock(h.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: start + h.sum, Len: holdingSpan - h.sum})
+	setHeld(h.file, h.cfg.ID, h.sum)
 }
 
-func (h *holdings) Fits() bool { return h.sum+heldBeside(h.cfg) <= mostHeld(h.cfg) }
+// setHeld makes an instance's lock so long.
+func setHeld(roll *os.File, id int, bytes int64) {
+	start := int64(id) * holdingSpan
+	if bytes > 0 { // a length of 0 would mean all the rest
+		_ = unix.FcntlFlock(roll.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: start, Len: bytes})
+	}
+	_ = unix.FcntlFlock(roll.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: start + bytes, Len: holdingSpan - bytes})
+}
 
-// heldBeside is what the host's other instances hold.
-func heldBeside(cfg Config) int64 {
-	return heldBy(cfg, 0, cfg.ID) + heldBy(cfg, cfg.ID+1, holdingSpans)
+func (h *holdings) Fits() bool {
+	return h.sum+heldBeside(h.cfg, holdingsFile(h.cfg)) <= mostHeld(h.cfg)
+}
+
+// heldBeside is what the host's other instances hold, by the locks on a file.
+func heldBeside(cfg Config, roll string) int64 {
+	return heldBy(roll, 0, cfg.ID) + heldBy(roll, cfg.ID+1, holdingSpans)
 }
 
 // heldBy adds up what the instances hold whose numbers are at least from, and less than to.
-func heldBy(cfg Config, from, to int) int64 {
-	file, err := os.Open(holdingsFile(cfg))
+func heldBy(roll string, from, to int) int64 {
+	file, err := os.Open(roll)
 	if err != nil {
 		return 0
 	}

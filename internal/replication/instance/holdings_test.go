@@ -51,7 +51,7 @@ func TestHoldingsAddUpAsTheyGrowAndShrink(t *testing.T) {
 		all[i].Hold(0, bytes)
 		held[i], sum = bytes, sum-held[i]+bytes
 		for j, h := range all {
-			if others := heldBeside(h.cfg); others != sum-held[j] || h.Fits() != (sum <= mostHeld(h.cfg)) {
+			if others := heldBeside(h.cfg, holdingsFile(h.cfg)); others != sum-held[j] || h.Fits() != (sum <= mostHeld(h.cfg)) {
 				t.Fatalf("of %v, instance %d sees %d beside its own, and that it fits: %v", held, h.cfg.ID, others, h.Fits())
 			}
 		}

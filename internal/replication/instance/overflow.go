@@ -15,8 +15,8 @@ type Overflow struct {
 	cfg Config
 
 	mu sync.Mutex
-	// others is what the other instances held at readAt.
-	others, readAt int64
+	// others is what the other instances' machines held at readAt, and heaps what all the instances' heaps did.
+	others, heaps, readAt int64
 	// dir is where the files go, once one has been wanted.
 	dir string
 }
@@ -25,7 +25,7 @@ type Overflow struct {
 func NewOverflow(cfg Config) *Overflow { return &Overflow{cfg: cfg} }
 
 // Wanted keeps to the first disk that has had room.
-func (o *Overflow) Wanted(has int64) bool {
+func (o *Overflow) Wanted(has, onDisk int64) bool {
 	const readEvery = int64(100 * time.Millisecond)
 	if o.cfg.Memory == 0 {
 		return false
@@ -33,10 +33,13 @@ func (o *Overflow) Wanted(has int64) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if now()-o.readAt > readEvery {
-		o.others, o.readAt = heldBeside(o.cfg), now()
+		o.others, o.heaps, o.readAt = heldBeside(o.cfg, holdingsFile(o.cfg)), 0, now()
+		if o.others+has > o.cfg.Memory/4 { // to ask about hundreds of instances takes a millisecond
+			o.heaps = heapsOnHost(o.cfg)
+		}
 	}
-	all := o.others + max(heldBy(o.cfg, o.cfg.ID, o.cfg.ID+1), has) // what is held is told only between windows
-	if all <= o.most() {
+	all := o.others + max(heldBy(holdingsFile(o.cfg), o.cfg.ID, o.cfg.ID+1), has) // what is held is told only between windows
+	if all-onDisk <= o.most() {
 		return false
 	} else if o.dir != "" {
 		return o.hasRoom(o.dir, all)
@@ -63,10 +66,12 @@ func (o *Overflow) hasRoom(dir string, all int64) bool {
 }
 
 // most leaves more than mostHeld does of a small host, where an eighth is less than two busy instances need beside their machines,
-// with the host's other processes, which grow with its cores. It is more than guests have where there is no fault.
+// with the host's other processes, which grow with its cores. That is more than guests have where there is no fault, unless the
+// instances' heaps are large. Those count in full, and the last eighth is left for their growth.
 func (o *Overflow) most() int64 {
 	const beside = 96 << 20
-	return max(mostHeld(o.cfg)-beside, o.cfg.Memory/16*11)
+	besideHeaps := (mostHeld(o.cfg) - o.heaps) / 16 * 15 // a core has spare frames, which its machine does not count
+	return min(max(mostHeld(o.cfg)-beside, o.cfg.Memory/16*11), besideHeaps)
 }
 
 // Open follows a Wanted that said yes. It makes a file that has no name, and so goes with the process.

@@ -25,7 +25,7 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	o := NewOverflow(cfg)
-	if o.Wanted(memory/2) || !o.Wanted(memory) {
+	if o.Wanted(memory/2, 0) || !o.Wanted(memory, 0) {
 		t.Fatal("it is not wanted just when the host is full")
 	}
 	file, err := o.Open()
@@ -44,5 +44,22 @@ func TestOverflowLeavesASmallHostRoomForItsProcesses(t *testing.T) {
 	const memory, beside, guests = 512 << 20, 150 << 20, 512 << 20 / 8 * 5
 	if most := NewOverflow(Config{Memory: memory}).most(); most+beside > memory || most <= guests {
 		t.Errorf("frames go to the disk beyond %d MiB", most>>20)
+	}
+}
+
+func TestFramesMakeWayForTheHeapsOfLivingInstances(t *testing.T) {
+	const memory = 1 << 30
+	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: memory}
+	other := openRoll(cfg, heapsFile(cfg))
+	if !NewOverflow(cfg).Wanted(memory, 0) {
+		t.Skip("there is no disk with room")
+	}
+	setHeld(other, 5, memory*2/3)
+	if !NewOverflow(cfg).Wanted(memory/3, 0) {
+		t.Error("frames stay in a memory that another instance's heap has filled")
+	}
+	other.Close()
+	if NewOverflow(cfg).Wanted(memory/3, 0) {
+		t.Error("the heap of an instance that has ended still counts")
 	}
 }

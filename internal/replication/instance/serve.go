@@ -52,6 +52,8 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	defer disk.close()
 	disk.made = cfg.MadeFile
 	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
+	s.heap = newHeapHolding(cfg)
+	afterEachCollection(s.heap.update)
 	if s.network, err = listen(cfg, s); err != nil {
 		return err
 	}
@@ -123,6 +125,7 @@ type server struct {
 	runners []*runner
 	threads int // GOMAXPROCS, once it has grown
 	relief  *relief
+	heap    *heapHolding
 	// finished has what Background is to call on the loop.
 	finished     chan func()
 	stopping     atomic.Bool
