@@ -29,6 +29,8 @@ type fetchedPage struct {
 
 type mappedText struct {
 	Text
+	plainUse, directUse *Use
+
 	copy          *textCopy // if it is one
 	variant       int
 	plain, direct File // with the same slot. The second is nil until there is a window
@@ -132,7 +134,7 @@ func (s *space) addText(text *Text) bool {
 			}
 			s.state.Bases[slot] = text.Start
 		}
-		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
+		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain, plainUse: plain.Use()})
 		s.renameTexts()
 		s.highest = max(s.highest, text.End-1)
 		s.openWindowForHuge(text)
@@ -147,6 +149,7 @@ func (s *space) fileFor(t *mappedText) File {
 	if s.window != nil && t.End <= s.state.WindowSize {
 		if t.direct == nil {
 			t.direct = s.core.engine.File(&t.Text, t.variant, true)
+			t.directUse = t.direct.Use()
 			t.direct.Demand()
 		}
 		if !t.direct.Pending() || t.plain.Pending() {

@@ -39,6 +39,8 @@ type Site struct {
 // A File is the translation of a Text, wherever that is mapped.
 type File interface {
 	Code
+	// Use comes before any of its code is run. The caller keeps the result for as long as it may run some.
+	Use() *Use
 	// Slot is the element of State.Bases where the code expects the text's address, or NoSlot.
 	Slot() int
 	// Convention is that of its code, once it has some. An Arena's code has convention 0.
@@ -155,3 +157,6 @@ const (
 	// through RA then it includes the AUIPC before.
 	ExitCall
 )
+
+// A Use is kept by whoever may run the code of a File. While none is reachable, the host need not watch that code for damage.
+type Use struct{ Of File }

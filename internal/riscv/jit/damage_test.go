@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
+	"rookery/internal/storage/hostfile"
 )
 
 // rewrite changes a file in place, to what edit makes of its bytes.
@@ -322,5 +324,25 @@ func TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor(t *testing.T) {
 	defer textVoucher.Store(nil)
 	if runAdder(t, dir, 0); !inTime.Load() {
 		t.Error("nobody was asked before it was in the cache")
+	}
+}
+
+func TestATranslationIsWatchedOnlyWhileItIsUsed(t *testing.T) {
+	entry := cacheEntry(cacheDir(t) + "/image")
+	unmap(entry.generation(0).store(noise(16 * riscv.PageSize)))
+	f := openFile(riscv.Text{}, 0, false, entry)
+	defer unmap(f.current.Load().image)
+	var inUse func() bool
+	withWatch(f.current.Load().image, func(w *hostfile.Watch) { inUse = w.InUse })
+	if inUse == nil {
+		t.Skip("the file system gives no leases, so the translation has been copied")
+	}
+	use := f.Use()
+	runtime.GC()
+	during := inUse()
+	runtime.KeepAlive(use)
+	runtime.GC()
+	if after := inUse(); !during || after {
+		t.Errorf("it counts as in use: %v, and afterwards: %v", during, after)
 	}
 }

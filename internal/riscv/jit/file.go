@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/parallel"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/hostfile"
 )
 
 // A file is the translation of a text. It comes from the cache, or else is made in the background once
@@ -25,6 +26,8 @@ type file struct {
 	heat     atomic.Int64               // instructions interpreted
 	demanded sync.Once
 	ready    chan struct{} // closed when there is a first
+	// users is an object of its own, so that the watches which ask it do not keep the file alive.
+	users *hostfile.Users[riscv.Use]
 	profile
 }
 
@@ -35,7 +38,7 @@ type generation struct {
 }
 
 func openFile(text riscv.Text, slot int, direct bool, entry cacheEntry) *file {
-	f := &file{text: text, slot: slot, direct: direct, entry: entry, ready: make(chan struct{})}
+	f := &file{text: text, slot: slot, direct: direct, entry: entry, ready: make(chan struct{}), users: new(hostfile.Users[riscv.Use])}
 	f.loadAfter(-1)
 	return f
 }
@@ -63,6 +66,16 @@ func (f *file) publish(m image, number int) {
 	if f.current.Swap(&generation{m, number, f.current.Load()}) == nil {
 		close(f.ready)
 	}
+	withWatch(m, func(w *hostfile.Watch) { w.SetInUse(f.users.Any) })
+}
+
+// Use implements riscv.File.
+func (f *file) Use() *riscv.Use {
+	use := f.users.Join(riscv.Use{Of: f})
+	for g := f.current.Load(); g != nil; g = g.previous {
+		withWatch(g.image, (*hostfile.Watch).Start)
+	}
+	return use
 }
 
 func (f *file) Slot() int                   { return f.slot }
@@ -126,6 +139,7 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 		return
 	}
 	defer unlock()
+	defer runtime.KeepAlive(f.Use()) // a later generation is made from the first
 	src := textSource(&f.text, f.slot, f.direct)
 	if gather != nil {
 		src.samples = gather()

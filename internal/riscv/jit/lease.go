@@ -122,6 +122,21 @@ func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writ
 	return true
 }
 
+// withWatch calls use with the watch of a mapping, if it has one.
+func withWatch(memory []byte, use func(*hostfile.Watch)) {
+	leases.Lock()
+	l := leases.all[unsafe.SliceData(memory)]
+	leases.Unlock()
+	if l == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.watch != nil {
+		use(l.watch)
+	}
+}
+
 // unguard takes a mapping's lease off the list, stops its watch, and returns what it was on, if anything.
 func unguard(memory []byte) backing {
 	leases.Lock()
@@ -177,9 +192,10 @@ func (l *lease) move() error {
 	}
 	codeMappings.Add(-1) // the two have become one
 	l.file.Close()
+	inUse := l.watch.InUse
 	l.backing = next
 	if l.file != nil {
-		l.watch.Mapping = l.memory
+		l.watch.Mapping, l.watch.InUse = l.memory, inUse
 		l.watch.Start()
 	}
 	return nil

@@ -84,6 +84,13 @@ func (w *Watch) StartIfSumIs(seed, whole uint32) bool {
 	return true
 }
 
+// SetInUse sets InUse of a Watch that has been started.
+func (w *Watch) SetInUse(inUse func() bool) {
+	watched.Lock()
+	defer watched.Unlock()
+	w.InUse = inUse
+}
+
 // Stop checks the file a last time, for what has been read of it until now. It comes before Mapping is unmapped.
 func (w *Watch) Stop() {
 	watched.Lock()

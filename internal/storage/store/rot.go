@@ -3,10 +3,8 @@ package store
 import (
 	"log"
 	"os"
-	"sync"
 	"sync/atomic"
 	"unsafe"
-	"weak"
 
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -20,9 +18,7 @@ type watchedFile struct {
 	watch hostfile.Watch
 	// forever is set once the bytes have been given to a caller that does not say when it has done with them.
 	forever atomic.Bool
-
-	mu     sync.Mutex
-	handle weak.Pointer[image.Mapped]
+	users   hostfile.Users[image.Mapped]
 }
 
 // noteMappingLocked is for a file that has just been found right.
@@ -32,11 +28,7 @@ func (d *Disk) noteMappingLocked(h image.Hash, data []byte, sums hostfile.Sums) 
 	d.watched[h] = f
 }
 
-func (f *watchedFile) inUse() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.forever.Load() || f.handle.Value() != nil
-}
+func (f *watchedFile) inUse() bool { return f.forever.Load() || f.users.Any() }
 
 // watchedFile returns nil for a file that is in memory, and on a Disk with no guard.
 func (d *Disk) watchedFile(h image.Hash) *watchedFile {
@@ -59,13 +51,7 @@ func (d *Disk) Map(h image.Hash) *image.Mapped {
 	if f == nil {
 		return &image.Mapped{Bytes: data}
 	}
-	f.mu.Lock()
-	mapped := f.handle.Value()
-	if mapped == nil {
-		mapped = &image.Mapped{Bytes: data}
-		f.handle = weak.Make(mapped)
-	}
-	f.mu.Unlock()
+	mapped := f.users.Join(image.Mapped{Bytes: data})
 	f.watch.Start()
 	return mapped
 }
