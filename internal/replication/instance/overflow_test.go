@@ -37,6 +37,10 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 	if unix.Fstatfs(file, &st) != nil || st.Type == unix.TMPFS_MAGIC || unix.Fstat(file, &info) != nil || info.Nlink != 0 || info.Mode&0o077 != 0 {
 		t.Errorf("the file is on a disk of type %#x, with %d names and mode %o", st.Type, info.Nlink, info.Mode)
 	}
+	t.Setenv("TMPDIR", cfg.Chip.State)
+	if unix.Mount("none", "/var/tmp", "tmpfs", 0, "") == nil && NewOverflow(cfg).Wanted(memory, 0) {
+		t.Error("frames are sent away though the host has no disk")
+	}
 }
 
 // Beside its kernels, a host of 512 MiB has been seen to need 143 with 128 cores.
