@@ -66,3 +66,5 @@ test/open/a7b-one-absent-and-one-bad shows it, with a long `lost_after`. With th
 
 A fix of that was tried and taken out: to take an empty disk for the one bad disk of the promise, and the rest for good. The reproducer then passed, and a confirmed job was lost in silence where a second disk was old (`TestARecoveryWaitsBesideAnEmptyDisk`).
 Five seats bear two bad disks, and the chip is to refuse where it cannot be sure. The two cases are the two histories above, with the absent seat and the emptied one as A, so no rule can go on in one and wait in the other.
+
+**Since then.** What is left is a limit in docs/hosts.md. The reproducers have become the tests in test/waits_test.go.

@@ -27,3 +27,5 @@ lose their tails, only the checkpoint shows it. Two such disks are refused now, 
 **Test.** `TestDamageUnderARunningInstanceIsMended`, `TestALogIsMendedAtACleanStop` and `TestGoodFilesAreNotMended` in internal/sim, `TestAnothersWriteShowsAmidTheInstancesOwn`, `TestAnothersWriteShowsThoughItKeepsTheDate` and `TestAFileIsNotDatedBeforeItsWrite` in internal/instance, and `TestADiskThatIsEmptiedUnderItsInstance` and `TestALargeFileThatIsDamagedUnderItsInstance` in test.
 
 **Cost.** An idle instance wakes about every 40 s, and reads at most 2 MiB a second on average. A status holds up its loop while it reads up to 1 MiB, at most five times a second. Each status looks at every file's date, and each write takes two system calls more. A folder that was copied without its dates is read once more, and so is a file whose mode or links are changed. A checksum more of each write to a log, and a new kind of frame.
+
+**Since then.** `status` has every file read back, and files are no longer dated: see [reading-back.md](../reading-back.md).

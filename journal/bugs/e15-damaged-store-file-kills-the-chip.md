@@ -25,3 +25,5 @@ Still open: if no instance that lives has it either, the kernel halts, until the
 - A window that has run with the good bytes cannot be replayed without them, and for that no fix is possible. What the kernel sent afterwards, for any job, depends on them, and its peers have committed that. So the one job cannot be left out of the replay.
   To put the bytes in the log would only make more copies, of every compiler on every kernel. A read of which nothing has been shown does fail in a replay ([e15b](e15b-leader-is-lost-after-a-miss.md)).
 - A page of a mapped or partly rewritten file has no way to fail, even where a checkpoint has made the replay needless. It is found through the core's TLB, which a replay from an older checkpoint has filled, and a process that moves is sent as a difference from the file. That was not tried.
+
+**Since then.** The kernel waits and no longer halts, and needs fewer files: see [lost-files.md](../lost-files.md).

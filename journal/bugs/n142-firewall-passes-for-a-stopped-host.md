@@ -12,8 +12,10 @@
 
 **Cost.** `down` takes 1.5 s longer if some members have stopped and others run. A pulse has one more field.
 
-**Still open.** A host whose connections are all refused, both ways, cannot be told from one that has stopped ([test/open](../../test/open/n142-down-misses-a-walled-host)). The others get the same answers from a host that was killed,
+**Still open.** A host whose connections are all refused, both ways, cannot be told from one that has stopped (its reproducer). The others get the same answers from a host that was killed,
 and `down` must succeed after that. So it names each member that has refused, and says that it only takes it to have stopped (`TestDownSaysWhatItCannotKnow`). That is no fix, since its status is 0.
 
 No record can tell the two apart. A host that is killed leaves none, and one that says goodbye may be started again behind the firewall, as in the reproducer. So the only other choice is to fail whenever
 a member has stopped, and so for every second `down`.
+
+**Since then.** What is left is a limit in docs/hosts.md, which `TestDownSaysWhatItCannotKnow` tests. The reproducer has gone.

@@ -23,7 +23,9 @@ A check at each use cannot be had, since guests run from the mappings. A copy of
 An instance holds a descriptor for each mapped file, up to a quarter of what its limit has beyond 8,192, or a 32nd of a low one. So with that limit it copies small files from the 1,477th on, and all from the 2,953rd, where it was the 8,192nd and the 16,383rd. From a limit of 74,000 on nothing has changed. ([n206](n206-every-instance-copies-the-largest-files.md) has since kept the last quarter for files of 4 MiB.)
 On NFS every instance has a copy of all that it reads. Copies go to the store's disk or that of `TMPDIR` while one has 4 GiB free, and otherwise to memory. A program that writes to the store waits until each file has been copied, or 45 s if an instance is paused.
 
-**Still open.** No lease shows what the disk itself does: rot in a mapped file that Linux has evicted and reads again, on a file system without checksums. That is so for a guest's memory on the disk too. On overlayfs a lease overlooks a writer's mapping that is older than it and has no descriptor. [test/open](../../test/open/n176-rot-beneath-a-mapping) shows the rot. The writer was not reproduced.
+**Still open.** No lease shows what the disk itself does: rot in a mapped file that Linux has evicted and reads again, on a file system without checksums. That is so for a guest's memory on the disk too. On overlayfs a lease overlooks a writer's mapping that is older than it and has no descriptor. its reproducer shows the rot. The writer was not reproduced.
 
 Linux tells a process nothing when it reads a mapped page again, so bytes stay right only if they stay in memory. That was tried, with `mlock` before the check. As root the reproducer passed with a file of 16 MiB. Under the usual `ulimit -l` of 8 MiB it failed as before.
 And where it works, every file that was ever read ([d4](d4-job-files-leak.md)) takes memory that no allowance counts and Linux cannot take back, so it was taken out. A store on a file system with checksums turns the rot into the failed sector above.
+
+**Since then.** The rot has been fixed, and the writer on overlayfs reproduced: see [rot-beneath-mappings.md](../rot-beneath-mappings.md).

@@ -12,3 +12,5 @@ No fixed part is sure, since the heaps grow with the number of instances that ha
 A fix would count the heaps, or bound them. Neither was tried.
 
 **Still open.** test/open/n293-heaps-pass-the-hosts-memory shows it.
+
+**Since then.** It has been fixed: see [counting-heaps.md](../counting-heaps.md).

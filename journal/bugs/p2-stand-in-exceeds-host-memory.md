@@ -49,3 +49,5 @@ The arenas of an instance keep to the same bound as its [private translations](n
 Only pages go to the disk, and not a kernel's tables, pipes and sockets, which are on Go's heap. That comes from reading the code, and no fix was tried.
 
 An independent attack ran the reproducer with a disk under `/var/tmp`. The hosts kept to their memory and left no file. A `/var/tmp` that fills was only reasoned about: its blocks are allocated first.
+
+**Since then.** Heaps are counted ([counting-heaps.md](../counting-heaps.md)). The rest is a limit in docs/survival.md, and the reproducer has gone.
