@@ -74,9 +74,12 @@ func TestAGuestNeverReadsRotInAFileThatIsInUse(t *testing.T) {
 				t.Fatal("the file gets no second copy")
 			}
 			rotSectors(t, disk, diskImage, line, "wrong")
-			evict(t, status(t, chip).Instances[0].PID, objectIn(home, content))
-			if !bytes.HasPrefix(must(os.ReadFile(objectIn(home, content)))(t), []byte("wrong")) {
-				t.Skip("this Linux does not evict a page on request if it is mapped twice")
+			pid, object := status(t, chip).Instances[0].PID, objectIn(home, content)
+			for tries := 0; !bytes.HasPrefix(must(os.ReadFile(object))(t), []byte("wrong")); tries++ {
+				if tries == 100 { // it passes over a page that is busy
+					t.Skip("this Linux does not evict a page on request if it is mapped twice")
+				}
+				evict(t, pid, object)
 			}
 			s.enter("\n")
 			s.await(line + line)
