@@ -23,6 +23,12 @@ func (o *observation) before(t *proc.Thread) error {
 		o.Waited = true
 		return nil
 	}
+	if err := t.NameCode(); err != nil {
+		return err
+	}
+	if o.Name() == "mmap" && o.Args[2]&abi.PROT_EXEC != 0 && o.Args[3]&abi.MAP_ANONYMOUS == 0 {
+		t.Profiler.ForgetFiles()
+	}
 	o.Texts = nil
 	for i, letter := range []byte(event.Signature(o.Number)) {
 		var text string

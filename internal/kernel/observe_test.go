@@ -13,14 +13,14 @@ import (
 	"rookery/internal/replication/sim"
 )
 
-// An observer is the client of a job that is sampled, and in lockstep.
+// An observer is the client of a job that is profiled, and in lockstep.
 type observer struct {
 	*sim.Client
-	withholds        bool // its receipts
-	events, bytes    int
-	sampled, counted uint64 // instructions
-	output           string
-	done             bool
+	withholds                bool // its receipts
+	events, bytes            int
+	profiled, mixed, counted uint64 // instructions
+	output                   string
+	done                     bool
 }
 
 func observe(chip *sim.Chip, arg string) (*observer, error) {
@@ -39,8 +39,11 @@ func (o *observer) read() bool {
 		switch m, _ := codec.Decode(payload); m := m.(type) {
 		case event.Batch:
 			o.events, o.bytes = o.events+len(m.Events), o.bytes+len(payload)
-			for _, sample := range m.Samples {
-				o.sampled += sample.Weight
+			for _, count := range m.Counts {
+				o.profiled += count.Instructions()
+			}
+			for _, times := range m.Mix {
+				o.mixed += times
 			}
 		case event.Receipt:
 			if !o.withholds {
@@ -64,7 +67,7 @@ func hasProcesses(chip *sim.Chip, kernels int) bool {
 	return false
 }
 
-// The simulator's replays, in other slices, show that neither samples nor rounds depend on where the core happens to stop.
+// The simulator's replays, in other slices, show that neither counts nor rounds depend on where the core happens to stop.
 func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/racers.c")
@@ -82,8 +85,8 @@ func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 		if err := chip.RunUntil(o.read); err != nil {
 			return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 		}
-		if o.sampled > o.counted || o.sampled < o.counted*95/100 {
-			return fmt.Errorf("the samples stand for %d instructions of %d, and the guest said %q", o.sampled, o.counted, o.output)
+		if o.profiled != o.counted || o.mixed != o.counted {
+			return fmt.Errorf("the profile has %d instructions and the mix %d, of %d, and the guest said %q", o.profiled, o.mixed, o.counted, o.output)
 		}
 		return chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) })
 	})

@@ -114,6 +114,9 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	}
 	n.Mix(n.Ticks ^ t.Registers.PC<<16)
 	n.Urgent = k.sched.Pressed(t)
+	if t.Observer != 0 {
+		t.StoppedObserved()
+	}
 	if t.Mem.PinnedFor >= pinTicks || t.Mem.PinnedFor > 0 && trap.Cause != riscv.Budget {
 		t.Mem.Unpin()
 		t.Attention = true // it may have put a move off, or be better off where those pages were

@@ -250,6 +250,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	if s := tr.call.Sequel; s != nil {
 		t.Registers = s.Registers
 		countInTrap(t, s.Executed)
+		t.CountBlocks(s.Blocks)
 		surchargePart.Of(t.Task.Node).ticks += s.Executed * sequelSurcharge
 	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)

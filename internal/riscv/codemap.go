@@ -124,7 +124,7 @@ func (s *space) addText(text *Text) bool {
 	// A mapping may have grown since a part of it became a text.
 	s.dropTexts(func(t *mappedText) bool { return t.Start < text.End && text.Start < t.End })
 	text = new(*text)
-	text.VLEN = s.core.extensions.VLEN()
+	text.VLEN, text.Counts = s.core.extensions.VLEN(), s.counts
 	for variant := range maxVariants {
 		plain := s.core.engine.File(text, variant, false)
 		slot := plain.Slot()
@@ -227,7 +227,7 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 	if fetched.bytes == nil {
 		return 0, miss{}
 	}
-	page := s.core.codePage(fetched)
+	page := s.core.codePage(fetched, s.counts)
 	code := page.entry(pc)
 	if code != 0 {
 		s.adopt(0)

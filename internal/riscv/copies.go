@@ -119,6 +119,7 @@ func (c *Core) forgetCopy(f *Frame) {
 	if f.copy = nil; t == nil || t.text == nil {
 		return
 	}
+	c.drainBlocks()
 	*t = textCopy{}
 	for _, s := range c.spaces {
 		s.dropTexts(func(text *mappedText) bool { return text.copy == t })

@@ -76,6 +76,8 @@ type Text struct {
 	Start, End uint64
 	// VLEN is set by the core, to the length of vectors that a translation is for. 0 stands for the least.
 	VLEN int
+	// Counts is set by the core too, for a translation that counts blocks.
+	Counts bool
 	// Keeper is set by Engine.Keep. Content and its translations last only while it is reachable.
 	Keeper any
 }

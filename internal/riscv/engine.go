@@ -67,8 +67,8 @@ const NoSlot = -1
 // An Arena holds translations of single pages.
 type Arena interface {
 	// Translate translates the page at addr, with at least the given entries. It returns nil if the
-	// arena is full.
-	Translate(page *[PageSize]byte, addr uint64, entries *Halfwords) Code
+	// arena is full. With counts, the code counts blocks.
+	Translate(page *[PageSize]byte, addr uint64, entries *Halfwords, counts bool) Code
 	// Close frees all the code.
 	Close()
 }
@@ -122,10 +122,11 @@ type State struct {
 	Registers
 	TLB TLB
 
-	// Vector is last, where a view that never uses it never touches its pages.
+	// The rest is last, where a view that never uses it never touches its pages.
 	Vector vector.Unit
 	// Body has a bit for each element below vl, in as many words as the type has elements for.
 	Body [8 * vector.MaxSize / 64]uint64
+	Log  BlockLog
 }
 
 // A Call is a return that is expected.

@@ -15,6 +15,7 @@ type privateCode struct {
 type constantPage struct {
 	number uint64
 	bytes  *[PageSize]byte
+	counts bool
 }
 
 // A codePage is one page of code at one address.
@@ -24,6 +25,7 @@ type codePage struct {
 	heat       int64     // instructions interpreted since the last translation
 	entries    Halfwords // where the guest has come in
 	code       Code
+	counts     bool // the code counts blocks
 	generation uint64
 }
 
@@ -47,11 +49,11 @@ func (p *codePage) entry(pc uint64) uintptr {
 	return 0
 }
 
-func (c *Core) codePage(at *fetchedPage) (p *codePage) {
+func (c *Core) codePage(at *fetchedPage, counts bool) (p *codePage) {
 	if at.frame != nil {
-		p = c.framePage(at)
+		p = c.framePage(at, counts)
 	} else {
-		p = c.constantPage(at)
+		p = c.constantPage(at, counts)
 	}
 	if p.generation != c.generation {
 		p.code = nil
@@ -59,10 +61,10 @@ func (c *Core) codePage(at *fetchedPage) (p *codePage) {
 	return p
 }
 
-func (c *Core) framePage(at *fetchedPage) *codePage {
+func (c *Core) framePage(at *fetchedPage, counts bool) *codePage {
 	f, aliases := at.frame, 0
 	for p := f.code; p != nil; p = p.next {
-		if p.number == at.number {
+		if p.number == at.number && p.counts == counts {
 			return p
 		}
 		aliases++
@@ -70,18 +72,18 @@ func (c *Core) framePage(at *fetchedPage) *codePage {
 	if aliases == maxAliases {
 		c.forgetCode(f)
 	}
-	f.code = &codePage{fetchedPage: *at, next: f.code}
+	f.code = &codePage{fetchedPage: *at, counts: counts, next: f.code}
 	return f.code
 }
 
-func (c *Core) constantPage(at *fetchedPage) *codePage {
-	key := constantPage{at.number, at.bytes}
+func (c *Core) constantPage(at *fetchedPage, counts bool) *codePage {
+	key := constantPage{at.number, at.bytes, counts}
 	p := c.constant[key]
 	if p == nil {
 		if c.constant == nil || len(c.constant) == maxConstantPages {
 			c.constant = map[constantPage]*codePage{}
 		}
-		p = &codePage{fetchedPage: *at}
+		p = &codePage{fetchedPage: *at, counts: counts}
 		c.constant[key] = p
 	}
 	return p
@@ -121,7 +123,7 @@ func (c *Core) translate(p *codePage) {
 	if c.arena == nil {
 		c.arena = c.engine.NewArena(c.extensions.VLEN())
 	}
-	code := c.arena.Translate(p.bytes, p.number<<PageShift, &p.entries)
+	code := c.arena.Translate(p.bytes, p.number<<PageShift, &p.entries, p.counts)
 	if code == nil {
 		c.dropPrivateCode()
 	}
@@ -166,6 +168,7 @@ func (c *Core) forgetCode(f *Frame) {
 }
 
 func (c *Core) forgetPrivateEntries() {
+	c.drainBlocks()
 	for _, s := range c.spaces {
 		if len(s.translatedPages) > 0 {
 			s.forgetEntries()

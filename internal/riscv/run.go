@@ -18,10 +18,11 @@ type Core struct {
 	textLists   uint64 // that spaces have had
 	memo        *DecodeMemo
 	vectorMemo  *vectorMemo
-	indirect    uint64                             // the address of the latest JALR that was interpreted, unless it went through RA
-	unsampled   int64                              // instructions of generated code since the last burst of samples
-	visit       func(pc uint64, op Op, length int) // during Trace
-	touch       func(page uint64, access Access)   // during Survey
+	indirect    uint64                           // the address of the latest JALR that was interpreted, unless it went through RA
+	unsampled   int64                            // instructions of generated code since the last burst of samples
+	observer    Observer                         // during Count
+	counted     *space                           // likewise
+	touch       func(page uint64, access Access) // during Survey
 	watchpoints []Watchpoint
 	lapsed      []Cover
 	privateCode
@@ -64,8 +65,11 @@ func (c *Core) TrimTo(bytes uint64) {
 func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap Trap) {
 	s := c.prepare(v, r)
 	start := int64(min(budget, math.MaxInt64/2))
+	if s.counts || c.observer.Executed != nil {
+		c.prepareCounting(s, r.PC, start)
+	}
 	var left int64
-	if c.engine == nil || c.visit != nil || c.touch != nil || c.watchpoints != nil {
+	if c.engine == nil || c.touch != nil || c.watchpoints != nil {
 		left, trap = c.interpretAll(s, r, start)
 	} else {
 		if s.stall.resume == 0 || s.state.Registers != *r {
@@ -73,6 +77,10 @@ func (c *Core) Run(v *View, r *Registers, budget uint64) (executed uint64, trap 
 		}
 		left, trap = c.dispatch(s, start)
 		*r = s.state.Registers
+	}
+	if s.counts {
+		s.endBlock(r.PC, left)
+		c.drainBlocks()
 	}
 	return uint64(start - left), trap
 }
@@ -100,10 +108,7 @@ func (c *Core) prepare(v *View, r *Registers) *space {
 func (c *Core) interpretAll(s *space, r *Registers, left int64) (_ int64, trap Trap) {
 	s.stall.resume = 0
 	s.forgetWatchedPages()
-	if c.visit != nil {
-		return c.trace(s, r, left)
-	}
-	left, trap, _ = c.interpret(s, r, left, math.MinInt64)
+	left, trap, _ = c.interpretCounting(s, r, left, math.MinInt64)
 	return left, trap
 }
 
@@ -128,7 +133,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 			var miss miss
 			if code, miss = s.entry(r.PC); code == 0 {
 				before := left
-				left, trap, stopped = c.interpret(s, r, left, left-miss.stretch())
+				left, trap, stopped = c.interpretCounting(s, r, left, left-miss.stretch())
 				c.warm(s, miss, before-left)
 				continue
 			}
@@ -154,7 +159,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 					continue
 				}
 			}
-			left, trap, stopped = c.interpret(s, r, left, left)
+			left, trap, stopped = c.interpretCounting(s, r, left, left)
 		}
 		if !stopped && c.unsampled >= MaxSlice {
 			left, trap, stopped = c.sample(s, left)
@@ -169,7 +174,7 @@ func (c *Core) interpretStall(s *space, before int64) (left int64, trap Trap, st
 		// The page was refused, since the stall lasts. A store is fused with nothing, so the interpreter would trap at once.
 		return before, fault(st.addr, Write), true
 	}
-	if left, trap, stopped = c.interpret(s, &s.state.Registers, before, before); left != before || trap.Cause != Fault {
+	if left, trap, stopped = c.interpretCounting(s, &s.state.Registers, before, before); left != before || trap.Cause != Fault {
 		s.stall.resume = 0
 	}
 	return left, trap, stopped
@@ -188,7 +193,7 @@ func (c *Core) sample(s *space, left int64) (_ int64, trap Trap, stopped bool) {
 	for end := left - file.Burst(r.PC-start); left > end && !stopped; {
 		offset, before := r.PC-start, left
 		c.indirect = start + size
-		if left, trap, stopped = c.interpret(s, r, left, left); offset < size && !stopped {
+		if left, trap, stopped = c.interpretCounting(s, r, left, left); offset < size && !stopped {
 			file.Sample(offset, before-left)
 			if from, to := c.indirect-start, r.PC-start; from < size && to < size {
 				file.SampleJump(from, to)
@@ -206,7 +211,11 @@ func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 	}
 	slice := min(max(left, -MaxSlice), MaxSlice-c.unsampled%MaxSlice)
 	state.Left = slice
-	c.engine.Enter(state, code)
+	if s.counts {
+		c.enterCounting(s, code, left-slice)
+	} else {
+		c.engine.Enter(state, code)
+	}
 	c.unsampled += slice - state.Left
 	s.account(slice - state.Left)
 	return left - slice + state.Left

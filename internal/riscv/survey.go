@@ -7,11 +7,7 @@ import "rookery/internal/riscv/vector"
 // Invariant: touch hears of the first load and of the first store in each page, in their order, whatever was in the TLB.
 // But it need not hear of a load after a store, and may hear of either again.
 func (c *Core) Survey(v *View, r *Registers, vectors *vector.Registers, budget uint64, touch func(page uint64, access Access)) (uint64, Trap) {
-	if s := v.space; s == nil {
-		c.attach(v).emptyTLB() // it may have been given what it left off with
-	} else {
-		s.emptyTLB()
-	}
+	v.ForgetTouches()
 	c.touch = touch
 	defer func() { c.touch = nil }()
 	return c.RunWithVectors(v, r, vectors, budget)

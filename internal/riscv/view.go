@@ -94,6 +94,7 @@ type space struct {
 	state   *State // in memory
 	stall   stall
 	elision *elision // during Elide
+	counts  bool     // its generated code counts blocks
 	// ignoredBits are those of the thread that is running.
 	ignoredBits uint8
 	codeMap
@@ -224,6 +225,8 @@ func (s *space) page(addr uint64, access Access) *[PageSize]byte {
 	}
 	if s.core.touch != nil {
 		s.core.touch(addr>>PageShift, access)
+	} else if touched := s.core.observer.Touched; touched != nil {
+		touched(addr, access)
 	}
 	s.changes++
 	s.highest = max(s.highest, addr)

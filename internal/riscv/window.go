@@ -112,6 +112,9 @@ func (s *space) openWindowForHuge(text *Text) {
 }
 
 func (s *space) openWindow(credit int64) {
+	if s.core.observer.Touched != nil {
+		return
+	}
 	if s.window = s.core.engine.NewWindow(max(s.highest, s.state.X[SP])); s.window != nil {
 		s.credit, s.state.Window, s.state.WindowSize = credit, s.window.Base(), s.window.Size()
 		s.forgetEntries()

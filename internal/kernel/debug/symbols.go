@@ -16,10 +16,11 @@ type Symbols struct{ Header, Sections, Table, Names []byte }
 // A Reader fills the start of a buffer from an offset of a file, or fails.
 type Reader func(buf []byte, offset int64) (int, error)
 
-// A Function is at an Offset of its file. Name is an offset in the table of names.
+// A Function is at an Offset of its file. Name is an offset in the table of names. So is Source, the file that a
+// local function was compiled from, which is zero for any other.
 type Function struct {
 	Offset, Size uint64
-	Name         uint32
+	Name, Source uint32
 }
 
 const (
@@ -101,7 +102,7 @@ func (s *Symbols) Name(f Function) []byte {
 func (s *Symbols) At(addr uint64) (_ Function, found bool) {
 	for raw := s.Table; len(raw) >= symbolSize; raw = raw[symbolSize:] {
 		if start, size := le.Uint64(raw[8:]), le.Uint64(raw[16:]); addr-start < size && elf.ST_TYPE(raw[4]) != elf.STT_TLS {
-			return Function{start, size, le.Uint32(raw)}, true
+			return Function{Offset: start, Size: size, Name: le.Uint32(raw)}, true
 		}
 	}
 	return Function{}, false
@@ -130,13 +131,18 @@ func (s *Symbols) tables() (table, names elf.Section64) {
 // Functions lists those in the Table.
 func (s *Symbols) Functions() iter.Seq[Function] {
 	return func(yield func(Function) bool) {
-		sections := s.sections()
+		sections, source := s.sections(), uint32(0)
 		for raw := s.Table; len(raw) >= symbolSize; raw = raw[symbolSize:] {
 			index, start, size := int(le.Uint16(raw[6:])), le.Uint64(raw[8:]), le.Uint64(raw[16:])
+			if elf.ST_TYPE(raw[4]) == elf.STT_FILE {
+				source = le.Uint32(raw)
+			} else if elf.ST_BIND(raw[4]) != elf.STB_LOCAL { // the local symbols come first
+				source = 0
+			}
 			if elf.ST_TYPE(raw[4]) != elf.STT_FUNC || index == 0 || index >= len(sections) || size == 0 {
 				continue
 			}
-			if !yield(Function{start - sections[index].Addr + sections[index].Off, size, le.Uint32(raw)}) {
+			if !yield(Function{start - sections[index].Addr + sections[index].Off, size, le.Uint32(raw), source}) {
 				return
 			}
 		}

@@ -11,13 +11,14 @@ import (
 
 func init() { codec.Register(Batch{}, Receipt{}) }
 
-// Batch is some events of one kernel, in order. That of a profiled job has samples too.
+// Batch is some events of one kernel, in order. A profiled job also sends counts of instructions, and symbols.
 type Batch struct {
 	Events  []Event
-	Samples []Sample
+	Counts  []Count
 	Places  []Place
 	Mix     Mix
 	Tables  []SymbolTable
+	Namings []Naming
 }
 
 // Receipt comes from the anchor, and the client sends it back once it has dealt with all that came before.
@@ -77,6 +78,14 @@ type Kernels string
 func (k Kernels) Has(id int) bool { return k == "" || k[id/8]>>(id%8)&1 != 0 }
 
 var futex = uint64(slices.Index(abi.SyscallNames[:], "futex"))
+
+// Name returns that of a call's Number, or "" if it has none.
+func (e *Event) Name() string {
+	if e.Number >= uint64(len(abi.SyscallNames)) {
+		return ""
+	}
+	return abi.SyscallNames[e.Number]
+}
 
 // IsFutexWait reports whether e is a call that waits on a futex.
 func (e *Event) IsFutexWait() bool {

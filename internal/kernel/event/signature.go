@@ -24,10 +24,7 @@ func Quoted(letter byte) bool { return strings.IndexByte("svirp", letter) >= 0 }
 
 // Opens reports whether a call's result is a new descriptor, through which one thread may wake another.
 func (e *Event) Opens() bool {
-	if e.Number >= uint64(len(abi.SyscallNames)) {
-		return false
-	}
-	switch abi.SyscallNames[e.Number] {
+	switch e.Name() {
 	case "ioctl":
 		return uint32(e.Args[1]) == abi.TIOCGPTPEER
 	case "openat", "socket", "accept", "accept4", "eventfd2", "timerfd_create", "inotify_init1", "signalfd4":

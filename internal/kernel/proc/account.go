@@ -130,7 +130,7 @@ type audit struct {
 func (r audit) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	a := k.account(r.Job)
-	a.diary.send(t.Node) // ahead of the answer, and so of the job's last word
+	a.diary.sendAll(t.Node) // ahead of the answer, and so of the job's last word
 	a.leaveLockstep(t.Node)
 	if r.Kill {
 		a.doomed = true

@@ -67,8 +67,8 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.interrupted != 0 {
 		t.restartCall()
 	}
-	if t.Sampler != nil && t.Sampler.naming != nil {
-		return false, t.Sampler.naming.step(t)
+	if t.Profiler.hasUnnamed() {
+		return false, t.NameCode()
 	}
 	if err := t.awaitObserver(); err != nil {
 		return true, err

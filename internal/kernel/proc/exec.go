@@ -181,7 +181,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
 	t.VectorControl = t.VectorControl.afterExec()
-	t.Sampler.exec(e.loaded.exe, t.Ticks)
+	t.Profiler.exec(e.loaded.exe)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue
@@ -257,7 +257,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 		first.Stride = new(Stride)
 	}
 	if program.Profiled {
-		first.Sampler = &Sampler{program: a.Exe}
+		first.Profiler = &Profiler{program: a.Exe}
 	}
 	p.undoList(first.UndoList).threads++
 	thread := p.addThread(first)

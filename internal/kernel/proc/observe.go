@@ -13,7 +13,7 @@ import (
 
 func init() { codec.Register((*diary)(nil), relay{}) }
 
-// A diary holds a job's events and samples until there are diaryLength of them, or for diaryTime.
+// A diary holds a job's events until there are diaryLength of them, or for diaryTime.
 const (
 	diaryLength = 512
 	diaryTime   = 20 * node.Millisecond
@@ -22,6 +22,10 @@ const (
 	bytesOfAnEvent = 512
 	// mostTables bounds how many tables of symbols it remembers having sent.
 	mostTables = 64
+	// mutableTime is how often the counts of code that can change are sent.
+	mutableTime = 2 * node.Second
+	// countsInEvent is how many counts stand for one event, in what waits for a receipt.
+	countsInEvent = 32
 )
 
 // A diary is the events of one job on one kernel that its client has not been sent. It is also the
@@ -33,6 +37,12 @@ type diary struct {
 	bytes  int   // of its texts, paths and tables
 	due    int64 // zero if no task waits for it
 	tables []uint64
+
+	// Counts of instructions are kept for longer than events, since they grow far more slowly than they are added to.
+	// Those of immutable files wait for the job's end. The client keeps the symbols of other files only for a while, so their
+	// counts are sent when a thread ends or leaves, and at mutableDue.
+	immutableCode, mutableCode blockCounts
+	mutableDue                 int64
 
 	// unreceipted is how much has been sent since it last asked for a receipt, and owed how many it lacks.
 	unreceipted, owed int
@@ -60,6 +70,9 @@ func (t *Thread) Record(e event.Event) {
 	for _, text := range e.Texts {
 		d.bytes += len(text)
 	}
+	if e.Kind == event.End || e.Kind == event.Leave {
+		d.sendCounts(n, &d.mutableCode)
+	}
 	t.tendDiary()
 }
 
@@ -68,20 +81,32 @@ func (t *Thread) RunObserved(budget uint64) (executed uint64, trap riscv.Trap) {
 	if t.Stride != nil {
 		budget = min(budget, max(t.strideLeft(), 1))
 	}
-	return t.runSampled(budget)
+	core, view := t.Task.Node.Core, t.Process.Space.View()
+	if t.Profiler == nil {
+		return core.RunWithVectors(view, &t.Registers, t.Vectors, budget)
+	}
+	return core.Count(view, &t.Registers, t.Vectors, budget, riscv.Observer{Executed: t.CountBlocks})
 }
 
-// RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum or of a burst, since it may
+// RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum, since it may
 // be chance that the core has stopped anywhere else.
 func (t *Thread) RanObserved() {
 	if t.Stride != nil && t.strideLeft() == 0 {
 		t.Attention = true
 	}
-	if s := t.Sampler; s != nil && s.left == 0 && s.weight != 0 {
-		s.weight, t.Attention = 0, t.Attention || s.naming != nil
-		t.tendDiary()
-		t.Task.Node.Drain()
+}
+
+// StoppedObserved follows that, if the thread has stopped where every execution does: at a trap, or for something that is due.
+func (t *Thread) StoppedObserved() {
+	n, d := t.Task.Node, t.diary()
+	if d.immutableCode.isFull() {
+		d.sendCounts(n, &d.immutableCode)
 	}
+	if d.mutableCode.isFull() || n.Now() >= d.mutableDue {
+		d.sendCounts(n, &d.mutableCode)
+		d.mutableDue = n.Now() + mutableTime
+	}
+	t.Attention = t.Attention || t.Profiler.hasUnnamed() || d.owed >= mostOwed
 }
 
 // tendDiary sends what the thread has added to the diary, or sees that it will be sent.
@@ -97,27 +122,10 @@ func (t *Thread) tendDiary() {
 }
 
 func (d *diary) length() int {
-	return len(d.batch.Events) + len(d.batch.Samples) + len(d.batch.Tables) + d.bytes/bytesOfAnEvent
+	return len(d.batch.Events) + len(d.batch.Namings) + len(d.batch.Tables) + d.bytes/bytesOfAnEvent
 }
 
-func (d *diary) count(in event.Instruction, weight uint64) {
-	if d.batch.Mix == nil {
-		d.batch.Mix = event.Mix{}
-	}
-	d.batch.Mix[in] += weight
-}
-
-func (d *diary) sample(place event.Place, offset, weight uint64) {
-	b := &d.batch
-	index := slices.Index(b.Places, place)
-	if index < 0 {
-		index, b.Places = len(b.Places), append(b.Places, place)
-		d.bytes += len(place.Program) + len(place.Path)
-	}
-	b.Samples = append(b.Samples, event.Sample{Place: index, Offset: offset, Weight: weight})
-}
-
-// sendTable does so at once, since the thread may go on to sample that file on another kernel.
+// sendTable does so at once, since a table may be large.
 func (d *diary) sendTable(n *node.Node, table event.SymbolTable) {
 	d.tables = append(d.tables[max(0, len(d.tables)+1-mostTables):], table.ID)
 	d.batch.Tables = append(d.batch.Tables, table)
@@ -147,13 +155,40 @@ func (d *diary) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
+// sendAll is for the job's end. The diary may be nil.
+func (d *diary) sendAll(n *node.Node) {
+	if d != nil {
+		d.send(n)
+		d.sendCounts(n, &d.mutableCode)
+		d.sendCounts(n, &d.immutableCode)
+	}
+}
+
+// send sends all but the counts.
 func (d *diary) send(n *node.Node) {
-	if d == nil || d.length() == 0 {
+	if d.length() > 0 {
+		d.relay(n, d.batch, d.length())
+		d.batch, d.bytes = event.Batch{}, 0
+	}
+}
+
+// sendCounts sends counts, and empties them.
+func (d *diary) sendCounts(n *node.Node, c *blockCounts) {
+	if len(c.blocks) == 0 {
 		return
 	}
-	n.Tell(d.anchor, relay{Client: d.client, Batch: d.batch})
-	d.unreceipted += d.length()
-	d.batch, d.bytes = event.Batch{}, 0
+	counts, mix := c.decode()
+	for some := range slices.Chunk(counts, countsInBatch) {
+		d.relay(n, event.Batch{Places: c.places, Counts: some, Mix: mix}, len(c.places)+len(some)/countsInEvent)
+		mix = nil
+	}
+	*c = blockCounts{}
+}
+
+// relay sends a batch that counts as so many events.
+func (d *diary) relay(n *node.Node, batch event.Batch, events int) {
+	n.Tell(d.anchor, relay{Client: d.client, Batch: batch})
+	d.unreceipted += events
 	if d.unreceipted >= receiptEvery {
 		d.unreceipted, d.owed = 0, d.owed+1
 		n.Spawn(&receipt{diary: d})

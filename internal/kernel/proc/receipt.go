@@ -15,7 +15,7 @@ import (
 func init() { codec.Register((*receipt)(nil), (*awaitReceipt)(nil)) }
 
 const (
-	receiptEvery = 2048 // events and samples
+	receiptEvery = 2048 // events
 	mostOwed     = 2
 )
 

@@ -43,9 +43,9 @@ type Context struct {
 	Rested int64
 	// Observer is the client that is told of its events, or 0.
 	Observer machine.Peer
-	// Sampler is nil unless that client wants a profile, and Stride unless it wants lockstep.
-	Sampler *Sampler
-	Stride  *Stride
+	// Profiler is nil unless that client wants a profile, and Stride unless it wants lockstep.
+	Profiler *Profiler
+	Stride   *Stride
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
 	// UndoList names its undo list (undo.go).
@@ -240,7 +240,7 @@ func (c *Context) MayRunOn(n *node.Node, id node.ID) bool {
 // inherit returns the context of a child of t, as it returns from clone.
 func (t *Thread) inherit(tid PID) Context {
 	c := Context{
-		Started: t.Task.Node.Now(), Rested: t.Rested, Sampler: t.Sampler.inherit(), Stride: t.Stride.inherit(t.Ticks),
+		Started: t.Task.Node.Now(), Rested: t.Rested, Profiler: t.Profiler.inherit(), Stride: t.Stride.inherit(t.Ticks),
 		TID: tid, Registers: t.Registers, Observer: t.Observer, Mask: t.Mask, AltStack: t.AltStack, Name: t.Name,
 		Affinity: slices.Clone(t.Affinity), Needs: t.Needs, Vectors: t.Vectors.Clone(), Settings: t.Settings.forChild(),
 	}

@@ -46,6 +46,8 @@ type Call struct {
 type Sequel struct {
 	Registers riscv.Registers
 	Executed  uint64
+	// Blocks has each of them, if the thread is profiled.
+	Blocks []riscv.Block
 }
 
 // stateOf declares what a handler remembers between steps. Call it only to set a package-level

@@ -42,10 +42,17 @@ func sysSysinfo(c *Call) (uint64, error) {
 		after := c.Thread.Registers
 		after.X[abi.RegA0] = 0
 		polled := []riscv.Range{{Start: addr + 8, End: addr + 32}, {Start: addr + 40, End: addr + 48}, {Start: addr + 80, End: addr + 82}} // Loads, Free, Processes
-		if executed, err := riscv.Discards(&after, polled, c.Mem.ReadFor); err == node.ErrWait {
+		var blocks []riscv.Block
+		read := func(addr uint64, into []byte, access riscv.Access) error {
+			if c.Thread.Profiler != nil && access == riscv.Execute && addr == after.PC {
+				blocks = append(blocks, riscv.Block{Start: addr, Instructions: 1, Times: 1})
+			}
+			return c.Mem.ReadFor(addr, into, access)
+		}
+		if executed, err := riscv.Discards(&after, polled, read); err == node.ErrWait {
 			return 0, err
 		} else if executed > 0 {
-			c.Sequel = &Sequel{after, executed}
+			c.Sequel = &Sequel{after, executed, blocks}
 			return 0, nil
 		}
 	}

@@ -63,12 +63,6 @@ func (s *Space) WouldOnlyLoad(pc uint64, fault riscv.Trap) bool {
 	return fault.Access == riscv.Write && s.OnlyLoads(fault.Addr) && riscv.Decode(s.instruction(pc)).Op == riscv.LR
 }
 
-// CodeAt returns the file that is mapped at an address which the core has just executed, if any is, and the offset in it.
-func (s *Space) CodeAt(pc uint64) (_ *Source, offset uint64) {
-	m := s.arenaAt(pc).find(pc)
-	return m.Source, m.Offset + pc - m.Start
-}
-
 // Watch makes every store fault, or no longer, to learn whether a loop changes anything.
 func (s *Space) Watch(on bool) {
 	if s.watched = on; on {

@@ -22,14 +22,25 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 	}
 	instructions := func(n float64) string { return Grouped(uint64(n)) }
 	time := func(s float64) string { return seconds(s).String() }
+	identify := matchFunctions(a, b)
 	return writeTables(w, []*table{
-		t, a.doubts("the first"), b.doubts("the second"),
+		t, a.age("the first"), b.age("the second"), a.doubts("the first"), b.doubts("the second"),
 		changes("Time on cores, by program", "program", time, a.programTimes(), b.programTimes()),
 		changes("Instructions, by type of core", "type", instructions, a.typeCounts(), b.typeCounts()),
-		changes("Instructions, by class", "class", instructions, counts(a.Classes), counts(b.Classes)),
-		changes("Instructions, by extension", "extension", instructions, counts(a.Extensions), counts(b.Extensions)),
-		changes("Instructions, by function", "function", instructions, counts(a.Functions), counts(b.Functions)),
+		changes("Instructions, by class", "class", instructions, a.counts(a.Classes, byName), b.counts(b.Classes, byName)),
+		changes("Instructions, by extension", "extension", instructions, a.counts(a.Extensions, byName), b.counts(b.Extensions, byName)),
+		changes("Instructions, by function", "function", instructions, a.functionCounts(identify), b.functionCounts(identify)),
 	})
+}
+
+// age warns of a report that release 0.1.0 wrote.
+func (r *Report) age(which string) *table {
+	t := &table{title: "Release 0.1.0 wrote " + which + " report"}
+	if !r.Exact {
+		t.add("~", "marks an estimate from samples. A change is listed only if sampling cannot explain it")
+		t.add("times", "leave out the kernels' work, and most waits for shared pages")
+	}
+	return t
 }
 
 func ratio(first, second float64) string {
@@ -39,57 +50,161 @@ func ratio(first, second float64) string {
 	return fmt.Sprintf("%.2f", second/first)
 }
 
-// slightest is the least change that is shown, as a part of the whole. Less is the chance of sampling.
-const slightest = 0.002
+// A column is one report's side of a table of changes. Its keys have no Instructions.
+type column struct {
+	values map[Share]float64
+	// unlisted is the most that a missing value can be.
+	unlisted float64
+	// sampleWeight is about the most instructions that one sample stood for, or zero if the values are exact.
+	sampleWeight float64
+	// missed is how many instructions the report could not place. Any value may lack them.
+	missed float64
+}
 
-// changes lists what has changed most, first.
-func changes(title, heading string, format func(float64) string, first, second map[string]float64) *table {
-	both := maps.Clone(first)
-	maps.Copy(both, second)
-	change := func(name string) float64 { return second[name] - first[name] }
-	names := slices.SortedFunc(maps.Keys(both), func(a, b string) int {
-		return cmp.Or(cmp.Compare(math.Abs(change(b)), math.Abs(change(a))), cmp.Compare(a, b))
-	})
-	whole := 0.0
-	for name := range both {
-		whole += max(first[name], second[name])
+// bounds returns the least and the most that a value can truly be.
+func (c column) bounds(name Share) (least, most float64) {
+	least, listed := c.values[name]
+	most = least
+	if !listed {
+		most = c.unlisted
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return math.Abs(change(name)) <= whole*slightest })
+	// The number of samples is about Poisson. The second term is for what got few, or none.
+	const deviations = 4
+	margin := deviations * math.Sqrt(most*c.sampleWeight)
+	return max(least-margin, 0), most + margin + deviations*deviations*c.sampleWeight + c.missed
+}
+
+func (c column) isRough() bool { return c.sampleWeight > 0 || c.missed > 0 }
+
+// cell writes a value, with a mark if it is not exact.
+func (c column) cell(name Share, format func(float64) string) string {
+	value, listed := c.values[name]
+	text := format(value)
+	if !listed && c.unlisted > 0 {
+		text = format(c.unlisted) + " or less"
+	}
+	if c.isRough() {
+		return "~" + text
+	}
+	return text
+}
+
+// changes lists what has certainly changed, and most first.
+func changes(title, heading string, format func(float64) string, first, second column) *table {
+	both := maps.Clone(first.values)
+	maps.Copy(both, second.values)
+	// certain is the least by which each has changed, with the sign of the change.
+	certain := map[Share]float64{}
+	for name := range both {
+		leastBefore, mostBefore := first.bounds(name)
+		leastAfter, mostAfter := second.bounds(name)
+		if change := max(leastAfter-mostBefore, 0) + min(mostAfter-leastBefore, 0); format(math.Abs(change)) != format(0) {
+			certain[name] = change
+		}
+	}
+	names := slices.SortedFunc(maps.Keys(certain), func(a, b Share) int {
+		return cmp.Or(cmp.Compare(math.Abs(certain[b]), math.Abs(certain[a])), compareNames(a, b))
+	})
+	overloaded := overloads(slices.Collect(maps.Keys(both)))
 	t := &table{title: title}
 	t.add("first", "second", "change", "second / first", heading)
 	for _, name := range names[:min(len(names), mostRows)] {
 		sign := "+"
-		if change(name) < 0 {
+		if certain[name] < 0 {
 			sign = "-"
 		}
-		t.add(format(first[name]), format(second[name]), sign+format(math.Abs(change(name))), ratio(first[name], second[name]), name)
+		before, inFirst := first.values[name]
+		after, inSecond := second.values[name]
+		change, factor := sign+format(math.Abs(after-before)), ratio(before, after)
+		if !inFirst && first.unlisted > 0 || !inSecond && second.unlisted > 0 {
+			change, factor = sign+format(math.Abs(certain[name]))+" at least", ""
+		} else if first.isRough() || second.isRough() {
+			change = "~" + change
+		}
+		t.add(first.cell(name, format), second.cell(name, format), change, factor, name.label(overloaded[name.Name]))
+	}
+	if len(names) > mostRows {
+		t.add("", "", "", "", fmt.Sprintf("(and %s more)", Grouped(len(names)-mostRows)))
 	}
 	return t
 }
 
-// counts leaves the files out, since two builds of a program may well have different names.
-func counts(list []Share) map[string]float64 {
-	m := map[string]float64{}
+func byName(s Share) Share { return Share{Name: s.Name} }
+
+// matchFunctions returns what makes a function the same in two reports. Two builds of a program may well have different
+// names, so the file counts only for a function that one report has in several. Release 0.1.0 kept no symbols.
+func matchFunctions(a, b *Report) (identify func(Share) Share) {
+	if !a.Exact || !b.Exact {
+		return byName
+	}
+	symbolOf := func(s Share) Share { return Share{Name: s.Name, Symbol: s.Symbol} }
+	var files [2]namesakes[Share, string]
+	var sourced [2]map[Share]bool
+	for i, r := range []*Report{a, b} {
+		sourced[i] = map[Share]bool{}
+		for _, f := range r.Functions {
+			files[i].note(symbolOf(f), f.File)
+			sourced[i][symbolOf(f)] = sourced[i][symbolOf(f)] || f.Source != ""
+		}
+	}
+	return func(s Share) Share {
+		symbol := symbolOf(s)
+		key := symbol
+		if files[0].several[symbol] || files[1].several[symbol] {
+			key.File = s.File
+		}
+		// If only one build has namesakes, it is not known which of them the other has, so they are added up.
+		if sourced[0][symbol] && sourced[1][symbol] {
+			key.Source = s.Source
+		}
+		return key
+	}
+}
+
+// Release 0.1.0 sampled a thread at gaps of a part of its life so far, within bounds, and listed only so many functions and programs.
+const (
+	gapsInLife, leastGap, mostGap     = 64, 1 << 10, 1 << 19
+	sampledFunctions, sampledPrograms = 500, 15
+)
+
+func (r *Report) counts(list []Share, identify func(Share) Share) column {
+	c := column{values: map[Share]float64{}}
 	for _, s := range list {
-		m[Share{Name: s.Name}.label()] += float64(s.Instructions)
+		c.values[identify(s)] += float64(s.Instructions)
 	}
-	return m
+	c.missed = c.values[Share{Name: notReceived}]
+	if !r.Exact {
+		c.sampleWeight = float64(min(max(r.Counters.Instructions/gapsInLife, leastGap), mostGap))
+	}
+	return c
 }
 
-func (r *Report) programTimes() map[string]float64 {
-	m := map[string]float64{}
+func (r *Report) functionCounts(identify func(Share) Share) column {
+	c := r.counts(r.Functions, identify)
+	c.unlisted = float64(r.UnlistedFunction)
+	if !r.Exact && len(r.Functions) == sampledFunctions {
+		c.unlisted = float64(r.Functions[sampledFunctions-1].Instructions)
+	}
+	return c
+}
+
+func (r *Report) programTimes() column {
+	c := column{values: map[Share]float64{}}
 	for _, p := range r.Programs {
-		m[p.Name] = p.Seconds
+		c.values[Share{Name: p.Name}] = p.Seconds
 	}
-	return m
+	if !r.Exact && len(r.Programs) == sampledPrograms {
+		c.unlisted = r.Programs[sampledPrograms-1].Seconds
+	}
+	return c
 }
 
-func (r *Report) typeCounts() map[string]float64 {
-	m := map[string]float64{}
+func (r *Report) typeCounts() column {
+	c := column{values: map[Share]float64{}}
 	for _, u := range r.Types {
-		m[u.Type] += float64(u.Instructions)
+		c.values[Share{Name: u.Type}] += float64(u.Instructions)
 	}
-	return m
+	return c
 }
 
 func (r *Report) mix() string {

@@ -1,5 +1,5 @@
 // Package insight makes sense of the events of an observed job: as lines like strace's, and as a model
-// of how the job would have run on the chip, from which come a timeline and a report. Its samples give a profile.
+// of how the job would have run on the chip, from which come a timeline and a report. Its counts give a profile.
 //
 // # The model
 //

@@ -9,8 +9,10 @@ import (
 
 const caveat = "Times are from a model, not from a chip: one instruction a cycle, a round trip for each wait on another kernel, " +
 	"no caches, and no time for the kernels' own work. For the modelled time, threads that are not pinned take idle cores, " +
-	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run. " +
-	"The count of instructions is exact, and their shares are from samples."
+	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run."
+
+// theRest labels the sum of the rows that a table has no room for.
+const theRest = "(the rest)"
 
 // A table is one part of a report, the same in text and in HTML. Its first row is its heading.
 type table struct {
@@ -79,8 +81,16 @@ func (r *Report) tables() []*table {
 		types.add(u.Type, u.Clock, u.Count, u.Used, Grouped(u.Instructions), percent(u.Load))
 	}
 	programs.add("program", "time on cores")
-	for _, p := range r.Programs {
-		programs.add(p.Name, seconds(p.Seconds))
+	unlisted := 0.0
+	for i, p := range r.Programs {
+		if i < mostRows {
+			programs.add(p.Name, seconds(p.Seconds))
+		} else {
+			unlisted += p.Seconds
+		}
+	}
+	if unlisted > 0 {
+		programs.add(theRest, seconds(unlisted))
 	}
 	calls.add("call", "made", "needed another kernel", "held threads up for")
 	for _, c := range r.Calls {
@@ -106,22 +116,18 @@ func (r *Report) tables() []*table {
 func (r *Report) shares(title, heading string, list []Share) *table {
 	t := &table{title: title}
 	t.add("share", "instructions", heading)
+	overloaded, rest := overloads(list), r.Counters.Instructions
+	add := func(instructions uint64, label string) {
+		t.add(percent(float64(instructions)/float64(r.Counters.Instructions)), Grouped(instructions), label)
+		rest -= min(rest, instructions)
+	}
 	for _, s := range list[:min(len(list), mostRows)] {
-		t.add(percent(float64(s.Instructions)/float64(r.Counters.Instructions)), Grouped(s.Instructions), s.label())
+		add(s.Instructions, s.label(overloaded[s.Name]))
+	}
+	if rest > 0 {
+		add(rest, theRest)
 	}
 	return t
-}
-
-func (s Share) label() string {
-	const longest = 100
-	label := s.Name
-	if len(label) > longest {
-		label = strings.ToValidUTF8(label[:longest], "") + "..."
-	}
-	if s.File != "" {
-		label += " (" + s.File + ")"
-	}
-	return label
 }
 
 func (r *Report) causes() *table {

@@ -4,45 +4,51 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"math/bits"
 	"path"
 	"slices"
 
 	"github.com/google/pprof/profile"
-	"github.com/ianlancetaylor/demangle"
 
 	"rookery/internal/kernel/event"
 	"rookery/internal/storage/image"
 )
 
-// A Profile adds up a job's samples: which instructions it executed, and in which functions.
+// A Profile adds up which instructions a job executed, and in which functions.
 type Profile struct {
 	mix       event.Mix
 	sites     map[site]uint64
 	siteBytes int
+	total     uint64 // of sites
 	directory directory
+
+	// tables has the table of symbols of each version of a file.
+	tables recent[uint64, *event.Naming]
+	// unnamed has the counts of each version whose Naming has not come, and held is their number.
+	unnamed map[uint64][]placedCounts
+	held    int
 }
 
-// A site is a function of a file, as one program used it.
-type site struct{ program, file, symbol string }
+type placedCounts struct {
+	place  event.Place
+	counts []event.Count
+}
+
+// A site is a function of a file, as one program used it. Its source is as in a Share.
+type site struct{ program, file, symbol, source string }
 
 const (
 	// mostSites and mostSiteBytes bound how many are told apart.
 	mostSites, mostSiteBytes = 200_000, 32 << 20
-	// mostFunctions is how many a report keeps, so that another can be compared with it.
-	mostFunctions = 500
+	// mostUnnamed bounds the counts that wait for their symbols.
+	mostUnnamed = 1 << 20
+	// notReceived stands for the instructions whose counts the client has missed.
+	notReceived = "(not received)"
 )
-
-// A Share is the instructions of one kind, or in one function. All are estimates from samples.
-type Share struct {
-	Name         string `json:"name"`
-	Instructions uint64 `json:"instructions"`
-	// File is that of a function.
-	File string `json:"file,omitempty"`
-}
 
 // NewProfile takes a function that returns an immutable file, or nil.
 func NewProfile(read func(image.Hash) []byte) *Profile {
-	return &Profile{mix: event.Mix{}, sites: map[site]uint64{}, directory: directory{read: read}}
+	return &Profile{mix: event.Mix{}, sites: map[site]uint64{}, directory: directory{read: read}, unnamed: map[uint64][]placedCounts{}}
 }
 
 // Add takes all of a batch but its events.
@@ -53,70 +59,76 @@ func (p *Profile) Add(b event.Batch) {
 	for _, table := range b.Tables {
 		p.directory.add(fileKey{table: table.ID}, table.Symbols)
 	}
+	for _, naming := range b.Namings {
+		p.tables.put(naming.Version, &naming)
+		p.release(naming.Version)
+	}
 	// By place, since the directory may not hold all their tables at once.
-	for _, sample := range slices.SortedFunc(slices.Values(b.Samples), func(a, b event.Sample) int { return a.Place - b.Place }) {
-		place := b.Places[sample.Place]
-		at := site{path.Base(place.Program), place.Path, p.directory.of(place).at(sample.Offset)}
+	byPlace := make([][]event.Count, len(b.Places))
+	for _, count := range b.Counts {
+		byPlace[count.Place] = append(byPlace[count.Place], count)
+	}
+	for i, counts := range byPlace {
+		switch place := b.Places[i]; {
+		case len(counts) == 0:
+		case place.Version != 0 && p.tables.get(place.Version) == nil && p.held < mostUnnamed:
+			p.unnamed[place.Version] = append(p.unnamed[place.Version], placedCounts{place, counts})
+			p.held += len(counts)
+		default:
+			p.attribute(place, counts)
+		}
+	}
+}
+
+// release attributes the counts that have waited for a version's symbols.
+func (p *Profile) release(version uint64) {
+	for _, held := range p.unnamed[version] {
+		p.attribute(held.place, held.counts)
+		p.held -= len(held.counts)
+	}
+	delete(p.unnamed, version)
+}
+
+// attribute adds counts to their functions. One block may run through several.
+func (p *Profile) attribute(place event.Place, counts []event.Count) {
+	key := fileKey{content: place.Content}
+	if naming := p.tables.get(place.Version); naming != nil {
+		key.table = naming.Table
+	}
+	functions, byIndex := p.directory.of(key), map[int]uint64{}
+	for _, rest := range counts {
+		for rest.Starts != 0 {
+			index, last := functions.at(rest.Offset + 2*uint64(bits.TrailingZeros64(rest.Starts)))
+			inside := rest
+			inside.Starts &= 2<<((last-rest.Offset)/2) - 1
+			byIndex[index] += inside.Instructions()
+			rest.Starts &^= inside.Starts
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
+		at := site{program: path.Base(place.Program), file: place.Path}
+		if index != noFunction {
+			at.symbol, at.source = string(functions.symbols.Name(functions.list[index])), functions.source(index)
+		}
 		if _, known := p.sites[at]; !known && (len(p.sites) >= mostSites || p.siteBytes >= mostSiteBytes) {
-			at = site{others, others, others}
+			at = site{program: others, symbol: others}
 		} else if !known {
-			p.siteBytes += len(place.Program) + len(at.file) + len(at.symbol)
+			p.siteBytes += len(place.Program) + len(at.file) + len(at.symbol) + len(at.source)
 		}
-		p.sites[at] += sample.Weight
+		p.sites[at] += byIndex[index]
+		p.total += byIndex[index]
 	}
 }
 
-// function is what people call it.
-func (s site) function() string {
-	const longest = 12 // as a power of two: a hostile name could grow without end
-	switch {
-	case s.symbol != "":
-		return demangle.Filter(s.symbol, demangle.NoParams, demangle.NoTemplateParams, demangle.MaxLength(longest))
-	case s.file != "":
-		return "(no symbol, in " + path.Base(s.file) + ")"
+// finish makes the sites add up to the instructions of a job that has ended. It may be called again.
+func (p *Profile) finish(instructions uint64) {
+	for version := range p.unnamed {
+		p.release(version)
 	}
-	return "(generated code)"
-}
-
-// Describe adds the mix and the functions to a report that has its Counters.
-func (p *Profile) Describe(r *Report) {
-	classes, extensions, functions := map[Share]uint64{}, map[Share]uint64{}, map[Share]uint64{}
-	for in, count := range p.mix {
-		classes[Share{Name: in.Op.Class()}] += count
-		extensions[Share{Name: in.Op.Extension(int(in.Length))}] += count
+	if p.total < instructions {
+		p.sites[site{program: notReceived, symbol: notReceived}] = instructions - p.total
+		p.total = instructions
 	}
-	for at, weight := range p.sites {
-		function := Share{Name: at.function()}
-		if at.symbol != "" && at.file != "" {
-			function.File = path.Base(at.file)
-		}
-		functions[function] += weight
-	}
-	total := r.Counters.Instructions
-	r.Classes, r.Extensions, r.Functions = shares(classes, total), shares(extensions, total), shares(functions, total)
-	r.Functions = r.Functions[:min(len(r.Functions), mostFunctions)]
-}
-
-// shares divides a total by weights, greatest first.
-func shares(weights map[Share]uint64, total uint64) (list []Share) {
-	scale := scaleTo(weights, total)
-	for share, weight := range weights {
-		share.Instructions = scale(weight)
-		list = append(list, share)
-	}
-	slices.SortFunc(list, func(a, b Share) int {
-		return cmp.Or(cmp.Compare(b.Instructions, a.Instructions), cmp.Compare(a.Name, b.Name), cmp.Compare(a.File, b.File))
-	})
-	return list
-}
-
-// scaleTo makes weights add up to the count of instructions, which is exact.
-func scaleTo[K comparable](weights map[K]uint64, total uint64) func(uint64) uint64 {
-	sum := 0.0
-	for _, weight := range weights {
-		sum += float64(weight)
-	}
-	return func(weight uint64) uint64 { return uint64(float64(weight)/sum*float64(total) + 0.5) }
 }
 
 // Write writes the profile for `go tool pprof`, of a job with so many instructions. Each function's caller is its program.
@@ -134,17 +146,37 @@ func (p *Profile) Write(w io.Writer, instructions uint64) error {
 		}
 		return locations[f]
 	}
-	scale := scaleTo(p.sites, instructions)
-	for _, at := range slices.SortedFunc(maps.Keys(p.sites), compareSites) {
-		function := locate(profile.Function{Name: Printable(at.function()), SystemName: Printable(at.symbol), Filename: Printable(at.file)})
+	p.finish(instructions)
+	sites := slices.SortedFunc(maps.Keys(p.sites), compareSites)
+	for i, name := range distinctNames(sites) {
+		at := sites[i]
+		function := locate(profile.Function{Name: Printable(name), SystemName: Printable(at.symbol), Filename: Printable(at.file)})
 		out.Sample = append(out.Sample, &profile.Sample{
 			Location: []*profile.Location{function, locate(profile.Function{Name: "[" + Printable(at.program) + "]"})},
-			Value:    []int64{int64(scale(p.sites[at]))}, Label: map[string][]string{"program": {Printable(at.program)}},
+			Value:    []int64{int64(p.sites[at])}, Label: map[string][]string{"program": {Printable(at.program)}},
 		})
 	}
 	return out.Write(w)
 }
 
+// distinctNames names the function of each site. pprof adds up functions of one name, so each has as much as tells it from the others.
+func distinctNames(sites []site) (names []string) {
+	var functions []Share
+	var files namesakes[string, string]
+	for _, at := range sites {
+		functions = append(functions, at.share())
+		files.note(at.symbol, at.file)
+	}
+	overloaded := overloads(functions)
+	for i, f := range functions {
+		if !files.several[sites[i].symbol] {
+			f.File = ""
+		}
+		names = append(names, f.fullName(overloaded[f.Name]))
+	}
+	return names
+}
+
 func compareSites(a, b site) int {
-	return cmp.Or(cmp.Compare(a.program, b.program), cmp.Compare(a.file, b.file), cmp.Compare(a.symbol, b.symbol))
+	return cmp.Or(cmp.Compare(a.program, b.program), cmp.Compare(a.file, b.file), cmp.Compare(a.symbol, b.symbol), cmp.Compare(a.source, b.source))
 }

@@ -32,7 +32,7 @@ type Report struct {
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
 	Cores []Use `json:"cores"`
-	// Programs took most time, Calls held threads up longest, and Pages were waited for most often.
+	// Programs are in the order of their time, Calls held threads up longest, and Pages were waited for most often.
 	Programs []Program `json:"programs"`
 	Calls    []Call    `json:"calls"`
 	Pages    []Page    `json:"pages"`
@@ -40,6 +40,10 @@ type Report struct {
 	Classes    []Share `json:"instruction_classes"`
 	Extensions []Share `json:"extensions"`
 	Functions  []Share `json:"functions"`
+	// UnlistedFunction is the most instructions that a function which is not in Functions can have.
+	UnlistedFunction uint64 `json:"unlisted_function_instructions,omitempty"`
+	// Exact says that those three were counted. Release 0.1.0 estimated them from samples.
+	Exact bool `json:"exact_counts"`
 }
 
 // Use tells how much of some equal cores the job used. An instruction is a cycle.
@@ -84,8 +88,8 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
 	r := Report{
 		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.AsRun / 1e9, LatencySeconds: float64(m.chip.MessageLatency()) / 1e9, Unsound: m.Unsound,
-		Calls:    worst(u.calls, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) }),
-		Programs: worst(u.programs, func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) }),
+		Calls:    worst(u.calls, mostRows, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) }),
+		Programs: worst(u.programs, len(u.programs), func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) }),
 	}
 	r.Programs = slices.DeleteFunc(r.Programs, func(p Program) bool { return p.Seconds == 0 })
 	for _, t := range m.chip.Cores {
@@ -101,7 +105,7 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 		}
 		r.Types = append(r.Types, all)
 	}
-	for _, p := range worst(u.pages, lessWanted) {
+	for _, p := range worst(u.pages, mostRows, lessWanted) {
 		p.Kernels, p.Symbol = len(p.kernels), Describe(p.wanted, p.files, read)
 		r.Pages = append(r.Pages, p.Page)
 	}
@@ -116,10 +120,10 @@ func entry[K comparable, V any](m map[K]*V, key K, first V) *V {
 	return m[key]
 }
 
-// worst returns the greatest values, greatest first.
-func worst[K comparable, V any](m map[K]*V, compare func(a, b *V) int) (list []V) {
+// worst returns so many of the greatest values, greatest first.
+func worst[K comparable, V any](m map[K]*V, most int, compare func(a, b *V) int) (list []V) {
 	sorted := slices.SortedFunc(maps.Values(m), func(a, b *V) int { return compare(b, a) })
-	for _, v := range sorted[:min(len(sorted), mostRows)] {
+	for _, v := range sorted[:min(len(sorted), most)] {
 		list = append(list, *v)
 	}
 	return list

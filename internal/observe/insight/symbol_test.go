@@ -60,14 +60,14 @@ func TestAProfileHoldsLittleOfLongNames(t *testing.T) {
 	file := oddProgram(200, 1<<20)
 	p, batch := NewProfile(func(image.Hash) []byte { return file }), event.Batch{Places: []event.Place{{Content: image.Hash{1}}}}
 	for i := range uint64(200) {
-		batch.Samples = append(batch.Samples, event.Sample{Offset: functionsAt + 4*i, Weight: 1})
+		batch.Counts = append(batch.Counts, event.Count{Offset: functionsAt + 4*i, Starts: 1, Times: 1})
 	}
 	if used := allocatedBy(func() { p.Add(batch) }); used > 20<<20 {
 		t.Errorf("it took %d bytes", used)
 	}
 	for at := range p.sites {
 		if !strings.HasPrefix(at.symbol, "fff") {
-			t.Errorf("a sample is in %q", at.symbol)
+			t.Errorf("a count is in %q", at.symbol)
 		}
 	}
 }

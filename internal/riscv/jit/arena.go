@@ -40,8 +40,8 @@ func (*engine) NewArena(vlen int) riscv.Arena {
 }
 
 // Translate implements riscv.Arena.
-func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *riscv.Halfwords) riscv.Code {
-	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, vectorSize: a.vectorSize}
+func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *riscv.Halfwords, counts bool) riscv.Code {
+	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, vectorSize: a.vectorSize, counts: counts}
 	draft, err := translate(src, a.room, a.emitters[:])
 	if err != nil {
 		return untranslated

@@ -21,7 +21,7 @@ func TestArenasKeepToTheLimit(t *testing.T) {
 	for _, most := range []int{limit, leastArena} {
 		a := e.NewArena(0).(*arena)
 		defer a.Close()
-		for a.Translate(&page, 0x10000, &entries) != nil && a.used > 0 {
+		for a.Translate(&page, 0x10000, &entries, false) != nil && a.used > 0 {
 		}
 		if a.used < most*3/4 || a.used > most*5/4 {
 			t.Errorf("an arena that may have %d bytes is full with %d", most, a.used)

@@ -20,6 +20,57 @@ type machine struct {
 	frames    []*riscv.Frame
 }
 
+// observed is what Count told of one run, without the repeats that it may make.
+type observed struct {
+	blocks       []countedBlock // in the order of their first runs
+	times        map[countedBlock]uint64
+	instructions uint64
+	pages        map[uint64]touchedPage
+}
+
+type countedBlock struct {
+	start, instructions uint64
+	firstBytes          [2]byte
+}
+
+type touchedPage struct {
+	first   uint64
+	written bool
+}
+
+// run counts blocks if it profiles, and then may watch pages too.
+func (m *machine) run(budget uint64, profiles, watches bool) (executed uint64, trap riscv.Trap, seen observed) {
+	if !profiles {
+		executed, trap = m.Core.RunWithVectors(m.View, &m.registers, m.vectors, budget)
+		return executed, trap, observed{instructions: executed}
+	}
+	seen.times, seen.pages = map[countedBlock]uint64{}, map[uint64]touchedPage{}
+	observer := riscv.Observer{Executed: func(blocks []riscv.Block) {
+		for _, b := range blocks {
+			page, _ := m.Resolve(b.Start, riscv.Execute)
+			key := countedBlock{b.Start, b.Instructions, [2]byte(page.Bytes[b.Start%riscv.PageSize:])}
+			if seen.times[key] == 0 {
+				seen.blocks = append(seen.blocks, key)
+			}
+			seen.times[key] += b.Times
+			seen.instructions += b.Times * b.Instructions
+		}
+	}}
+	if watches {
+		m.View.ForgetTouches()
+		observer.Touched = func(addr uint64, access riscv.Access) {
+			page, known := seen.pages[addr/riscv.PageSize]
+			if !known {
+				page.first = addr
+			}
+			page.written = page.written || access == riscv.Write
+			seen.pages[addr/riscv.PageSize] = page
+		}
+	}
+	executed, trap = m.Core.Count(m.View, &m.registers, m.vectors, budget, observer)
+	return executed, trap, seen
+}
+
 // The ways in which a program is mapped.
 const (
 	movableText = iota
@@ -41,6 +92,9 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 		}
 	} else if text := m.MapText(at, code); engine != nil {
 		text.VLEN = extensions.VLEN()
+		if rig, ok := engine.(*countingEngine); ok {
+			text.Counts = rig.profiles
+		}
 		translateNow(engine, text, samples)
 	}
 	return m
@@ -161,11 +215,15 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 		}
 		from, budget := want.registers, 1+r.Uint64N(1<<r.IntN(11))
 		got.registers, got.vectors = from, want.vectors.Clone()
-		wantCount, wantTrap := want.Core.RunWithVectors(want.View, &want.registers, want.vectors, budget)
-		gotCount, gotTrap := got.Core.RunWithVectors(got.View, &got.registers, got.vectors, budget)
+		profiles := engine.profiles && step%1000 < 990 // a space also changes between the two kinds of code
+		wantCount, wantTrap, wantSeen := want.run(budget, profiles, !windowed)
+		gotCount, gotTrap, gotSeen := got.run(budget, profiles, !windowed)
 		if gotCount != wantCount || gotTrap != wantTrap || got.registers != want.registers {
 			t.Fatalf("seed %d, step %d, budget %d from %x\ninterpreter: %d, %+v, %x\ntranslator:  %d, %+v, %x",
 				seed, step, budget, from, wantCount, wantTrap, want.registers, gotCount, gotTrap, got.registers)
+		}
+		if gotSeen.instructions != gotCount || !reflect.DeepEqual(gotSeen, wantSeen) {
+			t.Fatalf("seed %d, step %d, %d instructions from %x\ninterpreter: %v\ntranslator:  %v", seed, step, gotCount, from.PC, wantSeen, gotSeen)
 		}
 		if !reflect.DeepEqual(got.vectors, want.vectors) {
 			t.Fatalf("seed %d, step %d, budget %d from %x\ninterpreter: %x\ntranslator:  %x", seed, step, budget, from, want.vectors, got.vectors)
@@ -198,6 +256,20 @@ func TestAgreesWithInterpreter(t *testing.T) {
 		if engine.instructions < runs*5000 || windowed && engine.faults < runs*100 || engine.copies < runs/16 || engine.swapped < runs*10 {
 			t.Errorf("only %d instructions ran as generated code, with %d faults, %d copies and %d exits from zones",
 				engine.instructions, engine.faults, engine.copies, engine.swapped)
+		}
+	})
+}
+
+func TestCountsAgreeWithInterpreter(t *testing.T) {
+	withAndWithoutWindow(t, func(t *testing.T, windowed bool) {
+		engine, runs := newEngine(t, ""), int64(0)
+		engine.profiles = true
+		for seed := range seeds.Each(45) {
+			compare(t, engine, seed, windowed)
+			runs++
+		}
+		if engine.instructions < runs*5000 {
+			t.Errorf("only %d instructions ran as generated code", engine.instructions)
 		}
 	})
 }

@@ -17,6 +17,7 @@
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
 //   - bounds.go finds those that need no test against the window.
 //   - emit*.go write the host's instructions, with the rare paths out of line; x86.go encodes them.
+//   - count.go has the code of a profiled thread count its blocks.
 //   - shorten.go gives the near jumps of traces their short form.
 //   - unit.go runs those steps in parallel, and links the pieces.
 //   - overlay.go spares a text that has been translated before all but its traces.

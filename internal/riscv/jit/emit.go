@@ -204,6 +204,9 @@ func (e *emitter) emitNode(n *node, index int) {
 	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}
+	if e.counts && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
+		e.endBlock(n)
+	}
 	switch op := n.Op; {
 	case op.IsLoad() || op.IsStore():
 		e.access(n, index)

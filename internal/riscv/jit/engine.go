@@ -43,6 +43,7 @@ type fileKey struct {
 	Start        uint64 // 0 for code that runs at any address
 	Variant      int64
 	Direct       bool
+	Counts       bool
 	VectorSize   int64
 }
 
@@ -104,7 +105,7 @@ func (s swaps) apply(state *riscv.State) {
 
 // File implements riscv.Engine.
 func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
-	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct}
+	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct, Counts: text.Counts}
 	key.VectorSize = int64(vectorSize(text.VLEN))
 	fixed := linkedToAnAddress(text.Content)
 	if fixed {

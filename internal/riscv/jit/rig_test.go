@@ -15,6 +15,7 @@ type countingEngine struct {
 	window                                uint64 // at the latest entry
 	convention                            int    // likewise
 	crossings                             int64
+	profiles                              bool // random programs are to have their blocks counted
 	wantsSecond                           bool // random programs are to have the second convention
 }
 
@@ -39,7 +40,9 @@ func (e *countingEngine) Keep(pages []*[riscv.PageSize]byte) *riscv.Text {
 	text := e.Engine.Keep(pages)
 	if text != nil {
 		e.copies++
-		translateNow(e, text, nil)
+		variant := *text
+		variant.Counts = e.profiles
+		translateNow(e, &variant, nil)
 	}
 	return text
 }

@@ -21,6 +21,7 @@ type routines struct {
 	translate  [2][4]int
 	readFlags  int // brings FCSR up to date with the host's flags
 	clearFlags int // does clearHostFlags
+	endBlock   int // only in code that counts blocks
 	patterns   int // the constant vectors
 }
 
@@ -108,6 +109,9 @@ func (a *assembler) writeRoutines(src *source, convention int) (r routines) {
 		}
 	}
 	r.readFlags, r.clearFlags = a.flagRoutines()
+	if src.counts {
+		r.endBlock = a.endBlockRoutine()
+	}
 	r.patterns = a.patterns()
 	return r
 }

@@ -14,6 +14,7 @@ type source struct {
 	slot   int    // where its address is found at run time, or NoSlot
 	start  uint64 // its address, if it has no slot
 	direct bool   // loads and stores use a window
+	counts bool   // jumps count blocks
 	// vectorSize is the bytes in a vector register.
 	vectorSize int
 	// sections are the parts of text that are worth scanning, in order. Like entries they are only a
@@ -58,7 +59,7 @@ func linkedToAnAddress(content []byte) bool {
 func textSource(t *riscv.Text, slot int, direct bool) *source {
 	text := t.Content[min(t.Offset, uint64(len(t.Content))):]
 	size := min(uint64(len(text)), t.End-t.Start, maxText-riscv.PageSize) &^ 1
-	s := &source{text: text[:size], slot: slot, start: t.Start, direct: direct, vectorSize: vectorSize(t.VLEN)}
+	s := &source{text: text[:size], slot: slot, start: t.Start, direct: direct, counts: t.Counts, vectorSize: vectorSize(t.VLEN)}
 	end := uint64(0)
 	for _, h := range sectionHeaders(t.Content) {
 		start := h.Off - t.Offset
