@@ -1,6 +1,7 @@
 package test
 
 import (
+	"maps"
 	"math"
 	"os"
 	"regexp"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/google/pprof/profile"
 
 	"rookery/internal/observe/insight"
 )
@@ -28,6 +31,67 @@ func TestProfileAndMix(t *testing.T) {
 	}
 	if top := onHost(t, dir, "go tool pprof -top -tagfocus program=x profile"); !regexp.MustCompile(`(?s)Type: instructions.*% +leaf\n.*% +loads\n`).MatchString(top) {
 		t.Errorf("pprof says\n%s", top)
+	}
+}
+
+func TestEveryFunctionIsCountedExactly(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, ".", crossCompiler+" -O2 -shared -fPIC -DENTRY=in_library testdata/counted_twin.c -o "+dir+"/libtwin.so")
+	onHost(t, ".", crossCompiler+" -O2 -pthread -DENTRY=in_program testdata/counted.c testdata/counted_twin.c -L"+dir+" -ltwin -o "+dir+"/counted")
+	loop := func(rounds uint64) uint64 { return 2*rounds + 1 }
+	want := []insight.Share{
+		{Name: "tiny", File: "counted", Instructions: 30_000},
+		{Name: "falls_through", File: "counted", Instructions: 2 * 30_000},
+		{Name: "fallen_into", File: "counted", Instructions: 2 * 30_000},
+		{Name: "moves", File: "counted", Instructions: 8 * loop(1_000_000)},
+		{Name: "twin", File: "counted", Source: "counted.c", Instructions: loop(100)},
+		{Name: "twin", File: "counted", Source: "counted_twin.c", Instructions: loop(200)},
+		{Name: "twin", File: "libtwin.so", Instructions: loop(300)},
+		{Name: "faults", File: "counted", Instructions: 4*500 + 2},
+		{Name: "forked", File: "counted", Instructions: 4 * loop(50)},
+		{Name: "execed", File: "counted", Instructions: 3 * loop(7)},
+		{Name: "crashes", File: "counted", Instructions: 3},
+		{Name: "threaded", File: "counted", Instructions: 2 * loop(1_500_000)},
+		{Name: "(generated code)", Instructions: 10 * (3*100_000 + 1)},
+		{Name: "floating-point divide or root", Instructions: 5 * 100_000},
+	}
+	for name, script := range map[string]string{
+		"brought": "LD_LIBRARY_PATH=. ./counted",
+		"written": "cat counted >/tmp/counted; cat libtwin.so >/tmp/libtwin.so; cd /tmp; chmod +x counted; LD_LIBRARY_PATH=. ./counted && rm counted libtwin.so",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out := t.TempDir()
+			begin(t, runInImage(t, "--dir", dir, "--report", out+"/report.json", "--profile", out+"/profile", "sh", "-c", script)).ends(0)
+			r := must(insight.ParseReport(must(os.ReadFile(out + "/report.json"))(t)))(t)
+			all := slices.Concat(r.Functions, r.Classes)
+			for _, share := range want {
+				if !slices.Contains(all, share) {
+					t.Errorf("want %+v, got %+v", share, slices.DeleteFunc(slices.Clone(all), func(s insight.Share) bool { return s.Name != share.Name }))
+				}
+			}
+			for _, list := range [][]insight.Share{r.Functions, r.Classes, r.Extensions} {
+				var sum uint64
+				for _, share := range list {
+					if share.Name != "(not received)" {
+						sum += share.Instructions
+					}
+				}
+				if sum != r.Counters.Instructions {
+					t.Errorf("the list that begins with %v has %d instructions, and the job %d", list[0], sum, r.Counters.Instructions)
+				}
+			}
+			twins := map[string]int64{}
+			for _, sample := range must(profile.ParseData(must(os.ReadFile(out + "/profile"))(t)))(t).Sample {
+				if f := sample.Location[0].Line[0].Function; f.SystemName == "twin" {
+					twins[f.Name] += sample.Value[0]
+				}
+			}
+			if !slices.Equal(slices.Sorted(maps.Values(twins)), []int64{201, 401, 601}) {
+				t.Errorf("the profile has %v", twins)
+			}
+		})
 	}
 }
 
