@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"math/bits"
 
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/vm"
@@ -18,7 +19,9 @@ type blockCounts struct {
 	code   []byte
 
 	placeIndex map[event.Place]uint32 `codec:"-"`
-	blockIndex map[blockKey]uint32    `codec:"-"` // the last of blocks with that key
+	// slots is a hash table with linear probing, at most half full. Each has an index of blocks plus one, or zero. It finds
+	// the last block of each key. A map took half of a compiler's time.
+	slots []uint32 `codec:"-"`
 }
 
 type blockKey struct {
@@ -43,10 +46,13 @@ func (c *blockCounts) isFull() bool {
 	return len(c.blocks) >= mostBlocks || len(c.places) >= mostPlaces || len(c.code) >= mostCodeBytes
 }
 
-// number returns the index of a place. It must come before add.
+// number returns the index of a place.
 func (c *blockCounts) number(place event.Place) uint32 {
 	if c.placeIndex == nil {
-		c.buildIndexes()
+		c.placeIndex = map[event.Place]uint32{}
+		for i, known := range c.places {
+			c.placeIndex[known] = uint32(i)
+		}
 	}
 	index, known := c.placeIndex[place]
 	if !known {
@@ -56,22 +62,34 @@ func (c *blockCounts) number(place event.Place) uint32 {
 	return index
 }
 
-func (c *blockCounts) buildIndexes() {
-	c.placeIndex, c.blockIndex = map[event.Place]uint32{}, map[blockKey]uint32{}
-	for i, place := range c.places {
-		c.placeIndex[place] = uint32(i)
+// slot returns the one that has a key, or else the empty one where that belongs.
+func (c *blockCounts) slot(key blockKey) *uint32 {
+	const scatter = 0x9e3779b97f4a7c15
+	hash := (key.offset ^ uint64(key.place)<<40 + uint64(key.instructions)<<27) * scatter
+	for i := hash >> (bits.LeadingZeros64(uint64(len(c.slots))) + 1); ; i++ {
+		slot := &c.slots[i&uint64(len(c.slots)-1)]
+		if *slot == 0 || c.blocks[*slot-1].blockKey == key {
+			return slot
+		}
 	}
+}
+
+// growSlots builds the table anew, with room for more blocks.
+func (c *blockCounts) growSlots() {
+	c.slots = make([]uint32, 2<<bits.Len(uint(len(c.blocks)+128)))
 	for i, b := range c.blocks {
-		c.blockIndex[b.blockKey] = uint32(i)
+		*c.slot(b.blockKey) = uint32(i + 1)
 	}
 }
 
 // add counts the part of a block that lies in the region where it begins, and returns the rest.
 func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block) (rest riscv.Block) {
 	key := blockKey{region.Offset + b.Start - region.Start, region.place, uint32(b.Instructions)}
-	index, known := c.blockIndex[key]
-	if known {
-		old := &c.blocks[index]
+	if 2*len(c.blocks) >= len(c.slots) {
+		c.growSlots()
+	}
+	if found := *c.slot(key); found != 0 {
+		old := &c.blocks[found-1]
 		code := c.code[old.codeStart:old.codeEnd]
 		if b.Start+uint64(len(code)) <= region.End && (region.Immutable || holdsCode(space, b.Start, code)) {
 			old.times += b.Times
@@ -92,7 +110,7 @@ func (c *blockCounts) add(space *vm.Space, region *codeRegion, b riscv.Block) (r
 		}
 	}
 	key.instructions -= uint32(b.Instructions)
-	c.blockIndex[key] = uint32(len(c.blocks))
+	*c.slot(key) = uint32(len(c.blocks) + 1)
 	c.blocks = append(c.blocks, countedBlock{key, b.Times, uint32(start), uint32(len(c.code))})
 	return b
 }
