@@ -96,7 +96,7 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 		return err
 	case f.cmd.Flags().Changed("kernels") && f.kernels != c.Kernels():
 		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
-	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace || d.MessageLatency() != c.MessageLatency()):
+	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace || d.MessageLatency() != c.MessageLatency() || d.ModelCosts() != c.ModelCosts()):
 		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
 	case len(d.Hosts) > 0 && len(c.Hosts) == 0:
 		return fmt.Errorf("the chip in %s is on this machine alone, and %s names hosts", c.State, f.file)

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/riscv"
 )
 
 // An observation is the event of a trap of an observed thread, while the trap lasts.
@@ -93,6 +94,9 @@ func (o *observation) after(t *proc.Thread, result uint64, failure error) error 
 		}
 		o.Files[0] = file
 	}
+	if failure == nil && o.Name() == "munmap" {
+		t.NoteUnmapping(o.Args[0], o.Args[1])
+	}
 	errno, _ := failure.(abi.Errno)
 	o.Result, o.Errno, o.Crossed = result, uint16(errno), t.Task.Crossed
 	t.Record(o.Event)
@@ -108,8 +112,9 @@ func (o *observation) pair(t *proc.Thread, addr uint64) (text string, err error)
 }
 
 // resolved records a fault if it took another kernel.
-func (o *observation) resolved(t *proc.Thread, addr uint64) {
+func (o *observation) resolved(t *proc.Thread, addr uint64, access riscv.Access) {
 	if t.Task.Crossed {
+		t.NoteFetch(addr, access)
 		t.Record(event.Event{Kind: event.Fault, Began: o.Began, Waited: true, Crossed: true, Args: [6]uint64{addr}})
 	}
 }

@@ -16,11 +16,11 @@ import (
 // An observer is the client of a job that is profiled, and in lockstep.
 type observer struct {
 	*sim.Client
-	withholds                bool // its receipts
-	events, bytes            int
-	profiled, mixed, counted uint64 // instructions
-	output                   string
-	done                     bool
+	withholds                 bool // its receipts
+	events, bytes, footprints int
+	profiled, mixed, counted  uint64 // instructions
+	output                    string
+	done                      bool
 }
 
 func observe(chip *sim.Chip, arg string) (*observer, error) {
@@ -39,6 +39,9 @@ func (o *observer) read() bool {
 		switch m, _ := codec.Decode(payload); m := m.(type) {
 		case event.Batch:
 			o.events, o.bytes = o.events+len(m.Events), o.bytes+len(payload)
+			for _, e := range m.Events {
+				o.footprints += len(e.Footprints)
+			}
 			for _, count := range m.Counts {
 				o.profiled += count.Instructions()
 			}
@@ -89,6 +92,33 @@ func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 			return fmt.Errorf("the profile has %d instructions and the mix %d, of %d, and the guest said %q", o.profiled, o.mixed, o.counted, o.output)
 		}
 		return chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) })
+	})
+}
+
+func TestCountsAndFootprintsSurviveFaultsAndReloads(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/sharers.c")
+	fewSeeds(t, 4, func(seed uint64) error {
+		var chip *sim.Chip
+		if seed%2 == 0 {
+			chip = sim.New(sim.Options{Kernels: 3, Seed: seed, Factory: guest.factory(3, 0)})
+		} else {
+			chip = guest.reloadingChip(guest.config(3, 0), seed)
+		}
+		defer chip.Close()
+		o, err := observe(chip, fmt.Sprint(seed))
+		if err != nil {
+			return err
+		}
+		if seed%2 == 0 {
+			chip.Chaos(time.Second)
+		}
+		err = chip.RunUntil(o.read)
+		if err == nil && (o.output != "ok\n" || o.profiled != o.counted || o.mixed != o.counted || o.footprints < 3) {
+			err = fmt.Errorf("of %d instructions the profile has %d and the mix %d, with %d footprints, and the guest said %q",
+				o.counted, o.profiled, o.mixed, o.footprints, o.output)
+		}
+		return err
 	})
 }
 

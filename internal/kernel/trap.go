@@ -296,7 +296,7 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	case nil:
 		t.CountFault()
 		if tr.observation != nil {
-			tr.observation.resolved(t, addr)
+			tr.observation.resolved(t, addr, tr.fault.Access)
 		}
 	case vm.ErrUnmapped:
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))

@@ -67,8 +67,12 @@ func Parse(text string) (d Description, err error) {
 		Durability *string
 		Cores      []struct{ VLEN *int }
 	}
+	d.Costs = new(defaultCosts) // the file may give only some
 	if err := decodeStrictly(text, &d, &given); err != nil {
 		return d, err
+	}
+	if *d.Costs == defaultCosts {
+		d.Costs = nil
 	}
 	if given.Durability != nil {
 		if d.Durability, err = ParseDurability(*given.Durability); err != nil {
@@ -90,6 +94,7 @@ func (d Description) checkFile() (err error) {
 	if d.LeastMoves > MaxLeastMoves {
 		return fmt.Errorf("least_moves is %d, and must be from 0 to %d", d.LeastMoves, MaxLeastMoves)
 	}
+	err = d.ModelCosts().check()
 	for _, c := range d.Cores {
 		err = cmp.Or(err, checkName("type of a core", c.Type))
 	}

@@ -54,6 +54,10 @@ func TestNoValueOfAChipFileIsTakenForAnother(t *testing.T) {
 	t.Parallel()
 	const host = twoCores + "[[hosts]]\nname = 'h'\n"
 	for _, c := range [][2]string{
+		{"[costs]\ncall_cycles = -1\n" + twoCores, "costs.call_cycles is -1"},
+		{"[costs]\nfork_cycles = 1.5\n" + twoCores, "fork_cycles"},
+		{"[costs]\ncall = 1\n" + twoCores, "unknown key"},
+		{"[costs]\npage_transfer = 5\n" + twoCores, "with a unit"},
 		{"latency = 2\n" + twoCores, "with a unit"},
 		{"latency = '0ns'\n" + twoCores, "at least 1ns"},
 		{"latency = '0.5ns'\n" + twoCores, "whole number of ns"},
@@ -91,5 +95,15 @@ func TestNoValueOfAChipFileIsTakenForAnother(t *testing.T) {
 	}
 	if _, err := Load("/dev/zero"); err == nil || !strings.Contains(err.Error(), "limit of 1 MiB") {
 		t.Errorf("a file with no end gives %v", err)
+	}
+}
+
+func TestCostsThatAreNotGivenKeepTheirDefaults(t *testing.T) {
+	t.Parallel()
+	d, err := Parse("latency = '3us'\n[costs]\ncall_cycles = 0\n" + twoCores)
+	want := defaultCosts
+	want.CallCycles, want.PageTransfer = 0, Duration(6*time.Microsecond)
+	if err != nil || d.ModelCosts() != want {
+		t.Errorf("got %+v, %v", d.ModelCosts(), err)
 	}
 }

@@ -32,8 +32,10 @@ type Description struct {
 	// journal/hot-pages.md and journal/audit.md.
 	LeastMoves int `toml:"least_moves" json:"least_moves"`
 	// Latency is how long a message between cores takes in a report's model. Zero is the default.
-	Latency Duration   `toml:"latency,omitzero" json:"latency"`
-	Cores   []CoreType `toml:"cores" json:"cores"`
+	Latency Duration `toml:"latency,omitzero" json:"latency"`
+	// Costs are the rest of that model's. Nil stands for the defaults.
+	Costs *Costs     `toml:"costs,omitempty" json:"costs,omitempty"`
+	Cores []CoreType `toml:"cores" json:"cores"`
 	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
 	LostAfter Duration `toml:"lost_after,omitzero" json:"lost_after,omitempty"`
 	Hosts     []Host   `toml:"hosts" json:"hosts"`
@@ -118,7 +120,7 @@ func sameNames(a, b []Host) bool {
 
 func (d Description) sameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
-		slices.Equal(d.Cores, other.Cores)
+		d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
 }
 
 // Core returns the type of core id.

@@ -56,6 +56,16 @@ type Event struct {
 	Waited, Crossed bool
 	// Allowed is where the thread may run from now on.
 	Allowed Kernels
+	// Faults counts the thread's page faults since its last event.
+	Faults uint64
+	// HandOffs counts the pages that it has taken over since then from other threads on its kernel, and Footprints are those that
+	// it has finished. Only a job in lockstep has either.
+	HandOffs   uint64
+	Footprints []Footprint
+	// Program is the path of the file that an exec has started, in a job in lockstep. For a script it is the interpreter.
+	Program string
+	// MadeThread is set for a clone whose child shares the caller's memory for good.
+	MadeThread bool
 
 	Number uint64
 	Args   [6]uint64

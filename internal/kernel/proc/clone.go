@@ -119,6 +119,7 @@ func (c *Clone) makeChild(t *Thread) (PID, error) {
 		}
 		c.tid = k.newPID()
 		n.Ticks += cloneTicks
+		t.noteClone(c.Flags)
 	}
 	if !c.made {
 		create := c.process

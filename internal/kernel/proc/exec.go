@@ -182,6 +182,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
 	t.VectorControl = t.VectorControl.afterExec()
 	t.Profiler.exec(e.loaded.exe)
+	t.Stride.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
 	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
 		t.Plans.Trial = TrialDue

@@ -46,6 +46,11 @@ type Stride struct {
 	until uint64 // Ticks
 	// stoppedIn is the round of its kernel's in which it was last counted as waiting for the next.
 	stoppedIn uint64
+	sharing   sharing
+	// faults is how many of the thread's page faults its events have told.
+	faults uint64
+	// started is the program of an exec that no event has told yet.
+	started string
 }
 
 // inherit leaves a child what its parent has left, or a chain of short processes would take no time at all.
@@ -53,7 +58,7 @@ func (s *Stride) inherit(ticks uint64) *Stride {
 	if s == nil {
 		return nil
 	}
-	return &Stride{round: s.round, until: s.until - min(s.until, ticks)}
+	return &Stride{round: s.round, until: s.until - min(s.until, ticks), sharing: s.sharing.inherit()}
 }
 
 // standing is what a kernel has told the anchor in this round.
@@ -115,7 +120,7 @@ func (t *Thread) strideLeft() uint64 {
 		return math.MaxUint64
 	}
 	if s.round < r.Number {
-		*s = Stride{round: r.Number, until: t.Ticks + r.Quantum}
+		s.round, s.until, s.stoppedIn = r.Number, t.Ticks+r.Quantum, 0
 	}
 	return s.until - min(s.until, t.Ticks)
 }

@@ -19,7 +19,7 @@ const (
 	diaryTime   = 20 * node.Millisecond
 	// A guest decides how long the texts and tables are. Each bytesOfAnEvent of them count as one more event, which
 	// keeps a batch within one message, and bounds what waits for a receipt.
-	bytesOfAnEvent = 512
+	bytesOfAnEvent, bytesOfAFootprint = 512, 2048
 	// mostTables bounds how many tables of symbols it remembers having sent.
 	mostTables = 64
 	// mutableTime is how often the counts of code that can change are sent.
@@ -44,6 +44,8 @@ type diary struct {
 	immutableCode, mutableCode blockCounts
 	mutableDue                 int64
 
+	holders pageHolders
+
 	// unreceipted is how much has been sent since it last asked for a receipt, and owed how many it lacks.
 	unreceipted, owed int
 	heldUp            node.Queue
@@ -66,7 +68,14 @@ func (t *Thread) Record(e event.Event) {
 	e.Kernel, e.PID, e.TID, e.Instructions = uint16(n.ID), t.Process.PID, t.TID, t.Ticks
 	e.Began, e.Ended = cmp.Or(e.Began, n.Now()), n.Now()
 	e.Allowed = t.allowed(n)
+	if s := t.Stride; s != nil {
+		faults := max(t.charged.Faults+t.Mem.Faults, s.faults)
+		e.Faults, s.faults = faults-s.faults, faults
+		e.Program, s.started = s.started, ""
+		s.sharing.tell(&e)
+	}
 	d.batch.Events = append(d.batch.Events, e)
+	d.bytes += len(e.Program) + len(e.Footprints)*bytesOfAFootprint
 	for _, text := range e.Texts {
 		d.bytes += len(text)
 	}
@@ -82,16 +91,24 @@ func (t *Thread) RunObserved(budget uint64) (executed uint64, trap riscv.Trap) {
 		budget = min(budget, max(t.strideLeft(), 1))
 	}
 	core, view := t.Task.Node.Core, t.Process.Space.View()
-	if t.Profiler == nil {
+	touched := t.watchPages()
+	if s := t.Stride; s != nil && (touched != nil || s.sharing.footprints.inWindow) {
+		budget = min(budget, max(s.sharing.footprints.due, t.Ticks+1)-t.Ticks)
+	}
+	if t.Profiler == nil && touched == nil {
 		return core.RunWithVectors(view, &t.Registers, t.Vectors, budget)
 	}
-	return core.Count(view, &t.Registers, t.Vectors, budget, riscv.Observer{Executed: t.CountBlocks})
+	return core.Count(view, &t.Registers, t.Vectors, budget, riscv.Observer{Executed: t.CountBlocks, Touched: touched})
 }
 
-// RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum, since it may
+// RanObserved follows that, once the clock has moved on. It acts only at the end of a quantum or a window, since it may
 // be chance that the core has stopped anywhere else.
 func (t *Thread) RanObserved() {
-	if t.Stride != nil && t.strideLeft() == 0 {
+	if t.Stride == nil {
+		return
+	}
+	t.Stride.sharing.footprints.closeWindow(t.Ticks)
+	if t.strideLeft() == 0 {
 		t.Attention = true
 	}
 }
@@ -99,6 +116,7 @@ func (t *Thread) RanObserved() {
 // StoppedObserved follows that, if the thread has stopped where every execution does: at a trap, or for something that is due.
 func (t *Thread) StoppedObserved() {
 	n, d := t.Task.Node, t.diary()
+	d.holders.trim()
 	if d.immutableCode.isFull() {
 		d.sendCounts(n, &d.immutableCode)
 	}

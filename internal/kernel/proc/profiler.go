@@ -19,7 +19,7 @@ import (
 //
 // Invariant: the counts that have been sent, and those in the diary, add up to the Account's instructions.
 
-func init() { codec.Register(vm.ObjectID{}, node.Name{}) }
+func init() { codec.Register(vm.ObjectID{}) }
 
 // mostVersions bounds the files that can change whose versions a thread remembers.
 const mostVersions = 256
@@ -108,7 +108,7 @@ func (t *Thread) versionOf(object vm.ObjectID, pc uint64) uint64 {
 	if i := slices.IndexFunc(p.versions, func(f fileVersion) bool { return f.object == object }); i >= 0 {
 		return p.versions[i].version
 	}
-	file := fileVersion{object, xxh3.Hash(codec.Append(nil, t.Task.Node.NewName()))}
+	file := fileVersion{object, newToken(t.Task.Node)}
 	p.versions = append(p.versions[max(0, len(p.versions)+1-mostVersions):], file)
 	p.unnamed = append(p.unnamed, naming{fileVersion: file, pc: pc})
 	return file.version

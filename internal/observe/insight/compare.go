@@ -26,7 +26,7 @@ func WriteComparison(w io.Writer, a, b *Report) error {
 	return writeTables(w, []*table{
 		t, a.age("the first"), b.age("the second"), a.doubts("the first"), b.doubts("the second"),
 		changes("Time on cores, by program", "program", time, a.programTimes(), b.programTimes()),
-		changes("Instructions, by type of core", "type", instructions, a.typeCounts(), b.typeCounts()),
+		changes("Instructions, by type of core"+asPlaced, "type", instructions, a.typeCounts(), b.typeCounts()),
 		changes("Instructions, by class", "class", instructions, a.counts(a.Classes, byName), b.counts(b.Classes, byName)),
 		changes("Instructions, by extension", "extension", instructions, a.counts(a.Extensions, byName), b.counts(b.Extensions, byName)),
 		changes("Instructions, by function", "function", instructions, a.functionCounts(identify), b.functionCounts(identify)),
@@ -44,7 +44,7 @@ func (r *Report) age(which string) *table {
 }
 
 func ratio(first, second float64) string {
-	if first <= 0 {
+	if first <= 0 || math.IsNaN(second/first) {
 		return ""
 	}
 	return fmt.Sprintf("%.2f", second/first)
@@ -59,6 +59,8 @@ type column struct {
 	sampleWeight float64
 	// missed is how many instructions the report could not place. Any value may lack them.
 	missed float64
+	// noise is by how much any value may differ between runs of one job.
+	noise float64
 }
 
 // bounds returns the least and the most that a value can truly be.
@@ -70,7 +72,7 @@ func (c column) bounds(name Share) (least, most float64) {
 	}
 	// The number of samples is about Poisson. The second term is for what got few, or none.
 	const deviations = 4
-	margin := deviations * math.Sqrt(most*c.sampleWeight)
+	margin := c.noise + deviations*math.Sqrt(most*c.sampleWeight)
 	return max(least-margin, 0), most + margin + deviations*deviations*c.sampleWeight + c.missed
 }
 
@@ -123,9 +125,7 @@ func changes(title, heading string, format func(float64) string, first, second c
 		}
 		t.add(first.cell(name, format), second.cell(name, format), change, factor, name.label(overloaded[name.Name]))
 	}
-	if len(names) > mostRows {
-		t.add("", "", "", "", fmt.Sprintf("(and %s more)", Grouped(len(names)-mostRows)))
-	}
+	t.addMore(len(names) - mostRows)
 	return t
 }
 
@@ -192,6 +192,7 @@ func (r *Report) programTimes() column {
 	c := column{values: map[Share]float64{}}
 	for _, p := range r.Programs {
 		c.values[Share{Name: p.Name}] = p.Seconds
+		c.noise += p.Seconds / 1000 // placement moves some faults
 	}
 	if !r.Exact && len(r.Programs) == sampledPrograms {
 		c.unlisted = r.Programs[sampledPrograms-1].Seconds

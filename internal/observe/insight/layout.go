@@ -1,9 +1,11 @@
 package insight
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/event"
@@ -42,7 +44,8 @@ func (s *script) noteLayout(t *thread, e *event.Event) {
 		s.usage.countFault(l, e)
 	case e.Errno != 0:
 	case name == "execve" || name == "execveat":
-		*l = *s.newLayout(e.Texts[0])
+		*l, t.footprint = *s.newLayout(programName(e)), nil
+		l.files[0].Path = cmp.Or(e.Program, l.path)
 	case name == "openat":
 		l.opened[e.Result] = opened{e.Texts[0], e.Args[2]&abi.O_CREAT != 0}
 	case name == "close":
@@ -55,6 +58,15 @@ func (s *script) noteLayout(t *thread, e *event.Event) {
 	case name == "mmap" && e.Args[3]&abi.MAP_ANONYMOUS == 0 && e.Args[5] == 0 && l.opened[e.Args[4]].path != "":
 		l.files = append(lastOf(l.files, mostMapped), MappedFile{l.opened[e.Args[4]].path, e.Result, e.Args[1]})
 	}
+}
+
+// programName is what an exec's caller called the program, unless that was only a link in /proc or a descriptor.
+func programName(e *event.Event) string {
+	name := e.Texts[0]
+	if name == "" || strings.HasPrefix(name, "/proc/") || strings.HasPrefix(name, "/dev/fd/") {
+		return e.Program
+	}
+	return name
 }
 
 // noteMade is for a file that is now complete. Whoever reads it has waited for that, by whatever means.

@@ -8,8 +8,9 @@
 // (script.go, order.go), and that is played on the chip's cores (play.go):
 //
 //   - An instruction takes one cycle, and a core runs one thread at a time.
-//   - A call or a fault that waited for another kernel takes one round trip, and a migration one way.
-//     The kernels' own work takes no time.
+//   - A call that waited for another kernel takes one round trip, a migration one way, and a page one transfer.
+//   - The kernels' own work takes the chip file's cycles (kernelwork.go).
+//   - Threads on different cores wait for the pages that they share, even if the run had them on one (sharing.go).
 //   - A thread that waits for another goes on no earlier than that one got to what it waited for.
 //     A lock that is held only briefly is always free (futex.go).
 //   - A sleep takes as long as it asked for. A loop of timeouts lasts until what it waited for (sleep.go).
@@ -86,7 +87,7 @@ type half struct {
 // NewModel begins a job whose first program has that name. It writes a timeline as it goes, unless that is nil.
 func NewModel(d chip.Description, program string, timeline io.Writer) *Model {
 	u := newUsage(d, timeline)
-	m := &Model{chip: d, script: newScript(program, float64(d.MessageLatency()), u), stage: newStage(d, u), usage: u}
+	m := &Model{chip: d, script: newScript(program, d, u), stage: newStage(d, u), usage: u}
 	m.setPart(partEvents)
 	return m
 }

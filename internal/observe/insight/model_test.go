@@ -13,7 +13,7 @@ import (
 	"rookery/internal/kernel/event"
 )
 
-var eightCores = chip.Description{Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}
+var eightCores = chip.Description{Costs: new(chip.Costs), Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}
 
 // A story is a job's calls, in the order in which a host made them. Each thread is a process.
 type story struct {

@@ -77,7 +77,7 @@ func (s *script) fork(t *thread, e *event.Event) {
 	if early := s.byTID[id]; early == nil || early.since < e.Began {
 		child := s.newThread(t.layout.fork(), t.sofar())
 		child.creator, child.allowed, child.since = t, t.allowed, e.Began
-		if t.layout.company == &s.sharers || nameOf(e) == "clone" && e.Args[0]&(abi.CLONE_VM|abi.CLONE_VFORK) == abi.CLONE_VM {
+		if t.layout.company == &s.sharers || e.MadeThread || nameOf(e) == "clone" && e.Args[0]&(abi.CLONE_VM|abi.CLONE_VFORK) == abi.CLONE_VM {
 			child.layout.company = t.layout.company
 		}
 		s.byTID[id] = child
@@ -89,7 +89,7 @@ func (s *script) fork(t *thread, e *event.Event) {
 // effect makes a thread wait, as an event ends, for what it took.
 func (s *script) effect(t *thread, e *event.Event) {
 	p, name := t.process, nameOf(e)
-	t.cross(e, s.latency)
+	t.cross(e, s.latency, float64(s.costs.PageTransfer))
 	for _, end := range t.unmet {
 		t.wait(step{after: end, doubt: doubtUnseen})
 	}
@@ -125,7 +125,7 @@ func (s *script) effect(t *thread, e *event.Event) {
 		s.receive(t, e)
 	case name == "write" || name == "writev" || name == "sendto" || name == "sendmsg":
 		s.awaitRoom(t, e)
-	case name == "clone" && e.Args[0]&abi.CLONE_VFORK != 0 || name == "clone3": // whose flags are not told, but no other returns so late
+	case name == "clone" && e.Args[0]&abi.CLONE_VFORK != 0 || name == "clone3" && !e.MadeThread: // whose flags are not told, but no other returns so late
 		s.await(t, s.process(int32(e.Result)).released)
 	case name == "execve" || name == "openat" && e.Args[2]&abi.O_ACCMODE == abi.O_RDONLY:
 		s.awaitMade(t, e.Texts[0])

@@ -14,9 +14,10 @@ import (
 type part struct {
 	threads []*thread
 	// tallies are those that its steps count, which makes so many marks.
-	tallies []*tally
-	marks   int
-	doubts  doubts // of all parts so far
+	tallies   []*tally
+	marks     int
+	contested int    // pages
+	doubts    doubts // of all parts so far
 }
 
 // mostHeld bounds the steps of a thread that are kept for the next part.
@@ -44,6 +45,7 @@ func (s *script) takePart(last bool) *part {
 	for _, tally := range p.tallies {
 		tally.first, p.marks = p.marks, p.marks+tally.total-tally.played
 	}
+	p.findContested()
 	p.doubts, s.active, s.parts = s.doubts, nil, s.parts+1
 	s.lulls = slices.DeleteFunc(s.lulls, func(l lull) bool { return l.step < l.thread.progress.total })
 	for _, t := range p.threads {

@@ -23,11 +23,14 @@ type player struct {
 	ending
 	playing int
 	placement
-	usage   *usage // if it is to be told
-	omitted doubts // steps with one of these take no time
-	now     float64
-	agenda  agenda
-	turns   uint64 // orders what happens at one time
+	usage    *usage   // if it is to be told
+	bill     *bill    // likewise
+	transfer float64  // of a page, in nanoseconds
+	demands  []demand // by contested page
+	omitted  doubts   // steps with one of these take no time
+	now      float64
+	agenda   agenda
+	turns    uint64 // orders what happens at one time
 
 	counters []counter // by tally
 	passed   []bool    // by mark
@@ -56,14 +59,15 @@ type actor struct {
 	after      mark   // which it waits for first
 	next, stop int    // steps
 	delayed    bool   // the next has had its delay
-	done       uint64 // of its instructions
+	done       uint64 // of its cycles
 	computed   uint64 // in all
 	credit     uint64 // what is left of its slice
 	core       int    // that it is on, or -1
 	since      float64
 	turn       uint64
 	due        float64
-	before     *actor // among those that wait for one mark
+	using      *footprint // while it is on a core
+	before     *actor     // among those that wait for one mark
 
 	convoy  *convoy // that it is in, if any
 	lap     int
@@ -75,6 +79,10 @@ func (s *stage) play(part *part, playing int) *player {
 	p := &player{
 		playing: playing, placement: how.placement, omitted: (how.flipped ^ guesses) &^ doubtOrder,
 		counters: make([]counter, len(part.tallies)), passed: make([]bool, part.marks), waiting: make([]*actor, part.marks),
+		transfer: float64(s.chip.ModelCosts().PageTransfer), demands: make([]demand, part.contested),
+	}
+	if how.placement == byModel && how.flipped == 0 {
+		p.bill = &s.usage.bill
 	}
 	if how.placement == asRun {
 		p.usage = s.usage
@@ -153,9 +161,12 @@ func (p *player) advance(a *actor) {
 				p.leaveConvoy(a)
 			}
 			a.delayed = true
+			if p.bill != nil && s.call != nil && s.call.Name == PageFault {
+				p.bill.stalled += s.delay
+			}
 			p.resumeAt(a, p.now+s.delay)
 			return
-		case a.done < s.instructions:
+		case a.done < s.instructions+s.kernelCycles:
 			if p.mayRun(a, s.company) {
 				p.seekCore(a, s)
 			}
@@ -266,6 +277,7 @@ func (a *actor) mayUse(core int) bool { return a.steps[a.next].allowed.has(core)
 
 func (p *player) leaveCore(a *actor) {
 	if id := a.core; id >= 0 {
+		p.use(a, nil)
 		a.core, p.cores[id].runs, p.ending.cores[id] = -1, nil, p.now
 		p.fill(id)
 	}
@@ -296,12 +308,34 @@ func (p *player) fill(id int) {
 // compute runs a thread on its core, to the end of its step or of its slice.
 func (p *player) compute(a *actor) {
 	s := &a.steps[a.next]
-	count, cycles := p.inConvoy(a, min(s.instructions-a.done, a.credit))
-	a.done, a.computed, a.credit = a.done+count, a.computed+count, a.credit-count
-	end := p.now + float64(count)*cycles*p.cores[a.core].cycle
+	left := s.instructions - min(a.done, s.instructions)
+	most := min(s.instructions+s.kernelCycles-a.done, a.credit)
+	cycle, slowdown := p.cores[a.core].cycle, 1.0
+	var culprit *contestedPage
+	if s.sharing == nil {
+		p.use(a, nil)
+	} else {
+		p.use(a, s.sharing.footprint)
+		slowdown, culprit = p.slowdown(s.sharing, cycle)
+		if a.using != nil && len(a.using.contested) > 0 {
+			most = min(most, contestedChunk, leastContestedChunk+a.done/4)
+		}
+	}
+	count, cycles := p.inConvoy(a, most)
+	instructions := min(count, left)
+	a.done, a.computed, a.credit = a.done+count, a.computed+instructions, a.credit-count
+	// Threads that take turns with a page already run one after the other.
+	busy := float64(count) * cycles * cycle
+	stalled := float64(instructions) * max(slowdown-cycles, 0) * cycle
+	end := p.now + busy + stalled
 	p.resumeAt(a, end)
 	if p.usage != nil {
-		p.usage.countSpan(a.core, count, span{p.now, end, a.thread, s.program})
+		p.usage.countSpan(a.core, instructions, stalled, span{p.now, end, a.thread, s.program})
+	}
+	if p.bill != nil {
+		s.program.Seconds += busy / 1e9
+		p.bill.kernel += float64(count-instructions) * cycle
+		p.bill.addStall(stalled, a.using, culprit)
 	}
 }
 

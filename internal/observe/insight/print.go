@@ -3,16 +3,21 @@ package insight
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"text/tabwriter"
 )
 
 const caveat = "Times are from a model, not from a chip: one instruction a cycle, a round trip for each wait on another kernel, " +
-	"no caches, and no time for the kernels' own work. For the modelled time, threads that are not pinned take idle cores, " +
+	"the chip file's costs for the kernels' work and for pages, and no caches. Waits for shared pages are estimated from samples. " +
+	"For the modelled time, threads that are not pinned take idle cores, " +
 	"and those that have run longest the fastest. Loads and waits are with threads where this run put them, which varies from run to run."
 
 // theRest labels the sum of the rows that a table has no room for.
 const theRest = "(the rest)"
+
+// asPlaced ends the title of a table that differs from run to run.
+const asPlaced = ", with threads where the run put them"
 
 // A table is one part of a report, the same in text and in HTML. Its first row is its heading.
 type table struct {
@@ -26,6 +31,13 @@ func (t *table) add(cells ...any) {
 		row = append(row, Printable(fmt.Sprint(cell)))
 	}
 	t.rows = append(t.rows, row)
+}
+
+// addMore says how many rows were left out, if any were.
+func (t *table) addMore(rows int) {
+	if rows > 0 {
+		t.add(fmt.Sprintf("(and %s more)", Grouped(rows)))
+	}
 }
 
 // A figure is one line of a summary.
@@ -57,11 +69,19 @@ func (r *Report) figures() []figure {
 	for _, u := range r.Types {
 		used += u.Used
 	}
+	// Release 0.1.0 had no costs.
+	modelled := func(name string, value float64) figure {
+		if r.Costs == nil {
+			return figure{name, math.NaN(), "not modelled"}
+		}
+		return figure{name, value, seconds(value)}
+	}
 	return []figure{
 		{"modelled time", r.ModelledSeconds, r.modelledTime()},
+		modelled("  kernels' work, all threads", r.KernelSeconds), modelled("  waits for pages, all threads", r.PageSeconds),
 		{"as this run placed threads", r.AsRunSeconds, seconds(r.AsRunSeconds)},
 		{"latency of a message", r.LatencySeconds, seconds(r.LatencySeconds)},
-		count("cores", uint64(len(r.Cores))), count("cores used", uint64(used)),
+		count("cores", uint64(len(r.Cores))), count("cores used in this run", uint64(used)),
 		count("instructions", c.Instructions), count("state changes", c.StateChanges),
 		count("of them across kernels", c.CrossKernelChanges), count("migrations", c.Migrations),
 		count("page transfers, whole chip", c.PageTransfers), count("messages, whole chip", c.Messages),
@@ -70,13 +90,13 @@ func (r *Report) figures() []figure {
 }
 
 func (r *Report) tables() []*table {
-	summary, types, cores := &table{title: "The job"}, &table{title: "Core types"}, &table{title: "Cores that were used"}
-	programs, calls, pages := &table{title: "Programs"}, &table{title: "Waits, by kind of call"}, &table{title: "Most contended pages"}
+	summary, types, cores := &table{title: "The job"}, &table{title: "Core types" + asPlaced}, &table{title: "Cores that were used" + asPlaced}
+	programs, calls, pages := &table{title: "Programs"}, &table{title: "Waits, by kind of call" + asPlaced}, &table{title: "Pages that this run fetched most"}
 	summary.add("command", strings.Join(r.Command, " "))
 	for _, f := range r.figures() {
 		summary.add(f.name, f.text)
 	}
-	types.add("type", "clock", "cores", "used", "instructions (= cycles)", "load")
+	types.add("type", "clock", "cores", "used", "instructions", "load")
 	for _, u := range r.Types {
 		types.add(u.Type, u.Clock, u.Count, u.Used, Grouped(u.Instructions), percent(u.Load))
 	}
@@ -93,21 +113,31 @@ func (r *Report) tables() []*table {
 		programs.add(theRest, seconds(unlisted))
 	}
 	calls.add("call", "made", "needed another kernel", "held threads up for")
-	for _, c := range r.Calls {
-		calls.add(c.Name, Grouped(c.Count), Grouped(c.Crossed), seconds(c.Seconds))
+	for _, c := range r.Calls[:min(len(r.Calls), mostRows)] {
+		if c.Name == sharedPages {
+			calls.add(c.Name, "", "", seconds(c.Seconds))
+		} else {
+			calls.add(c.Name, Grouped(c.Count), Grouped(c.Crossed), seconds(c.Seconds))
+		}
 	}
+	calls.addMore(len(r.Calls) - mostRows)
 	pages.add("program", "page", "symbol", "waits", "kernels")
 	for _, p := range r.Pages {
 		pages.add(p.Program, fmt.Sprintf("%#x", p.Address), p.Symbol, Grouped(p.Waits), p.Kernels)
 	}
-	cores.add("core", "type", "instructions (= cycles)", "load")
+	shared := &table{title: "Pages that threads would fight over, in the modelled time"}
+	shared.add("program", "page", "symbol", "estimated waits, all threads")
+	for _, p := range r.SharedPages {
+		shared.add(p.Program, fmt.Sprintf("%#x", p.Address), p.Symbol, seconds(p.Seconds))
+	}
+	cores.add("core", "type", "instructions", "load")
 	for id, u := range r.Cores {
 		if u.Used > 0 {
 			cores.add(id, u.Type, Grouped(u.Instructions), percent(u.Load))
 		}
 	}
 	return []*table{
-		summary, r.doubts("the"), types, programs, r.shares("Functions", "function", r.Functions),
+		summary, r.doubts("the"), shared, types, programs, r.shares("Functions", "function", r.Functions),
 		r.shares("Instructions, by class", "class", r.Classes), r.shares("Instructions, by extension", "extension", r.Extensions),
 		calls, r.causes(), pages, cores,
 	}

@@ -15,16 +15,25 @@ const mostRows = 15
 // PageFault stands for the name of a call, where a thread waited for a page.
 const PageFault = "(page fault)"
 
+// sharedPages stands for one too, where the model has threads wait for pages that they share. Those waits are not counted.
+const sharedPages = "(shared pages, estimated)"
+
 // Report sums a job up. All its seconds are modelled, but for WallSeconds.
 type Report struct {
 	Command []string `json:"command"`
-	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like all that follows, has them
+	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like the loads and the waits by call, has them
 	// where the kernels did.
 	ModelledSeconds float64       `json:"modelled_seconds"`
 	AsRunSeconds    float64       `json:"as_run_seconds"`
 	LatencySeconds  float64       `json:"latency_seconds"`
 	WallSeconds     float64       `json:"wall_seconds"`
 	Counters        chip.Counters `json:"counters"`
+	// Costs are those that the model used. KernelSeconds is the kernels' work, and PageSeconds an estimate of the waits for
+	// pages. Both are added up over all threads. They and SharedPages have threads where the model puts them.
+	Costs         *chip.Costs  `json:"costs,omitempty"`
+	KernelSeconds float64      `json:"kernel_seconds"`
+	PageSeconds   float64      `json:"page_wait_seconds"`
+	SharedPages   []SharedPage `json:"shared_pages"`
 	// ChipWide names those of the Counters that are the whole chip's while the job ran.
 	ChipWide []string `json:"chip_wide"`
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
@@ -32,7 +41,7 @@ type Report struct {
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
 	Cores []Use `json:"cores"`
-	// Programs are in the order of their time, Calls held threads up longest, and Pages were waited for most often.
+	// Programs are in the order of their time, and Calls in that of their waits. Pages were fetched most often.
 	Programs []Program `json:"programs"`
 	Calls    []Call    `json:"calls"`
 	Pages    []Page    `json:"pages"`
@@ -57,7 +66,7 @@ type Use struct {
 	Load float64 `json:"load"`
 }
 
-// Program is the time that cores spent on one program.
+// Program is the time that cores spent on one program and on the kernels' work for it, with threads where the model puts them.
 type Program struct {
 	Name    string  `json:"name"`
 	Seconds float64 `json:"seconds"`
@@ -88,16 +97,19 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
 	r := Report{
 		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.AsRun / 1e9, LatencySeconds: float64(m.chip.MessageLatency()) / 1e9, Unsound: m.Unsound,
-		Calls:    worst(u.calls, mostRows, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) }),
-		Programs: worst(u.programs, len(u.programs), func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) }),
+		Calls: worst(u.calls, len(u.calls), func(a, b *Call) int {
+			return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count, cmp.Compare(b.Name, a.Name))
+		}),
+		Programs: worst(u.programs, len(u.programs), func(a, b *Program) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), cmp.Compare(b.Name, a.Name)) }),
 	}
+	r.Costs, r.KernelSeconds, r.PageSeconds, r.SharedPages = new(m.chip.ModelCosts()), u.bill.kernel/1e9, u.bill.stalled/1e9, u.bill.worstPages(read)
 	r.Programs = slices.DeleteFunc(r.Programs, func(p Program) bool { return p.Seconds == 0 })
 	for _, t := range m.chip.Cores {
 		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}
 		for range t.Count {
 			core := len(r.Cores)
 			one := Use{Type: t.Type, Clock: t.Clock, Count: 1, Instructions: u.instructions[core]}
-			if one.Instructions > 0 {
+			if u.busy[core] > 0 {
 				one.Used, one.Load = 1, u.busy[core]/m.AsRun
 			}
 			all.Used, all.Instructions, all.Load = all.Used+one.Used, all.Instructions+one.Instructions, all.Load+one.Load/float64(t.Count)

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/event"
 )
 
@@ -14,6 +15,8 @@ import (
 type script struct {
 	program string
 	latency float64
+	costs   chip.Costs
+	cores   int
 	usage   *usage
 	active  []*thread // that have steps to be played
 
@@ -29,6 +32,7 @@ type script struct {
 	executed  uint64  // instructions, by all threads
 	lulls     []lull  // in the order of their ends
 	sharers   company // the processes that have shared mappings
+	ends      int     // how many threads have ended
 	parts     int     // how many have been taken
 
 	// doubts are those of the steps that have been played, of which so many were doubted sleeps.
@@ -53,13 +57,15 @@ type mark struct {
 	count int
 }
 
-// A step waits for a mark, then for a delay, and then computes.
+// A step waits for a mark, then for a delay, and then computes: first its instructions, and then the kernel's cycles.
 type step struct {
 	after        mark
 	delay        float64
 	unless       mark // if this is set and has been reached, there is no delay
 	instructions uint64
-	counts       *tally // another that counts it, besides its thread's progress
+	kernelCycles uint64
+	sharing      *sharing // nil if it shares no pages
+	counts       *tally   // another that counts it, besides its thread's progress
 	allowed      *coreSet
 	program      *Program
 	company      *company
@@ -82,6 +88,8 @@ type thread struct {
 	process      *process
 	layout       *layout
 	instructions uint64
+	footprint    *footprint // the latest
+	endsBefore   int        // the script's ends, at its last event
 	allowed      *coreSet
 	ended        bool
 	exits        bool // it ends by its own doing
@@ -106,8 +114,8 @@ type thread struct {
 	pollTime int64
 }
 
-func newScript(program string, latency float64, u *usage) *script {
-	return &script{program: program, latency: latency, usage: u, byTID: map[int32]*thread{}}
+func newScript(program string, d chip.Description, u *usage) *script {
+	return &script{program: program, latency: float64(d.MessageLatency()), costs: d.ModelCosts(), cores: d.Kernels(), usage: u, byTID: map[int32]*thread{}}
 }
 
 // add takes the halves of events in the order of their times.
@@ -137,7 +145,7 @@ func (s *script) activate(t *thread) {
 }
 
 func (s *script) newThread(l *layout, after mark) *thread {
-	t := &thread{layout: l, steps: []step{{after: after}}, part: s.parts}
+	t := &thread{layout: l, steps: []step{{after: after}}, part: s.parts, endsBefore: s.ends}
 	t.progress.owner = t
 	s.activate(t)
 	return t
@@ -169,6 +177,7 @@ func (s *script) threadOf(e *event.Event) *thread {
 func (s *script) end(t *thread) {
 	t.ended, t.creator, t.vigil, t.holding, t.hunches = true, nil, vigil{}, holding{}, nil
 	delete(s.byTID, t.tid)
+	s.ends++
 	if t.tid != t.pid {
 		s.processes.remove(t.tid)
 	}
@@ -186,10 +195,12 @@ func (s *script) compute(t *thread, e *event.Event) {
 	s.noteMissedWake(t)
 	s.awaitResumption(t)
 	s.keepBehind(t, count)
-	l := t.layout
+	l, first := t.layout, len(t.steps)
 	work := t.followNews(step{instructions: count, allowed: t.allowed, program: l.program, company: l.company, kernel: e.Kernel}, e.Began)
-	work.leaves = e.Kind == event.Leave
+	work.leaves, work.kernelCycles = e.Kind == event.Leave, kernelCycles(s.costs, e)
 	t.steps = append(t.steps, work)
+	s.addSharing(t, e, first, count)
+	t.endsBefore = s.ends
 	s.noteCompany(t)
 	t.noteLook(e)
 	s.noteWork(t.since, count)
@@ -224,9 +235,11 @@ func (t *thread) wait(s step) {
 func (t *thread) doubtLast(d doubts) { t.steps[len(t.steps)-1].doubt = d }
 
 // cross adds the time that an event's messages took.
-func (t *thread) cross(e *event.Event, latency float64) {
+func (t *thread) cross(e *event.Event, latency, transfer float64) {
 	var s step
-	if e.Crossed {
+	if e.Kind == event.Fault {
+		s.delay = transfer
+	} else if e.Crossed {
 		s.delay = 2 * latency
 	} else if e.Kind == event.Leave {
 		s.delay = latency

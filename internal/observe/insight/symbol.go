@@ -41,6 +41,9 @@ func Describe(addr uint64, files []MappedFile, read func(path string) debug.Read
 	if usualStack := uint64(8 << 20); addr < vm.StackTop && addr >= vm.StackTop-usualStack {
 		return "[stack]"
 	}
+	if len(files) > 0 && files[0].Start == 0 && read(files[0].Path) == nil {
+		return "[unknown: the program cannot be read]"
+	}
 	return "[heap or anonymous]"
 }
 

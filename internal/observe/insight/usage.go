@@ -19,6 +19,7 @@ type usage struct {
 	calls        map[string]*Call
 	pages        map[pageKey]*wantedPage
 	timeline     *timeline
+	bill         bill
 }
 
 const (
@@ -47,6 +48,7 @@ func newUsage(d chip.Description, timeline io.Writer) *usage {
 	return &usage{
 		busy: make([]float64, d.Kernels()), instructions: make([]uint64, d.Kernels()), timeline: newTimeline(d, timeline),
 		programs: map[string]*Program{}, calls: map[string]*Call{}, pages: map[pageKey]*wantedPage{},
+		bill: bill{pages: map[pageKey]*billedPage{}},
 	}
 }
 
@@ -64,14 +66,19 @@ func (u *usage) program(name string) *Program {
 
 // countCall returns the row to which an event's waits are to be added, or nil.
 func (u *usage) countCall(e *event.Event) *Call {
-	name := PageFault
+	var c *Call
+	if e.Faults > 0 || e.Kind == event.Fault {
+		c = entry(u.calls, PageFault, Call{Name: PageFault})
+		c.Count += int(max(e.Faults, 1))
+	}
 	if e.Kind == event.Call {
-		name = bounded(u.calls, nameOf(e))
+		name := bounded(u.calls, nameOf(e))
+		c = entry(u.calls, name, Call{Name: name})
+		c.Count++
 	} else if e.Kind != event.Fault {
 		return nil
 	}
-	c := entry(u.calls, name, Call{Name: name})
-	if c.Count++; e.Crossed {
+	if e.Crossed {
 		c.Crossed++
 	}
 	return c
@@ -104,9 +111,12 @@ func lessWanted(a, b *wantedPage) int {
 	return cmp.Or(a.Waits-b.Waits, cmp.Compare(b.Address, a.Address))
 }
 
-func (u *usage) countSpan(core int, instructions uint64, s span) {
-	u.busy[core] += s.end - s.start
+// countSpan takes a span, for some of which the thread has waited for shared pages.
+func (u *usage) countSpan(core int, instructions uint64, stalled float64, s span) {
+	if stalled > 0 {
+		entry(u.calls, sharedPages, Call{Name: sharedPages}).Seconds += stalled / 1e9
+	}
+	u.busy[core] += s.end - s.start - stalled
 	u.instructions[core] += instructions
-	s.program.Seconds += (s.end - s.start) / 1e9
 	u.timeline.add(core, s)
 }

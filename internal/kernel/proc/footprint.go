@@ -1,0 +1,127 @@
+package proc
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"rookery/internal/kernel/event"
+	"rookery/internal/riscv"
+)
+
+// footprints makes a thread's event.Footprints. Now and then it watches a burst of consecutive windows.
+//
+// Invariant: windows begin and end by the thread's ticks alone.
+type footprints struct {
+	// due is the thread's Ticks at which the window ends, or else at which the next begins.
+	due      uint64
+	inWindow bool
+	began    uint64
+
+	// The rest is the footprint that is being made, and those that the next event will tell.
+	windows, instructions uint64
+	pages                 []watchedPage
+	index                 map[event.Page]int
+	finished              []event.Footprint
+}
+
+type watchedPage struct {
+	event.PageUse
+	lastUsed, lastWritten uint64 // the numbers of those windows, from 1
+}
+
+const (
+	windowTicks, windowsInBurst, burstsInFootprint = 512, 32, 4
+	// The gap between bursts is a part of the thread's life so far, so that a short one has enough and a long one pays little.
+	gapsInLife, longestGap = 64, 1 << 19
+	// An event has about mostFootprints at most, of mostFootprintPages each.
+	mostFootprints, mostFootprintPages = 64, 64
+)
+
+// openWindow begins a window if one is due, and reports whether it has.
+func (f *footprints) openWindow(ticks uint64) bool {
+	if f.inWindow || ticks < f.due {
+		return false
+	}
+	f.inWindow, f.began, f.due = true, ticks, ticks+windowTicks
+	f.windows++
+	return true
+}
+
+// note counts a use of a page, once in each window.
+func (f *footprints) note(page event.Page, addr uint64, access riscv.Access) {
+	if !f.inWindow {
+		return
+	}
+	i, known := f.index[page]
+	if !known {
+		if f.index == nil {
+			f.index = map[event.Page]int{}
+		}
+		i = len(f.pages)
+		f.index[page], f.pages = i, append(f.pages, watchedPage{PageUse: event.PageUse{Page: page, Address: addr}})
+	}
+	p := &f.pages[i]
+	if p.lastUsed != f.windows {
+		p.Used, p.lastUsed = p.Used+1, f.windows
+	}
+	if access == riscv.Write && p.lastWritten != f.windows {
+		p.Written, p.lastWritten, p.Address = p.Written+1, f.windows, addr
+	}
+}
+
+// closeWindow ends the window, if that is due.
+func (f *footprints) closeWindow(ticks uint64) {
+	if !f.inWindow || ticks < f.due {
+		return
+	}
+	f.inWindow, f.instructions = false, f.instructions+ticks-f.began
+	if f.windows%windowsInBurst == 0 {
+		// The gap varies, to keep the bursts out of step with a program's loops.
+		gap := min(ticks/gapsInLife, longestGap)
+		f.due = ticks + gap/2 + xxh3.Hash(le.AppendUint64(nil, ticks))%gap
+	}
+	if f.windows == windowsInBurst*burstsInFootprint {
+		f.finish(ticks)
+	}
+}
+
+// finish ends the footprint that is being made, if there is one.
+func (f *footprints) finish(ticks uint64) {
+	if f.windows == 0 {
+		return
+	}
+	footprint := event.Footprint{Until: ticks, Windows: f.windows, Instructions: f.instructions}
+	if f.inWindow {
+		footprint.Instructions += ticks - f.began
+	}
+	for _, p := range f.pages {
+		footprint.Pages = append(footprint.Pages, p.PageUse)
+	}
+	footprint.Pages = mostUsed(footprint.Pages)
+	*f = footprints{due: f.due, finished: append(f.finished, footprint)}
+	if len(f.finished) > mostFootprints {
+		f.thin()
+	}
+}
+
+// thin drops a footprint, and lets the next stand for both stretches. It picks the two that are shortest together.
+func (f *footprints) thin() {
+	length := func(i int) uint64 { return f.finished[i+1].Until - f.finished[i-1].Until }
+	best := 1
+	for i := 2; i < len(f.finished)-1; i++ {
+		if length(i) < length(best) {
+			best = i
+		}
+	}
+	f.finished = slices.Delete(f.finished, best, best+1)
+}
+
+// mostUsed keeps the pages that were used most, where a store counts double. Among equals, all threads keep the same.
+func mostUsed(pages []event.PageUse) []event.PageUse {
+	slices.SortFunc(pages, func(a, b event.PageUse) int {
+		return cmp.Or(cmp.Compare(b.Used+b.Written, a.Used+a.Written), cmp.Compare(a.Page.Index, b.Page.Index), cmp.Compare(a.Page.Object, b.Page.Object))
+	})
+	return slices.Clone(pages[:min(len(pages), mostFootprintPages)])
+}
