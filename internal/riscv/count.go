@@ -123,11 +123,18 @@ func (s *space) endBlock(next uint64, left int64) {
 		*index, log.Blocks[log.Used/loggedSize] = log.Used, Block{start, instructions, 1}
 		log.Used += loggedSize
 	}
-	text := s.textAt(start)
-	immutable := text != nil && text.copy == nil && start+4*instructions <= text.End
-	if !immutable || log.isFull() {
+	if log.isFull() || !s.isImmutable(start, start+4*instructions) {
 		s.core.drainBlocks()
 	}
+}
+
+// isImmutable reports whether the code in [start, end) is known never to change.
+func (s *space) isImmutable(start, end uint64) bool {
+	if s.core.engine == nil { // there are no texts
+		return start>>PageShift == (end-1)>>PageShift && s.executable(start).frame == nil
+	}
+	text := s.textAt(start)
+	return text != nil && text.copy == nil && end <= text.End
 }
 
 func (l *BlockLog) isFull() bool { return l.Used >= drainAt*loggedSize }
