@@ -48,6 +48,12 @@ func TestFallocateReserves(t *testing.T) {
 	begin(t, on(t, chip, "exec", compile(t, crossCompiler, greedSource), "reserved", "40")).ends(0, "ENOSPC")
 }
 
+func TestOOMAdjustmentChoosesTheVictim(t *testing.T) {
+	t.Parallel()
+	program := compile(t, crossCompiler, "testdata/volunteer.c")
+	begin(t, rookery(t).Command(within(t, 1), "run", "--kernels", "3", "--memory", "64m", program)).ends(0, "--memory of 64 MiB")
+}
+
 func TestLimitsOfAJob(t *testing.T) {
 	t.Parallel()
 	chip, greed := upWith(t, rookery(t), "--kernels", "4"), compile(t, crossCompiler, greedSource)

@@ -191,6 +191,11 @@ CASE(link_of_a_descriptor_shows_how_it_was_opened) {
     }
 }
 
+CASE(status_has_the_size_of_the_table_of_descriptors) {
+    OK(dup2(1, 300));
+    CHECK_EQ(field(contents("/proc/self/status"), "FDSize:"), 512);
+}
+
 CASE(name_cannot_add_a_line_to_status) {
     OK(prctl(PR_SET_NAME, "a\nPid:\\"));
     CHECK(strstr(contents("/proc/self/status"), "Name:\ta\\nPid:\\\\\n"));

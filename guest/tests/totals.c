@@ -2,6 +2,8 @@
 #include "check.h"
 #include "text.h"
 
+#include <sys/sysinfo.h>
+
 #define MIB (1L << 20)
 
 CASE(sleeps_and_forks_are_counted) {
@@ -44,5 +46,8 @@ CHIP_CASE(meminfo_tells_files_from_anonymous_memory) {
     CHECK_EQ(write(OK(memfd_create("", 0)), p, 4 * MIB), 4 * MIB);
     CHECK_EQ((field(contents("/proc/meminfo"), "\nCached:") - files + 512) / 1024, 4);
     CHECK_EQ((field(contents("/proc/meminfo"), "AnonPages:") - anonymous + 512) / 1024, 8);
+    struct sysinfo info;
+    OK(sysinfo(&info));
+    CHECK_EQ(info.sharedram / 1024, field(contents("/proc/meminfo"), "Shmem:"));
     CHECK(field(contents("/proc/vmstat"), "pgfault") - faults >= 8 * MIB / PAGE);
 }

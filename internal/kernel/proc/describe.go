@@ -46,6 +46,8 @@ type Description struct {
 	Peak  uint64
 	Files node.Name
 	Space node.Name
+	// Descriptors is one more than the highest.
+	Descriptors int
 	// Break is the end of its heap.
 	Break   uint64
 	Pending abi.SigSet
@@ -117,6 +119,7 @@ func (r *describe) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	d := p.describe()
+	d.Descriptors = p.Files.Span()
 	if d.State == Sleeping && r.census.running {
 		d.State = Running
 	}

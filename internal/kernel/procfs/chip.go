@@ -31,7 +31,12 @@ var chipFiles = []fixedFile{
 	{"swaps", constant("Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority")},
 	{"modules", empty},
 
-	{"sys/fs/file-max", number(math.MaxInt64)}, // only memory bounds the open files of the whole chip
+	// Only memory bounds these, so each has the value that means no limit.
+	{"sys/fs/file-max", number(math.MaxInt64)},
+	{"sys/fs/pipe-user-pages-hard", constant("0")},
+	{"sys/fs/pipe-user-pages-soft", constant("0")},
+	{"sys/kernel/threads-max", number(proc.MaxPID)},
+
 	{"sys/fs/leases-enable", constant("1")},
 	{"sys/fs/overflowgid", constant(overflowID)},
 	{"sys/fs/overflowuid", constant(overflowID)},

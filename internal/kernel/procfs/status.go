@@ -3,6 +3,7 @@ package procfs
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"strings"
 
 	"rookery/internal/abi"
@@ -107,6 +108,9 @@ var (
 	nameEscapes = strings.NewReplacer("\n", `\n`, `\`, `\\`)
 )
 
+// leastTable is the smallest table of descriptors that Linux has. Larger ones are powers of two.
+const leastTable = 64
+
 func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (string, error) {
 	thread, m, err := threadAndMemory(t, q, d, f)
 	if err != nil {
@@ -119,6 +123,7 @@ func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (stri
 	c := thread.Settings.Credentials.Get()
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)
+	fmt.Fprintf(&b, "FDSize:\t%d\n", oneIf(hasProgram(d))<<bits.Len(uint(max(d.Descriptors, leastTable)-1)))
 	fmt.Fprintf(&b, "Groups:\t%s \n", strings.Trim(fmt.Sprint(c.Groups), "[]"))
 	fmt.Fprintf(&b, "NStgid:\t%d\nNSpid:\t%d\nNSpgid:\t%d\nNSsid:\t%d\nKthread:\t0\n", d.PID, thread.TID, a.Group, a.Session)
 	if hasProgram(d) {

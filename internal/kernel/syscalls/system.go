@@ -41,7 +41,7 @@ func sysSysinfo(c *Call) (uint64, error) {
 		}
 		after := c.Thread.Registers
 		after.X[abi.RegA0] = 0
-		polled := []riscv.Range{{Start: addr + 8, End: addr + 32}, {Start: addr + 40, End: addr + 48}, {Start: addr + 80, End: addr + 82}} // Loads, Free, Processes
+		polled := []riscv.Range{{Start: addr + 8, End: addr + 32}, {Start: addr + 40, End: addr + 56}, {Start: addr + 80, End: addr + 82}} // Loads, Free and Shared, Processes
 		var blocks []riscv.Block
 		read := func(addr uint64, into []byte, access riscv.Access) error {
 			if c.Thread.Profiler != nil && access == riscv.Execute && addr == after.PC {
@@ -68,7 +68,8 @@ func storeSysinfo(c *Call, chip proc.Statistics) {
 		Uptime      int64
 		Loads       [3]uint64
 		Total, Free uint64
-		_           [4]uint64
+		Shared      uint64
+		_           [3]uint64
 		Processes   uint16
 		_           [22]byte
 		Unit        uint32
@@ -76,7 +77,7 @@ func storeSysinfo(c *Call, chip proc.Statistics) {
 	}
 	info.Total = c.Node.TotalMemory()
 	info.Uptime, info.Loads, info.Free = (c.Node.Show(node.Uptime)+node.Second-1)/node.Second, chip.Loads, info.Total-min(chip.Used, info.Total)
-	info.Processes, info.Unit = uint16(chip.Tasks), 1
+	info.Shared, info.Processes, info.Unit = chip.Files, uint16(chip.Tasks), 1
 	c.Store(c.Args[0], &info)
 }
 

@@ -11,4 +11,6 @@ int main(void) {
     CHECK(MILLISECONDS(sysconf(_SC_PHYS_PAGES)) < 10);
     CHECK(MILLISECONDS(sysinfo(&info)) > 2900);
     CHECK(MILLISECONDS(sysinfo(&info)) < 100 && info.procs == 1);
+    char text[100] = "";
+    CHECK(MILLISECONDS(read(open("/proc/loadavg", O_RDONLY), text, sizeof text - 1)) < 100 && strstr(text, " 1/1 "));
 }
