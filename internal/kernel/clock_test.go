@@ -147,3 +147,21 @@ func TestTheClockIsFreshWhenItIsRead(t *testing.T) {
 		chip.Close()
 	}
 }
+
+func TestAJobEndsOnlyWhenRealTimeHasReachedItsClock(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/compute.c")
+	config := guest.config(3, 0)
+	for i := range config.Cores {
+		config.Cores[i].Hertz = 1e6 // far slower than the simulated host, so that the clock leads
+	}
+	chip := sim.New(sim.Options{Kernels: 3, Factory: guest.factoryOf(config)})
+	defer chip.Close()
+	finish, err := start(chip)
+	if err == nil {
+		err = finish()
+	}
+	if lead := time.Unix(0, chip.Machine(0).Clock()).Sub(chip.Now()); err != nil || lead > time.Millisecond {
+		t.Errorf("the job has ended, and its clock is %v ahead: %v", lead, err)
+	}
+}

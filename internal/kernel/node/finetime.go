@@ -1,6 +1,9 @@
 package node
 
-import "math/bits"
+import (
+	"cmp"
+	"math/bits"
+)
 
 // A kernel learns the time only at the start of a window, and Now all but stands until the next. Guests must see short
 // work take time all the same. So the kernel also keeps a fine clock, which runs by the CPU time of its threads, and
@@ -150,4 +153,18 @@ func (f *fineClock) review(lead int64) {
 // NoteSpin says that a thread has been charged for a time in which it was kept off the core for spinning.
 func (n *Node) NoteSpin(time int64) {
 	n.fine.spun = max(n.fine.spun, min(n.fine.spun+time, max(time, mostAhead)))
+}
+
+// A LeadWait lets real time catch up with the clock before the host is told of something. A file that a guest has dated
+// is then no newer than what the host does next. Its zero value is ready.
+type LeadWait struct{ until int64 }
+
+// Step returns ErrWait or nil. It does not wait for a lead that is too long to come from the fine clock.
+func (w *LeadWait) Step(t *Task) error {
+	n := t.Node
+	w.until = cmp.Or(w.until, n.Now())
+	if lead := w.until - n.loggedTime(); lead <= usualLead || lead > 2*mostAhead {
+		return nil
+	}
+	return t.WakeAt(n.Now() + 1)
 }

@@ -284,6 +284,7 @@ type Root struct {
 	ended  bool
 	status abi.WaitStatus
 	waits  node.Queue
+	lead   node.LeadWait
 	ledger *ledger // if the job has a quota
 }
 
@@ -292,10 +293,10 @@ func (r *Root) end(status abi.WaitStatus) {
 	r.waits.WakeAll()
 }
 
-// Wait returns ErrWait until the process has ended.
+// Wait returns ErrWait until the process has ended, by real time too.
 func (r *Root) Wait(t *node.Task) (abi.WaitStatus, error) {
 	if !r.ended {
 		return 0, r.waits.Wait(t)
 	}
-	return r.status, nil
+	return r.status, r.lead.Step(t)
 }
