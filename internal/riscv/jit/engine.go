@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/riscv"
+	"rookery/internal/storage/hostfile"
 	disk "rookery/internal/storage/image"
 )
 
@@ -31,7 +32,7 @@ const maxKeys = 24
 
 // refused is a file without entries, which leaves a text to be translated page by page.
 var refused = func() *file {
-	f := &file{slot: riscv.NoSlot}
+	f := &file{slot: riscv.NoSlot, users: new(hostfile.Users[riscv.Use])}
 	f.current.Store(&generation{image: untranslated, number: lastGeneration})
 	return f
 }()
