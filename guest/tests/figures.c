@@ -118,6 +118,18 @@ CASE(mem_is_the_memory_of_a_running_process) {
     CHECK_EQ(pread(fd, copy, 1, (long)p), 0);
 }
 
+HELPER(tell_pid_and_wait) {
+    printf("%d\n", getpid());
+    return getchar() != EOF;
+}
+
+HELPER(memory_is_closed) {
+    char path[64];
+    sprintf(path, "/proc/%d/mem", atoi(argv[1]));
+    CHECK_ERR(open(path, O_RDONLY), EACCES);
+    return 0;
+}
+
 static void *move_about(void *count) {
     for (int i = 0;; i++) on_cpu(i), ++*(volatile char *)count;
     return NULL;
