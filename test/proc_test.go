@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAJobCannotOpenTheMemoryOfAnother(t *testing.T) {
+func TestAJobCannotReadTheMemoryOfAnother(t *testing.T) {
 	t.Parallel()
 	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "../guest/tests/figures.c")
 	other := on(t, chip, "exec", program, "tell_pid_and_wait")

@@ -63,6 +63,15 @@ func (processes) Access(t *node.Task, q *fs.Query, file uint64, offset int64, si
 	if pid == proc.Init {
 		return nil, nil
 	}
+	if pid != q.PID {
+		d, err := proc.Describe(t, &q.Asks[1], pid)
+		if err != nil {
+			return nil, unlessGone(err)
+		}
+		if d.Attributes.FS.Job != q.Job { // its memory would lead into that job's folders, which not even root may reach
+			return nil, abi.EACCES
+		}
+	}
 	request := &proc.AccessMemory{PID: pid, By: q.Credentials, Addr: uint64(offset), Size: uint64(size), Data: data}
 	moved, err := node.Do[[]byte](t, &q.Asks[0], t.Node.ID, request)
 	if err == nil && len(moved) == 0 && size > 0 {

@@ -58,9 +58,6 @@ func (p processes) Permit(t *node.Task, q *fs.Query, file uint64, access uint32)
 	if err == nil && kinds[f.kind].private {
 		err = mayInspect(q, &d)
 	}
-	if err == nil && f.kind == mem && d.Attributes.FS.Job != q.Job { // its memory would lead into that job's folders
-		err = abi.EACCES
-	}
 	return err
 }
 
