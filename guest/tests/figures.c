@@ -118,6 +118,18 @@ CASE(mem_is_the_memory_of_a_running_process) {
     CHECK_EQ(pread(fd, copy, 1, (long)p), 0);
 }
 
+HELPER(tell_pid_and_wait) {
+    printf("%d\n", getpid());
+    return getchar() != EOF;
+}
+
+HELPER(memory_is_closed) {
+    char path[64];
+    sprintf(path, "/proc/%d/mem", atoi(argv[1]));
+    CHECK_ERR(pread(OK(open(path, O_RDONLY)), path, 1, (long)&initialised), EACCES);
+    return 0;
+}
+
 static void *move_about(void *count) {
     for (int i = 0;; i++) on_cpu(i), ++*(volatile char *)count;
     return NULL;
@@ -189,6 +201,11 @@ CASE(link_of_a_descriptor_shows_how_it_was_opened) {
         OK(lstat(path, &st));
         CHECK_EQ(st.st_mode, S_IFLNK | (i ? 0300 : 0500));
     }
+}
+
+CASE(status_has_the_size_of_the_table_of_descriptors) {
+    OK(dup2(1, 300));
+    CHECK_EQ(field(contents("/proc/self/status"), "FDSize:"), 512);
 }
 
 CASE(name_cannot_add_a_line_to_status) {

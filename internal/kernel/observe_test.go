@@ -13,14 +13,14 @@ import (
 	"rookery/internal/replication/sim"
 )
 
-// An observer is the client of a job that is sampled, and in lockstep.
+// An observer is the client of a job that is profiled, and in lockstep.
 type observer struct {
 	*sim.Client
-	withholds        bool // its receipts
-	events, bytes    int
-	sampled, counted uint64 // instructions
-	output           string
-	done             bool
+	withholds                 bool // its receipts
+	events, bytes, footprints int
+	profiled, mixed, counted  uint64 // instructions
+	output                    string
+	done                      bool
 }
 
 func observe(chip *sim.Chip, arg string) (*observer, error) {
@@ -39,8 +39,14 @@ func (o *observer) read() bool {
 		switch m, _ := codec.Decode(payload); m := m.(type) {
 		case event.Batch:
 			o.events, o.bytes = o.events+len(m.Events), o.bytes+len(payload)
-			for _, sample := range m.Samples {
-				o.sampled += sample.Weight
+			for _, e := range m.Events {
+				o.footprints += len(e.Footprints)
+			}
+			for _, count := range m.Counts {
+				o.profiled += count.Instructions()
+			}
+			for _, times := range m.Mix {
+				o.mixed += times
 			}
 		case event.Receipt:
 			if !o.withholds {
@@ -64,7 +70,7 @@ func hasProcesses(chip *sim.Chip, kernels int) bool {
 	return false
 }
 
-// The simulator's replays, in other slices, show that neither samples nor rounds depend on where the core happens to stop.
+// The simulator's replays, in other slices, show that neither counts nor rounds depend on where the core happens to stop.
 func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 	t.Parallel()
 	guest := compile(t, "testdata/racers.c")
@@ -82,10 +88,37 @@ func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 		if err := chip.RunUntil(o.read); err != nil {
 			return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
 		}
-		if o.sampled > o.counted || o.sampled < o.counted*95/100 {
-			return fmt.Errorf("the samples stand for %d instructions of %d, and the guest said %q", o.sampled, o.counted, o.output)
+		if o.profiled != o.counted || o.mixed != o.counted {
+			return fmt.Errorf("the profile has %d instructions and the mix %d, of %d, and the guest said %q", o.profiled, o.mixed, o.counted, o.output)
 		}
 		return chip.RunUntil(func() bool { return !hasProcesses(chip, kernels) })
+	})
+}
+
+func TestCountsAndFootprintsSurviveFaultsAndReloads(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "testdata/sharers.c")
+	fewSeeds(t, 4, func(seed uint64) error {
+		var chip *sim.Chip
+		if seed%2 == 0 {
+			chip = sim.New(sim.Options{Kernels: 3, Seed: seed, Factory: guest.factory(3, 0)})
+		} else {
+			chip = guest.reloadingChip(guest.config(3, 0), seed)
+		}
+		defer chip.Close()
+		o, err := observe(chip, fmt.Sprint(seed))
+		if err != nil {
+			return err
+		}
+		if seed%2 == 0 {
+			chip.Chaos(time.Second)
+		}
+		err = chip.RunUntil(o.read)
+		if err == nil && (o.output != "ok\n" || o.profiled != o.counted || o.mixed != o.counted || o.footprints < 3) {
+			err = fmt.Errorf("of %d instructions the profile has %d and the mix %d, with %d footprints, and the guest said %q",
+				o.counted, o.profiled, o.mixed, o.footprints, o.output)
+		}
+		return err
 	})
 }
 

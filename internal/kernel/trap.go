@@ -250,6 +250,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 	if s := tr.call.Sequel; s != nil {
 		t.Registers = s.Registers
 		countInTrap(t, s.Executed)
+		t.CountBlocks(s.Blocks)
 		surchargePart.Of(t.Task.Node).ticks += s.Executed * sequelSurcharge
 	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
@@ -295,7 +296,7 @@ func (tr *trap) stepFault(t *proc.Thread) error {
 	case nil:
 		t.CountFault()
 		if tr.observation != nil {
-			tr.observation.resolved(t, addr)
+			tr.observation.resolved(t, addr, tr.fault.Access)
 		}
 	case vm.ErrUnmapped:
 		t.Force(abi.FaultInfo(abi.SIGSEGV, abi.SEGV_MAPERR, addr))

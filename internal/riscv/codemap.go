@@ -29,6 +29,8 @@ type fetchedPage struct {
 
 type mappedText struct {
 	Text
+	plainUse, directUse *Use
+
 	copy          *textCopy // if it is one
 	variant       int
 	plain, direct File // with the same slot. The second is nil until there is a window
@@ -122,7 +124,7 @@ func (s *space) addText(text *Text) bool {
 	// A mapping may have grown since a part of it became a text.
 	s.dropTexts(func(t *mappedText) bool { return t.Start < text.End && text.Start < t.End })
 	text = new(*text)
-	text.VLEN = s.core.extensions.VLEN()
+	text.VLEN, text.Counts = s.core.extensions.VLEN(), s.counts
 	for variant := range maxVariants {
 		plain := s.core.engine.File(text, variant, false)
 		slot := plain.Slot()
@@ -132,7 +134,7 @@ func (s *space) addText(text *Text) bool {
 			}
 			s.state.Bases[slot] = text.Start
 		}
-		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain})
+		s.texts = append(s.texts, mappedText{Text: *text, variant: variant, plain: plain, plainUse: plain.Use()})
 		s.renameTexts()
 		s.highest = max(s.highest, text.End-1)
 		s.openWindowForHuge(text)
@@ -147,6 +149,7 @@ func (s *space) fileFor(t *mappedText) File {
 	if s.window != nil && t.End <= s.state.WindowSize {
 		if t.direct == nil {
 			t.direct = s.core.engine.File(&t.Text, t.variant, true)
+			t.directUse = t.direct.Use()
 			t.direct.Demand()
 		}
 		if !t.direct.Pending() || t.plain.Pending() {
@@ -224,7 +227,7 @@ func (s *space) findEntry(pc uint64) (uintptr, miss) {
 	if fetched.bytes == nil {
 		return 0, miss{}
 	}
-	page := s.core.codePage(fetched)
+	page := s.core.codePage(fetched, s.counts)
 	code := page.entry(pc)
 	if code != 0 {
 		s.adopt(0)

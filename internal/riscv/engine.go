@@ -39,6 +39,8 @@ type Site struct {
 // A File is the translation of a Text, wherever that is mapped.
 type File interface {
 	Code
+	// Use comes before any of its code is run. The caller keeps the result for as long as it may run some.
+	Use() *Use
 	// Slot is the element of State.Bases where the code expects the text's address, or NoSlot.
 	Slot() int
 	// Convention is that of its code, once it has some. An Arena's code has convention 0.
@@ -65,8 +67,8 @@ const NoSlot = -1
 // An Arena holds translations of single pages.
 type Arena interface {
 	// Translate translates the page at addr, with at least the given entries. It returns nil if the
-	// arena is full.
-	Translate(page *[PageSize]byte, addr uint64, entries *Halfwords) Code
+	// arena is full. With counts, the code counts blocks.
+	Translate(page *[PageSize]byte, addr uint64, entries *Halfwords, counts bool) Code
 	// Close frees all the code.
 	Close()
 }
@@ -120,10 +122,11 @@ type State struct {
 	Registers
 	TLB TLB
 
-	// Vector is last, where a view that never uses it never touches its pages.
+	// The rest is last, where a view that never uses it never touches its pages.
 	Vector vector.Unit
 	// Body has a bit for each element below vl, in as many words as the type has elements for.
 	Body [8 * vector.MaxSize / 64]uint64
+	Log  BlockLog
 }
 
 // A Call is a return that is expected.
@@ -155,3 +158,6 @@ const (
 	// through RA then it includes the AUIPC before.
 	ExitCall
 )
+
+// A Use is kept by whoever may run the code of a File. While none is reachable, the host need not watch that code for damage.
+type Use struct{ Of File }

@@ -11,13 +11,14 @@ import (
 
 func init() { codec.Register(Batch{}, Receipt{}) }
 
-// Batch is some events of one kernel, in order. That of a profiled job has samples too.
+// Batch is some events of one kernel, in order. A profiled job also sends counts of instructions, and symbols.
 type Batch struct {
 	Events  []Event
-	Samples []Sample
+	Counts  []Count
 	Places  []Place
 	Mix     Mix
 	Tables  []SymbolTable
+	Namings []Naming
 }
 
 // Receipt comes from the anchor, and the client sends it back once it has dealt with all that came before.
@@ -55,6 +56,16 @@ type Event struct {
 	Waited, Crossed bool
 	// Allowed is where the thread may run from now on.
 	Allowed Kernels
+	// Faults counts the thread's page faults since its last event.
+	Faults uint64
+	// HandOffs counts the pages that it has taken over since then from other threads on its kernel, and Footprints are those that
+	// it has finished. Only a job in lockstep has either.
+	HandOffs   uint64
+	Footprints []Footprint
+	// Program is the path of the file that an exec has started, in a job in lockstep. For a script it is the interpreter.
+	Program string
+	// MadeThread is set for a clone whose child shares the caller's memory for good.
+	MadeThread bool
 
 	Number uint64
 	Args   [6]uint64
@@ -77,6 +88,14 @@ type Kernels string
 func (k Kernels) Has(id int) bool { return k == "" || k[id/8]>>(id%8)&1 != 0 }
 
 var futex = uint64(slices.Index(abi.SyscallNames[:], "futex"))
+
+// Name returns that of a call's Number, or "" if it has none.
+func (e *Event) Name() string {
+	if e.Number >= uint64(len(abi.SyscallNames)) {
+		return ""
+	}
+	return abi.SyscallNames[e.Number]
+}
 
 // IsFutexWait reports whether e is a call that waits on a futex.
 func (e *Event) IsFutexWait() bool {

@@ -15,16 +15,25 @@ const mostRows = 15
 // PageFault stands for the name of a call, where a thread waited for a page.
 const PageFault = "(page fault)"
 
+// sharedPages stands for one too, where the model has threads wait for pages that they share. Those waits are not counted.
+const sharedPages = "(shared pages, estimated)"
+
 // Report sums a job up. All its seconds are modelled, but for WallSeconds.
 type Report struct {
 	Command []string `json:"command"`
-	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like all that follows, has them
+	// ModelledSeconds has threads where the model puts them. AsRunSeconds, like the loads and the waits by call, has them
 	// where the kernels did.
 	ModelledSeconds float64       `json:"modelled_seconds"`
 	AsRunSeconds    float64       `json:"as_run_seconds"`
 	LatencySeconds  float64       `json:"latency_seconds"`
 	WallSeconds     float64       `json:"wall_seconds"`
 	Counters        chip.Counters `json:"counters"`
+	// Costs are those that the model used. KernelSeconds is the kernels' work, and PageSeconds an estimate of the waits for
+	// pages. Both are added up over all threads. They and SharedPages have threads where the model puts them.
+	Costs         *chip.Costs  `json:"costs,omitempty"`
+	KernelSeconds float64      `json:"kernel_seconds"`
+	PageSeconds   float64      `json:"page_wait_seconds"`
+	SharedPages   []SharedPage `json:"shared_pages"`
 	// ChipWide names those of the Counters that are the whole chip's while the job ran.
 	ChipWide []string `json:"chip_wide"`
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
@@ -32,7 +41,7 @@ type Report struct {
 	// Types has a Use for each type of core, and Cores one for each core.
 	Types []Use `json:"core_types"`
 	Cores []Use `json:"cores"`
-	// Programs took most time, Calls held threads up longest, and Pages were waited for most often.
+	// Programs are in the order of their time, and Calls in that of their waits. Pages were fetched most often.
 	Programs []Program `json:"programs"`
 	Calls    []Call    `json:"calls"`
 	Pages    []Page    `json:"pages"`
@@ -40,6 +49,10 @@ type Report struct {
 	Classes    []Share `json:"instruction_classes"`
 	Extensions []Share `json:"extensions"`
 	Functions  []Share `json:"functions"`
+	// UnlistedFunction is the most instructions that a function which is not in Functions can have.
+	UnlistedFunction uint64 `json:"unlisted_function_instructions,omitempty"`
+	// Exact says that those three were counted. Release 0.1.0 estimated them from samples.
+	Exact bool `json:"exact_counts"`
 }
 
 // Use tells how much of some equal cores the job used. An instruction is a cycle.
@@ -53,7 +66,7 @@ type Use struct {
 	Load float64 `json:"load"`
 }
 
-// Program is the time that cores spent on one program.
+// Program is the time that cores spent on one program and on the kernels' work for it, with threads where the model puts them.
 type Program struct {
 	Name    string  `json:"name"`
 	Seconds float64 `json:"seconds"`
@@ -84,16 +97,19 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 	u := m.usage
 	r := Report{
 		ModelledSeconds: m.WellPlaced / 1e9, AsRunSeconds: m.AsRun / 1e9, LatencySeconds: float64(m.chip.MessageLatency()) / 1e9, Unsound: m.Unsound,
-		Calls:    worst(u.calls, func(a, b *Call) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count) }),
-		Programs: worst(u.programs, func(a, b *Program) int { return cmp.Compare(a.Seconds, b.Seconds) }),
+		Calls: worst(u.calls, len(u.calls), func(a, b *Call) int {
+			return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), a.Count-b.Count, cmp.Compare(b.Name, a.Name))
+		}),
+		Programs: worst(u.programs, len(u.programs), func(a, b *Program) int { return cmp.Or(cmp.Compare(a.Seconds, b.Seconds), cmp.Compare(b.Name, a.Name)) }),
 	}
+	r.Costs, r.KernelSeconds, r.PageSeconds, r.SharedPages = new(m.chip.ModelCosts()), u.bill.kernel/1e9, u.bill.stalled/1e9, u.bill.worstPages(read)
 	r.Programs = slices.DeleteFunc(r.Programs, func(p Program) bool { return p.Seconds == 0 })
 	for _, t := range m.chip.Cores {
 		all := Use{Type: t.Type, Clock: t.Clock, Count: t.Count}
 		for range t.Count {
 			core := len(r.Cores)
 			one := Use{Type: t.Type, Clock: t.Clock, Count: 1, Instructions: u.instructions[core]}
-			if one.Instructions > 0 {
+			if u.busy[core] > 0 {
 				one.Used, one.Load = 1, u.busy[core]/m.AsRun
 			}
 			all.Used, all.Instructions, all.Load = all.Used+one.Used, all.Instructions+one.Instructions, all.Load+one.Load/float64(t.Count)
@@ -101,7 +117,7 @@ func (m *Model) Report(read func(path string) debug.Reader) Report {
 		}
 		r.Types = append(r.Types, all)
 	}
-	for _, p := range worst(u.pages, lessWanted) {
+	for _, p := range worst(u.pages, mostRows, lessWanted) {
 		p.Kernels, p.Symbol = len(p.kernels), Describe(p.wanted, p.files, read)
 		r.Pages = append(r.Pages, p.Page)
 	}
@@ -116,10 +132,10 @@ func entry[K comparable, V any](m map[K]*V, key K, first V) *V {
 	return m[key]
 }
 
-// worst returns the greatest values, greatest first.
-func worst[K comparable, V any](m map[K]*V, compare func(a, b *V) int) (list []V) {
+// worst returns so many of the greatest values, greatest first.
+func worst[K comparable, V any](m map[K]*V, most int, compare func(a, b *V) int) (list []V) {
 	sorted := slices.SortedFunc(maps.Values(m), func(a, b *V) int { return compare(b, a) })
-	for _, v := range sorted[:min(len(sorted), mostRows)] {
+	for _, v := range sorted[:min(len(sorted), most)] {
 		list = append(list, *v)
 	}
 	return list

@@ -25,7 +25,7 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	o := NewOverflow(cfg)
-	if o.Wanted(memory/2) || !o.Wanted(memory) {
+	if o.Wanted(memory/2, 0) || !o.Wanted(memory, 0) {
 		t.Fatal("it is not wanted just when the host is full")
 	}
 	file, err := o.Open()
@@ -37,6 +37,10 @@ func TestGuestsOverflowToAnotherDiskIfTheStateIsInMemory(t *testing.T) {
 	if unix.Fstatfs(file, &st) != nil || st.Type == unix.TMPFS_MAGIC || unix.Fstat(file, &info) != nil || info.Nlink != 0 || info.Mode&0o077 != 0 {
 		t.Errorf("the file is on a disk of type %#x, with %d names and mode %o", st.Type, info.Nlink, info.Mode)
 	}
+	t.Setenv("TMPDIR", cfg.Chip.State)
+	if unix.Mount("none", "/var/tmp", "tmpfs", 0, "") == nil && NewOverflow(cfg).Wanted(memory, 0) {
+		t.Error("frames are sent away though the host has no disk")
+	}
 }
 
 // Beside its kernels, a host of 512 MiB has been seen to need 143 with 128 cores.
@@ -44,5 +48,22 @@ func TestOverflowLeavesASmallHostRoomForItsProcesses(t *testing.T) {
 	const memory, beside, guests = 512 << 20, 150 << 20, 512 << 20 / 8 * 5
 	if most := NewOverflow(Config{Memory: memory}).most(); most+beside > memory || most <= guests {
 		t.Errorf("frames go to the disk beyond %d MiB", most>>20)
+	}
+}
+
+func TestFramesMakeWayForTheHeapsOfLivingInstances(t *testing.T) {
+	const memory = 1 << 30
+	cfg := Config{Chip: Chip{State: t.TempDir()}, Memory: memory}
+	other := openRoll(cfg, heapsFile(cfg))
+	if !NewOverflow(cfg).Wanted(memory, 0) {
+		t.Skip("there is no disk with room")
+	}
+	setHeld(other, 5, memory*2/3)
+	if !NewOverflow(cfg).Wanted(memory/3, 0) {
+		t.Error("frames stay in a memory that another instance's heap has filled")
+	}
+	other.Close()
+	if NewOverflow(cfg).Wanted(memory/3, 0) {
+		t.Error("the heap of an instance that has ended still counts")
 	}
 }

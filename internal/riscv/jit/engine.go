@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/riscv"
+	"rookery/internal/storage/hostfile"
 	disk "rookery/internal/storage/image"
 )
 
@@ -31,7 +32,7 @@ const maxKeys = 24
 
 // refused is a file without entries, which leaves a text to be translated page by page.
 var refused = func() *file {
-	f := &file{slot: riscv.NoSlot}
+	f := &file{slot: riscv.NoSlot, users: new(hostfile.Users[riscv.Use])}
 	f.current.Store(&generation{image: untranslated, number: lastGeneration})
 	return f
 }()
@@ -43,6 +44,7 @@ type fileKey struct {
 	Start        uint64 // 0 for code that runs at any address
 	Variant      int64
 	Direct       bool
+	Counts       bool
 	VectorSize   int64
 }
 
@@ -104,7 +106,7 @@ func (s swaps) apply(state *riscv.State) {
 
 // File implements riscv.Engine.
 func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
-	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct}
+	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct, Counts: text.Counts}
 	key.VectorSize = int64(vectorSize(text.VLEN))
 	fixed := linkedToAnAddress(text.Content)
 	if fixed {
