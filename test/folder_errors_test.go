@@ -154,3 +154,8 @@ func TestAJobReachesNothingOutsideItsFolders(t *testing.T) {
 	}
 	onAllMachines(t, subtests(tests))
 }
+
+func TestAFoldersDiskCanBeUnmountedAfterItsJob(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "exec", "size=1m", `$job sh -c 'echo a >a; flock a cat a'; until umount p 2>/dev/null; do sleep 0.01; done`).ends(0)
+}

@@ -155,12 +155,18 @@ func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) erro
 
 // bringTrees brings trees, with all their files, into this host's store.
 func (c *Chip) bringTrees(ctx context.Context, trees []image.Hash, from int) error {
-	for _, tree := range trees {
-		if err := c.pullTree(ctx, tree, from); err != nil {
-			return err
-		}
+	var into store.Receiver = c.ForFolders()
+	if slices.Contains(trees, c.Image) {
+		into = c.Store
 	}
-	return nil
+	if err := c.pullFiles(ctx, into, trees, c.others(from)); err != nil {
+		return err
+	}
+	files, err := c.Store.Files(trees...)
+	if err != nil {
+		return err
+	}
+	return c.pullFiles(ctx, into, files, c.others(from))
 }
 
 // holdTrees answers for trees that have come into the store.
@@ -196,18 +202,7 @@ func (c *Chip) noteRoom() {
 }
 
 func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
-	var into store.Receiver = c.ForFolders()
-	if tree == c.Image {
-		into = c.Store
-	}
-	if err := c.pullFiles(ctx, into, []image.Hash{tree}, c.others(from)); err != nil {
-		return err
-	}
-	contents, err := c.Store.Contents(tree)
-	if err != nil {
-		return err
-	}
-	return c.pullFiles(ctx, into, contents, c.others(from))
+	return c.bringTrees(ctx, []image.Hash{tree}, from)
 }
 
 // pullFiles looks among the spares, and then asks one host after another, for what is still missing.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -32,8 +31,8 @@ import (
 
 const (
 	folderSocket = "folders.socket" // in processes/
-	// folderLinger is how long the chip's cache of a folder stays warm after its last job. Meanwhile its disk cannot be unmounted.
-	folderLinger = time.Minute
+	// folderLinger is how long the chip's cache of a folder stays warm after its last job.
+	folderLinger = 10 * time.Minute
 )
 
 type folderRequest struct {
@@ -63,6 +62,8 @@ func (c *Chip) FolderServer() int { return c.folderServer().pid() }
 // serveFolders is the life of a folder server.
 func serveFolders(state string) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
 	c, err := Open(state)
 	if err != nil {
 		return err
@@ -95,9 +96,13 @@ func serveFolders(state string) error {
 			go serveFolderClient(pool, conn)
 		}
 	}()
-	for isDisowned := c.folderServer().watchClaim(); !isDisowned() && !c.isDown() && !isGone(c.path("processes/"+folderSocket)); {
-		time.Sleep(time.Second)
+	isDisowned := c.folderServer().watchClaim()
+	for wanted := true; wanted && sleep(ctx, time.Second); {
+		wanted = !isDisowned() && !c.isDown() && !isGone(c.path("processes/"+folderSocket))
 	}
+	// The chip keeps each change until it has been synced. So this only tidies up, and a disk that hangs must not hold it up.
+	time.AfterFunc(2*time.Second, func() { os.Exit(0) })
+	pool.Close()
 	return nil
 }
 
@@ -123,9 +128,12 @@ func (c *Chip) listenForFolders() (*net.UnixListener, error) {
 func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
 	defer conn.Close()
 	dir, err := receiveDescriptor(conn)
+	if err != nil {
+		return
+	}
 	defer dir.Close()
 	var request folderRequest
-	if err != nil || gob.NewDecoder(conn).Decode(&request) != nil {
+	if gob.NewDecoder(conn).Decode(&request) != nil {
 		return
 	}
 	replies := gob.NewEncoder(conn)
@@ -217,17 +225,11 @@ func (c *Chip) resumeFolder(pool *folder.Pool, path string) {
 }
 
 func (r folderRecord) share(pool *folder.Pool) error {
-	dir, err := hostfile.OpenReal(r.Top.Path, unix.O_PATH|unix.O_DIRECTORY)
+	dir, err := r.Top.Reopen()
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	found, err := folder.Identify(dir)
-	if err != nil {
-		return err
-	} else if found.ID != r.Top.ID {
-		return errors.New("another directory is there now")
-	}
 	share, err := pool.Share(context.Background(), dir, r.Offer, func(folder.Report) {})
 	if err != nil {
 		return err

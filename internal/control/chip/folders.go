@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,7 +65,6 @@ func (c *Chip) folderConfig(ahead bool) folder.Config {
 // ledgerFolder does not depend on the environment or on the state folder, so that any server of this user's on this machine
 // finds what the last one has done. Where another user has taken its name, or there is no /var/tmp, it is in the store.
 func (c *Chip) ledgerFolder() (string, error) {
-	const abandoned = 30 * 24 * time.Hour
 	dir := fmt.Sprint("/var/tmp/rookery-ledgers-", os.Geteuid())
 	now := time.Now()
 	if hostfile.MakePrivate(dir) != nil || os.Chtimes(dir, now, now) != nil {
@@ -73,13 +73,24 @@ func (c *Chip) ledgerFolder() (string, error) {
 			return "", err
 		}
 	}
-	entries, err := os.ReadDir(dir)
+	sweepLedgers.Do(func() { go removeAbandonedLedgers(dir) })
+	return dir, nil
+}
+
+var sweepLedgers sync.Once
+
+// removeAbandonedLedgers removes those of servers that were killed long ago.
+func removeAbandonedLedgers(dir string) {
+	const abandoned = 30 * 24 * time.Hour
+	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil && now.Sub(info.ModTime()) > abandoned {
-			os.Remove(filepath.Join(dir, e.Name()))
+		stem, isLog := strings.CutSuffix(filepath.Join(dir, e.Name()), ".log")
+		info, err := e.Info()
+		if isLog && err == nil && time.Since(info.ModTime()) > abandoned {
+			os.Remove(stem + ".term")
+			os.Remove(stem + ".log")
 		}
 	}
-	return dir, err
 }
 
 // JobFiles is where the files go that are made or fetched for a job. Those of a temporary chip end with it.
@@ -96,7 +107,7 @@ type contents struct {
 	chip *Chip
 }
 
-// Secure puts the files in a tree if there are several hosts, since trees are what those keep track of.
+// Secure puts the files in trees if there are several hosts, since trees are what those keep track of.
 func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if c.chip.Fleeting {
 		return nil
@@ -104,22 +115,16 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if len(c.chip.Hosts) == 0 {
 		return c.secureOnOneHost(files)
 	}
-	var b image.Builder
-	for _, f := range files {
-		if err := b.Add(f.Content.String(), image.Entry{Mode: image.Regular | 0o400, Size: f.Size, Content: f.Content}); err != nil {
-			return err
-		}
-	}
-	tree, err := c.PutTree(&b)
+	trees, err := c.PutLists(files)
 	if err != nil {
 		return err
 	}
 	if c.chip.hasLostOwnHost() {
 		outside := *c.chip
 		outside.Here, outside.entry = instance.Outside, c.chip.Here
-		return outside.Secure(ctx, tree)
+		return outside.Secure(ctx, trees...)
 	}
-	return c.chip.Secure(ctx, tree)
+	return c.chip.Secure(ctx, trees...)
 }
 
 func (c contents) secureOnOneHost(files []image.Entry) error {
@@ -155,6 +160,19 @@ func (l gatewayLink) Send(ctx context.Context, message any) error {
 func (l gatewayLink) Receive(ctx context.Context) (any, error) {
 	message, err := node.ReadAsClient(func() ([]byte, error) { return l.Recv(ctx) })
 	return message, asFolderError(err)
+}
+
+func (l gatewayLink) Close() error {
+	now, cancel := context.WithCancel(context.Background())
+	cancel()
+	var err error
+	for err == nil { // Attachment.Close does not tell of an expiry
+		_, err = l.Recv(now)
+	}
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return errors.Join(err, l.Attachment.Close())
 }
 
 func asFolderError(err error) error {

@@ -340,8 +340,7 @@ func (c *Chip) downHere(ctx context.Context) error {
 				return err
 			}
 		}
-		// The chip keeps each change until it has been synced, so the folder server has nothing to finish.
-		if err := stop(ctx, []process{c.folderServer()}, syscall.SIGKILL); err != nil {
+		if err := stop(ctx, []process{c.folderServer()}, syscall.SIGTERM); err != nil {
 			return err
 		}
 		graceful, cancel := context.WithTimeout(ctx, stopGrace)

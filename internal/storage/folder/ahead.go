@@ -23,38 +23,52 @@ func isOutOfReach(err error) bool {
 
 // fetchAll gives the chip every name and file that it lacks, so that a job can go on without this server.
 func (s *server) fetchAll(ctx context.Context) error {
+	if err := s.reportEvents(ctx); err != nil {
+		return err
+	}
+	if len(s.copies) == 0 {
+		s.readStamps()
+	}
 	var listings []foldermsg.Listing
 	visited := map[foldermsg.FileID]bool{}
-	for paths := []string{"."}; len(paths) > 0 && ctx.Err() == nil; paths = paths[1:] {
-		d, listing, err := s.listAhead(paths[0])
+	for due := []*directory{{id: s.folder.Top, path: "."}}; len(due) > 0 && ctx.Err() == nil; due = due[1:] {
+		d, listing, err := s.listAhead(due[0].path, due[0].id)
 		if isOutOfReach(err) {
 			continue
 		} else if err != nil {
-			return s.abandon(ctx, listings, fmt.Errorf("%s: %w", s.hostPath(paths[0]), err))
+			return s.abandon(ctx, listings, fmt.Errorf("%s: %w", s.hostPath(due[0].path), err))
 		}
 		if listing.Whole || len(listing.Entries)+len(listing.Gone) > 0 {
 			listings = append(listings, listing)
 		}
 		for name, told := range d.told {
 			if told.mode&unix.S_IFMT == unix.S_IFDIR && !visited[told.id] {
-				paths, visited[told.id] = append(paths, path.Join(d.path, name)), true
+				due, visited[told.id] = append(due, &directory{id: told.id, path: path.Join(d.path, name)}), true
 			}
 		}
 	}
 	if err := s.addContents(ctx, listings, anySize); err != nil {
 		return s.abandon(ctx, listings, err)
 	}
+	if s.filesRead > 0 && (s.config.Linger == 0 || s.filesRead > len(s.copies)/64) { // one that lingers may have many jobs
+		s.writeStamps()
+		s.filesRead = 0
+	}
 	return s.sendListings(ctx, listings)
 }
 
 // abandon sends the listings that have been noted as told, and returns why there are no more.
 func (s *server) abandon(ctx context.Context, listings []foldermsg.Listing, cause error) error {
-	_ = s.sendListings(ctx, listings) // the next receive fails too
+	_ = s.addContents(ctx, listings, 0) // which only notes what they lack
+	_ = s.sendListings(ctx, listings)   // the next receive fails too
 	return cause
 }
 
 // listAhead is compare for a whole directory, and also reports the files whose bytes the chip has not been given.
-func (s *server) listAhead(path string) (*directory, foldermsg.Listing, error) {
+func (s *server) listAhead(path string, id foldermsg.FileID) (*directory, foldermsg.Listing, error) {
+	if d := s.dirs[id]; d != nil && d.whole && d.covered && !d.lost && len(d.unfetched) == 0 {
+		return d, foldermsg.Listing{}, nil
+	}
 	dir, err := s.openDir(path)
 	if err != nil {
 		return nil, foldermsg.Listing{}, err

@@ -22,6 +22,8 @@ type Contents interface {
 	PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error
 	// Has reports whether what was put is still there.
 	Has(image.Hash) bool
+	// StampsFile is as in store.Store.
+	StampsFile(folder string) string
 	// Secure returns when files that have been put are as safe as the chip's logs.
 	Secure(context.Context, []image.Entry) error
 }
@@ -38,6 +40,8 @@ type fileCopy struct {
 	doubtful bool
 	// silentChanges counts the times that it has.
 	silentChanges int64
+	// inherited says that an earlier server made the copy, perhaps for another chip. It has yet to be secured.
+	inherited bool
 }
 
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
@@ -118,7 +122,7 @@ type reading struct {
 	entry             image.Entry
 	name              event // or zero
 	doubtful, written bool  // see judge
-	secured           bool  // by an earlier reading
+	reused            bool  // from an earlier reading
 	err               error
 }
 
@@ -126,7 +130,7 @@ type reading struct {
 func (s *server) begin(f file) *reading {
 	r := &reading{file: f}
 	if c := s.copies[f.id]; c.version == f.version && !c.doubtful && c.content != (image.Hash{}) && s.config.Contents.Has(c.content) {
-		r.entry, r.secured = image.Entry{Content: c.content, Size: f.size()}, true
+		r.entry, r.reused = image.Entry{Content: c.content, Size: f.size()}, true
 	}
 	return r
 }
@@ -135,22 +139,23 @@ func (s *server) begin(f file) *reading {
 func (s *server) copyIn(readings []*reading) error {
 	var due []*reading
 	for _, r := range readings {
-		if r.err == nil && !r.secured {
+		if r.err == nil && !r.reused {
 			due = append(due, r)
 		}
 	}
 	if len(due) == 0 {
 		return nil
 	}
+	s.filesRead += len(due)
 	return s.config.Contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error {
 		return parallel.Each(len(due), copiers, func(i int) error {
-			due[i].err = due[i].copy(put, s.systems.of(due[i].status))
+			due[i].err = due[i].copy(s.life, put, s.systems.of(due[i].status))
 			return nil
 		})
 	})
 }
 
-func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error {
+func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, error), on system) error {
 	if store.CheckHoles(r.size(), r.blocks) != nil {
 		return unix.EFBIG
 	}
@@ -159,6 +164,7 @@ func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error
 		return err
 	}
 	defer open.Close()
+	defer context.AfterFunc(ctx, func() { open.Close() })() // or else a huge file would hold up the end of the command
 	r.doubtful, r.written = judge(open, r.status, on)
 	r.entry, err = put(open)
 	return err
@@ -168,7 +174,7 @@ func (r *reading) copy(put func(*os.File) (image.Entry, error), on system) error
 func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
-		if r.err == nil && r.entry.Size > 0 && r.entry.Content != s.copies[r.id].content {
+		if c := s.copies[r.id]; r.err == nil && r.entry.Size > 0 && (r.entry.Content != c.content || c.inherited) {
 			entries = append(entries, r.entry)
 		}
 	}
@@ -178,7 +184,7 @@ func (s *server) secure(ctx context.Context, readings []*reading) error {
 		}
 	}
 	for _, r := range readings {
-		if r.err != nil || r.secured {
+		if r.err != nil {
 			continue
 		}
 		c := fileCopy{version: r.version, content: r.entry.Content, doubtful: r.doubtful}
@@ -226,10 +232,7 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 	}
 	for i, r := range readings {
 		answer := foldermsg.Fetched{Question: questions[i].Question}
-		err := r.err
-		if err == nil && !r.secured {
-			err = failure
-		}
+		err := cmp.Or(r.err, failure)
 		if err == nil {
 			answer.Stat, err = s.describe(r.fd, "", r.status)
 			answer.Stat.Content, answer.Stat.Size = r.entry.Content, r.entry.Size

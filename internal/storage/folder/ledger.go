@@ -83,11 +83,7 @@ func newLedger(journal uint64) *ledger {
 func openLedger(ctx context.Context, dir string, m foldermsg.Serving) (l *ledger, err error) {
 	l = newLedger(m.Journal)
 	l.term, l.stem = m.Term, filepath.Join(dir, fmt.Sprintf("%016x", m.Journal))
-	l.termFile, err = os.OpenFile(l.stem+".term", os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	err = l.lock(ctx)
+	err = l.openTerm(ctx)
 	if err == nil {
 		err = l.takeOver(m)
 		l.unlock()
@@ -97,6 +93,24 @@ func openLedger(ctx context.Context, dir string, m foldermsg.Serving) (l *ledger
 		return nil, err
 	}
 	return l, nil
+}
+
+// openTerm returns with the lock held, unless it fails.
+func (l *ledger) openTerm(ctx context.Context) (err error) {
+	for {
+		l.termFile, err = os.OpenFile(l.stem+".term", os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := l.lock(ctx); err != nil {
+			return err
+		}
+		st, err := statAt(int(l.termFile.Fd()), "")
+		if err != nil || st.links > 0 {
+			return err
+		}
+		l.termFile.Close() // the last server has just removed it
+	}
 }
 
 func (l *ledger) takeOver(m foldermsg.Serving) error {
@@ -283,9 +297,11 @@ func (l *ledger) close() {
 	l.log.Close()
 }
 
-// remove is for a journal that the chip is done with.
+// remove is for a ledger of whose changes the chip will send none again. It leaves one that another server is taking over.
 func (l *ledger) remove() {
-	if l.stem != "" {
+	now, cancel := context.WithCancel(context.Background())
+	cancel()
+	if l.stem != "" && l.lock(now) == nil {
 		os.Remove(l.stem + ".log")
 		os.Remove(l.stem + ".term")
 	}

@@ -216,6 +216,7 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	e.Stat, err = s.describe(dir.fd, name, st)
 	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write
 		e.Stat.Denied |= unix.W_OK
+		s.protected[event{d.id, name}] = true
 	}
 	if err == unix.EINVAL && st.isSymlink() { // it has just been replaced by something else
 		return s.compareName(d, dir, name, sc)

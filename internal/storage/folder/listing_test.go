@@ -222,3 +222,24 @@ func TestAFileServerWithAWrongClockDatesTheJobsFiles(t *testing.T) {
 	g.host("sleep 0.02; touch edit; test edit -nt product")
 	expect(t, "the chip is told", strings.Contains(g.news(), "product"), true)
 }
+
+func TestTheNextServerReadsOnlyWhatHasChanged(t *testing.T) {
+	g := newGateway(t, "printf a >a; printf b >b; sleep 0.06") // so that their times can be trusted
+	g.ahead = true
+	if !g.serve().share.server.systems[g.share.Folder.Top.Device].keepsTimes {
+		t.Skip("this file system does not date every change")
+	}
+	g.share.Close()
+	g.host("printf B >b")
+	expect(t, "the files of the first that are kept", len(g.serve().share.server.copies), 2)
+	g.share.Close()
+	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	g.check(err)
+	defer unix.Close(watch)
+	_, err = unix.InotifyAddWatch(watch, g.dir+"/a", unix.IN_ACCESS)
+	g.check(err)
+	entries := g.serve().receive().(foldermsg.Listing).Entries
+	expect(t, "the bytes", [2]image.Hash{entries[0].Stat.Content, entries[1].Stat.Content}, [2]image.Hash{image.Sum([]byte("a")), image.Sum([]byte("B"))})
+	_, err = unix.Read(watch, make([]byte, 4096))
+	expect(t, "the events of reading", err, error(unix.EAGAIN))
+}

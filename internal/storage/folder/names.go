@@ -267,7 +267,9 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 		return err
 	}
 	a.destroyed(p.found)
-	state.ID = p.found.id
+	if !p.found.isDir() && p.found.links > 1 {
+		state.ID = p.found.id
+	}
 	if survivor.exists() {
 		now, err := a.systems.stat(survivor.fd, "")
 		if err == nil && sameWrites(now.version, p.found.version) {

@@ -85,6 +85,9 @@ func (s *server) reportEvents(ctx context.Context) error {
 		}
 	}
 	if overflowed { // the others are listed again before any job uses them
+		for _, d := range s.dirs {
+			d.lost = true
+		}
 		for _, d := range s.inUse {
 			looks = append(looks, look{dir: d})
 		}

@@ -1,14 +1,20 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
 )
 
 // Config is what the servers of one process need of their chip.
@@ -37,13 +43,21 @@ type Top struct {
 	Path string
 }
 
-// Identify describes an open directory.
-func Identify(dir *os.File) (Top, error) {
-	st, err := systems{}.stat(int(dir.Fd()), "")
+// Reopen fails unless the very same directory is at the path.
+func (t Top) Reopen() (*os.File, error) {
+	dir, err := hostfile.OpenReal(t.Path, unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
-		return Top{}, err
+		return nil, err
 	}
-	return topOf(file{int(dir.Fd()), st}), nil
+	st, err := systems{}.stat(int(dir.Fd()), "")
+	if err == nil && st.id != t.ID {
+		err = fmt.Errorf("another directory is at %s now", printable(t.Path))
+	}
+	if err != nil {
+		dir.Close()
+		return nil, err
+	}
+	return dir, nil
 }
 
 func topOf(dir file) Top {
@@ -81,6 +95,7 @@ func (q Reports) Add(r Report) {
 type Pool struct {
 	config  Config
 	mu      sync.Mutex
+	closed  bool
 	servers map[foldermsg.Folder]*server
 }
 
@@ -151,6 +166,8 @@ func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
 		p.mu.Lock()
 	}
 	switch {
+	case s != nil && s.restsAt != "" && top.exists():
+		s.top.fd, s.restsAt = top.fd, ""
 	case s != nil:
 		if top.exists() && top.id != s.top.id {
 			share.report(Report{Note: "the job still works in its first folder, which is " + s.hostPath(".")})
@@ -162,7 +179,7 @@ func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
 		return ErrNotServed
 	}
 	share.server, s.shares = s, append(s.shares, share)
-	if p.config.Began != nil {
+	if p.config.Began != nil && s.restsAt == "" {
 		p.config.Began(o, topOf(s.top))
 	}
 	select {
@@ -182,10 +199,39 @@ func (s *server) yieldsTo(top file) bool {
 	return s.top.id != s.folder.Top || err != nil || now.links == 0
 }
 
+// rest closes the top if no job has the folder and none is about to, so that its disk can be unmounted. The chip's cache stays warm,
+// and the next share brings a new descriptor.
+func (s *server) rest() {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	if s.idle && len(s.shares) == 0 && s.restsAt == "" {
+		s.restsAt = cmp.Or(topOf(s.top).Path, "/")
+		s.top.close()
+		s.top.fd = -1
+	}
+}
+
+// endRest has something to do only for a job whose client was lost just as it started the job, or came with no descriptor.
+func (s *server) endRest() error {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	if s.restsAt == "" {
+		return nil
+	}
+	dir, err := Top{s.top.id, s.restsAt}.Reopen()
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	s.top.fd, err = duplicate(int(dir.Fd()))
+	s.restsAt = ""
+	return err
+}
+
 func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &server{
-		pool: p, config: p.config, folder: folder, top: top, systems: known, stop: stop, dirty: newDirtySet(),
+		pool: p, config: p.config, folder: folder, top: top, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 	}
 	p.servers[folder] = s
@@ -204,6 +250,13 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *se
 func (p *Pool) remove(s *server, failure error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	defer close(s.ended)
+	s.dirty.close()
+	s.top.close()
+	delete(p.servers, s.folder)
+	if p.closed {
+		return
+	}
 	for _, share := range s.shares {
 		why := failure
 		if why == nil {
@@ -217,10 +270,20 @@ func (p *Pool) remove(s *server, failure error) {
 	if p.config.Ended != nil {
 		p.config.Ended(s.folder, failure)
 	}
-	s.dirty.close()
-	s.top.close()
-	delete(p.servers, s.folder)
-	close(s.ended)
+}
+
+// Close stops all servers, as if their process had ended: neither their shares nor Config.Ended are told.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.closed = true
+	servers := slices.Collect(maps.Values(p.servers))
+	p.mu.Unlock()
+	for _, s := range servers {
+		s.stop()
+	}
+	for _, s := range servers {
+		<-s.ended
+	}
 }
 
 func (p *Pool) sharesOf(s *server) []*Share {

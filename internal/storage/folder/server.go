@@ -20,6 +20,7 @@ type Link interface {
 	// Send and Receive fail with ErrExpired if another Link may be asked for.
 	Send(ctx context.Context, message any) error
 	Receive(ctx context.Context) (any, error)
+	// Close fails unless the chip has had all that was sent.
 	Close() error
 }
 
@@ -42,21 +43,25 @@ type server struct {
 	folder foldermsg.Folder
 	// wake says that the shares have changed, and ended is closed when the server has let go of everything.
 	wake, ended chan struct{}
+	life        context.Context
 	stop        context.CancelFunc
 
 	// These are guarded by the pool's lock.
 	shares []*Share
 	ending bool
+	// restsAt is where the top was when its descriptor was closed, or "": see rest.
+	restsAt string
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
-	top     file
-	systems systems
-	guard   *guard // has the limits of all its shares since it was last idle
-	clock   clock
-	copies  map[foldermsg.FileID]fileCopy
-	ledger  *ledger
-	dirty   *dirtySet
-	refuge  string
+	top       file
+	systems   systems
+	guard     *guard // has the limits of all its shares since it was last idle
+	clock     clock
+	copies    map[foldermsg.FileID]fileCopy
+	filesRead int // since the stamps were written
+	ledger    *ledger
+	dirty     *dirtySet
+	refuge    string
 	*session
 }
 
@@ -70,6 +75,7 @@ type session struct {
 	dirs          map[foldermsg.FileID]*directory
 	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
 	linking       map[*directory]bool             // has all of those that have linked files
+	protected     map[event]bool                  // the files that the chip has been told it cannot write, because of the guard
 	recent        []event                         // names: see noteUse
 	fetches       int                             // since it was last idle
 	handles       handles
@@ -80,6 +86,9 @@ type session struct {
 
 	// These number changes. Invariant: syncHeard <= synced <= syncStarted <= applied.
 	applied, syncWanted, syncStarted, synced, syncHeard uint64
+
+	// sentBefore is the last that may have reached an earlier server.
+	sentBefore uint64
 
 	syncing  sync.WaitGroup
 	syncDone chan syncOutcome
@@ -109,6 +118,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
+			protected: map[event]bool{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx); failure != nil {
@@ -131,11 +141,11 @@ func (s *server) endSession(ctx context.Context) (err error) {
 	for _, l := range s.locks { // first, so that the next server finds them free
 		l.close()
 	}
-	s.link.Close()
+	heard := s.link.Close() == nil && ctx.Err() != nil
 	s.handles.close()
 	go s.watcher.close() // Linux takes milliseconds over that
 	if s.serving {
-		if s.idle || s.applied == 0 {
+		if s.idle || heard && s.synced == s.applied && s.synced >= s.sentBefore {
 			s.ledger.remove()
 		}
 		s.ledger.close()
@@ -150,7 +160,7 @@ type arrival struct {
 }
 
 func listen(ctx context.Context, link Link) <-chan arrival {
-	arrivals := make(chan arrival, 256)
+	arrivals := make(chan arrival, 1<<15) // more than a gateway has in flight, so that no Ping waits behind them
 	go func() {
 		for next := (arrival{}); next.err == nil; {
 			next.message, next.err = link.Receive(ctx)
@@ -286,6 +296,9 @@ func (s *server) serve(ctx context.Context, request any) error {
 	if !s.serving {
 		return fmt.Errorf("the kernel sent %T to a server that is standing by", request)
 	}
+	if err := s.endRest(); err != nil {
+		return err
+	}
 	s.idle = false
 	if err := s.reportEvents(ctx); err != nil {
 		return err
@@ -323,7 +336,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 		s.ledger = newLedger(m.Journal)
 		s.ledger.BlindThrough = m.Sent
 	}
-	s.serving = true
+	s.serving, s.sentBefore = true, m.Sent
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
 	s.setClock(m.Date, s.offered)
 	if s.config.Ahead && len(s.dateQuestions) == 0 { // it has stood by, and fetches once it has made the waiting changes
@@ -339,6 +352,13 @@ func (s *server) becomeIdle() error {
 	clear(s.ledger.left)
 	s.guard = newGuard(s.config.Own)
 	s.addLimits()
+	for e := range s.protected {
+		if d := s.dirs[e.dir]; d != nil {
+			s.doubt(d, e.name)
+		}
+	}
+	clear(s.protected)
+	s.rest()
 	if s.diverged {
 		clear(s.ledger.diverted)
 		s.refuge = ""
@@ -365,6 +385,7 @@ func (s *server) takeShares(ctx context.Context) error {
 		}
 	}
 	if fresh == nil {
+		s.rest()
 		return nil
 	}
 	return s.askDate(ctx, fresh)
@@ -389,7 +410,10 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	s.setClock(m.Now, q.asked)
 	var failure error
 	if s.config.Ahead && s.serving {
-		failure = s.fetchAll(ctx)
+		failure = s.endRest()
+		if failure == nil {
+			failure = s.fetchAll(ctx)
+		}
 	}
 	if errors.Is(failure, ErrExpired) || ctx.Err() != nil {
 		return errors.Join(failure, ctx.Err())

@@ -20,14 +20,14 @@ type dirtySet struct {
 	files map[inode]*os.File
 	// systems, by device, are synced whole: too many of their files have changed, or one that cannot be opened.
 	systems map[uint64]*os.File
-	// everything says that a file system is to be synced of which no file could be opened.
-	everything bool
+	// unopened has the devices of the files that could not be opened.
+	unopened map[uint64]bool
 	// newest is the latest time, by this machine's clock, that the chip's clock has given to any.
 	newest int64
 }
 
 func newDirtySet() *dirtySet {
-	return &dirtySet{files: map[inode]*os.File{}, systems: map[uint64]*os.File{}}
+	return &dirtySet{files: map[inode]*os.File{}, systems: map[uint64]*os.File{}, unopened: map[uint64]bool{}}
 }
 
 // add ignores links, FIFOs and sockets, which are synced with their directories.
@@ -41,7 +41,7 @@ func (d *dirtySet) add(f file) {
 	}
 	open, err := f.reopen(unix.O_RDONLY)
 	if err != nil {
-		d.everything = true
+		d.unopened[f.id.Device] = true
 		return
 	}
 	d.files[f.inode()] = open
@@ -53,7 +53,7 @@ func (d *dirtySet) addSystem(f file) {
 	}
 	open, err := f.reopen(unix.O_RDONLY)
 	if err != nil {
-		d.everything = true
+		d.unopened[f.id.Device] = true
 		return
 	}
 	d.systems[f.id.Device] = open
@@ -77,7 +77,13 @@ func (d *dirtySet) close() {
 func (d *dirtySet) sync() error {
 	const atOnce = 32 // so that they share the commits of the file system's journal
 	defer d.close()
-	if d.everything {
+	for i, f := range d.files {
+		if d.unopened[i.Device] && d.systems[i.Device] == nil {
+			d.systems[i.Device] = f
+		}
+	}
+	maps.DeleteFunc(d.unopened, func(device uint64, _ bool) bool { return d.systems[device] != nil })
+	if len(d.unopened) > 0 {
 		unix.Sync()
 	}
 	for _, f := range d.systems {

@@ -67,3 +67,6 @@ func Remap(moves map[int]int) error {
 	}
 	return nil
 }
+
+// A mappedFile is a device and an inode, as /proc/PID/maps writes them.
+type mappedFile struct{ device, inode string }

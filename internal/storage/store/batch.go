@@ -132,7 +132,7 @@ func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
 		return e, fmt.Errorf("%s: %w: remove it, or move it out of the folder", f.Name(), err)
 	}
 	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
-	if info.Size() > wholeInMemory { // reading it twice is cheaper than a copy that was not needed
+	if info.Size() > wholeInMemory && !b.unsynced { // reading it twice is cheaper than a copy that was not needed
 		if e.Content, e.Size, err = Sum(io.NewSectionReader(f, 0, 1<<62)); err != nil || b.has(e.Content) {
 			return e, err
 		}

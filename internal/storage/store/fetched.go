@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"os"
 
 	"rookery/internal/storage/image"
@@ -10,6 +12,11 @@ import (
 // it when it ends, so that nothing of a folder outlives `rookery run`. Prune removes one that a reboot has left.
 func (s Store) Private(state string) Store {
 	return Store(s.path("tmp", "chip-"+image.Sum([]byte(state)).String()))
+}
+
+// StampsFile is a place to remember what the files of a folder held when they were read. Prune removes it with their copies.
+func (s Store) StampsFile(folder string) string {
+	return s.path("folders", image.Sum([]byte(folder)).String()+"-served")
 }
 
 // PutOpen calls fill, which may have any number of open files copied at once. They are in the store when it returns.
@@ -26,8 +33,32 @@ func (s ForFolders) PutTree(b *image.Builder) (h image.Hash, err error) {
 	return h, err
 }
 
+// PutLists keeps trees that together have some files, and returns their names. A file's content decides which tree it is in. So if
+// nearly the same files are listed again, nearly all the trees are the same, and take no more room.
+func (s ForFolders) PutLists(files []image.Entry) (trees []image.Hash, _ error) {
+	const most = 256 // on average
+	lists := make([]image.Builder, 1<<bits.Len(uint(len(files)/most)))
+	for _, f := range files {
+		list := &lists[binary.LittleEndian.Uint32(f.Content[:])%uint32(len(lists))]
+		if err := list.Add(f.Content.String(), image.Entry{Mode: image.Regular | 0o400, Size: f.Size, Content: f.Content}); err != nil {
+			return nil, err
+		}
+	}
+	err := s.inOwnBatch(func(b *batch) error {
+		for i := range lists {
+			h, err := b.put(lists[i].Index())
+			if err != nil {
+				return err
+			}
+			trees = append(trees, h)
+		}
+		return nil
+	})
+	return trees, err
+}
+
 func (s ForFolders) inOwnBatch(fill func(*batch) error) error {
-	if err := s.makeParts("objects", "tmp", "checked"); err != nil {
+	if err := s.makeParts("objects", "tmp", "checked", "folders"); err != nil {
 		return s.writeError(err)
 	}
 	return s.inBatch(func(b *batch) error {
