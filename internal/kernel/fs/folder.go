@@ -20,7 +20,7 @@ import (
 // the gateway, and so are the files that came from the host. A regular file that a guest makes is homed where it is made.
 //
 // This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
-// changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, brought
+// changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go and folder_ahead.go, brought
 // up to date in folder_merge.go, written through in folder_names.go (or not: folder_behind.go) and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks, and folder_absence.go what follows a server's return.
@@ -82,6 +82,7 @@ type folder struct {
 	packed      []hostKey
 	listers     map[node.Name]*lister
 	fetchers    map[node.Name]*fetcher
+	walk        treeWalk
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
 	writers map[node.ID]uint64
 	// written are the files whose bytes have been flushed since the folder was last idle.

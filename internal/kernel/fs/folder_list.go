@@ -119,7 +119,7 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 		}
 	}
 	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
-	if f == nil || file == nil || len(file.names) == 0 && dir.Inode != f.top {
+	if f == nil || file == nil || !g.isBeneath(dir.Inode, f.top) {
 		return abi.ENOENT
 	}
 	f.users.Add(t.From)
@@ -143,7 +143,10 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	if !f.reachable() {
 		return g.awaitServer(t, f)
 	}
-	w.lister = g.list(n, f, dir.Inode, !d.listed || !d.checks.covers(&dir.Volume))
+	isNew := f.listers[dir.Inode] == nil
+	if w.lister = g.list(n, f, dir.Inode, !d.listed || !d.checks.covers(&dir.Volume)); isNew {
+		g.noteWait(n, f, dir)
+	}
 	return g.changed.Wait(t)
 }
 

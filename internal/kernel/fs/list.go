@@ -128,6 +128,7 @@ func (r *listShard) Serve(t *node.Task) (any, error) {
 	}
 	if r.Dir.Volume.Kind == Live {
 		gatewayPart.Of(n).addNumbers(p.Names)
+		gatewayPart.Of(n).listAhead(n, r.Dir, r.After)
 	}
 	n.Charge(64 * len(p.Names))
 	return p, nil
