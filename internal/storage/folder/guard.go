@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -84,10 +85,12 @@ type guard struct {
 	own           OwnFolders
 	hidden, fixed map[inode][]string // by directory
 	private       map[inode]bool
+	// plain has the versions in which directories were found not to be Rookery's own. Every step of every path asks that.
+	plain map[foldermsg.FileID]foldermsg.Version
 }
 
 func newGuard(own OwnFolders) *guard {
-	return &guard{own, map[inode][]string{}, map[inode][]string{}, map[inode]bool{}}
+	return &guard{own, map[inode][]string{}, map[inode][]string{}, map[inode]bool{}, map[foldermsg.FileID]foldermsg.Version{}}
 }
 
 func (g *guard) add(l Limits) {
@@ -118,7 +121,22 @@ func isAmong(names []string, d file, name string, st status) bool {
 
 // hides reports whether what is at a name is kept from every job.
 func (g *guard) hides(d file, name string, st status) bool {
-	return isAmong(g.hidden[d.inode()], d, name, st) || st.isDir() && g.own.IsOwn(hostfile.At(d.fd, name))
+	if isAmong(g.hidden[d.inode()], d, name, st) {
+		return true
+	} else if version, known := g.plain[st.id]; !st.isDir() || known && version == st.version {
+		return false
+	} else if g.own.IsOwn(hostfile.At(d.fd, name)) {
+		return true
+	}
+	g.plain[st.id] = st.version
+	return false
+}
+
+// noteChange is for a directory that a job has changed, which cannot have made it one of Rookery's own.
+func (g *guard) noteChange(before, after status) {
+	if g.plain[before.id] == before.version {
+		g.plain[before.id] = after.version
+	}
 }
 
 // A refusal is an error that Rookery gives where Linux would give none, so the user is told why. It follows the file's name.

@@ -83,6 +83,7 @@ func (a *attempt) noteDirectory(dir file) foldermsg.Version {
 	}
 	a.dirty.add(dir)
 	now, _ := a.systems.stat(dir.fd, "")
+	a.guard.noteChange(dir.status, now)
 	if d := a.dirs[a.chipID(dir.status)]; d != nil && d.own == a.summarize(dir.status) {
 		d.own = a.summarize(now)
 	}
@@ -130,6 +131,7 @@ func (a *attempt) destroyed(st status) {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
 		delete(a.dirs, st.id)
+		delete(a.guard.plain, st.id)
 		delete(a.inUse, st.id)
 	}
 }

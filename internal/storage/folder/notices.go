@@ -117,7 +117,7 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	add := func(d *directory, name string) {
 		looks = append(looks, look{d, scope{names: []string{name}, rereadUpTo: rereadUpTo}})
 	}
-	for _, e := range s.watcher.openFiles() {
+	for _, e := range s.watcher.openFiles(most) {
 		// The server itself keeps files open until it has synced them.
 		if d := s.inUse[e.dir]; d != nil && s.copies[d.told[e.name].id].content != (image.Hash{}) {
 			add(d, e.name)

@@ -300,8 +300,10 @@ func (s *server) serve(ctx context.Context, request any) error {
 		return err
 	}
 	s.idle = false
-	if err := s.reportEvents(ctx); err != nil {
-		return err
+	if c, isChange := request.(foldermsg.Change); !isChange || c.Awaited { // or else the events can gather
+		if err := s.reportEvents(ctx); err != nil {
+			return err
+		}
 	}
 	switch m := request.(type) {
 	case foldermsg.List:

@@ -125,10 +125,13 @@ func (w *watcher) noteWriter(e event) {
 	}
 }
 
-// openFiles lists those that some program has open.
-func (w *watcher) openFiles() []event {
+// openFiles lists those that some program has open, unless there are more than most.
+func (w *watcher) openFiles(most int) []event {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(w.opens) > most {
+		return nil
+	}
 	return slices.Collect(maps.Keys(w.opens))
 }
 
