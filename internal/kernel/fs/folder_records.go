@@ -159,6 +159,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.takeVersion(stat)
 	in.takeContent(stat)
 	s.inodes.Set(name, in)
+	s.cached++
 	return name
 }
 

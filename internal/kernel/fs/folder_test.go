@@ -222,3 +222,14 @@ func TestALongRunOfRemovalsGoesBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHostsFilesDoNotFillTheGateway(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		gateway := c.Nodes[testGateway]
+		gateway.Config.Cores[testGateway].Memory = 2 << 20
+		for _, name := range numbered("%d", 2*capacity(gateway)) {
+			c.host.write(name, "")
+		}
+		c.must(testGateway, c.path("/a/new").mkdir())
+	})
+}

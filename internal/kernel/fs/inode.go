@@ -201,6 +201,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
 		s.inodes.Delete(name)
+		s.cached -= count(in.live != nil && in.Number != 0)
 		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {
 			d.parentHold.Drop(n)
 		}

@@ -230,7 +230,8 @@ func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
 }
 
 // Full reports that the kernel is home to as many files as it will be.
-func Full(n *node.Node) bool { return part.Of(n).inodes.Len() >= capacity(n) }
+// Those that a gateway only caches do not count.
+func Full(n *node.Node) bool { return part.Of(n).inodes.Len()-part.Of(n).cached >= capacity(n) }
 
 // AwaitInode returns nil if the kernel can be home to one more file, or ErrWait, or ENOSPC.
 func AwaitInode(t *node.Task) error {

@@ -200,7 +200,7 @@ const weightOnDisk = 1 << 10
 func (sh *shard) weigh(n *node.Node, more int) {
 	if sh.phase != removed {
 		sh.weight += more
-		part.Of(n).names += more
+		part.Of(n).names += more * count(sh.dir.Volume.Kind != Live)
 		vm.Of(n).Keep(int64(more) * weightOnDisk)
 	}
 }

@@ -27,8 +27,8 @@ type state struct {
 	sharedMoves *coherence.Line
 	// longWrites are the files that are between two chunks of a write (long.go).
 	longWrites map[node.Name]*longWrite
-	// names is the weight of the shards here.
-	names int
+	// names is the weight of the shards here, but for live folders', whose hosts bound them. cached counts the inodes that came from hosts.
+	names, cached int
 
 	// What is granted to this kernel. It may be forgotten at any time, without a word to the home.
 	views        map[node.Name]*view // by directory
@@ -99,7 +99,7 @@ func (v *Volume) checkIndex(n *node.Node) error {
 // the shared volume is empty.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	left := s.inodes.Len() + s.shards.Len() + s.names + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
+	left := s.inodes.Len() + s.shards.Len() + s.names + s.cached + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
 	left += folderLeftovers(n)
 	for which := range tops {
