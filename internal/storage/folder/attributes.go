@@ -57,7 +57,7 @@ func (a *attempt) changeAttributes() error {
 	if err != nil {
 		return err
 	}
-	isTouch := sets&foldermsg.SetsMtime != 0 && a.config.Now().Sub(time.Unix(0, a.clock.toHost(a.Mtime))).Abs() < 2*time.Second
+	isTouch := sets&foldermsg.SetsMtime != 0 && a.now().Sub(time.Unix(0, a.clock.toHost(a.Mtime))).Abs() < 2*time.Second
 	if isTouch && !f.isSymlink() && a.isDatedElsewhere(now) {
 		if err := f.touch(); err != nil {
 			return err
@@ -67,6 +67,7 @@ func (a *attempt) changeAttributes() error {
 			return err
 		}
 	}
+	a.keepCopy(f.status, now)
 	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note == "")
 	return nil
 }
@@ -135,12 +136,12 @@ func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
 		times[0] = unix.NsecToTimespec(a.clock.toHost(a.Atime))
 	}
 	mtime := a.clock.toHost(a.Mtime)
-	ahead := time.Until(time.Unix(0, mtime))
+	ahead := time.Unix(0, mtime).Sub(a.now())
 	// A time that the chip cannot hold was shown to the job as the nearest that fits, and stays as it is.
 	if sets&foldermsg.SetsMtime != 0 && !(hostfile.IsFarthest(mtime) && mtime == f.version.Mtime) {
 		times[1] = unix.NsecToTimespec(mtime)
 		if ahead < mostAhead {
-			a.dirty.newest = max(a.dirty.newest, mtime)
+			a.dirty.newest = max(a.dirty.newest, shifted(mtime, -int64(a.clock.skew)))
 		}
 	}
 	err := retry(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, pathOf(f.fd), times, 0) })

@@ -10,7 +10,12 @@ import (
 type clock struct {
 	// offset is how far this machine is ahead.
 	offset int64
+	// skew is how far Config.Now is ahead of the real clock, which it is only under `rookery fault skew`.
+	skew time.Duration
 }
+
+// now is Config.Now, which may be slow, by the skew that that last had.
+func (s *server) now() time.Time { return time.Now().Add(s.clock.skew) }
 
 func (c clock) toChip(t int64) int64 { return shifted(t, -c.offset) }
 func (c clock) toHost(t int64) int64 { return shifted(t, c.offset) }
@@ -60,5 +65,5 @@ func awaitFileClock(after int64) {
 // The host's edits are dated by that clock too, so the job's files must keep those times and not get the chip's, as on Linux.
 func (s *server) isDatedElsewhere(now status) bool {
 	const coarsest = 3 * time.Second // some keep only whole seconds, or even ones
-	return !s.systems.of(now).local && s.config.Now().Sub(time.Unix(0, now.version.Ctime)).Abs() > coarsest
+	return !s.systems.of(now).local && s.now().Sub(time.Unix(0, now.version.Ctime)).Abs() > coarsest
 }

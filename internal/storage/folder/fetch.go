@@ -56,6 +56,14 @@ func (s *server) stateOf(st status) foldermsg.State {
 	return foldermsg.State{ID: s.chipID(st), Version: s.versionOf(st)}
 }
 
+// keepCopy follows a change of the chip's that has moved a file's times, and none of its bytes.
+func (s *server) keepCopy(before, now status) {
+	if c, fetched := s.copies[now.id]; fetched && c.version == before.version && now.size() == before.size() {
+		c.version = now.version
+		s.copies[now.id] = c
+	}
+}
+
 // judge is asked before an open file is read, since otherwise a writer could finish in between. It tells whether the copy will be
 // doubtful, and whether that is because a program on this machine may have the file open for writing.
 func judge(r *os.File, st status, on system) (doubtful, written bool) {

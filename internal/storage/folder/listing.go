@@ -22,6 +22,8 @@ type directory struct {
 	whole bool
 	// linked has the names of its files that have other names, through which they can change with no event here.
 	linked map[string]bool
+	// subdirs has the names of its directories. Their times change with no event here.
+	subdirs map[string]bool
 	// unfetched has the files whose bytes a server that fetches ahead has yet to give.
 	unfetched map[string]bool
 	// covered says that inotify reports its changes.
@@ -48,7 +50,7 @@ func (s *server) track(dir file, path string) *directory {
 	id := s.chipID(dir.status)
 	d := s.dirs[id]
 	if d == nil {
-		d = &directory{id: id, path: path, told: map[string]summary{}, linked: map[string]bool{}}
+		d = &directory{id: id, path: path, told: map[string]summary{}, linked: map[string]bool{}, subdirs: map[string]bool{}}
 		s.dirs[id] = d
 	}
 	d.covered = s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
@@ -72,8 +74,11 @@ func (s *server) relocate(d *directory, to string) {
 
 // remember notes what the chip takes to be at a name.
 func (s *server) remember(d *directory, name string, told summary) {
+	d.forget(name)
 	d.told[name] = told
-	delete(d.linked, name)
+	if told.mode&unix.S_IFMT == unix.S_IFDIR {
+		d.subdirs[name] = true
+	}
 	if told.mode&unix.S_IFMT == unix.S_IFREG && told.links > 1 {
 		d.linked[name], s.linking[d] = true, true
 	} else if below := s.dirs[told.id]; below != nil && told.id != s.folder.Top {
@@ -91,6 +96,7 @@ func (s *server) doubt(d *directory, name string) {
 
 func (d *directory) forget(name string) {
 	delete(d.told, name)
+	delete(d.subdirs, name)
 	delete(d.linked, name)
 }
 
@@ -169,6 +175,7 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	if l.Whole {
 		d.told, d.whole = make(map[string]summary, len(l.Entries)), true
 		clear(d.linked)
+		clear(d.subdirs)
 	}
 	if everyName {
 		d.lost = false

@@ -35,13 +35,14 @@ func TestALongListingComesInParts(t *testing.T) {
 func TestTheHostsChangesAreReported(t *testing.T) {
 	for script, want := range map[string]string{
 		"echo more >>d/a":                    "a",
+		": >unlisted/new":                    "unlisted",
 		"rm d/a":                             "-a",
 		"mv d/a b":                           "b -a",
 		"mv d e; : >e/new":                   "e -d new",
 		"echo through its other name >../to": "linked",
 	} {
 		t.Run(script, func(t *testing.T) {
-			g := serving(t, "mkdir d; echo >d/a; echo >linked; ln linked ../to")
+			g := serving(t, "mkdir d unlisted; touch -d @1 unlisted; echo >d/a; echo >linked; ln linked ../to")
 			g.list(".")
 			g.list("d")
 			g.host(script)

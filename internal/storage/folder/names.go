@@ -99,10 +99,7 @@ func (a *attempt) arrived(t foldermsg.Target, before status, wasTold bool, at pl
 		a.noteOwn(a.nameOf(at), before, false)
 		return foldermsg.State{ID: a.chipID(before)}
 	}
-	if c, fetched := a.copies[now.id]; fetched && c.version == before.version { // a new name moves the ctime, and changes no byte
-		c.version = now.version
-		a.copies[now.id] = c
-	}
+	a.keepCopy(before, now)
 	a.noteOwn(a.nameOf(at), now, wasTold)
 	return a.stateOf(now)
 }
@@ -275,6 +272,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 	if survivor.exists() {
 		now, err := a.systems.stat(survivor.fd, "")
 		if err == nil && sameWrites(now.version, p.found.version) {
+			a.keepCopy(p.found, now)
 			*state = a.stateOf(now)
 		}
 	}

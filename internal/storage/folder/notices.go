@@ -147,6 +147,8 @@ func (s *server) reportUnwatched(ctx context.Context) error {
 	for _, d := range s.inUse {
 		if !d.covered || d.lost {
 			looks = append(looks, look{dir: d})
+		} else if names := s.unwatchedSubdirs(d); names != nil {
+			looks = append(looks, look{d, scope{names: names}})
 		}
 	}
 	type group struct {
@@ -171,6 +173,15 @@ func (s *server) reportUnwatched(ctx context.Context) error {
 		looks = append(looks, look{g.dir, scope{names: names, rereadUpTo: g.rereadUpTo}})
 	}
 	return s.report(ctx, looks)
+}
+
+func (s *server) unwatchedSubdirs(d *directory) (names []string) {
+	for name := range d.subdirs {
+		if s.inUse[d.told[name].id] == nil {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // check answers a Check.

@@ -427,7 +427,9 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 }
 
 func (s *server) setClock(date int64, asked time.Time) {
-	if !s.clock.measure(date, asked, s.config.Now()) {
+	now := s.config.Now()
+	s.clock.skew = time.Until(now).Round(100 * time.Millisecond)
+	if !s.clock.measure(date, asked, now) {
 		return
 	}
 	for _, d := range s.dirs { // every time that the chip has been told is wrong now
