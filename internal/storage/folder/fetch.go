@@ -205,6 +205,8 @@ func (s *server) secure(ctx context.Context, readings []*reading) error {
 		s.copies[r.id] = c
 		if r.written && r.name != (event{}) {
 			s.watcher.noteWriter(r.name)
+		} else if on := s.systems.of(r.status); !on.local || on.layered { // Linux does not tell of all their mappings
+			s.noteUse(r.name)
 		}
 	}
 	return nil
