@@ -274,6 +274,10 @@ type addLinks struct {
 }
 
 func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
+	if in.isCountedAtGateway() {
+		defer func(links uint32) { in.Links = links }(in.Links)
+		in.Links += uint32(count(e.Lost != Location{})) // the gateway has counted that already
+	}
 	switch {
 	case in.Links == 0 && (e.Count < 0 || !in.linkable):
 		return nil, abi.ENOENT
@@ -284,13 +288,10 @@ func (e addLinks) apply(t *node.Task, in *inode) (any, error) {
 	if e.Lost != (Location{}) {
 		in.noteTrail(t.Node, e.Lost, Location{})
 	}
-	links := in.Links + uint32(e.Count)
-	if !in.isCountedAtGateway() {
-		in.Links = links
-	}
+	in.Links += uint32(e.Count)
 	in.lostName = in.lostName || e.Count < 0 && !e.Unmade
 	in.linkable = in.linkable && (e.Count > 0 || e.Unmade)
-	return links, nil
+	return in.Links, nil
 }
 
 // stamp moves the ctime of a file that has been renamed, and notes its new name.

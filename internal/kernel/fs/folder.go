@@ -92,6 +92,8 @@ type folder struct {
 	resent    uint64
 	// stale counts the changes of names that have met ESTALE since one was made.
 	stale int
+	// dated is the last change whose time is known to have come.
+	dated uint64
 	// removals counts those in a row, and refused says that the host has refused a change since the folder was last idle (folder_behind.go).
 	removals int
 	refused  bool

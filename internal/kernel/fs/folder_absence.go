@@ -32,6 +32,8 @@ type absence struct {
 	// locked is as in a folder, for the locks that servers have taken away with them.
 	locked   map[node.Name]uint32
 	suspects []suspect
+	// since is the date at which the server left.
+	since int64
 }
 
 // A suspect is a name that a job has looked at, last at a date, after the host had changed it.
@@ -39,6 +41,11 @@ type suspect struct {
 	at   hostName
 	look mountRead
 	path string
+}
+
+// missedBy reports whether a read has missed a change of the host's for want of a server, and not in a race.
+func (a *absence) missedBy(read mountRead, changedAt int64) bool {
+	return read.Date > min(changedAt+usualDelay, max(changedAt, a.since))
 }
 
 func (a *absence) noteLocks(locked map[node.Name]uint32) {
@@ -151,7 +158,7 @@ func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
 	}
 	g.blameIfLocked(f, name)
 	for _, read := range g.files.Look(name).reads {
-		if read.Date > changedAt+usualDelay {
+		if f.absence.missedBy(read, changedAt) {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
 		}
 	}
@@ -168,7 +175,7 @@ const changedMeanwhile = "%q was changed on the host while the folder was out of
 // suspect is told of each name that the host has changed, with a name that would have shown that.
 func (g *gateway) suspect(f *folder, changed, shownBy hostName, changedAt int64) {
 	for _, look := range g.files.Look(shownBy.Dir).directory.looks[shownBy.Name] {
-		if f.absence.catchingUp > 0 && look.Date > changedAt+usualDelay {
+		if f.absence.catchingUp > 0 && f.absence.missedBy(look, changedAt) {
 			below, _ := g.pathTo(f, changed) // its old path will do while it is moving
 			f.absence.suspects = append(f.absence.suspects, suspect{shownBy, look, path.Join(f.path, below)})
 		}

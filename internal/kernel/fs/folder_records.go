@@ -357,6 +357,7 @@ type setLinks struct {
 
 func (e setLinks) apply(_ *node.Task, in *inode) (any, error) {
 	if !in.live.released {
+		in.lostName = in.lostName || e.Links < in.Links
 		in.Links, in.live.nameless = e.Links, e.Nameless
 	}
 	return nil, nil

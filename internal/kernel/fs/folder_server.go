@@ -194,6 +194,9 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 		for _, q := range f.questions {
 			q.sent = false
 		}
+		if f.absence.catchingUp == 0 {
+			f.absence.since = n.Date()
+		}
 		g.goOnAlone(f)
 		f.absence.noteLocks(f.locked)
 		if len(f.servers) > 0 {

@@ -82,6 +82,7 @@ type syncFolder struct {
 	gathered  bool
 	through   uint64
 	reads     node.Round
+	lead      node.LeadWait
 }
 
 func (r *syncFolder) Serve(t *node.Task) (any, error) {
@@ -95,6 +96,13 @@ func (r *syncFolder) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		r.gathered, r.through = true, j.last
+	}
+	// The guests' clock may be ahead. What the host does on hearing of the changes must not be dated before them.
+	if r.through > f.dated {
+		if err := r.lead.Step(t); err != nil {
+			return nil, err
+		}
+		f.dated = r.through
 	}
 	reached := j.answered
 	if r.through = max(r.through, f.resent); r.Depth >= Durable {

@@ -227,6 +227,9 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
 // A root that O_PATH made is only a name for its file, and is opened as one.
 func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
+	if p.found.Volume.ReadOnly && p.found.Type == abi.S_IFREG && writes(flags) {
+		return caps.Ticket{}, abi.EROFS
+	}
 	rights := caps.AccessRights(flags) | caps.MayDerive
 	if !p.via.Rights.Has(rights) {
 		return caps.Ticket{}, abi.EACCES

@@ -69,10 +69,11 @@ func (r *removeDirectory) Serve(t *node.Task) (any, error) {
 	}
 	s := part.Of(n)
 	if r.verdict.Len() == 0 {
+		parent := Entry{r.At.Dir.Inode, abi.S_IFDIR, r.At.Name}
 		if in, err := s.inode(n, r.Dir); err == nil {
-			in.directory.lastParent = Entry{r.At.Dir.Inode, abi.S_IFDIR, r.At.Name}
-			noteRemoved(n, r.Dir.Inode, in.directory.lastParent)
+			in.directory.lastParent = parent
 		}
+		noteRemoved(n, r.Dir.Inode, parent)
 	}
 	for i := r.verdict.Len(); i < len(r.homes); i++ {
 		r.verdict.Ask(t, r.homes[i], &removeShard{Dir: r.Dir})

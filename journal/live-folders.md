@@ -1,0 +1,63 @@
+# Live folders
+
+## The problem
+A job got a private snapshot of its folder, its changes came back at the end, and a history rewrote times to hide that. Sixteen known issues and
+thirteen reproducers came from this, and some ended a build with status 0 and a stale product. A model of 29,370 stories of edits, jobs, make and ninja, each held
+against every interleaving on one Linux machine, showed that no snapshot design is right:
+
+| design | stories with bytes that Linux cannot give | stale | refused |
+|---|--:|--:|--:|
+| a snapshot, with true times | 3,607 | 2 | 6,200 |
+| the same, refused if anything else has changed | 384 | 0 | 17,183 |
+| live, cached, written behind with any delay | 1,005 | 0 | 2,248 |
+| live, cached, written through | 303 | 0 | 0 |
+| live, with no cache (1.2 to 4.6 ms a call) | 0 | 0 | 0 |
+
+The live designs go wrong only in a race within the delay of one message. [design.md](../docs/design.md#live-folders) has the rules that were built.
+
+## Choices
+Unless numbers are given, an option was weighed and not built.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What shares a cache? | All folders of one user on one machine, with one gateway kernel. | A cache for each folder spreads the load, but `--dir . --mount sub:/x` would see its own write 50 ms late. One cache for all users would need the host's ACLs on the chip. So two users' jobs meet only on the host, and all of one user's changes of names pass one kernel. |
+| Where are directories? | All at the gateway. | At their makers, as in `/tmp`. A change must reach the gateway anyway to be numbered, and a path for the host would take a walk across kernels. |
+| Where are written bytes? | At the file's maker, and flushed. A write sends no message. | At the gateway: a round trip for each `write`. |
+| How do listings travel? | In the log. | By hash: each would be synced and copied to other hosts before it could be named, and would have to be collected. |
+| How does a new job get fresh names? | Mounts are numbered, and a grant says up to which number its directory has been listed. | Recalling all grants at each start makes a loop of short jobs flush a long build's caches. Having the server look at all that is cached costs the tree. |
+| How does output wait for changes? | The gateway keeps the set of kernels that may have something to flush. A kernel joins with its request for a name, and leaves with its flush. | Asking every kernel for each line of output. |
+| Which pages has a mapping changed? | Checksums of the pages that any kernel has. | A list would have to travel with each page from owner to owner. The cost is a pass over a mapped file's touched pages in each flush that follows a store. |
+| How is a listing merged? | The directory is frozen and recalled whole. Claimed names are left out, and asked for again. | A claim for each name deadlocks: its holder may wait for the server's next message. |
+
+## What the model and the tests found
+`spec/folders` has 6.0 million states with two servers, and 175 million with three (`-servers 3`). Each of its nine wrong variants fails within 14 steps. It has one file and one
+folder, and assumes that the host does not write between a server's look at a version and its write. Names, locks and overlapping folders are left to seeded tests
+against a fake server, which found these:
+- A `Check` was answered by a new server that watched nothing yet, so a job missed an edit that came before its input.
+- Where folders overlap, one server could rename a directory ahead of the other's earlier changes beneath it.
+- Link counts were changed by steps on the chip and set by the host, and drifted. Now only the gateway counts.
+- A directory that the host moved into one that a guest was moving closed a cycle.
+- A file that had moved was evicted while the chip still had its old name.
+
+Two more came from elsewhere. Reading the protocol again showed that a change which had failed would be made when the journal was sent again, hence `Skip`. And the wrong guess
+that a lost server's attachment soon expires: it takes 120 s, and a job stood still for that long after `down` and `up`, hence `Ping`.
+
+For a folder that is out of reach, the first rule counted only files whose bytes were read, to spare a job that polls for a flag. That left the very bug: `make` only looks at a source's time. Now a
+lookup counts too, unless the job looks again afterwards.
+
+## Speed
+Eight kernels, `--durability power`, on 16 cores that other work kept at a load of 30 to 50, so the figures are rough. The folder has three packages of Go's library (2,792 files), their git objects and their tar file. Times
+are of the whole `exec`, in seconds.
+
+| | snapshot (d59d5dab) | live | and listed ahead |
+|---|--:|--:|--:|
+| `true`, first job | 1.13 | 0.26 | 0.29 |
+| `true`, second job | 0.21 | 0.06 | 0.08 |
+| `tar x` | 0.96 | 9.7 | 5.2 |
+| `find -size` | 0.42 | 1.8 | 1.2 |
+| `grep -r`, first | 0.47 | 3.9 | 3.6 |
+| `grep -r`, second | 0.48 | 0.9 | 1.0 |
+| `rm -r` | 0.78 | 6.0 | 1.6 |
+| 300 times: write, append, read, remove, print | 0.43 | 1.3 | 1.4 |
+
+A tree of 500,000 files takes `find -size` 18 s, with 470 MB at the gateway, and the next job starts in 76 ms. One directory of 300,000 files cannot be evicted in parts: it takes 1.2 GB there, and its first use 6 s.
