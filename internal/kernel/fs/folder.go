@@ -161,7 +161,9 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	switch j := &f.journal; {
 	case f.mounts > 0:
 	case len(f.servers) == 0:
-		g.close(n, f)
+		if j.synced >= j.promised {
+			g.close(n, f)
+		}
 	case j.synced < j.last:
 		f.askSync(n, j.last)
 	case !f.toldIdle:

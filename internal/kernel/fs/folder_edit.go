@@ -188,7 +188,7 @@ func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
 	switch e := e.(type) {
 	case *write:
 		data := e.Data[:allowed(len(e.Data), e.Offset, e.Limit)]
-		if in.live.appended = e.Append; in.Unfetched {
+		if in.Unfetched {
 			d.tail, d.tailAt = data, e.Offset
 		} else {
 			d.extents, d.overwrites = []extent{{e.Offset, e.Offset + int64(len(data))}}, !e.Append

@@ -87,11 +87,11 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	hasBytes := stat.Size == 0 || stat.Content != image.Hash{}
 	switch {
 	case e.Same && !hasBytes:
-	case in.object == nil || !in.isOpen():
+	case in.object == nil || !in.isOpen() || !e.Same && !in.Shown && !in.isProgram():
 		in.dropObject()
 		in.takeContent(stat)
 	case !hasBytes:
-		in.Unfetched, answer.Mapped = true, !in.live.appended || in.Mapped
+		in.Unfetched, answer.Mapped = true, true
 	case !e.Same || in.Unfetched:
 		if err := e.copyIn(t, in); err != nil {
 			return nil, err
@@ -136,6 +136,7 @@ func (e *refresh) copyIn(t *node.Task, in *inode) error {
 func (in *inode) dropObject() {
 	if in.object != nil {
 		in.object.Destroy()
+		in.Shown = false
 		in.object, in.Object, in.Mapped, in.Storing, in.Holes, in.live.pageSums = nil, vm.ObjectID{}, false, false, 0, nil
 	}
 }

@@ -32,7 +32,9 @@ type journal struct {
 	// stalled says that the next change waits for one of a folder that has no server, since stalledAt.
 	stalled   bool
 	stalledAt int64
-	awaiting  []*nameChange
+	// promised is the last change of a job that was let go while it was stalled. It is kept though the folder has no job and no server.
+	promised uint64
+	awaiting []*nameChange
 }
 
 // A changeRef names a change. Its zero value is one that has been answered.

@@ -313,8 +313,7 @@ type liveInode struct {
 	kept, released bool
 	// nameless asks that the gateway be told when it is open nowhere.
 	nameless bool
-	// appended says that the last write was an append.
-	appended bool
+
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.
 	flushes  uint64
 	fetching int32

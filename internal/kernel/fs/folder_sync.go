@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -114,7 +115,11 @@ func (r *syncFolder) Serve(t *node.Task) (any, error) {
 	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):
 		return nil, nil
 	case j.isStuck(t):
-		g.report(r.Volume.Mount, "its changes wait for those of another job in the same folder, which has no client: see `rookery jobs`", "")
+		if !done {
+			j.promised = r.through
+			g.report(r.Volume.Mount, fmt.Sprintf("the job's changes to %s wait for those of another job there, which has no client: "+
+				"attach to that (see `rookery jobs`), and then run any job in this folder", f.path), "")
+		}
 	case !done || !f.reachable() || f.absence.catchingUp > 0:
 		return nil, g.changed.Wait(t)
 	}

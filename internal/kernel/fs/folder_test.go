@@ -233,3 +233,45 @@ func TestTheHostsFilesDoNotFillTheGateway(t *testing.T) {
 		c.must(testGateway, c.path("/a/new").mkdir())
 	})
 }
+
+func TestALogThatBothSidesAppendToIsNotFetched(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		file := c.must(2, c.path("/a/log").opening(abi.O_CREAT|abi.O_WRONLY|abi.O_APPEND)).(caps.Ticket)
+		for range 3 {
+			c.must(2, using(file, &caps.Write{Bytes: []byte("g")}))
+			c.sync(Visible)
+			c.host.write("log", string(c.host.find("log").data)+"h")
+			c.check()
+		}
+		if c.wantProblem(""); s.fetches != 0 {
+			t.Errorf("it was fetched %d times", s.fetches)
+		}
+		c.wantText(0, "/a/log", "ghghgh")
+		file.Drop(c.Nodes[2])
+	})
+}
+
+func TestChangesThatWaitForAnotherFolderOutlastTheirJob(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, outer *fakeServer) {
+		inner := c.serve("sub")
+		c.mount(inner, "/b", false)
+		c.must(0, c.path("/a/sub/first").creating())
+		c.kill(outer)
+		c.must(0, c.path("/a/sub/d").mkdir())
+		c.write(2, "/b/d/f", 0, "text")
+		final := c.Start(0, syncing(c.mounts[1:], Final))
+		c.rest()
+		if c.pass(stallPatience); !c.finishes(final) || len(final.Answer.(FolderReport).Problems) != 1 {
+			t.Fatalf("the job ended with %v", final.Answer)
+		}
+		UnmountFolder(c.Nodes[0], c.mounts[1])
+		c.mounts = c.mounts[:1]
+		c.rest()
+		c.kill(inner)
+
+		c.attach(outer)
+		c.attach(inner)
+		c.rest()
+		c.wantOnHost("sub/d/f", "text")
+	})
+}

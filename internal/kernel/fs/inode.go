@@ -25,6 +25,8 @@ type Attributes struct {
 	Seals   uint8
 	// Mapped says that the bytes may change while the attributes do not, by stores to a shared mapping.
 	Mapped bool
+	// Shown says that a mapping of any kind may show its Object. It is kept only in live folders.
+	Shown bool
 	// Storing says that such stores may have moved the times since they were last collected (stores.go).
 	Storing bool
 	// WasProgram says that it has had a right to execute. Written, in a grant, says that it may be open for writing (busy.go).

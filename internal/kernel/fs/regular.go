@@ -168,7 +168,8 @@ func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
 		if err == nil && !t.Node.CanRead(a.Content) {
 			return vm.Source{}, abi.EIO
 		}
-		if err != nil || a.hasObject() || !f.opened.Volume.writable() || !c.Shared && c.Library && a.Content != (image.Hash{}) {
+		isReady := a.hasObject() && (a.Shown || f.opened.Volume.Kind != Live)
+		if err != nil || isReady || !f.opened.Volume.writable() || !c.Shared && c.Library && a.Content != (image.Hash{}) {
 			source := f.source(&a)
 			if !a.hasObject() && !f.opened.readersAreCounted() {
 				source.Origin = f.origin(t.Node)

@@ -23,6 +23,7 @@ func (e share) apply(t *node.Task, in *inode) (any, error) {
 		return nil, abi.EIO
 	}
 	pages := in.pages(t.Node)
+	in.Shown = in.live != nil
 	if e.MayStore && in.Seals&writeSeals == 0 {
 		in.Mapped, in.Storing, in.modified, in.Holes = true, true, true, 0
 		pages.Unprotect()
