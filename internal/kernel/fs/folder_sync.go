@@ -62,6 +62,9 @@ func (c *Context) WritableFolders() (volumes []Volume) {
 type gathering struct {
 	begun bool
 	round node.Round
+	// through is the last change once that is done.
+	through uint64
+	lead    node.LeadWait
 }
 
 func (a *gathering) step(t *node.Task, f *folder) error {
@@ -71,7 +74,17 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 			a.round.Ask(t, id, &flushFolder{Folder: f.volume().folder()})
 		}
 	}
-	return a.round.Wait()
+	if err := a.round.Wait(); err != nil {
+		return err
+	}
+	// The guests' clock may be ahead. What the host does on hearing of the changes must not be dated before them.
+	if a.through = cmp.Or(a.through, f.journal.last); a.through > f.dated {
+		if err := a.lead.Step(t); err != nil {
+			return err
+		}
+		f.dated = a.through
+	}
+	return nil
 }
 
 type syncFolder struct {
@@ -83,7 +96,6 @@ type syncFolder struct {
 	gathered  bool
 	through   uint64
 	reads     node.Round
-	lead      node.LeadWait
 }
 
 func (r *syncFolder) Serve(t *node.Task) (any, error) {
@@ -97,13 +109,6 @@ func (r *syncFolder) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 		r.gathered, r.through = true, j.last
-	}
-	// The guests' clock may be ahead. What the host does on hearing of the changes must not be dated before them.
-	if r.through > f.dated {
-		if err := r.lead.Step(t); err != nil {
-			return nil, err
-		}
-		f.dated = r.through
 	}
 	reached := j.answered
 	if r.through = max(r.through, f.resent); r.Depth >= Durable {

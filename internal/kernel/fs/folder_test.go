@@ -275,3 +275,26 @@ func TestChangesThatWaitForAnotherFolderOutlastTheirJob(t *testing.T) {
 		c.wantOnHost("sub/d/f", "text")
 	})
 }
+
+// Otherwise an edit that the host makes on seeing the output, or on getting the lock, would be older than the job's product.
+func TestTheHostHearsOfAChangeOnlyOnceItsTimeHasCome(t *testing.T) {
+	for name, tell := range map[string]func(*liveChip, caps.Ticket) action{
+		"output": func(c *liveChip, _ caps.Ticket) action { return syncing(c.mounts, Visible) },
+		"unlock": func(_ *liveChip, lock caps.Ticket) action { return using(lock, &Flock{Type: abi.F_UNLCK}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+				lock := c.must(2, c.path("/a/f").opening(abi.O_RDONLY)).(caps.Ticket)
+				c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
+				for c.Nodes[2].Date() < c.now+30*node.Millisecond {
+					c.Nodes[2].Ticks += 1 << 20
+				}
+				c.write(2, "/a/product", 0, "text")
+				if c.must(2, tell(c, lock)); c.host.find("product").mtime > c.now {
+					t.Errorf("the product is dated %d ns ahead", c.host.find("product").mtime-c.now)
+				}
+				lock.Drop(c.Nodes[2])
+			})
+		})
+	}
+}
