@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 )
 
 // Design is the variant that is meant to hold.
@@ -22,6 +23,19 @@ func VariantFlag(flags *flag.FlagSet, chosen *string, variants map[string]string
 		if *chosen = name; variants[name] == "" {
 			return fmt.Errorf("no variant is called %q", name)
 		}
+		return nil
+	})
+}
+
+// BoundFlag defines a flag for how many of something a model may have, up to the most that its state has room for.
+func BoundFlag(flags *flag.FlagSet, bound *uint8, name string, usual, most uint8, what string) {
+	*bound = usual
+	flags.Func(name, fmt.Sprintf("the `number` of %s, up to %d (default %d)", what, most, usual), func(text string) error {
+		value, err := strconv.ParseUint(text, 10, 8)
+		if err != nil || uint8(value) > most {
+			return fmt.Errorf("want a number from 0 to %d", most)
+		}
+		*bound = uint8(value)
 		return nil
 	})
 }

@@ -2,6 +2,8 @@
 package searchtest
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,4 +34,21 @@ func Commands(t *testing.T, check func(args []string) search.Result, want func(*
 	for _, line := range lines {
 		t.Run(line, func(t *testing.T) { want(t, check(strings.Fields(line))) })
 	}
+}
+
+// Variants wants each of a model's wrong variants to fail. bounds lists them under the flags that they need.
+func Variants(t *testing.T, check func(args []string) search.Result, variants map[string]string, bounds map[string][]string) {
+	var lines []string
+	untried := maps.Clone(variants)
+	for flags, names := range bounds {
+		for _, name := range names {
+			lines = append(lines, "-variant "+name+" "+flags)
+			delete(untried, name)
+		}
+	}
+	for name := range untried {
+		t.Errorf("variant %s has no bounds", name)
+	}
+	slices.Sort(lines)
+	Commands(t, check, Fails, lines...)
 }
