@@ -3,13 +3,12 @@ package test
 import (
 	"bytes"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
-	"rookery/internal/harness/rig"
+	"rookery/internal/failpoint"
 )
 
 // A build whose kernels panic in uname halts one. The advice that it prints repeats the panic, and
@@ -17,13 +16,7 @@ import (
 func TestReplay(t *testing.T) {
 	t.Parallel()
 	debian(t)
-	dir := t.TempDir()
-	const uname = "func sysUname(c *Call) (uint64, error) {"
-	overlay := must(rig.Plant(dir, "../internal", []rig.Edit{
-		{File: "kernel/syscalls/hostname.go", Old: uname, New: uname + `if c.Node.ID == 2 { panic("planted in uname") };`},
-	}))(t)
-	buggy := rig.Binary{Path: filepath.Join(dir, "rookery")}.With("TMPDIR", dir)
-	run(t, exec.Command("go", "build", "-overlay", overlay, "-o", buggy.Path, "rookery/cmd/rookery"))
+	buggy := rookeryWithBugs(t, failpoint.PanicInUname).With("TMPDIR", t.TempDir())
 
 	job := begin(t, buggy.Command(within(t, 1), "run", "--kernels", "4", "--image", imageName, "taskset", "-c", "2", "uname"))
 	job.ends(125, "kernel 2 has halted", "planted in uname")

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"sync"
 	"unsafe"
+
+	"rookery/internal/failpoint"
 )
 
 // A plan writes and reads the values of one type, given their addresses. It is a flat list of operations, those
@@ -245,6 +247,9 @@ func (c *compiler) refuse(format string, args ...any) {
 func savedFields(t reflect.Type) []reflect.StructField {
 	var saved []reflect.StructField
 	for i := range t.NumField() {
+		if failpoint.On(failpoint.UnsavedSeriesBase) && t.String() == "node.series" && t.Field(i).Name == "sent" {
+			continue
+		}
 		if f := t.Field(i); f.Name != "_" && f.Type.Size() > 0 && f.Tag.Get("codec") != "-" {
 			saved = append(saved, f)
 		}

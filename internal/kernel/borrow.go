@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
@@ -244,7 +245,7 @@ func (r askLoan) Serve(t *node.Task) (any, error) {
 
 func (r askLoan) answer(t *node.Task) loan {
 	m := vm.Of(t.Node)
-	if r.Version != t.Node.Pools.Version {
+	if r.Version != t.Node.Pools.Version && !failpoint.On(failpoint.LendFromEarlierPool) {
 		return loan{Lender: t.Node.ID} // so the allowances do not add up, and the borrower asks again
 	}
 	countOverhead(t.Node)

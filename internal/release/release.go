@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rookery"
+	"rookery/internal/failpoint"
 )
 
 // Name is the release that this source is, or leads up to.
@@ -27,6 +28,9 @@ var Version = sync.OnceValue(func() string {
 	sum, err := hashSource(rookery.Source)
 	if err != nil {
 		panic(err) // embedded files can always be read
+	}
+	if failpoint.Compiled {
+		sum = ^sum // it may behave otherwise, so it shares no chip with an ordinary build
 	}
 	return fmt.Sprintf("%s+%016x", Name, sum)
 })

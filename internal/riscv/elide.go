@@ -3,6 +3,8 @@ package riscv
 import (
 	"bytes"
 	"slices"
+
+	"rookery/internal/failpoint"
 )
 
 // Lock elision. A thread that takes a lock, only reads, and lets go leaves the lock's page as it found it. If nothing
@@ -51,7 +53,9 @@ func (c *Core) Elide(v *View, r *Registers, addr uint64, most int64) (executed u
 		}
 	}
 	for _, t := range slices.Backward(e.touched) {
-		copy(t.at, t.old)
+		if !failpoint.On(failpoint.KeepElidedStores) {
+			copy(t.at, t.old)
+		}
 	}
 	*r, trap.Foreseen = before, trap.Cause == Fault
 	return 0, trap

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -96,7 +97,7 @@ func (tb *Table) reclaimAll(t *node.Task) error { return tb.reclaim(t, 0, MaxDes
 
 // reclaimToFree is reclaim for descriptors that are about to be free, and so lower than the block that open is served from.
 func (tb *Table) reclaimToFree(t *node.Task, first, last int) error {
-	if d := tb.delegated; d != nil && len(d.out) > 0 && d.out[0].lowest {
+	if d := tb.delegated; d != nil && len(d.out) > 0 && d.out[0].lowest && !failpoint.On(failpoint.CloseBelowBlock) {
 		last = max(last, d.out[0].first)
 	}
 	return tb.reclaim(t, first, last)
@@ -105,6 +106,9 @@ func (tb *Table) reclaimToFree(t *node.Task, first, last int) error {
 // claimLowest is the first free descriptor from least on, once it is sure to be free. It may return ErrWait.
 func (tb *Table) claimLowest(t *node.Task, least int) (int, error) {
 	fd := tb.lowestFree(least)
+	if failpoint.On(failpoint.ReuseDelegatedDescriptor) {
+		return fd, nil
+	}
 	return fd, tb.reclaim(t, fd, fd)
 }
 

@@ -3,6 +3,7 @@ package caps
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
@@ -32,6 +33,12 @@ func (c Cap) Check(n *node.Node, t *node.Task) error {
 		return nil
 	case t == nil:
 		return node.ErrWait
+	}
+	if failpoint.On(failpoint.CarryRightWithThread) {
+		if _, recalled := part.Of(n).granted[c]; !recalled {
+			part.Of(n).granted[c] = true
+			return nil
+		}
 	}
 	return t.Fetch(c.Home, fetchGrant{c})
 }
@@ -69,6 +76,9 @@ func recallGrants(t *node.Task, round *node.Round, victims []*Description) {
 		}
 		d.grants = nil
 	}
+	if failpoint.On(failpoint.SkipGrantHolder) {
+		holders = holders[min(1, len(holders)):]
+	}
 	for _, holder := range holders {
 		round.Ask(t, holder, recall{held[holder]})
 	}
@@ -79,6 +89,9 @@ type recall struct{ caps []Cap }
 func (r recall) Serve(t *node.Task) (any, error) {
 	for _, c := range r.caps {
 		delete(part.Of(t.Node).granted, c)
+		if failpoint.On(failpoint.CarryRightWithThread) {
+			part.Of(t.Node).granted[c] = false
+		}
 	}
 	vm.Invalidate(t.Node)
 	return nil, nil

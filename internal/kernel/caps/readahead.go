@@ -3,6 +3,7 @@ package caps
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -184,7 +185,7 @@ func (b *borrowingRead) Serve(t *node.Task) (any, error) {
 	u, n := &b.use, t.Node
 	stream := part.Of(n).lenders[u.cap]
 	// Had the loan arrived before this read left, the read would have been served there.
-	if stream != nil && stream.ReadAhead().kernel == t.From {
+	if stream != nil && stream.ReadAhead().kernel == t.From && !failpoint.On(failpoint.IgnoreCrossedRead) {
 		endLoan(n, u.cap, u.op.(*Read).Size)
 		return nil, node.ErrPreempted
 	}

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -132,7 +133,7 @@ func (r *Revoke) finishOwn(t *node.Task) error {
 	if err := r.unlocks.Wait(t); err != nil {
 		return err
 	}
-	if err := r.recalls.Wait(); err != nil {
+	if err := r.recalls.Wait(); err != nil && !(failpoint.On(failpoint.RevokeReturnsEarly) && err == node.ErrWait) {
 		return err
 	}
 	detachVictims(t.Node, r.victims)

@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -92,7 +93,12 @@ func (sh *shard) recall(n *node.Node, loans ...*loan) {
 		if !l.recalled {
 			l.recalled = true
 			sh.favourBy(-recallCost)
-			n.Spawn(sendRecall{l.borrower, recallLoan{sh.dir.Inode, l.slots[0].name}})
+			recall := recallLoan{sh.dir.Inode, l.slots[0].name}
+			if failpoint.On(failpoint.RecallNameAtOnce) {
+				n.Tell(l.borrower, recall)
+			} else {
+				n.Spawn(sendRecall{l.borrower, recall})
+			}
 		}
 	}
 }

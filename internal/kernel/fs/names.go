@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -108,7 +109,7 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	old := c.slot.entry
 	if !old.exists() {
 		return old, abi.ENOENT
-	} else if !old.is(r.Only) {
+	} else if !old.is(r.Only) && !failpoint.On(failpoint.RemoveUnchecked) {
 		return old, abi.ESTALE
 	}
 	if err := mayReplace(old, r.IsDir); err != nil {

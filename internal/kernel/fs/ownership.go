@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
@@ -96,6 +97,9 @@ type recallOwnership struct{ Inode node.Name }
 func (r recallOwnership) Serve(t *node.Task) (any, error) {
 	s := part.Of(t.Node)
 	delete(s.ownerships, r.Inode)
+	if failpoint.On(failpoint.AnswerModeRecallEarly) {
+		return nil, nil
+	}
 	return nil, s.awaitReliant(t, r.Inode)
 }
 
@@ -104,7 +108,7 @@ func (r recallOwnership) Serve(t *node.Task) (any, error) {
 func (r *update) recallOwnership(t *node.Task, in *inode) error {
 	switch r.Edit.(type) {
 	case SetMode, SetOwner:
-		if _, chmod := r.Edit.(SetMode); chmod && in.directory == nil {
+		if _, chmod := r.Edit.(SetMode); chmod && (in.directory == nil || failpoint.On(failpoint.ChmodWithoutRecall)) {
 			return nil
 		}
 		if err := allocate(&in.owners).Lock(t); err != nil {
@@ -113,6 +117,9 @@ func (r *update) recallOwnership(t *node.Task, in *inode) error {
 		in.ownersChanger = t
 		if err := in.owners.Change(t, recallOwnership{r.File.Inode}); err != nil {
 			return err
+		}
+		if failpoint.On(failpoint.ChownWhileRelied) {
+			return nil
 		}
 		return part.Of(t.Node).awaitReliant(t, r.File.Inode)
 	}

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
@@ -285,7 +286,7 @@ func (c *clearance) refusal(moved, old Entry) error {
 	switch {
 	case c == nil || moved.Inode == old.Inode:
 		return nil
-	case moved.Inode != c.From || old.Inode != c.To:
+	case (moved.Inode != c.From || old.Inode != c.To) && !failpoint.On(failpoint.RenameUnchecked):
 		return abi.ESTALE
 	case c.Refusal != 0:
 		return c.Refusal

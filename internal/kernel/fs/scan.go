@@ -1,6 +1,9 @@
 package fs
 
-import "rookery/internal/kernel/node"
+import (
+	"rookery/internal/failpoint"
+	"rookery/internal/kernel/node"
+)
 
 // A program that compares a whole tree with what it remembers, as git and rsync do, would make a round trip for each file.
 // So a kernel that keeps asking for attributes is taken to be scanning. Its next lookup in a directory is answered with all the
@@ -39,7 +42,9 @@ func (sh *shard) grantAll(t *node.Task, dir Ref, g *grantNames) {
 	s, granted := part.Of(t.Node), g.Classes
 	for sl := range sh.differences {
 		if c := sh.classes[sl.class]; granted&(1<<sl.class) == 0 && sh.worthGranting(t.Node, c) {
-			c.line.Add(t.From)
+			if !failpoint.On(failpoint.UnlistedScanner) {
+				c.line.Add(t.From)
+			}
 			sh.readers.Add(t.From)
 			granted |= 1 << sl.class
 			g.OtherClasses = append(g.OtherClasses, grantNames{Dir: g.Dir, Classes: 1 << sl.class, Class: sl.class, Differences: sh.differencesIn(t.Node, sl.class)})

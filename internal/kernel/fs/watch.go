@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -137,6 +138,9 @@ func roomForWatch(n *node.Node) bool {
 // announce adds to a round the requests that make a watch known.
 func announce(t *node.Task, round *node.Round, watcher node.Name, file Ref, mask uint32) {
 	for _, id := range t.Node.Everyone() {
+		if failpoint.On(failpoint.AnnounceWatchLocally) && id != t.Node.ID {
+			continue
+		}
 		round.Ask(t, id, setInterest{watcher, []Ref{file}, mask})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
@@ -153,8 +154,10 @@ func (e *pipeEnd) Await(t *node.Task, c *caps.Call) (bool, error) {
 	if err := p.activity.AwaitHeld(t, !c.Nonblocking() && p.data.Len() == 0); err != nil {
 		return false, err
 	}
-	if err := p.ahead.Settle(t); err != nil {
-		return false, err
+	if !failpoint.On(failpoint.ReadLentBytes) {
+		if err := p.ahead.Settle(t); err != nil {
+			return false, err
+		}
 	}
 	if p.data.Len() > 0 || p.writers.open == 0 {
 		return p.data.Len() > 0, nil

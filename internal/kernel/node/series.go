@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -36,7 +37,9 @@ func (n *Node) TellInSeries(to ID, notice Notice) {
 	if s.to != to && len(s.sent) > 0 {
 		n.count(notice)
 		n.transmit(machine.Peer(s.to), []byte{byte(kindDelta)<<1 | 1})
-		s.sent = s.sent[:0]
+		if !failpoint.On(failpoint.KeepEndedSeries) {
+			s.sent = s.sent[:0]
+		}
 	}
 	s.spare = appendDelta(append(s.spare[:0], byte(kindDelta)<<1), s.sent, b)
 	s.to, s.sent = to, append(s.sent[:0], b...)
@@ -53,6 +56,9 @@ func (n *Node) receiveDelta(from ID, delta []byte, ends bool) {
 	last := s.received[from]
 	b := applyDelta(s.spare[:0], last, delta)
 	s.received[from], s.spare = b, last
+	if failpoint.On(failpoint.DeltaAgainstFirst) && last != nil {
+		s.received[from], s.spare = last, nil
+	}
 	n.receive(from, b)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -121,7 +122,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 
 // settle waits until the readiness of every file that is homed here is known.
 func (w *Wait) settle(t *node.Task) (err error) {
-	if !caps.Lending(t.Node) {
+	if !caps.Lending(t.Node) || failpoint.On(failpoint.PollLentBytes) {
 		return nil
 	}
 	for _, i := range w.Interests {

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -241,7 +242,7 @@ func (c *Clone) process(t *Thread) error {
 	if err := c.shareUndoList(t); err != nil {
 		return err
 	}
-	if !c.pinned {
+	if !c.pinned && !failpoint.On(failpoint.ForkWithoutBlocks) {
 		if err := parent.Files.Pin(t.Task); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package proc
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs"
@@ -52,6 +53,9 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p.Account.sent.Add(to)
 	p.Account.left++
 	t.Registers.Reservation = 0
+	if failpoint.On(failpoint.LoseRegister) {
+		t.Registers.F[17] = 0
+	}
 	if !whole {
 		k.went[traveller{t.TID, true}] = pointer{to, t.life}
 		t.visited.Add(k.node.ID)

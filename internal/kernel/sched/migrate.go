@@ -2,6 +2,7 @@ package sched
 
 import (
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -47,6 +48,9 @@ func (s *Scheduler) send(to node.ID, a *arrival) {
 		s.node.TellInSeries(to, a)
 	} else {
 		s.node.Tell(to, a)
+		if failpoint.On(failpoint.HandOffTwice) && a.Parcel.Whole == nil {
+			s.node.Tell(to, a)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sysctl"
 )
@@ -32,6 +33,9 @@ func (c *Call) settings() (*sysctl.Values, error) {
 }
 
 func sysUname(c *Call) (uint64, error) {
+	if failpoint.On(failpoint.PanicInUname) && c.Node.ID == 2 {
+		panic("planted in uname")
+	}
 	values, err := c.settings()
 	if err != nil {
 		return 0, err

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -66,7 +67,8 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		return nil, abi.EFAULT
 	}
 	this := span{r.Page.Index, r.Page.Index + 1}
-	if lent := o.space != nil && o.arena().lends(this); lent || o.fenced(r.Page.Index) {
+	lent := o.space != nil && o.arena().lends(this) && !failpoint.On(failpoint.GrantLentPage)
+	if lent || o.fenced(r.Page.Index) {
 		switch {
 		case r.Keeps:
 			r.Keeps = false // that copy is being recalled

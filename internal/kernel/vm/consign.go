@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -182,7 +183,7 @@ func (d *delivery) add(o *Object, given passedPage, to node.ID) {
 	}
 	// A mapping that allows nothing may be a reserve that has been opened since (reserve.go).
 	addr := given.Page.Index << pageShift
-	if m := o.space.arenaAt(addr).find(addr); m != nil && m.Prot != 0 && !m.holders.Has(to) {
+	if m := o.space.arenaAt(addr).find(addr); m != nil && (m.Prot != 0 || failpoint.On(failpoint.SendReserveMapping)) && !m.holders.Has(to) {
 		m.holders.Add(to)
 		o.countGrant(to)
 		d.Mappings = append(d.Mappings, mappingGrant{o.id, m.part(m.Start, m.End)})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -45,7 +46,7 @@ func (o *Object) Unprotect() {
 
 // GrantStores is Unprotect, and the answer to a Source's request of that name.
 func (o *Object) GrantStores(to node.ID) node.Installer {
-	if o.Unprotect(); to != o.id.home {
+	if o.Unprotect(); to != o.id.home && !failpoint.On(failpoint.UnlistedFileStorer) {
 		o.storers.Add(to)
 	}
 	return storeGrant{o.id}
@@ -54,7 +55,9 @@ func (o *Object) GrantStores(to node.ID) node.Installer {
 // admitStorer goes with the grant of a page to write, and reports whether a store must ask first all the same.
 func (o *Object) admitStorer(to node.ID) (protected bool) {
 	if o.id.isFile() && !o.protected {
-		o.storers.Add(to)
+		if !failpoint.Compiled || !failpoint.On(failpoint.UnlistedPageStorer) {
+			o.storers.Add(to)
+		}
 	}
 	return o.protected
 }

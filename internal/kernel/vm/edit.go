@@ -3,6 +3,7 @@ package vm
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
@@ -149,6 +150,14 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	holders, err := a.prepare(t, recall, occupied)
 	if err != nil {
 		return err
+	}
+	if failpoint.Compiled && failpoint.On(failpoint.UnmapReturnsEarly) && e.Action == Unmap {
+		for _, id := range holders {
+			var b batch
+			b.add(id, &recall)
+			b.start(t.Node)
+		}
+		return nil
 	}
 	if o.fence == nil && (len(holders) > 0 || e.Release.Made) {
 		recall.Vacate = e.Action == Unmap && a.vacancies.wanted(holders)

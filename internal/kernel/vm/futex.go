@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
@@ -107,7 +108,7 @@ type Sight struct {
 // tell a wake from before the check from one after it. A guest's copy passes for the oldest.
 func (k FutexKey) Sight(n *node.Node) Sight {
 	p := k.page(n)
-	if p.pairing != (pairing{}) {
+	if p.pairing != (pairing{}) && !failpoint.On(failpoint.SleepOnPairedPage) {
 		Of(n).object(k.object).unpair(k.offset >> pageShift)
 	}
 	if p.stay == guest {

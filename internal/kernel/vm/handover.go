@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -86,8 +87,10 @@ func (h *handOver) atOwner(t *node.Task, o *Object) (any, error) {
 	if err := o.awaitOwnerEpoch(t, h.Page.Index, h.OwnerEpoch); err != nil {
 		return nil, err
 	}
-	if err := o.bringBack(t, h.Page.Index, awayAndWanted); err != nil {
-		return nil, err
+	if !failpoint.On(failpoint.HandOverPairedPage) {
+		if err := o.bringBack(t, h.Page.Index, awayAndWanted); err != nil {
+			return nil, err
+		}
 	}
 	p, holds := o.pages.at(h.Page.Index), &o.memory.holds
 	if h.Next != 0 && p.mode == owned && !h.urgent {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
@@ -207,6 +208,9 @@ func (a *arena) endLoans(pages span) (ended []loan) {
 		over := l.Unmapped || l.usedUp() || l.Pages.overlaps(pages)
 		if over {
 			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped, Reserve: l.Reserve, Opened: l.Opened})
+			if failpoint.On(failpoint.ForgetOpenedReserve) {
+				ended[len(ended)-1].Opened = loan{}.Opened
+			}
 		}
 		return over
 	})
@@ -224,7 +228,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	}
 	l := &a.loans.open[i]
 	for index := pages.First; index < pages.End; index++ {
-		if p := a.pages.pages.get(index); p.mode != owned || p.ownerEpoch > l.ownerEpoch || p.stay == guest {
+		if p := a.pages.pages.get(index); !failpoint.On(failpoint.UnmapDepartedLoan) && (p.mode != owned || p.ownerEpoch > l.ownerEpoch) || p.stay == guest {
 			return false // it has gone after a thread that moved
 		}
 	}

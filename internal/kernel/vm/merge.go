@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/zeebo/xxh3"
+
+	"rookery/internal/failpoint"
 )
 
 // What fork has shared stays shared when processes move. Most pages of a forked process are still its parent's, and
@@ -49,7 +51,9 @@ func (o *Object) mergedFrame(moved movedPage, base *[PageSize]byte) *frame {
 	m, key := o.memory, xxh3.HashSeed(moved.diff, moved.index)|1
 	listed := m.merged[key]
 	if listed != nil && bytes.Equal(listed.diffFrom(base), moved.diff) {
-		listed.refs++
+		if !failpoint.On(failpoint.WriteMergedFrame) {
+			listed.refs++
+		}
 		return listed
 	}
 	f := o.patchedFrame(moved, base)

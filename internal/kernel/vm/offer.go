@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
@@ -244,7 +245,10 @@ func (r recallOffer) Serve(t *node.Task) (any, error) {
 		w.wariness, w.useful = 0, w.useful+1
 		a.pages.received++ // not before, or it could make up for a grant that is on its way
 	}
-	a.offers.open, a.offers.taken = nil, nil
+	a.offers.taken = nil
+	if !failpoint.On(failpoint.KeepOffersOpen) {
+		a.offers.open = nil
+	}
 	w.end()
 	return answer, nil
 }
@@ -262,6 +266,9 @@ func (u takenUp) Install(n *node.Node) {
 		return
 	}
 	for _, s := range u.Mappings {
+		if failpoint.On(failpoint.UnlistedOfferTaker) {
+			break
+		}
 		for _, m := range a.within(s.First<<pageShift, s.End<<pageShift) {
 			m.holders.Add(u.By)
 		}

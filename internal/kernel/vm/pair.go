@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -176,7 +177,7 @@ func (o *Object) bringBack(t *node.Task, index uint64, how stay) error {
 
 // settlePairs returns nil once this kernel is no guest of the pages that are recalled, and has those that it owns.
 func (r *recallRange) settlePairs(t *node.Task, o *Object) (err error) {
-	if !o.paired || r.Pages == leavePages {
+	if !o.paired || r.Pages == leavePages || failpoint.On(failpoint.RecallIgnoresPairs) {
 		return nil
 	}
 	for _, s := range r.Spans {

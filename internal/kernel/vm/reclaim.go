@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -49,6 +50,9 @@ func (a *arena) prepare(t *node.Task, recall recallRange, occupied span) (holder
 		if recall.Mappings {
 			holders.AddAll(a.holders(s.First<<pageShift, s.End<<pageShift))
 		}
+	}
+	if failpoint.On(failpoint.SkipMappingHolder) {
+		holders = holders[min(1, len(holders)):]
 	}
 	return holders, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -41,6 +42,9 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 	}
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
+	if failpoint.On(failpoint.ForgetShareDebt) {
+		a.debt = 0
+	}
 	m.setMark()
 	n.Core.TrimTo(a.bytes)
 	a.wake()

@@ -3,6 +3,7 @@ package vm
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -69,5 +70,5 @@ func (o *Object) releasePages(s span) bool {
 
 // holds reports whether the home may leave the caller out of a recall that it begins now.
 func (r release) holds(o *Object, caller node.ID) bool {
-	return r.Made && o.granted[caller] == r.Received
+	return r.Made && (o.granted[caller] == r.Received || failpoint.On(failpoint.SpareCrossedRelease))
 }

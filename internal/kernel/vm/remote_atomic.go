@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/riscv"
 )
@@ -98,6 +99,9 @@ func (e *remoteAtomic) Serve(t *node.Task) (any, error) {
 	a.remoteAtomics = slices.DeleteFunc(a.remoteAtomics, func(other *remoteAtomic) bool {
 		if other.finished = alike(other); other.finished {
 			if other.err = err; err == nil {
+				if failpoint.On(failpoint.AtomicTwice) {
+					other.Do(page)
+				}
 				other.value = other.Do(page)
 			}
 			other.task.Wake()
@@ -110,11 +114,12 @@ func (e *remoteAtomic) Serve(t *node.Task) (any, error) {
 // centralPage returns the bytes of a central page at its home, to be written in this step.
 func (a *arena) centralPage(t *node.Task, key pageKey) (*[PageSize]byte, error) {
 	m, p := a.find(key.Index<<pageShift), a.pages.pages.get(key.Index)
-	plain := m != nil && m.written && m.Prot&riscv.Write != 0 && m.right() == nil && !m.copiesFile()
+	plain := m != nil && m.written && (m.Prot&riscv.Write != 0 || failpoint.On(failpoint.AtomicOnReadOnlyPage)) &&
+		m.right() == nil && !m.copiesFile()
 	switch {
 	case !plain || p.line == nil || !p.line.throng.central(t.Node):
 		return nil, errDeclined
-	case p.mode != owned:
+	case p.mode != owned && !(failpoint.On(failpoint.AtomicOnSharedPage) && p.mode != absent):
 		return nil, t.Fetch(t.Node.ID, acquire{Page: key, Write: true})
 	case p.frame == nil:
 		return nil, errDeclined

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -55,7 +56,7 @@ func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 		case inUse && (p.frame != nil || line != nil):
 		case o.beyondEnd(index) || o.fenced(index) || o.space != nil && o.arena().lends(span{index, index + 1}):
 		case line != nil && line.exclusive() && line.Holders().Has(t.From): // it is on its way there
-		case !o.quiet(index) || write && line != nil && (line.state == lineOffered || len(line.Holders()) > 0):
+		case !o.quiet(index) || write && line != nil && (line.state == lineOffered || len(line.Holders()) > 0 && !failpoint.On(failpoint.GrantSharedRun)):
 			run.Disputed = append(run.Disputed, index)
 		default:
 			grant := o.grantAtOnce(t, index, write)

@@ -3,6 +3,7 @@ package vm
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 )
@@ -38,6 +39,9 @@ func (f *frame) page() *[PageSize]byte {
 func (m *Memory) bringBack(f *frame) {
 	m.node.Core.Alloc(&f.core, false)
 	m.archive.Read(machine.Place{Key: f.key, Into: f.core.Bytes[:]})
+	if failpoint.On(failpoint.LoseShedPage) {
+		clear(f.core.Bytes[:])
+	}
 	m.list(f)
 }
 

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 )
 
@@ -154,7 +155,9 @@ func (r recallHoles) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	v := &a.vacancies
-	v.holes = slices.DeleteFunc(v.holes, r.Pages.overlaps)
+	if !failpoint.On(failpoint.KeepRecalledHole) {
+		v.holes = slices.DeleteFunc(v.holes, r.Pages.overlaps)
+	}
 	if v.idle++; v.idle > mostIdle {
 		return holesUnused{r.Arena, t.Node.ID}, nil
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"slices"
+
+	"rookery/internal/failpoint"
 )
 
 // A recovery need not wait for all. One that has long been silent is left out, and counts as a bad disk. It may be
@@ -77,7 +79,7 @@ func (g *group) mayGoOn() bool {
 				bad++
 			}
 		}
-		if bad > len(reports)/2 {
+		if bad > len(reports)/2 && !failpoint.On(failpoint.LeaveOutAnySeat) {
 			return false
 		}
 	}

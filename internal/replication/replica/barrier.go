@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"rookery/internal/failpoint"
 )
 
 // segmentLogs is the size of a segment of the journal, in units of Config.MaxLog.
@@ -18,7 +20,7 @@ type heldFrame struct {
 
 // transmit sends a frame as soon as all that has been written to a log is on the disk.
 func (n *Node) transmit(to int, lane Lane, frame []byte) {
-	if n.journal != nil && (len(n.held) > 0 || n.journal.dirty()) {
+	if n.journal != nil && (len(n.held) > 0 || n.journal.dirty()) && !failpoint.On(failpoint.AckBeforeJournal) {
 		n.held = append(n.held, heldFrame{to, lane, bytes.Clone(frame)})
 	} else {
 		n.dispatch(to, lane, frame)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"rookery/internal/failpoint"
 )
 
 // A sync that lengthens a file must write the file system's own records too, and takes twice as long as one that does not.
@@ -43,7 +45,7 @@ func (b *blanks) overwrite(file File, record []byte, at int64) error {
 			return err
 		}
 	}
-	if b.synced < end {
+	if b.synced < end && !failpoint.On(failpoint.SkipBlankSync) {
 		if err := file.Sync(); err != nil {
 			return err
 		}
@@ -91,7 +93,7 @@ func partlyBlank(data []byte) bool {
 		end = sectorSize
 	}
 	for sector := range slices.Chunk(data[:min(end, len(data))], sectorSize) {
-		if bytes.HasSuffix(sector, blankMark) {
+		if bytes.HasSuffix(sector, blankMark) && !failpoint.On(failpoint.TornIsDamaged) {
 			return true
 		}
 	}

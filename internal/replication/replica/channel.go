@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -168,6 +169,9 @@ func (c *channel) accept(b *batch) [][]byte {
 		return nil
 	}
 	repeats := min(c.got+1-b.first, uint64(len(b.messages)))
+	if failpoint.On(failpoint.DeliverTwice) {
+		repeats = 0
+	}
 	if repeats > 0 {
 		c.told = 0 // the sender has missed an acknowledgement
 	}
@@ -181,7 +185,11 @@ func (c *channel) pending() bool { return c.owed != 0 || c.posted < c.sent && c.
 // header returns a batch with no messages.
 func (c *channel) header(f flags) batch {
 	c.told = c.taken
-	return batch{flags: f, taken: c.taken, got: c.got, acked: c.acked, ofTaken: c.ofTaken, first: c.posted + 1}
+	taken := c.taken
+	if failpoint.Compiled && failpoint.On(failpoint.AckUncommitted) {
+		taken = c.got
+	}
+	return batch{flags: f, taken: taken, got: c.got, acked: c.acked, ofTaken: c.ofTaken, first: c.posted + 1}
 }
 
 // next returns the next batch, and counts its messages as transmitted.

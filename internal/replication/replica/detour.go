@@ -3,6 +3,8 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+
+	"rookery/internal/failpoint"
 )
 
 // The link between two instances can break while both still reach a third. Frames then make a detour through that one.
@@ -159,6 +161,10 @@ func (d *detours) inquire(q *inquiry) {
 		q.began, q.round, q.answered = n.now, 0, false
 	}
 	if q.round > relayRounds {
+		if failpoint.On(failpoint.KeepDeadDetour) {
+			q.round, q.due = 0, n.now+hailRest
+			return
+		}
 		q.via = direct
 		return
 	}

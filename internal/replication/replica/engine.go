@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -430,6 +431,9 @@ func (e *Engine) cut(ahead uint64) uint64 {
 	defer e.mu.Unlock()
 	if e.deferred && !e.published.hints.Urgent {
 		ahead = 0
+	}
+	if failpoint.On(failpoint.RunPastCut) {
+		return min(e.limit, e.claimed+ahead)
 	}
 	e.limit = min(e.limit, e.claimed+ahead)
 	return e.limit

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -90,7 +91,11 @@ func (t *tracker) escorter(window uint64) *backup {
 		return nil
 	}
 	for _, b := range t.backups {
-		if b.eager && b.steady && len(b.held.entries) == 0 && g.members.votes(b.id) && !t.ails(b) {
+		wasSent := b.eager && b.steady && len(b.held.entries) == 0
+		if failpoint.On(failpoint.RelayUnwritten) {
+			wasSent = !b.eager
+		}
+		if wasSent && g.members.votes(b.id) && !t.ails(b) {
 			return b
 		}
 	}
@@ -141,7 +146,8 @@ func (p *post) settle(out output) {
 
 func (g *group) onEscort(seat int, e *escort) {
 	n := g.n
-	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.term != g.term || !g.store.log.holds(e.window) ||
+	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.term != g.term ||
+		!g.store.log.holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
 		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.messages) != 1 {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/failpoint"
 )
 
 // group is one seat of one kernel's Raft group.
@@ -79,6 +81,12 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 			g.logf("the log here is %s, and will be replaced", g.store.doubt)
 		}
 		g.openMark(covered)
+		if failpoint.On(failpoint.VoteFromOldDisk) {
+			g.id = firstID(seat)
+			voters := []uint64{firstID(0), firstID(1), firstID(2)}
+			g.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), members{voters: voters})
+			return g
+		}
 		g.leave()
 		return g
 	}

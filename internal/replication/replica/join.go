@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/failpoint"
 )
 
 // A seat that is not settled keeps reporting to the others. The leader adds its new id as a learner,
@@ -115,7 +117,7 @@ func (g *group) onWelcome(w *welcome) {
 	if g.raft != nil || w.to != g.id || epochOf(w.term) < g.store.fence {
 		return
 	}
-	if w.lineage.disowns(g.store) {
+	if w.lineage.disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
 		g.discard(errForked) // it then asks again, with a new id
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"rookery/internal/failpoint"
 )
 
 // journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
@@ -412,7 +414,9 @@ func (f *journalFile) ReadAt(data []byte, at int64) (int, error) {
 }
 
 func (f *journalFile) Sync() error {
-	f.journal.syncWanted = true
+	if !failpoint.On(failpoint.SkipJournalSync) {
+		f.journal.syncWanted = true
+	}
 	return nil
 }
 

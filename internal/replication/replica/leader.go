@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -197,6 +198,9 @@ func (l *leader) loadEngine() error {
 // feed gives the engine the windows that have been committed.
 func (l *leader) feed() {
 	committed := l.committed()
+	if failpoint.On(failpoint.RunUncommitted) {
+		committed = l.g.store.log.lastIndex()
+	}
 	l.feedUpTo(committed)
 }
 
@@ -276,7 +280,7 @@ func (l *leader) collect() {
 		if l.saver.spoilt {
 			break // the machine may since have read a block that it had shed from the wrong place
 		}
-		if out.window <= l.fed {
+		if out.window <= l.fed || failpoint.On(failpoint.SendUncommitted) && out.observe == nil && !out.saved {
 			l.emit(out)
 		} else {
 			l.withhold(out)
@@ -372,7 +376,7 @@ func (l *leader) propose() {
 		if l.saver.next = false; l.saveDue() {
 			l.saver.reserve(&l.progress)
 		}
-		w.saves = l.saver.next
+		w.saves = l.saver.next && !failpoint.On(failpoint.KeepFindsPastCheckpoint)
 		l.post.stakeClaims()
 		if w.saves {
 			l.saver.readAt = 0
@@ -381,7 +385,7 @@ func (l *leader) propose() {
 		}
 		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
-		early = l.runsAhead() && !w.saves && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
+		early = l.runsAhead() && !l.saver.next && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
 			room = 0

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -89,7 +90,7 @@ func (e *Engine) canRead(file [32]byte) bool {
 		return false
 	case !e.firstRun && (r.found[file] || e.wasFound(file, false)):
 	case e.machine.(machine.Reader).Finds(file):
-		if !r.found[file] {
+		if !r.found[file] && !failpoint.On(failpoint.SkipFindVerdict) {
 			e.outputs = append(e.outputs, output{window: this.window, verdict: &verdict{this, true}})
 		}
 	case !e.wasFound(file, true): // it may have been told so while it looked

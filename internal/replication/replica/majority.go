@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/failpoint"
+
 // A leader proposes windows only while its instance has lately heard from more than half of the
 // kernels' own instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
 // others, the pings would be most of the traffic. So an instance asks a witness, which calls the roll
@@ -83,11 +85,19 @@ func (m *majority) holds() bool {
 	if excused >= askAge {
 		m.witnesses.ask()
 	}
+	if failpoint.On(failpoint.IgnoreMajority) {
+		return true
+	}
 	return age < majorityLease || n.now < m.graceEnds || excused < majorityLease && m.stillOverloaded()
 }
 
 // believed is the time of the last roll call that counts for windows.
-func (m *majority) believed() int64 { return max(m.stamp, min(m.hearsay, m.hearsayEnds)) }
+func (m *majority) believed() int64 {
+	if failpoint.Compiled && failpoint.On(failpoint.BelieveHearsayForEver) {
+		return max(m.stamp, m.hearsay)
+	}
+	return max(m.stamp, min(m.hearsay, m.hearsayEnds))
+}
 
 // stillOverloaded tells overload from pauses in a row, which make timers just as late: a timer that is
 // set afterwards is late as well. If it is not, that ends the overload, and this is not asked again.
@@ -100,7 +110,7 @@ func (m *majority) stillOverloaded() bool {
 
 // covers reports whether the lease, with neither grace nor slack, reaches to time t.
 func (m *majority) covers(t int64) bool {
-	return m.n.cfg.Layout.Kernels <= maxSeats || t-m.stamp < majorityLease
+	return m.n.cfg.Layout.Kernels <= maxSeats || t-m.stamp < majorityLease || failpoint.On(failpoint.IgnoreMajorityForClients)
 }
 
 // relayed takes hearsay. A stamp from a clock that is ahead is of no use. One that is timely ends a run
@@ -109,7 +119,11 @@ func (m *majority) relayed(stamp int64) {
 	if stamp > m.hearsay && stamp <= m.n.now {
 		m.hearsay = stamp
 	}
-	if m.timely(m.believed()) {
+	latest := m.believed()
+	if failpoint.Compiled && failpoint.On(failpoint.HearsayDeniesGrace) {
+		latest = m.hearsay
+	}
+	if m.timely(latest) {
 		m.lateSince = never
 	}
 }

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/failpoint"
 )
 
 // An old copy of a disk cannot be told from a good one by what is on it. So each seat also notes how far its disk has got in a Memo, which
@@ -118,7 +120,8 @@ func (g *group) openMark(begins bool) {
 				s.mark.holders[seat] = other.heldBy(t.names[seat])
 			}
 		}
-	case whole && s.doubt == "" && old.since == t.since && old.fence <= s.fence && old.rounds == s.mark.rounds && !old.reach.after(s.mark.reach):
+	case whole && s.doubt == "" && old.since == t.since && old.fence <= s.fence && old.rounds == s.mark.rounds &&
+		(!old.reach.after(s.mark.reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
 		s.mark.holders = old.holders
 	}
 	s.publishMark()
@@ -209,7 +212,14 @@ func areSure(reports []*report) bool {
 	for _, r := range reports {
 		for seat, other := range reports {
 			name := holderOf(other.id).name()
-			if r.doubt != doubtAbsent && other.doubt != doubtAbsent && (r.doubt != "" || name == 0 || r.names[seat] != name) {
+			known := r.names[seat] == name
+			if failpoint.On(failpoint.TrustAnyMemoName) {
+				known = r.names[seat] != 0
+			}
+			if failpoint.On(failpoint.TrustOwnMemoName) {
+				known = other.names[seat] == name
+			}
+			if r.doubt != doubtAbsent && other.doubt != doubtAbsent && (r.doubt != "" || name == 0 || !known) {
 				return false
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
 
@@ -217,6 +218,9 @@ func (p *post) stakeClaims() {
 // testClaims is called when the window that staked them has begun. It says why the kernel must halt, if so.
 func (p *post) testClaims() (breach string) {
 	for _, k := range p.staked {
+		if failpoint.On(failpoint.IgnoreContradictions) {
+			break
+		}
 		if c := k.link; breach == "" && (k.sent > c.sent || k.taken > c.taken) && p.byPeer[c.peer] == c {
 			breach = p.contradicted(c, fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
 				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken))
@@ -250,7 +254,7 @@ func (p *post) flush(manner flags) (breach string) {
 	}
 	for _, c := range p.dirty {
 		c.isDirty = false
-		if c.forked() && breach == "" {
+		if c.forked() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
 			breach = p.contradicted(c, fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer))
 		}
 		if !c.reachable() || c.forked() {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"rookery/internal/failpoint"
 )
 
 // Recovery starts a new epoch for a group whose live processes are no quorum. It needs every seat but those
@@ -79,9 +81,14 @@ func (g *group) onOrder(coordinator int, o *order) {
 	case o.pass == passFence && o.epoch > g.store.fence:
 		g.leave()
 		for _, id := range o.ids {
-			g.noteHolder(id)
+			if !failpoint.On(failpoint.TrustAnyMemoName) {
+				g.noteHolder(id)
+			}
 		}
-		g.store.fence, g.store.lineage = o.epoch, merged(g.store.lineage, lineage{{epoch: o.epoch, round: o.round}})
+		g.store.fence = o.epoch
+		if !failpoint.On(failpoint.ForgetFenceRound) {
+			g.store.lineage = merged(g.store.lineage, lineage{{epoch: o.epoch, round: o.round}})
+		}
 		g.store.writeStanding()
 		g.round.fencedBy, g.round.refusal = o.round, ""
 	case g.round.fencedBy != o.round:
@@ -186,11 +193,14 @@ func (g *group) endPass() {
 			return
 		}
 		for _, r := range forksAmong(rd.reports) {
+			if failpoint.On(failpoint.IgnoreLineage) {
+				break
+			}
 			r.last, r.lineage, r.doubt = position{}, nil, doubtForked
 		}
 		best := rd.reports[g.seat]
 		for _, r := range rd.reports {
-			if r.last.after(best.last) {
+			if r.last.after(best.last) && !failpoint.On(failpoint.RecoverFromFirstLog) {
 				best = r
 			}
 		}

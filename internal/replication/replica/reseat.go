@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"rookery/internal/failpoint"
 )
 
 // When the hosts change, seats move. To Raft that is a restart somewhere else, with an empty disk (join.go).
@@ -51,7 +53,11 @@ func (n *Node) openSeats(unheld int) {
 		seats := l.Seats(kernel)
 		if seat := slices.Index(seats, n.cfg.ID); seat >= 0 && n.byKernel[kernel] == nil {
 			t := l.tenure(kernel, seat)
-			g := newGroup(n, kernel, seats, seat, t.covered && unheld > 0 && t.since >= unheld && !hasFiles[l.seatPrefix(kernel, seat)])
+			covered := t.covered && !failpoint.On(failpoint.DrainedSeatsAreLost)
+			if failpoint.On(failpoint.LostSeatsAreGood) {
+				covered = true
+			}
+			g := newGroup(n, kernel, seats, seat, covered && unheld > 0 && t.since >= unheld && !hasFiles[l.seatPrefix(kernel, seat)])
 			n.groups, n.byKernel[kernel] = append(n.groups, g), g
 			g.vacateIfPlanned()
 		}
@@ -228,7 +234,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 		}
 		switch change.Kind {
 		case Lose: // otherwise the group's one hope is that the host comes back
-			if lost > 0 && lost+bad > len(seats)/2 {
+			if lost > 0 && lost+bad > len(seats)/2 && !failpoint.On(failpoint.RemoveAnyHost) {
 				return false
 			}
 		case PlanAdd, PlanRemove, PlanLevel:

@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/failpoint"
+
 // A leader that falls silent is given over a second to answer, and its successor may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
 // One that is about to oust an ailing leader does the same.
@@ -27,7 +29,7 @@ func (g *group) stepStandby() {
 	if s.leader != nil && heard && s.term != g.term && s.dropAt == 0 {
 		s.dropAt = n.now + n.stretch(yieldTime) // the winner may yield
 	}
-	if heard && n.reached(s.dropAt) || s.of != g.store.log {
+	if !failpoint.On(failpoint.KeepStandby) && heard && n.reached(s.dropAt) || s.of != g.store.log {
 		g.dropStandby()
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/failpoint"
 )
 
 // store is what one seat has on disk: files named "k3.log.GENERATION" and "k3.chain.ID".
@@ -110,7 +112,7 @@ func (s *store) write(l *log, r *logRecord) {
 	at := int64(writeStart(int(l.size)))
 	data := s.labelled(l, r, int(at))
 	_, journalled := l.file.(*journalFile) // the journal has blanks of its own
-	if s.syncs() && !journalled {
+	if s.syncs() && !journalled && !failpoint.On(failpoint.AppendWithoutBlanks) {
 		l.blanks.written = max(l.blanks.written, l.size)
 		must(l.blanks.overwrite(l.file, data, at))
 		l.sum = checksum(l.sum, blankSector[l.size%sectorSize:][:at-l.size])
@@ -120,7 +122,7 @@ func (s *store) write(l *log, r *logRecord) {
 		must(err)
 	}
 	l.size, l.sum = at+int64(len(data)), checksum(l.sum, data)
-	if s.syncs() {
+	if s.syncs() && !(failpoint.On(failpoint.AckUnsynced) && r.kind == recordEntries) {
 		must(l.file.Sync())
 		l.blanks.synced = l.blanks.written
 	}

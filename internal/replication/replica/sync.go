@@ -1,6 +1,10 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"rookery/internal/failpoint"
+)
 
 // chainSync is the syncing of a chain. That may take long, and the Node has entries to see to meanwhile.
 type chainSync struct{ done bool }
@@ -9,7 +13,7 @@ func (c *chainSync) isDone() bool { return c != nil && c.done }
 
 // syncChain makes a chain and its name durable, if the store syncs at all.
 func (n *Node) syncChain(s *store, chain uint64) *chainSync {
-	c := &chainSync{done: !s.syncs()}
+	c := &chainSync{done: !s.syncs() || failpoint.On(failpoint.SkipCheckpointSync)}
 	if c.done {
 		return c
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/failpoint"
 )
 
 // A commit needs a quorum and no more. So the leader sends each window at once only to that many
@@ -177,7 +179,7 @@ func (t *tracker) keepersSync() bool {
 // onDisks is Raft's commit index, less what that owes to a write that the leader has put off.
 func (t *tracker) onDisks() uint64 {
 	commit, written := t.g.commit, t.g.store.written()
-	if commit <= written {
+	if commit <= written || failpoint.On(failpoint.CountUnwrittenEntry) {
 		return commit
 	}
 	for _, b := range t.backups {

@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/failpoint"
+)
 
 const (
 	// windowTime is about how long a window would take in full, on a core of its own. A successor must run
@@ -96,6 +100,9 @@ func (ws *windows) due(p *progress, held bool) bool {
 // plan completes a window that has its time and its inputs. It returns how long the engine should have work for meanwhile.
 func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 	w.previous, w.Cut, w.successor, w.Length = ws.last, inFull, ws.inherited, ws.nextLength(p, held)
+	if failpoint.On(failpoint.CutInheritedWindow) {
+		w.Cut = 0
+	}
 	if w.successor {
 		return ws.pace.roundTrip
 	}

@@ -3,6 +3,7 @@ package socket
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
@@ -133,8 +134,10 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 	case s.roomIn(t.Node, other) <= 0:
 		return op.patience.wait(t, s)
 	}
-	if err := other.ahead.Settle(t); err != nil {
-		return err
+	if !failpoint.On(failpoint.WriteBehindLentBytes) {
+		if err := other.ahead.Settle(t); err != nil {
+			return err
+		}
 	}
 	data := op.Bytes[op.sent:]
 	if op.urgent() {

@@ -1,0 +1,75 @@
+package failpoint
+
+// The bugs of replication.
+const (
+	// RunUncommitted runs an entry before it commits.
+	RunUncommitted Name = "RunUncommitted"
+	// CutInheritedWindow has a new leader cut the window that it inherits.
+	CutInheritedWindow Name = "CutInheritedWindow"
+	// IgnoreContradictions keeps a kernel running when a peer knows of messages that it does not.
+	IgnoreContradictions Name = "IgnoreContradictions"
+	// RunPastCut runs past a cut that has been proposed.
+	RunPastCut Name = "RunPastCut"
+	// DeliverTwice delivers a message that was sent again.
+	DeliverTwice Name = "DeliverTwice"
+	// AckUncommitted acknowledges a message before it commits.
+	AckUncommitted Name = "AckUncommitted"
+	// AckUnsynced acknowledges an entry before it is synced.
+	AckUnsynced Name = "AckUnsynced"
+	// RecoverFromFirstLog recovers from the coordinator's log, and not from the greatest.
+	RecoverFromFirstLog Name = "RecoverFromFirstLog"
+	// IgnoreLineage accepts the disks of another history.
+	IgnoreLineage Name = "IgnoreLineage"
+	// LeaveOutAnySeat recovers without a silent seat, whatever the other disks are like.
+	LeaveOutAnySeat Name = "LeaveOutAnySeat"
+	// TrustMemoOverDisk believes a memo that is ahead of its disk.
+	TrustMemoOverDisk Name = "TrustMemoOverDisk"
+	// TrustOwnMemoName takes a seat's own word that its memo counts.
+	TrustOwnMemoName Name = "TrustOwnMemoName"
+	// TrustAnyMemoName takes a moved seat for new under any name.
+	TrustAnyMemoName Name = "TrustAnyMemoName"
+	// ForgetFenceRound leaves a fence's round out of the lineage.
+	ForgetFenceRound Name = "ForgetFenceRound"
+	// VoteFromOldDisk has a restarted seat vote under its first id.
+	VoteFromOldDisk Name = "VoteFromOldDisk"
+	// AckBeforeJournal has a keeper answer before its journal is written.
+	AckBeforeJournal Name = "AckBeforeJournal"
+	// SkipJournalSync leaves a keeper's journal unsynced.
+	SkipJournalSync Name = "SkipJournalSync"
+	// SkipCheckpointSync truncates a log behind a checkpoint that is not synced.
+	SkipCheckpointSync Name = "SkipCheckpointSync"
+	// CountUnwrittenEntry has a leader count its own copy of an entry that it has not written.
+	CountUnwrittenEntry Name = "CountUnwrittenEntry"
+	// SendUncommitted sends what was run ahead before it commits.
+	SendUncommitted Name = "SendUncommitted"
+	// TornIsDamaged takes a record that was written in part for a damaged one.
+	TornIsDamaged Name = "TornIsDamaged"
+	// SkipBlankSync writes a record over blanks that are not synced.
+	SkipBlankSync Name = "SkipBlankSync"
+	// AppendWithoutBlanks appends to a log that syncs.
+	AppendWithoutBlanks Name = "AppendWithoutBlanks"
+	// RelayUnwritten has a keeper pass on the messages of a window that it lacks.
+	RelayUnwritten Name = "RelayUnwritten"
+	// KeepStandby keeps a standby whose leader is heard again.
+	KeepStandby Name = "KeepStandby"
+	// SkipFindVerdict shows a read before the log says that its file was found.
+	SkipFindVerdict Name = "SkipFindVerdict"
+	// KeepFindsPastCheckpoint relies on the find of a file from before a checkpoint.
+	KeepFindsPastCheckpoint Name = "KeepFindsPastCheckpoint"
+	// KeepDeadDetour keeps a detour that leads nowhere.
+	KeepDeadDetour Name = "KeepDeadDetour"
+	// RemoveAnyHost removes a lost host, whatever the other disks are like.
+	RemoveAnyHost Name = "RemoveAnyHost"
+	// DrainedSeatsAreLost counts a drained host's seats as lost disks.
+	DrainedSeatsAreLost Name = "DrainedSeatsAreLost"
+	// LostSeatsAreGood counts a lost host's seats as good disks.
+	LostSeatsAreGood Name = "LostSeatsAreGood"
+	// IgnoreMajority proposes windows with no word from a majority.
+	IgnoreMajority Name = "IgnoreMajority"
+	// BelieveHearsayForEver puts no end to what is only heard of roll calls.
+	BelieveHearsayForEver Name = "BelieveHearsayForEver"
+	// HearsayDeniesGrace denies grace for hearsay that is not believed.
+	HearsayDeniesGrace Name = "HearsayDeniesGrace"
+	// IgnoreMajorityForClients takes a client's call that the lease does not cover.
+	IgnoreMajorityForClients Name = "IgnoreMajorityForClients"
+)
