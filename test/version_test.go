@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,19 +13,8 @@ import (
 // otherSource returns a build that differs from the one under test in one byte of the source that it carries, and in its build id.
 func otherSource(t *testing.T) rig.Binary {
 	other := rookery(t)
-	program := must(os.ReadFile(other.Path))(t)
-	for _, before := range []string{"\x04\x00\x00\x00Go\x00\x00", "// Package release names "} {
-		at := bytes.Index(program, []byte(before))
-		if at < 0 {
-			t.Fatalf("the binary has no %q", before)
-		}
-		program[at+len(before)] ^= 1
-	}
 	other.Path = filepath.Join(t.TempDir(), "rookery")
-	// A child writes it, since one of another test could inherit this process's descriptor, and keep it busy.
-	write := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, other.Path)
-	write.Stdin = bytes.NewReader(program)
-	run(t, write)
+	must(0, rig.WriteOtherVersion(rookery(t).Path, other.Path))(t)
 	return other
 }
 

@@ -64,10 +64,14 @@ func (f *chipFlags) options() (opts chip.Options, err error) {
 	if opts.Description, err = f.description(); err != nil {
 		return opts, err
 	}
-	if !opts.Description.Replicated() {
+	warnIfFragile(opts.Description)
+	return opts, nil
+}
+
+func warnIfFragile(d chip.Description) {
+	if !d.Replicated() {
 		say("with fewer than three kernels there is no fault tolerance")
 	}
-	return opts, nil
 }
 
 func (f *chipFlags) description() (d chip.Description, err error) {

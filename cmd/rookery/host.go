@@ -31,9 +31,15 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 	must(cmd.MarkFlagDirname("state"))
 	name := cmd.Flags().String("name", "", "which of the chip file's hosts this is (default: the machine's name)")
 	key := cmd.Flags().String("key", "", "the chip's secret, made if `FILE` is missing (default: the chip file's name with .key added)")
+	from := addFromFlag(cmd)
+	resume := cmd.Flags().Bool("resume", false, "for the upgrade of a later release")
+	must(cmd.Flags().MarkHidden("resume"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx, stop := interruptible(cmd)
 		defer stop()
+		if *resume {
+			return resumeShare(ctx, *state, *key)
+		}
 		share := chip.Share{Say: func(text string) { say("%s", text) }}
 		if share.Options, err = flags.options(); err != nil {
 			return err
@@ -45,7 +51,7 @@ Under srun, with a chip that names no hosts, the nodes are the hosts and DIR is 
 		if share.Key, err = chip.LoadKey(cmp.Or(*key, keyFile)); err != nil {
 			return err
 		}
-		return share.Serve(ctx, dir)
+		return serveShare(ctx, share, dir, flags, *from)
 	}
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
@@ -107,7 +108,11 @@ changed, and exits with its status. Then the chip forgets the job. A client that
 	must(cmd.MarkFlagDirname("dir"))
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
 		restore := lendStreams(&job, true)
-		result, err := client.Attach(ctx, c, id, job)
+		attach := client.Attach
+		if backup.IsImported(c, id) {
+			attach = backup.Collect
+		}
+		result, err := attach(ctx, c, id, job)
 		restore()
 		for _, note := range result.Notes {
 			say("%s", note)

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/upgrade"
 )
 
 func init() { commands = append(commands, upCommand, downCommand) }
@@ -18,17 +19,29 @@ func upCommand() *cobra.Command {
 		Long: `Start a chip that outlives the command, and return when it is ready.
 
 If DIR already holds a chip, resume it with the processes that it was running, and lift every fault.
-If "rookery host" runs in DIR, only wait until its chip is ready.`,
+If "rookery host" runs in DIR, only wait until its chip is ready.
+With --from, the new chip is like the one that was exported, but for what other flags say.`,
 		Args: cobra.NoArgs,
 	}
 	state, flags := addStateFlag(cmd), addChipFlags(cmd)
+	from := addFromFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := interruptible(cmd)
 		defer stop()
+		if *from != "" {
+			return restore(ctx, state, flags, *from)
+		}
 		if state.dir != "" {
+			if err := upgrade.FinishSwitch(state.dir); err != nil {
+				return err
+			}
 			met := showProgress("waiting for the other hosts")
 			err := chip.AwaitHost(ctx, state.dir)
-			if met(); err != nil {
+			if err == nil {
+				err = upgrade.AwaitRestored(ctx, state.dir)
+			}
+			met()
+			if err != nil {
 				return err
 			}
 		}

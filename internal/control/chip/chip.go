@@ -71,7 +71,9 @@ type Options struct {
 	// Store is empty for the user's own.
 	Store store.Store
 	// HostMemory is for the whole chip on this host. Zero is all that the host has, or its control group.
-	HostMemory Bytes
+	HostMemory Bytes `json:",omitempty"`
+	// LastJobID is the greatest id that the chips before this one have given to a job.
+	LastJobID uint64
 }
 
 // Chip is a handle on a chip's state folder. It is safe for concurrent use.
@@ -93,6 +95,8 @@ type Chip struct {
 	Build string `json:"build"`
 	// BinaryID is the hostfile.Build of that program. It only spares the same binary the 2 ms that it takes to hash its source.
 	BinaryID string `json:"binary_id,omitempty"`
+	// JobBase is that of node.Config. It is zero unless the chip began with an archive.
+	JobBase uint64 `json:"job_base,omitempty"`
 	// Birth is random, and tells a chip on one machine from an earlier one in the same folder.
 	Birth string `json:"birth,omitempty"`
 	// Booted is when the chip was made or founded, in Unix nanoseconds. Guests count their uptime from it.
@@ -279,6 +283,9 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 		return nil, err
 	}
 	c.Birth, c.Booted = rand.Text(), time.Now().UnixNano()
+	if kernels := uint64(c.Kernels()); opts.LastJobID > 0 {
+		c.JobBase = (opts.LastJobID/kernels + 1) * kernels
+	}
 	c.HostMemory, c.HostCores = []Bytes{cmp.Or(opts.HostMemory, hostMemory())}, runtime.GOMAXPROCS(0)
 	if err := c.checkHostMemory(c.HostMemory[0]); err != nil {
 		return nil, err
@@ -373,8 +380,11 @@ func (c *Chip) CheckUsable() error {
 	case len(c.Hosts) > 0:
 		return fmt.Errorf("the host in %s is down: resume it with `rookery host`, or use the state of another host", c.State)
 	}
-	return fmt.Errorf("the chip in %s is down: resume it with `rookery up --state %[1]s`", c.State)
+	return fmt.Errorf("the chip in %s is %w: resume it with `rookery up --state %[1]s`", c.State, ErrDown)
 }
+
+// ErrDown is in the error of CheckUsable for a chip that Up would start.
+var ErrDown = errors.New("down")
 
 // ErrAnotherChip is in the error of CheckSame.
 var ErrAnotherChip = errors.New("another is there now")

@@ -42,6 +42,8 @@ type greeting struct {
 	Moves  map[int]instance.Move
 	// Mixed says that a backup has been copied over its folder, or that it cannot tell (starts.go).
 	Mixed bool
+	// JobBase is the chip's, or before there are Founders the one that this host was given.
+	JobBase uint64
 }
 
 const greetingTimeout = 3 * time.Second
@@ -78,6 +80,7 @@ func newRecord(all []greeting) (record greeting) {
 	for _, g := range all {
 		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
 		record.HostMemory = append(record.HostMemory, g.HostMemory...)
+		record.JobBase = max(record.JobBase, g.JobBase)
 		if record.ImageName == "" {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}

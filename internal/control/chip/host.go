@@ -28,6 +28,9 @@ type Share struct {
 	Key []byte
 	// Say is told how things stand.
 	Say func(string)
+	// Prepare, if it is set, is called once the chip runs, before the user is told that it is ready.
+	// founded says that the chip is new, and this process one of its founders.
+	Prepare func(ctx context.Context, c *Chip, founded bool) error
 }
 
 // Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
@@ -72,7 +75,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return unlessStopped(ctx, err)
 	}
 	defer c.Close()
-	err = s.watch(ctx, c, o.controller.Load())
+	err = s.watch(ctx, c, o.controller.Load(), slices.Contains(c.Founders, o.process))
 	stopErr := c.downHere(context.WithoutCancel(ctx))
 	o.busy.Lock() // for good
 	if theirs, is := err.(outvoted); is && stopErr == nil {
@@ -231,13 +234,16 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 }
 
 // watch returns when ctx is done or the chip has been taken down, or with the reason why this host must stop.
-func (s Share) watch(ctx context.Context, c *Chip, st *controller) (err error) {
+func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
 		err := c.Ready(ctx)
+		if err == nil && s.Prepare != nil {
+			err = s.Prepare(ctx, c, founded)
+		}
 		if err == nil {
 			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)

@@ -15,8 +15,19 @@ import (
 // logs, so a later release runs it to get at the chip's contents.
 const BinaryName = "rookery.bin"
 
+// UpgradeFolder is where package upgrade works, in a state folder.
+const UpgradeFolder = "upgrade"
+
+// SwitchMark is there while the chip with a Birth is being moved into a state folder, and so must not run.
+func SwitchMark(state, birth string) string {
+	return filepath.Join(state, UpgradeFolder, "switching-"+birth)
+}
+
 // checkBuild fails unless this program was built from the same source as the one that made the chip.
 func (c *Chip) checkBuild() error {
+	if exists(SwitchMark(c.State, c.Birth)) {
+		return fmt.Errorf("an upgrade of the chip in %s has not finished: run `rookery upgrade --state %[1]s` again", c.State)
+	}
 	if c.BinaryID != "" && c.BinaryID == hostfile.Build() || c.Build == release.Version() {
 		return nil
 	}

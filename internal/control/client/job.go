@@ -48,6 +48,8 @@ type Job struct {
 	Cwd string
 	// Via is the one instance to talk to, and the kernel to start on.
 	Via *int
+	// Anchor, without Via, is the kernel to start on, wherever that runs.
+	Anchor *int
 
 	// Stdin is read only when the job wants input; a Read may still be waiting after Run has returned.
 	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/image"
@@ -155,25 +156,30 @@ func (s *session) saveImage(ctx context.Context) error {
 			edits = append(edits, store.Edit{Path: c.Path, Entry: entry, File: st.path(i), Link: c.Link})
 		}
 	}
-	h, err := s.chip.Store.Derive(s.chip.Image, edits)
+	return SaveImage(s.chip, s.job, s.start.SaveImage, s.chip.Image, edits)
+}
+
+// SaveImage keeps what some edits make of a tree of the chip's store, under a name in the job's own store.
+func SaveImage(c *chip.Chip, job Job, name string, base image.Hash, edits []store.Edit) error {
+	h, err := c.Store.Derive(base, edits)
 	if err != nil {
 		return err
 	}
-	own := s.chip.Store
-	if s.job.OwnStore != nil {
-		if own, err = s.job.OwnStore(); err != nil {
+	own := c.Store
+	if job.OwnStore != nil {
+		if own, err = job.OwnStore(); err != nil {
 			return err
 		}
 	}
-	files, err := s.chip.Store.Files(h)
+	files, err := c.Store.Files(h)
 	if err == nil {
-		err = s.chip.Store.CopyTo(own, files)
+		err = c.Store.CopyTo(own, files)
 	}
 	if err == nil && !own.IsWhole(h) {
-		err = fmt.Errorf("the store %s has lost some of its files", s.chip.Store)
+		err = fmt.Errorf("the store %s has lost some of its files", c.Store)
 	}
 	if err != nil {
 		return err
 	}
-	return own.SetName(s.start.SaveImage, h)
+	return own.SetName(name, h)
 }

@@ -135,7 +135,7 @@ func (s *session) run(ctx context.Context) error {
 
 func (s *session) askForJob(ctx context.Context) {
 	l := s.link.Load()
-	s.first, s.id = l.Peer(), message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
+	s.first, s.id = l.Peer(), message.JobID(s.chip.JobBase)+message.JobOf(l.Peer(), l.kernel, s.chip.Kernels())
 	s.start.Nonce = s.nonce
 	l.send(ctx, s.start)
 }
@@ -147,8 +147,13 @@ func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, 
 	defer s.job.Waiting("waiting for the chip")()
 	attached := make(chan dialled)
 	go func() {
-		l, err := attach(ctx, s.chip, s.job.Via, s.fresh)
-		attached <- dialled{l, err}
+		var d dialled
+		if s.job.Anchor != nil {
+			d.link, d.err = attachTo(ctx, s.chip, *s.job.Anchor, nil)
+		} else {
+			d.link, d.err = attach(ctx, s.chip, s.job.Via, s.fresh)
+		}
+		attached <- d
 	}()
 	select {
 	case d := <-attached:

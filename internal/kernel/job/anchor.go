@@ -76,6 +76,7 @@ func Receive(n *node.Node, in machine.Input) {
 	c := s.clients[in.From]
 	if in.Detached {
 		proc.RemoveObserver(n, in.From)
+		importsPart.Of(n).detach(n, in.From)
 		if c != nil {
 			c.detach(n)
 		}
@@ -96,6 +97,9 @@ func Receive(n *node.Node, in machine.Input) {
 
 // open takes the first message of a conversation. Any other is from a client that has just lost its job.
 func (s *state) open(n *node.Node, from machine.Peer, m any) {
+	if handled := importsPart.Of(n).receive(n, from, m); handled {
+		return
+	}
 	switch m := m.(type) {
 	case message.Start:
 		s.start(n, from, m)

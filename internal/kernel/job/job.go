@@ -82,7 +82,7 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
 	account, _ := accountOf(n, start.User) // the launch reports an error
 	owner := account.credentials.Owner()
 	j := &job{
-		id: message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
+		id: message.JobID(n.Config.JobBase) + message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
 		view: newView(n, &start, owner), streams: newStreams(n, start.Lasting, owner),
 	}
 	sysctl.Begin(n, j.view.Job.Name())

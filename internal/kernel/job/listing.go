@@ -64,7 +64,7 @@ type listJobs struct{}
 
 func (listJobs) Serve(t *node.Task) (any, error) {
 	n := t.Node
-	answer, all := message.Jobs{Kernel: int(n.ID)}, part.Of(n).jobs
+	answer, all := message.Jobs{Kernel: int(n.ID), List: importsPart.Of(n).list(n)}, part.Of(n).jobs
 	for _, j := range all {
 		if !j.discarded {
 			answer.List = append(answer.List, j.describe(n, machine.MaxPayload/4/len(all)))

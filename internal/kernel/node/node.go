@@ -38,6 +38,8 @@ type Config struct {
 	// Booted is when the chip was made, as Now would have shown it. BootID tells the chip from any other.
 	Booted int64
 	BootID [16]byte
+	// JobBase is added to the id of each new job. It is a multiple of the number of kernels. Lesser ids are those of imported jobs.
+	JobBase uint64
 }
 
 // Core describes one core.

@@ -10,7 +10,7 @@ import (
 
 func init() { codec.Register(countEmpty{}, emptyPages{}) }
 
-// NextData returns the first offset, from this one on, that is in a page which some kernel has or which shows the base. It
+// NextData returns the first offset, from this one on, that is in a page which is filled or which shows the base. It
 // is for a file at its home, and returns the size if there is none.
 func (o *Object) NextData(offset int64) int64 {
 	first := uint64(offset) >> pageShift
@@ -18,7 +18,7 @@ func (o *Object) NextData(offset int64) int64 {
 		return offset
 	}
 	for index, p := range o.pages.each(span{first, everything.End}) {
-		if p.frame != nil || p.line != nil {
+		if p.filled() {
 			return min(max(int64(index<<pageShift), offset), o.size)
 		}
 	}
@@ -29,7 +29,7 @@ func (o *Object) NextData(offset int64) int64 {
 func (o *Object) NextHole(offset int64) int64 {
 	next := max(uint64(offset)>>pageShift, o.basePages)
 	for index, p := range o.pages.each(span{next, everything.End}) {
-		if index != next || p.frame == nil && p.line == nil {
+		if index != next || !p.filled() {
 			break
 		}
 		next++

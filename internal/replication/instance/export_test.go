@@ -10,7 +10,7 @@ func Abandon(a *Attachment) { a.cancel() }
 
 // Credulous shows a key, and accepts any.
 func Credulous(key []byte) *tls.Config {
-	config, _ := tlsConfig(key)
+	config, _ := TLSConfig(key)
 	config = config.Clone()
 	config.VerifyConnection = nil
 	return config

@@ -123,7 +123,7 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 	if max(via, host) >= len(c.Hosts) {
 		return nil, errors.New("this host has not heard of that one yet")
 	}
-	config, err := tlsConfig(c.Key)
+	config, err := TLSConfig(c.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -256,7 +256,7 @@ func CallRPCServer(ctx context.Context, chip Chip, host int, history members.His
 // ServeHost lets other hosts, and clients elsewhere, reach this host's instances and its RPCServer through a
 // TCP listener. It closes the listener and returns nil when ctx is done.
 func ServeHost(ctx context.Context, rpcServer RPCServer, listener net.Listener) error {
-	config, err := tlsConfig(rpcServer.Chip().Key)
+	config, err := TLSConfig(rpcServer.Chip().Key)
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,9 @@ func NewKey() []byte {
 
 var tlsConfigs sync.Map // by key
 
-// tlsConfig serves both ends. Each proves that it has the chip's one private key, so no authority,
+// TLSConfig serves both ends. Each proves that it has the chip's one private key, so no authority,
 // host name or date comes into it.
-func tlsConfig(key []byte) (*tls.Config, error) {
+func TLSConfig(key []byte) (*tls.Config, error) {
 	if config, ok := tlsConfigs.Load(string(key)); ok {
 		return config.(*tls.Config), nil
 	}

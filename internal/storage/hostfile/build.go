@@ -10,14 +10,17 @@ import (
 )
 
 // Build names this program, and no other. It is empty if the program cannot be read.
-var Build = sync.OnceValue(func() string {
-	f, err := os.Open("/proc/self/exe")
+var Build = sync.OnceValue(func() string { return BuildOfFile("/proc/self/exe") })
+
+// BuildOfFile is Build for the program at a path.
+func BuildOfFile(path string) string {
+	f, err := os.Open(path)
 	if err != nil {
 		return ""
 	}
 	defer f.Close()
 	return buildOf(f)
-})
+}
 
 // buildOf takes the id that the go command has the linker put in a note near the start, which is four hashes. Packagers
 // leave that out, or give all builds the same word. Then the whole program is read.

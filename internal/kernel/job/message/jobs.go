@@ -22,7 +22,7 @@ const (
 // A JobID names a job for ever, and says which kernel anchors it.
 type JobID uint64
 
-// JobOf is the job that an attachment starts. So a client knows its job even if it never hears an answer.
+// JobOf is the job that an attachment starts, counted from the chip's JobBase. So a client knows its job even if it never hears an answer.
 func JobOf(client machine.Peer, kernel, kernels int) JobID {
 	return JobID(client.Number())*JobID(kernels) + JobID(kernel)
 }

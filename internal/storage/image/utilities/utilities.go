@@ -37,6 +37,7 @@ const (
 	sysUname     = 160
 	sysGetuid    = 174
 	sysGetgid    = 176
+	sysMmap      = 222
 )
 
 // The registers that keep their meanings. The buffer is below the arguments, on the stack.

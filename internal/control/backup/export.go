@@ -1,0 +1,229 @@
+// Package backup moves a running chip's contents into an archive, and those of an archive into a new chip: its own files, and
+// the finished jobs that nobody has collected. docs/upgrades.md is its manual.
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/abi"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/chipfiles"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/parallel"
+	"rookery/internal/release"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/archive"
+)
+
+// A Source is a running chip, as its release lets a client use it.
+type Source interface {
+	Chip() *chip.Chip
+	// Jobs lists the chip's jobs in the order of their ids.
+	Jobs(ctx context.Context) ([]message.Job, error)
+	Processes(ctx context.Context) ([]message.Process, error)
+	// Kill ends a job, and keeps its results.
+	Kill(ctx context.Context, id message.JobID) error
+	// Exec runs a program of the host's on a kernel.
+	Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error
+	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
+	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
+}
+
+// An Exporter writes the archive of a chip.
+type Exporter struct {
+	Source Source
+	// EndJobs ends the jobs that run. Otherwise they are waited for.
+	EndJobs bool
+	// Final says that the chip is a copy which no client can reach, and which will not be used again. Processes that
+	// have outlived their jobs are then ended, so that no file changes.
+	Final bool
+	// Say is told what the user should know.
+	Say func(string)
+
+	ended []message.JobID
+}
+
+const pollEvery = 100 * time.Millisecond
+
+// Export waits until no job runs, and writes the archive. It returns the chip's files that changed while they were read.
+func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, _ error) {
+	jobs, err := e.AwaitJobs(ctx)
+	if err == nil && e.Final {
+		err = e.endProcesses(ctx, jobs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	header, err := describeChip(ctx, e.Source.Chip())
+	if err != nil {
+		return nil, err
+	}
+	w, err := archive.NewWriter(to, header)
+	if err != nil {
+		return nil, err
+	}
+	changed, err = e.read(ctx, jobs, w)
+	if err != nil {
+		return nil, err
+	}
+	return changed, w.Close()
+}
+
+// read gives a sink the chip's files, and some finished jobs.
+func (e *Exporter) read(ctx context.Context, jobs []message.Job, sink archive.Sink) (changed []string, _ error) {
+	err := withProxy(ctx, e.Source, jobs, func(p *chipfiles.Proxy) (err error) {
+		changed, err = p.Read(sink)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, j := range jobs {
+		if err := e.readJob(ctx, j, sink); err != nil {
+			return nil, fmt.Errorf("reading job %d: %w", j.ID, err)
+		}
+	}
+	return changed, nil
+}
+
+func (e *Exporter) readJob(ctx context.Context, j message.Job, sink archive.Sink) error {
+	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*j.Status), Seconds: j.Seconds, OutputBytes: j.Output}
+	if err := sink.Put(listing); err != nil {
+		return err
+	}
+	outcome, err := e.Source.ReadJob(ctx, j.ID, sink)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(e.ended, j.ID) {
+		e.Say(fmt.Sprintf("job %d was ended, with status %d", j.ID, *j.Status))
+		outcome.Notes = append(outcome.Notes, []byte("the job was ended by --end-jobs, when its chip was exported or upgraded"))
+	}
+	return sink.Put(outcome)
+}
+
+// AwaitJobs returns the chip's jobs once all have finished, and no client is collecting any.
+func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
+	said := ""
+	for {
+		jobs, err := e.Source.Jobs(ctx)
+		if err != nil {
+			return nil, err
+		}
+		var awaited []string
+		for _, j := range jobs {
+			switch {
+			case j.State == message.Finished && (!j.Attached || e.Final || e.EndJobs):
+				continue
+			case e.EndJobs:
+				e.ended = append(e.ended, j.ID)
+			case j.State == message.Blocked && e.Final:
+				return nil, fmt.Errorf("job %d cannot finish without a client: attach to it first, or give --end-jobs", j.ID)
+			}
+			awaited = append(awaited, fmt.Sprint(j.ID))
+		}
+		if len(awaited) == 0 {
+			return jobs, nil
+		}
+		if list := strings.Join(awaited, ", "); e.EndJobs {
+			e.kill(ctx, e.ended[len(e.ended)-len(awaited):])
+		} else if list != said {
+			e.Say(fmt.Sprintf("waiting for jobs to finish: %s (--end-jobs ends them)", list))
+			said = list
+		}
+		if err := pause(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// kill ends jobs side by side, since each may take a second. One that has just been collected is no failure,
+// and any other shows in the next listing.
+func (e *Exporter) kill(ctx context.Context, ids []message.JobID) {
+	_ = parallel.Each(len(ids), 32, func(i int) error {
+		_ = e.Source.Kill(ctx, ids[i])
+		return nil
+	})
+}
+
+// endProcesses ends what jobs have left running, as a shutdown does: by SIGTERM, and after a while by SIGKILL.
+func (e *Exporter) endProcesses(ctx context.Context, jobs []message.Job) error {
+	const grace = 10 * time.Second
+	var terminated time.Time
+	for {
+		left, err := e.Source.Processes(ctx)
+		left = slices.DeleteFunc(left, func(p message.Process) bool { return p.State == "Z" || p.PID == 1 })
+		if err != nil || len(left) == 0 {
+			return err
+		}
+		var signals []abi.Signal
+		if terminated.IsZero() {
+			e.Say(fmt.Sprintf("ending the processes that have outlived their jobs, such as %s (%d in all)", left[0].Name, len(left)))
+			terminated, signals = time.Now(), []abi.Signal{abi.SIGTERM, abi.SIGCONT}
+		} else if time.Since(terminated) > grace {
+			signals = []abi.Signal{abi.SIGKILL}
+		}
+		for _, signal := range signals {
+			if err := withProxy(ctx, e.Source, jobs, func(p *chipfiles.Proxy) error { return p.SignalAll(signal) }); err != nil {
+				return err
+			}
+		}
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func describeChip(ctx context.Context, c *chip.Chip) (*archive.Header, error) {
+	description := c.Description
+	description.Hosts = nil
+	text, err := json.Marshal(description)
+	if err != nil {
+		return nil, err
+	}
+	// A job's id comes from its attachment, so a new attachment to each kernel shows how far they have got.
+	unused := make([]message.JobID, c.Kernels())
+	err = parallel.Each(len(unused), 64, func(kernel int) error {
+		a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
+		if err != nil {
+			return err
+		}
+		defer a.Close()
+		unused[kernel] = message.JobOf(a.Peer(), kernel, len(unused))
+		return nil
+	})
+	return &archive.Header{
+		WrittenBy: release.Version(), Chip: text, ImageName: []byte(c.ImageName), ImageHash: c.Image[:],
+		LastJobId: c.JobBase + uint64(slices.Max(unused)),
+	}, err
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pollEvery):
+		return nil
+	}
+}
+
+// AsBytes converts texts for an archive.
+func AsBytes(texts []string) (all [][]byte) {
+	for _, text := range texts {
+		all = append(all, []byte(text))
+	}
+	return all
+}
+
+func asStrings(all [][]byte) (texts []string) {
+	for _, text := range all {
+		texts = append(texts, string(text))
+	}
+	return texts
+}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"rookery/internal/control/chipfiles"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/image/utilities"
+)
+
+// withProxy runs the system call proxy on a chip that has some jobs, for as long as use takes.
+func withProxy(ctx context.Context, s Source, jobs []message.Job, use func(*chipfiles.Proxy) error) error {
+	dir, err := os.MkdirTemp(s.Chip().Store.Scratch(), "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	program := filepath.Join(dir, "rookery-files")
+	if err := os.WriteFile(program, utilities.SyscallProxy(), 0o700); err != nil {
+		return err
+	}
+	// A kernel that holds too many finished jobs refuses new ones.
+	held := make([]int, s.Chip().Kernels())
+	for _, j := range jobs {
+		held[j.Kernel]++
+	}
+	kernel := slices.Index(held, slices.Min(held))
+
+	stdin, requests := io.Pipe()
+	answers, stdout := io.Pipe()
+	exited := make(chan error, 1)
+	go func() {
+		err := s.Exec(ctx, program, kernel, stdin, stdout)
+		ended := fmt.Errorf("the program that reaches the chip's files has ended: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+		stdin.CloseWithError(ended)
+		stdout.CloseWithError(ended)
+		exited <- err
+	}()
+	err = use(chipfiles.NewProxy(requests, answers))
+	requests.Close()
+	answers.Close()
+	return cmp.Or(err, <-exited)
+}

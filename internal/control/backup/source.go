@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/archive"
+)
+
+// ThisRelease is the Source for a chip of this program's own version.
+func ThisRelease(c *chip.Chip) Source { return thisRelease{c} }
+
+type thisRelease struct{ chip *chip.Chip }
+
+func (s thisRelease) Chip() *chip.Chip { return s.chip }
+
+func (s thisRelease) Jobs(ctx context.Context) ([]message.Job, error) {
+	return client.Jobs(ctx, s.chip)
+}
+
+func (s thisRelease) Processes(ctx context.Context) ([]message.Process, error) {
+	return client.Processes(ctx, s.chip)
+}
+
+func (s thisRelease) Kill(ctx context.Context, id message.JobID) error {
+	_, err := client.Kill(ctx, s.chip, id, false)
+	return err
+}
+
+func (s thisRelease) Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error {
+	result, err := client.Run(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Stdin: stdin, Stdout: stdout})
+	if err == nil && result.Status != 0 {
+		err = fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
+	}
+	return err
+}
+
+func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
+	l, err := dial(ctx, s.chip, id)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	if IsImported(s.chip, id) {
+		return readImported(&partReader{ctx: ctx, link: l, job: id}, sink)
+	}
+	l.send(ctx, message.Attach{Job: id, InOrder: true})
+	r := JobRecorder{Chip: s.chip, Sink: sink}
+	for {
+		m, err := l.receive(ctx)
+		switch m := m.(type) {
+		case message.Attached:
+			r.Begin(describeJob(m))
+		case message.Data:
+			if m.Stream == message.Files {
+				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: m.Cost()})
+				err = r.Data(m.Offset, m.Bytes)
+			} else { // with no Offset, the credit does not let the chip drop any output
+				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: len(m.Bytes)})
+				err = sink.Put(&archive.Output{Stderr: m.Stream == message.Stderr, Bytes: m.Bytes})
+			}
+		case message.Exited:
+			r.Exited(m.TimedOut)
+		case message.Change:
+			l.send(ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+			err = r.Change(Change{
+				Volume: int(m.Volume), Path: m.Path, Link: m.Link, Mode: m.Mode, Mtime: m.Mtime, Size: m.Size,
+				UID: m.UID, GID: m.GID, Xattrs: m.Xattrs, Target: m.Target, Content: m.Content,
+			})
+		case message.Withdrawn:
+			err = ErrWithdrawn
+		case message.Done:
+			return r.Done(m.Notes, m.Failure, m.Partial)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func describeJob(m message.Attached) JobFacts {
+	start := m.Start
+	facts := JobFacts{
+		Timeout: time.Duration(start.Timeout), InputFailure: m.InputFailure,
+		DroppedStdout: m.Output[message.Stdout], DroppedStderr: m.Output[message.Stderr],
+		Volumes: []Volume{
+			message.JobFolder: {Guest: "/job", Host: start.Dir, Taken: start.Taken, Shown: start.Folder},
+			message.RootLayer: {Guest: "/", SaveImage: start.SaveImage, Shown: start.Root},
+		},
+	}
+	for _, mount := range start.Mounts {
+		facts.Volumes = append(facts.Volumes, Volume{Guest: mount.Guest, Host: mount.Dir, Taken: mount.Taken, Shown: mount.Folder})
+	}
+	return facts
+}
+
+// A link is an attachment to the kernel that anchors a job.
+type link struct{ *instance.Attachment }
+
+func dial(ctx context.Context, c *chip.Chip, id message.JobID) (link, error) {
+	a, err := instance.Attach(ctx, c.Instances(), id.Anchor(c.Kernels()), instance.AnyInstance)
+	return link{a}, err
+}
+
+// send drops its error: whatever fails a send also fails the next receive.
+func (l link) send(ctx context.Context, m any) { _ = l.Send(ctx, codec.Append(nil, m)) }
+
+// A Refusal is a kernel's reason for not serving a request, as when another client has taken the job.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func (l link) receive(ctx context.Context) (any, error) {
+	m, err := node.ReadAsClient(func() ([]byte, error) { return l.Recv(ctx) })
+	if refused, isRefusal := m.(message.Refused); isRefusal {
+		return nil, Refusal(refused.Reason)
+	}
+	return m, err
+}
+
+// expect receives a message of one type.
+func expect[M any](ctx context.Context, l link) (M, error) {
+	m, err := l.receive(ctx)
+	answer, isExpected := m.(M)
+	if err == nil && !isExpected {
+		err = fmt.Errorf("the kernel answered with %T", m)
+	}
+	return answer, err
+}

@@ -1,0 +1,153 @@
+package chipfiles
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
+)
+
+// A file is all that is known of a name, but its bytes.
+type file struct {
+	path string
+	stat
+	target []byte
+	xattrs []*archive.Xattr
+}
+
+func (f *file) is(kind uint32) bool { return f.Mode&abi.S_IFMT == kind }
+
+func isTop(path string) bool { return slices.Contains(archive.Tops, path) }
+
+// list returns all the chip's own files with their stats, in the order of their paths. It goes a level at a time, so that
+// the number of round trips depends on the depth of the tree and not on its directories.
+func (p *Proxy) list() ([]*file, error) {
+	shared, err := p.rootIsShared()
+	var all, level []*file
+	for _, top := range archive.Tops {
+		if shared || top != "/root" {
+			level = append(level, &file{path: top})
+		}
+	}
+	for len(level) > 0 && err == nil {
+		for _, f := range level {
+			p.lstat(f.path, &f.stat)
+		}
+		err = p.flush()
+		all = append(all, level...)
+		dirs := slices.DeleteFunc(level, func(f *file) bool { return !f.is(abi.S_IFDIR) })
+		level = nil
+		const openAtOnce = 256
+		for some := range slices.Chunk(dirs, openAtOnce) {
+			level = append(level, p.children(some)...)
+		}
+	}
+	slices.SortFunc(all, func(a, b *file) int { return strings.Compare(a.path, b.path) })
+	return all, p.flush()
+}
+
+// children reads some directories side by side. A failure is left for the next flush.
+func (p *Proxy) children(dirs []*file) (found []*file) {
+	var unfinished []int
+	for i, dir := range dirs {
+		p.open(dir.path, abi.O_RDONLY|abi.O_DIRECTORY, firstFD+i)
+		unfinished = append(unfinished, i)
+	}
+	for len(unfinished) > 0 && p.failure == nil {
+		round := unfinished
+		unfinished = nil
+		for _, i := range round {
+			p.call(expect("listing", dirs[i].path, func(_ int64, entries []byte) error {
+				if len(entries) > 0 {
+					unfinished = append(unfinished, i)
+				}
+				for _, name := range direntNames(entries) {
+					found = append(found, &file{path: dirs[i].path + "/" + name})
+				}
+				return nil
+			}), sysGetdents, firstFD+i, countedOutput(maxTransfer/len(round)), maxTransfer/len(round))
+		}
+		_ = p.flush()
+	}
+	for i, dir := range dirs {
+		p.close(dir.path, firstFD+i)
+	}
+	return found
+}
+
+// direntNames parses what getdents64 gives.
+func direntNames(entries []byte) (names []string) {
+	const lengthAt, nameAt = 16, 19
+	for ; len(entries) > 0; entries = entries[le.Uint16(entries[lengthAt:]):] {
+		name, _, _ := bytes.Cut(entries[nameAt:], []byte{0})
+		if string(name) != "." && string(name) != ".." {
+			names = append(names, string(name))
+		}
+	}
+	return names
+}
+
+// describe fills in the targets of links and the extended attributes. It asks for sizes first, so that a batch holds many calls.
+func (p *Proxy) describe(files []*file) error {
+	listSizes := make([]countedOutput, len(files))
+	for i, f := range files {
+		name := p.enter(f.path)
+		p.call(func(size int64, _ []byte, errno error) error {
+			listSizes[i] = countedOutput(max(size, 0))
+			if errno == abi.EOPNOTSUPP {
+				return nil
+			}
+			return expect("reading the attributes of", f.path, nil)(size, nil, errno)
+		}, sysLlistxattr, name, 0, 0)
+		if f.is(abi.S_IFLNK) {
+			p.call(expect("reading the link", f.path, func(_ int64, target []byte) error {
+				f.target = bytes.Clone(target)
+				return nil
+			}), sysReadlinkat, abi.AT_FDCWD, name, countedOutput(maxPath), maxPath)
+		}
+	}
+	if err := p.flush(); err != nil {
+		return err
+	}
+	for i, f := range files {
+		if listSizes[i] > 0 {
+			p.listXattrs(f, listSizes[i])
+		}
+	}
+	if err := p.flush(); err != nil {
+		return err
+	}
+	// With no buffer, a call gives the size. So the first round makes the buffers, and the second fills them.
+	for range 2 {
+		for _, f := range files {
+			for _, x := range f.xattrs {
+				p.getXattr(f, x)
+			}
+		}
+		if err := p.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Proxy) listXattrs(f *file, size countedOutput) {
+	name := p.enter(f.path)
+	p.call(expect("reading the attributes of", f.path, func(_ int64, names []byte) error {
+		for _, key := range slices.Sorted(strings.FieldsFuncSeq(string(names), func(r rune) bool { return r == 0 })) {
+			f.xattrs = append(f.xattrs, &archive.Xattr{Name: []byte(key)})
+		}
+		return nil
+	}), sysLlistxattr, name, size, int(size))
+}
+
+func (p *Proxy) getXattr(f *file, x *archive.Xattr) {
+	name := p.enter(f.path)
+	p.call(expect("reading an attribute of", f.path, func(size int64, value []byte) error {
+		x.Value = make([]byte, size)
+		copy(x.Value, value)
+		return nil
+	}), sysLgetxattr, name, x.Name, structOutput(len(x.Value)), len(x.Value))
+}

@@ -1,0 +1,163 @@
+package chipfiles
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
+)
+
+var errShrunk = errors.New("it has shrunk")
+
+// IsDisturbed reports whether an error of Read shows only that a program on the chip has removed or replaced a file meanwhile.
+func IsDisturbed(err error) bool {
+	switch errno, _ := errors.AsType[abi.Errno](err); errno {
+	case abi.ENOENT, abi.ENOTDIR, abi.EISDIR, abi.ELOOP, abi.ENODATA, abi.ERANGE:
+		return true
+	}
+	return errors.Is(err, errShrunk)
+}
+
+// Read gives a sink all the chip's own files. It returns those that changed meanwhile. If there are none,
+// the sink has had the files as they all were at one moment.
+func (p *Proxy) Read(sink archive.Sink) (changed []string, _ error) {
+	files, err := p.list()
+	if err == nil {
+		err = p.describe(files)
+	}
+	if err != nil {
+		return nil, err
+	}
+	firstNames := map[uint64]string{} // by inode
+	for _, f := range files {
+		entry := entryOf(f)
+		if first, known := firstNames[f.Inode]; known {
+			entry.Link = []byte(first)
+		} else if f.Links > 1 && !f.is(abi.S_IFDIR) {
+			firstNames[f.Inode] = f.path
+		}
+		p.inTurn(func() error { return sink.Put(entry) })
+		if entry.Size > 0 && entry.Link == nil {
+			p.readFile(f, sink)
+		}
+	}
+	after, err := p.list()
+	return differences(files, after), err
+}
+
+// inTurn does something once the calls queued so far have been handled.
+func (p *Proxy) inTurn(do func() error) {
+	if p.failure != nil {
+		return
+	}
+	if len(p.handlers) == 0 {
+		p.failure = do()
+		return
+	}
+	const sysGetpid = 172 // the cheapest call
+	p.call(func(int64, []byte, error) error { return do() }, sysGetpid)
+}
+
+func entryOf(f *file) *archive.Entry {
+	entry := &archive.Entry{
+		Path: []byte(f.path), Mode: f.Mode, Uid: f.UID, Gid: f.GID, Atime: nanoseconds(f.Atime), Mtime: nanoseconds(f.Mtime),
+		Target: f.target, Device: f.Rdev, Xattrs: f.xattrs,
+	}
+	if f.is(abi.S_IFREG) {
+		entry.Size = f.Size
+	}
+	return entry
+}
+
+func (p *Proxy) readFile(f *file, sink archive.Sink) {
+	p.open(f.path, abi.O_RDONLY, firstFD)
+	if f.Blocks*512 < f.Size {
+		p.readSparse(f, sink)
+	} else {
+		p.readRange(f, 0, f.Size, func(offset int64, data []byte) error { return sink.Put(&archive.Data{Offset: offset, Bytes: data}) })
+	}
+	p.close(f.path, firstFD)
+}
+
+func (p *Proxy) readRange(f *file, from, to int64, take func(offset int64, data []byte) error) {
+	for from < to && p.failure == nil {
+		offset, size := from, min(to-from, maxTransfer)
+		p.call(expect("reading", f.path, func(got int64, data []byte) error {
+			if got < size {
+				return fmt.Errorf("reading %s: %w", f.path, errShrunk)
+			}
+			return take(offset, data)
+		}), sysPread, firstFD, countedOutput(size), size, offset)
+		from += size
+	}
+}
+
+// readSparse finds all of a file's data before it reads any. A kernel may count the holes that were read ahead as data,
+// and a reader that followed those would never catch up.
+func (p *Proxy) readSparse(f *file, sink archive.Sink) {
+	var extents [][2]int64
+	for from := p.seek(f, 0, abi.SEEK_DATA); from < f.Size; {
+		to := max(p.seek(f, from, abi.SEEK_HOLE), from+1)
+		extents = append(extents, [2]int64{from, to})
+		from = p.seek(f, to, abi.SEEK_DATA)
+	}
+	for _, extent := range extents {
+		p.readRange(f, extent[0], extent[1], func(offset int64, data []byte) error { return putNonzeroPages(sink, offset, data) })
+	}
+}
+
+// seek returns the file's size if there is no such place, or after a failure.
+func (p *Proxy) seek(f *file, from int64, whence int) int64 {
+	found := f.Size
+	p.call(func(offset int64, _ []byte, errno error) error {
+		switch errno {
+		case nil:
+			found = min(offset, f.Size)
+		case abi.ENXIO:
+		default:
+			return fmt.Errorf("seeking in %s: %w", f.path, errno)
+		}
+		return nil
+	}, sysLseek, firstFD, from, whence)
+	_ = p.flush() // which keeps its error
+	return found
+}
+
+func putNonzeroPages(sink archive.Sink, offset int64, data []byte) error {
+	var zeros [archive.PageSize]byte
+	for len(data) > 0 {
+		run := 0
+		for run < len(data) {
+			page := data[run:min(run+archive.PageSize, len(data))]
+			if bytes.Equal(page, zeros[:len(page)]) {
+				break
+			}
+			run += len(page)
+		}
+		if run > 0 {
+			if err := sink.Put(&archive.Data{Offset: offset, Bytes: data[:run]}); err != nil {
+				return err
+			}
+		}
+		skip := min(run+archive.PageSize, len(data))
+		offset, data = offset+int64(skip), data[skip:]
+	}
+	return nil
+}
+
+// differences lists the files of one listing that are not the same in a later one. A new name shows in its directory.
+func differences(before, after []*file) (paths []string) {
+	now := make(map[string]*file, len(after))
+	for _, f := range after {
+		now[f.path] = f
+	}
+	for _, was := range before {
+		is := now[was.path]
+		if is == nil || is.Inode != was.Inode || is.Size != was.Size || is.Ctime != was.Ctime || is.Mtime != was.Mtime {
+			paths = append(paths, was.path)
+		}
+	}
+	return paths
+}

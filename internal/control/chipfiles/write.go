@@ -1,0 +1,151 @@
+package chipfiles
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
+)
+
+// A file lives on the kernel that made it. The writer moves on to the next kernel after bytesPerKernel, so that all hosts share the files.
+const (
+	bytesPerKernel = 16 << 20
+	bytesPerName   = 1 << 10
+)
+
+// A Writer is the archive.Sink that makes files on a chip which has none of their names yet.
+type Writer struct {
+	proxy        *Proxy
+	rootIsShared bool
+
+	kernels, kernel int
+	bytesHere       int
+
+	open *archive.Entry // the regular file whose Data comes
+	// dirs get their attributes last: new names would change their times, and inherit their groups and default ACLs.
+	dirs []*archive.Entry
+}
+
+// NewWriter is for a chip of so many kernels.
+func NewWriter(p *Proxy, kernels int) (*Writer, error) {
+	shared, err := p.rootIsShared()
+	return &Writer{proxy: p, rootIsShared: shared, kernels: kernels}, err
+}
+
+// Put takes an Entry or its Data. A failure may be reported only by a later call, or by Close.
+func (w *Writer) Put(record proto.Message) error {
+	switch r := record.(type) {
+	case *archive.Entry:
+		w.finishFile()
+		if !w.rootIsShared && string(r.Path) == "/root" {
+			break
+		}
+		if !w.rootIsShared && strings.HasPrefix(string(r.Path), "/root/") {
+			return errors.New("the image has files of its own in /root, which would hide those of the archive: give another --image")
+		}
+		w.spread()
+		w.create(r)
+	case *archive.Data:
+		w.write(r)
+	}
+	return w.proxy.failure
+}
+
+// Close returns when all files are on the chip.
+func (w *Writer) Close() error {
+	w.finishFile()
+	for _, dir := range slices.Backward(w.dirs) {
+		w.setAttributes(dir)
+	}
+	return w.proxy.flush()
+}
+
+func (w *Writer) spread() {
+	w.bytesHere += bytesPerName
+	if w.bytesHere < bytesPerKernel {
+		return
+	}
+	w.bytesHere, w.kernel = 0, (w.kernel+1)%w.kernels
+	var cpus [128]byte
+	cpus[w.kernel/8] = 1 << (w.kernel % 8)
+	// A kernel with no room refuses the move, and then it is right to stay.
+	w.proxy.call(func(int64, []byte, error) error { return nil }, sysSchedSetaffinity, 0, len(cpus), cpus[:])
+}
+
+func (w *Writer) create(e *archive.Entry) {
+	p, file := w.proxy, string(e.Path)
+	made := expect("making", file, nil)
+	if len(e.Link) > 0 {
+		dir, first := path.Split(string(e.Link))
+		p.open(dir+".", abi.O_RDONLY|abi.O_DIRECTORY, firstFD)
+		name := p.enter(file)
+		p.call(made, sysLinkat, firstFD, first, abi.AT_FDCWD, name, 0)
+		p.close(dir, firstFD)
+		return
+	}
+	name := p.enter(file)
+	switch e.Type() {
+	case abi.S_IFDIR:
+		if !isTop(file) {
+			p.call(made, sysMkdirat, abi.AT_FDCWD, name, 0o700)
+		}
+		w.dirs = append(w.dirs, e)
+	case abi.S_IFREG:
+		p.open(file, abi.O_WRONLY|abi.O_CREAT|abi.O_EXCL, firstFD)
+		w.open = e
+	case abi.S_IFLNK:
+		p.call(made, sysSymlinkat, e.Target, abi.AT_FDCWD, name)
+		w.setAttributes(e)
+	default:
+		p.call(made, sysMknodat, abi.AT_FDCWD, name, e.Mode, e.Device)
+		w.setAttributes(e)
+	}
+}
+
+func (w *Writer) write(d *archive.Data) {
+	file, offset := string(w.open.Path), d.Offset
+	w.bytesHere += len(d.Bytes)
+	for piece := range slices.Chunk(d.Bytes, maxTransfer) {
+		size := int64(len(piece))
+		w.proxy.call(expect("writing", file, func(written int64, _ []byte) error {
+			if written < size {
+				return fmt.Errorf("writing %s: %w", file, abi.ENOSPC)
+			}
+			return nil
+		}), sysPwrite, firstFD, piece, size, offset)
+		offset += size
+	}
+}
+
+func (w *Writer) finishFile() {
+	if w.open == nil {
+		return
+	}
+	file := string(w.open.Path)
+	w.proxy.call(expect("writing", file, nil), sysFtruncate, firstFD, w.open.Size)
+	w.proxy.close(file, firstFD)
+	w.setAttributes(w.open)
+	w.open = nil
+}
+
+// setAttributes sets the owner first, since that clears set-id bits and capabilities, and the times last.
+func (w *Writer) setAttributes(e *archive.Entry) {
+	p, file := w.proxy, string(e.Path)
+	name, set := p.enter(file), expect("setting the attributes of", file, nil)
+	p.call(set, sysFchownat, abi.AT_FDCWD, name, e.Uid, e.Gid, abi.AT_SYMLINK_NOFOLLOW)
+	for _, x := range e.Xattrs {
+		p.call(set, sysLsetxattr, name, x.Name, x.Value, len(x.Value), 0)
+	}
+	if e.Type() != abi.S_IFLNK {
+		p.call(set, sysFchmodat, abi.AT_FDCWD, name, e.Mode&^abi.S_IFMT)
+	}
+	times, _ := binary.Append(nil, le, [2]abi.Timespec{abi.NewTimespec(e.Atime), abi.NewTimespec(e.Mtime)}) // they have a fixed size
+	p.call(set, sysUtimensat, abi.AT_FDCWD, name, times, abi.AT_SYMLINK_NOFOLLOW)
+}

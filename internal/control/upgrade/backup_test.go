@@ -1,0 +1,111 @@
+package upgrade_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/storage/archive"
+)
+
+func TestABackupMakesAnotherChip(t *testing.T) {
+	t.Parallel()
+	first, file := newChip(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
+	first.guest("populate")
+	talker, dropped := first.detach(guest(t), "talk"), first.detach("true")
+	want, files := first.contents(), first.files()
+	first.do("export", file)
+	same(t, "the chip that was exported", first.contents(), want)
+	same(t, "its job", first.start("attach", talker).ends(7), talk)
+	first.start("up", "--from", file).ends(125, "there is a chip already")
+
+	second, root := newSite(t, first.binary), t.TempDir()
+	check(t, os.WriteFile(root+"/motd", nil, 0o644))
+	second.do("up", "--from", file, "--kernels", "8", "--host-memory", "2GiB", "--image", root)
+	same(t, "a larger chip", second.files(), files)
+	second.do("kill", "--discard", dropped)
+	second.do("fault", "wipe", fmt.Sprint(number(t, talker)%8))
+	second.do("up")
+	second.do("down")
+
+	third := newSite(t, first.binary)
+	third.home = second.home
+	restore := third.command("up", "--from", "-", "--host-memory", "1GiB")
+	restore.Stdin = strings.NewReader(second.do("export", "-"))
+	start(t, restore).ends(0)
+	second.start("jobs").ends(125, "is down")
+	same(t, "a backup of that", third.files(), files)
+	third.do("up", "--kernels", "8")
+	third.guest("await", "/motd")
+	same(t, "the job, twice carried", third.start("attach", talker).ends(7), talk)
+	same(t, "the other jobs", third.do("jobs", "--json"), "[]\n")
+
+	f := newFleet(t, 3)
+	founder := f.host(first.binary, 1, "--from", file)
+	f.serve(first.binary, 0, 2)
+	founder.says("the chip is ready")
+	same(t, "a chip on many hosts", f.sites[2].files(), files)
+	same(t, "its job", f.sites[0].start("attach", talker).ends(7), talk)
+}
+
+func TestARefusedArchiveLeavesNoChip(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t, thisVersion(t)), t.TempDir()
+	const good = "testdata/format-1.archive"
+	whole, err := os.ReadFile(good)
+	check(t, err)
+	for words, data := range map[string][]byte{
+		"is not an archive":     []byte("hello"),
+		"damaged or incomplete": whole[:len(whole)-1],
+		"needs a later release": bytes.Replace(whole, []byte("archive 1"), []byte("archive 99"), 1),
+	} {
+		check(t, os.WriteFile(dir+"/bad", data, 0o600))
+		s.start("up", "--from", dir+"/bad").ends(125, words)
+	}
+	check(t, shell(`mkdir -p "$0/image/root"; echo >"$0/image/root/own"`, dir))
+	s.start("up", "--from", good, "--host-memory", "1GiB", "--image", dir+"/image").ends(125, "would hide")
+	s.start("status").ends(125, "there is no chip")
+	if left, _ := os.ReadDir(s.state); len(left) > 0 {
+		t.Errorf("it has left %v", left)
+	}
+}
+
+var record = flag.Bool("record", false, "write the sample archive of the present format, if there is none")
+
+// The samples stand for what users have stored, and must never be written again.
+func TestAnArchiveOfEveryFormatOpens(t *testing.T) {
+	t.Parallel()
+	for format := 1; format <= archive.Format; format++ {
+		sample := fmt.Sprintf("testdata/format-%d", format)
+		if _, err := os.Stat(sample + ".archive"); err != nil && *record && format == archive.Format {
+			recordSample(t, sample)
+		}
+		want, err := os.ReadFile(sample + ".txt")
+		check(t, err)
+		s := newSite(t, thisVersion(t))
+		s.do("up", "--from", sample+".archive", "--host-memory", "1GiB")
+		same(t, sample, describeSample(s), string(want))
+	}
+}
+
+func recordSample(t *testing.T, sample string) {
+	s := newChip(t, thisVersion(t))
+	s.guest("populate")
+	s.detach(guest(t), "talk")
+	s.do("export", sample+".archive")
+	check(t, os.WriteFile(sample+".txt", []byte(describeSample(s)), 0o644))
+}
+
+// describeSample collects a chip's jobs.
+func describeSample(s site) string {
+	text := without(s.files(), "/tmp/many/")
+	for _, line := range strings.Split(strings.TrimSpace(s.do("jobs")), "\n")[1:] {
+		job := strings.Fields(line)
+		text += fmt.Sprintf("job %s: status %s, output %q\n", job[0], job[2], s.start("attach", job[0]).ends(number(s.t, job[2])))
+	}
+	return text
+}

@@ -1,0 +1,290 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"rookery/internal/codec"
+	"rookery/internal/control/backup"
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/image"
+)
+
+// This file is all that is kept of release.First. None of its commands tells where a job's mounts are on the host, or which
+// versions of the files the job was given, and `attach` writes straight into them. So a job is read from its kernel as
+// that release's `attach` reads it, by these copies of its messages. Their fields go by position, and must never change.
+//
+// That also relies on package codec's encoding of plain structs, and on the frames of instance.Attach. Whoever changes either
+// must first copy it here: TestAChipOpensWhole fails otherwise.
+
+type (
+	firstAttach struct {
+		Input                       firstSource
+		Job, Resumes, Nonce, Latest uint64
+		Output                      [4]int64
+		Sums                        [4]uint32
+		Exited                      *firstExited
+		InputGone                   int64
+		InOrder                     bool
+	}
+	firstSource struct {
+		Some, Regular       bool
+		Size, Mtime, Offset int64
+	}
+	firstCredit struct {
+		Stream uint8
+		Bytes  int
+		Offset int64
+	}
+	firstRefused struct {
+		Status           int
+		Reason           string
+		Absent, NeverRan bool
+	}
+	firstAttached struct {
+		Start        *firstStart
+		Output       [4]int64
+		Sums         [4]uint32
+		Input        int64
+		Signals      int
+		EarlierInput int64
+		ForeignInput bool
+		InputFailure string
+	}
+	firstStart struct {
+		Args, Env         []string
+		User, Cwd         string
+		Folder            image.Hash
+		CopyBack          bool
+		Taken             image.Hash
+		TakenAt, Newest   int64
+		Dir               string
+		Ways              []string
+		Root              image.Hash
+		Var               string
+		Mounts            []firstMount
+		WritableRoot      bool
+		SaveImage         string
+		Nonce             uint64
+		Lasting, Detached bool
+		Timeout           int64
+		Memory            uint64
+		PIDs              int
+		Carried           image.Hash
+		Terminal          *struct{ Rows, Columns uint16 }
+		StderrApart       bool
+		Input             firstSource
+		OneOutput         bool
+		Closed            [3]bool
+
+		Unkept, Count, Observe, Profile, Lockstep, Debug, Crashes bool
+	}
+	firstMount struct {
+		Guest         string
+		ReadOnly      bool
+		Folder, Taken image.Hash
+		Dir           string
+	}
+	firstData struct {
+		Stream uint8
+		Offset int64
+		Bytes  []byte
+	}
+	firstExited struct {
+		Code, Signal int
+		TimedOut     bool
+		Input        int64
+	}
+	firstChange struct {
+		Volume                          int
+		Path                            string
+		Mode                            uint32
+		Mtime, Size, Changed            int64
+		Unfinished, Built, Late, Traced bool
+		Inputs                          []uint32
+		UID, GID                        uint32
+		Xattrs, Target                  string
+		Content                         image.Hash
+		Link, Origin                    string
+	}
+	firstWithdrawn struct{}
+	firstDone      struct {
+		Counters                [14]uint64
+		Notes                   []string
+		Time                    int64
+		Failure                 string
+		Partial, Again, Watched bool
+		Reads                   []struct {
+			Name uint32
+			At   int64
+		}
+	}
+	// A firstPiece is part of a message that one payload cannot hold.
+	firstPiece struct {
+		Bytes []byte
+		Last  bool
+	}
+)
+
+const (
+	firstStdout, firstStderr, firstFiles = 1, 2, 3
+
+	firstMessages = "rookery/internal/kernel/job/message."
+)
+
+// firstTag is the four bytes before a message, which are a hash of its type's name.
+func firstTag(name string) uint32 {
+	h := fnv.New32a()
+	h.Write([]byte(name))
+	return h.Sum32() | 1
+}
+
+func newFirstMessage(tag uint32) any {
+	switch tag {
+	case firstTag(firstMessages + "Data"):
+		return new(firstData)
+	case firstTag(firstMessages + "Change"):
+		return new(firstChange)
+	case firstTag(firstMessages + "Refused"):
+		return new(firstRefused)
+	case firstTag(firstMessages + "Attached"):
+		return new(firstAttached)
+	case firstTag(firstMessages + "Exited"):
+		return new(firstExited)
+	case firstTag(firstMessages + "Withdrawn"):
+		return new(firstWithdrawn)
+	case firstTag(firstMessages + "Done"):
+		return new(firstDone)
+	case firstTag("rookery/internal/kernel/node.clientPiece"):
+		return new(firstPiece)
+	}
+	return nil
+}
+
+type firstLink struct{ *instance.Attachment }
+
+// send drops its error: whatever fails a send also fails the next receive.
+func (l firstLink) send(ctx context.Context, name string, m any) {
+	tag := binary.LittleEndian.AppendUint32(nil, firstTag(firstMessages+name))
+	_ = l.Send(ctx, new(codec.Encoder).AppendValue(tag, m))
+}
+
+func (l firstLink) receive(ctx context.Context) (any, error) {
+	var whole []byte
+	for {
+		payload, err := l.Recv(ctx)
+		if err != nil {
+			return nil, err
+		}
+		m, err := decodeFirst(payload)
+		piece, isPiece := m.(*firstPiece)
+		if !isPiece {
+			return m, err
+		}
+		whole = append(whole, piece.Bytes...)
+		if piece.Last {
+			return decodeFirst(whole)
+		}
+	}
+}
+
+func decodeFirst(payload []byte) (any, error) {
+	var m any
+	if len(payload) >= 4 {
+		m = newFirstMessage(binary.LittleEndian.Uint32(payload))
+	}
+	if m == nil {
+		return nil, errors.New("the old chip sent a message of no known type")
+	}
+	if err := new(codec.Decoder).DecodeValue(payload[4:], m); err != nil {
+		return nil, fmt.Errorf("reading the old chip's %T: %w", m, err)
+	}
+	return m, nil
+}
+
+// ReadJob implements backup.Source.
+func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
+	a, err := instance.Attach(ctx, o.chip.Instances(), id.Anchor(o.chip.Kernels()), instance.AnyInstance)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	l, r := firstLink{a}, backup.JobRecorder{Chip: o.chip, Sink: sink}
+	l.send(ctx, "Attach", &firstAttach{Job: uint64(id), InOrder: true})
+	credit := func(stream uint8, cost int) { l.send(ctx, "Credit", &firstCredit{Stream: stream, Bytes: cost}) }
+	for {
+		m, err := l.receive(ctx)
+		switch m := m.(type) {
+		case *firstRefused:
+			err = backup.Refusal(m.Reason)
+		case *firstAttached:
+			r.Begin(m.facts())
+		case *firstData:
+			if m.Stream == firstFiles {
+				credit(m.Stream, 1024+len(m.Bytes))
+				err = r.Data(m.Offset, m.Bytes)
+			} else {
+				credit(m.Stream, len(m.Bytes))
+				err = sink.Put(&archive.Output{Stderr: m.Stream == firstStderr, Bytes: m.Bytes})
+			}
+		case *firstExited:
+			r.Exited(m.TimedOut)
+		case *firstChange:
+			credit(firstFiles, 64+len(m.Path)+len(m.Target)+len(m.Link)+len(m.Origin)+len(m.Xattrs)+4*len(m.Inputs))
+			err = r.Change(backup.Change{
+				Volume: m.Volume, Path: m.Path, Link: m.Link, Target: m.Target, Mode: image.Mode(m.Mode), Mtime: m.Mtime, Size: m.Size,
+				UID: m.UID, GID: m.GID, Xattrs: image.Xattrs(m.Xattrs), Content: m.Content, Unfinished: m.Unfinished,
+			})
+		case *firstWithdrawn:
+			err = backup.ErrWithdrawn
+		case *firstDone:
+			return r.Done(m.Notes, m.Failure, m.Partial)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (m *firstAttached) facts() backup.JobFacts {
+	start := m.Start
+	facts := backup.JobFacts{
+		Timeout: time.Duration(start.Timeout), DroppedStdout: m.Output[firstStdout], DroppedStderr: m.Output[firstStderr],
+		Volumes: []backup.Volume{
+			{Guest: "/job", Host: start.Dir, Taken: start.Taken, Shown: start.Folder},
+			{Guest: "/", SaveImage: start.SaveImage, Shown: start.Root},
+		},
+	}
+	if start.Terminal == nil { // a terminal's input has no end that the job could mistake
+		facts.InputFailure = m.InputFailure
+	}
+	for _, mount := range start.Mounts {
+		facts.Volumes = append(facts.Volumes, backup.Volume{Guest: mount.Guest, Host: mount.Dir, Taken: mount.Taken, Shown: mount.Folder})
+	}
+	return facts
+}
+
+// firstChipFile writes a chip file with only the keys that the first release knows. With no durability, a host keeps its own.
+func firstChipFile(d chip.Description, members []chip.Host) ([]byte, error) {
+	type table = map[string]any
+	var cores, hosts []table
+	for _, c := range d.Cores {
+		cores = append(cores, table{"type": c.Type, "count": c.Count, "clock": c.Clock, "isa": c.ISA, "vlen": c.VLEN, "memory": c.Memory})
+	}
+	for _, h := range members {
+		hosts = append(hosts, table{"name": h.Name, "address": h.Address})
+	}
+	// Hosts start their copies at slightly different times, and none must be taken for lost.
+	return toml.Marshal(table{
+		"pace": d.Pace, "least_moves": d.LeastMoves, "latency": d.MessageLatency().String(), "lost_after": "1h", "cores": cores, "hosts": hosts,
+	})
+}

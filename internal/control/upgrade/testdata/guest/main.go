@@ -1,0 +1,225 @@
+// Command guest makes, describes and changes files on a chip, for the tests of package upgrade.
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func main() {
+	switch args := os.Args[2:]; os.Args[1] {
+	case "populate":
+		populate()
+	case "describe":
+		for _, top := range args {
+			check(os.Chdir(top))
+			describe(top, ".")
+		}
+	case "extents":
+		fmt.Print(extentsOf(must(os.Open(args[0]))))
+	case "write":
+		write(args[0], args[1])
+	case "talk":
+		for i := range 3 {
+			fmt.Fprintf(os.Stdout, "out %d \xff\n", i)
+			fmt.Fprintf(os.Stderr, "err %d\n", i)
+		}
+		os.Exit(7)
+	case "flood":
+		for i := range 50 {
+			os.Stdout.Write(bytes.Repeat([]byte{byte(i)}, 60_000))
+		}
+	case "sleep":
+		fmt.Println("asleep")
+		time.Sleep(time.Hour)
+	case "await":
+		for _, err := os.Stat(args[0]); err != nil; _, err = os.Stat(args[0]) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		write("/root/awaited", "done")
+	case "leave-server":
+		server := exec.Command("/proc/self/exe", "server")
+		ready := must(server.StdoutPipe())
+		check(server.Start())
+		must(ready.Read(make([]byte, 1)))
+	case "server":
+		terminated := make(chan os.Signal, 1)
+		signal.Notify(terminated, unix.SIGTERM)
+		fmt.Println()
+		<-terminated
+		write("/root/farewell", "saved")
+	case "build":
+		build()
+	}
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func write(name, text string) { check(os.WriteFile(name, []byte(text), 0o644)) }
+
+// populate makes a file of every kind, and with every sort of attribute.
+func populate() {
+	check(os.Chdir("/root"))
+	write("plain", "result\n")
+	write("empty", "")
+	write("odd \xff\n-name", "odd")
+	write("large", strings.Repeat("0123456789abcdef!", 150_000))
+	write("zeros", strings.Repeat("\x00", 10_000))
+	write("/dev/shm/segment", "shm")
+	write("/var/tmp/cache", "cache")
+	check(os.Link("plain", "/tmp/second-name"))
+	check(os.Symlink("nowhere/\xfe", "dangling"))
+	check(os.Lchown("dangling", 5, 6))
+	check(os.Link("dangling", "dangling-too"))
+	check(unix.Mkfifo("fifo", 0o640))
+	check(unix.Bind(must(unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM, 0)), &unix.SockaddrUnix{Name: "socket"}))
+
+	write("setuid", "program")
+	check(os.Chown("setuid", 1000, 2000))
+	check(unix.Chmod("setuid", 0o6751))
+	check(unix.Setxattr("setuid", "user.a=b", []byte("\x00\x01"), 0))
+	check(unix.Setxattr("setuid", "user.empty", nil, 0))
+	check(unix.Setxattr("setuid", "trusted.large", bytes.Repeat([]byte("x"), 3000), 0))
+	check(unix.Setxattr("setuid", "security.capability", append([]byte{1, 0, 0, 2, 0, 32}, make([]byte, 14)...), 0))
+	check(os.Chtimes("setuid", time.Unix(-86400, 5), time.Unix(4e9, 123456789)))
+
+	sparse := must(os.Create("sparse"))
+	for _, offset := range []int64{5, 3 << 12, 1 << 20, 1 << 40} {
+		must(sparse.WriteAt([]byte("island"), offset))
+	}
+	check(sparse.Truncate(2 << 40))
+
+	check(os.MkdirAll("closed/inner", 0o755))
+	write("closed/inner/file", "hidden")
+	write("closed.txt", "sorts between a directory and its files")
+	check(os.Chown("closed", 7, 8))
+	check(unix.Setxattr("closed", "user.dir", []byte("yes"), 0))
+	check(unix.Chmod("closed", 0o2000))
+	check(os.Mkdir("/tmp/many", 0o755))
+	for i := range 300 {
+		check(os.Mkdir(fmt.Sprintf("/tmp/many/%0200d", i), 0o755))
+	}
+	check(os.Chdir("/var/tmp"))
+	for range 18 { // past the longest path that a call takes
+		check(os.Mkdir(strings.Repeat("d", 250), 0o755))
+		check(os.Chdir(strings.Repeat("d", 250)))
+	}
+	write("deep", "deep")
+	check(os.Link("deep", "/var/tmp/shallow"))
+	check(unix.Chmod("/root", 0o750))
+}
+
+var firstNames = map[uint64]string{}
+
+// describe prints all that a program can learn of a name in the working directory, and of what is below it, but inode numbers and ctimes.
+func describe(path, name string) {
+	var st unix.Stat_t
+	check(unix.Lstat(name, &st))
+	short := fmt.Sprintf("%.40q#%08x", path, crc32.ChecksumIEEE([]byte(path)))
+	if firstNames[st.Ino] == "" {
+		firstNames[st.Ino] = short
+	}
+	fmt.Printf("%s %o %d:%d links=%d mtime=%d atime=%d", short, st.Mode, st.Uid, st.Gid, st.Nlink, st.Mtim.Nano(), st.Atim.Nano())
+	if firstNames[st.Ino] != short {
+		fmt.Printf(" is %s", firstNames[st.Ino])
+	}
+	buffer := make([]byte, 4096)
+	keys := strings.Split(string(buffer[:must(unix.Llistxattr(name, buffer))]), "\x00")
+	for _, key := range slices.Sorted(slices.Values(keys))[1:] {
+		fmt.Printf(" %s=%08x", key, crc32.ChecksumIEEE(buffer[:must(unix.Lgetxattr(name, key, buffer))]))
+	}
+	switch st.Mode & unix.S_IFMT {
+	case unix.S_IFLNK:
+		fmt.Printf(" -> %q", must(os.Readlink(name)))
+	case unix.S_IFREG:
+		f := must(os.OpenFile(name, os.O_RDONLY|unix.O_NOATIME, 0))
+		fmt.Printf(" size=%d sparse=%v sum=%.8x", st.Size, st.Blocks*512 < st.Size, sumPages(f))
+		f.Close()
+	}
+	fmt.Println()
+	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		dir := must(os.OpenFile(name, os.O_RDONLY|unix.O_NOATIME, 0))
+		for _, child := range slices.Sorted(slices.Values(must(dir.Readdirnames(0)))) {
+			check(dir.Chdir())
+			describe(path+"/"+child, child)
+		}
+		dir.Close()
+	}
+}
+
+func extentsOf(f *os.File) (extents [][2]int64) {
+	for end := int64(0); ; {
+		start, err := f.Seek(end, unix.SEEK_DATA)
+		if err != nil {
+			return extents
+		}
+		end = must(f.Seek(start, unix.SEEK_HOLE))
+		extents = append(extents, [2]int64{start, end})
+	}
+}
+
+// sumPages leaves out pages of zeros, since the first release counts a hole as data once another kernel has read it.
+func sumPages(f *os.File) []byte {
+	sum := sha256.New()
+	for _, extent := range extentsOf(f) {
+		data, offset := make([]byte, extent[1]-extent[0]), extent[0]
+		must(f.ReadAt(data, offset))
+		for page := range slices.Chunk(data, 4096) {
+			if len(bytes.Trim(page, "\x00")) > 0 {
+				fmt.Fprintf(sum, "%d %s", offset, page)
+			}
+			offset += 4096
+		}
+	}
+	return sum.Sum(nil)
+}
+
+// build changes its folder and /data in every way. The tests make what it expects there.
+func build() {
+	write("new", "made by the job")
+	write("edited", "the job's")
+	write("contested", "the job's")
+	write("emptied", "")
+	write("was-empty", "filled")
+	write("made-twice", "the job's")
+	check(os.Remove("removed"))
+	check(os.Remove("removed-but-edited"))
+	check(os.RemoveAll("tree"))
+	check(os.Rename("renamed", "moved"))
+	check(os.Chmod("script", 0o755))
+	check(os.Remove("becomes-dir"))
+	check(os.MkdirAll("becomes-dir/sub", 0o755))
+	write("becomes-dir/sub/file", "inside")
+	check(os.Chmod("becomes-dir/sub", 0o555))
+	check(os.RemoveAll("becomes-file"))
+	write("becomes-file", "a file now")
+	check(os.Remove("link"))
+	check(os.Symlink("new", "link"))
+	check(os.Link("new", "new-too"))
+	check(unix.Setxattr("new", "user.note", []byte("kept"), 0))
+	check(os.Chtimes("new", time.Unix(1e9, 0), time.Unix(1e9, 0)))
+	sparse := must(os.Create("sparse"))
+	must(sparse.WriteAt([]byte("island"), 1<<20))
+	check(sparse.Truncate(2 << 20))
+	write("/data/out", "in the mount")
+	fmt.Println("built")
+}

@@ -1,0 +1,261 @@
+// Package upgrade moves a chip from the release that made it to this one. docs/upgrades.md is its manual, and spec/upgrade its model.
+//
+// No log or checkpoint crosses a release. The old chip is stopped, and its own binary runs a copy of it, which is exported. A new chip
+// is made from that archive in a staging folder, and checked. Only then does it take the old one's place (folder.go).
+//
+// Invariant: until the commit, nothing is done to the old chip but to stop it.
+//
+// A chip on many hosts is upgraded by one process on each. The first member leads, and the others take its orders (team.go).
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"rookery/internal/control/backup"
+	"rookery/internal/control/chip"
+	"rookery/internal/release"
+)
+
+// Options describes an upgrade.
+type Options struct {
+	// State is the chip's folder on this host.
+	State string
+	// OldBinary is the program that made the chip, or empty for the one that the folder keeps.
+	OldBinary string
+	// EndJobs ends the jobs that run. Otherwise they are waited for.
+	EndJobs bool
+	// Say is told what the user should know.
+	Say func(string)
+	// Step is told of each step before it is taken.
+	Step func(string)
+}
+
+// Run upgrades a chip, or finishes an upgrade that was interrupted. A chip on one host that was up is up again afterwards.
+func Run(ctx context.Context, opts Options) error {
+	c, err := chip.Open(opts.State)
+	if err != nil {
+		return err
+	}
+	f, err := lockFolder(c.State, opts.Step)
+	if err != nil {
+		return err
+	}
+	defer f.unlock()
+	h := &host{Options: opts, folder: f}
+	if f.phase() == inDoubt {
+		if err := h.resolveDoubt(ctx, c); err != nil {
+			return err
+		}
+		if c, err = chip.Open(f.dir); err != nil {
+			return err
+		}
+	}
+	if c.Build == release.Version() || f.phase() == committed {
+		return h.finishEarlier(ctx, c)
+	}
+	h.old, err = findOldBinary(ctx, c, opts.OldBinary)
+	if err != nil {
+		return errors.Join(err, f.discardWork())
+	}
+	err = h.upgrade(ctx)
+	if err != nil && f.phase() == untouched {
+		return h.giveUp(context.WithoutCancel(ctx), err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; nothing is lost, but this host cannot run until `rookery upgrade --state %s` has been run again", err, f.dir)
+	}
+	return h.conclude(ctx)
+}
+
+// upgrade returns when this host's folder holds the new chip, or the attempt has failed and nothing of it runs.
+func (h *host) upgrade(ctx context.Context) error {
+	defer h.release()
+	if err := h.stopOld(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var err error
+	if h.place() == 0 {
+		err = h.lead(ctx, cancel)
+	} else {
+		err = h.follow(ctx, cancel)
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// lead takes all hosts through the upgrade. A chip on one host is a team with no followers.
+func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err error) {
+	t, err := h.gather(ctx, abort)
+	if err != nil {
+		return err
+	}
+	defer func() { t.dismiss(err) }()
+	if err := t.orderAll(ctx, order{Do: copyOld}, order{Do: startCopy}); err != nil {
+		return err
+	}
+	h.Step("exporting the old chip")
+	if err := h.copy.export(ctx, h.work(archiveName), h.EndJobs, h.Say); err != nil {
+		return fmt.Errorf("exporting the old chip: %w", err)
+	}
+	contents, err := backup.Open(h.work(archiveName))
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	opts, err := contents.Options()
+	if err == nil {
+		err = contents.UseImage(&opts, h.old.chip.Store, h.Say)
+	}
+	if err != nil {
+		return err
+	}
+	if err := t.orderAll(ctx, order{Do: dropCopy}, order{Do: startNew, New: &opts}); err != nil {
+		return err
+	}
+	if err := h.fill(ctx, contents); err != nil {
+		return err
+	}
+	if err := t.orderAll(ctx, order{Do: stopNew}); err != nil {
+		return err
+	}
+	if err := t.orderFollowers(ctx, order{Do: fence}); err != nil {
+		return err
+	}
+	if err := h.commit(); err != nil {
+		return err
+	}
+	if err := t.orderFollowers(context.WithoutCancel(ctx), order{Do: finish}); err != nil {
+		h.Say(fmt.Sprintf("%v: start `rookery host` here, and run `rookery upgrade` there again", err))
+	}
+	return h.moveIn()
+}
+
+// fill imports an archive into the staged chip, and stops that.
+func (h *host) fill(ctx context.Context, contents *backup.File) error {
+	h.Step("filling and checking the new chip")
+	staged, err := chip.Open(h.work(stagedName))
+	if err == nil {
+		err = contents.ImportInto(ctx, staged)
+	}
+	if err != nil {
+		return fmt.Errorf("filling the new chip: %w", err)
+	}
+	return staged.Down(ctx)
+}
+
+// giveUp leaves the old chip as it was found, as far as this process can.
+func (h *host) giveUp(ctx context.Context, cause error) error {
+	resume := "up"
+	if h.manyHosts() {
+		resume = "host"
+	}
+	stands := fmt.Sprintf("resume it with `%s %s`", h.old.path, resume)
+	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
+		stands = "it is up"
+	}
+	return errors.Join(fmt.Errorf("%w; the old chip stands: %s", cause, stands), h.discardWork())
+}
+
+// finishEarlier is for a folder whose chip is the new one already.
+func (h *host) finishEarlier(ctx context.Context, c *chip.Chip) error {
+	unfinished := h.phase() == committed || h.wasUp()
+	if h.phase() == committed {
+		if err := h.moveIn(); err != nil {
+			return err
+		}
+	}
+	if len(c.Hosts) > 1 && c.Here == 0 && exists(h.path(previousName)) {
+		answerStragglers(ctx, c)
+	}
+	if unfinished {
+		return h.conclude(ctx)
+	}
+	h.Say(fmt.Sprintf("the chip in %s has this version already", h.dir))
+	return h.discardWork()
+}
+
+// conclude is the last step, for a folder that holds the new chip.
+func (h *host) conclude(ctx context.Context) error {
+	c, err := chip.Open(h.dir)
+	if err != nil {
+		return err
+	}
+	next := "start it with `rookery up`"
+	if len(c.Hosts) > 0 {
+		next = "start `rookery host` as before"
+	} else if h.wasUp() {
+		h.Step("starting the new chip")
+		if err := c.Up(ctx); err != nil {
+			return fmt.Errorf("the chip has been upgraded, but did not start: %w", err)
+		}
+		next = "it is up"
+	}
+	h.Say(fmt.Sprintf("the chip in %s now has %s: %s. The old one is kept in %s, which you can remove",
+		h.dir, release.Describe(c.Build), next, h.path(previousName)))
+	return h.discardWork()
+}
+
+// Restore makes a chip on this host from an archive, in a folder that has none, and starts it. If it is interrupted,
+// the folder has the whole chip or still none.
+func Restore(ctx context.Context, state string, contents *backup.File, opts chip.Options, step func(string)) error {
+	f, err := lockFolder(state, step)
+	if err != nil {
+		return err
+	}
+	defer f.unlock()
+	if exists(f.path(descriptionName)) || exists(f.path("instances")) || exists(f.path("processes/host.lock")) {
+		return errors.Join(fmt.Errorf("%s already holds all or part of a chip: choose another folder", f.dir), f.discardWork())
+	}
+	h := &host{Options: Options{Step: step}, folder: f}
+	err = os.RemoveAll(f.work(stagedName))
+	if err == nil {
+		err = h.startAlone(ctx, opts)
+	}
+	if err == nil {
+		err = h.fill(ctx, contents)
+	}
+	h.release()
+	if err == nil {
+		err = f.checkNamesAreFree()
+	}
+	if err != nil {
+		return errors.Join(err, f.discardWork())
+	}
+	if err := f.commit(); err != nil {
+		return err
+	}
+	if err := f.moveIn(); err != nil {
+		return err
+	}
+	c, err := chip.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	step("starting the chip")
+	return errors.Join(f.discardWork(), c.Up(ctx))
+}
+
+// FinishSwitch completes an upgrade or a restore that was interrupted after its commit. It does nothing to any other folder.
+func FinishSwitch(state string) error {
+	if (&folder{dir: state}).phase() != committed {
+		return nil
+	}
+	f, err := lockFolder(state, func(string) {})
+	if err != nil {
+		return err
+	}
+	defer f.unlock()
+	if f.phase() == committed {
+		if err := f.moveIn(); err != nil {
+			return err
+		}
+	}
+	return f.discardWork()
+}

@@ -1,0 +1,142 @@
+package job
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/shelf"
+	"rookery/internal/kernel/vm"
+	"rookery/internal/machine"
+)
+
+// imports holds the jobs that came from an archive. They have no process, stream or folder, so they share nothing with other jobs
+// but their place in the listing. message/imported.go has their protocol.
+type imports struct{ jobs []*importedJob }
+
+var importsPart = node.NewPart(func(*node.Node) *imports { return new(imports) })
+
+type importedJob struct {
+	listing message.Job
+	parts   shelf.Map[uint64, *importedPart]
+	size    int64
+	whole   bool
+	// client is importing it, or else reading it, or is zero.
+	client machine.Peer
+}
+
+type importedPart struct{ bytes []byte }
+
+// Settled implements shelf.Record.
+func (*importedPart) Settled() bool { return true }
+
+// receive reports whether a client's message was about an imported job.
+func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
+	switch m := m.(type) {
+	case message.Import:
+		if uint64(m.Job.ID) >= n.Config.JobBase || s.find(m.Job.ID) != nil {
+			refuse(n, from, "this chip cannot take job %d: that id is in use, or is for a new job", m.Job.ID)
+			break
+		}
+		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from})
+	case message.PutPart:
+		if j := s.begunBy(from); j != nil {
+			j.parts.Set(uint64(j.parts.Len()), &importedPart{m.Bytes})
+			j.size += int64(len(m.Bytes))
+			vm.Of(n).Keep(int64(len(m.Bytes)))
+		}
+	case message.EndImport:
+		if j := s.begunBy(from); j != nil {
+			j.whole, j.client = true, 0
+			n.TellClient(from, message.Imported{})
+		}
+	case message.GetPart:
+		s.sendPart(n, from, m)
+	case message.Kill:
+		j := s.find(m.Job)
+		if j == nil {
+			return false
+		}
+		if m.Discard {
+			s.drop(n, j)
+		}
+		n.TellClient(from, message.Killed{Already: true})
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *imports) sendPart(n *node.Node, to machine.Peer, m message.GetPart) {
+	switch j := s.find(m.Job); {
+	case j == nil || m.Index < 0 || m.Index >= j.parts.Len():
+		n.TellClient(to, unknown(m.Job))
+	case m.Index > 0 && j.client != to:
+		refuse(n, to, "another client has attached to job %d, and gets its results", m.Job)
+	default:
+		j.client = to
+		n.TellClient(to, message.Part{Bytes: j.parts.Look(uint64(m.Index)).bytes, Count: j.parts.Len()})
+	}
+}
+
+// detach is for an attachment that has ended.
+func (s *imports) detach(n *node.Node, client machine.Peer) {
+	if j := s.begunBy(client); j != nil {
+		s.drop(n, j)
+	}
+	for _, j := range s.jobs {
+		if j.client == client {
+			j.client = 0
+		}
+	}
+}
+
+func (s *imports) find(id message.JobID) *importedJob {
+	for _, j := range s.jobs {
+		if j.whole && j.listing.ID == id {
+			return j
+		}
+	}
+	return nil
+}
+
+func (s *imports) begunBy(client machine.Peer) *importedJob {
+	for _, j := range s.jobs {
+		if !j.whole && j.client == client {
+			return j
+		}
+	}
+	return nil
+}
+
+func (s *imports) drop(n *node.Node, j *importedJob) {
+	vm.Of(n).Keep(-j.size)
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *importedJob) bool { return other == j })
+}
+
+func (s *imports) list(n *node.Node) (list []message.Job) {
+	for _, j := range s.jobs {
+		if j.whole {
+			d := j.listing
+			d.Kernel, d.Attached = int(n.ID), j.client != 0
+			d.Args = proc.Abridge(d.Args, machine.MaxPayload/4/len(s.jobs))
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+// Imported returns the imported jobs of a kernel that has stopped, and the parts of each.
+func Imported(n *node.Node) (jobs []message.Job, parts [][][]byte) {
+	s := importsPart.Of(n)
+	jobs = s.list(n)
+	parts = make([][][]byte, len(jobs))
+	for i, d := range jobs {
+		j := s.find(d.ID)
+		for index := range uint64(j.parts.Len()) {
+			parts[i] = append(parts[i], j.parts.Look(index).bytes)
+		}
+	}
+	return jobs, parts
+}

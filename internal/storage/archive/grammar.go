@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/abi"
+)
+
+// Tops are the directories that hold a chip's own files.
+var Tops = []string{"/dev/shm", "/root", "/tmp", "/var/tmp"}
+
+// maxJobID leaves room to count on from any id.
+const maxJobID = 1 << 62
+
+// Type is the S_IFMT part of the entry's mode.
+func (e *Entry) Type() uint32 { return e.GetMode() & abi.S_IFMT }
+
+// Type is the S_IFMT part of the version's mode, or 0 if there is no version.
+func (v *Version) Type() uint32 { return v.GetMode() & abi.S_IFMT }
+
+// A section is where an archive has got to, in the order that archive.proto gives.
+type section int
+
+const (
+	atStart section = iota
+	inChipFiles
+	inOutput
+	inFolder
+	betweenJobs
+	atEnd
+)
+
+// grammar checks the order and the form of records, so that those who take them need not.
+type grammar struct {
+	at section
+	// Data may cover the bytes of the last entry from dataFrom up to dataTo.
+	dataFrom, dataTo int64
+	job, lastJob     uint64
+}
+
+func (g *grammar) accept(record proto.Message) error {
+	if data, isData := record.(*Data); isData {
+		size := int64(len(data.Bytes))
+		if size == 0 || data.Offset < g.dataFrom || data.Offset > g.dataTo-size {
+			return errors.New("some data is outside its file")
+		}
+		g.dataFrom = data.Offset + size
+		return nil
+	}
+	g.dataFrom, g.dataTo = 0, 0
+	switch r := record.(type) {
+	case *Header:
+		if r.LastJobId > maxJobID || !isHashOrEmpty(r.ImageHash) {
+			return errors.New("the header is not valid")
+		}
+		g.lastJob = r.LastJobId
+		return g.move(inChipFiles, atStart)
+	case *Entry:
+		return g.acceptEntry(r)
+	case *Job:
+		if r.Id <= g.job || r.Id > g.lastJob {
+			return fmt.Errorf("job %d is out of order", r.Id)
+		}
+		g.job = r.Id
+		return g.move(inOutput, inChipFiles, betweenJobs)
+	case *Output:
+		return g.move(inOutput, inOutput)
+	case *Folder:
+		if !isHashOrEmpty(r.ImageHash) || len(r.SaveImage) == 0 && !path.IsAbs(string(r.HostPath)) {
+			return errors.New("a job's folder has no place")
+		}
+		return g.move(inFolder, inOutput, inFolder)
+	case *Outcome:
+		return g.move(betweenJobs, inOutput, inFolder)
+	case *End:
+		return g.move(atEnd, inChipFiles, betweenJobs)
+	}
+	return errors.New("a record is of no known kind")
+}
+
+func (g *grammar) acceptEntry(e *Entry) error {
+	if !g.isValidPath(string(e.Path), e.Type() == abi.S_IFDIR) || len(e.Link) > 0 && !g.isValidPath(string(e.Link), false) {
+		return fmt.Errorf("%q is no valid path there, or is a link to none", e.Path)
+	}
+	if e.Size < 0 || e.Type() == 0 && g.at != inFolder {
+		return fmt.Errorf("%q has no valid size and type", e.Path)
+	}
+	if e.Type() == abi.S_IFREG && len(e.Link) == 0 {
+		g.dataTo = e.Size
+	}
+	return g.move(g.at, inChipFiles, inFolder)
+}
+
+// isValidPath accepts any bytes in a name, as Linux does, but no way out of the tree.
+func (g *grammar) isValidPath(name string, mayBeTop bool) bool {
+	switch {
+	case name == "":
+		return mayBeTop && g.at == inFolder
+	case name == "." || path.Clean(name) != name || strings.Contains(name, "\x00"):
+		return false
+	case g.at == inFolder:
+		return filepath.IsLocal(name)
+	}
+	return slices.ContainsFunc(Tops, func(top string) bool { return name == top && mayBeTop || strings.HasPrefix(name, top+"/") })
+}
+
+func (g *grammar) move(to section, from ...section) error {
+	if !slices.Contains(from, g.at) {
+		return errors.New("a record is out of place")
+	}
+	g.at = to
+	return nil
+}
+
+func isHashOrEmpty(hash []byte) bool { return len(hash) == 0 || len(hash) == sha256.Size }
