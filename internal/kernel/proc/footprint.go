@@ -34,7 +34,9 @@ type watchedPage struct {
 const (
 	windowTicks, windowsInBurst, burstsInFootprint = 512, 32, 4
 	// The gap between bursts is a part of the thread's life so far, so that a short one has enough and a long one pays little.
-	gapsInLife, longestGap = 64, 1 << 19
+	gapsInLife, longestGap = 64, 1 << 21
+	// After a burst the TLB must be filled again. So the gap is longer if the thread uses many pages.
+	gapPerPage = 2048
 	// An event has about mostFootprints at most, of mostFootprintPages each.
 	mostFootprints, mostFootprintPages = 64, 64
 )
@@ -79,7 +81,7 @@ func (f *footprints) closeWindow(ticks uint64) {
 	f.inWindow, f.instructions = false, f.instructions+ticks-f.began
 	if f.windows%windowsInBurst == 0 {
 		// The gap varies, to keep the bursts out of step with a program's loops.
-		gap := min(ticks/gapsInLife, longestGap)
+		gap := min(max(ticks/gapsInLife, uint64(len(f.pages))*gapPerPage), longestGap)
 		f.due = ticks + gap/2 + xxh3.Hash(le.AppendUint64(nil, ticks))%gap
 	}
 	if f.windows == windowsInBurst*burstsInFootprint {
