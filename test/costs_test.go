@@ -78,6 +78,15 @@ func TestSharedPagesTakeModelledTime(t *testing.T) {
 	})
 }
 
+// Each of four workers holds one mutex for all, a half or a fortieth of its 40 ms, and fetches its page a thousand times.
+func TestAMutexServesOneThreadAtATime(t *testing.T) {
+	t.Parallel()
+	report := reportOnCostlyChip(t)
+	for work, want := range map[string]float64{"held": 4 * 40, "half-held": 4 * 20, "seldom-held": 4*0.2 + 40 + 1000*0.002} {
+		wantMilliseconds(t, work, report(t, work).ModelledSeconds, want, 0.15)
+	}
+}
+
 func faultsOf(r insight.Report) int {
 	for _, call := range r.Calls {
 		if call.Name == insight.PageFault {

@@ -26,6 +26,9 @@ static void *worker(void *arg) {
         store(common, INSTRUCTIONS / 2), store(own, INSTRUCTIONS / 2);
     } else if (is("seldom")) {
         for (int i = 0; i < INSTRUCTIONS / 20000; i++) store(common, 4), compute(20000);
+    } else if (is("held") || is("half-held") || is("seldom-held")) {
+        long held = is("held") ? 40000 : is("half-held") ? 20000 : 1000;
+        for (int i = 0; i < INSTRUCTIONS / 40000; i++) pthread_mutex_lock(&lock), compute(held), pthread_mutex_unlock(&lock), compute(40000 - held);
     } else if (is("lock")) {
         for (int i = 0; i < INSTRUCTIONS / 200; i++) pthread_mutex_lock(&lock), pthread_mutex_unlock(&lock), compute(150);
     } else {

@@ -103,6 +103,12 @@ func (e *Event) IsFutexWait() bool {
 	return e.Number == futex && (op == abi.FUTEX_WAIT || op == abi.FUTEX_WAIT_BITSET)
 }
 
+// IsLockWait reports whether e may be a wait for the usual lock of three states, as in glibc and in Rust.
+func (e *Event) IsLockWait() bool {
+	const lockedWithWaiters = 2
+	return e.IsFutexWait() && uint32(e.Args[2]) == lockedWithWaiters
+}
+
 // File names an open file, across the chip.
 type File struct {
 	Home   uint16

@@ -8,7 +8,14 @@ type Footprint struct {
 	// Windows were watched, with so many Instructions in all.
 	Windows, Instructions uint64
 	// Pages has those that were used most.
-	Pages []PageUse
+	Pages   []PageUse
+	Mutexes []MutexUse
+}
+
+// A MutexUse counts the windows at whose end the thread Held a mutex.
+type MutexUse struct {
+	Page          Page
+	Address, Held uint64
 }
 
 // A Page names a page of memory, across the chip and whatever its address in each process.

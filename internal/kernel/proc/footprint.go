@@ -18,11 +18,13 @@ type footprints struct {
 	due      uint64
 	inWindow bool
 	began    uint64
+	stores   []uint64 // the first address that it has written in each page
 
 	// The rest is the footprint that is being made, and those that the next event will tell.
 	windows, instructions uint64
 	pages                 []watchedPage
 	index                 map[event.Page]int
+	mutexes               []event.MutexUse
 	finished              []event.Footprint
 }
 
@@ -70,14 +72,24 @@ func (f *footprints) note(page event.Page, addr uint64, access riscv.Access) {
 	}
 	if access == riscv.Write && p.lastWritten != f.windows {
 		p.Written, p.lastWritten, p.Address = p.Written+1, f.windows, addr
+		f.stores = append(f.stores, addr)
 	}
 }
 
-// closeWindow ends the window, if that is due.
-func (f *footprints) closeWindow(ticks uint64) {
-	if !f.inWindow || ticks < f.due {
-		return
+// noteHeld counts a mutex as held in this window.
+func (f *footprints) noteHeld(page event.Page, addr uint64) {
+	i := slices.IndexFunc(f.mutexes, func(m event.MutexUse) bool { return m.Address == addr })
+	if i < 0 {
+		i = len(f.mutexes)
+		f.mutexes = append(f.mutexes, event.MutexUse{Page: page, Address: addr})
 	}
+	f.mutexes[i].Held++
+}
+
+func (f *footprints) windowIsOver(ticks uint64) bool { return f.inWindow && ticks >= f.due }
+
+func (f *footprints) closeWindow(ticks uint64) {
+	f.stores = f.stores[:0]
 	f.inWindow, f.instructions = false, f.instructions+ticks-f.began
 	if f.windows%windowsInBurst == 0 {
 		// The gap varies, to keep the bursts out of step with a program's loops.
@@ -94,7 +106,7 @@ func (f *footprints) finish(ticks uint64) {
 	if f.windows == 0 {
 		return
 	}
-	footprint := event.Footprint{Until: ticks, Windows: f.windows, Instructions: f.instructions}
+	footprint := event.Footprint{Until: ticks, Windows: f.windows, Instructions: f.instructions, Mutexes: f.mutexes}
 	if f.inWindow {
 		footprint.Instructions += ticks - f.began
 	}

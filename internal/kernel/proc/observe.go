@@ -107,7 +107,10 @@ func (t *Thread) RanObserved() {
 	if t.Stride == nil {
 		return
 	}
-	t.Stride.sharing.footprints.closeWindow(t.Ticks)
+	if f := &t.Stride.sharing.footprints; f.windowIsOver(t.Ticks) {
+		t.sampleMutexes()
+		f.closeWindow(t.Ticks)
+	}
 	if t.strideLeft() == 0 {
 		t.Attention = true
 	}

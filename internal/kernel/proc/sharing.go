@@ -34,6 +34,7 @@ type sharing struct {
 	// handOffs are those since the last event.
 	handOffs   uint64
 	footprints footprints
+	mutexes    mutexes
 }
 
 // pageHolders has, for each page that a job's threads have written on this kernel, which of them would hold a copy if each had a core.
@@ -71,6 +72,7 @@ func (s *sharing) tell(e *event.Event) {
 	if name := e.Name(); e.Kind == event.End || e.Kind == event.Call && (name == "exit" || name == "exit_group") {
 		s.footprints.finish(e.Instructions)
 	}
+	s.mutexes.noteCall(e)
 	e.HandOffs, e.Footprints, e.MadeThread = s.handOffs, s.footprints.finished, s.madeThread
 	s.handOffs, s.footprints.finished, s.madeThread = 0, nil, false
 }
@@ -84,7 +86,7 @@ func newToken(n *node.Node) uint64 {
 // exec forgets the old program's memory.
 func (s *Stride) exec(program string, ticks uint64) {
 	if s != nil {
-		s.started, s.sharing.space = program, 0
+		s.started, s.sharing.space, s.sharing.mutexes = program, 0, nil
 		s.sharing.footprints.finish(ticks)
 	}
 }

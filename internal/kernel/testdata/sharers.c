@@ -1,8 +1,9 @@
-// Threads and a process that take pages from each other, move, unmap memory and run code that they rewrite.
+// Threads and a process that take pages and a mutex from each other, move, unmap memory and run code that they rewrite.
 #define PATIENT 1
 #include "../../../guest/base.h"
 
 static volatile long *shared, common[4][PAGE / sizeof(long)];
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 
 static void *share(void *arg) {
     enum { NOP = 0x00000013, TWO_NOPS = 0x00010001, RETURN = 0x00008067 };
@@ -12,7 +13,9 @@ static void *share(void *arg) {
         for (int i = 0; i < 20000; i++) {
             common[i % 4][0]++;
             if (i % 1000 == 0) {
-                ++*shared;
+                pthread_mutex_lock(&lock);
+                for (int j = 0; j < 200; j++) ++*shared;
+                pthread_mutex_unlock(&lock);
                 code[0] = i % 2000 ? NOP : TWO_NOPS, code[1] = RETURN;
                 __asm__ volatile("fence.i" ::: "memory");
                 ((void (*)(void))code)();

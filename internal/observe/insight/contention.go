@@ -7,6 +7,7 @@ import "rookery/internal/kernel/proc"
 //   - A thread waits for one transfer in each window in which it writes the page, but no more often than the others use it,
 //     and in each in which it only reads it, but no more often than the others write it.
 //   - The page serves one writer at a time, or all readers. If that is more than it has time for, they queue.
+//   - A mutex serves one thread at a time, likewise. Its page is counted apart from it.
 //   - It never gets worse than taking turns, with a transfer in each slice: the kernels let a core keep a hot page for that long.
 
 // demand is what the threads that are on cores want of one page.
@@ -73,6 +74,9 @@ func (p *player) slowdown(s *sharing, cycle float64) (factor float64, culprit *c
 		load := (all.written + min(all.used-all.written, all.written, 1)) * (1 + wait)
 		// A thread that seldom wants a busy page waits for at most all the turns each time.
 		queued := min(load, 1+misses*float64(turns)*(1+wait))
+		if page.isMutex {
+			misses, queued = 0, min(all.written, 1+page.written*float64(turns))
+		}
 		if harm := max(queued, 1+misses*wait); harm > worst {
 			worst, culprit = harm, &f.contested[i]
 		}

@@ -10,11 +10,9 @@ import (
 // them to the host's pace. So a wait is dropped once the word has shown itself to be a lock that is held briefly: all its waiters
 // expect "locked, with waiters", and one that is woken soon wakes the next.
 
-const (
-	// lockedWithWaiters is the value of the usual lock of three states, as in glibc and in Rust.
-	lockedWithWaiters = 2
-	briefHold         = 100_000 // instructions
-)
+// A hold is brief up to briefHold instructions. Footprints then say how much of the time a mutex of glibc's is held. For another
+// lock, the fight over its page covers holds up to slightHold, and a wait for a longer one is kept as a guess.
+const slightHold, briefHold = 5000, 100_000
 
 type futexKey struct {
 	pid     int32
@@ -26,6 +24,8 @@ type futex struct {
 	wake mark // the last
 	// ordersWork says that it is no lock, or one that has been held for long.
 	ordersWork bool
+	// measured says that a footprint has shown it as a mutex.
+	measured bool
 }
 
 // A holding is a thread's waits for what may be a lock, until it lets that go.
@@ -43,7 +43,7 @@ func (s *script) futexOf(e *event.Event) *futex {
 func (s *script) beginFutex(t *thread, e *event.Event) {
 	f := s.futexOf(e)
 	if e.IsFutexWait() {
-		f.ordersWork = f.ordersWork || uint32(e.Args[2]) != lockedWithWaiters
+		f.ordersWork = f.ordersWork || !e.IsLockWait()
 		if foundNothing(e) {
 			t.vigil.futex, t.vigil.wake = e, f.wake
 		}
@@ -56,8 +56,12 @@ func (s *script) beginFutex(t *thread, e *event.Event) {
 		t.holding = holding{}
 		f.ordersWork = f.ordersWork || e.Instructions-h.since > briefHold
 		for _, wait := range h.waits {
-			if step := t.step(wait); step != nil && !f.ordersWork {
+			switch step := t.step(wait); {
+			case step == nil || f.ordersWork:
+			case f.measured || e.Instructions-h.since <= slightHold:
 				step.after, step.doubt = mark{}, 0
+			default:
+				step.doubt = doubtUnseen
 			}
 		}
 	}

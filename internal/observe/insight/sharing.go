@@ -3,6 +3,7 @@ package insight
 import (
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/storage/image"
 )
 
 // Cores share no memory, so a page that one writes must be taken from the others. This file gives the steps of a script what is
@@ -22,6 +23,8 @@ type contestedPage struct {
 	address uint64
 	// used and written are shares of the windows.
 	used, written float64
+	// isMutex says that it stands for the mutex at its address. Both shares are then of the windows in which that was held.
+	isMutex bool
 }
 
 // sharing is what a step knows of the pages that its instructions use.
@@ -55,6 +58,9 @@ func (s *script) addSharing(t *thread, e *event.Event, first int, instructions u
 	adopt := func() {
 		t.footprint = &footprint{Footprint: footprints[0], program: t.layout.path, files: t.layout.files}
 		footprints = footprints[1:]
+		for _, m := range t.footprint.Mutexes {
+			obtain(&s.futexes, futexKey{e.PID, m.Address}).measured = true
+		}
 	}
 	steps, done := append([]step(nil), t.steps[first:]...), t.instructions-instructions
 	t.steps = t.steps[:first]
@@ -87,7 +93,7 @@ func (p *part) findContested() {
 		several, written bool
 		number           int // plus one
 	}
-	pages := map[event.Page]*users{}
+	pages := map[resource]*users{}
 	var footprints []*footprint
 	for _, t := range p.threads {
 		var last *footprint
@@ -97,16 +103,16 @@ func (p *part) findContested() {
 			}
 			last = s.sharing.footprint
 			footprints = append(footprints, last)
-			for _, use := range last.Pages {
-				u := entry(pages, use.Page, users{first: t})
-				u.several, u.written = u.several || u.first != t, u.written || use.Written > 0
+			for key, use := range last.uses {
+				u := entry(pages, key, users{first: t})
+				u.several, u.written = u.several || u.first != t, u.written || use.written > 0
 			}
 		}
 	}
 	for _, f := range footprints {
 		f.contested = nil
-		for _, use := range f.Pages {
-			u := pages[use.Page]
+		for key, use := range f.uses {
+			u := pages[key]
 			if !u.several || !u.written {
 				continue
 			}
@@ -114,8 +120,31 @@ func (p *part) findContested() {
 				p.contested++
 				u.number = p.contested
 			}
-			windows := float64(f.Windows)
-			f.contested = append(f.contested, contestedPage{u.number - 1, use.Address, float64(use.Used) / windows, float64(use.Written) / windows})
+			use.number = u.number - 1
+			f.contested = append(f.contested, use)
+		}
+	}
+}
+
+// A resource is a page, or the mutex at an offset of one.
+type resource struct {
+	page    event.Page
+	isMutex bool
+	offset  uint64
+}
+
+// uses lists the footprint's pages and mutexes, without their numbers.
+func (f *footprint) uses(yield func(resource, contestedPage) bool) {
+	share := func(windows uint64) float64 { return float64(windows) / float64(f.Windows) }
+	for _, p := range f.Pages {
+		if !yield(resource{page: p.Page}, contestedPage{address: p.Address, used: share(p.Used), written: share(p.Written)}) {
+			return
+		}
+	}
+	for _, m := range f.Mutexes {
+		use := contestedPage{address: m.Address, used: share(m.Held), written: share(m.Held), isMutex: true}
+		if !yield(resource{m.Page, true, m.Address % image.PageSize}, use) {
+			return
 		}
 	}
 }
