@@ -209,7 +209,7 @@ func TestCallsFailOnAFileOfWhichEveryCopyIsLost(t *testing.T) {
 	}
 	s.enter("\n")
 	s.await("tried\n")
-	run(t, on(t, chip, "exec", "--dir", dir, "cat", "/dev/null"))
+	run(t, on(t, chip, "exec", "--dir", dir, "cat", "c"))
 	for _, fault := range [][3]string{{"pause", "resume", "0"}, {"kill", "restart", "2"}} {
 		run(t, on(t, chip, "fault", fault[0], fault[2]))
 		run(t, on(t, chip, "exec", "--via", "1", "sh", "-c", pinned+"pinned "+fault[2]+" cat /dev/null"))
