@@ -188,7 +188,7 @@ func (t *team) capabilityRound() {
 	o, path := t.newObject(Capability)
 	owner := t.anyone()
 	var root uint64
-	if t.random.IntN(2) == 0 {
+	if t.random.IntN(2) == 0 || t.folder != "" { // no job reaches the files of another's folder through /proc
 		root = owner.newMemoryFile()
 	} else {
 		root = owner.newFile(path)
