@@ -38,7 +38,7 @@ func (r *Report) age(which string) *table {
 	t := &table{title: "Release 0.1.0 wrote " + which + " report"}
 	if !r.Exact {
 		t.add("~", "marks an estimate from samples. A change is listed only if sampling cannot explain it")
-		t.add("times", "leave out the kernels' work, and most waits for shared pages")
+		t.add("times", "leave out the kernels' work, and most waits for shared pages. Those by program follow its run's placement")
 	}
 	return t
 }
