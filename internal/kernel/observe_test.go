@@ -97,7 +97,7 @@ func TestAnObservedJobEndsUnderFaults(t *testing.T) {
 
 func TestCountsAndFootprintsSurviveFaultsAndReloads(t *testing.T) {
 	t.Parallel()
-	guest := compile(t, "testdata/sharers.c")
+	guest := compile(t, "testdata/page_traffic.c")
 	fewSeeds(t, 4, func(seed uint64) error {
 		var chip *sim.Chip
 		if seed%2 == 0 {

@@ -1,40 +1,39 @@
-// Threads and a process that take pages and a mutex from each other, move, unmap memory and run code that they rewrite.
-#define PATIENT 1
+/* Threads that work alone are spread. When they begin to share a table they are gathered, though no page of it is hot.
+ * It fails by never getting that far. */
 #include "../../../guest/base.h"
 
-static volatile long *shared, common[4][PAGE / sizeof(long)];
-static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+enum { THREADS = 3, PAGES = 32 };
 
-static void *share(void *arg) {
-    enum { NOP = 0x00000013, TWO_NOPS = 0x00010001, RETURN = 0x00008067 };
-    unsigned seed = (long)arg;
-    for (int lap = 0; lap < 3; lap++) {
-        unsigned *code = mmap(0, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, (lap ? MAP_PRIVATE : MAP_SHARED) | MAP_ANONYMOUS, -1, 0);
-        for (int i = 0; i < 20000; i++) {
-            common[i % 4][0]++;
-            if (i % 1000 == 0) {
-                pthread_mutex_lock(&lock);
-                for (int j = 0; j < 200; j++) ++*shared;
-                pthread_mutex_unlock(&lock);
-                code[0] = i % 2000 ? NOP : TWO_NOPS, code[1] = RETURN;
-                __asm__ volatile("fence.i" ::: "memory");
-                ((void (*)(void))code)();
-            }
-        }
-        munmap(code, PAGE);
-        on_cpu(rand_r(&seed) % 2);
+static struct { volatile int cpu; } __attribute__((aligned(PAGE))) reports[THREADS];
+static struct { volatile int on; } __attribute__((aligned(PAGE))) sharing;
+static volatile long table[PAGES][PAGE / sizeof(long)];
+
+static void *work(void *me) {
+    for (unsigned long x = (long)me;;) {
+        for (volatile int n = 0; n < 1000; n++) x = x * 6364136223846793005 + 1442695040888963407;
+        if (sharing.on) table[(x >> 40) % PAGES][(long)me]++;
+        int cpu = sched_getcpu();
+        if (reports[(long)me].cpu != cpu) reports[(long)me].cpu = cpu;
     }
-    return arg;
+    return NULL;
 }
 
-int main(int argc, char **argv) {
-    find_cpus();
-    long seed = 10 * atol(argv[1]);
-    shared = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (!fork()) _exit(!share((void *)seed + 1));
-    pthread_t thread = start_thread(share, seed + 2);
-    share((void *)seed + 3);
-    join_thread(thread);
-    wait(0);
+static void await_kernels(int wanted) {
+    for (int used = 0; __builtin_popcount(used) != wanted;) {
+        sleep_ms(10);
+        used = 0;
+        for (int n = 0; n < THREADS; n++) used |= 1 << reports[n].cpu;
+    }
+}
+
+int main(void) {
+    for (long n = 0; n < THREADS; n++) start_thread(work, n);
+    await_kernels(THREADS);
+    sharing.on = 1;
+    await_kernels(1);
+    for (int n = 0; n < 3; n++) {
+        sleep_ms(10);
+        CHECK(reports[0].cpu == reports[1].cpu && reports[1].cpu == reports[2].cpu);
+    }
     puts("ok");
 }
