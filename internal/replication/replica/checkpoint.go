@@ -52,9 +52,10 @@ func (k *checkpoint) verify(f File) error {
 
 // sumOf is the checksum of the start of a file.
 func sumOf(f File, size int64) (sum uint32, _ error) {
-	buf := make([]byte, min(chunkSize, size))
-	for at := int64(0); at < size; at += chunkSize {
-		chunk := buf[:min(chunkSize, size-at)]
+	const atOnce = 32 << 10 // each status reads every file, so a larger buffer would make much garbage
+	buf := make([]byte, min(atOnce, size))
+	for at := int64(0); at < size; at += atOnce {
+		chunk := buf[:min(atOnce, size-at)]
 		if err := readFull(f, chunk, at); err != nil {
 			return 0, err
 		}
