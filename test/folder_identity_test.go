@@ -146,3 +146,20 @@ func TestAJobHasNoMoreRightsThanItsUser(t *testing.T) {
 	}
 	expect(t, "the folder", run(t, in(dir, exec.CommandContext(within(t, 1), args[0], args[1:]...))), "a\nclosed\nsecret\nkeep\n")
 }
+
+func TestNoPathNamesTwoFolders(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		root := folderWith(t, "mkdir p q; echo first >p/name; echo mounted >q/name")
+		first := m.shell(t, "--dir", root+"/p")
+		onHost(t, root, "mv p moved; mkdir p; echo second >p/name")
+		seen := m.job(t, "cat name lib/name; pwd -P", "--dir", root+"/p", "--mount", root+"/q:/job/lib").ends(0)
+		if !strings.HasPrefix(seen, "second\nmounted\n/folders/") {
+			t.Errorf("while the first folder has the path, a job in the second says %q", seen)
+		}
+		expect(t, "the first job's file", first.do("cat "+root+"/p/name"), "first\n")
+		first.exits(0)
+		if !eventually(func() bool { return m.job(t, "pwd -P", "--dir", root+"/p").ends(0) == root+"/p\n" }) {
+			t.Error("the path is never free again")
+		}
+	})
+}

@@ -88,7 +88,7 @@ func (s *session) missingError(f *hostFolder) error {
 	switch {
 	case !s.stranger:
 		return f.missing
-	case f.mount.Guest == s.jobPath:
+	case f.mount.Guest == s.start.JobPath:
 		return fmt.Errorf("the job's folder cannot be found (%w): say where it is with --dir", f.missing)
 	}
 	return fmt.Errorf("the job's folder %s cannot be found (%w): say where it is with --mount HOST:%[1]s", f.mount.Guest, f.missing)
@@ -130,7 +130,7 @@ func (s *session) redirectFolders() error {
 		if err != nil {
 			return fmt.Errorf("--dir: %w", err)
 		}
-		if !redirect(s.jobPath, dir) {
+		if !redirect(s.start.JobPath, dir) {
 			return errors.New("the job was given no --dir")
 		}
 	}

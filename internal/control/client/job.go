@@ -91,6 +91,9 @@ type Job struct {
 	Prepared func(job *Job, terminal bool)
 	// Waiting, if set, is called when something begins that may take long, and its result when that ends.
 	Waiting func(what string) (done func())
+
+	// folderNumber, once Dir's own path has been found taken, tells it from all other folders.
+	folderNumber string
 }
 
 // Terminal describes the user's terminal.
@@ -158,6 +161,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	began := time.Now()
 	if result, err := s.conclude(s.run(ctx)); err != nil {
 		return result, err
+	}
+	if s.pathTaken && job.folderNumber == "" {
+		return Run(ctx, c, s.atAnotherPath())
 	}
 	s.result.Wall = time.Since(began)
 	s.result.ReadProgram = s.readProgramLater
@@ -237,7 +243,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
 func (s *session) adopt(ctx context.Context, start message.Start) error {
-	s.start, s.jobPath = start, jobPathOf(start)
+	s.start = start
 	if err := s.redirectFolders(); err != nil {
 		return err
 	}

@@ -79,16 +79,17 @@ func (s *session) placeFolders(root *image.Tree) error {
 		if err != nil {
 			return fmt.Errorf("--dir: %w", err)
 		}
-		s.start.Dir, s.jobPath = dir, path.Join(displacedFolders, dir)
-		if isFreePath(dir, root, mounts) {
-			s.jobPath = dir
+		s.start.Dir, s.start.JobPath = dir, path.Join(displacedFolders, s.job.folderNumber, dir)
+		s.start.ClaimsPath = !s.chip.IsTemporary()
+		if s.job.folderNumber == "" && isFreePath(dir, root, mounts) {
+			s.start.JobPath = dir
 		}
-		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: s.jobPath, Dir: dir})
+		s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: s.start.JobPath, Dir: dir})
 	}
 	for _, m := range mounts {
 		given := m.Guest
 		m.Guest = s.throughJobLink(m.Guest)
-		if m == (message.Mount{Guest: s.jobPath, Dir: s.start.Dir}) {
+		if m == (message.Mount{Guest: s.start.JobPath, Dir: s.start.Dir}) {
 			continue
 		}
 		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir != "" }) {
@@ -139,21 +140,20 @@ func isFreePath(dir string, root *image.Tree, others []message.Mount) bool {
 	return true
 }
 
-// throughJobLink replaces /job, if that is a link, at the start of a clean path.
-func (s *session) throughJobLink(guest string) string {
-	if s.jobPath == "" || !hostfile.Within(guest, "/job") {
-		return guest
-	}
-	return s.jobPath + strings.TrimPrefix(guest, "/job")
+// atAnotherPath returns the job that has been prepared, for a second try with a path that only its folder has.
+func (s *session) atAnotherPath() Job {
+	f, _ := s.folderOf(s.start.JobPath)
+	job := s.job
+	job.Prepared, job.folderNumber = nil, image.Sum(fmt.Append(nil, f.mount.Live)).String()[:12]
+	return job
 }
 
-// jobPathOf returns where /job leads in a job that another client has started, or "" if it is no link.
-func jobPathOf(start message.Start) string {
-	displaced := path.Join(displacedFolders, start.Dir)
-	if start.Dir != "" && slices.ContainsFunc(start.Mounts, func(m message.Mount) bool { return m.Guest == displaced && m.Dir == start.Dir }) {
-		return displaced
+// throughJobLink replaces /job, if that is a link, at the start of a clean path.
+func (s *session) throughJobLink(guest string) string {
+	if s.start.JobPath == "" || !hostfile.Within(guest, "/job") {
+		return guest
 	}
-	return start.Dir
+	return s.start.JobPath + strings.TrimPrefix(guest, "/job")
 }
 
 // ownPlaceIn returns the job's path for this process's working directory, or "" if no mount has that.

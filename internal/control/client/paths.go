@@ -26,7 +26,7 @@ func (s *session) realPath(name string) string {
 		if f, local := s.folderOf(place); f != nil {
 			target, _ = f.look(local)
 		} else if place == "/job" {
-			target = s.jobPath
+			target = s.start.JobPath
 		} else if node, exists := root.Find(place[1:]); exists && root.Mode(node).Type() == image.Symlink {
 			target = root.Target(node)
 		}

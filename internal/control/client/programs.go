@@ -45,7 +45,7 @@ func (s *session) readInJob(name string) debug.Reader {
 
 // readProgramLater is readProgram for a job whose folders have been closed.
 func (s *session) readProgramLater(name string) debug.Reader {
-	later := session{chip: s.chip, start: s.start, disk: s.disk, jobPath: s.jobPath}
+	later := session{chip: s.chip, start: s.start, disk: s.disk}
 	later.openFolders()
 	defer later.closeFolders()
 	return later.readProgram(name)

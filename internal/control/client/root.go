@@ -20,7 +20,7 @@ func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
 		return nil
 	}
-	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.chip.Image, s.start.WritableRoot, s.start.Carried != image.Hash{}, s.jobPath)
+	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.chip.Image, s.start.WritableRoot, s.start.Carried != image.Hash{}, s.start.JobPath)
 	for _, m := range s.start.Mounts {
 		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir == "")
 	}
@@ -65,8 +65,8 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 			err = cmp.Or(err, b.Add(point, image.Entry{Mode: image.Dir | 0o755}))
 		}
 	}
-	if s.jobPath != "" {
-		err = cmp.Or(err, b.Add("job", image.Entry{Mode: image.Symlink | 0o777, Target: s.jobPath}))
+	if s.start.JobPath != "" {
+		err = cmp.Or(err, b.Add("job", image.Entry{Mode: image.Symlink | 0o777, Target: s.start.JobPath}))
 	}
 	for _, m := range s.start.Mounts {
 		b.MakeDirectories(m.Guest) // where it cannot, the kernel says why
@@ -152,7 +152,7 @@ func (s *session) waysToMounts() (edits []store.Edit, _ error) {
 			continue
 		}
 		points = append(points, point)
-		if above := path.Dir(point); !inTree(tree, above) && m.Guest != s.jobPath { // an image does not depend on where it was built
+		if above := path.Dir(point); !inTree(tree, above) && m.Guest != s.start.JobPath { // an image does not depend on where it was built
 			edits = append(edits, store.Edit{Path: above, Entry: image.Entry{Mode: image.Dir | 0o755}})
 		}
 	}

@@ -33,16 +33,16 @@ const insistence = 10 * time.Second
 
 // session is the client's end of one job.
 type session struct {
-	chip    *chip.Chip
-	job     Job
-	id      message.JobID
-	start   message.Start
-	disk    *store.Disk
-	folders []*hostFolder
-	jobPath string   // where /job leads, if it is a link
-	given   []string // the folders' paths as the user gave them
-	reports folder.Reports
-	fresh   bool // the chip has only just been started
+	chip      *chip.Chip
+	job       Job
+	id        message.JobID
+	start     message.Start
+	disk      *store.Disk
+	folders   []*hostFolder
+	pathTaken bool     // the job was refused for its JobPath
+	given     []string // the folders' paths as the user gave them
+	reports   folder.Reports
+	fresh     bool // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool
 

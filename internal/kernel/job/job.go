@@ -218,6 +218,7 @@ func (j *job) forget(n *node.Node) {
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
 	fs.ReleaseJob(n, j.view)
+	j.releasePath(n)
 	for _, v := range j.folders {
 		fs.UnmountFolder(n, v)
 	}

@@ -22,6 +22,8 @@ const carriedDir = "/host/"
 
 // launch starts a job's first process.
 type launch struct {
+	claim    node.Ask
+	claimed  bool
 	folder   node.Round
 	mounting fs.Mounting
 	chdir    fs.Chdir
@@ -38,7 +40,7 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 		if err := l.prepare(t, j); err == node.ErrWait {
 			return nil, nil, err
 		} else if err != nil {
-			return nil, &message.Refused{Status: message.Failure, Reason: err.Error()}, nil
+			return nil, &message.Refused{Status: message.Failure, Reason: err.Error(), PathTaken: err == errPathTaken}, nil
 		}
 	}
 	for len(l.untried) > 0 {
@@ -78,6 +80,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	}
 	account, err := accountOf(t.Node, start.User)
 	if err != nil {
+		return err
+	}
+	if err := l.claimPath(t, j); err != nil {
 		return err
 	}
 	if err := l.mountFolders(t, j, account.credentials.Owner()); err != nil {

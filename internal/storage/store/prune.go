@@ -166,7 +166,19 @@ func sizeOfFiles(path string) (size int64) {
 
 // Users lists the state folders of the chips that need the store, and are where they were.
 func (s Store) Users() []string {
-	links, _ := s.userLinks() // it is only for advice
+	folder, err := os.Open(s.path("users"))
+	if err != nil {
+		return nil
+	}
+	defer folder.Close()
+	names, _ := folder.Readdirnames(0) // it is only for advice
+	var links []userLink
+	for _, name := range names {
+		if !strings.Contains(name, "-") { // those are of witnesses and trees, and may be many
+			target, _ := os.Readlink(s.path("users", name))
+			links = append(links, userLink{name, target})
+		}
+	}
 	dirs, _ := s.findUsers(links)
 	return dirs
 }

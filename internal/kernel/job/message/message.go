@@ -45,6 +45,9 @@ type Start struct {
 	Folder image.Hash
 	// Dir is the host's path of the folder that was given with --dir, for people.
 	Dir string
+	// JobPath is the Guest of the mount that /job is a link to, if it is one. ClaimsPath has the job refused while another has another folder there.
+	JobPath    string
+	ClaimsPath bool
 	// Root, if it is set, is the image with a directory at every mount point. The next four need it.
 	// Its "job" may be a symbolic link to one of them.
 	Root image.Hash
@@ -152,6 +155,8 @@ type Refused struct {
 	Absent bool
 	// NeverRan tells the client that asked for a job, and has heard nothing, that it may ask again.
 	NeverRan bool
+	// PathTaken says that it may ask again with another JobPath.
+	PathTaken bool
 }
 
 // Exited tells how the job's first process ended.

@@ -1,0 +1,89 @@
+package job
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+)
+
+// Two machines may each have a folder at one path, and so may one machine if the first folder has been moved away. A compile
+// server of one job would then take another job's paths for its own files. So a job claims its path, at a home that the path's hash gives.
+//
+// Invariant: all the jobs that have claimed a path have the same directory there.
+
+func init() { codec.Register(claimPath{}, releasePath{}) }
+
+var errPathTaken = errors.New("another job has another folder at that path")
+
+type pathClaims struct{ byPath map[string]*pathClaim }
+
+type pathClaim struct {
+	top  foldermsg.FileID
+	jobs []message.JobID
+}
+
+var pathClaimsPart = node.NewPart(func(*node.Node) *pathClaims { return &pathClaims{map[string]*pathClaim{}} })
+
+func pathHome(n *node.Node, path string) node.ID {
+	return node.ID(crc32.ChecksumIEEE([]byte(path)) % uint32(n.Kernels()))
+}
+
+// claimPath is answered with whether the job may have the path.
+type claimPath struct {
+	Path string
+	Top  foldermsg.FileID
+	Job  message.JobID
+}
+
+func (r claimPath) Serve(t *node.Task) (any, error) {
+	claims := pathClaimsPart.Of(t.Node).byPath
+	if claims[r.Path] == nil {
+		claims[r.Path] = &pathClaim{top: r.Top}
+	}
+	claim := claims[r.Path]
+	if claim.top == r.Top {
+		claim.jobs = append(claim.jobs, r.Job)
+	}
+	return claim.top == r.Top, nil
+}
+
+type releasePath struct {
+	Path string
+	Job  message.JobID
+}
+
+func (r releasePath) Serve(t *node.Task) (any, error) {
+	claims := pathClaimsPart.Of(t.Node).byPath
+	if claim := claims[r.Path]; claim != nil {
+		claim.jobs = slices.DeleteFunc(claim.jobs, func(id message.JobID) bool { return id == r.Job })
+		if len(claim.jobs) == 0 {
+			delete(claims, r.Path)
+		}
+	}
+	return nil, nil
+}
+
+// claimPath returns nil once the job has its path, if it needs one.
+func (l *launch) claimPath(t *node.Task, j *job) error {
+	i := slices.IndexFunc(j.start.Mounts, func(m message.Mount) bool { return m.Guest == j.start.JobPath && m.Dir != "" })
+	if !j.start.ClaimsPath || i < 0 || l.claimed {
+		return nil
+	}
+	granted, err := node.Do[bool](t, &l.claim, pathHome(t.Node, j.start.JobPath), claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id})
+	if err == nil && !granted {
+		return errPathTaken
+	}
+	l.claimed = err == nil
+	return err
+}
+
+func (j *job) releasePath(n *node.Node) {
+	if j.start.ClaimsPath {
+		n.Post(pathHome(n, j.start.JobPath), releasePath{j.start.JobPath, j.id})
+	}
+}
