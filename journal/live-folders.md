@@ -61,3 +61,12 @@ are of the whole `exec`, in seconds.
 | 300 times: write, append, read, remove, print | 0.43 | 1.3 | 1.4 |
 
 A tree of 500,000 files takes `find -size` 18 s, with 470 MB at the gateway, and the next job starts in 76 ms. One directory of 300,000 files cannot be evicted in parts: it takes 1.2 GB there, and its first use 6 s.
+
+The changes between the last two columns were made together with some to the server, so only `find` can be credited to listing ahead. Writing names behind was not timed by itself.
+
+A file that the host already has is homed at the gateway. A process that only calls one kernel is drawn there, but not if it holds a device or a pipe: `dd bs=100 count=20000` over such a
+file took 17 s, against 0.75 s with a snapshot, whose files were at the job's anchor. So a job with a writable folder is now anchored at the gateway, and that takes 0.5 s.
+Afterwards, and with a faster server, the rows from `tar x` on were 2.0, 0.55, 1.8, 0.26, 1.1 and 1.4 s, at a load of 180. A detached job, or a process that has been placed elsewhere, still pays a round trip for each such write.
+Moving the inode to whoever truncates it would end that, and was not built.
+
+`bench build --scale 0.03` on 16 kernels sent 22,863 messages and made 22,901 commits, against 20,497 and 18,943. The load was too uneven to compare its times. A second `git status` takes 0.41 s, against 0.51 s.

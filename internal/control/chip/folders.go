@@ -56,8 +56,8 @@ var ownPools sync.Map
 
 func (c *Chip) folderConfig(ahead bool) folder.Config {
 	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock, Ahead: ahead}
-	if !c.IsTemporary() { // whose account is 0, so that the gateway is the first kernel to start
-		config.Account, config.Ledgers = folder.OwnAccount(), c.ledgerFolder
+	if config.Account = c.folderAccount(); !c.IsTemporary() {
+		config.Ledgers = c.ledgerFolder
 	}
 	return config
 }
@@ -181,3 +181,16 @@ func asFolderError(err error) error {
 	}
 	return err
 }
+
+// folderAccount is this user's, adjusted so that its gateway is one of the fastest cores, where jobs are anchored.
+func (c *Chip) folderAccount() foldermsg.Account {
+	fastest := c.Fastest()
+	if c.IsTemporary() {
+		return foldermsg.Account(fastest[0]) // the first to start
+	}
+	own := folder.OwnAccount()
+	return own - foldermsg.Account(own.Gateway(c.Kernels())) + foldermsg.Account(fastest[own%foldermsg.Account(len(fastest))])
+}
+
+// FolderGateway is the kernel that is home to the files of this user's folders.
+func (c *Chip) FolderGateway() int { return c.folderAccount().Gateway(c.Kernels()) }

@@ -45,7 +45,7 @@ func askAny(ctx context.Context, c *chip.Chip, request any) (link, error) {
 	if err := c.CheckUsable(); err != nil {
 		return link{}, err
 	}
-	l, err := attach(ctx, c, nil, false)
+	l, err := attach(ctx, c, nil, c.Fastest())
 	if err == nil {
 		l.send(ctx, request)
 	}
@@ -53,8 +53,8 @@ func askAny(ctx context.Context, c *chip.Chip, request any) (link, error) {
 }
 
 // attach opens a link to kernel via, through that instance alone. With no via it draws one of the
-// fastest cores, so that no kernel anchors every job; and if that one is silent, any other.
-func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, error) {
+// choices; and if that one is silent, any other.
+func attach(ctx context.Context, c *chip.Chip, via *int, choices []int) (link, error) {
 	if via != nil {
 		if err := c.CheckInstances(*via); err != nil {
 			return link{}, err
@@ -63,10 +63,6 @@ func attach(ctx context.Context, c *chip.Chip, via *int, fresh bool) (link, erro
 			return link{}, fmt.Errorf("instance %d is a keeper, and has no kernel: choose one below %d", *via, c.Kernels())
 		}
 		return attachTo(ctx, c, *via, via)
-	}
-	choices := c.Fastest()
-	if fresh {
-		choices = choices[:1] // the first to start
 	}
 	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.KernelIDs() {
 		try, cancel := context.WithTimeout(ctx, patience)

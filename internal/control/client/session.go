@@ -143,6 +143,19 @@ func (s *session) askForJob(ctx context.Context) {
 	l.send(ctx, s.start)
 }
 
+// anchors are the kernels on which the job had best start. As a rule those are all the fastest, so that none anchors every job.
+// But each write to a file that the host already has goes to the folder's gateway, so a job with a folder starts there, unless
+// it is detached: those may be many, and each kernel keeps only so many results.
+func (s *session) anchors() []int {
+	switch {
+	case s.fresh:
+		return s.chip.Fastest()[:1] // the first to start
+	case !s.job.Detach && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):
+		return []int{s.chip.FolderGateway()}
+	}
+	return s.chip.Fastest()
+}
+
 // connect attaches, unless a signal or the timeout comes first.
 func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -154,7 +167,7 @@ func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, 
 		if s.job.Anchor != nil {
 			d.link, d.err = attachTo(ctx, s.chip, *s.job.Anchor, nil)
 		} else {
-			d.link, d.err = attach(ctx, s.chip, s.job.Via, s.fresh)
+			d.link, d.err = attach(ctx, s.chip, s.job.Via, s.anchors())
 		}
 		attached <- d
 	}()
