@@ -38,7 +38,7 @@ func (c *Chip) FolderLimits() (limits folder.Limits) {
 // CheckNotOwn fails for a real path that is, or is inside, a state folder or a part of a store.
 func (c *Chip) CheckNotOwn(real string) error {
 	var trusted []os.FileInfo
-	for _, dir := range c.trustedFolders() {
+	for _, dir := range append(c.Store.Parts(), c.State) {
 		if info, err := os.Stat(dir); err == nil {
 			trusted = append(trusted, info)
 		}
