@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	const gap = "no ACLs, and only those named user.* are copied back with a job's folder"
+	const gap = "no ACLs, and in a job's folder only those named user.* reach the host"
 	for i, prefix := range []string{byPath: "", byLink: "l", byDescriptor: "f"} {
 		how := target(i)
 		declare(
