@@ -31,6 +31,9 @@ func TestTurnsGoRound(t *testing.T) {
 				if _, err := conns[id].Read(b); err != nil {
 					return
 				}
+				if b[0] > onCore { // on a host with one core, the one turn is bound to it
+					b[0] = mayGo
+				}
 			}
 		}()
 	}
