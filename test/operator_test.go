@@ -121,7 +121,7 @@ func TestDownSyncsACopyThatWasNeverStarted(t *testing.T) {
 func TestABackupThatIsCopiedOverALaterStateIsRefused(t *testing.T) {
 	t.Parallel()
 	chip, backup, letters := stoppedChip(t), filepath.Join(t.TempDir(), "backup"), compile(t, crossCompiler, "testdata/letters.c")
-	copyOver := func(from, to string) { run(t, exec.Command("cp", "-a", from+"/.", to)) }
+	copyOver := func(from, to string) { run(t, exec.Command("cp", "-af", from+"/.", to)) }
 	write := func(all string) {
 		run(t, on(t, chip, "up"))
 		expect(t, "the files", run(t, on(t, chip, "exec", letters, all[len(all)-1:])), strings.Repeat(all+" ", 3))
@@ -150,10 +150,10 @@ func TestABackupOfKeepersThatWasRefreshedIsRestored(t *testing.T) {
 		run(t, on(t, chip, "down"))
 	}
 	write("1")
-	run(t, exec.Command("cp", "-a", chip.State+"/.", backup))
+	run(t, exec.Command("cp", "-af", chip.State+"/.", backup))
 	write("12")
 	write("123")
-	run(t, exec.Command("cp", "-a", chip.State+"/.", backup))
+	run(t, exec.Command("cp", "-af", chip.State+"/.", backup))
 	must(0, errors.Join(os.RemoveAll(chip.State), os.Rename(backup, chip.State)))(t)
 	write("1234")
 }
@@ -165,7 +165,7 @@ func TestABackupOfARunningChipThatIsCopiedOverItsEndIsRefused(t *testing.T) {
 	run(t, on(t, chip, "fault", "pause", "0-2"))
 	run(t, exec.Command("cp", "-a", chip.State, backup))
 	run(t, on(t, chip, "down"))
-	run(t, exec.Command("cp", "-a", backup+"/.", chip.State))
+	run(t, exec.Command("cp", "-af", backup+"/.", chip.State))
 	run(t, on(t, chip, "down")) // which must not wipe out the traces
 	begin(t, on(t, chip, "up")).ends(125, "empty folder")
 }
@@ -173,7 +173,9 @@ func TestABackupOfARunningChipThatIsCopiedOverItsEndIsRefused(t *testing.T) {
 func TestHostsWaitIfABackupWasCopiedOverAllTheirFolders(t *testing.T) {
 	t.Parallel()
 	c := newBackedUp(t)
-	copyOver := func(host int) { run(t, exec.Command("cp", "-a", c.hosts[host].State+".backup/.", c.hosts[host].State)) }
+	copyOver := func(host int) {
+		run(t, exec.Command("cp", "-af", c.hosts[host].State+".backup/.", c.hosts[host].State))
+	}
 	c.write(2, "1x")
 	c.down(0, 1, 2)
 	copyOver(0) // that is one old disk
@@ -205,7 +207,7 @@ func TestFoldersThatArePutRightOneByOneGiveTheBackup(t *testing.T) {
 	c.write(2, "1x")
 	c.down(0, 1, 2)
 	for host := range 3 {
-		run(t, exec.Command("cp", "-a", c.hosts[host].State+".second/.", c.hosts[host].State))
+		run(t, exec.Command("cp", "-af", c.hosts[host].State+".second/.", c.hosts[host].State))
 		c.start(host).awaitSaid("copied over")
 	}
 	for host := range 2 { // the third is left as it is
@@ -221,7 +223,7 @@ func TestFoldersThatArePutRightOneByOneGiveTheBackup(t *testing.T) {
 func (c backedUp) copyOverRunning(host int) {
 	backup := c.hosts[host].State + ".backup"
 	must(0, errors.Join(os.RemoveAll(backup+"/sockets"), os.Remove(backup+"/down")))(c.t)
-	run(c.t, exec.Command("cp", "-a", backup+"/.", c.hosts[host].State))
+	run(c.t, exec.Command("cp", "-af", backup+"/.", c.hosts[host].State))
 }
 
 func TestAHostThatHasMendedAMixtureKeepsItsLogs(t *testing.T) {
@@ -251,7 +253,7 @@ func TestDownStopsHostsThatWaitWithMixtures(t *testing.T) {
 	c := newBackedUp(t)
 	c.down(0, 1, 2)
 	for host := range 3 {
-		run(t, exec.Command("cp", "-a", c.hosts[host].State+".backup/.", c.hosts[host].State))
+		run(t, exec.Command("cp", "-af", c.hosts[host].State+".backup/.", c.hosts[host].State))
 		c.start(host).awaitSaid("copied over")
 	}
 	c.down(0, 1, 2)
@@ -283,7 +285,7 @@ func TestABackupThatIsCopiedOverACrashIsRefused(t *testing.T) {
 		run(t, on(t, chip, "fault", "restart", all))
 		run(t, on(t, chip, "exec", letters, "x"))
 		run(t, on(t, chip, "fault", "kill", all))
-		run(t, exec.Command("cp", "-a", backup+"/.", chip.State))
+		run(t, exec.Command("cp", "-af", backup+"/.", chip.State))
 		begin(t, on(t, chip, "up")).ends(125, "empty folder")
 		begin(t, on(t, chip, "fault", "restart", all)).ends(125, "empty folder")
 		run(t, on(t, chip, "down")) // which must not wipe out the traces
