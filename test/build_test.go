@@ -11,24 +11,25 @@ import (
 	"rookery/internal/harness/rig"
 )
 
-// TestWorkloads runs a little of each benchmark, for its answers. Among them are Lua and zlib against
+// largeWorkloads cannot be made small, so only `rookery bench` runs them, and checks their outputs. ninja and configure take
+// minutes under qemu-user, tree needs LLVM's source, and the last two need an image of 2 GB.
+var largeWorkloads = []string{"ninja", "configure", "tree", "toolchains", "modelled-cargo"}
+
+// TestWorkloads runs a little of each other benchmark, for its answers. Among them are Lua and zlib against
 // qemu-user byte for byte, and xz and Go's compiler on a chip of many kernels.
 func TestWorkloads(t *testing.T) {
 	s, _ := debian(t)
 	for _, w := range bench.Workloads {
+		if slices.Contains(largeWorkloads, w.Name) {
+			continue
+		}
 		t.Run(w.Name, func(t *testing.T) {
 			// Threads spread only while that pays, which it does not if other chips have taken the host's cores.
 			if w.Name != "threads" {
 				t.Parallel()
 			}
 			switch w.Name {
-			case "ninja", "configure":
-				t.Skip("it cannot be made smaller, and takes minutes under qemu-user")
-			case "tree":
-				t.Skip("it needs LLVM's source, and minutes to configure it")
-			case "toolchains", "modelled-cargo":
-				t.Skip("it needs an image of 2 GB; package bench tests how it is timed")
-			case "build", "failover", "single", "survive", "workday":
+			case "build", "build-rva23", "failover", "single", "survive", "vector", "workday":
 				peer(t)
 			}
 			report, err := w.Run(within(t, 6), bench.Options{

@@ -59,9 +59,12 @@ func TestAnOutputThatTurnsNonBlocking(t *testing.T) {
 	s := begin(t, cmd)
 	must(r.Read(make([]byte, 1)))(t)
 	must(0, syscall.SetNonblock(fd, true))(t)
-	w.Close()
 	s.enter("go\n")
-	time.Sleep(time.Second) // for the pipe to fill
+	waitUntil(t, "the pipe is full", func() bool {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return err == nil && ready == 0
+	})
+	w.Close()
 	expect(t, "the output", string(must(io.ReadAll(r))(t)), counted(200000))
 	s.ends(0)
 }
@@ -151,7 +154,7 @@ func TestControlCOnATerminal(t *testing.T) {
 	t.Run("before gdb has come", func(t *testing.T) {
 		t.Parallel()
 		s, fd := beginOnTerminal(t, runInImage(t, "--gdb", "0", "true"))
-		eventually(func() bool { return must(unix.IoctlGetTermios(fd, unix.TCGETS))(t).Lflag&unix.ICANON == 0 })
+		waitUntil(t, "the terminal is raw", func() bool { return must(unix.IoctlGetTermios(fd, unix.TCGETS))(t).Lflag&unix.ICANON == 0 })
 		press(s)
 		s.ends(130)
 	})

@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"regexp"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 func TestGDB(t *testing.T) {
@@ -72,6 +74,7 @@ func TestGDBDoesOnlyWhatItIsAsked(t *testing.T) {
 	waiting := func(t *testing.T) (*session, *exec.Cmd) {
 		job := begin(t, scene("input"))
 		job.awaitSaid("'\n")
+		need.Programs(t, "gdb-multiarch")
 		gdb := exec.CommandContext(within(t, 1), "gdb-multiarch", "-nx", "-batch", "-ex", "set remotetimeout 600",
 			"-ex", "target remote "+loopback.FindString(job.stderr.String()), "-ex", "break marker", "-ex", "continue")
 		must(0, gdb.Start())(t)
@@ -119,6 +122,7 @@ func debug(t *testing.T, job []string, status int, want string, commands ...stri
 }
 
 func debugCommand(t *testing.T, cmd *exec.Cmd, status int, want string, commands ...string) {
+	need.Programs(t, "gdb-multiarch")
 	stderr := bufio.NewReader(must(cmd.StderrPipe())(t))
 	must(0, cmd.Start())(t)
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(must(stderr.ReadString('\n'))(t))

@@ -139,7 +139,7 @@ func TestPoolsFollowTheHosts(t *testing.T) {
 	}
 	describe(3)
 	start(0, "300MiB")
-	eventually(func() bool { _, err := os.Stat(root + "/chip.toml.key"); return err == nil })
+	waitUntil(t, "the key is written", func() bool { _, err := os.Stat(root + "/chip.toml.key"); return err == nil })
 	start(1, "300MiB")
 	start(2, "300MiB")
 	running[0].awaitSaid("ready")

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
@@ -18,6 +19,7 @@ import (
 //	go test ./test -run Guests/futex/requeue/8
 func TestGuests(t *testing.T) {
 	rookery(t)
+	need.Programs(t, "qemu-riscv64-static")
 	for _, source := range must(filepath.Glob("../guest/tests/*.c"))(t) {
 		subject := strings.TrimSuffix(filepath.Base(source), ".c")
 		t.Run(subject, func(t *testing.T) {

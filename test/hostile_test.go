@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
@@ -49,6 +50,7 @@ func TestHogs(t *testing.T) {
 	// An instance has room for its kernel's 32 MiB, Go's garbage, a checkpoint, and a copy of each of the two other kernels.
 	const memory, mostOfAnInstance = "32MiB", 192 << 20
 	program := compile(t, crossCompiler, "testdata/hogs.c")
+	need.Programs(t, "qemu-riscv64-static")
 	for name := range strings.FieldsSeq(run(t, exec.Command("qemu-riscv64-static", program))) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

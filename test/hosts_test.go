@@ -28,6 +28,13 @@ func freeAddress(t *testing.T) string {
 	const first, count = 10_000, 22_000
 	for {
 		address := fmt.Sprint("127.0.0.1:", first+(os.Getpid()*331+int(portsGiven.Add(1)))%count)
+		// Other processes run tests too. Holding the UDP port of the same number tells them that this one is taken.
+		claim, err := net.ListenPacket("udp", address)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		must(claim, err)(t)
+		t.Cleanup(func() { claim.Close() })
 		l, err := net.Listen("tcp", address)
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			must(l, err)(t).Close()
@@ -80,7 +87,7 @@ func TestHosts(t *testing.T) {
 		pinned+"echo ready; read x; pinned 8 cat b >c; echo read; read x; pinned 8 cat a >d"))
 	s.await("ready")
 	_ = running[2].cmd.Process.Kill()
-	eventually(func() bool { return len(processesNaming("\x00_instance\x00"+hosts[2].State)) == 0 })
+	waitUntil(t, "the host's instances have ended", func() bool { return len(processesNaming("\x00_instance\x00"+hosts[2].State)) == 0 })
 	must(0, os.RemoveAll(root+"/2/store"))(t)
 	expect(t, "a lost host", status(t, hosts[0]).Instances[8].State, "unreachable")
 	s.enter("\n")

@@ -1,5 +1,5 @@
 // Package test checks the whole system from outside: the rookery binary, real instances, and real
-// programs. It needs the Debian packages that test.sh installs, and -short skips what needs them.
+// programs. A test is skipped if it needs root or a program that is missing, and -short skips all that start a chip.
 package test
 
 import (
@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -72,12 +73,14 @@ var makeImage = sync.OnceValues(func() (image.Hash, error) {
 func debian(t *testing.T) (store.Store, image.Hash) {
 	t.Helper()
 	rookery(t)
+	need.Programs(t, "mmdebstrap")
 	return must(store.Default())(t), must(makeImage())(t)
 }
 
 // peer returns qemu-user in the image. It skips the test on a host that cannot run that.
 func peer(t *testing.T) *rig.Peer {
 	t.Helper()
+	need.Programs(t, "qemu-riscv64-static")
 	s, h := debian(t)
 	p, err := rig.NewPeer(t.Context(), s, h)
 	if errors.Is(err, rig.ErrNoPeer) {
@@ -97,6 +100,7 @@ const crossCompiler = "riscv64-linux-gnu-gcc"
 // compile builds a static program from one C file, and returns its path.
 func compile(t *testing.T, compiler, source string) string {
 	t.Helper()
+	need.Programs(t, compiler)
 	program := filepath.Join(t.TempDir(), strings.TrimSuffix(filepath.Base(source), ".c"))
 	run(t, exec.Command(compiler, "-O2", "-Wall", "-Werror", "-static", "-pthread", "-o", program, source, "-lm"))
 	return program
@@ -123,6 +127,14 @@ func upWith(t *testing.T, b rig.Binary, flags ...string) *rig.Chip {
 func status(t *testing.T, chip *rig.Chip) rig.Status {
 	t.Helper()
 	return must(chip.Status(within(t, 1)))(t)
+}
+
+// waitUntil ends the test if a condition does not come to hold. what completes "waited in vain until ...".
+func waitUntil(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	if !eventually(holds) {
+		t.Fatal("waited in vain until " + what)
+	}
 }
 
 func awaitWhole(t *testing.T, chip *rig.Chip) {

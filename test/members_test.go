@@ -5,10 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"rookery/internal/harness/rig"
 )
@@ -67,7 +67,7 @@ func TestAJobOutlivesTheHostsThatHadIt(t *testing.T) {
 	}
 	kill := func(i int) {
 		_ = running[i].cmd.Process.Kill()
-		eventually(func() bool { return len(processesNaming(hosts[i].State)) == 0 })
+		waitUntil(t, "the host's processes have ended", func() bool { return len(processesNaming(hosts[i].State)) == 0 })
 	}
 	awaitList := func(from int, pattern string) {
 		t.Helper()
@@ -148,7 +148,7 @@ func startMembersOf(t *testing.T, b rig.Binary, count int, file string, flags ..
 		hosts = append(hosts, &rig.Chip{Binary: b.With("ROOKERY_HOME", dir+"/store"), State: dir + "/state"})
 		running = append(running, begin(t, on(t, hosts[i], "host", append([]string{"--chip", root + "/chip.toml", "--name", fmt.Sprint("h", i)}, flags...)...)))
 		if i == 0 {
-			eventually(func() bool { _, err := os.Stat(key); return err == nil })
+			waitUntil(t, "the key is written", func() bool { _, err := os.Stat(key); return err == nil })
 		}
 	}
 	running[1].awaitSaid("ready")
@@ -182,7 +182,9 @@ func TestAClientOutsideFollowsItsKernelFromAFrozenHost(t *testing.T) {
 		t.Fatal("the frozen host is never given up")
 	}
 	awaitWhole(t, hosts[1])
-	time.Sleep(5 * time.Second) // for the kernels to go back to their own instances, in their new places
+	waitUntil(t, "the kernels are back on their own instances, in their new places", func() bool {
+		return !slices.ContainsFunc(status(t, hosts[1]).Kernels, func(k rig.Kernel) bool { return k.Instance != k.ID })
+	})
 	for _, c := range clients {
 		c.enter("after\n")
 		c.await("after")
@@ -238,7 +240,7 @@ func TestABenchmarkGoesOnWithoutAHost(t *testing.T) {
 		host.awaitSaid("ready")
 	}
 	_ = running[2].cmd.Process.Kill()
-	eventually(func() bool { return len(processesNaming(hosts[2].State)) == 0 })
+	waitUntil(t, "the host's processes have ended", func() bool { return len(processesNaming(hosts[2].State)) == 0 })
 
 	table := run(t, on(t, hosts[0], "bench", "revoke", "--image", imageName, "--scale", "0.001"))
 	if !regexp.MustCompile(`waits are missing from +1 hosts`).MatchString(table) || !strings.Contains(table, "wait for") {

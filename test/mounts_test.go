@@ -29,7 +29,7 @@ func TestMounts(t *testing.T) {
 		cd `+host+`/own; pinned 3 cp a inner/copy; pinned 2 mv inner/old sub; cd inner; exec 3<copy; readlink /proc/self/fd/3 /proc/self/root
 		grep -c ' /lib/new/fixed .* ro' /proc/mounts; echo $$; read x`, all...)
 	s.await("\n1\n")
-	eventually(func() bool { return strings.Count(s.stdout.String(), "\n") == 9 })
+	waitUntil(t, "the job has printed nine lines", func() bool { return strings.Count(s.stdout.String(), "\n") == 9 })
 	lines := strings.Fields(s.stdout.String())
 	expect(t, "the job", strings.Join(lines[:8], " "), "/usr/lib/new/fixed fixed fixed fixed / "+host+"/own/inner/copy / 1")
 	sh("fails ls /lib/new; fails cat "+host+"/own/a; fails cat /proc/"+lines[8]+"/cwd/copy; fails cat /proc/"+lines[8]+"/fd/3").ends(0, "Permission denied")

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
@@ -22,6 +23,17 @@ const (
 	bugIsThere = 1
 )
 
+// hostProgram finds the commands of a reproducer that a host may lack.
+var hostProgram = regexp.MustCompile(`(?m)^(python3|gcc)\b`)
+
+// needWhatItUses skips a reproducer that this host cannot run. Any other failure to set it up fails the test.
+func needWhatItUses(t *testing.T, script []byte) {
+	need.Programs(t, hostProgram.FindAllString(string(script), -1)...)
+	if bytes.Contains(script, []byte("unshare -Urm")) {
+		needMounts(t)
+	}
+}
+
 // TestOpenBugs runs the reproducer of each known issue, open/NAME/run, and expects it to fail for its own symptom.
 // It is not parallel, so that its chips do not crowd those of other tests.
 func TestOpenBugs(t *testing.T) {
@@ -29,7 +41,9 @@ func TestOpenBugs(t *testing.T) {
 	for _, script := range must(filepath.Glob("open/*/run"))(t) {
 		t.Run(filepath.Base(filepath.Dir(script)), func(t *testing.T) {
 			t.Parallel()
-			declared := symptomLine.FindSubmatch(must(os.ReadFile(script))(t))
+			text := must(os.ReadFile(script))(t)
+			needWhatItUses(t, text)
+			declared := symptomLine.FindSubmatch(text)
 			if declared == nil {
 				t.Fatalf("%s has no line like %q", script, symptomLine)
 			}
@@ -41,8 +55,8 @@ func TestOpenBugs(t *testing.T) {
 			switch status := cmd.ProcessState.ExitCode(); {
 			case status == bugIsThere && bytes.Contains(said, symptom):
 				t.Skipf("fails as expected: %s", symptom)
-			case racy:
-				t.Skipf("did not show this time (status %d): %s", status, said)
+			case status == bugIsGone && racy:
+				t.Skipf("did not show this time: %s", symptom)
 			case status == bugIsGone:
 				t.Errorf("it is gone: give it a test of its own, and take it out of open/ and the manual\n%s", said)
 			default:

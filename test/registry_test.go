@@ -16,6 +16,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+
+	"rookery/internal/harness/need"
 )
 
 // The registry's one user, and its password as bcrypt has it.
@@ -23,6 +25,7 @@ const registryUser, registryPassword, registryHash = "builder", "secret", "$2b$0
 
 // startRegistry runs Debian's docker-registry on loopback, and returns its address and its folder.
 func startRegistry(t *testing.T) (address, dir string) {
+	need.Programs(t, "docker-registry")
 	address, dir = freeAddress(t), t.TempDir()
 	config := fmt.Sprintf("version: 0.1\nstorage: {filesystem: {rootdirectory: %s}}\nhttp: {addr: '%s'}\nauth: {htpasswd: {realm: test, path: %[1]s/users}}\n", dir, address)
 	must(0, os.WriteFile(dir+"/config.yml", []byte(config), 0o600))(t)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
@@ -35,9 +36,8 @@ PartitionName=all Nodes=ALL Default=YES State=UP
 `
 
 func startSlurm(t *testing.T) (env string) {
-	if _, err := exec.LookPath("slurmd"); err != nil || os.Getuid() != 0 {
-		t.Skip("needs root, and Debian's slurmctld, slurmd, slurm-client and munge")
-	}
+	need.Root(t, "to run Slurm")
+	need.Programs(t, "slurmctld", "slurmd", "srun", "munged")
 	dir := must(os.MkdirTemp(scratch, "slurm"))(t)
 	machine, _, _ := strings.Cut(must(os.Hostname())(t), ".")
 	values := []any{dir, machine}
@@ -59,7 +59,7 @@ func startSlurm(t *testing.T) (env string) {
 		})
 	}
 	daemon("munged -Ff --key-file $PWD/munge.key --socket $PWD/munge.socket --pid-file $PWD/munge.pid --seed-file $PWD/munge.seed")
-	eventually(func() bool { _, err := os.Stat(dir + "/munge.socket"); return err == nil })
+	waitUntil(t, "munged listens", func() bool { _, err := os.Stat(dir + "/munge.socket"); return err == nil })
 	for _, line := range []string{"slurmctld -D", "slurmd -D -N n1", "slurmd -D -N n2", "slurmd -D -N n3"} {
 		daemon(line)
 	}

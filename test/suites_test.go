@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 	"rookery/internal/parallel"
 	"rookery/internal/storage/store"
@@ -57,11 +58,12 @@ func TestGoInImage(t *testing.T) {
 // TestGCCTorture runs GCC's self-checking C programs. A small machine takes an even sample.
 func TestGCCTorture(t *testing.T) {
 	t.Parallel()
+	need.Programs(t, "qemu-riscv64-static", "xz")
 	chip := upWith(t, rookery(t).With(store.HomeVariable, t.TempDir()), "--kernels", "8")
 	dir := t.TempDir()
 	tarballs := must(filepath.Glob("/usr/src/gcc-12/gcc-12*.tar.xz"))(t)
 	if len(tarballs) == 0 {
-		t.Fatal("install gcc-12-source")
+		need.Missing(t, "gcc-12-source")
 	}
 	run(t, exec.Command("tar", "-xf", tarballs[0], "-C", dir, "--strip-components=3", "--wildcards", "*/testsuite/gcc.c-torture/execute", "*/testsuite/gcc.dg/*.[ch]"))
 	sources := must(filepath.Glob(dir + "/gcc.c-torture/execute/*.c"))(t)

@@ -191,7 +191,7 @@ func TestATerminalIsTakenAgainAfterAStop(t *testing.T) {
 	s, fd := beginOnTerminal(t, runInImage(t, "sh", "-c", "echo ready; cat"))
 	isRaw := func() bool { return must(unix.IoctlGetTermios(fd, unix.TCGETS))(t).Lflag&unix.ICANON == 0 }
 	s.await("ready")
-	eventually(isRaw)
+	waitUntil(t, "the terminal is raw", isRaw)
 	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
 	must(0, unix.IoctlSetTermios(fd, unix.TCSETS, cookedModes(t)))(t)
 	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)

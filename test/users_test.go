@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 func TestUser(t *testing.T) {
@@ -73,6 +75,7 @@ func TestHostnameIsTheJobsOwn(t *testing.T) {
 
 func TestGDBReadsACoreFile(t *testing.T) {
 	t.Parallel()
+	need.Programs(t, "gdb-multiarch")
 	dir := t.TempDir()
 	onHost(t, ".", crossCompiler+" -g -static -pthread testdata/debuggee.c -o "+dir+"/debuggee")
 	said := run(t, runInImage(t, "--dir", dir, "bash", "-c", "ulimit -c unlimited; (./debuggee crash; true) 2>&1"))

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 func TestWeb(t *testing.T) {
@@ -51,9 +53,7 @@ func TestWeb(t *testing.T) {
 // The page as a browser builds it, while threads fight over a page and one keeps moving.
 func TestPageInChromium(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("needs chromium")
-	}
+	need.Programs(t, "chromium")
 	chip, dir := up(t, 4), t.TempDir()
 	onHost(t, ".", crossCompiler+" -O2 -pthread testdata/known.c -o '"+dir+"/<img src=x>'")
 	begin(t, on(t, chip, "exec", dir+"/<img src=x>", "fight"))

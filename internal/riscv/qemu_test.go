@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
 	rt "rookery/internal/riscv/riscvtest"
@@ -77,10 +78,8 @@ func trialOf(r *rand.Rand, op riscv.Op, program *rt.Program, at uint64) (word ui
 // TestAgreesWithQEMU covers all that computes, loads, stores or branches, but for Zicond, which
 // qemu-user 7.2 lacks.
 func TestAgreesWithQEMU(t *testing.T) {
-	qemu, err := exec.LookPath("qemu-riscv64")
-	if err != nil {
-		t.Skip("install qemu-user to run this")
-	}
+	const qemu = "qemu-riscv64"
+	need.Programs(t, qemu)
 	r, program := seeds.Rand(3, 4), make(rt.Program, headersSize)
 	program.Add(rt.U(rt.LUI, cursor, trialsAt))
 	var words []uint32

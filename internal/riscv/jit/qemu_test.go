@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 	"rookery/internal/harness/seeds"
 	"rookery/internal/riscv"
@@ -25,6 +26,10 @@ import (
 //
 //	go test ./internal/riscv/jit -run Qemu10 -seeds 2000 -timeout 0
 func TestAgreesWithQemu10(t *testing.T) {
+	if testing.Short() {
+		t.Skip("downloads qemu-user")
+	}
+	need.Programs(t, "apt-get", "dpkg-deb")
 	s, err := images.Default()
 	if err != nil {
 		t.Fatal(err)
@@ -33,11 +38,7 @@ func TestAgreesWithQemu10(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	usual := 8
-	if testing.Short() {
-		usual = 1
-	}
-	for seed := range seeds.Each(usual) {
+	for seed := range seeds.Each(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			compareWithQemu(t, qemu, newExam(rand.New(rand.NewPCG(seed, 5)), [...]int{128, 256, 128, 512, 128, 256, 128, 1024}[seed%8]))

@@ -7,16 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 // TestAgainstQEMU compares every result and flag with those of the real instruction, as emulated.
 func TestAgainstQEMU(t *testing.T) {
 	const compiler, emulator = "riscv64-linux-gnu-gcc", "qemu-riscv64"
-	for _, tool := range []string{compiler, emulator} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("%v; install gcc-riscv64-linux-gnu and qemu-user", err)
-		}
-	}
+	need.Programs(t, compiler, emulator)
 	oracle := filepath.Join(t.TempDir(), "oracle")
 	if out, err := exec.Command(compiler, "-O1", "-static", "-o", oracle, "testdata/oracle.c").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
