@@ -12,12 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/harness/rig"
 )
 
 var (
-	// -harried puts the guests' own cases through real faults: at 15, that was 994 runs and 457 faults, which all passed. It is off
-	// for its time, which was not recorded. Turn it on for an audit. See journal/audit.md.
+	// -harried puts all of the guests' own cases through real faults, and not just a sample: 15 gives about 1,000 runs and 450 faults.
+	// It is off for its time. Turn it on for an audit. See journal/audit.md.
 	harriedGuests = flag.Int64("harried", 0, "run each file of guest/tests again and again, through so many faults")
 	harriedSeed   = flag.Uint64("harried-seed", 1, "what the faults of the harried tests follow from")
 )
@@ -79,17 +80,20 @@ func TestStreamsAndStatusWhileHarried(t *testing.T) {
 
 // TestGuestsWhileHarried is promise 1 for what `rookery check` does not try: sockets, signals, futexes, exec, locks, timers and terminals.
 func TestGuestsWhileHarried(t *testing.T) {
-	if *harriedGuests == 0 {
-		t.Skip("give -harried 10")
-	}
+	rookery(t)
+	need.Programs(t, "qemu-riscv64-static")
 	const kernels = 8
-	for _, source := range must(filepath.Glob("../guest/tests/*.c"))(t) {
+	sources, leastFaults := must(filepath.Glob("../guest/tests/*.c"))(t), *harriedGuests
+	if leastFaults == 0 {
+		sources, leastFaults = []string{"../guest/tests/futex.c", "../guest/tests/pipe.c", "../guest/tests/signal.c"}, 10
+	}
+	for _, source := range sources {
 		if subject := strings.TrimSuffix(filepath.Base(source), ".c"); subject != "hostile" && subject != "totals" { // these need little memory, and no silent kernel
 			t.Run(subject, func(t *testing.T) {
 				t.Parallel()
 				program, chip := compile(t, crossCompiler, source), upWith(t, rookery(t), "--kernels", strconv.Itoa(kernels))
 				cases, runs := run(t, exec.Command("qemu-riscv64-static", program, "--list")), 0
-				for faults := harry(t, chip, kernels); faults.Load() < *harriedGuests; {
+				for faults := harry(t, chip, kernels); faults.Load() < leastFaults; {
 					for line := range strings.Lines(cases) {
 						if _, err := rig.Output(on(t, chip, "exec", program, strings.Fields(line)[0])); err != nil {
 							t.Error(err)

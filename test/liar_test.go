@@ -2,7 +2,6 @@ package test
 
 import (
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,10 +12,6 @@ import (
 	"testing"
 	"time"
 )
-
-// -liar finds numbers in frames that are used unchecked: it found two that crashed an instance. It is off because instances that
-// lie are outside the promises, and may halt kernels. Turn it on after a change to a frame. See journal/audit.md.
-var liar = flag.Bool("liar", false, "send instances frames that are well formed and false")
 
 // bend puts a number that is out of range in some place of a frame, in a byte, a word or a varint.
 func (in *intruder) bend(frame []byte) []byte {
@@ -40,9 +35,7 @@ func (in *intruder) bend(frame []byte) []byte {
 // TestLiar sends instances overheard frames with one number changed. Some of those are lies, which are believed: a kernel
 // may halt, or Raft give up. But a number that names nothing must not be used, so no instance may index past a table.
 func TestLiar(t *testing.T) {
-	if !*liar {
-		t.Skip("give -liar")
-	}
+	t.Parallel()
 	const kernels = 3
 	chip, in := up(t, kernels), &intruder{Rand: rand.New(rand.NewPCG(*intruderSeed, 6))}
 	in.overhear(t, chip, kernels)
