@@ -95,7 +95,7 @@ again with a guess for each wait whose cause is not known. If those differ by mo
 - A loop that makes a fixed number of attempts, and is not waiting for their success, loses its timeouts if one does succeed.
 - A runtime that schedules its own work does so by the host's clock. Four equal goroutines, 0.23 s by hand, were modelled at 0.37 to 0.51 s before the
   changes above (4 runs; the first model gave 0.61 to 0.70).
-- Threads that the kernels gathered because they fought over pages made no faults, so the model spreads them at no cost.
+- Threads that the kernels gathered because they fought over pages made no faults, so the model spreads them at no cost. [modelled-costs.md](modelled-costs.md) has since changed that.
 - A `make` rule that needs one particular child may start after another has ended instead.
 
 ## A bug that only a small host showed

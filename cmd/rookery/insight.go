@@ -30,9 +30,9 @@ type insightFlags struct {
 
 func (f *insightFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	// These show what a job calls, and where its time would go. They are off because the job pays: a build of Lua that took 4.6 to 6.5
-	// s took 5.6 to 6.9 with --profile, and 10.6 to 13.2 with --report, whose lockstep --trace shares. --strace was not timed. Turn
-	// them on to study a job, and not to time it on the host. See journal/long-reports.md and journal/lockstep.md.
+	// These show what a job calls, and where its time would go. They are off because the job pays: compiles take three to five times
+	// as long with --profile or --report, and --trace shares the report's lockstep. --strace was not timed. Turn them on to study a
+	// job, and not to time it on the host. See journal/exact-counts.md and journal/lockstep.md.
 	flags.StringVar(&f.filter, "strace", "", "show all system calls, or only some `CALLS`: --strace=openat,execve or --strace='!futex'")
 	flags.Lookup("strace").NoOptDefVal = "all"
 	flags.StringVar(&f.straceFile, "strace-file", "", "write what --strace shows to `FILE`, and not to stderr")

@@ -20,7 +20,7 @@ type blockCounts struct {
 
 	placeIndex map[event.Place]uint32 `codec:"-"`
 	// slots is a hash table with linear probing, at most half full. Each has an index of blocks plus one, or zero. It finds
-	// the last block of each key. A map took half of a compiler's time.
+	// the last block of each key. A map took a third of a compiler's time.
 	slots []uint32 `codec:"-"`
 }
 
