@@ -61,7 +61,10 @@ func (c *cluster) store(host int) string {
 }
 
 func (c *cluster) start(host int, flags ...string) *session {
-	flags = append([]string{"--chip", c.root + "/chip.toml", "--name", fmt.Sprint("h", host)}, flags...)
+	flags = append([]string{"--name", fmt.Sprint("h", host)}, flags...)
+	if !slices.Contains(flags, "--chip") {
+		flags = append(flags, "--chip", c.root+"/chip.toml")
+	}
 	c.running[host] = begin(c.t, on(c.t, c.hosts[host], "host", flags...))
 	return c.running[host]
 }
