@@ -39,7 +39,8 @@ Each change by itself:
 
 Not tried: keeping the log from one run of the core to the next. Adding it to the kernel's table is still a fifth of `g++`. Every change of a mapping and every checkpoint would have to drain it first.
 
-Code of other jobs is translated as before. They pay a test of a flag for each run of the core and each entry, which the runs could not resolve: Python 1.5 s against 1.7 before, and eight threads 0.56 against 0.48.
+Code of other jobs is translated as before. They pay a test of a flag for each run of the core and each entry, which the runs could not resolve.
+Sixteen small compiles took 3.60 s of CPU before these changes and 3.61 after, as means of eight alternating runs with warm translations. With `--profile` they take about 14.
 
 ## Old reports
 A sample stood for at most about a 64th of the job, or 524,288 instructions. `compare` gives each old count four standard deviations of a Poisson count, and 16 samples more above
