@@ -1,7 +1,5 @@
 package replica
 
-import pb "go.etcd.io/raft/v3/raftpb"
-
 // A stand-in gives a kernel back once the kernel's own instance votes again and keeps up. Replay
 // alone would never catch a busy kernel, so it first ships a checkpoint while the kernel runs on, and
 // if that leaves too much to replay, stops the kernel with an empty window and ships a last delta.
@@ -10,6 +8,8 @@ const (
 	handbackAfter = 200 * millisecond
 	// handbackDebt is the replay that is not worth another checkpoint.
 	handbackDebt = 50 * millisecond
+	// handbackTimeout is how long the instance has to win its election.
+	handbackTimeout = 300 * millisecond
 )
 
 // handback is a stand-in's progress in giving its kernel back.
@@ -17,9 +17,9 @@ type handback struct {
 	keptUpSince int64 // or zero
 	failures    int
 	saves       int
-	frozen      bool  // windows are empty
-	leaving     bool  // there are no more windows
-	giveUpAt    int64 // while either is set
+	frozen      bool // windows are empty
+	transfer    transfer
+	giveUpAt    int64 // while it is frozen, or the transfer is under way
 	urgeAt      int64
 }
 
@@ -29,11 +29,10 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	home, log := t.backup(0), g.store.log
 	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 && !n.ails(g.seats[0]) &&
 		(home.match == log.lastIndex() || n.now-home.heard < n.stretch(silence))
-	stopped := h.frozen || h.leaving
+	stopped := h.frozen || h.transfer.underWay()
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {
+		h.transfer.abandon(t)
 		*h = handback{failures: h.failures + 1}
-		t.heartbeat() // home may have stood unheard, and then ignores this term until it is asked for its own
-		n.again = true
 		return
 	}
 	if !keepsUp && !stopped {
@@ -51,22 +50,14 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	if v.wanted || v.saving != nil || home.checkpoint < log.base.index {
 		return
 	}
-	if !h.leaving && v.debt(p) > handbackDebt && h.saves < 2 {
+	if !h.transfer.underWay() && v.debt(p) > handbackDebt && h.saves < 2 {
 		h.saves++
 		v.wanted, h.frozen, h.giveUpAt = true, h.saves == 2, n.now+n.stretch(2*second)
 		return
 	}
-	h.leave(t, home)
-}
-
-// leave stops proposing, and has home call an election as soon as it holds the whole log.
-func (h *handback) leave(t *tracker, home *backup) {
-	g, n := t.g, t.n
-	if !h.leaving {
-		h.leaving, h.giveUpAt, t.rush, n.again = true, n.now+n.stretch(300*millisecond), true, true
+	if !h.transfer.underWay() {
+		h.transfer.begin(t, home, handbackTimeout)
+		h.giveUpAt = h.transfer.giveUpAt
 	}
-	if home.match == g.store.log.lastIndex() && n.reached(h.urgeAt) {
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: home.id, from: g.id, term: t.term})
-		h.urgeAt = h.giveUpAt
-	}
+	h.transfer.ask(t)
 }

@@ -326,7 +326,7 @@ func (l *leader) emit(out output) {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.refuge.to != nil || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
+	if l.halted != "" || l.isLeaving() || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {
@@ -342,6 +342,11 @@ func (l *leader) maybePropose() {
 	if l.tracker.stillLeads() {
 		l.propose()
 	}
+}
+
+// isLeaving reports whether the kernel is being given to another seat.
+func (l *leader) isLeaving() bool {
+	return l.handback.transfer.underWay() || l.refuge.transfer.underWay()
 }
 
 // ready reports whether the last window can be cut.

@@ -3,8 +3,6 @@ package replica
 import (
 	"encoding/binary"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"rookery/internal/machine"
 )
 
@@ -109,12 +107,12 @@ func (l *leader) passOn() {
 		l.cramped = true
 		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", g.store.log.heaviest()*memoryUnit>>20)
 	}
-	if len(g.members.outgoing) > 0 || !l.n.reached(t.yieldAt) {
+	if !t.offerDue(crampedRetry) {
 		return
 	}
-	t.yieldAt = l.n.now + l.n.stretch(crampedRetry)
 	l.n.reached(t.yieldAt)
-	if b := t.backups[l.n.cfg.Rand.IntN(len(t.backups))]; b.match == g.store.log.lastIndex() && g.members.votes(b.id) {
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: b.id, from: g.id, term: t.term})
+	b := t.backups[l.n.cfg.Rand.IntN(len(t.backups))]
+	if t.couldLead(b) {
+		t.askToLead(b)
 	}
 }

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A leader whose own disk cannot hold its checkpoint asks the seats on other hosts whether theirs could, and gives the kernel to one that says so.
@@ -23,6 +21,8 @@ const (
 	refugeDebt = 10 * second
 	// A kernel moves for its files only to so many times the free space. Hosts that are alike would pass it round.
 	roomierBy = 10
+	// refugeTimeout is how long the other seat has to catch up and win its election.
+	refugeTimeout = 2 * second
 )
 
 // askRoom describes a whole checkpoint, and has what the leader claims for files.
@@ -112,9 +112,7 @@ func (t *tracker) roomOf(b *backup, v *saver, p *progress) (_ tellRoom, known bo
 
 // refuge is a leader's progress in giving its kernel to a seat that has room.
 type refuge struct {
-	to       *backup // while there are no more windows
-	giveUpAt int64
-	urged    bool
+	transfer transfer
 	// soughtSince is when a seat with room was first heard of, or zero. The next try is at retryAt.
 	soughtSince, retryAt int64
 }
@@ -122,7 +120,7 @@ type refuge struct {
 // step takes it further. proven is as for a handback.
 func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
-	if r.to != nil {
+	if r.transfer.underWay() {
 		r.leave(t)
 		return
 	}
@@ -141,8 +139,8 @@ func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.index
 	})
 	if len(roomy) > 0 {
-		r.to = roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
-		r.giveUpAt, r.urged, t.rush, n.again = n.now+n.stretch(2*second), false, true, true
+		to := roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
+		r.transfer.begin(t, to, refugeTimeout)
 	}
 }
 
@@ -191,13 +189,11 @@ func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*back
 func (r *refuge) leave(t *tracker) {
 	g, n := t.g, t.n
 	switch {
-	case n.reached(r.giveUpAt):
-		r.to, r.retryAt, n.again = nil, n.now+second, true
-		t.heartbeat() // as after a handback that has failed
-	case !r.urged && r.to.match == g.store.log.lastIndex():
-		g.logf("the disk here has too little room for it, so instance %d is to lead", g.seats[r.to.seat])
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: r.to.id, from: g.id, term: t.term})
+	case n.reached(r.transfer.giveUpAt):
+		r.transfer.abandon(t)
+		r.retryAt = n.now + second
+	case r.transfer.ask(t):
+		g.logf("the disk here has too little room for it, so instance %d is to lead", g.seats[r.transfer.to.seat])
 		g.retreat = retreat{g.retreat.times + 1, n.now + backoff(firstRefusal, longestRefusal, g.retreat.times)}
-		r.urged = true
 	}
 }

@@ -91,18 +91,17 @@ func (t *tracker) yield(p *progress) {
 	reached := max(p.begun, log.base.index)
 	var best *backup
 	for _, b := range t.backups {
-		ready := b.match == log.lastIndex() && g.members.votes(b.id) && !t.n.ails(g.seats[b.seat])
+		ready := t.couldLead(b) && !t.n.ails(g.seats[b.seat])
 		if ready && reached < b.checkpoint && b.checkpoint <= b.match && (best == nil || b.checkpoint > best.checkpoint) {
 			best = b
 		}
 	}
-	if best == nil || len(g.members.outgoing) > 0 || !t.n.reached(t.yieldAt) {
+	if best == nil || !t.offerDue(yieldRetry) {
 		return
 	}
-	t.yieldAt = t.n.now + t.n.stretch(yieldRetry)
 	if timeSpanned(log.since(reached)[:best.checkpoint-reached]) > yieldGap {
 		g.logf("instance %d has less to replay", g.seats[best.seat])
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: best.id, from: g.id, term: t.term})
+		t.askToLead(best)
 		t.n.reached(t.yieldAt)
 	}
 }
