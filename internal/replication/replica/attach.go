@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -100,7 +101,9 @@ func (p *post) close(c *link) {
 // a client may know of things that have not happened here. That harms no other peer, and none but the client can tell whether it matters.
 //
 // Invariant: nothing is taken from it while its word contradicts the log.
-func (p *post) outlivedRecovery(c *link) bool { return c.peer.IsClient() && c.epoch < epochOf(p.term) }
+func (p *post) outlivedRecovery(c *link) bool {
+	return c.peer.IsClient() && c.epoch < wire.EpochOf(p.term)
+}
 
 // contradicted is for a peer that has proved to know of another history. It returns why the kernel must halt, unless it is
 // enough to end an attachment.
@@ -183,7 +186,7 @@ func (s *sessions) step() {
 func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
 	kind, kernel, body, ok := splitFrame(frame, n.cfg.Layout.Kernels)
 	var b batch
-	if !ok || kind != frameBatch || !decode(body, &b) || b.token == 0 {
+	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.token == 0 {
 		return 0, 0, false
 	}
 	b.term, b.stamp = 0, 0
@@ -215,5 +218,5 @@ func (n *Node) relayToClient(from, kernel int, b *batch) {
 	}
 	n.buf = appendFrame(n.buf, frameToClient, kernel, b)
 	n.cfg.Host.SendClient(b.token, n.buf)
-	n.buf = reuse(n.buf)
+	n.buf = wire.Reuse(n.buf)
 }

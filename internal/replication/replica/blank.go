@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // A sync that lengthens a file must write the file system's own records too, and takes twice as long as one that does not.
@@ -29,7 +30,7 @@ const blankPart, mostBlank = 8, 256 << 10
 // padRecord makes a record whole sectors.
 func padRecord(record []byte) []byte {
 	record = append(record, make([]byte, -len(record)&(sectorSize-1))...)
-	sealRecord(record)
+	wire.SealRecord(record)
 	return record
 }
 
@@ -88,7 +89,7 @@ func sectorEnd(offset int) int { return offset&^(sectorSize-1) + sectorSize }
 
 // partlyBlank reports whether the record that data begins with, and that is not whole, was never written in full.
 func partlyBlank(data []byte) bool {
-	end, sound := recordEnd(data)
+	end, sound := wire.RecordEnd(data)
 	if !sound {
 		end = sectorSize
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+
+	"rookery/internal/replication/wire"
 )
 
 // A block is stored as its form, its compressed bytes, and a checksum of those and its key.
@@ -44,7 +46,7 @@ func appendBlock(buf []byte, key uint64, data []byte) []byte {
 		form, size = formS2, len(s2.Encode(room, data))
 	}
 	buf = append(buf, form)[:start+1+size]
-	return binary.LittleEndian.AppendUint32(buf, checksum(uint32(key), buf[start:]))
+	return binary.LittleEndian.AppendUint32(buf, wire.Checksum(uint32(key), buf[start:]))
 }
 
 // looksLikeHeap samples some words for a top byte of zero. Text has none, and though it may pack to half, S2 does far better.
@@ -65,7 +67,7 @@ type blockBuffer [1 + wordsRoom + 8]byte
 // readBlock is the reverse of appendBlock. It uses into if that is large enough.
 func readBlock(key uint64, stored, into []byte) ([]byte, error) {
 	end := len(stored) - 4
-	if end < 1 || binary.LittleEndian.Uint32(stored[end:]) != checksum(uint32(key), stored[:end]) {
+	if end < 1 || binary.LittleEndian.Uint32(stored[end:]) != wire.Checksum(uint32(key), stored[:end]) {
 		return nil, errors.New("a block has the wrong checksum")
 	}
 	if stored[0] == formS2 {

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -58,22 +59,22 @@ type batch struct {
 	failure string // why the kernel will never answer
 }
 
-func (b *batch) code(c *coder) {
-	number(c, &b.peer)
-	number(c, &b.flags)
-	c.uint(&b.term)
-	number(c, &b.stamp)
+func (b *batch) Code(c *wire.Coder) {
+	wire.Number(c, &b.peer)
+	wire.Number(c, &b.flags)
+	c.Uint(&b.term)
+	wire.Number(c, &b.stamp)
 	for _, v := range [...]*uint64{&b.taken, &b.got, &b.acked, &b.first, &b.token} {
-		c.uint(v)
+		c.Uint(v)
 	}
-	number(c, &b.ofTaken)
-	if n := c.count(len(b.messages)); c.reading {
+	wire.Number(c, &b.ofTaken)
+	if n := c.Count(len(b.messages)); c.Reading {
 		b.messages = slices.Grow(b.messages[:0], n)[:n] // nothing keeps the list of a batch that was read
 	}
 	for i := range b.messages {
-		c.bytes(&b.messages[i])
+		c.Bytes(&b.messages[i])
 	}
-	c.string(&b.failure)
+	c.String(&b.failure)
 }
 
 // route is where a kernel was last seen to be led.
@@ -82,7 +83,7 @@ type route struct {
 	term     uint64
 }
 
-func firstRoute(kernel int) route { return route{kernel, foundingTerm(firstEpoch)} }
+func firstRoute(kernel int) route { return route{kernel, wire.FoundingTerm(wire.FirstEpoch)} }
 
 // channel is one end of a pair of numbered streams. Messages count from 1.
 //

@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/wire"
 )
 
 // checkpoint names the state of a kernel just after it applied the window at position: a committed
@@ -20,21 +21,21 @@ import (
 // of the channels. Backups copy the file byte for byte, so a size and a checksum of all before it
 // name a checkpoint together with its bases.
 type checkpoint struct {
-	position
+	wire.Position
 	chain                  uint64
 	manifest, ledger, size int64
 	sum                    uint32
 	weight                 uint64 // see memory.go
 }
 
-func (k *checkpoint) code(c *coder) {
-	k.position.code(c)
-	c.uint(&k.chain)
-	number(c, &k.manifest)
-	number(c, &k.ledger)
-	number(c, &k.size)
-	number(c, &k.sum)
-	c.uint(&k.weight)
+func (k *checkpoint) Code(c *wire.Coder) {
+	k.Position.Code(c)
+	c.Uint(&k.chain)
+	wire.Number(c, &k.manifest)
+	wire.Number(c, &k.ledger)
+	wire.Number(c, &k.size)
+	wire.Number(c, &k.sum)
+	c.Uint(&k.weight)
 }
 
 // A chain is read and sent chunkSize bytes at a time.
@@ -59,18 +60,18 @@ func sumOf(f File, size int64) (sum uint32, _ error) {
 		if err := readFull(f, chunk, at); err != nil {
 			return 0, err
 		}
-		sum = checksum(sum, chunk)
+		sum = wire.Checksum(sum, chunk)
 	}
 	return sum, nil
 }
 
 // readPart reads the record that lies between two offsets of a chain.
-func readPart(f File, from, to int64, v coded) error {
+func readPart(f File, from, to int64, v wire.Coded) error {
 	data, err := readRange(f, from, to)
 	if err != nil {
 		return err
 	}
-	if _, state := readRecord(data, v); state != recordWhole {
+	if _, state := wire.ReadRecord(data, v); state != wire.RecordWhole {
 		return errDamaged
 	}
 	return nil
@@ -88,13 +89,13 @@ type manifest struct {
 	blocks []extent
 }
 
-func (m *manifest) code(c *coder) {
-	c.uint(&m.length)
-	c.bytes(&m.root)
-	list(c, &m.blocks, func(e *extent) {
-		c.uint(&e.key)
-		number(c, &e.at)
-		number(c, &e.size)
+func (m *manifest) Code(c *wire.Coder) {
+	c.Uint(&m.length)
+	c.Bytes(&m.root)
+	wire.List(c, &m.blocks, func(e *extent) {
+		c.Uint(&e.key)
+		wire.Number(c, &e.at)
+		wire.Number(c, &e.size)
 	})
 }
 
@@ -148,14 +149,14 @@ func (w *chainWriter) write(data []byte) {
 		_, w.err = w.file.WriteAt(data, w.tip.size)
 		w.writes.Add(1)
 	}
-	w.tip.size, w.tip.sum = w.tip.size+int64(len(data)), checksum(w.tip.sum, data)
+	w.tip.size, w.tip.sum = w.tip.size+int64(len(data)), wire.Checksum(w.tip.sum, data)
 }
 
 // finish writes the record that ends the engine's part or the leader's.
-func (w *chainWriter) finish(v coded) { w.write(appendRecord(nil, v)) }
+func (w *chainWriter) finish(v wire.Coded) { w.write(wire.AppendRecord(nil, v)) }
 
 func (w *chainWriter) save(m machine.Machine, window *Window) {
-	w.tip.position, w.tip.weight = position{window.Term, window.Index}, window.weight
+	w.tip.Position, w.tip.weight = wire.Position{Term: window.Term, Index: window.Index}, window.weight
 	w.next, w.live = manifest{length: window.Length, blocks: make([]extent, 0, w.count+w.count/4)}, 0
 	w.saveBlocks(m)
 	w.heaps = 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // AnyInstance lets a Client find its own way to its kernel.
@@ -91,7 +92,7 @@ func (c *Client) Down(instance int) {
 func (c *Client) Receive(now int64, from int, frame []byte) {
 	kind, kernel, body, ok := splitFrame(frame, c.kernel+1)
 	var b batch
-	if !ok || kind != frameToClient || kernel != c.kernel || !decode(body, &b) || b.token != c.token || c.err != nil {
+	if !ok || kind != frameToClient || kernel != c.kernel || !wire.Decode(body, &b) || b.token != c.token || c.err != nil {
 		return
 	}
 	switch {
@@ -148,5 +149,5 @@ func (c *Client) transmit(instance int, b batch) {
 	c.untold, c.ackAt = 0, never
 	c.buf = appendFrame(c.buf, frameBatch, c.kernel, &b)
 	c.send(instance, c.buf)
-	c.buf = reuse(c.buf)
+	c.buf = wire.Reuse(c.buf)
 }

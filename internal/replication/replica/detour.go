@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // The link between two instances can break while both still reach a third. Frames then make a detour through that one.
@@ -40,7 +41,7 @@ type Detour struct {
 // hail is a question and its answer, which comes back the way that the question went. It has the time of the inquiry.
 type hail struct{ began int64 }
 
-func (h *hail) code(c *coder) { number(c, &h.began) }
+func (h *hail) Code(c *wire.Coder) { wire.Number(c, &h.began) }
 
 // inquiry is what an instance knows of its link to another.
 type inquiry struct {
@@ -84,7 +85,7 @@ func (d *detours) sendVia(via, to int, lane Lane, frame []byte) {
 func (d *detours) sendWrapped(to int, kind frameKind, far int, lane Lane, frame []byte) {
 	d.buf = append(append(binary.AppendUvarint(appendFrame(d.buf, kind, d.n.address(0), nil), uint64(far)), byte(lane)), frame...)
 	d.n.cfg.Host.Send(to, lane, d.buf)
-	d.buf = reuse(d.buf)
+	d.buf = wire.Reuse(d.buf)
 }
 
 // receive takes the frames of this file. via is the relay that has brought one.

@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -31,7 +32,7 @@ type Engine struct {
 	machine  machine.Machine
 	from     checkpoint // to load first, from the archive
 	archive  *archive   // of the last checkpoint, or nil
-	window   position
+	window   wire.Position
 	start    uint64 // Ticks just after the window's Apply
 	length   uint64
 	outputs  []output
@@ -130,7 +131,7 @@ const (
 )
 
 func newEngine(cfg *Config, kernel int, from checkpoint, file File, logged []verdict) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index, reads: newReads(from.index, logged)}
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.Index, reads: newReads(from.Index, logged)}
 	if file != nil {
 		e.archive = newArchive(file)
 	}
@@ -243,7 +244,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 		return next, 0, Worked
 	case len(e.queue) > 0:
 		end = min(e.queue[0].window.Cut, e.length)
-	case e.open == e.window.index:
+	case e.open == e.window.Index:
 		end, next.onlyUrgent = e.limit, e.deferred
 	}
 	runs := !e.now.idle && e.now.ran < end && (e.now.hints.Urgent || !next.onlyUrgent)
@@ -274,7 +275,7 @@ func (e *Engine) load() {
 		if len(payload) > machine.MaxPayload || !to.IsClient() && (int(to) == e.kernel || int(to) >= e.cfg.Layout.Kernels) {
 			panic(fmt.Sprintf("kernel %d cannot send %d bytes to peer %d", e.kernel, len(payload), to))
 		}
-		e.outputs = append(e.outputs, output{window: e.window.index, to: to, payload: bytes.Clone(payload)})
+		e.outputs = append(e.outputs, output{window: e.window.Index, to: to, payload: bytes.Clone(payload)})
 	})
 	if r, ok := e.machine.(machine.Reader); ok {
 		r.CheckWith(e.canRead)
@@ -285,7 +286,7 @@ func (e *Engine) load() {
 		}
 	}
 	e.now.loaded = true
-	e.begin(e.from.position)
+	e.begin(e.from.Position)
 }
 
 func (e *Engine) apply(j job) {
@@ -295,7 +296,7 @@ func (e *Engine) apply(j job) {
 	}
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
-	e.window = position{w.Term, w.Index} // what Apply sends is this window's
+	e.window = wire.Position{Term: w.Term, Index: w.Index} // what Apply sends is this window's
 	if e.firstRun = j.firstRun; w.saves {
 		e.reads.found, e.reads.savedAt = map[[32]byte]bool{}, w.Index
 	}
@@ -336,14 +337,14 @@ func (e *Engine) check(w *Window) error {
 		return fmt.Errorf("diverged: window %d cuts %v, but the window before it is %v", w.Index, w.previous, e.window)
 	case !w.successor && (w.ticks != e.now.ticks || w.hash != e.now.hash):
 		return fmt.Errorf("diverged: window %d began at tick %d with hash %#x, but at tick %d with hash %#x when it first ran",
-			e.window.index, e.now.ticks, e.now.hash, w.ticks, w.hash)
+			e.window.Index, e.now.ticks, e.now.hash, w.ticks, w.hash)
 	}
 	return nil
 }
 
-func (e *Engine) begin(window position) {
+func (e *Engine) begin(window wire.Position) {
 	e.window, e.start = window, e.machine.Ticks()
-	e.now.begun, e.now.ticks, e.now.hash = window.index, e.start, e.machine.Hash()
+	e.now.begun, e.now.ticks, e.now.hash = window.Index, e.start, e.machine.Hash()
 	e.inspect()
 }
 

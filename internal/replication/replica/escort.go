@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // A window that is on the leader's disk is committed as soon as one keeper holds it, which that keeper knows a network's
@@ -24,7 +25,7 @@ const (
 
 // escort is a batch on its way to a keeper, with the window that must be committed first.
 type escort struct {
-	window         position
+	window         wire.Position
 	keeper         uint64 // its Raft id
 	receiver       int    // a kernel
 	instance       int    // where that is thought to be led
@@ -32,14 +33,14 @@ type escort struct {
 	batch          batch
 }
 
-func (e *escort) code(c *coder) {
-	e.window.code(c)
-	c.uint(&e.keeper)
-	number(c, &e.receiver)
-	number(c, &e.instance)
-	c.bool(&e.hurry)
-	c.bool(&e.leisure)
-	e.batch.code(c)
+func (e *escort) Code(c *wire.Coder) {
+	e.window.Code(c)
+	c.Uint(&e.keeper)
+	wire.Number(c, &e.receiver)
+	wire.Number(c, &e.instance)
+	c.Bool(&e.hurry)
+	c.Bool(&e.leisure)
+	e.batch.Code(c)
 }
 
 // escorted is that batch on its way from the keeper.
@@ -48,9 +49,9 @@ type escorted struct {
 	batch *batch
 }
 
-func (e *escorted) code(c *coder) {
-	number(c, &e.from)
-	e.batch.code(c)
+func (e *escorted) Code(c *wire.Coder) {
+	wire.Number(c, &e.from)
+	e.batch.Code(c)
 }
 
 // escorts is a link's count of its messages that wait for a commit. The first few of them may have gone by a keeper.
@@ -117,7 +118,7 @@ func (p *post) await(out output, by *backup, manner flags) (urgent bool) {
 	}
 	m := &p.n.escortOut
 	*m = escort{
-		window: position{p.term, out.window}, keeper: by.id, receiver: int(c.peer), instance: c.route.instance,
+		window: wire.Position{Term: p.term, Index: out.window}, keeper: by.id, receiver: int(c.peer), instance: c.route.instance,
 		batch: c.header(manner),
 	}
 	m.batch.first, m.batch.messages = c.sent+uint64(e.gone)+1, [][]byte{out.payload}
@@ -146,7 +147,7 @@ func (p *post) settle(out output) {
 
 func (g *group) onEscort(seat int, e *escort) {
 	n := g.n
-	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.term != g.term ||
+	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.Term != g.term ||
 		!g.store.log.holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
 		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.messages) != 1 {
 		return

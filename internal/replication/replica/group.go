@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // group is one seat of one kernel's Raft group.
@@ -84,7 +85,7 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 		if failpoint.On(failpoint.VoteFromOldDisk) {
 			g.id = firstID(seat)
 			voters := []uint64{firstID(0), firstID(1), firstID(2)}
-			g.follow(max(foundingTerm(firstEpoch), g.store.log.last().term), firstID(0), members{voters: voters})
+			g.follow(max(wire.FoundingTerm(wire.FirstEpoch), g.store.log.last().Term), firstID(0), members{voters: voters})
 			return g
 		}
 		g.leave()
@@ -97,9 +98,9 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 		ids[i] = firstID(i)
 	}
 	if seat == 0 {
-		g.found(firstEpoch, ids)
+		g.found(wire.FirstEpoch, ids)
 	} else {
-		g.follow(foundingTerm(firstEpoch), ids[0], members{voters: ids})
+		g.follow(wire.FoundingTerm(wire.FirstEpoch), ids[0], members{voters: ids})
 		g.takeNames()
 		g.watch = watch{due: never, unborn: true}
 	}
@@ -110,11 +111,11 @@ func (g *group) logf(format string, args ...any) {
 	g.n.cfg.Host.Logf("kernel %d: %s", g.kernel, fmt.Sprintf(format, args...))
 }
 
-func (g *group) send(seat int, kind frameKind, body coded) {
+func (g *group) send(seat int, kind frameKind, body wire.Coded) {
 	g.n.send(g.seats[seat], kind, g.kernel, body)
 }
 
-func (g *group) broadcast(kind frameKind, body coded) {
+func (g *group) broadcast(kind frameKind, body wire.Coded) {
 	for seat := range g.seats {
 		if seat != g.seat {
 			g.send(seat, kind, body)
@@ -141,7 +142,7 @@ func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Sna
 // startRaft makes a Raft node from the group's term, vote and members. Only the checkpoint is taken
 // as committed.
 func (g *group) startRaft() {
-	g.commit = g.store.log.base.index
+	g.commit = g.store.log.base.Index
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.id, Storage: raftStorage{g}, Applied: g.commit, Logger: silentLogger{},
 		// Only a leader is ticked, and a tick is a heartbeat. Elections are called by watch.go.
@@ -159,7 +160,7 @@ func (g *group) startRaft() {
 // found starts an epoch with this seat as its leader. The others are counted as having voted for it,
 // which is true: none of these ids enters the group without having done so (follow).
 func (g *group) found(epoch uint64, ids []uint64) {
-	term := foundingTerm(epoch)
+	term := wire.FoundingTerm(epoch)
 	g.term, g.vote = term-1, 0
 	g.members = members{index: g.store.log.lastIndex() + 1, voters: ids}
 	g.startRaft()
@@ -264,7 +265,7 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead == nil {
 			g.leisure = kind == frameRaftAtLeisure
 		}
-		if m := &g.decoded; decode(body, m) && m.couldBeFrom(seat) {
+		if m := &g.decoded; wire.Decode(body, m) && m.couldBeFrom(seat) {
 			g.onRaft(seat, m)
 		}
 		return
@@ -274,7 +275,7 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameProbe:
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
 	case frameEscort:
-		if e := &g.n.escortIn; decode(body, e) {
+		if e := &g.n.escortIn; wire.Decode(body, e) {
 			g.onEscort(seat, e)
 		}
 	case frameExpedite:
@@ -326,7 +327,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 	if seat == g.seat {
 		return // it was meant for this seat's former id
 	}
-	if g.raft != nil && epochOf(m.term) > epochOf(g.term) {
+	if g.raft != nil && wire.EpochOf(m.term) > wire.EpochOf(g.term) {
 		g.drain()
 		g.leave() // a recovery has left this seat out
 	}

@@ -103,7 +103,7 @@ func replayStore(cfg Config, kernel int, s *store, end replayEnd) (_ *leader, er
 	if l.loadEngine() != nil {
 		return nil, errDamaged
 	}
-	for _, e := range s.log.since(s.log.base.index) {
+	for _, e := range s.log.since(s.log.base.Index) {
 		if isWindow(e) && e.GetIndex() <= end.window {
 			w := windowOf(e)
 			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
@@ -126,7 +126,7 @@ func (g *group) coolOff() int64 {
 	const tolerated = 6
 	var successors int
 	var last int64
-	for _, e := range slices.Backward(g.store.log.since(g.store.log.base.index)) {
+	for _, e := range slices.Backward(g.store.log.since(g.store.log.base.Index)) {
 		if !isWindow(e) {
 			continue
 		}

@@ -47,7 +47,7 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven || unwilling && !stopped {
 		return
 	}
-	if v.wanted || v.saving != nil || home.checkpoint < log.base.index {
+	if v.wanted || v.saving != nil || home.checkpoint < log.base.Index {
 		return
 	}
 	if !h.transfer.underWay() && v.debt(p) > handbackDebt && h.saves < 2 {

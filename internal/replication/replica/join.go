@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // A seat that is not settled keeps reporting to the others. The leader adds its new id as a learner,
@@ -29,30 +30,30 @@ type report struct {
 	round    uint64
 	pass     pass
 	fencedBy uint64
-	last     position // final from passRead on
+	last     wire.Position // final from passRead on
 	doubt    string
-	reach    position // with doubtZeroed
+	reach    wire.Position // with doubtZeroed
 	lineage  lineage
 	names    [maxSeats]MemoName
 }
 
-func (r *report) code(c *coder) {
-	c.uint(&r.id)
-	c.uint(&r.fence)
-	c.uint(&r.epoch)
-	r.members.code(c)
-	c.bool(&r.leads)
-	c.bool(&r.mayVote)
-	c.bool(&r.settled)
-	c.uint(&r.round)
-	number(c, &r.pass)
-	c.uint(&r.fencedBy)
-	r.last.code(c)
-	c.string(&r.doubt)
-	r.reach.code(c)
-	r.lineage.code(c)
+func (r *report) Code(c *wire.Coder) {
+	c.Uint(&r.id)
+	c.Uint(&r.fence)
+	c.Uint(&r.epoch)
+	r.members.Code(c)
+	c.Bool(&r.leads)
+	c.Bool(&r.mayVote)
+	c.Bool(&r.settled)
+	c.Uint(&r.round)
+	wire.Number(c, &r.pass)
+	c.Uint(&r.fencedBy)
+	r.last.Code(c)
+	c.String(&r.doubt)
+	r.reach.Code(c)
+	r.lineage.Code(c)
 	for seat := range r.names {
-		number(c, &r.names[seat])
+		wire.Number(c, &r.names[seat])
 	}
 }
 
@@ -63,12 +64,12 @@ type welcome struct {
 	lineage        lineage
 }
 
-func (w *welcome) code(c *coder) {
-	c.uint(&w.to)
-	c.uint(&w.from)
-	c.uint(&w.term)
-	w.members.code(c)
-	w.lineage.code(c)
+func (w *welcome) Code(c *wire.Coder) {
+	c.Uint(&w.to)
+	c.Uint(&w.from)
+	c.Uint(&w.term)
+	w.members.Code(c)
+	w.lineage.Code(c)
 }
 
 func (g *group) report() *report {
@@ -77,7 +78,7 @@ func (g *group) report() *report {
 		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.settled(),
 	}
 	if g.raft != nil {
-		r.epoch, r.members = epochOf(g.term), g.members
+		r.epoch, r.members = wire.EpochOf(g.term), g.members
 	}
 	return r
 }
@@ -114,14 +115,14 @@ func (g *group) onReport(seat int, r *report) {
 }
 
 func (g *group) onWelcome(w *welcome) {
-	if g.raft != nil || w.to != g.id || epochOf(w.term) < g.store.fence {
+	if g.raft != nil || w.to != g.id || wire.EpochOf(w.term) < g.store.fence {
 		return
 	}
 	if w.lineage.disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
 		g.discard(errForked) // it then asks again, with a new id
 		return
 	}
-	g.store.fence, g.store.lineage, g.round.fencedBy, g.round.refusal = epochOf(w.term), w.lineage, 0, ""
+	g.store.fence, g.store.lineage, g.round.fencedBy, g.round.refusal = wire.EpochOf(w.term), w.lineage, 0, ""
 	g.store.branch()
 	g.mustHold = w.members.index
 	g.follow(w.term, w.from, w.members)
@@ -133,7 +134,7 @@ func (g *group) onWelcome(w *welcome) {
 // after this process began, so all that was ever committed with this seat's help comes before it.
 func (g *group) checkCaughtUp() {
 	last := g.store.log.last()
-	if g.mustHold == 0 || last.index < g.mustHold || epochOf(last.term) != epochOf(g.term) {
+	if g.mustHold == 0 || last.Index < g.mustHold || wire.EpochOf(last.Term) != wire.EpochOf(g.term) {
 		return
 	}
 	g.mustHold = 0
@@ -142,7 +143,7 @@ func (g *group) checkCaughtUp() {
 }
 
 func (t *tracker) onReport(seat int, r *report) {
-	if r.fence > epochOf(t.term) {
+	if r.fence > wire.EpochOf(t.term) {
 		return // only a recovery can take it in
 	}
 	b := t.identify(seat, r.id)

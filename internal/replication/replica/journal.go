@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
@@ -87,15 +88,15 @@ type journalWrite struct {
 	data []byte
 }
 
-func (r *journalRecord) code(c *coder) {
-	list(c, &r.writes, func(w *journalWrite) {
-		c.string(&w.name)
-		number(c, &w.at)
-		c.bytes(&w.data)
+func (r *journalRecord) Code(c *wire.Coder) {
+	wire.List(c, &r.writes, func(w *journalWrite) {
+		c.String(&w.name)
+		wire.Number(c, &w.at)
+		c.Bytes(&w.data)
 	})
-	c.uint(&r.row.first)
-	number(c, &r.row.opened)
-	c.rest(&r.padding)
+	c.Uint(&r.row.first)
+	wire.Number(c, &r.row.opened)
+	c.Rest(&r.padding)
 }
 
 const segmentPrefix = "journal."
@@ -186,9 +187,9 @@ func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 	s.size = int64(len(data))
 	for !unused(data, 0, len(data)) {
 		var r journalRecord
-		rest, state := readRecord(data, &r)
-		if state != recordWhole {
-			return state == recordTorn || partlyBlank(data)
+		rest, state := wire.ReadRecord(data, &r)
+		if state != wire.RecordWhole {
+			return state == wire.RecordTorn || partlyBlank(data)
 		}
 		s.row = r.row
 		for _, w := range r.writes {
@@ -267,7 +268,7 @@ func (j *journal) writePending() (err error) {
 	s := j.last()
 	j.row.first = max(j.row.first, j.segments[0].number)
 	j.pending.row = j.row
-	j.buf = appendRecord(j.buf[:0], &j.pending)
+	j.buf = wire.AppendRecord(j.buf[:0], &j.pending)
 	if j.syncs {
 		j.buf = padRecord(j.buf)
 		err = s.blanks.overwrite(s.file, j.buf, s.size)
@@ -277,9 +278,9 @@ func (j *journal) writePending() (err error) {
 	if err != nil {
 		return err
 	}
-	s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), checksum(s.sum, j.buf), true
+	s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), wire.Checksum(s.sum, j.buf), true
 	clear(j.pending.writes)
-	j.pending.writes, j.data, j.buf = j.pending.writes[:0], reuse(j.data), reuse(j.buf)
+	j.pending.writes, j.data, j.buf = j.pending.writes[:0], wire.Reuse(j.data), wire.Reuse(j.buf)
 	return nil
 }
 

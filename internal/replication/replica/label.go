@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"slices"
+
+	"rookery/internal/replication/wire"
 )
 
 // A label comes before each record of a log file, in the same write, and says how far the log goes with it.
@@ -18,7 +20,7 @@ type label struct {
 	// bounded says that the seat has acknowledged nothing after reach. A seat that has lost entries, or
 	// that does not sync them, cannot say so.
 	bounded bool
-	reach   position
+	reach   wire.Position
 }
 
 const (
@@ -27,11 +29,11 @@ const (
 	leastPiece = 8
 )
 
-func (b *label) code(c *coder) {
-	number(c, &b.size)
-	if c.bool(&b.bounded); b.bounded {
-		c.uint(&b.fence)
-		b.reach.code(c)
+func (b *label) Code(c *wire.Coder) {
+	wire.Number(c, &b.size)
+	if c.Bool(&b.bounded); b.bounded {
+		c.Uint(&b.fence)
+		b.reach.Code(c)
 	}
 }
 
@@ -53,53 +55,53 @@ func writeEnd(offset int) int {
 
 // labelled returns r as a write to l that begins at an offset. It is valid until the next call.
 func (s *store) labelled(l *log, r *logRecord, at int) []byte {
-	buf := appendRecord(s.buf[:0], r)
+	buf := wire.AppendRecord(s.buf[:0], r)
 	s.label = label{size: len(buf), fence: s.fence, reach: l.last()}
 	s.label.bounded = s.syncs() && (s.doubt == "" || s.doubt == doubtZeroed)
 	if n := len(r.entries); n > 0 {
-		s.label.reach = position{r.entries[n-1].GetTerm(), r.entries[n-1].GetIndex()}
+		s.label.reach = wire.Position{Term: r.entries[n-1].GetTerm(), Index: r.entries[n-1].GetIndex()}
 	}
-	if s.doubt == doubtZeroed && s.reach.after(s.label.reach) {
+	if s.doubt == doubtZeroed && s.reach.After(s.label.reach) {
 		s.label.reach = s.reach
 	}
-	s.labelBuf = appendRecord(s.labelBuf[:0], &s.label)
+	s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.label)
 	buf = slices.Insert(buf, 0, s.labelBuf...)
 	buf = append(buf, make([]byte, writeEnd(at+len(buf))-at-len(buf))...)
-	s.buf = reuse(buf)
+	s.buf = wire.Reuse(buf)
 	return buf
 }
 
 // readLabelled reads the write that follows an offset of a log file.
-func readLabelled(file []byte, offset int, b *label, r *logRecord) (next int, state recordState) {
+func readLabelled(file []byte, offset int, b *label, r *logRecord) (next int, state wire.RecordState) {
 	start := writeStart(offset)
 	switch {
-	case start+recordHeader > len(file) || unused(file, offset, len(file)):
-		return 0, recordTorn
+	case start+wire.RecordHeader > len(file) || unused(file, offset, len(file)):
+		return 0, wire.RecordTorn
 	case !unused(file, offset, start):
-		return 0, recordCorrupt
+		return 0, wire.RecordCorrupt
 	case isBlank(file, start, min(sectorEnd(start), len(file))):
-		return 0, recordTorn
+		return 0, wire.RecordTorn
 	}
-	data, state := readRecord(file[start:], b)
-	if state != recordWhole {
+	data, state := wire.ReadRecord(file[start:], b)
+	if state != wire.RecordWhole {
 		return 0, state
 	}
 	end := len(file) - len(data) + b.size
 	if next = writeEnd(end); b.size < 0 || next > len(file) {
-		return 0, recordTorn
+		return 0, wire.RecordTorn
 	}
 	data = data[:b.size]
-	if _, state := readRecord(data, r); state == recordWhole && allZero(file[end:next]) {
+	if _, state := wire.ReadRecord(data, r); state == wire.RecordWhole && allZero(file[end:next]) {
 		return next, state
 	}
 	if unused(file, next, len(file)) && hasBlankPiece(file, start, next) {
-		return 0, recordTorn
+		return 0, wire.RecordTorn
 	}
 	lostSector := bytes.HasSuffix(data, []byte{0}) || bytes.Contains(data, make([]byte, sectorSize))
 	if b.bounded && lostSector && unused(file, next, len(file)) && !bytes.Contains(file[next:], []byte{0}) {
-		return 0, recordZeroed
+		return 0, wire.RecordZeroed
 	}
-	return 0, recordCorrupt
+	return 0, wire.RecordCorrupt
 }
 
 // hasBlankPiece reports whether a write did not reach the end of its part of some sector.

@@ -100,32 +100,10 @@ func (l Layout) Seats(kernel int) []int {
 	return seats
 }
 
-// A Raft id is random but for its low bits, which are its seat, and its holder (memo.go). A Raft term has the epoch in its
-// high bits, so that Raft's own order on (term, index) is the order on (epoch, term, index).
-const (
-	seatBits   = 3
-	epochShift = 32
-	firstEpoch = 1
-)
+// A Raft id is random but for its low bits, which are its seat, and its holder (memo.go).
+const seatBits = 3
 
 func seatOf(id uint64) int { return int(id & (1<<seatBits - 1)) }
 
 // firstID is the id of a seat's very first process.
 func firstID(seat int) uint64 { return 1<<seatBits | uint64(seat) }
-
-func epochOf(term uint64) uint64 { return term >> epochShift }
-
-// foundingTerm is the term of an epoch's first leader, who is appointed and not elected.
-func foundingTerm(epoch uint64) uint64 { return epoch<<epochShift | 1 }
-
-// position names an entry of a log.
-type position struct{ term, index uint64 }
-
-func (p position) after(q position) bool {
-	return p.term > q.term || p.term == q.term && p.index > q.index
-}
-
-func (p *position) code(c *coder) {
-	c.uint(&p.term)
-	c.uint(&p.index)
-}

@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -60,7 +61,7 @@ type leader struct {
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
 	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, peak: base.weight}}
+	l := &leader{g: g, n: g.n, fed: base.Index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, peak: base.weight}}
 	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
@@ -73,10 +74,10 @@ func newLeader(g *group) *leader {
 	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
 	if g.seat != 0 {
 		l.reason, l.tookOverAt = g.reasonForTakeover(), g.n.now
-		g.logf("taken over in term %d.%d: %s", epochOf(l.term), uint32(l.term), l.reason)
+		g.logf("taken over in term %d.%d: %s", wire.EpochOf(l.term), uint32(l.term), l.reason)
 	} else if l.windows.inherited {
 		l.tookOverAt = g.n.now
-		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
+		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, wire.EpochOf(l.term), uint32(l.term))
 	}
 	return l
 }
@@ -143,19 +144,19 @@ func (l *leader) step() {
 }
 
 // inFlight reports whether the last window has yet to commit.
-func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
+func (l *leader) inFlight() bool { return l.committed() < l.windows.last.Index }
 
 // committed is how far the log may be executed.
 func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 
 // blocked reports whether the next window must wait for a commit.
 func (l *leader) blocked() bool {
-	return l.inFlight() && (l.ahead.last != l.windows.last.index || len(l.windows.flying) >= mostInFlight)
+	return l.inFlight() && (l.ahead.last != l.windows.last.Index || len(l.windows.flying) >= mostInFlight)
 }
 
 // caughtUp reports whether the last window has committed, and the engine has begun it.
 func (l *leader) caughtUp() bool {
-	return l.windows.begun(&l.progress) && l.fed >= l.windows.last.index
+	return l.windows.begun(&l.progress) && l.fed >= l.windows.last.Index
 }
 
 func (l *leader) startEngine() {
@@ -249,7 +250,7 @@ func (l *leader) take(w *Window) []machine.Input {
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputAttach:
-			l.sessions.attach(in.number, epochOf(w.Term))
+			l.sessions.attach(in.number, wire.EpochOf(w.Term))
 		case inputDetach:
 			if c := l.post.link(in.from); c != nil {
 				l.sessions.detach(c)
@@ -398,12 +399,12 @@ func (l *leader) propose() {
 		w.Cut = l.engine.cut(max(minSlice, room))
 	}
 	g.leisure = early && n.cfg.FarApart
-	n.buf = encode(n.buf, w)
+	n.buf = wire.Encode(n.buf, w)
 	data := bytes.Clone(n.buf)
-	n.buf = reuse(n.buf)
+	n.buf = wire.Reuse(n.buf)
 	g.propose(data)
 	if early {
-		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
+		l.ahead.run(l.engine, windowOf(wire.NewEntry(w.Term, w.Index, pb.EntryNormal, data)))
 	}
 	clear(w.inputs)
 	if withMail {

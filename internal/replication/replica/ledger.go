@@ -1,6 +1,9 @@
 package replica
 
-import "rookery/internal/machine"
+import (
+	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
+)
 
 // ledger is the leader's part of a checkpoint: the channels, as of the same window as the machine.
 type ledger struct {
@@ -18,20 +21,20 @@ type ledgerLine struct {
 	ofTaken, made digest
 }
 
-func (g *ledger) code(c *coder) {
-	c.uint(&g.commits)
-	c.uint(&g.takeovers)
-	c.uint(&g.issued)
-	c.string(&g.lastReason)
-	list(c, &g.lines, func(line *ledgerLine) {
-		number(c, &line.peer)
-		c.uint(&line.token)
-		c.uint(&line.epoch)
-		c.uint(&line.taken)
-		c.uint(&line.sent)
-		list(c, &line.queue, c.bytes)
-		number(c, &line.ofTaken)
-		number(c, &line.made)
+func (g *ledger) Code(c *wire.Coder) {
+	c.Uint(&g.commits)
+	c.Uint(&g.takeovers)
+	c.Uint(&g.issued)
+	c.String(&g.lastReason)
+	wire.List(c, &g.lines, func(line *ledgerLine) {
+		wire.Number(c, &line.peer)
+		c.Uint(&line.token)
+		c.Uint(&line.epoch)
+		c.Uint(&line.taken)
+		c.Uint(&line.sent)
+		wire.List(c, &line.queue, c.Bytes)
+		wire.Number(c, &line.ofTaken)
+		wire.Number(c, &line.made)
 	})
 }
 

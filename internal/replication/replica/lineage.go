@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"rookery/internal/replication/wire"
 )
 
 // A chip that is put back whole to a backup uses the same epochs and indexes again. A disk of the history that was given up is then no
@@ -33,11 +35,11 @@ const doubtForked = "from the other of two histories"
 
 var errForked = errors.New("the disk is " + doubtForked)
 
-func (l *lineage) code(c *coder) {
-	list(c, (*[]founding)(l), func(f *founding) {
-		c.uint(&f.epoch)
-		c.uint(&f.round)
-		c.uint(&f.start)
+func (l *lineage) Code(c *wire.Coder) {
+	wire.List(c, (*[]founding)(l), func(f *founding) {
+		c.Uint(&f.epoch)
+		c.Uint(&f.round)
+		c.Uint(&f.start)
 	})
 }
 
@@ -51,9 +53,9 @@ func (l lineage) lacks(other lineage) bool {
 
 // disowns reports whether a store has anything that would pass for committed, and is no part of l's history.
 func (l lineage) disowns(s *store) bool {
-	base := s.log.base.position
+	base := s.log.base.Position
 	return l.lacks(s.lineage) || slices.ContainsFunc(l, func(f founding) bool {
-		return f.start != 0 && f.epoch > epochOf(base.term) && f.start <= base.index
+		return f.start != 0 && f.epoch > wire.EpochOf(base.Term) && f.start <= base.Index
 	})
 }
 

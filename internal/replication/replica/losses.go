@@ -37,7 +37,7 @@ func (v *verdict) input() input {
 }
 
 func verdictsIn(log *log) (all []verdict) {
-	for _, e := range log.since(log.base.index) {
+	for _, e := range log.since(log.base.Index) {
 		if !isWindow(e) {
 			continue
 		}
@@ -84,7 +84,7 @@ func (r *reads) add(logged []verdict) {
 
 // canRead is the engine's machine.Check.
 func (e *Engine) canRead(file [32]byte) bool {
-	r, this := &e.reads, read{e.window.index, file}
+	r, this := &e.reads, read{e.window.Index, file}
 	switch {
 	case r.lost[this]:
 		return false

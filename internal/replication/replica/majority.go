@@ -1,6 +1,9 @@
 package replica
 
-import "rookery/internal/failpoint"
+import (
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
+)
 
 // A leader proposes windows only while its instance has lately heard from more than half of the
 // kernels' own instances. On a small chip Raft sees to that. On a large one, if each busy instance pinged all
@@ -27,9 +30,9 @@ const (
 // roll is a question or an answer. Both times are on the clock of the one who asked.
 type roll struct{ echo, stamp int64 }
 
-func (r *roll) code(c *coder) {
-	number(c, &r.echo)
-	number(c, &r.stamp)
+func (r *roll) Code(c *wire.Coder) {
+	wire.Number(c, &r.echo)
+	wire.Number(c, &r.stamp)
 }
 
 type majority struct {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // An old copy of a disk cannot be told from a good one by what is on it. So each seat also notes how far its disk has got in a Memo, which
@@ -79,17 +80,17 @@ type mark struct {
 	since int // of the tenure
 	// The disk has been given at least this fence and this entry, and the lineage whose rounds have this sum.
 	fence, rounds uint64
-	reach         position
+	reach         wire.Position
 	holders       [maxSeats]holder
 }
 
-func (m *mark) code(c *coder) {
-	number(c, &m.since)
-	c.uint(&m.fence)
-	c.uint(&m.rounds)
-	m.reach.code(c)
+func (m *mark) Code(c *wire.Coder) {
+	wire.Number(c, &m.since)
+	c.Uint(&m.fence)
+	c.Uint(&m.rounds)
+	m.reach.Code(c)
 	for seat := range m.holders {
-		number(c, &m.holders[seat])
+		wire.Number(c, &m.holders[seat])
 	}
 }
 
@@ -112,8 +113,8 @@ func (g *group) openMark(begins bool) {
 		s.mark.holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
 	}
 	var old mark
-	_, state := readRecord(s.slot, &old)
-	switch whole := state == recordWhole; {
+	_, state := wire.ReadRecord(s.slot, &old)
+	switch whole := state == wire.RecordWhole; {
 	case begins && (whole && old.since < t.since || allZero(s.slot)):
 		for seat := range g.seats {
 			if other := g.n.cfg.Layout.tenure(g.kernel, seat); other.since <= t.since {
@@ -121,7 +122,7 @@ func (g *group) openMark(begins bool) {
 			}
 		}
 	case whole && s.doubt == "" && old.since == t.since && old.fence <= s.fence && old.rounds == s.mark.rounds &&
-		(!old.reach.after(s.mark.reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
+		(!old.reach.After(s.mark.reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
 		s.mark.holders = old.holders
 	}
 	s.publishMark()
@@ -132,7 +133,7 @@ func (s *store) markWrite(r *logRecord) {
 	if r.kind != recordEntries {
 		s.mark.fence, s.mark.rounds = s.fence, s.lineage.sumOfRounds()
 	}
-	if s.label.reach.after(s.mark.reach) {
+	if s.label.reach.After(s.mark.reach) {
 		s.mark.reach = s.label.reach
 	}
 	s.publishMark()
@@ -146,7 +147,7 @@ func (s *store) publishMark() {
 			j.unmarked = append(j.unmarked, s)
 		}
 	} else if s.slot != nil {
-		s.labelBuf = appendRecord(s.labelBuf[:0], &s.mark)
+		s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.mark)
 		copy(s.slot, s.labelBuf)
 	}
 }
@@ -177,7 +178,7 @@ func (g *group) takeNames() {
 	for _, id := range g.members.voters {
 		g.store.mark.holders[seatOf(id)] = holderOf(id)
 	}
-	g.noteSwaps(log.since(max(log.base.index, g.members.index)))
+	g.noteSwaps(log.since(max(log.base.Index, g.members.index)))
 	g.store.publishMark()
 }
 

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"rookery/internal/replication/wire"
 )
 
 // frameKind is the first byte of a frame. A kernel's number follows, and then the body. Between instances the number
@@ -49,12 +51,12 @@ const (
 	frameTellRoom      // tellRoom
 )
 
-func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
+func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {
 	buf = binary.AppendUvarint(append(buf, byte(kind)), uint64(kernel))
 	if body == nil {
 		return buf
 	}
-	return encode(buf, body)
+	return wire.Encode(buf, body)
 }
 
 // address is what stands for a kernel in a frame to another instance. The kernels of each version are numbered on from
@@ -172,12 +174,12 @@ func (n *Node) group(kernel int) *group {
 	return g
 }
 
-func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
+func (n *Node) send(to int, kind frameKind, kernel int, body wire.Coded) {
 	n.sendAt(n.cfg.FarApart && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
 }
 
 // sendAt is send, at leisure if so.
-func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body coded) {
+func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body wire.Coded) {
 	var manner Lane
 	if leisure {
 		manner = AtLeisure
@@ -191,7 +193,7 @@ func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body cod
 	default:
 		n.transmit(to, Urgent|manner, n.buf)
 	}
-	n.buf = reuse(n.buf)
+	n.buf = wire.Reuse(n.buf)
 }
 
 // Receive takes a frame from another instance. The frame is valid only during the call.
@@ -209,11 +211,11 @@ func (n *Node) receive(from int, frame []byte) {
 	}
 	switch kind {
 	case frameBatch:
-		if decode(body, &n.batchIn) {
+		if wire.Decode(body, &n.batchIn) {
 			n.onBatch(from, kernel, &n.batchIn)
 		}
 	case frameEscorted:
-		if e := (escorted{batch: &n.batchIn}); decode(body, &e) && n.cfg.Layout.Exists(e.from) {
+		if e := (escorted{batch: &n.batchIn}); wire.Decode(body, &e) && n.cfg.Layout.Exists(e.from) {
 			n.onBatch(e.from, kernel, e.batch)
 		}
 	case frameToClient:
@@ -244,9 +246,9 @@ func (n *Node) receive(from int, frame []byte) {
 // handle gives f the message in body, unless it is malformed.
 func handle[T any, P interface {
 	*T
-	coded
+	wire.Coded
 }](body []byte, f func(P)) {
-	if m := P(new(T)); decode(body, m) {
+	if m := P(new(T)); wire.Decode(body, m) {
 		f(m)
 	}
 }

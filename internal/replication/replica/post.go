@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -75,7 +76,7 @@ type claim struct {
 // elsewhere tells a kernel that its batch reached an instance that does not lead the receiver.
 type elsewhere struct{ sender int }
 
-func (e *elsewhere) code(c *coder) { number(c, &e.sender) }
+func (e *elsewhere) Code(c *wire.Coder) { wire.Number(c, &e.sender) }
 
 func (p *post) addLink(peer machine.Peer) *link {
 	c := &link{channel: channel{peer: peer, retryAt: never}, ackAt: never}

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/replication/wire"
 )
 
 // raftMessage is a pb.Message on the wire.
@@ -52,38 +54,14 @@ func (r *inbound) forRaft() *pb.Message {
 	return m
 }
 
-func (r *raftMessage) code(c *coder) {
-	number(c, &r.kind)
+func (r *raftMessage) Code(c *wire.Coder) {
+	wire.Number(c, &r.kind)
 	for _, v := range [...]*uint64{&r.to, &r.from, &r.term, &r.logTerm, &r.index, &r.commit, &r.hint} {
-		c.uint(v)
+		c.Uint(v)
 	}
-	c.bool(&r.reject)
-	c.bytes(&r.context)
-	codeEntries(c, &r.entries)
-}
-
-// codeEntries copies what it reads, since entries outlive the buffer.
-func codeEntries(c *coder, entries *[]*pb.Entry) {
-	list(c, entries, func(e **pb.Entry) {
-		term, index, kind, data := (*e).GetTerm(), (*e).GetIndex(), (*e).GetType(), (*e).GetData()
-		c.uint(&term)
-		c.uint(&index)
-		number(c, &kind)
-		c.bytes(&data)
-		if c.reading {
-			*e = newEntry(term, index, kind, bytes.Clone(data))
-		}
-	})
-}
-
-func newEntry(term, index uint64, kind pb.EntryType, data []byte) *pb.Entry {
-	e := &struct {
-		pb.Entry
-		term, index uint64
-		kind        pb.EntryType
-	}{term: term, index: index, kind: kind}
-	e.Term, e.Index, e.Type, e.Data = &e.term, &e.index, &e.kind, data
-	return &e.Entry
+	c.Bool(&r.reject)
+	c.Bytes(&r.context)
+	wire.CodeEntries(c, &r.entries)
 }
 
 // members is a group's Raft configuration, as of the entry at index. It is never stored: a process
@@ -94,11 +72,11 @@ type members struct {
 	voters, outgoing, learners []uint64
 }
 
-func (m *members) code(c *coder) {
-	c.uint(&m.index)
-	list(c, &m.voters, c.uint)
-	list(c, &m.outgoing, c.uint)
-	list(c, &m.learners, c.uint)
+func (m *members) Code(c *wire.Coder) {
+	c.Uint(&m.index)
+	wire.List(c, &m.voters, c.Uint)
+	wire.List(c, &m.outgoing, c.Uint)
+	wire.List(c, &m.learners, c.Uint)
 }
 
 func (m *members) confState() *pb.ConfState {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // Recovery starts a new epoch for a group whose live processes are no quorum. It needs every seat but those
@@ -57,14 +58,14 @@ type order struct {
 	lineage lineage  // passLead
 }
 
-func (o *order) code(c *coder) {
-	c.uint(&o.round)
-	number(c, &o.pass)
-	c.uint(&o.epoch)
-	c.string(&o.refusal)
-	c.uint(&o.winner)
-	list(c, &o.ids, c.uint)
-	o.lineage.code(c)
+func (o *order) Code(c *wire.Coder) {
+	c.Uint(&o.round)
+	wire.Number(c, &o.pass)
+	c.Uint(&o.epoch)
+	c.String(&o.refusal)
+	c.Uint(&o.winner)
+	wire.List(c, &o.ids, c.Uint)
+	o.lineage.Code(c)
 }
 
 // expects reports whether a process has the holder whom the seats have noted as they were fenced.
@@ -183,7 +184,7 @@ func (g *group) endPass() {
 			return
 		}
 		for _, r := range rd.reports {
-			o.epoch = max(o.epoch, r.fence+1, firstEpoch+1)
+			o.epoch = max(o.epoch, r.fence+1, wire.FirstEpoch+1)
 			if r.doubt != doubtAbsent {
 				o.ids = append(o.ids, r.id)
 			}
@@ -196,11 +197,11 @@ func (g *group) endPass() {
 			if failpoint.On(failpoint.IgnoreLineage) {
 				break
 			}
-			r.last, r.lineage, r.doubt = position{}, nil, doubtForked
+			r.last, r.lineage, r.doubt = wire.Position{}, nil, doubtForked
 		}
 		best := rd.reports[g.seat]
 		for _, r := range rd.reports {
-			if r.last.after(best.last) && !failpoint.On(failpoint.RecoverFromFirstLog) {
+			if r.last.After(best.last) && !failpoint.On(failpoint.RecoverFromFirstLog) {
 				best = r
 			}
 		}
@@ -213,7 +214,7 @@ func (g *group) endPass() {
 		for _, r := range rd.reports {
 			o.ids = append(o.ids, r.id)
 		}
-		o.winner, o.lineage = best.id, nextLineage(rd.reports, founding{o.epoch, o.round, best.last.index + 1})
+		o.winner, o.lineage = best.id, nextLineage(rd.reports, founding{o.epoch, o.round, best.last.Index + 1})
 	}
 	o.pass++
 	g.startPass(o)
@@ -249,16 +250,16 @@ func (g *group) needsRecovery() bool {
 
 // mayLack reports whether the log that ends at best may lack a committed entry that r's seat acknowledged.
 // It cannot if it is at least as far as that seat ever was: this is the test by which Raft grants a vote.
-func (r *report) mayLack(best position) bool {
+func (r *report) mayLack(best wire.Position) bool {
 	if r.doubt == doubtZeroed {
-		return r.reach.after(best)
+		return r.reach.After(best)
 	}
 	return r.doubt != ""
 }
 
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
 // majority of the disks, so it is still on a good one unless a majority is bad.
-func (g *group) refusal(best position) string {
+func (g *group) refusal(best wire.Position) string {
 	var bad []string
 	for seat, r := range g.round.reports {
 		if r.mayLack(best) {

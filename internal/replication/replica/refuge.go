@@ -2,6 +2,8 @@ package replica
 
 import (
 	"slices"
+
+	"rookery/internal/replication/wire"
 )
 
 // A leader whose own disk cannot hold its checkpoint asks the seats on other hosts whether theirs could, and gives the kernel to one that says so.
@@ -32,10 +34,10 @@ type askRoom struct {
 	files    int64
 }
 
-func (a *askRoom) code(c *coder) {
-	number(c, &a.bytes)
-	c.bool(&a.forFiles)
-	number(c, &a.files)
+func (a *askRoom) Code(c *wire.Coder) {
+	wire.Number(c, &a.bytes)
+	c.Bool(&a.forFiles)
+	wire.Number(c, &a.files)
 }
 
 // tellRoom says whether a seat could run the kernel and save that, and whether it has given the kernel up since it last had the room.
@@ -45,10 +47,10 @@ type tellRoom struct {
 	free int64
 }
 
-func (r *tellRoom) code(c *coder) {
-	c.bool(&r.fits)
-	c.bool(&r.gaveUp)
-	number(c, &r.free)
+func (r *tellRoom) Code(c *wire.Coder) {
+	c.Bool(&r.fits)
+	c.Bool(&r.gaveUp)
+	wire.Number(c, &r.free)
 }
 
 // retreat is what a seat remembers of giving its kernel up.
@@ -136,7 +138,7 @@ func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 		return
 	}
 	roomy = slices.DeleteFunc(roomy, func(b *backup) bool {
-		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.index
+		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.Index
 	})
 	if len(roomy) > 0 {
 		to := roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]

@@ -7,6 +7,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"rookery/internal/replication/wire"
 )
 
 // What can be known to be wrong with a disk. An old copy cannot be told from a good one.
@@ -22,7 +24,7 @@ const (
 
 // newStore makes the store of a seat that can have lost nothing.
 func newStore(cfg *Config, prefix string) *store {
-	s := &store{disk: cfg.Disk, prefix: prefix, chip: cfg.Chip, standing: standing{fence: firstEpoch, boot: cfg.Boot}}
+	s := &store{disk: cfg.Disk, prefix: prefix, chip: cfg.Chip, standing: standing{fence: wire.FirstEpoch, boot: cfg.Boot}}
 	s.log = s.create(emptyLog(checkpoint{}))
 	return s
 }
@@ -59,8 +61,8 @@ type reading struct {
 	// log is as much as can be trusted, or nil if it has no head or no checkpoint.
 	log *log
 	standing
-	reach  position // of its last label
-	spoilt bool     // there may be more in it than that
+	reach  wire.Position // of its last label
+	spoilt bool          // there may be more in it than that
 }
 
 // readBest returns the most advanced log that is whole, and sets the standing from all of them.
@@ -95,10 +97,10 @@ func (s *store) readBest(boot string) *log {
 			s.kept = append(s.kept, r.name)
 		}
 		s.fence, s.doubt = max(s.fence, r.fence), graver(s.doubt, r.doubt)
-		if r.reach.after(s.reach) {
+		if r.reach.After(s.reach) {
 			s.reach = r.reach
 		}
-		if r.log != nil && (best == nil || r.log.last().after(best.last())) {
+		if r.log != nil && (best == nil || r.log.last().After(best.last())) {
 			best, s.lineage = r.log, r.lineage
 		}
 	}
@@ -152,12 +154,12 @@ func parseLog(data []byte, chip string) (got reading) {
 		var r logRecord
 		next, state := readLabelled(data, offset, &b, &r)
 		switch {
-		case state == recordTorn:
+		case state == wire.RecordTorn:
 			return got
-		case state == recordZeroed && got.log != nil:
+		case state == wire.RecordZeroed && got.log != nil:
 			got.fence, got.doubt, got.reach, got.spoilt = b.fence, graver(got.doubt, doubtZeroed), b.reach, true
 			return got
-		case state != recordWhole || !r.follows(got.log):
+		case state != wire.RecordWhole || !r.follows(got.log):
 			got.doubt, got.spoilt = doubtCorrupt, true
 			return got
 		case r.kind == recordHead && r.chip != chip:
@@ -191,7 +193,7 @@ func (r *logRecord) follows(l *log) bool {
 		return l != nil
 	}
 	first := r.entries[0].GetIndex()
-	return first > l.before.index && first <= l.lastIndex()+1
+	return first > l.before.Index && first <= l.lastIndex()+1
 }
 
 func readFile(disk Disk, name string) ([]byte, error) {

@@ -111,7 +111,7 @@ func (g *group) reseat(old Layout) {
 		}
 	}
 	if g.lead != nil && l.Planning() {
-		g.lead.tracker.changing = g.store.log.last().index + 1 // see covers
+		g.lead.tracker.changing = g.store.log.last().Index + 1 // see covers
 		g.propose(nil)
 	}
 }

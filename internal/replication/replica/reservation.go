@@ -85,7 +85,7 @@ func (t *tracker) owedHere() (bytes, awaited int64) {
 		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
 		case b.lost || b.checkpoint == 0:
 			bytes, awaited = bytes+size, size
-		case b.checkpoint < t.g.store.log.base.index:
+		case b.checkpoint < t.g.store.log.base.Index:
 			bytes, awaited = bytes+max(0, size-b.chainSize), size
 		}
 	}

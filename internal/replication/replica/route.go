@@ -1,6 +1,9 @@
 package replica
 
-import "rookery/internal/machine"
+import (
+	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
+)
 
 // A batch is addressed to a kernel, and reaches an instance that may or may not lead it.
 
@@ -47,7 +50,7 @@ func (n *Node) onNotHere(from, kernel int, e *elsewhere) {
 // otherwise each send to the lost instance first, and wait to find that it does not answer.
 type moved struct{ term uint64 }
 
-func (m *moved) code(c *coder) { c.uint(&m.term) }
+func (m *moved) Code(c *wire.Coder) { c.Uint(&m.term) }
 
 func (n *Node) announceMove(kernel int, term uint64) {
 	for instance := range n.cfg.Layout.Instances() {

@@ -115,7 +115,7 @@ func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 			left.trouble = errDamagedLog
 		}
 		// The empty log of a new kernel has no doubt, unlike one that has taken the place of a lost one.
-		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && doubt == "" {
+		if s.log.last().Index > 0 || prefix == storePrefix(int(kernel)) && doubt == "" {
 			stores[kernel] = append(stores[kernel], left)
 		}
 	}
@@ -134,11 +134,11 @@ func (s *store) ownDoubt() string {
 func revive(cfg Config, kernel int, stores []leftLog) (_ *leader, trouble error) {
 	slices.SortStableFunc(stores, func(a, b leftLog) int {
 		p, q := a.log.last(), b.log.last()
-		return cmp.Or(cmp.Compare(q.term, p.term), cmp.Compare(q.index, p.index))
+		return cmp.Or(cmp.Compare(q.Term, p.Term), cmp.Compare(q.Index, p.Index))
 	})
 	for _, s := range stores {
 		vouches := func(other leftLog) bool { return other.trouble == nil && other.log.last() == s.log.last() }
-		ends := []replayEnd{wholeLog, {}, {window: s.log.base.index}}
+		ends := []replayEnd{wholeLog, {}, {window: s.log.base.Index}}
 		for i := range ends {
 			l, err := replayStore(cfg, kernel, s.store, ends[i])
 			if err == nil {

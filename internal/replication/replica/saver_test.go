@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"rookery/internal/replication/wire"
 )
 
 // A compiler dirties 400 MB between checkpoints. A backup that copies them at 10 MB/s must get the time for that, but not for ever.
@@ -15,7 +17,7 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 		due            bool
 	}{{3 * second, 0, newest, true}, {10 * second, 0, lagging, false}, {10 * second, 2 * silence, lagging, true}, {60 * second, 0, lagging, true}} {
 		n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2800 * time.Millisecond, MaxLog: 4 << 20}}
-		v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, newest}})}}
+		v := saver{n: n, store: &store{log: emptyLog(checkpoint{Position: wire.Position{Term: 1, Index: newest}})}}
 		backups := tracker{g: &group{store: v.store}, n: n, backups: []*backup{{seat: 1, checkpoint: c.checkpoint, pulledAt: n.now - c.silent}}}
 		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, backups.copying); due != c.due {
 			t.Errorf("after %v, with a backup at checkpoint %d that has been silent for %v, a checkpoint is due: %t",
@@ -26,7 +28,7 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 
 func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
 	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20}}
-	v := saver{n: n, store: &store{log: emptyLog(checkpoint{position: position{1, 10}})}, size: 1 << 30}
+	v := saver{n: n, store: &store{log: emptyLog(checkpoint{Position: wire.Position{Term: 1, Index: 10}})}, size: 1 << 30}
 	if !v.due(&progress{spent: second, worked: second, unsaved: 1 << 20}, func() bool { return true }) {
 		t.Error("a compiler has ended, and no checkpoint is due")
 	}
@@ -36,7 +38,7 @@ func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
 func TestALogDoesNotGrowWithItsHeap(t *testing.T) {
 	const heap, long = 512 << 20, 64 << 20
 	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20, LogRoom: 4 << 20}}
-	s := &store{log: emptyLog(checkpoint{position: position{1, 10}})}
+	s := &store{log: emptyLog(checkpoint{Position: wire.Position{Term: 1, Index: 10}})}
 	v := saver{n: n, store: s, logged: long, orderedAt: n.now - second, took: second}
 	p := &progress{unsaved: heap}
 	p.hints.Size = heap

@@ -183,7 +183,7 @@ func (g *group) stepRot() {
 	if g.lead != nil {
 		g.lead.saver.leave(base.chain)
 	} else if g.leaderID != 0 {
-		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.index, damaged: base.chain})
+		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.Index, damaged: base.chain})
 	}
 }
 
@@ -191,7 +191,7 @@ func (l *leader) onRotten(seat int, h *held) {
 	b, base := l.tracker.backup(seat), &l.g.store.log.base
 	switch {
 	case b.id != h.id:
-	case base.chain != h.damaged && base.index > h.index:
+	case base.chain != h.damaged && base.Index > h.index:
 		l.tracker.offer(b) // though it may have been spared
 	default:
 		l.saver.leave(h.damaged)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/replication/wire"
 )
 
 // Checkpoints travel beside Raft. The leader offers its newest to the backups (but see successor.go), and a backup pulls
@@ -22,12 +24,12 @@ type offer struct {
 	members        members
 }
 
-func (o *offer) code(c *coder) {
-	c.uint(&o.to)
-	c.uint(&o.from)
-	c.uint(&o.term)
-	o.checkpoint.code(c)
-	o.members.code(c)
+func (o *offer) Code(c *wire.Coder) {
+	c.Uint(&o.to)
+	c.Uint(&o.from)
+	c.Uint(&o.term)
+	o.checkpoint.Code(c)
+	o.members.Code(c)
 }
 
 // chunk is the bytes of a chain from at up to end.
@@ -37,25 +39,25 @@ type chunk struct {
 	data    []byte
 }
 
-func (k *chunk) code(c *coder) {
-	c.uint(&k.chain)
-	number(c, &k.at)
-	number(c, &k.end)
-	c.rest(&k.data)
+func (k *chunk) Code(c *wire.Coder) {
+	c.Uint(&k.chain)
+	wire.Number(c, &k.at)
+	wire.Number(c, &k.end)
+	c.Rest(&k.data)
 }
 
 // held says which checkpoint a backup has, or that a chain failed its checksum.
 type held struct{ id, index, damaged uint64 }
 
-func (h *held) code(c *coder) {
-	c.uint(&h.id)
-	c.uint(&h.index)
-	c.uint(&h.damaged)
+func (h *held) Code(c *wire.Coder) {
+	c.Uint(&h.id)
+	c.Uint(&h.index)
+	c.Uint(&h.damaged)
 }
 
 func (t *tracker) offer(b *backup) {
 	g := t.g
-	if base := g.store.log.base; b.checkpoint < base.index || b.match < base.index {
+	if base := g.store.log.base; b.checkpoint < base.Index || b.match < base.Index {
 		g.send(b.seat, frameOffer, &offer{b.id, g.id, t.term, base, g.members})
 	}
 }
@@ -63,7 +65,7 @@ func (t *tracker) offer(b *backup) {
 // passOver tells a backup that others have been offered the checkpoint at index.
 type passOver struct{ index uint64 }
 
-func (p *passOver) code(c *coder) { c.uint(&p.index) }
+func (p *passOver) Code(c *wire.Coder) { c.Uint(&p.index) }
 
 // offerAll tells every backup of a new checkpoint.
 func (t *tracker) offerAll(transient bool) {
@@ -72,7 +74,7 @@ func (t *tracker) offerAll(transient bool) {
 		t.release(b)
 		b.passedOver = t.spares(b)
 		if b.passedOver {
-			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.index})
+			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.Index})
 		} else {
 			t.offer(b)
 		}
@@ -98,7 +100,7 @@ func (l *leader) onPull(seat int, k *chunk) {
 	n := l.n
 	head := appendFrame(n.buf, frameChunk, n.address(l.g.kernel), k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
-	n.buf = reuse(frame)
+	n.buf = wire.Reuse(frame)
 	err := readFull(f, frame[len(head):], k.at)
 	if errors.Is(err, errDamaged) {
 		l.replaceDamaged(l.tracker.backup(seat))
@@ -117,7 +119,7 @@ func (l *leader) onHeld(seat int, h *held) {
 	if h.index > b.checkpoint {
 		b.checkpoint, b.hunger = h.index, hunger{}
 	}
-	if b.checkpoint >= l.g.store.log.base.index {
+	if b.checkpoint >= l.g.store.log.base.Index {
 		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
 	}
 	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && !l.savesUnaided() {
@@ -140,7 +142,7 @@ func (l *leader) replaceDamaged(b *backup) {
 			return id == g.id
 		}
 		other := l.tracker.backup(seatOf(id))
-		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.index)
+		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.Index)
 	}
 	if l.savesUnaided() || g.members.quorum(mayAcknowledge) {
 		return
@@ -199,12 +201,12 @@ func (g *group) onOffer(o *offer) {
 		return
 	}
 	f, s, wanted := &g.fetch, g.store, &o.checkpoint
-	if wanted.index <= s.log.base.index {
+	if wanted.Index <= s.log.base.Index {
 		g.confirm(o)
 		return
 	}
 	if s.isShutOutOf(wanted.chain) {
-		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.index, damaged: wanted.chain}) // which asks for another
+		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.Index, damaged: wanted.chain}) // which asks for another
 		return
 	}
 	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
@@ -227,7 +229,7 @@ func (g *group) onOffer(o *offer) {
 		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
 	}
 	f.offer = o
-	if g.pull(); f.size == wanted.size && s.log.holds(wanted.position) {
+	if g.pull(); f.size == wanted.size && s.log.holds(wanted.Position) {
 		g.confirm(o)
 	}
 }
@@ -253,7 +255,7 @@ func (g *group) reserveFetch() {
 	var err error
 	f.occupied, err = f.file.Size()
 	must(err)
-	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.position), f.pulledAt) {
+	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
 		f.retryAt = f.room.retryAt()
@@ -290,7 +292,7 @@ func (g *group) onChunk(k *chunk) {
 		return
 	}
 	must(err)
-	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), checksum(f.sum, k.data), g.n.now
+	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), wire.Checksum(f.sum, k.data), g.n.now
 	whole := f.size == o.checkpoint.size
 	f.syncing = nil
 	if whole && f.sum != o.checkpoint.sum {
@@ -340,8 +342,8 @@ func (g *group) stepFetch() {
 	if !g.fetch.syncing.isDone() {
 		return
 	}
-	continues := s.log.holds(k.position)
-	if continues && g.commit < k.index {
+	continues := s.log.holds(k.Position)
+	if continues && g.commit < k.Index {
 		return // Raft must first hear that the entries it covers are committed
 	}
 	g.shyFor = 0
@@ -366,9 +368,9 @@ func (g *group) stepFetch() {
 // confirm tells the leader, and its Raft, that all up to the checkpoint on offer is here.
 func (g *group) confirm(o *offer) {
 	seat := seatOf(o.from)
-	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.index})
-	if o.term == g.term && o.checkpoint.index > 0 {
-		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.index})
+	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.Index})
+	if o.term == g.term && o.checkpoint.Index > 0 {
+		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.Index})
 	}
 }
 

@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/replication/wire"
+
 // A leader sees only its own host's disk. A backup elsewhere may have no room for its checkpoints, and then keeps an old one and a log that
 // grows. While the other seats are a majority, that is one disk that is behind. Otherwise the machine is told what its own host would tell it.
 
@@ -8,7 +10,7 @@ type starvation struct {
 	cramped bool // its log is about to fill the disk
 }
 
-func (s *starvation) code(c *coder) { c.bool(&s.cramped) }
+func (s *starvation) Code(c *wire.Coder) { c.Bool(&s.cramped) }
 
 // hunger is what a leader has heard of that, since the backup last took a checkpoint.
 type hunger struct {
@@ -42,7 +44,7 @@ type famine struct {
 func (t *tracker) famine() famine {
 	var hungry, cramped int
 	for _, b := range t.backups {
-		if h := &b.hunger; b.checkpoint < t.g.store.log.base.index && t.n.now < h.heardAt+roomWatch && h.heardAt > h.since+roomGrace {
+		if h := &b.hunger; b.checkpoint < t.g.store.log.base.Index && t.n.now < h.heardAt+roomWatch && h.heardAt > h.since+roomGrace {
 			if hungry++; h.cramped {
 				cramped++
 			}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // The states of an instance.
@@ -75,7 +76,7 @@ func (n *Node) Status() Status {
 
 func (l *leader) status() KernelStatus {
 	s := KernelStatus{
-		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
+		ID: l.g.kernel, State: Running, Epoch: wire.EpochOf(l.term), Term: uint64(uint32(l.term)),
 		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, LastTakeover: l.lastReason, Lead: l.n.leadOf(l.progress.clock),
 	}
 	switch s.Wait = l.wait(); {

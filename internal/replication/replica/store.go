@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // store is what one seat has on disk: files named "k3.log.GENERATION" and "k3.chain.ID".
@@ -21,7 +22,7 @@ type store struct {
 	chip   string // Config.Chip
 	standing
 	// reach bounds what the seat has acknowledged, while its doubt is doubtZeroed. Labels keep it.
-	reach position
+	reach wire.Position
 	log   *log
 	// old is the log that this seat had before it joined its group. It is kept until log is ahead.
 	old *log
@@ -77,20 +78,20 @@ const (
 	recordEntries
 )
 
-func (r *logRecord) code(c *coder) {
-	number(c, &r.kind)
+func (r *logRecord) Code(c *wire.Coder) {
+	wire.Number(c, &r.kind)
 	if r.kind != recordEntries {
-		c.uint(&r.standing.fence)
-		c.string(&r.standing.doubt)
-		c.string(&r.standing.boot)
-		r.standing.lineage.code(c)
+		c.Uint(&r.standing.fence)
+		c.String(&r.standing.doubt)
+		c.String(&r.standing.boot)
+		r.standing.lineage.Code(c)
 	}
 	if r.kind == recordHead {
-		c.string(&r.chip)
-		r.base.code(c)
+		c.String(&r.chip)
+		r.base.Code(c)
 	}
 	if r.kind != recordStanding {
-		codeEntries(c, &r.entries)
+		wire.CodeEntries(c, &r.entries)
 	}
 }
 
@@ -115,26 +116,18 @@ func (s *store) write(l *log, r *logRecord) {
 	if s.syncs() && !journalled && !failpoint.On(failpoint.AppendWithoutBlanks) {
 		l.blanks.written = max(l.blanks.written, l.size)
 		must(l.blanks.overwrite(l.file, data, at))
-		l.sum = checksum(l.sum, blankSector[l.size%sectorSize:][:at-l.size])
+		l.sum = wire.Checksum(l.sum, blankSector[l.size%sectorSize:][:at-l.size])
 	} else {
 		data, at = slices.Insert(data, 0, make([]byte, at-l.size)...), l.size
 		_, err := l.file.WriteAt(data, at)
 		must(err)
 	}
-	l.size, l.sum = at+int64(len(data)), checksum(l.sum, data)
+	l.size, l.sum = at+int64(len(data)), wire.Checksum(l.sum, data)
 	if s.syncs() && !(failpoint.On(failpoint.AckUnsynced) && r.kind == recordEntries) {
 		must(l.file.Sync())
 		l.blanks.synced = l.blanks.written
 	}
 	s.markWrite(r)
-}
-
-// reuse returns a scratch buffer for next time, unless one large item has bloated it.
-func reuse(buf []byte) []byte {
-	if cap(buf) > 1<<20 {
-		return nil
-	}
-	return buf[:0]
 }
 
 // append returns when the entries may be acknowledged.
@@ -194,7 +187,7 @@ func (s *store) create(l *log) *log {
 	var err error
 	l.file, err = s.disk.Open(name)
 	must(err)
-	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.chip, base: l.base, entries: l.since(l.base.index)})
+	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.chip, base: l.base, entries: l.since(l.base.Index)})
 	if s.syncs() {
 		must(s.disk.Sync())
 	}
@@ -232,7 +225,7 @@ func (s *store) merge() {
 	if s.old == nil {
 		return
 	}
-	if s.old.last().after(s.log.last()) {
+	if s.old.last().After(s.log.last()) {
 		s.log, s.old = s.old, s.log
 	}
 	s.writeStanding()
@@ -245,7 +238,7 @@ func (s *store) merge() {
 // found room to write its log again. A learner has acknowledged nothing that counts, so what it has beside a further log goes too.
 func (s *store) shed(learner bool) (err error) {
 	defer catchDisk(&err)
-	if learner && s.old != nil && !s.log.last().after(s.old.last()) {
+	if learner && s.old != nil && !s.log.last().After(s.old.last()) {
 		s.log, s.old = s.old, nil
 	}
 	s.growing = 0

@@ -72,15 +72,15 @@ func (t *tracker) isWell(b *backup) bool {
 
 // owes reports that b lacks the checkpoint, and is to have it.
 func (t *tracker) owes(b *backup) bool {
-	return b.checkpoint < t.g.store.log.base.index && !t.spares(b)
+	return b.checkpoint < t.g.store.log.base.Index && !t.spares(b)
 }
 
 // isSpared reports that this seat knows that another has a later checkpoint.
-func (g *group) isSpared() bool { return g.passedOver > g.store.log.base.index }
+func (g *group) isSpared() bool { return g.passedOver > g.store.log.base.Index }
 
 // tellHeld lets a new leader know how much this seat would have to replay.
 func (g *group) tellHeld() {
-	if index := g.store.log.base.index; index > 0 && g.leaderID != 0 && seatOf(g.leaderID) != g.seat {
+	if index := g.store.log.base.Index; index > 0 && g.leaderID != 0 && seatOf(g.leaderID) != g.seat {
 		g.send(seatOf(g.leaderID), frameHeld, &held{id: g.id, index: index})
 	}
 }
@@ -88,7 +88,7 @@ func (g *group) tellHeld() {
 // yield is for a stand-in that has yet to replay its log, and so adds nothing to it.
 func (t *tracker) yield(p *progress) {
 	g, log := t.g, t.g.store.log
-	reached := max(p.begun, log.base.index)
+	reached := max(p.begun, log.base.Index)
 	var best *backup
 	for _, b := range t.backups {
 		ready := t.couldLead(b) && !t.n.ails(g.seats[b.seat])

@@ -121,7 +121,7 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 		b.match = max(b.match, m.index)
 		return
 	}
-	if m.hint < t.g.store.log.before.index {
+	if m.hint < t.g.store.log.before.Index {
 		t.offer(b)
 	}
 	t.scheduleChores() // the refusal may be a late one, which nothing else answers
@@ -279,7 +279,7 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		lacking := owed && t.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
 			t.heartbeat()
-			if !t.spares(b) || b.match < log.before.index {
+			if !t.spares(b) || b.match < log.before.Index {
 				t.offer(b)
 			}
 			if t.retries > 0 {
@@ -299,7 +299,7 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		if moving || b.noted != note.index && !halted {
 			t.scheduleChores()
 		}
-		if b.checkpoint < log.base.index && !owed {
+		if b.checkpoint < log.base.Index && !owed {
 			t.choresAt = min(t.choresAt, b.arrears.since+sparedFor)
 		}
 	}

@@ -26,7 +26,7 @@ func (l *leader) wait() (w Wait) {
 	w.Memory, w.Pool = l.cramped, l.progress.hints.Crowded
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
-		if l.commitOverdue() && b.match < l.windows.last.index {
+		if l.commitOverdue() && b.match < l.windows.last.Index {
 			w.Seats = append(w.Seats, l.g.seats[b.seat])
 		}
 	}

@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/replication/wire"
+
 // A backup watches its leader without heartbeats. New entries show that the leader lives, and a
 // leader with nothing to do says for how long it will be quiet. When word is overdue, or anybody
 // complains, the backup probes. Only a run of unanswered probes, or a closed socket, leads to an
@@ -37,9 +39,9 @@ type probe struct {
 	echo int64
 }
 
-func (p *probe) code(c *coder) {
-	c.uint(&p.term)
-	number(c, &p.echo)
+func (p *probe) Code(c *wire.Coder) {
+	c.Uint(&p.term)
+	wire.Number(c, &p.echo)
 }
 
 // note is a leader's word that it lives, and that it needs no watching for a while after index.
@@ -49,11 +51,11 @@ type note struct {
 	echo        int64
 }
 
-func (m *note) code(c *coder) {
-	c.uint(&m.term)
-	c.uint(&m.index)
-	number(c, &m.quiet)
-	number(c, &m.echo)
+func (m *note) Code(c *wire.Coder) {
+	c.Uint(&m.term)
+	c.Uint(&m.index)
+	wire.Number(c, &m.quiet)
+	wire.Number(c, &m.echo)
 }
 
 func (g *group) trustLeader(quiet int64) {

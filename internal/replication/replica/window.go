@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // inFull is the cut that lets a window run to its end.
@@ -21,7 +22,7 @@ type Window struct {
 
 	// weight is how much memory the machine held. It is encoded first, so that it can be read alone (memory.go).
 	weight   uint64
-	previous position
+	previous wire.Position
 	// Cut is how long the previous window ran, if that is less than its Length.
 	Cut uint64
 	// successor marks a leader's first window. It knows nothing of the previous one, which runs in full.
@@ -61,25 +62,25 @@ type input struct {
 	payload []byte
 }
 
-func (w *Window) code(c *coder) {
-	c.uint(&w.weight)
-	w.previous.code(c)
-	c.uint(&w.Cut)
-	c.bools(&w.successor, &w.saves)
-	if c.bool(&w.standIn); w.successor && w.standIn {
-		c.string(&w.reason)
+func (w *Window) Code(c *wire.Coder) {
+	c.Uint(&w.weight)
+	w.previous.Code(c)
+	c.Uint(&w.Cut)
+	c.Bools(&w.successor, &w.saves)
+	if c.Bool(&w.standIn); w.successor && w.standIn {
+		c.String(&w.reason)
 	}
-	c.uint(&w.ticks)
-	c.uint(&w.hash)
-	number(c, &w.Now)
-	number(c, &w.Set)
-	c.uint(&w.Seed)
-	c.uint(&w.Length)
-	list(c, &w.inputs, func(in *input) {
-		number(c, &in.kind)
-		number(c, &in.from)
-		c.uint(&in.number)
-		c.bytes(&in.payload)
+	c.Uint(&w.ticks)
+	c.Uint(&w.hash)
+	wire.Number(c, &w.Now)
+	wire.Number(c, &w.Set)
+	c.Uint(&w.Seed)
+	c.Uint(&w.Length)
+	wire.List(c, &w.inputs, func(in *input) {
+		wire.Number(c, &in.kind)
+		wire.Number(c, &in.from)
+		c.Uint(&in.number)
+		c.Bytes(&in.payload)
 	})
 }
 
@@ -88,7 +89,7 @@ func isWindow(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.
 
 func windowOf(e *pb.Entry) *Window {
 	w := &Window{Term: e.GetTerm(), Index: e.GetIndex()}
-	if !decode(e.Data, w) {
+	if !wire.Decode(e.Data, w) {
 		panic("replica: a window that passed its checksum cannot be decoded")
 	}
 	return w

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -24,10 +25,10 @@ const (
 type windows struct {
 	n *Node
 
-	last        position // of the last window in the log
-	length      uint64   // of that window, if it is this term's
-	inherited   bool     // it is not this term's
-	unproven    bool     // this term's only window is its first
+	last        wire.Position // of the last window in the log
+	length      uint64        // of that window, if it is this term's
+	inherited   bool          // it is not this term's
+	unproven    bool          // this term's only window is its first
 	proposedAt  int64
 	committedAt int64
 	flying      []proposal // this term's windows that have yet to commit
@@ -43,20 +44,20 @@ type proposal struct {
 }
 
 func newWindows(n *Node, log *log, standIn bool) windows {
-	ws := windows{n: n, slack: slack{n: n}, last: log.base.position}
-	for _, e := range slices.Backward(log.since(log.base.index)) {
+	ws := windows{n: n, slack: slack{n: n}, last: log.base.Position}
+	for _, e := range slices.Backward(log.since(log.base.Index)) {
 		if isWindow(e) {
-			ws.last = position{e.GetTerm(), e.GetIndex()}
+			ws.last = wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 			break
 		}
 	}
 	// A kernel that has never run needs no first window, unless there is a take-over to record.
-	ws.inherited = ws.last.index != 0 || standIn
+	ws.inherited = ws.last.Index != 0 || standIn
 	return ws
 }
 
 // begun reports whether the engine has begun the last window of the log.
-func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.index }
+func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.last.Index }
 
 // nextAt is the earliest time for the next window.
 func (ws *windows) nextAt() int64 {
@@ -118,7 +119,7 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 
 // proposed notes that w is now the last window.
 func (ws *windows) proposed(w *Window) {
-	ws.last, ws.length, ws.proposedAt = position{w.Term, w.Index}, w.Length, ws.n.now
+	ws.last, ws.length, ws.proposedAt = wire.Position{Term: w.Term, Index: w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.successor
 	ws.flying = append(ws.flying, proposal{w.Index, ws.n.now})
 	if len(w.inputs) > 0 {

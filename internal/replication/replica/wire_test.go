@@ -5,15 +5,18 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/replication/wire"
+	"rookery/internal/replication/wire/wiretest"
 )
 
 // samples has one value of everything that is decoded.
-func samples() []coded {
-	k := checkpoint{position{5, 6}, 7, 8, 9, 10, 11, 12}
+func samples() []wire.Coded {
+	k := checkpoint{wire.Position{Term: 5, Index: 6}, 7, 8, 9, 10, 11, 12}
 	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
 	l := lineage{{2, 3, 4}}
-	entries := []*pb.Entry{newEntry(1, 2, pb.EntryNormal, []byte("data"))}
-	return []coded{
+	entries := []*pb.Entry{wire.NewEntry(1, 2, pb.EntryNormal, []byte("data"))}
+	return []wire.Coded{
 		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
 		&batch{peer: 1, flags: flagPoke, stamp: -1, first: 1, messages: [][]byte{{1}, {}}, token: 2, failure: "no"},
 		&Window{Cut: inFull, successor: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
@@ -21,7 +24,7 @@ func samples() []coded {
 		&order{1, passLead, 2, "", 3, []uint64{4}, l}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", l}, "chip", k, entries},
-		&label{1, 2, true, position{3, 4}},
+		&label{1, 2, true, wire.Position{Term: 3, Index: 4}},
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1},
 		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 6, 7, [][]byte{{8}}, 9, 10}}},
@@ -29,40 +32,21 @@ func samples() []coded {
 	}
 }
 
-// FuzzDecode checks that no bytes make a decoder panic, and that what decodes encodes stably.
 func FuzzDecode(f *testing.F) {
-	for i, v := range samples() {
-		data := encode(nil, v)
-		if !decode(data, samples()[i]) || decode(data[:len(data)-1], samples()[i]) {
-			f.Errorf("%T does not decode, or does so without its last byte", v)
-		}
-		f.Add(uint8(i), data)
-	}
-	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
-		first, second := samples(), samples()
-		i := int(kind) % len(first)
-		splitFrame(data, 3)
-		if !decode(data, first[i]) {
-			return
-		}
-		once := encode(nil, first[i])
-		if !decode(once, second[i]) || !bytes.Equal(once, encode(nil, second[i])) {
-			t.Errorf("%T changes when it is encoded and decoded", first[i])
-		}
-	})
+	wiretest.Fuzz(f, samples, func(data []byte) { splitFrame(data, 3) })
 }
 
 func TestRecordsTellTornFromCorrupt(t *testing.T) {
-	record := appendRecord(nil, &probe{1 << 40, 2})
+	record := wire.AppendRecord(nil, &probe{1 << 40, 2})
 	for size := range record {
-		if _, state := readRecord(record[:size], &probe{}); state != recordTorn {
+		if _, state := wire.ReadRecord(record[:size], &probe{}); state != wire.RecordTorn {
 			t.Errorf("the first %d bytes do not count as torn", size)
 		}
 	}
 	for bit := range 8 * len(record) {
 		damaged := bytes.Clone(record)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, state := readRecord(damaged, &probe{}); state != recordCorrupt {
+		if _, state := wire.ReadRecord(damaged, &probe{}); state != wire.RecordCorrupt {
 			t.Errorf("a flip of bit %d does not count as corrupt", bit)
 		}
 	}
