@@ -42,7 +42,7 @@ func (p *post) mayRun(inputs []input) bool {
 			continue
 		}
 		c := p.link(in.from)
-		if in.from.IsClient() || in.kind != inputMessage || in.number != max(c.taken, c.foreseen)+1 {
+		if in.from.IsClient() || in.kind != inputMessage || in.number != max(c.Taken, c.foreseen)+1 {
 			return false
 		}
 		c.foreseen = in.number

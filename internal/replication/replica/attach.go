@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -46,7 +47,7 @@ type applicant struct {
 	instance int
 }
 
-func (c *link) reachable() bool { return c.located || !c.peer.IsClient() }
+func (c *link) reachable() bool { return c.located || !c.Peer.IsClient() }
 
 // clientPeer names a kernel's n-th attachment.
 func clientPeer(kernel int, n uint64) machine.Peer {
@@ -62,7 +63,7 @@ func (s *sessions) attach(token, epoch uint64) {
 	c := s.post.addLink(clientPeer(s.post.kernel, s.issued))
 	s.anchor(c, token, epoch)
 	if i := slices.IndexFunc(s.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
-		c.route.instance, c.located, c.owed = s.applicants[i].instance, true, flagRewind
+		c.Route.Instance, c.located, c.Owed = s.applicants[i].instance, true, channel.FlagRewind
 		s.applicants = slices.Delete(s.applicants, i, i+1)
 		s.post.touch(c)
 	}
@@ -81,11 +82,11 @@ func (s *sessions) setExpiry(c *link, after int64, warned bool) {
 // detach ends an attachment. Its entry is committed.
 func (s *sessions) detach(c *link) {
 	if c.located {
-		s.post.transmit(c, c.route.instance, batch{flags: flagExpired})
+		s.post.transmit(c, c.Route.Instance, channel.Batch{Flags: channel.FlagExpired})
 	}
-	s.post.queued -= c.queued
+	s.post.queued -= c.Queued
 	c.located = false
-	delete(s.post.byPeer, c.peer)
+	delete(s.post.byPeer, c.Peer)
 	delete(s.byToken, c.token)
 	s.post.links = slices.DeleteFunc(s.post.links, func(other *link) bool { return other == c })
 }
@@ -93,7 +94,7 @@ func (s *sessions) detach(c *link) {
 func (p *post) close(c *link) {
 	if !c.closing {
 		c.closing = true
-		p.inbox.arrive(input{kind: inputDetach, from: c.peer})
+		p.inbox.arrive(input{kind: inputDetach, from: c.Peer})
 	}
 }
 
@@ -102,7 +103,7 @@ func (p *post) close(c *link) {
 //
 // Invariant: nothing is taken from it while its word contradicts the log.
 func (p *post) outlivedRecovery(c *link) bool {
-	return c.peer.IsClient() && c.epoch < wire.EpochOf(p.term)
+	return c.Peer.IsClient() && c.epoch < wire.EpochOf(p.term)
 }
 
 // contradicted is for a peer that has proved to know of another history. It returns why the kernel must halt, unless it is
@@ -118,32 +119,32 @@ func (p *post) contradicted(c *link, why string) (breach string) {
 	return ""
 }
 
-func (s *sessions) onBatch(from int, b *batch) {
-	c := s.byToken[b.token]
+func (s *sessions) onBatch(from int, b *channel.Batch) {
+	c := s.byToken[b.Token]
 	switch {
-	case b.flags&flagGone != 0:
-		if c != nil && (!c.located || c.route.instance == from) {
+	case b.Flags&channel.FlagGone != 0:
+		if c != nil && (!c.located || c.Route.Instance == from) {
 			s.setExpiry(c, s.n.stretch(lastCall), true)
 		}
-	case c != nil && (b.peer == c.peer || b.peer == 0):
+	case c != nil && (b.Peer == c.Peer || b.Peer == 0):
 		c.located = true
 		s.setExpiry(c, silenceLimit, false)
 		if c.closing {
-			b.messages = nil
+			b.Messages = nil
 		}
 		s.post.absorb(c, from, b)
-		if b.flags&flagClose != 0 && c.got+1 == b.first+uint64(len(b.messages)) {
+		if b.Flags&channel.FlagClose != 0 && c.Got+1 == b.First+uint64(len(b.Messages)) {
 			s.post.close(c)
 		}
-	case b.peer == 0:
-		if !slices.ContainsFunc(s.applicants, func(a applicant) bool { return a.token == b.token }) {
-			s.applicants = append(s.applicants, applicant{b.token, from})
-			s.post.inbox.ready = append(s.post.inbox.ready, input{kind: inputAttach, number: b.token})
+	case b.Peer == 0:
+		if !slices.ContainsFunc(s.applicants, func(a applicant) bool { return a.token == b.Token }) {
+			s.applicants = append(s.applicants, applicant{b.Token, from})
+			s.post.inbox.ready = append(s.post.inbox.ready, input{kind: inputAttach, number: b.Token})
 		}
-	case b.peer <= clientPeer(s.post.kernel, s.issued):
-		s.post.disown(stray{b.peer, b.token, from})
-	case !slices.ContainsFunc(s.post.strays, func(other stray) bool { return other.token == b.token }):
-		s.post.strays = append(s.post.strays, stray{b.peer, b.token, from})
+	case b.Peer <= clientPeer(s.post.kernel, s.issued):
+		s.post.disown(stray{b.Peer, b.Token, from})
+	case !slices.ContainsFunc(s.post.strays, func(other stray) bool { return other.token == b.Token }):
+		s.post.strays = append(s.post.strays, stray{b.Peer, b.Token, from})
 	}
 }
 
@@ -158,7 +159,7 @@ type stray struct {
 // disown tells a client that its attachment has expired, unless it exists.
 func (p *post) disown(s stray) {
 	if c := p.byPeer[s.peer]; c == nil || c.token != s.token {
-		p.n.send(s.instance, frameToClient, p.kernel, &batch{peer: s.peer, token: s.token, term: p.term, flags: flagExpired})
+		p.n.send(s.instance, frameToClient, p.kernel, &channel.Batch{Peer: s.peer, Token: s.token, Term: p.term, Flags: channel.FlagExpired})
 	}
 }
 
@@ -170,7 +171,7 @@ func (s *sessions) step() {
 	}
 	for _, c := range s.post.links {
 		switch {
-		case !c.peer.IsClient() || c.closing:
+		case !c.Peer.IsClient() || c.closing:
 		case s.n.now < c.expiresAt:
 			s.expireAt = min(s.expireAt, c.expiresAt)
 		case c.warned && s.n.now-c.expiresAt < lastCall:
@@ -185,38 +186,38 @@ func (s *sessions) step() {
 // to that client, with the kernel that it talks to. ok is false for a malformed frame.
 func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
 	kind, kernel, body, ok := splitFrame(frame, n.cfg.Layout.Kernels)
-	var b batch
-	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.token == 0 {
+	var b channel.Batch
+	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.Token == 0 {
 		return 0, 0, false
 	}
-	b.term, b.stamp = 0, 0
+	b.Term, b.Stamp = 0, 0
 	switch known, relayed := n.routes[kernel]; {
-	case b.flags&flagRelay == 0:
+	case b.Flags&channel.FlagRelay == 0:
 		n.send(n.cfg.ID, frameBatch, kernel, &b)
-	case b.flags&flagPoke != 0 || !relayed:
+	case b.Flags&channel.FlagPoke != 0 || !relayed:
 		n.sendToSeats(kernel, &b)
 	default:
-		n.send(known.instance, frameBatch, kernel, &b)
+		n.send(known.Instance, frameBatch, kernel, &b)
 	}
-	return b.token, kernel, true
+	return b.Token, kernel, true
 }
 
 // ClientGone says that the socket of a client has closed.
 func (n *Node) ClientGone(token uint64, kernel int) {
-	n.sendToSeats(kernel, &batch{token: token, flags: flagGone})
+	n.sendToSeats(kernel, &channel.Batch{Token: token, Flags: channel.FlagGone})
 }
 
-func (n *Node) sendToSeats(kernel int, b *batch) {
+func (n *Node) sendToSeats(kernel int, b *channel.Batch) {
 	for _, instance := range n.cfg.Layout.Seats(kernel) {
 		n.send(instance, frameBatch, kernel, b)
 	}
 }
 
-func (n *Node) relayToClient(from, kernel int, b *batch) {
-	if b.term != 0 && b.term >= n.routes[kernel].term {
-		n.routes[kernel] = route{from, b.term}
+func (n *Node) relayToClient(from, kernel int, b *channel.Batch) {
+	if b.Term != 0 && b.Term >= n.routes[kernel].Term {
+		n.routes[kernel] = channel.Route{Instance: from, Term: b.Term}
 	}
 	n.buf = appendFrame(n.buf, frameToClient, kernel, b)
-	n.cfg.Host.SendClient(b.token, n.buf)
+	n.cfg.Host.SendClient(b.Token, n.buf)
 	n.buf = wire.Reuse(n.buf)
 }

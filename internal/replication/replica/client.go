@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -20,10 +21,10 @@ var ErrExpired = errors.New("the attachment has expired")
 // Client is the outer end of an attachment. Like a Node it does no I/O: give it what has arrived, and
 // then call Step.
 type Client struct {
-	channel
+	channel.End
 	kernel int
 	seats  []int // the instances that it talks to
-	always flags
+	always channel.Flags
 	token  uint64
 	send   func(instance int, frame []byte)
 	buf    []byte
@@ -40,16 +41,16 @@ type Client struct {
 // is random, and not zero. send may lose frames, which are valid only during the call.
 func NewClient(layout Layout, kernel, via int, token uint64, send func(instance int, frame []byte)) *Client {
 	c := &Client{kernel: kernel, seats: layout.Seats(kernel), token: token, send: send, ackAt: never}
-	c.hunt(0) // the chip may be starting
-	if c.route = firstRoute(kernel); via != AnyInstance {
-		c.seats, c.always, c.route.instance = []int{via}, flagRelay, via
+	c.Hunt(0) // the chip may be starting
+	if c.Route = firstRoute(kernel); via != AnyInstance {
+		c.seats, c.always, c.Route.Instance = []int{via}, channel.FlagRelay, via
 	}
 	return c
 }
 
 // SetLayout takes a later version of the Layout.
 func (c *Client) SetLayout(layout Layout) {
-	if c.always&flagRelay == 0 {
+	if c.always&channel.FlagRelay == 0 {
 		c.seats = layout.Seats(c.kernel)
 	}
 }
@@ -58,16 +59,16 @@ func (c *Client) SetLayout(layout Layout) {
 func (c *Client) Seats() []int { return c.seats }
 
 // Peer is the name of the attachment, or zero until the kernel has issued it.
-func (c *Client) Peer() machine.Peer { return c.peer }
+func (c *Client) Peer() machine.Peer { return c.End.Peer }
 
 // Err is nil until the attachment ends. After Close, ErrExpired is the confirmation.
 func (c *Client) Err() error { return c.err }
 
 // Send queues a copy of a message.
-func (c *Client) Send(payload []byte) { c.push(bytes.Clone(payload)) }
+func (c *Client) Send(payload []byte) { c.Push(bytes.Clone(payload)) }
 
 // Unacknowledged is about the bytes sent that the kernel is not known to have committed.
-func (c *Client) Unacknowledged() int { return c.queued }
+func (c *Client) Unacknowledged() int { return c.Queued }
 
 // Recv returns the next message, if one has come.
 func (c *Client) Recv() (payload []byte, ok bool) {
@@ -79,42 +80,42 @@ func (c *Client) Recv() (payload []byte, ok bool) {
 }
 
 // Close detaches, after all that was sent.
-func (c *Client) Close() { c.closing, c.owed = true, c.owed|flagClose }
+func (c *Client) Close() { c.closing, c.Owed = true, c.Owed|channel.FlagClose }
 
 // Down says that the connection to an instance has closed or been refused.
 func (c *Client) Down(instance int) {
-	if instance == c.route.instance {
-		c.hunt(0)
+	if instance == c.Route.Instance {
+		c.Hunt(0)
 	}
 }
 
 // Receive takes a frame from an instance. The frame is valid only during the call.
 func (c *Client) Receive(now int64, from int, frame []byte) {
 	kind, kernel, body, ok := splitFrame(frame, c.kernel+1)
-	var b batch
-	if !ok || kind != frameToClient || kernel != c.kernel || !wire.Decode(body, &b) || b.token != c.token || c.err != nil {
+	var b channel.Batch
+	if !ok || kind != frameToClient || kernel != c.kernel || !wire.Decode(body, &b) || b.Token != c.token || c.err != nil {
 		return
 	}
 	switch {
-	case b.failure != "":
-		c.err = errors.New(b.failure)
+	case b.Failure != "":
+		c.err = errors.New(b.Failure)
 		return
-	case c.peer != 0 && b.peer != c.peer:
+	case c.End.Peer != 0 && b.Peer != c.End.Peer:
 		return
-	case b.flags&flagExpired != 0:
+	case b.Flags&channel.FlagExpired != 0:
 		c.err = ErrExpired
 		return
 	}
-	if c.peer = b.peer; c.answered(&b) {
-		c.found()
+	if c.End.Peer = b.Peer; c.Answered(&b) {
+		c.Found()
 	}
-	c.hear(from, &b)
-	for _, payload := range c.accept(&b) {
+	c.Hear(from, &b)
+	for _, payload := range c.Accept(&b) {
 		c.inbox = append(c.inbox, bytes.Clone(payload))
-		c.untold += weight(payload)
-		c.ofTaken.add(payload)
+		c.untold += channel.Weight(payload)
+		c.OfTaken.Add(payload)
 	}
-	if c.taken = c.got; c.told < c.taken {
+	if c.Taken = c.Got; c.Told < c.Taken {
 		c.ackAt = min(c.ackAt, now+ackDelay)
 	}
 }
@@ -124,27 +125,27 @@ func (c *Client) Step(now int64) int64 {
 	if c.err != nil {
 		return never
 	}
-	for c.peer != 0 && (c.pending() || c.untold >= ackBytes || now >= c.ackAt) {
-		c.transmit(c.route.instance, c.next())
+	for c.End.Peer != 0 && (c.Pending() || c.untold >= ackBytes || now >= c.ackAt) {
+		c.transmit(c.Route.Instance, c.Next())
 	}
-	if now >= min(c.retryAt, c.aliveAt) {
-		if c.aliveAt = now + keepAlive; now >= c.retryAt {
-			c.searchAgain(now, 0)
+	if now >= min(c.RetryAt, c.aliveAt) {
+		if c.aliveAt = now + keepAlive; now >= c.RetryAt {
+			c.SearchAgain(now, 0)
 		}
 		for _, instance := range c.seats {
-			c.transmit(instance, c.header(flagPoke))
+			c.transmit(instance, c.Header(channel.FlagPoke))
 		}
 	}
-	if c.retryAt == never && (len(c.queue) > 0 || c.closing) {
-		c.retryAt = now + answerTime
+	if c.RetryAt == never && (len(c.Queue) > 0 || c.closing) {
+		c.RetryAt = now + channel.AnswerTime
 	}
-	return min(c.retryAt, c.aliveAt, c.ackAt)
+	return min(c.RetryAt, c.aliveAt, c.ackAt)
 }
 
-func (c *Client) transmit(instance int, b batch) {
-	b.peer, b.token, b.flags = c.peer, c.token, b.flags&^flagClose|c.always
-	if c.closing && c.posted >= c.sent {
-		b.flags |= flagClose
+func (c *Client) transmit(instance int, b channel.Batch) {
+	b.Peer, b.Token, b.Flags = c.End.Peer, c.token, b.Flags&^channel.FlagClose|c.always
+	if c.closing && c.Posted >= c.Sent {
+		b.Flags |= channel.FlagClose
 	}
 	c.untold, c.ackAt = 0, never
 	c.buf = appendFrame(c.buf, frameBatch, c.kernel, &b)

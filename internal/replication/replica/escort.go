@@ -6,6 +6,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -30,7 +31,7 @@ type escort struct {
 	receiver       int    // a kernel
 	instance       int    // where that is thought to be led
 	hurry, leisure bool
-	batch          batch
+	batch          channel.Batch
 }
 
 func (e *escort) Code(c *wire.Coder) {
@@ -46,7 +47,7 @@ func (e *escort) Code(c *wire.Coder) {
 // escorted is that batch on its way from the keeper.
 type escorted struct {
 	from  int // the sender's instance
-	batch *batch
+	batch *channel.Batch
 }
 
 func (e *escorted) Code(c *wire.Coder) {
@@ -65,22 +66,22 @@ type escorts struct {
 const mostOvertakers = 64
 
 // keepOvertakers keeps a batch that has come before its turn, as one does that leaves directly just after another has left by a keeper.
-func (c *link) keepOvertakers(b *batch) {
-	for i, payload := range b.messages {
-		if number := b.first + uint64(i); b.first > c.got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostEscorted {
-			c.overtakers = append(c.overtakers, input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+func (c *link) keepOvertakers(b *channel.Batch) {
+	for i, payload := range b.Messages {
+		if number := b.First + uint64(i); b.First > c.Got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostEscorted {
+			c.overtakers = append(c.overtakers, input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
 		}
 	}
 }
 
 // nextOvertaker returns one whose turn has come, and counts it as received.
 func (c *link) nextOvertaker() (in input, found bool) {
-	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.got })
-	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.got+1 })
+	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.Got })
+	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.Got+1 })
 	if i < 0 {
 		return in, false
 	}
-	c.got++
+	c.Got++
 	return c.overtakers[i], true
 }
 
@@ -105,26 +106,26 @@ func (t *tracker) escorter(window uint64) *backup {
 
 // await counts a message that waits for its window's commit, and sends it by a keeper if it is next on its channel. by may be nil.
 // It reports whether the message has stayed, and should not be kept long.
-func (p *post) await(out output, by *backup, manner flags) (urgent bool) {
+func (p *post) await(out output, by *backup, manner channel.Flags) (urgent bool) {
 	c := p.link(out.to)
 	if c == nil || out.to.IsClient() {
 		return c != nil
 	}
 	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), out.to, out.payload)
 	e := &c.escorts
-	next := e.gone == e.waiting && c.posted == c.sent && c.flying < maxFlying && c.owed == 0 && !c.forked()
+	next := e.gone == e.waiting && c.Posted == c.Sent && c.Flying < channel.MaxFlying && c.Owed == 0 && !c.Forked()
 	if e.waiting++; by == nil || !next || e.gone > 0 && e.by != by || len(out.payload) > mostEscorted || p.n.now < e.pausedUntil {
 		return !p.leisure || machine.IsUrgent(out.payload)
 	}
 	m := &p.n.escortOut
 	*m = escort{
-		window: wire.Position{Term: p.term, Index: out.window}, keeper: by.id, receiver: int(c.peer), instance: c.route.instance,
-		batch: c.header(manner),
+		window: wire.Position{Term: p.term, Index: out.window}, keeper: by.id, receiver: int(c.Peer), instance: c.Route.Instance,
+		batch: c.Header(manner),
 	}
-	m.batch.first, m.batch.messages = c.sent+uint64(e.gone)+1, [][]byte{out.payload}
+	m.batch.First, m.batch.Messages = c.Sent+uint64(e.gone)+1, [][]byte{out.payload}
 	m.leisure, m.hurry = p.urge(c, &m.batch, machine.IsUrgent(out.payload))
 	p.address(c, &m.batch)
-	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&flagPatient != 0
+	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&channel.FlagPatient != 0
 	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)
 	return false
 }
@@ -140,8 +141,8 @@ func (p *post) settle(out output) {
 		e.gone = 0
 		return
 	}
-	if e.gone--; c.posted == c.sent-1 {
-		c.posted, c.flying = c.sent, c.flying+weight(out.payload)
+	if e.gone--; c.Posted == c.Sent-1 {
+		c.Posted, c.Flying = c.Sent, c.Flying+channel.Weight(out.payload)
 	}
 }
 
@@ -149,15 +150,15 @@ func (g *group) onEscort(seat int, e *escort) {
 	n := g.n
 	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.Term != g.term ||
 		!g.store.log.holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
-		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.messages) != 1 {
+		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.Messages) != 1 {
 		return
 	}
 	if o := n.cfg.Observer; o != nil {
-		o.Escorted(g.kernel, machine.Peer(e.receiver), e.batch.first, e.batch.messages[0])
+		o.Escorted(g.kernel, machine.Peer(e.receiver), e.batch.First, e.batch.Messages[0])
 	}
 	n.sendAt(e.leisure, e.instance, frameEscorted, e.receiver, &escorted{g.seats[0], &e.batch})
 	if e.hurry {
 		n.send(e.instance, frameHurry, e.receiver, nil)
 	}
-	n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(e.receiver), e.batch.messages)
+	n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(e.receiver), e.batch.Messages)
 }

@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/replication/channel"
+
 // Grace and slack keep a slow chip alive, and whoever is paused at the wrong moments gets them too. So
 // they count for nothing where a client could tell.
 //
@@ -47,7 +49,7 @@ func (b *inbox) step() {
 func (b *inbox) take() []input {
 	count, size := 0, 0
 	for ; count < len(b.ready) && size < maxWindowBytes; count++ {
-		size += weight(b.ready[count].payload)
+		size += channel.Weight(b.ready[count].payload)
 	}
 	inputs := b.ready[:count]
 	b.ready = b.ready[count:]

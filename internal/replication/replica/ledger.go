@@ -2,6 +2,7 @@ package replica
 
 import (
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -17,8 +18,8 @@ type ledgerLine struct {
 	token, epoch uint64
 	taken, sent  uint64
 	queue        [][]byte // the last messages sent, which were not known to be committed
-	// ofTaken is the digest of the messages taken, and made of those that were sent before the queue.
-	ofTaken, made digest
+	// OfTaken is the digest of the messages taken, and made of those that were sent before the queue.
+	ofTaken, made channel.Digest
 }
 
 func (g *ledger) Code(c *wire.Coder) {
@@ -42,7 +43,7 @@ func (g *ledger) Code(c *wire.Coder) {
 func (l *leader) ledgerOfInputs() *ledger {
 	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued, lastReason: l.lastReason}
 	for _, c := range l.post.links {
-		g.lines = append(g.lines, ledgerLine{peer: c.peer, token: c.token, epoch: c.epoch, taken: c.taken, ofTaken: c.ofTaken})
+		g.lines = append(g.lines, ledgerLine{peer: c.Peer, token: c.token, epoch: c.epoch, taken: c.Taken, ofTaken: c.OfTaken})
 	}
 	return g
 }
@@ -52,9 +53,9 @@ func (l *leader) ledgerOfInputs() *ledger {
 func (l *leader) addOutputs(g *ledger) {
 	for i, c := range l.post.links {
 		if i == len(g.lines) {
-			g.lines = append(g.lines, ledgerLine{peer: c.peer})
+			g.lines = append(g.lines, ledgerLine{peer: c.Peer})
 		}
-		g.lines[i].sent, g.lines[i].queue, g.lines[i].made = c.sent, c.queue, c.made
+		g.lines[i].sent, g.lines[i].queue, g.lines[i].made = c.Sent, c.Queue, c.Made
 	}
 }
 
@@ -62,14 +63,14 @@ func (l *leader) restore(g *ledger) {
 	l.commits, l.takeovers, l.sessions.issued, l.lastReason = g.commits, g.takeovers, g.issued, g.lastReason
 	for _, line := range g.lines {
 		c := l.post.addLink(line.peer)
-		c.taken, c.got, c.digests = line.taken, line.taken, digests{line.ofTaken, line.made, line.made}
-		c.sent = line.sent - uint64(len(line.queue))
-		c.acked, c.posted = c.sent, c.sent
+		c.Taken, c.Got, c.Digests = line.taken, line.taken, channel.Digests{OfTaken: line.ofTaken, Made: line.made, Heard: line.made}
+		c.Sent = line.sent - uint64(len(line.queue))
+		c.Acked, c.Posted = c.Sent, c.Sent
 		for _, payload := range line.queue {
-			c.push(payload)
+			c.Push(payload)
 		}
-		l.post.queued += c.queued
-		if c.peer.IsClient() {
+		l.post.queued += c.Queued
+		if c.Peer.IsClient() {
 			l.sessions.anchor(c, line.token, line.epoch)
 		}
 	}

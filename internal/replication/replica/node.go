@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -82,7 +83,7 @@ type Node struct {
 	byKernel []*group // the same, with nil where it has no seat
 	majority majority
 	detours  detours
-	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
+	routes   map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	ailing   []int // hosts
 	// touched names the files that are being read back because another program has written to them.
@@ -103,14 +104,14 @@ type Node struct {
 	load                hostLoad
 	suspectedAt         int64 // see suspectAll
 	loopback            [][]byte
-	batchIn, batchOut   batch  // scratch
-	buf                 []byte // scratch, for a frame
-	escortIn, escortOut escort // scratch
+	batchIn, batchOut   channel.Batch // scratch
+	buf                 []byte        // scratch, for a frame
+	escortIn, escortOut escort        // scratch
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
 func NewNode(cfg Config) (n *Node) {
-	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
+	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]channel.Route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.rereading = rereading{since: n.now, due: never}
 	n.majority.init(n)
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
@@ -219,7 +220,7 @@ func (n *Node) receive(from int, frame []byte) {
 			n.onBatch(e.from, kernel, e.batch)
 		}
 	case frameToClient:
-		handle(body, func(b *batch) { n.relayToClient(from, kernel, b) })
+		handle(body, func(b *channel.Batch) { n.relayToClient(from, kernel, b) })
 	case frameNotHere:
 		handle(body, func(e *elsewhere) { n.onNotHere(from, kernel, e) })
 	case frameAsk, frameVouch, framePing, framePong:

@@ -8,13 +8,14 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
 const (
 	// An acknowledgement rides on the next message back, or goes alone after ackDelay or ackBytes.
 	ackDelay = 150 * millisecond
-	ackBytes = maxFlying / 4
+	ackBytes = channel.MaxFlying / 4
 	// Among hundreds of busy kernels each pair talks only a few times a second, and acknowledgements
 	// that went alone would be a third of all frames. So a crowded sender gives them longer to find a
 	// ride. It is slower to notice a receiver that hangs, but the backups of a busy one watch it anyway.
@@ -49,15 +50,15 @@ func newPost(n *Node, kernel int, term uint64, in *inbox) post {
 
 // link is a kernel's end of a channel.
 type link struct {
-	channel
+	channel.End
 	isDirty bool
 	untold  int // bytes taken since the last acknowledgement
 	ackAt   int64
 	// stalledAt is when it was first poked since it last acknowledged anything, or zero.
 	stalledAt int64
-	// patient says that the peer sets flagPatient, and waitsLong that this end has.
+	// patient says that the peer sets FlagPatient, and waitsLong that this end has.
 	patient, waitsLong bool
-	slack              bool   // the peer sets flagSlack
+	slack              bool   // the peer sets FlagSlack
 	hurried            bool   // the next batch is to hurry the peer
 	foreseen           uint64 // the last of its messages that the engine was given early
 	escorts            escorts
@@ -79,14 +80,14 @@ type elsewhere struct{ sender int }
 func (e *elsewhere) Code(c *wire.Coder) { wire.Number(c, &e.sender) }
 
 func (p *post) addLink(peer machine.Peer) *link {
-	c := &link{channel: channel{peer: peer, retryAt: never}, ackAt: never}
+	c := &link{End: channel.End{Peer: peer, RetryAt: never}, ackAt: never}
 	if !peer.IsClient() {
 		if p.byKernel == nil {
 			p.byKernel = make([]*link, p.n.cfg.Layout.Kernels)
 		}
-		c.route, p.byKernel[peer] = firstRoute(int(peer)), c
+		c.Route, p.byKernel[peer] = firstRoute(int(peer)), c
 		if known, ok := p.n.routes[int(peer)]; ok {
-			c.route.instance = known.instance
+			c.Route.Instance = known.Instance
 		}
 	}
 	p.links, p.byPeer[peer] = append(p.links, c), c
@@ -118,9 +119,9 @@ func (p *post) enqueue(out output) bool {
 	if c == nil {
 		return false
 	}
-	p.queued -= c.queued
-	c.push(payload)
-	p.queued += c.queued
+	p.queued -= c.Queued
+	c.Push(payload)
+	p.queued += c.Queued
 	c.hurried = c.hurried || machine.IsUrgent(payload)
 	if out.waited {
 		p.settle(out)
@@ -128,7 +129,7 @@ func (p *post) enqueue(out output) bool {
 	p.touch(c)
 	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), to, payload)
 	if o := p.n.cfg.Observer; o != nil {
-		o.Sent(p.kernel, to, c.sent, payload)
+		o.Sent(p.kernel, to, c.Sent, payload)
 	}
 	return true
 }
@@ -136,13 +137,13 @@ func (p *post) enqueue(out output) bool {
 // take records that a committed window has a message, and reports whether it is the next on its channel.
 func (p *post) take(in input) bool {
 	c := p.link(in.from)
-	if c == nil || in.number != c.taken+1 {
+	if c == nil || in.number != c.Taken+1 {
 		return false
 	}
-	c.taken++
-	c.ofTaken.add(in.payload)
-	c.got = max(c.got, c.taken)
-	c.untold += weight(in.payload)
+	c.Taken++
+	c.OfTaken.Add(in.payload)
+	c.Got = max(c.Got, c.Taken)
+	c.untold += channel.Weight(in.payload)
 	if c.untold >= ackBytes {
 		p.touch(c)
 	}
@@ -153,49 +154,49 @@ func (p *post) take(in input) bool {
 // announce tells every known peer where the kernel now is.
 func (p *post) announce() {
 	for _, c := range p.links {
-		c.owed |= flagRewind
+		c.Owed |= channel.FlagRewind
 		p.touch(c)
 	}
 }
 
-func (p *post) absorb(c *link, from int, b *batch) {
-	if c.answered(b) {
-		c.found()
+func (p *post) absorb(c *link, from int, b *channel.Batch) {
+	if c.Answered(b) {
+		c.Found()
 	}
-	if b.taken > c.acked {
+	if b.Taken > c.Acked {
 		c.stalledAt = 0
 	}
-	p.queued -= c.queued
-	if c.hear(from, b) {
+	p.queued -= c.Queued
+	if c.Hear(from, b) {
 		c.escorts.gone = 0
 	}
-	p.queued += c.queued
-	ahead := b.taken > c.sent || b.acked > c.taken
+	p.queued += c.Queued
+	ahead := b.Taken > c.Sent || b.Acked > c.Taken
 	if ahead {
 		p.claims = slices.DeleteFunc(p.claims, func(k claim) bool { return k.link == c })
-		p.claims = append(p.claims, claim{c, b.taken, b.acked})
+		p.claims = append(p.claims, claim{c, b.Taken, b.Acked})
 	}
-	if p.outlivedRecovery(c) && (ahead || c.forked()) {
+	if p.outlivedRecovery(c) && (ahead || c.Forked()) {
 		p.touch(c)
 		return // its messages come again, if it is only the replay that is behind
 	}
-	if p.n.cfg.FarApart && !c.peer.IsClient() {
+	if p.n.cfg.FarApart && !c.Peer.IsClient() {
 		c.keepOvertakers(b)
 	}
-	fresh := c.accept(b)
+	fresh := c.Accept(b)
 	for i, payload := range fresh {
-		number := c.got - uint64(len(fresh)-1-i)
-		p.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(p.kernel), payload)
-		p.inbox.arrive(input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+		number := c.Got - uint64(len(fresh)-1-i)
+		p.n.cfg.Breakpoint.at(Arrived, c.Peer, machine.Peer(p.kernel), payload)
+		p.inbox.arrive(input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
 	}
 	for in, found := c.nextOvertaker(); found; in, found = c.nextOvertaker() {
-		p.n.cfg.Breakpoint.at(Arrived, c.peer, machine.Peer(p.kernel), in.payload)
+		p.n.cfg.Breakpoint.at(Arrived, c.Peer, machine.Peer(p.kernel), in.payload)
 		p.inbox.arrive(in)
 	}
-	if len(b.messages) > 0 {
-		c.patient, c.slack = b.flags&flagPatient != 0, b.flags&flagSlack != 0
+	if len(b.Messages) > 0 {
+		c.patient, c.slack = b.Flags&channel.FlagPatient != 0, b.Flags&channel.FlagSlack != 0
 	}
-	if c.told < c.taken {
+	if c.Told < c.Taken {
 		p.oweAck(c)
 	}
 	p.touch(c)
@@ -222,9 +223,9 @@ func (p *post) testClaims() (breach string) {
 		if failpoint.On(failpoint.IgnoreContradictions) {
 			break
 		}
-		if c := k.link; breach == "" && (k.sent > c.sent || k.taken > c.taken) && p.byPeer[c.peer] == c {
+		if c := k.link; breach == "" && (k.sent > c.Sent || k.taken > c.Taken) && p.byPeer[c.Peer] == c {
 			breach = p.contradicted(c, fmt.Sprintf("history is lost, which takes more than one old disk: peer %d has committed %d messages of this "+
-				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.peer, k.sent, k.taken, c.sent, c.taken))
+				"kernel's and was told that %d of its own were, but the log accounts for %d and %d", c.Peer, k.sent, k.taken, c.Sent, c.Taken))
 		}
 	}
 	for _, s := range p.stakedStrays {
@@ -242,42 +243,42 @@ func (p *post) reroute(instance int) {
 }
 
 func (p *post) misrouted(c *link, instance int) {
-	if c.route.instance == instance && len(c.queue) > 0 {
-		c.hunt(p.n.now)
-		p.scanAt = min(p.scanAt, c.retryAt)
+	if c.Route.Instance == instance && len(c.Queue) > 0 {
+		c.Hunt(p.n.now)
+		p.scanAt = min(p.scanAt, c.RetryAt)
 	}
 }
 
-// flush sends what is due, with some of flagPatient and flagSlack. It says why the kernel must halt, if so.
-func (p *post) flush(manner flags) (breach string) {
+// flush sends what is due, with some of FlagPatient and FlagSlack. It says why the kernel must halt, if so.
+func (p *post) flush(manner channel.Flags) (breach string) {
 	if p.n.fire(&p.scanAt) {
 		p.scan()
 	}
 	for _, c := range p.dirty {
 		c.isDirty = false
-		if c.forked() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
-			breach = p.contradicted(c, fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.acked, c.peer))
+		if c.Forked() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
+			breach = p.contradicted(c, fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.Acked, c.Peer))
 		}
-		if !c.reachable() || c.forked() {
+		if !c.reachable() || c.Forked() {
 			continue
 		}
-		for c.pending() || c.untold >= ackBytes {
-			b := c.next()
-			if len(b.messages) > 0 && !c.peer.IsClient() {
-				b.flags, c.waitsLong = b.flags|manner, c.waitsLong || manner&flagPatient != 0
+		for c.Pending() || c.untold >= ackBytes {
+			b := c.Next()
+			if len(b.Messages) > 0 && !c.Peer.IsClient() {
+				b.Flags, c.waitsLong = b.Flags|manner, c.waitsLong || manner&channel.FlagPatient != 0
 			}
-			p.transmit(c, c.route.instance, b)
-			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.peer, b.messages)
+			p.transmit(c, c.Route.Instance, b)
+			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.Peer, b.Messages)
 		}
-		if c.hurried = false; len(c.queue) == 0 {
-			c.retryAt, c.waitsLong = never, c.waitsLong && c.escorts.gone > 0
-		} else if c.retryAt == never {
-			c.retryAt = p.n.now + p.n.stretch(answerTime)
+		if c.hurried = false; len(c.Queue) == 0 {
+			c.RetryAt, c.waitsLong = never, c.waitsLong && c.escorts.gone > 0
+		} else if c.RetryAt == never {
+			c.RetryAt = p.n.now + p.n.stretch(channel.AnswerTime)
 			if c.waitsLong {
-				c.retryAt += patientDelay
+				c.RetryAt += patientDelay
 			}
 		}
-		p.scanAt = min(p.scanAt, c.retryAt)
+		p.scanAt = min(p.scanAt, c.RetryAt)
 	}
 	clear(p.dirty)
 	p.dirty = p.dirty[:0]
@@ -291,60 +292,60 @@ func (p *post) scan() {
 		if !c.reachable() {
 			continue
 		}
-		if p.n.now >= c.retryAt {
+		if p.n.now >= c.RetryAt {
 			p.poke(c)
 		} else if p.n.now+ackDelay/2 >= c.ackAt {
-			p.transmit(c, c.route.instance, c.header(0))
+			p.transmit(c, c.Route.Instance, c.Header(0))
 		}
-		p.scanAt = min(p.scanAt, c.retryAt, c.ackAt)
+		p.scanAt = min(p.scanAt, c.RetryAt, c.ackAt)
 	}
 }
 
 func (p *post) poke(c *link) {
 	c.stalledAt, c.escorts.pausedUntil = cmp.Or(c.stalledAt, p.n.now), p.n.now+escortPause
-	c.searchAgain(p.n.now, p.n.stretch(0))
-	if c.retryGap > answerTime { // a hunt's first pokes are too quick to show anything
-		p.n.detours.doubt(c.route.instance)
+	c.SearchAgain(p.n.now, p.n.stretch(0))
+	if c.RetryGap > channel.AnswerTime { // a hunt's first pokes are too quick to show anything
+		p.n.detours.doubt(c.Route.Instance)
 	}
-	if c.peer.IsClient() {
-		p.transmit(c, c.route.instance, c.header(flagPoke))
+	if c.Peer.IsClient() {
+		p.transmit(c, c.Route.Instance, c.Header(channel.FlagPoke))
 		return
 	}
-	for _, instance := range p.n.cfg.Layout.Seats(int(c.peer)) {
-		p.transmit(c, instance, c.header(flagPoke))
-		if c.retryGap > 2*answerTime {
+	for _, instance := range p.n.cfg.Layout.Seats(int(c.Peer)) {
+		p.transmit(c, instance, c.Header(channel.FlagPoke))
+		if c.RetryGap > 2*channel.AnswerTime {
 			p.n.detours.doubt(instance)
 		}
 	}
 }
 
-func (p *post) transmit(c *link, instance int, next batch) {
+func (p *post) transmit(c *link, instance int, next channel.Batch) {
 	b := &p.n.batchOut
 	*b = next
-	if p.address(c, b); c.peer.IsClient() {
+	if p.address(c, b); c.Peer.IsClient() {
 		p.n.send(instance, frameToClient, p.kernel, b)
 		return
 	}
 	leisure, hurry := p.urge(c, b, c.hurried)
-	if p.n.sendAt(leisure, instance, frameBatch, int(c.peer), b); hurry {
-		p.n.send(instance, frameHurry, int(c.peer), nil)
+	if p.n.sendAt(leisure, instance, frameBatch, int(c.Peer), b); hurry {
+		p.n.send(instance, frameHurry, int(c.Peer), nil)
 	}
 }
 
 // urge reports whether a batch may go at leisure, and whether its receiver is to be hurried.
-func (p *post) urge(c *link, b *batch, urgent bool) (leisure, hurry bool) {
-	if len(b.messages) == 0 {
-		return p.n.cfg.FarApart && b.flags&(flagPoke|flagRewind) == 0, false
+func (p *post) urge(c *link, b *channel.Batch, urgent bool) (leisure, hurry bool) {
+	if len(b.Messages) == 0 {
+		return p.n.cfg.FarApart && b.Flags&(channel.FlagPoke|channel.FlagRewind) == 0, false
 	}
 	return p.leisure && !urgent, urgent && (c.slack || p.leisure)
 }
 
 // address completes a batch that is about to leave, and counts its acknowledgement as made.
-func (p *post) address(c *link, b *batch) {
-	b.term, c.untold, c.ackAt = p.term, 0, never
-	if c.peer.IsClient() {
-		b.peer, b.token = c.peer, c.token
+func (p *post) address(c *link, b *channel.Batch) {
+	b.Term, c.untold, c.ackAt = p.term, 0, never
+	if c.Peer.IsClient() {
+		b.Peer, b.Token = c.Peer, c.token
 	} else {
-		b.peer, b.stamp = machine.Peer(p.kernel), p.n.majority.hearsay
+		b.Peer, b.Stamp = machine.Peer(p.kernel), p.n.majority.hearsay
 	}
 }

@@ -115,7 +115,7 @@ func (t *tracker) roomOf(b *backup, v *saver, p *progress) (_ tellRoom, known bo
 // refuge is a leader's progress in giving its kernel to a seat that has room.
 type refuge struct {
 	transfer transfer
-	// soughtSince is when a seat with room was first heard of, or zero. The next try is at retryAt.
+	// soughtSince is when a seat with room was first heard of, or zero. The next try is at RetryAt.
 	soughtSince, retryAt int64
 }
 

@@ -11,7 +11,7 @@ type budget struct {
 	copiedUntil int64
 	// reserved is for the checkpoint that is next, or is being saved.
 	reserved reservation
-	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at retryAt.
+	// lacks is the size of a checkpoint that is due and does not fit. It was last refused at refusedAt, and may be asked for again at RetryAt.
 	lacks, refusedAt, retryAt int64
 	// hopelessSince is when it was first seen not to fit even if nobody else were copying a chain, or zero.
 	hopelessSince int64

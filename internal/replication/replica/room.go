@@ -233,7 +233,7 @@ func (r *room) reserve(bytes, since int64) bool {
 	return false
 }
 
-// retryAt is when to ask again for what has been refused. Those who were refused together must not come back together.
+// RetryAt is when to ask again for what has been refused. Those who were refused together must not come back together.
 func (r *room) retryAt() int64 { return r.n.now + roomFresh/2 + r.n.cfg.Rand.Int64N(roomFresh) }
 
 func (r *room) lacked(err error) bool { return err != nil && r.host != nil && r.host.Lacked(err) }

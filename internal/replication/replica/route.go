@@ -2,39 +2,40 @@ package replica
 
 import (
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
 // A batch is addressed to a kernel, and reaches an instance that may or may not lead it.
 
-func (n *Node) onBatch(from, kernel int, b *batch) {
+func (n *Node) onBatch(from, kernel int, b *channel.Batch) {
 	g := n.group(kernel)
 	if g != nil {
 		g.drain()
 	}
 	switch {
-	case b.token == 0 && (b.peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.peer) == kernel):
-	case b.token != 0 && n.obituary(g) != "":
-		n.send(from, frameToClient, kernel, &batch{token: b.token, failure: n.obituary(g)})
+	case b.Token == 0 && (b.Peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.Peer) == kernel):
+	case b.Token != 0 && n.obituary(g) != "":
+		n.send(from, frameToClient, kernel, &channel.Batch{Token: b.Token, Failure: n.obituary(g)})
 	case g != nil && g.lead != nil:
-		n.majority.relayed(b.stamp)
+		n.majority.relayed(b.Stamp)
 		g.lead.onBatch(from, b)
-	case b.flags&flagPoke != 0:
+	case b.Flags&channel.FlagPoke != 0:
 		if g != nil {
 			g.suspect()
 		}
-	case b.token == 0 && len(b.messages) > 0:
-		n.send(from, frameNotHere, kernel, &elsewhere{int(b.peer)})
+	case b.Token == 0 && len(b.Messages) > 0:
+		n.send(from, frameNotHere, kernel, &elsewhere{int(b.Peer)})
 	}
 }
 
-func (l *leader) onBatch(from int, b *batch) {
+func (l *leader) onBatch(from int, b *channel.Batch) {
 	switch {
 	case l.engine == nil || l.halted != "": // the sender will try again
-	case b.token != 0:
+	case b.Token != 0:
 		l.sessions.onBatch(from, b)
 	default:
-		l.post.absorb(l.post.link(b.peer), from, b)
+		l.post.absorb(l.post.link(b.Peer), from, b)
 	}
 }
 
@@ -61,17 +62,21 @@ func (n *Node) announceMove(kernel int, term uint64) {
 }
 
 func (n *Node) onMoved(from, kernel int, m *moved) {
-	if m.term <= n.routes[kernel].term {
+	if m.term <= n.routes[kernel].Term {
 		return
 	}
-	n.routes[kernel] = route{from, m.term}
+	n.routes[kernel] = channel.Route{Instance: from, Term: m.term}
 	for _, g := range n.groups {
 		if g.lead == nil {
 			continue
 		}
-		if c := g.lead.post.byPeer[machine.Peer(kernel)]; c != nil && c.route.term < m.term {
-			g.lead.post.misrouted(c, c.route.instance)
-			c.route.instance = from
+		if c := g.lead.post.byPeer[machine.Peer(kernel)]; c != nil && c.Route.Term < m.term {
+			g.lead.post.misrouted(c, c.Route.Instance)
+			c.Route.Instance = from
 		}
 	}
+}
+
+func firstRoute(kernel int) channel.Route {
+	return channel.Route{Instance: kernel, Term: wire.FoundingTerm(wire.FirstEpoch)}
 }

@@ -164,7 +164,7 @@ func deliverRest(leaders []*leader) {
 	const mostRounds = 64
 	agree := func(from, to *leader) bool {
 		out, in := from.post.link(machine.Peer(to.g.kernel)), to.post.link(machine.Peer(from.g.kernel))
-		return out.acked <= in.taken && in.taken <= out.sent
+		return out.Acked <= in.Taken && in.Taken <= out.Sent
 	}
 	var pairs [][2]*leader
 	for _, from := range leaders {
@@ -186,7 +186,7 @@ func deliverRest(leaders []*leader) {
 func (l *leader) takeRest(from *leader) (moved bool) {
 	peer := machine.Peer(from.g.kernel)
 	out, in := from.post.link(machine.Peer(l.g.kernel)), l.post.link(peer)
-	if in.taken == out.sent || l.halted != "" {
+	if in.Taken == out.Sent || l.halted != "" {
 		return false
 	}
 	defer func() {
@@ -195,10 +195,10 @@ func (l *leader) takeRest(from *leader) (moved bool) {
 		}
 	}()
 	var inputs []machine.Input
-	for _, payload := range out.queue[in.taken-out.acked:] {
+	for _, payload := range out.Queue[in.Taken-out.Acked:] {
 		inputs = append(inputs, machine.Input{From: peer, Payload: payload})
 	}
-	in.taken = out.sent
+	in.Taken = out.Sent
 	e := l.engine
 	e.machine.Apply(0, 0, 0, inputs) // no time passes, so no timer fires
 	l.enqueueAll(e.outputs)

@@ -164,7 +164,7 @@ type fetch struct {
 	pulledAt int64
 	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
 	asked, gapAt int64
-	// There is room for all up to reserved. If that is less than is on offer, more is asked for at retryAt.
+	// There is room for all up to reserved. If that is less than is on offer, more is asked for at RetryAt.
 	room              room
 	reserved, retryAt int64
 	occupied          int64 // of the disk, by the file, when room was last asked for

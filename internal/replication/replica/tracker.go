@@ -69,7 +69,7 @@ type tracker struct {
 	hurryAt  int64
 	choresAt int64
 	released uint64 // the last index as of the last chores, which all have had time to acknowledge
-	// retries counts the heartbeats since every backup was last up to date, and retryAt is the next.
+	// retries counts the heartbeats since every backup was last up to date, and RetryAt is the next.
 	retries int
 	retryAt int64
 	beatAt  int64

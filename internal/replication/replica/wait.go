@@ -31,8 +31,8 @@ func (l *leader) wait() (w Wait) {
 		}
 	}
 	for _, c := range l.post.links {
-		if !c.peer.IsClient() && len(c.queue) > 0 && c.stalledAt != 0 && l.n.now-c.stalledAt > overdue {
-			w.Kernels = append(w.Kernels, int(c.peer))
+		if !c.Peer.IsClient() && len(c.Queue) > 0 && c.stalledAt != 0 && l.n.now-c.stalledAt > overdue {
+			w.Kernels = append(w.Kernels, int(c.Peer))
 		}
 	}
 	slices.Sort(w.Kernels)

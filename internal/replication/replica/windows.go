@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wire"
 )
 
@@ -69,12 +70,12 @@ func (ws *windows) nextAt() int64 {
 }
 
 // manner is what the kernel's batches say of its pace.
-func (ws *windows) manner() (f flags) {
+func (ws *windows) manner() (f channel.Flags) {
 	if ws.pace.isCrowded() {
-		f |= flagPatient
+		f |= channel.FlagPatient
 	}
 	if ws.slack.hints.Paced {
-		f |= flagSlack
+		f |= channel.FlagSlack
 	}
 	return f
 }

@@ -17,7 +17,7 @@ type witnesses struct {
 	askAt   int64
 	// giveUpAt is when the next is tried, if this one has been asked and has not answered.
 	giveUpAt int64
-	// retry counts the times that one higher up has been asked, and retryAt is the next.
+	// retry counts the times that one higher up has been asked, and RetryAt is the next.
 	retry   int
 	retryAt int64
 }

@@ -1,0 +1,229 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
+)
+
+const (
+	// MaxFlying bounds the bytes on one channel that have been sent and not committed, and maxBatch
+	// those in one frame. One message may exceed either.
+	MaxFlying = 2 << 20
+	maxBatch  = 256 << 10
+	// messageOverhead is about what a message costs in memory beyond its payload.
+	messageOverhead = 48
+
+	// AnswerTime is how long a sender waits for an acknowledgement before it looks for the receiver.
+	AnswerTime = int64(400 * time.Millisecond)
+)
+
+// Flags are what a batch asks or tells besides its messages.
+type Flags uint32
+
+const (
+	// FlagPoke asks for an answer. It goes to every seat, and makes the backups check on the leader.
+	FlagPoke Flags = 1 << iota
+	// FlagRewind asks for all after got to be sent again.
+	FlagRewind
+	// FlagRelay asks the instance that gets a client's batch to pass it on.
+	FlagRelay
+	// FlagClose says that the client has sent its last message, number first-1+len(messages).
+	FlagClose
+	// FlagGone says that the client's socket has closed.
+	FlagGone
+	// FlagExpired says that the attachment has ended.
+	FlagExpired
+	// FlagPatient says that the acknowledgement of these messages may wait for patientDelay longer.
+	FlagPatient
+	// FlagSlack says that the sender leaves its mail unread for a while, unless it is hurried.
+	FlagSlack
+)
+
+// Batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
+type Batch struct {
+	// Peer is the sending kernel or, to or from a client, the attachment: zero until it is issued.
+	Peer  machine.Peer
+	Flags Flags
+	// Term is that of the sending leader, and stamp when it last heard from a majority.
+	Term  uint64
+	Stamp int64
+	// Taken, got and acked are those of the sender's channel.
+	Taken, got, Acked uint64
+	ofTaken           Digest
+	First             uint64 // the number of messages[0]
+	Messages          [][]byte
+
+	Token   uint64 // names a client's process, and is zero between kernels
+	Failure string // why the kernel will never answer
+}
+
+func (b *Batch) Code(c *wire.Coder) {
+	wire.Number(c, &b.Peer)
+	wire.Number(c, &b.Flags)
+	c.Uint(&b.Term)
+	wire.Number(c, &b.Stamp)
+	for _, v := range [...]*uint64{&b.Taken, &b.got, &b.Acked, &b.First, &b.Token} {
+		c.Uint(v)
+	}
+	wire.Number(c, &b.ofTaken)
+	if n := c.Count(len(b.Messages)); c.Reading {
+		b.Messages = slices.Grow(b.Messages[:0], n)[:n] // nothing keeps the list of a batch that was read
+	}
+	for i := range b.Messages {
+		c.Bytes(&b.Messages[i])
+	}
+	c.String(&b.Failure)
+}
+
+// Route is where a kernel was last seen to be led.
+type Route struct {
+	Instance int
+	Term     uint64
+}
+
+// End is one end of a pair of numbered streams. Messages count from 1.
+//
+// Invariants: acked <= posted, and taken <= got. queue holds the messages after acked, up to sent.
+// During a replay acked may be ahead of sent: those messages are made again, and dropped.
+type End struct {
+	Peer  machine.Peer
+	Route Route
+
+	Sent, Posted, Acked uint64 // made, transmitted, and committed by the other end
+	Queue               [][]byte
+	Queued, Flying      int // bytes in the queue, and of those transmitted
+
+	Got, Taken uint64 // received, and committed here
+	Told       uint64 // taken, as last transmitted
+	Owed       Flags  // to go in the next batch
+	gapAt      uint64 // got+1 when a gap was last reported
+
+	Digests
+	RetryAt, RetryGap int64
+	hunting           bool
+}
+
+// Weight is about what a message costs in memory.
+func Weight(payload []byte) int { return len(payload) + messageOverhead }
+
+// Push takes the next message that this end has made. It is queued unless the other end has it already.
+func (c *End) Push(payload []byte) {
+	if c.Sent++; c.Sent > c.Acked {
+		c.Queue = append(c.Queue, payload)
+		c.Queued += Weight(payload)
+	} else {
+		c.Made.Add(payload)
+	}
+}
+
+// Hear takes in where the other end stands. from is the instance that spoke for it. It reports whether what
+// was transmitted is to be sent again.
+func (c *End) Hear(from int, b *Batch) (rewound bool) {
+	for ; c.Acked < b.Taken && len(c.Queue) > 0; c.Acked++ {
+		c.Made.Add(c.Queue[0])
+		w := Weight(c.Queue[0])
+		if c.Queued -= w; c.Acked < c.Posted {
+			c.Flying -= w
+		}
+		if c.Queue[0] = nil; len(c.Queue) == 1 {
+			c.Queue = c.Queue[:0] // keeps the room for the next
+		} else {
+			c.Queue = c.Queue[1:]
+		}
+	}
+	if b.Taken >= c.Acked {
+		c.Acked, c.Heard = b.Taken, b.ofTaken
+	}
+	c.Posted = max(c.Posted, c.Acked)
+	if b.Flags&FlagPoke != 0 {
+		c.Owed |= FlagRewind
+	}
+	if b.Term < c.Route.Term {
+		return false // what a deposed leader has merely received counts for nothing
+	}
+	rewound = c.Route != Route{from, b.Term} || b.Flags&FlagRewind != 0
+	if c.Route = (Route{from, b.Term}); rewound {
+		c.Posted, c.Flying = max(c.Acked, min(b.got, c.Sent)), 0
+		for _, payload := range c.Queue[:c.Posted-c.Acked] {
+			c.Flying += Weight(payload)
+		}
+	}
+	return rewound
+}
+
+// Answered reports whether b shows that the other end is alive and is not waiting for a lost message.
+func (c *End) Answered(b *Batch) bool {
+	return b.Term >= c.Route.Term && (b.Taken > c.Acked || b.Flags&FlagRewind != 0)
+}
+
+// Accept returns those of b's messages that come next, and counts them as received.
+func (c *End) Accept(b *Batch) [][]byte {
+	if len(b.Messages) == 0 || b.First == 0 {
+		return nil
+	}
+	if b.First > c.Got+1 {
+		if c.gapAt != c.Got+1 {
+			c.gapAt, c.Owed = c.Got+1, c.Owed|FlagRewind
+		}
+		return nil
+	}
+	repeats := min(c.Got+1-b.First, uint64(len(b.Messages)))
+	if failpoint.On(failpoint.DeliverTwice) {
+		repeats = 0
+	}
+	if repeats > 0 {
+		c.Told = 0 // the sender has missed an acknowledgement
+	}
+	c.Got += uint64(len(b.Messages)) - repeats
+	return b.Messages[repeats:]
+}
+
+// Pending reports whether a batch is due.
+func (c *End) Pending() bool { return c.Owed != 0 || c.Posted < c.Sent && c.Flying < MaxFlying }
+
+// Header returns a batch with no messages.
+func (c *End) Header(f Flags) Batch {
+	c.Told = c.Taken
+	taken := c.Taken
+	if failpoint.Compiled && failpoint.On(failpoint.AckUncommitted) {
+		taken = c.Got
+	}
+	return Batch{Flags: f, Taken: taken, got: c.Got, Acked: c.Acked, ofTaken: c.OfTaken, First: c.Posted + 1}
+}
+
+// Next returns the next batch, and counts its messages as transmitted.
+func (c *End) Next() Batch {
+	b := c.Header(c.Owed)
+	c.Owed = 0
+	unposted, size := c.Queue[c.Posted-c.Acked:], 0
+	for len(b.Messages) < len(unposted) && size < maxBatch && c.Flying+size < MaxFlying {
+		size += Weight(unposted[len(b.Messages)])
+		b.Messages = unposted[:len(b.Messages)+1]
+	}
+	c.Posted += uint64(len(b.Messages))
+	c.Flying += size
+	return b
+}
+
+// SearchAgain sets the time of the next poke. Pokes go to every seat and make the backups probe, so
+// where silence may just be overload they are sparing.
+func (c *End) SearchAgain(now, slack int64) {
+	if c.RetryGap == 0 {
+		c.RetryGap = AnswerTime
+	}
+	c.RetryAt, c.RetryGap = now+c.RetryGap+slack, min(2*c.RetryGap, 3*AnswerTime)
+}
+
+// Hunt starts poking at once and often: the other end is known to have moved, or to be about to.
+func (c *End) Hunt(now int64) {
+	if !c.hunting {
+		c.hunting, c.RetryAt, c.RetryGap = true, now, int64(10*time.Millisecond)
+	}
+}
+
+// Found ends any search.
+func (c *End) Found() { c.hunting, c.RetryAt, c.RetryGap = false, machine.Never, 0 }
