@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
 )
 
 // segmentLogs is the size of a segment of the journal, in units of Config.MaxLog.
@@ -34,7 +35,7 @@ func (n *Node) commitJournal() bool {
 		return false
 	}
 	n.cfg.Host.Flush()
-	must(j.commit())
+	diskio.Must(j.commit())
 	for _, h := range n.held {
 		n.dispatch(h.to, h.lane, h.frame)
 	}
@@ -71,6 +72,6 @@ func (n *Node) dropOldSegments() {
 	j.damaged, j.unread = false, nil
 	n.commitJournal()
 	if j.tidy(false); !n.cfg.First {
-		must(j.syncNames())
+		diskio.Must(j.syncNames())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wire"
 )
 
@@ -38,7 +39,7 @@ func padRecord(record []byte) []byte {
 type blanks struct{ written, synced int64 }
 
 // overwrite writes a record. It adds blanks before they run out, so that they can share its sync.
-func (b *blanks) overwrite(file File, record []byte, at int64) error {
+func (b *blanks) overwrite(file diskio.File, record []byte, at int64) error {
 	end := at + int64(len(record))
 	spare := min(end/blankPart, mostBlank) &^ (sectorSize - 1)
 	if b.written < end+spare/2 {
@@ -56,7 +57,7 @@ func (b *blanks) overwrite(file File, record []byte, at int64) error {
 	return err
 }
 
-func (b *blanks) extend(file File, to int64) error {
+func (b *blanks) extend(file diskio.File, to int64) error {
 	for b.written < to {
 		run := blankRun()[b.written%sectorSize:]
 		n, err := file.WriteAt(run[:min(to-b.written, int64(len(run)))], b.written)

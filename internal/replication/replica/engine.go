@@ -9,6 +9,8 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -30,8 +32,8 @@ type Engine struct {
 	kernel   int
 	cfg      *Config
 	machine  machine.Machine
-	from     checkpoint // to load first, from the archive
-	archive  *archive   // of the last checkpoint, or nil
+	from     snapshot.Checkpoint // to load first, from the archive
+	archive  *snapshot.Archive   // of the last checkpoint, or nil
 	window   wire.Position
 	start    uint64 // Ticks just after the window's Apply
 	length   uint64
@@ -52,8 +54,8 @@ type Engine struct {
 	inherited           uint64
 	published           progress
 	mail                []output
-	ordered             *archive // of the last checkpoint that was ordered, which the engine is to close
-	stalled             bool     // Work has found nothing to do, and nothing has changed since
+	ordered             *snapshot.Archive // of the last checkpoint that was ordered, which the engine is to close
+	stalled             bool              // Work has found nothing to do, and nothing has changed since
 	trimWanted, dropped bool
 	shedWanted          bool // with that trim
 	deferred            bool // see Defer
@@ -67,7 +69,7 @@ type job struct {
 	firstRun         bool
 	window           *Window
 	inputs           []machine.Input
-	save             *chainWriter // if set, a checkpoint is taken just after Apply
+	save             *snapshot.Writer // if set, a checkpoint is taken just after Apply
 }
 
 // output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer, or a verdict.
@@ -130,10 +132,10 @@ const (
 	Spent
 )
 
-func newEngine(cfg *Config, kernel int, from checkpoint, file File, logged []verdict) *Engine {
+func newEngine(cfg *Config, kernel int, from snapshot.Checkpoint, file diskio.File, logged []verdict) *Engine {
 	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.Index, reads: newReads(from.Index, logged)}
 	if file != nil {
-		e.archive = newArchive(file)
+		e.archive = snapshot.NewArchive(file)
 	}
 	e.now = progress{rate: firstRate, timer: never}
 	e.published = e.now
@@ -195,7 +197,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
 		if p := recover(); p != nil {
 			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
-			if err, ok := p.(error); ok && (errors.Is(err, errDamaged) || isDiskError(err)) {
+			if err, ok := p.(error); ok && (errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err)) {
 				e.now.failure = err
 			}
 			e.outputs = nil
@@ -281,7 +283,7 @@ func (e *Engine) load() {
 		r.CheckWith(e.canRead)
 	}
 	if e.archive != nil {
-		if e.length, e.now.failure = e.from.load(e.archive, e.machine); e.now.failure != nil {
+		if e.length, e.now.failure = e.from.Load(e.archive, e.machine); e.now.failure != nil {
 			return
 		}
 	}
@@ -319,14 +321,15 @@ func (e *Engine) apply(j job) {
 	}
 }
 
-func (e *Engine) save(chain *chainWriter, w *Window) {
-	if chain.save(e.machine, w); chain.err != nil {
+func (e *Engine) save(chain *snapshot.Writer, w *Window) {
+	chain.Save(e.machine, wire.Position{Term: w.Term, Index: w.Index}, w.weight, w.Length)
+	if chain.Err != nil {
 		return
 	}
-	chain.archive.offerTo(e.machine)
-	if e.archive != chain.archive {
-		e.archive.close()
-		e.archive = chain.archive
+	chain.Archive.OfferTo(e.machine)
+	if e.archive != chain.Archive {
+		e.archive.Close()
+		e.archive = chain.Archive
 	}
 }
 
@@ -399,8 +402,8 @@ func (e *Engine) publish(news bool) Effort {
 
 func (e *Engine) release() {
 	m := e.machine
-	e.archive.close()
-	e.ordered.close()
+	e.archive.Close()
+	e.ordered.Close()
 	e.machine, e.archive, e.ordered = nil, nil, nil
 	if m != nil {
 		m.Close()
@@ -416,7 +419,7 @@ func (e *Engine) feed(j job, mine bool) {
 	defer e.mu.Unlock()
 	e.queue, e.stalled, e.trimWanted = append(e.queue, j), false, false
 	if j.save != nil {
-		e.ordered = j.save.archive
+		e.ordered = j.save.Archive
 	}
 	if mine {
 		e.open, e.limit = j.window.Index, j.window.Length

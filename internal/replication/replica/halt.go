@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"rookery/internal/replication/diskio"
 )
 
 // halt does nothing if why is empty. Otherwise it stops the kernel
@@ -35,15 +37,15 @@ var ErrBadBundle = errors.New("the bundle cannot be read")
 
 // fill makes s a copy of another store, with a report.
 func (s *store) fill(from *store, report string) (err error) {
-	defer catchDisk(&err)
+	defer diskio.Catch(&err)
 	s.readBest("") // finds a generation that an earlier bundle has not used
 	s.standing, s.kept = standing{boot: from.boot}, nil
 	s.copyIn(s.prefix+"txt", strings.NewReader(report+"\n"))
 	base := from.log.base
-	if base.chain != 0 {
-		chain := from.openChain(base.chain)
+	if base.Chain != 0 {
+		chain := from.openChain(base.Chain)
 		defer chain.Close()
-		s.copyIn(s.chainName(base.chain), io.NewSectionReader(chain, 0, base.size))
+		s.copyIn(s.chainName(base.Chain), io.NewSectionReader(chain, 0, base.Size))
 	}
 	s.log = s.create(from.log.rebased(base))
 	defer s.log.file.Close()
@@ -54,26 +56,16 @@ func (s *store) fill(from *store, report string) (err error) {
 func (s *store) copyIn(name string, r io.Reader) {
 	_ = s.disk.Remove(name) // it is usually not there
 	f, err := s.disk.Open(name)
-	must(err)
+	diskio.Must(err)
 	defer f.Close()
 	_, err = io.Copy(io.NewOffsetWriter(f, 0), r)
-	must(err)
-}
-
-func catchDisk(err *error) {
-	switch p := recover().(type) {
-	case nil:
-	case diskError:
-		*err = p.error
-	default:
-		panic(p)
-	}
+	diskio.Must(err)
 }
 
 // Replay executes the bundle that a halted kernel left on cfg.Disk, and returns the panic or the
 // divergence that it meets, if any. It uses cfg's Layout, Chip, Factory, Observer and Host.Now.
 func Replay(cfg Config, kernel int) (err error) {
-	defer catchDisk(&err)
+	defer diskio.Catch(&err)
 	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel), chip: cfg.Chip}
 	log := s.readBest("")
 	if s.doubt != "" && s.doubt != doubtRebooted {
@@ -97,11 +89,11 @@ var wholeLog = replayEnd{math.MaxUint64, math.MaxUint64}
 
 // replayStore executes a log, or the start of it. The leader is nil if its checkpoint cannot be read.
 func replayStore(cfg Config, kernel int, s *store, end replayEnd) (_ *leader, err error) {
-	defer catchDisk(&err)
+	defer diskio.Catch(&err)
 	cfg.Rand = rand.New(rand.NewPCG(0, 0)) // it times only checkpoints, and none is taken here
 	l := newReplayer(&group{n: &Node{cfg: cfg}, kernel: kernel, store: s})
 	if l.loadEngine() != nil {
-		return nil, errDamaged
+		return nil, diskio.ErrDamaged
 	}
 	for _, e := range s.log.since(s.log.base.Index) {
 		if isWindow(e) && e.GetIndex() <= end.window {

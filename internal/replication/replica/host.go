@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/diskio"
 )
 
 // Times are nanoseconds on the host's clock.
@@ -40,7 +39,7 @@ type Config struct {
 	FarApart bool
 	Factory  machine.Factory
 	Host     Host
-	Disk     Disk
+	Disk     diskio.Disk
 	Rand     *rand.Rand
 	// MaxReplay is the execution time, and MaxLog the bytes of log, after which a checkpoint is due
 	// even if it is dear.
@@ -108,27 +107,11 @@ type Host interface {
 	Logf(format string, args ...any)
 }
 
-// Disk is one folder of files.
-type Disk interface {
-	List() ([]string, error)
-	// Open creates the file if it is missing.
-	Open(name string) (File, error)
-	// Remove leaves the file usable to those who have it open.
-	Remove(name string) error
-	// Sync makes the list of names durable.
-	Sync() error
-	// Path names a file for people.
-	Path(name string) string
-}
-
-// File is an open file. Different Files may be used by different goroutines.
-type File interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-	Size() (int64, error)
-	Sync() error
-}
+// Disk and File are what a Config is given to keep logs and checkpoints in.
+type (
+	Disk = diskio.Disk
+	File = diskio.File
+)
 
 // Observer lets a test check that there is one history. It sees replays too.
 type Observer interface {
@@ -138,18 +121,4 @@ type Observer interface {
 	Sent(kernel int, to machine.Peer, number uint64, payload []byte)
 	// Escorted is Sent at a keeper, which may not have seen the messages before it.
 	Escorted(kernel int, to machine.Peer, number uint64, payload []byte)
-}
-
-// diskError unwinds to the Node's entry point, which stops every replica: after a failed write
-// nothing is known of the disk, so no caller in between could do better.
-type diskError struct{ error }
-
-func (e diskError) Unwrap() error { return e.error }
-
-func isDiskError(err error) bool { return errors.As(err, new(diskError)) }
-
-func must(err error) {
-	if err != nil {
-		panic(diskError{err})
-	}
 }

@@ -14,7 +14,7 @@ const (
 type hangWatch struct {
 	due    int64
 	looks  int    // that found the same call under way
-	writes uint64 // the chainWriter's, at the last
+	writes uint64 // the Writer's, at the last
 }
 
 // diskHangs is called at every step.
@@ -27,7 +27,7 @@ func (l *leader) diskHangs() bool {
 	if !l.n.reached(max(h.due, v.orderedAt+hangLookEvery)) {
 		return false
 	}
-	writes := v.chain.writes.Load()
+	writes := v.chain.Writes.Load()
 	writing := writes%2 == 1
 	if h.looks++; writes != h.writes || !writing && !v.overfull() {
 		h.looks = 0

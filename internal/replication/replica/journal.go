@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wire"
 )
 
@@ -24,7 +25,7 @@ import (
 // The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
 // A gap in the row is damage, unless a later record says that the journal itself has removed all before it: see leftOver.
 type journal struct {
-	Disk
+	diskio.Disk
 	syncs       bool
 	segmentSize int64
 	// row is what the next record says of it.
@@ -48,7 +49,7 @@ type journal struct {
 
 type segment struct {
 	number   uint64
-	file     File // nil if an earlier process wrote it
+	file     diskio.File // nil if an earlier process wrote it
 	size     int64
 	sum      uint32 // of so much, if this process wrote it
 	blanks   blanks
@@ -107,10 +108,10 @@ func inJournal(name string) bool {
 	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
 }
 
-func openJournal(disk Disk, syncs bool, segmentSize, now int64) *journal {
+func openJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *journal {
 	j := &journal{Disk: disk, syncs: syncs, segmentSize: segmentSize, row: row{opened: now}}
 	names, err := disk.List()
-	must(err)
+	diskio.Must(err)
 	var numbers []uint64
 	for _, name := range names {
 		digits, isSegment := strings.CutPrefix(name, segmentPrefix)
@@ -170,16 +171,16 @@ func (j *journal) syncInherited() {
 	for _, s := range j.segments {
 		if s.size > 0 { // and so it could be read
 			f, err := j.Disk.Open(s.name())
-			must(err)
-			must(errors.Join(f.Sync(), f.Close()))
+			diskio.Must(err)
+			diskio.Must(errors.Join(f.Sync(), f.Close()))
 		}
 	}
-	must(j.Disk.Sync())
+	diskio.Must(j.Disk.Sync())
 }
 
 // replay reads a segment, and reports whether it is whole but for a torn end.
 func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
-	data, err := readFile(j.Disk, s.name())
+	data, err := diskio.ReadFile(j.Disk, s.name())
 	if err != nil {
 		j.unread = &unread{s.name(), err}
 		return false
@@ -221,10 +222,10 @@ func (j *journal) startSegment() {
 	}
 	var err error
 	s.file, err = j.Disk.Open(s.name())
-	must(err)
+	diskio.Must(err)
 	j.segments, j.renamed = append(j.segments, s), true
 	if j.syncs {
-		must(j.syncNames())
+		diskio.Must(j.syncNames())
 	}
 }
 
@@ -332,13 +333,13 @@ func (j *journal) live() (bytes int64) {
 func (j *journal) removeOldest() {
 	s := j.segments[0]
 	if err := j.Remove(s.name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed
-		must(err)
+		diskio.Must(err)
 	}
 	if j.syncs {
-		must(j.syncNames())
+		diskio.Must(j.syncNames())
 	}
 	if s.file != nil {
-		must(s.file.Close())
+		diskio.Must(s.file.Close())
 	}
 	j.segments = j.segments[1:]
 }
@@ -349,7 +350,7 @@ func (j *journal) close() {
 	}
 	for _, s := range j.segments {
 		if s.file != nil {
-			must(s.file.Close())
+			diskio.Must(s.file.Close())
 		}
 	}
 }
@@ -368,7 +369,7 @@ func (j *journal) List() ([]string, error) {
 	return append(names, slices.Sorted(maps.Keys(j.files))...), err
 }
 
-func (j *journal) Open(name string) (File, error) {
+func (j *journal) Open(name string) (diskio.File, error) {
 	if inJournal(name) {
 		return j.fileFrom(name, j.last()), nil
 	}

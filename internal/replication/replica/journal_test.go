@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"rookery/internal/replication/diskio"
 )
 
 // folderDisk is a Disk in a folder.
@@ -24,7 +26,7 @@ func (d folderDisk) Remove(name string) error { return os.Remove(d.Path(name)) }
 func (d folderDisk) Sync() error              { return nil }
 func (d folderDisk) List() ([]string, error)  { return fs.Glob(os.DirFS(string(d)), "*") }
 
-func (d folderDisk) Open(name string) (File, error) {
+func (d folderDisk) Open(name string) (diskio.File, error) {
 	f, err := os.OpenFile(d.Path(name), os.O_RDWR|os.O_CREATE, 0o600)
 	return folderFile{f}, err
 }
@@ -34,22 +36,22 @@ func (d folderDisk) live(now int64, keep bool) {
 	j := openJournal(d, false, 1<<20, now)
 	for name := range j.files {
 		if !keep {
-			must(j.Remove(name))
+			diskio.Must(j.Remove(name))
 		}
 	}
 	f, _ := j.Open(fmt.Sprint("k0.log.", now))
 	_, _ = f.WriteAt([]byte("log"), 0)
-	must(j.commit())
+	diskio.Must(j.commit())
 	j.tidy(false)
 	j.close()
 }
 
 func (d folderDisk) copyOver(to folderDisk) {
 	names, err := d.List()
-	must(err)
+	diskio.Must(err)
 	for _, name := range names {
 		data, err := os.ReadFile(d.Path(name))
-		must(errors.Join(err, os.WriteFile(to.Path(name), data, 0o600)))
+		diskio.Must(errors.Join(err, os.WriteFile(to.Path(name), data, 0o600)))
 	}
 }
 
@@ -65,15 +67,15 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		{"the first that is needed is lost", func(d folderDisk) {
 			d.live(4, false)
 			d.live(5, true)
-			must(d.Remove("journal.4"))
+			diskio.Must(d.Remove("journal.4"))
 		}, nil},
 		{"one in the middle is lost", func(d folderDisk) {
 			d.live(4, false)
 			d.live(5, true)
 			d.live(6, true)
-			must(d.Remove("journal.5"))
+			diskio.Must(d.Remove("journal.5"))
 		}, nil},
-		{"the numbers have begun again", func(d folderDisk) { must(d.Remove("journal.3")); d.live(4, false) }, nil},
+		{"the numbers have begun again", func(d folderDisk) { diskio.Must(d.Remove("journal.3")); d.live(4, false) }, nil},
 	} {
 		disk, backup := folderDisk(t.TempDir()), folderDisk(t.TempDir())
 		for now := range int64(3) {

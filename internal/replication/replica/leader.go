@@ -10,6 +10,8 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -61,7 +63,7 @@ type leader struct {
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
 	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.Index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, peak: base.weight}}
+	l := &leader{g: g, n: g.n, fed: base.Index, saver: saver{n: g.n, store: g.store, size: base.Size, live: base.Size, peak: base.Weight}}
 	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
@@ -178,11 +180,11 @@ func (l *leader) startEngine() {
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
 func (l *leader) loadEngine() error {
 	base := l.g.store.log.base
-	var file File
-	if base.chain != 0 {
-		file = l.g.store.openChain(base.chain)
+	var file diskio.File
+	if base.Chain != 0 {
+		file = l.g.store.openChain(base.Chain)
 		var saved ledger
-		if err := readPart(file, base.ledger, base.size, &saved); err != nil {
+		if err := snapshot.ReadPart(file, base.Ledger, base.Size, &saved); err != nil {
 			file.Close()
 			return err
 		}
@@ -301,7 +303,7 @@ func (l *leader) collect() {
 		l.g.giveUpChain()
 		l.g.leave()
 		l.n.again = true
-	case errors.Is(err, errDamaged) || isDiskError(err):
+	case errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err):
 		l.g.discard(err)
 	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
 	case err != nil:

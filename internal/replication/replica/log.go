@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -17,12 +19,12 @@ const entryOverhead = 160
 // Invariant: before.index <= base.index <= last().index. Memory keeps a few entries that the
 // checkpoint covers, so that a backup that is just behind needs no checkpoint to catch up.
 type log struct {
-	base    checkpoint
+	base    snapshot.Checkpoint
 	before  wire.Position // of the entry that precedes entries[0]
 	entries []*pb.Entry
 
 	name   string
-	file   File
+	file   diskio.File
 	size   int64  // without the blanks
 	sum    uint32 // of so much
 	blanks blanks
@@ -57,7 +59,7 @@ func (l *log) add(entries []*pb.Entry) {
 }
 
 // rebased returns the log that starts at c, a checkpoint of one of l's entries.
-func (l *log) rebased(c checkpoint) *log {
+func (l *log) rebased(c snapshot.Checkpoint) *log {
 	const marginBytes = 128 << 10
 	first := int(c.Index - l.before.Index)
 	for size := 0; first > 0; first-- {
@@ -71,7 +73,7 @@ func (l *log) rebased(c checkpoint) *log {
 }
 
 // emptyLog returns a log with nothing after c.
-func emptyLog(c checkpoint) *log { return &log{base: c, before: c.Position} }
+func emptyLog(c snapshot.Checkpoint) *log { return &log{base: c, before: c.Position} }
 
 // Term is part of raft.Storage, as are the methods below.
 func (l *log) Term(index uint64) (uint64, error) {

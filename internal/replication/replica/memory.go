@@ -33,7 +33,7 @@ func weightOf(hints machine.Hints) uint64 { return uint64(max(0, hints.Size-hint
 
 // heaviest is the greatest weight that a replay meets.
 func (l *log) heaviest() uint64 {
-	most := l.base.weight
+	most := l.base.Weight
 	for _, e := range l.since(l.base.Index) {
 		if isWindow(e) {
 			weight, _ := binary.Uvarint(e.Data)

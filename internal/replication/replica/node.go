@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rookery/internal/replication/channel"
+	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wire"
 )
 
@@ -125,7 +126,7 @@ func NewNode(cfg Config) (n *Node) {
 		n.commitJournal()
 		n.dropOldSegments()
 	} else if !cfg.First {
-		must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
+		diskio.Must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
 	}
 	return n
 }
@@ -136,15 +137,15 @@ func (n *Node) catch() {
 	if p == nil {
 		return
 	}
-	err, ok := p.(diskError)
+	err, ok := p.(diskio.Error)
 	if !ok {
 		panic(p)
 	}
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
-		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.error)
+		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.Err)
 	n.cfg.Host.Logf("%v", n.failure)
 	for _, g := range n.groups {
-		g.giveBackRoom(err.error)
+		g.giveBackRoom(err.Err)
 	}
 	journalled := n.journal.live()
 	n.journal, n.held = nil, nil
@@ -155,14 +156,14 @@ func (n *Node) catch() {
 	}
 	n.groups, n.next = nil, n.now
 	if n.cfg.Failed != nil {
-		n.cfg.Failed(err.error, journalled)
+		n.cfg.Failed(err.Err, journalled)
 	}
 }
 
 // Fail stops every replica, for something that the Node cannot see to be wrong with its disk.
 func (n *Node) Fail(err error) {
 	defer n.catch()
-	must(err)
+	diskio.Must(err)
 }
 
 // group returns nil if this instance has no seat in a kernel's group, or has stopped. The group will be stepped.

@@ -75,7 +75,7 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	if g.fetch.room.claimed {
 		pulling = g.fetch.room.need
 	}
-	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.size), live: a.bytes, forFiles: a.forFiles}
+	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.Size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
 	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}

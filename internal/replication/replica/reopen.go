@@ -3,11 +3,11 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 // newStore makes the store of a seat that can have lost nothing.
 func newStore(cfg *Config, prefix string) *store {
 	s := &store{disk: cfg.Disk, prefix: prefix, chip: cfg.Chip, standing: standing{fence: wire.FirstEpoch, boot: cfg.Boot}}
-	s.log = s.create(emptyLog(checkpoint{}))
+	s.log = s.create(emptyLog(snapshot.Checkpoint{}))
 	return s
 }
 
@@ -68,7 +68,7 @@ type reading struct {
 // readBest returns the most advanced log that is whole, and sets the standing from all of them.
 func (s *store) readBest(boot string) *log {
 	names, err := s.disk.List()
-	must(err)
+	diskio.Must(err)
 	var readings []reading
 	var chains []string
 	for _, name := range names {
@@ -112,7 +112,7 @@ func (s *store) readBest(boot string) *log {
 	if s.unread != nil || len(s.kept) > 0 {
 		s.kept = append(s.kept, chains...)
 	}
-	return cmp.Or(best, emptyLog(checkpoint{}))
+	return cmp.Or(best, emptyLog(snapshot.Checkpoint{}))
 }
 
 // graver returns the doubt to keep of two. Only doubtZeroed has a bound, so it gives way to any other.
@@ -125,22 +125,22 @@ func graver(a, b string) string {
 
 // readLog reads a log file, and checks its checkpoint.
 func (s *store) readLog(name string) reading {
-	data, err := readFile(s.disk, name)
+	data, err := diskio.ReadFile(s.disk, name)
 	if err != nil {
 		s.unread = &unread{name, err}
 		return reading{name: name, spoilt: true}
 	}
 	r := parseLog(data, s.chip)
-	if r.name = name; r.log == nil || r.log.base.chain == 0 {
+	if r.name = name; r.log == nil || r.log.base.Chain == 0 {
 		return r
 	}
-	chain := s.chainName(r.log.base.chain)
+	chain := s.chainName(r.log.base.Chain)
 	f, err := s.disk.Open(chain)
 	if err == nil {
-		err = r.log.base.verify(f)
+		err = r.log.base.Verify(f)
 		f.Close()
 	}
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, diskio.ErrDamaged) {
 		r.log, r.doubt, r.spoilt = nil, doubtCorrupt, true
 	} else if err != nil {
 		r.log, r.spoilt, s.unread = nil, true, &unread{chain, err}
@@ -194,34 +194,4 @@ func (r *logRecord) follows(l *log) bool {
 	}
 	first := r.entries[0].GetIndex()
 	return first > l.before.Index && first <= l.lastIndex()+1
-}
-
-func readFile(disk Disk, name string) ([]byte, error) {
-	f, err := disk.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	return readRange(f, 0, size)
-}
-
-func readRange(f File, from, to int64) ([]byte, error) {
-	data := make([]byte, to-from)
-	return data, readFull(f, data, from)
-}
-
-// readFull tells a file that is too short, which is errDamaged, from a call that failed, which is a diskError and says nothing of the file.
-func readFull(f File, data []byte, at int64) error {
-	switch n, err := f.ReadAt(data, at); {
-	case n == len(data):
-		return nil
-	case errors.Is(err, io.EOF):
-		return fmt.Errorf("%w: it is cut short", errDamaged)
-	default:
-		return diskError{err}
-	}
 }

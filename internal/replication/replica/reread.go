@@ -3,6 +3,9 @@ package replica
 import (
 	"fmt"
 	"slices"
+
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 )
 
 // A read that fails says nothing of what is in the file. One that fails in mid-run stops the Node, as a failed write does. A seat that
@@ -43,7 +46,7 @@ func (n *Node) reread() {
 	done := func(err error) {
 		if r.due = n.cfg.Host.Now() + rereadEvery; err == nil && s.unread != nil && n.groups != nil {
 			defer n.catch()
-			must(fmt.Errorf("%w (but it can be read now)", s.unread.err))
+			diskio.Must(fmt.Errorf("%w (but it can be read now)", s.unread.err))
 		}
 	}
 	f, err := n.realDisk().Open(s.unread.name)
@@ -55,7 +58,7 @@ func (n *Node) reread() {
 		defer f.Close()
 		size, err := f.Size()
 		if err == nil {
-			_, err = sumOf(f, size)
+			_, err = snapshot.SumOf(f, size)
 		}
 		return err
 	}, done)
@@ -75,7 +78,7 @@ func (s *store) isShutOutOf(chain uint64) bool {
 }
 
 // realDisk is the one beneath a keeper's journal. Two goroutines may use it.
-func (n *Node) realDisk() Disk {
+func (n *Node) realDisk() diskio.Disk {
 	if n.journal != nil {
 		return n.journal.Disk
 	}

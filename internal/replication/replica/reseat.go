@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
 )
 
 // When the hosts change, seats move. To Raft that is a restart somewhere else, with an empty disk (join.go).
@@ -32,7 +33,7 @@ func (n *Node) SetLayout(l Layout) {
 	for _, g := range slices.Clone(n.groups) {
 		if l.Seats(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
 			g.leave()
-			must(g.store.log.file.Close())
+			diskio.Must(g.store.log.file.Close())
 			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
 		} else {
 			g.reseat(old)
@@ -84,11 +85,11 @@ func (n *Node) removeOldTenures() (found map[string]bool) {
 		}
 	}
 	names, err := n.cfg.Disk.List()
-	must(err)
+	diskio.Must(err)
 	for _, name := range names {
 		found[prefixOf(name)] = true
 		if strings.HasPrefix(name, "k") && !present[prefixOf(name)] {
-			must(n.cfg.Disk.Remove(name))
+			diskio.Must(n.cfg.Disk.Remove(name))
 		}
 	}
 	return found

@@ -10,6 +10,7 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/diskio"
 )
 
 // Salvage brings back what it can of a chip that cannot start, in one process and with no quorum. Nothing is promised of the result:
@@ -18,7 +19,7 @@ import (
 // A Copy is a copy of an instance's disk, which Salvage may write to.
 type Copy struct {
 	Instance int
-	Disk     Disk
+	Disk     diskio.Disk
 	// Aside says that its host has stopped using it, for fear that the chip was being put back to a backup.
 	Aside bool
 }
@@ -90,14 +91,14 @@ func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
 
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
 func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
-	defer catchDisk(&err)
+	defer diskio.Catch(&err)
 	var j *journal
 	if cfg.Layout.IsKeeper(c.Instance) {
 		j = openJournal(c.Disk, false, math.MaxInt64, 0)
 		c.Disk = j
 	}
 	names, err := c.Disk.List()
-	must(err)
+	diskio.Must(err)
 	var prefixes []string // of any tenure: a host that was removed may have the only copy
 	for _, name := range names {
 		prefixes = append(prefixes, prefixOf(name))

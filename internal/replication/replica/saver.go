@@ -1,6 +1,11 @@
 package replica
 
-import "math"
+import (
+	"math"
+
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+)
 
 // The leader decides when to take a checkpoint by weighing its debt, the time that a replay would
 // take now, against the cost of saving. A kernel whose compiler has just exited has much debt and
@@ -39,7 +44,7 @@ type saver struct {
 	n     *Node
 	store *store
 
-	chain *chainWriter // nil until this term's first checkpoint, which starts a chain
+	chain *snapshot.Writer // nil until this term's first checkpoint, which starts a chain
 	// next says that the window in flight is to be saved, and saving is the ledger of the one that
 	// the engine is saving.
 	next   bool
@@ -76,7 +81,7 @@ func (v *saver) startsChain(p *progress) bool {
 	if transient(p) && v.live > chainSlack {
 		growth = 3 // a heap is all garbage soon anyway, and to write it whole is half of what its checkpoints cost
 	}
-	return v.mustStartChain() || v.shrunk(p) || v.wasteful(p) || v.store.log.base.size > growth*v.live+chainSlack
+	return v.mustStartChain() || v.shrunk(p) || v.wasteful(p) || v.store.log.base.Size > growth*v.live+chainSlack
 }
 
 func (v *saver) mustStartChain() bool { return v.chain == nil || v.wholeWanted }
@@ -166,15 +171,15 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 }
 
 // order returns where the engine is to save the window that has just committed, whose ledger has been begun.
-func (v *saver) order(begun *ledger, p *progress) *chainWriter {
+func (v *saver) order(begun *ledger, p *progress) *snapshot.Writer {
 	if v.reserved.whole {
 		v.dropChain()
 		v.wholeWanted = false
 		s := v.store
 		s.growing = v.n.cfg.Rand.Uint64() | 1
-		v.chain = &chainWriter{
-			file: s.openChain(s.growing),
-			tip:  checkpoint{chain: s.growing}, archive: newArchive(s.openChain(s.growing)),
+		v.chain = &snapshot.Writer{
+			File: s.openChain(s.growing),
+			Tip:  snapshot.Checkpoint{Chain: s.growing}, Archive: snapshot.NewArchive(s.openChain(s.growing)),
 		}
 	}
 	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size
@@ -184,18 +189,18 @@ func (v *saver) order(begun *ledger, p *progress) *chainWriter {
 
 // finish completes the checkpoint that the engine has written. The kernel runs on while that is synced.
 func (v *saver) finish(p *progress) {
-	if v.chain.finish(v.saving); v.room.lacked(v.chain.err) {
+	if v.chain.Finish(v.saving); v.room.lacked(v.chain.Err) {
 		v.spoilt = true
 		return
 	}
-	must(v.chain.err)
+	diskio.Must(v.chain.Err)
 	v.before, v.took = *p, v.n.now-v.orderedAt
 	if v.blocks == 0 {
 		v.atMargin = 0 // it may have counted heaps
 	}
-	v.heaps = v.chain.heaps
-	v.blocks, v.live, v.size = v.chain.count, v.chain.live, max(v.size, p.hints.Size)
-	v.syncing = v.n.syncChain(v.store, v.chain.tip.chain)
+	v.heaps = v.chain.Heaps
+	v.blocks, v.live, v.size = v.chain.Count, v.chain.Live, max(v.size, p.hints.Size)
+	v.syncing = v.n.syncChain(v.store, v.chain.Tip.Chain)
 }
 
 // headStart is what logged begins at. Kernels that are alike would otherwise all stand still at once.
@@ -206,14 +211,14 @@ func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs
 
 // truncate puts a checkpoint to use that is on the disk.
 func (v *saver) truncate() {
-	v.store.replace(v.store.log.rebased(v.chain.tip))
+	v.store.replace(v.store.log.rebased(v.chain.Tip))
 	v.saving, v.syncing = nil, nil
 }
 
 // dropChain closes the chain. If the engine is still writing to it, the writes fail unheeded.
 func (v *saver) dropChain() {
 	if v.chain != nil {
-		v.chain.file.Close()
+		v.chain.File.Close()
 		v.chain = nil
 	}
 }

@@ -1,6 +1,11 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+)
 
 // A file may be removed or damaged under a Node that has it open, or that will not read it until it is needed. The seat would
 // count as a good disk, and be none. So its files are looked for often, and read back now and then, and
@@ -40,13 +45,13 @@ func (n *Node) holdings() (all []holding) {
 		if j == nil {
 			all = append(all, holding{name, s.log.size, s.log.sum, func() bool { return held() && s.log.name == name }, s.rewrite})
 		}
-		if base.chain != 0 {
-			needed := func() bool { return held() && s.log.base.chain == base.chain && !s.hasRotted() }
-			all = append(all, holding{s.chainName(base.chain), base.size, base.sum, needed, g.noteRot})
+		if base.Chain != 0 {
+			needed := func() bool { return held() && s.log.base.Chain == base.Chain && !s.hasRotted() }
+			all = append(all, holding{s.chainName(base.Chain), base.Size, base.Sum, needed, g.noteRot})
 		}
 		if f := g.fetch; f.offer != nil {
 			needed := func() bool { return held() && g.fetch.file == f.file }
-			all = append(all, holding{s.chainName(f.offer.checkpoint.chain), f.size, f.sum, needed, g.dropFetch})
+			all = append(all, holding{s.chainName(f.offer.checkpoint.Chain), f.size, f.sum, needed, g.dropFetch})
 		}
 	}
 	return all
@@ -67,7 +72,7 @@ func (n *Node) LookForFiles(bytes int64) {
 		return
 	}
 	names, err := n.realDisk().List()
-	must(err)
+	diskio.Must(err)
 	slices.Sort(names)
 	for _, h := range n.holdings() {
 		if _, found := slices.BinarySearch(names, h.name); !found {
@@ -124,9 +129,9 @@ func (n *Node) scrub(rest []holding, bytes int64, done func(int64)) {
 }
 
 // readBack closes f.
-func (h *holding) readBack(f File) error {
+func (h *holding) readBack(f diskio.File) error {
 	defer f.Close()
-	return (&checkpoint{size: h.size, sum: h.sum}).verify(f)
+	return (&snapshot.Checkpoint{Size: h.size, Sum: h.sum}).Verify(f)
 }
 
 // scrubLogs is for a Node that is about to stop, and to forget what it could mend them from. Nothing could be done about a chain.
@@ -160,18 +165,18 @@ func (n *Node) rewriteJournal() {
 
 // checkLength notices that the log's chain was removed while it grew. Opening it since has made an empty one of that name.
 func (s *store) checkLength() {
-	if base := &s.log.base; base.chain != 0 {
-		f := s.openChain(base.chain)
+	if base := &s.log.base; base.Chain != 0 {
+		f := s.openChain(base.Chain)
 		defer f.Close()
-		if size, err := f.Size(); err == nil && size < base.size {
-			s.rotten = base.chain
+		if size, err := f.Size(); err == nil && size < base.Size {
+			s.rotten = base.Chain
 		}
 	}
 }
 
-func (s *store) hasRotted() bool { return s.rotten != 0 && s.rotten == s.log.base.chain }
+func (s *store) hasRotted() bool { return s.rotten != 0 && s.rotten == s.log.base.Chain }
 
-func (g *group) noteRot() { g.store.rotten, g.remindAt, g.stepAt = g.store.log.base.chain, 0, 0 }
+func (g *group) noteRot() { g.store.rotten, g.remindAt, g.stepAt = g.store.log.base.Chain, 0, 0 }
 
 // stepRot asks for a checkpoint in another chain.
 func (g *group) stepRot() {
@@ -181,9 +186,9 @@ func (g *group) stepRot() {
 	}
 	g.remindAt, g.n.again = g.n.now+remindEvery, true
 	if g.lead != nil {
-		g.lead.saver.leave(base.chain)
+		g.lead.saver.leave(base.Chain)
 	} else if g.leaderID != 0 {
-		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.Index, damaged: base.chain})
+		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.Index, damaged: base.Chain})
 	}
 }
 
@@ -191,7 +196,7 @@ func (l *leader) onRotten(seat int, h *held) {
 	b, base := l.tracker.backup(seat), &l.g.store.log.base
 	switch {
 	case b.id != h.id:
-	case base.chain != h.damaged && base.Index > h.index:
+	case base.Chain != h.damaged && base.Index > h.index:
 		l.tracker.offer(b) // though it may have been spared
 	default:
 		l.saver.leave(h.damaged)
@@ -201,6 +206,6 @@ func (l *leader) onRotten(seat int, h *held) {
 // leave sees to it that a checkpoint is taken soon, in any chain but this.
 func (v *saver) leave(chain uint64) {
 	if v.saving == nil {
-		v.wanted, v.wholeWanted = true, v.wholeWanted || v.chain != nil && v.chain.tip.chain == chain
+		v.wanted, v.wholeWanted = true, v.wholeWanted || v.chain != nil && v.chain.Tip.Chain == chain
 	}
 }

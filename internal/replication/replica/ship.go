@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -20,7 +22,7 @@ const chunkPatience = 10 * second
 
 type offer struct {
 	to, from, term uint64
-	checkpoint     checkpoint
+	checkpoint     snapshot.Checkpoint
 	members        members
 }
 
@@ -91,7 +93,7 @@ func (t *tracker) copying() bool {
 
 func (l *leader) onPull(seat int, k *chunk) {
 	s := l.g.store
-	if k.chain != s.log.base.chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.log.base.size, k.at+chunkSize) {
+	if k.chain != s.log.base.Chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.log.base.Size, k.at+snapshot.ChunkSize) {
 		return
 	}
 	f := s.openChain(k.chain)
@@ -101,12 +103,12 @@ func (l *leader) onPull(seat int, k *chunk) {
 	head := appendFrame(n.buf, frameChunk, n.address(l.g.kernel), k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
 	n.buf = wire.Reuse(frame)
-	err := readFull(f, frame[len(head):], k.at)
-	if errors.Is(err, errDamaged) {
+	err := diskio.ReadFull(f, frame[len(head):], k.at)
+	if errors.Is(err, diskio.ErrDamaged) {
 		l.replaceDamaged(l.tracker.backup(seat))
 		return
 	}
-	must(err)
+	diskio.Must(err)
 	l.tracker.backup(seat).pulledAt = n.now
 	n.dispatch(l.g.seats[seat], Bulk, frame)
 }
@@ -120,9 +122,9 @@ func (l *leader) onHeld(seat int, h *held) {
 		b.checkpoint, b.hunger = h.index, hunger{}
 	}
 	if b.checkpoint >= l.g.store.log.base.Index {
-		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
+		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.Size
 	}
-	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && !l.savesUnaided() {
+	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.Chain && !l.savesUnaided() {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
 	}
@@ -136,19 +138,19 @@ func (l *leader) savesUnaided() bool { return l.saver.saving != nil && !l.unlogg
 // The seat then does as it would after a restart with this disk, and recovery finds a good copy.
 func (l *leader) replaceDamaged(b *backup) {
 	g, log := l.g, l.g.store.log
-	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.base.chain
+	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.base.Chain
 	mayAcknowledge := func(id uint64) bool {
 		if seatOf(id) == g.seat {
 			return id == g.id
 		}
 		other := l.tracker.backup(seatOf(id))
-		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.Index)
+		return other.id == id && (other.damaged != log.base.Chain || other.match >= log.before.Index)
 	}
 	if l.savesUnaided() || g.members.quorum(mayAcknowledge) {
 		return
 	}
-	f := g.store.openChain(log.base.chain)
-	err := log.base.verify(f)
+	f := g.store.openChain(log.base.Chain)
+	err := log.base.Verify(f)
 	if f.Close(); err != nil {
 		g.discard(err)
 	}
@@ -157,7 +159,7 @@ func (l *leader) replaceDamaged(b *backup) {
 // fetch is a backup's copy of the chain that is on offer.
 type fetch struct {
 	offer    *offer
-	file     File
+	file     diskio.File
 	size     int64
 	sum      uint32
 	syncing  *chainSync // of all up to size
@@ -172,7 +174,7 @@ type fetch struct {
 }
 
 func (f *fetch) waitsForRoom() bool {
-	return f.room.host != nil && f.reserved < f.offer.checkpoint.size
+	return f.room.host != nil && f.reserved < f.offer.checkpoint.Size
 }
 
 // overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
@@ -184,7 +186,7 @@ func (g *group) overfull() bool {
 		return f.offer.term == g.term && f.room.cramps(g.store.log.size)
 	}
 	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
-		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.size, g.n.cfg.longestLog(f.offer.checkpoint.size)) &&
+		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.Size, g.n.cfg.longestLog(f.offer.checkpoint.Size)) &&
 		g.n.now-f.pulledAt < chunkPatience
 }
 
@@ -205,37 +207,37 @@ func (g *group) onOffer(o *offer) {
 		g.confirm(o)
 		return
 	}
-	if s.isShutOutOf(wanted.chain) {
-		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.Index, damaged: wanted.chain}) // which asks for another
+	if s.isShutOutOf(wanted.Chain) {
+		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.Index, damaged: wanted.Chain}) // which asks for another
 		return
 	}
 	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
 		return // or checkpoints that come faster than they are synced would keep it from ever using one
 	}
 	// A successor may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
-	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
+	if f.offer == nil || f.offer.checkpoint.Chain != wanted.Chain || f.offer.term != o.term {
 		g.dropFetch()
-		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
+		s.growing, f.file, f.pulledAt = wanted.Chain, s.openChain(wanted.Chain), g.n.now
 		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
 		s.sweep() // of any chain that was given up half way
-		if base := s.log.base; base.chain == wanted.chain {
+		if base := s.log.base; base.Chain == wanted.Chain {
 			s.checkLength() // before the file is lengthened
-			f.size, f.sum = base.size, base.sum
+			f.size, f.sum = base.Size, base.Sum
 		}
-	} else if f.offer.checkpoint.size > wanted.size {
+	} else if f.offer.checkpoint.Size > wanted.Size {
 		return
 	}
 	if f.offer != nil && f.offer.checkpoint == *wanted && f.asked > f.size {
 		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
 	}
 	f.offer = o
-	if g.pull(); f.size == wanted.size && s.log.holds(wanted.Position) {
+	if g.pull(); f.size == wanted.Size && s.log.holds(wanted.Position) {
 		g.confirm(o)
 	}
 }
 
 func (g *group) pull() {
-	f, ahead := &g.fetch, int64(chunkSize)
+	f, ahead := &g.fetch, int64(snapshot.ChunkSize)
 	if g.n.cfg.Layout.Hosts > 1 {
 		ahead *= farChunks
 	}
@@ -243,7 +245,7 @@ func (g *group) pull() {
 		g.reserveFetch()
 	}
 	f.asked = max(f.asked, f.size)
-	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
+	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.size+ahead) {
 		f.asked = g.askFor(f.asked)
 	}
 }
@@ -251,10 +253,10 @@ func (g *group) pull() {
 // reserveFetch asks for room for the rest of the chain, and for the end of the log, which is written again before the old chain goes.
 // What an earlier leader's offer has left in the file is only written over.
 func (g *group) reserveFetch() {
-	f, size := &g.fetch, g.fetch.offer.checkpoint.size
+	f, size := &g.fetch, g.fetch.offer.checkpoint.Size
 	var err error
 	f.occupied, err = f.file.Size()
-	must(err)
+	diskio.Must(err)
 	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
@@ -266,14 +268,14 @@ func (g *group) reserveFetch() {
 // askFor pulls one chunk, and returns its end.
 func (g *group) askFor(at int64) int64 {
 	o := g.fetch.offer
-	end := min(o.checkpoint.size, at+chunkSize)
-	g.send(seatOf(o.from), framePull, &chunk{chain: o.checkpoint.chain, at: at, end: end})
+	end := min(o.checkpoint.Size, at+snapshot.ChunkSize)
+	g.send(seatOf(o.from), framePull, &chunk{chain: o.checkpoint.Chain, at: at, end: end})
 	return end
 }
 
 func (g *group) onChunk(k *chunk) {
 	f := &g.fetch
-	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.end <= f.size || k.end > f.offer.checkpoint.size || k.end-k.at != int64(len(k.data)) {
+	if f.offer == nil || k.chain != f.offer.checkpoint.Chain || k.end <= f.size || k.end > f.offer.checkpoint.Size || k.end-k.at != int64(len(k.data)) {
 		return
 	}
 	if k.at > f.size {
@@ -291,11 +293,11 @@ func (g *group) onChunk(k *chunk) {
 		g.giveUpChain()
 		return
 	}
-	must(err)
+	diskio.Must(err)
 	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), wire.Checksum(f.sum, k.data), g.n.now
-	whole := f.size == o.checkpoint.size
+	whole := f.size == o.checkpoint.Size
 	f.syncing = nil
-	if whole && f.sum != o.checkpoint.sum {
+	if whole && f.sum != o.checkpoint.Sum {
 		g.send(seatOf(o.from), frameHeld, &held{id: g.id, damaged: k.chain})
 		g.dropFetch()
 		return
@@ -309,7 +311,7 @@ func (g *group) tendClaim() {
 	f := &g.fetch
 	abandoned := func() bool {
 		if f.waitsForRoom() {
-			return f.occupied > 0 && f.offer.checkpoint.chain != g.store.log.base.chain && g.n.now > f.pulledAt+roomWatch
+			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.log.base.Chain && g.n.now > f.pulledAt+roomWatch
 		}
 		return g.n.reached(f.pulledAt + g.n.stretch(chunkPatience))
 	}
@@ -331,13 +333,13 @@ func (g *group) stepFetch() {
 	if o == nil {
 		return
 	}
-	if g.fetch.size < o.checkpoint.size {
+	if g.fetch.size < o.checkpoint.Size {
 		g.tendClaim()
 		return
 	}
 	k := o.checkpoint
 	if g.fetch.syncing == nil {
-		g.fetch.syncing = g.n.syncChain(s, k.chain)
+		g.fetch.syncing = g.n.syncChain(s, k.Chain)
 	}
 	if !g.fetch.syncing.isDone() {
 		return
@@ -376,17 +378,17 @@ func (g *group) confirm(o *offer) {
 
 // discard gives up a log whose checkpoint is damaged, or of another history. The seat then joins like one that was wiped. A read that merely failed stops the Node instead.
 func (g *group) discard(why error) {
-	if isDiskError(why) {
-		must(why)
+	if diskio.IsError(why) {
+		diskio.Must(why)
 	}
 	g.logf("%v; the log here will be replaced", why)
 	g.leave()
 	s := g.store
-	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.chain))
+	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.Chain))
 	if s.lineage = nil; why == errForked {
 		s.doubt = doubtForked
 	}
-	s.replace(emptyLog(checkpoint{}))
+	s.replace(emptyLog(snapshot.Checkpoint{}))
 	g.openMark(false)
 	g.n.again = true
 }

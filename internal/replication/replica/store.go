@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
 
@@ -17,7 +19,7 @@ import (
 // is then removed. Terms, votes and members are not stored, because a process that restarts never
 // votes on the strength of its disk.
 type store struct {
-	disk   Disk
+	disk   diskio.Disk
 	prefix string
 	chip   string // Config.Chip
 	standing
@@ -64,10 +66,10 @@ type standing struct {
 // logRecord is one record of a log file. The first is a head.
 type logRecord struct {
 	kind     recordKind
-	standing standing    // recordHead, recordStanding
-	chip     string      // recordHead
-	base     checkpoint  // recordHead
-	entries  []*pb.Entry // recordHead, recordEntries
+	standing standing            // recordHead, recordStanding
+	chip     string              // recordHead
+	base     snapshot.Checkpoint // recordHead
+	entries  []*pb.Entry         // recordHead, recordEntries
 }
 
 type recordKind uint8
@@ -101,9 +103,9 @@ func (s *store) chainName(chain uint64) string { return fmt.Sprintf("%schain.%01
 
 func isChain(name string) bool { return strings.Contains(name, ".chain.") }
 
-func (s *store) openChain(chain uint64) File {
+func (s *store) openChain(chain uint64) diskio.File {
 	f, err := s.disk.Open(s.chainName(chain))
-	must(err)
+	diskio.Must(err)
 	return f
 }
 
@@ -115,16 +117,16 @@ func (s *store) write(l *log, r *logRecord) {
 	_, journalled := l.file.(*journalFile) // the journal has blanks of its own
 	if s.syncs() && !journalled && !failpoint.On(failpoint.AppendWithoutBlanks) {
 		l.blanks.written = max(l.blanks.written, l.size)
-		must(l.blanks.overwrite(l.file, data, at))
+		diskio.Must(l.blanks.overwrite(l.file, data, at))
 		l.sum = wire.Checksum(l.sum, blankSector[l.size%sectorSize:][:at-l.size])
 	} else {
 		data, at = slices.Insert(data, 0, make([]byte, at-l.size)...), l.size
 		_, err := l.file.WriteAt(data, at)
-		must(err)
+		diskio.Must(err)
 	}
 	l.size, l.sum = at+int64(len(data)), wire.Checksum(l.sum, data)
 	if s.syncs() && !(failpoint.On(failpoint.AckUnsynced) && r.kind == recordEntries) {
-		must(l.file.Sync())
+		diskio.Must(l.file.Sync())
 		l.blanks.synced = l.blanks.written
 	}
 	s.markWrite(r)
@@ -186,10 +188,10 @@ func (s *store) create(l *log) *log {
 	l.size, l.sum, l.blanks = 0, 0, blanks{}
 	var err error
 	l.file, err = s.disk.Open(name)
-	must(err)
+	diskio.Must(err)
 	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.chip, base: l.base, entries: l.since(l.base.Index)})
 	if s.syncs() {
-		must(s.disk.Sync())
+		diskio.Must(s.disk.Sync())
 	}
 	l.name, done = name, true
 	return l
@@ -200,7 +202,7 @@ func (s *store) replace(l *log) {
 	previous := s.log
 	s.log = s.create(l)
 	s.wrote()
-	must(previous.file.Close())
+	diskio.Must(previous.file.Close())
 	s.checkLength()
 	s.sweep()
 }
@@ -209,7 +211,7 @@ func (s *store) replace(l *log) {
 func (s *store) rewrite() {
 	for _, l := range []*log{s.old, s.log} {
 		if l != nil {
-			must(l.file.Close())
+			diskio.Must(l.file.Close())
 			s.create(l)
 		}
 	}
@@ -229,7 +231,7 @@ func (s *store) merge() {
 		s.log, s.old = s.old, s.log
 	}
 	s.writeStanding()
-	must(s.old.file.Close())
+	diskio.Must(s.old.file.Close())
 	s.old = nil
 	s.sweep()
 }
@@ -237,7 +239,7 @@ func (s *store) merge() {
 // shed is the last use of a store. It removes all that the next process would have no use for, which that could do only once it had
 // found room to write its log again. A learner has acknowledged nothing that counts, so what it has beside a further log goes too.
 func (s *store) shed(learner bool) (err error) {
-	defer catchDisk(&err)
+	defer diskio.Catch(&err)
 	if learner && s.old != nil && !s.log.last().After(s.old.last()) {
 		s.log, s.old = s.old, nil
 	}
@@ -251,23 +253,23 @@ func (s *store) trust() { s.doubt, s.kept, s.unread = "", nil, nil }
 
 // sweep removes the files that nothing needs.
 func (s *store) sweep() {
-	needed := append([]string{s.log.name, s.chainName(s.log.base.chain), s.chainName(s.growing)}, s.kept...)
+	needed := append([]string{s.log.name, s.chainName(s.log.base.Chain), s.chainName(s.growing)}, s.kept...)
 	if s.old != nil {
-		needed = append(needed, s.old.name, s.chainName(s.old.base.chain))
+		needed = append(needed, s.old.name, s.chainName(s.old.base.Chain))
 	}
 	names, err := s.disk.List()
-	must(err)
+	diskio.Must(err)
 	// Logs go first, and for good: one that came back without its chain would look corrupt.
 	for _, kind := range []string{"log.", "chain."} {
 		removed := false
 		for _, name := range names {
 			if strings.HasPrefix(name, s.prefix+kind) && !slices.Contains(needed, name) {
-				must(s.disk.Remove(name))
+				diskio.Must(s.disk.Remove(name))
 				removed = true
 			}
 		}
 		if removed && kind == "log." && s.syncs() {
-			must(s.disk.Sync())
+			diskio.Must(s.disk.Sync())
 		}
 	}
 }
@@ -275,15 +277,15 @@ func (s *store) sweep() {
 // syncAll makes the log and its checkpoint durable, whatever the mode.
 func (s *store) syncAll() {
 	s.syncCheckpoint(s.log)
-	must(s.log.file.Sync())
-	must(s.disk.Sync())
+	diskio.Must(s.log.file.Sync())
+	diskio.Must(s.disk.Sync())
 }
 
 func (s *store) syncCheckpoint(l *log) {
-	if l.base.chain != 0 {
-		f := s.openChain(l.base.chain)
+	if l.base.Chain != 0 {
+		f := s.openChain(l.base.Chain)
 		defer f.Close()
-		must(f.Sync())
+		diskio.Must(f.Sync())
 	}
 }
 
@@ -295,5 +297,5 @@ func (s *store) close() {
 		s.boot = ""
 		s.writeStanding()
 	}
-	must(s.log.file.Close())
+	diskio.Must(s.log.file.Close())
 }

@@ -27,7 +27,7 @@ type arrears struct{ since, logged int64 }
 
 // noteCheckpoint takes a new checkpoint. transient says that most of it is not files.
 func (t *tracker) noteCheckpoint(transient bool) {
-	t.sparing = transient && t.g.store.log.base.size > sparedLogs*t.n.cfg.MaxLog
+	t.sparing = transient && t.g.store.log.base.Size > sparedLogs*t.n.cfg.MaxLog
 	for _, b := range t.backups {
 		if b.arrears.since == 0 {
 			b.arrears = arrears{t.n.now, t.logged}
@@ -39,7 +39,7 @@ func (t *tracker) noteCheckpoint(transient bool) {
 func (t *tracker) spares(b *backup) bool {
 	const logPart = 4
 	unit := t.n.cfg.MaxLog
-	mostLog := min(max(t.g.store.log.base.size/logPart, sparedLogs*unit), mostLogs*unit)
+	mostLog := min(max(t.g.store.log.base.Size/logPart, sparedLogs*unit), mostLogs*unit)
 	return !t.isSuccessor(b) && t.n.now < b.arrears.since+sparedFor && t.logged-b.arrears.logged <= mostLog
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
 )
 
 // chainSync is the syncing of a chain. That may take long, and the Node has entries to see to meanwhile.
@@ -23,7 +24,7 @@ func (n *Node) syncChain(s *store, chain uint64) *chainSync {
 			return
 		}
 		defer n.catch()
-		must(err)
+		diskio.Must(err)
 		c.done = true
 		for _, g := range n.groups {
 			if g.store == s {

@@ -7,13 +7,14 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/replication/channel"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 	"rookery/internal/replication/wire/wiretest"
 )
 
 // samples has one value of everything that is decoded.
 func samples() []wire.Coded {
-	k := checkpoint{wire.Position{Term: 5, Index: 6}, 7, 8, 9, 10, 11, 12}
+	k := snapshot.Checkpoint{Position: wire.Position{Term: 5, Index: 6}, Chain: 7, Manifest: 8, Ledger: 9, Size: 10, Sum: 11, Weight: 12}
 	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
 	l := lineage{{2, 3, 4}}
 	entries := []*pb.Entry{wire.NewEntry(1, 2, pb.EntryNormal, []byte("data"))}
@@ -27,7 +28,6 @@ func samples() []wire.Coded {
 		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", l}, "chip", k, entries},
 		&label{1, 2, true, wire.Position{Term: 3, Index: 4}},
 		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1},
-		&manifest{1, []byte("root"), []extent{{1, 2, 3}}},
 		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 6, 7, [][]byte{{8}}, 9, 10}}},
 		&starvation{true}, &askRoom{1, true, 2}, &tellRoom{true, true, 1},
 	}

@@ -1,4 +1,4 @@
-package replica
+package snapshot
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // pages is a machine of which only Save works. It puts those that are not marked as kept.
@@ -33,14 +34,14 @@ func (hostFile) Size() (int64, error) { panic("unused") }
 
 func TestACheckpointOfManyPiecesHasEveryBlockAndIsAlwaysTheSame(t *testing.T) {
 	const blocks = 3*packers*pieceBlocks + 7
-	var tips [2]checkpoint
+	var tips [2]Checkpoint
 	for run := range tips {
 		file, err := os.Create(t.TempDir() + "/chain")
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer file.Close()
-		w := &chainWriter{file: hostFile{file}, archive: newArchive(hostFile{file})}
+		w := &Writer{File: hostFile{file}, Archive: NewArchive(hostFile{file})}
 		m, random := &pages{data: make([][]byte, blocks), kept: make([]bool, blocks)}, rand.NewChaCha8([32]byte{})
 		for round := range 3 {
 			for i := range m.data {
@@ -50,18 +51,18 @@ func TestACheckpointOfManyPiecesHasEveryBlockAndIsAlwaysTheSame(t *testing.T) {
 					random.Read(m.data[i][:random.Uint64()%256])
 				}
 			}
-			w.save(m, new(Window))
+			w.Save(m, wire.Position{}, 0, 0)
 			var saved manifest
-			if err := readPart(w.file, w.tip.manifest, w.tip.ledger, &saved); err != nil || w.tip.verify(w.file) != nil || len(saved.blocks) != blocks {
+			if err := ReadPart(w.File, w.Tip.Manifest, w.Tip.Ledger, &saved); err != nil || w.Tip.Verify(w.File) != nil || len(saved.blocks) != blocks {
 				t.Fatalf("round %d: %d blocks of %d: %v", round, len(saved.blocks), blocks, err)
 			}
 			for _, e := range saved.blocks {
-				if got, err := w.archive.read(new(blockBuffer), e.key, &written{at: e.at, size: e.size}, nil); !bytes.Equal(got, m.data[e.key]) {
+				if got, err := w.Archive.read(new(blockBuffer), e.key, &written{at: e.at, size: e.size}, nil); !bytes.Equal(got, m.data[e.key]) {
 					t.Fatalf("round %d: block %d is wrong: %v", round, e.key, err)
 				}
 			}
 		}
-		tips[run] = w.tip
+		tips[run] = w.Tip
 	}
 	if tips[0] != tips[1] {
 		t.Errorf("the same checkpoints came to %+v and %+v", tips[0], tips[1])

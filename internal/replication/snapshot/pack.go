@@ -1,4 +1,4 @@
-package replica
+package snapshot
 
 import (
 	"slices"
@@ -41,7 +41,7 @@ type piece struct {
 // pieces outlive a checkpoint, since fresh memory for them would be a tenth of its cost.
 var pieces = sync.Pool{New: func() any { return new(piece) }}
 
-// packing is a chainWriter's state during one checkpoint.
+// packing is a Writer's state during one checkpoint.
 type packing struct {
 	filling *piece
 	// Pieces go round from toWrite to spare, once there is more than one.
@@ -53,17 +53,17 @@ type packing struct {
 	extents []extent
 }
 
-func (w *chainWriter) saveBlocks(m machine.Machine) {
+func (w *Writer) saveBlocks(m machine.Machine) {
 	p := &w.packing
 	p.filling = pieces.Get().(*piece)
 	func() {
 		defer p.drain() // after a panic too, since the blocks are the machine's memory
-		m.Save(w, w.tip.size == 0)
-		p.filling.pack(w.tip.chain)
+		m.Save(w, w.Tip.Size == 0)
+		p.filling.pack(w.Tip.Chain)
 	}()
 	w.writePiece(p.filling)
 	for _, e := range p.extents {
-		w.live += e.size
+		w.Live += e.size
 	}
 	w.next.blocks = append(w.next.blocks, p.extents...)
 	pieces.Put(p.filling)
@@ -83,10 +83,10 @@ func (p *packing) drain() {
 	}
 }
 
-func (w *chainWriter) Put(key uint64, data []byte) {
+func (w *Writer) Put(key uint64, data []byte) {
 	p := &w.packing
 	full := p.filling
-	if full.blocks = append(full.blocks, putBlock{key: key, data: data, last: w.archive.find(key)}); len(full.blocks) < pieceBlocks {
+	if full.blocks = append(full.blocks, putBlock{key: key, data: data, last: w.Archive.find(key)}); len(full.blocks) < pieceBlocks {
 		return
 	}
 	switch p.sent++; p.sent {
@@ -96,7 +96,7 @@ func (w *chainWriter) Put(key uint64, data []byte) {
 		const others = 3 // the machine, the writer and the instance's loop
 		p.narrow = parallel.Widen(packers + others)
 	}
-	seed := w.tip.chain
+	seed := w.Tip.Chain
 	full.ready.Go(func() { full.pack(seed) })
 	p.toWrite <- full
 	if p.sent <= packers {
@@ -106,7 +106,7 @@ func (w *chainWriter) Put(key uint64, data []byte) {
 	}
 }
 
-func (w *chainWriter) startWriter() {
+func (w *Writer) startWriter() {
 	p := &w.packing
 	p.toWrite, p.spare = make(chan *piece, packers+1), make(chan *piece, packers+1)
 	p.writer.Go(func() {
@@ -132,8 +132,8 @@ func (p *piece) pack(seed uint64) {
 }
 
 // writePiece leaves the piece empty.
-func (w *chainWriter) writePiece(p *piece) {
-	at := w.tip.size
+func (w *Writer) writePiece(p *piece) {
+	at := w.Tip.Size
 	for _, b := range p.blocks {
 		if b.size > 0 {
 			b.last.at, b.last.size, at = at, b.size, at+b.size

@@ -1,4 +1,4 @@
-package replica
+package snapshot
 
 import (
 	"cmp"
@@ -11,11 +11,12 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/diskio"
 )
 
-// An archive reads the blocks of a chain's last checkpoint, for as long as its machine may have shed some.
-type archive struct {
-	file File
+// An Archive reads the blocks of a chain's last checkpoint, for as long as its machine may have shed some.
+type Archive struct {
+	file diskio.File
 	// A machine gives out keys in order and names them in nearly the same order, so they are kept in runs, by key/runLength.
 	runs    map[uint64]*[runLength]written
 	lastRun *[runLength]written
@@ -30,11 +31,12 @@ type written struct {
 	digest   xxh3.Uint128
 }
 
-func newArchive(file File) *archive {
-	return &archive{file: file, runs: map[uint64]*[runLength]written{}}
+// NewArchive returns one that knows of no block yet.
+func NewArchive(file diskio.File) *Archive {
+	return &Archive{file: file, runs: map[uint64]*[runLength]written{}}
 }
 
-func (a *archive) find(key uint64) *written {
+func (a *Archive) find(key uint64) *written {
 	if at := key / runLength; a.lastRun == nil || a.lastAt != at {
 		if a.runs[at] == nil {
 			a.runs[at] = new([runLength]written)
@@ -44,8 +46,8 @@ func (a *archive) find(key uint64) *written {
 	return &a.lastRun[key%runLength]
 }
 
-// block and Read panic with errDamaged or a diskError, since a machine may ask for a block anywhere.
-func (a *archive) block(key uint64) []byte {
+// block and Read panic with ErrDamaged or a Error, since a machine may ask for a block anywhere.
+func (a *Archive) block(key uint64) []byte {
 	data, err := a.read(new(blockBuffer), key, a.find(key), nil)
 	mustBeWhole(err)
 	return data
@@ -54,7 +56,7 @@ func (a *archive) block(key uint64) []byte {
 const readers = 8
 
 // Read implements machine.Archive. A take-over waits for it, and most of its time goes on getting fresh pages from the host.
-func (a *archive) Read(places ...machine.Place) {
+func (a *Archive) Read(places ...machine.Place) {
 	const batch = 512
 	found := make([]*written, len(places))
 	for i, p := range places {
@@ -80,29 +82,30 @@ func (a *archive) Read(places ...machine.Place) {
 
 var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
 
-func (a *archive) read(buf *blockBuffer, key uint64, where *written, into []byte) ([]byte, error) {
+func (a *Archive) read(buf *blockBuffer, key uint64, where *written, into []byte) ([]byte, error) {
 	stored := slices.Grow(buf[:0], int(where.size))[:where.size]
-	if err := readFull(a.file, stored, where.at); err != nil {
+	if err := diskio.ReadFull(a.file, stored, where.at); err != nil {
 		return nil, err
 	}
 	return readBlock(key, stored, into)
 }
 
 func mustBeWhole(err error) {
-	if isDiskError(err) {
+	if diskio.IsError(err) {
 		panic(err)
 	} else if err != nil {
-		panic(fmt.Errorf("%w: %v", errDamaged, err))
+		panic(fmt.Errorf("%w: %v", diskio.ErrDamaged, err))
 	}
 }
 
-func (a *archive) offerTo(m machine.Machine) {
+// OfferTo lets a machine that can do so shed blocks, and read them back from here.
+func (a *Archive) OfferTo(m machine.Machine) {
 	if s, ok := m.(machine.Shedder); ok {
 		s.Shed(a)
 	}
 }
 
-func (a *archive) close() {
+func (a *Archive) Close() {
 	if a != nil {
 		a.file.Close()
 	}
