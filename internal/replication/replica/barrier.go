@@ -21,7 +21,7 @@ type heldFrame struct {
 
 // transmit sends a frame as soon as all that has been written to a log is on the disk.
 func (n *Node) transmit(to int, lane Lane, frame []byte) {
-	if n.journal != nil && (len(n.held) > 0 || n.journal.dirty()) && !failpoint.On(failpoint.AckBeforeJournal) {
+	if n.journal != nil && (len(n.held) > 0 || n.journal.Dirty()) && !failpoint.On(failpoint.AckBeforeJournal) {
 		n.held = append(n.held, heldFrame{to, lane, bytes.Clone(frame)})
 	} else {
 		n.dispatch(to, lane, frame)
@@ -31,11 +31,11 @@ func (n *Node) transmit(to int, lane Lane, frame []byte) {
 // commitJournal lets go of the frames that are held, and reports whether there was anything to do.
 func (n *Node) commitJournal() bool {
 	j := n.journal
-	if j == nil || !j.dirty() && len(n.held) == 0 {
+	if j == nil || !j.Dirty() && len(n.held) == 0 {
 		return false
 	}
 	n.cfg.Host.Flush()
-	diskio.Must(j.commit())
+	diskio.Must(j.Commit())
 	for _, h := range n.held {
 		n.dispatch(h.to, h.lane, h.frame)
 	}
@@ -49,15 +49,15 @@ func (n *Node) commitJournal() bool {
 func (n *Node) tidyJournal() {
 	const timesASegment = 16
 	j := n.journal
-	if size := j.last().size; size > 0 && size-n.tidiedAt < j.segmentSize/timesASegment {
+	if size := j.Last().Size; size > 0 && size-n.tidiedAt < j.SegmentSize/timesASegment {
 		return
 	}
-	name := j.tidy(n.cfg.Room != nil && n.cfg.tight(n.cfg.Room.Free()))
-	n.tidiedAt = j.last().size
+	name := j.Tidy(n.cfg.Room != nil && n.cfg.tight(n.cfg.Room.Free()))
+	n.tidiedAt = j.Last().Size
 	for _, g := range n.groups {
-		if strings.HasPrefix(name, g.store.prefix) && len(g.store.kept) == 0 {
-			g.store.rewrite()
-			n.tidiedAt = -j.segmentSize // there may be more
+		if strings.HasPrefix(name, g.store.Prefix) && len(g.store.Kept) == 0 {
+			g.store.Rewrite()
+			n.tidiedAt = -j.SegmentSize // there may be more
 		}
 	}
 }
@@ -66,12 +66,12 @@ func (n *Node) tidyJournal() {
 // has yet to catch up. They go for good, or a reboot could bring back old damage, or the mark of a clean stop.
 func (n *Node) dropOldSegments() {
 	j := n.journal
-	if j.spoilt() && slices.ContainsFunc(n.groups, func(g *group) bool { return g.store.doubt != "" }) {
+	if j.Spoilt() && slices.ContainsFunc(n.groups, func(g *group) bool { return g.store.Doubt != "" }) {
 		return
 	}
-	j.damaged, j.unread = false, nil
+	j.Damaged, j.Unread = false, nil
 	n.commitJournal()
-	if j.tidy(false); !n.cfg.First {
-		diskio.Must(j.syncNames())
+	if j.Tidy(false); !n.cfg.First {
+		diskio.Must(j.SyncNames())
 	}
 }

@@ -88,7 +88,7 @@ func (c *link) nextOvertaker() (in input, found bool) {
 // escorter returns a keeper whose copy of a window would commit it, and that has been sent one.
 func (t *tracker) escorter(window uint64) *backup {
 	g := t.g
-	if !t.n.cfg.FarApart || g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.written() < window || g.commit < t.changing ||
+	if !t.n.cfg.FarApart || g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.Written() < window || g.commit < t.changing ||
 		len(g.members.voters) != usualSeats || len(g.members.outgoing) > 0 || !g.members.votes(g.id) {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (p *post) settle(out output) {
 func (g *group) onEscort(seat int, e *escort) {
 	n := g.n
 	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.Term != g.term ||
-		!g.store.log.holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
+		!g.store.Log.Holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
 		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.Messages) != 1 {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -21,7 +22,7 @@ type group struct {
 	kernel int
 	seats  []int // instances
 	seat   int
-	store  *store
+	store  *wal.Store
 	id     uint64
 	stepAt int64 // when step next has work, unless the seat leads
 
@@ -67,31 +68,31 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
 	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
 		if covered {
-			g.store = newStore(&n.cfg, prefix)
+			g.store = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot)
 		} else {
-			g.store = reopenStore(&n.cfg, prefix)
+			g.store = wal.ReopenStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot)
 		}
-		if n.cfg.Unborn && g.store.doubt == doubtEmpty && n.cfg.Layout.tenure(kernel, seat).since == 0 {
-			g.store.trust()
-			g.store.writeStanding()
+		if n.cfg.Unborn && g.store.Doubt == wal.DoubtEmpty && n.cfg.Layout.tenure(kernel, seat).since == 0 {
+			g.store.Trust()
+			g.store.WriteStanding()
 		}
-		if u := g.store.unread; u != nil {
-			g.logf("the log here cannot be read (%v), and is kept until it can be or has been replaced", u.err)
+		if u := g.store.Unread; u != nil {
+			g.logf("the log here cannot be read (%v), and is kept until it can be or has been replaced", u.Err)
 			n.rereading.due = n.now + rereadEvery
-		} else if g.store.doubt != "" {
-			g.logf("the log here is %s, and will be replaced", g.store.doubt)
+		} else if g.store.Doubt != "" {
+			g.logf("the log here is %s, and will be replaced", g.store.Doubt)
 		}
 		g.openMark(covered)
 		if failpoint.On(failpoint.VoteFromOldDisk) {
 			g.id = firstID(seat)
 			voters := []uint64{firstID(0), firstID(1), firstID(2)}
-			g.follow(max(wire.FoundingTerm(wire.FirstEpoch), g.store.log.last().Term), firstID(0), members{voters: voters})
+			g.follow(max(wire.FoundingTerm(wire.FirstEpoch), g.store.Log.Last().Term), firstID(0), members{voters: voters})
 			return g
 		}
 		g.leave()
 		return g
 	}
-	g.store, g.id = newStore(&n.cfg, prefix), firstID(seat)
+	g.store, g.id = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot), firstID(seat)
 	g.openMark(true)
 	ids := make([]uint64, len(seats))
 	for i := range ids {
@@ -131,18 +132,18 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commit)}, g.members.confState(), nil
 }
 func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
-	return s.g.store.log.Entries(lo, hi, size)
+	return s.g.store.Log.Entries(lo, hi, size)
 }
-func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.log.Term(i) }
-func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.log.FirstIndex() }
-func (s raftStorage) LastIndex() (uint64, error)    { return s.g.store.log.lastIndex(), nil }
+func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.Log.Term(i) }
+func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.Log.FirstIndex() }
+func (s raftStorage) LastIndex() (uint64, error)    { return s.g.store.Log.LastIndex(), nil }
 
-func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.log.Snapshot() }
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.Log.Snapshot() }
 
 // startRaft makes a Raft node from the group's term, vote and members. Only the checkpoint is taken
 // as committed.
 func (g *group) startRaft() {
-	g.commit = g.store.log.base.Index
+	g.commit = g.store.Log.Base.Index
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.id, Storage: raftStorage{g}, Applied: g.commit, Logger: silentLogger{},
 		// Only a leader is ticked, and a tick is a heartbeat. Elections are called by watch.go.
@@ -162,7 +163,7 @@ func (g *group) startRaft() {
 func (g *group) found(epoch uint64, ids []uint64) {
 	term := wire.FoundingTerm(epoch)
 	g.term, g.vote = term-1, 0
-	g.members = members{index: g.store.log.lastIndex() + 1, voters: ids}
+	g.members = members{index: g.store.Log.LastIndex() + 1, voters: ids}
 	g.startRaft()
 	g.campaign()
 	for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
@@ -196,11 +197,11 @@ func (g *group) follow(term, leaderID uint64, m members) {
 // leave gives up the Raft state, and with it the id.
 func (g *group) leave() {
 	g.resign()
-	g.store.flush()
+	g.store.Flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
 	g.id = g.newID(g.seat, g.n.cfg.Memo.Name)
-	g.store.merge()
+	g.store.Merge()
 	g.join = join{due: g.n.now}
 }
 
@@ -346,7 +347,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if !g.mayVote() || g.defendsLeader() {
 			return
 		}
-		if m.index < g.store.log.lastIndex() {
+		if m.index < g.store.Log.LastIndex() {
 			g.passedOver = 0 // the successor cannot win
 		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
@@ -401,7 +402,7 @@ func (g *group) handleReady(rd *raft.Ready) {
 	}
 	if g.lead != nil && (g.leaderID != g.id || g.lead.term != g.term) {
 		g.resign()
-		g.store.flush() // a backup's word is for what is on its disk
+		g.store.Flush() // a backup's word is for what is on its disk
 	}
 	elected := g.lead == nil && g.leaderID == g.id
 	if elected {
@@ -438,7 +439,7 @@ func (g *group) storeEntries(entries []*pb.Entry) {
 	g.noteSwaps(entries)
 	if g.lead == nil {
 		g.trustLeader(0)
-		g.store.append(entries)
+		g.store.Append(entries)
 		if cfg.Breakpoint != nil {
 			g.n.commitJournal()
 			cfg.Breakpoint.atEntries(Stored, g.kernel, entries)
@@ -448,9 +449,9 @@ func (g *group) storeEntries(entries []*pb.Entry) {
 	cfg.Host.Flush()
 	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)
 	if len(entries) == 1 && isWindow(entries[0]) && g.lead.tracker.sparesDisk() {
-		g.store.appendLater(entries)
+		g.store.AppendLater(entries)
 	} else {
-		g.store.append(entries)
+		g.store.Append(entries)
 	}
 }
 

@@ -3,13 +3,13 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // halt does nothing if why is empty. Otherwise it stops the kernel
@@ -19,65 +19,38 @@ func (l *leader) halt(why string) {
 		return
 	}
 	s := l.g.store
-	bundle := &store{disk: s.disk, prefix: bundlePrefix(l.g.kernel), chip: s.chip}
+	bundle := &wal.Store{Disk: s.Disk, Prefix: bundlePrefix(l.g.kernel), Chip: s.Chip}
 	summary, _, _ := strings.Cut(why, "\n")
-	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.disk.Path(bundle.prefix+"txt"))
+	l.halted = fmt.Sprintf("kernel %d has halted: %s; see %s", l.g.kernel, summary, s.Disk.Path(bundle.Prefix+"txt"))
 	l.n.cfg.Host.Logf("kernel %d has halted: %s", l.g.kernel, why)
 	l.engine.drop()
 	l.inbox.ready, l.inbox.quarantine = nil, nil
-	if err := bundle.fill(s, why); err != nil {
+	if err := bundle.Fill(s, why); err != nil {
 		l.halted += fmt.Sprintf(" (which could not be written: %v)", err)
 	}
 }
 
-func bundlePrefix(kernel int) string { return "halted." + storePrefix(kernel) }
+func bundlePrefix(kernel int) string { return "halted." + wal.StorePrefix(kernel) }
 
 // ErrBadBundle is among the errors of a Replay that could not begin.
 var ErrBadBundle = errors.New("the bundle cannot be read")
-
-// fill makes s a copy of another store, with a report.
-func (s *store) fill(from *store, report string) (err error) {
-	defer diskio.Catch(&err)
-	s.readBest("") // finds a generation that an earlier bundle has not used
-	s.standing, s.kept = standing{boot: from.boot}, nil
-	s.copyIn(s.prefix+"txt", strings.NewReader(report+"\n"))
-	base := from.log.base
-	if base.Chain != 0 {
-		chain := from.openChain(base.Chain)
-		defer chain.Close()
-		s.copyIn(s.chainName(base.Chain), io.NewSectionReader(chain, 0, base.Size))
-	}
-	s.log = s.create(from.log.rebased(base))
-	defer s.log.file.Close()
-	s.sweep()
-	return nil
-}
-
-func (s *store) copyIn(name string, r io.Reader) {
-	_ = s.disk.Remove(name) // it is usually not there
-	f, err := s.disk.Open(name)
-	diskio.Must(err)
-	defer f.Close()
-	_, err = io.Copy(io.NewOffsetWriter(f, 0), r)
-	diskio.Must(err)
-}
 
 // Replay executes the bundle that a halted kernel left on cfg.Disk, and returns the panic or the
 // divergence that it meets, if any. It uses cfg's Layout, Chip, Factory, Observer and Host.Now.
 func Replay(cfg Config, kernel int) (err error) {
 	defer diskio.Catch(&err)
-	s := &store{disk: cfg.Disk, prefix: bundlePrefix(kernel), chip: cfg.Chip}
-	log := s.readBest("")
-	if s.doubt != "" && s.doubt != doubtRebooted {
-		return fmt.Errorf("%w: %s* is %s", ErrBadBundle, cfg.Disk.Path(s.prefix), s.doubt)
+	s := &wal.Store{Disk: cfg.Disk, Prefix: bundlePrefix(kernel), Chip: cfg.Chip}
+	log := s.ReadBest("")
+	if s.Doubt != "" && s.Doubt != wal.DoubtRebooted {
+		return fmt.Errorf("%w: %s* is %s", ErrBadBundle, cfg.Disk.Path(s.Prefix), s.Doubt)
 	}
-	s.log = log
+	s.Log = log
 	l, err := replayStore(cfg, kernel, s, wholeLog)
 	if l != nil {
 		l.engine.release()
 	}
 	if l == nil || !l.progress.loaded {
-		return fmt.Errorf("%w: %s*: %w", ErrBadBundle, cfg.Disk.Path(s.prefix), err)
+		return fmt.Errorf("%w: %s*: %w", ErrBadBundle, cfg.Disk.Path(s.Prefix), err)
 	}
 	return err
 }
@@ -88,14 +61,14 @@ type replayEnd struct{ window, ticks uint64 }
 var wholeLog = replayEnd{math.MaxUint64, math.MaxUint64}
 
 // replayStore executes a log, or the start of it. The leader is nil if its checkpoint cannot be read.
-func replayStore(cfg Config, kernel int, s *store, end replayEnd) (_ *leader, err error) {
+func replayStore(cfg Config, kernel int, s *wal.Store, end replayEnd) (_ *leader, err error) {
 	defer diskio.Catch(&err)
 	cfg.Rand = rand.New(rand.NewPCG(0, 0)) // it times only checkpoints, and none is taken here
 	l := newReplayer(&group{n: &Node{cfg: cfg}, kernel: kernel, store: s})
 	if l.loadEngine() != nil {
 		return nil, diskio.ErrDamaged
 	}
-	for _, e := range s.log.since(s.log.base.Index) {
+	for _, e := range s.Log.Since(s.Log.Base.Index) {
 		if isWindow(e) && e.GetIndex() <= end.window {
 			w := windowOf(e)
 			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
@@ -118,7 +91,7 @@ func (g *group) coolOff() int64 {
 	const tolerated = 6
 	var successors int
 	var last int64
-	for _, e := range slices.Backward(g.store.log.since(g.store.log.base.Index)) {
+	for _, e := range slices.Backward(g.store.Log.Since(g.store.Log.Base.Index)) {
 		if !isWindow(e) {
 			continue
 		}

@@ -26,9 +26,9 @@ type handback struct {
 // step takes it further. proven says that the engine has begun the last window, and that is not the term's first.
 func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
-	home, log := t.backup(0), g.store.log
+	home, log := t.backup(0), g.store.Log
 	keepsUp := home.steady && g.members.votes(home.id) && len(g.members.outgoing) == 0 && !n.ails(g.seats[0]) &&
-		(home.match == log.lastIndex() || n.now-home.heard < n.stretch(silence))
+		(home.match == log.LastIndex() || n.now-home.heard < n.stretch(silence))
 	stopped := h.frozen || h.transfer.underWay()
 	if stopped && n.reached(max(h.giveUpAt, home.pulledAt+silence)) {
 		h.transfer.abandon(t)
@@ -47,7 +47,7 @@ func (h *handback) step(t *tracker, v *saver, p *progress, proven bool) {
 	if !n.reached(h.keptUpSince+backoff(handbackAfter, 30*second, h.failures)) || !proven || unwilling && !stopped {
 		return
 	}
-	if v.wanted || v.saving != nil || home.checkpoint < log.base.Index {
+	if v.wanted || v.saving != nil || home.checkpoint < log.Base.Index {
 		return
 	}
 	if !h.transfer.underWay() && v.debt(p) > handbackDebt && h.saves < 2 {

@@ -95,20 +95,10 @@ func (a leftLogs) outvote(b leftLogs, layout Layout) bool {
 }
 
 func (s leftLog) hasPartedFrom(t leftLog) bool {
-	return s.lineage.lacks(t.lineage) && t.lineage.lacks(s.lineage)
+	return s.Lineage.Lacks(t.Lineage) && t.Lineage.Lacks(s.Lineage)
 }
 
 func (s leftLog) endsInEpochOf(t leftLog) bool {
-	last := s.lineage.lastBegun()
-	return last.start != 0 && last.sameRound(t.lineage.lastBegun())
-}
-
-// lastBegun is the zero founding if there is none.
-func (l lineage) lastBegun() founding {
-	for _, f := range slices.Backward(l) {
-		if f.start != 0 {
-			return f
-		}
-	}
-	return founding{}
+	last := s.Lineage.LastBegun()
+	return last.Start != 0 && last.SameRound(t.Lineage.LastBegun())
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -32,8 +33,8 @@ type report struct {
 	fencedBy uint64
 	last     wire.Position // final from passRead on
 	doubt    string
-	reach    wire.Position // with doubtZeroed
-	lineage  lineage
+	reach    wire.Position // with DoubtZeroed
+	lineage  wal.Lineage
 	names    [maxSeats]MemoName
 }
 
@@ -61,7 +62,7 @@ func (r *report) Code(c *wire.Coder) {
 type welcome struct {
 	to, from, term uint64
 	members        members
-	lineage        lineage
+	lineage        wal.Lineage
 }
 
 func (w *welcome) Code(c *wire.Coder) {
@@ -74,7 +75,7 @@ func (w *welcome) Code(c *wire.Coder) {
 
 func (g *group) report() *report {
 	r := &report{
-		id: g.id, fence: g.store.fence, fencedBy: g.round.fencedBy,
+		id: g.id, fence: g.store.Fence, fencedBy: g.round.fencedBy,
 		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.settled(),
 	}
 	if g.raft != nil {
@@ -115,15 +116,15 @@ func (g *group) onReport(seat int, r *report) {
 }
 
 func (g *group) onWelcome(w *welcome) {
-	if g.raft != nil || w.to != g.id || wire.EpochOf(w.term) < g.store.fence {
+	if g.raft != nil || w.to != g.id || wire.EpochOf(w.term) < g.store.Fence {
 		return
 	}
-	if w.lineage.disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
-		g.discard(errForked) // it then asks again, with a new id
+	if w.lineage.Disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
+		g.discard(wal.ErrForked) // it then asks again, with a new id
 		return
 	}
-	g.store.fence, g.store.lineage, g.round.fencedBy, g.round.refusal = wire.EpochOf(w.term), w.lineage, 0, ""
-	g.store.branch()
+	g.store.Fence, g.store.Lineage, g.round.fencedBy, g.round.refusal = wire.EpochOf(w.term), w.lineage, 0, ""
+	g.store.Branch()
 	g.mustHold = w.members.index
 	g.follow(w.term, w.from, w.members)
 	g.tellHeld()
@@ -133,13 +134,13 @@ func (g *group) onWelcome(w *welcome) {
 // checkCaughtUp lets a newcomer vote once it holds the entry that admitted it. That was proposed
 // after this process began, so all that was ever committed with this seat's help comes before it.
 func (g *group) checkCaughtUp() {
-	last := g.store.log.last()
+	last := g.store.Log.Last()
 	if g.mustHold == 0 || last.Index < g.mustHold || wire.EpochOf(last.Term) != wire.EpochOf(g.term) {
 		return
 	}
 	g.mustHold = 0
-	g.store.trust()
-	g.store.merge()
+	g.store.Trust()
+	g.store.Merge()
 }
 
 func (t *tracker) onReport(seat int, r *report) {
@@ -158,7 +159,7 @@ func (t *tracker) onReport(seat int, r *report) {
 
 func (t *tracker) welcome(b *backup) {
 	if g := t.g; b.outside && g.members.has(b.id) {
-		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members, g.store.lineage})
+		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members, g.store.Lineage})
 	}
 }
 
@@ -180,7 +181,7 @@ func (t *tracker) admit() {
 			if !t.stillLeads() {
 				return
 			}
-			t.changing, t.rush = g.store.log.lastIndex()+1, true
+			t.changing, t.rush = g.store.Log.LastIndex()+1, true
 			_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 			return
 		}

@@ -1,8 +1,10 @@
 package replica
 
+import "rookery/internal/replication/wal"
+
 const (
 	// maxSeats is the largest chip on which every instance holds every log.
-	maxSeats = 7
+	maxSeats = wal.MaxSeats
 	// usualSeats is the size of a group on a larger chip.
 	usualSeats = 3
 	// A host has a keeper for so many of its kernels, up to mostKeepers. More would share fewer syncs, and

@@ -12,6 +12,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -62,7 +63,7 @@ type leader struct {
 
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
-	base := &g.store.log.base
+	base := &g.store.Log.Base
 	l := &leader{g: g, n: g.n, fed: base.Index, saver: saver{n: g.n, store: g.store, size: base.Size, live: base.Size, peak: base.Weight}}
 	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
@@ -73,7 +74,7 @@ func newReplayer(g *group) *leader {
 func newLeader(g *group) *leader {
 	l := g.takeStandby()
 	l.term, l.post.term, l.holdUntil = g.term, g.term, g.coolOff()
-	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
+	l.windows, l.tracker = newWindows(g.n, g.store.Log, g.seat != 0), newTracker(g)
 	if g.seat != 0 {
 		l.reason, l.tookOverAt = g.reasonForTakeover(), g.n.now
 		g.logf("taken over in term %d.%d: %s", wire.EpochOf(l.term), uint32(l.term), l.reason)
@@ -179,10 +180,10 @@ func (l *leader) startEngine() {
 
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
 func (l *leader) loadEngine() error {
-	base := l.g.store.log.base
+	base := l.g.store.Log.Base
 	var file diskio.File
 	if base.Chain != 0 {
-		file = l.g.store.openChain(base.Chain)
+		file = l.g.store.OpenChain(base.Chain)
 		var saved ledger
 		if err := snapshot.ReadPart(file, base.Ledger, base.Size, &saved); err != nil {
 			file.Close()
@@ -190,7 +191,7 @@ func (l *leader) loadEngine() error {
 		}
 		l.restore(&saved)
 	}
-	verdicts := verdictsIn(l.g.store.log)
+	verdicts := verdictsIn(l.g.store.Log)
 	if len(verdicts) > 0 {
 		l.saver.readAt = l.n.now
 	}
@@ -202,22 +203,22 @@ func (l *leader) loadEngine() error {
 func (l *leader) feed() {
 	committed := l.committed()
 	if failpoint.On(failpoint.RunUncommitted) {
-		committed = l.g.store.log.lastIndex()
+		committed = l.g.store.Log.LastIndex()
 	}
 	l.feedUpTo(committed)
 }
 
 func (l *leader) feedUpTo(committed uint64) {
 	g := l.g
-	for _, e := range g.store.log.since(l.fed)[:committed-l.fed] {
+	for _, e := range g.store.Log.Since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue
 		}
 		w := windowOf(e)
 		j := job{window: w, inputs: l.take(w)}
-		l.saver.logged += int64(len(e.Data)) + entryOverhead
+		l.saver.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.entered += int64(len(e.Data))
-		l.tracker.logged += int64(len(e.Data)) + entryOverhead
+		l.tracker.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.peak = max(l.saver.peak, w.weight)
 		mine := w.Term == l.term
 		j.firstRun = mine
@@ -372,7 +373,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
+	w := &Window{Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
 	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
@@ -419,7 +420,7 @@ func (l *leader) propose() {
 // note says how long the backups may go without news. A kernel is quiet if nothing would be
 // overlooked were it to hang: no thread can run, and every message has been acknowledged.
 func (l *leader) note(echo int64) *note {
-	m := &note{term: l.term, index: l.g.store.log.lastIndex(), echo: echo}
+	m := &note{term: l.term, index: l.g.store.Log.LastIndex(), echo: echo}
 	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && !l.unlogged.awaited && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
 	}

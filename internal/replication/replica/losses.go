@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/wal"
 )
 
 // A machine reads files that are not in its log, and the host may have lost one. A read can fail only if no earlier run of its window
@@ -36,8 +37,8 @@ func (v *verdict) input() input {
 	return input{kind: inputLoss, number: v.window, payload: v.file[:]}
 }
 
-func verdictsIn(log *log) (all []verdict) {
-	for _, e := range log.since(log.base.Index) {
+func verdictsIn(log *wal.Log) (all []verdict) {
+	for _, e := range log.Since(log.Base.Index) {
 		if !isWindow(e) {
 			continue
 		}

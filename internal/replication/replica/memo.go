@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -50,23 +49,23 @@ const markSize = 128
 // MemoSize is how many bytes each instance needs.
 func (l Layout) MemoSize() int { return l.Kernels * markSize }
 
-// A holder is who has a seat: the name of a memo, and above that how often the seat has moved, modulo four. It is part of each Raft id.
-type holder uint32
-
 const (
 	nameBits, holderBits = 24, 26
 	holderShift          = 62 - holderBits
 )
 
-func (t tenure) heldBy(name MemoName) holder { return holder(t.moves%4)<<nameBits | holder(name) }
+func (t tenure) heldBy(name MemoName) wal.Holder {
+	return wal.Holder(t.moves%4)<<nameBits | wal.Holder(name)
+}
 
-func (h holder) name() MemoName { return MemoName(h & (1<<nameBits - 1)) }
+// memoOf is the name of the memo that a holder has.
+func memoOf(h wal.Holder) MemoName { return MemoName(h & (1<<nameBits - 1)) }
 
-func holderOf(id uint64) holder {
+func holderOf(id uint64) wal.Holder {
 	if id == firstID(seatOf(id)) {
 		return tenure{}.heldBy(FirstMemo)
 	}
-	return holder(id >> holderShift & (1<<holderBits - 1))
+	return wal.Holder(id >> holderShift & (1<<holderBits - 1))
 }
 
 // newID is random but for its holder and its seat.
@@ -75,116 +74,66 @@ func (g *group) newID(seat int, name MemoName) uint64 {
 	return 1<<62 | uint64(h)<<holderShift | g.n.cfg.Rand.Uint64()>>1&(1<<holderShift-1<<seatBits) | uint64(seat)
 }
 
-// A mark is what a memo has for one seat.
-type mark struct {
-	since int // of the tenure
-	// The disk has been given at least this fence and this entry, and the lineage whose rounds have this sum.
-	fence, rounds uint64
-	reach         wire.Position
-	holders       [maxSeats]holder
-}
-
-func (m *mark) Code(c *wire.Coder) {
-	wire.Number(c, &m.since)
-	c.Uint(&m.fence)
-	c.Uint(&m.rounds)
-	m.reach.Code(c)
-	for seat := range m.holders {
-		wire.Number(c, &m.holders[seat])
-	}
-}
-
-func (l lineage) sumOfRounds() (sum uint64) {
-	for _, f := range l {
-		sum += f.round
-	}
-	return sum
-}
-
 // openMark believes the memo if the disk has all that it tells of. begins says that the store is new, and lacks nothing.
 func (g *group) openMark(begins bool) {
 	s, memo, t := g.store, g.n.cfg.Memo, g.n.cfg.Layout.tenure(g.kernel, g.seat)
 	if memo.Name == 0 {
 		return
 	}
-	s.slot = memo.Bytes[g.kernel*markSize:][:markSize]
-	s.mark = mark{since: t.since, fence: s.fence, rounds: s.lineage.sumOfRounds(), reach: s.log.last()}
+	s.Slot = memo.Bytes[g.kernel*markSize:][:markSize]
+	s.Mark = wal.Mark{Since: t.since, Fence: s.Fence, Rounds: s.Lineage.SumOfRounds(), Reach: s.Log.Last()}
 	for seat := range g.seats {
-		s.mark.holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
+		s.Mark.Holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
 	}
-	var old mark
-	_, state := wire.ReadRecord(s.slot, &old)
+	var old wal.Mark
+	_, state := wire.ReadRecord(s.Slot, &old)
 	switch whole := state == wire.RecordWhole; {
-	case begins && (whole && old.since < t.since || allZero(s.slot)):
+	case begins && (whole && old.Since < t.since || wal.AllZero(s.Slot)):
 		for seat := range g.seats {
 			if other := g.n.cfg.Layout.tenure(g.kernel, seat); other.since <= t.since {
-				s.mark.holders[seat] = other.heldBy(t.names[seat])
+				s.Mark.Holders[seat] = other.heldBy(t.names[seat])
 			}
 		}
-	case whole && s.doubt == "" && old.since == t.since && old.fence <= s.fence && old.rounds == s.mark.rounds &&
-		(!old.reach.After(s.mark.reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
-		s.mark.holders = old.holders
+	case whole && s.Doubt == "" && old.Since == t.since && old.Fence <= s.Fence && old.Rounds == s.Mark.Rounds &&
+		(!old.Reach.After(s.Mark.Reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
+		s.Mark.Holders = old.Holders
 	}
-	s.publishMark()
-}
-
-// markWrite follows each write to a log, whose label says how far that goes.
-func (s *store) markWrite(r *logRecord) {
-	if r.kind != recordEntries {
-		s.mark.fence, s.mark.rounds = s.fence, s.lineage.sumOfRounds()
-	}
-	if s.label.reach.After(s.mark.reach) {
-		s.mark.reach = s.label.reach
-	}
-	s.publishMark()
-}
-
-// publishMark puts the mark in the memo as soon as the disk has all that it tells of, and so before any frame that relies on that.
-// A process that dies in the middle leaves a record that is not whole.
-func (s *store) publishMark() {
-	if j, ok := s.disk.(*journal); ok && j.dirty() && s.slot != nil {
-		if !slices.Contains(j.unmarked, s) {
-			j.unmarked = append(j.unmarked, s)
-		}
-	} else if s.slot != nil {
-		s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.mark)
-		copy(s.slot, s.labelBuf)
-	}
+	s.PublishMark()
 }
 
 // nameIn returns the name under which a seat is held, given the last holder that is known, who may be of an earlier tenure.
-func (g *group) nameIn(seat int, h holder) MemoName {
+func (g *group) nameIn(seat int, h wal.Holder) MemoName {
 	t := g.n.cfg.Layout.tenure(g.kernel, seat)
-	if t.heldBy(h.name()) != h {
+	if t.heldBy(memoOf(h)) != h {
 		return t.names[seat]
 	}
-	return h.name()
+	return memoOf(h)
 }
 
 // names lists those under which this seat knows each to be held.
 func (g *group) names() (names [maxSeats]MemoName) {
 	for seat := range g.seats {
-		names[seat] = g.nameIn(seat, g.store.mark.holders[seat])
+		names[seat] = g.nameIn(seat, g.store.Mark.Holders[seat])
 	}
 	return names
 }
 
 // takeNames is called whenever the seat may have become settled, or its log may have got as far as its members.
 func (g *group) takeNames() {
-	log := g.store.log
-	if !g.settled() || log.lastIndex() < g.members.index {
+	log := g.store.Log
+	if !g.settled() || log.LastIndex() < g.members.index {
 		return
 	}
 	for _, id := range g.members.voters {
-		g.store.mark.holders[seatOf(id)] = holderOf(id)
+		g.store.Mark.Holders[seatOf(id)] = holderOf(id)
 	}
-	g.noteSwaps(log.since(max(log.base.Index, g.members.index)))
-	g.store.publishMark()
+	g.noteSwaps(log.Since(max(log.Base.Index, g.members.index)))
+	g.store.PublishMark()
 }
 
 // noteHolder strikes out the name of a seat, if another may be about to hold it. The mark is yet to be published.
 func (g *group) noteHolder(id uint64) {
-	seat, known := seatOf(id), &g.store.mark.holders
+	seat, known := seatOf(id), &g.store.Mark.Holders
 	if seat < len(g.seats) && g.nameIn(seat, holderOf(id)) != g.nameIn(seat, known[seat]) {
 		known[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
 	}
@@ -212,7 +161,7 @@ func (g *group) noteSwaps(entries []*pb.Entry) {
 func areSure(reports []*report) bool {
 	for _, r := range reports {
 		for seat, other := range reports {
-			name := holderOf(other.id).name()
+			name := memoOf(holderOf(other.id))
 			known := r.names[seat] == name
 			if failpoint.On(failpoint.TrustAnyMemoName) {
 				known = r.names[seat] != 0

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wal"
 )
 
 // A host keeps no room for the kernels that it may stand in for, and one that has too little loses others to Linux. So each window says how
@@ -32,9 +33,9 @@ const (
 func weightOf(hints machine.Hints) uint64 { return uint64(max(0, hints.Size-hints.Files) / memoryUnit) }
 
 // heaviest is the greatest weight that a replay meets.
-func (l *log) heaviest() uint64 {
-	most := l.base.Weight
-	for _, e := range l.since(l.base.Index) {
+func heaviest(l *wal.Log) uint64 {
+	most := l.Base.Weight
+	for _, e := range l.Since(l.Base.Index) {
 		if isWindow(e) {
 			weight, _ := binary.Uvarint(e.Data)
 			most = max(most, weight)
@@ -68,7 +69,7 @@ func (g *group) findRoom() bool {
 	if !n.reached(g.crampedUntil) {
 		return false
 	}
-	if g.hold(g.store.log.heaviest()); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
+	if g.hold(heaviest(g.store.Log)); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
 		return true
 	}
 	g.hold(0)
@@ -105,7 +106,7 @@ func (l *leader) passOn() {
 	g, t := l.g, &l.tracker
 	if !l.cramped {
 		l.cramped = true
-		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", g.store.log.heaviest()*memoryUnit>>20)
+		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", heaviest(g.store.Log)*memoryUnit>>20)
 	}
 	if !t.offerDue(crampedRetry) {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/replication/channel"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -92,7 +93,7 @@ type Node struct {
 	failure error // of the disk: all groups have stopped
 
 	// These are for a keeper.
-	journal  *journal
+	journal  *wal.Journal
 	held     []heldFrame
 	tidiedAt int64 // the size of the journal's last segment at the time
 
@@ -118,7 +119,7 @@ func NewNode(cfg Config) (n *Node) {
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
-		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
+		n.journal = wal.OpenJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
 		n.cfg.Disk = n.journal
 	}
 	n.openSeats(cfg.Arrived)
@@ -147,7 +148,7 @@ func (n *Node) catch() {
 	for _, g := range n.groups {
 		g.giveBackRoom(err.Err)
 	}
-	journalled := n.journal.live()
+	journalled := n.journal.Live()
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
@@ -314,7 +315,7 @@ func (n *Node) step() {
 		n.majority.step()
 		n.detours.step()
 		n.reread()
-		if n.journal.spoilt() {
+		if n.journal.Spoilt() {
 			n.dropOldSegments()
 		}
 		if !n.again && n.commitJournal() {
@@ -404,14 +405,14 @@ func (n *Node) Close() error {
 		n.scrubLogs()
 		for _, g := range n.groups {
 			g.leave()
-			if u := g.store.unread; u != nil && !g.store.syncs() {
-				unmarked = fmt.Errorf("instance %d cannot mark the logs that it could not read: %w", n.cfg.ID, u.err)
+			if u := g.store.Unread; u != nil && !g.store.Syncs() {
+				unmarked = fmt.Errorf("instance %d cannot mark the logs that it could not read: %w", n.cfg.ID, u.Err)
 			}
-			g.store.close()
+			g.store.Close()
 		}
 		if n.journal != nil {
 			n.commitJournal()
-			n.journal.close()
+			n.journal.Close()
 		}
 		n.groups = nil
 	}()

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -53,9 +54,9 @@ type order struct {
 	pass    pass
 	epoch   uint64
 	refusal string
-	winner  uint64   // passLead
-	ids     []uint64 // passLead; and for passFence, those that answered the survey
-	lineage lineage  // passLead
+	winner  uint64      // passLead
+	ids     []uint64    // passLead; and for passFence, those that answered the survey
+	lineage wal.Lineage // passLead
 }
 
 func (o *order) Code(c *wire.Coder) {
@@ -77,20 +78,20 @@ func (o *order) expects(id uint64) bool {
 
 func (g *group) onOrder(coordinator int, o *order) {
 	switch {
-	case g.store.unread != nil && g.n.now < g.n.rereading.since+rereadPatience:
+	case g.store.Unread != nil && g.n.now < g.n.rereading.since+rereadPatience:
 		return
-	case o.pass == passFence && o.epoch > g.store.fence:
+	case o.pass == passFence && o.epoch > g.store.Fence:
 		g.leave()
 		for _, id := range o.ids {
 			if !failpoint.On(failpoint.TrustAnyMemoName) {
 				g.noteHolder(id)
 			}
 		}
-		g.store.fence = o.epoch
+		g.store.Fence = o.epoch
 		if !failpoint.On(failpoint.ForgetFenceRound) {
-			g.store.lineage = merged(g.store.lineage, lineage{{epoch: o.epoch, round: o.round}})
+			g.store.Lineage = wal.Merged(g.store.Lineage, wal.Lineage{{Epoch: o.epoch, Round: o.round}})
 		}
-		g.store.writeStanding()
+		g.store.WriteStanding()
 		g.round.fencedBy, g.round.refusal = o.round, ""
 	case g.round.fencedBy != o.round:
 	case o.pass == passRead:
@@ -99,18 +100,18 @@ func (g *group) onOrder(coordinator int, o *order) {
 		}
 		g.round.refusal = o.refusal
 	case o.pass == passLead && o.winner == g.id && g.raft == nil:
-		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.log.lastIndex())
-		g.store.trust()
-		g.store.lineage = o.lineage
-		g.store.writeStanding()
-		g.store.sweep()
+		g.logf("recovered in epoch %d, from entry %d", o.epoch, g.store.Log.LastIndex())
+		g.store.Trust()
+		g.store.Lineage = o.lineage
+		g.store.WriteStanding()
+		g.store.Sweep()
 		g.found(o.epoch, o.ids)
 		g.drain()
 	}
 	r := g.report()
 	r.round, r.pass = o.round, o.pass
-	r.last, r.doubt, r.reach = g.store.log.last(), g.store.doubt, g.store.reach
-	r.lineage, r.names = g.store.lineage, g.names()
+	r.last, r.doubt, r.reach = g.store.Log.Last(), g.store.Doubt, g.store.Reach
+	r.lineage, r.names = g.store.Lineage, g.names()
 	g.send(coordinator, frameReport, r)
 }
 
@@ -197,7 +198,7 @@ func (g *group) endPass() {
 			if failpoint.On(failpoint.IgnoreLineage) {
 				break
 			}
-			r.last, r.lineage, r.doubt = wire.Position{}, nil, doubtForked
+			r.last, r.lineage, r.doubt = wire.Position{}, nil, wal.DoubtForked
 		}
 		best := rd.reports[g.seat]
 		for _, r := range rd.reports {
@@ -214,7 +215,7 @@ func (g *group) endPass() {
 		for _, r := range rd.reports {
 			o.ids = append(o.ids, r.id)
 		}
-		o.winner, o.lineage = best.id, nextLineage(rd.reports, founding{o.epoch, o.round, best.last.Index + 1})
+		o.winner, o.lineage = best.id, nextLineage(rd.reports, wal.Founding{Epoch: o.epoch, Round: o.round, Start: best.last.Index + 1})
 	}
 	o.pass++
 	g.startPass(o)
@@ -251,7 +252,7 @@ func (g *group) needsRecovery() bool {
 // mayLack reports whether the log that ends at best may lack a committed entry that r's seat acknowledged.
 // It cannot if it is at least as far as that seat ever was: this is the test by which Raft grants a vote.
 func (r *report) mayLack(best wire.Position) bool {
-	if r.doubt == doubtZeroed {
+	if r.doubt == wal.DoubtZeroed {
 		return r.reach.After(best)
 	}
 	return r.doubt != ""

@@ -75,7 +75,7 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	if g.fetch.room.claimed {
 		pulling = g.fetch.room.need
 	}
-	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.Size), live: a.bytes, forFiles: a.forFiles}
+	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.Log.Base.Size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
 	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}
@@ -138,7 +138,7 @@ func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 		return
 	}
 	roomy = slices.DeleteFunc(roomy, func(b *backup) bool {
-		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.Index
+		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.Log.Base.Index
 	})
 	if len(roomy) > 0 {
 		to := roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]

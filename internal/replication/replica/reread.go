@@ -19,12 +19,6 @@ const (
 	rereadPatience = 20 * second
 )
 
-// unread is a file that could not be read.
-type unread struct {
-	name string
-	err  error
-}
-
 type rereading struct {
 	since int64 // when the Node began
 	due   int64
@@ -37,19 +31,19 @@ func (n *Node) reread() {
 	if !n.fire(&r.due) {
 		return
 	}
-	waiting := slices.DeleteFunc(slices.Clone(n.groups), func(g *group) bool { return g.store.unread == nil })
+	waiting := slices.DeleteFunc(slices.Clone(n.groups), func(g *group) bool { return g.store.Unread == nil })
 	if len(waiting) == 0 {
 		return
 	}
 	s := waiting[r.tries%len(waiting)].store
 	r.tries++
 	done := func(err error) {
-		if r.due = n.cfg.Host.Now() + rereadEvery; err == nil && s.unread != nil && n.groups != nil {
+		if r.due = n.cfg.Host.Now() + rereadEvery; err == nil && s.Unread != nil && n.groups != nil {
 			defer n.catch()
-			diskio.Must(fmt.Errorf("%w (but it can be read now)", s.unread.err))
+			diskio.Must(fmt.Errorf("%w (but it can be read now)", s.Unread.Err))
 		}
 	}
-	f, err := n.realDisk().Open(s.unread.name)
+	f, err := n.realDisk().Open(s.Unread.Name)
 	if err != nil {
 		done(err)
 		return
@@ -62,19 +56,6 @@ func (n *Node) reread() {
 		}
 		return err
 	}, done)
-}
-
-// isShutOutOf reports that a chain's name is taken by a file that is kept, and cannot be opened. No later process could copy that chain either.
-func (s *store) isShutOutOf(chain uint64) bool {
-	name := s.chainName(chain)
-	if !slices.Contains(s.kept, name) {
-		return false
-	}
-	f, err := s.disk.Open(name)
-	if err == nil {
-		f.Close()
-	}
-	return err != nil
 }
 
 // realDisk is the one beneath a keeper's journal. Two goroutines may use it.

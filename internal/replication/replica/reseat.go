@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // When the hosts change, seats move. To Raft that is a restart somewhere else, with an empty disk (join.go).
@@ -33,7 +34,7 @@ func (n *Node) SetLayout(l Layout) {
 	for _, g := range slices.Clone(n.groups) {
 		if l.Seats(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
 			g.leave()
-			diskio.Must(g.store.log.file.Close())
+			diskio.Must(g.store.Log.File.Close())
 			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
 		} else {
 			g.reseat(old)
@@ -70,7 +71,7 @@ func (l Layout) seatPrefix(kernel, seat int) string {
 	if since := l.tenure(kernel, seat).since; since > 0 {
 		return fmt.Sprintf("k%d@%d.", kernel, since)
 	}
-	return storePrefix(kernel)
+	return wal.StorePrefix(kernel)
 }
 
 func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
@@ -112,7 +113,7 @@ func (g *group) reseat(old Layout) {
 		}
 	}
 	if g.lead != nil && l.Planning() {
-		g.lead.tracker.changing = g.store.log.last().Index + 1 // see covers
+		g.lead.tracker.changing = g.store.Log.Last().Index + 1 // see covers
 		g.propose(nil)
 	}
 }
@@ -126,7 +127,7 @@ func (g *group) vacateIfPlanned() {
 	}
 	led := g.lead != nil
 	g.resign()
-	g.store.flush()
+	g.store.Flush()
 	g.dropFetch()
 	if led { // to Raft this is a restart that forgets neither term nor vote
 		g.leaderID = 0
@@ -138,7 +139,7 @@ func (g *group) vacateIfPlanned() {
 // The entry at t.changing was proposed in this version, in which those acknowledge nothing.
 func (t *tracker) covers() bool {
 	g, l := t.g, t.n.cfg.Layout
-	if !l.Planning() || min(g.commit, g.store.written()) < t.changing || len(g.members.outgoing) > 0 {
+	if !l.Planning() || min(g.commit, g.store.Written()) < t.changing || len(g.members.outgoing) > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(t.backups, func(b *backup) bool {
@@ -160,14 +161,14 @@ type Seating struct {
 func (n *Node) seating() Seating {
 	s := Seating{Version: n.cfg.Layout.Version()}
 	for _, g := range n.groups {
-		if g.store.doubt == "" && !g.store.hasRotted() && !n.journal.spoilt() {
+		if g.store.Doubt == "" && !g.store.HasRotted() && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
 		}
 		if g.lead != nil && g.lead.tracker.covers() {
 			s.Covered = append(s.Covered, g.kernel)
 			for _, id := range g.members.voters {
 				if l := n.cfg.Layout; !l.vacant(g.kernel, seatOf(id)) {
-					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), holderOf(id).name())
+					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), memoOf(holderOf(id)))
 				}
 			}
 		}

@@ -79,13 +79,13 @@ func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) 
 // owedHere is how much more the backups on this host will hold when they have the checkpoint. One that is away may come back with nothing.
 // awaited is the size of the chain if any lacks it, since that one may have to pull it whole beside its own.
 func (t *tracker) owedHere() (bytes, awaited int64) {
-	layout, size := &t.n.cfg.Layout, t.g.store.log.base.Size
+	layout, size := &t.n.cfg.Layout, t.g.store.Log.Base.Size
 	for _, b := range t.backups {
 		switch {
 		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
 		case b.lost || b.checkpoint == 0:
 			bytes, awaited = bytes+size, size
-		case b.checkpoint < t.g.store.log.base.Index:
+		case b.checkpoint < t.g.store.Log.Base.Index:
 			bytes, awaited = bytes+max(0, size-b.chainSize), size
 		}
 	}
@@ -108,7 +108,7 @@ func (t *tracker) copiedHereUntil() (until int64) {
 
 // garbage is how much smaller a new chain would be, or may be, since the machine has shrunk. It leaves out what is never worth one.
 func (v *saver) garbage(p *progress) int64 {
-	return max(v.store.log.base.Size-v.live-v.queued, min(v.live, v.size-p.hints.Size)) - v.n.cfg.MaxLog/4
+	return max(v.store.Log.Base.Size-v.live-v.queued, min(v.live, v.size-p.hints.Size)) - v.n.cfg.MaxLog/4
 }
 
 // wasteful reports that the chain has garbage, and that the host needs the room. Far less is too much once it eats into the spare
@@ -141,7 +141,7 @@ func (v *saver) reservation(p *progress, whole bool) reservation {
 	o := reservation{whole: whole, live: max(p.unsaved, min(v.live+p.unsaved, p.hints.Size)), forFiles: !transient(p)}
 	if whole {
 		o.bytes = o.live + v.queued
-		o.growth = max(0, o.bytes-v.store.log.base.Size)
+		o.growth = max(0, o.bytes-v.store.Log.Base.Size)
 	} else {
 		o.bytes = p.unsaved + v.queued
 		o.growth = o.bytes
@@ -264,24 +264,24 @@ func (v *saver) takesMail() bool {
 // giveUpChain follows a write to a chain that found no room after all. Nothing has been promised of those bytes, so it is only a delay.
 func (g *group) giveUpChain() {
 	g.logf("a checkpoint has found no room on the disk, and is put off")
-	g.store.growing, g.shyFor = 0, min(max(second, 2*g.shyFor), 60*second)
-	g.store.sweep()
+	g.store.Growing, g.shyFor = 0, min(max(second, 2*g.shyFor), 60*second)
+	g.store.Sweep()
 }
 
 // giveBackRoom is for a Node that has failed, and will need room to start again.
 func (g *group) giveBackRoom(why error) {
 	s, f, room := g.store, &g.fetch, g.n.cfg.Room
-	if room == nil || len(s.kept) > 0 {
+	if room == nil || len(s.Kept) > 0 {
 		return
 	}
 	if g.n.journal == nil && room.Lacked(why) {
-		_ = s.shed(g.mustHold != 0) // the disk may be past that
+		_ = s.Shed(g.mustHold != 0) // the disk may be past that
 		return
 	}
 	// No log names a chain that was never finished.
 	pulling := f.offer != nil && f.size < f.offer.checkpoint.Size
 	saving := g.lead != nil && g.lead.saver.saving != nil && g.lead.saver.syncing == nil
-	if (pulling || saving) && s.growing != s.log.base.Chain && s.old == nil {
-		_ = g.n.realDisk().Remove(s.chainName(s.growing)) // likewise
+	if (pulling || saving) && s.Growing != s.Log.Base.Chain && s.Old == nil {
+		_ = g.n.realDisk().Remove(s.ChainName(s.Growing)) // likewise
 	}
 }

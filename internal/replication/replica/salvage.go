@@ -11,6 +11,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // Salvage brings back what it can of a chip that cannot start, in one process and with no quorum. Nothing is promised of the result:
@@ -39,7 +40,7 @@ var (
 
 // A leftLog is what a copy has of one kernel.
 type leftLog struct {
-	*store
+	*wal.Store
 	// trouble is errDamagedLog if it is known that there may have been more.
 	trouble error
 	from    Copy
@@ -92,9 +93,9 @@ func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
 func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 	defer diskio.Catch(&err)
-	var j *journal
+	var j *wal.Journal
 	if cfg.Layout.IsKeeper(c.Instance) {
-		j = openJournal(c.Disk, false, math.MaxInt64, 0)
+		j = wal.OpenJournal(c.Disk, false, math.MaxInt64, 0)
 		c.Disk = j
 	}
 	names, err := c.Disk.List()
@@ -109,39 +110,32 @@ func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 		if _, err := fmt.Sscanf(prefix, "k%d", &kernel); err != nil || kernel >= uint(len(stores)) {
 			continue
 		}
-		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
-		s.log = s.readBest("")
-		left, doubt := leftLog{store: s, from: c}, s.ownDoubt()
-		if doubt == doubtCorrupt || j.spoilt() {
+		s := &wal.Store{Disk: c.Disk, Prefix: prefix, Chip: cfg.Chip}
+		s.Log = s.ReadBest("")
+		left, doubt := leftLog{Store: s, from: c}, s.OwnDoubt()
+		if doubt == wal.DoubtCorrupt || j.Spoilt() {
 			left.trouble = errDamagedLog
 		}
 		// The empty log of a new kernel has no doubt, unlike one that has taken the place of a lost one.
-		if s.log.last().Index > 0 || prefix == storePrefix(int(kernel)) && doubt == "" {
+		if s.Log.Last().Index > 0 || prefix == wal.StorePrefix(int(kernel)) && doubt == "" {
 			stores[kernel] = append(stores[kernel], left)
 		}
 	}
 	return nil
 }
 
-// ownDoubt reads the files again as in the boot that wrote them, since doubtRebooted hides any other doubt.
-func (s *store) ownDoubt() string {
-	again := &store{disk: s.disk, prefix: s.prefix, chip: s.chip}
-	again.readBest(s.boot)
-	return again.doubt
-}
-
 // revive replays the furthest of a kernel's logs. If that fails, it does so again as far as went well. Failing that too it
 // settles for the checkpoint, and then for the next log.
 func revive(cfg Config, kernel int, stores []leftLog) (_ *leader, trouble error) {
 	slices.SortStableFunc(stores, func(a, b leftLog) int {
-		p, q := a.log.last(), b.log.last()
+		p, q := a.Log.Last(), b.Log.Last()
 		return cmp.Or(cmp.Compare(q.Term, p.Term), cmp.Compare(q.Index, p.Index))
 	})
 	for _, s := range stores {
-		vouches := func(other leftLog) bool { return other.trouble == nil && other.log.last() == s.log.last() }
-		ends := []replayEnd{wholeLog, {}, {window: s.log.base.Index}}
+		vouches := func(other leftLog) bool { return other.trouble == nil && other.Log.Last() == s.Log.Last() }
+		ends := []replayEnd{wholeLog, {}, {window: s.Log.Base.Index}}
 		for i := range ends {
-			l, err := replayStore(cfg, kernel, s.store, ends[i])
+			l, err := replayStore(cfg, kernel, s.Store, ends[i])
 			if err == nil {
 				if !slices.ContainsFunc(stores, vouches) {
 					trouble = cmp.Or(trouble, s.trouble)

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 )
 
 // The leader decides when to take a checkpoint by weighing its debt, the time that a replay would
@@ -42,7 +43,7 @@ const (
 // saver takes one term's checkpoints.
 type saver struct {
 	n     *Node
-	store *store
+	store *wal.Store
 
 	chain *snapshot.Writer // nil until this term's first checkpoint, which starts a chain
 	// next says that the window in flight is to be saved, and saving is the ledger of the one that
@@ -81,7 +82,7 @@ func (v *saver) startsChain(p *progress) bool {
 	if transient(p) && v.live > chainSlack {
 		growth = 3 // a heap is all garbage soon anyway, and to write it whole is half of what its checkpoints cost
 	}
-	return v.mustStartChain() || v.shrunk(p) || v.wasteful(p) || v.store.log.base.Size > growth*v.live+chainSlack
+	return v.mustStartChain() || v.shrunk(p) || v.wasteful(p) || v.store.Log.Base.Size > growth*v.live+chainSlack
 }
 
 func (v *saver) mustStartChain() bool { return v.chain == nil || v.wholeWanted }
@@ -143,7 +144,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	}
 	cfg, unsaved := &v.n.cfg, p.unsaved
 	work, cost := p.worked-v.before.worked, saveFixedCost+unsaved*saveCostPerByte
-	if v.store.syncs() {
+	if v.store.Syncs() {
 		cost += syncedSaveCost
 	}
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
@@ -176,10 +177,10 @@ func (v *saver) order(begun *ledger, p *progress) *snapshot.Writer {
 		v.dropChain()
 		v.wholeWanted = false
 		s := v.store
-		s.growing = v.n.cfg.Rand.Uint64() | 1
+		s.Growing = v.n.cfg.Rand.Uint64() | 1
 		v.chain = &snapshot.Writer{
-			File: s.openChain(s.growing),
-			Tip:  snapshot.Checkpoint{Chain: s.growing}, Archive: snapshot.NewArchive(s.openChain(s.growing)),
+			File: s.OpenChain(s.Growing),
+			Tip:  snapshot.Checkpoint{Chain: s.Growing}, Archive: snapshot.NewArchive(s.OpenChain(s.Growing)),
 		}
 	}
 	v.saving, v.orderedAt, v.size = begun, v.n.now, p.hints.Size
@@ -211,7 +212,7 @@ func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs
 
 // truncate puts a checkpoint to use that is on the disk.
 func (v *saver) truncate() {
-	v.store.replace(v.store.log.rebased(v.chain.Tip))
+	v.store.Replace(v.store.Log.Rebased(v.chain.Tip))
 	v.saving, v.syncing = nil, nil
 }
 

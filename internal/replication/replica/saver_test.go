@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -18,7 +19,7 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 		due            bool
 	}{{3 * second, 0, newest, true}, {10 * second, 0, lagging, false}, {10 * second, 2 * silence, lagging, true}, {60 * second, 0, lagging, true}} {
 		n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2800 * time.Millisecond, MaxLog: 4 << 20}}
-		v := saver{n: n, store: &store{log: emptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: newest}})}}
+		v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: newest}})}}
 		backups := tracker{g: &group{store: v.store}, n: n, backups: []*backup{{seat: 1, checkpoint: c.checkpoint, pulledAt: n.now - c.silent}}}
 		if due := v.due(&progress{spent: c.worked, worked: c.worked, unsaved: 400 << 20}, backups.copying); due != c.due {
 			t.Errorf("after %v, with a backup at checkpoint %d that has been silent for %v, a checkpoint is due: %t",
@@ -29,7 +30,7 @@ func TestASlowBackupGetsTimeForALargeCheckpoint(t *testing.T) {
 
 func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
 	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20}}
-	v := saver{n: n, store: &store{log: emptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: 10}})}, size: 1 << 30}
+	v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: 10}})}, size: 1 << 30}
 	if !v.due(&progress{spent: second, worked: second, unsaved: 1 << 20}, func() bool { return true }) {
 		t.Error("a compiler has ended, and no checkpoint is due")
 	}
@@ -39,14 +40,14 @@ func TestNobodyWaitsForTheCopyOfAHeapThatHasGone(t *testing.T) {
 func TestALogDoesNotGrowWithItsHeap(t *testing.T) {
 	const heap, long = 512 << 20, 64 << 20
 	n := &Node{now: 100 * second, cfg: Config{MaxReplay: 2 * time.Second, MaxLog: 4 << 20, LogRoom: 4 << 20}}
-	s := &store{log: emptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: 10}})}
+	s := &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Position: wire.Position{Term: 1, Index: 10}})}
 	v := saver{n: n, store: s, logged: long, orderedAt: n.now - second, took: second}
 	p := &progress{unsaved: heap}
 	p.hints.Size = heap
 	if !v.due(p, func() bool { return true }) {
 		t.Error("the leader waits for a cheaper moment, or for a backup")
 	}
-	s.log.size = long
+	s.Log.Size = long
 	g := &group{n: n, store: s, fetch: fetch{offer: &offer{checkpoint: snapshot.Checkpoint{Size: heap}}, pulledAt: n.now}}
 	if !g.overfull() {
 		t.Error("a backup that is copying the heap takes more entries")
@@ -92,7 +93,7 @@ func TestNoCheckpointGrowsIntoTheRoomOfABackup(t *testing.T) {
 		{entered: 2 * growth, free: 80 * mib, fits: true}, {entered: 2 * growth, free: 50 * mib}, {entered: 2 * growth, free: 80 * mib, owed: chain},
 	} {
 		n := &Node{now: second, cfg: Config{Layout: Layout{Kernels: 3}, LogSpace: 48 * mib, Room: freeRoom(c.free), Rand: rand.New(rand.NewPCG(0, 0))}}
-		v := saver{n: n, store: &store{log: emptyLog(snapshot.Checkpoint{Size: chain})}, chain: &snapshot.Writer{}, live: chain}
+		v := saver{n: n, store: &wal.Store{Log: wal.EmptyLog(snapshot.Checkpoint{Size: chain})}, chain: &snapshot.Writer{}, live: chain}
 		v.budget = budget{room: newRoom(&group{n: n, seats: []int{0, 1, 2}}), entered: c.entered, owed: c.owed}
 		p := &progress{unsaved: growth}
 		p.hints.Size, p.hints.Files = chain+growth, c.files

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 )
 
 // A file may be removed or damaged under a Node that has it open, or that will not read it until it is needed. The seat would
@@ -27,31 +28,31 @@ type holding struct {
 
 func (n *Node) holdings() (all []holding) {
 	j := n.journal
-	if j.spoilt() {
+	if j.Spoilt() {
 		return nil // the whole disk is in doubt already
 	}
 	if j != nil {
-		for _, s := range j.segments {
-			needed := func() bool { return slices.Contains(j.segments, s) }
-			if s.file != nil {
-				all = append(all, holding{s.name(), s.size, s.sum, needed, n.rewriteJournal})
+		for _, s := range j.Segments {
+			needed := func() bool { return slices.Contains(j.Segments, s) }
+			if s.File != nil {
+				all = append(all, holding{s.Name(), s.Size, s.Sum, needed, n.rewriteJournal})
 			}
 		}
 	}
 	for _, g := range n.groups {
 		s := g.store
-		name, base := s.log.name, s.log.base
+		name, base := s.Log.Name, s.Log.Base
 		held := func() bool { return n.byKernel[g.kernel] == g }
 		if j == nil {
-			all = append(all, holding{name, s.log.size, s.log.sum, func() bool { return held() && s.log.name == name }, s.rewrite})
+			all = append(all, holding{name, s.Log.Size, s.Log.Sum, func() bool { return held() && s.Log.Name == name }, s.Rewrite})
 		}
 		if base.Chain != 0 {
-			needed := func() bool { return held() && s.log.base.Chain == base.Chain && !s.hasRotted() }
-			all = append(all, holding{s.chainName(base.Chain), base.Size, base.Sum, needed, g.noteRot})
+			needed := func() bool { return held() && s.Log.Base.Chain == base.Chain && !s.HasRotted() }
+			all = append(all, holding{s.ChainName(base.Chain), base.Size, base.Sum, needed, g.noteRot})
 		}
 		if f := g.fetch; f.offer != nil {
 			needed := func() bool { return held() && g.fetch.file == f.file }
-			all = append(all, holding{s.chainName(f.offer.checkpoint.Chain), f.size, f.sum, needed, g.dropFetch})
+			all = append(all, holding{s.ChainName(f.offer.checkpoint.Chain), f.size, f.sum, needed, g.dropFetch})
 		}
 	}
 	return all
@@ -137,7 +138,7 @@ func (h *holding) readBack(f diskio.File) error {
 // scrubLogs is for a Node that is about to stop, and to forget what it could mend them from. Nothing could be done about a chain.
 func (n *Node) scrubLogs() {
 	for _, h := range n.holdings() {
-		if !isChain(h.name) {
+		if !wal.IsChain(h.name) {
 			n.scrubNow(&h)
 		}
 	}
@@ -155,33 +156,20 @@ func (n *Node) scrubNow(h *holding) {
 // rewriteJournal gives all the logs a new segment, and removes the others.
 func (n *Node) rewriteJournal() {
 	n.commitJournal()
-	n.journal.startSegment()
+	n.journal.StartSegment()
 	for _, g := range n.groups {
-		g.store.rewrite()
+		g.store.Rewrite()
 	}
 	n.commitJournal()
-	n.journal.tidy(false)
+	n.journal.Tidy(false)
 }
 
-// checkLength notices that the log's chain was removed while it grew. Opening it since has made an empty one of that name.
-func (s *store) checkLength() {
-	if base := &s.log.base; base.Chain != 0 {
-		f := s.openChain(base.Chain)
-		defer f.Close()
-		if size, err := f.Size(); err == nil && size < base.Size {
-			s.rotten = base.Chain
-		}
-	}
-}
-
-func (s *store) hasRotted() bool { return s.rotten != 0 && s.rotten == s.log.base.Chain }
-
-func (g *group) noteRot() { g.store.rotten, g.remindAt, g.stepAt = g.store.log.base.Chain, 0, 0 }
+func (g *group) noteRot() { g.store.Rotten, g.remindAt, g.stepAt = g.store.Log.Base.Chain, 0, 0 }
 
 // stepRot asks for a checkpoint in another chain.
 func (g *group) stepRot() {
-	base := &g.store.log.base
-	if !g.store.hasRotted() || !g.n.reached(g.remindAt) {
+	base := &g.store.Log.Base
+	if !g.store.HasRotted() || !g.n.reached(g.remindAt) {
 		return
 	}
 	g.remindAt, g.n.again = g.n.now+remindEvery, true
@@ -193,7 +181,7 @@ func (g *group) stepRot() {
 }
 
 func (l *leader) onRotten(seat int, h *held) {
-	b, base := l.tracker.backup(seat), &l.g.store.log.base
+	b, base := l.tracker.backup(seat), &l.g.store.Log.Base
 	switch {
 	case b.id != h.id:
 	case base.Chain != h.damaged && base.Index > h.index:

@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -59,7 +60,7 @@ func (h *held) Code(c *wire.Coder) {
 
 func (t *tracker) offer(b *backup) {
 	g := t.g
-	if base := g.store.log.base; b.checkpoint < base.Index || b.match < base.Index {
+	if base := g.store.Log.Base; b.checkpoint < base.Index || b.match < base.Index {
 		g.send(b.seat, frameOffer, &offer{b.id, g.id, t.term, base, g.members})
 	}
 }
@@ -76,7 +77,7 @@ func (t *tracker) offerAll(transient bool) {
 		t.release(b)
 		b.passedOver = t.spares(b)
 		if b.passedOver {
-			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.Index})
+			t.g.send(b.seat, framePassOver, &passOver{t.g.store.Log.Base.Index})
 		} else {
 			t.offer(b)
 		}
@@ -93,10 +94,10 @@ func (t *tracker) copying() bool {
 
 func (l *leader) onPull(seat int, k *chunk) {
 	s := l.g.store
-	if k.chain != s.log.base.Chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.log.base.Size, k.at+snapshot.ChunkSize) {
+	if k.chain != s.Log.Base.Chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.Log.Base.Size, k.at+snapshot.ChunkSize) {
 		return
 	}
-	f := s.openChain(k.chain)
+	f := s.OpenChain(k.chain)
 	defer f.Close()
 	// The data is the rest of the frame, so it can be read straight into place.
 	n := l.n
@@ -121,10 +122,10 @@ func (l *leader) onHeld(seat int, h *held) {
 	if h.index > b.checkpoint {
 		b.checkpoint, b.hunger = h.index, hunger{}
 	}
-	if b.checkpoint >= l.g.store.log.base.Index {
-		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.Size
+	if b.checkpoint >= l.g.store.Log.Base.Index {
+		b.arrears, b.chainSize = arrears{}, l.g.store.Log.Base.Size
 	}
-	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.Chain && !l.savesUnaided() {
+	if base := l.g.store.Log.Base; h.damaged != 0 && h.damaged == base.Chain && !l.savesUnaided() {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
 	}
@@ -137,20 +138,20 @@ func (l *leader) savesUnaided() bool { return l.saver.saving != nil && !l.unlogg
 // commit. If every quorum needs a backup that is waiting for it, or an id that is gone, there will be none.
 // The seat then does as it would after a restart with this disk, and recovery finds a good copy.
 func (l *leader) replaceDamaged(b *backup) {
-	g, log := l.g, l.g.store.log
-	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.base.Chain
+	g, log := l.g, l.g.store.Log
+	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.Base.Chain
 	mayAcknowledge := func(id uint64) bool {
 		if seatOf(id) == g.seat {
 			return id == g.id
 		}
 		other := l.tracker.backup(seatOf(id))
-		return other.id == id && (other.damaged != log.base.Chain || other.match >= log.before.Index)
+		return other.id == id && (other.damaged != log.Base.Chain || other.match >= log.Before.Index)
 	}
 	if l.savesUnaided() || g.members.quorum(mayAcknowledge) {
 		return
 	}
-	f := g.store.openChain(log.base.Chain)
-	err := log.base.Verify(f)
+	f := g.store.OpenChain(log.Base.Chain)
+	err := log.Base.Verify(f)
 	if f.Close(); err != nil {
 		g.discard(err)
 	}
@@ -183,10 +184,10 @@ func (f *fetch) waitsForRoom() bool {
 func (g *group) overfull() bool {
 	f := &g.fetch
 	if f.waitsForRoom() {
-		return f.offer.term == g.term && f.room.cramps(g.store.log.size)
+		return f.offer.term == g.term && f.room.cramps(g.store.Log.Size)
 	}
 	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
-		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.Size, g.n.cfg.longestLog(f.offer.checkpoint.Size)) &&
+		g.store.Log.Size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.Size, g.n.cfg.longestLog(f.offer.checkpoint.Size)) &&
 		g.n.now-f.pulledAt < chunkPatience
 }
 
@@ -203,11 +204,11 @@ func (g *group) onOffer(o *offer) {
 		return
 	}
 	f, s, wanted := &g.fetch, g.store, &o.checkpoint
-	if wanted.Index <= s.log.base.Index {
+	if wanted.Index <= s.Log.Base.Index {
 		g.confirm(o)
 		return
 	}
-	if s.isShutOutOf(wanted.Chain) {
+	if s.IsShutOutOf(wanted.Chain) {
 		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.Index, damaged: wanted.Chain}) // which asks for another
 		return
 	}
@@ -217,11 +218,11 @@ func (g *group) onOffer(o *offer) {
 	// A successor may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
 	if f.offer == nil || f.offer.checkpoint.Chain != wanted.Chain || f.offer.term != o.term {
 		g.dropFetch()
-		s.growing, f.file, f.pulledAt = wanted.Chain, s.openChain(wanted.Chain), g.n.now
+		s.Growing, f.file, f.pulledAt = wanted.Chain, s.OpenChain(wanted.Chain), g.n.now
 		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
-		s.sweep() // of any chain that was given up half way
-		if base := s.log.base; base.Chain == wanted.Chain {
-			s.checkLength() // before the file is lengthened
+		s.Sweep() // of any chain that was given up half way
+		if base := s.Log.Base; base.Chain == wanted.Chain {
+			s.CheckLength() // before the file is lengthened
 			f.size, f.sum = base.Size, base.Sum
 		}
 	} else if f.offer.checkpoint.Size > wanted.Size {
@@ -231,7 +232,7 @@ func (g *group) onOffer(o *offer) {
 		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
 	}
 	f.offer = o
-	if g.pull(); f.size == wanted.Size && s.log.holds(wanted.Position) {
+	if g.pull(); f.size == wanted.Size && s.Log.Holds(wanted.Position) {
 		g.confirm(o)
 	}
 }
@@ -257,7 +258,7 @@ func (g *group) reserveFetch() {
 	var err error
 	f.occupied, err = f.file.Size()
 	diskio.Must(err)
-	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
+	if f.room.reserve(max(0, size-f.occupied)+g.store.Log.BytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
 		f.retryAt = f.room.retryAt()
@@ -311,15 +312,15 @@ func (g *group) tendClaim() {
 	f := &g.fetch
 	abandoned := func() bool {
 		if f.waitsForRoom() {
-			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.log.base.Chain && g.n.now > f.pulledAt+roomWatch
+			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.Log.Base.Chain && g.n.now > f.pulledAt+roomWatch
 		}
 		return g.n.reached(f.pulledAt + g.n.stretch(chunkPatience))
 	}
 	switch {
 	case f.room.claimed && (f.offer.term != g.term || abandoned()):
 		g.dropFetch()
-		g.store.growing = 0
-		g.store.sweep()
+		g.store.Growing = 0
+		g.store.Sweep()
 	case f.waitsForRoom():
 		if g.pull(); f.waitsForRoom() {
 			g.n.reached(f.retryAt) // so that the Node steps then
@@ -344,18 +345,18 @@ func (g *group) stepFetch() {
 	if !g.fetch.syncing.isDone() {
 		return
 	}
-	continues := s.log.holds(k.Position)
+	continues := s.Log.Holds(k.Position)
 	if continues && g.commit < k.Index {
 		return // Raft must first hear that the entries it covers are committed
 	}
 	g.shyFor = 0
 	g.dropFetch()
 	if continues {
-		s.replace(s.log.rebased(k))
+		s.Replace(s.Log.Rebased(k))
 	} else {
 		// Whatever is here is either covered by the checkpoint, or was never committed. To Raft this
 		// is a restart that forgets neither term nor vote.
-		s.replace(emptyLog(k))
+		s.Replace(wal.EmptyLog(k))
 		if o.members.index > g.members.index {
 			g.members = o.members
 		}
@@ -370,7 +371,7 @@ func (g *group) stepFetch() {
 // confirm tells the leader, and its Raft, that all up to the checkpoint on offer is here.
 func (g *group) confirm(o *offer) {
 	seat := seatOf(o.from)
-	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.Index})
+	g.send(seat, frameHeld, &held{id: g.id, index: g.store.Log.Base.Index})
 	if o.term == g.term && o.checkpoint.Index > 0 {
 		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.Index})
 	}
@@ -384,11 +385,11 @@ func (g *group) discard(why error) {
 	g.logf("%v; the log here will be replaced", why)
 	g.leave()
 	s := g.store
-	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.Chain))
-	if s.lineage = nil; why == errForked {
-		s.doubt = doubtForked
+	s.Doubt, s.Unread, s.Kept = wal.DoubtCorrupt, nil, append(s.Kept, s.Log.Name, s.ChainName(s.Log.Base.Chain))
+	if s.Lineage = nil; why == wal.ErrForked {
+		s.Doubt = wal.DoubtForked
 	}
-	s.replace(emptyLog(snapshot.Checkpoint{}))
+	s.Replace(wal.EmptyLog(snapshot.Checkpoint{}))
 	g.openMark(false)
 	g.n.again = true
 }

@@ -1,6 +1,9 @@
 package replica
 
-import "rookery/internal/failpoint"
+import (
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
+)
 
 // A leader that falls silent is given over a second to answer, and its successor may then need two to replay. So a backup
 // whose probes go unanswered begins that replay at once, as a warm standby, and throws it away if the leader is heard again.
@@ -16,7 +19,7 @@ const standbyMisses = 2
 type standby struct {
 	*leader
 	// of is the log that it replays. A checkpoint that arrives replaces that.
-	of *log
+	of *wal.Log
 	// It was begun in this term. Once the seat follows another leader, it is kept until dropAt.
 	term   uint64
 	dropAt int64
@@ -29,17 +32,17 @@ func (g *group) stepStandby() {
 	if s.leader != nil && heard && s.term != g.term && s.dropAt == 0 {
 		s.dropAt = n.now + n.stretch(yieldTime) // the winner may yield
 	}
-	if !failpoint.On(failpoint.KeepStandby) && heard && n.reached(s.dropAt) || s.of != g.store.log {
+	if !failpoint.On(failpoint.KeepStandby) && heard && n.reached(s.dropAt) || s.of != g.store.Log {
 		g.dropStandby()
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
 	if s.of == nil && !g.isSpared() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
-		g.standby = standby{leader: newStandby(g), of: g.store.log, term: g.term}
+		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term}
 	}
 	if l := g.standby.leader; l != nil {
 		l.engine = l.warm
-		l.feedUpTo(max(l.fed, min(g.commit, g.store.log.lastIndex())))
+		l.feedUpTo(max(l.fed, min(g.commit, g.store.Log.LastIndex())))
 		l.engine = nil
 	}
 }
@@ -62,7 +65,7 @@ func newStandby(g *group) *leader {
 // takeStandby returns what a new leader starts from.
 func (g *group) takeStandby() *leader {
 	l := g.standby.leader
-	if l == nil || g.standby.of != g.store.log || !l.warm.learn(verdictsIn(g.store.log)) {
+	if l == nil || g.standby.of != g.store.Log || !l.warm.learn(verdictsIn(g.store.Log)) {
 		g.dropStandby()
 		return newReplayer(g)
 	}

@@ -44,7 +44,7 @@ type famine struct {
 func (t *tracker) famine() famine {
 	var hungry, cramped int
 	for _, b := range t.backups {
-		if h := &b.hunger; b.checkpoint < t.g.store.log.base.Index && t.n.now < h.heardAt+roomWatch && h.heardAt > h.since+roomGrace {
+		if h := &b.hunger; b.checkpoint < t.g.store.Log.Base.Index && t.n.now < h.heardAt+roomWatch && h.heardAt > h.since+roomGrace {
 			if hungry++; h.cramped {
 				cramped++
 			}
@@ -58,7 +58,7 @@ func (t *tracker) famine() famine {
 // without it, since what makes the machine smaller must go through the log too.
 func (g *group) trickles(m *raftMessage) bool {
 	f := &g.fetch
-	if !f.waitsForRoom() || m.commit > g.store.log.lastIndex() || g.n.now < f.trickleAt || f.room.exhausted() {
+	if !f.waitsForRoom() || m.commit > g.store.Log.LastIndex() || g.n.now < f.trickleAt || f.room.exhausted() {
 		return false
 	}
 	var bytes int64

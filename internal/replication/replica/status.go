@@ -61,11 +61,11 @@ func (n *Node) Status() Status {
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
-		} else if (!g.settled() || g.overfull() || g.store.hasRotted()) && s.State == Up {
+		} else if (!g.settled() || g.overfull() || g.store.HasRotted()) && s.State == Up {
 			s.State = CatchingUp
 		}
-		if u := g.store.unread; u != nil && s.Reason == "" {
-			s.Reason = u.err.Error()
+		if u := g.store.Unread; u != nil && s.Reason == "" {
+			s.Reason = u.Err.Error()
 		}
 		if g.lead != nil {
 			s.Kernels = append(s.Kernels, g.lead.status())

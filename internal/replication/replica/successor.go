@@ -27,7 +27,7 @@ type arrears struct{ since, logged int64 }
 
 // noteCheckpoint takes a new checkpoint. transient says that most of it is not files.
 func (t *tracker) noteCheckpoint(transient bool) {
-	t.sparing = transient && t.g.store.log.base.Size > sparedLogs*t.n.cfg.MaxLog
+	t.sparing = transient && t.g.store.Log.Base.Size > sparedLogs*t.n.cfg.MaxLog
 	for _, b := range t.backups {
 		if b.arrears.since == 0 {
 			b.arrears = arrears{t.n.now, t.logged}
@@ -39,7 +39,7 @@ func (t *tracker) noteCheckpoint(transient bool) {
 func (t *tracker) spares(b *backup) bool {
 	const logPart = 4
 	unit := t.n.cfg.MaxLog
-	mostLog := min(max(t.g.store.log.base.Size/logPart, sparedLogs*unit), mostLogs*unit)
+	mostLog := min(max(t.g.store.Log.Base.Size/logPart, sparedLogs*unit), mostLogs*unit)
 	return !t.isSuccessor(b) && t.n.now < b.arrears.since+sparedFor && t.logged-b.arrears.logged <= mostLog
 }
 
@@ -72,23 +72,23 @@ func (t *tracker) isWell(b *backup) bool {
 
 // owes reports that b lacks the checkpoint, and is to have it.
 func (t *tracker) owes(b *backup) bool {
-	return b.checkpoint < t.g.store.log.base.Index && !t.spares(b)
+	return b.checkpoint < t.g.store.Log.Base.Index && !t.spares(b)
 }
 
 // isSpared reports that this seat knows that another has a later checkpoint.
-func (g *group) isSpared() bool { return g.passedOver > g.store.log.base.Index }
+func (g *group) isSpared() bool { return g.passedOver > g.store.Log.Base.Index }
 
 // tellHeld lets a new leader know how much this seat would have to replay.
 func (g *group) tellHeld() {
-	if index := g.store.log.base.Index; index > 0 && g.leaderID != 0 && seatOf(g.leaderID) != g.seat {
+	if index := g.store.Log.Base.Index; index > 0 && g.leaderID != 0 && seatOf(g.leaderID) != g.seat {
 		g.send(seatOf(g.leaderID), frameHeld, &held{id: g.id, index: index})
 	}
 }
 
 // yield is for a stand-in that has yet to replay its log, and so adds nothing to it.
 func (t *tracker) yield(p *progress) {
-	g, log := t.g, t.g.store.log
-	reached := max(p.begun, log.base.Index)
+	g, log := t.g, t.g.store.Log
+	reached := max(p.begun, log.Base.Index)
 	var best *backup
 	for _, b := range t.backups {
 		ready := t.couldLead(b) && !t.n.ails(g.seats[b.seat])
@@ -99,7 +99,7 @@ func (t *tracker) yield(p *progress) {
 	if best == nil || !t.offerDue(yieldRetry) {
 		return
 	}
-	if timeSpanned(log.since(reached)[:best.checkpoint-reached]) > yieldGap {
+	if timeSpanned(log.Since(reached)[:best.checkpoint-reached]) > yieldGap {
 		g.logf("instance %d has less to replay", g.seats[best.seat])
 		t.askToLead(best)
 		t.n.reached(t.yieldAt)

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
 )
 
 // A commit needs a quorum and no more. So the leader sends each window at once only to that many
@@ -85,7 +86,7 @@ func newTracker(g *group) tracker {
 			t.backups = append(t.backups, &backup{seat: seat, id: g.members.voterAt(seat)})
 		}
 	}
-	t.changing, t.hurryAt, t.choresAt = g.store.log.lastIndex()+1, never, t.n.now+choresEvery
+	t.changing, t.hurryAt, t.choresAt = g.store.Log.LastIndex()+1, never, t.n.now+choresEvery
 	t.noteCheckpoint(true)
 	return t
 }
@@ -113,7 +114,7 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 	b := t.identify(seat, m.from)
 	b.outside = false
 	if m.kind != pb.MsgAppResp {
-		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.log.lastIndex()
+		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.Log.LastIndex()
 		return
 	}
 	b.steady = !m.reject
@@ -121,7 +122,7 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 		b.match = max(b.match, m.index)
 		return
 	}
-	if m.hint < t.g.store.log.before.Index {
+	if m.hint < t.g.store.Log.Before.Index {
 		t.offer(b)
 	}
 	t.scheduleChores() // the refusal may be a late one, which nothing else answers
@@ -144,7 +145,7 @@ func (t *tracker) replicate(m raftMessage) {
 		b.held = m
 	}
 	for _, e := range m.entries {
-		b.heldBytes += len(e.Data) + entryOverhead
+		b.heldBytes += len(e.Data) + wal.EntryOverhead
 	}
 	if !b.steady || b.eager && len(m.entries) > 0 || b.heldBytes > maxHeldBytes || !t.g.members.votes(m.to) {
 		t.release(b)
@@ -173,12 +174,12 @@ func (t *tracker) sparesDisk() bool {
 func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
 
 func (t *tracker) keepersSync() bool {
-	return t.g.seat == 0 && t.g.store.syncs() && t.n.cfg.Layout.Keepers() > 0
+	return t.g.seat == 0 && t.g.store.Syncs() && t.n.cfg.Layout.Keepers() > 0
 }
 
 // onDisks is Raft's commit index, less what that owes to a write that the leader has put off.
 func (t *tracker) onDisks() uint64 {
-	commit, written := t.g.commit, t.g.store.written()
+	commit, written := t.g.commit, t.g.store.Written()
 	if commit <= written || failpoint.On(failpoint.CountUnwrittenEntry) {
 		return commit
 	}
@@ -252,7 +253,7 @@ func (t *tracker) step(idle bool) (chores bool) {
 			}
 		}
 	}
-	if urgent && t.onDisks() < g.store.log.lastIndex() && g.store.flush() {
+	if urgent && t.onDisks() < g.store.Log.LastIndex() && g.store.Flush() {
 		t.n.again = true
 	}
 	return chores
@@ -269,7 +270,7 @@ func (t *tracker) stillLeads() bool {
 //
 // inFlight says that a window has yet to commit, and halted that there will be no more.
 func (t *tracker) chores(note *note, inFlight, halted bool) {
-	log := t.g.store.log
+	log := t.g.store.Log
 	retry, behind := t.n.now >= t.retryAt || inFlight, false
 	for _, b := range t.backups {
 		// A late word of a closed socket, or a late refusal, leaves a backup unsteady with nothing more to be sent.
@@ -279,7 +280,7 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		lacking := owed && t.n.now-b.pulledAt > choresEvery
 		if retry && (stuck || lacking) {
 			t.heartbeat()
-			if !t.spares(b) || b.match < log.before.Index {
+			if !t.spares(b) || b.match < log.Before.Index {
 				t.offer(b)
 			}
 			if t.retries > 0 {
@@ -299,7 +300,7 @@ func (t *tracker) chores(note *note, inFlight, halted bool) {
 		if moving || b.noted != note.index && !halted {
 			t.scheduleChores()
 		}
-		if b.checkpoint < log.base.Index && !owed {
+		if b.checkpoint < log.Base.Index && !owed {
 			t.choresAt = min(t.choresAt, b.arrears.since+sparedFor)
 		}
 	}

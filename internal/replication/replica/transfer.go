@@ -26,7 +26,7 @@ func (x *transfer) begin(t *tracker, to *backup, timeout int64) {
 
 // ask has the seat call an election once it holds the whole log, and reports whether it did so now.
 func (x *transfer) ask(t *tracker) bool {
-	if x.to.match != t.g.store.log.lastIndex() || !t.n.reached(x.askAt) {
+	if x.to.match != t.g.store.Log.LastIndex() || !t.n.reached(x.askAt) {
 		return false
 	}
 	t.askToLead(x.to)
@@ -52,7 +52,7 @@ func (t *tracker) offerDue(interval int64) bool {
 
 // couldLead reports whether a backup could win an election now.
 func (t *tracker) couldLead(b *backup) bool {
-	return b.match == t.g.store.log.lastIndex() && t.g.members.votes(b.id)
+	return b.match == t.g.store.Log.LastIndex() && t.g.members.votes(b.id)
 }
 
 // askToLead has a backup call an election. It takes no notice if its host has no room for the kernel.

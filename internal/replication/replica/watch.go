@@ -197,7 +197,7 @@ func (g *group) onNote(m *note) {
 	if m.echo != 0 {
 		g.n.lag.observe(g.n.now, g.n.now-m.echo)
 	}
-	if m.index != g.store.log.lastIndex() {
+	if m.index != g.store.Log.LastIndex() {
 		m.quiet = 0
 	}
 	g.trustLeader(m.quiet)

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/channel"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 )
 
@@ -44,9 +45,9 @@ type proposal struct {
 	at    int64
 }
 
-func newWindows(n *Node, log *log, standIn bool) windows {
-	ws := windows{n: n, slack: slack{n: n}, last: log.base.Position}
-	for _, e := range slices.Backward(log.since(log.base.Index)) {
+func newWindows(n *Node, log *wal.Log, standIn bool) windows {
+	ws := windows{n: n, slack: slack{n: n}, last: log.Base.Position}
+	for _, e := range slices.Backward(log.Since(log.Base.Index)) {
 		if isWindow(e) {
 			ws.last = wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 			break

@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/replication/channel"
 	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
 	"rookery/internal/replication/wire/wiretest"
 )
@@ -16,18 +17,16 @@ import (
 func samples() []wire.Coded {
 	k := snapshot.Checkpoint{Position: wire.Position{Term: 5, Index: 6}, Chain: 7, Manifest: 8, Ledger: 9, Size: 10, Sum: 11, Weight: 12}
 	m := members{3, []uint64{8, 9, 10}, []uint64{8, 9, 18}, []uint64{17}}
-	l := lineage{{2, 3, 4}}
+	l := wal.Lineage{{Epoch: 2, Round: 3, Start: 4}}
 	entries := []*pb.Entry{wire.NewEntry(1, 2, pb.EntryNormal, []byte("data"))}
 	return []wire.Coded{
 		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
 		&channel.Batch{Peer: 1, Flags: channel.FlagPoke, Stamp: -1, First: 1, Messages: [][]byte{{1}, {}}, Token: 2, Failure: "no"},
 		&Window{Cut: inFull, successor: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
-		&report{id: 9, members: m, doubt: doubtEmpty, lineage: l}, &welcome{1, 2, 3, m, l}, &offer{1, 2, 3, k, m},
+		&report{id: 9, members: m, doubt: wal.DoubtEmpty, lineage: l}, &welcome{1, 2, 3, m, l}, &offer{1, 2, 3, k, m},
 		&order{1, passLead, 2, "", 3, []uint64{4}, l}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},
 		&chunk{1, 2, 3, nil}, &held{1, 2, 3}, &elsewhere{1},
-		&logRecord{recordHead, standing{2, doubtCorrupt, "boot", l}, "chip", k, entries},
-		&label{1, 2, true, wire.Position{Term: 3, Index: 4}},
-		&journalRecord{writes: []journalWrite{{"k1.log.2", 3, []byte{4}}}}, &moved{1},
+		&moved{1},
 		&ledger{1, 2, 3, "why", []ledgerLine{{4, 5, 11, 6, 7, [][]byte{{8}}, 9, 10}}},
 		&starvation{true}, &askRoom{1, true, 2}, &tellRoom{true, true, 1},
 	}

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 	"rookery/internal/replication/wire"
 )
 
-// journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
+// Journal is the Disk of a keeper. It keeps all the log files in one, so that one write and one sync serve
 // every group that has had an entry meanwhile: group commit. Other files pass through to the real disk.
 //
 // Invariant: no frame leaves the Node while the journal is dirty. So to the outside, a write to a log
@@ -24,34 +24,34 @@ import (
 //
 // The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
 // A gap in the row is damage, unless a later record says that the journal itself has removed all before it: see leftOver.
-type journal struct {
+type Journal struct {
 	diskio.Disk
 	syncs       bool
-	segmentSize int64
+	SegmentSize int64
 	// row is what the next record says of it.
 	row row
 
 	files    map[string]*journalFile
-	segments []*segment // oldest first
-	// damaged says that some of what earlier processes wrote is wrong, and unread that some could not be read. It may have been any group's.
+	Segments []*segment // oldest first
+	// Damaged says that some of what earlier processes wrote is wrong, and unread that some could not be read. It may have been any group's.
 	// Their segments stay, and count against the disk at each start, until no seat has a doubt.
-	damaged bool
-	unread  *unread
+	Damaged bool
+	Unread  *unread
 
 	pending    journalRecord
 	data       []byte // of the pending writes
 	syncWanted bool
 	commits    uint64
-	unmarked   []*store // whose marks wait for the commit
+	unmarked   []*Store // whose marks wait for the commit
 	renamed    bool     // files of the real disk may have come or gone since its last Sync
 	buf        []byte
 }
 
 type segment struct {
 	number   uint64
-	file     diskio.File // nil if an earlier process wrote it
-	size     int64
-	sum      uint32 // of so much, if this process wrote it
+	File     diskio.File // nil if an earlier process wrote it
+	Size     int64
+	Sum      uint32 // of so much, if this process wrote it
 	blanks   blanks
 	unsynced bool
 	// row is that of its last record, or zero if it has none.
@@ -69,7 +69,7 @@ type row struct {
 
 // journalFile is a log file. It can only be appended to.
 type journalFile struct {
-	journal *journal
+	journal *Journal
 	name    string
 	size    int64
 	first   uint64 // the segment that has its start
@@ -102,14 +102,14 @@ func (r *journalRecord) Code(c *wire.Coder) {
 
 const segmentPrefix = "journal."
 
-func (s *segment) name() string { return fmt.Sprint(segmentPrefix, s.number) }
+func (s *segment) Name() string { return fmt.Sprint(segmentPrefix, s.number) }
 
 func inJournal(name string) bool {
 	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
 }
 
-func openJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *journal {
-	j := &journal{Disk: disk, syncs: syncs, segmentSize: segmentSize, row: row{opened: now}}
+func OpenJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *Journal {
+	j := &Journal{Disk: disk, syncs: syncs, SegmentSize: segmentSize, row: row{opened: now}}
 	names, err := disk.List()
 	diskio.Must(err)
 	var numbers []uint64
@@ -121,45 +121,45 @@ func openJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *journal 
 	}
 	slices.Sort(numbers)
 	for _, number := range numbers {
-		j.segments = append(j.segments, &segment{number: number})
+		j.Segments = append(j.Segments, &segment{number: number})
 	}
-	j.replayAll(j.segments)
+	j.replayAll(j.Segments)
 	if count := j.leftOver(); count > 0 {
-		j.replayAll(j.segments[count:])
-		j.row.first = j.segments[count].number
+		j.replayAll(j.Segments[count:])
+		j.row.first = j.Segments[count].number
 	}
 	if syncs {
 		j.syncInherited()
 	}
-	j.startSegment()
+	j.StartSegment()
 	return j
 }
 
 // replayAll makes the files what some segments say.
-func (j *journal) replayAll(segments []*segment) {
-	j.files, j.damaged, j.unread = map[string]*journalFile{}, false, nil
+func (j *Journal) replayAll(segments []*segment) {
+	j.files, j.Damaged, j.Unread = map[string]*journalFile{}, false, nil
 	// The start of a file that has been removed may be gone with its segment.
 	incomplete := map[string]bool{}
 	for i, s := range segments {
 		if s.whole = j.replay(s, incomplete); !s.whole || i > 0 && s.number != segments[i-1].number+1 {
-			j.damaged = true
+			j.Damaged = true
 		}
 	}
-	j.damaged = j.damaged || len(incomplete) > 0
+	j.Damaged = j.Damaged || len(incomplete) > 0
 }
 
 // leftOver counts the oldest segments that the journal had removed, and that are there all the same, as when a backup was copied over an earlier one.
 //
 // Numbers begin again on a disk that is emptied or put back, so the greatest may be what is left over. Then the segments that it disowns
 // are later than it, and none is passed over. The clock is only a second witness, so a wrong one alone can do no worse than have a disk doubted.
-func (j *journal) leftOver() int {
+func (j *Journal) leftOver() int {
 	var last row
-	for _, s := range j.segments {
+	for _, s := range j.Segments {
 		last = cmp.Or(s.row, last)
 	}
-	count := slices.IndexFunc(j.segments, func(s *segment) bool { return s.number == last.first })
+	count := slices.IndexFunc(j.Segments, func(s *segment) bool { return s.number == last.first })
 	mayBeLater := func(s *segment) bool { return s.row.opened > last.opened || s.row == (row{}) && !s.whole }
-	if count < 0 || slices.ContainsFunc(j.segments[:count], mayBeLater) {
+	if count < 0 || slices.ContainsFunc(j.Segments[:count], mayBeLater) {
 		return 0
 	}
 	return count
@@ -167,10 +167,10 @@ func (j *journal) leftOver() int {
 
 // syncInherited makes durable what an earlier process left between a write and its sync. This one acts on all that it has read: if a loss of
 // power took some of that back, the row could have a gap, or a log that was removed could return without its chain.
-func (j *journal) syncInherited() {
-	for _, s := range j.segments {
-		if s.size > 0 { // and so it could be read
-			f, err := j.Disk.Open(s.name())
+func (j *Journal) syncInherited() {
+	for _, s := range j.Segments {
+		if s.Size > 0 { // and so it could be read
+			f, err := j.Disk.Open(s.Name())
 			diskio.Must(err)
 			diskio.Must(errors.Join(f.Sync(), f.Close()))
 		}
@@ -179,13 +179,13 @@ func (j *journal) syncInherited() {
 }
 
 // replay reads a segment, and reports whether it is whole but for a torn end.
-func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
-	data, err := diskio.ReadFile(j.Disk, s.name())
+func (j *Journal) replay(s *segment, incomplete map[string]bool) bool {
+	data, err := diskio.ReadFile(j.Disk, s.Name())
 	if err != nil {
-		j.unread = &unread{s.name(), err}
+		j.Unread = &unread{s.Name(), err}
 		return false
 	}
-	s.size = int64(len(data))
+	s.Size = int64(len(data))
 	for !unused(data, 0, len(data)) {
 		var r journalRecord
 		rest, state := wire.ReadRecord(data, &r)
@@ -211,26 +211,26 @@ func (j *journal) replay(s *segment, incomplete map[string]bool) bool {
 	return true
 }
 
-func (j *journal) spoilt() bool { return j != nil && (j.damaged || j.unread != nil) }
+func (j *Journal) Spoilt() bool { return j != nil && (j.Damaged || j.Unread != nil) }
 
-func (j *journal) last() *segment { return j.segments[len(j.segments)-1] }
+func (j *Journal) Last() *segment { return j.Segments[len(j.Segments)-1] }
 
-func (j *journal) startSegment() {
+func (j *Journal) StartSegment() {
 	s := &segment{number: 1}
-	if len(j.segments) > 0 {
-		s.number = j.last().number + 1
+	if len(j.Segments) > 0 {
+		s.number = j.Last().number + 1
 	}
 	var err error
-	s.file, err = j.Disk.Open(s.name())
+	s.File, err = j.Disk.Open(s.Name())
 	diskio.Must(err)
-	j.segments, j.renamed = append(j.segments, s), true
+	j.Segments, j.renamed = append(j.Segments, s), true
 	if j.syncs {
-		diskio.Must(j.syncNames())
+		diskio.Must(j.SyncNames())
 	}
 }
 
 // fileFrom returns a file, which starts in s if it is new.
-func (j *journal) fileFrom(name string, s *segment) *journalFile {
+func (j *Journal) fileFrom(name string, s *segment) *journalFile {
 	f := j.files[name]
 	if f == nil {
 		f = &journalFile{journal: j, name: name, first: s.number}
@@ -239,18 +239,18 @@ func (j *journal) fileFrom(name string, s *segment) *journalFile {
 	return f
 }
 
-func (j *journal) dirty() bool { return len(j.pending.writes) > 0 || j.syncWanted }
+func (j *Journal) Dirty() bool { return len(j.pending.writes) > 0 || j.syncWanted }
 
-// commit writes what is pending, and syncs it if any log has asked for that.
-func (j *journal) commit() error {
+// Commit writes what is pending, and syncs it if any log has asked for that.
+func (j *Journal) Commit() error {
 	if len(j.pending.writes) > 0 {
 		if err := j.writePending(); err != nil {
 			return err
 		}
 	}
-	for _, s := range j.segments {
+	for _, s := range j.Segments {
 		if j.syncWanted && s.unsynced {
-			if err := s.file.Sync(); err != nil {
+			if err := s.File.Sync(); err != nil {
 				return err
 			}
 			s.unsynced, s.blanks.synced = false, s.blanks.written
@@ -259,40 +259,40 @@ func (j *journal) commit() error {
 	j.syncWanted = false
 	j.commits++
 	for _, s := range j.unmarked {
-		s.publishMark()
+		s.PublishMark()
 	}
 	j.unmarked = slices.Delete(j.unmarked, 0, len(j.unmarked))
 	return nil
 }
 
-func (j *journal) writePending() (err error) {
-	s := j.last()
-	j.row.first = max(j.row.first, j.segments[0].number)
+func (j *Journal) writePending() (err error) {
+	s := j.Last()
+	j.row.first = max(j.row.first, j.Segments[0].number)
 	j.pending.row = j.row
 	j.buf = wire.AppendRecord(j.buf[:0], &j.pending)
 	if j.syncs {
 		j.buf = padRecord(j.buf)
-		err = s.blanks.overwrite(s.file, j.buf, s.size)
+		err = s.blanks.overwrite(s.File, j.buf, s.Size)
 	} else {
-		_, err = s.file.WriteAt(j.buf, s.size)
+		_, err = s.File.WriteAt(j.buf, s.Size)
 	}
 	if err != nil {
 		return err
 	}
-	s.size, s.sum, s.unsynced = s.size+int64(len(j.buf)), wire.Checksum(s.sum, j.buf), true
+	s.Size, s.Sum, s.unsynced = s.Size+int64(len(j.buf)), wire.Checksum(s.Sum, j.buf), true
 	clear(j.pending.writes)
 	j.pending.writes, j.data, j.buf = j.pending.writes[:0], wire.Reuse(j.data), wire.Reuse(j.buf)
 	return nil
 }
 
-// tidy starts a new segment if it is time, and removes those that no file needs. The journal must not be dirty.
+// Tidy starts a new segment if it is time, and removes those that no file needs. The journal must not be dirty.
 // If there is much garbage, it names a file that holds on to the oldest segment, and should be written anew.
 // Less is much where the disk is tight.
-func (j *journal) tidy(tight bool) (oldFile string) {
-	if j.last().size >= j.segmentSize {
-		j.startSegment()
+func (j *Journal) Tidy(tight bool) (oldFile string) {
+	if j.Last().Size >= j.SegmentSize {
+		j.StartSegment()
 	}
-	if len(j.segments) == 1 || j.spoilt() {
+	if len(j.Segments) == 1 || j.Spoilt() {
 		return ""
 	}
 	var total int64
@@ -302,25 +302,25 @@ func (j *journal) tidy(tight bool) (oldFile string) {
 			oldest = f
 		}
 	}
-	for len(j.segments) > 1 && j.segments[0].number < oldest.first {
+	for len(j.Segments) > 1 && j.Segments[0].number < oldest.first {
 		j.removeOldest()
 	}
-	for _, s := range j.segments {
-		total += s.size
+	for _, s := range j.Segments {
+		total += s.Size
 	}
 	// Logs that are each begun anew in turn leave as much garbage as they hold, and that goes by itself.
-	most := 3 * j.live()
+	most := 3 * j.Live()
 	if tight {
 		most /= 2
 	}
-	if total > most+2*j.segmentSize && oldest.first < j.last().number {
+	if total > most+2*j.SegmentSize && oldest.first < j.Last().number {
 		return oldest.name
 	}
 	return ""
 }
 
-// live is the size of the logs. j may be nil.
-func (j *journal) live() (bytes int64) {
+// Live is the size of the logs. j may be nil.
+func (j *Journal) Live() (bytes int64) {
 	if j != nil {
 		for _, f := range j.files {
 			bytes += f.size
@@ -330,32 +330,32 @@ func (j *journal) live() (bytes int64) {
 }
 
 // removeOldest leaves no gap in the row, whenever the power fails.
-func (j *journal) removeOldest() {
-	s := j.segments[0]
-	if err := j.Remove(s.name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed
+func (j *Journal) removeOldest() {
+	s := j.Segments[0]
+	if err := j.Remove(s.Name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed
 		diskio.Must(err)
 	}
 	if j.syncs {
-		diskio.Must(j.syncNames())
+		diskio.Must(j.SyncNames())
 	}
-	if s.file != nil {
-		diskio.Must(s.file.Close())
+	if s.File != nil {
+		diskio.Must(s.File.Close())
 	}
-	j.segments = j.segments[1:]
+	j.Segments = j.Segments[1:]
 }
 
-func (j *journal) close() {
-	if j.row.first < j.segments[0].number {
+func (j *Journal) Close() {
+	if j.row.first < j.Segments[0].number {
 		_ = j.writePending() // only a backup that is copied over an earlier one needs to know of the last removals
 	}
-	for _, s := range j.segments {
-		if s.file != nil {
-			diskio.Must(s.file.Close())
+	for _, s := range j.Segments {
+		if s.File != nil {
+			diskio.Must(s.File.Close())
 		}
 	}
 }
 
-func (j *journal) syncNames() error {
+func (j *Journal) SyncNames() error {
 	if !j.renamed {
 		return nil
 	}
@@ -364,39 +364,39 @@ func (j *journal) syncNames() error {
 }
 
 // List is part of Disk, as are Open, Remove and Sync.
-func (j *journal) List() ([]string, error) {
+func (j *Journal) List() ([]string, error) {
 	names, err := j.Disk.List()
 	return append(names, slices.Sorted(maps.Keys(j.files))...), err
 }
 
-func (j *journal) Open(name string) (diskio.File, error) {
+func (j *Journal) Open(name string) (diskio.File, error) {
 	if inJournal(name) {
-		return j.fileFrom(name, j.last()), nil
+		return j.fileFrom(name, j.Last()), nil
 	}
 	j.renamed = true
 	return j.Disk.Open(name)
 }
 
-func (j *journal) Remove(name string) error {
+func (j *Journal) Remove(name string) error {
 	if inJournal(name) {
 		delete(j.files, name)
 		j.pending.writes = append(j.pending.writes, journalWrite{name: name})
 		return nil
 	}
 	// A log that names the file may have been removed only in what is pending.
-	if err := j.commit(); err != nil {
+	if err := j.Commit(); err != nil {
 		return err
 	}
 	j.renamed = true
 	return j.Disk.Remove(name)
 }
 
-func (j *journal) Sync() error {
+func (j *Journal) Sync() error {
 	j.syncWanted = true
-	if err := j.commit(); err != nil {
+	if err := j.Commit(); err != nil {
 		return err
 	}
-	return j.syncNames()
+	return j.SyncNames()
 }
 
 // WriteAt is part of File, as are the methods below.

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"bytes"
@@ -54,15 +54,15 @@ func writeEnd(offset int) int {
 }
 
 // labelled returns r as a write to l that begins at an offset. It is valid until the next call.
-func (s *store) labelled(l *log, r *logRecord, at int) []byte {
+func (s *Store) labelled(l *Log, r *logRecord, at int) []byte {
 	buf := wire.AppendRecord(s.buf[:0], r)
-	s.label = label{size: len(buf), fence: s.fence, reach: l.last()}
-	s.label.bounded = s.syncs() && (s.doubt == "" || s.doubt == doubtZeroed)
+	s.label = label{size: len(buf), fence: s.Fence, reach: l.Last()}
+	s.label.bounded = s.Syncs() && (s.Doubt == "" || s.Doubt == DoubtZeroed)
 	if n := len(r.entries); n > 0 {
 		s.label.reach = wire.Position{Term: r.entries[n-1].GetTerm(), Index: r.entries[n-1].GetIndex()}
 	}
-	if s.doubt == doubtZeroed && s.reach.After(s.label.reach) {
-		s.label.reach = s.reach
+	if s.Doubt == DoubtZeroed && s.Reach.After(s.label.reach) {
+		s.label.reach = s.Reach
 	}
 	s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.label)
 	buf = slices.Insert(buf, 0, s.labelBuf...)
@@ -91,7 +91,7 @@ func readLabelled(file []byte, offset int, b *label, r *logRecord) (next int, st
 		return 0, wire.RecordTorn
 	}
 	data = data[:b.size]
-	if _, state := wire.ReadRecord(data, r); state == wire.RecordWhole && allZero(file[end:next]) {
+	if _, state := wire.ReadRecord(data, r); state == wire.RecordWhole && AllZero(file[end:next]) {
 		return next, state
 	}
 	if unused(file, next, len(file)) && hasBlankPiece(file, start, next) {
@@ -115,6 +115,6 @@ func hasBlankPiece(file []byte, from, to int) bool {
 	return false
 }
 
-func allZero(data []byte) bool {
+func AllZero(data []byte) bool {
 	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
 }

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"errors"
@@ -33,7 +33,7 @@ func (d folderDisk) Open(name string) (diskio.File, error) {
 
 // live is one process of a keeper. It writes a log, removes the others unless it is to keep them, and tidies.
 func (d folderDisk) live(now int64, keep bool) {
-	j := openJournal(d, false, 1<<20, now)
+	j := OpenJournal(d, false, 1<<20, now)
 	for name := range j.files {
 		if !keep {
 			diskio.Must(j.Remove(name))
@@ -41,9 +41,9 @@ func (d folderDisk) live(now int64, keep bool) {
 	}
 	f, _ := j.Open(fmt.Sprint("k0.log.", now))
 	_, _ = f.WriteAt([]byte("log"), 0)
-	diskio.Must(j.commit())
-	j.tidy(false)
-	j.close()
+	diskio.Must(j.Commit())
+	j.Tidy(false)
+	j.Close()
 }
 
 func (d folderDisk) copyOver(to folderDisk) {
@@ -85,11 +85,11 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		c.later(disk)
 		disk.copyOver(backup)
 		for range 2 { // a process may end before it has removed anything
-			j := openJournal(backup, false, 1<<20, 9)
-			if got := slices.Sorted(maps.Keys(j.files)); j.damaged != (c.want == nil) || !j.damaged && !slices.Equal(got, c.want) {
-				t.Errorf("%s: it has %v, and damaged is %v", c.name, got, j.damaged)
+			j := OpenJournal(backup, false, 1<<20, 9)
+			if got := slices.Sorted(maps.Keys(j.files)); j.Damaged != (c.want == nil) || !j.Damaged && !slices.Equal(got, c.want) {
+				t.Errorf("%s: it has %v, and damaged is %v", c.name, got, j.Damaged)
 			}
-			j.close()
+			j.Close()
 		}
 	}
 }

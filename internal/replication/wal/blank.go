@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"bytes"
@@ -78,7 +78,7 @@ func isBlank(file []byte, from, to int) bool {
 func unused(file []byte, from, to int) bool {
 	for from < to {
 		end := min(to, sectorEnd(from))
-		if !allZero(file[from:end]) && !isBlank(file, from, end) {
+		if !AllZero(file[from:end]) && !isBlank(file, from, end) {
 			return false
 		}
 		from = end

@@ -1,0 +1,35 @@
+package wal
+
+import (
+	"io"
+	"strings"
+
+	"rookery/internal/replication/diskio"
+)
+
+// Fill makes s a copy of another store, with a report.
+func (s *Store) Fill(from *Store, report string) (err error) {
+	defer diskio.Catch(&err)
+	s.ReadBest("") // finds a generation that an earlier bundle has not used
+	s.standing, s.Kept = standing{boot: from.boot}, nil
+	s.copyIn(s.Prefix+"txt", strings.NewReader(report+"\n"))
+	base := from.Log.Base
+	if base.Chain != 0 {
+		chain := from.OpenChain(base.Chain)
+		defer chain.Close()
+		s.copyIn(s.ChainName(base.Chain), io.NewSectionReader(chain, 0, base.Size))
+	}
+	s.Log = s.create(from.Log.Rebased(base))
+	defer s.Log.File.Close()
+	s.Sweep()
+	return nil
+}
+
+func (s *Store) copyIn(name string, r io.Reader) {
+	_ = s.Disk.Remove(name) // it is usually not there
+	f, err := s.Disk.Open(name)
+	diskio.Must(err)
+	defer f.Close()
+	_, err = io.Copy(io.NewOffsetWriter(f, 0), r)
+	diskio.Must(err)
+}

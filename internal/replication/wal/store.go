@@ -1,0 +1,304 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wire"
+)
+
+// Store is what one seat has on disk: files named "k3.log.GENERATION" and "k3.chain.ID".
+//
+// A log file is only appended to. To drop entries, a new generation is written whole and the old one
+// is then removed. Terms, votes and members are not stored, because a process that restarts never
+// votes on the strength of its disk.
+type Store struct {
+	Disk   diskio.Disk
+	Prefix string
+	Chip   string // the chip's name
+	standing
+	// Reach bounds what the seat has acknowledged, while its doubt is DoubtZeroed. Labels keep it.
+	Reach wire.Position
+	Log   *Log
+	// Old is the log that this seat had before it joined its group. It is kept until log is ahead.
+	Old *Log
+	// Kept names the files that could not be read whole. They may yet be the best that is left, so they stay for as long as the doubt.
+	Kept []string
+	// Unread is set while the doubt is doubtUnreadable.
+	Unread *unread
+	// Rotten is a chain that has been found damaged: see replica/scrub.go.
+	Rotten uint64
+	// unwritten counts the entries at the end of log that a leader has put off writing.
+	unwritten int
+	// On a keeper, the entries after settled are not on the disk until the journal has made more than so many commits.
+	settled, commits uint64
+	// Growing is a chain that no log names yet, but that is being written.
+	Growing    uint64
+	generation uint64
+	// Mark is copied to slot, which is the seat's part of the Memo, or nil.
+	Mark     Mark
+	Slot     []byte
+	buf      []byte    // scratch
+	record   logRecord // scratch
+	labelBuf []byte    // scratch
+	label    label     // scratch
+}
+
+// standing is what a seat must remember besides its entries.
+type standing struct {
+	// Fence is the least epoch whose group this seat may join.
+	Fence uint64
+	// Doubt says why the log may lack entries that this seat acknowledged. It is empty if nothing is
+	// known to be wrong, and stays until the seat has caught up.
+	Doubt string
+	// boot names the host's boot, or empty if all has been synced.
+	boot string
+	// Lineage has at least the epochs of the entries that are in the same file.
+	Lineage Lineage
+}
+
+// logRecord is one record of a log file. The first is a head.
+type logRecord struct {
+	kind     recordKind
+	standing standing            // recordHead, recordStanding
+	chip     string              // recordHead
+	base     snapshot.Checkpoint // recordHead
+	entries  []*pb.Entry         // recordHead, recordEntries
+}
+
+type recordKind uint8
+
+const (
+	recordHead recordKind = iota
+	recordStanding
+	recordEntries
+)
+
+func (r *logRecord) Code(c *wire.Coder) {
+	wire.Number(c, &r.kind)
+	if r.kind != recordEntries {
+		c.Uint(&r.standing.Fence)
+		c.String(&r.standing.Doubt)
+		c.String(&r.standing.boot)
+		r.standing.Lineage.Code(c)
+	}
+	if r.kind == recordHead {
+		c.String(&r.chip)
+		r.base.Code(c)
+	}
+	if r.kind != recordStanding {
+		wire.CodeEntries(c, &r.entries)
+	}
+}
+
+// StorePrefix begins the names of a kernel's files.
+func StorePrefix(kernel int) string { return fmt.Sprintf("k%d.", kernel) }
+
+func (s *Store) ChainName(chain uint64) string { return fmt.Sprintf("%schain.%016x", s.Prefix, chain) }
+
+func IsChain(name string) bool { return strings.Contains(name, ".chain.") }
+
+func (s *Store) OpenChain(chain uint64) diskio.File {
+	f, err := s.Disk.Open(s.ChainName(chain))
+	diskio.Must(err)
+	return f
+}
+
+// Syncs reports whether every write is synced.
+func (s *Store) Syncs() bool { return s.boot == "" }
+
+func (s *Store) write(l *Log, r *logRecord) {
+	at := int64(writeStart(int(l.Size)))
+	data := s.labelled(l, r, int(at))
+	_, journalled := l.File.(*journalFile) // the journal has blanks of its own
+	if s.Syncs() && !journalled && !failpoint.On(failpoint.AppendWithoutBlanks) {
+		l.blanks.written = max(l.blanks.written, l.Size)
+		diskio.Must(l.blanks.overwrite(l.File, data, at))
+		l.Sum = wire.Checksum(l.Sum, blankSector[l.Size%sectorSize:][:at-l.Size])
+	} else {
+		data, at = slices.Insert(data, 0, make([]byte, at-l.Size)...), l.Size
+		_, err := l.File.WriteAt(data, at)
+		diskio.Must(err)
+	}
+	l.Size, l.Sum = at+int64(len(data)), wire.Checksum(l.Sum, data)
+	if s.Syncs() && !(failpoint.On(failpoint.AckUnsynced) && r.kind == recordEntries) {
+		diskio.Must(l.File.Sync())
+		l.blanks.synced = l.blanks.written
+	}
+	s.markWrite(r)
+}
+
+// Append returns when the entries may be acknowledged.
+func (s *Store) Append(entries []*pb.Entry) {
+	s.AppendLater(entries)
+	s.Flush()
+}
+
+// AppendLater adds entries in memory alone. If it replaces any, none may be unwritten.
+func (s *Store) AppendLater(entries []*pb.Entry) {
+	s.Log.add(entries)
+	s.unwritten += len(entries)
+}
+
+// Flush writes what AppendLater has not, and reports whether there was any.
+func (s *Store) Flush() bool {
+	if s.unwritten == 0 {
+		return false
+	}
+	s.record = logRecord{kind: recordEntries, entries: s.Log.entries[len(s.Log.entries)-s.unwritten:]}
+	s.write(s.Log, &s.record)
+	s.wrote()
+	return true
+}
+
+// wrote notes that the whole log has been given to the disk.
+func (s *Store) wrote() {
+	if j, ok := s.Disk.(*Journal); ok {
+		s.settled, s.commits = s.Written(), j.commits
+	}
+	s.unwritten = 0
+}
+
+// Written is the index up to which the log is on the disk.
+func (s *Store) Written() uint64 {
+	index := s.Log.LastIndex() - uint64(s.unwritten)
+	if j, ok := s.Disk.(*Journal); ok && j.commits == s.commits {
+		return min(index, s.settled)
+	}
+	return index
+}
+
+// WriteStanding appends the standing to the log.
+func (s *Store) WriteStanding() {
+	s.write(s.Log, &logRecord{kind: recordStanding, standing: s.standing})
+}
+
+// create gives l a file. Its checkpoint must be on disk already.
+func (s *Store) create(l *Log) *Log {
+	s.generation++
+	name, done := fmt.Sprintf("%slog.%d", s.Prefix, s.generation), false
+	defer func() {
+		if _, journalled := s.Disk.(*Journal); !done && !journalled {
+			_ = s.Disk.Remove(name) // nobody has heard of it, and it may have taken the last of the room
+		}
+	}()
+	l.Size, l.Sum, l.blanks = 0, 0, blanks{}
+	var err error
+	l.File, err = s.Disk.Open(name)
+	diskio.Must(err)
+	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index)})
+	if s.Syncs() {
+		diskio.Must(s.Disk.Sync())
+	}
+	l.Name, done = name, true
+	return l
+}
+
+// Replace makes l the log.
+func (s *Store) Replace(l *Log) {
+	previous := s.Log
+	s.Log = s.create(l)
+	s.wrote()
+	diskio.Must(previous.File.Close())
+	s.CheckLength()
+	s.Sweep()
+}
+
+// Rewrite gives the logs new files with the same entries, so that the old ones can go.
+func (s *Store) Rewrite() {
+	for _, l := range []*Log{s.Old, s.Log} {
+		if l != nil {
+			diskio.Must(l.File.Close())
+			s.create(l)
+		}
+	}
+	s.wrote()
+	s.Sweep()
+}
+
+// Branch starts a new log from the checkpoint alone, and keeps the present one as the old.
+func (s *Store) Branch() { s.Old, s.Log = s.Log, s.create(EmptyLog(s.Log.Base)) }
+
+// Merge keeps whichever of the two logs is ahead.
+func (s *Store) Merge() {
+	if s.Old == nil {
+		return
+	}
+	if s.Old.Last().After(s.Log.Last()) {
+		s.Log, s.Old = s.Old, s.Log
+	}
+	s.WriteStanding()
+	diskio.Must(s.Old.File.Close())
+	s.Old = nil
+	s.Sweep()
+}
+
+// Shed is the last use of a store. It removes all that the next process would have no use for, which that could do only once it had
+// found room to write its log again. A learner has acknowledged nothing that counts, so what it has beside a further log goes too.
+func (s *Store) Shed(learner bool) (err error) {
+	defer diskio.Catch(&err)
+	if learner && s.Old != nil && !s.Log.Last().After(s.Old.Last()) {
+		s.Log, s.Old = s.Old, nil
+	}
+	s.Growing = 0
+	s.Sweep()
+	return nil
+}
+
+// Trust notes that the log is known to have all that the seat has acknowledged. The standing is yet to be written.
+func (s *Store) Trust() { s.Doubt, s.Kept, s.Unread = "", nil, nil }
+
+// Sweep removes the files that nothing needs.
+func (s *Store) Sweep() {
+	needed := append([]string{s.Log.Name, s.ChainName(s.Log.Base.Chain), s.ChainName(s.Growing)}, s.Kept...)
+	if s.Old != nil {
+		needed = append(needed, s.Old.Name, s.ChainName(s.Old.Base.Chain))
+	}
+	names, err := s.Disk.List()
+	diskio.Must(err)
+	// Logs go first, and for good: one that came back without its chain would look corrupt.
+	for _, kind := range []string{"log.", "chain."} {
+		removed := false
+		for _, name := range names {
+			if strings.HasPrefix(name, s.Prefix+kind) && !slices.Contains(needed, name) {
+				diskio.Must(s.Disk.Remove(name))
+				removed = true
+			}
+		}
+		if removed && kind == "log." && s.Syncs() {
+			diskio.Must(s.Disk.Sync())
+		}
+	}
+}
+
+// syncAll makes the log and its checkpoint durable, whatever the mode.
+func (s *Store) syncAll() {
+	s.syncCheckpoint(s.Log)
+	diskio.Must(s.Log.File.Sync())
+	diskio.Must(s.Disk.Sync())
+}
+
+func (s *Store) syncCheckpoint(l *Log) {
+	if l.Base.Chain != 0 {
+		f := s.OpenChain(l.Base.Chain)
+		defer f.Close()
+		diskio.Must(f.Sync())
+	}
+}
+
+// Close marks the log as one that a reboot does not age.
+func (s *Store) Close() {
+	s.Merge()
+	if !s.Syncs() {
+		s.syncAll()
+		s.boot = ""
+		s.WriteStanding()
+	}
+	diskio.Must(s.Log.File.Close())
+}
