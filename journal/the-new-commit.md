@@ -347,17 +347,21 @@ A client's link keeps what it may show (`sent`, `taken` and the digest) apart fr
 takes a ticket only when one of those has changed. The frames to clients are made in `post.go`, `attach.go` and `route.go`: make that one function.
 
 ### How `replica` splits
-| package | from | job |
+These have been moved out, and leadership transfer is written once, in `transfer.go`. Six seeds of every chaos test told the same story, line for line, before and after.
+
+| package | job | what the new commit changes there |
 |---|---|---|
-| `wire` | `coder.go` | fields and checksummed records |
-| `channel` | `channel.go`, `digest.go` | numbered streams |
-| `snapshot` | `checkpoint.go`, `block.go`, `pack.go`, `archive.go` | files of checkpoints |
-| `wal` | `log.go`, `store.go`, `reopen.go`, `journal.go`, `label.go`, `blank.go`, `lineage.go` | a seat's log on disk |
-| `commit` | new | section 3 |
+| `wire`, `diskio` | fields, records and positions; a folder of files | nothing |
+| `channel` | numbered streams | a batch gains C7's stamp. Its present `Stamp` is the time of a roll call, and needs another name first |
+| `snapshot` | files of checkpoints | nothing |
+| `wal` | a seat's log, and a keeper's journal | R2, and syncs that return later. An empty boot id now means both "syncs every write" and "sealed": part those. A seat that R6 has rewritten gets no `DoubtRebooted` |
+
+The move was mechanical, so `wal.Store` and `channel.End` still show fields that `replica` sets. Replace those with methods as the steps below touch them.
+`replica` keeps the node, Raft's glue, the leader and its engine, and the handling of failures. `commit` takes its decisions from `ahead.go`, `escort.go`, `barrier.go` and `tracker.go`.
 
 ### What goes
 - `escort.go`, and all of `ahead.go` but feeding the engine. `RunAhead` and `FarApart` become the mode.
-- The spared disk: `sparesDisk`, `syncHedge`, `appendLater`, `onDisks` and `spec/spared`.
+- The spared disk: `sparesDisk`, `syncHedge`, `AppendLater`, `onDisks` and `spec/spared`.
 - Eager and lazy backups in `tracker.go`, `frameExpedite`, `frameHurry` as a frame of its own, and the part of `pace.go` that times commits.
 - The journal's rule that no frame leaves while it is unsynced (`barrier.go`), and its sync on the loop. Fences and standings still wait for their sync.
 - Blanks as the way to tell a torn record, on one host (R2). They halve a sync and double the bytes written, so measure the journal both ways.

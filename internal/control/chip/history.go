@@ -98,7 +98,7 @@ func (s *controller) checkHistory(ctx context.Context) error {
 	return nil
 }
 
-// giveWay has a host that has stopped take the others' decrees. Its instances' disks are then for replica/lineage.go to judge. But if
+// giveWay has a host that has stopped take the others' decrees. Its instances' disks are then for wal/lineage.go to judge. But if
 // it has seen seats move that have not moved for the others, nobody can, and it leaves all as it is.
 func (c *Chip) giveWay(theirs outvoted) error {
 	if !c.membership().IsCoveredBy(theirs) {

@@ -31,7 +31,7 @@ const (
 	FlagRewind
 	// FlagRelay asks the instance that gets a client's batch to pass it on.
 	FlagRelay
-	// FlagClose says that the client has sent its last message, number first-1+len(messages).
+	// FlagClose says that the client has sent its last message, number First-1+len(Messages).
 	FlagClose
 	// FlagGone says that the client's socket has closed.
 	FlagGone
@@ -48,13 +48,13 @@ type Batch struct {
 	// Peer is the sending kernel or, to or from a client, the attachment: zero until it is issued.
 	Peer  machine.Peer
 	Flags Flags
-	// Term is that of the sending leader, and stamp when it last heard from a majority.
+	// Term is that of the sending leader, and Stamp when it last heard from a majority.
 	Term  uint64
 	Stamp int64
 	// Taken, got and acked are those of the sender's channel.
 	Taken, got, Acked uint64
 	ofTaken           Digest
-	First             uint64 // the number of messages[0]
+	First             uint64 // the number of Messages[0]
 	Messages          [][]byte
 
 	Token   uint64 // names a client's process, and is zero between kernels
@@ -87,8 +87,8 @@ type Route struct {
 
 // End is one end of a pair of numbered streams. Messages count from 1.
 //
-// Invariants: acked <= posted, and taken <= got. queue holds the messages after acked, up to sent.
-// During a replay acked may be ahead of sent: those messages are made again, and dropped.
+// Invariants: Acked <= Posted, and Taken <= Got. Queue holds the messages after Acked, up to Sent.
+// During a replay Acked may be ahead of Sent: those messages are made again, and dropped.
 type End struct {
 	Peer  machine.Peer
 	Route Route
@@ -98,7 +98,7 @@ type End struct {
 	Queued, Flying      int // bytes in the queue, and of those transmitted
 
 	Got, Taken uint64 // received, and committed here
-	Told       uint64 // taken, as last transmitted
+	Told       uint64 // Taken, as last transmitted
 	Owed       Flags  // to go in the next batch
 	gapAt      uint64 // got+1 when a gap was last reported
 

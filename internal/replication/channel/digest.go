@@ -14,9 +14,9 @@ func (d *Digest) Add(payload []byte) { *d = Digest(xxh3.HashSeed(payload, uint64
 
 // Digests are those of a channel.
 type Digests struct {
-	OfTaken Digest // the other end's messages up to taken
-	// Made is of this end's messages up to acked, or as far as a replay has got, and heard is the other
-	// end's word for those up to acked.
+	OfTaken Digest // the other end's messages up to Taken
+	// Made is of this end's messages up to Acked, or as far as a replay has got, and Heard is the other
+	// end's word for those up to Acked.
 	Made, Heard Digest
 }
 

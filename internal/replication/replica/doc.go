@@ -4,13 +4,13 @@
 // A Node is one instance. It has a seat in a few groups, and each group keeps the Raft log of one
 // kernel. The group's leader turns the messages that reach the kernel into windows (windows.go), and
 // an Engine executes a window once it is committed (engine.go). What the machine sends leaves on
-// numbered channels (channel.go, post.go, attach.go). The log is cut short behind checkpoints
-// (checkpoint.go, ship.go), for which room is claimed first (room.go).
+// numbered channels (package channel, post.go, attach.go). The log (package wal) is cut short behind checkpoints
+// (package snapshot, ship.go), for which room is claimed first (room.go).
 //
 // When things fail: a backup notices (watch.go) and takes the kernel over if it has room (memory.go), a restarted seat rejoins
 // (join.go) and gets its kernel back (handback.go), a group without a quorum starts a new epoch
 // (recovery.go), the minority side of a cut stops (majority.go, inbox.go), and a kernel that
-// diverges (digest.go) or panics halts (halt.go).
+// diverges (channel/digest.go) or panics halts (halt.go).
 //
 // When hosts come and go the Layout changes (placement.go, mover.go) and seats move (reseat.go). A slow host keeps its
 // seats, and leads nothing (ailing.go).

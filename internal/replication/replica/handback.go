@@ -20,7 +20,6 @@ type handback struct {
 	frozen      bool // windows are empty
 	transfer    transfer
 	giveUpAt    int64 // while it is frozen, or the transfer is under way
-	urgeAt      int64
 }
 
 // step takes it further. proven says that the engine has begun the last window, and that is not the term's first.

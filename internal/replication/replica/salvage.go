@@ -46,7 +46,7 @@ type leftLog struct {
 	from    Copy
 }
 
-// A History is what has become of each kernel, by disks of which none has parted ways with another (lineage.go).
+// A History is what has become of each kernel, by disks of which none has parted ways with another (wal/lineage.go).
 type History struct {
 	Remnants []Remnant
 	// Outvoted says that most seats of some kernel use logs of the first history, and so would refuse this one.

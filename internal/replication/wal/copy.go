@@ -11,7 +11,7 @@ import (
 func (s *Store) Fill(from *Store, report string) (err error) {
 	defer diskio.Catch(&err)
 	s.ReadBest("") // finds a generation that an earlier bundle has not used
-	s.standing, s.Kept = standing{boot: from.boot}, nil
+	s.Standing, s.Kept = Standing{boot: from.boot}, nil
 	s.copyIn(s.Prefix+"txt", strings.NewReader(report+"\n"))
 	base := from.Log.Base
 	if base.Chain != 0 {

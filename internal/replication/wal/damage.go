@@ -2,8 +2,8 @@ package wal
 
 import "slices"
 
-// unread is a file that could not be read.
-type unread struct {
+// Unread is a file that could not be read.
+type Unread struct {
 	Name string
 	Err  error
 }
@@ -19,6 +19,7 @@ func (s *Store) CheckLength() {
 	}
 }
 
+// HasRotted reports whether the log's checkpoint has been found damaged.
 func (s *Store) HasRotted() bool { return s.Rotten != 0 && s.Rotten == s.Log.Base.Chain }
 
 // IsShutOutOf reports that a chain's name is taken by a file that is kept, and cannot be opened. No later process could copy that chain either.

@@ -32,11 +32,11 @@ type Journal struct {
 	row row
 
 	files    map[string]*journalFile
-	Segments []*segment // oldest first
-	// Damaged says that some of what earlier processes wrote is wrong, and unread that some could not be read. It may have been any group's.
+	Segments []*Segment // oldest first
+	// Damaged says that some of what earlier processes wrote is wrong, and Unread that some could not be read. It may have been any group's.
 	// Their segments stay, and count against the disk at each start, until no seat has a doubt.
 	Damaged bool
-	Unread  *unread
+	Unread  *Unread
 
 	pending    journalRecord
 	data       []byte // of the pending writes
@@ -47,7 +47,8 @@ type Journal struct {
 	buf        []byte
 }
 
-type segment struct {
+// A Segment is one file of a journal.
+type Segment struct {
 	number   uint64
 	File     diskio.File // nil if an earlier process wrote it
 	Size     int64
@@ -102,7 +103,7 @@ func (r *journalRecord) Code(c *wire.Coder) {
 
 const segmentPrefix = "journal."
 
-func (s *segment) Name() string { return fmt.Sprint(segmentPrefix, s.number) }
+func (s *Segment) Name() string { return fmt.Sprint(segmentPrefix, s.number) }
 
 func inJournal(name string) bool {
 	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
@@ -121,7 +122,7 @@ func OpenJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *Journal 
 	}
 	slices.Sort(numbers)
 	for _, number := range numbers {
-		j.Segments = append(j.Segments, &segment{number: number})
+		j.Segments = append(j.Segments, &Segment{number: number})
 	}
 	j.replayAll(j.Segments)
 	if count := j.leftOver(); count > 0 {
@@ -136,7 +137,7 @@ func OpenJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *Journal 
 }
 
 // replayAll makes the files what some segments say.
-func (j *Journal) replayAll(segments []*segment) {
+func (j *Journal) replayAll(segments []*Segment) {
 	j.files, j.Damaged, j.Unread = map[string]*journalFile{}, false, nil
 	// The start of a file that has been removed may be gone with its segment.
 	incomplete := map[string]bool{}
@@ -157,8 +158,8 @@ func (j *Journal) leftOver() int {
 	for _, s := range j.Segments {
 		last = cmp.Or(s.row, last)
 	}
-	count := slices.IndexFunc(j.Segments, func(s *segment) bool { return s.number == last.first })
-	mayBeLater := func(s *segment) bool { return s.row.opened > last.opened || s.row == (row{}) && !s.whole }
+	count := slices.IndexFunc(j.Segments, func(s *Segment) bool { return s.number == last.first })
+	mayBeLater := func(s *Segment) bool { return s.row.opened > last.opened || s.row == (row{}) && !s.whole }
 	if count < 0 || slices.ContainsFunc(j.Segments[:count], mayBeLater) {
 		return 0
 	}
@@ -179,10 +180,10 @@ func (j *Journal) syncInherited() {
 }
 
 // replay reads a segment, and reports whether it is whole but for a torn end.
-func (j *Journal) replay(s *segment, incomplete map[string]bool) bool {
+func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 	data, err := diskio.ReadFile(j.Disk, s.Name())
 	if err != nil {
-		j.Unread = &unread{s.Name(), err}
+		j.Unread = &Unread{s.Name(), err}
 		return false
 	}
 	s.Size = int64(len(data))
@@ -211,12 +212,15 @@ func (j *Journal) replay(s *segment, incomplete map[string]bool) bool {
 	return true
 }
 
+// Spoilt reports whether any segment of an earlier process is damaged or unread.
 func (j *Journal) Spoilt() bool { return j != nil && (j.Damaged || j.Unread != nil) }
 
-func (j *Journal) Last() *segment { return j.Segments[len(j.Segments)-1] }
+// Last is the segment that grows.
+func (j *Journal) Last() *Segment { return j.Segments[len(j.Segments)-1] }
 
+// StartSegment begins the next segment.
 func (j *Journal) StartSegment() {
-	s := &segment{number: 1}
+	s := &Segment{number: 1}
 	if len(j.Segments) > 0 {
 		s.number = j.Last().number + 1
 	}
@@ -230,7 +234,7 @@ func (j *Journal) StartSegment() {
 }
 
 // fileFrom returns a file, which starts in s if it is new.
-func (j *Journal) fileFrom(name string, s *segment) *journalFile {
+func (j *Journal) fileFrom(name string, s *Segment) *journalFile {
 	f := j.files[name]
 	if f == nil {
 		f = &journalFile{journal: j, name: name, first: s.number}
@@ -239,6 +243,7 @@ func (j *Journal) fileFrom(name string, s *segment) *journalFile {
 	return f
 }
 
+// Dirty reports whether anything waits for Commit.
 func (j *Journal) Dirty() bool { return len(j.pending.writes) > 0 || j.syncWanted }
 
 // Commit writes what is pending, and syncs it if any log has asked for that.
@@ -355,6 +360,7 @@ func (j *Journal) Close() {
 	}
 }
 
+// SyncNames makes the real disk's list of files durable.
 func (j *Journal) SyncNames() error {
 	if !j.renamed {
 		return nil

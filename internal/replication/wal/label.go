@@ -115,6 +115,7 @@ func hasBlankPiece(file []byte, from, to int) bool {
 	return false
 }
 
+// AllZero reports whether every byte is zero.
 func AllZero(data []byte) bool {
 	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
 }

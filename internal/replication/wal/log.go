@@ -16,7 +16,7 @@ const EntryOverhead = 160
 
 // Log is a checkpoint and the entries that follow it, in memory and in one file.
 //
-// Invariant: before.index <= base.index <= last().index. Memory keeps a few entries that the
+// Invariant: Before.Index <= Base.Index <= Last().Index. Memory keeps a few entries that the
 // checkpoint covers, so that a backup that is just behind needs no checkpoint to catch up.
 type Log struct {
 	Base    snapshot.Checkpoint
@@ -30,6 +30,7 @@ type Log struct {
 	blanks blanks
 }
 
+// Last is where the log ends.
 func (l *Log) Last() wire.Position {
 	if len(l.entries) == 0 {
 		return l.Before
@@ -38,7 +39,7 @@ func (l *Log) Last() wire.Position {
 	return wire.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 }
 
-// LastIndex is last().index, without a look at the entry.
+// LastIndex is Last().Index, without a look at the entry.
 func (l *Log) LastIndex() uint64 { return l.Before.Index + uint64(len(l.entries)) }
 
 // Since returns the entries after index, which must be in memory.

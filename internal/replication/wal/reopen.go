@@ -17,15 +17,15 @@ const (
 	DoubtCorrupt  = "corrupt"
 	DoubtZeroed   = "partly zeros in its last record"
 	DoubtRebooted = "unsynced across a reboot"
-	doubtForeign  = "another chip's"
-	// doubtUnreadable is the one doubt that a later process may lift: see replica/reread.go.
-	doubtUnreadable = "unreadable"
+	DoubtForeign  = "another chip's"
+	// DoubtUnreadable is the one doubt that a later process may lift: see replica/reread.go.
+	DoubtUnreadable = "unreadable"
 )
 
 // NewStore makes the store of a seat that can have lost nothing. The names of its files begin with prefix. chip names the
 // chip. boot names the host's boot, or is empty if every write is to be synced.
 func NewStore(disk diskio.Disk, prefix, chip, boot string) *Store {
-	s := &Store{Disk: disk, Prefix: prefix, Chip: chip, standing: standing{Fence: wire.FirstEpoch, boot: boot}}
+	s := &Store{Disk: disk, Prefix: prefix, Chip: chip, Standing: Standing{Fence: wire.FirstEpoch, boot: boot}}
 	s.Log = s.create(EmptyLog(snapshot.Checkpoint{}))
 	return s
 }
@@ -61,7 +61,7 @@ type reading struct {
 	name string
 	// log is as much as can be trusted, or nil if it has no head or no checkpoint.
 	log *Log
-	standing
+	Standing
 	reach  wire.Position // of its last label
 	spoilt bool          // there may be more in it than that
 }
@@ -84,7 +84,7 @@ func (s *Store) ReadBest(boot string) *Log {
 	var best *Log
 	vouched := false // by a log from before any failed read
 	for _, r := range readings {
-		interim := r.Doubt == doubtUnreadable
+		interim := r.Doubt == DoubtUnreadable
 		if interim {
 			r.Doubt = ""
 		}
@@ -106,7 +106,7 @@ func (s *Store) ReadBest(boot string) *Log {
 		}
 	}
 	if s.Unread != nil {
-		s.Doubt = doubtUnreadable // any other is in the files that are kept
+		s.Doubt = DoubtUnreadable // any other is in the files that are kept
 	} else if !vouched && s.Doubt == "" {
 		s.Doubt = DoubtEmpty
 	}
@@ -128,7 +128,7 @@ func graver(a, b string) string {
 func (s *Store) readLog(name string) reading {
 	data, err := diskio.ReadFile(s.Disk, name)
 	if err != nil {
-		s.Unread = &unread{name, err}
+		s.Unread = &Unread{name, err}
 		return reading{name: name, spoilt: true}
 	}
 	r := parseLog(data, s.Chip)
@@ -144,7 +144,7 @@ func (s *Store) readLog(name string) reading {
 	if errors.Is(err, diskio.ErrDamaged) {
 		r.log, r.Doubt, r.spoilt = nil, DoubtCorrupt, true
 	} else if err != nil {
-		r.log, r.spoilt, s.Unread = nil, true, &unread{chain, err}
+		r.log, r.spoilt, s.Unread = nil, true, &Unread{chain, err}
 	}
 	return r
 }
@@ -164,12 +164,12 @@ func parseLog(data []byte, chip string) (got reading) {
 			got.Doubt, got.spoilt = DoubtCorrupt, true
 			return got
 		case r.kind == recordHead && r.chip != chip:
-			return reading{standing: standing{Doubt: doubtForeign}, spoilt: true} // its epochs mean nothing here
+			return reading{Standing: Standing{Doubt: DoubtForeign}, spoilt: true} // its epochs mean nothing here
 		case r.kind == recordHead:
 			got.log = EmptyLog(r.base)
 		}
 		if r.kind != recordEntries {
-			got.standing = r.standing
+			got.Standing = r.Standing
 		}
 		if len(r.entries) > 0 {
 			got.log.add(r.entries)

@@ -22,7 +22,7 @@ type Store struct {
 	Disk   diskio.Disk
 	Prefix string
 	Chip   string // the chip's name
-	standing
+	Standing
 	// Reach bounds what the seat has acknowledged, while its doubt is DoubtZeroed. Labels keep it.
 	Reach wire.Position
 	Log   *Log
@@ -30,8 +30,8 @@ type Store struct {
 	Old *Log
 	// Kept names the files that could not be read whole. They may yet be the best that is left, so they stay for as long as the doubt.
 	Kept []string
-	// Unread is set while the doubt is doubtUnreadable.
-	Unread *unread
+	// Unread is set while the doubt is DoubtUnreadable.
+	Unread *Unread
 	// Rotten is a chain that has been found damaged: see replica/scrub.go.
 	Rotten uint64
 	// unwritten counts the entries at the end of log that a leader has put off writing.
@@ -41,7 +41,7 @@ type Store struct {
 	// Growing is a chain that no log names yet, but that is being written.
 	Growing    uint64
 	generation uint64
-	// Mark is copied to slot, which is the seat's part of the Memo, or nil.
+	// Mark is copied to Slot, which is the seat's part of the Memo, or nil.
 	Mark     Mark
 	Slot     []byte
 	buf      []byte    // scratch
@@ -50,8 +50,8 @@ type Store struct {
 	label    label     // scratch
 }
 
-// standing is what a seat must remember besides its entries.
-type standing struct {
+// Standing is what a seat must remember besides its entries.
+type Standing struct {
 	// Fence is the least epoch whose group this seat may join.
 	Fence uint64
 	// Doubt says why the log may lack entries that this seat acknowledged. It is empty if nothing is
@@ -66,7 +66,7 @@ type standing struct {
 // logRecord is one record of a log file. The first is a head.
 type logRecord struct {
 	kind     recordKind
-	standing standing            // recordHead, recordStanding
+	Standing Standing            // recordHead, recordStanding
 	chip     string              // recordHead
 	base     snapshot.Checkpoint // recordHead
 	entries  []*pb.Entry         // recordHead, recordEntries
@@ -83,10 +83,10 @@ const (
 func (r *logRecord) Code(c *wire.Coder) {
 	wire.Number(c, &r.kind)
 	if r.kind != recordEntries {
-		c.Uint(&r.standing.Fence)
-		c.String(&r.standing.Doubt)
-		c.String(&r.standing.boot)
-		r.standing.Lineage.Code(c)
+		c.Uint(&r.Standing.Fence)
+		c.String(&r.Standing.Doubt)
+		c.String(&r.Standing.boot)
+		r.Standing.Lineage.Code(c)
 	}
 	if r.kind == recordHead {
 		c.String(&r.chip)
@@ -100,10 +100,13 @@ func (r *logRecord) Code(c *wire.Coder) {
 // StorePrefix begins the names of a kernel's files.
 func StorePrefix(kernel int) string { return fmt.Sprintf("k%d.", kernel) }
 
+// ChainName names the file of a chain of checkpoints.
 func (s *Store) ChainName(chain uint64) string { return fmt.Sprintf("%schain.%016x", s.Prefix, chain) }
 
+// IsChain reports whether a file holds checkpoints.
 func IsChain(name string) bool { return strings.Contains(name, ".chain.") }
 
+// OpenChain opens that file, and creates it if it is missing.
 func (s *Store) OpenChain(chain uint64) diskio.File {
 	f, err := s.Disk.Open(s.ChainName(chain))
 	diskio.Must(err)
@@ -176,7 +179,7 @@ func (s *Store) Written() uint64 {
 
 // WriteStanding appends the standing to the log.
 func (s *Store) WriteStanding() {
-	s.write(s.Log, &logRecord{kind: recordStanding, standing: s.standing})
+	s.write(s.Log, &logRecord{kind: recordStanding, Standing: s.Standing})
 }
 
 // create gives l a file. Its checkpoint must be on disk already.
@@ -192,7 +195,7 @@ func (s *Store) create(l *Log) *Log {
 	var err error
 	l.File, err = s.Disk.Open(name)
 	diskio.Must(err)
-	s.write(l, &logRecord{kind: recordHead, standing: s.standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index)})
+	s.write(l, &logRecord{kind: recordHead, Standing: s.Standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index)})
 	if s.Syncs() {
 		diskio.Must(s.Disk.Sync())
 	}

@@ -40,6 +40,7 @@ func Decode(data []byte, v Coded) bool {
 
 func (c *Coder) fail() { c.buf, c.bad = nil, true }
 
+// Uint codes a number, in as few bytes as it needs.
 func (c *Coder) Uint(v *uint64) {
 	if !c.Reading {
 		c.buf = binary.AppendUvarint(c.buf, *v)
@@ -61,6 +62,7 @@ func Number[T ~int | ~int32 | ~int64 | ~uint8 | ~uint32 | ~uint64](c *Coder, v *
 	}
 }
 
+// Bool codes one in a byte.
 func (c *Coder) Bool(v *bool) {
 	var x uint64
 	if *v {
@@ -96,6 +98,7 @@ func (c *Coder) Count(n int) int {
 	return int(x)
 }
 
+// Bytes codes a length and the bytes.
 func (c *Coder) Bytes(v *[]byte) {
 	n := c.Count(len(*v))
 	if c.Reading {
@@ -114,6 +117,7 @@ func (c *Coder) Rest(v *[]byte) {
 	}
 }
 
+// String is coded as Bytes is.
 func (c *Coder) String(v *string) {
 	b := []byte(*v)
 	if c.Bytes(&b); c.Reading {
