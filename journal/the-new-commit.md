@@ -119,8 +119,9 @@ because after a loss of power the sender's replay makes it again. G3 is what mak
   nothing unsynced it answers at once. An instance whose sync has failed reports nothing more.
 - **F4.** A flush ends when every kernel is covered, in one of two ways.
   - A majority of its seats has reported by F2. The greatest of those ends is the *target*. As many different disks as make a majority
-    each have a synced log that ends at or after the target. An empty target needs none.
-  - The files of **all** its seats have been synced, or copied by F7, by calls that began after the flush did.
+    each have a synced log that ends at or after the target. An empty target needs none. The log of a seat that is not settled should not count: it may be of another history.
+  - The files of **all** its seats have been synced, or copied by F7, by calls that began after the flush did. They need not be settled, and a seat with no files counts as synced.
+    So a kernel that is recovering, or has been refused, holds nobody up.
 - **F5.** For a kernel that is not covered within about 20 ms, the coordinator asks its own instance too. It does so from the start while
   one of its keepers is known to be silent.
 - **F6.** After about 200 ms it starts a *rescuer*, a child process that syncs the files and folders of the silent seats. It is a process of
@@ -186,6 +187,10 @@ Today only those who need that kernel wait, so this is a loss. It is outside the
 
 **A kernel cannot be recovered after a reboot.** The rollback needs no instance, so one that is stopped, dead or cut off then blocks just what it
 blocks today. It needs a majority of each kernel's disks not to be known bad. Without that `up` refuses today too. Closed.
+
+**One guard is narrower.** Two old disks of one kernel are outside the promises, but today a peer that knows of more messages halts it. After a loss of
+power that looks like an orphan, and only R5 tells them apart. Its records of the last flushes may be lost with the power. So two copies
+that lack only what those flushes covered are now accepted in silence. With no reboot the guard is as it was.
 
 ## 5. What the models found
 `relay` is one group with real elections and frames that arrive at any time. `stable` takes its result for granted, and has several kernels,
