@@ -119,8 +119,9 @@ because after a loss of power the sender's replay makes it again. G3 is what mak
   nothing unsynced it answers at once. An instance whose sync has failed reports nothing more.
 - **F4.** A flush ends when every kernel is covered, in one of two ways.
   - A majority of its seats has reported by F2. The greatest of those ends is the *target*. As many different disks as make a majority
-    each have a synced log that ends at or after the target. An empty target needs none.
-  - The files of **all** its seats have been synced, or copied by F7, by calls that began after the flush did.
+    each have a synced log that ends at or after the target. An empty target needs none. The log of a seat that is not settled should not count: it may be of another history.
+  - The files of **all** its seats have been synced, or copied by F7, by calls that began after the flush did. They need not be settled, and a seat with no files counts as synced.
+    So a kernel that is recovering, or has been refused, holds nobody up.
 - **F5.** For a kernel that is not covered within about 20 ms, the coordinator asks its own instance too. It does so from the start while
   one of its keepers is known to be silent.
 - **F6.** After about 200 ms it starts a *rescuer*, a child process that syncs the files and folders of the silent seats. It is a process of
@@ -186,6 +187,10 @@ Today only those who need that kernel wait, so this is a loss. It is outside the
 
 **A kernel cannot be recovered after a reboot.** The rollback needs no instance, so one that is stopped, dead or cut off then blocks just what it
 blocks today. It needs a majority of each kernel's disks not to be known bad. Without that `up` refuses today too. Closed.
+
+**One guard is narrower.** Two old disks of one kernel are outside the promises, but today a peer that knows of more messages halts it. After a loss of
+power that looks like an orphan, and only R5 tells them apart. Its records of the last flushes may be lost with the power. So two copies
+that lack only what those flushes covered are now accepted in silence. With no reboot the guard is as it was.
 
 ## 5. What the models found
 `relay` is one group with real elections and frames that arrive at any time. `stable` takes its result for granted, and has several kernels,
@@ -347,17 +352,21 @@ A client's link keeps what it may show (`sent`, `taken` and the digest) apart fr
 takes a ticket only when one of those has changed. The frames to clients are made in `post.go`, `attach.go` and `route.go`: make that one function.
 
 ### How `replica` splits
-| package | from | job |
+These have been moved out, and leadership transfer is written once, in `transfer.go`. Six seeds of every chaos test told the same story, line for line, before and after.
+
+| package | job | what the new commit changes there |
 |---|---|---|
-| `wire` | `coder.go` | fields and checksummed records |
-| `channel` | `channel.go`, `digest.go` | numbered streams |
-| `snapshot` | `checkpoint.go`, `block.go`, `pack.go`, `archive.go` | files of checkpoints |
-| `wal` | `log.go`, `store.go`, `reopen.go`, `journal.go`, `label.go`, `blank.go`, `lineage.go` | a seat's log on disk |
-| `commit` | new | section 3 |
+| `wire`, `diskio` | fields, records and positions; a folder of files | nothing |
+| `channel` | numbered streams | a batch gains C7's stamp. Its present `Stamp` is the time of a roll call, and needs another name first |
+| `snapshot` | files of checkpoints | nothing |
+| `wal` | a seat's log, and a keeper's journal | R2, and syncs that return later. An empty boot id now means both "syncs every write" and "sealed": part those. A seat that R6 has rewritten gets no `DoubtRebooted` |
+
+The move was mechanical, so `wal.Store` and `channel.End` still show fields that `replica` sets. Replace those with methods as the steps below touch them.
+`replica` keeps the node, Raft's glue, the leader and its engine, and the handling of failures. `commit` takes its decisions from `ahead.go`, `escort.go`, `barrier.go` and `tracker.go`.
 
 ### What goes
 - `escort.go`, and all of `ahead.go` but feeding the engine. `RunAhead` and `FarApart` become the mode.
-- The spared disk: `sparesDisk`, `syncHedge`, `appendLater`, `onDisks` and `spec/spared`.
+- The spared disk: `sparesDisk`, `syncHedge`, `AppendLater`, `onDisks` and `spec/spared`.
 - Eager and lazy backups in `tracker.go`, `frameExpedite`, `frameHurry` as a frame of its own, and the part of `pace.go` that times commits.
 - The journal's rule that no frame leaves while it is unsynced (`barrier.go`), and its sync on the loop. Fences and standings still wait for their sync.
 - Blanks as the way to tell a torn record, on one host (R2). They halve a sync and double the bytes written, so measure the journal both ways.

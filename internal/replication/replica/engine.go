@@ -9,6 +9,9 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -29,9 +32,9 @@ type Engine struct {
 	kernel   int
 	cfg      *Config
 	machine  machine.Machine
-	from     checkpoint // to load first, from the archive
-	archive  *archive   // of the last checkpoint, or nil
-	window   position
+	from     snapshot.Checkpoint // to load first, from the archive
+	archive  *snapshot.Archive   // of the last checkpoint, or nil
+	window   wire.Position
 	start    uint64 // Ticks just after the window's Apply
 	length   uint64
 	outputs  []output
@@ -51,8 +54,8 @@ type Engine struct {
 	inherited           uint64
 	published           progress
 	mail                []output
-	ordered             *archive // of the last checkpoint that was ordered, which the engine is to close
-	stalled             bool     // Work has found nothing to do, and nothing has changed since
+	ordered             *snapshot.Archive // of the last checkpoint that was ordered, which the engine is to close
+	stalled             bool              // Work has found nothing to do, and nothing has changed since
 	trimWanted, dropped bool
 	shedWanted          bool // with that trim
 	deferred            bool // see Defer
@@ -66,7 +69,7 @@ type job struct {
 	firstRun         bool
 	window           *Window
 	inputs           []machine.Input
-	save             *chainWriter // if set, a checkpoint is taken just after Apply
+	save             *snapshot.Writer // if set, a checkpoint is taken just after Apply
 }
 
 // output is a message, or the news that the checkpoint that was ordered is written, or a call for the Observer, or a verdict.
@@ -129,10 +132,10 @@ const (
 	Spent
 )
 
-func newEngine(cfg *Config, kernel int, from checkpoint, file File, logged []verdict) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.index, reads: newReads(from.index, logged)}
+func newEngine(cfg *Config, kernel int, from snapshot.Checkpoint, file diskio.File, logged []verdict) *Engine {
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.Index, reads: newReads(from.Index, logged)}
 	if file != nil {
-		e.archive = newArchive(file)
+		e.archive = snapshot.NewArchive(file)
 	}
 	e.now = progress{rate: firstRate, timer: never}
 	e.published = e.now
@@ -194,7 +197,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
 		if p := recover(); p != nil {
 			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
-			if err, ok := p.(error); ok && (errors.Is(err, errDamaged) || isDiskError(err)) {
+			if err, ok := p.(error); ok && (errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err)) {
 				e.now.failure = err
 			}
 			e.outputs = nil
@@ -243,7 +246,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 		return next, 0, Worked
 	case len(e.queue) > 0:
 		end = min(e.queue[0].window.Cut, e.length)
-	case e.open == e.window.index:
+	case e.open == e.window.Index:
 		end, next.onlyUrgent = e.limit, e.deferred
 	}
 	runs := !e.now.idle && e.now.ran < end && (e.now.hints.Urgent || !next.onlyUrgent)
@@ -274,18 +277,18 @@ func (e *Engine) load() {
 		if len(payload) > machine.MaxPayload || !to.IsClient() && (int(to) == e.kernel || int(to) >= e.cfg.Layout.Kernels) {
 			panic(fmt.Sprintf("kernel %d cannot send %d bytes to peer %d", e.kernel, len(payload), to))
 		}
-		e.outputs = append(e.outputs, output{window: e.window.index, to: to, payload: bytes.Clone(payload)})
+		e.outputs = append(e.outputs, output{window: e.window.Index, to: to, payload: bytes.Clone(payload)})
 	})
 	if r, ok := e.machine.(machine.Reader); ok {
 		r.CheckWith(e.canRead)
 	}
 	if e.archive != nil {
-		if e.length, e.now.failure = e.from.load(e.archive, e.machine); e.now.failure != nil {
+		if e.length, e.now.failure = e.from.Load(e.archive, e.machine); e.now.failure != nil {
 			return
 		}
 	}
 	e.now.loaded = true
-	e.begin(e.from.position)
+	e.begin(e.from.Position)
 }
 
 func (e *Engine) apply(j job) {
@@ -295,7 +298,7 @@ func (e *Engine) apply(j job) {
 	}
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
-	e.window = position{w.Term, w.Index} // what Apply sends is this window's
+	e.window = wire.Position{Term: w.Term, Index: w.Index} // what Apply sends is this window's
 	if e.firstRun = j.firstRun; w.saves {
 		e.reads.found, e.reads.savedAt = map[[32]byte]bool{}, w.Index
 	}
@@ -318,14 +321,15 @@ func (e *Engine) apply(j job) {
 	}
 }
 
-func (e *Engine) save(chain *chainWriter, w *Window) {
-	if chain.save(e.machine, w); chain.err != nil {
+func (e *Engine) save(chain *snapshot.Writer, w *Window) {
+	chain.Save(e.machine, wire.Position{Term: w.Term, Index: w.Index}, w.weight, w.Length)
+	if chain.Err != nil {
 		return
 	}
-	chain.archive.offerTo(e.machine)
-	if e.archive != chain.archive {
-		e.archive.close()
-		e.archive = chain.archive
+	chain.Archive.OfferTo(e.machine)
+	if e.archive != chain.Archive {
+		e.archive.Close()
+		e.archive = chain.Archive
 	}
 }
 
@@ -336,14 +340,14 @@ func (e *Engine) check(w *Window) error {
 		return fmt.Errorf("diverged: window %d cuts %v, but the window before it is %v", w.Index, w.previous, e.window)
 	case !w.successor && (w.ticks != e.now.ticks || w.hash != e.now.hash):
 		return fmt.Errorf("diverged: window %d began at tick %d with hash %#x, but at tick %d with hash %#x when it first ran",
-			e.window.index, e.now.ticks, e.now.hash, w.ticks, w.hash)
+			e.window.Index, e.now.ticks, e.now.hash, w.ticks, w.hash)
 	}
 	return nil
 }
 
-func (e *Engine) begin(window position) {
+func (e *Engine) begin(window wire.Position) {
 	e.window, e.start = window, e.machine.Ticks()
-	e.now.begun, e.now.ticks, e.now.hash = window.index, e.start, e.machine.Hash()
+	e.now.begun, e.now.ticks, e.now.hash = window.Index, e.start, e.machine.Hash()
 	e.inspect()
 }
 
@@ -398,8 +402,8 @@ func (e *Engine) publish(news bool) Effort {
 
 func (e *Engine) release() {
 	m := e.machine
-	e.archive.close()
-	e.ordered.close()
+	e.archive.Close()
+	e.ordered.Close()
 	e.machine, e.archive, e.ordered = nil, nil, nil
 	if m != nil {
 		m.Close()
@@ -415,7 +419,7 @@ func (e *Engine) feed(j job, mine bool) {
 	defer e.mu.Unlock()
 	e.queue, e.stalled, e.trimWanted = append(e.queue, j), false, false
 	if j.save != nil {
-		e.ordered = j.save.archive
+		e.ordered = j.save.Archive
 	}
 	if mine {
 		e.open, e.limit = j.window.Index, j.window.Length

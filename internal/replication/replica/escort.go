@@ -6,6 +6,8 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
+	"rookery/internal/replication/wire"
 )
 
 // A window that is on the leader's disk is committed as soon as one keeper holds it, which that keeper knows a network's
@@ -24,33 +26,33 @@ const (
 
 // escort is a batch on its way to a keeper, with the window that must be committed first.
 type escort struct {
-	window         position
+	window         wire.Position
 	keeper         uint64 // its Raft id
 	receiver       int    // a kernel
 	instance       int    // where that is thought to be led
 	hurry, leisure bool
-	batch          batch
+	batch          channel.Batch
 }
 
-func (e *escort) code(c *coder) {
-	e.window.code(c)
-	c.uint(&e.keeper)
-	number(c, &e.receiver)
-	number(c, &e.instance)
-	c.bool(&e.hurry)
-	c.bool(&e.leisure)
-	e.batch.code(c)
+func (e *escort) Code(c *wire.Coder) {
+	e.window.Code(c)
+	c.Uint(&e.keeper)
+	wire.Number(c, &e.receiver)
+	wire.Number(c, &e.instance)
+	c.Bool(&e.hurry)
+	c.Bool(&e.leisure)
+	e.batch.Code(c)
 }
 
 // escorted is that batch on its way from the keeper.
 type escorted struct {
 	from  int // the sender's instance
-	batch *batch
+	batch *channel.Batch
 }
 
-func (e *escorted) code(c *coder) {
-	number(c, &e.from)
-	e.batch.code(c)
+func (e *escorted) Code(c *wire.Coder) {
+	wire.Number(c, &e.from)
+	e.batch.Code(c)
 }
 
 // escorts is a link's count of its messages that wait for a commit. The first few of them may have gone by a keeper.
@@ -64,29 +66,29 @@ type escorts struct {
 const mostOvertakers = 64
 
 // keepOvertakers keeps a batch that has come before its turn, as one does that leaves directly just after another has left by a keeper.
-func (c *link) keepOvertakers(b *batch) {
-	for i, payload := range b.messages {
-		if number := b.first + uint64(i); b.first > c.got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostEscorted {
-			c.overtakers = append(c.overtakers, input{from: c.peer, number: number, payload: bytes.Clone(payload)})
+func (c *link) keepOvertakers(b *channel.Batch) {
+	for i, payload := range b.Messages {
+		if number := b.First + uint64(i); b.First > c.Got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostEscorted {
+			c.overtakers = append(c.overtakers, input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
 		}
 	}
 }
 
 // nextOvertaker returns one whose turn has come, and counts it as received.
 func (c *link) nextOvertaker() (in input, found bool) {
-	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.got })
-	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.got+1 })
+	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.Got })
+	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.Got+1 })
 	if i < 0 {
 		return in, false
 	}
-	c.got++
+	c.Got++
 	return c.overtakers[i], true
 }
 
 // escorter returns a keeper whose copy of a window would commit it, and that has been sent one.
 func (t *tracker) escorter(window uint64) *backup {
 	g := t.g
-	if !t.n.cfg.FarApart || g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.written() < window || g.commit < t.changing ||
+	if !t.n.cfg.FarApart || g.seat != 0 || t.n.cfg.Layout.Keepers() == 0 || g.store.Written() < window || g.commit < t.changing ||
 		len(g.members.voters) != usualSeats || len(g.members.outgoing) > 0 || !g.members.votes(g.id) {
 		return nil
 	}
@@ -104,26 +106,26 @@ func (t *tracker) escorter(window uint64) *backup {
 
 // await counts a message that waits for its window's commit, and sends it by a keeper if it is next on its channel. by may be nil.
 // It reports whether the message has stayed, and should not be kept long.
-func (p *post) await(out output, by *backup, manner flags) (urgent bool) {
+func (p *post) await(out output, by *backup, manner channel.Flags) (urgent bool) {
 	c := p.link(out.to)
 	if c == nil || out.to.IsClient() {
 		return c != nil
 	}
 	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), out.to, out.payload)
 	e := &c.escorts
-	next := e.gone == e.waiting && c.posted == c.sent && c.flying < maxFlying && c.owed == 0 && !c.forked()
+	next := e.gone == e.waiting && c.Posted == c.Sent && c.Flying < channel.MaxFlying && c.Owed == 0 && !c.Forked()
 	if e.waiting++; by == nil || !next || e.gone > 0 && e.by != by || len(out.payload) > mostEscorted || p.n.now < e.pausedUntil {
 		return !p.leisure || machine.IsUrgent(out.payload)
 	}
 	m := &p.n.escortOut
 	*m = escort{
-		window: position{p.term, out.window}, keeper: by.id, receiver: int(c.peer), instance: c.route.instance,
-		batch: c.header(manner),
+		window: wire.Position{Term: p.term, Index: out.window}, keeper: by.id, receiver: int(c.Peer), instance: c.Route.Instance,
+		batch: c.Header(manner),
 	}
-	m.batch.first, m.batch.messages = c.sent+uint64(e.gone)+1, [][]byte{out.payload}
+	m.batch.First, m.batch.Messages = c.Sent+uint64(e.gone)+1, [][]byte{out.payload}
 	m.leisure, m.hurry = p.urge(c, &m.batch, machine.IsUrgent(out.payload))
 	p.address(c, &m.batch)
-	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&flagPatient != 0
+	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&channel.FlagPatient != 0
 	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)
 	return false
 }
@@ -139,24 +141,24 @@ func (p *post) settle(out output) {
 		e.gone = 0
 		return
 	}
-	if e.gone--; c.posted == c.sent-1 {
-		c.posted, c.flying = c.sent, c.flying+weight(out.payload)
+	if e.gone--; c.Posted == c.Sent-1 {
+		c.Posted, c.Flying = c.Sent, c.Flying+channel.Weight(out.payload)
 	}
 }
 
 func (g *group) onEscort(seat int, e *escort) {
 	n := g.n
-	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.term != g.term ||
-		!g.store.log.holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
-		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.messages) != 1 {
+	if g.raft == nil || seat != 0 || e.keeper != g.id || e.window.Term != g.term ||
+		!g.store.Log.Holds(e.window) && !failpoint.On(failpoint.RelayUnwritten) ||
+		e.receiver >= n.cfg.Layout.Kernels || !n.cfg.Layout.Exists(e.instance) || len(e.batch.Messages) != 1 {
 		return
 	}
 	if o := n.cfg.Observer; o != nil {
-		o.Escorted(g.kernel, machine.Peer(e.receiver), e.batch.first, e.batch.messages[0])
+		o.Escorted(g.kernel, machine.Peer(e.receiver), e.batch.First, e.batch.Messages[0])
 	}
 	n.sendAt(e.leisure, e.instance, frameEscorted, e.receiver, &escorted{g.seats[0], &e.batch})
 	if e.hurry {
 		n.send(e.instance, frameHurry, e.receiver, nil)
 	}
-	n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(e.receiver), e.batch.messages)
+	n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(e.receiver), e.batch.Messages)
 }

@@ -6,6 +6,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
 )
 
 // A seat that is not settled keeps reporting to the others. The leader adds its new id as a learner,
@@ -29,30 +31,30 @@ type report struct {
 	round    uint64
 	pass     pass
 	fencedBy uint64
-	last     position // final from passRead on
+	last     wire.Position // final from passRead on
 	doubt    string
-	reach    position // with doubtZeroed
-	lineage  lineage
+	reach    wire.Position // with DoubtZeroed
+	lineage  wal.Lineage
 	names    [maxSeats]MemoName
 }
 
-func (r *report) code(c *coder) {
-	c.uint(&r.id)
-	c.uint(&r.fence)
-	c.uint(&r.epoch)
-	r.members.code(c)
-	c.bool(&r.leads)
-	c.bool(&r.mayVote)
-	c.bool(&r.settled)
-	c.uint(&r.round)
-	number(c, &r.pass)
-	c.uint(&r.fencedBy)
-	r.last.code(c)
-	c.string(&r.doubt)
-	r.reach.code(c)
-	r.lineage.code(c)
+func (r *report) Code(c *wire.Coder) {
+	c.Uint(&r.id)
+	c.Uint(&r.fence)
+	c.Uint(&r.epoch)
+	r.members.Code(c)
+	c.Bool(&r.leads)
+	c.Bool(&r.mayVote)
+	c.Bool(&r.settled)
+	c.Uint(&r.round)
+	wire.Number(c, &r.pass)
+	c.Uint(&r.fencedBy)
+	r.last.Code(c)
+	c.String(&r.doubt)
+	r.reach.Code(c)
+	r.lineage.Code(c)
 	for seat := range r.names {
-		number(c, &r.names[seat])
+		wire.Number(c, &r.names[seat])
 	}
 }
 
@@ -60,24 +62,24 @@ func (r *report) code(c *coder) {
 type welcome struct {
 	to, from, term uint64
 	members        members
-	lineage        lineage
+	lineage        wal.Lineage
 }
 
-func (w *welcome) code(c *coder) {
-	c.uint(&w.to)
-	c.uint(&w.from)
-	c.uint(&w.term)
-	w.members.code(c)
-	w.lineage.code(c)
+func (w *welcome) Code(c *wire.Coder) {
+	c.Uint(&w.to)
+	c.Uint(&w.from)
+	c.Uint(&w.term)
+	w.members.Code(c)
+	w.lineage.Code(c)
 }
 
 func (g *group) report() *report {
 	r := &report{
-		id: g.id, fence: g.store.fence, fencedBy: g.round.fencedBy,
+		id: g.id, fence: g.store.Fence, fencedBy: g.round.fencedBy,
 		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.settled(),
 	}
 	if g.raft != nil {
-		r.epoch, r.members = epochOf(g.term), g.members
+		r.epoch, r.members = wire.EpochOf(g.term), g.members
 	}
 	return r
 }
@@ -114,15 +116,15 @@ func (g *group) onReport(seat int, r *report) {
 }
 
 func (g *group) onWelcome(w *welcome) {
-	if g.raft != nil || w.to != g.id || epochOf(w.term) < g.store.fence {
+	if g.raft != nil || w.to != g.id || wire.EpochOf(w.term) < g.store.Fence {
 		return
 	}
-	if w.lineage.disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
-		g.discard(errForked) // it then asks again, with a new id
+	if w.lineage.Disowns(g.store) && !failpoint.On(failpoint.IgnoreLineage) {
+		g.discard(wal.ErrForked) // it then asks again, with a new id
 		return
 	}
-	g.store.fence, g.store.lineage, g.round.fencedBy, g.round.refusal = epochOf(w.term), w.lineage, 0, ""
-	g.store.branch()
+	g.store.Fence, g.store.Lineage, g.round.fencedBy, g.round.refusal = wire.EpochOf(w.term), w.lineage, 0, ""
+	g.store.Branch()
 	g.mustHold = w.members.index
 	g.follow(w.term, w.from, w.members)
 	g.tellHeld()
@@ -132,17 +134,17 @@ func (g *group) onWelcome(w *welcome) {
 // checkCaughtUp lets a newcomer vote once it holds the entry that admitted it. That was proposed
 // after this process began, so all that was ever committed with this seat's help comes before it.
 func (g *group) checkCaughtUp() {
-	last := g.store.log.last()
-	if g.mustHold == 0 || last.index < g.mustHold || epochOf(last.term) != epochOf(g.term) {
+	last := g.store.Log.Last()
+	if g.mustHold == 0 || last.Index < g.mustHold || wire.EpochOf(last.Term) != wire.EpochOf(g.term) {
 		return
 	}
 	g.mustHold = 0
-	g.store.trust()
-	g.store.merge()
+	g.store.Trust()
+	g.store.Merge()
 }
 
 func (t *tracker) onReport(seat int, r *report) {
-	if r.fence > epochOf(t.term) {
+	if r.fence > wire.EpochOf(t.term) {
 		return // only a recovery can take it in
 	}
 	b := t.identify(seat, r.id)
@@ -157,7 +159,7 @@ func (t *tracker) onReport(seat int, r *report) {
 
 func (t *tracker) welcome(b *backup) {
 	if g := t.g; b.outside && g.members.has(b.id) {
-		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members, g.store.lineage})
+		g.send(b.seat, frameWelcome, &welcome{b.id, g.id, t.term, g.members, g.store.Lineage})
 	}
 }
 
@@ -179,7 +181,7 @@ func (t *tracker) admit() {
 			if !t.stillLeads() {
 				return
 			}
-			t.changing, t.rush = g.store.log.lastIndex()+1, true
+			t.changing, t.rush = g.store.Log.LastIndex()+1, true
 			_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 			return
 		}

@@ -10,6 +10,10 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
 )
 
 const (
@@ -59,8 +63,8 @@ type leader struct {
 
 // newReplayer returns as much of a leader as it takes to replay the log.
 func newReplayer(g *group) *leader {
-	base := &g.store.log.base
-	l := &leader{g: g, n: g.n, fed: base.index, saver: saver{n: g.n, store: g.store, size: base.size, live: base.size, peak: base.weight}}
+	base := &g.store.Log.Base
+	l := &leader{g: g, n: g.n, fed: base.Index, saver: saver{n: g.n, store: g.store, size: base.Size, live: base.Size, peak: base.Weight}}
 	l.saver.budget = budget{room: newRoom(g), shyFor: g.shyFor}
 	l.saver.logged = l.saver.headStart()
 	l.openChannels()
@@ -70,13 +74,13 @@ func newReplayer(g *group) *leader {
 func newLeader(g *group) *leader {
 	l := g.takeStandby()
 	l.term, l.post.term, l.holdUntil = g.term, g.term, g.coolOff()
-	l.windows, l.tracker = newWindows(g.n, g.store.log, g.seat != 0), newTracker(g)
+	l.windows, l.tracker = newWindows(g.n, g.store.Log, g.seat != 0), newTracker(g)
 	if g.seat != 0 {
 		l.reason, l.tookOverAt = g.reasonForTakeover(), g.n.now
-		g.logf("taken over in term %d.%d: %s", epochOf(l.term), uint32(l.term), l.reason)
+		g.logf("taken over in term %d.%d: %s", wire.EpochOf(l.term), uint32(l.term), l.reason)
 	} else if l.windows.inherited {
 		l.tookOverAt = g.n.now
-		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, epochOf(l.term), uint32(l.term))
+		g.logf("led by instance %d from term %d.%d", g.n.cfg.ID, wire.EpochOf(l.term), uint32(l.term))
 	}
 	return l
 }
@@ -143,19 +147,19 @@ func (l *leader) step() {
 }
 
 // inFlight reports whether the last window has yet to commit.
-func (l *leader) inFlight() bool { return l.committed() < l.windows.last.index }
+func (l *leader) inFlight() bool { return l.committed() < l.windows.last.Index }
 
 // committed is how far the log may be executed.
 func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 
 // blocked reports whether the next window must wait for a commit.
 func (l *leader) blocked() bool {
-	return l.inFlight() && (l.ahead.last != l.windows.last.index || len(l.windows.flying) >= mostInFlight)
+	return l.inFlight() && (l.ahead.last != l.windows.last.Index || len(l.windows.flying) >= mostInFlight)
 }
 
 // caughtUp reports whether the last window has committed, and the engine has begun it.
 func (l *leader) caughtUp() bool {
-	return l.windows.begun(&l.progress) && l.fed >= l.windows.last.index
+	return l.windows.begun(&l.progress) && l.fed >= l.windows.last.Index
 }
 
 func (l *leader) startEngine() {
@@ -176,18 +180,18 @@ func (l *leader) startEngine() {
 
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
 func (l *leader) loadEngine() error {
-	base := l.g.store.log.base
-	var file File
-	if base.chain != 0 {
-		file = l.g.store.openChain(base.chain)
+	base := l.g.store.Log.Base
+	var file diskio.File
+	if base.Chain != 0 {
+		file = l.g.store.OpenChain(base.Chain)
 		var saved ledger
-		if err := readPart(file, base.ledger, base.size, &saved); err != nil {
+		if err := snapshot.ReadPart(file, base.Ledger, base.Size, &saved); err != nil {
 			file.Close()
 			return err
 		}
 		l.restore(&saved)
 	}
-	verdicts := verdictsIn(l.g.store.log)
+	verdicts := verdictsIn(l.g.store.Log)
 	if len(verdicts) > 0 {
 		l.saver.readAt = l.n.now
 	}
@@ -199,22 +203,22 @@ func (l *leader) loadEngine() error {
 func (l *leader) feed() {
 	committed := l.committed()
 	if failpoint.On(failpoint.RunUncommitted) {
-		committed = l.g.store.log.lastIndex()
+		committed = l.g.store.Log.LastIndex()
 	}
 	l.feedUpTo(committed)
 }
 
 func (l *leader) feedUpTo(committed uint64) {
 	g := l.g
-	for _, e := range g.store.log.since(l.fed)[:committed-l.fed] {
+	for _, e := range g.store.Log.Since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue
 		}
 		w := windowOf(e)
 		j := job{window: w, inputs: l.take(w)}
-		l.saver.logged += int64(len(e.Data)) + entryOverhead
+		l.saver.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.entered += int64(len(e.Data))
-		l.tracker.logged += int64(len(e.Data)) + entryOverhead
+		l.tracker.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.peak = max(l.saver.peak, w.weight)
 		mine := w.Term == l.term
 		j.firstRun = mine
@@ -249,7 +253,7 @@ func (l *leader) take(w *Window) []machine.Input {
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputAttach:
-			l.sessions.attach(in.number, epochOf(w.Term))
+			l.sessions.attach(in.number, wire.EpochOf(w.Term))
 		case inputDetach:
 			if c := l.post.link(in.from); c != nil {
 				l.sessions.detach(c)
@@ -300,7 +304,7 @@ func (l *leader) collect() {
 		l.g.giveUpChain()
 		l.g.leave()
 		l.n.again = true
-	case errors.Is(err, errDamaged) || isDiskError(err):
+	case errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err):
 		l.g.discard(err)
 	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
 	case err != nil:
@@ -326,7 +330,7 @@ func (l *leader) emit(out output) {
 func (l *leader) maybePropose() {
 	ws := &l.windows
 	l.waiting = false
-	if l.halted != "" || l.handback.leaving || l.refuge.to != nil || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
+	if l.halted != "" || l.isLeaving() || l.saver.overfull() || !l.n.reached(l.holdUntil) || !ws.inherited && !(l.ready() && l.wantsWindow()) {
 		return
 	}
 	if !l.n.reached(ws.nextAt()) {
@@ -342,6 +346,11 @@ func (l *leader) maybePropose() {
 	if l.tracker.stillLeads() {
 		l.propose()
 	}
+}
+
+// isLeaving reports whether the kernel is being given to another seat.
+func (l *leader) isLeaving() bool {
+	return l.handback.transfer.underWay() || l.refuge.transfer.underWay()
 }
 
 // ready reports whether the last window can be cut.
@@ -364,7 +373,7 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.log.lastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
+	w := &Window{Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
 	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
@@ -393,12 +402,12 @@ func (l *leader) propose() {
 		w.Cut = l.engine.cut(max(minSlice, room))
 	}
 	g.leisure = early && n.cfg.FarApart
-	n.buf = encode(n.buf, w)
+	n.buf = wire.Encode(n.buf, w)
 	data := bytes.Clone(n.buf)
-	n.buf = reuse(n.buf)
+	n.buf = wire.Reuse(n.buf)
 	g.propose(data)
 	if early {
-		l.ahead.run(l.engine, windowOf(newEntry(w.Term, w.Index, pb.EntryNormal, data)))
+		l.ahead.run(l.engine, windowOf(wire.NewEntry(w.Term, w.Index, pb.EntryNormal, data)))
 	}
 	clear(w.inputs)
 	if withMail {
@@ -411,7 +420,7 @@ func (l *leader) propose() {
 // note says how long the backups may go without news. A kernel is quiet if nothing would be
 // overlooked were it to hang: no thread can run, and every message has been acknowledged.
 func (l *leader) note(echo int64) *note {
-	m := &note{term: l.term, index: l.g.store.log.lastIndex(), echo: echo}
+	m := &note{term: l.term, index: l.g.store.Log.LastIndex(), echo: echo}
 	if p := &l.progress; l.caughtUp() && p.idle && l.post.queued == 0 && !l.unlogged.awaited && l.inbox.empty() && l.halted == "" {
 		m.quiet = max(0, p.timer-l.n.now)
 	}

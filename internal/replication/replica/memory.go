@@ -3,9 +3,8 @@ package replica
 import (
 	"encoding/binary"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"rookery/internal/machine"
+	"rookery/internal/replication/wal"
 )
 
 // A host keeps no room for the kernels that it may stand in for, and one that has too little loses others to Linux. So each window says how
@@ -34,9 +33,9 @@ const (
 func weightOf(hints machine.Hints) uint64 { return uint64(max(0, hints.Size-hints.Files) / memoryUnit) }
 
 // heaviest is the greatest weight that a replay meets.
-func (l *log) heaviest() uint64 {
-	most := l.base.weight
-	for _, e := range l.since(l.base.index) {
+func heaviest(l *wal.Log) uint64 {
+	most := l.Base.Weight
+	for _, e := range l.Since(l.Base.Index) {
 		if isWindow(e) {
 			weight, _ := binary.Uvarint(e.Data)
 			most = max(most, weight)
@@ -70,7 +69,7 @@ func (g *group) findRoom() bool {
 	if !n.reached(g.crampedUntil) {
 		return false
 	}
-	if g.hold(g.store.log.heaviest()); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
+	if g.hold(heaviest(g.store.Log)); g.seat == 0 || g.weight == 0 || n.cfg.Memory.Fits() {
 		return true
 	}
 	g.hold(0)
@@ -107,14 +106,14 @@ func (l *leader) passOn() {
 	g, t := l.g, &l.tracker
 	if !l.cramped {
 		l.cramped = true
-		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", g.store.log.heaviest()*memoryUnit>>20)
+		g.logf("this host has no room for its %d MiB, so it waits for one that has, or for its own instance", heaviest(g.store.Log)*memoryUnit>>20)
 	}
-	if len(g.members.outgoing) > 0 || !l.n.reached(t.yieldAt) {
+	if !t.offerDue(crampedRetry) {
 		return
 	}
-	t.yieldAt = l.n.now + l.n.stretch(crampedRetry)
 	l.n.reached(t.yieldAt)
-	if b := t.backups[l.n.cfg.Rand.IntN(len(t.backups))]; b.match == g.store.log.lastIndex() && g.members.votes(b.id) {
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: b.id, from: g.id, term: t.term})
+	b := t.backups[l.n.cfg.Rand.IntN(len(t.backups))]
+	if t.couldLead(b) {
+		t.askToLead(b)
 	}
 }

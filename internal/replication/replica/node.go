@@ -6,6 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"rookery/internal/replication/channel"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
 )
 
 // frameKind is the first byte of a frame. A kernel's number follows, and then the body. Between instances the number
@@ -49,12 +54,12 @@ const (
 	frameTellRoom      // tellRoom
 )
 
-func appendFrame(buf []byte, kind frameKind, kernel int, body coded) []byte {
+func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {
 	buf = binary.AppendUvarint(append(buf, byte(kind)), uint64(kernel))
 	if body == nil {
 		return buf
 	}
-	return encode(buf, body)
+	return wire.Encode(buf, body)
 }
 
 // address is what stands for a kernel in a frame to another instance. The kernels of each version are numbered on from
@@ -80,7 +85,7 @@ type Node struct {
 	byKernel []*group // the same, with nil where it has no seat
 	majority majority
 	detours  detours
-	routes   map[int]route // of kernels that have lately spoken to this instance's clients, or moved
+	routes   map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	ailing   []int // hosts
 	// touched names the files that are being read back because another program has written to them.
@@ -88,7 +93,7 @@ type Node struct {
 	failure error // of the disk: all groups have stopped
 
 	// These are for a keeper.
-	journal  *journal
+	journal  *wal.Journal
 	held     []heldFrame
 	tidiedAt int64 // the size of the journal's last segment at the time
 
@@ -101,20 +106,20 @@ type Node struct {
 	load                hostLoad
 	suspectedAt         int64 // see suspectAll
 	loopback            [][]byte
-	batchIn, batchOut   batch  // scratch
-	buf                 []byte // scratch, for a frame
-	escortIn, escortOut escort // scratch
+	batchIn, batchOut   channel.Batch // scratch
+	buf                 []byte        // scratch, for a frame
+	escortIn, escortOut escort        // scratch
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
 func NewNode(cfg Config) (n *Node) {
-	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
+	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]channel.Route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.rereading = rereading{since: n.now, due: never}
 	n.majority.init(n)
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
-		n.journal = openJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
+		n.journal = wal.OpenJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
 		n.cfg.Disk = n.journal
 	}
 	n.openSeats(cfg.Arrived)
@@ -122,7 +127,7 @@ func NewNode(cfg Config) (n *Node) {
 		n.commitJournal()
 		n.dropOldSegments()
 	} else if !cfg.First {
-		must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
+		diskio.Must(cfg.Disk.Sync()) // or a reboot could bring back a log with the mark of a clean stop
 	}
 	return n
 }
@@ -133,17 +138,17 @@ func (n *Node) catch() {
 	if p == nil {
 		return
 	}
-	err, ok := p.(diskError)
+	err, ok := p.(diskio.Error)
 	if !ok {
 		panic(p)
 	}
 	n.failure = fmt.Errorf("instance %d has stopped its replicas because its disk failed: %w; "+
-		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.error)
+		"nothing that was confirmed is lost; make room, or mend the disk, and it starts again", n.cfg.ID, err.Err)
 	n.cfg.Host.Logf("%v", n.failure)
 	for _, g := range n.groups {
-		g.giveBackRoom(err.error)
+		g.giveBackRoom(err.Err)
 	}
-	journalled := n.journal.live()
+	journalled := n.journal.Live()
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
@@ -152,14 +157,14 @@ func (n *Node) catch() {
 	}
 	n.groups, n.next = nil, n.now
 	if n.cfg.Failed != nil {
-		n.cfg.Failed(err.error, journalled)
+		n.cfg.Failed(err.Err, journalled)
 	}
 }
 
 // Fail stops every replica, for something that the Node cannot see to be wrong with its disk.
 func (n *Node) Fail(err error) {
 	defer n.catch()
-	must(err)
+	diskio.Must(err)
 }
 
 // group returns nil if this instance has no seat in a kernel's group, or has stopped. The group will be stepped.
@@ -172,12 +177,12 @@ func (n *Node) group(kernel int) *group {
 	return g
 }
 
-func (n *Node) send(to int, kind frameKind, kernel int, body coded) {
+func (n *Node) send(to int, kind frameKind, kernel int, body wire.Coded) {
 	n.sendAt(n.cfg.FarApart && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
 }
 
 // sendAt is send, at leisure if so.
-func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body coded) {
+func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body wire.Coded) {
 	var manner Lane
 	if leisure {
 		manner = AtLeisure
@@ -191,7 +196,7 @@ func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body cod
 	default:
 		n.transmit(to, Urgent|manner, n.buf)
 	}
-	n.buf = reuse(n.buf)
+	n.buf = wire.Reuse(n.buf)
 }
 
 // Receive takes a frame from another instance. The frame is valid only during the call.
@@ -209,15 +214,15 @@ func (n *Node) receive(from int, frame []byte) {
 	}
 	switch kind {
 	case frameBatch:
-		if decode(body, &n.batchIn) {
+		if wire.Decode(body, &n.batchIn) {
 			n.onBatch(from, kernel, &n.batchIn)
 		}
 	case frameEscorted:
-		if e := (escorted{batch: &n.batchIn}); decode(body, &e) && n.cfg.Layout.Exists(e.from) {
+		if e := (escorted{batch: &n.batchIn}); wire.Decode(body, &e) && n.cfg.Layout.Exists(e.from) {
 			n.onBatch(e.from, kernel, e.batch)
 		}
 	case frameToClient:
-		handle(body, func(b *batch) { n.relayToClient(from, kernel, b) })
+		handle(body, func(b *channel.Batch) { n.relayToClient(from, kernel, b) })
 	case frameNotHere:
 		handle(body, func(e *elsewhere) { n.onNotHere(from, kernel, e) })
 	case frameAsk, frameVouch, framePing, framePong:
@@ -244,9 +249,9 @@ func (n *Node) receive(from int, frame []byte) {
 // handle gives f the message in body, unless it is malformed.
 func handle[T any, P interface {
 	*T
-	coded
+	wire.Coded
 }](body []byte, f func(P)) {
-	if m := P(new(T)); decode(body, m) {
+	if m := P(new(T)); wire.Decode(body, m) {
 		f(m)
 	}
 }
@@ -310,7 +315,7 @@ func (n *Node) step() {
 		n.majority.step()
 		n.detours.step()
 		n.reread()
-		if n.journal.spoilt() {
+		if n.journal.Spoilt() {
 			n.dropOldSegments()
 		}
 		if !n.again && n.commitJournal() {
@@ -400,14 +405,14 @@ func (n *Node) Close() error {
 		n.scrubLogs()
 		for _, g := range n.groups {
 			g.leave()
-			if u := g.store.unread; u != nil && !g.store.syncs() {
-				unmarked = fmt.Errorf("instance %d cannot mark the logs that it could not read: %w", n.cfg.ID, u.err)
+			if u := g.store.Unread; u != nil && !g.store.Syncs() {
+				unmarked = fmt.Errorf("instance %d cannot mark the logs that it could not read: %w", n.cfg.ID, u.Err)
 			}
-			g.store.close()
+			g.store.Close()
 		}
 		if n.journal != nil {
 			n.commitJournal()
-			n.journal.close()
+			n.journal.Close()
 		}
 		n.groups = nil
 	}()

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"rookery/internal/replication/wire"
 )
 
 // A leader whose own disk cannot hold its checkpoint asks the seats on other hosts whether theirs could, and gives the kernel to one that says so.
@@ -23,6 +23,8 @@ const (
 	refugeDebt = 10 * second
 	// A kernel moves for its files only to so many times the free space. Hosts that are alike would pass it round.
 	roomierBy = 10
+	// refugeTimeout is how long the other seat has to catch up and win its election.
+	refugeTimeout = 2 * second
 )
 
 // askRoom describes a whole checkpoint, and has what the leader claims for files.
@@ -32,10 +34,10 @@ type askRoom struct {
 	files    int64
 }
 
-func (a *askRoom) code(c *coder) {
-	number(c, &a.bytes)
-	c.bool(&a.forFiles)
-	number(c, &a.files)
+func (a *askRoom) Code(c *wire.Coder) {
+	wire.Number(c, &a.bytes)
+	c.Bool(&a.forFiles)
+	wire.Number(c, &a.files)
 }
 
 // tellRoom says whether a seat could run the kernel and save that, and whether it has given the kernel up since it last had the room.
@@ -45,10 +47,10 @@ type tellRoom struct {
 	free int64
 }
 
-func (r *tellRoom) code(c *coder) {
-	c.bool(&r.fits)
-	c.bool(&r.gaveUp)
-	number(c, &r.free)
+func (r *tellRoom) Code(c *wire.Coder) {
+	c.Bool(&r.fits)
+	c.Bool(&r.gaveUp)
+	wire.Number(c, &r.free)
 }
 
 // retreat is what a seat remembers of giving its kernel up.
@@ -73,7 +75,7 @@ func (g *group) onAskRoom(seat int, a *askRoom) {
 	if g.fetch.room.claimed {
 		pulling = g.fetch.room.need
 	}
-	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.log.base.size), live: a.bytes, forFiles: a.forFiles}
+	o := reservation{whole: true, bytes: a.bytes, growth: max(0, a.bytes-g.store.Log.Base.Size), live: a.bytes, forFiles: a.forFiles}
 	const margin = 4 // or the next write would send the kernel away again
 	r.need, r.others = Claim{Files: a.files + a.files/margin}, r.host.Claim(g.kernel, pulling).lasting()
 	answer := tellRoom{gaveUp: g.retreat.times > 0}
@@ -112,17 +114,15 @@ func (t *tracker) roomOf(b *backup, v *saver, p *progress) (_ tellRoom, known bo
 
 // refuge is a leader's progress in giving its kernel to a seat that has room.
 type refuge struct {
-	to       *backup // while there are no more windows
-	giveUpAt int64
-	urged    bool
-	// soughtSince is when a seat with room was first heard of, or zero. The next try is at retryAt.
+	transfer transfer
+	// soughtSince is when a seat with room was first heard of, or zero. The next try is at RetryAt.
 	soughtSince, retryAt int64
 }
 
 // step takes it further. proven is as for a handback.
 func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 	g, n := t.g, t.n
-	if r.to != nil {
+	if r.transfer.underWay() {
 		r.leave(t)
 		return
 	}
@@ -138,11 +138,11 @@ func (r *refuge) step(t *tracker, v *saver, p *progress, proven bool) {
 		return
 	}
 	roomy = slices.DeleteFunc(roomy, func(b *backup) bool {
-		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.log.base.index
+		return !b.steady || !g.members.votes(b.id) || b.checkpoint < g.store.Log.Base.Index
 	})
 	if len(roomy) > 0 {
-		r.to = roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
-		r.giveUpAt, r.urged, t.rush, n.again = n.now+n.stretch(2*second), false, true, true
+		to := roomy[max(0, slices.IndexFunc(roomy, func(b *backup) bool { return !t.ails(b) }))]
+		r.transfer.begin(t, to, refugeTimeout)
 	}
 }
 
@@ -191,13 +191,11 @@ func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*back
 func (r *refuge) leave(t *tracker) {
 	g, n := t.g, t.n
 	switch {
-	case n.reached(r.giveUpAt):
-		r.to, r.retryAt, n.again = nil, n.now+second, true
-		t.heartbeat() // as after a handback that has failed
-	case !r.urged && r.to.match == g.store.log.lastIndex():
-		g.logf("the disk here has too little room for it, so instance %d is to lead", g.seats[r.to.seat])
-		g.sendRaft(raftMessage{kind: pb.MsgTimeoutNow, to: r.to.id, from: g.id, term: t.term})
+	case n.reached(r.transfer.giveUpAt):
+		r.transfer.abandon(t)
+		r.retryAt = n.now + second
+	case r.transfer.ask(t):
+		g.logf("the disk here has too little room for it, so instance %d is to lead", g.seats[r.transfer.to.seat])
 		g.retreat = retreat{g.retreat.times + 1, n.now + backoff(firstRefusal, longestRefusal, g.retreat.times)}
-		r.urged = true
 	}
 }

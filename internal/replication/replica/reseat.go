@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // When the hosts change, seats move. To Raft that is a restart somewhere else, with an empty disk (join.go).
@@ -32,7 +34,7 @@ func (n *Node) SetLayout(l Layout) {
 	for _, g := range slices.Clone(n.groups) {
 		if l.Seats(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
 			g.leave()
-			must(g.store.log.file.Close())
+			diskio.Must(g.store.Log.File.Close())
 			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
 		} else {
 			g.reseat(old)
@@ -69,7 +71,7 @@ func (l Layout) seatPrefix(kernel, seat int) string {
 	if since := l.tenure(kernel, seat).since; since > 0 {
 		return fmt.Sprintf("k%d@%d.", kernel, since)
 	}
-	return storePrefix(kernel)
+	return wal.StorePrefix(kernel)
 }
 
 func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
@@ -84,11 +86,11 @@ func (n *Node) removeOldTenures() (found map[string]bool) {
 		}
 	}
 	names, err := n.cfg.Disk.List()
-	must(err)
+	diskio.Must(err)
 	for _, name := range names {
 		found[prefixOf(name)] = true
 		if strings.HasPrefix(name, "k") && !present[prefixOf(name)] {
-			must(n.cfg.Disk.Remove(name))
+			diskio.Must(n.cfg.Disk.Remove(name))
 		}
 	}
 	return found
@@ -111,7 +113,7 @@ func (g *group) reseat(old Layout) {
 		}
 	}
 	if g.lead != nil && l.Planning() {
-		g.lead.tracker.changing = g.store.log.last().index + 1 // see covers
+		g.lead.tracker.changing = g.store.Log.Last().Index + 1 // see covers
 		g.propose(nil)
 	}
 }
@@ -125,7 +127,7 @@ func (g *group) vacateIfPlanned() {
 	}
 	led := g.lead != nil
 	g.resign()
-	g.store.flush()
+	g.store.Flush()
 	g.dropFetch()
 	if led { // to Raft this is a restart that forgets neither term nor vote
 		g.leaderID = 0
@@ -137,7 +139,7 @@ func (g *group) vacateIfPlanned() {
 // The entry at t.changing was proposed in this version, in which those acknowledge nothing.
 func (t *tracker) covers() bool {
 	g, l := t.g, t.n.cfg.Layout
-	if !l.Planning() || min(g.commit, g.store.written()) < t.changing || len(g.members.outgoing) > 0 {
+	if !l.Planning() || min(g.commit, g.store.Written()) < t.changing || len(g.members.outgoing) > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(t.backups, func(b *backup) bool {
@@ -159,14 +161,14 @@ type Seating struct {
 func (n *Node) seating() Seating {
 	s := Seating{Version: n.cfg.Layout.Version()}
 	for _, g := range n.groups {
-		if g.store.doubt == "" && !g.store.hasRotted() && !n.journal.spoilt() {
+		if g.store.Doubt == "" && !g.store.HasRotted() && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
 		}
 		if g.lead != nil && g.lead.tracker.covers() {
 			s.Covered = append(s.Covered, g.kernel)
 			for _, id := range g.members.voters {
 				if l := n.cfg.Layout; !l.vacant(g.kernel, seatOf(id)) {
-					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), holderOf(id).name())
+					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), memoOf(holderOf(id)))
 				}
 			}
 		}

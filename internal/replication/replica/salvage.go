@@ -10,6 +10,8 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // Salvage brings back what it can of a chip that cannot start, in one process and with no quorum. Nothing is promised of the result:
@@ -18,7 +20,7 @@ import (
 // A Copy is a copy of an instance's disk, which Salvage may write to.
 type Copy struct {
 	Instance int
-	Disk     Disk
+	Disk     diskio.Disk
 	// Aside says that its host has stopped using it, for fear that the chip was being put back to a backup.
 	Aside bool
 }
@@ -38,13 +40,13 @@ var (
 
 // A leftLog is what a copy has of one kernel.
 type leftLog struct {
-	*store
+	*wal.Store
 	// trouble is errDamagedLog if it is known that there may have been more.
 	trouble error
 	from    Copy
 }
 
-// A History is what has become of each kernel, by disks of which none has parted ways with another (lineage.go).
+// A History is what has become of each kernel, by disks of which none has parted ways with another (wal/lineage.go).
 type History struct {
 	Remnants []Remnant
 	// Outvoted says that most seats of some kernel use logs of the first history, and so would refuse this one.
@@ -90,14 +92,14 @@ func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
 
 // readCopy adds the logs of a disk to those of their kernels, but for any that has been emptied.
 func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
-	defer catchDisk(&err)
-	var j *journal
+	defer diskio.Catch(&err)
+	var j *wal.Journal
 	if cfg.Layout.IsKeeper(c.Instance) {
-		j = openJournal(c.Disk, false, math.MaxInt64, 0)
+		j = wal.OpenJournal(c.Disk, false, math.MaxInt64, 0)
 		c.Disk = j
 	}
 	names, err := c.Disk.List()
-	must(err)
+	diskio.Must(err)
 	var prefixes []string // of any tenure: a host that was removed may have the only copy
 	for _, name := range names {
 		prefixes = append(prefixes, prefixOf(name))
@@ -108,39 +110,32 @@ func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 		if _, err := fmt.Sscanf(prefix, "k%d", &kernel); err != nil || kernel >= uint(len(stores)) {
 			continue
 		}
-		s := &store{disk: c.Disk, prefix: prefix, chip: cfg.Chip}
-		s.log = s.readBest("")
-		left, doubt := leftLog{store: s, from: c}, s.ownDoubt()
-		if doubt == doubtCorrupt || j.spoilt() {
+		s := &wal.Store{Disk: c.Disk, Prefix: prefix, Chip: cfg.Chip}
+		s.Log = s.ReadBest("")
+		left, doubt := leftLog{Store: s, from: c}, s.OwnDoubt()
+		if doubt == wal.DoubtCorrupt || j.Spoilt() {
 			left.trouble = errDamagedLog
 		}
 		// The empty log of a new kernel has no doubt, unlike one that has taken the place of a lost one.
-		if s.log.last().index > 0 || prefix == storePrefix(int(kernel)) && doubt == "" {
+		if s.Log.Last().Index > 0 || prefix == wal.StorePrefix(int(kernel)) && doubt == "" {
 			stores[kernel] = append(stores[kernel], left)
 		}
 	}
 	return nil
 }
 
-// ownDoubt reads the files again as in the boot that wrote them, since doubtRebooted hides any other doubt.
-func (s *store) ownDoubt() string {
-	again := &store{disk: s.disk, prefix: s.prefix, chip: s.chip}
-	again.readBest(s.boot)
-	return again.doubt
-}
-
 // revive replays the furthest of a kernel's logs. If that fails, it does so again as far as went well. Failing that too it
 // settles for the checkpoint, and then for the next log.
 func revive(cfg Config, kernel int, stores []leftLog) (_ *leader, trouble error) {
 	slices.SortStableFunc(stores, func(a, b leftLog) int {
-		p, q := a.log.last(), b.log.last()
-		return cmp.Or(cmp.Compare(q.term, p.term), cmp.Compare(q.index, p.index))
+		p, q := a.Log.Last(), b.Log.Last()
+		return cmp.Or(cmp.Compare(q.Term, p.Term), cmp.Compare(q.Index, p.Index))
 	})
 	for _, s := range stores {
-		vouches := func(other leftLog) bool { return other.trouble == nil && other.log.last() == s.log.last() }
-		ends := []replayEnd{wholeLog, {}, {window: s.log.base.index}}
+		vouches := func(other leftLog) bool { return other.trouble == nil && other.Log.Last() == s.Log.Last() }
+		ends := []replayEnd{wholeLog, {}, {window: s.Log.Base.Index}}
 		for i := range ends {
-			l, err := replayStore(cfg, kernel, s.store, ends[i])
+			l, err := replayStore(cfg, kernel, s.Store, ends[i])
 			if err == nil {
 				if !slices.ContainsFunc(stores, vouches) {
 					trouble = cmp.Or(trouble, s.trouble)
@@ -164,7 +159,7 @@ func deliverRest(leaders []*leader) {
 	const mostRounds = 64
 	agree := func(from, to *leader) bool {
 		out, in := from.post.link(machine.Peer(to.g.kernel)), to.post.link(machine.Peer(from.g.kernel))
-		return out.acked <= in.taken && in.taken <= out.sent
+		return out.Acked <= in.Taken && in.Taken <= out.Sent
 	}
 	var pairs [][2]*leader
 	for _, from := range leaders {
@@ -186,7 +181,7 @@ func deliverRest(leaders []*leader) {
 func (l *leader) takeRest(from *leader) (moved bool) {
 	peer := machine.Peer(from.g.kernel)
 	out, in := from.post.link(machine.Peer(l.g.kernel)), l.post.link(peer)
-	if in.taken == out.sent || l.halted != "" {
+	if in.Taken == out.Sent || l.halted != "" {
 		return false
 	}
 	defer func() {
@@ -195,10 +190,10 @@ func (l *leader) takeRest(from *leader) (moved bool) {
 		}
 	}()
 	var inputs []machine.Input
-	for _, payload := range out.queue[in.taken-out.acked:] {
+	for _, payload := range out.Queue[in.Taken-out.Acked:] {
 		inputs = append(inputs, machine.Input{From: peer, Payload: payload})
 	}
-	in.taken = out.sent
+	in.Taken = out.Sent
 	e := l.engine
 	e.machine.Apply(0, 0, 0, inputs) // no time passes, so no timer fires
 	l.enqueueAll(e.outputs)

@@ -1,6 +1,12 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
+)
 
 // A file may be removed or damaged under a Node that has it open, or that will not read it until it is needed. The seat would
 // count as a good disk, and be none. So its files are looked for often, and read back now and then, and
@@ -22,31 +28,31 @@ type holding struct {
 
 func (n *Node) holdings() (all []holding) {
 	j := n.journal
-	if j.spoilt() {
+	if j.Spoilt() {
 		return nil // the whole disk is in doubt already
 	}
 	if j != nil {
-		for _, s := range j.segments {
-			needed := func() bool { return slices.Contains(j.segments, s) }
-			if s.file != nil {
-				all = append(all, holding{s.name(), s.size, s.sum, needed, n.rewriteJournal})
+		for _, s := range j.Segments {
+			needed := func() bool { return slices.Contains(j.Segments, s) }
+			if s.File != nil {
+				all = append(all, holding{s.Name(), s.Size, s.Sum, needed, n.rewriteJournal})
 			}
 		}
 	}
 	for _, g := range n.groups {
 		s := g.store
-		name, base := s.log.name, s.log.base
+		name, base := s.Log.Name, s.Log.Base
 		held := func() bool { return n.byKernel[g.kernel] == g }
 		if j == nil {
-			all = append(all, holding{name, s.log.size, s.log.sum, func() bool { return held() && s.log.name == name }, s.rewrite})
+			all = append(all, holding{name, s.Log.Size, s.Log.Sum, func() bool { return held() && s.Log.Name == name }, s.Rewrite})
 		}
-		if base.chain != 0 {
-			needed := func() bool { return held() && s.log.base.chain == base.chain && !s.hasRotted() }
-			all = append(all, holding{s.chainName(base.chain), base.size, base.sum, needed, g.noteRot})
+		if base.Chain != 0 {
+			needed := func() bool { return held() && s.Log.Base.Chain == base.Chain && !s.HasRotted() }
+			all = append(all, holding{s.ChainName(base.Chain), base.Size, base.Sum, needed, g.noteRot})
 		}
 		if f := g.fetch; f.offer != nil {
 			needed := func() bool { return held() && g.fetch.file == f.file }
-			all = append(all, holding{s.chainName(f.offer.checkpoint.chain), f.size, f.sum, needed, g.dropFetch})
+			all = append(all, holding{s.ChainName(f.offer.checkpoint.Chain), f.size, f.sum, needed, g.dropFetch})
 		}
 	}
 	return all
@@ -67,7 +73,7 @@ func (n *Node) LookForFiles(bytes int64) {
 		return
 	}
 	names, err := n.realDisk().List()
-	must(err)
+	diskio.Must(err)
 	slices.Sort(names)
 	for _, h := range n.holdings() {
 		if _, found := slices.BinarySearch(names, h.name); !found {
@@ -124,15 +130,15 @@ func (n *Node) scrub(rest []holding, bytes int64, done func(int64)) {
 }
 
 // readBack closes f.
-func (h *holding) readBack(f File) error {
+func (h *holding) readBack(f diskio.File) error {
 	defer f.Close()
-	return (&checkpoint{size: h.size, sum: h.sum}).verify(f)
+	return (&snapshot.Checkpoint{Size: h.size, Sum: h.sum}).Verify(f)
 }
 
 // scrubLogs is for a Node that is about to stop, and to forget what it could mend them from. Nothing could be done about a chain.
 func (n *Node) scrubLogs() {
 	for _, h := range n.holdings() {
-		if !isChain(h.name) {
+		if !wal.IsChain(h.name) {
 			n.scrubNow(&h)
 		}
 	}
@@ -150,48 +156,35 @@ func (n *Node) scrubNow(h *holding) {
 // rewriteJournal gives all the logs a new segment, and removes the others.
 func (n *Node) rewriteJournal() {
 	n.commitJournal()
-	n.journal.startSegment()
+	n.journal.StartSegment()
 	for _, g := range n.groups {
-		g.store.rewrite()
+		g.store.Rewrite()
 	}
 	n.commitJournal()
-	n.journal.tidy(false)
+	n.journal.Tidy(false)
 }
 
-// checkLength notices that the log's chain was removed while it grew. Opening it since has made an empty one of that name.
-func (s *store) checkLength() {
-	if base := &s.log.base; base.chain != 0 {
-		f := s.openChain(base.chain)
-		defer f.Close()
-		if size, err := f.Size(); err == nil && size < base.size {
-			s.rotten = base.chain
-		}
-	}
-}
-
-func (s *store) hasRotted() bool { return s.rotten != 0 && s.rotten == s.log.base.chain }
-
-func (g *group) noteRot() { g.store.rotten, g.remindAt, g.stepAt = g.store.log.base.chain, 0, 0 }
+func (g *group) noteRot() { g.store.Rotten, g.remindAt, g.stepAt = g.store.Log.Base.Chain, 0, 0 }
 
 // stepRot asks for a checkpoint in another chain.
 func (g *group) stepRot() {
-	base := &g.store.log.base
-	if !g.store.hasRotted() || !g.n.reached(g.remindAt) {
+	base := &g.store.Log.Base
+	if !g.store.HasRotted() || !g.n.reached(g.remindAt) {
 		return
 	}
 	g.remindAt, g.n.again = g.n.now+remindEvery, true
 	if g.lead != nil {
-		g.lead.saver.leave(base.chain)
+		g.lead.saver.leave(base.Chain)
 	} else if g.leaderID != 0 {
-		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.index, damaged: base.chain})
+		g.send(seatOf(g.leaderID), frameRotten, &held{id: g.id, index: base.Index, damaged: base.Chain})
 	}
 }
 
 func (l *leader) onRotten(seat int, h *held) {
-	b, base := l.tracker.backup(seat), &l.g.store.log.base
+	b, base := l.tracker.backup(seat), &l.g.store.Log.Base
 	switch {
 	case b.id != h.id:
-	case base.chain != h.damaged && base.index > h.index:
+	case base.Chain != h.damaged && base.Index > h.index:
 		l.tracker.offer(b) // though it may have been spared
 	default:
 		l.saver.leave(h.damaged)
@@ -201,6 +194,6 @@ func (l *leader) onRotten(seat int, h *held) {
 // leave sees to it that a checkpoint is taken soon, in any chain but this.
 func (v *saver) leave(chain uint64) {
 	if v.saving == nil {
-		v.wanted, v.wholeWanted = true, v.wholeWanted || v.chain != nil && v.chain.tip.chain == chain
+		v.wanted, v.wholeWanted = true, v.wholeWanted || v.chain != nil && v.chain.Tip.Chain == chain
 	}
 }

@@ -5,6 +5,11 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
 )
 
 // Checkpoints travel beside Raft. The leader offers its newest to the backups (but see successor.go), and a backup pulls
@@ -18,16 +23,16 @@ const chunkPatience = 10 * second
 
 type offer struct {
 	to, from, term uint64
-	checkpoint     checkpoint
+	checkpoint     snapshot.Checkpoint
 	members        members
 }
 
-func (o *offer) code(c *coder) {
-	c.uint(&o.to)
-	c.uint(&o.from)
-	c.uint(&o.term)
-	o.checkpoint.code(c)
-	o.members.code(c)
+func (o *offer) Code(c *wire.Coder) {
+	c.Uint(&o.to)
+	c.Uint(&o.from)
+	c.Uint(&o.term)
+	o.checkpoint.Code(c)
+	o.members.Code(c)
 }
 
 // chunk is the bytes of a chain from at up to end.
@@ -37,25 +42,25 @@ type chunk struct {
 	data    []byte
 }
 
-func (k *chunk) code(c *coder) {
-	c.uint(&k.chain)
-	number(c, &k.at)
-	number(c, &k.end)
-	c.rest(&k.data)
+func (k *chunk) Code(c *wire.Coder) {
+	c.Uint(&k.chain)
+	wire.Number(c, &k.at)
+	wire.Number(c, &k.end)
+	c.Rest(&k.data)
 }
 
 // held says which checkpoint a backup has, or that a chain failed its checksum.
 type held struct{ id, index, damaged uint64 }
 
-func (h *held) code(c *coder) {
-	c.uint(&h.id)
-	c.uint(&h.index)
-	c.uint(&h.damaged)
+func (h *held) Code(c *wire.Coder) {
+	c.Uint(&h.id)
+	c.Uint(&h.index)
+	c.Uint(&h.damaged)
 }
 
 func (t *tracker) offer(b *backup) {
 	g := t.g
-	if base := g.store.log.base; b.checkpoint < base.index || b.match < base.index {
+	if base := g.store.Log.Base; b.checkpoint < base.Index || b.match < base.Index {
 		g.send(b.seat, frameOffer, &offer{b.id, g.id, t.term, base, g.members})
 	}
 }
@@ -63,7 +68,7 @@ func (t *tracker) offer(b *backup) {
 // passOver tells a backup that others have been offered the checkpoint at index.
 type passOver struct{ index uint64 }
 
-func (p *passOver) code(c *coder) { c.uint(&p.index) }
+func (p *passOver) Code(c *wire.Coder) { c.Uint(&p.index) }
 
 // offerAll tells every backup of a new checkpoint.
 func (t *tracker) offerAll(transient bool) {
@@ -72,7 +77,7 @@ func (t *tracker) offerAll(transient bool) {
 		t.release(b)
 		b.passedOver = t.spares(b)
 		if b.passedOver {
-			t.g.send(b.seat, framePassOver, &passOver{t.g.store.log.base.index})
+			t.g.send(b.seat, framePassOver, &passOver{t.g.store.Log.Base.Index})
 		} else {
 			t.offer(b)
 		}
@@ -89,22 +94,22 @@ func (t *tracker) copying() bool {
 
 func (l *leader) onPull(seat int, k *chunk) {
 	s := l.g.store
-	if k.chain != s.log.base.chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.log.base.size, k.at+chunkSize) {
+	if k.chain != s.Log.Base.Chain || k.at < 0 || k.at >= k.end || len(k.data) > 0 || k.end > min(s.Log.Base.Size, k.at+snapshot.ChunkSize) {
 		return
 	}
-	f := s.openChain(k.chain)
+	f := s.OpenChain(k.chain)
 	defer f.Close()
 	// The data is the rest of the frame, so it can be read straight into place.
 	n := l.n
 	head := appendFrame(n.buf, frameChunk, n.address(l.g.kernel), k)
 	frame := slices.Grow(head, int(k.end-k.at))[:len(head)+int(k.end-k.at)]
-	n.buf = reuse(frame)
-	err := readFull(f, frame[len(head):], k.at)
-	if errors.Is(err, errDamaged) {
+	n.buf = wire.Reuse(frame)
+	err := diskio.ReadFull(f, frame[len(head):], k.at)
+	if errors.Is(err, diskio.ErrDamaged) {
 		l.replaceDamaged(l.tracker.backup(seat))
 		return
 	}
-	must(err)
+	diskio.Must(err)
 	l.tracker.backup(seat).pulledAt = n.now
 	n.dispatch(l.g.seats[seat], Bulk, frame)
 }
@@ -117,10 +122,10 @@ func (l *leader) onHeld(seat int, h *held) {
 	if h.index > b.checkpoint {
 		b.checkpoint, b.hunger = h.index, hunger{}
 	}
-	if b.checkpoint >= l.g.store.log.base.index {
-		b.arrears, b.chainSize = arrears{}, l.g.store.log.base.size
+	if b.checkpoint >= l.g.store.Log.Base.Index {
+		b.arrears, b.chainSize = arrears{}, l.g.store.Log.Base.Size
 	}
-	if base := l.g.store.log.base; h.damaged != 0 && h.damaged == base.chain && !l.savesUnaided() {
+	if base := l.g.store.Log.Base; h.damaged != 0 && h.damaged == base.Chain && !l.savesUnaided() {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
 		l.replaceDamaged(b)
 	}
@@ -133,20 +138,20 @@ func (l *leader) savesUnaided() bool { return l.saver.saving != nil && !l.unlogg
 // commit. If every quorum needs a backup that is waiting for it, or an id that is gone, there will be none.
 // The seat then does as it would after a restart with this disk, and recovery finds a good copy.
 func (l *leader) replaceDamaged(b *backup) {
-	g, log := l.g, l.g.store.log
-	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.base.chain
+	g, log := l.g, l.g.store.Log
+	l.saver.wanted, l.saver.wholeWanted, b.damaged = true, true, log.Base.Chain
 	mayAcknowledge := func(id uint64) bool {
 		if seatOf(id) == g.seat {
 			return id == g.id
 		}
 		other := l.tracker.backup(seatOf(id))
-		return other.id == id && (other.damaged != log.base.chain || other.match >= log.before.index)
+		return other.id == id && (other.damaged != log.Base.Chain || other.match >= log.Before.Index)
 	}
 	if l.savesUnaided() || g.members.quorum(mayAcknowledge) {
 		return
 	}
-	f := g.store.openChain(log.base.chain)
-	err := log.base.verify(f)
+	f := g.store.OpenChain(log.Base.Chain)
+	err := log.Base.Verify(f)
 	if f.Close(); err != nil {
 		g.discard(err)
 	}
@@ -155,14 +160,14 @@ func (l *leader) replaceDamaged(b *backup) {
 // fetch is a backup's copy of the chain that is on offer.
 type fetch struct {
 	offer    *offer
-	file     File
+	file     diskio.File
 	size     int64
 	sum      uint32
 	syncing  *chainSync // of all up to size
 	pulledAt int64
 	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
 	asked, gapAt int64
-	// There is room for all up to reserved. If that is less than is on offer, more is asked for at retryAt.
+	// There is room for all up to reserved. If that is less than is on offer, more is asked for at RetryAt.
 	room              room
 	reserved, retryAt int64
 	occupied          int64 // of the disk, by the file, when room was last asked for
@@ -170,7 +175,7 @@ type fetch struct {
 }
 
 func (f *fetch) waitsForRoom() bool {
-	return f.room.host != nil && f.reserved < f.offer.checkpoint.size
+	return f.room.host != nil && f.reserved < f.offer.checkpoint.Size
 }
 
 // overfull reports that this backup gets entries faster than the checkpoints that would let it drop them.
@@ -179,10 +184,10 @@ func (f *fetch) waitsForRoom() bool {
 func (g *group) overfull() bool {
 	f := &g.fetch
 	if f.waitsForRoom() {
-		return f.offer.term == g.term && f.room.cramps(g.store.log.size)
+		return f.offer.term == g.term && f.room.cramps(g.store.Log.Size)
 	}
 	return f.offer != nil && !f.syncing.isDone() && f.offer.term == g.term &&
-		g.store.log.size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.size, g.n.cfg.longestLog(f.offer.checkpoint.size)) &&
+		g.store.Log.Size > mostLogs*g.n.cfg.MaxLog+min(2*f.offer.checkpoint.Size, g.n.cfg.longestLog(f.offer.checkpoint.Size)) &&
 		g.n.now-f.pulledAt < chunkPatience
 }
 
@@ -199,41 +204,41 @@ func (g *group) onOffer(o *offer) {
 		return
 	}
 	f, s, wanted := &g.fetch, g.store, &o.checkpoint
-	if wanted.index <= s.log.base.index {
+	if wanted.Index <= s.Log.Base.Index {
 		g.confirm(o)
 		return
 	}
-	if s.isShutOutOf(wanted.chain) {
-		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.index, damaged: wanted.chain}) // which asks for another
+	if s.IsShutOutOf(wanted.Chain) {
+		g.send(seatOf(o.from), frameRotten, &held{id: g.id, index: wanted.Index, damaged: wanted.Chain}) // which asks for another
 		return
 	}
 	if f.syncing != nil && !f.syncing.done && f.offer.term == o.term {
 		return // or checkpoints that come faster than they are synced would keep it from ever using one
 	}
 	// A successor may offer an earlier checkpoint of the chain that its predecessor did, and nobody has the rest.
-	if f.offer == nil || f.offer.checkpoint.chain != wanted.chain || f.offer.term != o.term {
+	if f.offer == nil || f.offer.checkpoint.Chain != wanted.Chain || f.offer.term != o.term {
 		g.dropFetch()
-		s.growing, f.file, f.pulledAt = wanted.chain, s.openChain(wanted.chain), g.n.now
+		s.Growing, f.file, f.pulledAt = wanted.Chain, s.OpenChain(wanted.Chain), g.n.now
 		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
-		s.sweep() // of any chain that was given up half way
-		if base := s.log.base; base.chain == wanted.chain {
-			s.checkLength() // before the file is lengthened
-			f.size, f.sum = base.size, base.sum
+		s.Sweep() // of any chain that was given up half way
+		if base := s.Log.Base; base.Chain == wanted.Chain {
+			s.CheckLength() // before the file is lengthened
+			f.size, f.sum = base.Size, base.Sum
 		}
-	} else if f.offer.checkpoint.size > wanted.size {
+	} else if f.offer.checkpoint.Size > wanted.Size {
 		return
 	}
 	if f.offer != nil && f.offer.checkpoint == *wanted && f.asked > f.size {
 		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
 	}
 	f.offer = o
-	if g.pull(); f.size == wanted.size && s.log.holds(wanted.position) {
+	if g.pull(); f.size == wanted.Size && s.Log.Holds(wanted.Position) {
 		g.confirm(o)
 	}
 }
 
 func (g *group) pull() {
-	f, ahead := &g.fetch, int64(chunkSize)
+	f, ahead := &g.fetch, int64(snapshot.ChunkSize)
 	if g.n.cfg.Layout.Hosts > 1 {
 		ahead *= farChunks
 	}
@@ -241,7 +246,7 @@ func (g *group) pull() {
 		g.reserveFetch()
 	}
 	f.asked = max(f.asked, f.size)
-	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.size, f.size+ahead) {
+	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.size+ahead) {
 		f.asked = g.askFor(f.asked)
 	}
 }
@@ -249,11 +254,11 @@ func (g *group) pull() {
 // reserveFetch asks for room for the rest of the chain, and for the end of the log, which is written again before the old chain goes.
 // What an earlier leader's offer has left in the file is only written over.
 func (g *group) reserveFetch() {
-	f, size := &g.fetch, g.fetch.offer.checkpoint.size
+	f, size := &g.fetch, g.fetch.offer.checkpoint.Size
 	var err error
 	f.occupied, err = f.file.Size()
-	must(err)
-	if f.room.reserve(max(0, size-f.occupied)+g.store.log.bytesAfter(f.offer.checkpoint.position), f.pulledAt) {
+	diskio.Must(err)
+	if f.room.reserve(max(0, size-f.occupied)+g.store.Log.BytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
 		f.retryAt = f.room.retryAt()
@@ -264,14 +269,14 @@ func (g *group) reserveFetch() {
 // askFor pulls one chunk, and returns its end.
 func (g *group) askFor(at int64) int64 {
 	o := g.fetch.offer
-	end := min(o.checkpoint.size, at+chunkSize)
-	g.send(seatOf(o.from), framePull, &chunk{chain: o.checkpoint.chain, at: at, end: end})
+	end := min(o.checkpoint.Size, at+snapshot.ChunkSize)
+	g.send(seatOf(o.from), framePull, &chunk{chain: o.checkpoint.Chain, at: at, end: end})
 	return end
 }
 
 func (g *group) onChunk(k *chunk) {
 	f := &g.fetch
-	if f.offer == nil || k.chain != f.offer.checkpoint.chain || k.end <= f.size || k.end > f.offer.checkpoint.size || k.end-k.at != int64(len(k.data)) {
+	if f.offer == nil || k.chain != f.offer.checkpoint.Chain || k.end <= f.size || k.end > f.offer.checkpoint.Size || k.end-k.at != int64(len(k.data)) {
 		return
 	}
 	if k.at > f.size {
@@ -289,11 +294,11 @@ func (g *group) onChunk(k *chunk) {
 		g.giveUpChain()
 		return
 	}
-	must(err)
-	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), checksum(f.sum, k.data), g.n.now
-	whole := f.size == o.checkpoint.size
+	diskio.Must(err)
+	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), wire.Checksum(f.sum, k.data), g.n.now
+	whole := f.size == o.checkpoint.Size
 	f.syncing = nil
-	if whole && f.sum != o.checkpoint.sum {
+	if whole && f.sum != o.checkpoint.Sum {
 		g.send(seatOf(o.from), frameHeld, &held{id: g.id, damaged: k.chain})
 		g.dropFetch()
 		return
@@ -307,15 +312,15 @@ func (g *group) tendClaim() {
 	f := &g.fetch
 	abandoned := func() bool {
 		if f.waitsForRoom() {
-			return f.occupied > 0 && f.offer.checkpoint.chain != g.store.log.base.chain && g.n.now > f.pulledAt+roomWatch
+			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.Log.Base.Chain && g.n.now > f.pulledAt+roomWatch
 		}
 		return g.n.reached(f.pulledAt + g.n.stretch(chunkPatience))
 	}
 	switch {
 	case f.room.claimed && (f.offer.term != g.term || abandoned()):
 		g.dropFetch()
-		g.store.growing = 0
-		g.store.sweep()
+		g.store.Growing = 0
+		g.store.Sweep()
 	case f.waitsForRoom():
 		if g.pull(); f.waitsForRoom() {
 			g.n.reached(f.retryAt) // so that the Node steps then
@@ -329,29 +334,29 @@ func (g *group) stepFetch() {
 	if o == nil {
 		return
 	}
-	if g.fetch.size < o.checkpoint.size {
+	if g.fetch.size < o.checkpoint.Size {
 		g.tendClaim()
 		return
 	}
 	k := o.checkpoint
 	if g.fetch.syncing == nil {
-		g.fetch.syncing = g.n.syncChain(s, k.chain)
+		g.fetch.syncing = g.n.syncChain(s, k.Chain)
 	}
 	if !g.fetch.syncing.isDone() {
 		return
 	}
-	continues := s.log.holds(k.position)
-	if continues && g.commit < k.index {
+	continues := s.Log.Holds(k.Position)
+	if continues && g.commit < k.Index {
 		return // Raft must first hear that the entries it covers are committed
 	}
 	g.shyFor = 0
 	g.dropFetch()
 	if continues {
-		s.replace(s.log.rebased(k))
+		s.Replace(s.Log.Rebased(k))
 	} else {
 		// Whatever is here is either covered by the checkpoint, or was never committed. To Raft this
 		// is a restart that forgets neither term nor vote.
-		s.replace(emptyLog(k))
+		s.Replace(wal.EmptyLog(k))
 		if o.members.index > g.members.index {
 			g.members = o.members
 		}
@@ -366,25 +371,25 @@ func (g *group) stepFetch() {
 // confirm tells the leader, and its Raft, that all up to the checkpoint on offer is here.
 func (g *group) confirm(o *offer) {
 	seat := seatOf(o.from)
-	g.send(seat, frameHeld, &held{id: g.id, index: g.store.log.base.index})
-	if o.term == g.term && o.checkpoint.index > 0 {
-		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.index})
+	g.send(seat, frameHeld, &held{id: g.id, index: g.store.Log.Base.Index})
+	if o.term == g.term && o.checkpoint.Index > 0 {
+		g.sendRaft(raftMessage{kind: pb.MsgAppResp, to: o.from, from: g.id, term: g.term, index: o.checkpoint.Index})
 	}
 }
 
 // discard gives up a log whose checkpoint is damaged, or of another history. The seat then joins like one that was wiped. A read that merely failed stops the Node instead.
 func (g *group) discard(why error) {
-	if isDiskError(why) {
-		must(why)
+	if diskio.IsError(why) {
+		diskio.Must(why)
 	}
 	g.logf("%v; the log here will be replaced", why)
 	g.leave()
 	s := g.store
-	s.doubt, s.unread, s.kept = doubtCorrupt, nil, append(s.kept, s.log.name, s.chainName(s.log.base.chain))
-	if s.lineage = nil; why == errForked {
-		s.doubt = doubtForked
+	s.Doubt, s.Unread, s.Kept = wal.DoubtCorrupt, nil, append(s.Kept, s.Log.Name, s.ChainName(s.Log.Base.Chain))
+	if s.Lineage = nil; why == wal.ErrForked {
+		s.Doubt = wal.DoubtForked
 	}
-	s.replace(emptyLog(checkpoint{}))
+	s.Replace(wal.EmptyLog(snapshot.Checkpoint{}))
 	g.openMark(false)
 	g.n.again = true
 }

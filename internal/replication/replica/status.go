@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/wire"
 )
 
 // The states of an instance.
@@ -60,11 +61,11 @@ func (n *Node) Status() Status {
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
-		} else if (!g.settled() || g.overfull() || g.store.hasRotted()) && s.State == Up {
+		} else if (!g.settled() || g.overfull() || g.store.HasRotted()) && s.State == Up {
 			s.State = CatchingUp
 		}
-		if u := g.store.unread; u != nil && s.Reason == "" {
-			s.Reason = u.err.Error()
+		if u := g.store.Unread; u != nil && s.Reason == "" {
+			s.Reason = u.Err.Error()
 		}
 		if g.lead != nil {
 			s.Kernels = append(s.Kernels, g.lead.status())
@@ -75,7 +76,7 @@ func (n *Node) Status() Status {
 
 func (l *leader) status() KernelStatus {
 	s := KernelStatus{
-		ID: l.g.kernel, State: Running, Epoch: epochOf(l.term), Term: uint64(uint32(l.term)),
+		ID: l.g.kernel, State: Running, Epoch: wire.EpochOf(l.term), Term: uint64(uint32(l.term)),
 		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, LastTakeover: l.lastReason, Lead: l.n.leadOf(l.progress.clock),
 	}
 	switch s.Wait = l.wait(); {

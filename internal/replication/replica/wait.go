@@ -26,13 +26,13 @@ func (l *leader) wait() (w Wait) {
 	w.Memory, w.Pool = l.cramped, l.progress.hints.Crowded
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
-		if l.commitOverdue() && b.match < l.windows.last.index {
+		if l.commitOverdue() && b.match < l.windows.last.Index {
 			w.Seats = append(w.Seats, l.g.seats[b.seat])
 		}
 	}
 	for _, c := range l.post.links {
-		if !c.peer.IsClient() && len(c.queue) > 0 && c.stalledAt != 0 && l.n.now-c.stalledAt > overdue {
-			w.Kernels = append(w.Kernels, int(c.peer))
+		if !c.Peer.IsClient() && len(c.Queue) > 0 && c.stalledAt != 0 && l.n.now-c.stalledAt > overdue {
+			w.Kernels = append(w.Kernels, int(c.Peer))
 		}
 	}
 	slices.Sort(w.Kernels)

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"errors"
@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"rookery/internal/replication/diskio"
 )
 
 // folderDisk is a Disk in a folder.
@@ -24,32 +26,32 @@ func (d folderDisk) Remove(name string) error { return os.Remove(d.Path(name)) }
 func (d folderDisk) Sync() error              { return nil }
 func (d folderDisk) List() ([]string, error)  { return fs.Glob(os.DirFS(string(d)), "*") }
 
-func (d folderDisk) Open(name string) (File, error) {
+func (d folderDisk) Open(name string) (diskio.File, error) {
 	f, err := os.OpenFile(d.Path(name), os.O_RDWR|os.O_CREATE, 0o600)
 	return folderFile{f}, err
 }
 
 // live is one process of a keeper. It writes a log, removes the others unless it is to keep them, and tidies.
 func (d folderDisk) live(now int64, keep bool) {
-	j := openJournal(d, false, 1<<20, now)
+	j := OpenJournal(d, false, 1<<20, now)
 	for name := range j.files {
 		if !keep {
-			must(j.Remove(name))
+			diskio.Must(j.Remove(name))
 		}
 	}
 	f, _ := j.Open(fmt.Sprint("k0.log.", now))
 	_, _ = f.WriteAt([]byte("log"), 0)
-	must(j.commit())
-	j.tidy(false)
-	j.close()
+	diskio.Must(j.Commit())
+	j.Tidy(false)
+	j.Close()
 }
 
 func (d folderDisk) copyOver(to folderDisk) {
 	names, err := d.List()
-	must(err)
+	diskio.Must(err)
 	for _, name := range names {
 		data, err := os.ReadFile(d.Path(name))
-		must(errors.Join(err, os.WriteFile(to.Path(name), data, 0o600)))
+		diskio.Must(errors.Join(err, os.WriteFile(to.Path(name), data, 0o600)))
 	}
 }
 
@@ -65,15 +67,15 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		{"the first that is needed is lost", func(d folderDisk) {
 			d.live(4, false)
 			d.live(5, true)
-			must(d.Remove("journal.4"))
+			diskio.Must(d.Remove("journal.4"))
 		}, nil},
 		{"one in the middle is lost", func(d folderDisk) {
 			d.live(4, false)
 			d.live(5, true)
 			d.live(6, true)
-			must(d.Remove("journal.5"))
+			diskio.Must(d.Remove("journal.5"))
 		}, nil},
-		{"the numbers have begun again", func(d folderDisk) { must(d.Remove("journal.3")); d.live(4, false) }, nil},
+		{"the numbers have begun again", func(d folderDisk) { diskio.Must(d.Remove("journal.3")); d.live(4, false) }, nil},
 	} {
 		disk, backup := folderDisk(t.TempDir()), folderDisk(t.TempDir())
 		for now := range int64(3) {
@@ -83,11 +85,11 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		c.later(disk)
 		disk.copyOver(backup)
 		for range 2 { // a process may end before it has removed anything
-			j := openJournal(backup, false, 1<<20, 9)
-			if got := slices.Sorted(maps.Keys(j.files)); j.damaged != (c.want == nil) || !j.damaged && !slices.Equal(got, c.want) {
-				t.Errorf("%s: it has %v, and damaged is %v", c.name, got, j.damaged)
+			j := OpenJournal(backup, false, 1<<20, 9)
+			if got := slices.Sorted(maps.Keys(j.files)); j.Damaged != (c.want == nil) || !j.Damaged && !slices.Equal(got, c.want) {
+				t.Errorf("%s: it has %v, and damaged is %v", c.name, got, j.Damaged)
 			}
-			j.close()
+			j.Close()
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package wal
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wire"
 )
 
 // A sync that lengthens a file must write the file system's own records too, and takes twice as long as one that does not.
@@ -29,7 +31,7 @@ const blankPart, mostBlank = 8, 256 << 10
 // padRecord makes a record whole sectors.
 func padRecord(record []byte) []byte {
 	record = append(record, make([]byte, -len(record)&(sectorSize-1))...)
-	sealRecord(record)
+	wire.SealRecord(record)
 	return record
 }
 
@@ -37,7 +39,7 @@ func padRecord(record []byte) []byte {
 type blanks struct{ written, synced int64 }
 
 // overwrite writes a record. It adds blanks before they run out, so that they can share its sync.
-func (b *blanks) overwrite(file File, record []byte, at int64) error {
+func (b *blanks) overwrite(file diskio.File, record []byte, at int64) error {
 	end := at + int64(len(record))
 	spare := min(end/blankPart, mostBlank) &^ (sectorSize - 1)
 	if b.written < end+spare/2 {
@@ -55,7 +57,7 @@ func (b *blanks) overwrite(file File, record []byte, at int64) error {
 	return err
 }
 
-func (b *blanks) extend(file File, to int64) error {
+func (b *blanks) extend(file diskio.File, to int64) error {
 	for b.written < to {
 		run := blankRun()[b.written%sectorSize:]
 		n, err := file.WriteAt(run[:min(to-b.written, int64(len(run)))], b.written)
@@ -76,7 +78,7 @@ func isBlank(file []byte, from, to int) bool {
 func unused(file []byte, from, to int) bool {
 	for from < to {
 		end := min(to, sectorEnd(from))
-		if !allZero(file[from:end]) && !isBlank(file, from, end) {
+		if !AllZero(file[from:end]) && !isBlank(file, from, end) {
 			return false
 		}
 		from = end
@@ -88,7 +90,7 @@ func sectorEnd(offset int) int { return offset&^(sectorSize-1) + sectorSize }
 
 // partlyBlank reports whether the record that data begins with, and that is not whole, was never written in full.
 func partlyBlank(data []byte) bool {
-	end, sound := recordEnd(data)
+	end, sound := wire.RecordEnd(data)
 	if !sound {
 		end = sectorSize
 	}
