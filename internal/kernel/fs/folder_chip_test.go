@@ -40,7 +40,7 @@ const testGateway = 1
 // newLiveChip makes the host's directories.
 func newLiveChip(t testing.TB, random *rand.Rand, dirs ...string) *liveChip {
 	c := &liveChip{chip: newChip(t, 3, nil, nil), random: random, lastPeer: machine.FirstClient, saved: make([]checkpoint, 3)}
-	c.host = &fakeHost{disk: c.disk, date: func() int64 { return c.now }}
+	c.host = &fakeHost{disk: c.disk, date: func() int64 { return max(c.Nodes[0].Date(), c.Nodes[1].Date(), c.Nodes[2].Date()) }}
 	c.host.root = c.host.newFile(abi.S_IFDIR | 0o755)
 	c.host.root.links = 1
 	for _, dir := range dirs {

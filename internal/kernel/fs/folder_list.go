@@ -281,6 +281,10 @@ func (sh *shard) grantCurrent(t *node.Task, dir *Ref, sl *slot, g *grantNames) b
 	file := gatewayPart.Of(t.Node).files.Look(dir.Inode)
 	if isCurrent(t.Node, dir) {
 		g.Listed = file.directory.checks[file.directory.checks.index(dir.Volume.Number)]
+		if up := sh.slots.byName.Get(".."); up.claims == 0 { // so that the asker can name the files that it opens
+			sh.grantSingly(t, up)
+			g.OtherClasses = append(g.OtherClasses, grantNames{Dir: g.Dir, Name: up.name, Entry: up.entry})
+		}
 		return true
 	}
 	if sl.name == ".." && file != nil && !file.directory.frozen {

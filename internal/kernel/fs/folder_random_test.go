@@ -202,6 +202,7 @@ func TestTheChipEndsAsTheHostAfterARace(t *testing.T) {
 		c := newOverlappingChip(t, random)
 		c.killNowAndThen(1000)
 		c.raceCalls(400, func() { c.changeOnHost() })
+		c.fault = nil // with no server, a job may rightly be shown what is out of date
 		c.sync(Final)
 		c.check()
 		c.wantAsOnHost()

@@ -66,7 +66,11 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 	var names [32]string
 	first := len(names) - 1
 	names[first] = name
+	mountPath, inMount := "", 0
 	for !dir.isRoot() && first > 1 {
+		if path := table.pathOf(dir); path != "" {
+			mountPath, inMount = path, first
+		}
 		up, ok := s.knownParent(n, table, dir)
 		if !ok {
 			break
@@ -74,7 +78,10 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 		first--
 		dir, names[first] = up.Ref, up.Target
 	}
-	if first--; !dir.isRoot() {
+	if first--; !dir.isRoot() && mountPath != "" {
+		first = inMount - 1
+		names[first] = mountPath
+	} else if !dir.isRoot() {
 		names[first] = "..."
 	}
 	return strings.Join(names[first:], "/")

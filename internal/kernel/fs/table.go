@@ -64,6 +64,16 @@ func (m *Mounts) above(top Ref) (Node, bool) {
 	return Node{}, false
 }
 
+// pathOf returns where the job asked for a directory to be mounted, if it did.
+func (m *Mounts) pathOf(top Ref) string {
+	for i := range m.all() {
+		if mount := &m.List[i]; mount.Top == top {
+			return mount.Path
+		}
+	}
+	return ""
+}
+
 func (m *Mounts) has(v Volume) bool {
 	return m != nil && (m.Root.Volume == v || slices.ContainsFunc(m.List, func(mount Mount) bool { return mount.Top.Volume == v }))
 }
