@@ -182,11 +182,16 @@ func (p *Pool) join(share *Share, o Offer, top file, known systems) error {
 	if p.config.Began != nil && s.restsAt == "" {
 		p.config.Began(o, topOf(s.top))
 	}
+	s.nudge()
+	return nil
+}
+
+// nudge tells the server that its shares have changed.
+func (s *server) nudge() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // yieldsTo reports whether another directory is to be served under the folder's name. The one that the name was made for stays
@@ -323,6 +328,7 @@ func (sh *Share) Close() {
 	s.pool.mu.Lock()
 	s.shares = slices.DeleteFunc(s.shares, func(other *Share) bool { return other == sh })
 	s.pool.mu.Unlock()
+	s.nudge()
 	if s.config.Linger == 0 && s.pool.retireIfUnshared(s) {
 		s.stop()
 		<-s.ended
