@@ -299,7 +299,12 @@ func (s *server) serve(ctx context.Context, request any) error {
 	if err := s.endRest(); err != nil {
 		return err
 	}
-	s.idle = false
+	switch request.(type) {
+	case foldermsg.Check, foldermsg.Change: // each job begins with a Check
+		s.idle = false
+	default: // one that an ended job has left behind is followed by no other Idle
+		defer s.rest()
+	}
 	if c, isChange := request.(foldermsg.Change); !isChange || c.Awaited { // or else the events can gather
 		if err := s.reportEvents(ctx); err != nil {
 			return err
