@@ -1,0 +1,45 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestSummarize(t *testing.T) {
+	at := func(second int64, action, test, output string) string {
+		line, err := json.Marshal(event{Time: time.Unix(second, 0), Action: action, Package: "rookery/p", Test: test, Output: output})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(line) + "\n"
+	}
+	failure := errors.New("exit status 1")
+	for _, c := range []struct {
+		name, output string
+		ending       error
+		counts       [3]int // passed, failed and skipped
+		text         string
+	}{
+		{"a linter that passes", "", nil, [3]int{1, 0, 0}, ""},
+		{"a linter that fails", "a.go\n", failure, [3]int{0, 1, 0}, "a.go\nFAIL exit status 1\n"},
+		{"a quick test", at(0, "output", "A", "log\n") + at(1, "pass", "A", ""), nil, [3]int{1, 0, 0}, ""},
+		{"a slow test", at(0, "run", "A", "") + at(100, "cont", "A", "") + at(120, "pass", "A", ""), nil, [3]int{1, 0, 0}, "  20 s p A\n"},
+		{"a skip", at(0, "output", "A", "  needs root\n") + at(0, "output", "A", "--- SKIP: A\n") + at(0, "skip", "A", ""), nil,
+			[3]int{0, 0, 1}, "SKIP p A: needs root\n"},
+		{"a failure", at(0, "output", "A", "wrong\n") + at(0, "fail", "A", "") + at(0, "fail", "", ""), failure,
+			[3]int{0, 1, 0}, "FAIL p A\nwrong\nFAIL p\n"},
+		{"a timeout", at(0, "pass", "A", "") + at(0, "output", "B", "panic\n") + at(0, "fail", "", ""), failure,
+			[3]int{1, 1, 0}, "FAIL p\nUNFINISHED p B\npanic\nFAIL exit status 1\n"},
+		{"a pattern that matches no test", at(0, "pass", "", ""), nil, [3]int{0, 1, 0}, "FAIL no test has run\n"},
+		{"a build that fails", `{"Action":"build-output","Output":"syntax error\n"}` + "\n", failure,
+			[3]int{0, 1, 0}, "syntax error\nFAIL exit status 1\n"},
+	} {
+		r := summarize([]byte(c.output), c.ending)
+		counts := [3]int{r.passed, r.failed, r.skipped}
+		if counts != c.counts || r.text.String() != c.text {
+			t.Errorf("%s gives %v and %q, want %v and %q", c.name, counts, r.text.String(), c.counts, c.text)
+		}
+	}
+}
