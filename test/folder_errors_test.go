@@ -39,7 +39,7 @@ func TestADiskThatRefusesAChangeFailsItsJob(t *testing.T) {
 		"no room":   {"size=1m", `$job dd if=/dev/urandom of=big bs=1M count=4`, "big", "no space left"},
 		"an append": {"size=1m", `echo >p/log; cat /dev/zero >p/filler 2>&- || $job sh -c 'seq 10000 | tee -a log >/dev/null'`, "log", "no space left"},
 		"no inodes": {"nr_inodes=10", `$job sh -ec 'for i in $(seq 20); do mkdir dir$i; done'`, "dir", "no space left"},
-		"read-only": {"size=1m", `echo old >p/file; mount -o remount,ro p; $job sh -c 'echo new >file'`, "file", "read-only"},
+		"read-only": {"size=1m", `echo old >p/file; mount --options-mode ignore -o remount,ro p; $job sh -c 'echo new >file'`, "file", "read-only"},
 	} {
 		for _, verb := range []string{"run", "exec"} {
 			t.Run(name+"/"+verb, func(t *testing.T) {
@@ -60,7 +60,7 @@ func TestWhatAFullDiskRefusesIsNotLost(t *testing.T) {
 				cat said >&2
 				[ $status != 1 ] || exit 0 # seq was told
 				test $status = 125
-				mount -o remount,size=8m p
+				mount --options-mode ignore -o remount,size=8m p
 				for id in $(sed -n 's/.*keeps job \([0-9]*\).*/\1/p' said); do $rookery attach --state chip $id; done
 				for file in p/big $(grep -o '/[^ ,;:"]*' said); do seq 400000 | cmp -s - $file && rm $file && exit; done
 				exit 1`).ends(0, "o space left")

@@ -283,37 +283,44 @@ func TestFullPipesCannotFillTheDisk(t *testing.T) {
 	_ = holder.Wait()
 }
 
-func TestAHostsOwnFoldersLeaveInodesForTheLogs(t *testing.T) {
+// idleProgram builds a guest that does nothing. A job takes such a program of the host's into the store.
+func idleProgram(t *testing.T) string {
+	source := t.TempDir() + "/idle.c"
+	must(0, os.WriteFile(source, []byte("int main(void) { return 0; }\n"), 0o644))(t)
+	return compile(t, crossCompiler, source)
+}
+
+func TestAHostsOwnProgramsLeaveInodesForTheLogs(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
-	const script = `mkdir disk job; mount -t tmpfs -o size=256m,nr_inodes=600,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
+	const script = `mkdir disk; mount -t tmpfs -o size=256m,nr_inodes=600,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
 		trap '"$0" down --state disk/chip' EXIT
 		"$0" up --state disk/chip --kernels 3
 		taken=0
-		while for i in $(seq 20); do echo $taken $i >job/$i; done; "$0" exec --state disk/chip --dir job true 2>said; do taken=$((taken+1)); done
+		while cp "$1" program; echo $taken >>program; "$0" exec --state disk/chip ./program 2>said; do taken=$((taken+1)); done
 		grep -o "is full" said
-		test $taken -ge 4 || echo only $taken folders were taken
+		test $taken -ge 4 || echo only $taken programs were taken
 		test $(df --output=iavail disk | tail -1) -ge 50 || echo no inodes are left`
-	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path, idleProgram(t))
 	cmd.Dir = t.TempDir()
 	expect(t, "the output", run(t, cmd), "is full\n")
 }
 
-// The disk is large, and others have left little of it. That must not bar the first folders, nor may the last take all.
-func TestAHostsOwnFoldersLeaveRoomForTheLogs(t *testing.T) {
+// The disk is large, and others have left little of it. That must not bar the first programs, nor may the last take all.
+func TestAHostsOwnProgramsLeaveRoomForTheLogs(t *testing.T) {
 	t.Parallel()
 	needMounts(t)
 	dir := t.TempDir()
-	const script = `mkdir disk job; mount -t tmpfs -o size=256m,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
+	const script = `mkdir disk; mount -t tmpfs -o size=256m,mode=700 none disk; export ROOKERY_HOME=$PWD/disk/store
 		fallocate -l 192M disk/others
 		trap '"$0" down --state disk/chip' EXIT
 		"$0" up --state disk/chip --kernels 3
 		taken=0
-		while head -c 4M /dev/urandom >job/noise; "$0" exec --state disk/chip --dir job true 2>said; do taken=$((taken+1)); done
+		while cp "$1" program; head -c 3500K /dev/urandom >>program; "$0" exec --state disk/chip ./program 2>said; do taken=$((taken+1)); done
 		grep -o "is full" said
-		test $taken -ge 4 || echo only $taken folders were taken
+		test $taken -ge 4 || echo only $taken programs were taken
 		test $(df --output=avail -k disk | tail -1) -ge 8000 || echo no room is left`
-	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+	cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path, idleProgram(t))
 	cmd.Dir = dir
 	expect(t, "the output", run(t, cmd), "is full\n")
 }
