@@ -78,9 +78,8 @@ lint_fully() {
 early='KernelIsDeterministic|RulesCatchBreaches|LayersKnowNothingOfEachOther|CheckFindsPlantedBugs|.*Failpoint.*|TheDebianImageIsMade'
 # These want sixteen cores on which nothing else runs.
 wide=(Workloads 'ThreadsSpreadWhereCoresAreFree|ThreadsOn64Kernels|MessagesOfAChange|NoJobStarvesAnother|GoInImage|GCCTorture')
-# These do not call t.Parallel, so each has its cores to itself. The long ones start before the rest, and the short ones fill the gaps at the end.
-long=(PromisesOnHosts Guests)
-short=(OneSceneOfTheAudit KillAtEveryRealStep Promises 'ResumeUnderLoad|BuildsAreRightWhenTheOneHostsClockIsWrong'
+# These do not call t.Parallel, so each has its cores to itself. The longest come first, so that the lanes end together.
+alone=(KillAtEveryRealStep OneSceneOfTheAudit PromisesOnHosts Guests Promises 'ResumeUnderLoad|BuildsAreRightWhenTheOneHostsClockIsWrong'
 	'AHostWithTooManyGuestsKeepsToItsMemory|Hogs' 'OpenBugs|GuestsWhileHarried' Demo)
 
 prepare() {
@@ -122,10 +121,10 @@ on_real_chips() {
 	fi
 
 	go test -vet=off -list . ./test | sed -n 's/^Test//p' |
-		grep -vxE "$(printf '%s\n' "$early" "${wide[@]}" "${long[@]}" "${short[@]}")" >"$work/rest"
+		grep -vxE "$(printf '%s\n' "$early" "${wide[@]}" "${alone[@]}")" >"$work/rest"
 	parts=$((${#cores[@]} / 8))
 	for ((i = 1; i <= parts; i++)); do rest+=("$(sed -n "$i~${parts}p" "$work/rest" | paste -sd '|')"); done
-	in_lanes 8 6 "${long[@]}" "${rest[@]}" "${short[@]}"
+	in_lanes 8 6 "${rest[@]}" "${alone[@]}"
 	await_lanes # the computations, which have had only the time that the chips left idle
 	in_lanes 16 12 "${wide[@]}"
 }

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 // failsOpenly wants an error of the host's to have reached the job, which then failed, or else the command's own status 125.
@@ -94,6 +96,7 @@ func TestAFolderThatHasGoneFailsItsJob(t *testing.T) {
 func TestAFailedCallOfTheHostIsAnError(t *testing.T) {
 	t.Parallel()
 	m := temporaryMachine(t)
+	need.Programs(t, "strace")
 	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
 		t.Skip("strace does not work here: ", err)
 	}

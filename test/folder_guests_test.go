@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 // needSetIDBits are the guest tests that cannot pass in a folder of the host's, where no job sets such a bit.
@@ -14,6 +16,8 @@ var needSetIDBits = []string{"set_group_id_folder_passes_its_group_on", "busy_fo
 // TestGuests holds these cases against Linux, and runs them in the chip's /tmp.
 func TestGuestsInALiveFolder(t *testing.T) {
 	t.Parallel()
+	debian(t)
+	need.Programs(t, "qemu-riscv64-static")
 	for _, subject := range []string{"files", "names", "kinds", "opens", "locks", "mapped", "busy", "watch"} {
 		t.Run(subject, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"rookery/internal/harness/need"
 )
 
 // A stage plays one story, on a machine of Rookery's or, if that is nil, on the host's Linux.
@@ -31,6 +33,7 @@ type stage struct {
 }
 
 func newStage(t *testing.T, m *machine) *stage {
+	need.Programs(t, "make", "ninja", "git", "perl")
 	s := &stage{t: t, machine: m, root: t.TempDir(), tmp: t.TempDir(), clock: t.TempDir() + "/clock", shells: map[string]*shell{}}
 	if m != nil {
 		s.tmp = "/tmp/" + rand.Text()
