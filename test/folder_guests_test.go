@@ -25,7 +25,12 @@ func TestGuestsInALiveFolder(t *testing.T) {
 			must(0, os.WriteFile(dir+"/subject", must(os.ReadFile(program))(t), 0o755))(t)
 			args := []string{"--mount", dir + ":/live", "-e", "TMPDIR=/live", "sh", "-ec", `for name; do /live/subject $name; done`, "sh"}
 			for line := range strings.Lines(run(t, exec.Command("qemu-riscv64-static", program, "--list"))) {
-				if name, _, _ := strings.Cut(line, " "); !slices.Contains(needSetIDBits, name) {
+				name, _, _ := strings.Cut(line, " ")
+				if name == "hostile_paths" && os.Geteuid() != 0 {
+					t.Run(name, func(t *testing.T) { need.Root(t, "to empty directories of any mode on the host") })
+					continue
+				}
+				if !slices.Contains(needSetIDBits, name) {
 					args = append(args, name)
 				}
 			}
