@@ -17,3 +17,23 @@ real time, and a crowded host would make them other tests. Only those that start
 Leaving the simulator out of the race detector would also have saved time, since it has one goroutine. It was kept: chips that run side by side share `replica`'s pools of buffers.
 
 `./test.sh quick` gives the two simulators two seeds a test, and starts no whole chip. It took 85 s on 8 cores, with Go's cache warm. Nearly all of that is `internal/instance`, which waits by the real clock.
+
+## Lanes
+
+By d59d5dab it took 19 minutes again, and the aim was 10. This replaces the decision above, that real chips run alone.
+Every figure here is from one run on 32 cores that other work kept at a load of 60 to 300, so times are too long, perhaps twice.
+
+| where the time went | what was done |
+|---|---|
+| About 25 tests of `./test` are not parallel, and each stopped all others. The longest: `TestWorkloads` 239 s, `TestKillAtEveryRealStep` 198 s, `TestGuests` 93 s | Groups of tests are processes, which lanes of eight cores take from one list. Such a test still has its cores to itself |
+| The other 350 ran twelve at once, and mostly waited | They are dealt into a group for each lane, of which six run at once. On two cores it has always been one for each core |
+| The race detector waited for the packages in real time, and `instance` takes two minutes in each | They run at once |
+| The chips waited for the simulations, of which `internal/kernel` alone takes over 3,100 s of CPU | The simulations run under SCHED_IDLE, beside the lanes |
+| Tests of spreading, Go's tests of its clock, and `TestGCCTorture`, which takes a sample below 16 cores | They run last, in lanes of sixteen, once the simulations have ended |
+
+**Wrong guesses.**
+- That the kernel's simulations take 400 s of CPU, as they do on one core. Their seeds grow with the cores, so more cores do not shorten them. A lane of their own would have, but only by dropping seeds.
+- That only a few long threads of the simulations are left after two minutes. They fill every core for much longer, which is why they are now idle and not just nice: a guest's thread is nice too.
+- That the work is mostly waiting. The first run in lanes, with an empty cache of Go's, took 283 minutes of CPU, which is 8.8 minutes of 32 cores. No order of the tests can go below that.
+
+Processes that run at once could choose the same port, which is free while a host is down. So a test also holds the UDP port of that number.
