@@ -163,3 +163,13 @@ func TestNoPathNamesTwoFolders(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplacedFileKeepsItsOwner(t *testing.T) {
+	t.Parallel()
+	if os.Getuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	dir := folderWith(t, "echo old >a; chown 1234:99 a")
+	temporaryMachine(t).job(t, "sed -i s/old/new/ a", "--dir", dir).ends(0)
+	expect(t, "the file", onHost(t, dir, "stat -c %u:%g a; cat a"), "1234:99\nnew\n")
+}

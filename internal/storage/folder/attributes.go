@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -196,24 +197,60 @@ func (a *attempt) dress(dir, f file) {
 	}
 }
 
-// copyAccess lets those use a new file who could use an old one. With an ACL, the group's bits of the mode are its mask, so the mode comes last.
-func copyAccess(old, f file) error {
-	owner := -1
-	if self().privileged {
-		owner = int(old.uid)
+// inheritAccess comes before a rename. A job sees no owner, group or ACL of the host's, so a tool such as `sed -i` cannot give
+// them to the file that it has made to replace another. Without its ACL, the mode would open that file to its group.
+func (a *attempt) inheritAccess(from, to place) error {
+	_, jobsOwn := a.ledger.left[a.File.Handle]
+	if !jobsOwn || !from.found.isRegular() || !to.found.isRegular() || from.found.links > 1 || from.found.uid != self().uid {
+		return nil
 	}
-	if err := unix.Chown(pathOf(f.fd), owner, int(old.gid)); err != nil {
-		return err
-	}
-	acl := make([]byte, largestXattr)
-	size, err := unix.Getxattr(pathOf(old.fd), accessACL, acl)
-	if err == nil {
-		err = unix.Setxattr(pathOf(f.fd), accessACL, acl[:size], 0)
-	} else if err == unix.ENODATA || err == unix.EOPNOTSUPP {
-		err = nil
-	}
+	old, err := a.open(to)
 	if err != nil {
 		return err
 	}
+	defer old.close()
+	f, err := a.open(from)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	_ = copyOwner(old, f) // on Linux too, that is kept only where it can be
+	if f.perm() != old.perm() {
+		return nil
+	}
+	return copyACL(old, f)
+}
+
+// copyAccess lets those use a new file who could use an old one. With an ACL, the group's bits of the mode are its mask, so the mode comes last.
+func copyAccess(old, f file) error {
+	if err := errors.Join(copyOwner(old, f), copyACL(old, f)); err != nil {
+		return errors.Join(err, f.chmod(0o600))
+	}
 	return f.chmod(old.perm() &^ setID)
+}
+
+func copyOwner(old, f file) error {
+	owner := f.uid
+	if self().privileged {
+		owner = old.uid
+	}
+	if owner == f.uid && old.gid == f.gid {
+		return nil
+	}
+	return retry(func() error { return unix.Chown(pathOf(f.fd), int(owner), int(old.gid)) })
+}
+
+func copyACL(old, f file) error {
+	size, err := retryFor(func() (int, error) { return unix.Getxattr(pathOf(old.fd), accessACL, nil) })
+	if err == unix.ENODATA || err == unix.EOPNOTSUPP {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	acl := make([]byte, size)
+	size, err = retryFor(func() (int, error) { return unix.Getxattr(pathOf(old.fd), accessACL, acl) })
+	if err != nil {
+		return err
+	}
+	return retry(func() error { return unix.Setxattr(pathOf(f.fd), accessACL, acl[:size], 0) })
 }

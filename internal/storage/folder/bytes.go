@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
@@ -42,6 +43,7 @@ func (a *attempt) changeBytes() error {
 	defer func() { f.close() }()
 	known, harmful := false, true
 	if f.isRegular() {
+		a.view, a.shared = a.viewBefore(f), a.Op != foldermsg.Append && a.isExpected(a.File, f.status) && a.isShared(f)
 		known, harmful, err = a.assess(f)
 		if err != nil {
 			return err
@@ -49,6 +51,11 @@ func (a *attempt) changeBytes() error {
 	}
 	if harmful && p.path == "" && f.links > 0 {
 		return errors.New("the host has moved it and changed it too")
+	} else if harmful && p.path != "" && a.shared {
+		if err := a.copyHostVersion(p, f); err != nil {
+			return err
+		}
+		known = a.emptiesFile()
 	} else if harmful && p.path != "" {
 		fresh, err := a.replace(p, f)
 		if err != nil {
@@ -56,7 +63,7 @@ func (a *attempt) changeBytes() error {
 		}
 		f.close()
 		f, known = fresh, a.Op != foldermsg.Append || a.Offset == 0
-		a.earlier, a.blind = nil, false
+		a.earlier, a.blind, a.view, a.merged = nil, false, nil, false
 	}
 	return a.write(p, f, known)
 }
@@ -70,6 +77,12 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return a.isUnwritten(a.File, f.status), false, nil
 	}
 	unseen, err := a.hasUnseenBytes(a.File, f)
+	if err == nil && a.Op == foldermsg.Write && a.view != nil && (unseen || a.shared) {
+		harmful, err = a.mergeWrite(f)
+		if a.merged || err != nil {
+			return !unseen, harmful, err
+		}
+	}
 	if err != nil || !unseen {
 		return true, false, err
 	}
@@ -83,6 +96,27 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 	}
 	there, err := readAt(f, a.Offset, len(a.Data))
 	return false, !bytes.HasPrefix(a.Data, there), err
+}
+
+// mergeWrite chooses the parts of a Write, unless the chip's view of the file cannot be read.
+func (a *attempt) mergeWrite(f file) (clash bool, _ error) {
+	base := make([]byte, len(a.Data))
+	if a.view.read(a.config.Contents, base, a.Offset) != nil {
+		return false, nil
+	}
+	host, err := readAt(f, a.Offset, len(a.Data))
+	if err != nil {
+		return false, err
+	}
+	l := a.locks[a.File.Handle]
+	excluded := l != nil && l.covers(foldermsg.Range{Type: abi.F_WRLCK, First: a.Offset, Last: a.Offset + int64(len(a.Data)) - 1})
+	if a.shared && !excluded {
+		a.parts, clash = changedSpans(a.Data, base, host)
+	} else {
+		a.parts, clash = merge(a.Data, base, host)
+	}
+	a.merged = true
+	return clash, nil
 }
 
 // isHalfMade reports whether a file is as an earlier server found it, but for all or a part of this change.
@@ -169,7 +203,10 @@ func (a *attempt) write(p place, f file, known bool) error {
 		a.result.Note, wasTold = fmt.Sprintf("%s has lost its set-id bits, since the job wrote to it", a.hostPath(a.File.Path)), false
 	}
 	a.dirty.add(f)
-	if err := writeBytes(f, c); err != nil {
+	if !a.merged {
+		a.parts = []span{{0, len(c.Data)}}
+	}
+	if err := writeParts(f, c, a.parts); err != nil {
 		return err
 	}
 	if p.path != "" && a.guard.own.IsTrustedName(p.name) && a.guard.own.ForgedByFile(p.name, hostfile.At(p.dir.fd, p.name)) {
@@ -190,8 +227,12 @@ func (a *attempt) write(p place, f file, known bool) error {
 	known = known && now.size() == size
 	delete(a.copies, f.id)
 	if known {
-		a.copies[f.id] = fileCopy{version: now.version}
+		a.copies[f.id] = fileCopy{version: now.version, doubtful: a.shared, shared: a.shared}
 	}
+	if a.shared && p.path != "" {
+		a.watcher.noteWriter(a.nameOf(p))
+	}
+	a.keepView(f, a.view)
 	a.leave(a.nameOf(p), now, known, wasTold && now.mode == f.mode)
 	a.noteUse(a.nameOf(p))
 	a.handles.keep(a.File.Handle, f)
@@ -220,8 +261,11 @@ func reopenAsOwner(f file, flags int) (*os.File, error) {
 	return open, err
 }
 
-// writeBytes keeps the file open only for the one change. A program that is open for writing could not be run on the host.
-func writeBytes(f file, c foldermsg.Change) error {
+func writeBytes(f file, c foldermsg.Change) error { return writeParts(f, c, []span{{0, len(c.Data)}}) }
+
+// writeParts makes a change, but of a Write only some parts. It keeps the file open only for that, since a program that is
+// open for writing could not be run on the host.
+func writeParts(f file, c foldermsg.Change, parts []span) error {
 	flags := unix.O_WRONLY
 	if c.Op == foldermsg.Append {
 		flags |= unix.O_APPEND
@@ -232,7 +276,9 @@ func writeBytes(f file, c foldermsg.Change) error {
 	}
 	switch c.Op {
 	case foldermsg.Write:
-		_, err = w.WriteAt(c.Data, c.Offset)
+		for i := 0; i < len(parts) && err == nil; i++ {
+			_, err = w.WriteAt(c.Data[parts[i].start:parts[i].end], c.Offset+int64(parts[i].start))
+		}
 	case foldermsg.Append:
 		_, err = w.Write(c.Data)
 	case foldermsg.Truncate:

@@ -23,6 +23,13 @@ type attempt struct {
 	earlier *intent
 	// blind says that an earlier server may have made the change, and has left no record.
 	blind bool
+
+	// These are for a change of bytes. shared says that a program on the host writes the file too.
+	view   *view // or nil
+	shared bool
+	// parts are all of a Write's Data that is to be written, if merged is set.
+	parts  []span
+	merged bool
 }
 
 func (a *attempt) inDoubt() bool { return a.earlier != nil || a.blind }

@@ -223,3 +223,19 @@ func TestLocksExcludeTheHostsPrograms(t *testing.T) {
 	expect(t, "the host's turn", hostLocks(unix.F_WRLCK, 0) && unix.Flock(int(host.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil, true)
 	expect(t, "a flock that the host has", lock(abi.F_RDLCK), abi.EAGAIN)
 }
+
+func TestAReplacedFileKeepsItsACL(t *testing.T) {
+	// The owner and user 1234 may read and write, and the group may not.
+	const acl = "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x06\x00\xd2\x04\x00\x00" +
+		"\x04\x00\x00\x00\xff\xff\xff\xff" + "\x10\x00\x06\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
+	g := serving(t, "echo old >a")
+	if err := unix.Setxattr(g.dir+"/a", accessACL, []byte(acl), 0); err != nil {
+		t.Skip("this file system has no ACLs: ", err)
+	}
+	create := g.creating("tmp", unix.S_IFREG|0o660)
+	g.succeed(create, &foldermsg.Change{Op: foldermsg.Rename, File: following(create), To: g.target("a")})
+	got := make([]byte, len(acl))
+	_, err := unix.Getxattr(g.dir+"/a", accessACL, got)
+	g.check(err)
+	expect(t, "the ACL", string(got), acl)
+}

@@ -1,14 +1,17 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -152,6 +155,40 @@ func (a *attempt) keepHostVersion(p place) error {
 		if err != unix.EEXIST {
 			return fmt.Errorf("keeping the host's version: %w", err)
 		}
+	}
+}
+
+// copyHostVersion is keepHostVersion for a file that a program on the host is writing. That must keep its name, or the
+// program's later writes would go to another file than others find there. One copy is enough to tell the user.
+func (a *attempt) copyHostVersion(p place, f file) error {
+	if a.view != nil && a.view.conflicted {
+		return nil
+	}
+	r, err := reopenAsOwner(f, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for n := 1; ; n++ {
+		name := withSuffix(p.name, numbered(KeptSuffix, n))
+		fd, err := openAt(p.dir.fd, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
+		if err == unix.EEXIST {
+			continue
+		} else if err != nil {
+			return err
+		}
+		kept := os.NewFile(uintptr(fd), name)
+		_, err = hostfile.CopySparse(kept, r)
+		err = errors.Join(err, kept.Sync(), kept.Close())
+		if err != nil {
+			return errors.Join(err, unix.Unlinkat(p.dir.fd, name, 0))
+		}
+		a.dirty.add(p.dir)
+		a.reportConflict(conflict{p.path, path.Join(path.Dir(p.path), name)})
+		if a.view != nil {
+			a.view.conflicted = true
+		}
+		return nil
 	}
 }
 

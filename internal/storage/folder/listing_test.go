@@ -95,7 +95,7 @@ func TestAStoreThroughAMappingIsFound(t *testing.T) {
 }
 
 func TestFetchedBytesAreInTheStore(t *testing.T) {
-	g := serving(t, "seq 1000000 >a; mkfifo pipe")
+	g := serving(t, "seq 3000000 >a; mkfifo pipe")
 	data, err := g.store.Disk().Read(g.fetch("a").Stat.Content)
 	g.check(err)
 	expect(t, "the bytes are the file's", string(data) == g.host("cat a"), true)

@@ -18,6 +18,9 @@ type lockedFile struct {
 	flocked, ranged *os.File
 	flock           int16
 	ranges          []foldermsg.Range
+	name            event // where it was found
+	// shared says that a program on the host writes it too, and written that the chip has written it under these locks.
+	shared, written bool
 }
 
 func (l *lockedFile) close() {
@@ -47,6 +50,11 @@ func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 	answer.Errno = errnoOf(err)
 	if gains && err == nil {
 		s.noteUse(name)
+		if d := s.dirs[l.name.dir]; d != nil && l.name.name != "." {
+			if err := s.report(ctx, []look{{d, scope{names: []string{l.name.name}, rereadUpTo: anySize}}}); err != nil {
+				return err
+			}
+		}
 		if err := s.reportAfterLock(ctx, m.File); err != nil {
 			return err
 		}
@@ -89,7 +97,9 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	} else if needsFlocked { // NFS makes a record lock of it
 		l.flocked, err = reopenAny(f, unix.O_RDWR, unix.O_RDONLY, unix.O_WRONLY)
 	}
+	l.name = name
 	if needsRanged && err == nil {
+		l.shared = f.isRegular() && hasOtherWriter(f)
 		l.ranged, err = reopenAny(f, unix.O_RDWR, unix.O_RDONLY, unix.O_WRONLY)
 	}
 	return name, err

@@ -127,6 +127,7 @@ func (a *attempt) destroyed(st status) {
 	if st.isDir() || st.links == 1 {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
+		delete(a.views, st.id)
 		delete(a.dirs, st.id)
 		delete(a.guard.plain, st.id)
 		delete(a.inUse, st.id)
@@ -347,6 +348,9 @@ func (a *attempt) rename(from, to place) error {
 		}
 	}
 	wasTold := a.isTold(a.nameOf(from), from.found)
+	if err := a.inheritAccess(from, to); err != nil {
+		return err
+	}
 	err := a.takeName(a.To, to, &a.result.To, func() error {
 		if to.found.exists() {
 			return unix.Renameat(from.dir.fd, from.name, to.dir.fd, to.name)

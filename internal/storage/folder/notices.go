@@ -119,7 +119,11 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	}
 	for _, e := range s.watcher.openFiles(most) {
 		// The server itself keeps files open until it has synced them.
-		if d := s.inUse[e.dir]; d != nil && s.copies[d.told[e.name].id].content != (image.Hash{}) {
+		d := s.inUse[e.dir]
+		if d == nil {
+			continue
+		}
+		if c := s.copies[d.told[e.name].id]; c.doubtful || c.shared || c.content != (image.Hash{}) {
 			add(d, e.name)
 		}
 	}

@@ -80,6 +80,7 @@ type session struct {
 	fetches       int                             // since it was last idle
 	handles       handles
 	locks         map[foldermsg.Handle]*lockedFile
+	views         map[foldermsg.FileID]*view
 	suspects      []conflict // see judgeSuspects
 	// diverged says that the chip has changes which the host has refused.
 	diverged bool
@@ -89,6 +90,10 @@ type session struct {
 
 	// sentBefore is the last that may have reached an earlier server.
 	sentBefore uint64
+
+	// copied gets the large fetches whose bytes have been copied, and copying counts the others.
+	copied  chan largeFetch
+	copying sync.WaitGroup
 
 	syncing  sync.WaitGroup
 	syncDone chan syncOutcome
@@ -118,7 +123,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
-			protected: map[event]bool{},
+			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
 		err = s.converse(ctx)
 		if failure := s.endSession(ctx); failure != nil {
@@ -132,6 +137,7 @@ func (s *server) run(ctx context.Context) error {
 
 // endSession fails if a sync that was under way has.
 func (s *server) endSession(ctx context.Context) (err error) {
+	s.copying.Wait()
 	s.syncing.Wait()
 	if len(s.syncDone) > 0 {
 		if outcome := <-s.syncDone; outcome.err != nil {
@@ -225,6 +231,8 @@ func (s *server) converse(ctx context.Context) error {
 			began := time.Now()
 			err = s.poll(ctx)
 			poll, pollEvery = nil, max(leastPoll, min(pollShare*time.Since(began), 5*time.Second))
+		case large := <-s.copied:
+			err = s.endLargeFetch(ctx, large)
 		case <-syncDue:
 			syncDue = nil
 			s.startSync()
@@ -355,6 +363,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 func (s *server) becomeIdle() error {
 	s.idle, s.recent, s.fetches = true, nil, 0
 	clear(s.inUse)
+	clear(s.views)
 	s.handles.close()
 	clear(s.ledger.left)
 	s.guard = newGuard(s.config.Own)

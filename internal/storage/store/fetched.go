@@ -19,6 +19,9 @@ func (s Store) StampsFile(folder string) string {
 	return s.path("folders", image.Sum([]byte(folder)).String()+"-served")
 }
 
+// OpenCopy opens a file of the store, and does not check it.
+func (s Store) OpenCopy(h image.Hash) (*os.File, error) { return os.Open(s.object(h)) }
+
 // PutOpen calls fill, which may have any number of open files copied at once. They are in the store when it returns.
 func (s ForFolders) PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error {
 	return s.inOwnBatch(func(b *batch) error { return fill(b.putOpen) })

@@ -23,7 +23,8 @@
 //	Listing, Synced      ->    also unasked
 //	                     <-    Idle, when the last job has let go of the folder
 //
-// The server takes messages one at a time, and answers in their order. Only Synced may come late. The gateway acts on
+// The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file, may come late.
+// The gateway acts on
 // what it hears in order too, so a Listing or a Fetched must show the host after every Change whose Result went before it.
 // Questions that were not answered are asked again of the next server. A client has Serving or Standby before it
 // sends the Start or the Attach of a job, and keeps a server attached until it has Done, which waits for one.

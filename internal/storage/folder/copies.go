@@ -1,0 +1,225 @@
+package folder
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/parallel"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+	"rookery/internal/storage/store"
+)
+
+// Contents is where a chip finds the bytes of files.
+type Contents interface {
+	// PutOpen is as in store.ForFolders.
+	PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error
+	// Has reports whether what was put is still there.
+	Has(image.Hash) bool
+	// OpenCopy and StampsFile are as in store.Store.
+	OpenCopy(image.Hash) (*os.File, error)
+	StampsFile(folder string) string
+	// Secure returns when files that have been put are as safe as the chip's logs.
+	Secure(context.Context, []image.Entry) error
+}
+
+// copiers is how many files are read at once.
+const copiers = 8
+
+// A fileCopy records the bytes that a file had when it was fetched.
+type fileCopy struct {
+	version foldermsg.Version // as statx gave it before the reading
+	content image.Hash        // zero if the file has changed since, or has the chip's own bytes
+	// doubtful says that the file may change and keep its version: it has a writer, it was changed within the last tick of the
+	// clock, or its file system does not date every change.
+	doubtful bool
+	// shared says that the chip has written it while a program on the host had it open for writing.
+	shared bool
+	// silentChanges counts the times that it has.
+	silentChanges int64
+	// inherited says that an earlier server made the copy, perhaps for another chip. It has yet to be secured.
+	inherited bool
+}
+
+// versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
+func (s *server) versionOf(st status) foldermsg.Version {
+	if c := s.copies[st.id]; c.version == st.version {
+		st.version.Ctime -= c.silentChanges
+	}
+	return st.version
+}
+
+func (s *server) stateOf(st status) foldermsg.State {
+	return foldermsg.State{ID: s.chipID(st), Version: s.versionOf(st)}
+}
+
+// keepCopy follows a change of the chip's that has moved a file's times, and none of its bytes.
+func (s *server) keepCopy(before, now status) {
+	if c, fetched := s.copies[now.id]; fetched && c.version == before.version && now.size() == before.size() {
+		c.version = now.version
+		s.copies[now.id] = c
+	}
+}
+
+// judge is asked before an open file is read, since otherwise a writer could finish in between. It tells whether the copy will be
+// doubtful, and whether that is because a program on this machine may have the file open for writing.
+func judge(r *os.File, st status, on system) (doubtful, written bool) {
+	tick := 50 * time.Millisecond
+	if st.version.Ctime%1e9 == 0 {
+		tick = 2 * time.Second
+	}
+	written = on.local && !hostfile.ChangesWillShow(int(r.Fd()))
+	if written && on.keepsTimes && (st.size() > rereadMaxSize || st.uid != self().uid) {
+		// Such a file is too costly to read again and again, or Linux will not tell of its writers. Once its pages are clean,
+		// the next store through a mapping moves its times.
+		doubtful = !hostfile.WriteBack(int(r.Fd()))
+		written = st.uid == self().uid || self().privileged
+	} else {
+		doubtful = written || !on.keepsTimes
+	}
+	return doubtful || st.version.Ctime >= time.Now().Add(-tick).UnixNano(), written
+}
+
+// reread finds out whether a file whose copy is doubtful has changed and kept its version.
+func (s *server) reread(p place) error {
+	c := s.copies[p.found.id]
+	if !c.doubtful || c.version != p.found.version {
+		return nil
+	}
+	f, err := s.open(p)
+	if err == unix.ESTALE { // it has just been replaced, which the next look finds
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.close()
+	r, err := f.reopen(unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	c.doubtful, _ = judge(r, f.status, s.systems.of(f.status))
+	var same bool
+	if v := s.views[f.id]; c.content != (image.Hash{}) {
+		var content image.Hash
+		content, _, err = store.Sum(r)
+		same = content == c.content
+	} else if v != nil && v.size == f.size() { // the chip has written it, beside a program of the host's
+		same, err = v.matches(s.config.Contents, r)
+	}
+	if err != nil {
+		return err
+	}
+	if !same {
+		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1}
+	}
+	s.copies[p.found.id] = c
+	return nil
+}
+
+// restoreCopy gives the Contents a file's bytes again if they have lost them, since the chip goes on naming them.
+func (s *server) restoreCopy(p place) {
+	c := s.copies[p.found.id]
+	if c.version != p.found.version || s.config.Contents.Has(c.content) {
+		return
+	}
+	r := s.beginAt(p.dir, p.name, p.found.id)
+	defer r.close()
+	_ = s.copyIn([]*reading{r}) // or else the chip looks for another copy
+}
+
+// A reading is a file on its way into the Contents.
+type reading struct {
+	file
+	entry             image.Entry
+	name              event // or zero
+	doubtful, written bool  // see judge
+	reused            bool  // from an earlier reading
+	err               error
+}
+
+// begin returns a reading that is complete already if the file's last copy is sure to be good.
+func (s *server) begin(f file) *reading {
+	r := &reading{file: f}
+	if c := s.copies[f.id]; c.version == f.version && !c.doubtful && c.content != (image.Hash{}) && s.config.Contents.Has(c.content) {
+		r.entry, r.reused = image.Entry{Content: c.content, Size: f.size()}, true
+	}
+	return r
+}
+
+// copyIn fails only if the Contents can take nothing. The failure of one file goes in its reading.
+func (s *server) copyIn(readings []*reading) error {
+	var due []*reading
+	for _, r := range readings {
+		if r.err == nil && !r.reused {
+			due = append(due, r)
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	s.filesRead += len(due)
+	return s.config.Contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error {
+		return parallel.Each(len(due), copiers, func(i int) error {
+			due[i].err = due[i].copy(s.life, put, s.systems.of(due[i].status))
+			return nil
+		})
+	})
+}
+
+func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, error), on system) error {
+	if store.CheckHoles(r.size(), r.blocks) != nil {
+		return unix.EFBIG
+	}
+	open, err := r.reopen(unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer open.Close()
+	defer context.AfterFunc(ctx, func() { open.Close() })() // or else a huge file would hold up the end of the command
+	r.doubtful, r.written = judge(open, r.status, on)
+	r.entry, err = put(open)
+	return err
+}
+
+// secure makes the copies safe, and only then remembers them.
+func (s *server) secure(ctx context.Context, readings []*reading) error {
+	var entries []image.Entry
+	for _, r := range readings {
+		if c := s.copies[r.id]; r.err == nil && r.entry.Size > 0 && (r.entry.Content != c.content || c.inherited) {
+			entries = append(entries, r.entry)
+		}
+	}
+	if len(entries) > 0 {
+		if err := s.config.Contents.Secure(ctx, entries); err != nil {
+			return err
+		}
+	}
+	s.noteCopies(readings)
+	return nil
+}
+
+func (s *server) noteCopies(readings []*reading) {
+	for _, r := range readings {
+		if r.err != nil {
+			continue
+		}
+		c := fileCopy{version: r.version, content: r.entry.Content, doubtful: r.doubtful}
+		if old := s.copies[r.id]; old.version == c.version {
+			c.silentChanges = old.silentChanges
+			if old.content != c.content && (old.content != (image.Hash{}) || old.doubtful) {
+				c.silentChanges++
+			}
+		}
+		s.copies[r.id] = c
+		if r.written && r.name != (event{}) {
+			s.watcher.noteWriter(r.name)
+		} else if on := s.systems.of(r.status); !on.local || on.layered { // Linux does not tell of all their mappings
+			s.noteUse(r.name)
+		}
+	}
+}
