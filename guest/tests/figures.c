@@ -116,6 +116,8 @@ CASE(mem_is_the_memory_of_a_running_process) {
     CHECK_EQ(pwrite(fd, "ab", 2, (long)p + PAGE - 1), 2);
     EXITS(child, 0);
     CHECK_EQ(pread(fd, copy, 1, (long)p), 0);
+    CHECK_EQ(pwrite(fd, "a", 1, (long)p), 0);
+    CHECK_EQ(write(fd, copy, sizeof copy), 0);
 }
 
 HELPER(tell_pid_and_wait) {

@@ -168,7 +168,7 @@ func (p PutBack) Apply(t *node.Task, d *Description) (any, error) {
 }
 
 // Write is the Operation that writes up to MaxTransfer bytes. Its answer is how many it wrote, an int,
-// which is all of them unless an error stopped it part of the way.
+// which is all of them unless an error stopped it part of the way, or the File took no more.
 type Write struct {
 	At        Position
 	Bytes     []byte
@@ -206,12 +206,15 @@ func (w *Write) Apply(t *node.Task, d *Description) (any, error) {
 	for err == nil && w.written < len(w.Bytes) && !(w.Once && w.written > 0) {
 		var count int
 		x.call.Continues, x.call.Faults, x.call.Packets = w.Continues || w.written > 0, w.Faults, w.Packets
-		if count, err = d.File().Write(t, &x.call, w.Bytes[w.written:]); err == node.ErrWait {
+		count, err = d.File().Write(t, &x.call, w.Bytes[w.written:])
+		if err == node.ErrWait {
 			return nil, err
-		} else if err == nil {
-			x.advance(t, count)
-			w.written += count
 		}
+		if err != nil || count == 0 { // /proc/PID/mem takes nothing once its process has ended
+			break
+		}
+		x.advance(t, count)
+		w.written += count
 	}
 	if w.Series.ID.Serial != 0 {
 		if unfinished := w.endInSeries(t, d); unfinished != nil {
