@@ -44,6 +44,29 @@ END
 	}
 }
 
+func TestJobsThatShareAnOutputDoNotSplitEachOthersWrites(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	const program = `perl -e 'syswrite STDOUT, $ARGV[0] x $ARGV[1] . "\n" for 1 .. 2e6 / $ARGV[1]'`
+	const shell = `writers() { for n in a b c; do $job ` + program + ` $n $1 & done; wait; }
+		lines() { sort | uniq -c | cut -c-12 | head; }
+		`
+	for _, script := range []string{
+		`writers 298 | lines`,
+		`writers 4094 | lines`,
+		`writers 9998 >log; lines <log`,
+		`writers 200000 >>log; lines <log`,
+	} {
+		likeTheHost(t, chip, shell+script)
+	}
+	// Output that the chip has kept comes in larger pieces, as it does after a take-over.
+	replayed := onHost(t, t.TempDir(), shell+`rookery() { command=$1; shift; `+chip.Binary.Path+` $command --state `+chip.State+` "$@"; }
+		job='rookery exec --detach'; ids=$(writers 298 </dev/null)
+		while rookery jobs --json | grep -q '"status": null'; do sleep 0.02; done
+		{ for id in $ids; do rookery attach $id & done; wait; } | lines`)
+	expect(t, "the lines", replayed, "   6711 aaaa\n   6711 bbbb\n   6711 cccc\n")
+}
+
 // mendsItsHeader writes much, and then goes back, as zip does.
 const mendsItsHeader = `echo ........; seq 200000; perl -e '$size = -s STDOUT; truncate STDOUT, $size - 7; sysseek STDOUT, 0, 0;
 	syswrite STDOUT, sprintf "%8d", $size; sysseek STDOUT, 0, 2'; echo end`

@@ -11,15 +11,23 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 )
 
 // output writes stdout or stderr, or both, on a goroutine of its own, so that a reader who stalls holds up
 // only that. Credit bounds what is queued.
+//
+// Other programs may write to the same file or pipe, and on Linux none of them would get in between the bytes of one write.
+// So a write of the job's is never split, and small ones are joined only up to PIPE_BUF, beyond which a pipe would split them.
 type output struct {
 	mu     sync.Mutex
 	queued []byte
 	steps  []outputStep // among queued, in order
+	// joinedFrom is where the last of the host's writes begins in queued.
+	joinedFrom int
+	// partial is the start of a write whose rest has yet to come. It is far smaller than the credit.
+	partial message.Data
 	// ends is where each stream will be when all that is queued has been written.
 	ends     [message.Streams]int64
 	finished bool
@@ -32,6 +40,7 @@ type output struct {
 }
 
 // An outputStep takes the place of the plain write of the queued bytes from start to end. There may be none.
+// With neither an edit nor an answer, it only ends one plain write before the next.
 type outputStep struct {
 	start, end int
 	edit       message.Edit
@@ -106,12 +115,33 @@ func isUnixSocket(w io.Writer) bool {
 
 func (out *output) add(d message.Data) {
 	out.mu.Lock()
-	if d.Edit.Kind != message.NoEdit {
-		out.steps = append(out.steps, outputStep{start: len(out.queued), end: len(out.queued) + len(d.Bytes), edit: d.Edit})
+	defer out.mu.Unlock()
+	if d.Stream != out.partial.Stream {
+		out.queuePartial()
 	}
-	out.queued = append(out.queued, d.Bytes...)
+	if len(out.partial.Bytes) == 0 {
+		out.partial.Stream, out.partial.Edit = d.Stream, d.Edit
+	}
+	out.partial.Bytes = append(out.partial.Bytes, d.Bytes...)
+	if !d.Partial {
+		out.queuePartial()
+	}
+}
+
+// queuePartial queues as much of a write as has come. It is called with mu locked.
+func (out *output) queuePartial() {
+	d := out.partial
+	start, end := len(out.queued), len(out.queued)+len(d.Bytes)
+	switch {
+	case start == end:
+		return
+	case d.Edit.Kind != message.NoEdit:
+		out.steps, out.joinedFrom = append(out.steps, outputStep{start: start, end: end, edit: d.Edit}), end
+	case end-out.joinedFrom > abi.PIPE_BUF:
+		out.steps, out.joinedFrom = append(out.steps, outputStep{start: start, end: start}), start
+	}
+	out.queued, out.partial.Bytes = append(out.queued, d.Bytes...), d.Bytes[:0]
 	out.ends[d.Stream] += int64(len(d.Bytes))
-	out.mu.Unlock()
 	nudge(out.added)
 }
 
@@ -127,12 +157,14 @@ func (out *output) afterQueued(answer func(w io.Writer)) {
 func (out *output) skip(stream message.Stream, size int64) {
 	out.mu.Lock()
 	defer out.mu.Unlock()
+	out.queuePartial()
 	out.ends[stream] += size
 }
 
 // finish says that nothing more will be added. The channel is closed when all has been written, or has failed.
 func (out *output) finish() <-chan struct{} {
 	out.mu.Lock()
+	out.queuePartial()
 	out.finished = true
 	out.mu.Unlock()
 	nudge(out.added)
@@ -152,7 +184,7 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		out.mu.Lock()
 		batch, out.queued, written, last = out.queued, batch[:0], out.ends, out.finished
 		steps := out.steps
-		out.steps = nil
+		out.steps, out.joinedFrom = nil, 0
 		out.mu.Unlock()
 		if err := writeBatch(w, batch, steps); err != nil {
 			return err
@@ -176,7 +208,7 @@ func writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
 		}
 		if step.answer != nil {
 			step.answer(w)
-		} else if err == nil {
+		} else if err == nil && step.edit.Kind != message.NoEdit {
 			err = applyEdit(w, step.edit, batch[step.start:step.end])
 		}
 		done = step.end

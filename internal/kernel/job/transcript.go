@@ -1,6 +1,9 @@
 package job
 
 import (
+	"slices"
+
+	"rookery/internal/abi"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
@@ -47,10 +50,32 @@ type chunk struct {
 	before message.Sum // up to offset
 	edit   message.Edit
 	bytes  []byte
+	// breaks are lengths of bytes at which a write has ended, in order. Between two there is either a single write, or at
+	// most PIPE_BUF bytes. So a client can keep each write whole, even among those of other programs to the same pipe.
+	breaks []uint16
 }
 
 func (c *chunk) Settled() bool { return true }
 func (c *chunk) end() int64    { return c.offset + int64(len(c.bytes)) }
+
+// endWrite notes that a write ends with the chunk's last byte.
+func (c *chunk) endWrite() {
+	if n := len(c.breaks); n >= 2 && len(c.bytes)-int(c.breaks[n-2]) <= abi.PIPE_BUF {
+		c.breaks = c.breaks[:n-1]
+	}
+	c.breaks = append(c.breaks, uint16(len(c.bytes)))
+}
+
+// toBreak returns at most so many bytes from an offset of the stream to the next break, and whether they stop short of one.
+func (c *chunk) toBreak(offset int64, most int) (data []byte, partial bool) {
+	start := int(offset - c.offset)
+	end := min(len(c.bytes), start+most)
+	next, _ := slices.BinarySearch(c.breaks, uint16(start+1))
+	if next == len(c.breaks) || int(c.breaks[next]) > end {
+		return c.bytes[start:end], true
+	}
+	return c.bytes[start:c.breaks[next]], false
+}
 
 // A reader is a client's place in a transcript.
 type reader struct {
@@ -158,6 +183,9 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, edit message.Ed
 		last.bytes, data = append(last.bytes, data[:size]...), data[size:]
 		log.end, edit = log.end+int64(size), edit.After(int64(size))
 		tr.grow(n, size)
+		if len(data) == 0 {
+			last.endWrite()
+		}
 	}
 	tr.gate.wake(n)
 	tr.send(n)
@@ -186,9 +214,8 @@ func (tr *transcript) send(n *node.Node) {
 		if oldest == nil || at.credit == 0 || at.offset >= tr.gate.limit(which) {
 			return
 		}
-		data := oldest.bytes[at.offset-oldest.offset:]
-		data = data[:min(int64(len(data)), int64(at.credit), tr.gate.limit(which)-at.offset)]
-		n.TellClient(r.client, message.Data{Stream: which, Bytes: data, Edit: oldest.edit.After(at.offset - oldest.offset)})
+		data, partial := oldest.toBreak(at.offset, int(min(int64(at.credit), tr.gate.limit(which)-at.offset)))
+		n.TellClient(r.client, message.Data{Stream: which, Bytes: data, Partial: partial, Edit: oldest.edit.After(at.offset - oldest.offset)})
 		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
 		if !tr.lasting {
 			tr.logs[which].confirmed = at.offset

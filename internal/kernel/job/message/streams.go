@@ -26,6 +26,8 @@ type Data struct {
 	Offset int64
 	Bytes  []byte
 	Edit   Edit // for stdout and stderr
+	// Partial, for stdout and stderr, says that Bytes may end within one of the job's writes. The next Data has more of it.
+	Partial bool
 }
 
 // Cost is the credit that Data takes in Files, where even zeros are work.
