@@ -67,6 +67,22 @@ func TestJobsThatShareAnOutputDoNotSplitEachOthersWrites(t *testing.T) {
 	expect(t, "the lines", replayed, "   6711 aaaa\n   6711 bbbb\n   6711 cccc\n")
 }
 
+// The client is stopped while the job writes, so the bytes cannot be in the file before it has been continued.
+func TestFsyncOfAnOutputWaitsForTheHost(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	s := writing(t, dir+"/log", os.O_TRUNC, on(t, chip, "exec", "perl", "-e", `syswrite STDERR, "ready\n";
+		select undef, undef, undef, 0.02 until -e "/tmp/go"; $fsync = 82;
+		syswrite STDOUT, "saved"; mkdir "/tmp/written"; syscall $fsync, 1 and die; mkdir "/tmp/synced"`))
+	s.awaitSaid("ready")
+	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
+	run(t, on(t, chip, "exec", "sh", "-c", "touch /tmp/go; until [ -e /tmp/written ]; do sleep 0.02; done"))
+	begin(t, on(t, chip, "exec", "test", "-e", "/tmp/synced")).ends(1)
+	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
+	s.ends(0)
+	expect(t, "the file", onHost(t, dir, "cat log"), "saved")
+}
+
 // mendsItsHeader writes much, and then goes back, as zip does.
 const mendsItsHeader = `echo ........; seq 200000; perl -e '$size = -s STDOUT; truncate STDOUT, $size - 7; sysseek STDOUT, 0, 0;
 	syswrite STDOUT, sprintf "%8d", $size; sysseek STDOUT, 0, 2'; echo end`

@@ -117,6 +117,9 @@ func (f *outputFile) Write(data []byte) (int, error) {
 }
 
 func (f *outputFile) edit(e message.Edit, data []byte) error {
+	if e.Kind == message.Sync {
+		return f.file.Sync()
+	}
 	if f.otherMode && !f.byPosition {
 		f.byPosition, f.offset = true, max(f.floor, describeInput(f.file).Offset)-f.shift
 	}
@@ -218,7 +221,7 @@ func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
 		s.offset = e.Position
 	case e.Kind == message.Truncate && (e.Position == s.end || e.Position < s.end && !s.begun):
 		s.end = e.Position
-	case e.Kind != message.Reserve:
+	case e.Kind != message.Reserve && e.Kind != message.Sync:
 		return errNotSequential
 	}
 	return nil
@@ -230,10 +233,13 @@ type joinedOutput struct{ to io.Writer }
 func (j joinedOutput) Write(data []byte) (int, error) { return len(data), writeAll(j.to, data) }
 
 func (j joinedOutput) edit(e message.Edit, data []byte) error {
-	if e.Kind != message.Append {
-		return errNotSequential
+	switch e.Kind {
+	case message.Append:
+		return writeAll(j.to, data)
+	case message.Reserve, message.Sync:
+		return nil
 	}
-	return writeAll(j.to, data)
+	return errNotSequential
 }
 
 // inspectOutput answers on the link that asked, since the kernel asks anew on another.

@@ -146,11 +146,25 @@ func (j *journal) isStuck(t *node.Task) bool {
 	return j.stalled
 }
 
-// SyncFile is the Operation of fsync. It is Inspect, and also makes the changes to a live folder Durable.
-type SyncFile struct{ ask node.Ask }
+// A Syncer is a file of the host's that is not of the tree: a job's output.
+type Syncer interface {
+	Sync(t *node.Task, c *caps.Call) error
+}
+
+// SyncFile is the Operation of fsync. It is Inspect, and also saves a Syncer, or makes the changes to a live folder Durable.
+type SyncFile struct {
+	ask  node.Ask
+	call caps.Call
+}
 
 // Apply implements caps.Operation.
 func (op *SyncFile) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if file, ok := d.File().(Syncer); ok {
+		err := file.Sync(t, &op.call)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if h := handleOf(d); h != nil && h.opened.Volume.Kind == Live {
 		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable}); err != nil {
 			return nil, err

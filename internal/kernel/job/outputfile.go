@@ -44,6 +44,7 @@ type inspecting struct {
 	// earlier was asked before the call began, so its answer may be too old.
 	earlier, own *inspection
 	grace        grace
+	recorded     bool // the edit of a Sync is in the transcript
 }
 
 func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
@@ -235,6 +236,31 @@ func (f *outputFile) EditSpace(t *node.Task, c *caps.Call, e fs.Edit) error {
 	return f.record(t, c, edit, nil)
 }
 
+// Sync implements fs.Syncer. It waits until the client has saved the file. With no client, the transcript keeps the output.
+func (f *outputFile) Sync(t *node.Task, c *caps.Call) error {
+	call := inspectingOf(f, c)
+	if !call.recorded {
+		err := f.record(t, c, message.Edit{Kind: message.Sync}, nil)
+		if err != nil {
+			return err
+		}
+		call.recorded = true
+	}
+	switch {
+	case f.out.ended:
+		return abi.EIO
+	case !f.hasClient() || call.own != nil && call.own.answer != nil:
+		return nil
+	case call.grace.isSpent(t):
+		return abi.ERESTARTNOINTR
+	}
+	asked := f.ask(t.Node, 0, 0)
+	if asked {
+		call.own = f.question
+	}
+	return f.wait(t)
+}
+
 // record applies an edit, whole, once the transcript has any room.
 func (f *outputFile) record(t *node.Task, c *caps.Call, edit message.Edit, data []byte) error {
 	switch {
@@ -272,7 +298,7 @@ func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
 	if edit.Kind != message.NoEdit {
 		f.edits++
 	}
-	if edit.Kind != message.Seek {
+	if edit.Kind != message.Seek && edit.Kind != message.Sync {
 		f.out.stat.Mtime, f.out.stat.Ctime = n.Date(), n.Date()
 	}
 	if !edit.Writes() {

@@ -35,6 +35,7 @@ const (
 	Allocate           // Length bytes from Position on, and lengthens the file to hold them
 	Reserve            // the same, and leaves its length alone
 	PunchHole          // turns Length bytes from Position on into zeros
+	Sync               // saves the file on its disk
 )
 
 // Writes reports whether the bytes that come with the Edit go into the file.
