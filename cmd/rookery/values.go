@@ -28,7 +28,7 @@ var (
 		"at-once":     {1, chip.MaxKernels},
 		"wide":        {1, math.MaxInt32},
 	}
-	// mayBeInstant lists the lengths of time that may be zero.
+	// mayBeInstant lists the lengths of time that may be zero. So may a limit that is none by default, as for timeout(1).
 	mayBeInstant = []string{"duration"}
 	// onlyOnce lists the flags whose earlier value would be missed: a folder not shown, or a file not written. The others are
 	// settings, of which the last counts, so that a wrapper's defaults can be overridden.
@@ -51,7 +51,7 @@ func checkValues(cmd *cobra.Command) {
 }
 
 // A valueReader refuses what was typed for a flag, or returns it in a spelling that pflag cannot misread.
-type valueReader func(flag, text string) (string, error)
+type valueReader func(flag *pflag.Flag, text string) (string, error)
 
 // readers are by pflag's names for types.
 var readers = map[string]valueReader{
@@ -66,7 +66,7 @@ type checkedValue struct {
 }
 
 func (v checkedValue) Set(typed string) error {
-	text, err := v.read(v.flag.Name, typed)
+	text, err := v.read(v.flag, typed)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (v checkedValue) Set(typed string) error {
 }
 
 // readWord catches a variable of the shell that was not set, whether or not it was quoted.
-func readWord(_, text string) (string, error) {
+func readWord(_ *pflag.Flag, text string) (string, error) {
 	switch {
 	case text == "":
 		return "", errors.New("it is empty: give a value, or leave the flag out")
@@ -88,8 +88,8 @@ func readWord(_, text string) (string, error) {
 }
 
 // readCount takes 010 for ten, and not for eight.
-func readCount(flag, text string) (string, error) {
-	bounds, listed := ranges[flag]
+func readCount(flag *pflag.Flag, text string) (string, error) {
+	bounds, listed := ranges[flag.Name]
 	if !listed {
 		bounds[1] = math.MaxUint64
 	}
@@ -107,7 +107,7 @@ func readCount(flag, text string) (string, error) {
 	return strconv.FormatUint(n, 10), nil
 }
 
-func readFactor(_, text string) (string, error) {
+func readFactor(_ *pflag.Flag, text string) (string, error) {
 	const most = 1_000_000_000
 	text = strings.TrimSpace(text)
 	if x, err := strconv.ParseFloat(text, 64); err != nil || math.IsNaN(x) || x <= 0 || x > most {
@@ -119,12 +119,12 @@ func readFactor(_, text string) (string, error) {
 var bareNumber = regexp.MustCompile(`^\s*[0-9.]+\s*$`)
 
 // readDuration takes a bare number for seconds, as timeout(1) does.
-func readDuration(flag, text string) (string, error) {
+func readDuration(flag *pflag.Flag, text string) (string, error) {
 	if bareNumber.MatchString(text) {
 		text += "s"
 	}
 	d, err := chip.ParseDuration(text)
-	if err == nil && d == 0 && !slices.Contains(mayBeInstant, flag) {
+	if err == nil && d == 0 && flag.DefValue != "0" && !slices.Contains(mayBeInstant, flag.Name) {
 		err = errors.New("it must be above 0: leave the flag out for its default")
 	}
 	return d.String(), err

@@ -11,7 +11,7 @@ import (
 func TestFlagsTakeTheirOrdinarySpellings(t *testing.T) {
 	for _, c := range [][3]string{
 		{"kernels", "010", "10"}, {"kernels", " 08", "8"}, {"pids", "1_000", "1000"}, {"gdb", "0", "0"},
-		{"timeout", "90", "1m30s"}, {"timeout", "0.5", "500ms"}, {"timeout", "2 min", "2m0s"}, {"timeout", "1d", "24h0m0s"},
+		{"timeout", "0", "0s"}, {"timeout", "90", "1m30s"}, {"timeout", "0.5", "500ms"}, {"timeout", "2 min", "2m0s"}, {"timeout", "1d", "24h0m0s"},
 		{"memory", "2g", "2GiB"}, {"memory", "2Gi", "2GiB"}, {"memory", "1.5 gib", "1536MiB"}, {"memory", "1048576", "1MiB"},
 	} {
 		run, _, _ := rootCommand().Find([]string{"run"})
@@ -34,7 +34,6 @@ func refused(t *testing.T, line, words string) {
 
 func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 	for line, words := range map[string]string{
-		"run --timeout 0 true":                "above 0",
 		"run --timeout -5s true":              "positive",
 		"run --timeout 0.1ns true":            "whole number of ns",
 		"run --timeout 2500000h true":         "limit of 36500d",
