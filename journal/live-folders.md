@@ -42,6 +42,9 @@ against a fake server, which found these:
 Two more came from elsewhere. Reading the protocol again showed that a change which had failed would be made when the journal was sent again, hence `Skip`. And the wrong guess
 that a lost server's attachment soon expires: it takes 120 s, and a job stood still for that long after `down` and `up`, hence `Ping`.
 
+At first the server kept descriptors only of files that it had lately written. Stories against Linux then lost the lines of a log that the host had moved into a directory that no job had listed, and
+lost a working directory likewise. To tell the server of every open would double a compiler's messages, so a kernel tells only of what is still open after 50 ms, or at a write to descriptor 1 or 2.
+
 For a folder that is out of reach, the first rule counted only files whose bytes were read, to spare a job that polls for a flag. That left the very bug: `make` only looks at a source's time. Now a
 lookup counts too, unless the job looks again afterwards.
 

@@ -57,6 +57,8 @@ func (f *flatFolder) answer(m any) any {
 	switch m := m.(type) {
 	case foldermsg.Ping:
 		return m
+	case foldermsg.Hold:
+		return foldermsg.Held{Question: m.Question}
 	case foldermsg.Sync:
 		return foldermsg.Synced(m)
 	case foldermsg.Check:

@@ -58,6 +58,16 @@ func (h *fakeHost) find(name string) *fakeFile {
 	return f
 }
 
+// pathTo returns "" if the file is not beneath the directory.
+func (f *fakeFile) pathTo(file *fakeFile) string {
+	for _, name := range slices.Sorted(maps.Keys(f.names)) {
+		if below := f.names[name].pathTo(file); below != "" || f.names[name] == file {
+			return path.Join(name, below)
+		}
+	}
+	return ""
+}
+
 // put makes a path stand for a file, or for none.
 func (h *fakeHost) put(name string, f *fakeFile) {
 	dir, last := h.find(path.Dir(name)), path.Base(name)
@@ -127,6 +137,14 @@ func (s *fakeServer) step() {
 		s.outbox = append(s.outbox, s.results[m.Number])
 	case foldermsg.Ping:
 		s.outbox = append(s.outbox, m)
+	case foldermsg.Hold:
+		for _, target := range m.Open {
+			s.open(&target)
+		}
+		s.outbox = append(s.outbox, foldermsg.Held{Question: m.Question})
+	case foldermsg.Locate:
+		f := s.files[m.File]
+		s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Version: f.state().Version})
 	case foldermsg.Sync:
 		s.outbox = append(s.outbox, foldermsg.Synced(m))
 	case foldermsg.List:

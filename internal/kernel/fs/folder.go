@@ -23,10 +23,11 @@ import (
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go and folder_ahead.go, brought
 // up to date in folder_merge.go, written through in folder_names.go (or not: folder_behind.go) and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
-// folder_sync.go orders all that against input and output, folder_locks.go has the locks, and folder_absence.go what follows a server's return.
+// folder_sync.go orders all that against input and output, folder_locks.go has the locks,
+// folder_held.go the files that stay open, and folder_absence.go what follows a server's return.
 
 func init() {
-	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{})
+	codec.Register(Volume{}, (*mountFolder)(nil), unmountFolder{}, noteDangling{}, noteXattr{}, noteOwner{})
 }
 
 // A gateway is a kernel's state for the accounts that it is the gateway of.
@@ -83,6 +84,10 @@ type folder struct {
 	listers     map[node.Name]*lister
 	fetchers    map[node.Name]*fetcher
 	walk        treeWalk
+	// held counts the kernels that have each file open. holders are on their way to say so, and tracing counts the tracers.
+	held    map[node.Name]int
+	holders []*holder
+	tracing int
 	// writers are the kernels that may have changes to flush, each with the serial of its enrolment.
 	writers map[node.ID]uint64
 	// written are the files whose bytes have been flushed since the folder was last idle.
@@ -147,6 +152,7 @@ func (g *gateway) open(n *node.Node, name foldermsg.Folder) *folder {
 	f := &folder{
 		name: name, number: g.lastNumber, journal: journal{name: n.Random()},
 		listers: map[node.Name]*lister{}, fetchers: map[node.Name]*fetcher{}, writers: map[node.ID]uint64{}, locked: map[node.Name]uint32{},
+		held: map[node.Name]int{},
 	}
 	top := &foldermsg.Stat{ID: name.Top, Mode: abi.S_IFDIR | 0o700, Links: 2}
 	if f.top = g.recognise(f, top); f.top == (node.Name{}) {
@@ -328,8 +334,15 @@ func (x noteXattr) Deliver(n *node.Node, _ node.ID) {
 	}
 }
 
+// noteOwner tells a user who could have given a file away on the host that the job has not.
+type noteOwner struct{ Mount uint32 }
+
+func (o noteOwner) Deliver(n *node.Node, _ node.ID) {
+	gatewayPart.Of(n).report(o.Mount, "", "the job gave files of its folder other owners, which Rookery does not do on the host")
+}
+
 // folderLeftovers is zero on a kernel once no folder is served or mounted.
 func folderLeftovers(n *node.Node) int {
 	g, w := gatewayPart.Of(n), writerPart.Of(n)
-	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments)
+	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + len(openFilesPart.Of(n).counts)
 }

@@ -202,6 +202,7 @@ func (g *gateway) judgeSuspects(t *node.Task, f *folder, mount uint32, round *no
 func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 	f.absence.missed = false
 	f.absence.catchingUp++
+	f.hold(n, slices.SortedFunc(maps.Keys(f.held), compareInodes))
 	n.Spawn(&catchUp{folder: f})
 }
 

@@ -87,6 +87,9 @@ func (a *Attributes) permitOnHost(access uint32) error {
 
 // prerequisite returns what must be done before an update can have its turn, or nil.
 func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
+	if in.Unfetched && in.live.released && in.object == nil {
+		in.Unfetched = false // it has been removed, and only those who cannot read it have it open
+	}
 	if in.Unfetched && in.needsBytes(r.Edit) {
 		return &fetchBytes{File: r.File}
 	}
@@ -154,6 +157,8 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	}
 	if x, sets := r.Edit.(SetXattr); sets && !isUserXattr(x.Xattr) && !x.Remove {
 		t.Node.Tell(v.Anchor, noteXattr{r.File, x.Name})
+	} else if _, gives := r.Edit.(SetOwner); gives && v.Privileged && in.owner() != was.owner() {
+		t.Node.Tell(v.Anchor, noteOwner{v.Mount})
 	}
 	if in.live.kept {
 		if changed := in.dirtOf(r.Edit, &was); !changed.isClean() {

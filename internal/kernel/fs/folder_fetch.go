@@ -193,7 +193,7 @@ func (r refreshed) Install(n *node.Node) {
 		return
 	}
 	was, now := file.seen.Version, r.Stat.Version
-	rewritten := was.Size != now.Size || was.Mtime != now.Mtime
+	rewritten := hasOtherBytes(was, now)
 	if file.content != (image.Hash{}) && r.Stat.Content != (image.Hash{}) {
 		rewritten = file.content != r.Stat.Content
 	}
@@ -211,7 +211,7 @@ func (r refreshed) Install(n *node.Node) {
 	}
 	file.seen.Version, file.mode = now, r.Stat.Mode
 	if r.Mapped {
-		g.fetch(n, f, r.Inode).forMappings = true
+		g.fetch(n, f, r.Inode).forOpenFile = true
 	}
 }
 
@@ -287,7 +287,7 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 type fetcher struct {
 	folder      *folder
 	file        node.Name
-	forMappings bool
+	forOpenFile bool
 
 	question *question
 	tries    int

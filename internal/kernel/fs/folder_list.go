@@ -114,12 +114,15 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	}
 	n, g := t.Node, gatewayPart.Of(t.Node)
 	if l := w.lister; l != nil && l.done && l.dir == dir.Inode {
-		if w.lister = nil; l.err != nil && l.err != errAbsent {
+		if w.lister = nil; l.err != nil && l.err != errAbsent && l.err != errBusy {
 			return l.err
 		}
 	}
 	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
 	if f == nil || file == nil || !g.isBeneath(dir.Inode, f.top) {
+		if f != nil && f.tracing > 0 {
+			return g.changed.Wait(t)
+		}
 		return abi.ENOENT
 	}
 	f.users.Add(t.From)
@@ -254,7 +257,7 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 	if err != nil {
 		return g.changed.Wait(t)
 	} else if target.Path == "" {
-		return abi.ENOENT
+		return errBusy // it has left the folder, and whoever waits finds out whether it is being traced
 	}
 	d, m := dir.directory, foldermsg.List{Dir: dir.seen.ID, Path: target.Path}
 	switch {

@@ -313,6 +313,7 @@ func (g *gateway) putName(n *node.Node, at hostName, e Entry) (nameless bool) {
 
 // disown is for a file whose last name the host has taken.
 func (g *gateway) disown(n *node.Node, f *folder, name node.Name) {
+	g.traceHeld(n, name)
 	file := g.files.Get(name)
 	if file.directory == nil {
 		file.links = 0

@@ -169,6 +169,9 @@ func (c *nameChange) apply(t *node.Task, g *gateway, f *folder) {
 	switch c.op {
 	case foldermsg.Create:
 		g.link(moved.Inode, from)
+		if f.held[moved.Inode] > 0 { // that may have been told before the file had a record
+			f.hold(t.Node, []node.Name{moved.Inode})
+		}
 		if moved.isDir() {
 			g.noteListed(f, moved.Inode, c.volume.Mount)
 		}
@@ -204,7 +207,7 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	if file.links -= min(1, file.links); file.directory != nil {
 		g.packed.Delete(file.key())
 	}
-	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0) {
+	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0 && !g.needsHost(t.Node, name)) {
 		g.release(t.Node, name)
 	} else {
 		c.tellLinks(t, g, name)

@@ -148,6 +148,10 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 			return err
 		}
 		f.answer(m.Question, m.Errno, m)
+	case foldermsg.Held:
+		f.answer(m.Question, 0, nil)
+	case foldermsg.Located:
+		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Locked:
 		f.answer(m.Question, m.Errno, m)
 	}

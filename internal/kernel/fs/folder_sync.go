@@ -34,6 +34,7 @@ const (
 // SyncFolders returns nil once all that was changed in some live folders before its first call has got to a depth.
 // It then returns what there is to report, too. Its only error is ErrWait.
 func SyncFolders(t *node.Task, round *node.Round, volumes []Volume, depth Depth) (all FolderReport, _ error) {
+	TellOpenFiles(t.Node)
 	for _, v := range volumes[round.Len():] {
 		round.Ask(t, v.Anchor, &syncFolder{Volume: v, Depth: depth})
 	}
@@ -94,6 +95,7 @@ type syncFolder struct {
 	folder    *folder
 	gathering gathering
 	gathered  bool
+	holders   []*holder
 	through   uint64
 	reads     node.Round
 }
@@ -108,7 +110,13 @@ func (r *syncFolder) Serve(t *node.Task) (any, error) {
 		if err := r.gathering.step(t, f); err != nil {
 			return nil, err
 		}
-		r.gathered, r.through = true, j.last
+		r.through = j.last
+	}
+	if !r.gathered {
+		r.gathered, r.holders = true, slices.Clone(f.holders)
+	}
+	if r.Depth == Visible && slices.ContainsFunc(r.holders, func(h *holder) bool { return !h.done }) {
+		return nil, g.changed.Wait(t)
 	}
 	reached := j.answered
 	if r.through = max(r.through, f.resent); r.Depth >= Durable {
@@ -260,13 +268,13 @@ func (w *followUp) step(t *node.Task, f *folder) error {
 		}
 		w.stage, w.listers = 1, inOrder(f.listers)
 	}
-	if slices.ContainsFunc(w.listers, func(l *lister) bool { return !l.done }) {
+	if w.stage == 1 && f.tracing > 0 || slices.ContainsFunc(w.listers, func(l *lister) bool { return !l.done }) {
 		return changed.Wait(t)
 	}
 	if w.stage == 1 {
 		w.stage, w.fetchers = 2, inOrder(f.fetchers)
 	}
-	if slices.ContainsFunc(w.fetchers, func(r *fetcher) bool { return r.forMappings && !r.done }) {
+	if slices.ContainsFunc(w.fetchers, func(r *fetcher) bool { return r.forOpenFile && !r.done }) {
 		return changed.Wait(t)
 	}
 	return nil

@@ -298,3 +298,49 @@ func TestTheHostHearsOfAChangeOnlyOnceItsTimeHasCome(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsOpenOutlastsItsNameOnTheHost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		h := c.host
+		h.put("d", h.newFile(abi.S_IFDIR|0o755))
+		h.write("d/x", "x")
+		h.write("log", "1")
+		open := func(name string, flags uint32) caps.Ticket {
+			return c.must(2, c.path(name).opening(flags)).(caps.Ticket)
+		}
+		log, dir, read := open("/a/log", abi.O_WRONLY|abi.O_APPEND), open("/a/d", abi.O_RDONLY), open("/a/f", abi.O_RDONLY)
+		cwd := c.must(2, step(c.path("/a/d").Directory)).(Ref)
+		c.rest()
+
+		for _, name := range []string{"log", "d"} { // into a directory that has not been listed
+			h.put("sub/"+name, h.find(name))
+			h.put(name, nil)
+		}
+		h.write("f", "longer")
+		h.put("f", nil)
+		c.check()
+
+		c.must(2, using(log, &caps.Write{Bytes: []byte("2")}))
+		if got := []any{c.must(2, c.path("x").in(cwd).reading()), c.must(2, using(read, &caps.Read{Size: 10}))}; got[0] != "x" || got[1] != "longer" {
+			t.Errorf("the guest read %q", got)
+		}
+		c.wantProblem("")
+		c.wantOnHost("sub/log", "12")
+		for _, file := range []caps.Ticket{log, dir, read} {
+			file.Drop(c.Nodes[2])
+		}
+	})
+}
+
+func TestAFileThatWasNeverFetchedTakesWritesAfterItsRemoval(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		file := c.must(2, c.path("/a/f").opening(abi.O_WRONLY)).(caps.Ticket)
+		if c.random.IntN(2) == 0 {
+			c.rest() // so that the server holds it
+		}
+		c.must(0, c.path("/a/f").removing(false))
+		c.must(2, using(file, &caps.Write{Bytes: []byte("x")}))
+		c.wantProblem("")
+		file.Drop(c.Nodes[2])
+	})
+}

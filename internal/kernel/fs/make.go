@@ -106,6 +106,7 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target}, file.Mode)
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		s.inodes.Delete(m.made.Inode)
+		countOpen(n, &m.made, -1)
 		(&removeShard{Dir: m.made}).end(n)
 	}
 	return old, err

@@ -40,6 +40,7 @@ func (s *state) forgetAttributes(name node.Name) bool {
 // hold keeps a file alive until letGo. Without a grant it may be too late for that, which the next
 // request to its home will show: see Holding.
 func (s *state) hold(n *node.Node, r Ref) {
+	countOpen(n, &r, 1)
 	switch {
 	case !r.Volume.writable() || r.inBase():
 	case r.Inode.Home == n.ID:
@@ -114,6 +115,7 @@ func (r askAlive) Serve(t *node.Task) (any, error) {
 }
 
 func (s *state) letGo(n *node.Node, r Ref) {
+	countOpen(n, &r, -1)
 	switch u := s.uses[r.Inode]; {
 	case !r.Volume.writable():
 	case r.inBase() && s.openOfBase[r.Inode] > 1:

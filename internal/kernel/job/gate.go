@@ -17,8 +17,7 @@ func init() { codec.Register((*outputGate)(nil), (*inputGate)(nil), (*settling)(
 
 // An outputGate holds a transcript back from its reader. All its methods take nil for the gate of a job that needs none.
 type outputGate struct {
-	job     *job
-	folders []fs.Volume
+	job *job
 	// open is how much of each stream may be sent, and opening how much may once the present round is over.
 	open, opening [message.Streams]int64
 	round         node.Round
@@ -59,7 +58,7 @@ func (g *outputGate) Serve(t *node.Task) (any, error) {
 				return nil, nil
 			}
 		}
-		if _, err := fs.SyncFolders(t, &g.round, g.folders, fs.Visible); err != nil {
+		if _, err := fs.SyncFolders(t, &g.round, g.job.folders, fs.Visible); err != nil {
 			return nil, err
 		}
 		g.open = g.opening

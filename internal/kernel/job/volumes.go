@@ -52,8 +52,8 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 			return fmt.Errorf("--mount: nothing can be mounted at %s (%w): give another place", m.Guest, err)
 		}
 	}
-	if folders := j.view.WritableFolders(); folders != nil {
-		j.streams.transcript.gate = &outputGate{job: j, folders: folders}
+	if len(j.folders) > 0 {
+		j.streams.transcript.gate = &outputGate{job: j}
 	}
 	return nil
 }

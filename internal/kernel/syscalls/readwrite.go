@@ -3,6 +3,7 @@ package syscalls
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -15,8 +16,8 @@ func init() {
 		Syscall{Name: "pread64", Run: transferCall(caps.MayRead, readChunk, formOffset), Reads: true},
 		Syscall{Name: "preadv", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset), Reads: true},
 		Syscall{Name: "preadv2", Run: transferCall(caps.MayRead, readChunk, formVector|formOffset|formFlags), Reads: true},
-		Syscall{Name: "write", Run: transferCall(caps.MayWrite, writeChunk, formPlain), Writes: true},
-		Syscall{Name: "writev", Run: transferCall(caps.MayWrite, writeChunk, formVector), Writes: true},
+		Syscall{Name: "write", Run: mayBeOutput(transferCall(caps.MayWrite, writeChunk, formPlain)), Writes: true},
+		Syscall{Name: "writev", Run: mayBeOutput(transferCall(caps.MayWrite, writeChunk, formVector)), Writes: true},
 		Syscall{Name: "pwrite64", Run: transferCall(caps.MayWrite, writeChunk, formOffset), Writes: true},
 		Syscall{Name: "pwritev", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset), Writes: true},
 		Syscall{Name: "pwritev2", Run: transferCall(caps.MayWrite, writeChunk, formVector|formOffset|formFlags), Writes: true},
@@ -341,4 +342,14 @@ func wrote(c *Call, to caps.Cap, count int, err error) {
 	}
 	// What can be mapped is a file, and not a pipe or a terminal.
 	c.Changed = c.Changed || count > 0 && to.Rights.Has(caps.MayMap)
+}
+
+// mayBeOutput is for a write that the host may act on, by moving a file of a live folder that the caller has just opened.
+func mayBeOutput(write handler) handler {
+	return func(c *Call) (uint64, error) {
+		if fd := c.Int(0); fd == 1 || fd == 2 {
+			fs.TellOpenFiles(c.Node)
+		}
+		return write(c)
+	}
 }

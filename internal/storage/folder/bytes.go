@@ -28,7 +28,7 @@ func (a *attempt) changeBytes() error {
 		p = place{}
 		f, err = a.systems.duplicate(fd)
 	case a.File.Path == "":
-		a.result.Note = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
+		a.result.Problem = fmt.Sprintf("the job wrote to a file in %s that the host had removed or moved away, so those bytes are in no file", a.hostPath("."))
 		return nil
 	case err != nil:
 	case p.found.exists():

@@ -17,9 +17,18 @@ var descriptorShare = sync.OnceValue(func() int {
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
 // It has two generations, and closes the older one when the newer is full.
-type handles struct{ newer, older map[foldermsg.Handle]int }
+// Those that guests have open are kept apart, and do not age.
+type handles struct{ newer, older, open map[foldermsg.Handle]int }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
+	fd, held = h.open[handle]
+	if !held {
+		fd, held = h.recent(handle)
+	}
+	return fd, held
+}
+
+func (h *handles) recent(handle foldermsg.Handle) (fd int, held bool) {
 	fd, held = h.newer[handle]
 	if !held {
 		fd, held = h.older[handle]
@@ -40,7 +49,7 @@ func (h *handles) keep(handle foldermsg.Handle, f file) {
 }
 
 func (h *handles) drop(handle foldermsg.Handle) {
-	if fd, held := h.get(handle); held {
+	if fd, held := h.recent(handle); held {
 		unix.Close(fd)
 		delete(h.newer, handle)
 		delete(h.older, handle)
@@ -55,6 +64,9 @@ func (h *handles) age() {
 }
 
 func (h *handles) close() {
+	for handle := range h.open {
+		h.release(handle)
+	}
 	h.age()
 	h.age()
 }

@@ -325,6 +325,10 @@ func (s *server) serve(ctx context.Context, request any) error {
 		return s.fetch(ctx, m)
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
+	case foldermsg.Hold:
+		return s.hold(ctx, m)
+	case foldermsg.Locate:
+		return s.trace(ctx, m)
 	case foldermsg.Check:
 		return s.check(ctx, m)
 	case foldermsg.Change:

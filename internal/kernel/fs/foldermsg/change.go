@@ -20,7 +20,7 @@ type State struct {
 // A Target is a name, and what the chip takes to be there.
 type Target struct {
 	// Path is empty for an open file that has lost the names that the chip knew. If the server has no descriptor of
-	// it, a change is dropped with a Note.
+	// it, a change is dropped with a Problem.
 	Path string
 	// Dir is the directory that has the name. It is zero if it need not be checked.
 	Dir FileID

@@ -19,6 +19,8 @@
 //	Fetched              <-    Fetch
 //	Locked               <-    Lock
 //	Checked              <-    Check
+//	Held                 <-    Hold
+//	Located              <-    Locate
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
 //	                     <-    Idle, when the last job has let go of the folder
@@ -67,7 +69,8 @@
 //   - If either leaves the server with only a part of the chip's version, it sets Resend.
 //   - If it can keep nothing, it detaches, and its client fails. The changes stay on the chip.
 //
-// The server keeps descriptors of the files that it has lately made or written, by Handle. So a file that the host renames or
+// The server keeps descriptors of the files that it has lately made or written, or is told to Hold, by Handle.
+// So a file that the host renames or
 // removes, or whose mode forbids writing, takes the writes of a guest that has it open, as on Linux.
 // It never sets a set-id bit, other than the one that a directory has or inherits, and gives a Note instead.
 //

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -143,6 +143,31 @@ type Fetched struct {
 	Errno    abi.Errno
 	// Stat has the Content, and its Size.
 	Stat Stat
+}
+
+// Hold has the server keep a descriptor of each file or directory that guests have Open, until it is Closed.
+type Hold struct {
+	Question uint64
+	Open     []Target
+	Closed   []Handle
+}
+
+// Held answers Hold.
+type Held struct{ Question uint64 }
+
+// Locate asks what has become of a file that is held.
+type Locate struct {
+	Question uint64
+	File     Handle
+}
+
+// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file.
+type Located struct {
+	Question uint64
+	Errno    abi.Errno
+	// Path is empty if it is no longer in the folder.
+	Path    string
+	Version Version
 }
 
 // A Range is a record lock. Last is math.MaxInt64 if it has no end.

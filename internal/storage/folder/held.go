@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// hold keeps descriptors of the files that guests have open. One that cannot be had is only found by its path.
+func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
+	for _, handle := range m.Closed {
+		s.handles.release(handle)
+	}
+	for _, target := range m.Open {
+		f, _, err := s.find(target)
+		if err == nil {
+			s.handles.hold(target.Handle, f)
+			f.close()
+		}
+	}
+	return s.send(ctx, foldermsg.Held{Question: m.Question})
+}
+
+func (h *handles) hold(handle foldermsg.Handle, f file) {
+	h.release(handle)
+	if len(h.open) >= 8*descriptorShare() {
+		return
+	}
+	if h.open == nil {
+		h.open = map[foldermsg.Handle]int{}
+	}
+	fd, err := duplicate(f.fd)
+	if err == nil {
+		h.open[handle] = fd
+	}
+}
+
+func (h *handles) release(handle foldermsg.Handle) {
+	if fd, held := h.open[handle]; held {
+		unix.Close(fd)
+		delete(h.open, handle)
+	}
+}
+
+// trace answers a Locate.
+func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
+	f, _, err := s.find(foldermsg.Target{Handle: m.File})
+	if err != nil {
+		return s.send(ctx, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
+	}
+	defer f.close()
+	return s.send(ctx, foldermsg.Located{Question: m.Question, Path: s.presentPath(f), Version: s.versionOf(f.status)})
+}
+
+// presentPath is where Linux says that an open file is now, or "" if that is not in the folder.
+func (s *server) presentPath(f file) string {
+	top, errTop := os.Readlink(pathOf(s.top.fd))
+	whole, errFile := os.Readlink(pathOf(f.fd))
+	path, errRel := filepath.Rel(top, whole)
+	if errTop != nil || errFile != nil || errRel != nil || !filepath.IsLocal(path) {
+		return ""
+	}
+	p, err := s.locate(path)
+	if err != nil {
+		return ""
+	}
+	defer p.close()
+	if p.found.id != f.id { // it has been removed
+		return ""
+	}
+	return path
+}
