@@ -65,8 +65,15 @@ are of the whole `exec`, in seconds.
 
 A tree of 500,000 files takes `find -size` 18 s, with 470 MB at the gateway, and the next job starts in 76 ms. One directory of 300,000 files cannot be evicted in parts: it takes 1.2 GB there, and its first use 6 s.
 
-The changes between the last two columns were made together with some to the server, so only `find` can be credited to listing ahead. Writing names behind was not timed by itself.
+The changes between the last two columns were made together with some to the server, so only `find` can be credited to listing ahead. Both columns wrote some names behind.
 
+### Writing names behind: built, and taken out
+New names in a directory that the job had made within the last second, and removals after sixteen in a row, did not wait for the host. The guess was that no program of the host's competes for those.
+It was wrong. Where host and guest claimed 3,000 tickets by `unlink`, both won 64, and both could win an `O_EXCL` name in a new directory. And `rm -r` failed on a tree that the host had just copied by hard links, since
+that moves each file's ctime with no event. At a load of 290, and by itself, it had made `tar x` take 4 s and not 13 to 16, and `rm -r` 1.4 to 4.4 s and not 5 to 6.
+The code is in the commit "Write new directories' names and long runs of removals behind".
+
+### Where a job is anchored
 A file that the host already has is homed at the gateway. A process that only calls one kernel is drawn there, but not if it holds a device or a pipe: `dd bs=100 count=20000` over such a
 file took 17 s, against 0.75 s with a snapshot, whose files were at the job's anchor. So a job with a writable folder is now anchored at the gateway, and that takes 0.5 s.
 Afterwards, and with a faster server, the rows from `tar x` on were 2.0, 0.55, 1.8, 0.26, 1.1 and 1.4 s, at a load of 180. A detached job, or a process that has been placed elsewhere, still pays a round trip for each such write.

@@ -21,7 +21,7 @@ import (
 //
 // This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go and folder_ahead.go, brought
-// up to date in folder_merge.go, written through in folder_names.go (or not: folder_behind.go) and put away in folder_evict.go. At a file's home, folder_edit.go
+// up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_held.go the files that stay open, and folder_absence.go what follows a server's return.
@@ -99,9 +99,6 @@ type folder struct {
 	stale int
 	// dated is the last change whose time is known to have come.
 	dated uint64
-	// removals counts those in a row, and refused says that the host has refused a change since the folder was last idle (folder_behind.go).
-	removals int
-	refused  bool
 	// space is as the server last said.
 	space foldermsg.Space
 	// users are the kernels that have looked names up in it.
@@ -173,7 +170,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	case j.synced < j.last:
 		f.askSync(n, j.last)
 	case !f.toldIdle:
-		f.toldIdle, f.refused = true, false
+		f.toldIdle = true
 		g.dropWrittenPages(n, f)
 		g.dropOrphans(n)
 		n.TellClient(f.servers[0], foldermsg.Idle{})
@@ -242,7 +239,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		g.lastNumber++
 		r.mount, f.toldIdle, f.path = g.lastNumber, false, r.Path
 		g.mounts[r.mount] = new(FolderReport)
-		f.mounts, f.removals = f.mounts+1, 0
+		f.mounts++
 	}
 	_, err := r.check.step(t, f)
 	if err == errAbsent {

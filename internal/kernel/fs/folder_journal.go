@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
@@ -205,7 +204,6 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
 	g.report(c.mount, result.Problem, result.Note)
-	f.refused = f.refused || result.Problem != "" || result.Errno != 0 && result.Errno != abi.ESTALE
 	if result.Resend {
 		g.resend(n, f, c)
 	}

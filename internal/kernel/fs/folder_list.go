@@ -23,7 +23,6 @@ type hostDirectory struct {
 	// frozen says that its grants are being recalled, so that names can change with no claim.
 	frozen bool
 	checks checkList
-	born   birth
 	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
 	doubts  map[string]uint64
 	pending map[string]pendingName

@@ -198,7 +198,7 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 		} else if !isNews || !g.isFree(n, at) || !m.change(n, g, f, at, diff.stat) {
 			g.doubt(n, f, at)
 		} else {
-			added, d.born = added+count(diff.stat != nil), birth{}
+			added += count(diff.stat != nil)
 			d.news.note(f.number, g.clock)
 		}
 	}

@@ -94,11 +94,11 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
-	entry.message.Awaited = !c.goesBehind(n, g, f) && f.reachable()
+	entry.message.Awaited = f.reachable()
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
 		if moved.isDir() {
-			file.directory, file.links = &hostDirectory{listed: true, born: birth{c.volume.Mount, n.Now()}}, 1
+			file.directory, file.links = &hostDirectory{listed: true}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}

@@ -205,20 +205,21 @@ func TestASilentServerIsDismissed(t *testing.T) {
 	})
 }
 
-func TestALongRunOfRemovalsGoesBehind(t *testing.T) {
+func TestEveryRemovalWaitsForTheHost(t *testing.T) {
 	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
-		names := numbered("sub/%d", 2*longRun)
+		names := numbered("sub/%d", 100)
 		for _, name := range names {
 			c.host.write(name, "")
 		}
 		for _, name := range names {
-			c.must(testGateway, c.path("/a/"+name).removing(false))
-		}
-		if len(c.host.find("sub").names) == 0 {
-			t.Error("the last removal waited for the host")
-		}
-		if c.wantProblem(""); len(c.host.find("sub").names) > 0 {
-			t.Error("some files are left")
+			var want error
+			if c.random.IntN(20) == 0 {
+				c.host.put(name, nil)
+				want = abi.ENOENT
+			}
+			if _, err := c.try(testGateway, c.path("/a/"+name).removing(false)); err != want || c.host.find(name) != nil {
+				t.Fatalf("removing %s gave %v, want %v", name, err, want)
+			}
 		}
 	})
 }
