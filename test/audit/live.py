@@ -1,0 +1,95 @@
+"""Clients that share a folder or a stream with a running job. Like those of errands.py, they record and do not judge."""
+import asyncio, os, random, shutil
+from asyncio.subprocess import PIPE
+from errands import Errands, finish, texts, token
+from record import digest, save
+from rig import numbers
+
+
+class LiveErrands(Errands):
+    async def sharers(self):
+        """Three jobs and a program of the host run sharer.c in one folder."""
+        top, turns, lock = self._folder(), 20, random.choice(["flock", "fcntl"])
+        save(top, {"lock": b"", "counter": b"0"})
+        machines = [self.anywhere() for _ in range(random.randint(1, 2))]
+        id = self.history.begin("sharers", lock=lock, turns=turns, machines=[m.name for m in machines])
+        programs = {name: await random.choice(machines).client("exec", "--dir", top, "/sharer", name, turns, lock) for name in "abc"}
+        programs["host"] = await asyncio.create_subprocess_exec(os.environ["SHARER"], "host", str(turns), lock, cwd=top, stdout=PIPE, stderr=PIPE)
+        ends = await asyncio.gather(*map(finish, programs.values()))
+        files = {name: text for name, text in texts(top).items() if text}
+        self.history.end(id, programs=dict(zip(programs, ends)), files=files)
+        shutil.rmtree(top)
+
+    async def host_changes(self):
+        """The host changes a folder and at once sends a line, which the job answers with all that it sees there."""
+        top, machine, looks = self._folder("d"), self.anywhere(), []
+        id = self.history.begin("host changes", machine=machine.name)
+        client = await self._begin(machine, ["--dir", top], "echo started; while read go; do echo $(grep -r ''); done")
+        for _ in range(20):
+            changes = [change_something(top) for _ in range(random.randint(1, 4))]
+            client.stdin.write(b"\n")
+            seen = (await client.stdout.readline()).decode().split()
+            right = [f"{name}:{line}" for name, text in texts(top).items() for line in text.split()]
+            looks.append(dict(changes=changes, seen=sorted(seen), right=sorted(right)))
+        self.history.end(id, **await finish(client, b"\n"), looks=looks)
+        shutil.rmtree(top)
+
+    async def rotations(self):
+        """A job appends to a log, rotates it, and replaces a file as a database does. The host reads that file whenever the job speaks or loses a client.
+
+        Unlike other errands, this one may run through any fault."""
+        machine, count, looks = self.anywhere(), 30, []
+        folder = f"{machine.folders}/job{next(numbers)}"
+        save(folder, {"state": b"0\n"})
+        text = (f"echo started; set -e; for i in $(seq {count}); do echo $i >>log; [ $((i % 3)) != 0 ] || mv log log.$i; "
+                "echo $i >new; sync new; mv new state; [ $((i % 2)) != 0 ] || { sync .; echo $i; }; sleep 0.03; done")
+
+        def watch(out, lost):
+            with open(f"{folder}/state", errors="replace") as f:
+                looks.append(dict(synced=2 * max(0, out.count(b"\n") - 1), lost=lost, state=f.read()))
+
+        id, seen = await self.load.job("rotation", machine, folder, text, watch=watch)
+        right = {f"log.{i}": f"{i - 2}\n{i - 1}\n{i}\n" for i in range(3, count + 1, 3)} | {"state": f"{count}\n"}
+        seen.update(out=digest(seen["out"]), err=seen["err"].decode()[-800:], after=texts(folder))
+        self.history.end(id, **seen, right=right, looks=looks)
+        shutil.rmtree(folder)
+
+    async def shared_streams(self):
+        """A job reads the start of a pipe into a file, and then rewrites the file's first bytes. The host reads the rest, and writes on after the job."""
+        top, data = self._folder(), random.randbytes(random.choice([2000, 3000000]))
+        size, machine = random.randrange(len(data)), self.anywhere()
+        save(top, {"in": data})
+        id = self.history.begin("shared streams", machine=machine.name, right=dict(file=digest(b"HEAD" + data[:size] + b"tail"), rest=digest(data[size:])))
+        source, sink = os.pipe()
+        await asyncio.create_subprocess_exec("cat", f"{top}/in", stdout=sink)
+        os.close(sink)
+        with open(source, "rb") as pipe, open(f"{top}/out", "w+b", buffering=0) as out:
+            text = f"printf ....; head -c {size}; printf HEAD | dd of=/dev/stdout conv=notrunc status=none"
+            client = await machine.client("exec", "--", "sh", "-c", text, stdin=pipe, stdout=out)
+            _, said = await client.communicate()
+            rest = await asyncio.to_thread(pipe.read)
+            out.write(b"tail")
+            out.seek(0)
+            self.history.end(id, status=client.returncode, said=said.decode()[-800:], file=digest(out.read()), rest=digest(rest))
+        shutil.rmtree(top)
+
+
+def change_something(top):
+    """Makes one random change in a folder that has one directory, and returns its kind."""
+    directory = next(name for name in os.listdir(top) if os.path.isdir(f"{top}/{name}"))
+    path, other = random.sample([f"{top}/{where}{name}" for where in ("", directory + "/") for name in "abc"], 2)
+    kind = random.choice(["write", "append", "rename", "remove", "link", "move the directory"]) if os.path.exists(path) else "write"
+    if kind == "link" and os.path.exists(other):
+        kind = "write"
+    if kind in ("write", "append"):
+        with open(path, kind[0]) as f:
+            f.write(token() + "\n")
+    elif kind == "rename":
+        os.rename(path, other)
+    elif kind == "remove":
+        os.remove(path)
+    elif kind == "link":
+        os.link(path, other)
+    else:
+        os.rename(f"{top}/{directory}", f"{top}/d{next(numbers)}")
+    return kind

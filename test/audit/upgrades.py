@@ -1,0 +1,106 @@
+"""The last acts of a scene that carry its chip to another version, or through an archive. They record and do not judge."""
+import asyncio, os, random, shutil, signal
+from errands import Finale, finish, token
+from record import digest
+from rig import ROOKERY, lose_power, now, send, slay
+
+# It leaves out the files of the tickers, which run until the first upgrade ends them.
+LISTING = r"cd /; find root tmp/audit ! -name 'tick*' -printf '%p %y %m %U %l %T@\n' -type f -printf '%p %n\n'; find root tmp/audit ! -name 'tick*' -type f -exec cksum {} +"
+
+
+class Upgrades(Finale):
+    async def _fill(self):
+        """Adds files and uncollected jobs, and returns what must then be found on the chip."""
+        host, name, jobs = self.rig.hosts[0], token(), {}
+        await self._must(host, "exec", "--", "sh", "-ec", f"mkdir /root/{name}; cd /root/{name}; head -c 3M /dev/urandom >a; ln a b; ln -s a c; chmod 640 a; chown 7 a; seq 200 | split -l1")
+        for status in (0, 3):
+            job = await self._must(host, "exec", "--detach", "--", "sh", "-c", f"echo {name}; seq 20000; exit {status}")
+            output = name + "\n" + "".join(f"{n}\n" for n in range(1, 20001))
+            jobs[job.strip()] = [status, digest(output.encode())]
+        return dict(files=await self._must(host, "exec", "--", "sh", "-c", LISTING), jobs=jobs)
+
+    async def _must(self, host, *command):
+        status, out, said = await host.ask(*command)
+        if status != 0:
+            raise RuntimeError(f"{command} ended with {status}: {said}")
+        return out
+
+    async def _read(self, op, right, **tags):
+        """Starts the chip, and records what it has of `right`. That collects the jobs."""
+        id, host, jobs = self.history.begin(op, **tags), self.rig.hosts[0], {}
+        await self.rig.up()
+        whole = await self.rig.whole()
+        _, files, said = await host.ask("exec", "--", "sh", "-c", LISTING)
+        for job in right["jobs"]:
+            status, out, _ = await host.ask("attach", job)
+            jobs[job] = [status, digest(out.encode())]
+        differing = sorted(set(files.splitlines()) ^ set(right["files"].splitlines()))
+        self.history.end(id, whole=bool(whole), said=said[-600:], differing=differing[:10], jobs=jobs, right=right["jobs"])
+        return whole
+
+    def _lose_power(self, hosts):
+        lose_power(hosts, disks_first=random.random() < 0.5)
+        for host in hosts:
+            host.on = True
+
+    async def _upgrade(self, interruption=None, after=0):
+        """Runs `upgrade` on every host, and returns how each ended."""
+        clients = [await host.client("upgrade", "--end-jobs") for host in self.rig.hosts]
+        ends = asyncio.gather(*map(finish, clients))
+        if interruption:
+            await asyncio.wait([ends], timeout=after)
+            victims = random.sample(clients, random.choice([1, len(clients)]))
+            if interruption == "power":
+                self._lose_power([c.machine for c in victims])
+            else:
+                send(signal.Signals[interruption], [c.pid for c in victims if c.returncode is None])
+            await asyncio.wait([ends], timeout=3)  # the others may wait for a victim
+            for client in clients:
+                slay(client)
+        return await ends
+
+    async def _go_on_with(self, old, right):
+        """Gives the old version one more job, which the next try must carry too. It may refuse, if the chip is already the new one's."""
+        host, text = self.rig.hosts[0], token()
+        new, self.rig.binary = self.rig.binary, old
+        status, _, said = await host.ask("up")
+        if status == 0:
+            status, job, said = await host.ask("exec", "--detach", "echo", text)
+        if status == 0:
+            right["jobs"][job.strip()] = [0, digest(f"{text}\n".encode())]
+        self.rig.binary = new
+        return dict(status=status, said=said[-600:])
+
+    async def upgrades(self):
+        """The chip goes to and fro between two versions. Each upgrade but the first is interrupted, and run again. The power may fail as soon as one has returned."""
+        for agent in list(self.load.agents):
+            await agent.finish()
+        deadline, length = now() + self.rig.scene["seconds_of_upgrades"], None
+        while now() < deadline:
+            right, tries = await self._fill(), []
+            for host in self.rig.hosts:
+                host.keep_logs()
+            old = self.rig.binary
+            self.rig.binary = os.environ["OTHER_ROOKERY"] if old == ROOKERY else ROOKERY
+            for _ in range(random.randint(1, 2) if length else 0):
+                interruption, after = random.choice(["power", "power", "SIGKILL", "SIGINT"]), random.uniform(0, length)
+                tries.append(dict(interruption=interruption, after=after, ends=await self._upgrade(interruption, after)))
+                if not self.rig.many and random.random() < 0.5:
+                    tries[-1]["old"] = await self._go_on_with(old, right)
+            began = now()
+            ends = await self._upgrade()
+            length = ((length or now() - began) + now() - began) / 2
+            if random.random() < 0.5:
+                self._lose_power(self.rig.hosts)
+            if not await self._read("upgrade", right, last=ends, tries=tries):
+                return
+
+    async def export(self):
+        """The power fails as soon as `export` has returned. The chip is removed, and one of another size is made from the archive."""
+        host, right = self.rig.hosts[0], await self._fill()
+        archive = f"{host.folders}/archive"
+        ends = [await finish(await host.client("export", archive))]
+        self._lose_power([host])
+        shutil.rmtree(host.state)
+        ends.append(await finish(await host.client("up", "--from", archive, "--kernels", 3, "--host-memory", "2g")))
+        await self._read("export", right, last=ends)
