@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -37,6 +38,16 @@ func TestStreamsFromOutside(t *testing.T) {
 	must(0, s.cmd.Process.Signal(syscall.SIGSTOP))(t)
 	run(t, outside("exec", "sh", "-c", "touch /tmp/go; until [ -e /tmp/sent ]; do sleep 0.02; done"))
 	must(0, s.cmd.Process.Kill())(t)
+	const soon = 10 * time.Second
+	for killed := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		late := time.Since(killed) > soon
+		if regexp.MustCompile(`"attached": *false`).MatchString(run(t, outside("jobs", "--json"))) {
+			break
+		}
+		if late {
+			t.Fatalf("after %v the job still waits for its dead client", soon)
+		}
+	}
 	const beforeExpiry = time.Minute // a silent client counts for two
 	run(t, outside("exec", "--timeout", beforeExpiry.String(), "sh", "-c", "until [ -e /tmp/past ]; do sleep 0.02; done"))
 }

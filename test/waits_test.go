@@ -1,9 +1,19 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 )
+
+// kill ends a host with no chance to save anything or to tell the others.
+func (c *cluster) kill(host int) {
+	must(0, c.running[host].cmd.Process.Kill())(c.t)
+	c.running[host].ends(-1)
+	if !eventually(func() bool { return len(processesNaming(c.hosts[host].State+"\x00")) == 0 }) {
+		c.t.Fatalf("the instances of host %d outlive it", host)
+	}
+}
 
 // waitsForHost wants a job to be told why it waits, and to run once a host is back.
 func (c *cluster) waitsForHost(host int) {
@@ -20,9 +30,10 @@ func (c *cluster) waitsForHost(host int) {
 func TestAKernelWaitsForALostHostIfAnotherHasRestarted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, threeKernels)
-	c.stop(2)
 	run(t, on(t, c.hosts[0], "exec", "true"))
-	c.stop(1)
+	c.kill(2)
+	run(t, on(t, c.hosts[0], "exec", "true"))
+	c.kill(1)
 	c.start(1)
 	c.waitsForHost(2)
 }
@@ -30,12 +41,44 @@ func TestAKernelWaitsForALostHostIfAnotherHasRestarted(t *testing.T) {
 func TestRestartedHostsWaitIfOneIsAwayAndAnothersDiskIsBad(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, "lost_after = '1h'\n[[cores]]\ntype = 'a'\ncount = 5\n")
+	run(t, on(t, c.hosts[0], "exec", "true"))
 	for host := 1; host < 5; host++ {
-		c.stop(host)
+		c.kill(host)
 	}
 	must(0, os.RemoveAll(c.hosts[3].State+"/instances"))(t)
 	for host := 1; host < 4; host++ {
 		c.start(host)
 	}
 	c.waitsForHost(4)
+}
+
+func TestDownWarnsOfALivingHostBehindAFirewall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, threeKernels)
+	c.stop(2)
+	for host := range c.hosts {
+		c.move(host) // only the host that starts next reads this, so its connections are refused both ways
+	}
+	c.start(2).awaitSaid("runs")
+	begin(t, on(t, c.hosts[0], "down")).ends(0, "host h2 refuses", "firewall")
+	c.running[0].ends(0)
+	c.running[1].ends(0)
+	run(t, on(t, c.hosts[2], "down"))
+	c.running[2].ends(0)
+}
+
+func TestDownWarnsOfALivingChipWhoseHostsHaveAllBeenReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, "lost_after = '3s'\n[[cores]]\ntype = 'a'\ncount = 7\n")
+	c.stop(0)
+	c.running[1].awaitSaid("host h0 was not heard from")
+	for old := 1; old < 4; old++ {
+		successor := len(c.hosts)
+		c.startAnother().awaitSaid("hosts add")
+		run(t, on(t, c.hosts[old], "hosts", "add", fmt.Sprint("h", successor), c.addresses[successor]))
+		run(t, on(t, c.hosts[successor], "hosts", "remove", fmt.Sprint("h", old)))
+		c.stop(old)
+	}
+	begin(t, on(t, c.hosts[0], "down")).ends(0, "no host that is known", "have joined since")
+	expect(t, "a job on the new hosts", run(t, on(t, c.hosts[6], "exec", "echo", "ran")), "ran\n")
 }

@@ -51,7 +51,7 @@ func TestAnothersWriteShowsThoughTheInstanceWritesNext(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer log.Close()
-	for at := range int64(12) {
+	for at := range int64(100) {
 		touches := at%3 == 2
 		if touches {
 			time.Sleep(2 * time.Duration(clockTick))
