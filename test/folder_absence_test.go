@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -227,4 +228,23 @@ func TestAClientIsKilledWhileItAppliesChanges(t *testing.T) {
 	}
 	job.collect(0)
 	expect(t, "the folder", onHost(t, dir, "ls -A | wc -l; cat [12]* | paste - - | uniq -c | xargs; yes | head -c 60000000 | cmp - big"), "2001\n2000 old new\n")
+}
+
+// The job's folders are mounted one after another, and slowly. Meanwhile its client, which serves them, is lost.
+func TestAJobThatHasNotStartedGetsItsFoldersFromAttach(t *testing.T) {
+	t.Parallel()
+	m, root := remoteMachine(t), folderWith(t, "mkdir $(seq 0 11); echo last >11/a")
+	var flags []string
+	for i := range 12 {
+		flags = append(flags, "--mount", fmt.Sprintf("%s/%d:/m%[2]d", root, i))
+	}
+	run(t, on(t, m.chip, "fault", "delay", "100ms"))
+	job := m.job(t, "cat /m11/a", flags...)
+	var jobs []listedJob
+	if !eventually(func() bool { jobs = jobsOf(t, m.chip); return len(jobs) > 0 }) {
+		t.Fatal("the job is never listed")
+	}
+	job.kill()
+	run(t, on(t, m.chip, "fault", "heal"))
+	expect(t, "its output", begin(t, m.client(t, false, "attach", jobs[0].ID.String())).ends(0), "last\n")
 }

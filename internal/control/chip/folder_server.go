@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
 )
@@ -193,7 +195,11 @@ func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
 	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
 	if old, _ := os.ReadFile(c.folderRecordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
 		_ = os.Mkdir(c.path("folders"), 0o700) // if it is missing still, the write says so
-		err = replaceFile(c.folderRecordPath(o.Folder), text.String())
+		if c.Durability == instance.Power {
+			err = errors.Join(hostfile.Write(c.folderRecordPath(o.Folder), text.Bytes()), hostfile.SyncDir(c.State))
+		} else {
+			err = replaceFile(c.folderRecordPath(o.Folder), text.String())
+		}
 	}
 	if err != nil {
 		log.Printf("the next server will not find %s until a client attaches: %v", top.Path, err)

@@ -116,6 +116,20 @@ func (s *session) takeReport(r folder.Report) error {
 	return nil
 }
 
+// adoptFolders has the folders served of a job that another client has started, unless that has been done.
+func (s *session) adoptFolders(ctx context.Context, start message.Start) error {
+	if s.folders != nil {
+		return nil
+	}
+	s.start = start
+	if err := s.redirectFolders(); err != nil {
+		return err
+	}
+	s.openFolders()
+	defer s.job.Waiting("taking the job's folders up")()
+	return s.shareFolders(ctx)
+}
+
 // redirectFolders is for a client that attaches, and may have been told where the job's folders are now.
 func (s *session) redirectFolders() error {
 	redirect := func(guest, dir string) bool {

@@ -243,15 +243,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
 func (s *session) adopt(ctx context.Context, start message.Start) error {
-	s.start = start
-	if err := s.redirectFolders(); err != nil {
-		return err
-	}
-	s.openFolders()
-	done := s.job.Waiting("taking the job's folders up")
-	err := s.shareFolders(ctx)
-	done()
-	if err != nil {
+	if err := s.adoptFolders(ctx, start); err != nil {
 		return err
 	}
 	if s.job.Prepared != nil {

@@ -124,13 +124,14 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	}
 	s.id, s.stranger = id, true
 	done := s.job.Waiting("waiting for the chip")
-	l, greeting, err := question[message.Attached](ctx, c, id, message.Attach{Job: id, Nonce: s.nonce, InOrder: s.inOrder(), Input: describeInput(job.Stdin)})
+	defer s.closeFolders()
+	request := message.Attach{Job: id, Nonce: s.nonce, InOrder: s.inOrder(), Input: describeInput(job.Stdin), Serves: true}
+	l, greeting, err := questionWith[message.Attached](ctx, c, id, request, func(m message.Launching) error { return s.adoptFolders(ctx, m.Start) })
 	if done(); err != nil {
 		return Result{Status: message.Failure}, err
 	}
 	s.link.Store(&l)
 	defer func() { s.link.Load().Close() }()
-	defer s.closeFolders()
 	if err := s.adopt(ctx, *greeting.Start); err != nil {
 		return Result{Status: message.Failure}, fmt.Errorf("%w; %s", err, s.kept())
 	}
@@ -139,7 +140,12 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 }
 
 // question sends the first message about a job to its anchor, and returns the open link with the answer.
-func question[Answer any](ctx context.Context, c *chip.Chip, id message.JobID, request any) (_ link, none Answer, _ error) {
+func question[Answer any](ctx context.Context, c *chip.Chip, id message.JobID, request any) (link, Answer, error) {
+	return questionWith[Answer](ctx, c, id, request, nil)
+}
+
+// questionWith is question for a request whose answer may follow a Launching.
+func questionWith[Answer any](ctx context.Context, c *chip.Chip, id message.JobID, request any, launching func(message.Launching) error) (_ link, none Answer, _ error) {
 	for {
 		l, err := attachTo(ctx, c, id.Anchor(c.Kernels()), nil)
 		if err != nil {
@@ -147,6 +153,13 @@ func question[Answer any](ctx context.Context, c *chip.Chip, id message.JobID, r
 		}
 		l.send(ctx, request)
 		m, err := l.receive(ctx)
+		if early, is := m.(message.Launching); is {
+			if err := launching(early); err != nil {
+				l.Close()
+				return link{}, none, err
+			}
+			m, err = l.receive(ctx)
+		}
 		if answer, ok := m.(Answer); ok {
 			return l, answer, nil
 		}

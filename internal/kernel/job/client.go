@@ -104,6 +104,10 @@ func (c *client) step(t *node.Task) error {
 	case c.gone && !c.toldExit:
 		return nil
 	case j.stage == launching:
+		if c.request.Serves {
+			c.request.Serves = false
+			n.TellClient(c.peer, message.Launching{Start: j.start})
+		}
 		return node.ErrWait
 	case j.root == nil:
 		n.TellClient(c.peer, *j.refusal)

@@ -7,7 +7,9 @@ import (
 	"rookery/internal/machine"
 )
 
-func init() { codec.Register(Attach{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}) }
+func init() {
+	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{})
+}
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
 const (
@@ -51,6 +53,8 @@ type Attach struct {
 	InputGone int64
 	// InOrder has stdout and stderr sent in the order in which they were written, so each may hold up the other.
 	InOrder bool
+	// Serves says that the client is going to have the job's folders served, once it knows them.
+	Serves bool
 }
 
 // A Sum is the checksum of a stream from its start.
@@ -58,6 +62,9 @@ type Sum uint32
 
 // With is the Sum after more bytes.
 func (s Sum) With(data []byte) Sum { return Sum(crc32.Update(uint32(s), crc32.IEEETable, data)) }
+
+// Launching goes before Attached, to a client that Serves, if the program has yet to start. That may be waiting for its folders.
+type Launching struct{ Start Start }
 
 // Attached answers Start, once the program has started, and Attach.
 type Attached struct {
