@@ -162,3 +162,19 @@ func TestAFoldersDiskCanBeUnmountedAfterItsJob(t *testing.T) {
 	t.Parallel()
 	onSmallDisk(t, "exec", "size=1m", `$job sh -c 'echo a >a; flock a cat a'; until umount p 2>/dev/null; do sleep 0.01; done`).ends(0)
 }
+
+// SQLite removes its journal once fsync has said that the database is written.
+func TestFsyncFailsIfTheHostHasRefusedTheBytes(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"conv=fsync", "oflag=sync"} {
+		onSmallDisk(t, "run", "size=1m", `$job sh -c 'dd if=/dev/urandom of=big bs=1M count=4 `+how+` && touch believed' || test ! -e p/believed`).
+			ends(0, "No space left on device")
+	}
+}
+
+func TestADirectoryThatIsMountedTwiceIsInBothPlaces(t *testing.T) {
+	t.Parallel()
+	onSmallDisk(t, "run", "size=1m", `mkdir -p p/a/d p/b; echo 1 >p/a/d/f; mount --bind p/a p/b
+		$job sh -ec 'test "$(find . -name f | sort | xargs)" = "./a/d/f ./b/d/f"; echo 2 >>b/d/f; echo 3 >b/g; cmp a/d/f b/d/f'
+		test "$(cat p/a/d/f p/a/g | xargs)" = "1 2 3"`).ends(0)
+}

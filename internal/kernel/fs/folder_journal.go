@@ -204,6 +204,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
 	g.report(c.mount, result.Problem, result.Note)
+	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
+		file.refusal, file.refusedFor = result.Refusal, c.mount
+	}
 	if result.Resend {
 		g.resend(n, f, c)
 	}

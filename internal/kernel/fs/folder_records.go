@@ -48,6 +48,9 @@ type hostFile struct {
 	names  []hostName
 
 	lastChange changeRef
+	// refusal is the last of a Result, and refusedFor the mount whose change that was.
+	refusal    abi.Errno
+	refusedFor uint32
 	// flushes counts those that have come from its home.
 	flushes uint64
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.

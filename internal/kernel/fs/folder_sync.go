@@ -91,6 +91,8 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 type syncFolder struct {
 	Volume Volume
 	Depth  Depth
+	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
+	File node.Name
 
 	folder    *folder
 	gathering gathering
@@ -101,6 +103,14 @@ type syncFolder struct {
 }
 
 func (r *syncFolder) Serve(t *node.Task) (any, error) {
+	answer, err := r.step(t)
+	if file := gatewayPart.Of(t.Node).files.Look(r.File); err == nil && file != nil && file.refusal != 0 && file.refusedFor == r.Volume.Mount {
+		return nil, file.refusal
+	}
+	return answer, err
+}
+
+func (r *syncFolder) step(t *node.Task) (any, error) {
 	g := gatewayPart.Of(t.Node)
 	if r.folder = cmp.Or(r.folder, g.folder(r.Volume.Number)); r.folder == nil {
 		return nil, nil
@@ -174,7 +184,7 @@ func (op *SyncFile) Apply(t *node.Task, d *caps.Description) (any, error) {
 		}
 	}
 	if h := handleOf(d); h != nil && h.opened.Volume.Kind == Live {
-		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable}); err != nil {
+		if err := op.ask.Do(t, h.opened.Volume.Anchor, &syncFolder{Volume: h.opened.Volume, Depth: Durable, File: h.opened.Inode}); err != nil {
 			return nil, err
 		}
 	}
@@ -190,7 +200,7 @@ func (f *regular) syncWrite(t *node.Task, c *caps.Call) error {
 	if c.State == nil {
 		c.State = new(SyncFile)
 	}
-	return c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable})
+	return c.State.(*SyncFile).ask.Do(t, v.Anchor, &syncFolder{Volume: v, Depth: Durable, File: f.opened.Inode})
 }
 
 // CheckFolders returns nil once the chip has all that the host had changed in some live folders before its first call.

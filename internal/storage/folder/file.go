@@ -21,6 +21,7 @@ type status struct {
 	mode, links, uid, gid uint32
 	atime, blocks         int64
 	immutable             bool
+	mount                 uint64 // through which it was reached
 }
 
 func (st status) inode() inode    { return inode{st.id.Device, st.id.Inode} }
@@ -37,7 +38,9 @@ func (st status) isDevice() bool  { return st.kind() == unix.S_IFCHR || st.kind(
 func statAt(dir int, name string) (status, error) {
 	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH | unix.AT_STATX_FORCE_SYNC
 	var x unix.Statx_t
-	err := retry(func() error { return unix.Statx(dir, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &x) })
+	err := retry(func() error {
+		return unix.Statx(dir, name, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &x)
+	})
 	if err != nil {
 		return status{}, err
 	}
@@ -46,7 +49,7 @@ func statAt(dir int, name string) (status, error) {
 		version: foldermsg.Version{Size: int64(x.Size), Mtime: nanoseconds(x.Mtime), Ctime: nanoseconds(x.Ctime)},
 		mode:    uint32(x.Mode), links: x.Nlink, uid: x.Uid, gid: x.Gid,
 		atime: nanoseconds(x.Atime), blocks: int64(x.Blocks),
-		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0,
+		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0, mount: x.Mnt_id,
 	}
 	if x.Mask&unix.STATX_BTIME != 0 {
 		st.id.Birth = nanoseconds(x.Btime)

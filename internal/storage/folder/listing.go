@@ -53,7 +53,8 @@ func (s *server) track(dir file, path string) *directory {
 		d = &directory{id: id, path: path, told: map[string]summary{}, linked: map[string]bool{}, subdirs: map[string]bool{}}
 		s.dirs[id] = d
 	}
-	d.covered = s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
+	// inotify has one watch for both paths of a directory.
+	d.covered = !s.isAlias(dir.status) && s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local
 	s.relocate(d, path)
 	return d
 }

@@ -46,10 +46,19 @@ func (s *server) enter(dir file, name string) (file, error) {
 
 // chipID is the chip's name for a file. That of the top stays the same when the folder is replaced by a copy.
 func (s *server) chipID(st status) foldermsg.FileID {
+	if s.isAlias(st) {
+		st.id.Birth ^= int64(st.mount) << 32
+	}
 	if st.id == s.top.id {
 		return s.folder.Top
 	}
 	return st.id
+}
+
+// isAlias reports whether a directory was reached through a bind mount, and so may have a second path in the folder. On the chip a
+// directory has only one, so it counts as another there.
+func (s *server) isAlias(st status) bool {
+	return st.isDir() && st.id.Device == s.top.id.Device && st.mount != s.top.mount
 }
 
 // A place is a name in an open directory, and what was found there. That of the top is "." in the top.

@@ -30,6 +30,12 @@ func (a *attempt) rescue(failure error) error {
 	a.result.To = foldermsg.State{ID: a.expected(a.To).ID}
 	d, diverted := a.ledger.diverted[a.File.Handle]
 	ofBytes := a.Op == foldermsg.Write || a.Op == foldermsg.Append || a.Op == foldermsg.Truncate || a.Op == foldermsg.Punch
+	if ofBytes {
+		a.result.Refusal = errnoOf(failure)
+		if diverted {
+			a.result.Refusal = errnoOf(cmp.Or(d.Cause, unix.EIO))
+		}
+	}
 	switch {
 	case diverted && d.Path == nil:
 		if a.To.Path != "" {

@@ -114,6 +114,8 @@ type Result struct {
 	DirMtimes [2]int64
 	// Problem names the file and where each version is, for the user. The job's status is then 125. A Note is only shown.
 	Problem, Note string
+	// Refusal is why the host has not taken a change of File's bytes. An fsync of that file then fails with it.
+	Refusal abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
 }
