@@ -5,18 +5,36 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 func TestAnotherImageOfAFileSystemInTheSamePlaceIsRead(t *testing.T) {
+	need.Root(t, "to mount a loop device")
+	need.Programs(t, "mksquashfs")
+	// The test runs again in a mount namespace of its own. Otherwise one that another test makes would copy its mount, and keep the device busy.
+	const inside = "ROOKERY_TEST_OWN_MOUNTS"
+	if os.Getenv(inside) == "" {
+		if exec.Command("unshare", "--mount", "true").Run() != nil {
+			t.Skip("needs a mount namespace")
+		}
+		again := exec.Command("unshare", "--mount", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+		again.Env = append(os.Environ(), inside+"=1")
+		said, err := again.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		if strings.Contains(string(said), "--- SKIP") {
+			t.Skipf("%s", said)
+		}
+		return
+	}
 	s, work := must(Open(t.TempDir())), t.TempDir()
 	sh := func(script string) (string, error) {
 		cmd := exec.Command("sh", "-ec", script)
 		cmd.Dir = work
 		out, err := cmd.CombinedOutput()
 		return strings.TrimSpace(string(out)), err
-	}
-	if _, err := exec.LookPath("mksquashfs"); err != nil || os.Getuid() != 0 {
-		t.Skip("it needs root and mksquashfs")
 	}
 	// One device holds each image in turn.
 	device, err := sh("mkdir sdk v; truncate -s 1M disk; losetup --show -f disk")
