@@ -69,3 +69,12 @@ func TestATimeThatTheChipCannotHoldStays(t *testing.T) {
 	run(t, on(t, up(t, 3), "exec", "--dir", dir, "sh", "-ec", "mv a c; chmod 600 b"))
 	expect(t, "the times", onHost(t, dir, "stat -c %Y c b"), before)
 }
+
+func TestAJobsLimitsEndWithIt(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, "mkdir out")
+	other := m.shell(t, "--dir", dir) // which keeps the folder in use
+	m.job(t, "if rm -r out 2>&-; then exit 1; fi", "--dir", dir, "--stats", dir+"/out/stats").ends(0)
+	m.job(t, "echo >out/stats; rm -r out", "--dir", dir).ends(0)
+	other.exits(0)
+}

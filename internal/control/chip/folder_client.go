@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,11 +25,12 @@ func (c *Chip) hasLostOwnHost() bool { return len(c.Hosts) > 1 && !c.IsOutside()
 
 // A handover is a client's connection to the folder server (folder_server.go), for one folder.
 type handover struct {
-	chip    *Chip
-	dir     *os.File // or nil
-	offer   folder.Offer
-	conn    *net.UnixConn
-	replies *gob.Decoder
+	chip     *Chip
+	dir      *os.File // or nil
+	offer    folder.Offer
+	conn     *net.UnixConn
+	replies  *gob.Decoder
+	finished atomic.Bool // its job has ended
 }
 
 // shareWithServer hands a folder to this host's server, and again to each that replaces it. If the host is lost,
@@ -40,7 +42,8 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
-	shared := SharedFolder{h.offer.Folder, func() {
+	shared := SharedFolder{h.offer.Folder, func(finished bool) {
+		h.finished.Store(finished)
 		cancel()
 		<-done
 	}}
@@ -54,8 +57,8 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 			var own SharedFolder
 			own, err = c.shareItself(ctx, dir, h.offer, report)
 			if err == nil {
-				defer own.Close()
 				<-ctx.Done()
+				own.Close(h.finished.Load())
 			}
 		}
 		if ctx.Err() == nil {
@@ -69,7 +72,12 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 func (h *handover) relay(ctx context.Context, report func(folder.Report)) {
 	conn := h.conn
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer context.AfterFunc(ctx, func() {
+		if h.finished.Load() {
+			_, _ = conn.Write([]byte{0}) // or else the server has gone
+		}
+		conn.Close()
+	})()
 	for {
 		var next folder.Report
 		if h.replies.Decode(&next) != nil {

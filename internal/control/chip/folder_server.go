@@ -6,7 +6,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"net"
 	"os"
@@ -25,7 +24,8 @@ import (
 
 // Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. A client hands it
 // a folder over a unix socket: one byte with the folder's descriptor, and then a folderRequest. It gets a folderReply, and
-// then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served.
+// then a folder.Report now and then. It keeps the connection open for as long as it wants the folder served, and sends
+// one more byte if its job has ended by then.
 //
 // The server opens no path that a client or a job names. But descriptors do not outlive it, and a detached job has no client
 // to send them again. So it notes where Linux says that each folder is, and the next server takes that up only if it finds
@@ -144,9 +144,11 @@ func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	var finished bool // is set before ctx ends
 	go func() {
 		defer cancel()
-		_, _ = io.Copy(io.Discard, conn) // an error is an end too
+		size, _ := conn.Read(make([]byte, 1)) // an error is an end too
+		finished = size > 0
 	}()
 	reports := folder.NewReports()
 	share, err := pool.Share(ctx, dir, request.Offer, reports.Add)
@@ -161,6 +163,9 @@ func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
 		case report := <-reports:
 			err = replies.Encode(report)
 		case <-ctx.Done():
+			if finished {
+				share.Finish()
+			}
 			return
 		}
 	}

@@ -23,8 +23,8 @@ import (
 // A SharedFolder is a folder of this machine's that the chip's jobs can be given.
 type SharedFolder struct {
 	Folder foldermsg.Folder
-	// Close says that this client has no more need of it.
-	Close func()
+	// Close says that this client has no more need of it, and whether its job has ended.
+	Close func(finished bool)
 }
 
 // ShareFolder has an open directory served to the chip. The arguments are those of folder.Pool.Share, and dir must stay open until Close.
@@ -48,7 +48,12 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 	if err != nil {
 		return SharedFolder{}, err
 	}
-	return SharedFolder{share.Folder, share.Close}, nil
+	return SharedFolder{share.Folder, func(finished bool) {
+		if finished {
+			share.Finish()
+		}
+		share.Close()
+	}}, nil
 }
 
 // ownPools has this process's *folder.Pool for each chip, by its state folder.

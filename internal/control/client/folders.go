@@ -24,7 +24,7 @@ type hostFolder struct {
 	// top is nil if a client that attaches cannot find it, and missing says why. The chip may still have it.
 	top     *os.File
 	missing error
-	unshare func() // or nil
+	unshare func(finished bool) // or nil
 }
 
 // resolveFolder returns the real path of a folder that the user gave.
@@ -97,7 +97,7 @@ func (s *session) missingError(f *hostFolder) error {
 func (s *session) closeFolders() {
 	for _, f := range s.folders {
 		if f.unshare != nil {
-			f.unshare()
+			f.unshare(s.complete)
 		}
 		f.top.Close()
 	}

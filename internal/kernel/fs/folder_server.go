@@ -309,7 +309,8 @@ func (g *gateway) pump(n *node.Node) {
 	g.changed.WakeAll()
 }
 
-// mostInFlight bounds the bytes of the changes that a server has been sent and has not answered.
+// mostInFlight bounds the bytes of the changes that a server has been sent and has not answered. Those that are sent
+// again all go at once, since a server with no ledger must see them all to tell how far the host has got.
 const mostInFlight = 8 << 20
 
 // send passes on a folder's changes and questions, in the order in which they were made.
@@ -325,7 +326,7 @@ func (g *gateway) send(n *node.Node, f *folder) {
 				n.TellClient(f.servers[0], q.message)
 			}
 		}
-		if j.sent == j.last || j.inFlight > mostInFlight || g.isBlocked(f) {
+		if j.sent == j.last || j.inFlight > mostInFlight && j.sent >= j.everSent || g.isBlocked(f) {
 			break
 		}
 		n.TellClient(f.servers[0], g.nextChange(f))

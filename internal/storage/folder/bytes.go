@@ -65,13 +65,43 @@ func (a *attempt) changeBytes() error {
 		f, known = fresh, a.Op != foldermsg.Append || a.Offset == 0
 		a.earlier, a.blind, a.view, a.merged = nil, false, nil, false
 	}
-	return a.write(p, f, known)
+	err = a.write(p, f, known)
+	if err == unix.ETXTBSY && known && a.emptiesFile() && p.path != "" {
+		return a.replaceProgram(p, f)
+	}
+	return err
+}
+
+// replaceProgram empties a file that the host is running. On Linux the job's open would have failed, upon which `cp -f` and
+// `install` remove the file and make it anew. It is too late for that error, so this does the same.
+func (a *attempt) replaceProgram(p place, old file) error {
+	if err := retry(func() error { return unix.Unlinkat(p.dir.fd, p.name, 0) }); err != nil {
+		return err
+	}
+	f, err := a.replace(p, file{})
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	_ = copyAccess(old, f) // or else it is private
+	return a.write(p, f, true)
 }
 
 // assess tells whether the chip knows all the bytes of a file, and whether the change would destroy any that it does not.
 func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 	if a.isHalfMade(f) {
 		return true, false, nil
+	}
+	if a.replay != nil && a.replay.files[a.File.Handle] != nil {
+		own, err := a.overwritesOnlyItsOwn(f)
+		if own && a.Op == foldermsg.Append && a.Offset < f.size() {
+			a.Op = foldermsg.Write
+		} else if !own && err == nil && a.Op == foldermsg.Append {
+			err = a.noteZeros(f)
+		}
+		if own || err != nil {
+			return a.Op == foldermsg.Truncate || f.size() <= max(a.Offset+int64(len(a.Data)), a.expected(a.File).Version.Size), false, err
+		}
 	}
 	if a.Op == foldermsg.Append { // which harms nothing, so the file is not worth reading
 		return a.isUnwritten(a.File, f.status), false, nil

@@ -103,6 +103,12 @@ func (a *attempt) make() error {
 	if a.Op == foldermsg.Skip {
 		return nil
 	}
+	if a.replay != nil {
+		done, err := a.followReplay()
+		if done || err != nil {
+			return err
+		}
+	}
 	if d, diverted := a.ledger.diverted[a.File.Handle]; diverted && a.Op != foldermsg.Remove {
 		// A file that lacks some of its bytes must not be renamed over a good one.
 		if d.Cause == unix.ESTALE { // which would have the chip try again

@@ -84,8 +84,8 @@ func TestChangesAreNotRepeatedAfterALostLedger(t *testing.T) {
 		tmp, writing(foldermsg.Write, following(tmp), 0, "new"), {Op: foldermsg.Rename, File: following(tmp), To: g.target("old")},
 	}
 	g.succeed(story...)
-	g.host("echo host >>log; rm " + g.ledgers + "/*")
-	g.serve().succeed(story...)
+	g.host("echo host >>log")
+	expect(t, "the problems", g.replay(story), "")
 	g.wantFiles("log:one log:two log:host old:new plain:plain")
 }
 

@@ -5,7 +5,7 @@
 //	what the chip is told   listing.go, notices.go, watch.go, fetch.go
 //	what it changes         change.go, names.go, bytes.go, attributes.go
 //	when that goes wrong    conflict.go, refuge.go
-//	exactly once            ledger.go, sync.go
+//	exactly once            ledger.go, sync.go, replay.go
 //	locks and times         locks.go, clock.go
 //
 // Three rules hold everywhere:

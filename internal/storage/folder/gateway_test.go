@@ -255,7 +255,11 @@ func (g *gateway) change(c *foldermsg.Change) foldermsg.Result {
 		g.number++
 		c.Number = g.number
 	}
-	return ask[foldermsg.Result](g, *c)
+	r := ask[foldermsg.Result](g, *c)
+	if c.Op == foldermsg.Create {
+		c.File.Seen.ID = r.File.ID
+	}
+	return r
 }
 
 // succeed wants changes made with nothing to say.
@@ -266,6 +270,22 @@ func (g *gateway) succeed(changes ...*foldermsg.Change) {
 			g.Errorf("change %d, of %s: %+v", c.Number, c.File.Path, r)
 		}
 	}
+}
+
+// replay sends changes again, all at once, to a server that has no ledger. It returns the problems.
+func (g *gateway) replay(changes []*foldermsg.Change) (problems string) {
+	g.share.Close()
+	g.host("rm -f " + g.ledgers + "/*")
+	g.serve()
+	for _, c := range changes {
+		g.toServer <- *c
+	}
+	for answered := 0; answered < len(changes); {
+		if r, is := g.receive().(foldermsg.Result); is {
+			answered, problems = answered+1, problems+r.Problem
+		}
+	}
+	return problems
 }
 
 // refuse wants an awaited change to fail.

@@ -19,6 +19,7 @@ type lockedFile struct {
 	flock           int16
 	ranges          []foldermsg.Range
 	name            event // where it was found
+	writable        bool  // ranged is open for writing
 	// shared says that a program on the host writes it too, and written that the chip has written it under these locks.
 	shared, written bool
 }
@@ -84,6 +85,8 @@ func (s *server) reportAfterLock(ctx context.Context, t foldermsg.Target) error 
 // openForLocks opens what a Lock needs and l lacks. It returns the file's name if it had to look for that.
 func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	needsFlocked, needsRanged := l.flocked == nil && !m.Test && m.Flock != abi.F_UNLCK, l.ranged == nil && len(m.Ranges) > 0
+	writes := !m.Test && slices.ContainsFunc(m.Ranges, func(r foldermsg.Range) bool { return r.Type == abi.F_WRLCK })
+	needsRanged = needsRanged || writes && !l.writable
 	if !needsFlocked && !needsRanged {
 		return event{}, nil
 	}
@@ -100,9 +103,28 @@ func (s *server) openForLocks(l *lockedFile, m foldermsg.Lock) (event, error) {
 	l.name = name
 	if needsRanged && err == nil {
 		l.shared = f.isRegular() && hasOtherWriter(f)
-		l.ranged, err = reopenAny(f, unix.O_RDWR, unix.O_RDONLY, unix.O_WRONLY)
+		err = l.openRanged(f, writes)
 	}
 	return name, err
+}
+
+// openRanged opens the file for writing only once a lock needs that, since the host cannot run it meanwhile. Read locks move to the new descriptor.
+func (l *lockedFile) openRanged(f file, writable bool) error {
+	ways := []int{unix.O_RDONLY, unix.O_WRONLY}
+	if writable {
+		ways = []int{unix.O_RDWR, unix.O_WRONLY}
+	}
+	open, err := reopenAny(f, ways...)
+	if err == nil {
+		err = (&lockedFile{ranged: open}).setRanges(l.ranges)
+	}
+	if err != nil {
+		open.Close()
+		return err
+	}
+	l.ranged.Close()
+	l.ranged, l.writable = open, writable
+	return nil
 }
 
 // reopenAny opens a file in the first of some ways that it allows.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -112,9 +113,10 @@ type Share struct {
 	limits Limits
 	report func(Report)
 	// ready is closed when a job may be started, or failure says why not.
-	ready   chan struct{}
-	failure error
-	askedIn *session // belongs to the server's goroutine
+	ready    chan struct{}
+	failure  error
+	finished atomic.Bool
+	askedIn  *session // belongs to the server's goroutine
 }
 
 // ErrNotServed says that a folder was offered with no descriptor, and that no server has it.
@@ -321,6 +323,9 @@ func (sh *Share) settle(failure error) {
 		close(sh.ready)
 	}
 }
+
+// Finish says that the job has ended, so that its limits can go with the share.
+func (sh *Share) Finish() { sh.finished.Store(true) }
 
 // Close gives the share up. A server that does not linger has stopped when its last share's Close returns.
 func (sh *Share) Close() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,7 +57,9 @@ type server struct {
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
 	top       file
 	systems   systems
-	guard     *guard // has the limits of all its shares since it was last idle
+	guard     *guard
+	guarded   []*Share // whose limits it has
+	abandoned []Limits // see renewGuard
 	clock     clock
 	copies    map[foldermsg.FileID]fileCopy
 	filesRead int // since the stamps were written
@@ -81,6 +85,7 @@ type session struct {
 	handles       handles
 	locks         map[foldermsg.Handle]*lockedFile
 	views         map[foldermsg.FileID]*view
+	replay        *replay    // while changes with no record are made again
 	suspects      []conflict // see judgeSuspects
 	// diverged says that the chip has changes which the host has refused.
 	diverged bool
@@ -259,6 +264,13 @@ func (s *server) poll(ctx context.Context) error {
 
 // handleAll handles one message. If that is a Fetch, those that wait behind it are answered with it.
 func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan arrival) error {
+	if s.isUnrecorded(next.message) {
+		var err error
+		next, err = s.replayAll(ctx, next, arrivals)
+		if err != nil {
+			return err
+		}
+	}
 	var fetches []foldermsg.Fetch
 	for {
 		m, is := next.message.(foldermsg.Fetch)
@@ -370,14 +382,8 @@ func (s *server) becomeIdle() error {
 	clear(s.views)
 	s.handles.close()
 	clear(s.ledger.left)
-	s.guard = newGuard(s.config.Own)
-	s.addLimits()
-	for e := range s.protected {
-		if d := s.dirs[e.dir]; d != nil {
-			s.doubt(d, e.name)
-		}
-	}
-	clear(s.protected)
+	s.abandoned, s.guarded = nil, nil
+	s.renewGuard()
 	s.rest()
 	if s.diverged {
 		clear(s.ledger.diverted)
@@ -387,19 +393,35 @@ func (s *server) becomeIdle() error {
 	return nil
 }
 
-// addLimits adds the limits of the present shares, and returns those.
-func (s *server) addLimits() []*Share {
+// renewGuard enforces the limits of the present shares, and of those whose jobs may have gone on without them. It returns the present ones.
+func (s *server) renewGuard() []*Share {
 	shares := s.pool.sharesOf(s)
+	for _, share := range s.guarded {
+		isKnown := func(l Limits) bool { return reflect.DeepEqual(l, share.limits) }
+		if !slices.Contains(shares, share) && !share.finished.Load() && !s.idle && !slices.ContainsFunc(s.abandoned, isKnown) {
+			s.abandoned = append(s.abandoned, share.limits)
+		}
+	}
+	s.guard, s.guarded = newGuard(s.config.Own), shares
 	for _, share := range shares {
 		s.guard.add(share.limits)
 	}
+	for _, limits := range s.abandoned {
+		s.guard.add(limits)
+	}
+	for e := range s.protected {
+		if d := s.dirs[e.dir]; d != nil {
+			s.doubt(d, e.name)
+		}
+	}
+	clear(s.protected)
 	return shares
 }
 
 // takeShares prepares for the jobs of any new shares.
 func (s *server) takeShares(ctx context.Context) error {
 	var fresh []*Share
-	for _, share := range s.addLimits() {
+	for _, share := range s.renewGuard() {
 		if share.askedIn != s.session && !share.isReady() {
 			fresh, share.askedIn = append(fresh, share), s.session
 		}

@@ -148,7 +148,7 @@ func hasOtherWriter(f file) bool {
 // isShared is hasOtherWriter, also for a file that the server has open for its locks, of which Linux can no longer tell.
 func (a *attempt) isShared(f file) bool {
 	l := a.locks[a.File.Handle]
-	if l == nil || l.ranged == nil {
+	if l == nil || !l.writable {
 		return hasOtherWriter(f)
 	}
 	if left, written := a.ledger.left[a.File.Handle]; written && l.written && !sameWrites(left.Version, f.version) {
