@@ -37,6 +37,9 @@ The case itself gives 267.6 ms, and 33.5 with a page each. The arithmetic is the
 - "A lock that is held briefly is always free" hid a second false report: eight threads that did all their work in holds of 40,000 instructions were modelled at 9.7 ms for 53.4.
   On one kernel they meet only when the holder is preempted, so calls cannot show the share. glibc's mutex holds its owner's id, so each window now looks at that: 53.2 ms.
   Other locks have no such field. A wait for a long hold of one is kept as a guess, which marks the time as unsound if it matters. A spin lock shows only as its page.
+- A wait that stores, as in `while (atomic_exchange(&lock, 1))`, gets no nap, so its turns passed for work: 297, 302 and 72 ms with no mark, for 160, 80 and 44. A window now counts as spinning
+  if its registers are those of an earlier one of its burst, and a stretch with a third of such windows is doubted. All 16 such runs were then marked, and no run with a mutex.
+  To measure the holds instead would need the lock's owner, which a spin lock does not record.
 
 ## Other figures that were false
 - The row of page faults counted only those that needed another kernel as made.

@@ -87,6 +87,18 @@ func TestAMutexServesOneThreadAtATime(t *testing.T) {
 	}
 }
 
+// Four workers do all of their 40 ms under a spin lock. How long they spin in a run follows the host.
+func TestTheTimeOfASpinLockIsRightOrMarked(t *testing.T) {
+	t.Parallel()
+	report := reportOnCostlyChip(t)
+	for _, work := range []string{"swapped", "spun"} {
+		r := report(t, work)
+		if len(r.Unsound) == 0 {
+			wantMilliseconds(t, work, r.ModelledSeconds, 4*40, 0.15)
+		}
+	}
+}
+
 func faultsOf(r insight.Report) int {
 	for _, call := range r.Calls {
 		if call.Name == insight.PageFault {

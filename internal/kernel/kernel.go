@@ -160,7 +160,7 @@ func (k *Kernel) Clock() int64 { return k.node.Date() }
 func (k *Kernel) Hash() uint64 {
 	hash := k.node.Digest() + k.node.Ticks
 	if t := k.table.Current; t != nil {
-		hash ^= pose(t)
+		hash ^= t.Pose()
 	}
 	return hash
 }

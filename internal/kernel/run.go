@@ -1,10 +1,6 @@
 package kernel
 
 import (
-	"math/bits"
-
-	"github.com/zeebo/xxh3"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -151,7 +147,7 @@ func countInstructions(n *node.Node, t *proc.Thread, executed uint64) {
 // endSlice gives other threads their turn. A thread that has the same registers as at the end of its last
 // slice is first watched for a while: if it stores nothing, it spins, and naps.
 func (k *Kernel) endSlice(t *proc.Thread) {
-	now := pose(t)
+	now := t.Pose()
 	t.Plans.Pose, t.Plans.Unmoved = now, now == t.Plans.Pose
 	if t.Plans.Unmoved && t.Process.Space.Contested() {
 		if k.turn.watching {
@@ -194,19 +190,6 @@ func (k *Kernel) watch(t *proc.Thread, on bool) {
 		k.turn.watching = on
 		t.Process.Space.Watch(on)
 	}
-}
-
-// pose hashes the registers that a loop can change.
-func pose(t *proc.Thread) uint64 {
-	r := &t.Registers
-	hash := r.PC
-	if t.Vectors != nil {
-		hash ^= xxh3.Hash(t.Vectors.Bytes)
-	}
-	for i := range r.X {
-		hash = bits.RotateLeft64(hash^r.X[i], 27)*0x9e3779b97f4a7c15 + r.F[i]
-	}
-	return hash
 }
 
 // makeWay follows an entry: a thread that it has woken takes the core, since another kernel or the

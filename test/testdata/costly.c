@@ -6,6 +6,7 @@ enum { WORKERS = 4, INSTRUCTIONS = 40000000, PAGES = 5000 };
 static const char *work;
 static char *memory;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static atomic_int taken; // a spin lock
 
 static int is(const char *name) { return !strcmp(work, name); }
 
@@ -29,6 +30,10 @@ static void *worker(void *arg) {
     } else if (is("held") || is("half-held") || is("seldom-held")) {
         long held = is("held") ? 40000 : is("half-held") ? 20000 : 1000;
         for (int i = 0; i < INSTRUCTIONS / 40000; i++) pthread_mutex_lock(&lock), compute(held), pthread_mutex_unlock(&lock), compute(40000 - held);
+    } else if (is("swapped")) {
+        for (int i = 0; i < INSTRUCTIONS / 40000; i++, compute(40000), taken = 0) while (atomic_exchange(&taken, 1)) {}
+    } else if (is("spun")) {
+        for (int i = 0; i < INSTRUCTIONS / 40000; i++, compute(40000), taken = 0) while (taken || atomic_exchange(&taken, 1)) {}
     } else if (is("lock")) {
         for (int i = 0; i < INSTRUCTIONS / 200; i++) pthread_mutex_lock(&lock), pthread_mutex_unlock(&lock), compute(150);
     } else {

@@ -10,6 +10,8 @@ type Footprint struct {
 	// Pages has those that were used most.
 	Pages   []PageUse
 	Mutexes []MutexUse
+	// Spinning counts the windows in which the thread only went round a loop that left its registers as they were.
+	Spinning uint64
 }
 
 // A MutexUse counts the windows at whose end the thread Held a mutex.

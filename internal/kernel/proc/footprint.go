@@ -19,9 +19,12 @@ type footprints struct {
 	inWindow bool
 	began    uint64
 	stores   []uint64 // the first address that it has written in each page
+	// poses are those at the ends of this burst's windows.
+	poses [windowsInBurst]uint64
 
 	// The rest is the footprint that is being made, and those that the next event will tell.
 	windows, instructions uint64
+	spinning              uint64
 	pages                 []watchedPage
 	index                 map[event.Page]int
 	mutexes               []event.MutexUse
@@ -106,7 +109,7 @@ func (f *footprints) finish(ticks uint64) {
 	if f.windows == 0 {
 		return
 	}
-	footprint := event.Footprint{Until: ticks, Windows: f.windows, Instructions: f.instructions, Mutexes: f.mutexes}
+	footprint := event.Footprint{Until: ticks, Windows: f.windows, Spinning: f.spinning, Instructions: f.instructions, Mutexes: f.mutexes}
 	if f.inWindow {
 		footprint.Instructions += ticks - f.began
 	}

@@ -109,6 +109,7 @@ func (t *Thread) RanObserved() {
 	}
 	if f := &t.Stride.sharing.footprints; f.windowIsOver(t.Ticks) {
 		t.sampleMutexes()
+		f.notePose(t.Pose())
 		f.closeWindow(t.Ticks)
 	}
 	if t.strideLeft() == 0 {

@@ -18,6 +18,11 @@ type footprint struct {
 	contested []contestedPage
 }
 
+// spinsAt reports whether a footprint, which may be nil, covers a count of instructions, and was for a good part a busy wait.
+func (f *footprint) spinsAt(instructions uint64) bool {
+	return f != nil && instructions < f.Until && 3*f.Spinning >= f.Windows
+}
+
 type contestedPage struct {
 	number  int // among the part's
 	address uint64
@@ -65,12 +70,16 @@ func (s *script) addSharing(t *thread, e *event.Event, first int, instructions u
 	steps, done := append([]step(nil), t.steps[first:]...), t.instructions-instructions
 	t.steps = t.steps[:first]
 	for _, rest := range steps {
+		doubt := rest.doubt
 		for {
 			for len(footprints) > 0 && (t.footprint == nil || t.footprint.Until <= done) {
 				adopt()
 			}
 			shared.footprint = t.footprint
-			rest.sharing = new(shared)
+			rest.sharing, rest.doubt = new(shared), doubt
+			if doubt == 0 && rest.instructions > 0 && t.footprint.spinsAt(done) {
+				rest.doubt = doubtBusy
+			}
 			if len(footprints) == 0 || done+rest.instructions <= t.footprint.Until {
 				break
 			}
