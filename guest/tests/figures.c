@@ -120,6 +120,32 @@ CASE(mem_is_the_memory_of_a_running_process) {
     CHECK_EQ(write(fd, copy, sizeof copy), 0);
 }
 
+HELPER(old_mem_is_empty) {
+    int two = 2;
+    CHECK_EQ(pread(9, &two, sizeof two, (long)&initialised), 0);
+    CHECK_EQ(pwrite(9, &two, sizeof two, (long)&initialised), 0);
+    CHECK_EQ(pread(OK(open("/proc/self/mem", O_RDONLY)), &two, sizeof two, (long)&initialised), sizeof two);
+    return two != 1;
+}
+
+CASE(mem_does_not_follow_exec) { EXITS(CHILD(1, OK(dup2(OK(open("/proc/self/mem", O_RDWR)), 9)); exec_helper("old_mem_is_empty")), 0); }
+
+CASE(mem_and_cmdline_follow_a_process_that_moves) {
+    atomic_int *moves = shared_memory(PAGE);
+    pid_t child = CHILD(1, *program_invocation_name = '!'; for (;;) on_cpu(++*moves));
+    AWAIT(*moves);
+    char text[64];
+    sprintf(text, "/proc/%d/mem", child);
+    int fd = OK(open(text, O_RDONLY));
+    while (*moves < 100) {
+        CHECK_EQ(*contents("/proc/%d/cmdline", child), '!');
+        CHECK_EQ(pread(fd, text, 1, (long)program_invocation_name), 1);
+        CHECK_EQ(*text, '!');
+    }
+    OK(kill(child, SIGKILL));
+    OK(waitpid(child, NULL, 0));
+}
+
 HELPER(tell_pid_and_wait) {
     printf("%d\n", getpid());
     return getchar() != EOF;

@@ -187,6 +187,8 @@ type computed struct {
 	by   *cred.Credentials
 	text []byte
 	made bool
+	// version is that of an Addressed file, when it was opened.
+	version uint64
 }
 
 func (f *computed) Size(*node.Task, *caps.Call) (int64, error) { return 0, nil }
@@ -201,7 +203,7 @@ func (f *computed) addressed() Addressed {
 
 func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	if p := f.addressed(); p != nil {
-		return p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, size, nil)
+		return p.Access(t, f.query(c), f.opened.Inode.Serial, f.version, c.Offset, size, nil)
 	}
 	if c.Offset == 0 || !f.made || c.State != nil {
 		text, err := providers[f.opened.Volume.Kind].Read(t, f.query(c), f.opened.Inode.Serial)
@@ -220,7 +222,7 @@ func (f *computed) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 // Write takes a whole text at a time, wherever the offset is.
 func (f *computed) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if p := f.addressed(); p != nil {
-		written, err := p.Access(t, f.query(c), f.opened.Inode.Serial, c.Offset, len(data), data)
+		written, err := p.Access(t, f.query(c), f.opened.Inode.Serial, f.version, c.Offset, len(data), data)
 		return len(written), err
 	}
 	return len(data), providers[f.opened.Volume.Kind].Write(t, f.query(c), f.opened.Inode.Serial, data)

@@ -151,9 +151,21 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
 		return caps.Ticket{}, abi.EACCES
 	case kind == abi.S_IFREG:
-		return p.ticket(t.Node, &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}, flags), nil
+		return p.openComputed(t, flags)
 	}
 	return p.openSpecial(t, flags)
+}
+
+func (p *Path) openComputed(t *node.Task, flags uint32) (caps.Ticket, error) {
+	file := &computed{handle: handle{opened: p.opened()}, pid: p.caller.PID, job: p.caller.Job, by: p.caller.Credentials}
+	if provider := file.addressed(); provider != nil {
+		version, err := provider.Version(t, &p.ask, p.found.Inode.Serial)
+		if err != nil {
+			return caps.Ticket{}, err
+		}
+		file.version = version
+	}
+	return p.ticket(t.Node, file, flags), nil
 }
 
 func (p *Path) opened() opened {

@@ -32,8 +32,10 @@ type Provider interface {
 // An Addressed Provider has files that are no texts, but are read and written at the caller's offset.
 type Addressed interface {
 	IsAddressed(file uint64) bool
+	// Version is asked when such a file is opened. Access moves nothing once the file has another.
+	Version(t *node.Task, ask *node.Ask, file uint64) (uint64, error)
 	// Access reads size bytes or, if there is data, writes that. It returns the bytes that it has moved.
-	Access(t *node.Task, q *Query, file uint64, offset int64, size int, data []byte) ([]byte, error)
+	Access(t *node.Task, q *Query, file, version uint64, offset int64, size int, data []byte) ([]byte, error)
 }
 
 // Unborn stands for the PID of a job's first process while its program is looked for, so that /proc/self/cwd and

@@ -50,6 +50,8 @@ type Attributes struct {
 	Command   *Command // abridged, away from the home
 	// Actions is nil while all are the default.
 	Actions *[abi.MaxSignal]abi.SigAction
+	// Execs counts the programs that the process and its ancestors have loaded. Unlike the name of its space, it outlasts a move.
+	Execs uint64
 }
 
 // Command is what a program was started with.

@@ -45,7 +45,6 @@ type Description struct {
 	// Peak is the most memory that it has had, as far as its home has heard.
 	Peak  uint64
 	Files node.Name
-	Space node.Name
 	// Descriptors is one more than the highest.
 	Descriptors int
 	// Break is the end of its heap.
@@ -69,7 +68,7 @@ func (p *Process) describe() Description {
 		PID: p.PID, Attributes: *p.attributes, State: Sleeping, Kernel: p.Home, Kernels: slices.Clone(p.members), Job: p.Job,
 		Threads: slices.Clone(p.tids), Started: p.started, Time: p.cost().Times(n), ChildTime: p.childCost.Times(n),
 		Size: p.Space.Size(), Resident: p.Space.Resident(), Shared: p.Space.FilePages(), Peak: p.peakMemory(), Files: p.Files.Name(), Pending: p.groupState.Pending,
-		Space: p.Space.Name(), Break: p.Space.HeapEnd(), ExitSignal: p.exitSignal, Status: p.status, OnlyForked: p.forked && !p.execed, OOMAdjust: p.groupState.OOMAdjust,
+		Break: p.Space.HeapEnd(), ExitSignal: p.exitSignal, Status: p.status, OnlyForked: p.forked && !p.execed, OOMAdjust: p.groupState.OOMAdjust,
 	}
 	if p.running() != 0 {
 		d.State = Running

@@ -124,6 +124,7 @@ func (e *Exec) endOthers(t *Thread) error {
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
 	a.Exe, a.ExeFile, a.ExeAt, a.Command = e.loaded.exe, e.loaded.exeFile, e.loaded.exeAt, new(l.Command)
+	a.Execs++
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
 	a.Credentials, a.Undumpable = e.loaded.credentials, e.loaded.secure || e.loaded.unreadable

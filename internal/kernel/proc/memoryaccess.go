@@ -14,14 +14,15 @@ func init() { codec.Register((*AccessMemory)(nil)) }
 // bad address, and answers with the bytes that it has moved. Serve it on any kernel.
 type AccessMemory struct {
 	PID PID
-	// Space, unless it is zero, must still be the process's.
-	Space      node.Name
+	// Execs must still be that of the process's Attributes, or the addresses would be those of another program.
+	Execs      uint64
 	Addr, Size uint64
 	Data       []byte
-	// By must be allowed to inspect the program that the process runs now, which may have gained privileges since /proc/PID/mem was opened.
+	// By must be allowed to inspect the process, which may have gained privileges since /proc/PID/mem was opened.
 	By *cred.Credentials
 
 	process *Process // anchored while this is set
+	space   node.Name
 	page    *vm.Intrusion
 	moved   []byte
 }
@@ -33,12 +34,12 @@ func (r *AccessMemory) Serve(t *node.Task) (any, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case p.Dying(), r.Space != node.Name{} && r.Space != p.Space.Name():
+		case p.Dying(), r.Execs != p.attributes.Execs:
 			return nil, abi.ESRCH
 		case !p.attributes.MayBeInspectedBy(r.By):
 			return nil, abi.EACCES
 		}
-		r.process, r.Space = p, p.Space.Name()
+		r.process, r.space = p, p.Space.Name()
 		p.anchors++
 	}
 	if r.move(t) == node.ErrWait {
@@ -53,7 +54,7 @@ func (r *AccessMemory) move(t *node.Task) error {
 	for done := uint64(len(r.moved)); done < r.Size; done = uint64(len(r.moved)) {
 		if r.page == nil {
 			space, addr := r.process.Space, r.Addr+done
-			if space.Name() != r.Space || r.process.Dying() || addr >= vm.Top {
+			if space.Name() != r.space || r.process.Dying() || addr >= vm.Top {
 				return abi.EFAULT
 			}
 			if err := space.Thaw(t); err != nil {

@@ -22,7 +22,7 @@ func unlessGone(err error) error {
 
 // readStrings reads some of the strings that a program was started with. If it has just been replaced or has ended, they are as they began.
 func readStrings(t *node.Task, q *fs.Query, d *proc.Description, start, end uint64, original []string) ([]byte, error) {
-	request := &proc.AccessMemory{PID: d.PID, Space: d.Space, Addr: start, Size: end - start}
+	request := &proc.AccessMemory{PID: d.PID, Execs: d.Attributes.Execs, Addr: start, Size: end - start}
 	text, err := node.Do[[]byte](t, &q.Asks[1], t.Node.ID, request)
 	if err != nil && err != node.ErrWait {
 		return []byte(terminated(original)), nil
@@ -57,8 +57,14 @@ func environ(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (str
 	return string(text), err
 }
 
+// Version ties an open /proc/PID/mem to the program that the process runs now.
+func (processes) Version(t *node.Task, ask *node.Ask, file uint64) (uint64, error) {
+	d, err := proc.Describe(t, ask, parse(file).pid)
+	return d.Attributes.Execs, err
+}
+
 // Access is for /proc/PID/mem, whose offsets are addresses.
-func (processes) Access(t *node.Task, q *fs.Query, file uint64, offset int64, size int, data []byte) ([]byte, error) {
+func (processes) Access(t *node.Task, q *fs.Query, file, version uint64, offset int64, size int, data []byte) ([]byte, error) {
 	pid := parse(file).pid
 	if pid == proc.Init {
 		return nil, nil
@@ -72,7 +78,7 @@ func (processes) Access(t *node.Task, q *fs.Query, file uint64, offset int64, si
 			return nil, abi.EACCES
 		}
 	}
-	request := &proc.AccessMemory{PID: pid, By: q.Credentials, Addr: uint64(offset), Size: uint64(size), Data: data}
+	request := &proc.AccessMemory{PID: pid, Execs: version, By: q.Credentials, Addr: uint64(offset), Size: uint64(size), Data: data}
 	moved, err := node.Do[[]byte](t, &q.Asks[0], t.Node.ID, request)
 	if err == nil && len(moved) == 0 && size > 0 {
 		return nil, abi.EIO
