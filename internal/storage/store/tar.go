@@ -36,7 +36,7 @@ func Decompress(r io.Reader, read func(io.Reader) error) error {
 		if err != nil {
 			return err
 		}
-		return read(plain)
+		return read(paddedGzip{plain, in})
 	case bytes.HasPrefix(start, []byte("BZh")) && bytes.HasSuffix(start, []byte("1AY&SY")):
 		return read(bzip2.NewReader(in))
 	case bytes.HasPrefix(start, []byte("\xfd7zXZ\x00")):
@@ -52,6 +52,33 @@ func Decompress(r io.Reader, read func(io.Reader) error) error {
 		return read(plain)
 	}
 	return read(in)
+}
+
+// paddedGzip reads all members of a gzip stream, and allows zeros after the last, as gzip does. bsdtar adds those when it writes to a pipe.
+type paddedGzip struct {
+	member *gzip.Reader
+	in     *bufio.Reader
+}
+
+func (g paddedGzip) Read(b []byte) (int, error) {
+	g.member.Multistream(false)
+	n, err := g.member.Read(b)
+	if err != io.EOF {
+		return n, err
+	}
+	next, err := g.in.Peek(1)
+	if err != nil {
+		return n, err
+	}
+	if next[0] != 0 {
+		return n, g.member.Reset(g.in)
+	}
+	padding := &tarStream{r: g.in}
+	size, err := skipPadding(padding)
+	if err == nil && padding.zeros < size {
+		err = errors.New("there is more after the end of the gzip stream")
+	}
+	return n, cmp.Or(err, io.EOF)
 }
 
 // maxZstdWindow is the largest that zstd makes, with --long=31.

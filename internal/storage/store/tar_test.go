@@ -3,6 +3,8 @@ package store
 import (
 	"archive/tar"
 	"bytes"
+	"compress/gzip"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +43,25 @@ func TestOnlyAWholeArchiveMakesAnImage(t *testing.T) {
 	} {
 		if take(data) == nil {
 			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestOnlyZerosMayFollowAGzipStream(t *testing.T) {
+	t.Parallel()
+	var member bytes.Buffer
+	w := gzip.NewWriter(&member)
+	must(io.WriteString(w, "text"))
+	check(t, w.Close())
+	one, zeros := member.String(), strings.Repeat("\x00", 9000)
+	for rest, whole := range map[string]bool{"": true, "\x00": true, zeros: true, "x": false, zeros + "x": false, one[:len(one)-1]: false} {
+		var plain bytes.Buffer
+		err := Decompress(strings.NewReader(one+one+rest), func(r io.Reader) error {
+			_, err := plain.ReadFrom(r)
+			return err
+		})
+		if whole != (err == nil) || whole && plain.String() != "texttext" {
+			t.Errorf("two members and %d more bytes give %q, %v", len(rest), &plain, err)
 		}
 	}
 }
