@@ -197,7 +197,20 @@ CASE(io_counts_reads_and_writes_and_those_of_children) {
     CHECK_EQ(field(contents("/proc/self/io"), "syscw:") - calls, 2);
 }
 
-CASE(locks_are_listed) {
+/* Linux's list may be very long, and a read of it skips lines if other programs unlock meanwhile. */
+static int lock_is_listed(const char *text, int tries) {
+    char line[256];
+    int found = 0;
+    while (!found && tries--) {
+        FILE *list = fopen("/proc/locks", "r");
+        CHECK(list);
+        while (!found && fgets(line, sizeof line, list)) found = strstr(line, text) != NULL;
+        fclose(list);
+    }
+    return found;
+}
+
+static void check_list_of_locks(int tries) {
     char file[64], want[128];
     struct stat st;
     int fd = OK(memfd_create("", 0));
@@ -207,12 +220,16 @@ CASE(locks_are_listed) {
     OK(fcntl(fd, F_SETLK, &(struct flock){.l_type = F_WRLCK, .l_start = 5, .l_len = 10}));
     on_cpu(1);
     sprintf(want, ": FLOCK  ADVISORY  READ %d %s0 EOF\n", getpid(), file);
-    CHECK(strstr(contents("/proc/locks"), want));
+    CHECK(lock_is_listed(want, tries));
     sprintf(want, ": POSIX  ADVISORY  WRITE %d %s5 14\n", getpid(), file);
-    CHECK(strstr(contents("/proc/locks"), want));
+    CHECK(lock_is_listed(want, tries));
     OK(close(fd));
-    CHECK(!strstr(contents("/proc/locks"), file));
+    CHECK(!lock_is_listed(file, 1));
 }
+
+CASE(locks_are_listed) { check_list_of_locks(20); }
+
+CHIP_CASE(locks_are_listed_at_once) { check_list_of_locks(1); }
 
 CHIP_CASE(leases_are_listed) {
     OK(fcntl(OK(open("file", O_RDONLY | O_CREAT, 0600)), F_SETLEASE, F_RDLCK));
