@@ -99,7 +99,7 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 		}
 		o.Beside = slices.DeleteFunc(o.Beside, func(kernels int) bool { return kernels == 0 })
 		if inForeground(os.Stderr) {
-			o.Progress = overProgress{}
+			o.Progress = textLines{to: os.Stderr, overProgress: true}
 		}
 		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()

@@ -74,7 +74,7 @@ The exit status is 0 if every promise was kept, and 1 if not: then it leaves a h
 			o.Seed = uint64(rand.Uint32())
 		}
 		if *verbose || inForeground(os.Stderr) {
-			o.Progress = os.Stderr
+			o.Progress = textLines{to: os.Stderr}
 		}
 		ctx, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()

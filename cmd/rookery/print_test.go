@@ -19,6 +19,11 @@ func TestNamesStayText(t *testing.T) {
 	if got := sprintText("%v", errors.Join(errors.New("a\x1b"), errors.New("rookery: b"))); got != `a\x1b`+"\n  rookery: b" {
 		t.Errorf("two errors are %q", got)
 	}
+	var progress strings.Builder
+	_, err := textLines{to: &progress}.Write([]byte(name + "\n"))
+	if err != nil || progress.String() != shown+"\n" {
+		t.Errorf("a line of progress is %q, %v", &progress, err)
+	}
 	var tables strings.Builder
 	must(printProcesses(&tables, []message.Process{{Name: name}}))
 	must(printJobs(&tables, []message.Job{{Args: []string{name}}}))

@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -34,10 +36,17 @@ func showProgress(what string) (done func()) {
 	}
 }
 
-// overProgress writes whole lines to stderr while showProgress is at work.
-type overProgress struct{}
+// textLines takes one whole line in each write, and escapes the control characters in it.
+type textLines struct {
+	to           io.Writer
+	overProgress bool // showProgress is at work
+}
 
-func (overProgress) Write(line []byte) (int, error) {
-	_, err := fmt.Fprintf(os.Stderr, "\x1b[K%s", line)
+func (l textLines) Write(line []byte) (int, error) {
+	text := sprintText("%s\n", strings.TrimSuffix(string(line), "\n"))
+	if l.overProgress {
+		text = "\x1b[K" + text
+	}
+	_, err := io.WriteString(l.to, text)
 	return len(line), err
 }
