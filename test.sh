@@ -78,6 +78,8 @@ lint_fully() {
 early='KernelIsDeterministic|RulesCatchBreaches|LayersKnowNothingOfEachOther|CheckFindsPlantedBugs|.*Failpoint.*|TheDebianImageIsMade'
 # These want sixteen cores on which nothing else runs.
 wide=(Workloads 'ThreadsSpreadWhereCoresAreFree|ThreadsOn64Kernels|MessagesOfAChange|NoJobStarvesAnother|GoInImage|GCCTorture')
+# This has so many subtests that it would hold up any group. It starts first.
+longest=BuildsComeOutAsOnLinux
 # These do not call t.Parallel, so each has its cores to itself. The longest come first, so that the lanes end together.
 alone=(KillAtEveryRealStep OneSceneOfTheAudit PromisesOnHosts Guests Promises 'ResumeUnderLoad|BuildsAreRightWhenTheOneHostsClockIsWrong'
 	'AHostWithTooManyGuestsKeepsToItsMemory|Hogs' 'OpenBugs|GuestsWhileHarried' Demo)
@@ -121,10 +123,10 @@ on_real_chips() {
 	fi
 
 	go test -vet=off -list . ./test | sed -n 's/^Test//p' |
-		grep -vxE "$(printf '%s\n' "$early" "${wide[@]}" "${alone[@]}")" >"$work/rest"
+		grep -vxE "$(printf '%s\n' "$early" "$longest" "${wide[@]}" "${alone[@]}")" >"$work/rest"
 	parts=$((${#cores[@]} / 8))
 	for ((i = 1; i <= parts; i++)); do rest+=("$(sed -n "$i~${parts}p" "$work/rest" | paste -sd '|')"); done
-	in_lanes 8 6 "${rest[@]}" "${alone[@]}"
+	in_lanes 8 6 "$longest" "${rest[@]}" "${alone[@]}"
 	await_lanes # the computations, which have had only the time that the chips left idle
 	in_lanes 16 12 "${wide[@]}"
 }

@@ -37,3 +37,5 @@ Every figure here is from one run on 32 cores that other work kept at a load of 
 - That the work is mostly waiting. The first run in lanes, with an empty cache of Go's, took 283 minutes of CPU, which is 8.8 minutes of 32 cores. No order of the tests can go below that.
 
 Processes that run at once could choose the same port, which is free while a host is down. So a test also holds the UDP port of that number.
+
+In the second run, at a load of 230 to 365, three of the four dealt groups took 222 to 272 s. The fourth took 634 s, of which `TestBuildsComeOutAsOnLinux` spanned 582 (170 in the first run), so that is now a group of its own.
