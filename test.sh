@@ -123,7 +123,8 @@ on_real_chips() {
 	fi
 
 	go test -vet=off -list . ./test | sed -n 's/^Test//p' |
-		grep -vxE "$(printf '%s\n' "$early" "$longest" "${wide[@]}" "${alone[@]}")" >"$work/rest"
+		grep -vxE "$(printf '%s\n' "$early" "$longest" "${wide[@]}" "${alone[@]}")" >"$work/rest" ||
+		{ echo "0 1 0 listing the tests of ./test" >>"$work/counts" && return; }
 	parts=$((${#cores[@]} / 8))
 	for ((i = 1; i <= parts; i++)); do rest+=("$(sed -n "$i~${parts}p" "$work/rest" | paste -sd '|')"); done
 	in_lanes 8 6 "$longest" "${rest[@]}" "${alone[@]}"
