@@ -30,11 +30,27 @@ Syncing the ledger with the folder would only help if the chip had also missed t
 - With no ledger, changes are made again, and what is in their way is kept as in a conflict. Mostly that is their own work. So the verdict waits for the last of them, and a kept file that is a prefix of the new one is dropped.
 - A job of 400 rounds of `mkdir`, appends, `ln`, `mv`, writes in place and `rm -r` had its server killed about every 50 ms, some 400 times. Its files were the same as on Linux, and its status 0.
 
+## After a reboot
+Then nothing says which of the unsynced changes are on the disk. A test draws stories of 40 changes, stops each at a random point, zeroes unsynced files in half of them, and replays.
+
+| how changes are made again | result |
+|---|---|
+| Each by itself, by path | Wrong bytes with status 0 in 4 of 16 jobs of the audit, on real ext4. A file had its new length and zeros, and the append went after them. Or a log had been rotated, and the append went into the next |
+| All together. Files are found by their ids, and names are skipped up to the last whose effect is there | 284 of 1,500 stories had a false conflict: the server no longer knew its own versions |
+| The same, and the chip says which changes met nothing of the host's the first time | 45 of 1,500. A directory that was moved away and back seemed to prove that all in between had been done |
+| **The same, and the point is chosen at which all the names agree best with the disk** | None of 1,500 |
+
+What remains: an edit that the host made to a file in the seconds before the loss of power, after a job had changed that file, can be written over by the replay.
+
 ## Conflicts
 The host's version is renamed, and not copied. That takes no room, and a program that still writes it loses nothing.
 
 A wrong guess: that a file of the same size and mtime is unchanged, whatever its ctime. `echo host >a; touch -d @1000 a` then lost the host's bytes to a job's `rm`. The opposite rule made a conflict of each
 `chmod` or `mv` of a log that a job was writing. Now the bytes are compared where the chip has read them. Otherwise a moved ctime is harmless only if the mtime is that of the chip's own last write.
+
+Renaming was wrong for a file that both sides have open. With SQLite, or two writers under range locks, it split the file in two, and commits were lost. So a write is compared three ways,
+with the bytes that the chip had and those that the host has, and only the same bytes conflict. If a program on the host is writing the file, that is then copied and keeps its name.
+A store to a page that the job's own write had left dirty moved no time, and 139 of 300 increments under a lock were lost. Such a file is now compared with the chip's bytes at each lock.
 
 A file whose bytes the host has refused may not be renamed over another. Otherwise `cc -o tmp && mv tmp prog` on a full disk would replace a good program with half of one.
 
@@ -75,7 +91,7 @@ What each change gained:
 - **Neighbours.** A fetch cost 18 ms: a round trip, and seven syncs for the store and its spare. From the fifth fetch on, small files of the same directory come along, and on one host no tree is made for them. Together those took `grep -r` from 30.8 s to 3.5 s.
 - **Remembering roots.** `/job` is a link in a copy of the image's index, so each job made and secured 1.4 MB. That was 90 of the 110 ms of `true`. Each new path still costs that once, and `run` each time.
 - **Less work for each change.** A fifth of the server's time went into asking, at each step of each path, whether a directory is a state folder. About as much went into looking at the events of its own changes.
-  A cache, and letting those events gather, took three rounds of `tar x` and `rm -r` from 11.5 s to 7.6 s of CPU. A quarter of the rest is ext4 making files. The gain in `tar x` and `rm -r` above is mostly the kernels', which no longer wait for each name.
+  A cache, and letting those events gather, took three rounds of `tar x` and `rm -r` from 11.5 s to 7.6 s of CPU. A quarter of the rest is ext4 making files. The last figures for `tar x` and `rm -r` were taken while the kernels wrote some names behind: see [live-folders.md](live-folders.md).
 - **Lists by content.** From outside, each job left a list of all its files on every host. The list is now split by the files' hashes, so an edit changes one or two parts of about 256. That was not timed.
 
 Not done: a file is fetched whole, so each version of a large log that a job follows takes its size in the store.

@@ -226,6 +226,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.settleName(n, f, c.names[i], result, i)
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
+	if result.Problem == "" && (c.message.Op < foldermsg.Write || result.File.Version != foldermsg.Version{}) {
+		j.changes.Get(result.Number).message.MadeAt = n.Date()
+	}
 	if c.message.Op == foldermsg.Create { // by this a later server finds the file, whatever its name is by then
 		j.changes.Get(result.Number).message.File.Seen.ID = result.File.ID
 	}

@@ -93,14 +93,16 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return true, false, nil
 	}
 	if a.replay != nil && a.replay.files[a.File.Handle] != nil {
+		asLeft := a.isAsLeft(a.File, f)
 		own, err := a.overwritesOnlyItsOwn(f)
-		if own && a.Op == foldermsg.Append && a.Offset < f.size() {
+		own = own || asLeft
+		if own && a.Op == foldermsg.Append && a.Offset != f.size() {
 			a.Op = foldermsg.Write
 		} else if !own && err == nil && a.Op == foldermsg.Append {
 			err = a.noteZeros(f)
 		}
 		if own || err != nil {
-			return a.Op == foldermsg.Truncate || f.size() <= max(a.Offset+int64(len(a.Data)), a.expected(a.File).Version.Size), false, err
+			return asLeft || a.Op == foldermsg.Truncate || f.size() <= max(a.Offset+int64(len(a.Data)), a.expected(a.File).Version.Size), false, err
 		}
 	}
 	if a.Op == foldermsg.Append { // which harms nothing, so the file is not worth reading

@@ -103,11 +103,8 @@ func (a *attempt) make() error {
 	if a.Op == foldermsg.Skip {
 		return nil
 	}
-	if a.replay != nil {
-		done, err := a.followReplay()
-		if done || err != nil {
-			return err
-		}
+	if a.replay != nil && a.followReplay() {
+		return nil
 	}
 	if d, diverted := a.ledger.diverted[a.File.Handle]; diverted && a.Op != foldermsg.Remove {
 		// A file that lacks some of its bytes must not be renamed over a good one.

@@ -76,8 +76,12 @@ func (a *attempt) holdsUnseen(t foldermsg.Target, p place, wantDir bool) (bool, 
 	case f.isDir():
 		names, err := readNames(f)
 		return len(names) > 0, err
-	case f.size() == 0:
+	case f.size() == 0, a.isAsLeft(t, f):
 		return false, nil
+	}
+	own, err := a.holdsOnlyReplayed(t, f)
+	if own || err != nil {
+		return false, err
 	}
 	if !f.isRegular() {
 		t.Content = image.Hash{}

@@ -2,15 +2,10 @@ package folder
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"fmt"
-	"path"
+	"math"
 	"slices"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/fs/foldermsg"
 )
@@ -23,27 +18,35 @@ import (
 // A replay is the plan for changes of which there is no record.
 type replay struct {
 	files map[foldermsg.Handle]*replayedFile
-	// reached is the last change of names whose effect has been found.
+	// reached is the change after which the names are most as they have been found.
 	reached uint64
+	// lastMade is the latest MadeAt.
+	lastMade int64
 	// damaged has the files of which the user has been told.
 	damaged []foldermsg.FileID
 }
 
 type replayedFile struct {
-	id foldermsg.FileID // or zero if the chip never heard it
-	// names are all those that it has at some time, each with the change that gives it, or 0.
-	names []arrivalAt
-	// path is where it has been found, or "".
-	path string
-	// removed is the last change that takes a name from it, or 0.
-	removed uint64
-	writes  []foldermsg.Change
+	id    foldermsg.FileID // or zero if the chip never heard it
+	names []nameSpan
+	// path is where it has been found, or "". inStep says that it has that name after the changes that have been reached.
+	path   string
+	inStep bool
+	// untouched says that it was found unchanged since the last server was lost.
+	untouched bool
+	writes    []foldermsg.Change
 }
 
-type arrivalAt struct {
-	number uint64
-	path   string
+// A nameSpan is a name that a file gets by one change, or has from the start if that is 0, and loses by another.
+type nameSpan struct {
+	path        string
+	from, until uint64
+	found       bool
 }
+
+const never = math.MaxUint64
+
+func (n nameSpan) holdsAfter(number uint64) bool { return n.from <= number && number < n.until }
 
 // replayPatience is how long the server waits for the next of those changes, before it plans with the ones that it has.
 const replayPatience = 5 * time.Second
@@ -94,108 +97,12 @@ func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan ar
 	return next, err
 }
 
-func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
-	r := &replay{files: map[foldermsg.Handle]*replayedFile{}}
-	above := map[string]bool{} // the directories of all the names so far
-	addName := func(f *replayedFile, name arrivalAt) {
-		if f == nil || name.path == "" || name.number == 0 && slices.ContainsFunc(f.names, func(had arrivalAt) bool { return had.path == name.path }) {
-			return
-		}
-		f.names = append(f.names, name)
-		for dir := path.Dir(name.path); dir != "." && dir != "/" && !above[dir]; dir = path.Dir(dir) {
-			above[dir] = true
-		}
-	}
-	moveBelow := func(from, to string) {
-		if !above[from] {
-			return
-		}
-		for _, f := range r.files {
-			if len(f.names) > 0 && f.removed == 0 {
-				last := f.names[len(f.names)-1]
-				if rest, below := strings.CutPrefix(last.path, from+"/"); below {
-					addName(f, arrivalAt{last.number, to + "/" + rest})
-				}
-			}
-		}
-	}
-	for _, c := range changes {
-		f, other := r.add(c.File), r.add(c.To)
-		if c.Op == foldermsg.Skip || f == nil {
-			continue
-		} else if c.Op == foldermsg.Create {
-			addName(f, arrivalAt{c.Number, c.File.Path})
-		}
-		addName(f, arrivalAt{0, c.File.Path})
-		addName(other, arrivalAt{0, c.To.Path})
-		switch c.Op {
-		case foldermsg.Write, foldermsg.Append:
-			f.writes = append(f.writes, c)
-		case foldermsg.Remove:
-			f.removed = c.Number
-		case foldermsg.Link:
-			addName(f, arrivalAt{c.Number, c.To.Path})
-		case foldermsg.Rename:
-			moveBelow(c.File.Path, c.To.Path)
-			addName(f, arrivalAt{c.Number, c.To.Path})
-			if other != nil {
-				other.removed = c.Number
-			}
-		case foldermsg.Exchange:
-			addName(f, arrivalAt{c.Number, c.To.Path})
-			addName(other, arrivalAt{c.Number, c.File.Path})
-		}
-	}
-	return r, s.findReplayed(r)
-}
-
-// add returns the record of a Target's file, or nil if it stands for none.
-func (r *replay) add(t foldermsg.Target) *replayedFile {
-	if t.Handle == 0 {
-		return nil
-	} else if r.files[t.Handle] == nil {
-		r.files[t.Handle] = new(replayedFile)
-	}
-	f := r.files[t.Handle]
-	f.id = cmp.Or(f.id, t.Seen.ID)
-	return f
-}
-
-// findReplayed looks for each file under all its names.
-func (s *server) findReplayed(r *replay) error {
-	for _, f := range r.files {
-		for _, name := range f.names {
-			there, err := s.isAt(f, name.path)
-			if err != nil {
-				return fmt.Errorf("%s: %w", s.hostPath(name.path), err)
-			} else if there {
-				f.path, r.reached = name.path, max(r.reached, name.number)
-			}
-		}
-	}
-	return nil
-}
-
-// isAt reports whether a file has a name now. If so it notes its present id, since a reboot may give a disk another number.
-func (s *server) isAt(f *replayedFile, path string) (bool, error) {
-	p, err := s.locate(path)
-	defer p.close()
-	if err != nil && !isOutOfReach(err) && err != unix.ENAMETOOLONG {
-		return false, err
-	}
-	there := p.found.exists() && p.found.id.Inode == f.id.Inode && p.found.id.Birth == f.id.Birth
-	if there {
-		f.id = s.chipID(p.found)
-	}
-	return there, nil
-}
-
 // followReplay fits a change to what has been found. It reports whether there is nothing left to do.
-func (a *attempt) followReplay() (done bool, err error) {
+func (a *attempt) followReplay() (done bool) {
 	r := a.replay
 	f := r.files[a.File.Handle]
 	if f == nil {
-		return false, nil
+		return false
 	}
 	for _, t := range []*foldermsg.Target{&a.File, &a.To} {
 		if known := r.files[t.Handle]; known != nil && known.path != "" {
@@ -206,14 +113,13 @@ func (a *attempt) followReplay() (done bool, err error) {
 		}
 	}
 	switch {
-	case f.path == "": // if it was there before, or was made by now, then it has also been removed
-		done = a.Number <= f.removed && f.id != (foldermsg.FileID{}) && f.names[0].number <= r.reached && a.top.id.Inode == a.folder.Top.Inode
 	case a.Number > r.reached:
+	case f.path == "":
+		done = f.id != (foldermsg.FileID{}) && !slices.ContainsFunc(f.names, func(n nameSpan) bool { return n.until > r.reached })
 	case a.Op == foldermsg.Create, a.Op == foldermsg.Link:
 		done = true
 	case a.Op == foldermsg.Remove, a.Op == foldermsg.Rename, a.Op == foldermsg.Exchange:
-		done, err = a.isAt(f, a.File.Path)
-		done = !done
+		done = f.inStep || f.path != a.File.Path
 	default:
 		a.File.Path = f.path
 	}
@@ -223,13 +129,26 @@ func (a *attempt) followReplay() (done bool, err error) {
 	} else if a.Op == foldermsg.Rename && f.path != "" {
 		f.path = a.To.Path
 	}
-	return done, err
+	return done
 }
 
-// isExplained reports whether each of some bytes at an offset is zero, or is what one of the replayed changes puts there.
-func (a *attempt) isExplained(there []byte, offset int64) bool {
+// isAsLeft reports whether a change has met nothing of the host's in a file once before, and the host has not touched that since.
+func (a *attempt) isAsLeft(t foldermsg.Target, f file) bool {
+	return a.replay != nil && a.MadeAt != 0 && a.isExpected(t, f.status) && a.replay.files[t.Handle].untouched
+}
+
+// holdsOnlyReplayed reports whether a regular file has nothing in it but the replayed changes' own work.
+func (a *attempt) holdsOnlyReplayed(t foldermsg.Target, f file) (bool, error) {
+	if a.replay == nil || a.replay.files[t.Handle] == nil || !f.isRegular() {
+		return false, nil
+	}
+	return a.replay.files[t.Handle].explainsRange(f, 0, f.size())
+}
+
+// explains reports whether each of some bytes at an offset is zero, or is what one of the replayed changes puts there.
+func (f *replayedFile) explains(there []byte, offset int64) bool {
 	there = slices.Clone(there)
-	for _, c := range a.replay.files[a.File.Handle].writes {
+	for _, c := range f.writes {
 		for at := max(offset, c.Offset); at < min(offset+int64(len(there)), c.Offset+int64(len(c.Data))); at++ {
 			if there[at-offset] == c.Data[at-c.Offset] {
 				there[at-offset] = 0
@@ -250,9 +169,13 @@ func (a *attempt) overwritesOnlyItsOwn(f file) (bool, error) {
 	case a.Op == foldermsg.Append && start > f.size():
 		return false, nil
 	}
-	for ; start < min(end, f.size()); start += foldermsg.MostData {
-		there, err := readAt(f, start, int(min(end-start, foldermsg.MostData)))
-		if err != nil || !a.isExplained(there, start) {
+	return a.replay.files[a.File.Handle].explainsRange(f, start, end)
+}
+
+func (f *replayedFile) explainsRange(open file, start, end int64) (bool, error) {
+	for ; start < min(end, open.size()); start += foldermsg.MostData {
+		there, err := readAt(open, start, int(min(end-start, foldermsg.MostData)))
+		if err != nil || !f.explains(there, start) {
 			return false, err
 		}
 	}

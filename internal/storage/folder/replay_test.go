@@ -1,8 +1,13 @@
 package folder
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path"
 	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -59,6 +64,105 @@ func TestBytesThatARebootHasLostAreWrittenAgain(t *testing.T) {
 			g.host(damage)
 			expect(t, "the problems", g.replay(story), "")
 			expect(t, "the files", g.host("ls | xargs; cat log.1; echo; cat log.2; echo; cat log"), "log log.1 log.2\n1\n2\n\n3\n4\n\n5\n")
+		})
+	}
+}
+
+// A modelFile is what a chip knows of a file that it has made.
+type modelFile struct {
+	create *foldermsg.Change
+	size   int64
+}
+
+// A model draws changes that a job could make, each with the shell's command for it.
+type model struct {
+	*rand.Rand
+	files map[string]*modelFile
+	drawn int
+}
+
+func (m *model) target(name string) foldermsg.Target {
+	t := foldermsg.Target{Path: name}
+	if f := m.files[name]; f != nil {
+		t.Handle, t.Seen.ID, t.Follows = f.create.File.Handle, f.create.File.Seen.ID, true
+	}
+	return t
+}
+
+// draw returns nil if what it has drawn would fail.
+func (m *model) draw() (*foldermsg.Change, string) {
+	m.drawn++
+	pick := func(names ...string) string { return names[m.IntN(len(names))] }
+	name, other, mode := pick("", "d/", "e/")+pick("a", "b"), pick("", "d/", "e/")+pick("a", "b"), uint32(unix.S_IFREG|0o644)
+	isDir := m.IntN(3) == 0
+	if isDir {
+		name, other, mode = pick("d", "e"), pick("d", "e"), unix.S_IFDIR|0o755
+	}
+	hasParent := func(name string) bool { return path.Dir(name) == "." || m.files[path.Dir(name)] != nil }
+	f, c := m.files[name], &foldermsg.Change{File: m.target(name), Mode: mode, Mtime: int64(m.drawn) * 1e9}
+	switch choice := m.IntN(6); {
+	case f == nil && hasParent(name):
+		// The id is that of a file which the disk has lost, unless the change is made.
+		c.Op, c.File.Handle, c.File.Seen.ID.Birth, m.files[name] = foldermsg.Create, foldermsg.Handle(m.drawn), int64(m.drawn), &modelFile{create: c}
+		return c, map[bool]string{true: "mkdir ", false: ": >"}[isDir] + name
+	case f == nil:
+	case choice == 0 && m.files[name+"/a"] == nil && m.files[name+"/b"] == nil:
+		c.Op = foldermsg.Remove
+		delete(m.files, name)
+		return c, "rm -d " + name
+	case choice <= 2 && other != name && hasParent(other) && (!isDir || m.files[other] == nil):
+		c.Op, c.To = foldermsg.Rename, m.target(other)
+		for _, below := range []string{"", "/a", "/b"} {
+			m.files[other+below] = m.files[name+below]
+			delete(m.files, name+below)
+		}
+		return c, "mv -T " + name + " " + other
+	case !isDir && choice == 3:
+		c.Op, f.size = foldermsg.Truncate, 0
+		return c, ": >" + name
+	case !isDir:
+		c.Op, c.Offset, c.Data = foldermsg.Append, f.size, fmt.Appendln(nil, m.drawn)
+		f.size += int64(len(c.Data))
+		return c, fmt.Sprint("echo ", m.drawn, " >>", name)
+	}
+	return nil, ""
+}
+
+// Any number of the changes have reached the disk, any number of those were synced, and the rest may have lost their bytes.
+func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
+	const length, describe = 40, "find . | sort; grep -ra '' . | sort"
+	for seed := range uint64(120) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g, m := serving(t, ":"), &model{Rand: rand.New(rand.NewPCG(seed, 0)), files: map[string]*modelFile{}}
+			made := m.IntN(length + 1)
+			synced := m.IntN(made + 1)
+			var story []*foldermsg.Change
+			script := "mkdir ../linux; cd ../linux\n"
+			for len(story) < length {
+				c, command := m.draw()
+				if c == nil {
+					continue
+				}
+				story, script = append(story, c), script+command+"\n"
+				g.number++
+				c.Number = g.number
+				if len(story) <= made {
+					g.succeed(c)
+				}
+				c.MadeAt = time.Now().UnixNano()
+				if len(story) == made && seed%2 == 0 {
+					for name, f := range m.files {
+						if f != nil && f.size > 0 && f.create.Number > uint64(synced) {
+							g.check(os.WriteFile(g.dir+"/"+name, make([]byte, f.size), 0))
+						}
+					}
+				}
+			}
+			expect(t, "the problems", g.replay(story[synced:]), "")
+			expect(t, "the folder", g.host(describe), g.host(script+describe))
+			if t.Failed() {
+				t.Logf("%d were made, and %d synced, of:\n%s", made, synced, script)
+			}
 		})
 	}
 }

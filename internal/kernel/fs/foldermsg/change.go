@@ -88,7 +88,9 @@ type Change struct {
 	Number uint64
 	Op     Op
 	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
-	Awaited  bool
+	Awaited bool
+	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
+	MadeAt   int64
 	File, To Target
 
 	Offset, Size int64
