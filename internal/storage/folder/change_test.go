@@ -2,8 +2,10 @@ package folder
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -205,6 +207,7 @@ func TestLocksExcludeTheHostsPrograms(t *testing.T) {
 	host, err := os.OpenFile(g.dir+"/a", os.O_RDWR, 0)
 	g.check(err)
 	defer host.Close()
+	g.host("chmod 0 a") // as both sides have it open already
 	hostLocks := func(kind int16, at int64) bool {
 		return unix.FcntlFlock(host.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: at, Len: 1}) == nil
 	}
@@ -238,4 +241,17 @@ func TestAReplacedFileKeepsItsACL(t *testing.T) {
 	_, err := unix.Getxattr(g.dir+"/a", accessACL, got)
 	g.check(err)
 	expect(t, "the ACL", string(got), acl)
+}
+
+func TestAProgramThatTheHostRunsIsReplaced(t *testing.T) {
+	g := serving(t, "cp /bin/sh sh")
+	lock := foldermsg.Lock{Question: 1, File: g.target("sh"), Flock: abi.F_UNLCK, Ranges: []foldermsg.Range{{Type: abi.F_RDLCK}}}
+	expect(t, "a read lock", ask[foldermsg.Locked](g, lock).Errno, 0)
+	running := exec.CommandContext(t.Context(), g.dir+"/sh")
+	input, err := running.StdinPipe()
+	g.check(errors.Join(err, running.Start()))
+	cut := writing(foldermsg.Truncate, g.target("sh"), 0, "")
+	g.succeed(cut, writing(foldermsg.Append, following(cut), 0, "new"))
+	g.check(errors.Join(input.Close(), running.Wait()))
+	expect(t, "the file", g.host("test -x sh; ls; cat sh"), "sh\nnew")
 }

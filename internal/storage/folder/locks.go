@@ -135,6 +135,9 @@ func reopenAny(f file, ways ...int) (open *os.File, err error) {
 			break
 		}
 	}
+	if err == unix.EACCES { // the job has it open, so its mode has changed since
+		return reopenAsOwner(f, ways[0])
+	}
 	return open, err
 }
 
