@@ -152,7 +152,8 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	}
 	names, everyName := slices.Clone(sc.names), len(sc.names) == 0
 	if everyName {
-		l.Whole = sc.all || !d.whole
+		sc.all = sc.all || !d.whole // a whole listing has the names that were told singly too
+		l.Whole = sc.all
 		names, err = readNames(dir)
 		if err != nil {
 			return l, err

@@ -248,3 +248,9 @@ func TestTheNextServerReadsOnlyWhatHasChanged(t *testing.T) {
 	_, err = unix.Read(watch, make([]byte, 4096))
 	expect(t, "the events of reading", err, error(unix.EAGAIN))
 }
+
+func TestAWholeListingHasTheNamesThatWereToldSingly(t *testing.T) {
+	g := serving(t, "touch a b")
+	ask[foldermsg.Listing](g, foldermsg.List{Question: 1, Path: ".", Names: []string{"b"}})
+	expect(t, "the names", namesIn(g.list(".")), "a b")
+}
