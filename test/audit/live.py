@@ -44,7 +44,7 @@ class LiveErrands(Errands):
         text = (f"echo started; set -e; for i in $(seq {count}); do echo $i >>log; [ $((i % 3)) != 0 ] || mv log log.$i; "
                 "echo $i >new; sync new; mv new state; [ $((i % 2)) != 0 ] || { sync .; echo $i; }; sleep 0.03; done")
 
-        def watch(out, lost):
+        def watch(out, lost, alive):
             with open(f"{folder}/state", errors="replace") as f:
                 looks.append(dict(synced=2 * max(0, out.count(b"\n") - 1), lost=lost, state=f.read()))
 
