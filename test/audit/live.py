@@ -54,6 +54,10 @@ class LiveErrands(Errands):
         self.history.end(id, **seen, right=right, looks=looks)
         shutil.rmtree(folder)
 
+    async def shuffles(self):
+        """A job makes changes that come out differently if one is left out, repeated or moved. This too may run through any fault."""
+        await self.load.scripted(shuffle)
+
     async def shared_streams(self):
         """A job reads the start of a pipe into a file, and then rewrites the file's first bytes. The host reads the rest, and writes on after the job."""
         top, data = self._folder(), random.randbytes(random.choice([2000, 3000000]))
@@ -93,3 +97,15 @@ def change_something(top):
     else:
         os.rename(f"{top}/{directory}", f"{top}/d{next(numbers)}")
     return kind
+
+
+def shuffle(rng, with_input):
+    """A shell script that uses a few names again and again. It prints the status of each step, since many fail."""
+    lines = ['echo started; echo "$0" >>"$LEDGER"; exec 2>/dev/null', "mkdir d"]
+    for n in range(40):
+        a, b = rng.sample(["f0", "f1", "f2", "f3", "d/f0", "d/f1", "e/f0"], 2)
+        step = rng.choice([f"echo {n} >>{a}", f"echo {n} >>{a}", f"seq {n} 3000 >>{a}", f"echo {n} >{a}", f"mv {a} {b}", f"mv {a} t && mv {b} {a} && mv t {b}", f"rm {a}",
+                           f"ln {a} {b}", f"cp {a} {b}", f"truncate -s {n * 100} {a}", f"echo {n} 1<>{a}", f"chmod {rng.choice([600, 755])} {a}", f"cksum {a}",
+                           "mkdir d", "mv -T d e", "mv -T e d", "rm -r e", "sleep 0.1"])
+        lines.append(f"{step}; echo $?")
+    return "\n".join([*lines, "echo the end"])

@@ -1,7 +1,7 @@
 """The last acts of a scene that carry its chip to another version, or through an archive. They record and do not judge."""
 import asyncio, os, random, shutil, signal
-from errands import Finale, finish, token
-from record import digest
+from errands import Finale, finish, texts, token
+from record import digest, save
 from rig import ROOKERY, lose_power, now, send, slay
 
 # It leaves out the files of the tickers, which run until the first upgrade ends them.
@@ -17,7 +17,14 @@ class Upgrades(Finale):
             job = await self._must(host, "exec", "--detach", "--", "sh", "-c", f"echo {name}; seq 20000; exit {status}")
             output = name + "\n" + "".join(f"{n}\n" for n in range(1, 20001))
             jobs[job.strip()] = [status, digest(output.encode())]
-        return dict(files=await self._must(host, "exec", "--", "sh", "-c", LISTING), jobs=jobs)
+        # A client outside has left when this job writes, so then its changes are only on the chip.
+        folder = f"{self.rig.machines[-1].folders}/{name}"
+        save(folder, {"log": b"host\n", "old": b"moved"})
+        text = f"until rm /tmp/{name} 2>/dev/null; do sleep 0.1; done; echo job >>log; mkdir d; mv old d/new; touch /tmp/{name}.done"
+        job = await self._must(self.rig.machines[-1], "exec", "--detach", "--dir", folder, "--", "sh", "-c", text)
+        jobs[job.strip()] = [0, digest(b"")]
+        await self._must(host, "exec", "--", "sh", "-c", f"touch /tmp/{name}; until [ -e /tmp/{name}.done ]; do sleep 0.1; done")
+        return dict(files=await self._must(host, "exec", "--", "sh", "-c", LISTING), jobs=jobs, folder=folder)
 
     async def _must(self, host, *command):
         status, out, said = await host.ask(*command)
@@ -32,9 +39,11 @@ class Upgrades(Finale):
         whole = await self.rig.whole()
         _, files, said = await host.ask("exec", "--", "sh", "-c", LISTING)
         for job in right["jobs"]:
-            status, out, _ = await host.ask("attach", job)
+            status, out, complaint = await self.rig.machines[-1].ask("attach", job)
+            said += complaint
             jobs[job] = [status, digest(out.encode())]
         differing = sorted(set(files.splitlines()) ^ set(right["files"].splitlines()))
+        differing += sorted(texts(right["folder"]).items() ^ {("log", "host\njob\n"), ("d/new", "moved")})
         self.history.end(id, whole=bool(whole), said=said[-600:], differing=differing[:10], jobs=jobs, right=right["jobs"])
         return whole
 
