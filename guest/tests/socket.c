@@ -605,6 +605,18 @@ CASE(peeking_shows_descriptors) {
     CHECK_EQ(read(ends[0], buffer, 1), 0);
 }
 
+CASE(a_short_peek_shows_the_descriptors_of_a_later_message) {
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+    CHECK_EQ(write(pair[0], "abcd", 4), 4);
+    send_fd(pair[0], OK(open("/dev/null", O_RDONLY)));
+    union { struct cmsghdr header; char space[CMSG_SPACE(sizeof(int))]; } control;
+    struct msghdr m = {.msg_iov = &(struct iovec){buffer, 2}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    CHECK_EQ(recvmsg(pair[1], &m, MSG_PEEK), 2);
+    CHECK_EQ(m.msg_controllen, sizeof control);
+    CHECK_EQ(recvmsg(pair[1], &m, 0), 2);
+    CHECK_EQ(m.msg_controllen, 0);
+}
+
 CASE(recvmmsg_stops_after_its_timeout) {
     struct iovec into = {buffer, 9};
     struct mmsghdr messages[2] = {{.msg_hdr = {.msg_iov = &into, .msg_iovlen = 1}}, {.msg_hdr = {.msg_iov = &into, .msg_iovlen = 1}}};

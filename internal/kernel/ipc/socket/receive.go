@@ -169,7 +169,12 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 			s.MadeRoom(n)
 		}
 	} else {
-		r.Rights = s.inbox.peekRights(hidden, r.Length)
+		reach := r.Length
+		if r.Stream && s.unix() && op.Flags&abi.MSG_PEEK != 0 {
+			// As on Linux, a peek finds the next descriptors even if its buffer is full before their message.
+			reach = stretch(s.inbox.messages[hidden:], credentials)
+		}
+		r.Rights = s.inbox.peekRights(hidden, reach)
 	}
 	return r
 }
