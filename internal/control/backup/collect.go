@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,7 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 	if err := c.CheckUsable(); err != nil {
 		return result, err
 	}
-	l, err := dial(ctx, c, id)
+	l, err := dial(ctx, c, id.Anchor(c.Kernels()))
 	if err != nil {
 		return result, err
 	}
@@ -35,7 +36,7 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 	if err != nil {
 		return result, err
 	}
-	to := &collector{ctx: ctx, chip: c, id: id, job: job}
+	to := &collector{ctx: ctx, chip: c, listing: listing.(*archive.Job), job: job}
 	defer to.abandon()
 	outcome, err := copyJob(r, to)
 	if err == nil {
@@ -55,32 +56,23 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 		return result, errors.New(string(outcome.Failure))
 	}
 	if !to.conflicted {
-		result.Status = int(listing.(*archive.Job).Status)
+		result.Status = int(to.listing.Status)
 	}
 	return result, nil
 }
 
-// A destination takes the entries and data of one Folder.
-type destination interface {
-	archive.Sink
-	// commit returns when all of them are on the host's disk.
-	commit() error
-	// close may come without commit.
-	close()
-}
-
 // A collector is the Sink for the records of a job that is being collected.
 type collector struct {
-	ctx  context.Context
-	chip *chip.Chip
-	id   message.JobID
-	job  client.Job
+	ctx     context.Context
+	chip    *chip.Chip
+	listing *archive.Job
+	job     client.Job
 
-	folders int // how many have begun
-	current destination
-	image   *imageSaver // waits until it is known that the job has not failed
+	folders []*archive.Folder // that have begun
+	current *folderWriter     // of the last of those, once it has had a change
+	image   *imageSaver       // waits until it is known that the job has not failed
 	notes   []string
-	// conflicted says that the host had changed some file too, so both versions were kept.
+	// conflicted says that the host had changed some file too, or refused a change, so both versions were kept.
 	conflicted bool
 }
 
@@ -89,19 +81,20 @@ func (c *collector) Put(record proto.Message) (err error) {
 	case *archive.Output:
 		return c.writeOutput(r)
 	case *archive.Folder:
-		if err := c.endFolder(); err != nil {
+		c.folders = append(c.folders, r)
+		return c.endFolder()
+	}
+	if f := c.folders[len(c.folders)-1]; len(f.SaveImage) > 0 {
+		if err := c.beginImage(f); err != nil {
 			return err
 		}
-		c.folders++
-		if len(r.SaveImage) == 0 {
-			c.current, err = c.openFolder(r)
-			return err
-		}
-		c.image, err = c.newImageSaver(r)
-		return err
+		return c.image.Put(record)
 	}
 	if c.current == nil {
-		return c.image.Put(record)
+		c.current, err = c.openFolder()
+		if err != nil {
+			return err
+		}
 	}
 	return c.current.Put(record)
 }
@@ -126,12 +119,19 @@ func (c *collector) endFolder() error {
 	}
 	ending := c.current
 	c.current = nil
-	defer ending.close()
-	return ending.commit()
+	err := ending.commit()
+	ending.replay.close()
+	problems := ending.replay.progress.Problems
+	c.notes, c.conflicted = slices.Concat(c.notes, ending.replay.notes, problems), c.conflicted || len(problems) > 0
+	return err
 }
 
 func (c *collector) finish(trusted bool) error {
-	if err := c.endFolder(); err != nil || c.image == nil {
+	i := slices.IndexFunc(c.folders, func(f *archive.Folder) bool { return len(f.SaveImage) > 0 })
+	if err := errors.Join(c.endFolder(), c.checkPlaces()); err != nil || i < 0 {
+		return err
+	}
+	if err := c.beginImage(c.folders[i]); err != nil { // the job may have changed nothing in it
 		return err
 	}
 	if !trusted {
@@ -143,7 +143,7 @@ func (c *collector) finish(trusted bool) error {
 
 func (c *collector) abandon() {
 	if c.current != nil {
-		c.current.close()
+		c.current.replay.close()
 	}
 	if c.image != nil {
 		c.image.close()

@@ -123,8 +123,8 @@ func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
 				continue
 			case e.EndJobs:
 				e.ended = append(e.ended, j.ID)
-			case j.State == message.Blocked && e.Final:
-				return nil, fmt.Errorf("job %d cannot finish without a client: attach to it first, or give --end-jobs", j.ID)
+			case e.Final && (j.State == message.Blocked || !release.IsFirst(e.Source.Chip().Build)): // a copy has no live folder either
+				return nil, fmt.Errorf("job %d has not finished: let it finish on the old chip, or give --end-jobs", j.ID)
 			}
 			awaited = append(awaited, fmt.Sprint(j.ID))
 		}

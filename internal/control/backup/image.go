@@ -16,7 +16,7 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// An imageSaver is the destination for the root of a job that had --save-image.
+// An imageSaver is the Sink for the root of a job that had --save-image.
 type imageSaver struct {
 	*collector
 	name    string
@@ -26,14 +26,18 @@ type imageSaver struct {
 	open    *os.File // of the last edit
 }
 
-func (c *collector) newImageSaver(f *archive.Folder) (*imageSaver, error) {
+// beginImage does nothing if it has been called before.
+func (c *collector) beginImage(f *archive.Folder) error {
+	if c.image != nil {
+		return nil
+	}
 	scratch, err := os.MkdirTemp(c.chip.Store.Scratch(), "")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &imageSaver{collector: c, name: string(f.SaveImage), scratch: scratch}
-	copy(s.base[:], f.ImageHash)
-	return s, nil
+	c.image = &imageSaver{collector: c, name: string(f.SaveImage), scratch: scratch}
+	copy(c.image.base[:], f.ImageHash)
+	return nil
 }
 
 func (s *imageSaver) Put(record proto.Message) error {

@@ -65,7 +65,7 @@ func importFiles(ctx context.Context, c *chip.Chip, r *archive.Reader) (next pro
 // importJob gives a job's anchor an archive that holds only that job. Its records after the first come from r.
 func importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Reader) error {
 	id := message.JobID(j.Id)
-	l, err := dial(ctx, c, id)
+	l, err := dial(ctx, c, id.Anchor(c.Kernels()))
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Rea
 		ID: id, State: message.Finished, Status: new(int(j.Status)), Seconds: j.Seconds, Output: j.OutputBytes, Dir: string(j.Dir), Args: asStrings(j.Args),
 	}})
 	parts := bufio.NewWriterSize(partWriter{ctx, l}, message.PartSize)
-	w, err := archive.NewWriter(parts, &archive.Header{LastJobId: j.Id})
+	w, err := archive.NewWriter(parts, r.Header)
 	if err == nil {
 		err = w.Put(j)
 	}

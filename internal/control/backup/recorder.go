@@ -25,6 +25,7 @@ type JobFacts struct {
 }
 
 // A Volume is a tree of which a job had a private copy. Its changes go to the folder Host, or make the image SaveImage.
+// Only in the first release were folders copied so.
 type Volume struct {
 	Guest, Host, SaveImage string
 	// Taken is the folder as it was on the host. Shown is the tree that the job saw, which may have other times.
@@ -85,11 +86,29 @@ func (r *JobRecorder) note(format string, args ...any) {
 	r.notes = append(r.notes, fmt.Sprintf(format, args...))
 }
 
-// Exited takes how the job ended.
-func (r *JobRecorder) Exited(timedOut bool) {
+// Exited takes how the job ended. It comes after the last output, and before the first change.
+func (r *JobRecorder) Exited(timedOut, succeeded bool) (err error) {
 	if timedOut {
 		r.note("timed out after %v; give a longer --timeout if it needs one", r.facts.Timeout.Round(100*time.Millisecond))
 	}
+	for _, v := range r.facts.Volumes {
+		switch {
+		case err != nil:
+		case v.SaveImage != "" && !succeeded:
+			r.note("the image %s was not saved, since the job's status is not 0", v.SaveImage)
+		case v.SaveImage != "" || v.Host != "":
+			err = r.putFolder(v)
+		}
+	}
+	return err
+}
+
+func (r *JobRecorder) putFolder(v Volume) error {
+	f := &archive.Folder{GuestPath: []byte(v.Guest), HostPath: []byte(v.Host), SaveImage: []byte(v.SaveImage)}
+	if v.SaveImage != "" {
+		f.ImageHash = r.Chip.Image[:]
+	}
+	return r.Sink.Put(f)
 }
 
 // Change takes the next change.
@@ -119,7 +138,7 @@ func (r *JobRecorder) Change(c Change) error {
 		existed = false
 	}
 	entry := &archive.Entry{
-		Path: []byte(c.Path), Mode: uint32(c.Mode), Uid: c.UID, Gid: c.GID, Mtime: c.Mtime,
+		Path: []byte(c.Path), Mode: uint32(c.Mode), Uid: c.UID, Gid: c.GID, Mtime: c.Mtime, Xattrs: archivedXattrs(c.Xattrs),
 		Target: []byte(c.Target), Link: []byte(cmp.Or(r.setAside[c.Link], c.Link)),
 	}
 	if onHost, handedBack := r.hostTimes[c.Mtime]; handedBack {
@@ -127,9 +146,6 @@ func (r *JobRecorder) Change(c Change) error {
 	}
 	if c.Mode.Type() == image.Regular {
 		entry.Size = c.Size
-	}
-	for name, value := range c.Xattrs.All() {
-		entry.Xattrs = append(entry.Xattrs, &archive.Xattr{Name: []byte(name), Value: []byte(value)})
 	}
 	if existed && r.volume.Host != "" {
 		entry.Seen = r.versionOf(node)
@@ -184,7 +200,7 @@ func (r *JobRecorder) beginVolume(v *Volume) (err error) {
 			r.hostTimes[shown.Mtime(node)] = r.taken.Mtime(node)
 		}
 	}
-	return r.Sink.Put(&archive.Folder{GuestPath: []byte(v.Guest), HostPath: []byte(v.Host)})
+	return r.putFolder(*v)
 }
 
 // beginImage adds the directories that the job found above its mount points, and so may rely on.
@@ -193,7 +209,7 @@ func (r *JobRecorder) beginImage(root *image.Tree) error {
 	if err != nil {
 		return err
 	}
-	err = r.Sink.Put(&archive.Folder{GuestPath: []byte("/"), ImageHash: r.Chip.Image[:], SaveImage: []byte(r.volume.SaveImage)})
+	err = r.putFolder(*r.volume)
 	for _, v := range r.facts.Volumes {
 		above := strings.TrimPrefix(path.Dir(v.Guest), "/")
 		_, inRoot := root.Find(above)

@@ -45,7 +45,7 @@ func (s thisRelease) Exec(ctx context.Context, program string, kernel int, stdin
 }
 
 func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
-	l, err := dial(ctx, s.chip, id)
+	l, err := dial(ctx, s.chip, id.Anchor(s.chip.Kernels()))
 	if err != nil {
 		return nil, err
 	}
@@ -53,12 +53,14 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 	if IsImported(s.chip, id) {
 		return readImported(&partReader{ctx: ctx, link: l, job: id}, sink)
 	}
-	l.send(ctx, message.Attach{Job: id, InOrder: true})
+	l.send(ctx, message.Attach{Job: id, InOrder: true, Peek: true})
 	r := JobRecorder{Chip: s.chip, Sink: sink}
+	var mounts []message.Mount
 	for {
 		m, err := l.receive(ctx)
 		switch m := m.(type) {
 		case message.Attached:
+			mounts = m.Start.Mounts
 			r.Begin(describeJob(m))
 		case message.Data:
 			if m.Stream == message.Files {
@@ -69,7 +71,7 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 				err = sink.Put(&archive.Output{Stderr: m.Stream == message.Stderr, Bytes: m.Bytes})
 			}
 		case message.Exited:
-			r.Exited(m.TimedOut)
+			err = r.Exited(m.TimedOut, m.Status() == 0)
 		case message.Change:
 			l.send(ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
 			err = r.Change(Change{
@@ -79,12 +81,30 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 		case message.Withdrawn:
 			err = ErrWithdrawn
 		case message.Done:
+			if err := s.readBacklogs(ctx, mounts, sink); err != nil {
+				return nil, err
+			}
+			if len(m.Problems) > 0 {
+				r.failure = strings.Join(m.Problems, "\n")
+			}
 			return r.Done(m.Notes, m.Failure, m.Partial)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+func (s thisRelease) readBacklogs(ctx context.Context, mounts []message.Mount, sink archive.Sink) error {
+	for _, m := range mounts {
+		if m.Dir == "" || m.ReadOnly {
+			continue
+		}
+		if err := readBacklog(ctx, s.chip, m, sink); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func describeJob(m message.Attached) JobFacts {
@@ -100,11 +120,11 @@ func describeJob(m message.Attached) JobFacts {
 	return facts
 }
 
-// A link is an attachment to the kernel that anchors a job.
+// A link is an attachment to a kernel.
 type link struct{ *instance.Attachment }
 
-func dial(ctx context.Context, c *chip.Chip, id message.JobID) (link, error) {
-	a, err := instance.Attach(ctx, c.Instances(), id.Anchor(c.Kernels()), instance.AnyInstance)
+func dial(ctx context.Context, c *chip.Chip, kernel int) (link, error) {
+	a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
 	return link{a}, err
 }
 

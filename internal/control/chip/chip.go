@@ -4,6 +4,7 @@
 // the chip outlives every one of them, its supervisor included:
 //
 //	chip.json          what the chip is. Its logs are of no use without that, so chip.copy.json has it too
+//	collected/         how far the files of imported jobs have been put in place (package backup)
 //	counters           the highest counts that a status has shown
 //	counts/N/          counts the files that instance N has made (starts.go)
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)

@@ -80,7 +80,7 @@ func serveFolders(state string) error {
 	if err != nil {
 		return err
 	}
-	config := c.folderConfig(len(c.Hosts) > 1)
+	config := c.FolderConfig(len(c.Hosts) > 1)
 	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
 	pool := folder.NewPool(config)
 	records, _ := os.ReadDir(c.path("folders")) // without them, the folders are out of reach until `attach`

@@ -43,7 +43,7 @@ func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, re
 
 // shareItself has this process serve a folder.
 func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
-	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.folderConfig(!c.IsTemporary())))
+	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.FolderConfig(!c.IsTemporary())))
 	share, err := pool.(*folder.Pool).Share(ctx, dir, o, report)
 	if err != nil {
 		return SharedFolder{}, err
@@ -59,7 +59,8 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 // ownPools has this process's *folder.Pool for each chip, by its state folder.
 var ownPools sync.Map
 
-func (c *Chip) folderConfig(ahead bool) folder.Config {
+// FolderConfig is for a server of the folders of this chip's jobs.
+func (c *Chip) FolderConfig(ahead bool) folder.Config {
 	config := folder.Config{Dial: c.dialGateway, Contents: contents{c.JobFiles(), c}, Own: ownFolders{}, Now: c.Instances().Clock, Ahead: ahead}
 	if config.Account = c.folderAccount(); !c.IsTemporary() {
 		config.Ledgers = c.ledgerFolder

@@ -106,6 +106,9 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 		if n == nil {
 			continue
 		}
+		if err := r.copyImported(n, into); err != nil {
+			return err
+		}
 		for _, d := range job.Anchored(n) {
 			w := writer{Job: Job{Job: d.Job, Folder: filepath.Join(into, fmt.Sprint(d.ID))}, remains: kernels, disk: disk, seen: map[fs.Ref]bool{}}
 			w.top, w.linked = top, map[fs.Ref]string{}
@@ -117,6 +120,21 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 			}
 			r.Jobs = append(r.Jobs, w.Job)
 		}
+	}
+	return nil
+}
+
+// copyImported writes each job that came from an archive as the kernel has it, which is as an archive.
+func (r *Result) copyImported(n *node.Node, into string) error {
+	jobs, parts := job.Imported(n)
+	for i, j := range jobs {
+		folder := filepath.Join(into, fmt.Sprint(j.ID))
+		file := filepath.Join(folder, "job.archive")
+		if err := errors.Join(os.Mkdir(folder, 0o700), os.WriteFile(file, slices.Concat(parts[i]...), 0o600)); err != nil {
+			return err
+		}
+		r.Jobs = append(r.Jobs, Job{Job: j, Folder: folder, Files: 1})
+		r.Notes = append(r.Notes, fmt.Sprintf("job %d is from an earlier chip: make one with `rookery up --from %s`, and attach to it there", j.ID, file))
 	}
 	return nil
 }

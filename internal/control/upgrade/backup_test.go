@@ -2,13 +2,16 @@ package upgrade_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 )
 
@@ -31,6 +34,12 @@ func TestABackupMakesAnotherChip(t *testing.T) {
 	second.do("fault", "wipe", fmt.Sprint(number(t, talker)%8))
 	second.do("up")
 	second.do("down")
+
+	salvaged := newSite(t, first.binary)
+	second.do("salvage", "--into", root+"/salvaged")
+	salvaged.home = second.home
+	salvaged.do("up", "--from", filepath.Join(root, "salvaged", talker, "job.archive"), "--kernels", "3", "--host-memory", "1GiB")
+	same(t, "the job, salvaged", salvaged.start("attach", talker).ends(7), talk)
 
 	third := newSite(t, first.binary)
 	third.home = second.home
@@ -89,23 +98,42 @@ func TestAnArchiveOfEveryFormatOpens(t *testing.T) {
 		s := newSite(t, thisVersion(t))
 		s.do("up", "--from", sample+".archive", "--host-memory", "1GiB")
 		same(t, sample, describeSample(s), string(want))
+		collectSample(t, s)
 	}
 }
 
+// recordSample makes one with every kind of record.
 func recordSample(t *testing.T, sample string) {
-	s := newChip(t, thisVersion(t))
+	old := newChip(t, firstVersion(t))
+	dir, data := newProject(t)
+	old.detach("--dir", dir, "--mount", data+":/data", guest(t), "build")
+	s := old.with(thisVersion(t))
+	s.do("upgrade", "--old", old.binary)
+	buildInAbsence(s, dir, data)
 	s.guest("populate")
 	s.detach(guest(t), "talk")
 	s.do("export", sample+".archive")
 	check(t, os.WriteFile(sample+".txt", []byte(describeSample(s)), 0o644))
 }
 
-// describeSample collects a chip's jobs.
-func describeSample(s site) string {
-	text := without(s.files(), "/tmp/many/")
-	for _, line := range strings.Split(strings.TrimSpace(s.do("jobs")), "\n")[1:] {
-		job := strings.Fields(line)
-		text += fmt.Sprintf("job %s: status %s, output %q\n", job[0], job[2], s.start("attach", job[0]).ends(number(s.t, job[2])))
+func describeSample(s site) string { return without(s.files(), "/tmp/many/") }
+
+func collectSample(t *testing.T, s site) {
+	var jobs []message.Job
+	check(t, json.Unmarshal([]byte(s.do("jobs", "--json")), &jobs))
+	var commands []string
+	for _, j := range jobs {
+		commands = append(commands, j.Args[1])
+		switch id := fmt.Sprint(j.ID); j.Args[1] {
+		case "talk":
+			same(t, "the output", s.start("attach", id).ends(7), talk)
+		case "build", "build-later":
+			dir, data := newProject(t)
+			editOnHost(t, dir)
+			s.start("attach", "--dir", dir, "--mount", data+":/data", id).ends(125, "built\n")
+			checkBuilt(t, dir, data)
+		}
 	}
-	return text
+	slices.Sort(commands)
+	same(t, "the jobs", strings.Join(commands, " "), "append build build-later talk")
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // copyState copies a stopped chip. Nothing is synced, since a copy that outlasts a crash is thrown away.
@@ -14,6 +15,8 @@ func copyState(ctx context.Context, from, to string) error {
 	if err == nil {
 		err = os.Mkdir(to, 0o700)
 	}
+	// With its list of live folders, the copy would serve them, and make changes on the host that the old chip knows nothing of.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "folders" })
 	if exists(filepath.Join(from, descriptionName)) {
 		names = append(names, descriptionName)
 	}

@@ -237,7 +237,7 @@ func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Si
 				err = sink.Put(&archive.Output{Stderr: m.Stream == firstStderr, Bytes: m.Bytes})
 			}
 		case *firstExited:
-			r.Exited(m.TimedOut)
+			err = r.Exited(m.TimedOut, m.Code == 0 && m.Signal == 0 && !m.TimedOut)
 		case *firstChange:
 			credit(firstFiles, 64+len(m.Path)+len(m.Target)+len(m.Link)+len(m.Origin)+len(m.Xattrs)+4*len(m.Inputs))
 			err = r.Change(backup.Change{

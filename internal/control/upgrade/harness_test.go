@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 		doomedUpgrade()
 		return
 	}
+	syscall.Umask(0o022) // which jobs inherit
 	var err error
 	if scratch, err = os.MkdirTemp("", "rookery-test-"); err != nil {
 		log.Fatal(err)

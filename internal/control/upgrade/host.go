@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -99,7 +100,7 @@ func (h *host) place() int {
 }
 
 // stopOld lets the old chip's jobs finish where their clients can reach them, stops it, and keeps it stopped.
-// A job that slips in at the last moment finishes on the copy.
+// A job that slips in at the last moment is found when the copy is exported.
 func (h *host) stopOld(ctx context.Context) error {
 	if h.place() < 0 {
 		return errors.New("this host is no member of the chip now: upgrade the members, and give this one an empty folder")
@@ -108,7 +109,13 @@ func (h *host) stopOld(ctx context.Context) error {
 		return err
 	}
 	running := h.old.isRunning()
-	if running && !h.EndJobs {
+	if !running && !h.EndJobs && !h.manyHosts() && !release.IsFirst(h.old.chip.Build) { // whose jobs can finish on the copy
+		h.Step("starting the old chip")
+		if err := h.old.run(ctx, nil, "up"); err != nil {
+			return err
+		}
+	}
+	if h.old.isRunning() && !h.EndJobs {
 		h.Step("waiting for jobs")
 		// A chip that does not answer may do so once it is started again, and another host may have stopped it already.
 		_, _ = (&backup.Exporter{Source: h.old, Say: h.Say}).AwaitJobs(ctx)

@@ -135,6 +135,8 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	}
 	report, done := g.mounts[r.Volume.Mount], reached >= r.through && f.resending == 0
 	switch {
+	case r.Depth == Durable && report != nil && (done || !f.reachable()):
+		return FolderReport{Problems: slices.Clone(report.Problems)}, nil
 	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):
 		return nil, nil
 	case j.isStuck(t):

@@ -27,6 +27,9 @@ type client struct {
 	sending           sending
 	gate              *inputGate // or nil
 	reading           bool       // it is counted among the standstill's readers
+	// peekRound gathers the changes of the job's folders for a client that peeks, and problems are those that were known then.
+	peekRound node.Round
+	problems  []string
 	// gone says that it has detached, or been displaced.
 	gone bool
 }
@@ -102,7 +105,7 @@ func (c *client) step(t *node.Task) error {
 	n, j := t.Node, c.job
 	switch {
 	case c.gone && !c.toldExit:
-		return nil
+		return c.peekRound.Wait()
 	case j.stage == launching:
 		if c.request.Serves {
 			c.request.Serves = false
@@ -113,13 +116,16 @@ func (c *client) step(t *node.Task) error {
 		n.TellClient(c.peer, *j.refusal)
 		return nil
 	case !c.greeted:
+		if err := c.peek(t); err != nil {
+			return err
+		}
 		if c.greet(n); j.start.Detached && c.peer == j.starter {
 			c.leave(n)
 			return nil
 		}
 	}
 	if !c.toldExit {
-		if tr := j.streams.transcript; j.stage <= draining || j.unsettled || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
+		if tr := j.streams.transcript; j.stage <= draining || j.unsettled && !c.request.Peek || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait
 		}
 		n.TellClient(c.peer, j.exited)
@@ -143,10 +149,13 @@ func (c *client) step(t *node.Task) error {
 	if j.stage == counting {
 		return node.ErrWait
 	}
+	if !j.unsettled {
+		c.problems = j.problems
+	}
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: j.problems,
+		Problems: c.problems,
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)

@@ -121,6 +121,16 @@ func (g *inputGate) releaseAll(n *node.Node) {
 	}
 }
 
+// peek returns nil once all the job's changes are on the host, or else in the journals of their folders, where GetBacklog finds them.
+func (c *client) peek(t *node.Task) error {
+	if !c.request.Peek {
+		return nil
+	}
+	report, err := fs.SyncFolders(t, &c.peekRound, c.job.folders, fs.Durable)
+	c.problems = report.Problems
+	return err
+}
+
 // settling waits until the hosts have all that a job which has ended has changed, and keeps what they have to report.
 type settling struct {
 	job   *job

@@ -81,6 +81,7 @@ func (c *chunk) toBreak(offset int64, most int) (data []byte, partial bool) {
 type reader struct {
 	client  machine.Peer
 	inOrder bool
+	ungated bool
 	cursors [message.Streams]cursor
 }
 
@@ -98,7 +99,7 @@ func newTranscript(lasting bool) *transcript {
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
 func (tr *transcript) open(c *client) (from [message.Streams]int64, sums [message.Streams]message.Sum) {
-	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder}
+	tr.reader = &reader{client: c.peer, inOrder: c.request.InOrder, ungated: c.request.Peek}
 	for _, stream := range outputStreams {
 		log := tr.logs[stream]
 		from[stream] = min(max(c.request.Output[stream], log.start), log.end)
@@ -211,16 +212,24 @@ func (tr *transcript) send(n *node.Node) {
 			}
 		}
 		at := &r.cursors[which]
-		if oldest == nil || at.credit == 0 || at.offset >= tr.gate.limit(which) {
+		if oldest == nil || at.credit == 0 || at.offset >= tr.sendable(which) {
 			return
 		}
-		data, partial := oldest.toBreak(at.offset, int(min(int64(at.credit), tr.gate.limit(which)-at.offset)))
+		data, partial := oldest.toBreak(at.offset, int(min(int64(at.credit), tr.sendable(which)-at.offset)))
 		n.TellClient(r.client, message.Data{Stream: which, Bytes: data, Partial: partial, Edit: oldest.edit.After(at.offset - oldest.offset)})
 		at.offset, at.credit = at.offset+int64(len(data)), at.credit-len(data)
 		if !tr.lasting {
 			tr.logs[which].confirmed = at.offset
 		}
 	}
+}
+
+// sendable is how much of a stream the reader may have.
+func (tr *transcript) sendable(stream message.Stream) int64 {
+	if tr.reader.ungated {
+		return tr.logs[stream].end
+	}
+	return tr.gate.limit(stream)
 }
 
 // seek returns the chunk that has the byte at a cursor.

@@ -84,6 +84,8 @@ func wrap(record proto.Message) *Record {
 		return &Record{Kind: &Record_Output{r}}
 	case *Folder:
 		return &Record{Kind: &Record_Folder{r}}
+	case *Change:
+		return &Record{Kind: &Record_Change{r}}
 	case *Outcome:
 		return &Record{Kind: &Record_Outcome{r}}
 	case *End:

@@ -24,9 +24,88 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Change_Op int32
+
+const (
+	Change_SKIP Change_Op = 0
+	// Makes file, with mode, mtime and any link_target.
+	Change_CREATE Change_Op = 1
+	// Gives file the name to.
+	Change_LINK     Change_Op = 2
+	Change_REMOVE   Change_Op = 3
+	Change_RENAME   Change_Op = 4
+	Change_EXCHANGE Change_Op = 5
+	// Puts data at offset.
+	Change_WRITE Change_Op = 6
+	// Puts data at the end, which on the chip was at offset.
+	Change_APPEND Change_Op = 7
+	// Makes file size bytes long.
+	Change_TRUNCATE Change_Op = 8
+	// Turns size bytes at offset into a hole.
+	Change_PUNCH          Change_Op = 9
+	Change_SET_ATTRIBUTES Change_Op = 10
+)
+
+// Enum value maps for Change_Op.
+var (
+	Change_Op_name = map[int32]string{
+		0:  "SKIP",
+		1:  "CREATE",
+		2:  "LINK",
+		3:  "REMOVE",
+		4:  "RENAME",
+		5:  "EXCHANGE",
+		6:  "WRITE",
+		7:  "APPEND",
+		8:  "TRUNCATE",
+		9:  "PUNCH",
+		10: "SET_ATTRIBUTES",
+	}
+	Change_Op_value = map[string]int32{
+		"SKIP":           0,
+		"CREATE":         1,
+		"LINK":           2,
+		"REMOVE":         3,
+		"RENAME":         4,
+		"EXCHANGE":       5,
+		"WRITE":          6,
+		"APPEND":         7,
+		"TRUNCATE":       8,
+		"PUNCH":          9,
+		"SET_ATTRIBUTES": 10,
+	}
+)
+
+func (x Change_Op) Enum() *Change_Op {
+	p := new(Change_Op)
+	*p = x
+	return p
+}
+
+func (x Change_Op) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
+	return file_archive_proto_enumTypes[0].Descriptor()
+}
+
+func (Change_Op) Type() protoreflect.EnumType {
+	return &file_archive_proto_enumTypes[0]
+}
+
+func (x Change_Op) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Op.Descriptor instead.
+func (Change_Op) EnumDescriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{11, 0}
+}
+
 // Records come in this order:
 //
-//	Header (Entry Data*)* (Job Output* (Folder (Entry Data*)*)* Outcome)* End
+//	Header (Entry Data*)* (Job Output* (Folder ((Entry Data*)* | Change*))* Outcome)* End
 //
 // The first entries are the chip's own files. Names and text are bytes, since Linux's need not be UTF-8.
 type Record struct {
@@ -41,6 +120,7 @@ type Record struct {
 	//	*Record_Folder
 	//	*Record_Outcome
 	//	*Record_End
+	//	*Record_Change
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -155,6 +235,15 @@ func (x *Record) GetEnd() *End {
 	return nil
 }
 
+func (x *Record) GetChange() *Change {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Change); ok {
+			return x.Change
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -191,6 +280,10 @@ type Record_End struct {
 	End *End `protobuf:"bytes,8,opt,name=end,proto3,oneof"`
 }
 
+type Record_Change struct {
+	Change *Change `protobuf:"bytes,9,opt,name=change,proto3,oneof"`
+}
+
 func (*Record_Header) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -206,6 +299,8 @@ func (*Record_Folder) isRecord_Kind() {}
 func (*Record_Outcome) isRecord_Kind() {}
 
 func (*Record_End) isRecord_Kind() {}
+
+func (*Record_Change) isRecord_Kind() {}
 
 // Header describes the chip that was exported.
 type Header struct {
@@ -498,8 +593,11 @@ type Version struct {
 	Mtime int64                  `protobuf:"zigzag64,2,opt,name=mtime,proto3" json:"mtime,omitempty"`
 	Size  int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	// Of a regular file's bytes. It is empty if there are none, or they are not known.
-	Sha256        []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Target        []byte `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	Sha256 []byte `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Target []byte `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
+	// These are known only of a live folder's files.
+	Ctime         int64   `protobuf:"zigzag64,6,opt,name=ctime,proto3" json:"ctime,omitempty"`
+	Id            *FileId `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +667,81 @@ func (x *Version) GetTarget() []byte {
 	return nil
 }
 
+func (x *Version) GetCtime() int64 {
+	if x != nil {
+		return x.Ctime
+	}
+	return 0
+}
+
+func (x *Version) GetId() *FileId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// FileId names a file on its machine.
+type FileId struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        uint64                 `protobuf:"varint,1,opt,name=device,proto3" json:"device,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	Birth         int64                  `protobuf:"zigzag64,3,opt,name=birth,proto3" json:"birth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileId) Reset() {
+	*x = FileId{}
+	mi := &file_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileId) ProtoMessage() {}
+
+func (x *FileId) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileId.ProtoReflect.Descriptor instead.
+func (*FileId) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FileId) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
+	}
+	return 0
+}
+
+func (x *FileId) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *FileId) GetBirth() int64 {
+	if x != nil {
+		return x.Birth
+	}
+	return 0
+}
+
 // Data is part of the last Entry's file. Offsets rise, and parts do not overlap.
 type Data struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +753,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +765,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +778,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Data) GetOffset() int64 {
@@ -637,7 +810,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +822,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +835,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{6}
+	return file_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetId() uint64 {
@@ -718,7 +891,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +903,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +916,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{7}
+	return file_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Output) GetStderr() bool {
@@ -761,6 +934,7 @@ func (x *Output) GetBytes() []byte {
 }
 
 // Folder begins the changes that the job made in one folder, and that have not reached the host.
+// Each of a job's folders comes once with no changes, before any comes with some. One may come several times.
 type Folder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the job saw it.
@@ -768,15 +942,17 @@ type Folder struct {
 	// Where the host has it.
 	HostPath []byte `protobuf:"bytes,2,opt,name=host_path,json=hostPath,proto3" json:"host_path,omitempty"`
 	// Or else the changes are to the image with this hash, and make a new one with this name.
-	ImageHash     []byte `protobuf:"bytes,3,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
-	SaveImage     []byte `protobuf:"bytes,4,opt,name=save_image,json=saveImage,proto3" json:"save_image,omitempty"`
+	ImageHash []byte `protobuf:"bytes,3,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
+	SaveImage []byte `protobuf:"bytes,4,opt,name=save_image,json=saveImage,proto3" json:"save_image,omitempty"`
+	// With this, the folder was live, and Changes follow. Without it, the job had a private copy, and Entries follow.
+	Journal       *Journal `protobuf:"bytes,5,opt,name=journal,proto3" json:"journal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +964,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +977,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{8}
+	return file_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Folder) GetGuestPath() []byte {
@@ -832,6 +1008,315 @@ func (x *Folder) GetSaveImage() []byte {
 	return nil
 }
 
+func (x *Folder) GetJournal() *Journal {
+	if x != nil {
+		return x.Journal
+	}
+	return nil
+}
+
+// Journal is the sequence of all jobs' changes to a live folder. Each job that had the folder carries it, and it is applied once.
+type Journal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Changes are numbered on from this one, which the host has.
+	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	// The host may have those up to this one.
+	MaybeDone uint64 `protobuf:"varint,3,opt,name=maybe_done,json=maybeDone,proto3" json:"maybe_done,omitempty"`
+	// The directory to which they were made.
+	Top           *FileId `protobuf:"bytes,4,opt,name=top,proto3" json:"top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Journal) Reset() {
+	*x = Journal{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Journal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Journal) ProtoMessage() {}
+
+func (x *Journal) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Journal.ProtoReflect.Descriptor instead.
+func (*Journal) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Journal) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Journal) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Journal) GetMaybeDone() uint64 {
+	if x != nil {
+		return x.MaybeDone
+	}
+	return 0
+}
+
+func (x *Journal) GetTop() *FileId {
+	if x != nil {
+		return x.Top
+	}
+	return nil
+}
+
+// Change is one thing that a job has done to a live folder.
+type Change struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Op         Change_Op              `protobuf:"varint,1,opt,name=op,proto3,enum=rookery.archive.Change_Op" json:"op,omitempty"`
+	File       *Target                `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	To         *Target                `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Offset     int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size       int64                  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Data       []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Mode       uint32                 `protobuf:"varint,7,opt,name=mode,proto3" json:"mode,omitempty"`
+	Atime      int64                  `protobuf:"zigzag64,8,opt,name=atime,proto3" json:"atime,omitempty"`
+	Mtime      int64                  `protobuf:"zigzag64,9,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	LinkTarget []byte                 `protobuf:"bytes,10,opt,name=link_target,json=linkTarget,proto3" json:"link_target,omitempty"`
+	Xattrs     []*Xattr               `protobuf:"bytes,11,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	// What SET_ATTRIBUTES sets.
+	SetsMode      bool `protobuf:"varint,12,opt,name=sets_mode,json=setsMode,proto3" json:"sets_mode,omitempty"`
+	SetsAtime     bool `protobuf:"varint,13,opt,name=sets_atime,json=setsAtime,proto3" json:"sets_atime,omitempty"`
+	SetsMtime     bool `protobuf:"varint,14,opt,name=sets_mtime,json=setsMtime,proto3" json:"sets_mtime,omitempty"`
+	SetsXattrs    bool `protobuf:"varint,15,opt,name=sets_xattrs,json=setsXattrs,proto3" json:"sets_xattrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Change) GetOp() Change_Op {
+	if x != nil {
+		return x.Op
+	}
+	return Change_SKIP
+}
+
+func (x *Change) GetFile() *Target {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *Change) GetTo() *Target {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Change) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Change) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Change) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Change) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Change) GetAtime() int64 {
+	if x != nil {
+		return x.Atime
+	}
+	return 0
+}
+
+func (x *Change) GetMtime() int64 {
+	if x != nil {
+		return x.Mtime
+	}
+	return 0
+}
+
+func (x *Change) GetLinkTarget() []byte {
+	if x != nil {
+		return x.LinkTarget
+	}
+	return nil
+}
+
+func (x *Change) GetXattrs() []*Xattr {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *Change) GetSetsMode() bool {
+	if x != nil {
+		return x.SetsMode
+	}
+	return false
+}
+
+func (x *Change) GetSetsAtime() bool {
+	if x != nil {
+		return x.SetsAtime
+	}
+	return false
+}
+
+func (x *Change) GetSetsMtime() bool {
+	if x != nil {
+		return x.SetsMtime
+	}
+	return false
+}
+
+func (x *Change) GetSetsXattrs() bool {
+	if x != nil {
+		return x.SetsXattrs
+	}
+	return false
+}
+
+// Target is a name in a live folder, and what the chip took to be there.
+type Target struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Relative, and "." for the top. It is empty for an open file that has lost its name.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The same for all changes of one file, and 0 if nothing is there.
+	Handle uint64   `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	Seen   *Version `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The file is as an earlier change has left it, and not as seen says.
+	Follows       bool `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_archive_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Target) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Target) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *Target) GetSeen() *Version {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Target) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
 // Outcome ends a job.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -845,7 +1330,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1342,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1355,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetNotes() [][]byte {
@@ -898,7 +1383,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1395,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1408,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *End) GetSha256() []byte {
@@ -937,7 +1422,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\x0frookery.archive\"\x90\x03\n" +
+	"\rarchive.proto\x12\x0frookery.archive\"\xc3\x03\n" +
 	"\x06Record\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rookery.archive.HeaderH\x00R\x06header\x12.\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.rookery.archive.EntryH\x00R\x05entry\x12+\n" +
@@ -946,7 +1431,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x06output\x18\x05 \x01(\v2\x17.rookery.archive.OutputH\x00R\x06output\x121\n" +
 	"\x06folder\x18\x06 \x01(\v2\x17.rookery.archive.FolderH\x00R\x06folder\x124\n" +
 	"\aoutcome\x18\a \x01(\v2\x18.rookery.archive.OutcomeH\x00R\aoutcome\x12(\n" +
-	"\x03end\x18\b \x01(\v2\x14.rookery.archive.EndH\x00R\x03endB\x06\n" +
+	"\x03end\x18\b \x01(\v2\x14.rookery.archive.EndH\x00R\x03end\x121\n" +
+	"\x06change\x18\t \x01(\v2\x17.rookery.archive.ChangeH\x00R\x06changeB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\x06Header\x12+\n" +
 	"\x11required_features\x18\x01 \x03(\tR\x10requiredFeatures\x12\x1d\n" +
@@ -974,13 +1460,19 @@ const file_archive_proto_rawDesc = "" +
 	"\x04seen\x18\f \x01(\v2\x18.rookery.archive.VersionR\x04seen\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"w\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x01\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x02 \x01(\x12R\x05mtime\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\fR\x06sha256\x12\x16\n" +
-	"\x06target\x18\x05 \x01(\fR\x06target\"4\n" +
+	"\x06target\x18\x05 \x01(\fR\x06target\x12\x14\n" +
+	"\x05ctime\x18\x06 \x01(\x12R\x05ctime\x12'\n" +
+	"\x02id\x18\a \x01(\v2\x17.rookery.archive.FileIdR\x02id\"L\n" +
+	"\x06FileId\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\x04R\x06device\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x14\n" +
+	"\x05birth\x18\x03 \x01(\x12R\x05birth\"4\n" +
 	"\x04Data\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\x90\x01\n" +
@@ -993,7 +1485,7 @@ const file_archive_proto_rawDesc = "" +
 	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\"6\n" +
 	"\x06Output\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\x82\x01\n" +
+	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\xb6\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"guest_path\x18\x01 \x01(\fR\tguestPath\x12\x1b\n" +
@@ -1001,7 +1493,57 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"image_hash\x18\x03 \x01(\fR\timageHash\x12\x1d\n" +
 	"\n" +
-	"save_image\x18\x04 \x01(\fR\tsaveImage\"9\n" +
+	"save_image\x18\x04 \x01(\fR\tsaveImage\x122\n" +
+	"\ajournal\x18\x05 \x01(\v2\x18.rookery.archive.JournalR\ajournal\"w\n" +
+	"\aJournal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x1d\n" +
+	"\n" +
+	"maybe_done\x18\x03 \x01(\x04R\tmaybeDone\x12)\n" +
+	"\x03top\x18\x04 \x01(\v2\x17.rookery.archive.FileIdR\x03top\"\xe8\x04\n" +
+	"\x06Change\x12*\n" +
+	"\x02op\x18\x01 \x01(\x0e2\x1a.rookery.archive.Change.OpR\x02op\x12+\n" +
+	"\x04file\x18\x02 \x01(\v2\x17.rookery.archive.TargetR\x04file\x12'\n" +
+	"\x02to\x18\x03 \x01(\v2\x17.rookery.archive.TargetR\x02to\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x12\n" +
+	"\x04mode\x18\a \x01(\rR\x04mode\x12\x14\n" +
+	"\x05atime\x18\b \x01(\x12R\x05atime\x12\x14\n" +
+	"\x05mtime\x18\t \x01(\x12R\x05mtime\x12\x1f\n" +
+	"\vlink_target\x18\n" +
+	" \x01(\fR\n" +
+	"linkTarget\x12.\n" +
+	"\x06xattrs\x18\v \x03(\v2\x16.rookery.archive.XattrR\x06xattrs\x12\x1b\n" +
+	"\tsets_mode\x18\f \x01(\bR\bsetsMode\x12\x1d\n" +
+	"\n" +
+	"sets_atime\x18\r \x01(\bR\tsetsAtime\x12\x1d\n" +
+	"\n" +
+	"sets_mtime\x18\x0e \x01(\bR\tsetsMtime\x12\x1f\n" +
+	"\vsets_xattrs\x18\x0f \x01(\bR\n" +
+	"setsXattrs\"\x8e\x01\n" +
+	"\x02Op\x12\b\n" +
+	"\x04SKIP\x10\x00\x12\n" +
+	"\n" +
+	"\x06CREATE\x10\x01\x12\b\n" +
+	"\x04LINK\x10\x02\x12\n" +
+	"\n" +
+	"\x06REMOVE\x10\x03\x12\n" +
+	"\n" +
+	"\x06RENAME\x10\x04\x12\f\n" +
+	"\bEXCHANGE\x10\x05\x12\t\n" +
+	"\x05WRITE\x10\x06\x12\n" +
+	"\n" +
+	"\x06APPEND\x10\a\x12\f\n" +
+	"\bTRUNCATE\x10\b\x12\t\n" +
+	"\x05PUNCH\x10\t\x12\x12\n" +
+	"\x0eSET_ATTRIBUTES\x10\n" +
+	"\"|\n" +
+	"\x06Target\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12,\n" +
+	"\x04seen\x18\x03 \x01(\v2\x18.rookery.archive.VersionR\x04seen\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\bR\afollows\"9\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05notes\x18\x01 \x03(\fR\x05notes\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\fR\afailure\"\x1d\n" +
@@ -1020,36 +1562,51 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_archive_proto_goTypes = []any{
-	(*Record)(nil),  // 0: rookery.archive.Record
-	(*Header)(nil),  // 1: rookery.archive.Header
-	(*Entry)(nil),   // 2: rookery.archive.Entry
-	(*Xattr)(nil),   // 3: rookery.archive.Xattr
-	(*Version)(nil), // 4: rookery.archive.Version
-	(*Data)(nil),    // 5: rookery.archive.Data
-	(*Job)(nil),     // 6: rookery.archive.Job
-	(*Output)(nil),  // 7: rookery.archive.Output
-	(*Folder)(nil),  // 8: rookery.archive.Folder
-	(*Outcome)(nil), // 9: rookery.archive.Outcome
-	(*End)(nil),     // 10: rookery.archive.End
+	(Change_Op)(0),  // 0: rookery.archive.Change.Op
+	(*Record)(nil),  // 1: rookery.archive.Record
+	(*Header)(nil),  // 2: rookery.archive.Header
+	(*Entry)(nil),   // 3: rookery.archive.Entry
+	(*Xattr)(nil),   // 4: rookery.archive.Xattr
+	(*Version)(nil), // 5: rookery.archive.Version
+	(*FileId)(nil),  // 6: rookery.archive.FileId
+	(*Data)(nil),    // 7: rookery.archive.Data
+	(*Job)(nil),     // 8: rookery.archive.Job
+	(*Output)(nil),  // 9: rookery.archive.Output
+	(*Folder)(nil),  // 10: rookery.archive.Folder
+	(*Journal)(nil), // 11: rookery.archive.Journal
+	(*Change)(nil),  // 12: rookery.archive.Change
+	(*Target)(nil),  // 13: rookery.archive.Target
+	(*Outcome)(nil), // 14: rookery.archive.Outcome
+	(*End)(nil),     // 15: rookery.archive.End
 }
 var file_archive_proto_depIdxs = []int32{
-	1,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
-	2,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
-	5,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
-	6,  // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
-	7,  // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
-	8,  // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
-	9,  // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
-	10, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
-	3,  // 8: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
-	4,  // 9: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
+	3,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
+	7,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
+	8,  // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
+	9,  // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
+	10, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
+	14, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
+	15, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
+	12, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
+	4,  // 9: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
+	5,  // 10: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
+	6,  // 11: rookery.archive.Version.id:type_name -> rookery.archive.FileId
+	11, // 12: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
+	6,  // 13: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
+	0,  // 14: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
+	13, // 15: rookery.archive.Change.file:type_name -> rookery.archive.Target
+	13, // 16: rookery.archive.Change.to:type_name -> rookery.archive.Target
+	4,  // 17: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
+	5,  // 18: rookery.archive.Target.seen:type_name -> rookery.archive.Version
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1066,19 +1623,21 @@ func file_archive_proto_init() {
 		(*Record_Folder)(nil),
 		(*Record_Outcome)(nil),
 		(*Record_End)(nil),
+		(*Record_Change)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_archive_proto_goTypes,
 		DependencyIndexes: file_archive_proto_depIdxs,
+		EnumInfos:         file_archive_proto_enumTypes,
 		MessageInfos:      file_archive_proto_msgTypes,
 	}.Build()
 	File_archive_proto = out.File

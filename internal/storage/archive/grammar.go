@@ -34,6 +34,7 @@ const (
 	inChipFiles
 	inOutput
 	inFolder
+	inJournal
 	betweenJobs
 	atEnd
 )
@@ -77,9 +78,17 @@ func (g *grammar) accept(record proto.Message) error {
 		if !isHashOrEmpty(r.ImageHash) || len(r.SaveImage) == 0 && !path.IsAbs(string(r.HostPath)) {
 			return errors.New("a job's folder has no place")
 		}
-		return g.move(inFolder, inOutput, inFolder)
+		if r.Journal != nil && len(r.SaveImage) == 0 {
+			return g.move(inJournal, inOutput, inFolder, inJournal)
+		}
+		return g.move(inFolder, inOutput, inFolder, inJournal)
+	case *Change:
+		if _, known := Change_Op_name[int32(r.Op)]; !known || !isInFolder(r.File) || !isInFolder(r.To) {
+			return errors.New("a change is of no known kind, or leaves its folder")
+		}
+		return g.move(inJournal, inJournal)
 	case *Outcome:
-		return g.move(betweenJobs, inOutput, inFolder)
+		return g.move(betweenJobs, inOutput, inFolder, inJournal)
 	case *End:
 		return g.move(atEnd, inChipFiles, betweenJobs)
 	}
@@ -119,5 +128,7 @@ func (g *grammar) move(to section, from ...section) error {
 	g.at = to
 	return nil
 }
+
+func isInFolder(t *Target) bool { return len(t.GetPath()) == 0 || filepath.IsLocal(string(t.Path)) }
 
 func isHashOrEmpty(hash []byte) bool { return len(hash) == 0 || len(hash) == sha256.Size }

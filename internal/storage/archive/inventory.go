@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -63,14 +64,16 @@ func sumPages(d *Data) (sum uint64) {
 // Check returns an error that names a file or job in which got differs from inv.
 func (inv *Inventory) Check(got *Inventory) error {
 	for name, want := range inv.sums {
-		if sum, exists := got.sums[name]; !exists {
+		switch sum, exists := got.sums[name]; {
+		case !exists && name == "/root": // an image may have its own in the place of an empty one
+		case !exists:
 			return fmt.Errorf("%s is missing", name)
-		} else if sum != want {
+		case sum != want:
 			return fmt.Errorf("%s differs", name)
 		}
 	}
 	for name := range got.sums {
-		if _, wanted := inv.sums[name]; !wanted {
+		if _, wanted := inv.sums[name]; !wanted && !slices.Contains(Tops, name) { // which every chip has
 			return fmt.Errorf("%s is extra", name)
 		}
 	}

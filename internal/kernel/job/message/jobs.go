@@ -55,6 +55,8 @@ type Attach struct {
 	InOrder bool
 	// Serves says that the client is going to have the job's folders served, once it knows them.
 	Serves bool
+	// Peek is for a client that only copies a finished job, and serves none of its folders. It is not kept waiting for a server.
+	Peek bool
 }
 
 // A Sum is the checksum of a stream from its start.

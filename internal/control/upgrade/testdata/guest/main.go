@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -43,9 +45,7 @@ func main() {
 		fmt.Println("asleep")
 		time.Sleep(time.Hour)
 	case "await":
-		for _, err := os.Stat(args[0]); err != nil; _, err = os.Stat(args[0]) {
-			time.Sleep(20 * time.Millisecond)
-		}
+		await(args[0])
 		write("/root/awaited", "done")
 	case "leave-server":
 		server := exec.Command("/proc/self/exe", "server")
@@ -58,6 +58,23 @@ func main() {
 		fmt.Println()
 		<-terminated
 		write("/root/farewell", "saved")
+	case "build-later": // once it has fetched its folders
+		for _, top := range []string{".", "/data"} {
+			check(filepath.WalkDir(top, func(path string, _ fs.DirEntry, err error) error {
+				_, _ = os.ReadFile(path)
+				return err
+			}))
+		}
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		build()
+	case "append":
+		await("/tmp/go")
+		fmt.Fprint(must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), "once")
+	case "spray":
+		for i := range 3000 {
+			write(fmt.Sprint("file-", i), fmt.Sprint(i))
+		}
 	case "build":
 		build()
 	}
@@ -72,6 +89,12 @@ func check(err error) {
 func must[T any](v T, err error) T {
 	check(err)
 	return v
+}
+
+func await(name string) {
+	for _, err := os.Stat(name); err != nil; _, err = os.Stat(name) {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 func write(name, text string) { check(os.WriteFile(name, []byte(text), 0o644)) }

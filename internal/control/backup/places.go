@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
+)
+
+// isJobFolder reports whether a folder is the one that --dir gave. The job saw that at /job, or at a path that ends in the host's.
+func (c *collector) isJobFolder(f *archive.Folder) bool {
+	guest, host := string(f.GuestPath), string(f.HostPath)
+	return host != "" && host == string(c.listing.Dir) && (guest == "/job" || strings.HasSuffix(guest, host))
+}
+
+// names reports whether a --mount of the client's stands for one of the job's folders.
+func (c *collector) names(m client.Mount, f *archive.Folder) bool {
+	guest := path.Clean(m.Guest)
+	if m.Guest == "" {
+		guest, _ = hostfile.Abs(m.Host) // or else it names none
+	}
+	if i := slices.IndexFunc(c.folders, c.isJobFolder); i >= 0 && hostfile.Within(guest, "/job") {
+		guest = string(c.folders[i].GuestPath) + strings.TrimPrefix(guest, "/job")
+	}
+	return guest == string(f.GuestPath)
+}
+
+// checkPlaces fails for a --dir or a --mount that stands for none of the job's folders. Its files would go where the user does not expect.
+func (c *collector) checkPlaces() error {
+	if c.job.Dir != "" && len(c.listing.Dir) == 0 {
+		return errors.New("the job was given no --dir")
+	}
+	for _, m := range c.job.Mounts {
+		if !slices.ContainsFunc(c.folders, func(f *archive.Folder) bool { return c.names(m, f) }) {
+			return fmt.Errorf("--mount %s:%s: the job has no such folder", m.Host, m.Guest)
+		}
+	}
+	return nil
+}
+
+// placeOf returns the real path at which a folder is now. A link on its old path is not followed, since a job may have made that.
+func (c *collector) placeOf(f *archive.Folder) (real, given string, err error) {
+	if c.isJobFolder(f) {
+		given = c.job.Dir
+	}
+	for _, m := range c.job.Mounts {
+		if c.names(m, f) {
+			given = m.Host
+		}
+	}
+	if given == "" {
+		return string(f.HostPath), string(f.HostPath), nil
+	}
+	real, _, err = hostfile.Resolve(given)
+	return real, given, err
+}
+
+// openFolder begins to make the changes of the job's latest Folder.
+func (c *collector) openFolder() (*folderWriter, error) {
+	f := c.folders[len(c.folders)-1]
+	real, given, err := c.placeOf(f)
+	if err := errors.Join(err, c.checkPlaces()); err != nil {
+		return nil, err
+	}
+	top, err := hostfile.OpenReal(real, unix.O_PATH|unix.O_DIRECTORY)
+	switch {
+	case err != nil && c.isJobFolder(f):
+		return nil, fmt.Errorf("the job's folder cannot be found (%w): say where it is with --dir", err)
+	case err != nil:
+		return nil, fmt.Errorf("the job's folder %s cannot be found (%w): say where it is with --mount HOST:%[1]s", f.GuestPath, err)
+	}
+	defer top.Close()
+	if err := c.chip.CheckNotOwn(real); err != nil {
+		return nil, err
+	}
+	limits := c.chip.FolderLimits()
+	limits.Fix(given)
+	limits.Fix("/proc/self/exe")
+
+	journal, name := f.Journal, fmt.Sprint("journal ", f.Journal.GetId())
+	if journal == nil { // no directory has this id
+		journal, name = &archive.Journal{Top: &archive.FileId{Birth: -1}}, fmt.Sprint("job ", c.listing.Id, " folder ", len(c.folders))
+	}
+	key := image.Sum([]byte(name + " in " + real)).String()
+	r, err := beginReplay(c.ctx, c.chip.FolderConfig(false), limits, top, journal, filepath.Join(c.chip.State, "collected", key))
+	if err != nil {
+		return nil, err
+	}
+	return &folderWriter{replay: r, draftName: ".rookery-new-" + key[:12], handles: map[string]foldermsg.Handle{}}, nil
+}

@@ -1,0 +1,244 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/folder"
+	"rookery/internal/storage/hostfile"
+)
+
+// A replay makes archived changes in a folder. It runs the server of live folders in this process, and plays the kernel to it.
+// So the changes meet the same guards, and the same rules for conflicts, as those of a job whose folder was out of reach.
+type replay struct {
+	// serving ends with the server, and has the cause.
+	serving  context.Context
+	stop     context.CancelCauseFunc
+	share    *folder.Share
+	toServer chan any
+	lock     *os.File
+	path     string // of the progress
+
+	last    uint64 // the number of the last change that was added
+	inDoubt uint64 // changes up to this one may have been made before
+	synced  chan struct{}
+
+	mu       sync.Mutex // the server's goroutine uses the rest too
+	progress progress
+	notes    []string
+}
+
+// progress is what a kernel would remember of a folder's journal. With the server's ledger, it lets a client go on where one
+// that was killed has stopped. It also keeps jobs that shared a folder from making its changes twice.
+type progress struct {
+	Journal, Term, Sent, Synced uint64
+	Problems                    []string
+}
+
+const (
+	// sentStride is how far progress.Sent is set ahead at a time, so that it need not be synced for each change.
+	sentStride = 4096
+	mostNotes  = 20
+)
+
+var errReplayed = errors.New("all changes have been made")
+
+// beginReplay starts a server for an open folder. The file at path has the progress of any earlier replay of this journal there.
+func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits, top *os.File, journal *archive.Journal, path string) (*replay, error) {
+	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), path: path, last: journal.Done}
+	r.serving, r.stop = context.WithCancelCause(ctx)
+	if err := r.loadProgress(journal); err != nil {
+		r.close()
+		return nil, err
+	}
+	p := r.progress
+	r.inDoubt = p.Sent
+	r.toServer <- foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
+
+	dialled := false
+	config.Now, config.Ended = time.Now, func(_ foldermsg.Folder, err error) { r.stop(err) }
+	config.Dial = func(context.Context, foldermsg.Account) (folder.Link, error) {
+		if dialled {
+			return nil, errReplayed
+		}
+		dialled = true
+		return gatewayLink{r}, nil
+	}
+	// A top of another id has the server treat the folder as a copy, where inode numbers and ctimes mean nothing.
+	offer := folder.Offer{Folder: foldermsg.Folder{Account: 1, Top: liveID(journal.Top)}, Limits: limits}
+	var err error
+	r.share, err = folder.NewPool(config).Share(ctx, top, offer, func(report folder.Report) { r.take(foldermsg.Result{Note: report.Note}) })
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *replay) loadProgress(journal *archive.Journal) (err error) {
+	if err := hostfile.MakePrivate(filepath.Dir(r.path)); err != nil {
+		return err
+	}
+	r.lock, err = os.OpenFile(r.path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another client is putting these files in place (%w)", err)
+	}
+	p := &r.progress
+	text, err := os.ReadFile(r.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		p.Journal = rand.Uint64()
+	case err != nil:
+		return err
+	default:
+		if err := hostfile.UnmarshalSummed(text, p); err != nil {
+			return fmt.Errorf("%s is damaged (%w): remove it, and some files may then be kept twice", r.path, err)
+		}
+	}
+	p.Term++
+	p.Synced, p.Sent = max(p.Synced, journal.Done), max(p.Sent, journal.MaybeDone, journal.Done)
+	return r.saveLocked()
+}
+
+func (r *replay) saveLocked() error {
+	text, err := json.Marshal(r.progress)
+	if err != nil {
+		return err
+	}
+	return hostfile.Write(r.path, hostfile.WithSum(text))
+}
+
+// add queues the next change. If that fails, failure says why.
+func (r *replay) add(c foldermsg.Change) {
+	r.last++
+	c.Number = r.last
+	r.mu.Lock()
+	done := c.Number <= r.progress.Synced
+	if c.Number > r.progress.Sent {
+		r.progress.Sent = c.Number + sentStride
+		if err := r.saveLocked(); err != nil {
+			r.stop(err)
+		}
+	}
+	r.mu.Unlock()
+	if !done {
+		r.send(c)
+	}
+}
+
+func (r *replay) send(m any) {
+	if r.failure() != nil {
+		return
+	}
+	select {
+	case r.toServer <- m:
+	case <-r.serving.Done():
+	}
+}
+
+func (r *replay) failure() error { return context.Cause(r.serving) }
+
+// finish returns when all changes are on the disk.
+func (r *replay) finish() error {
+	for r.last < r.inDoubt { // the server settles its doubts when it reaches that number
+		r.add(foldermsg.Change{Op: foldermsg.Skip})
+	}
+	r.send(foldermsg.Sync{Through: r.last})
+	for !r.isSynced() {
+		select {
+		case <-r.synced:
+		case <-r.serving.Done():
+			return r.failure()
+		}
+	}
+	r.send(foldermsg.Idle{}) // which lets it remove its ledger
+	r.send(errReplayed)
+	<-r.serving.Done()
+	return nil
+}
+
+func (r *replay) isSynced() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.progress.Synced >= r.last
+}
+
+// close ends the server. The notes and the problems can be read afterwards.
+func (r *replay) close() {
+	r.stop(nil)
+	if r.share != nil {
+		r.share.Close()
+	}
+	r.lock.Close()
+}
+
+func (r *replay) take(result foldermsg.Result) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if result.Resend {
+		result.Problem += "; the job's version has only the bytes that the job wrote"
+	}
+	r.notes, r.progress.Problems = withNote(r.notes, result.Note), withNote(r.progress.Problems, result.Problem)
+}
+
+func withNote(notes []string, note string) []string {
+	switch {
+	case note == "" || len(notes) > mostNotes || slices.Contains(notes, note):
+		return notes
+	case len(notes) == mostNotes:
+		return append(notes, "and more of the like")
+	}
+	return append(notes, note)
+}
+
+// A gatewayLink is the server's end of a replay.
+type gatewayLink struct{ *replay }
+
+func (l gatewayLink) Send(_ context.Context, m any) error {
+	switch m := m.(type) {
+	case foldermsg.AskDate:
+		go l.send(foldermsg.Date{Now: time.Now().UnixNano()}) // the queue may be full, and only the caller empties it
+	case foldermsg.Result:
+		l.take(m)
+	case foldermsg.Synced:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.progress.Synced = m.Through
+		select {
+		case l.synced <- struct{}{}:
+		default:
+		}
+		return l.saveLocked()
+	}
+	return nil
+}
+
+func (l gatewayLink) Receive(ctx context.Context) (any, error) {
+	select {
+	case m := <-l.toServer:
+		if err, isEnd := m.(error); isEnd {
+			return nil, err
+		}
+		return m, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (gatewayLink) Close() error { return nil }
