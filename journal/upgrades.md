@@ -1,0 +1,29 @@
+# Upgrades
+
+**The problem.** A chip was tied to Go's build id. The same commit, built in another folder, could neither resume nor salvage it, so whoever replaced the binary lost `/root` and every uncollected job.
+
+## Which builds share a chip
+A replay must repeat every tick, so any change of source can matter, and nothing else does. The binary embeds its source, and its version is a hash of that, without the tests.
+A number that is raised by a developer would be forgotten. A commit's hash is missing in a tree with no history, and wrong in one with edits. The price is that a changed comment needs an upgrade too.
+
+## What crosses a release
+| option | |
+|---|---|
+| Versioned logs and checkpoints | Not built. State and messages span 1,167 structs with positional fields, and 494 commits changed 176 of them. A zero in a protocol that is half run is not known to be valid |
+| An archive of files and finished jobs | Built. It is protobuf under zstd, with a grammar that both the writer and the reader enforce |
+| Running processes too, in Linux's terms | Not built. It was estimated at 5,000 lines more |
+
+Files are read and written by Linux's system calls, which a tiny guest makes for the client (`control/chipfiles`). So one piece of code serves every release, 0.1.0 too, which has no `export`.
+
+**0.1.0's commands were not enough for its jobs.** None tells where a job's mounts are on the host, or which versions of the files it was given, and its `attach` writes straight into them.
+So `upgrade/first.go` keeps copies of that release's messages. They rest on the codec's encoding of plain structs, and on the frames of an attachment. Whoever changes either must first copy it there.
+
+An imported job's changes go through the server of live folders, with `attach` playing the kernel. So they meet the same guards and rules for conflicts as any other's.
+
+## The switch
+The state folder may be a mount point, so it is not replaced: the work is done inside it, and one rename of `chip.json` commits it. Many hosts switch by a two-phase commit, which `spec/upgrade` models.
+Its six wrong variants are: no fence, a commit by a majority, a fenced host that aborts alone, one that commits alone, one that never asks, and reusing a staged chip.
+The tests kill the command before each of its steps, on one host and on several.
+
+## What was found on the way
+`SEEK_DATA` counted a hole as data once another kernel had read ahead into it.
