@@ -237,8 +237,10 @@ type flusher struct {
 	size int64
 	// scanned is how far the pages have been searched for stores.
 	scanned int64
-	batch   []foldermsg.Change
-	bytes   int
+	// stored says that this round has found some.
+	stored bool
+	batch  []foldermsg.Change
+	bytes  int
 
 	stores, send node.Ask
 }
@@ -300,6 +302,7 @@ func (r *flusher) readBatch(t *node.Task) error {
 			return err
 		}
 		r.left, d.next, r.size, r.scanned, r.stores = d.next, dirt{}, in.Size, 0, node.Ask{}
+		r.stored = false
 		d.begun++
 	}
 	if in.live.released {
@@ -377,7 +380,7 @@ func (r *flusher) addExtent(t *node.Task, in *inode) error {
 	if err == node.ErrWait {
 		return err
 	} else if err == nil { // or else the store has lost bytes that came from the host
-		r.add(in, foldermsg.Change{Op: op, Offset: e.start, Data: slices.Clone(data)})
+		r.add(in, foldermsg.Change{Op: op, Offset: e.start, Stored: r.stored, Data: slices.Clone(data)})
 	}
 	t.Node.Charge(len(data))
 	e.start = end
@@ -403,6 +406,7 @@ func (r *flusher) findStores(t *node.Task, in *inode) error {
 		for page := range slices.Chunk(data, vm.PageSize) {
 			if sum := xxh3.Hash(page); in.live.pageSums[start/vm.PageSize] != sum {
 				in.live.pageSums[start/vm.PageSize], r.left.overwrites = sum, true
+				r.stored = true
 				r.left.addExtent(extent{start, start + int64(len(page))})
 			}
 			start += int64(len(page))

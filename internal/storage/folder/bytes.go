@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 )
@@ -140,13 +139,9 @@ func (a *attempt) mergeWrite(f file) (clash bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	l := a.locks[a.File.Handle]
-	excluded := l != nil && l.covers(foldermsg.Range{Type: abi.F_WRLCK, First: a.Offset, Last: a.Offset + int64(len(a.Data)) - 1})
-	if a.shared && !excluded {
-		a.parts, clash = changedSpans(a.Data, base, host)
-	} else {
-		a.parts, clash = merge(a.Data, base, host)
-	}
+	// A page in which the host has changed nothing can be written whole, unless the host may be writing just now.
+	onlyChanged := a.Stored && (a.shared || !bytes.HasPrefix(base, host))
+	a.parts, clash = merge(a.Data, base, host, onlyChanged)
 	a.merged = true
 	return clash, nil
 }

@@ -231,7 +231,10 @@ func (s *server) converse(ctx context.Context) error {
 		case <-events:
 			gathered = time.After(eventDelay)
 		case <-gathered:
-			gathered, err = nil, s.reportEvents(ctx)
+			gathered = nil
+			if !s.idle { // or else the top may be closed
+				err = s.reportEvents(ctx)
+			}
 		case <-poll:
 			began := time.Now()
 			err = s.poll(ctx)
@@ -256,6 +259,9 @@ func (s *server) converse(ctx context.Context) error {
 }
 
 func (s *server) poll(ctx context.Context) error {
+	if s.idle {
+		return nil
+	}
 	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
 		return err
 	}

@@ -112,17 +112,10 @@ type span struct{ start, end int }
 
 // merge compares a Write with the view that it was made to, and with what the host has there now. It returns the parts
 // to write, and reports whether any of those would replace another change of the host's.
-func merge(job, base, host []byte) (parts []span, clash bool) {
-	if bytes.HasPrefix(base, host) {
-		return []span{{0, len(job)}}, false
-	}
-	return changedSpans(job, base, host)
-}
-
-// changedSpans is merge for a file that the host may be writing just now, so that no byte can be written back as it was.
-func changedSpans(job, base, host []byte) (parts []span, clash bool) {
+// onlyChanged leaves out the bytes that are as they were in the view.
+func merge(job, base, host []byte, onlyChanged bool) (parts []span, clash bool) {
 	for i := range job {
-		if i < len(host) && job[i] == base[i] {
+		if onlyChanged && i < len(host) && job[i] == base[i] {
 			continue
 		}
 		clash = clash || i < len(host) && host[i] != base[i] && host[i] != job[i]

@@ -14,11 +14,27 @@ func (g *gateway) fetched(name string) foldermsg.Target {
 	return t
 }
 
+// storing is a Write of a whole page, after stores through a mapping.
+func storing(t foldermsg.Target, page string) *foldermsg.Change {
+	c := writing(foldermsg.Write, t, 0, page)
+	c.Stored = true
+	return c
+}
+
+func TestAWriteIsNeverMadeInPart(t *testing.T) {
+	g := serving(t, "printf ...... >a")
+	first := writing(foldermsg.Write, g.fetched("a"), 0, "j")
+	g.host("printf h | dd of=a bs=1 seek=3 conv=notrunc")
+	g.succeed(first)
+	expect(t, "a conflict", g.change(writing(foldermsg.Write, following(first), 2, "j..")).Problem != "", true)
+	expect(t, "the host's version", g.host("cat a"+KeptSuffix), "j..h..")
+}
+
 func TestWritesToDifferentBytesOfAFileAreMerged(t *testing.T) {
 	g := serving(t, "printf ...... >a")
-	first := writing(foldermsg.Write, g.fetched("a"), 0, "j.....")
+	first := storing(g.fetched("a"), "j.....")
 	g.host("printf h | dd of=a bs=1 seek=3 conv=notrunc")
-	g.succeed(first, writing(foldermsg.Write, following(first), 0, "J....JJ"))
+	g.succeed(first, storing(following(first), "J....JJ"))
 	g.wantFiles("a:J..h.JJ")
 	r := g.change(writing(foldermsg.Write, following(first), 3, "j"))
 	expect(t, "a write to the same byte conflicts", r.Resend && r.Problem != "", true)
@@ -37,7 +53,7 @@ func TestAFileThatTheHostHasMappedIsShared(t *testing.T) {
 	g.succeed(first)
 	g.news()
 	mapped[0] = 'b'
-	g.succeed(writing(foldermsg.Write, following(first), 0, "a.J"))
+	g.succeed(storing(following(first), "a.J"))
 	expect(t, "the bytes after a whole page is written", string(mapped), "b.J")
 	expect(t, "the news", g.news(), "a")
 

@@ -95,6 +95,8 @@ type Change struct {
 
 	Offset, Size int64
 	Data         []byte
+	// Stored says that a Write is of whole pages that a mapping has changed, so that some of its Data may be as it was before.
+	Stored       bool
 	Sets         Attributes
 	Mode         uint32
 	Atime, Mtime int64
