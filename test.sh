@@ -142,10 +142,12 @@ with_gcc() {
 	fi
 }
 
-# None of these steps judges by the real clock.
+# None of these steps needs a quiet host.
 computations() {
 	lanes=()
-	beside step "packages in simulation" "${humbly[@]}" "${go_test[@]}" "${simulated[@]}"
+	beside step "packages in simulation" "${humbly[@]}" "${go_test[@]}" -skip '^TestPlantedBugsAreCaught$' "${simulated[@]}"
+	# The search for each bug has ten minutes, so it must not give way.
+	beside step "planted bugs" "${go_test[@]}" -run '^TestPlantedBugsAreCaught$' "${simulated[@]}"
 	beside with_gcc step "race detector, on the processor" "${go_test[@]}" -race -short ./internal/riscv/...
 	beside with_gcc race_simulations
 	await_lanes

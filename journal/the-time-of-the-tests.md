@@ -39,3 +39,4 @@ Every figure here is from one run on 32 cores that other work kept at a load of 
 Processes that run at once could choose the same port, which is free while a host is down. So a test also holds the UDP port of that number.
 
 In the second run, at a load of 230 to 365, three of the four dealt groups took 222 to 272 s. The fourth took 634 s, of which `TestBuildsComeOutAsOnLinux` spanned 582 (170 in the first run), so that is now a group of its own.
+In that run an idle search for a planted bug got so little time that it met its limit of ten minutes. The limit stays, and those searches now run at the usual priority. `internal/kernel` took over 4,300 s of CPU.
