@@ -100,12 +100,12 @@ def change_something(top):
 
 
 def shuffle(rng, with_input):
-    """A shell script that uses a few names again and again. It prints the status of each step, since many fail."""
-    lines = ['echo started; echo "$0" >>"$LEDGER"; exec 2>/dev/null', "mkdir d"]
+    """A shell script that uses a few names again and again. It prints the status and the error of each step, since many fail."""
+    lines = ['echo started; echo "$0" >>"$LEDGER"', "mkdir d"]
     for n in range(40):
         a, b = rng.sample(["f0", "f1", "f2", "f3", "d/f0", "d/f1", "e/f0"], 2)
         step = rng.choice([f"echo {n} >>{a}", f"echo {n} >>{a}", f"seq {n} 3000 >>{a}", f"echo {n} >{a}", f"mv {a} {b}", f"mv {a} t && mv {b} {a} && mv t {b}", f"rm {a}",
                            f"ln {a} {b}", f"cp {a} {b}", f"truncate -s {n * 100} {a}", f"echo {n} 1<>{a}", f"chmod {rng.choice([600, 755])} {a}", f"cksum {a}",
                            "mkdir d", "mv -T d e", "mv -T e d", "rm -r e", "sleep 0.1"])
-        lines.append(f"{step}; echo $?")
+        lines.append(f'said=$(exec 2>&1; {step}); echo $? "${{said##*: }}"')
     return "\n".join([*lines, "echo the end"])
