@@ -119,6 +119,9 @@ func (r *update) admit(n *node.Node, in *inode) node.Request {
 		return nil
 	}
 	u := allocate(&r.live)
+	if u.refusal == abi.ESTALE && in.live.released && in.object == nil {
+		u.refusal = nil // it was removed during the fetch: see prerequisite
+	}
 	if u.admitted || u.refusal != nil {
 		return nil
 	}

@@ -35,7 +35,10 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	}
 	file = g.files.Get(name)
 	switch {
-	case file.directory != nil && file.mode == stat.Mode && (len(file.directory.pending) > 0 || !file.news.admits(f.number, asked)):
+	case file.directory != nil && file.mode == stat.Mode && len(file.directory.pending) > 0: // the Result brings its time
+		return
+	case name == f.top && !g.unanswered(file.lastChange) && !file.news.admits(f.number, asked): // it has no name to doubt
+		g.list(n, f, name, true).again = true
 		return
 	case g.unanswered(file.lastChange) || !file.news.admits(f.number, asked):
 		file.overlooked = true

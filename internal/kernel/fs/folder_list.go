@@ -190,6 +190,8 @@ type lister struct {
 	folder *folder
 	dir    node.Name
 	all    bool
+	// again asks for another of all the names, if its question has been put already.
+	again bool
 
 	question *question
 	tries    int
@@ -215,8 +217,8 @@ func (l *lister) Serve(t *node.Task) (any, error) {
 	if l.done, l.err = true, err; l.folder.listers[l.dir] == l {
 		delete(l.folder.listers, l.dir)
 	}
-	if dir := g.files.Look(l.dir); err == nil && dir != nil && len(dir.directory.doubts) > 0 {
-		g.list(t.Node, l.folder, l.dir, false)
+	if dir := g.files.Look(l.dir); err == nil && dir != nil && (len(dir.directory.doubts) > 0 || l.again) {
+		g.list(t.Node, l.folder, l.dir, l.again)
 	} else if err != nil && err != errAbsent && g.isDirectory(l.dir) { // the server does not watch it
 		g.files.Get(l.dir).directory.checks.expire(l.folder.number)
 		postRecalls(t.Node, l.dir)
@@ -258,6 +260,7 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 	} else if target.Path == "" {
 		return errBusy // it has left the folder, and whoever waits finds out whether it is being traced
 	}
+	l.all, l.again = l.all || l.again, false
 	d, m := dir.directory, foldermsg.List{Dir: dir.seen.ID, Path: target.Path}
 	switch {
 	case m.Dir == foldermsg.FileID{} && g.unanswered(dir.lastChange) && l.folder.reachable():
