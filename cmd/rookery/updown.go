@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -31,40 +32,49 @@ With --from, the new chip is like the one that was exported, but for what other 
 		if *from != "" {
 			return restore(ctx, state, flags, *from)
 		}
-		if state.dir != "" {
-			if err := upgrade.FinishSwitch(state.dir); err != nil {
-				return err
-			}
-			met := showProgress("waiting for the other hosts")
-			err := chip.AwaitHost(ctx, state.dir)
-			if err == nil {
-				err = upgrade.AwaitRestored(ctx, state.dir)
-			}
-			met()
-			if err != nil {
-				return err
-			}
+		err := bringUp(ctx, state, flags)
+		if errors.Is(err, chip.ErrHostIsThere) { // it was started at the same moment
+			err = bringUp(ctx, state, flags)
 		}
-		c, err := state.open()
-		if errors.Is(err, chip.ErrNoChip) {
-			opts, err := flags.options()
-			if err != nil {
-				return err
-			}
-			defer showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))()
-			_, err = chip.New(ctx, state.dir, opts)
+		return err
+	}
+	return cmd
+}
+
+// bringUp waits for the folder's host, resumes its chip, or makes one.
+func bringUp(ctx context.Context, state *stateFlag, flags *chipFlags) error {
+	if state.dir != "" {
+		if err := upgrade.FinishSwitch(state.dir); err != nil {
 			return err
 		}
+		met := showProgress("waiting for the other hosts")
+		err := chip.AwaitHost(ctx, state.dir)
+		if err == nil {
+			err = upgrade.AwaitRestored(ctx, state.dir)
+		}
+		met()
 		if err != nil {
 			return err
 		}
-		if err := flags.agreeWith(c); err != nil {
-			return fmt.Errorf("%w: leave the flag out to resume it, or use another folder for a new chip", err)
-		}
-		defer showProgress(fmt.Sprintf("resuming %d kernels", c.Kernels()))()
-		return c.Up(ctx)
 	}
-	return cmd
+	c, err := state.open()
+	if errors.Is(err, chip.ErrNoChip) {
+		opts, err := flags.options()
+		if err != nil {
+			return err
+		}
+		defer showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))()
+		_, err = chip.New(ctx, state.dir, opts)
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if err := flags.agreeWith(c); err != nil {
+		return fmt.Errorf("%w: leave the flag out to resume it, or use another folder for a new chip", err)
+	}
+	defer showProgress(fmt.Sprintf("resuming %d kernels", c.Kernels()))()
+	return c.Up(ctx)
 }
 
 func downCommand() *cobra.Command {

@@ -101,7 +101,9 @@ func unlessStopped(ctx context.Context, err error) error {
 
 // open claims the folder, and returns the chip that it holds or that is to be made.
 func (s Share) open(state string) (c *Chip, err error) {
-	if c, err = Open(state); errors.Is(err, ErrNoChip) {
+	c, err = Open(state)
+	isNew := errors.Is(err, ErrNoChip)
+	if isNew {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
 			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
 		}
@@ -125,6 +127,13 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := c.rpcServer().claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
+	if isNew {
+		// New looks for the claim and writes its chip under this lock. So it has either seen the claim, or has finished.
+		err = c.exclusively(c.checkStillEmpty)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if err := remove(c.path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
 		return nil, err
 	}
@@ -146,6 +155,13 @@ func (s Share) open(state string) (c *Chip, err error) {
 		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
+}
+
+func (c *Chip) checkStillEmpty() error {
+	if c.isDescribed() {
+		return fmt.Errorf("`rookery up` has just made another chip in %s: take that down and remove it, and give `up` only once this host has said that it waits", c.State)
+	}
+	return nil
 }
 
 func (s Share) agreesWith(c *Chip) error {

@@ -42,6 +42,26 @@ func TestADamagedMembershipIsNotBelieved(t *testing.T) {
 	}
 }
 
+// As New does, the test has found no host in the folder, and writes its chip while it holds the lock.
+func TestAHostKeepsOutOfAChipThatIsBeingMade(t *testing.T) {
+	opts := Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}
+	c, err := plan(t.TempDir(), opts, instance.Crash)
+	check(t, err)
+	opts.Description.Hosts = []Host{{Name: "a", Address: "127.0.0.1:1"}}
+	opened := make(chan error, 1)
+	check(t, c.exclusively(func() error {
+		go func() {
+			_, err := Share{Options: opts}.open(c.State)
+			opened <- err
+		}()
+		check(t, until(t.Context(), func() bool { return len(opened) > 0 || exists(c.path("processes/host.lock")) }))
+		return c.create()
+	}))
+	if err := <-opened; err == nil || !strings.Contains(err.Error(), "another chip") {
+		t.Errorf("the host's claim gives %v", err)
+	}
+}
+
 func TestADamagedDescriptionIsRefused(t *testing.T) {
 	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
 	check(t, err)

@@ -26,6 +26,9 @@ const stopGrace = 2 * time.Minute
 
 var errHasHosts = errors.New("the chip file names hosts: run `rookery host` on each of them (see docs/hosts.md)")
 
+// ErrHostIsThere is in the error of New for a folder that AwaitHost would wait for.
+var ErrHostIsThere = errors.New("`rookery host` is using")
+
 // New makes a chip in the folder state, starts it, and returns when it is ready. It runs until Down.
 // Its durability is "power" unless opts says otherwise.
 func New(ctx context.Context, state string, opts Options) (*Chip, error) {
@@ -40,7 +43,10 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 		return nil, err
 	}
 	err = c.exclusively(func() error {
-		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.rpcServer().pid() != 0 {
+		if c.rpcServer().pid() != 0 {
+			return fmt.Errorf("%w %s: choose another folder", ErrHostIsThere, c.State)
+		}
+		if exists(c.path("chip.json")) || exists(c.Instances().Dir(0)) || c.rpcServer().isElsewhere() {
 			return fmt.Errorf("%s already holds all or part of a chip: choose another folder", c.State)
 		}
 		err := instance.MarkUnborn(c.Instances())
