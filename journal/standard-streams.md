@@ -60,3 +60,9 @@ The last is the round trip of `fstat`: 0.5 ms for each program that prints. An e
 - [n95](bugs/n95-closed-stream-is-dev-null.md): before Linux 6.10 no call is known that tells the `/dev/null` of Go's runtime from a user's, and pure Go runs nothing earlier.
 - [n297](bugs/n297-stopped-client-is-refused.md): a refusal, with nothing run or lost. To lift it a kernel would have to keep the id of every discarded job for ever.
 - Mapping an output, and passing its modes, times, locks and status flags on to the host, could be built, and were not.
+
+## Found afterwards
+- **Torn writes.** Four jobs that wrote whole lines to one pipe gave 80 different lines for 4, and to one file 6 to 25. The transcript cut writes at its 16 KiB chunks and at the credit, and the client joined them beyond PIPE_BUF.
+  Chunks of at most 4 KiB would have mended that, at 3% of the room for kept output. Each chunk notes where writes end instead, which takes at most about ten entries.
+- **A first poll that did not wait found an empty pipe,** since nothing is sent before the job asks. To send at once would only shorten that race, and every job would then compete for a pipe that it never reads.
+  So the client states how much waits. A poll of a terminal took a whole line, and now uses the same figure.

@@ -33,6 +33,10 @@ func TestAJobTakesFromAPipeOnlyWhatItReads(t *testing.T) {
 		`seq 3 | { $job perl -e '$in = "\1"; print scalar select $in, undef, undef, undef'; cat; }`,
 		`seq 3 | { $job sh -c 'read x; exec <&-; kill -9 $$' || :; cat; }`,
 		`seq 3 | { $job taskset -c $([ "$job" ] && echo 2 || echo 0-999) sh -c 'read x'; cat; }`,
+		// Calls that do not wait find what was in the pipe before the job began.
+		`mkfifo f; exec 3<>f; seq 3 >&3; $job bash -c 'read -t0; echo $?' <&3; head -n3 <&3; $job bash -c 'read -t0; echo $?' <&3`,
+		`mkfifo f; exec 3<>f; seq 3 >&3; $job perl -e '$fionread = 0x541b; ioctl STDIN, $fionread, $n = "????"; print unpack "i", $n' <&3`,
+		`mkfifo f; exec 3<>f; seq 3 >&3; $job dd bs=2 count=1 iflag=nonblock status=none <&3; head -n2 <&3`,
 		`mkfifo f; seq 3 >f & { $job sh -c 'read x'; cat; } <f`,
 		`mkfifo f; exec 3<>f; seq 3 >&3; $job sh -c 'read x' <&3; head -n2 <&3`,
 		// A FIFO gets a second writer after the job has met its end.
@@ -143,7 +147,7 @@ func TestAPipeIsReadOnceWhileHarried(t *testing.T) {
 // With stdout redirected the job has no terminal of its own, and reads the user's.
 func TestAJobTakesFromATerminalOnlyWhatItReads(t *testing.T) {
 	t.Parallel()
-	const program = `read x; echo $x; wc -l; wc -l`
+	const program = `poll() { perl -e '$in = "\1"; select $in, undef, undef, undef'; }; poll; read x; echo $x; wc -l; poll; wc -l; poll`
 	for _, args := range [][]string{{"sh", "-c", program}, runInImage(t, "sh", "-c", program).Args} {
 		script := []string{"-c", `got=$("$@"); read next; echo got $got, left $next.`, "sh"}
 		s, _ := beginOnTerminal(t, exec.CommandContext(within(t, 1), "sh", append(script, args...)...))

@@ -227,6 +227,40 @@ func (in *input) run(ctx context.Context, r io.Reader, some bool) {
 	}
 }
 
+// unreadIn counts the bytes that wait in a pipe, a socket or a terminal.
+func unreadIn(f *os.File) int { return (&peeker{fd: int(f.Fd())}).unread() }
+
+// watchTerminal answers a message.WatchInput.
+func (in *input) watchTerminal(ctx context.Context, terminal *os.File) {
+	const lookEveryMilliseconds = 200 // at ctx
+	for ctx.Err() == nil && !in.tellOfTyping(ctx, terminal) {
+		isReadable(terminal, lookEveryMilliseconds)
+	}
+}
+
+func isReadable(f *os.File, waitMilliseconds int) bool {
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, waitMilliseconds) // only a signal fails it
+	return ready > 0
+}
+
+// tellOfTyping reports whether there was anything to tell. With no credit nothing here reads the terminal, so what it sees stays there.
+func (in *input) tellOfTyping(ctx context.Context, terminal *os.File) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	unsent := len(in.recent) - int(in.sent-in.offset)
+	if unsent == 0 && !isReadable(terminal, 0) {
+		return false
+	}
+	var waits message.InputWaits
+	if in.credit == 0 {
+		waits.Bytes = max(1, unsent+unreadIn(terminal)) // Ctrl-D is no byte, and ends a read too
+	}
+	if !in.suspended { // or else the kernel asks anew on the next link
+		in.link.send(ctx, waits)
+	}
+	return true
+}
+
 // end ends the input after a read that gave err. some says whether this client had any.
 func (in *input) end(ctx context.Context, err error, some bool) {
 	in.update(ctx, func() {

@@ -145,6 +145,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	s.start.OneOutput, s.start.Closed, s.start.Input = s.job.OneOutput, s.job.Closed, describeInput(s.job.Stdin)
 	s.describeOutputs()
+	if !job.Detach && s.start.Input.Pipe != (message.PipeID{}) {
+		s.start.InputWaits = unreadIn(s.job.Stdin.(*os.File))
+	}
 	if job.Detach && hasEnded(s.job.Stdin) {
 		s.start.Input.Some = false
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -353,6 +354,10 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.Credit:
 		s.input.grant(ctx, m.Bytes)
 		s.inputPipe.wake()
+	case message.WatchInput:
+		if s.input.typed {
+			go s.input.watchTerminal(ctx, s.job.Stdin.(*os.File))
+		}
 	case message.Taken:
 		s.inputPipe.taken(m)
 	case message.Fetch:

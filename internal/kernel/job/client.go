@@ -184,6 +184,8 @@ func (c *client) receive(n *node.Node, m any) {
 		j.streams.stdin.arrive(n, m.Bytes)
 	case message.Consumed:
 		j.streams.stdin.consumed(n, m.Position)
+	case message.InputWaits:
+		j.streams.stdin.noteWaiting(m.Bytes)
 	case message.RecallInput:
 		j.streams.stdin.recall(n)
 	case message.OutputState:

@@ -80,7 +80,7 @@ type inputGate struct {
 // admit passes a message on to the job, at once or when the chip has caught up with the host.
 func (c *client) admit(n *node.Node, m any) {
 	switch m.(type) {
-	case message.Data, message.End, message.Signal, message.Size, message.RecallInput, message.Measured:
+	case message.Data, message.End, message.Signal, message.Size, message.RecallInput, message.InputWaits, message.Measured:
 		if c.gate == nil && len(c.job.folders) > 0 && c.job.stage <= draining {
 			c.gate = &inputGate{client: c}
 			n.Spawn(c.gate)

@@ -63,6 +63,8 @@ type input struct {
 	failure        string // see message.End
 	ahead          lookahead
 	typed          bool // see message.Source
+	waiting        waitingInput
+	watched        bool // a message.WatchInput has yet to be answered
 	// final says that the input cannot go on: the job is over, or the input had ended when a client came with another.
 	final bool
 }
@@ -87,7 +89,7 @@ func (in *input) want(n *node.Node, needed int) {
 
 // reopen takes back the end of the input: a FIFO may get a new writer, and a file may grow.
 func (in *input) reopen() {
-	in.ended = in.final
+	in.ended, in.waiting = in.final, waitingInput{}
 	in.activity.Wake()
 }
 
@@ -144,6 +146,10 @@ func (in *input) await(t *node.Task, c *caps.Call, size int) (bool, error) {
 	if in.ended {
 		return false, nil
 	}
+	if c.Nonblocking() && in.isComing(t) {
+		in.activity.Report(t, 0) // no signal interrupts a read that does not block
+		return false, t.WakeAt(in.waiting.grace.endsAt)
+	}
 	return false, in.activity.Wait(t, c.Nonblocking())
 }
 
@@ -167,16 +173,22 @@ func (in *input) PutBack(t *node.Task, data []byte) error {
 // MadeRoom follows a splice.
 func (in *input) MadeRoom(n *node.Node) { in.want(n, 0) }
 
-func (in *input) Unread() (int, error) { return in.data.Len() + in.activity.Held(), nil }
+func (in *input) Unread() (int, error) {
+	return in.data.Len() + in.activity.Held() + in.waiting.bytes, nil
+}
 
 func (in *input) Poll(t *node.Task) caps.Readiness {
-	in.want(t.Node, longestLine)
+	if in.typed {
+		in.watch(t)
+	} else {
+		in.want(t.Node, 0)
+	}
 	return in.Glance(t)
 }
 
 // Glance implements caps.Fetcher.
 func (in *input) Glance(t *node.Task) caps.Readiness {
-	return in.activity.Report(t, ipc.If(in.data.Len()+in.activity.Held() > 0, abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
+	return in.activity.Report(t, ipc.If(in.data.Len()+in.activity.Held() > 0 || in.isComing(t), abi.POLLIN)|ipc.If(in.ended, abi.POLLHUP))
 }
 
 func (in *input) Close(t *node.Task, _ *caps.Call) error {

@@ -49,6 +49,7 @@ func (s *streams) join(n *node.Node, client machine.Peer) {
 // part leaves the streams with no client.
 func (s *streams) part() {
 	s.stdin.client, s.stdin.credit, s.transcript.reader = 0, 0, nil
+	s.stdin.watched, s.stdin.waiting = false, waitingInput{}
 	if s.file != nil {
 		s.file.part()
 	}
@@ -96,6 +97,7 @@ func (s *streams) wakeWriters() {
 func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	if start.Terminal == nil {
 		stdin := s.openStdin(n, start.Input)
+		s.stdin.noteWaiting(start.InputWaits)
 		stdout := s.stdout.open(n, start)
 		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, start, stdout, !start.OneOutput)}, tty, nil
 	}

@@ -2,7 +2,7 @@ package message
 
 import "rookery/internal/codec"
 
-func init() { codec.Register(Taken{}, Consumed{}, RecallInput{}) }
+func init() { codec.Register(Taken{}, Consumed{}, RecallInput{}, WatchInput{}, InputWaits{}) }
 
 // A stdin that is a pipe or a stream socket is sent ahead without being consumed on the host. The client removes bytes
 // from it only when the job has read them. Positions here count the bytes that the job reads, from all its clients.
@@ -23,6 +23,12 @@ type Consumed struct{ Position int64 }
 // RecallInput has the kernel drop what the job has not read, with the end of the input and the client's credit.
 // The client sends no input until it has the answer. It is safe to repeat.
 type RecallInput struct{}
+
+// WatchInput asks for one InputWaits, once a Typed stdin has something to read. That lets a job poll it without taking a line.
+type WatchInput struct{}
+
+// InputWaits answers WatchInput. Bytes is zero if the client has credit, so that what was typed is on its way.
+type InputWaits struct{ Bytes int }
 
 // A Mark is a position at which a lost client may have left its pipe, with the first bytes that follow.
 type Mark struct {

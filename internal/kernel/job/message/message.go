@@ -79,6 +79,8 @@ type Start struct {
 	StderrApart bool
 	// Input is what the first client has for stdin, for a client that attaches later.
 	Input Source
+	// InputWaits is how many bytes were in that when the job was started, if it is a pipe.
+	InputWaits int
 	// OutputFiles describes those of stdout and stderr that are regular files.
 	OutputFiles [Streams]*OutputFile
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
