@@ -132,7 +132,7 @@ CASE(mem_does_not_follow_exec) { EXITS(CHILD(1, OK(dup2(OK(open("/proc/self/mem"
 
 CASE(mem_and_cmdline_follow_a_process_that_moves) {
     atomic_int *moves = shared_memory(PAGE);
-    pid_t child = CHILD(1, *program_invocation_name = '!'; for (;;) on_cpu(++*moves));
+    pid_t child = CHILD(1, *program_invocation_name = '!'; while (*moves < 100) on_cpu(++*moves); pause());
     AWAIT(*moves);
     char text[64];
     sprintf(text, "/proc/%d/mem", child);
