@@ -40,7 +40,8 @@ Then nothing says which of the unsynced changes are on the disk. A test draws st
 | The same, and the chip says which changes met nothing of the host's the first time | 45 of 1,500. A directory that was moved away and back seemed to prove that all in between had been done |
 | **The same, and the point is chosen at which all the names agree best with the disk** | None of 1,500 |
 
-What remains: an edit that the host made to a file in the seconds before the loss of power, after a job had changed that file, can be written over by the replay.
+With hard links added, 1 of 1,500 still has a false conflict: the file lives on only under a name that none of the replayed changes has. Its unsynced bytes are then not written again.
+Also, an edit that the host made to a file in the seconds before the loss of power, after a job had changed that file, can be written over by the replay.
 
 ## Conflicts
 The host's version is renamed, and not copied. That takes no room, and a program that still writes it loses nothing.

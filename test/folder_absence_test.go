@@ -66,6 +66,13 @@ func TestAJobGoesOnWithoutItsFolder(t *testing.T) {
 			job.collect(0)
 			expect(t, "the folder", onHost(t, dir, list), onHost(t, t.TempDir(), before+"; echo two >>log; "+script+"; "+list))
 		},
+		"its own changes through two links do not conflict": func(t *testing.T, m *machine) {
+			dir := folderWith(t, "mkdir d; echo 1 >a; ln a d/b")
+			job := m.leave(t, dir, ":", "rm a; echo 2 >>d/b; rm d/b")
+			job.run()
+			job.collect(0)
+			expect(t, "the folder", onHost(t, dir, "find ."), ".\n./d\n")
+		},
 		"appends do not conflict": func(t *testing.T, m *machine) {
 			dir := folderWith(t, "echo old >log")
 			job := m.leave(t, dir, ":", "echo job >>log")

@@ -37,7 +37,7 @@ func (a *attempt) changeAttributes() error {
 			a.result.Note = fmt.Sprintf("%s keeps its mode: %v", a.hostPaths(), cause(why))
 		}
 	}
-	known := !f.isRegular() || a.isHalfMade(f) || a.isSeen(a.File, f.status)
+	known := !f.isRegular() || a.isAsLeft(a.File, f) || a.isHalfMade(f) || a.isSeen(a.File, f.status)
 	if !known {
 		unseen, err := a.hasUnseenBytes(a.File, f)
 		known = err == nil && !unseen

@@ -47,6 +47,7 @@ func (s *server) hasUnseenBytes(t foldermsg.Target, f file) (bool, error) {
 // ctime has moved, and only sizes and times can tell.
 func (s *server) isUnwritten(t foldermsg.Target, st status) bool {
 	_, chipsOwn := s.ledger.left[t.Handle]
+	chipsOwn = chipsOwn || s.unlinked[st.id] == st.version
 	return s.isSeen(t, st) || sameWrites(st.version, s.expected(t).Version) && (chipsOwn && s.isExpected(t, st) || s.top.id != s.folder.Top)
 }
 

@@ -128,6 +128,7 @@ func (a *attempt) destroyed(st status) {
 		a.dirty.remove(st)
 		delete(a.copies, st.id)
 		delete(a.views, st.id)
+		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)
 		delete(a.guard.plain, st.id)
 		delete(a.inUse, st.id)
@@ -255,7 +256,7 @@ func (a *attempt) unlink(p place) error {
 // takeName makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
 func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, call func() error) error {
 	var survivor file
-	if p.found.exists() && !p.found.isDir() && p.found.links > 1 && a.isSeen(t, p.found) {
+	if p.found.exists() && !p.found.isDir() && p.found.links > 1 && a.isUnwritten(t, p.found) {
 		survivor, _ = a.open(p) // without it, the chip learns the new version from a Listing
 		defer survivor.close()
 	}
@@ -274,7 +275,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 		now, err := a.systems.stat(survivor.fd, "")
 		if err == nil && sameWrites(now.version, p.found.version) {
 			a.keepCopy(p.found, now)
-			*state = a.stateOf(now)
+			*state, a.unlinked[now.id] = a.stateOf(now), now.version
 		}
 	}
 	return nil

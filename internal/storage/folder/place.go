@@ -120,10 +120,13 @@ func (s *server) open(p place) (file, error) {
 
 // expected is the state that the chip takes a file to have.
 func (s *server) expected(t foldermsg.Target) foldermsg.State {
-	if left, known := s.ledger.left[t.Handle]; known && (t.Follows || t.Seen.ID == foldermsg.FileID{}) {
+	left, known := s.ledger.left[t.Handle]
+	if !known {
+		return t.Seen
+	} else if t.Follows || t.Seen.ID == (foldermsg.FileID{}) {
 		return left
 	}
-	return t.Seen
+	return foldermsg.State{ID: left.ID, Version: t.Seen.Version} // the file may have been made anew since the change was sent
 }
 
 // isExpected reports whether a file is the one that a Target stands for.

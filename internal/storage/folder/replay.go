@@ -20,8 +20,9 @@ type replay struct {
 	files map[foldermsg.Handle]*replayedFile
 	// reached is the change after which the names are most as they have been found.
 	reached uint64
-	// lastMade is the latest MadeAt.
-	lastMade int64
+	// lastMade is the latest MadeAt, and lastHeard the last change that has one.
+	lastHeard uint64
+	lastMade  int64
 	// damaged has the files of which the user has been told.
 	damaged []foldermsg.FileID
 }
@@ -34,7 +35,9 @@ type replayedFile struct {
 	inStep bool
 	// untouched says that it was found unchanged since the last server was lost.
 	untouched bool
-	writes    []foldermsg.Change
+	// cleared says that a change of it has been made before, and met nothing of the host's.
+	cleared bool
+	writes  []foldermsg.Change
 }
 
 // A nameSpan is a name that a file gets by one change, or has from the start if that is 0, and loses by another.
@@ -91,10 +94,29 @@ func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan ar
 	for i := 0; i < len(changes) && err == nil; i++ {
 		err = s.serve(ctx, changes[i])
 	}
+	if err == nil {
+		s.noteReplayed()
+		s.startSync() // at once, since files that have been made anew are hard to know after another reboot
+	}
 	for i := 0; i < len(dates) && err == nil; i++ {
 		err = s.takeDate(ctx, dates[i])
 	}
 	return next, err
+}
+
+// noteReplayed notes the states in which the replay has left the files that only the chip has changed, for the changes that follow.
+func (s *server) noteReplayed() {
+	for handle, f := range s.replay.files {
+		i := slices.IndexFunc(f.names, func(n nameSpan) bool { return n.until == never })
+		if i < 0 || !f.untouched || !f.cleared {
+			continue
+		}
+		p, _ := s.locate(f.names[i].path)
+		if left := s.ledger.left[handle]; p.found.exists() && left.ID == s.chipID(p.found) {
+			s.ledger.left[handle] = s.stateOf(p.found)
+		}
+		p.close()
+	}
 }
 
 // followReplay fits a change to what has been found. It reports whether there is nothing left to do.
@@ -106,12 +128,10 @@ func (a *attempt) followReplay() (done bool) {
 	}
 	for _, t := range []*foldermsg.Target{&a.File, &a.To} {
 		if known := r.files[t.Handle]; known != nil && known.path != "" {
-			t.Seen = a.expected(*t)
-			t.Seen.ID, t.Follows = known.id, false
-		} else if _, madeAgain := a.ledger.left[t.Handle]; madeAgain {
-			t.Follows = true
+			a.ledger.left[t.Handle] = foldermsg.State{ID: known.id, Version: a.expected(*t).Version}
 		}
 	}
+	f.cleared = a.MadeAt != 0 || a.Op == foldermsg.Create || f.cleared && a.Number > r.lastHeard
 	switch {
 	case a.Number > r.reached:
 	case f.path == "":
@@ -124,17 +144,25 @@ func (a *attempt) followReplay() (done bool) {
 		a.File.Path = f.path
 	}
 	if done {
-		a.result.File.ID = f.id
+		a.result.File = foldermsg.State{ID: f.id, Version: a.expected(a.File).Version}
+		a.result.To = a.expected(a.To)
 		a.dirty.addSystem(a.top)
 	} else if a.Op == foldermsg.Rename && f.path != "" {
 		f.path = a.To.Path
+	} else if a.Op == foldermsg.Create {
+		f.path, f.untouched = "", true
 	}
 	return done
 }
 
 // isAsLeft reports whether a change has met nothing of the host's in a file once before, and the host has not touched that since.
 func (a *attempt) isAsLeft(t foldermsg.Target, f file) bool {
-	return a.replay != nil && a.MadeAt != 0 && a.isExpected(t, f.status) && a.replay.files[t.Handle].untouched
+	if a.replay == nil || !a.isExpected(t, f.status) {
+		return false
+	}
+	known := a.replay.files[t.Handle]
+	// A change whose Result was lost has no verdict of its own. It goes by that of the one before it.
+	return known.untouched && (a.MadeAt != 0 || known.cleared && a.Number > a.replay.lastHeard)
 }
 
 // holdsOnlyReplayed reports whether a regular file has nothing in it but the replayed changes' own work.

@@ -53,7 +53,9 @@ type move struct {
 }
 
 func (h *nameHistory) add(c foldermsg.Change) {
-	h.lastMade = max(h.lastMade, c.MadeAt)
+	if c.MadeAt != 0 {
+		h.lastHeard, h.lastMade = c.Number, max(h.lastMade, c.MadeAt)
+	}
 	f, other := h.fileOf(c.File, c.Op != foldermsg.Create), h.fileOf(c.To, true)
 	from, to := c.File.Path, c.To.Path
 	switch c.Op {

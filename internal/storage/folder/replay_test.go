@@ -100,7 +100,7 @@ func (m *model) draw() (*foldermsg.Change, string) {
 	}
 	hasParent := func(name string) bool { return path.Dir(name) == "." || m.files[path.Dir(name)] != nil }
 	f, c := m.files[name], &foldermsg.Change{File: m.target(name), Mode: mode, Mtime: int64(m.drawn) * 1e9}
-	switch choice := m.IntN(6); {
+	switch choice := m.IntN(9); {
 	case f == nil && hasParent(name):
 		// The id is that of a file which the disk has lost, unless the change is made.
 		c.Op, c.File.Handle, c.File.Seen.ID.Birth, m.files[name] = foldermsg.Create, foldermsg.Handle(m.drawn), int64(m.drawn), &modelFile{create: c}
@@ -110,7 +110,7 @@ func (m *model) draw() (*foldermsg.Change, string) {
 		c.Op = foldermsg.Remove
 		delete(m.files, name)
 		return c, "rm -d " + name
-	case choice <= 2 && other != name && hasParent(other) && (!isDir || m.files[other] == nil):
+	case choice <= 2 && m.files[other] != f && hasParent(other) && (!isDir || m.files[other] == nil):
 		c.Op, c.To = foldermsg.Rename, m.target(other)
 		for _, below := range []string{"", "/a", "/b"} {
 			m.files[other+below] = m.files[name+below]
@@ -120,10 +120,21 @@ func (m *model) draw() (*foldermsg.Change, string) {
 	case !isDir && choice == 3:
 		c.Op, f.size = foldermsg.Truncate, 0
 		return c, ": >" + name
+	case !isDir && choice == 4 && hasParent(other) && m.files[other] == nil:
+		c.Op, c.To, m.files[other] = foldermsg.Link, m.target(other), f
+		return c, "ln " + name + " " + other
+	case !isDir && choice == 5:
+		c.Op, c.Size = foldermsg.Truncate, m.Int64N(10)
+		f.size = c.Size
+		return c, fmt.Sprint("truncate -s ", c.Size, " ", name)
+	case !isDir && choice == 6:
+		c.Op, c.Data = foldermsg.Write, fmt.Appendln(nil, m.drawn)
+		f.size = max(f.size, int64(len(c.Data)))
+		return c, fmt.Sprint("echo ", m.drawn, " 1<>", name)
 	case !isDir:
-		c.Op, c.Offset, c.Data = foldermsg.Append, f.size, fmt.Appendln(nil, m.drawn)
+		c.Op, c.Offset, c.Data = foldermsg.Append, f.size, fmt.Appendln(nil, m.drawn%3)
 		f.size += int64(len(c.Data))
-		return c, fmt.Sprint("echo ", m.drawn, " >>", name)
+		return c, fmt.Sprint("echo ", m.drawn%3, " >>", name)
 	}
 	return nil, ""
 }
@@ -136,20 +147,25 @@ func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
 			g, m := serving(t, ":"), &model{Rand: rand.New(rand.NewPCG(seed, 0)), files: map[string]*modelFile{}}
 			made := m.IntN(length + 1)
 			synced := m.IntN(made + 1)
+			sent := made + m.IntN(length-made+1) // the others are made while the folder is out of reach
 			var story []*foldermsg.Change
+			versions := map[foldermsg.Handle]foldermsg.Version{}
 			script := "mkdir ../linux; cd ../linux\n"
 			for len(story) < length {
 				c, command := m.draw()
 				if c == nil {
 					continue
 				}
+				c.File.Seen.Version, c.To.Seen.Version = versions[c.File.Handle], versions[c.To.Handle]
 				story, script = append(story, c), script+command+"\n"
-				g.number++
-				c.Number = g.number
+				c.Number = uint64(len(story))
 				if len(story) <= made {
-					g.succeed(c)
+					r := g.change(c)
+					versions[c.File.Handle], versions[c.To.Handle] = r.File.Version, r.To.Version
 				}
-				c.MadeAt = time.Now().UnixNano()
+				if len(story) <= sent {
+					c.MadeAt, g.number = time.Now().UnixNano(), c.Number
+				}
 				if len(story) == made && seed%2 == 0 {
 					for name, f := range m.files {
 						if f != nil && f.size > 0 && f.create.Number > uint64(synced) {

@@ -85,8 +85,10 @@ type session struct {
 	handles       handles
 	locks         map[foldermsg.Handle]*lockedFile
 	views         map[foldermsg.FileID]*view
-	replay        *replay    // while changes with no record are made again
-	suspects      []conflict // see judgeSuspects
+	replay        *replay // while changes with no record are made again
+	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
+	unlinked map[foldermsg.FileID]foldermsg.Version
+	suspects []conflict // see judgeSuspects
 	// diverged says that the chip has changes which the host has refused.
 	diverged bool
 
@@ -128,6 +130,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
+			unlinked:  map[foldermsg.FileID]foldermsg.Version{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
 		err = s.converse(ctx)
@@ -386,6 +389,7 @@ func (s *server) becomeIdle() error {
 	s.idle, s.recent, s.fetches = true, nil, 0
 	clear(s.inUse)
 	clear(s.views)
+	clear(s.unlinked)
 	s.handles.close()
 	clear(s.ledger.left)
 	s.abandoned, s.guarded = nil, nil
