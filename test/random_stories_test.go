@@ -42,13 +42,14 @@ const commit = "rm .git/index; git add -A; git commit -qm {n} --allow-empty; "
 
 // commands are what a random story is made of. Many fail, if what they name has gone, and must then fail alike.
 // None compares two times that one step gave, since those may be equal by Linux's coarse clock.
+// None moves a link that has ".." in it, since that could then lead out of the folder, where Linux would follow it.
 var commands = []string{
 	"make", "make", "make -sj3 -k", "make -q", "ninja -j1", "ninja -j1", "ninja -n", "rm -rf *.o out", "cp -p prog prog.old", "cp -p prog.old prog",
 	commit + "git checkout -q {branch}; git log --format=%H -1", commit + "git checkout -q {branch} -- src", commit + "git fsck; git ls-files -s",
 	"echo {n} >{file}", "echo {n} >{source}", "echo {n} >>{file}", "sed -i 1c{n} {file}", "echo {n} >new; mv new {source}", ": >{file}",
 	"echo {n} >{file}; touch -d {date} {same}", "touch {source}", "touch -hd {date} {file}", "touch -d {date} {dir}", "cp -p {file} {file}", "cp {file} {file}",
 	"seq {n}00 >{other}", "truncate -s {n}00 {other}", "echo {n} | dd of={other} bs=1 seek={n}0 conv=notrunc", "chmod {mode} {file}", "chmod 7{mode2} {dir}",
-	"ln -f {file} {file}", "ln -sfr {file} {other}", "ln -sfn {name} {other}", "mv {file} {other}", "rm {other}", "rm -f {source}; echo {n} >{same}",
+	"ln -f {file} {file}", "ln -sfn ../{file} src/up; cat src/up", "ln -sfn {name} {other}", "mv {file} {other}", "rm {other}", "rm -f {source}; echo {n} >{same}",
 	"mkdir -p {dir}", "rmdir {dir}", "rm -r doc/sub", "mv -T {dir} {dir}", "rm -rf copy; cp -a doc copy", "mkdir -p copy; tar c --format=posix doc | tar xp -C copy",
 	"umask 077; mkdir -p {dir}; echo {n} >{other}", "set -C; echo {n} >{other}", "flock Makefile sh -c 'echo {n} >>{file}'",
 	"exec 3<{other}; rm {same}; cksum <&3", "exec 3>>{file}; mv {same} {other}; echo {n} >&3", "cksum {file}", "ls -R doc src", "readlink {other}",
