@@ -34,6 +34,8 @@ type journal struct {
 	// promised is the last change of a job that was let go while it was stalled. It is kept though the folder has no job and no server.
 	promised uint64
 	awaiting []*nameChange
+	// remade has the new ids of files that a reboot has lost and a later server has made again. Kept changes may have the old ones.
+	remade map[foldermsg.Handle]foldermsg.FileID
 }
 
 // A changeRef names a change. Its zero value is one that has been answered.
@@ -51,6 +53,8 @@ type change struct {
 	previous [2]changeRef
 	// needs are the changes of other folders that go before it.
 	needs []changeRef
+	// left has the File and To of its latest Result.
+	left [2]foldermsg.State
 }
 
 func (*change) Settled() bool { return true }
@@ -84,6 +88,9 @@ func (j *journal) dropThrough(n *node.Node, number uint64) {
 		j.changes.Delete(j.synced)
 		j.bytes -= size
 		vm.Of(n).Keep(-int64(size))
+	}
+	if j.synced == j.last {
+		j.remade = nil
 	}
 }
 
@@ -172,12 +179,17 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 	j.sent++
 	c := j.changes.Look(j.sent)
 	j.everSent, j.inFlight = max(j.everSent, j.sent), j.inFlight+c.size()
-	if j.sent <= j.answered {
-		return c.message
+	if j.sent > j.answered {
+		c = j.changes.Get(j.sent)
+		g.presumeAll(c)
 	}
-	c = j.changes.Get(j.sent)
-	g.presumeAll(c)
-	return c.message
+	return j.withPresentIDs(c.message)
+}
+
+func (j *journal) withPresentIDs(m foldermsg.Change) foldermsg.Change {
+	m.File.Seen.ID = cmp.Or(j.remade[m.File.Handle], m.File.Seen.ID)
+	m.To.Seen.ID = cmp.Or(j.remade[m.To.Handle], m.To.Seen.ID)
+	return m
 }
 
 func (g *gateway) presumeAll(c *change) {
@@ -211,9 +223,11 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.resend(n, f, c)
 	}
 	if result.Number <= j.answered {
+		g.takeLaterResult(f, j.changes.Get(result.Number), result)
 		return
 	}
 	j.answered = result.Number
+	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno = true, result.Errno
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
@@ -236,6 +250,28 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		m := &j.changes.Get(result.Number).message
 		if m.Awaited = false; result.Errno != 0 {
 			m.Op = foldermsg.Skip
+		}
+	}
+}
+
+// takeLaterResult is for a change that an earlier server has answered too. If a reboot has undone it, it has been made again, and its
+// files have other ids or versions. The chip must learn those, or it would take them for the host's own changes.
+func (g *gateway) takeLaterResult(f *folder, c *change, result *foldermsg.Result) {
+	j := &f.journal
+	for i, state := range [...]foldermsg.State{result.File, result.To} {
+		if state == c.left[i] || state.ID == (foldermsg.FileID{}) || c.files[i] == f.top || c.files[i] == (node.Name{}) {
+			continue
+		}
+		if state.ID != c.left[i].ID {
+			if j.remade == nil {
+				j.remade = map[foldermsg.Handle]foldermsg.FileID{}
+			}
+			j.remade[c.targets()[i].Handle] = state.ID
+		}
+		c.left[i] = state
+		if file := g.files.Get(c.files[i]); file != nil {
+			g.identify(c.files[i], file, state.ID)
+			file.seen.Version = cmp.Or(state.Version, file.seen.Version)
 		}
 	}
 }
@@ -316,7 +352,7 @@ func (g *gateway) tellBacklog(n *node.Node, peer machine.Peer, name foldermsg.Fo
 		if c.message.Awaited = false; number > j.answered {
 			g.presumeAll(&c)
 		}
-		part.Changes = append(part.Changes, c.message)
+		part.Changes = append(part.Changes, j.withPresentIDs(c.message))
 		if bytes += c.size(); bytes >= foldermsg.MostData {
 			n.TellClient(peer, part)
 			part.Changes, bytes = nil, 0

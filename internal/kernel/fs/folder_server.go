@@ -326,7 +326,9 @@ func (g *gateway) send(n *node.Node, f *folder) {
 				n.TellClient(f.servers[0], q.message)
 			}
 		}
-		if j.sent == j.last || j.inFlight > mostInFlight && j.sent >= j.everSent || g.isBlocked(f) {
+		// A new change presumes what the earlier ones have left, so it waits for the Results of those that are sent again.
+		mustWait := j.inFlight > mostInFlight || j.heard < j.answered
+		if j.sent == j.last || mustWait && j.sent >= j.everSent || g.isBlocked(f) {
 			break
 		}
 		n.TellClient(f.servers[0], g.nextChange(f))

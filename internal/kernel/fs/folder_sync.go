@@ -128,7 +128,7 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	if r.Depth == Visible && slices.ContainsFunc(r.holders, func(h *holder) bool { return !h.done }) {
 		return nil, g.changed.Wait(t)
 	}
-	reached := j.answered
+	reached := j.heard // what an earlier server has answered, a reboot may have undone
 	if r.through = max(r.through, f.resent); r.Depth >= Durable {
 		f.askSync(t.Node, r.through)
 		reached = j.synced
