@@ -225,7 +225,9 @@ func (s *fakeServer) fetch(m foldermsg.Fetch) foldermsg.Fetched {
 }
 
 func (s *fakeServer) presumed(target *foldermsg.Target) foldermsg.State {
-	if target.Follows {
+	left := s.left[target.Handle].ID
+	madeAgain := left != foldermsg.FileID{} && left != target.Seen.ID
+	if target.Follows || madeAgain {
 		return s.left[target.Handle]
 	}
 	return target.Seen
@@ -250,6 +252,9 @@ func (s *fakeServer) change(m *foldermsg.Change) foldermsg.Result {
 	result := foldermsg.Result{Number: m.Number}
 	if m.Op == foldermsg.Skip {
 		return result
+	}
+	if m.Op == foldermsg.Create { // one that is sent again names the file that it made before
+		m.File.Seen = foldermsg.State{}
 	}
 	files := [...]*fakeFile{s.open(&m.File), s.open(&m.To)}
 	unseen := [...]bool{files[0].state() != s.presumed(&m.File), files[1].state() != s.presumed(&m.To)}

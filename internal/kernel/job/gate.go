@@ -22,6 +22,8 @@ type outputGate struct {
 	open, opening [message.Streams]int64
 	round         node.Round
 	busy          bool
+	// check, unless it is nil, shows that the folders' servers are alive. It goes before the next round.
+	check *node.Round
 }
 
 // limit is how much of a stream may be sent.
@@ -43,6 +45,10 @@ func (g *outputGate) wake(n *node.Node) {
 // shut is for a new reader. What was let through while a folder had no server must wait for the one that has come with it.
 func (g *outputGate) shut(n *node.Node) {
 	if g != nil {
+		if g.check == nil && g.opening != [message.Streams]int64{} {
+			// Their machine may have rebooted and lost changes, before the chip has missed the old server.
+			g.check = new(node.Round)
+		}
 		g.open, g.opening = [message.Streams]int64{}, [message.Streams]int64{}
 		g.wake(n)
 	}
@@ -50,6 +56,12 @@ func (g *outputGate) shut(n *node.Node) {
 
 func (g *outputGate) Serve(t *node.Task) (any, error) {
 	for tr := g.job.streams.transcript; ; g.round = (node.Round{}) {
+		if g.round.Len() == 0 && g.check != nil {
+			if err := fs.CheckFolders(t, g.check, g.job.folders); err != nil {
+				return nil, err
+			}
+			g.check = nil
+		}
 		if g.round.Len() == 0 {
 			for _, stream := range outputStreams {
 				g.opening[stream] = tr.logs[stream].end
