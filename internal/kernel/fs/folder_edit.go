@@ -85,10 +85,14 @@ func (a *Attributes) permitOnHost(access uint32) error {
 	return nil
 }
 
+// isUnreadable reports whether a file has been removed without ever being fetched. Only those who cannot read it have it open, so its bytes do not matter.
+func (in *inode) isUnreadable() bool { return in.Unfetched && in.live.released && in.live.neverFetched }
+
 // prerequisite returns what must be done before an update can have its turn, or nil.
 func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
-	if in.Unfetched && in.live.released && in.object == nil {
-		in.Unfetched = false // it has been removed, and only those who cannot read it have it open
+	if in.isUnreadable() {
+		in.Unfetched = false
+		in.pages(n) // which are zeros
 	}
 	if in.Unfetched && in.needsBytes(r.Edit) {
 		return &fetchBytes{File: r.File}
@@ -119,7 +123,7 @@ func (r *update) admit(n *node.Node, in *inode) node.Request {
 		return nil
 	}
 	u := allocate(&r.live)
-	if u.refusal == abi.ESTALE && in.live.released && in.object == nil {
+	if u.refusal == abi.ESTALE && in.isUnreadable() {
 		u.refusal = nil // it was removed during the fetch: see prerequisite
 	}
 	if u.admitted || u.refusal != nil {
@@ -155,7 +159,9 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	if err != nil || !mayReachHost(r.Edit) {
 		return answer, err
 	}
-	if in.Unfetched = in.Unfetched && in.Size > 0; in.Mode&0o777 != was.Mode&0o777 {
+	in.Unfetched = in.Unfetched && in.Size > 0
+	in.live.neverFetched = in.live.neverFetched && in.Unfetched
+	if in.Mode&0o777 != was.Mode&0o777 {
 		in.Denied = v.deniedBy(in.Mode)
 	}
 	if x, sets := r.Edit.(SetXattr); sets && !isUserXattr(x.Xattr) && !x.Remove {

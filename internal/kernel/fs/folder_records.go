@@ -161,6 +161,7 @@ func (g *gateway) addFile(n *node.Node, f *folder, stat *foldermsg.Stat) node.Na
 	in.takeLinks(stat)
 	in.takeVersion(stat)
 	in.takeContent(stat)
+	in.live.neverFetched = in.Unfetched
 	s.inodes.Set(name, in)
 	s.cached++
 	return name
@@ -316,7 +317,8 @@ type liveInode struct {
 	kept, released bool
 	// nameless asks that the gateway be told when it is open nowhere.
 	nameless bool
-
+	// neverFetched says that it has been Unfetched from the start.
+	neverFetched bool
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.
 	flushes  uint64
 	fetching int32

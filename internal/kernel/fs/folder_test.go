@@ -345,3 +345,17 @@ func TestAFileThatWasNeverFetchedTakesWritesAfterItsRemoval(t *testing.T) {
 		file.Drop(c.Nodes[2])
 	})
 }
+
+// The host has changed the file and a guest has removed it, all before the server was told that it is open.
+func TestAReaderOfALostFileIsNeverGivenZeros(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, _ *fakeServer) {
+		file := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket)
+		c.host.write("f", "newer")
+		c.check()
+		c.must(0, c.path("/a/f").removing(false))
+		if got, err := c.try(2, using(file, &caps.Read{Size: 10})); err != abi.ESTALE && got != "newer" {
+			t.Errorf("the read gave %q, %v", got, err)
+		}
+		file.Drop(c.Nodes[2])
+	})
+}
