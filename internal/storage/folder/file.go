@@ -22,9 +22,10 @@ type status struct {
 	atime, blocks         int64
 	immutable             bool
 	mount                 uint64 // through which it was reached
+	device                uint64 // as Linux numbers it now. The one in id may be from before a reboot
 }
 
-func (st status) inode() inode    { return inode{st.id.Device, st.id.Inode} }
+func (st status) inode() inode    { return inode{st.device, st.id.Inode} }
 func (st status) size() int64     { return st.version.Size }
 func (st status) kind() uint32    { return st.mode & unix.S_IFMT }
 func (st status) perm() uint32    { return st.mode &^ unix.S_IFMT }
@@ -51,6 +52,7 @@ func statAt(dir int, name string) (status, error) {
 		atime: nanoseconds(x.Atime), blocks: int64(x.Blocks),
 		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0, mount: x.Mnt_id,
 	}
+	st.device = st.id.Device
 	if x.Mask&unix.STATX_BTIME != 0 {
 		st.id.Birth = nanoseconds(x.Btime)
 	}
@@ -63,6 +65,8 @@ func nanoseconds(t unix.StatxTimestamp) int64 {
 
 // A system is what is known of a file system.
 type system struct {
+	// number is the Device in its files' ids.
+	number     uint64
 	local      bool // see hostfile.IsLocal
 	keepsTimes bool // see hostfile.KeepsTimes
 	// layered says that a file gets a new time of birth when it is first changed.
@@ -80,21 +84,43 @@ func (all systems) stat(dir int, name string) (status, error) {
 	if err != nil {
 		return st, err
 	}
-	on, known := all[st.id.Device]
+	on, known := all[st.device]
 	if !known {
 		on, err = systemAt(dir, name)
 		if err != nil {
 			return status{}, err
 		}
-		all[st.id.Device] = on
+		on.number = st.device
+		for device, other := range all {
+			if other.number == st.device { // so the two exchange their numbers
+				on.number = device
+			}
+		}
+		all[st.device] = on
 	}
+	st.id.Device = on.number
 	if on.layered {
 		st.id.Birth = 0
 	}
 	return st, nil
 }
 
-func (all systems) of(st status) system { return all[st.id.Device] }
+func (all systems) of(st status) system { return all[st.device] }
+
+// isSameAcrossBoots reports whether two ids are of one file. A reboot may give its disk another number.
+func isSameAcrossBoots(a, b foldermsg.FileID) bool {
+	return a == b || a.Inode == b.Inode && a.Birth == b.Birth && a.Birth != 0
+}
+
+// keepNumber has the files of a folder keep the ids that the chip knows, if its top had another in an earlier boot.
+// The top's file system must be the only one that has been met.
+func (all systems) keepNumber(top *file, was foldermsg.FileID) {
+	if top.exists() && isSameAcrossBoots(top.id, was) {
+		on := all[top.device]
+		on.number, top.id = was.Device, was
+		all[top.device] = on
+	}
+}
 
 func systemAt(fd int, name string) (_ system, err error) {
 	if name != "" {

@@ -75,6 +75,7 @@ type gateway struct {
 	dir, ledgers string
 	store        store.Store
 	limits       Limits
+	known        foldermsg.Folder // as the chip knows it already, or zero
 	// skew is that of the chip's clock, and ownSkew that of the server's.
 	skew, ownSkew time.Duration
 	ahead         bool
@@ -119,7 +120,7 @@ func (g *gateway) serve() *gateway {
 	top, err := os.Open(g.dir)
 	g.check(err)
 	defer top.Close()
-	g.share, err = pool.Share(g.Context(), top, Offer{Limits: g.limits}, g.reports.Add)
+	g.share, err = pool.Share(g.Context(), top, Offer{Folder: g.known, Limits: g.limits}, g.reports.Add)
 	g.check(err)
 	share := g.share
 	g.Cleanup(func() {

@@ -219,7 +219,7 @@ func TestAFileServerWithAWrongClockDatesTheJobsFiles(t *testing.T) {
 	again, err := g.share.server.pool.Share(t.Context(), nil, Offer{Folder: g.share.Folder}, g.reports.Add)
 	g.check(err)
 	defer again.Close()
-	g.share.server.systems[g.share.Folder.Top.Device] = system{}
+	g.share.server.systems[g.share.Folder.Top.Device] = system{number: g.share.Folder.Top.Device}
 	create := g.creating("product", unix.S_IFREG|0o644)
 	write := writing(foldermsg.Append, following(create), 0, "text")
 	write.Mtime = time.Now().Add(time.Hour).UnixNano()

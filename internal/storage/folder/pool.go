@@ -51,7 +51,7 @@ func (t Top) Reopen() (*os.File, error) {
 		return nil, err
 	}
 	st, err := systems{}.stat(int(dir.Fd()), "")
-	if err == nil && st.id != t.ID {
+	if err == nil && !isSameAcrossBoots(st.id, t.ID) {
 		err = fmt.Errorf("another directory is at %s now", printable(t.Path))
 	}
 	if err != nil {
@@ -137,6 +137,7 @@ func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Rep
 	if o.Folder == (foldermsg.Folder{}) {
 		o.Folder = foldermsg.Folder{Account: p.config.Account, Top: top.id}
 	}
+	known.keepNumber(&top, o.Folder.Top)
 	share := &Share{Folder: o.Folder, limits: o.Limits, report: report, ready: make(chan struct{})}
 	if err := p.join(share, o, top, known); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +182,19 @@ func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFilesKeepTheirIDsIfARebootRenumbersTheirDisk(t *testing.T) {
+	g := serving(t, "echo old >file")
+	file := g.target("file")
+	g.share.Close()
+	g.known = g.share.Folder
+	g.known.Top.Device++
+	file.Seen.ID.Device++
+	file.Dir = foldermsg.FileID{}
+
+	result := g.serve().change(writing(foldermsg.Write, file, 0, "new"))
+	expect(t, "the problem", result.Problem, "")
+	expect(t, "the file's id", result.File.ID, file.Seen.ID)
+	expect(t, "the host's file", strings.TrimSpace(g.host("cat *")), "new")
 }

@@ -32,7 +32,7 @@ func newDirtySet() *dirtySet {
 
 // add ignores links, FIFOs and sockets, which are synced with their directories.
 func (d *dirtySet) add(f file) {
-	if !f.isRegular() && !f.isDir() || d.files[f.inode()] != nil || d.systems[f.id.Device] != nil {
+	if !f.isRegular() && !f.isDir() || d.files[f.inode()] != nil || d.systems[f.device] != nil {
 		return
 	}
 	if len(d.files) >= descriptorShare() {
@@ -41,22 +41,22 @@ func (d *dirtySet) add(f file) {
 	}
 	open, err := f.reopen(unix.O_RDONLY)
 	if err != nil {
-		d.unopened[f.id.Device] = true
+		d.unopened[f.device] = true
 		return
 	}
 	d.files[f.inode()] = open
 }
 
 func (d *dirtySet) addSystem(f file) {
-	if d.systems[f.id.Device] != nil {
+	if d.systems[f.device] != nil {
 		return
 	}
 	open, err := f.reopen(unix.O_RDONLY)
 	if err != nil {
-		d.unopened[f.id.Device] = true
+		d.unopened[f.device] = true
 		return
 	}
-	d.systems[f.id.Device] = open
+	d.systems[f.device] = open
 }
 
 // remove is for a file that has gone, or whose bytes its file server took when it was closed.
