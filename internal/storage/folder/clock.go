@@ -41,7 +41,7 @@ func (c *clock) measure(date int64, asked, answered time.Time) (changed bool) {
 	before := c.offset
 	if fits(0) {
 		c.offset = 0
-	} else if !fits(c.offset) {
+	} else if !fits(c.offset) || c.offset < least { // one that is too low would date a fresh edit in the future
 		c.offset = most
 	}
 	return c.offset != before
