@@ -39,6 +39,8 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 	if l.program.Files == nil {
 		if err := l.prepare(t, j); err == node.ErrWait {
 			return nil, nil, err
+		} else if err != nil && j.exited.TimedOut {
+			return nil, &message.Refused{Status: message.TimedOut, Reason: err.Error()}, nil
 		} else if err != nil {
 			return nil, &message.Refused{Status: message.Failure, Reason: err.Error(), PathTaken: err == errPathTaken}, nil
 		}
