@@ -31,6 +31,11 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [noticing-failure.md](noticing-failure.md): noticing a failure with no heartbeats, and without causing one.
 - [recovery.md](recovery.md): recovering a lost quorum with Raft's own machinery.
 - [salvage.md](salvage.md): reading the jobs' files from a chip that cannot start.
+- [rot-beneath-mappings.md](rot-beneath-mappings.md): seeing that Linux has read a mapped page again.
+- [lost-files.md](lost-files.md): a used file of which every copy is lost.
+- [reading-back.md](reading-back.md): when an instance's files are read back.
+- [counting-heaps.md](counting-heaps.md): the instances' heaps and the host's memory.
+- [the-new-commit.md](the-new-commit.md): mail that waits for a write, and output for a flush. Designed and model-checked, and not built.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -94,17 +99,26 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [system-v-ipc.md](system-v-ipc.md): System V objects are homed where they were made, and keys by hash.
 - [readiness.md](readiness.md): readiness for `poll` and `epoll` is asked for, never pushed.
 - [cpu-time-and-stops.md](cpu-time-and-stops.md): CPU time, stops and sleep across kernels, and a hand-off that finds its room gone.
+- [describing-the-machine.md](describing-the-machine.md): /proc, /sys and netlink, held against Linux and its tools.
+- [clock-within-a-window.md](clock-within-a-window.md): why the clock runs by CPU time, and what a fast host does to that.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
+- [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
+- [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
+- [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
+- [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
+- [strict-inputs.md](strict-inputs.md): how chip files, flags and images are read and bounded, and how names are printed.
 - [unseen-writers.md](unseen-writers.md): how copy-back proves that nothing has an old file mapped on overlayfs.
 - [own-roots.md](own-roots.md): mounts and a writable root as more volumes of a job, and an image that dpkg installs on a chip.
 - [other-users.md](other-users.md): three ways in for another user of the host, and how each was closed.
 - [lockstep.md](lockstep.md): a job that is modelled runs in rounds, since no model can undo what the host's pace made it do.
 - [long-reports.md](long-reports.md): a job of any length is modelled in parts; samples give the mix and the profile.
 - [modelled-time.md](modelled-time.md): time on the chip comes from playing a job's events again, and the report says when the host may be left in it.
+- [exact-counts.md](exact-counts.md): counting blocks in place of samples, and what that costs.
+- [modelled-costs.md](modelled-costs.md): what the model charges for shared pages, mutexes and the kernel's work.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 - [moving-the-tree.md](moving-the-tree.md): the packages grouped by the architecture, and private words given the field's names.
 
@@ -120,5 +134,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 - [8f01c16/performance.md](8f01c16/performance.md): every figure of that commit, with its plots.
+- [d59d5dab/performance.md](d59d5dab/performance.md): every figure from then until that commit.
+- [d59d5dab/audits.md](d59d5dab/audits.md): every audit until that commit.
 
 [experiments/](experiments) has the small programs and patches behind some of the figures.

@@ -271,7 +271,7 @@ The change of 77d2ce2, above, is this audit's own, and nobody else has reviewed 
 
 ## The audit of 603ee59
 No run on real processes failed, but [one seed of `TestLaggingBackups`](#an-idle-kernel-stayed-at-its-stand-in-once-more-fixed-in-4d04351) did, of 1,920. The loads and disks were as
-[promises.md](../docs/promises.md#the-last-audit) gives them for 8f01c16. Each run had an 8-core machine, but the seventh, at full size, which shared 30 cores. The last is the soak.
+[promises.md](d59d5dab/audits.md#the-last-audit) gives them for 8f01c16. Each run had an 8-core machine, but the seventh, at full size, which shared 30 cores. The last is the soak.
 
 | kernels | seed | seconds | rounds of load | calls | objects | withdrawals / uses refused | own moves / refused | last change behind a cut | faults + steps of storms | result |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -750,7 +750,7 @@ step that drops its process: reading showed that a `kill` between the two could 
 
 # The fourth audit
 The fix of 4d04351 and those above came after the audit of 603ee59, so the audit was made again whole, at 8f01c16, by somebody who had written none of the system.
-[promises.md](../docs/promises.md#the-last-audit) has the counts. No run failed. It had 30 cores for an hour, where the last had a machine for each run. So the runs are shorter, and
+[promises.md](d59d5dab/audits.md#the-last-audit) has the counts. No run failed. It had 30 cores for an hour, where the last had a machine for each run. So the runs are shorter, and
 saw fewer calls and faults, on a host whose load average reached 465.
 
 ### The checker took any ENOENT from `link` (a gap in the checker; closed in af0d6d1)

@@ -1,7 +1,7 @@
 # Carrying on, under load
 
 Keepers, detours and changes of hosts had been seen on one machine with little to do. This is what they did beside `build` and `day`, and on real machines.
-[promises.md](../docs/promises.md#carrying-on-under-load) has the counts. All machines were virtual, and differ in speed by up to three times.
+[promises.md](d59d5dab/audits.md#carrying-on-under-load) has the counts. All machines were virtual, and differ in speed by up to three times.
 
 ## What it found
 | what happened | why | now |

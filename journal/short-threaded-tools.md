@@ -62,7 +62,7 @@ We think that its trial began after the other threads had filled their tables. T
 On a crowded host that took 1.5, 2.4 and 2.4 s for 2.2, 2.4 and 3.1, against 0.2 at the tree's home. What is left is its first phase, whose 20 threads cannot be drawn, and whose grants overflow a cache of 4,096.
 
 ## What is still missed
-[performance.md](../docs/performance.md#threaded-tools) has the figures: about 1.2 times one kernel's time for lld, mold and `git grep`, and mold against qemu-user.
+[performance.md](d59d5dab/performance.md#threaded-tools) has the figures: about 1.2 times one kernel's time for lld, mold and `git grep`, and mold against qemu-user.
 
 | design, on 16 kernels unless said | lld | mold | `git grep` |
 |---|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Starting 1,000 kernels on 2 cores
 
 `up` took 35 s where a453335 took 12, and the idle chip held 8.0 GiB for 2.75. Nothing in the tests starts so many, so it had gone unseen.
-The present figures are in [docs/performance.md](../docs/performance.md#1000-kernels-on-2-cores).
+The present figures are in [docs/performance.md](d59d5dab/performance.md#1000-kernels-on-2-cores).
 
 | one run each | CPU, s | page faults | GiB |
 |---|---|---|---|

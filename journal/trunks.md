@@ -73,7 +73,7 @@ We kept the second, for chips on several hosts only (9d79fd5). It is the one thi
 gained nothing, and would lengthen a take-over.
 
 ## Faults, and the small machine
-All the faults of hosts were done three times with trunks, and found nothing: [docs/promises.md](../docs/promises.md#on-real-hosts) has the runs.
+All the faults of hosts were done three times with trunks, and found nothing: [docs/promises.md](d59d5dab/audits.md#on-real-hosts) has the runs.
 The small machine found three things. Resuming caused [false take-overs](noticing-failure.md#a-leader-that-starves-while-its-backups-are-on-time).
 The check of limits read only the second version of control groups, and that machine has the first (0f3f40e). And it counted 8 threads for an
 instance, where 1,000 had over 9,000 (72919f6). Our first measure of idling gave 0, because it matched no process at all. The true figure is

@@ -15,4 +15,4 @@ One file for each: how it showed, who found it, the cause, the fix, the test tha
 | x | seen at that commit, with no reproducer |
 | n | found since, many of them in the fixes of the others |
 
-[docs/performance.md](../../docs/performance.md#what-the-fixes-cost) sums up the costs.
+[docs/performance.md](../d59d5dab/performance.md#what-the-fixes-cost) sums up the costs.
