@@ -80,3 +80,14 @@ Afterwards, and with a faster server, the rows from `tar x` on were 2.0, 0.55, 1
 Moving the inode to whoever truncates it would end that, and was not built.
 
 `bench build --scale 0.03` on 16 kernels sent 22,863 messages and made 22,901 commits, against 20,497 and 18,943. The load was too uneven to compare its times. A second `git status` takes 0.41 s, against 0.51 s.
+
+## The cost at full size
+On a quiet host of 32 cores, with 256 kernels and `power`, in turn with d59d5dab. Each cell has three runs of `bench build --quick`, in seconds. The first of each lost time to other tenants.
+
+| | d59d5dab | with live folders |
+|---|---|---|
+| at 8dfe3596 | 13.2, 12.1, 12.2 | 22.9, 14.4, 14.4 |
+| at 36dd0696 | 13.9, 11.9, 12.3 | 14.8, 13.2, 13.1 |
+
+At 8dfe3596 CPU time, messages and commits were about equal, so the difference was waiting. It was not profiled, and both commits have other changes too, such as the checks for rot.
+`workday` ended no build with either version, and made 75, 79 and 79% of the day against 72, 84 and 85%.
