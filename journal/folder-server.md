@@ -40,8 +40,17 @@ Then nothing says which of the unsynced changes are on the disk. A test draws st
 | The same, and the chip says which changes met nothing of the host's the first time | 45 of 1,500. A directory that was moved away and back seemed to prove that all in between had been done |
 | **The same, and the point is chosen at which all the names agree best with the disk** | None of 1,500 |
 
-With hard links added, 1 of 1,500 still has a false conflict: the file lives on only under a name that none of the replayed changes has. Its unsynced bytes are then not written again.
-Also, an edit that the host made to a file in the seconds before the loss of power, after a job had changed that file, can be written over by the replay.
+With hard links added, 1 of 1,500 had a false conflict: the file lived on only under a name that none of the replayed changes had, and its unsynced bytes were not written again.
+Now the folder is searched once for the ids of older files that were written and then lost their names, and none of 1,500 fails. The search may read the whole tree, only after a reboot, and was not timed.
+It needs times of birth, since another file may have taken the inode, and it finds no link outside the folder.
+
+**The host's last edit.** A file first counted as untouched if its ctime was within 2 s of the last Result, so an edit on the host in those seconds was written over.
+A shorter bound cannot help, since the last Result may be another file's. The mtime alone cannot decide, since the disk may keep a write without the time that is set after it.
+So now each byte must also be zero, a replayed change's, or the file's old one. Where the chip lacks the old bytes, the mtime vouches for them: it must be the old one or a change's,
+unless a later change met nothing of the host's. What that cannot tell:
+- Without the old bytes, an edit within the old length is missed if its mtime did not reach the disk, or was set back to one that passes for the job's.
+- Without them, a job that overwrites or removes old bytes gets a false conflict if the disk kept a write of its last 250 ms without its time, or the file system does not keep the times that are set. Both versions are kept.
+- An edit that only shortens a file, zeroes it or restores its old bytes looks like the loss of power itself.
 
 ## Conflicts
 The host's version is renamed, and not copied. That takes no room, and a program that still writes it loses nothing.

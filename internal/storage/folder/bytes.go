@@ -98,6 +98,9 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		if own && a.Op == foldermsg.Append && a.Offset != f.size() {
 			a.Op = foldermsg.Write
 		} else if !own && err == nil && a.Op == foldermsg.Append {
+			if a.MadeAt != 0 && a.Offset < f.size() && a.isExpected(a.File, f.status) { // the host has written over it
+				return false, true, nil
+			}
 			err = a.noteZeros(f)
 		}
 		if own || err != nil {
@@ -174,7 +177,8 @@ func (a *attempt) replace(p place, old file) (file, error) {
 	if err := a.guard.checkNew(p.dir, p.name); err != nil {
 		return file{}, err
 	}
-	a.result.Resend = a.Op != foldermsg.Append && !a.emptiesFile()
+	lacksStart := a.replay != nil && old.exists() && a.Offset > 0
+	a.result.Resend = lacksStart || a.Op != foldermsg.Append && !a.emptiesFile()
 	if old.exists() {
 		if err := a.keepHostVersion(p); err != nil {
 			return file{}, err

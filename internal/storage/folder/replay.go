@@ -33,11 +33,13 @@ type replayedFile struct {
 	// path is where it has been found, or "". inStep says that it has that name after the changes that have been reached.
 	path   string
 	inStep bool
-	// untouched says that it was found unchanged since the last server was lost.
+	ctime  int64 // as it was found
+	// untouched says that neither its ctime nor its bytes show a change of the host's.
 	untouched bool
 	// cleared says that a change of it has been made before, and met nothing of the host's.
 	cleared bool
 	writes  []foldermsg.Change
+	byteHistory
 }
 
 // A nameSpan is a name that a file gets by one change, or has from the start if that is 0, and loses by another.

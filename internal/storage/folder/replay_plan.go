@@ -23,7 +23,7 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 		}
 	}
 	for _, f := range h.files {
-		if err := s.findReplayed(f, h.lastMade); err != nil {
+		if err := s.findReplayed(f); err != nil {
 			return nil, err
 		}
 	}
@@ -37,7 +37,66 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 			}
 		}
 	}
+	if err := s.findOtherLinks(".", h.unlinkedFiles()); err != nil {
+		return nil, err
+	}
+	const slack = int64(2 * time.Second) // for changes that were made, and whose Results were lost
+	for _, f := range h.files {
+		if f.path == "" || f.ctime > s.clock.toHost(h.lastMade)+slack {
+			continue
+		}
+		edited, err := s.mayBeEdited(f)
+		if err != nil && !isOutOfReach(err) {
+			return nil, fmt.Errorf("%s: %w", s.hostPath(f.path), err)
+		}
+		f.untouched = err == nil && !edited
+	}
 	return h.replay, nil
+}
+
+// unlinkedFiles returns the files that were written and have then lost all the names that the changes mention, but may have others.
+func (r *replay) unlinkedFiles() map[foldermsg.FileID]*replayedFile {
+	files := map[foldermsg.FileID]*replayedFile{}
+	for _, f := range r.files {
+		isOldAndWritten := len(f.byteChanges) > 0 && f.byteChanges[0].Op != foldermsg.Create
+		isNamed := f.path != "" || slices.ContainsFunc(f.names, func(n nameSpan) bool { return n.until > r.reached })
+		// With no time of birth, another file that has taken its inode would pass for it.
+		if isOldAndWritten && !isNamed && f.id.Birth != 0 {
+			files[f.id] = f
+		}
+	}
+	for _, f := range r.files {
+		if files[f.id] != f { // it was made within the same tick of the clock, and has taken the inode
+			delete(files, f.id)
+		}
+	}
+	return files
+}
+
+// findOtherLinks searches at and below a path for some files, and takes those that it finds out of the map.
+func (s *server) findOtherLinks(at string, sought map[foldermsg.FileID]*replayedFile) error {
+	if len(sought) == 0 {
+		return nil
+	}
+	found, _, err := s.findByPath(at)
+	var names []string
+	if found.isDir() {
+		names, err = readNames(found)
+	}
+	found.close()
+	if err != nil && !isOutOfReach(err) && err != unix.ENOENT {
+		return fmt.Errorf("%s: %w", s.hostPath(at), err)
+	}
+	if f := sought[found.id]; f != nil {
+		f.path, f.inStep, f.ctime = at, true, found.version.Ctime
+		delete(sought, found.id)
+	}
+	for _, name := range names {
+		if err := s.findOtherLinks(path.Join(at, name), sought); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A nameHistory works out which names each file has, and when.
@@ -57,6 +116,8 @@ func (h *nameHistory) add(c foldermsg.Change) {
 		h.lastHeard, h.lastMade = c.Number, max(h.lastMade, c.MadeAt)
 	}
 	f, other := h.fileOf(c.File, c.Op != foldermsg.Create), h.fileOf(c.To, true)
+	f.noteChange(c)
+	other.noteTarget(c.To, c)
 	from, to := c.File.Path, c.To.Path
 	switch c.Op {
 	case foldermsg.Write, foldermsg.Append:
@@ -145,14 +206,13 @@ func (h *nameHistory) move(f *replayedFile, from, to string, number uint64) {
 }
 
 // findReplayed looks for a file under all its names.
-func (s *server) findReplayed(f *replayedFile, lastMade int64) error {
-	const slack = int64(2 * time.Second) // for changes that were made, and whose Results were lost
+func (s *server) findReplayed(f *replayedFile) error {
 	for i, name := range f.names {
 		found, err := s.lookFor(f, name.path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.hostPath(name.path), err)
 		} else if found.exists() {
-			f.names[i].found, f.untouched = true, found.version.Ctime <= s.clock.toHost(lastMade)+slack
+			f.names[i].found, f.ctime = true, found.version.Ctime
 		}
 	}
 	return nil

@@ -198,3 +198,90 @@ func TestFilesKeepTheirIDsIfARebootRenumbersTheirDisk(t *testing.T) {
 	expect(t, "the file's id", result.File.ID, file.Seen.ID)
 	expect(t, "the host's file", strings.TrimSpace(g.host("cat *")), "new")
 }
+
+// The host edits a file just after a job has changed it, and then loses power.
+func TestAReplayKeepsTheHostsLastEdit(t *testing.T) {
+	const both = "f:job f.rookery-host:HOST"
+	for name, c := range map[string]struct {
+		ops        []foldermsg.Op
+		offset     int64
+		edit, want string
+	}{
+		"a write":              {[]foldermsg.Op{foldermsg.Write}, 0, "echo HOST >f", both},
+		"the same length":      {[]foldermsg.Op{foldermsg.Write}, 0, "echo HST 1<>f", "f:job f.rookery-host:HST"},
+		"an old time":          {[]foldermsg.Op{foldermsg.Write}, 0, "echo HST >f; touch -d @1 f", "f:job f.rookery-host:HST"},
+		"emptied and written":  {[]foldermsg.Op{foldermsg.Truncate, foldermsg.Write}, 0, "echo HOST >f", both},
+		"emptied and appended": {[]foldermsg.Op{foldermsg.Truncate, foldermsg.Append}, 0, "echo HOST >f", both},
+		"made and written":     {[]foldermsg.Op{foldermsg.Create, foldermsg.Write}, 0, "echo HOST >f", both},
+		"made and appended":    {[]foldermsg.Op{foldermsg.Create, foldermsg.Append}, 0, "echo HOST >f", both},
+		"both append":          {[]foldermsg.Op{foldermsg.Append}, 4, "echo HOST >>f", "f:old f:job f:HOST"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := serving(t, "echo old >f")
+			file := g.target("f")
+			var story []*foldermsg.Change
+			for _, op := range c.ops {
+				change := writing(op, file, c.offset, "job\n")
+				if op == foldermsg.Create {
+					g.host("rm f")
+					change = g.creating("f", unix.S_IFREG|0o644)
+				}
+				story, file = append(story, g.made(change)), following(change)
+			}
+			g.host(c.edit)
+			expect(t, "a conflict", strings.Contains(g.replay(story), KeptSuffix), strings.Contains(c.want, KeptSuffix))
+			g.wantFiles(c.want)
+		})
+	}
+}
+
+// made has a change made, and returns it as the chip would send it again.
+func (g *gateway) made(c *foldermsg.Change) *foldermsg.Change {
+	g.succeed(c)
+	c.MadeAt = time.Now().UnixNano()
+	return c
+}
+
+func TestOldBytesThatARebootBringsBackAreNoConflict(t *testing.T) {
+	for name, c := range map[string]struct {
+		fetched bool
+		damage  string
+	}{
+		"the old time":                {false, "echo old >f; touch -d @3 f"},
+		"the job's time":              {false, "echo jld >f; touch -d @7 f"},
+		"the time of the call itself": {true, `printf 'j\0d\n' >f`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := serving(t, "echo old >f; touch -d @3 f")
+			file := g.target("f")
+			if c.fetched {
+				file.Content = g.fetch("f").Stat.Content
+			}
+			write := g.made(writing(foldermsg.Write, file, 0, "job\nmore\n"))
+			g.host(c.damage)
+			expect(t, "the problems", g.replay([]*foldermsg.Change{write}), "")
+			g.wantFiles("f:job f:more")
+		})
+	}
+}
+
+// The disk has the first of two writes, still dated by the call itself. The chip never fetched the old bytes.
+func TestATimeThatALaterWriteHasMetIsNoConflict(t *testing.T) {
+	g := serving(t, "echo 123456 >f")
+	first := g.made(writing(foldermsg.Write, g.target("f"), 0, "ab"))
+	second := g.made(writing(foldermsg.Write, following(first), 2, "cd"))
+	g.host("echo ab3456 >f")
+	second.Mtime = time.Now().Add(time.Second).UnixNano()
+	second.MadeAt = second.Mtime
+	expect(t, "the problems", g.replay([]*foldermsg.Change{first, second}), "")
+	g.wantFiles("f:abcd56")
+}
+
+func TestAReplayFindsAFileUnderALinkThatNoChangeNames(t *testing.T) {
+	g := serving(t, "echo old >f; mkdir d; ln f d/link")
+	write := g.made(writing(foldermsg.Append, g.target("f"), 4, "job\n"))
+	remove := g.made(g.removing("f"))
+	g.host("truncate -s 4 d/link; truncate -s 8 d/link")
+	expect(t, "the problems", g.replay([]*foldermsg.Change{write, remove}), "")
+	expect(t, "the files", g.host("ls; cat d/*"), "d\nold\njob\n")
+}

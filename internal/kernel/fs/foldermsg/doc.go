@@ -87,6 +87,7 @@
 //     after the last that was synced, up to Serving.Sent, is in doubt with no record of what was found. Each is made again
 //     unless its effect is there, and whatever else it would destroy is kept as in a conflict. An append is looked for at its Offset.
 //     Names may have reached the disk ahead of bytes, so files are found by their FileIDs, and zeros are written over.
+//     Bytes that are neither a change's nor the file's old ones are the host's. If the chip lacks the old ones, the file's times decide.
 //
 // Before it says Synced, the server syncs the files and directories, and then the ledger.
 //
