@@ -27,3 +27,10 @@ The tests kill the command before each of its steps, on one host and on several.
 
 ## What was found on the way
 `SEEK_DATA` counted a hole as data once another kernel had read ahead into it.
+
+Redirected outputs became files while the archive was being written, and `export` took their edits for plain bytes. An `fsync` added a byte, and a write at an offset went to the end.
+It now follows such an output as `attach` into a pipe does, and refuses a job that it cannot follow. Carrying the edits needs a new kind of record, and was not built.
+
+## A large chip
+A chip of d59d5dab with 1 GB in 14,000 files, on 8 kernels and a host at a load of 60 to 300, one run each: `upgrade` took 211 s, `export` 107 s, and `up --from` 177 s.
+Every name, mode, owner, time and size, and the bytes of the two files that were summed, were the same afterwards. Where the time goes was not looked into.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -56,19 +57,25 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 	l.send(ctx, message.Attach{Job: id, InOrder: true, Peek: true})
 	r := JobRecorder{Chip: s.chip, Sink: sink}
 	var mounts []message.Mount
+	var outputs [message.Streams]func(message.Data) error
 	for {
 		m, err := l.receive(ctx)
 		switch m := m.(type) {
 		case message.Attached:
 			mounts = m.Start.Mounts
 			r.Begin(describeJob(m))
+			outputs[message.Stdout] = client.InSequence(outputWriter{sink: sink}, m, message.Stdout)
+			outputs[message.Stderr] = client.InSequence(outputWriter{sink: sink, stderr: true}, m, message.Stderr)
 		case message.Data:
 			if m.Stream == message.Files {
 				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: m.Cost()})
 				err = r.Data(m.Offset, m.Bytes)
 			} else { // with no Offset, the credit does not let the chip drop any output
 				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: len(m.Bytes)})
-				err = sink.Put(&archive.Output{Stderr: m.Stream == message.Stderr, Bytes: m.Bytes})
+				err = outputs[m.Stream](m)
+			}
+			if errors.Is(err, client.ErrNotSequential) {
+				err = fmt.Errorf("it has moved about in the file that was its output, which an archive cannot hold: first collect it with `rookery attach %d >FILE`", id)
 			}
 		case message.Exited:
 			err = r.Exited(m.TimedOut, m.Status() == 0)
@@ -93,6 +100,16 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 			return nil, err
 		}
 	}
+}
+
+// An outputWriter makes records of a job's stdout or stderr.
+type outputWriter struct {
+	sink   archive.Sink
+	stderr bool
+}
+
+func (w outputWriter) Write(data []byte) (int, error) {
+	return len(data), w.sink.Put(&archive.Output{Stderr: w.stderr, Bytes: data})
 }
 
 func (s thisRelease) readBacklogs(ctx context.Context, mounts []message.Mount, sink archive.Sink) error {

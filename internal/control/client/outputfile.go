@@ -65,7 +65,7 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	}
 	own := describeOutput(w, nil)
 	if own == nil {
-		return &sequentialOutput{to: w, appends: first.Appends, offset: first.Offset, end: nextWrite(first)}
+		return newSequentialOutput(w, first)
 	}
 	f := &outputFile{file: w.(*os.File), appends: first.Appends}
 	if s.stranger {
@@ -190,7 +190,8 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 	return state
 }
 
-var errNotSequential = errors.New("the job has moved about in the file that was its output, and this one cannot follow: give `rookery attach` a file for each output that the job had one for")
+// ErrNotSequential says that a job's output cannot be given as a plain stream of bytes.
+var ErrNotSequential = errors.New("the job has moved about in the file that was its output, and this one cannot follow: give `rookery attach` a file for each output that the job had one for")
 
 // A sequentialOutput gives a pipe what the job writes to a file, for as long as that is written in order.
 type sequentialOutput struct {
@@ -199,6 +200,25 @@ type sequentialOutput struct {
 	// These are the job's offset, and the position of the pipe's next byte.
 	offset, end int64
 	begun       bool
+}
+
+func newSequentialOutput(to io.Writer, first *message.OutputFile) *sequentialOutput {
+	return &sequentialOutput{to: to, appends: first.Appends, offset: first.Offset, end: nextWrite(first)}
+}
+
+// InSequence returns a function that gives w one of a job's outputs as plain bytes. That fails with ErrNotSequential
+// if the output was a file, and the job has not written it in order.
+func InSequence(w io.Writer, greeting message.Attached, stream message.Stream) func(message.Data) error {
+	first := greeting.Start.OutputFiles[stream]
+	if first != nil && greeting.Output[stream] == 0 {
+		w = newSequentialOutput(w, first)
+	}
+	return func(d message.Data) error {
+		if d.Edit.Kind == message.NoEdit {
+			return writeAll(w, d.Bytes)
+		}
+		return applyEdit(w, d.Edit, d.Bytes)
+	}
 }
 
 func (s *sequentialOutput) Write(data []byte) (int, error) {
@@ -222,7 +242,7 @@ func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
 	case e.Kind == message.Truncate && (e.Position == s.end || e.Position < s.end && !s.begun):
 		s.end = e.Position
 	case e.Kind != message.Reserve && e.Kind != message.Sync:
-		return errNotSequential
+		return ErrNotSequential
 	}
 	return nil
 }
@@ -239,7 +259,7 @@ func (j joinedOutput) edit(e message.Edit, data []byte) error {
 	case message.Reserve, message.Sync:
 		return nil
 	}
-	return errNotSequential
+	return ErrNotSequential
 }
 
 // inspectOutput answers on the link that asked, since the kernel asks anew on another.

@@ -37,6 +37,15 @@ func main() {
 			fmt.Fprintf(os.Stderr, "err %d\n", i)
 		}
 		os.Exit(7)
+	case "sync-output", "patch-output": // once its client has gone
+		write("/tmp/"+os.Args[1], "")
+		await("/tmp/go")
+		fmt.Print("head")
+		check(os.Stdout.Sync())
+		fmt.Print("tail")
+		if os.Args[1] == "patch-output" {
+			must(os.Stdout.WriteAt([]byte("HEAD"), 0))
+		}
 	case "flood":
 		for i := range 50 {
 			os.Stdout.Write(bytes.Repeat([]byte{byte(i)}, 60_000))
