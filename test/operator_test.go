@@ -112,7 +112,9 @@ func TestDownSyncsACopyThatWasNeverStarted(t *testing.T) {
 	if !eventually(func() bool { return unix.Unmount(disk, 0) == nil }) { // a child of another test may have f for a moment
 		t.Fatal("the disk stays busy")
 	}
-	run(t, exec.Command("mount", "-o", "loop", file, disk))
+	// Another test's mount namespace may still hold the dead file system, which mounting the same file would bring back.
+	run(t, exec.Command("cp", file, file+".after"))
+	run(t, exec.Command("mount", "-o", "loop", file+".after", disk))
 	run(t, on(t, chip, "up"))
 	expect(t, "the files", run(t, on(t, chip, "exec", compile(t, crossCompiler, "testdata/letters.c"), "2")), "12 12 12 ")
 	run(t, on(t, chip, "down"))
