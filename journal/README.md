@@ -129,6 +129,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [users.md](users.md): credentials go with the thread, a directory's mode is granted by itself, and root pays one comparison.
 - [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
+- [audit-of-live-folders.md](audit-of-live-folders.md): the audit with live folders, upgrades and shared streams, and each verdict.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
