@@ -299,18 +299,44 @@ func (g *gateway) forgetFolder(n *node.Node, f *folder) {
 	for _, id := range slices.Sorted(maps.Keys(f.writers)) {
 		n.Post(id, &flushFolder{Folder: f.volume().folder(), Last: true})
 	}
-	g.orphans = append(g.orphans, f.top)
+	g.dropTrees(n, f.top)
 	g.dropOrphans(n)
 	if len(g.folders) == 0 {
 		g.cache = cacheQueue{}
 	}
 }
 
-// dropOrphans forgets the directories that are in no folder, with all that is beneath them.
+// dropOrphans forgets the orphans, but for those in which a job of any folder has something open. A tracer may be about to find those.
 func (g *gateway) dropOrphans(n *node.Node) {
-	for len(g.orphans) > 0 {
-		name := g.orphans[len(g.orphans)-1]
-		g.orphans = g.orphans[:len(g.orphans)-1]
+	if len(g.orphans) == 0 {
+		return
+	}
+	used := map[node.Name]bool{}
+	for _, f := range g.folders {
+		if f.mounts == 0 {
+			continue
+		}
+		for _, file := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
+			g.eachAbove(file, func(name node.Name, _ *hostFile) { used[name] = true })
+		}
+	}
+	var kept, unused []node.Name
+	for _, name := range g.orphans {
+		if used[name] {
+			kept = append(kept, name)
+		} else {
+			unused = append(unused, name)
+		}
+	}
+	g.orphans = kept
+	g.dropTrees(n, unused...)
+}
+
+// dropTrees forgets those of some directories that are in no folder, with all that is beneath them.
+func (g *gateway) dropTrees(n *node.Node, dirs ...node.Name) {
+	for len(dirs) > 0 {
+		name := dirs[len(dirs)-1]
+		dirs = dirs[:len(dirs)-1]
 		if !g.isDirectory(name) || len(g.files.Look(name).names) > 0 || g.sharer(name, nil) != nil {
 			continue
 		}
@@ -319,7 +345,7 @@ func (g *gateway) dropOrphans(n *node.Node) {
 			if e := sh.entry(child); !g.putName(n, hostName{name, child}, Entry{}) {
 				continue
 			} else if e.isDir() {
-				g.orphans = append(g.orphans, e.Inode)
+				dirs = append(dirs, e.Inode)
 			} else {
 				g.release(n, e.Inode)
 			}

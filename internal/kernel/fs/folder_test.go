@@ -359,3 +359,40 @@ func TestAReaderOfALostFileIsNeverGivenZeros(t *testing.T) {
 		file.Drop(c.Nodes[2])
 	})
 }
+
+// A directory that the host has moved has no name on the chip until the server has said where it is.
+func TestAMovedDirectoryOutlastsTheEndOfAnotherFolder(t *testing.T) {
+	eachSeed(t, 10, func(t *testing.T, random *rand.Rand) {
+		c := newLiveChip(t, random, "ours", "ours/d", "ours/d/inner", "ours/old", "theirs")
+		c.host.write("ours/d/inner/x", "x")
+		ours, theirs := c.serve("ours"), c.serve("theirs")
+		c.mount(ours, "/a", false)
+		c.mount(theirs, "/b", false)
+		open := c.must(2, c.path("/a/d/inner").opening(abi.O_RDONLY)).(caps.Ticket)
+		cwd := c.must(2, step(c.path("/a/d/inner").Directory)).(Ref)
+		UnmountFolder(c.Nodes[0], c.mounts[1])
+		c.mounts = c.mounts[:1]
+		c.rest()
+
+		c.host.put("ours/old/d", c.host.find("ours/d"))
+		c.host.put("ours/d", nil)
+		g := gatewayPart.Of(c.Nodes[testGateway])
+		c.fault = func() {
+			if theirs.peer != 0 && g.find(ours.folder).tracing > 0 {
+				c.kill(theirs)
+			}
+		}
+		c.check()
+		if g.find(theirs.folder) != nil {
+			t.Fatal("the other folder has not ended")
+		}
+		c.servers = c.servers[:1]
+
+		got, err := c.try(2, c.path("x").in(cwd).reading())
+		if got != "x" || err != nil {
+			t.Errorf("the guest read %q, %v", got, err)
+		}
+		open.Drop(c.Nodes[2])
+		c.end()
+	})
+}
