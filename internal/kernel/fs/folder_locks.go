@@ -82,7 +82,7 @@ func (h *hostLocking) step(t *node.Task, f *folder, file node.Name, locks []lock
 	} else if err != nil {
 		return err
 	}
-	return h.followUp.step(t, f)
+	return h.followUp.awaitQuestions(t, f) // a catchUp needs the turn, so none may be waited for here
 }
 
 // unionOf returns the locks that a folder's server must hold.
@@ -126,6 +126,8 @@ type hostLockWait struct {
 	folder       *folder
 	locking      hostLocking
 	pause, until int64
+	// granted is set if the lock was given while a new server was catching up. The call returns once that has.
+	granted *followUp
 }
 
 // stepLive is step for a file of a live folder.
@@ -133,6 +135,9 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 	g, w := gatewayPart.Of(t.Node), allocate(&r.host)
 	if w.folder = cmp.Or(w.folder, g.folder(r.File.Volume.Number)); w.folder == nil {
 		return r.step(t)
+	}
+	if w.granted != nil {
+		return nil, w.granted.step(t, w.folder)
 	}
 	r.Lock.Folder = w.folder.number
 	if w.locking.line == nil && t.Node.Now() < w.until {
@@ -148,6 +153,12 @@ func (r *setLock) stepLive(t *node.Task) (any, error) {
 	question := w.locking.question
 	w.locking.end(t, r.File.Inode)
 	switch {
+	case err == nil && !r.Test && w.folder.absence.catchingUp > 0:
+		if _, err := r.step(t); err != nil {
+			return nil, err
+		}
+		w.granted = new(followUp)
+		return r.stepLive(t)
 	case err == nil, err == errAbsent && (r.Test || g.folder(w.folder.number) == nil):
 		return r.step(t)
 	case err == errAbsent:

@@ -273,11 +273,16 @@ type followUp struct {
 }
 
 func (w *followUp) step(t *node.Task, f *folder) error {
+	if w.stage == 0 && f.absence.catchingUp > 0 { // a new server reports nothing of a directory until it has listed it
+		return gatewayPart.Of(t.Node).changed.Wait(t)
+	}
+	return w.awaitQuestions(t, f)
+}
+
+// awaitQuestions is step without the wait for a catchUp.
+func (w *followUp) awaitQuestions(t *node.Task, f *folder) error {
 	changed := &gatewayPart.Of(t.Node).changed
 	if w.stage == 0 {
-		if f.absence.catchingUp > 0 { // a new server reports nothing of a directory until it has listed it
-			return changed.Wait(t)
-		}
 		w.stage, w.listers = 1, inOrder(f.listers)
 	}
 	if w.stage == 1 && f.tracing > 0 || slices.ContainsFunc(w.listers, func(l *lister) bool { return !l.done }) {
