@@ -48,9 +48,11 @@ type Batch struct {
 	// Peer is the sending kernel or, to or from a client, the attachment: zero until it is issued.
 	Peer  machine.Peer
 	Flags Flags
-	// Term is that of the sending leader, and Stamp when it last heard from a majority.
-	Term  uint64
-	Stamp int64
+	// Term is that of the sending leader, and Hearsay when it last heard from a majority.
+	Term    uint64
+	Hearsay int64
+	// Stamp is an entry of the sending kernel's log that is no earlier than any on which the messages rest (C7).
+	Stamp wire.Position
 	// Taken, got and acked are those of the sender's channel.
 	Taken, got, Acked uint64
 	ofTaken           Digest
@@ -65,7 +67,7 @@ func (b *Batch) Code(c *wire.Coder) {
 	wire.Number(c, &b.Peer)
 	wire.Number(c, &b.Flags)
 	c.Uint(&b.Term)
-	wire.Number(c, &b.Stamp)
+	wire.Number(c, &b.Hearsay)
 	for _, v := range [...]*uint64{&b.Taken, &b.got, &b.Acked, &b.First, &b.Token} {
 		c.Uint(v)
 	}
@@ -77,6 +79,11 @@ func (b *Batch) Code(c *wire.Coder) {
 		c.Bytes(&b.Messages[i])
 	}
 	c.String(&b.Failure)
+	if b.Token == 0 && len(b.Messages) > 0 {
+		b.Stamp.Code(c)
+	} else if c.Reading {
+		b.Stamp = wire.Position{}
+	}
 }
 
 // Route is where a kernel was last seen to be led.

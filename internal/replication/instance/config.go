@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 )
@@ -130,6 +131,14 @@ func (c Chip) Layout() replica.Layout {
 
 // name is replica.Config's Chip.
 func (c Chip) name() string { return cmp.Or(c.Identity, c.Birth) }
+
+// Mode is replica.Config's.
+func (c Chip) Mode() commit.Mode {
+	if c.Durability == Power {
+		return commit.SyncBeforeMail
+	}
+	return commit.Unsynced
+}
 
 // Boot is replica.Config's.
 func (c Chip) Boot() (string, error) {

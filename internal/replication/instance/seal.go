@@ -27,7 +27,7 @@ func Seal(chip Chip, id int) error {
 	}
 	defer disk.close()
 	return replica.NewNode(replica.Config{
-		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Boot: boot,
+		Layout: chip.Layout(), ID: id, Chip: chip.name(), Unborn: unborn, Mode: chip.Mode(), Boot: boot,
 		Host: nowhere{}, Disk: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), MaxLog: maxLog(chip.Kernels),
 	}).Close()
 }

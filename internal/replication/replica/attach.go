@@ -190,7 +190,7 @@ func (n *Node) ReceiveClient(frame []byte) (token uint64, kernel int, ok bool) {
 	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.Token == 0 {
 		return 0, 0, false
 	}
-	b.Term, b.Stamp = 0, 0
+	b.Term, b.Hearsay = 0, 0
 	switch known, relayed := n.routes[kernel]; {
 	case b.Flags&channel.FlagRelay == 0:
 		n.send(n.cfg.ID, frameBatch, kernel, &b)

@@ -125,6 +125,7 @@ func (p *post) await(out output, by *backup, manner channel.Flags) (urgent bool)
 	m.batch.First, m.batch.Messages = c.Sent+uint64(e.gone)+1, [][]byte{out.payload}
 	m.leisure, m.hurry = p.urge(c, &m.batch, machine.IsUrgent(out.payload))
 	p.address(c, &m.batch)
+	m.batch.Stamp = wire.Position{Term: p.term, Index: max(out.window, p.committed.Index)}
 	e.gone, e.by, c.waitsLong = e.gone+1, by, c.waitsLong || manner&channel.FlagPatient != 0
 	p.n.sendAt(m.leisure, p.n.cfg.Layout.Seats(p.kernel)[by.seat], frameEscort, p.kernel, m)
 	return false

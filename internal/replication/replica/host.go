@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	Arrived int
 	// Memo, if set, lets a majority recover without the other seats: see memo.go.
 	Memo Memo
+	// Mode says what waits for a sync.
+	Mode commit.Mode
 	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
 	// that was left unsynced in another boot counts as old.
 	Boot string

@@ -240,7 +240,8 @@ func (l *leader) feedUpTo(committed uint64) {
 		}
 		l.engine.feed(j, mine)
 	}
-	l.fed = committed
+	l.fed, l.post.committed.Index = committed, committed
+	l.post.committed.Term, _ = g.store.Log.Term(committed)
 }
 
 // take records a committed window in the channels, and returns what it has for the machine.
@@ -378,6 +379,7 @@ func (l *leader) propose() {
 	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
 		w.inputs = l.inbox.take()
+		w.stamps = l.post.stamps(w.inputs)
 	}
 	ahead := l.windows.plan(w, &l.progress, l.held())
 	early := false

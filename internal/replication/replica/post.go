@@ -9,6 +9,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 	"rookery/internal/replication/channel"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wire"
 )
 
@@ -28,6 +29,8 @@ type post struct {
 	kernel int
 	term   uint64
 	inbox  *inbox
+	// committed is the last entry that is known to be.
+	committed wire.Position
 
 	links  []*link
 	byPeer map[machine.Peer]*link
@@ -58,9 +61,10 @@ type link struct {
 	stalledAt int64
 	// patient says that the peer sets FlagPatient, and waitsLong that this end has.
 	patient, waitsLong bool
-	slack              bool   // the peer sets FlagSlack
-	hurried            bool   // the next batch is to hurry the peer
-	foreseen           uint64 // the last of its messages that the engine was given early
+	slack              bool          // the peer sets FlagSlack
+	hurried            bool          // the next batch is to hurry the peer
+	foreseen           uint64        // the last of its messages that the engine was given early
+	stamp              wire.Position // the greatest of its mail
 	escorts            escorts
 	overtakers         []input
 	attachment
@@ -151,6 +155,17 @@ func (p *post) take(in input) bool {
 	return true
 }
 
+// stamps returns one for each kernel that has mail among inputs (C7).
+func (p *post) stamps(inputs []input) (stamps []commit.Stamp) {
+	for _, in := range inputs {
+		known := func(s commit.Stamp) bool { return s.Kernel == int(in.from) }
+		if in.kind == inputMessage && !in.from.IsClient() && !slices.ContainsFunc(stamps, known) {
+			stamps = append(stamps, commit.Stamp{Kernel: int(in.from), Position: p.link(in.from).stamp})
+		}
+	}
+	return stamps
+}
+
 // announce tells every known peer where the kernel now is.
 func (p *post) announce() {
 	for _, c := range p.links {
@@ -179,6 +194,9 @@ func (p *post) absorb(c *link, from int, b *channel.Batch) {
 	if p.outlivedRecovery(c) && (ahead || c.Forked()) {
 		p.touch(c)
 		return // its messages come again, if it is only the replay that is behind
+	}
+	if b.Stamp.After(c.stamp) {
+		c.stamp = b.Stamp
 	}
 	if p.n.cfg.FarApart && !c.Peer.IsClient() {
 		c.keepOvertakers(b)
@@ -346,6 +364,6 @@ func (p *post) address(c *link, b *channel.Batch) {
 	if c.Peer.IsClient() {
 		b.Peer, b.Token = c.Peer, c.token
 	} else {
-		b.Peer, b.Stamp = machine.Peer(p.kernel), p.n.majority.hearsay
+		b.Peer, b.Hearsay, b.Stamp = machine.Peer(p.kernel), p.n.majority.hearsay, p.committed
 	}
 }

@@ -18,7 +18,7 @@ func (n *Node) onBatch(from, kernel int, b *channel.Batch) {
 	case b.Token != 0 && n.obituary(g) != "":
 		n.send(from, frameToClient, kernel, &channel.Batch{Token: b.Token, Failure: n.obituary(g)})
 	case g != nil && g.lead != nil:
-		n.majority.relayed(b.Stamp)
+		n.majority.relayed(b.Hearsay)
 		g.lead.onBatch(from, b)
 	case b.Flags&channel.FlagPoke != 0:
 		if g != nil {

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wire"
 )
 
@@ -40,6 +41,7 @@ type Window struct {
 	Seed     uint64
 	Length   uint64
 	inputs   []input
+	stamps   []commit.Stamp
 }
 
 type inputKind uint8
@@ -82,6 +84,7 @@ func (w *Window) Code(c *wire.Coder) {
 		c.Uint(&in.number)
 		c.Bytes(&in.payload)
 	})
+	wire.List(c, &w.stamps, func(s *commit.Stamp) { s.Code(c) })
 }
 
 // isWindow tells windows from Raft's own empty and membership entries.

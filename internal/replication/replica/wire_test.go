@@ -21,7 +21,7 @@ func samples() []wire.Coded {
 	entries := []*pb.Entry{wire.NewEntry(1, 2, pb.EntryNormal, []byte("data"))}
 	return []wire.Coded{
 		&raftMessage{kind: pb.MsgApp, to: 9, from: 8, term: 4, entries: entries},
-		&channel.Batch{Peer: 1, Flags: channel.FlagPoke, Stamp: -1, First: 1, Messages: [][]byte{{1}, {}}, Token: 2, Failure: "no"},
+		&channel.Batch{Peer: 1, Flags: channel.FlagPoke, Hearsay: -1, First: 1, Messages: [][]byte{{1}, {}}, Token: 2, Failure: "no"},
 		&Window{Cut: inFull, successor: true, Now: 3, inputs: []input{{inputMessage, 2, 1, []byte("hello")}}},
 		&report{id: 9, members: m, doubt: wal.DoubtEmpty, lineage: l}, &welcome{1, 2, 3, m, l}, &offer{1, 2, 3, k, m},
 		&order{1, passLead, 2, "", 3, []uint64{4}, l}, &probe{1, 2}, &note{1, 2, never, 4}, &roll{1, 2},

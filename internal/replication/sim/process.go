@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rookery/internal/machine"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/replica"
 )
 
@@ -50,6 +51,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
 		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
+		Mode:      commit.SyncBeforeMail,
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, LogRoom: c.opts.LogRoom, Observer: &c.history,
 		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near, AbsentAfter: c.opts.AbsentAfter,
@@ -61,7 +63,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	}
 	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
 	if c.opts.Unsynced {
-		cfg.Boot = fmt.Sprint("boot ", in.boots)
+		cfg.Mode, cfg.Boot = commit.Unsynced, fmt.Sprint("boot ", in.boots)
 	}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)
