@@ -47,7 +47,7 @@ It needs times of birth, since another file may have taken the inode, and it fin
 **The host's last edit.** A file first counted as untouched if its ctime was within 2 s of the last Result, so an edit on the host in those seconds was written over.
 A shorter bound cannot help, since the last Result may be another file's. The mtime alone cannot decide, since the disk may keep a write without the time that is set after it.
 So now each byte must also be zero, a replayed change's, or the file's old one. Where the chip lacks the old bytes, the mtime vouches for them: it must be the old one or a change's,
-unless a later change met nothing of the host's. What that cannot tell:
+unless a later change met nothing of the host's. What that could not tell, until [doubtful files were copied](replay-after-power-loss.md):
 - Without the old bytes, an edit within the old length is missed if its mtime did not reach the disk, or was set back to one that passes for the job's.
 - Without them, a job that overwrites or removes old bytes gets a false conflict if the disk kept a write of its last 250 ms without its time, or the file system does not keep the times that are set. Both versions are kept.
 - An edit that only shortens a file, zeroes it or restores its old bytes looks like the loss of power itself.

@@ -73,6 +73,9 @@ func (a *attempt) carryOut() error {
 	if a.earlier != nil {
 		a.result.Problem, a.result.Resend = a.earlier.Problem, a.earlier.Resend
 	}
+	if err := a.copyDoubted(); err != nil {
+		return err
+	}
 	err := a.make()
 	switch {
 	case a.ledger.failure != nil:
@@ -93,6 +96,7 @@ func (a *attempt) carryOut() error {
 			a.ledger.diverted[a.File.Handle] = diversion{Cause: unix.Errno(errnoOf(err))}
 		}
 	}
+	a.judgeDoubted()
 	if a.Number == a.ledger.BlindThrough {
 		a.judgeSuspects()
 	}
@@ -135,6 +139,13 @@ func (a *attempt) problem(format string, args ...any) {
 		a.result.Problem += "; "
 	}
 	a.result.Problem += fmt.Sprintf(format, args...)
+}
+
+func (a *attempt) note(format string, args ...any) {
+	if a.result.Note != "" {
+		a.result.Note += "; "
+	}
+	a.result.Note += fmt.Sprintf(format, args...)
 }
 
 // hostPaths names the change's targets for the user.

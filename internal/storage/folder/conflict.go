@@ -128,8 +128,10 @@ func (s *server) isPrefix(short, long place) (bool, error) {
 // A conflict is a path whose version on the host has been kept at another.
 type conflict struct{ path, kept string }
 
+const conflictText = "%s was changed both by the job and on the host: the host's version is kept as %s"
+
 func (a *attempt) reportConflict(c conflict) {
-	a.problem("%s was changed both by the job and on the host: the host's version is kept as %s", a.hostPath(c.path), a.hostPath(c.kept))
+	a.problem(conflictText, a.hostPath(c.path), a.hostPath(c.kept))
 }
 
 // keepHostVersion frees a place, by giving what is there a name beside it.
@@ -174,6 +176,15 @@ func (a *attempt) copyHostVersion(p place, f file) error {
 		return err
 	}
 	defer r.Close()
+	err = a.copyBeside(p, r)
+	if a.view != nil {
+		a.view.conflicted = err == nil
+	}
+	return err
+}
+
+// copyBeside keeps the host's version of what is at a place in a new file beside it, and reports the conflict.
+func (a *attempt) copyBeside(p place, r io.Reader) error {
 	for n := 1; ; n++ {
 		name := withSuffix(p.name, numbered(KeptSuffix, n))
 		fd, err := openAt(p.dir.fd, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
@@ -190,9 +201,6 @@ func (a *attempt) copyHostVersion(p place, f file) error {
 		}
 		a.dirty.add(p.dir)
 		a.reportConflict(conflict{p.path, path.Join(path.Dir(p.path), name)})
-		if a.view != nil {
-			a.view.conflicted = true
-		}
 		return nil
 	}
 }

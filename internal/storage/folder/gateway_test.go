@@ -86,6 +86,7 @@ type gateway struct {
 	term, number uint64
 	handles      map[foldermsg.FileID]foldermsg.Handle
 	notices      []foldermsg.Listing // that have come unasked
+	notes        string              // of a replay
 }
 
 // newGateway fills a folder by a script. It does not serve it yet.
@@ -283,7 +284,7 @@ func (g *gateway) replay(changes []*foldermsg.Change) (problems string) {
 	}
 	for answered := 0; answered < len(changes); {
 		if r, is := g.receive().(foldermsg.Result); is {
-			answered, problems = answered+1, problems+r.Problem
+			answered, problems, g.notes = answered+1, problems+r.Problem, g.notes+r.Note
 		}
 	}
 	return problems

@@ -101,6 +101,17 @@ func (s *server) createInRefuge(name string) (_ *os.File, err error) {
 	}
 }
 
+// dropFromRefuge removes a file, and the directories that are empty then. What cannot be removed does no harm.
+func (s *server) dropFromRefuge(name string) {
+	for os.Remove(name) == nil {
+		if name == s.refuge {
+			s.refuge = ""
+			return
+		}
+		name = filepath.Dir(name)
+	}
+}
+
 func (a *attempt) changeInRefuge(path string) error {
 	f, err := a.systems.open(unix.AT_FDCWD, path)
 	if err != nil {

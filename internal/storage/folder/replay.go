@@ -39,6 +39,8 @@ type replayedFile struct {
 	// cleared says that a change of it has been made before, and met nothing of the host's.
 	cleared bool
 	writes  []foldermsg.Change
+	// doubt is nil if it is provably as the job's own changes left it.
+	doubt *doubt
 	byteHistory
 }
 
@@ -91,8 +93,14 @@ func (s *server) replayAll(ctx context.Context, next arrival, arrivals <-chan ar
 		return next, err
 	}
 	plan, err := s.planReplay(changes)
+	if err != nil {
+		return next, err
+	}
 	s.replay = plan
-	defer func() { s.replay = nil }()
+	defer func() {
+		plan.close()
+		s.replay = nil
+	}()
 	for i := 0; i < len(changes) && err == nil; i++ {
 		err = s.serve(ctx, changes[i])
 	}

@@ -24,9 +24,17 @@ type byteHistory struct {
 	given, seen []int64
 	// lastCleared is when the job made the last change of bytes that met nothing of the host's, by the chip's clock.
 	lastCleared int64
+	// last is its last change of any kind, and lastMade the latest MadeAt. unheard says that one of its changes has none.
+	last     uint64
+	lastMade int64
+	unheard  bool
 }
 
+// clockError bounds the difference between a time by the chip's clock and one that the host gave at the same moment.
+const clockError = int64(250 * time.Millisecond)
+
 func (h *byteHistory) noteTarget(t foldermsg.Target, c foldermsg.Change) {
+	h.last, h.lastMade, h.unheard = c.Number, max(h.lastMade, c.MadeAt), h.unheard || c.MadeAt == 0
 	if h.first.Handle == 0 {
 		h.first, h.began = t, cmp.Or(c.Mtime, c.MadeAt)
 	}
@@ -70,7 +78,6 @@ func (s *server) hasOnlyJobsTimes(h *byteHistory, now status) bool {
 		return !own[mtime] && !isSynced
 	}
 	// The disk may have kept a write without the time that was set after it. Had that been the host's, a later change would have met it.
-	const clockError = int64(250 * time.Millisecond)
 	clearedLater := now.version.Ctime+clockError < s.clock.toHost(h.lastCleared)
 	return (clearedLater || !isForeign(now.version.Mtime)) && !slices.ContainsFunc(h.seen, isForeign)
 }

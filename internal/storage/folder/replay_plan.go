@@ -42,14 +42,18 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 	}
 	const slack = int64(2 * time.Second) // for changes that were made, and whose Results were lost
 	for _, f := range h.files {
-		if f.path == "" || f.ctime > s.clock.toHost(h.lastMade)+slack {
+		if f.path == "" {
 			continue
 		}
 		edited, err := s.mayBeEdited(f)
+		f.untouched = err == nil && !edited && f.ctime <= s.clock.toHost(h.lastMade)+slack
+		if err == nil {
+			err = s.doubtIfUnproven(f, edited)
+		}
 		if err != nil && !isOutOfReach(err) {
+			h.close()
 			return nil, fmt.Errorf("%s: %w", s.hostPath(f.path), err)
 		}
-		f.untouched = err == nil && !edited
 	}
 	return h.replay, nil
 }

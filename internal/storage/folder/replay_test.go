@@ -173,6 +173,7 @@ func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
 							g.check(os.WriteFile(g.dir+"/"+name, make([]byte, f.size), 0))
 						}
 					}
+					heardJustNow(story...)
 				}
 			}
 			expect(t, "the problems", g.replay(story[synced:]), "")
@@ -242,6 +243,13 @@ func (g *gateway) made(c *foldermsg.Change) *foldermsg.Change {
 	return c
 }
 
+// heardJustNow follows a script that plays a loss of power. That moves ctimes, and a real one leaves none later than the last change.
+func heardJustNow(changes ...*foldermsg.Change) {
+	for _, c := range changes {
+		c.MadeAt = time.Now().UnixNano()
+	}
+}
+
 func TestOldBytesThatARebootBringsBackAreNoConflict(t *testing.T) {
 	for name, c := range map[string]struct {
 		fetched bool
@@ -259,6 +267,7 @@ func TestOldBytesThatARebootBringsBackAreNoConflict(t *testing.T) {
 			}
 			write := g.made(writing(foldermsg.Write, file, 0, "job\nmore\n"))
 			g.host(c.damage)
+			heardJustNow(write)
 			expect(t, "the problems", g.replay([]*foldermsg.Change{write}), "")
 			g.wantFiles("f:job f:more")
 		})
@@ -282,6 +291,7 @@ func TestAReplayFindsAFileUnderALinkThatNoChangeNames(t *testing.T) {
 	write := g.made(writing(foldermsg.Append, g.target("f"), 4, "job\n"))
 	remove := g.made(g.removing("f"))
 	g.host("truncate -s 4 d/link; truncate -s 8 d/link")
+	heardJustNow(write, remove)
 	expect(t, "the problems", g.replay([]*foldermsg.Change{write, remove}), "")
 	expect(t, "the files", g.host("ls; cat d/*"), "d\nold\njob\n")
 }

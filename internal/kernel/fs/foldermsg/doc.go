@@ -88,6 +88,7 @@
 //     unless its effect is there, and whatever else it would destroy is kept as in a conflict. An append is looked for at its Offset.
 //     Names may have reached the disk ahead of bytes, so files are found by their FileIDs, and zeros are written over.
 //     Bytes that are neither a change's nor the file's old ones are the host's. If the chip lacks the old ones, the file's times decide.
+//     A file that is not provably as the changes left it is copied first, and the copy is named unless they leave the same bytes.
 //
 // Before it says Synced, the server syncs the files and directories, and then the ledger.
 //

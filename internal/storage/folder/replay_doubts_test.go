@@ -1,0 +1,123 @@
+package folder
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// jobsEdits are ways in which a job changes the file f, which has "old\nend\n", and what each leaves.
+var jobsEdits = map[string]struct {
+	ops    []foldermsg.Op
+	offset int64
+	leaves string
+}{
+	"overwritten": {[]foldermsg.Op{foldermsg.Write}, 0, "job\nend\n"},
+	"rewritten":   {[]foldermsg.Op{foldermsg.Truncate, foldermsg.Write}, 0, "job\n"},
+	"appended to": {[]foldermsg.Op{foldermsg.Append}, 8, "old\nend\njob\n"},
+	"made":        {[]foldermsg.Op{foldermsg.Create, foldermsg.Write}, 0, "job\n"},
+}
+
+const beforeEdits = `printf 'old\nend\n' >f; touch -d @3 f; cp -p f ../backup`
+
+func (g *gateway) editAsJob(how string, fetched bool) (story []*foldermsg.Change) {
+	file := g.target("f")
+	if fetched {
+		file.Content = g.fetch("f").Stat.Content
+	}
+	for _, op := range jobsEdits[how].ops {
+		change := writing(op, file, jobsEdits[how].offset, "job\n")
+		if op == foldermsg.Create {
+			g.host("rm f")
+			change = g.creating("f", unix.S_IFREG|0o644)
+		}
+		story, file = append(story, g.made(change)), following(change)
+	}
+	return story
+}
+
+// keptVersion returns the bytes of the file that a message names last.
+func (g *gateway) keptVersion(message string) string {
+	g.Helper()
+	if message == "" {
+		g.Fatal("no file is named")
+	}
+	return g.host("cat " + message[strings.LastIndexByte(message, ' '):])
+}
+
+// Each edit leaves bytes that a loss of power could have left. One that is clearly later than the job's is a conflict.
+func TestAReplayKeepsAnEditThatLooksLikeLostPower(t *testing.T) {
+	edits := map[string]string{
+		"emptied": ": >f", "shortened": "truncate -s 2 f", "zeroed": "s=$(stat -c %s f); : >f; truncate -s $s f",
+		"restored": "cat ../backup >f", "restored with its time": "cp -p ../backup f",
+	}
+	for how := range jobsEdits {
+		for name, edit := range edits {
+			for variant := range 4 {
+				fetched, later := variant&1 != 0, variant&2 != 0
+				t.Run(fmt.Sprintf("%s/%s/fetched=%v,later=%v", how, name, fetched, later), func(t *testing.T) {
+					g := serving(t, beforeEdits)
+					story := g.editAsJob(how, fetched)
+					if later {
+						awaitFileClock(time.Now().UnixNano() + clockError)
+					}
+					edited := g.host(edit + "; cat f")
+					if !later {
+						heardJustNow(story...)
+					}
+					problems := g.replay(story)
+					if problems == "" && later && how != "appended to" {
+						t.Error("there is no conflict")
+					}
+					if problems == "" {
+						problems = g.notes
+					}
+					expect(t, "the host's version", g.keptVersion(problems), edited)
+					if !strings.Contains(g.host("cat f"), "job\n") {
+						t.Error("the job's bytes are lost")
+					}
+				})
+			}
+		}
+	}
+}
+
+// The host has overwritten bytes and called fdatasync, so the inode on the disk is as the job left it.
+func TestAReplayKeepsAnEditThatLeftNoTime(t *testing.T) {
+	for _, how := range []string{"overwritten", "rewritten", "made"} {
+		for _, fetched := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, "/", fetched), func(t *testing.T) {
+				g := serving(t, beforeEdits)
+				story := g.editAsJob(how, fetched)
+				edited := g.host("touch -r f ../time; echo HST 1<>f; touch -r ../time f; cat f")
+				heardJustNow(story...)
+				expect(t, "the host's version", g.keptVersion(g.replay(story)+g.notes), edited)
+			})
+		}
+	}
+}
+
+func TestAReplayOfTheJobsOwnWorkSaysNothing(t *testing.T) {
+	for how, c := range jobsEdits {
+		damages := []string{":"}
+		if how != "overwritten" {
+			damages = append(damages, fmt.Sprint("truncate -s ", c.offset, " f"), fmt.Sprint("truncate -s ", c.offset, " f; truncate -s +4 f"))
+		}
+		for i, damage := range damages {
+			t.Run(fmt.Sprint(how, i), func(t *testing.T) {
+				g := serving(t, beforeEdits)
+				story := g.editAsJob(how, false)
+				g.host("touch -r f ../time; " + damage + "; touch -r ../time f")
+				heardJustNow(story...)
+				expect(t, "what is said", g.replay(story)+g.notes, "")
+				expect(t, "the folder", g.host("ls; cat f"), "f\n"+c.leaves)
+				expect(t, "the refuge", g.share.server.refuge, "")
+			})
+		}
+	}
+}
