@@ -16,7 +16,8 @@ A number that is raised by a developer would be forgotten. A commit's hash is mi
 Files are read and written by Linux's system calls, which a tiny guest makes for the client (`control/chipfiles`). So one piece of code serves every release, 0.1.0 too, which has no `export`.
 
 **0.1.0's commands were not enough for its jobs.** None tells where a job's mounts are on the host, or which versions of the files it was given, and its `attach` writes straight into them.
-So `upgrade/first.go` keeps copies of that release's messages. They rest on the codec's encoding of plain structs, and on the frames of an attachment. Whoever changes either must first copy it there.
+So `upgrade/first.go` keeps copies of that release's messages. At first they rested on today's codec and attachments, which kept both from changing. `upgrade/firstwire` now has that release's encoding and frames.
+It asks any instance on this host to relay, so it needs no layout, TLS or tunnel: 350 lines in place of a copy of three packages.
 
 An imported job's changes go through the server of live folders, with `attach` playing the kernel. So they meet the same guards and rules for conflicts as any other's.
 

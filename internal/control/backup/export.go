@@ -17,7 +17,6 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/parallel"
 	"rookery/internal/release"
-	"rookery/internal/replication/instance"
 	"rookery/internal/storage/archive"
 )
 
@@ -31,6 +30,8 @@ type Source interface {
 	Kill(ctx context.Context, id message.JobID) error
 	// Exec runs a program of the host's on a kernel.
 	Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error
+	// UnusedJobID is greater than the ids of all the jobs that a kernel has started, less the chip's JobBase.
+	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
 }
@@ -60,7 +61,7 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 	if err != nil {
 		return nil, err
 	}
-	header, err := describeChip(ctx, e.Source.Chip())
+	header, err := describeChip(ctx, e.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -180,23 +181,18 @@ func (e *Exporter) endProcesses(ctx context.Context, jobs []message.Job) error {
 	}
 }
 
-func describeChip(ctx context.Context, c *chip.Chip) (*archive.Header, error) {
+func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
+	c := s.Chip()
 	description := c.Description
 	description.Hosts = nil
 	text, err := json.Marshal(description)
 	if err != nil {
 		return nil, err
 	}
-	// A job's id comes from its attachment, so a new attachment to each kernel shows how far they have got.
 	unused := make([]message.JobID, c.Kernels())
-	err = parallel.Each(len(unused), 64, func(kernel int) error {
-		a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
-		if err != nil {
-			return err
-		}
-		defer a.Close()
-		unused[kernel] = message.JobOf(a.Peer(), kernel, len(unused))
-		return nil
+	err = parallel.Each(len(unused), 64, func(kernel int) (err error) {
+		unused[kernel], err = s.UnusedJobID(ctx, kernel)
+		return err
 	})
 	return &archive.Header{
 		WrittenBy: release.Version(), Chip: text, ImageName: []byte(c.ImageName), ImageHash: c.Image[:],

@@ -45,6 +45,16 @@ func (s thisRelease) Exec(ctx context.Context, program string, kernel int, stdin
 	return err
 }
 
+// UnusedJobID makes a new attachment, since a job's id comes from its own.
+func (s thisRelease) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
+	l, err := dial(ctx, s.chip, kernel)
+	if err != nil {
+		return 0, err
+	}
+	defer l.Close()
+	return message.JobOf(l.Peer(), kernel, s.chip.Kernels()), nil
+}
+
 func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
 	l, err := dial(ctx, s.chip, id.Anchor(s.chip.Kernels()))
 	if err != nil {

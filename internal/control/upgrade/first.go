@@ -4,27 +4,21 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/fnv"
 	"time"
 
 	"github.com/BurntSushi/toml"
 
-	"rookery/internal/codec"
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/upgrade/firstwire"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/replication/instance"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image"
 )
 
-// This file is all that is kept of release.First. None of its commands tells where a job's mounts are on the host, or which
+// This file and package firstwire are all that is kept of release.First. None of its commands tells where a job's mounts are on the host, or which
 // versions of the files the job was given, and `attach` writes straight into them. So a job is read from its kernel as
 // that release's `attach` reads it, by these copies of its messages. Their fields go by position, and must never change.
-//
-// That also relies on package codec's encoding of plain structs, and on the frames of instance.Attach. Whoever changes either
-// must first copy it here: TestAChipOpensWhole fails otherwise.
 
 type (
 	firstAttach struct {
@@ -141,47 +135,38 @@ const (
 	firstMessages = "rookery/internal/kernel/job/message."
 )
 
-// firstTag is the four bytes before a message, which are a hash of its type's name.
-func firstTag(name string) uint32 {
-	h := fnv.New32a()
-	h.Write([]byte(name))
-	return h.Sum32() | 1
-}
-
 func newFirstMessage(tag uint32) any {
 	switch tag {
-	case firstTag(firstMessages + "Data"):
+	case firstwire.Tag(firstMessages + "Data"):
 		return new(firstData)
-	case firstTag(firstMessages + "Change"):
+	case firstwire.Tag(firstMessages + "Change"):
 		return new(firstChange)
-	case firstTag(firstMessages + "Refused"):
+	case firstwire.Tag(firstMessages + "Refused"):
 		return new(firstRefused)
-	case firstTag(firstMessages + "Attached"):
+	case firstwire.Tag(firstMessages + "Attached"):
 		return new(firstAttached)
-	case firstTag(firstMessages + "Exited"):
+	case firstwire.Tag(firstMessages + "Exited"):
 		return new(firstExited)
-	case firstTag(firstMessages + "Withdrawn"):
+	case firstwire.Tag(firstMessages + "Withdrawn"):
 		return new(firstWithdrawn)
-	case firstTag(firstMessages + "Done"):
+	case firstwire.Tag(firstMessages + "Done"):
 		return new(firstDone)
-	case firstTag("rookery/internal/kernel/node.clientPiece"):
+	case firstwire.Tag("rookery/internal/kernel/node.clientPiece"):
 		return new(firstPiece)
 	}
 	return nil
 }
 
-type firstLink struct{ *instance.Attachment }
+type firstLink struct{ *firstwire.Attachment }
 
-// send drops its error: whatever fails a send also fails the next receive.
-func (l firstLink) send(ctx context.Context, name string, m any) {
-	tag := binary.LittleEndian.AppendUint32(nil, firstTag(firstMessages+name))
-	_ = l.Send(ctx, new(codec.Encoder).AppendValue(tag, m))
+func (l firstLink) send(name string, m any) {
+	l.Send(firstwire.Append(binary.LittleEndian.AppendUint32(nil, firstwire.Tag(firstMessages+name)), m))
 }
 
 func (l firstLink) receive(ctx context.Context) (any, error) {
 	var whole []byte
 	for {
-		payload, err := l.Recv(ctx)
+		payload, err := l.Receive(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -205,22 +190,29 @@ func decodeFirst(payload []byte) (any, error) {
 	if m == nil {
 		return nil, errors.New("the old chip sent a message of no known type")
 	}
-	if err := new(codec.Decoder).DecodeValue(payload[4:], m); err != nil {
-		return nil, fmt.Errorf("reading the old chip's %T: %w", m, err)
+	return m, firstwire.Decode(payload[4:], m)
+}
+
+// UnusedJobID implements backup.Source.
+func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
+	a, err := firstwire.Attach(ctx, o.chip.State, kernel)
+	if err != nil {
+		return 0, err
 	}
-	return m, nil
+	defer a.Close()
+	return message.JobID(a.Number()*uint64(o.chip.Kernels()) + uint64(kernel)), nil
 }
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
-	a, err := instance.Attach(ctx, o.chip.Instances(), id.Anchor(o.chip.Kernels()), instance.AnyInstance)
+	a, err := firstwire.Attach(ctx, o.chip.State, int(uint64(id)%uint64(o.chip.Kernels())))
 	if err != nil {
 		return nil, err
 	}
 	defer a.Close()
 	l, r := firstLink{a}, backup.JobRecorder{Chip: o.chip, Sink: sink}
-	l.send(ctx, "Attach", &firstAttach{Job: uint64(id), InOrder: true})
-	credit := func(stream uint8, cost int) { l.send(ctx, "Credit", &firstCredit{Stream: stream, Bytes: cost}) }
+	l.send("Attach", firstAttach{Job: uint64(id), InOrder: true})
+	credit := func(stream uint8, cost int) { l.send("Credit", firstCredit{Stream: stream, Bytes: cost}) }
 	for {
 		m, err := l.receive(ctx)
 		switch m := m.(type) {
