@@ -28,6 +28,9 @@ type nameChange struct {
 	number        uint64
 	done, settled bool
 	errno         abi.Errno
+	// mirrored is as in the Result, and check the question that it leads to.
+	mirrored bool
+	check    *question
 }
 
 func (p place) hostName() hostName { return hostName{p.Dir.Inode, p.Name} }
@@ -56,6 +59,9 @@ func (c *nameChange) step(t *node.Task) error {
 	}
 	if err := c.links.Wait(); err != nil {
 		return err
+	}
+	if c.check != nil && c.check.wait(t) == node.ErrWait {
+		return node.ErrWait
 	}
 	switch c.errno {
 	case 0:
@@ -140,7 +146,9 @@ func (c *nameChange) settle(t *node.Task, g *gateway) {
 				sh.changedOnHost = 0
 			}
 		}
-		c.apply(t, g, f)
+		if c.apply(t, g, f); c.mirrored {
+			c.check = g.askCheck(n, f)
+		}
 		return
 	}
 	if c.op == foldermsg.Create {

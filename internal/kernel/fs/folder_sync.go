@@ -238,6 +238,10 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 	return checked, err
 }
 
+func (g *gateway) askCheck(n *node.Node, f *folder) *question {
+	return g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number} })
+}
+
 // A hostCheck is a Check. It flushes first, since the host's version of a file is overlooked while the chip has changes to it.
 type hostCheck struct {
 	gathering gathering
@@ -250,7 +254,7 @@ func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ 
 		return checked, err
 	}
 	if c.question == nil {
-		c.question = gatewayPart.Of(t.Node).ask(t.Node, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number} })
+		c.question = gatewayPart.Of(t.Node).askCheck(t.Node, f)
 	}
 	if err := c.question.wait(t); err != nil {
 		return checked, err

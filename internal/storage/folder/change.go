@@ -52,7 +52,7 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 		}
 		result = a.result
 	}
-	s.applied = c.Number
+	s.applied, result.Mirrored = c.Number, c.Awaited && s.isMirrored(c)
 	return s.send(ctx, result)
 }
 

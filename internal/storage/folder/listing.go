@@ -12,10 +12,11 @@ import (
 
 // A directory is one that the chip has been told of.
 type directory struct {
-	id   foldermsg.FileID
-	path string // at which it was last seen
-	told map[string]summary
-	own  summary // of the directory itself
+	id     foldermsg.FileID
+	hostID foldermsg.FileID // which is the same for all its paths
+	path   string           // at which it was last seen
+	told   map[string]summary
+	own    summary // of the directory itself
 	// sorted has the names that told had at some time.
 	sorted []string
 	// whole says that told has every name, and not just some that were asked for.
@@ -50,8 +51,9 @@ func (s *server) track(dir file, path string) *directory {
 	id := s.chipID(dir.status)
 	d := s.dirs[id]
 	if d == nil {
-		d = &directory{id: id, path: path, told: map[string]summary{}, linked: map[string]bool{}, subdirs: map[string]bool{}}
+		d = &directory{id: id, hostID: dir.id, path: path, told: map[string]summary{}, linked: map[string]bool{}, subdirs: map[string]bool{}}
 		s.dirs[id] = d
+		s.paths[dir.id]++
 	}
 	// inotify has one watch for both paths of a directory.
 	d.covered = !s.isAlias(dir.status) && s.watcher.add(dir.fd, id) && s.systems.of(dir.status).local

@@ -65,6 +65,7 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 
 // reportEvents reports all that inotify has told of until now.
 func (s *server) reportEvents(ctx context.Context) error {
+	s.noteMounts()
 	events, overflowed := s.watcher.take()
 	var looks []look
 	if len(events) > 0 { // a change with no event may have come before them

@@ -55,12 +55,6 @@ func (s *server) chipID(st status) foldermsg.FileID {
 	return st.id
 }
 
-// isAlias reports whether a directory was reached through a bind mount, and so may have a second path in the folder. On the chip a
-// directory has only one, so it counts as another there.
-func (s *server) isAlias(st status) bool {
-	return st.isDir() && st.id.Device == s.top.id.Device && st.mount != s.top.mount
-}
-
 // A place is a name in an open directory, and what was found there. That of the top is "." in the top.
 type place struct {
 	dir        file

@@ -76,6 +76,8 @@ type session struct {
 	serving, idle bool
 	dateQuestions []dateQuestion
 	watcher       *watcher
+	mounts        *mountTable
+	paths         map[foldermsg.FileID]int // counts the dirs of each hostID
 	dirs          map[foldermsg.FileID]*directory
 	inUse         map[foldermsg.FileID]*directory // those that have been listed since it was last idle
 	linking       map[*directory]bool             // has all of those that have linked files
@@ -130,6 +132,7 @@ func (s *server) run(ctx context.Context) error {
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
+			mounts: newMountTable(), paths: map[foldermsg.FileID]int{},
 			unlinked:  map[foldermsg.FileID]foldermsg.Version{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
@@ -157,6 +160,7 @@ func (s *server) endSession(ctx context.Context) (err error) {
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
 	s.handles.close()
+	s.mounts.close()
 	go s.watcher.close() // Linux takes milliseconds over that
 	if s.serving {
 		if s.idle || heard && s.synced == s.applied && s.synced >= s.sentBefore {
@@ -338,6 +342,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 		if err := s.reportEvents(ctx); err != nil {
 			return err
 		}
+	} else {
+		s.noteMounts()
 	}
 	switch m := request.(type) {
 	case foldermsg.List:

@@ -110,6 +110,14 @@ func (w *watcher) suspect(e event) {
 	w.signalLocked()
 }
 
+// suspectAll says that anything may have changed with no event.
+func (w *watcher) suspectAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.overflowed = true
+	w.signalLocked()
+}
+
 // mostOpens bounds the files that are known to be open.
 const mostOpens = 4096
 

@@ -122,6 +122,8 @@ type Result struct {
 	Refusal abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
+	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
+	Mirrored bool
 }
 
 // Sync asks for Synced as soon as can be. Unasked, a server syncs within a few seconds.
