@@ -44,6 +44,31 @@ END
 	}
 }
 
+func TestStreamsThatAreOneFileKeepTheirOwnOffsets(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, program := range []string{
+		`echo a long first line; echo err >&2; echo out; echo more errors than that, by far >&2; echo last`,
+		`for i in $(seq 300); do echo out $i; echo error $i >&2; done`,
+		`seq 400000; seq 5 300000 >&2; perl -e 'syswrite STDERR, -s STDERR; sysseek STDOUT, -3, 2; syswrite STDOUT, sysseek STDERR, 0, 1'`,
+		`read x; echo "<$x>"; read y; echo "[$y]" >&2; read z; echo $z`,
+		`perl -e 'sysread STDIN, $b, 2; sysseek STDOUT, 2, 0; syswrite STDOUT, "new"; sysread STDIN, $b, 5; truncate STDOUT, 9; sysread STDIN, $b, 9, 5; syswrite STDERR, $b'`,
+	} {
+		script := "cat >program <<'END'\n" + program + `
+END
+			around() { echo before >&2; $job sh -c "$(cat program)" || :; echo after >&2; echo end; }`
+		for _, streams := range []string{"</dev/null >f 2>f", "</dev/null >f 2>>f", "</dev/null >>f 2<>f", "<>f >&0 2>g", "<>f 2>&0 >g", "<>f >&0 2>&0", "<f 1<>f 2>g", "<f 1<>f 2<>f"} {
+			script += "\nseq 99 >f; : >g; around " + streams + "; cksum f g; head -c 40 f g"
+		}
+		likeTheHost(t, chip, script)
+	}
+}
+
+func TestTheModeAndTimesOfAnOutputReachTheHost(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), `$job sh -c 'echo x; chmod 751 /dev/stdout; touch -a -d @1000 -; touch -m -d @2000.5 -; stat -Lc "%a %Y" /dev/fd/1 >&2' 2>&1 >f; stat -c '%a %X %y' f`)
+}
+
 func TestJobsThatShareAnOutputDoNotSplitEachOthersWrites(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)

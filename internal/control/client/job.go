@@ -53,7 +53,8 @@ type Job struct {
 	// Nil streams are empty, or dropped. One Write is made at a time to each of Stdout and Stderr.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
-	// OneOutput sends stderr to Stdout too. Only so is the order kept between writes to the two.
+	// OneOutput says that the two are one file, so that the order between writes to them is kept. Stderr then goes to Stdout
+	// too, unless each has an offset of its own.
 	OneOutput bool
 	// Closed says which of descriptors 0, 1 and 2 a new job begins without.
 	Closed [3]bool
@@ -143,7 +144,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if job.Prepared != nil {
 		job.Prepared(&s.job, true)
 	}
-	s.start.OneOutput, s.start.Closed, s.start.Input = s.job.OneOutput, s.job.Closed, describeInput(s.job.Stdin)
+	s.start.Closed, s.start.Input = s.job.Closed, describeInput(s.job.Stdin)
 	s.describeOutputs()
 	if !job.Detach && s.start.Input.Pipe != (message.PipeID{}) {
 		s.start.InputWaits = unreadIn(s.job.Stdin.(*os.File))

@@ -28,6 +28,9 @@ type output struct {
 	joinedFrom int
 	// partial is the start of a write whose rest has yet to come. It is far smaller than the credit.
 	partial message.Data
+	// paired says that the writer is an outputPair, and last is the stream that it will then have turned to.
+	paired bool
+	last   message.Stream
 	// ends is where each stream will be when all that is queued has been written.
 	ends     [message.Streams]int64
 	finished bool
@@ -49,7 +52,7 @@ type outputStep struct {
 }
 
 func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
-	out := &output{added: make(chan struct{}, 1), done: make(chan struct{})}
+	out := &output{added: make(chan struct{}, 1), done: make(chan struct{}), paired: s.paired}
 	if w == nil {
 		w = io.Discard
 	}
@@ -74,7 +77,17 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 
 func (out *output) end(ctx context.Context, l *currentLink, m message.End) {
 	out.ended.Store(&m)
-	l.send(ctx, m)
+	out.tellEnd(ctx, l)
+}
+
+// tellEnd tells the kernel that the output has ended, if it has.
+func (out *output) tellEnd(ctx context.Context, l *currentLink) {
+	if m := out.ended.Load(); m != nil {
+		l.send(ctx, *m)
+		if out.paired {
+			l.send(ctx, message.End{Stream: message.Stderr, Failure: m.Failure})
+		}
+	}
 }
 
 // A job that is seen through may go on so far as if its output were written. Then its writes fail, since it may never
@@ -132,6 +145,9 @@ func (out *output) add(d message.Data) {
 func (out *output) queuePartial() {
 	d := out.partial
 	start, end := len(out.queued), len(out.queued)+len(d.Bytes)
+	if start < end && out.paired && d.Stream != out.last {
+		out.steps, out.last = append(out.steps, outputStep{start: start, end: start, answer: turnTo(d.Stream)}), d.Stream
+	}
 	switch {
 	case start == end:
 		return

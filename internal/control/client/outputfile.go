@@ -7,10 +7,12 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
 )
 
 // describeOutput returns nil unless w is a regular file that is open for writing.
@@ -29,10 +31,12 @@ func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
 		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
 		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
 		Device: info.Sys().(*syscall.Stat_t).Dev, Inode: info.Sys().(*syscall.Stat_t).Ino,
+		Foreign: os.Geteuid() != 0 && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid(),
 	}
 	if input, isFile := stdin.(*os.File); isFile {
 		inputInfo, err := input.Stat()
 		described.IsStdin = err == nil && os.SameFile(info, inputInfo)
+		described.MovesStdin = described.IsStdin && described.Readable && hostfile.ShareOffset(f, input)
 	}
 	return described
 }
@@ -58,7 +62,7 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	switch {
 	case w == nil || isDevice(w) || greeting != nil && greeting.Output[stream] > 0:
 		return w
-	case s.inOrder() && !s.start.OneOutput:
+	case s.inOrder() && !s.paired && !s.start.OneOutput:
 		return joinedOutput{w}
 	case first == nil:
 		return w
@@ -117,8 +121,11 @@ func (f *outputFile) Write(data []byte) (int, error) {
 }
 
 func (f *outputFile) edit(e message.Edit, data []byte) error {
-	if e.Kind == message.Sync {
+	switch e.Kind {
+	case message.Sync:
 		return f.file.Sync()
+	case message.SetMode, message.SetAtime, message.SetMtime:
+		return f.setAttribute(e)
 	}
 	if f.otherMode && !f.byPosition {
 		f.byPosition, f.offset = true, max(f.floor, describeInput(f.file).Offset)-f.shift
@@ -151,6 +158,25 @@ func (f *outputFile) edit(e message.Edit, data []byte) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(fd, modes[e.Kind], position+below, e.Length-below))
 }
 
+// setAttribute leaves alone a file that has more in it than the job's had. As in a folder, no set-id bit reaches the host.
+func (f *outputFile) setAttribute(e message.Edit) (err error) {
+	switch name := descriptorPath(f.file); {
+	case f.shift != 0:
+	case e.Kind == message.SetMode:
+		err = f.file.Chmod(os.FileMode(e.Position).Perm())
+	case e.Kind == message.SetAtime:
+		err = os.Chtimes(name, time.Unix(0, e.Position), time.Time{})
+	default:
+		err = os.Chtimes(name, time.Time{}, time.Unix(0, e.Position))
+	}
+	if errors.Is(err, syscall.EPERM) { // a client that attaches may have another user's file, whose bytes must still be written
+		return nil
+	}
+	return err
+}
+
+func descriptorPath(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
+
 func (f *outputFile) writeAt(data []byte, position int64) error {
 	flags, err := unix.FcntlInt(f.file.Fd(), unix.F_GETFL, 0)
 	if err == nil && flags&unix.O_APPEND != 0 { // with which Linux appends whatever the position
@@ -162,7 +188,7 @@ func (f *outputFile) writeAt(data []byte, position int64) error {
 
 // withFlags opens the file again, as the job has. The flags of the descriptor that it came by belong to other commands too.
 func (f *outputFile) withFlags(flags int, use func(*os.File) (int, error)) error {
-	file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", f.file.Fd()), flags, 0)
+	file, err := os.OpenFile(descriptorPath(f.file), flags, 0)
 	if err != nil {
 		return err
 	}
@@ -173,6 +199,9 @@ func (f *outputFile) withFlags(flags int, use func(*os.File) (int, error)) error
 // inspect answers in the job's positions.
 func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 	state := message.OutputState{Stream: m.Stream}
+	if pair, isPair := w.(*outputPair); isPair {
+		w = pair.writers[m.Stream]
+	}
 	f, isFile := w.(*outputFile)
 	if !isFile {
 		return state
@@ -183,11 +212,22 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 		state.Offset = f.offset
 	}
 	if m.Length > 0 {
-		var err error
-		state.Bytes, err = io.ReadAll(io.NewSectionReader(f.file, m.Position+f.shift, int64(m.Length)))
-		state.Known = err == nil && m.Position+f.shift >= f.floor
+		state.Bytes = make([]byte, min(m.Length, message.PieceSize))
+		count, err := f.readAt(state.Bytes, m.Position+f.shift)
+		state.Bytes, state.Known = state.Bytes[:count], (err == nil || errors.Is(err, io.EOF)) && m.Position+f.shift >= f.floor
 	}
 	return state
+}
+
+func (f *outputFile) readAt(data []byte, position int64) (count int, err error) {
+	read := func(file *os.File) (int, error) {
+		count, err = file.ReadAt(data, position)
+		return count, err
+	}
+	if _, err = read(f.file); errors.Is(err, syscall.EBADF) { // the job reads it through another description
+		err = f.withFlags(os.O_RDONLY, read)
+	}
+	return count, err
 }
 
 // ErrNotSequential says that a job's output cannot be given as a plain stream of bytes.
@@ -241,7 +281,7 @@ func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
 		s.offset = e.Position
 	case e.Kind == message.Truncate && (e.Position == s.end || e.Position < s.end && !s.begun):
 		s.end = e.Position
-	case e.Kind != message.Reserve && e.Kind != message.Sync:
+	case !e.KeepsBytes():
 		return ErrNotSequential
 	}
 	return nil
@@ -253,10 +293,10 @@ type joinedOutput struct{ to io.Writer }
 func (j joinedOutput) Write(data []byte) (int, error) { return len(data), writeAll(j.to, data) }
 
 func (j joinedOutput) edit(e message.Edit, data []byte) error {
-	switch e.Kind {
-	case message.Append:
+	switch {
+	case e.Kind == message.Append:
 		return writeAll(j.to, data)
-	case message.Reserve, message.Sync:
+	case e.KeepsBytes():
 		return nil
 	}
 	return ErrNotSequential

@@ -65,8 +65,8 @@ func (s *session) goOn(ctx context.Context, m message.Attached) {
 		s.link.send(ctx, signal)
 	}
 	for _, out := range s.outputs {
-		if out != nil && out.ended.Load() != nil {
-			s.link.send(ctx, *out.ended.Load())
+		if out != nil {
+			out.tellEnd(ctx, &s.link)
 		}
 	}
 	if s.job.Terminal != nil {

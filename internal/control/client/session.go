@@ -46,6 +46,8 @@ type session struct {
 	fresh     bool // the chip has only just been started
 	// stranger says that another client started the job.
 	stranger bool
+	// paired says that the outputs are an outputPair.
+	paired bool
 
 	link      currentLink
 	first     machine.Peer // the attachment by which the kernel knows this client
@@ -104,7 +106,7 @@ func newSession(c *chip.Chip, job Job) (*session, error) {
 	}
 	return &session{
 		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
-		reports: folder.NewReports(),
+		reports: folder.NewReports(), paired: job.OneOutput && openedTwice(job.Stdout, job.Stderr),
 	}, c.CheckUsable()
 }
 

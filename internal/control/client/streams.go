@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"os"
 	"time"
 
@@ -22,7 +23,11 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 		s.startInput(ctx, greeting, sameFile)
 	}
 	s.broken = make(chan struct{}, 1)
-	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, s.writerFor(message.Stdout, s.job.Stdout, greeting))
+	w := s.writerFor(message.Stdout, s.job.Stdout, greeting)
+	if s.paired {
+		w = &outputPair{writers: [message.Streams]io.Writer{message.Stdout: w, message.Stderr: s.writerFor(message.Stderr, s.job.Stderr, greeting)}}
+	}
+	s.outputs[message.Stdout] = s.startOutput(ctx, message.Stdout, w)
 	s.outputs[message.Stderr] = s.outputs[message.Stdout]
 	if !s.inOrder() {
 		s.outputs[message.Stderr] = s.startOutput(ctx, message.Stderr, s.writerFor(message.Stderr, s.job.Stderr, greeting))
@@ -31,8 +36,9 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 
 // describeOutputs tells a new job which of its outputs are files.
 func (s *session) describeOutputs() {
+	s.start.OneOutput, s.start.OpenedTwice = s.job.OneOutput && !s.paired, s.paired
 	s.start.OutputFiles[message.Stdout] = describeOutput(s.job.Stdout, s.job.Stdin)
-	if !s.job.OneOutput {
+	if !s.start.OneOutput {
 		s.start.OutputFiles[message.Stderr] = describeOutput(s.job.Stderr, s.job.Stdin)
 	}
 }
@@ -75,8 +81,8 @@ func (s *session) resumeInput(ctx context.Context, m message.Attached) {
 	}
 }
 
-// inOrder reports whether this client must join stdout and stderr. One that starts a job has the kernel do that.
-func (s *session) inOrder() bool { return s.stranger && s.job.OneOutput }
+// inOrder reports whether this client must keep the order between stdout and stderr. One that starts a job has the kernel join them, if that will do.
+func (s *session) inOrder() bool { return s.paired || s.stranger && s.job.OneOutput }
 
 func nudge(c chan struct{}) {
 	select {

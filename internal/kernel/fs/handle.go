@@ -82,6 +82,8 @@ type EditOpen struct {
 type Resizable interface {
 	// EditSpace applies a Resize, an *Allocate or a PunchHole, within the Call's Limit.
 	EditSpace(t *node.Task, c *caps.Call, e Edit) error
+	// EditInode applies any other Edit, as EditUnnamed does.
+	EditInode(t *node.Task, e Edit) error
 }
 
 // editsSpace reports whether an Edit is one for EditSpace, and returns its limit.
@@ -105,6 +107,8 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if limit, ofSpace := editsSpace(e.Edit); resizable && ofSpace {
 		e.call.Limit = limit
 		return nil, file.EditSpace(t, &e.call, e.Edit)
+	} else if resizable {
+		return nil, file.EditInode(t, e.Edit)
 	}
 	if h := handleOf(d); h != nil {
 		return edit[any](t, &e.ask, h.opened.Ref, e.Edit)

@@ -29,6 +29,8 @@ type inputFile struct {
 	caps.Inert
 	in     *input
 	source message.Source
+	// outputs are the job's, where they are files. One may be this very file.
+	outputs [2]*outputFile
 	// own is the job's reference to descriptor 0, whose offset the client is told in the end. It is nil once the job is over.
 	own    *caps.Ticket
 	behind ipc.Buffer // the last bytes before the head
@@ -86,7 +88,7 @@ func (f *inputFile) canMeasure() bool {
 
 // measure returns nil once the client has answered a question that was asked after the call began.
 func (f *inputFile) measure(t *node.Task, c *caps.Call) error {
-	if c.State == nil {
+	if _, begun := c.State.(*measuring); !begun {
 		c.State = &measuring{earlierQuestions: f.questions}
 	}
 	m := c.State.(*measuring)
@@ -145,6 +147,12 @@ func (f *inputFile) Distant() {}
 // Read is short only at the end, and knows no EAGAIN, as on any file.
 func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 	end := c.Offset + int64(size)
+	for _, out := range f.outputs {
+		if f.own != nil && out.hasOverwritten(c.Offset, end) {
+			c.AtRootOffset = false // which would be the output's
+			return out.Read(t, c, size)
+		}
+	}
 	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
 	if f.canMeasure() && (inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size) {
 		if err := f.measure(t, c); err != nil { // the file may have grown

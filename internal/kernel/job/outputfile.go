@@ -24,6 +24,10 @@ type outputFile struct {
 	out   *output
 	state message.OutputFile // as it will be once the whole transcript is in the file
 	edits int                // counts those that are no plain writes
+	// twin is the job's other output, if that is a second description of the same file.
+	twin *outputFile
+	// What stdin has been sent of the file may be out of date from overwrittenFrom up to overwrittenTo.
+	overwrittenFrom, overwrittenTo int64
 
 	question *inspection // that the client has yet to answer, or nil
 	answers  node.Queue
@@ -48,7 +52,7 @@ type inspecting struct {
 }
 
 func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
-	if c.State == nil {
+	if _, begun := c.State.(*inspecting); !begun { // a read of stdin may have begun in another way
 		c.State = &inspecting{earlier: f.question}
 	}
 	return c.State.(*inspecting)
@@ -86,7 +90,7 @@ func (f *outputFile) hasClient() bool {
 // ask sends a question, unless one is open or some of the output has yet to be sent.
 func (f *outputFile) ask(n *node.Node, position int64, length int) (asked bool) {
 	tr := f.out.transcript
-	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) {
+	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) || f.twin != nil && tr.behind(f.twin.out.which) {
 		return false
 	}
 	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits}
@@ -148,6 +152,74 @@ func (f *outputFile) answered(m message.OutputState) {
 		f.out.stat.Mtime = m.Mtime
 	}
 	f.state.Offset, f.state.Size = offset, size
+	f.tellTwin()
+}
+
+// tellTwin follows a change of the file. It counts as an edit there, which an answer that is on its way may not show.
+func (f *outputFile) tellTwin() {
+	if twin := f.twin; twin != nil {
+		twin.out.stat = f.out.stat
+		if twin.state.Size != f.state.Size {
+			twin.state.Size = f.state.Size
+			twin.edits++
+		}
+	}
+}
+
+// noteOverwrite comes before an edit is applied.
+func (f *outputFile) noteOverwrite(edit message.Edit, length int64) {
+	from, to := edit.Position, edit.Position+max(length, edit.Length)
+	switch {
+	case edit.Kind == message.NoEdit && !f.state.Appends:
+		from, to = f.state.Offset, f.state.Offset+length
+	case edit.Kind == message.Truncate:
+		to = fs.MaxSize
+	case edit.Kind != message.WriteAt && edit.Kind != message.PunchHole:
+		return
+	}
+	if f.overwrittenTo == 0 {
+		f.overwrittenFrom = from
+	}
+	f.overwrittenFrom, f.overwrittenTo = min(f.overwrittenFrom, from), max(f.overwrittenTo, to)
+}
+
+// hasOverwritten reports whether stdin is this file, and the job may have changed some of a range of it. f may be nil.
+func (f *outputFile) hasOverwritten(from, to int64) bool {
+	return f != nil && f.state.IsStdin && from < f.overwrittenTo && f.overwrittenFrom < to
+}
+
+// EditInode implements fs.Resizable.
+func (f *outputFile) EditInode(t *node.Task, e fs.Edit) error {
+	stat, old := f.out.stat, f.out.stat
+	if err := fs.EditUnnamed(t, &stat, e); err != nil {
+		return err
+	}
+	var edits []message.Edit
+	if stat.Mode&0o777 != old.Mode&0o777 {
+		edits = append(edits, message.Edit{Kind: message.SetMode, Position: int64(stat.Mode & 0o777)})
+	}
+	if stat.Atime != old.Atime {
+		edits = append(edits, message.Edit{Kind: message.SetAtime, Position: stat.Atime})
+	}
+	if stat.Mtime != old.Mtime {
+		edits = append(edits, message.Edit{Kind: message.SetMtime, Position: stat.Mtime})
+	}
+	switch {
+	case len(edits) == 0:
+	case f.state.Foreign:
+		return abi.EPERM
+	case f.out.ended:
+		return abi.EIO
+	case !f.out.orphaned && f.out.room(t, 1) == 0 && t.Interrupted():
+		return abi.ERESTARTNOINTR
+	case !f.out.orphaned && f.out.room(t, 1) == 0:
+		return f.wait(t)
+	}
+	f.out.stat = stat
+	for _, edit := range edits {
+		f.apply(t.Node, edit, nil)
+	}
+	return nil
 }
 
 // part forgets what a client that has gone was asked.
@@ -277,6 +349,7 @@ func (f *outputFile) record(t *node.Task, c *caps.Call, edit message.Edit, data 
 
 func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
 	state, length := &f.state, int64(len(data))
+	f.noteOverwrite(edit, length)
 	switch edit.Kind {
 	case message.NoEdit:
 		if state.Appends {
@@ -298,9 +371,10 @@ func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
 	if edit.Kind != message.NoEdit {
 		f.edits++
 	}
-	if edit.Kind != message.Seek && edit.Kind != message.Sync {
+	if edit.Kind != message.Seek && edit.Kind < message.Sync {
 		f.out.stat.Mtime, f.out.stat.Ctime = n.Date(), n.Date()
 	}
+	f.tellTwin()
 	if !edit.Writes() {
 		data = []byte{0}
 	}

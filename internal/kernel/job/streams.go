@@ -96,10 +96,7 @@ func (s *streams) wakeWriters() {
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
 func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
 	if start.Terminal == nil {
-		stdin := s.openStdin(n, start.Input)
-		s.stdin.noteWaiting(start.InputWaits)
-		stdout := s.stdout.open(n, start)
-		return [3]caps.Ticket{stdin, stdout, s.openStderr(n, start, stdout, !start.OneOutput)}, tty, nil
+		return s.openApart(n, start), tty, nil
 	}
 	pair, err := terminal.NewPair(n, winsize(*start.Terminal), s.stdin.stat.UID)
 	if err != nil {
@@ -111,6 +108,29 @@ func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Tick
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
 	return tickets, pair.Name, nil
+}
+
+// openApart is open for a job with no terminal. Descriptors that are one description on the host are one here.
+func (s *streams) openApart(n *node.Node, start *message.Start) (tickets [3]caps.Ticket) {
+	tickets[1] = s.stdout.open(n, start)
+	tickets[2] = s.openStderr(n, start, tickets[1], !start.OneOutput)
+	files := [2]*outputFile{s.stdout.file, s.stderr.file}
+	if start.OpenedTwice && files[0] != nil && files[1] != nil {
+		files[0].twin, files[1].twin = files[1], files[0]
+	}
+	for i, file := range files {
+		if file != nil && file.state.MovesStdin {
+			d, _ := caps.Find(n, tickets[1+i].Cap)
+			tickets[0], s.stdin.closed = d.Share(), true
+			return tickets
+		}
+	}
+	tickets[0] = s.openStdin(n, start.Input)
+	s.stdin.noteWaiting(start.InputWaits)
+	if s.file != nil {
+		s.file.outputs = files
+	}
+	return tickets
 }
 
 func (s *streams) openStdin(n *node.Node, source message.Source) (stdin caps.Ticket) {

@@ -85,6 +85,8 @@ type Start struct {
 	OutputFiles [Streams]*OutputFile
 	// OneOutput makes stderr the same pipe as stdout, if there is no Terminal.
 	OneOutput bool
+	// OpenedTwice says that the two OutputFiles are one file, with an offset for each.
+	OpenedTwice bool
 	// Closed says which of descriptors 0, 1 and 2 the first process begins without.
 	Closed [3]bool
 	// Unkept asks for a note if it leaves files in a /job that is not the host's.

@@ -9,8 +9,10 @@ type OutputFile struct {
 	Offset, Size, Mtime int64
 	Permissions         uint32
 	Appends, Readable   bool
-	// IsStdin says that stdin is the same file.
-	IsStdin bool
+	// IsStdin says that stdin is the same file, and MovesStdin that it is the same open description too.
+	IsStdin, MovesStdin bool
+	// Foreign says that it is another user's, so that its mode and times cannot be set.
+	Foreign bool
 	// Device and Inode are the host's.
 	Device, Inode uint64
 }
@@ -36,7 +38,13 @@ const (
 	Reserve            // the same, and leaves its length alone
 	PunchHole          // turns Length bytes from Position on into zeros
 	Sync               // saves the file on its disk
+	SetMode            // to the permissions in Position
+	SetAtime           // to the nanoseconds in Position
+	SetMtime           // likewise
 )
+
+// KeepsBytes reports whether the file's bytes, length and offset stay as they are.
+func (e Edit) KeepsBytes() bool { return e.Kind == Reserve || e.Kind >= Sync }
 
 // Writes reports whether the bytes that come with the Edit go into the file.
 func (e Edit) Writes() bool { return e.Kind <= Append }
