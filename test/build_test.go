@@ -29,7 +29,7 @@ func TestWorkloads(t *testing.T) {
 				t.Parallel()
 			}
 			switch w.Name {
-			case "build", "build-rva23", "failover", "single", "survive", "vector", "workday":
+			case "build", "build-rva23", "failover", "single", "storm", "survive", "vector", "workday":
 				peer(t)
 			}
 			report, err := w.Run(within(t, 6), bench.Options{
@@ -39,10 +39,32 @@ func TestWorkloads(t *testing.T) {
 			if err != nil || len(report.Figures) == 0 {
 				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
 			}
+			if w.Name == "bursty" {
+				checkBurstyOffer(t, report.Figures, 200_000*0.02*3)
+			}
 			if w.Name == "threads" && !xzSpread(report.Figures, 8) {
 				t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
 			}
 		})
+	}
+}
+
+// checkBurstyOffer checks what follows from the seed alone, however fast the chip is.
+func checkBurstyOffer(t *testing.T, figures []bench.Figure, calls float64) {
+	offered := map[string]float64{}
+	for _, f := range figures {
+		if f.Phase == "offered" {
+			offered[f.Name] = f.Value
+		}
+	}
+	if got := offered["operations"] * offered["wall time"] / offered["part of the offered calls that it made"]; got < 0.8*calls || got > 1.2*calls {
+		t.Errorf("%.0f calls were offered, want about %.0f", got, calls)
+	}
+	if got := offered["part of the acts that involved others"]; got < 0.04 || got > 0.1 {
+		t.Errorf("%g of the acts involved others, want about 0.07", got)
+	}
+	if _, ok := offered["calls within 50 ms"]; !ok {
+		t.Errorf("it does not say how many calls were on time: %v", figures)
 	}
 }
 

@@ -48,16 +48,16 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 	// This saves the runs that it leaves out, which was not timed. It is off because the workload's figures include them. Turn it on
 	// to profile, or to compare two builds. journal/benchmarks.md says how workloads are timed.
 	flags.BoolVar(&o.Quick, "quick", false, "for profiling: no cold run, qemu-user only for outputs that are not remembered, and of failover only the kill in build")
-	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers")
+	flags.Float64Var(&o.Rate, "rate", bench.DayRate, "for day and workday: the state changes a second that it offers; for bursty: the calls, by default a million")
 	flags.IntVar(&o.AtOnce, "at-once", 1, "for build and workday: how many copies of build run side by side for the duration, to fill many hosts")
 	// These two show how long faults delay calls. They are off because the workload's own figure is that of a whole chip, and they
 	// gain no speed. Turn them on after a change to take-overs. See journal/carrying-on.md.
 	flags.StringVar(&o.Fault, "fault", "", "for workday: kill, pause or cut the busiest instance, a quarter of the way through")
 	flags.BoolVar(&o.Minority, "minority", false, "with --fault: do it again and again, to the largest minority, drawn at random")
 	flags.IntVar(&o.Wide, "wide", bench.DayWide, "for day and workday: how many of the busiest processes have threads on 64 kernels")
-	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day, workday and --at-once: how long it runs")
+	flags.DurationVar(&o.Duration, "duration", time.Minute, "for day, bursty, workday and --at-once: how long it runs")
 	flags.StringSliceVar(&o.Parts, "parts", nil, "for toolchains: run only some of "+strings.Join(bench.ToolNames(), ", ")+
-		"; for tree: of "+strings.Join(bench.TreeParts, ", "))
+		"; for tree: of "+strings.Join(bench.TreeParts, ", ")+"; for bursty: kinds of act, each by itself")
 	flags.IntSliceVar(&o.Beside, "beside", []int{16, 1}, "for toolchains: the other numbers of kernels to run on, or 0 for none")
 	state := addStateFlagAs(cmd, "use the running chip in `DIR`, which may be on many hosts")
 	chipFlags.exclude("state")
@@ -76,6 +76,9 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 			return err
 		}
 		w := bench.Workloads[slices.Index(names, args[0])]
+		if w.Name == "bursty" && !flags.Changed("rate") {
+			o.Rate = bench.BurstyRate
+		}
 		if connects := state.address != "" || state.key != ""; connects || state.dir != "" {
 			c, err := state.open()
 			if err != nil {
@@ -120,9 +123,9 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 
 // workloadsOf has the flags that only some workloads heed.
 var workloadsOf = map[string][]string{
-	"rate": {"day", "workday", "failover"}, "wide": {"day", "workday", "failover"},
+	"rate": {"day", "bursty", "workday", "failover"}, "wide": {"day", "workday", "failover"},
 	"at-once": {"workday", "build"}, "fault": {"workday"}, "minority": {"workday"},
-	"parts": {"toolchains", "tree"}, "beside": {"toolchains"},
+	"parts": {"toolchains", "tree", "bursty"}, "beside": {"toolchains"},
 }
 
 // checkWorkloadFlags refuses a flag that the workload would pass over.

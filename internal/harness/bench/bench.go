@@ -42,7 +42,7 @@ type Options struct {
 	Quick bool
 	// Patient has programs ask again for a move that a fault has had refused: see guest/base.h.
 	Patient bool
-	// Rate and Duration are what day offers, in changes a second.
+	// Rate and Duration are what day offers, in changes a second, and bursty, in calls.
 	Rate     float64
 	Duration time.Duration
 	// Wide is how many of its processes span kernels, if not DayWide.
@@ -52,7 +52,7 @@ type Options struct {
 	// Fault, if set, is done during workday: to the busiest instance, or again and again to a Minority.
 	Fault    string
 	Minority bool
-	// Parts chooses among those of toolchains or tree, and Beside are the other sizes of chip that toolchains runs on.
+	// Parts chooses among those of toolchains or tree, or the acts of bursty, and Beside are the other sizes of chip that toolchains runs on.
 	Parts  []string
 	Beside []int
 	// Progress gets a line for each figure as it comes in. It may be nil.
@@ -85,7 +85,9 @@ var Workloads = []Workload{
 	{Name: "modelled-cargo", Kernels: 16, OwnChips: true, Image: "toolchains", run: modelledCargo},
 	{Name: "spawn", Kernels: 256, run: spawn},
 	{Name: "day", Kernels: 256, run: day},
+	{Name: "bursty", Kernels: 256, run: bursty},
 	{Name: "unmap", Kernels: 64, run: guestProgram("unmap")},
+	{Name: "storm", Kernels: 64, run: storm},
 	{Name: "revoke", Kernels: 64, run: guestProgram("revoke")},
 	{Name: "migrate", Kernels: 64, run: guestProgram("migrate")},
 	{Name: "hotpage", Kernels: 64, run: guestProgram("hotpage")},

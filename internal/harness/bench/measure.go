@@ -39,6 +39,20 @@ func (s *session) measure(r rig.Runner, job rig.Job) (c cost, err error) {
 	return c, err
 }
 
+// onPeerAndChip calls run for qemu-user, unless that is to be left out, and then for a chip.
+func (s *session) onPeerAndChip(run func(phase string, r rig.Runner) error) error {
+	if !s.Quick {
+		peer, err := rig.NewPeer(s.ctx, s.Store, s.image)
+		if err == nil {
+			err = run("qemu-user", peer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error { return run("rookery", chip) })
+}
+
 // runOnCopy runs a program in a fresh copy of source, and returns what the copy holds afterwards.
 func (s *session) runOnCopy(r rig.Runner, source string, args ...string) (c cost, made outputs, err error) {
 	dir, err := s.folder()

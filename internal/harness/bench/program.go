@@ -51,7 +51,7 @@ func (s *session) compile(name string, args ...string) (rig.Job, error) {
 	}
 	if err == nil {
 		_, err = rig.Output(s.Binary.Command(s.ctx, "run", "--kernels", "1", "--image", s.Image, "--dir", dir,
-			"gcc", "-O2", "-static", "-pthread", patient, "-o", name, "workloads/"+name+".c"))
+			"gcc", "-O2", "-static", "-pthread", patient, "-o", name, "workloads/"+name+".c", "-lm"))
 	}
 	return rig.Job{Dir: dir, Args: append([]string{"./" + name, fmt.Sprint(s.Seed), decimal(s.Scale)}, args...)}, err
 }
@@ -117,8 +117,14 @@ func (s *session) converse(chip *rig.Chip, job rig.Job, begun func(name string),
 func (s *session) addPhase(p phase, stamps string) error {
 	s.add(p.name, "operations", p.perSecond(p.count), "a second")
 	s.addCost(p.name, cost{wall: p.end.Sub(p.start), cpu: p.after.HostCPU - p.before.HostCPU})
-	if s.report.Workload == "day" && !s.manyHosts && p.counted("state_changes") > 0 {
-		s.add(p.name, "CPU a change", (p.after.HostCPU-p.before.HostCPU).Seconds()*1e6/max(p.count, 1), "µs")
+	if micros := (p.after.HostCPU - p.before.HostCPU).Seconds() * 1e6; !s.manyHosts && p.counted("state_changes") > 0 {
+		switch s.report.Workload {
+		case "day":
+			s.add(p.name, "CPU a change", micros/max(p.count, 1), "µs")
+		case "bursty": // its operations are calls, of which some change nothing
+			s.add(p.name, "CPU a change", micros/p.counted("state_changes"), "µs")
+			s.add(p.name, "CPU a call", micros/max(p.count, 1), "µs")
+		}
 	}
 	if !s.manyHosts {
 		s.add(p.name, "host memory", float64(p.after.HostMemory())/(1<<30), "GiB")
@@ -154,6 +160,9 @@ func (s *session) addWaits(p phase, stamps string) error {
 			lengths[w.Name] = append(lengths[w.Name], w.Length.Seconds()*1000)
 			messages[w.Name] = append(messages[w.Name], float64(w.Messages))
 		}
+	}
+	if s.report.Workload == "bursty" && p.name == "offered" {
+		s.addPunctuality(p, waits)
 	}
 	s.addArrears(p, waits)
 	for _, kind := range slices.Sorted(maps.Keys(lengths)) {

@@ -20,7 +20,7 @@ echo $n`
 // spawn runs 2,000 tiny programs one after another.
 func spawn(s *session) error {
 	first, rounds := 1+int(s.Seed%1e6), s.scaled(500)
-	run := func(phase string, r rig.Runner) error {
+	return s.onPeerAndChip(func(phase string, r rig.Runner) error {
 		c, err := s.measure(r, rig.Shell("", fmt.Sprintf(spawnScript, first, rounds)))
 		if err != nil {
 			return err
@@ -31,15 +31,5 @@ func spawn(s *session) error {
 		s.add(phase, "processes", float64(4*rounds)/c.wall.Seconds(), "a second")
 		s.addCost(phase, c)
 		return nil
-	}
-	if !s.Quick {
-		peer, err := rig.NewPeer(s.ctx, s.Store, s.image)
-		if err == nil {
-			err = run("qemu-user", peer)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.onChip(s.Binary, s.Chip, func(chip *rig.Chip) error { return run("rookery", chip) })
+	})
 }
