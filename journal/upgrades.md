@@ -30,7 +30,19 @@ The tests kill the command before each of its steps, on one host and on several.
 `SEEK_DATA` counted a hole as data once another kernel had read ahead into it.
 
 Redirected outputs became files while the archive was being written, and `export` took their edits for plain bytes. An `fsync` added a byte, and a write at an offset went to the end.
-It now follows such an output as `attach` into a pipe does, and refuses a job that it cannot follow. Carrying the edits needs a new kind of record, and was not built.
+For a time it followed such an output as `attach` into a pipe does, and refused a job that it could not follow. It now carries the edits.
+
+## What a folder's gateway would have done
+A second reader found that the journal alone is not all that a folder's return needs.
+
+| what was lost | what is carried now | rejected |
+|---|---|---|
+| Changes to a folder that no listed job had | A finished job for each such folder | Delivering them: the folder may be on another machine, and a failed upgrade must leave the host as it was |
+| The rest of a file that was written in place, after a conflict | The whole file, read from its home. A second replay writes it, only if the first was asked to resend | The old version's hash: it is not known once the chip has written the file. One replay for both: its numbers would depend on the host, and a client that is killed could not go on |
+| Reads of what the host had changed | Each name that the job used in the absence, with its version and date | |
+
+The new records are new kinds and not new fields, so a reader that lacks them refuses the archive, and only if it has one.
+The check of reads sees only a file's last change, and dates a removal by its directory. It misses one that a later change hides.
 
 ## A large chip
 A chip of d59d5dab with 1 GB in 14,000 files, on 8 kernels and a host at a load of 60 to 300, one run each: `upgrade` took 211 s, `export` 107 s, and `up --from` 177 s.

@@ -29,6 +29,7 @@ func readBacklog(ctx context.Context, c *chip.Chip, m message.Mount, sink archiv
 	}
 	defer l.Close()
 	l.send(ctx, foldermsg.GetBacklog{Folder: m.Live})
+	written := inPlace{map[foldermsg.Handle]bool{}}
 	for first := true; ; first = false {
 		part, err := expect[foldermsg.Backlog](ctx, l)
 		if first && len(part.Changes) > 0 {
@@ -37,10 +38,13 @@ func readBacklog(ctx context.Context, c *chip.Chip, m message.Mount, sink archiv
 			}})
 		}
 		for i := 0; i < len(part.Changes) && err == nil; i++ {
+			written.note(part.Changes[i])
 			err = sink.Put(archivedChange(part.Changes[i]))
 		}
-		if err != nil || !part.More {
+		if err != nil {
 			return err
+		} else if !part.More {
+			return written.read(ctx, l, m.Live, sink)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"os"
 	"slices"
 	"syscall"
 
@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 )
@@ -36,7 +37,7 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 	if err != nil {
 		return result, err
 	}
-	to := &collector{ctx: ctx, chip: c, listing: listing.(*archive.Job), job: job}
+	to := &collector{ctx: ctx, chip: c, listing: listing.(*archive.Job), job: job, outputs: outputs{job: job}}
 	defer to.abandon()
 	outcome, err := copyJob(r, to)
 	if err == nil {
@@ -67,11 +68,15 @@ type collector struct {
 	chip    *chip.Chip
 	listing *archive.Job
 	job     client.Job
+	outputs outputs
 
-	folders []*archive.Folder // that have begun
-	current *folderWriter     // of the last of those, once it has had a change
-	image   *imageSaver       // waits until it is known that the job has not failed
-	notes   []string
+	folders  []*archive.Folder                // that have begun
+	current  *folderWriter                    // of the last of those, once it has had a change
+	used     *os.Root                         // the same folder, once it has had a Use
+	partial  map[foldermsg.Handle]partialFile // what its journal has left so, and no Whole has come for
+	skipping bool                             // the Data that comes is of a Whole that is not needed
+	image    *imageSaver                      // waits until it is known that the job has not failed
+	notes    []string
 	// conflicted says that the host had changed some file too, or refused a change, so both versions were kept.
 	conflicted bool
 }
@@ -79,10 +84,23 @@ type collector struct {
 func (c *collector) Put(record proto.Message) (err error) {
 	switch r := record.(type) {
 	case *archive.Output:
-		return c.writeOutput(r)
+		return c.outputs.write(r.Stderr, message.Edit{}, r.Bytes)
+	case *archive.OutputEdit:
+		return c.outputs.edit(r)
+	case *archive.OutputFile:
+		c.outputs.describe(r)
+		return nil
 	case *archive.Folder:
+		err := c.endFolder()
 		c.folders = append(c.folders, r)
-		return c.endFolder()
+		return err
+	case *archive.Use:
+		return c.checkUse(r)
+	case *archive.Whole:
+		return c.beginWhole(r)
+	}
+	if c.skipping {
+		return nil
 	}
 	if f := c.folders[len(c.folders)-1]; len(f.SaveImage) > 0 {
 		if err := c.beginImage(f); err != nil {
@@ -91,7 +109,7 @@ func (c *collector) Put(record proto.Message) (err error) {
 		return c.image.Put(record)
 	}
 	if c.current == nil {
-		c.current, err = c.openFolder()
+		c.current, err = c.openFolder(false)
 		if err != nil {
 			return err
 		}
@@ -99,21 +117,17 @@ func (c *collector) Put(record proto.Message) (err error) {
 	return c.current.Put(record)
 }
 
-func (c *collector) writeOutput(o *archive.Output) error {
-	to := c.job.Stdout
-	if o.Stderr && !c.job.OneOutput {
-		to = c.job.Stderr
+func (c *collector) endFolder() error {
+	if c.used != nil {
+		c.used.Close()
+		c.used = nil
 	}
-	if to == nil {
-		to = io.Discard
-	}
-	if _, err := to.Write(o.Bytes); err != nil {
-		return fmt.Errorf("writing the job's output: %w", err)
-	}
-	return nil
+	err := c.endReplay()
+	c.endWholes()
+	return err
 }
 
-func (c *collector) endFolder() error {
+func (c *collector) endReplay() error {
 	if c.current == nil {
 		return nil
 	}
@@ -123,6 +137,9 @@ func (c *collector) endFolder() error {
 	ending.replay.close()
 	problems := ending.replay.progress.Problems
 	c.notes, c.conflicted = slices.Concat(c.notes, ending.replay.notes, problems), c.conflicted || len(problems) > 0
+	if !ending.completes {
+		c.partial = ending.replay.progress.Partial
+	}
 	return err
 }
 
@@ -142,6 +159,9 @@ func (c *collector) finish(trusted bool) error {
 }
 
 func (c *collector) abandon() {
+	if c.used != nil {
+		c.used.Close()
+	}
 	if c.current != nil {
 		c.current.replay.close()
 	}

@@ -14,6 +14,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/parallel"
 	"rookery/internal/release"
@@ -34,6 +35,10 @@ type Source interface {
 	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
+	// Backlogs lists the live folders that lack some of the chip's changes.
+	Backlogs(ctx context.Context) ([]foldermsg.Behind, error)
+	// HasCarried reports whether ReadJob has given a folder's changes with some job.
+	HasCarried(foldermsg.Folder) bool
 }
 
 // An Exporter writes the archive of a chip.
@@ -65,11 +70,20 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 	if err != nil {
 		return nil, err
 	}
+	behind, err := e.Source.Backlogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lastID := header.LastJobId
+	header.LastJobId += uint64(len(behind))
 	w, err := archive.NewWriter(to, header)
 	if err != nil {
 		return nil, err
 	}
 	changed, err = e.read(ctx, jobs, w)
+	if err == nil {
+		err = e.readUnowned(ctx, behind, lastID, w)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,9 @@ type folderWriter struct {
 	replay *replay
 	// draftName is that of a file until it is whole.
 	draftName string
+	// completes says that it takes Wholes, and whole is the one whose Data comes.
+	completes bool
+	whole     *archive.Whole
 
 	lastHandle foldermsg.Handle
 	handles    map[string]foldermsg.Handle // of the files that have been made, by path
@@ -31,16 +34,26 @@ func (w *folderWriter) Put(record proto.Message) error {
 	case *archive.Change:
 		w.replay.add(liveChange(r))
 	case *archive.Data:
-		offset := r.Offset
+		write := w.write()
+		write.Offset = r.Offset
 		for piece := range slices.Chunk(r.Bytes, foldermsg.MostData) {
-			w.replay.add(foldermsg.Change{Op: foldermsg.Write, File: w.draft(w.open), Offset: offset, Data: piece, Mtime: w.open.Mtime})
-			offset += int64(len(piece))
+			write.Data = piece
+			w.replay.add(write)
+			write.Offset += int64(len(piece))
 		}
 	case *archive.Entry:
 		w.finishFile()
 		w.begin(r)
 	}
 	return w.replay.failure()
+}
+
+// write is a Write of the file whose Data comes.
+func (w *folderWriter) write() foldermsg.Change {
+	if w.completes {
+		return w.changeOfWhole(foldermsg.Write)
+	}
+	return foldermsg.Change{Op: foldermsg.Write, File: w.draft(w.open), Mtime: w.open.Mtime}
 }
 
 func (w *folderWriter) newHandle() foldermsg.Handle {
@@ -122,6 +135,7 @@ func setAttributes(t foldermsg.Target, e *archive.Entry, sets foldermsg.Attribut
 
 // commit returns when all changes are on the host's disk.
 func (w *folderWriter) commit() error {
+	w.finishWhole()
 	w.finishFile()
 	for _, change := range slices.Backward(w.dirs) {
 		w.replay.add(change)

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -65,19 +66,29 @@ func (c *collector) placeOf(f *archive.Folder) (real, given string, err error) {
 	return real, given, err
 }
 
-// openFolder begins to make the changes of the job's latest Folder.
-func (c *collector) openFolder() (*folderWriter, error) {
+// openTop opens the job's latest Folder, and returns what placeOf does too.
+func (c *collector) openTop() (top *os.File, real, given string, err error) {
 	f := c.folders[len(c.folders)-1]
-	real, given, err := c.placeOf(f)
+	real, given, err = c.placeOf(f)
 	if err := errors.Join(err, c.checkPlaces()); err != nil {
-		return nil, err
+		return nil, "", "", err
 	}
-	top, err := hostfile.OpenReal(real, unix.O_PATH|unix.O_DIRECTORY)
+	top, err = hostfile.OpenReal(real, unix.O_PATH|unix.O_DIRECTORY)
 	switch {
 	case err != nil && c.isJobFolder(f):
-		return nil, fmt.Errorf("the job's folder cannot be found (%w): say where it is with --dir", err)
+		err = fmt.Errorf("the job's folder cannot be found (%w): say where it is with --dir", err)
 	case err != nil:
-		return nil, fmt.Errorf("the job's folder %s cannot be found (%w): say where it is with --mount HOST:%[1]s", f.GuestPath, err)
+		err = fmt.Errorf("the job's folder %s cannot be found (%w): say where it is with --mount HOST:%[1]s", f.GuestPath, err)
+	}
+	return top, real, given, err
+}
+
+// openFolder begins to make the changes of the job's latest Folder, or else to complete the files that those have left partial.
+func (c *collector) openFolder(completes bool) (*folderWriter, error) {
+	f := c.folders[len(c.folders)-1]
+	top, real, given, err := c.openTop()
+	if err != nil {
+		return nil, err
 	}
 	defer top.Close()
 	if err := c.chip.CheckNotOwn(real); err != nil {
@@ -91,10 +102,13 @@ func (c *collector) openFolder() (*folderWriter, error) {
 	if journal == nil { // no directory has this id
 		journal, name = &archive.Journal{Top: &archive.FileId{Birth: -1}}, fmt.Sprint("job ", c.listing.Id, " folder ", len(c.folders))
 	}
+	if completes {
+		journal, name = &archive.Journal{Top: journal.Top}, "whole files of "+name
+	}
 	key := image.Sum([]byte(name + " in " + real)).String()
 	r, err := beginReplay(c.ctx, c.chip.FolderConfig(false), limits, top, journal, filepath.Join(c.chip.State, "collected", key))
 	if err != nil {
 		return nil, err
 	}
-	return &folderWriter{replay: r, draftName: ".rookery-new-" + key[:12], handles: map[string]foldermsg.Handle{}}, nil
+	return &folderWriter{replay: r, completes: completes, draftName: ".rookery-new-" + key[:12], handles: map[string]foldermsg.Handle{}}, nil
 }

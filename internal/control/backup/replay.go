@@ -39,6 +39,8 @@ type replay struct {
 	mu       sync.Mutex // the server's goroutine uses the rest too
 	progress progress
 	notes    []string
+	// unanswered has the File and To of each change that has no Result yet.
+	unanswered map[uint64][2]foldermsg.Target
 }
 
 // progress is what a kernel would remember of a folder's journal. With the server's ledger, it lets a client go on where one
@@ -46,6 +48,7 @@ type replay struct {
 type progress struct {
 	Journal, Term, Sent, Synced uint64
 	Problems                    []string
+	Partial                     map[foldermsg.Handle]partialFile
 }
 
 const (
@@ -59,6 +62,7 @@ var errReplayed = errors.New("all changes have been made")
 // beginReplay starts a server for an open folder. The file at path has the progress of any earlier replay of this journal there.
 func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits, top *os.File, journal *archive.Journal, path string) (*replay, error) {
 	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), path: path, last: journal.Done}
+	r.unanswered, r.progress.Partial = map[uint64][2]foldermsg.Target{}, map[foldermsg.Handle]partialFile{}
 	r.serving, r.stop = context.WithCancelCause(ctx)
 	if err := r.loadProgress(journal); err != nil {
 		r.close()
@@ -130,6 +134,9 @@ func (r *replay) add(c foldermsg.Change) {
 	c.Number = r.last
 	r.mu.Lock()
 	done := c.Number <= r.progress.Synced
+	if !done {
+		r.unanswered[c.Number] = [...]foldermsg.Target{c.File, c.To}
+	}
 	if c.Number > r.progress.Sent {
 		r.progress.Sent = c.Number + sentStride
 		if err := r.saveLocked(); err != nil {
@@ -191,9 +198,13 @@ func (r *replay) close() {
 func (r *replay) take(result foldermsg.Result) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if result.Resend {
-		result.Problem += "; the job's version has only the bytes that the job wrote"
+	for i, state := range [...]foldermsg.State{result.File, result.To} {
+		t := r.unanswered[result.Number][i]
+		if _, isPartial := r.progress.Partial[t.Handle]; isPartial || result.Resend && i == 0 {
+			r.progress.Partial[t.Handle] = partialFile{[]byte(t.Path), state}
+		}
 	}
+	delete(r.unanswered, result.Number)
 	r.notes, r.progress.Problems = withNote(r.notes, result.Note), withNote(r.progress.Problems, result.Problem)
 }
 

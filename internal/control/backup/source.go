@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/replication/instance"
@@ -18,26 +18,29 @@ import (
 )
 
 // ThisRelease is the Source for a chip of this program's own version.
-func ThisRelease(c *chip.Chip) Source { return thisRelease{c} }
+func ThisRelease(c *chip.Chip) Source { return &thisRelease{c, map[foldermsg.Folder]bool{}} }
 
-type thisRelease struct{ chip *chip.Chip }
+type thisRelease struct {
+	chip    *chip.Chip
+	carried map[foldermsg.Folder]bool
+}
 
-func (s thisRelease) Chip() *chip.Chip { return s.chip }
+func (s *thisRelease) Chip() *chip.Chip { return s.chip }
 
-func (s thisRelease) Jobs(ctx context.Context) ([]message.Job, error) {
+func (s *thisRelease) Jobs(ctx context.Context) ([]message.Job, error) {
 	return client.Jobs(ctx, s.chip)
 }
 
-func (s thisRelease) Processes(ctx context.Context) ([]message.Process, error) {
+func (s *thisRelease) Processes(ctx context.Context) ([]message.Process, error) {
 	return client.Processes(ctx, s.chip)
 }
 
-func (s thisRelease) Kill(ctx context.Context, id message.JobID) error {
+func (s *thisRelease) Kill(ctx context.Context, id message.JobID) error {
 	_, err := client.Kill(ctx, s.chip, id, false)
 	return err
 }
 
-func (s thisRelease) Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error {
+func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error {
 	result, err := client.Run(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Stdin: stdin, Stdout: stdout})
 	if err == nil && result.Status != 0 {
 		err = fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
@@ -46,7 +49,7 @@ func (s thisRelease) Exec(ctx context.Context, program string, kernel int, stdin
 }
 
 // UnusedJobID makes a new attachment, since a job's id comes from its own.
-func (s thisRelease) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
+func (s *thisRelease) UnusedJobID(ctx context.Context, kernel int) (message.JobID, error) {
 	l, err := dial(ctx, s.chip, kernel)
 	if err != nil {
 		return 0, err
@@ -55,7 +58,7 @@ func (s thisRelease) UnusedJobID(ctx context.Context, kernel int) (message.JobID
 	return message.JobOf(l.Peer(), kernel, s.chip.Kernels()), nil
 }
 
-func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
+func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
 	l, err := dial(ctx, s.chip, id.Anchor(s.chip.Kernels()))
 	if err != nil {
 		return nil, err
@@ -67,25 +70,20 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 	l.send(ctx, message.Attach{Job: id, InOrder: true, Peek: true})
 	r := JobRecorder{Chip: s.chip, Sink: sink}
 	var mounts []message.Mount
-	var outputs [message.Streams]func(message.Data) error
 	for {
 		m, err := l.receive(ctx)
 		switch m := m.(type) {
 		case message.Attached:
 			mounts = m.Start.Mounts
 			r.Begin(describeJob(m))
-			outputs[message.Stdout] = client.InSequence(outputWriter{sink: sink}, m, message.Stdout)
-			outputs[message.Stderr] = client.InSequence(outputWriter{sink: sink, stderr: true}, m, message.Stderr)
+			err = putOutputFiles(m, sink)
 		case message.Data:
 			if m.Stream == message.Files {
 				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: m.Cost()})
 				err = r.Data(m.Offset, m.Bytes)
 			} else { // with no Offset, the credit does not let the chip drop any output
 				l.send(ctx, message.Credit{Stream: m.Stream, Bytes: len(m.Bytes)})
-				err = outputs[m.Stream](m)
-			}
-			if errors.Is(err, client.ErrNotSequential) {
-				err = fmt.Errorf("it has moved about in the file that was its output, which an archive cannot hold: first collect it with `rookery attach %d >FILE`", id)
+				err = putOutput(m, sink)
 			}
 		case message.Exited:
 			err = r.Exited(m.TimedOut, m.Status() == 0)
@@ -98,7 +96,7 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 		case message.Withdrawn:
 			err = ErrWithdrawn
 		case message.Done:
-			if err := s.readBacklogs(ctx, mounts, sink); err != nil {
+			if err := s.readFolders(ctx, mounts, m.Mounts, sink); err != nil {
 				return nil, err
 			}
 			if len(m.Problems) > 0 {
@@ -112,21 +110,20 @@ func (s thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archive
 	}
 }
 
-// An outputWriter makes records of a job's stdout or stderr.
-type outputWriter struct {
-	sink   archive.Sink
-	stderr bool
-}
-
-func (w outputWriter) Write(data []byte) (int, error) {
-	return len(data), w.sink.Put(&archive.Output{Stderr: w.stderr, Bytes: data})
-}
-
-func (s thisRelease) readBacklogs(ctx context.Context, mounts []message.Mount, sink archive.Sink) error {
+func (s *thisRelease) readFolders(ctx context.Context, mounts []message.Mount, numbers []uint32, sink archive.Sink) error {
+	for _, m := range mounts {
+		if m.Dir == "" {
+			continue
+		}
+		if err := readUses(ctx, s.chip, m, numbers, sink); err != nil {
+			return err
+		}
+	}
 	for _, m := range mounts {
 		if m.Dir == "" || m.ReadOnly {
 			continue
 		}
+		s.carried[m.Live] = true
 		if err := readBacklog(ctx, s.chip, m, sink); err != nil {
 			return err
 		}

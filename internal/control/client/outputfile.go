@@ -246,21 +246,6 @@ func newSequentialOutput(to io.Writer, first *message.OutputFile) *sequentialOut
 	return &sequentialOutput{to: to, appends: first.Appends, offset: first.Offset, end: nextWrite(first)}
 }
 
-// InSequence returns a function that gives w one of a job's outputs as plain bytes. That fails with ErrNotSequential
-// if the output was a file, and the job has not written it in order.
-func InSequence(w io.Writer, greeting message.Attached, stream message.Stream) func(message.Data) error {
-	first := greeting.Start.OutputFiles[stream]
-	if first != nil && greeting.Output[stream] == 0 {
-		w = newSequentialOutput(w, first)
-	}
-	return func(d message.Data) error {
-		if d.Edit.Kind == message.NoEdit {
-			return writeAll(w, d.Bytes)
-		}
-		return applyEdit(w, d.Edit, d.Bytes)
-	}
-}
-
 func (s *sequentialOutput) Write(data []byte) (int, error) {
 	if s.appends {
 		s.offset = s.end

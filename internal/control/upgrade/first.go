@@ -11,6 +11,7 @@ import (
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/upgrade/firstwire"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image"
@@ -202,6 +203,12 @@ func (o *oldChip) UnusedJobID(ctx context.Context, kernel int) (message.JobID, e
 	defer a.Close()
 	return message.JobID(a.Number()*uint64(o.chip.Kernels()) + uint64(kernel)), nil
 }
+
+// Backlogs implements backup.Source. The first release had no live folders.
+func (*oldChip) Backlogs(context.Context) ([]foldermsg.Behind, error) { return nil, nil }
+
+// HasCarried implements backup.Source.
+func (*oldChip) HasCarried(foldermsg.Folder) bool { return false }
 
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {

@@ -42,17 +42,20 @@ func TestAnOutputThatWasSyncedIsCarriedExactly(t *testing.T) {
 	same(t, "the output", second.do("attach", id), "headtail")
 }
 
-func TestAnOutputThatWasPatchedIsNotExportedWrongly(t *testing.T) {
+func TestAnOutputThatWasPatchedIsCarriedExactly(t *testing.T) {
 	t.Parallel()
-	s, file := newChip(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
-	id := leaveJobWithOutputFile(s, "patch-output")
-	s.start("export", file).ends(125, "rookery attach "+id)
+	old := newChip(t, otherVersion(t))
+	id := leaveJobWithOutputFile(old, "patch-output")
+	now := old.with(thisVersion(t))
+	now.do("upgrade")
+	now.start("attach", id).ends(125, "give `rookery attach` a file", "the chip keeps job")
 
-	attach, output := s.command("attach", id), newOutputFile(t)
+	attach, output := now.command("attach", id), newOutputFile(t)
 	attach.Stdout = output
+	_, err := output.WriteString("before ")
+	check(t, err)
 	check(t, attach.Run())
 	got, err := os.ReadFile(output.Name())
 	check(t, err)
-	same(t, "the output", string(got), "HEADtail")
-	s.do("export", file)
+	same(t, "the output", string(got), "before HEADtail")
 }

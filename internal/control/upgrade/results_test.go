@@ -126,12 +126,17 @@ func TestAJobOfTheFirstReleaseReachesItsFolders(t *testing.T) {
 func buildInAbsence(s site, dir, data string) (builder, appender string) {
 	builder = s.detach("--dir", dir, "--mount", data+":/data", guest(s.t), "build-later")
 	appender = s.detach("--dir", dir, guest(s.t), "append")
+	s.loseFolders()
+	s.guest("write", "/tmp/go", "")
+	return builder, appender
+}
+
+// loseFolders puts all folders out of reach, once a job has fetched its own.
+func (s site) loseFolders() {
 	s.guest("await", "/tmp/fetched")
 	s.do("down")
 	check(s.t, os.RemoveAll(filepath.Join(s.state, "folders"))) // so that it does not find them again
 	s.do("up")
-	s.guest("write", "/tmp/go", "")
-	return builder, appender
 }
 
 func TestChangesThatALiveFolderMissedAreCarried(t *testing.T) {

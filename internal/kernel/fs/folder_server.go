@@ -21,7 +21,7 @@ func init() { codec.Register(readInbox{}, (*fromServer)(nil)) }
 // IsFolderServer reports whether an attachment is that of a folder's server, given what it has just sent, if anything.
 func IsFolderServer(n *node.Node, peer machine.Peer, m any) bool {
 	switch m.(type) {
-	case foldermsg.Serve, foldermsg.GetBacklog:
+	case foldermsg.Serve, foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
 		return true
 	}
 	_, is := serversPart.Of(n).folders[peer]
@@ -49,6 +49,9 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
+		return
+	case foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses:
+		n.Spawn(exportQuery(peer, m))
 		return
 	case foldermsg.Serve:
 		if _, again := folders[peer]; again {

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -155,7 +156,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems,
+		Problems: c.problems, Mounts: fs.MountNumbers(j.folders),
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)

@@ -86,6 +86,14 @@ func wrap(record proto.Message) *Record {
 		return &Record{Kind: &Record_Folder{r}}
 	case *Change:
 		return &Record{Kind: &Record_Change{r}}
+	case *OutputFile:
+		return &Record{Kind: &Record_OutputFile{r}}
+	case *OutputEdit:
+		return &Record{Kind: &Record_OutputEdit{r}}
+	case *Whole:
+		return &Record{Kind: &Record_Whole{r}}
+	case *Use:
+		return &Record{Kind: &Record_Use{r}}
 	case *Outcome:
 		return &Record{Kind: &Record_Outcome{r}}
 	case *End:

@@ -24,6 +24,85 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OutputEdit_Kind int32
+
+const (
+	// Puts bytes at position.
+	OutputEdit_WRITE_AT OutputEdit_Kind = 0
+	// Puts bytes at the end.
+	OutputEdit_APPEND OutputEdit_Kind = 1
+	// Moves the offset to position. No other kind moves it.
+	OutputEdit_SEEK OutputEdit_Kind = 2
+	// Makes the file position bytes long.
+	OutputEdit_TRUNCATE OutputEdit_Kind = 3
+	// These are fallocate's, for length bytes at position. RESERVE keeps the size.
+	OutputEdit_ALLOCATE   OutputEdit_Kind = 4
+	OutputEdit_RESERVE    OutputEdit_Kind = 5
+	OutputEdit_PUNCH_HOLE OutputEdit_Kind = 6
+	OutputEdit_SYNC       OutputEdit_Kind = 7
+	// These have the new value in position.
+	OutputEdit_SET_MODE  OutputEdit_Kind = 8
+	OutputEdit_SET_ATIME OutputEdit_Kind = 9
+	OutputEdit_SET_MTIME OutputEdit_Kind = 10
+)
+
+// Enum value maps for OutputEdit_Kind.
+var (
+	OutputEdit_Kind_name = map[int32]string{
+		0:  "WRITE_AT",
+		1:  "APPEND",
+		2:  "SEEK",
+		3:  "TRUNCATE",
+		4:  "ALLOCATE",
+		5:  "RESERVE",
+		6:  "PUNCH_HOLE",
+		7:  "SYNC",
+		8:  "SET_MODE",
+		9:  "SET_ATIME",
+		10: "SET_MTIME",
+	}
+	OutputEdit_Kind_value = map[string]int32{
+		"WRITE_AT":   0,
+		"APPEND":     1,
+		"SEEK":       2,
+		"TRUNCATE":   3,
+		"ALLOCATE":   4,
+		"RESERVE":    5,
+		"PUNCH_HOLE": 6,
+		"SYNC":       7,
+		"SET_MODE":   8,
+		"SET_ATIME":  9,
+		"SET_MTIME":  10,
+	}
+)
+
+func (x OutputEdit_Kind) Enum() *OutputEdit_Kind {
+	p := new(OutputEdit_Kind)
+	*p = x
+	return p
+}
+
+func (x OutputEdit_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OutputEdit_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_archive_proto_enumTypes[0].Descriptor()
+}
+
+func (OutputEdit_Kind) Type() protoreflect.EnumType {
+	return &file_archive_proto_enumTypes[0]
+}
+
+func (x OutputEdit_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OutputEdit_Kind.Descriptor instead.
+func (OutputEdit_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type Change_Op int32
 
 const (
@@ -87,11 +166,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_archive_proto_enumTypes[0].Descriptor()
+	return file_archive_proto_enumTypes[1].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_archive_proto_enumTypes[0]
+	return &file_archive_proto_enumTypes[1]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -100,12 +179,14 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11, 0}
+	return file_archive_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Records come in this order:
 //
-//	Header (Entry Data*)* (Job Output* (Folder ((Entry Data*)* | Change*))* Outcome)* End
+//	Header (Entry Data*)* (Job Streams (Folder Contents)* Outcome)* End
+//	Streams  = OutputFile* (Output | OutputEdit)*
+//	Contents = (Entry Data*)* | Use* | Change* (Whole Data*)*
 //
 // The first entries are the chip's own files. Names and text are bytes, since Linux's need not be UTF-8.
 type Record struct {
@@ -121,6 +202,10 @@ type Record struct {
 	//	*Record_Outcome
 	//	*Record_End
 	//	*Record_Change
+	//	*Record_OutputFile
+	//	*Record_OutputEdit
+	//	*Record_Whole
+	//	*Record_Use
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -244,6 +329,42 @@ func (x *Record) GetChange() *Change {
 	return nil
 }
 
+func (x *Record) GetOutputFile() *OutputFile {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_OutputFile); ok {
+			return x.OutputFile
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetOutputEdit() *OutputEdit {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_OutputEdit); ok {
+			return x.OutputEdit
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetWhole() *Whole {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Whole); ok {
+			return x.Whole
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetUse() *Use {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Use); ok {
+			return x.Use
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -284,6 +405,22 @@ type Record_Change struct {
 	Change *Change `protobuf:"bytes,9,opt,name=change,proto3,oneof"`
 }
 
+type Record_OutputFile struct {
+	OutputFile *OutputFile `protobuf:"bytes,10,opt,name=output_file,json=outputFile,proto3,oneof"`
+}
+
+type Record_OutputEdit struct {
+	OutputEdit *OutputEdit `protobuf:"bytes,11,opt,name=output_edit,json=outputEdit,proto3,oneof"`
+}
+
+type Record_Whole struct {
+	Whole *Whole `protobuf:"bytes,12,opt,name=whole,proto3,oneof"`
+}
+
+type Record_Use struct {
+	Use *Use `protobuf:"bytes,13,opt,name=use,proto3,oneof"`
+}
+
 func (*Record_Header) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -301,6 +438,14 @@ func (*Record_Outcome) isRecord_Kind() {}
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Change) isRecord_Kind() {}
+
+func (*Record_OutputFile) isRecord_Kind() {}
+
+func (*Record_OutputEdit) isRecord_Kind() {}
+
+func (*Record_Whole) isRecord_Kind() {}
+
+func (*Record_Use) isRecord_Kind() {}
 
 // Header describes the chip that was exported.
 type Header struct {
@@ -742,7 +887,7 @@ func (x *FileId) GetBirth() int64 {
 	return 0
 }
 
-// Data is part of the last Entry's file. Offsets rise, and parts do not overlap.
+// Data is part of the last Entry's or Whole's file. Offsets rise, and parts do not overlap.
 type Data struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -933,6 +1078,161 @@ func (x *Output) GetBytes() []byte {
 	return nil
 }
 
+// OutputFile says that an output was a regular file, and how the job found it.
+type OutputFile struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stderr bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	// It was both stdout and stderr.
+	Both          bool  `protobuf:"varint,2,opt,name=both,proto3" json:"both,omitempty"`
+	Offset        int64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Appends       bool  `protobuf:"varint,5,opt,name=appends,proto3" json:"appends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputFile) Reset() {
+	*x = OutputFile{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputFile) ProtoMessage() {}
+
+func (x *OutputFile) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
+func (*OutputFile) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OutputFile) GetStderr() bool {
+	if x != nil {
+		return x.Stderr
+	}
+	return false
+}
+
+func (x *OutputFile) GetBoth() bool {
+	if x != nil {
+		return x.Both
+	}
+	return false
+}
+
+func (x *OutputFile) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *OutputFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *OutputFile) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
+}
+
+// OutputEdit is something other than a plain write that the job did to such a file.
+type OutputEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Kind          OutputEdit_Kind        `protobuf:"varint,2,opt,name=kind,proto3,enum=rookery.archive.OutputEdit_Kind" json:"kind,omitempty"`
+	Position      int64                  `protobuf:"zigzag64,3,opt,name=position,proto3" json:"position,omitempty"`
+	Length        int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Bytes         []byte                 `protobuf:"bytes,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputEdit) Reset() {
+	*x = OutputEdit{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputEdit) ProtoMessage() {}
+
+func (x *OutputEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputEdit.ProtoReflect.Descriptor instead.
+func (*OutputEdit) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OutputEdit) GetStderr() bool {
+	if x != nil {
+		return x.Stderr
+	}
+	return false
+}
+
+func (x *OutputEdit) GetKind() OutputEdit_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return OutputEdit_WRITE_AT
+}
+
+func (x *OutputEdit) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *OutputEdit) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *OutputEdit) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 // Folder begins the changes that the job made in one folder, and that have not reached the host.
 // Each of a job's folders comes once with no changes, before any comes with some. One may come several times.
 type Folder struct {
@@ -952,7 +1252,7 @@ type Folder struct {
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1264,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1277,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Folder) GetGuestPath() []byte {
@@ -1031,7 +1331,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1343,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1356,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Journal) GetId() uint64 {
@@ -1112,7 +1412,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1424,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1437,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11}
+	return file_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetOp() Change_Op {
@@ -1261,7 +1561,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1573,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1586,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{12}
+	return file_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Target) GetPath() []byte {
@@ -1317,6 +1617,164 @@ func (x *Target) GetFollows() bool {
 	return false
 }
 
+// Whole is a file that Changes write in place, as the last of them leaves it. It is needed only after a conflict.
+type Whole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Handle        uint64                 `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	Size          int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Mtime         int64                  `protobuf:"zigzag64,5,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whole) Reset() {
+	*x = Whole{}
+	mi := &file_archive_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whole) ProtoMessage() {}
+
+func (x *Whole) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whole.ProtoReflect.Descriptor instead.
+func (*Whole) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Whole) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Whole) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *Whole) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Whole) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Whole) GetMtime() int64 {
+	if x != nil {
+		return x.Mtime
+	}
+	return 0
+}
+
+// Use is a name that the job relied on while its live folder was out of reach.
+type Use struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Target.
+	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// What the job found there, if that came from the host.
+	Seen *Version `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The names in a directory mattered too.
+	Listed bool `protobuf:"varint,3,opt,name=listed,proto3" json:"listed,omitempty"`
+	// The chip heard of no change after since. The job has missed one that the host made before until.
+	Since         int64 `protobuf:"zigzag64,4,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64 `protobuf:"zigzag64,5,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Use) Reset() {
+	*x = Use{}
+	mi := &file_archive_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Use) ProtoMessage() {}
+
+func (x *Use) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Use.ProtoReflect.Descriptor instead.
+func (*Use) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Use) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Use) GetSeen() *Version {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Use) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *Use) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Use) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Outcome ends a job.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1330,7 +1788,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1800,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1813,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{13}
+	return file_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetNotes() [][]byte {
@@ -1383,7 +1841,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1853,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1866,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{14}
+	return file_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *End) GetSha256() []byte {
@@ -1422,7 +1880,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\x0frookery.archive\"\xc3\x03\n" +
+	"\rarchive.proto\x12\x0frookery.archive\"\x9d\x05\n" +
 	"\x06Record\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rookery.archive.HeaderH\x00R\x06header\x12.\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.rookery.archive.EntryH\x00R\x05entry\x12+\n" +
@@ -1432,7 +1890,14 @@ const file_archive_proto_rawDesc = "" +
 	"\x06folder\x18\x06 \x01(\v2\x17.rookery.archive.FolderH\x00R\x06folder\x124\n" +
 	"\aoutcome\x18\a \x01(\v2\x18.rookery.archive.OutcomeH\x00R\aoutcome\x12(\n" +
 	"\x03end\x18\b \x01(\v2\x14.rookery.archive.EndH\x00R\x03end\x121\n" +
-	"\x06change\x18\t \x01(\v2\x17.rookery.archive.ChangeH\x00R\x06changeB\x06\n" +
+	"\x06change\x18\t \x01(\v2\x17.rookery.archive.ChangeH\x00R\x06change\x12>\n" +
+	"\voutput_file\x18\n" +
+	" \x01(\v2\x1b.rookery.archive.OutputFileH\x00R\n" +
+	"outputFile\x12>\n" +
+	"\voutput_edit\x18\v \x01(\v2\x1b.rookery.archive.OutputEditH\x00R\n" +
+	"outputEdit\x12.\n" +
+	"\x05whole\x18\f \x01(\v2\x16.rookery.archive.WholeH\x00R\x05whole\x12(\n" +
+	"\x03use\x18\r \x01(\v2\x14.rookery.archive.UseH\x00R\x03useB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\x06Header\x12+\n" +
 	"\x11required_features\x18\x01 \x03(\tR\x10requiredFeatures\x12\x1d\n" +
@@ -1485,7 +1950,36 @@ const file_archive_proto_rawDesc = "" +
 	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\"6\n" +
 	"\x06Output\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\xb6\x01\n" +
+	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"~\n" +
+	"\n" +
+	"OutputFile\x12\x16\n" +
+	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x12\n" +
+	"\x04both\x18\x02 \x01(\bR\x04both\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x18\n" +
+	"\aappends\x18\x05 \x01(\bR\aappends\"\xc0\x02\n" +
+	"\n" +
+	"OutputEdit\x12\x16\n" +
+	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x124\n" +
+	"\x04kind\x18\x02 \x01(\x0e2 .rookery.archive.OutputEdit.KindR\x04kind\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x12R\bposition\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\fR\x05bytes\"\x99\x01\n" +
+	"\x04Kind\x12\f\n" +
+	"\bWRITE_AT\x10\x00\x12\n" +
+	"\n" +
+	"\x06APPEND\x10\x01\x12\b\n" +
+	"\x04SEEK\x10\x02\x12\f\n" +
+	"\bTRUNCATE\x10\x03\x12\f\n" +
+	"\bALLOCATE\x10\x04\x12\v\n" +
+	"\aRESERVE\x10\x05\x12\x0e\n" +
+	"\n" +
+	"PUNCH_HOLE\x10\x06\x12\b\n" +
+	"\x04SYNC\x10\a\x12\f\n" +
+	"\bSET_MODE\x10\b\x12\r\n" +
+	"\tSET_ATIME\x10\t\x12\r\n" +
+	"\tSET_MTIME\x10\n" +
+	"\"\xb6\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"guest_path\x18\x01 \x01(\fR\tguestPath\x12\x1b\n" +
@@ -1543,7 +2037,19 @@ const file_archive_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12,\n" +
 	"\x04seen\x18\x03 \x01(\v2\x18.rookery.archive.VersionR\x04seen\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\bR\afollows\"9\n" +
+	"\afollows\x18\x04 \x01(\bR\afollows\"q\n" +
+	"\x05Whole\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06handle\x18\x02 \x01(\x04R\x06handle\x12\x12\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05mtime\x18\x05 \x01(\x12R\x05mtime\"\x8b\x01\n" +
+	"\x03Use\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
+	"\x04seen\x18\x02 \x01(\v2\x18.rookery.archive.VersionR\x04seen\x12\x16\n" +
+	"\x06listed\x18\x03 \x01(\bR\x06listed\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x12R\x05since\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x12R\x05until\"9\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05notes\x18\x01 \x03(\fR\x05notes\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\fR\afailure\"\x1d\n" +
@@ -1562,51 +2068,62 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_archive_proto_goTypes = []any{
-	(Change_Op)(0),  // 0: rookery.archive.Change.Op
-	(*Record)(nil),  // 1: rookery.archive.Record
-	(*Header)(nil),  // 2: rookery.archive.Header
-	(*Entry)(nil),   // 3: rookery.archive.Entry
-	(*Xattr)(nil),   // 4: rookery.archive.Xattr
-	(*Version)(nil), // 5: rookery.archive.Version
-	(*FileId)(nil),  // 6: rookery.archive.FileId
-	(*Data)(nil),    // 7: rookery.archive.Data
-	(*Job)(nil),     // 8: rookery.archive.Job
-	(*Output)(nil),  // 9: rookery.archive.Output
-	(*Folder)(nil),  // 10: rookery.archive.Folder
-	(*Journal)(nil), // 11: rookery.archive.Journal
-	(*Change)(nil),  // 12: rookery.archive.Change
-	(*Target)(nil),  // 13: rookery.archive.Target
-	(*Outcome)(nil), // 14: rookery.archive.Outcome
-	(*End)(nil),     // 15: rookery.archive.End
+	(OutputEdit_Kind)(0), // 0: rookery.archive.OutputEdit.Kind
+	(Change_Op)(0),       // 1: rookery.archive.Change.Op
+	(*Record)(nil),       // 2: rookery.archive.Record
+	(*Header)(nil),       // 3: rookery.archive.Header
+	(*Entry)(nil),        // 4: rookery.archive.Entry
+	(*Xattr)(nil),        // 5: rookery.archive.Xattr
+	(*Version)(nil),      // 6: rookery.archive.Version
+	(*FileId)(nil),       // 7: rookery.archive.FileId
+	(*Data)(nil),         // 8: rookery.archive.Data
+	(*Job)(nil),          // 9: rookery.archive.Job
+	(*Output)(nil),       // 10: rookery.archive.Output
+	(*OutputFile)(nil),   // 11: rookery.archive.OutputFile
+	(*OutputEdit)(nil),   // 12: rookery.archive.OutputEdit
+	(*Folder)(nil),       // 13: rookery.archive.Folder
+	(*Journal)(nil),      // 14: rookery.archive.Journal
+	(*Change)(nil),       // 15: rookery.archive.Change
+	(*Target)(nil),       // 16: rookery.archive.Target
+	(*Whole)(nil),        // 17: rookery.archive.Whole
+	(*Use)(nil),          // 18: rookery.archive.Use
+	(*Outcome)(nil),      // 19: rookery.archive.Outcome
+	(*End)(nil),          // 20: rookery.archive.End
 }
 var file_archive_proto_depIdxs = []int32{
-	2,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
-	3,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
-	7,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
-	8,  // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
-	9,  // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
-	10, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
-	14, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
-	15, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
-	12, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
-	4,  // 9: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
-	5,  // 10: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
-	6,  // 11: rookery.archive.Version.id:type_name -> rookery.archive.FileId
-	11, // 12: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
-	6,  // 13: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
-	0,  // 14: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
-	13, // 15: rookery.archive.Change.file:type_name -> rookery.archive.Target
-	13, // 16: rookery.archive.Change.to:type_name -> rookery.archive.Target
-	4,  // 17: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
-	5,  // 18: rookery.archive.Target.seen:type_name -> rookery.archive.Version
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
+	4,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
+	8,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
+	9,  // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
+	10, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
+	13, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
+	19, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
+	20, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
+	15, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
+	11, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
+	12, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
+	17, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
+	18, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
+	5,  // 13: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
+	6,  // 14: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
+	7,  // 15: rookery.archive.Version.id:type_name -> rookery.archive.FileId
+	0,  // 16: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
+	14, // 17: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
+	7,  // 18: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
+	1,  // 19: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
+	16, // 20: rookery.archive.Change.file:type_name -> rookery.archive.Target
+	16, // 21: rookery.archive.Change.to:type_name -> rookery.archive.Target
+	5,  // 22: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
+	6,  // 23: rookery.archive.Target.seen:type_name -> rookery.archive.Version
+	6,  // 24: rookery.archive.Use.seen:type_name -> rookery.archive.Version
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1624,14 +2141,18 @@ func file_archive_proto_init() {
 		(*Record_Outcome)(nil),
 		(*Record_End)(nil),
 		(*Record_Change)(nil),
+		(*Record_OutputFile)(nil),
+		(*Record_OutputEdit)(nil),
+		(*Record_Whole)(nil),
+		(*Record_Use)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ const (
 	inOutput
 	inFolder
 	inJournal
+	inWholes
 	betweenJobs
 	atEnd
 )
@@ -72,23 +73,39 @@ func (g *grammar) accept(record proto.Message) error {
 		}
 		g.job = r.Id
 		return g.move(inOutput, inChipFiles, betweenJobs)
-	case *Output:
+	case *OutputEdit:
+		if _, known := OutputEdit_Kind_name[int32(r.Kind)]; !known {
+			return errors.New("an edit of an output is of no known kind")
+		}
+		return g.move(inOutput, inOutput)
+	case *Output, *OutputFile:
 		return g.move(inOutput, inOutput)
 	case *Folder:
 		if !isHashOrEmpty(r.ImageHash) || len(r.SaveImage) == 0 && !path.IsAbs(string(r.HostPath)) {
 			return errors.New("a job's folder has no place")
 		}
 		if r.Journal != nil && len(r.SaveImage) == 0 {
-			return g.move(inJournal, inOutput, inFolder, inJournal)
+			return g.move(inJournal, inOutput, inFolder, inJournal, inWholes)
 		}
-		return g.move(inFolder, inOutput, inFolder, inJournal)
+		return g.move(inFolder, inOutput, inFolder, inJournal, inWholes)
 	case *Change:
 		if _, known := Change_Op_name[int32(r.Op)]; !known || !isInFolder(r.File) || !isInFolder(r.To) {
 			return errors.New("a change is of no known kind, or leaves its folder")
 		}
 		return g.move(inJournal, inJournal)
+	case *Whole:
+		if !filepath.IsLocal(string(r.Path)) || r.Size < 0 {
+			return fmt.Errorf("%q leaves its folder, or has no valid size", r.Path)
+		}
+		g.dataTo = r.Size
+		return g.move(inWholes, inJournal, inWholes)
+	case *Use:
+		if !filepath.IsLocal(string(r.Path)) {
+			return fmt.Errorf("%q leaves its folder", r.Path)
+		}
+		return g.move(inFolder, inFolder)
 	case *Outcome:
-		return g.move(betweenJobs, inOutput, inFolder, inJournal)
+		return g.move(betweenJobs, inOutput, inFolder, inJournal, inWholes)
 	case *End:
 		return g.move(atEnd, inChipFiles, betweenJobs)
 	}

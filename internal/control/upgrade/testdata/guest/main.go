@@ -80,6 +80,26 @@ func main() {
 	case "append":
 		await("/tmp/go")
 		fmt.Fprint(must(os.OpenFile("log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), "once")
+	case "patch-later": // the tests make what it expects
+		for _, name := range []string{"clashes", "calm", "source", "steady", "edited-afterwards", "doomed"} {
+			must(os.ReadFile(name))
+		}
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		for _, name := range []string{"clashes", "calm"} {
+			f := must(os.OpenFile(name, os.O_WRONLY, 0))
+			must(f.WriteAt([]byte("JOB"), 1))
+			check(f.Close())
+		}
+		check(os.Rename("clashes", "clashed"))
+		for _, name := range []string{"source", "steady", "edited-afterwards", "doomed", "appears", "never"} {
+			_, _ = os.ReadFile(name)
+		}
+	case "append-later":
+		must(os.ReadDir(filepath.Dir(args[0])))
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		fmt.Fprint(must(os.OpenFile(args[0], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), args[1])
 	case "spray":
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"syscall"
+
+	"rookery/internal/abi"
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/hostfile"
+)
+
+// A job whose folder was out of reach may have used what the host had already changed. The chip would find that out when the
+// folder's server came back. For a job that came from an archive, its client does.
+
+// readUses gives a sink what a job, which had some mounts, has used of a folder that is out of reach.
+func readUses(ctx context.Context, c *chip.Chip, m message.Mount, mounts []uint32, sink archive.Sink) error {
+	l, err := dial(ctx, c, m.Live.Account.Gateway(c.Kernels()))
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	l.send(ctx, foldermsg.GetUses{Folder: m.Live, Mounts: mounts})
+	uses, err := expect[foldermsg.Uses](ctx, l)
+	if len(uses.List) > 0 {
+		err = sink.Put(&archive.Folder{GuestPath: []byte(m.Guest), HostPath: []byte(m.Dir)})
+	}
+	for i := 0; i < len(uses.List) && err == nil; i++ {
+		u := uses.List[i]
+		use := &archive.Use{Path: []byte(path.Clean(u.Path)), Listed: u.Listed, Since: u.Since, Until: u.Until}
+		if u.Mode != 0 {
+			use.Seen = archivedTarget(foldermsg.Target{Seen: u.Seen}).Seen
+			use.Seen.Mode = u.Mode
+		}
+		err = sink.Put(use)
+	}
+	return err
+}
+
+// checkUse comes before any of the job's changes is made.
+func (c *collector) checkUse(u *archive.Use) error {
+	if c.used == nil {
+		top, _, _, err := c.openTop()
+		if err != nil {
+			return err
+		}
+		defer top.Close()
+		if c.used, err = os.OpenRoot(hostfile.At(int(top.Fd()), ".")); err != nil {
+			return err
+		}
+	}
+	if wasStale(c.used, u) {
+		name := path.Join(string(c.folders[len(c.folders)-1].HostPath), string(u.Path))
+		c.conflicted = true
+		c.notes = withNote(c.notes, fmt.Sprintf("%q was changed on the host while the folder was out of the job's reach, "+
+			"and the job went by what was there before: touch it, and run the job again", name))
+	}
+	return nil
+}
+
+// wasStale reports whether the host had changed something before the job last used it.
+func wasStale(top *os.Root, u *archive.Use) bool {
+	name, seen := string(u.Path), u.Seen
+	now, err := top.Lstat(name)
+	if err != nil {
+		for err != nil && name != "." { // it went no later than the last change of the directory that is left
+			name = path.Dir(name)
+			now, err = top.Lstat(name)
+		}
+		return err == nil && seen != nil && u.Since < ctimeOf(now) && ctimeOf(now) < u.Until
+	}
+	switch changed := ctimeOf(now); {
+	case changed >= u.Until:
+		return false
+	case seen == nil || seen.Ctime == 0:
+		return changed > u.Since && (u.Listed || seen.Type() != abi.S_IFDIR)
+	case seen.Type() == abi.S_IFDIR && now.IsDir():
+		return u.Listed && now.ModTime().UnixNano() != seen.Mtime
+	}
+	return now.Size() != seen.Size || now.ModTime().UnixNano() != seen.Mtime || now.Sys().(*syscall.Stat_t).Ino != seen.Id.GetInode() && ctimeOf(now) > u.Since
+}
+
+func ctimeOf(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }

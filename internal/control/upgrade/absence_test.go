@@ -1,0 +1,69 @@
+package upgrade_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	check(t, err)
+	return string(data)
+}
+
+func TestACarriedJobMeetsConflictsAsALiveOneDoes(t *testing.T) {
+	t.Parallel()
+	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	large := strings.Repeat("0123456789", 250_000)
+	for _, name := range []string{"clashes", "calm"} {
+		check(t, os.WriteFile(dir+"/"+name, []byte(large), 0o644))
+	}
+	check(t, shell(`cd "$0"; for f in source steady edited-afterwards doomed; do printf given >$f; done`, dir))
+	job := old.detach("--dir", dir, guest(t), "patch-later")
+	old.loseFolders()
+	check(t, shell(`cd "$0"; printf newer >source; printf made >appears; rm doomed`, dir))
+	old.guest("write", "/tmp/go", "")
+	now := old.with(thisVersion(t))
+	now.do("upgrade")
+
+	check(t, shell(`cd "$0"; printf HOSTS >clashes; printf later >edited-afterwards`, dir))
+	said := now.start("attach", job).ends(125, "clashes.rookery-host", `/source" was changed`, `/appears" was changed`, `/doomed" was changed`)
+	for _, word := range []string{"steady", "afterwards", "never", "calm", "only the bytes"} {
+		if strings.Contains(said, word) {
+			t.Errorf("attach speaks of %q", word)
+		}
+	}
+	same(t, "the job's version", read(t, dir+"/clashed"), "0JOB"+large[4:])
+	same(t, "the host's version", read(t, dir+"/clashes.rookery-host"), "HOSTS")
+	same(t, "a file with no conflict", read(t, dir+"/calm"), "0JOB"+large[4:])
+	if names, _ := os.ReadDir(dir); len(names) != 7 {
+		t.Errorf("the folder has %v", names)
+	}
+}
+
+func TestChangesThatBelongToNoJobAreCarried(t *testing.T) {
+	t.Parallel()
+	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	check(t, os.Mkdir(dir+"/inner", 0o755))
+	outer := old.detach("--dir", dir, guest(t), "append-later", "inner/log", "first ")
+	old.loseFolders()
+	old.guest("write", "/tmp/go", "")
+	old.contents()
+	// This job's change waits for the other's, and it is collected all the same.
+	old.start("exec", "--dir", dir+"/inner", guest(t), "append-later", "log", "second").ends(125, "wait for those of another job")
+	now := old.with(thisVersion(t))
+	now.start("upgrade").ends(0, "belong to no job")
+
+	var jobs []struct{ ID uint64 }
+	check(t, json.Unmarshal([]byte(now.do("jobs", "--json")), &jobs))
+	if len(jobs) != 2 {
+		t.Fatalf("the jobs are %v", jobs)
+	}
+	now.do("attach", outer)
+	now.do("attach", fmt.Sprint(jobs[1].ID))
+	same(t, "the file", read(t, dir+"/inner/log"), "first second")
+}
