@@ -17,6 +17,7 @@ var editKinds = []message.EditKind{
 	archive.OutputEdit_WRITE_AT: message.WriteAt, archive.OutputEdit_APPEND: message.Append, archive.OutputEdit_SEEK: message.Seek,
 	archive.OutputEdit_TRUNCATE: message.Truncate, archive.OutputEdit_ALLOCATE: message.Allocate, archive.OutputEdit_RESERVE: message.Reserve,
 	archive.OutputEdit_PUNCH_HOLE: message.PunchHole, archive.OutputEdit_SYNC: message.Sync,
+	archive.OutputEdit_SET_MODE: message.SetMode, archive.OutputEdit_SET_ATIME: message.SetAtime, archive.OutputEdit_SET_MTIME: message.SetMtime,
 }
 
 // putOutputFiles leaves out an output whose beginning the chip no longer has. `attach` takes that for a plain stream too.
@@ -67,9 +68,6 @@ func (o *outputs) describe(f *archive.OutputFile) {
 }
 
 func (o *outputs) edit(e *archive.OutputEdit) error {
-	if int(e.Kind) >= len(editKinds) {
-		return archive.ErrTooNew
-	}
 	return o.write(e.Stderr, message.Edit{Kind: editKinds[e.Kind], Position: e.Position, Length: e.Length}, e.Bytes)
 }
 
