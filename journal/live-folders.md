@@ -44,6 +44,8 @@ that a lost server's attachment soon expires: it takes 120 s, and a job stood st
 
 At first the server kept descriptors only of files that it had lately written. Stories against Linux then lost the lines of a log that the host had moved into a directory that no job had listed, and
 lost a working directory likewise. To tell the server of every open would double a compiler's messages, so a kernel tells only of what is still open after 50 ms, or at a write to descriptor 1 or 2.
+A directory that the host moved within those 50 ms, or while the folder had no server, was still lost: every call in it failed with `ENOENT`. Telling at each `chdir` would only narrow that race.
+Now a directory that has lost its name is traced at its next use, and a server with no descriptor searches the folder's directories for its id. That happens once for each, and only if a guest still uses it.
 
 For a folder that is out of reach, the first rule counted only files whose bytes were read, to spare a job that polls for a flag. That left the very bug: `make` only looks at a source's time. Now a
 lookup counts too, unless the job looks again afterwards.

@@ -143,8 +143,11 @@ func (s *fakeServer) step() {
 		}
 		s.outbox = append(s.outbox, foldermsg.Held{Question: m.Question})
 	case foldermsg.Locate:
-		f := s.files[m.File]
-		s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Version: f.state().Version})
+		if f := s.files[m.File]; f != nil {
+			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Path: s.find(".").pathTo(f), Version: f.state().Version})
+		} else {
+			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
+		}
 	case foldermsg.Sync:
 		s.outbox = append(s.outbox, foldermsg.Synced(m))
 	case foldermsg.List:

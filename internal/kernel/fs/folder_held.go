@@ -110,6 +110,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 	for _, file := range tell.Opened {
 		if f.held[file]++; f.held[file] == 1 {
 			changed = append(changed, file)
+			gatewayPart.Of(n).traceIfLost(n, f, file)
 		}
 	}
 	for _, file := range tell.Closed {
@@ -180,8 +181,7 @@ func (g *gateway) traceHeld(n *node.Node, name node.Name) {
 		}
 		for _, file := range open {
 			if f.held[file] > 0 && g.isBeneath(file, name) {
-				f.tracing++
-				n.Spawn(&tracer{folder: f, file: file})
+				g.trace(n, f, file)
 			}
 		}
 	}
@@ -195,12 +195,17 @@ type tracer struct {
 	question *question
 	lister   *lister
 	rest     string // of the path, from the lister's directory
+	tries    int
 }
 
 func (r *tracer) Serve(t *node.Task) (any, error) {
 	g := gatewayPart.Of(t.Node)
 	if err := r.step(t, g); err == node.ErrWait {
 		return nil, err
+	}
+	if r.lister != nil && r.tries < mostTries && g.isDirectory(r.file) && !g.isBeneath(r.file, r.folder.top) { // it has moved on
+		*r = tracer{folder: r.folder, file: r.file, tries: r.tries + 1}
+		return r.Serve(t)
 	}
 	r.folder.tracing--
 	g.changed.WakeAll()
@@ -210,7 +215,14 @@ func (r *tracer) Serve(t *node.Task) (any, error) {
 func (r *tracer) step(t *node.Task, g *gateway) error {
 	n, f := t.Node, r.folder
 	if r.question == nil {
-		r.question = g.ask(n, f, r.file, func(number uint64) any { return foldermsg.Locate{Question: number, File: handleFor(r.file)} })
+		m := foldermsg.Locate{File: handleFor(r.file)}
+		if g.isDirectory(r.file) {
+			m.Dir = g.files.Look(r.file).seen.ID
+		}
+		r.question = g.ask(n, f, r.file, func(number uint64) any {
+			m.Question = number
+			return m
+		})
 	}
 	if err := r.question.wait(t); err != nil {
 		return err

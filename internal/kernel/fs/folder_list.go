@@ -28,6 +28,8 @@ type hostDirectory struct {
 	pending map[string]pendingName
 	looks   map[string][]mountRead // see folder_absence.go
 	news    newsOrder
+	// lostAt is when the host last took its name, and tracedAt when it was last looked for, by the gateway's clock.
+	lostAt, tracedAt uint64
 }
 
 // A pendingName has a change with no Result.
@@ -119,7 +121,10 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	}
 	f, file := g.folder(dir.Volume.Number), g.files.Look(dir.Inode)
 	if f == nil || file == nil || !g.isBeneath(dir.Inode, f.top) {
-		if f != nil && f.tracing > 0 {
+		if f == nil {
+			return abi.ENOENT
+		}
+		if g.traceIfLost(n, f, dir.Inode); f.tracing > 0 {
 			return g.changed.Wait(t)
 		}
 		return abi.ENOENT

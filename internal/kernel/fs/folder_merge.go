@@ -320,7 +320,7 @@ func (g *gateway) disown(n *node.Node, f *folder, name node.Name) {
 		n.Post(name.Home, &update{File: Ref{f.volume(), name}, Edit: setLinks{Nameless: true}})
 		return
 	}
-	g.orphans = g.appendKnown(g.orphans, name)
+	g.orphans, file.directory.lostAt = g.appendKnown(g.orphans, name), g.clock
 	postRecalls(n, name)
 }
 

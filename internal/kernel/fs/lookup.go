@@ -79,6 +79,8 @@ func (r *lookupName) Serve(t *node.Task) (any, error) {
 		if err := r.claim.awaitNames(t, r.Dir); err != nil {
 			return nil, err
 		}
+	} else if r.claim.slot == nil && isBeingTraced(t.Node, r.Dir) {
+		return nil, gatewayPart.Of(t.Node).changed.Wait(t)
 	}
 	if err := r.claim.lock(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
 		return nil, err

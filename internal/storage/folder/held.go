@@ -50,7 +50,9 @@ func (h *handles) release(handle foldermsg.Handle) {
 // trace answers a Locate.
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})
-	if err != nil {
+	if err != nil && m.Dir != (foldermsg.FileID{}) {
+		return s.send(ctx, foldermsg.Located{Question: m.Question, Path: s.searchDir(m.Dir)})
+	} else if err != nil {
 		return s.send(ctx, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
 	}
 	defer f.close()

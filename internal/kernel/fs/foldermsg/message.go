@@ -159,9 +159,11 @@ type Held struct{ Question uint64 }
 type Locate struct {
 	Question uint64
 	File     Handle
+	// Dir is its id, if it is a directory. A server that has no descriptor searches the folder for that.
+	Dir FileID
 }
 
-// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file.
+// Located answers Locate. Errno is ESTALE if the server has no descriptor of the file, and has not searched.
 type Located struct {
 	Question uint64
 	Errno    abi.Errno

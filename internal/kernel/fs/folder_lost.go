@@ -1,0 +1,48 @@
+package fs
+
+import (
+	"rookery/internal/kernel/node"
+)
+
+// The host may move a directory before the gateway has heard that a guest is in it, and to a place that no job has listed.
+// Nothing tells that from a removal. So a directory that has left its folder is traced when a guest next turns out to use it.
+
+// traceIfLost starts a tracer for a directory that the host has taken away, alone or with one above it, unless one has looked since.
+func (g *gateway) traceIfLost(n *node.Node, f *folder, name node.Name) {
+	if !g.isDirectory(name) || !f.reachable() {
+		return
+	}
+	var outermost *hostFile
+	g.eachAbove(name, func(_ node.Name, above *hostFile) { outermost = above })
+	if outermost.directory.lostAt > g.files.Look(name).directory.tracedAt && !g.isBeneath(name, f.top) {
+		g.trace(n, f, name)
+	}
+}
+
+// isOrphan reports, at the gateway, whether a directory has no name.
+func isOrphan(n *node.Node, dir Ref) bool {
+	file := gatewayPart.Of(n).files.Look(dir.Inode)
+	return file != nil && len(file.names) == 0 && dir.Inode.Serial != dir.Volume.Top
+}
+
+// isBeingTraced goes before a directory's ".." is used, which is out of date if the host has moved it.
+func isBeingTraced(n *node.Node, dir Ref) bool {
+	if dir.Volume.Kind != Live {
+		return false
+	}
+	g := gatewayPart.Of(n)
+	f := g.folder(dir.Volume.Number)
+	if f == nil || g.isBeneath(dir.Inode, f.top) {
+		return false
+	}
+	g.traceIfLost(n, f, dir.Inode)
+	return f.tracing > 0
+}
+
+func (g *gateway) trace(n *node.Node, f *folder, name node.Name) {
+	if g.isDirectory(name) && f.reachable() {
+		g.files.Get(name).directory.tracedAt = g.clock
+	}
+	f.tracing++
+	n.Spawn(&tracer{folder: f, file: name})
+}
