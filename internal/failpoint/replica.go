@@ -36,6 +36,12 @@ const (
 	AckBeforeJournal Name = "AckBeforeJournal"
 	// SkipJournalSync leaves a keeper's journal unsynced.
 	SkipJournalSync Name = "SkipJournalSync"
+	// SkipLaterSync reports a sync of the logs that was never made.
+	SkipLaterSync Name = "SkipLaterSync"
+	// HoleIsDamage takes what a loss of power has left of an unsynced tail for damage.
+	HoleIsDamage Name = "HoleIsDamage"
+	// DamageIsHole takes damage to what was synced for an unsynced tail.
+	DamageIsHole Name = "DamageIsHole"
 	// SkipCheckpointSync truncates a log behind a checkpoint that is not synced.
 	SkipCheckpointSync Name = "SkipCheckpointSync"
 	// CountUnwrittenEntry has a leader count its own copy of an entry that it has not written.

@@ -96,7 +96,7 @@ func (c *Chip) fileCounter(id int) func() {
 		return nil
 	}
 	starts, _, _ := readTally(c.State, startsTally)
-	boot, _ := c.Instances().Boot() // without it the instance does not start
+	boot := c.tallyBoot()
 	file, inName, unread := readTally(path, filesTally)
 	if unread != nil {
 		dir.Close()
@@ -122,6 +122,14 @@ func (c *Chip) fileCounter(id int) func() {
 			inName = count
 		}
 	}
+}
+
+// tallyBoot is empty if the instances' tallies are synced.
+func (c *Chip) tallyBoot() (boot string) {
+	if c.Durability != instance.Power {
+		boot, _ = c.Instances().Boot() // without it no instance starts
+	}
+	return boot
 }
 
 // checkUnmixed fails only for a mixture that is seen.
@@ -154,7 +162,7 @@ func (c *Chip) findMixture() (mixed, doubt error) {
 
 // hasLaterFiles reports whether an instance has made a file that is later than its tally, with no start or stop in between.
 func (c *Chip) hasLaterFiles(starts int) (later bool, unread error) {
-	boot, _ := c.Instances().Boot()
+	boot := c.tallyBoot()
 	folders, err := os.ReadDir(c.countsDir())
 	unread = unlessGone(err)
 	for _, e := range folders {

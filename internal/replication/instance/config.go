@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -140,14 +141,16 @@ func (c Chip) Mode() commit.Mode {
 	return commit.Unsynced
 }
 
+const bootFile = "/proc/sys/kernel/random/boot_id"
+
 // Boot is replica.Config's.
 func (c Chip) Boot() (string, error) {
-	if c.Durability == Power {
+	if c.Mode().SavesBySync() {
 		return "", nil
 	}
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	id, err := os.ReadFile(bootFile)
 	if id = bytes.TrimSpace(id); err != nil || len(id) == 0 {
-		return "", fmt.Errorf("cannot tell one boot of this host from the next (%v); use durability %q", err, Power)
+		return "", fmt.Errorf("cannot tell one boot of this host from the next by %s: %v", bootFile, cmp.Or(err, io.ErrUnexpectedEOF))
 	}
 	return string(id), nil
 }

@@ -68,9 +68,9 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 	prefix := n.cfg.Layout.seatPrefix(kernel, seat)
 	if !n.cfg.First || n.cfg.Layout.tenure(kernel, seat).since > 0 {
 		if covered {
-			g.store = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot)
+			g.store = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.policy())
 		} else {
-			g.store = wal.ReopenStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot)
+			g.store = wal.ReopenStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.policy())
 		}
 		if n.cfg.Unborn && g.store.Doubt == wal.DoubtEmpty && n.cfg.Layout.tenure(kernel, seat).since == 0 {
 			g.store.Trust()
@@ -92,7 +92,7 @@ func newGroup(n *Node, kernel int, seats []int, seat int, covered bool) *group {
 		g.leave()
 		return g
 	}
-	g.store, g.id = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.Boot), firstID(seat)
+	g.store, g.id = wal.NewStore(n.cfg.Disk, prefix, n.cfg.Chip, n.cfg.policy()), firstID(seat)
 	g.openMark(true)
 	ids := make([]uint64, len(seats))
 	for i := range ids {

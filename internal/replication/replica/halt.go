@@ -40,8 +40,8 @@ var ErrBadBundle = errors.New("the bundle cannot be read")
 func Replay(cfg Config, kernel int) (err error) {
 	defer diskio.Catch(&err)
 	s := &wal.Store{Disk: cfg.Disk, Prefix: bundlePrefix(kernel), Chip: cfg.Chip}
-	log := s.ReadBest("")
-	if s.Doubt != "" && s.Doubt != wal.DoubtRebooted {
+	log := s.ReadBest()
+	if s.Doubt != "" {
 		return fmt.Errorf("%w: %s* is %s", ErrBadBundle, cfg.Disk.Path(s.Prefix), s.Doubt)
 	}
 	s.Log = log

@@ -7,6 +7,7 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wal"
 )
 
 // Times are nanoseconds on the host's clock.
@@ -33,8 +34,8 @@ type Config struct {
 	Memo Memo
 	// Mode says what waits for a sync.
 	Mode commit.Mode
-	// Boot is empty if every write is to be synced. Otherwise it names this boot of the host: a log
-	// that was left unsynced in another boot counts as old.
+	// Boot names this boot of the host, unless the Mode saves by syncing. A log that was left unsealed in another boot counts as
+	// old, if no rollback has seen to it.
 	Boot string
 	// RunAhead lets a leader run its windows before they commit: see ahead.go.
 	RunAhead bool
@@ -75,6 +76,8 @@ type Config struct {
 	Observer   Observer
 	Breakpoint Breakpoint
 }
+
+func (cfg *Config) policy() wal.Policy { return wal.Policy{Mode: cfg.Mode, Boot: cfg.Boot} }
 
 // Lane picks one of the connections to an instance.
 type Lane int

@@ -90,7 +90,9 @@ type Node struct {
 	ailing   []int // hosts
 	// touched names the files that are being read back because another program has written to them.
 	touched []string
-	failure error // of the disk: all groups have stopped
+	// syncingAhead says that a sync is under way for which nobody has asked.
+	syncingAhead bool
+	failure      error // of the disk: all groups have stopped
 
 	// These are for a keeper.
 	journal  *wal.Journal
@@ -119,8 +121,9 @@ func NewNode(cfg Config) (n *Node) {
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
-		n.journal = wal.OpenJournal(cfg.Disk, cfg.Boot == "", segmentLogs*cfg.MaxLog, n.now)
-		n.cfg.Disk = n.journal
+		j := wal.ReadJournal(cfg.Disk, cfg.Chip, cfg.policy())
+		j.Start(segmentLogs*cfg.MaxLog, n.now)
+		n.journal, n.cfg.Disk = j, j
 	}
 	n.openSeats(cfg.Arrived)
 	if n.journal != nil {
@@ -325,6 +328,7 @@ func (n *Node) step() {
 			tidied, n.again = true, true
 		}
 	}
+	n.syncAhead()
 }
 
 // stepGroup skips a backup to which nothing has happened: a keeper has many. A leader also depends on its engine

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"rookery/internal/machine"
@@ -95,7 +94,7 @@ func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 	defer diskio.Catch(&err)
 	var j *wal.Journal
 	if cfg.Layout.IsKeeper(c.Instance) {
-		j = wal.OpenJournal(c.Disk, false, math.MaxInt64, 0)
+		j = wal.ReadJournal(c.Disk, cfg.Chip, cfg.policy())
 		c.Disk = j
 	}
 	names, err := c.Disk.List()
@@ -110,9 +109,9 @@ func readCopy(cfg *Config, c Copy, stores leftLogs) (err error) {
 		if _, err := fmt.Sscanf(prefix, "k%d", &kernel); err != nil || kernel >= uint(len(stores)) {
 			continue
 		}
-		s := &wal.Store{Disk: c.Disk, Prefix: prefix, Chip: cfg.Chip}
-		s.Log = s.ReadBest("")
-		left, doubt := leftLog{Store: s, from: c}, s.OwnDoubt()
+		s := &wal.Store{Disk: c.Disk, Prefix: prefix, Chip: cfg.Chip, Policy: cfg.policy()}
+		s.Log = s.ReadBest()
+		left, doubt := leftLog{Store: s, from: c}, s.Doubt
 		if doubt == wal.DoubtCorrupt || j.Spoilt() {
 			left.trouble = errDamagedLog
 		}

@@ -35,3 +35,48 @@ func (n *Node) syncChain(s *wal.Store, chain uint64) *chainSync {
 	})
 	return c
 }
+
+// syncLogs syncs beside the loop all that the logs have been given, and then calls done: at once if nothing is unsynced, and never if
+// the disk fails. Each store's Synced then says where its log ended at this call. Calls may overlap.
+func (n *Node) syncLogs(done func()) {
+	n.commitJournal()
+	stores := make([]*wal.Store, len(n.groups))
+	for i, g := range n.groups {
+		stores[i] = g.store
+	}
+	y := wal.BeginSync(n.journal, stores)
+	if !y.HasWork() {
+		y.Finish()
+		done()
+		return
+	}
+	n.cfg.Host.Background(y.Run, func(err error) {
+		if n.groups == nil {
+			return
+		}
+		defer n.catch()
+		diskio.Must(err)
+		n.now = n.cfg.Host.Now()
+		y.Finish()
+		done()
+	})
+}
+
+// syncAhead keeps what a flush would have to write small.
+func (n *Node) syncAhead() {
+	const mostUnsynced = 1 << 20
+	if n.cfg.Mode.Flushes() && !n.syncingAhead && n.unsyncedBytes() >= mostUnsynced {
+		n.syncingAhead = true
+		n.syncLogs(func() { n.syncingAhead = false })
+	}
+}
+
+func (n *Node) unsyncedBytes() (bytes int64) {
+	if n.journal != nil {
+		return n.journal.Unsynced()
+	}
+	for _, g := range n.groups {
+		bytes += g.store.Unsynced()
+	}
+	return bytes
+}

@@ -113,7 +113,7 @@ func (m *monkey) processFault() fault {
 	if len(m.instances) >= 3 { // without replicas, a full disk rightly fails the clients
 		faults = append(faults, fault{"fill", func(id int) { m.SetFull(id, true) }})
 	}
-	if !m.opts.Unsynced {
+	if m.mode().SavesBySync() {
 		faults = append(faults, fault{"power off", m.LosePower})
 	}
 	return faults[m.rand.IntN(len(faults))]
@@ -164,7 +164,7 @@ func (m *monkey) strikeFrail() {
 	if m.rand.IntN(2) == 0 {
 		ids = ids[:1+m.rand.IntN(len(ids))]
 	}
-	if m.opts.Unsynced || m.rand.IntN(2) == 0 {
+	if !m.mode().SavesBySync() || m.rand.IntN(2) == 0 {
 		calls := Calls(1 + m.rand.IntN(int(Reads|Syncs|Opens)))
 		m.logf("fault: calls %03b fail on %v", calls, ids)
 		for _, id := range ids {

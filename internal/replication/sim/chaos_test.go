@@ -182,6 +182,22 @@ func TestChaosAheadOfSyncs(t *testing.T) {
 	})
 }
 
+// TestChaosWithLateSyncs is TestChaos with durability "power" on one host, whose entries are synced beside the loop.
+func TestChaosWithLateSyncs(t *testing.T) {
+	t.Parallel()
+	usual := runtime.NumCPU() + 8
+	if testing.Short() {
+		usual = 4
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := []int{8, 9, 3, 1, 5}[seed%5]
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Gated: true,
+			Frail: seed%4 == 0 && kernels > 1, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
 func inParallel(t *testing.T, usual int, chaos func(seed uint64, logf func(string, ...any)) (int, error)) {
 	if seed, alone := seeds.Only(); alone {
 		if _, err := chaos(seed, t.Logf); err != nil {

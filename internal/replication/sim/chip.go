@@ -36,6 +36,8 @@ type Options struct {
 	Patience time.Duration
 	// Unsynced is durability "crash".
 	Unsynced bool
+	// Gated is durability "power" on one host: commit.SyncBeforeOutput. An instance that loses power alone then has a bad disk.
+	Gated bool
 	// Ahead has leaders run ahead, as they do on many hosts.
 	Ahead bool
 	// Near has them do so as on one host, with no escorts.

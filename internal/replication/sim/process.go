@@ -51,7 +51,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	in.process, in.disk.fuse = p, 0
 	cfg := replica.Config{
 		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
-		Mode:      commit.SyncBeforeMail,
+		Mode: c.mode(), Boot: in.boot(),
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
 		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, LogRoom: c.opts.LogRoom, Observer: &c.history,
 		RunAhead: c.opts.Ahead, FarApart: c.opts.Ahead && !c.opts.Near, AbsentAfter: c.opts.AbsentAfter,
@@ -62,9 +62,6 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		in.memo = make([]byte, c.layout.MemoSize())
 	}
 	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
-	if c.opts.Unsynced {
-		cfg.Mode, cfg.Boot = commit.Unsynced, fmt.Sprint("boot ", in.boots)
-	}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)
 	}
@@ -75,6 +72,18 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	p.node.SetAiling(c.ailing)
 	p.stepSoon()
 }
+
+func (c *Chip) mode() commit.Mode {
+	switch {
+	case c.opts.Unsynced:
+		return commit.Unsynced
+	case c.opts.Gated:
+		return commit.SyncBeforeOutput
+	}
+	return commit.SyncBeforeMail
+}
+
+func (in *instance) boot() string { return fmt.Sprint("boot ", in.boots) }
 
 // diskFailed has another process take this one's place soon, unless a test is to make room first.
 func (p *process) diskFailed(err error, _ int64) {
@@ -194,13 +203,25 @@ func (p *process) Flush() {}
 
 // Background is part of replica.Host.
 func (p *process) Background(work func() error, done func(error)) {
-	p.do(p.chip.now+int64(p.chip.between(0, 20*time.Millisecond)), func() {
+	took := 20 * time.Millisecond
+	if p.chip.opts.Gated { // every output waits for a sync
+		took >>= 1 + p.chip.rand.IntN(7)
+	}
+	p.do(p.chip.now+int64(p.chip.between(0, took)), func() {
 		if p.disk.hung {
 			p.Background(work, done)
 			return
 		}
-		done(work())
-		p.stepSoon()
+		err := work()
+		report := func() {
+			done(err)
+			p.stepSoon()
+		}
+		if p.chip.opts.Gated { // what is written meanwhile is not covered
+			p.do(p.chip.now+int64(p.chip.between(0, took)), report)
+		} else {
+			report()
+		}
 	})
 }
 

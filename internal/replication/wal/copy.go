@@ -10,7 +10,8 @@ import (
 // Fill makes s a copy of another store, with a report.
 func (s *Store) Fill(from *Store, report string) (err error) {
 	defer diskio.Catch(&err)
-	s.ReadBest("") // finds a generation that an earlier bundle has not used
+	s.Policy = from.Policy
+	s.ReadBest() // finds a generation that an earlier bundle has not used
 	s.Standing, s.Kept = Standing{boot: from.boot}, nil
 	s.copyIn(s.Prefix+"txt", strings.NewReader(report+"\n"))
 	base := from.Log.Base

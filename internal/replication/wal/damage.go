@@ -34,10 +34,3 @@ func (s *Store) IsShutOutOf(chain uint64) bool {
 	}
 	return err != nil
 }
-
-// OwnDoubt reads the files again as in the boot that wrote them, since DoubtRebooted hides any other doubt.
-func (s *Store) OwnDoubt() string {
-	again := &Store{Disk: s.Disk, Prefix: s.Prefix, Chip: s.Chip}
-	again.ReadBest(s.boot)
-	return again.Doubt
-}

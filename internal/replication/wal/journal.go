@@ -20,13 +20,14 @@ import (
 // every group that has had an entry meanwhile: group commit. Other files pass through to the real disk.
 //
 // Invariant: no frame leaves the Node while the journal is dirty. So to the outside, a write to a log
-// is on the disk as soon as it returns, and a sync has been made.
+// is in the file as soon as it returns, and any sync that it asked for has been made.
 //
 // The journal is a row of files named "journal.N", of which only the last grows. Each commit is one record.
 // A gap in the row is damage, unless a later record says that the journal itself has removed all before it: see leftOver.
 type Journal struct {
 	diskio.Disk
-	syncs       bool
+	policy      Policy
+	chip        uint32 // its nameSum
 	SegmentSize int64
 	// row is what the next record says of it.
 	row row
@@ -49,12 +50,11 @@ type Journal struct {
 
 // A Segment is one file of a journal.
 type Segment struct {
-	number   uint64
-	File     diskio.File // nil if an earlier process wrote it
-	Size     int64
-	Sum      uint32 // of so much, if this process wrote it
-	blanks   blanks
-	unsynced bool
+	number uint64
+	File   *File // nil if an earlier process wrote it
+	Size   int64
+	Sum    uint32 // of so much, if this process wrote it
+	blanks blanks
 	// row is that of its last record, or zero if it has none.
 	row   row
 	whole bool // as an earlier process left it
@@ -78,8 +78,11 @@ type journalFile struct {
 }
 
 type journalRecord struct {
-	writes  []journalWrite
-	row     row
+	writes []journalWrite
+	row    row
+	mark   watermark
+	// boot is in the first record of a segment whose entries are synced later.
+	boot    string
 	padding []byte
 }
 
@@ -98,6 +101,8 @@ func (r *journalRecord) Code(c *wire.Coder) {
 	})
 	c.Uint(&r.row.first)
 	wire.Number(c, &r.row.opened)
+	r.mark.Code(c)
+	c.String(&r.boot)
 	c.Rest(&r.padding)
 }
 
@@ -109,8 +114,9 @@ func inJournal(name string) bool {
 	return strings.HasPrefix(name, "k") && strings.Contains(name, ".log.")
 }
 
-func OpenJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *Journal {
-	j := &Journal{Disk: disk, syncs: syncs, SegmentSize: segmentSize, row: row{opened: now}}
+// ReadJournal writes nothing. The journal can only be read until it is started.
+func ReadJournal(disk diskio.Disk, chip string, p Policy) *Journal {
+	j := &Journal{Disk: disk, policy: p, chip: nameSum(chip)}
 	names, err := disk.List()
 	diskio.Must(err)
 	var numbers []uint64
@@ -129,12 +135,19 @@ func OpenJournal(disk diskio.Disk, syncs bool, segmentSize, now int64) *Journal 
 		j.replayAll(j.Segments[count:])
 		j.row.first = j.Segments[count].number
 	}
-	if syncs {
+	return j
+}
+
+// Start begins this process's first segment.
+func (j *Journal) Start(segmentSize, now int64) {
+	j.SegmentSize, j.row.opened = segmentSize, now
+	if j.syncs() {
 		j.syncInherited()
 	}
 	j.StartSegment()
-	return j
 }
+
+func (j *Journal) syncs() bool { return j.policy.Mode.Durable() }
 
 // replayAll makes the files what some segments say.
 func (j *Journal) replayAll(segments []*Segment) {
@@ -187,13 +200,16 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 		return false
 	}
 	s.Size = int64(len(data))
+	file, boot := data, ""
 	for !unused(data, 0, len(data)) {
 		var r journalRecord
 		rest, state := wire.ReadRecord(data, &r)
-		if state != wire.RecordWhole {
+		if state == wire.RecordCorrupt && j.policy.Mode.Flushes() {
+			return boot != j.policy.Boot && !wasSynced(file, len(file)-len(data), j.chip, &r, &r.mark)
+		} else if state != wire.RecordWhole {
 			return state == wire.RecordTorn || partlyBlank(data)
 		}
-		s.row = r.row
+		s.row, boot = r.row, cmp.Or(r.boot, boot)
 		for _, w := range r.writes {
 			switch f := j.fileFrom(w.name, s); {
 			case len(w.data) == 0:
@@ -224,11 +240,17 @@ func (j *Journal) StartSegment() {
 	if len(j.Segments) > 0 {
 		s.number = j.Last().number + 1
 	}
-	var err error
-	s.File, err = j.Disk.Open(s.Name())
-	diskio.Must(err)
+	later := j.policy.Mode.Flushes()
+	if later {
+		diskio.Must(j.syncSegments()) // so that only the last can have a hole
+	}
+	s.File = openFile(j.Disk, s.Name())
 	j.Segments, j.renamed = append(j.Segments, s), true
-	if j.syncs {
+	if later {
+		diskio.Must(j.write(s, &journalRecord{boot: j.policy.Boot}))
+		diskio.Must(j.syncSegments())
+	}
+	if j.syncs() {
 		diskio.Must(j.SyncNames())
 	}
 }
@@ -253,12 +275,9 @@ func (j *Journal) Commit() error {
 			return err
 		}
 	}
-	for _, s := range j.Segments {
-		if j.syncWanted && s.unsynced {
-			if err := s.File.Sync(); err != nil {
-				return err
-			}
-			s.unsynced, s.blanks.synced = false, s.blanks.written
+	if j.syncWanted {
+		if err := j.syncSegments(); err != nil {
+			return err
 		}
 	}
 	j.syncWanted = false
@@ -270,12 +289,40 @@ func (j *Journal) Commit() error {
 	return nil
 }
 
-func (j *Journal) writePending() (err error) {
-	s := j.Last()
+func (j *Journal) syncSegments() error {
+	for _, s := range j.Segments {
+		if s.File == nil || s.File.unsynced() == 0 {
+			continue
+		}
+		if err := s.File.Sync(); err != nil {
+			return err
+		}
+		s.File.synced, s.blanks.synced = s.Size, s.blanks.written
+		if j.policy.Mode.Flushes() {
+			if err := j.note(s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *Journal) writePending() error {
+	if err := j.write(j.Last(), &j.pending); err != nil {
+		return err
+	}
+	clear(j.pending.writes)
+	j.pending.writes, j.data = j.pending.writes[:0], wire.Reuse(j.data)
+	return nil
+}
+
+func (j *Journal) write(s *Segment, r *journalRecord) (err error) {
 	j.row.first = max(j.row.first, j.Segments[0].number)
-	j.pending.row = j.row
-	j.buf = wire.AppendRecord(j.buf[:0], &j.pending)
-	if j.syncs {
+	if r.row = j.row; j.policy.Mode.Flushes() {
+		r.mark = s.File.watermark(j.chip, s.Size)
+	}
+	j.buf = wire.AppendRecord(j.buf[:0], r)
+	if j.policy.Mode.SavesBySync() {
 		j.buf = padRecord(j.buf)
 		err = s.blanks.overwrite(s.File, j.buf, s.Size)
 	} else {
@@ -284,9 +331,10 @@ func (j *Journal) writePending() (err error) {
 	if err != nil {
 		return err
 	}
-	s.Size, s.Sum, s.unsynced = s.Size+int64(len(j.buf)), wire.Checksum(s.Sum, j.buf), true
-	clear(j.pending.writes)
-	j.pending.writes, j.data, j.buf = j.pending.writes[:0], wire.Reuse(j.data), wire.Reuse(j.buf)
+	s.Size, s.Sum, j.buf = s.Size+int64(len(j.buf)), wire.Checksum(s.Sum, j.buf), wire.Reuse(j.buf)
+	if len(r.writes) > 0 || r.boot != "" {
+		s.File.owed = s.Size
+	}
 	return nil
 }
 
@@ -337,10 +385,11 @@ func (j *Journal) Live() (bytes int64) {
 // removeOldest leaves no gap in the row, whenever the power fails.
 func (j *Journal) removeOldest() {
 	s := j.Segments[0]
+	j.syncWanted = j.syncWanted || j.policy.Mode.Flushes()          // what replaces it must be on the disk first (C8)
 	if err := j.Remove(s.Name()); !errors.Is(err, fs.ErrNotExist) { // which may be why it is not needed
 		diskio.Must(err)
 	}
-	if j.syncs {
+	if j.syncs() {
 		diskio.Must(j.SyncNames())
 	}
 	if s.File != nil {
@@ -377,6 +426,9 @@ func (j *Journal) List() ([]string, error) {
 
 func (j *Journal) Open(name string) (diskio.File, error) {
 	if inJournal(name) {
+		if f := j.files[name]; f != nil {
+			return f, nil
+		}
 		return j.fileFrom(name, j.Last()), nil
 	}
 	j.renamed = true

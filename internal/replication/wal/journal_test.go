@@ -33,7 +33,8 @@ func (d folderDisk) Open(name string) (diskio.File, error) {
 
 // live is one process of a keeper. It writes a log, removes the others unless it is to keep them, and tidies.
 func (d folderDisk) live(now int64, keep bool) {
-	j := OpenJournal(d, false, 1<<20, now)
+	j := ReadJournal(d, "", Policy{})
+	j.Start(1<<20, now)
 	for name := range j.files {
 		if !keep {
 			diskio.Must(j.Remove(name))
@@ -85,7 +86,8 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		c.later(disk)
 		disk.copyOver(backup)
 		for range 2 { // a process may end before it has removed anything
-			j := OpenJournal(backup, false, 1<<20, 9)
+			j := ReadJournal(backup, "", Policy{})
+			j.Start(1<<20, 9)
 			if got := slices.Sorted(maps.Keys(j.files)); j.Damaged != (c.want == nil) || !j.Damaged && !slices.Equal(got, c.want) {
 				t.Errorf("%s: it has %v, and damaged is %v", c.name, got, j.Damaged)
 			}

@@ -18,14 +18,15 @@ type label struct {
 	size  int // of the record
 	fence uint64
 	// bounded says that the seat has acknowledged nothing after reach. A seat that has lost entries, or
-	// that does not sync them, cannot say so.
+	// whose files are never synced, cannot say so.
 	bounded bool
 	reach   wire.Position
+	mark    watermark
 }
 
 const (
 	sectorSize = 512
-	mostLabel  = 48 // bytes, with its header
+	mostLabel  = 64 // bytes, with its header
 	leastPiece = 8
 )
 
@@ -35,6 +36,7 @@ func (b *label) Code(c *wire.Coder) {
 		c.Uint(&b.fence)
 		b.reach.Code(c)
 	}
+	b.mark.Code(c)
 }
 
 // writeStart is where the write begins that follows one that ended at an offset.
@@ -58,6 +60,9 @@ func (s *Store) labelled(l *Log, r *logRecord, at int) []byte {
 	buf := wire.AppendRecord(s.buf[:0], r)
 	s.label = label{size: len(buf), fence: s.Fence, reach: l.Last()}
 	s.label.bounded = s.Syncs() && (s.Doubt == "" || s.Doubt == DoubtZeroed)
+	if s.syncsLater() && !l.isJournalled() {
+		s.label.mark = l.File.watermark(nameSum(s.Chip), int64(at))
+	}
 	if n := len(r.entries); n > 0 {
 		s.label.reach = wire.Position{Term: r.entries[n-1].GetTerm(), Index: r.entries[n-1].GetIndex()}
 	}

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wire"
 )
@@ -23,8 +22,11 @@ type Log struct {
 	Before  wire.Position // of the entry that precedes entries[0]
 	entries []*pb.Entry
 
+	// Stable is the last entry that is known to be, and synced is Store.Synced.
+	Stable, synced wire.Position
+
 	Name   string
-	File   diskio.File
+	File   *File
 	Size   int64  // without the blanks
 	Sum    uint32 // of so much
 	blanks blanks
@@ -56,6 +58,9 @@ func (l *Log) add(entries []*pb.Entry) {
 	keep := int(entries[0].GetIndex() - l.Before.Index - 1)
 	if keep < len(l.entries) {
 		l.entries = slices.Clip(l.entries[:keep]) // Raft may still hold the old tail
+		if l.synced.Index > l.LastIndex() {
+			l.synced = l.Last()
+		}
 	}
 	l.entries = append(l.entries, entries...)
 }
@@ -71,7 +76,7 @@ func (l *Log) Rebased(c snapshot.Checkpoint) *Log {
 	}
 	before := wire.Position{Index: l.Before.Index + uint64(first)}
 	before.Term, _ = l.Term(before.Index)
-	return &Log{Base: c, Before: before, entries: slices.Clone(l.entries[first:])}
+	return &Log{Base: c, Before: before, entries: slices.Clone(l.entries[first:]), Stable: l.Stable, synced: l.synced}
 }
 
 // EmptyLog returns a log with nothing after c.

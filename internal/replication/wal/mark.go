@@ -41,7 +41,7 @@ func (l Lineage) SumOfRounds() (sum uint64) {
 
 // markWrite follows each write to a log, whose label says how far that goes.
 func (s *Store) markWrite(r *logRecord) {
-	if r.kind != recordEntries {
+	if r.kind.hasStanding() {
 		s.Mark.Fence, s.Mark.Rounds = s.Fence, s.Lineage.SumOfRounds()
 	}
 	if s.label.reach.After(s.Mark.Reach) {

@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,38 +23,55 @@ const (
 	DoubtUnreadable = "unreadable"
 )
 
-// NewStore makes the store of a seat that can have lost nothing. The names of its files begin with prefix. chip names the
-// chip. boot names the host's boot, or is empty if every write is to be synced.
-func NewStore(disk diskio.Disk, prefix, chip, boot string) *Store {
-	s := &Store{Disk: disk, Prefix: prefix, Chip: chip, Standing: Standing{Fence: wire.FirstEpoch, boot: boot}}
+// NewStore makes the store of a seat that can have lost nothing. The names of its files begin with prefix. chip names the chip.
+func NewStore(disk diskio.Disk, prefix, chip string, p Policy) *Store {
+	s := &Store{Disk: disk, Prefix: prefix, Chip: chip, Policy: p, Standing: Standing{Fence: wire.FirstEpoch, boot: p.inUse()}}
 	s.Log = s.create(EmptyLog(snapshot.Checkpoint{}))
 	return s
 }
 
 // ReopenStore takes the best that earlier processes left, and writes it out again without any torn
 // or damaged tail.
-func ReopenStore(disk diskio.Disk, prefix, chip, boot string) *Store {
-	s := &Store{Disk: disk, Prefix: prefix, Chip: chip}
-	j, _ := s.Disk.(*Journal)
-	if j != nil && j.Spoilt() {
-		// What could not be read must not be replaced by a new file of the same name.
-		s.generation, s.Unread = j.Last().number<<32, j.Unread
+func ReopenStore(disk diskio.Disk, prefix, chip string, p Policy) *Store {
+	s := ReadStore(disk, prefix, chip, p)
+	if j, _ := disk.(*Journal); s.Rebooted && s.Unread == nil && !j.Spoilt() {
+		s.Doubt = DoubtRebooted
 	}
-	best := s.ReadBest(boot)
+	s.Adopt(s.Log)
+	return s
+}
+
+// ReadStore writes nothing. The store's log has no file until it is adopted, and a reboot is not among its doubts.
+func ReadStore(disk diskio.Disk, prefix, chip string, p Policy) *Store {
+	return readStore(disk, prefix, chip, p, true)
+}
+
+func readStore(disk diskio.Disk, prefix, chip string, p Policy, verify bool) *Store {
+	s := &Store{Disk: disk, Prefix: prefix, Chip: chip, Policy: p}
+	j, _ := s.Disk.(*Journal)
+	if j.Spoilt() {
+		// What could not be read must not be replaced by a new file of the same name.
+		s.generation, s.Unread = (j.Last().number+1)<<32, j.Unread
+	}
+	s.Log = s.readBest(verify)
 	if j != nil && j.Damaged && s.Unread == nil {
 		s.Doubt = DoubtCorrupt
 	}
-	modeChanged := s.boot != boot
-	s.boot = boot
-	if modeChanged || s.Syncs() { // the folder may be a copy that nobody has synced
-		s.syncCheckpoint(best)
+	return s
+}
+
+// Adopt writes a log in this boot, in one record with the standing, and then removes the files that were read.
+func (s *Store) Adopt(l *Log) {
+	unsealed := s.boot != s.Policy.inUse()
+	s.boot = s.Policy.inUse()
+	if unsealed || s.Syncs() { // the folder may be a copy that nobody has synced
+		s.syncCheckpoint(l)
 	}
-	s.Log = s.create(best)
-	if modeChanged {
+	s.Log = s.create(l)
+	if unsealed && !s.Syncs() {
 		s.syncAll() // or a reboot could bring back the mark of a clean stop
 	}
 	s.Sweep()
-	return s
 }
 
 // A reading is what has been made of one log file.
@@ -67,7 +85,10 @@ type reading struct {
 }
 
 // ReadBest returns the most advanced log that is whole, and sets the standing from all of them.
-func (s *Store) ReadBest(boot string) *Log {
+func (s *Store) ReadBest() *Log { return s.readBest(true) }
+
+// readBest takes the checkpoints on trust, unless it is to verify them.
+func (s *Store) readBest(verify bool) *Log {
 	names, err := s.Disk.List()
 	diskio.Must(err)
 	var readings []reading
@@ -76,7 +97,7 @@ func (s *Store) ReadBest(boot string) *Log {
 		digits, isLog := strings.CutPrefix(name, s.Prefix+"log.")
 		if generation, err := strconv.ParseUint(digits, 10, 64); isLog && err == nil {
 			s.generation = max(s.generation, generation)
-			readings = append(readings, s.readLog(name))
+			readings = append(readings, s.readLog(name, names, verify))
 		} else if strings.HasPrefix(name, s.Prefix+"chain.") {
 			chains = append(chains, name)
 		}
@@ -90,8 +111,8 @@ func (s *Store) ReadBest(boot string) *Log {
 		}
 		vouched = vouched || !interim && r.log != nil
 		if r.boot != "" {
-			if s.boot = r.boot; r.boot != boot {
-				r.Doubt, interim = DoubtRebooted, false
+			if s.boot = r.boot; r.boot != s.Policy.inUse() {
+				s.Rebooted, interim = true, false
 			}
 		}
 		if r.spoilt || s.Unread != nil && !interim {
@@ -125,19 +146,22 @@ func graver(a, b string) string {
 }
 
 // readLog reads a log file, and checks its checkpoint.
-func (s *Store) readLog(name string) reading {
+func (s *Store) readLog(name string, names []string, verify bool) reading {
 	data, err := diskio.ReadFile(s.Disk, name)
 	if err != nil {
 		s.Unread = &Unread{name, err}
 		return reading{name: name, spoilt: true}
 	}
-	r := parseLog(data, s.Chip)
-	if r.name = name; r.log == nil || r.log.Base.Chain == 0 {
+	r := parseLog(data, s.Chip, s.Policy)
+	if r.name = name; r.log == nil || r.log.Base.Chain == 0 || !verify {
 		return r
 	}
 	chain := s.ChainName(r.log.Base.Chain)
-	f, err := s.Disk.Open(chain)
-	if err == nil {
+	if !slices.Contains(names, chain) { // to open it would make it
+		err = diskio.ErrDamaged
+	} else if f, failure := s.Disk.Open(chain); failure != nil {
+		err = failure
+	} else {
 		err = r.log.Base.Verify(f)
 		f.Close()
 	}
@@ -149,13 +173,15 @@ func (s *Store) readLog(name string) reading {
 	return r
 }
 
-func parseLog(data []byte, chip string) (got reading) {
+func parseLog(data []byte, chip string, p Policy) (got reading) {
 	for offset := 0; offset < len(data); {
 		var b label
 		var r logRecord
 		next, state := readLabelled(data, offset, &b, &r)
 		switch {
 		case state == wire.RecordTorn:
+			return got
+		case state != wire.RecordWhole && p.Mode.Flushes() && got.boot != p.Boot && !isVouchedFor(data, offset, chip):
 			return got
 		case state == wire.RecordZeroed && got.log != nil:
 			got.Fence, got.Doubt, got.reach, got.spoilt = b.fence, graver(got.Doubt, DoubtZeroed), b.reach, true
@@ -168,8 +194,11 @@ func parseLog(data []byte, chip string) (got reading) {
 		case r.kind == recordHead:
 			got.log = EmptyLog(r.base)
 		}
-		if r.kind != recordEntries {
+		if r.kind.hasStanding() {
 			got.Standing = r.Standing
+		}
+		if r.stable.After(got.log.Stable) {
+			got.log.Stable = r.stable
 		}
 		if len(r.entries) > 0 {
 			got.log.add(r.entries)
@@ -180,6 +209,12 @@ func parseLog(data []byte, chip string) (got reading) {
 		offset, got.reach = next, b.reach
 	}
 	return got
+}
+
+// isVouchedFor reports whether a later label says that the write at an offset had been synced.
+func isVouchedFor(file []byte, offset int, chip string) bool {
+	var b label
+	return wasSynced(file, offset, nameSum(chip), &b, &b.mark)
 }
 
 // follows reports whether r can be the next record of l, which is nil before its head.

@@ -22,10 +22,13 @@ type Store struct {
 	Disk   diskio.Disk
 	Prefix string
 	Chip   string // the chip's name
+	Policy
 	Standing
 	// Reach bounds what the seat has acknowledged, while its doubt is DoubtZeroed. Labels keep it.
 	Reach wire.Position
 	Log   *Log
+	// Rebooted says that a file was in use in another boot, and was not sealed.
+	Rebooted bool
 	// Old is the log that this seat had before it joined its group. It is kept until log is ahead.
 	Old *Log
 	// Kept names the files that could not be read whole. They may yet be the best that is left, so they stay for as long as the doubt.
@@ -57,7 +60,7 @@ type Standing struct {
 	// Doubt says why the log may lack entries that this seat acknowledged. It is empty if nothing is
 	// known to be wrong, and stays until the seat has caught up.
 	Doubt string
-	// boot names the host's boot, or empty if all has been synced.
+	// boot names the host's boot. It is empty if every write is synced, or the log has been sealed.
 	boot string
 	// Lineage has at least the epochs of the entries that are in the same file.
 	Lineage Lineage
@@ -70,6 +73,7 @@ type logRecord struct {
 	chip     string              // recordHead
 	base     snapshot.Checkpoint // recordHead
 	entries  []*pb.Entry         // recordHead, recordEntries
+	stable   wire.Position       // recordHead, recordNote
 }
 
 type recordKind uint8
@@ -78,11 +82,15 @@ const (
 	recordHead recordKind = iota
 	recordStanding
 	recordEntries
+	// recordNote is for its label's watermark, and for what is known to be stable.
+	recordNote
 )
+
+func (k recordKind) hasStanding() bool { return k == recordHead || k == recordStanding }
 
 func (r *logRecord) Code(c *wire.Coder) {
 	wire.Number(c, &r.kind)
-	if r.kind != recordEntries {
+	if r.kind.hasStanding() {
 		c.Uint(&r.Standing.Fence)
 		c.String(&r.Standing.Doubt)
 		c.String(&r.Standing.boot)
@@ -92,8 +100,11 @@ func (r *logRecord) Code(c *wire.Coder) {
 		c.String(&r.chip)
 		r.base.Code(c)
 	}
-	if r.kind != recordStanding {
+	if r.kind == recordHead || r.kind == recordEntries {
 		wire.CodeEntries(c, &r.entries)
+	}
+	if r.kind == recordHead || r.kind == recordNote {
+		r.stable.Code(c)
 	}
 }
 
@@ -113,14 +124,21 @@ func (s *Store) OpenChain(chain uint64) diskio.File {
 	return f
 }
 
-// Syncs reports whether every write is synced.
-func (s *Store) Syncs() bool { return s.boot == "" }
+// Syncs reports whether checkpoints, standings and the names of files are synced.
+func (s *Store) Syncs() bool { return s.Mode.Durable() || s.boot == "" }
+
+// syncsLater reports whether entries are left to a Sync.
+func (s *Store) syncsLater() bool { return s.Mode.Flushes() }
+
+func (l *Log) isJournalled() bool {
+	_, is := l.File.File.(*journalFile)
+	return is
+}
 
 func (s *Store) write(l *Log, r *logRecord) {
 	at := int64(writeStart(int(l.Size)))
 	data := s.labelled(l, r, int(at))
-	_, journalled := l.File.(*journalFile) // the journal has blanks of its own
-	if s.Syncs() && !journalled && !failpoint.On(failpoint.AppendWithoutBlanks) {
+	if s.Syncs() && !s.syncsLater() && !l.isJournalled() && !failpoint.On(failpoint.AppendWithoutBlanks) { // the journal has blanks of its own
 		l.blanks.written = max(l.blanks.written, l.Size)
 		diskio.Must(l.blanks.overwrite(l.File, data, at))
 		l.Sum = wire.Checksum(l.Sum, blankSector[l.Size%sectorSize:][:at-l.Size])
@@ -130,11 +148,18 @@ func (s *Store) write(l *Log, r *logRecord) {
 		diskio.Must(err)
 	}
 	l.Size, l.Sum = at+int64(len(data)), wire.Checksum(l.Sum, data)
-	if s.Syncs() && !(failpoint.On(failpoint.AckUnsynced) && r.kind == recordEntries) {
+	if r.kind != recordNote {
+		l.File.owed = l.Size
+	}
+	atOnce := s.Syncs() && (r.kind.hasStanding() || !s.syncsLater() && !failpoint.On(failpoint.AckUnsynced))
+	if atOnce {
 		diskio.Must(l.File.Sync())
-		l.blanks.synced = l.blanks.written
+		l.blanks.synced, l.File.synced = l.blanks.written, l.Size
 	}
 	s.markWrite(r)
+	if atOnce && s.syncsLater() && !l.isJournalled() {
+		s.note(l)
+	}
 }
 
 // Append returns when the entries may be acknowledged.
@@ -192,10 +217,8 @@ func (s *Store) create(l *Log) *Log {
 		}
 	}()
 	l.Size, l.Sum, l.blanks = 0, 0, blanks{}
-	var err error
-	l.File, err = s.Disk.Open(name)
-	diskio.Must(err)
-	s.write(l, &logRecord{kind: recordHead, Standing: s.Standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index)})
+	l.File = openFile(s.Disk, name)
+	s.write(l, &logRecord{kind: recordHead, Standing: s.Standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index), stable: l.Stable})
 	if s.Syncs() {
 		diskio.Must(s.Disk.Sync())
 	}
@@ -284,6 +307,7 @@ func (s *Store) Sweep() {
 func (s *Store) syncAll() {
 	s.syncCheckpoint(s.Log)
 	diskio.Must(s.Log.File.Sync())
+	s.Log.File.synced = s.Log.Size
 	diskio.Must(s.Disk.Sync())
 }
 
@@ -295,10 +319,10 @@ func (s *Store) syncCheckpoint(l *Log) {
 	}
 }
 
-// Close marks the log as one that a reboot does not age.
+// Close seals the log, so that a reboot does not age it.
 func (s *Store) Close() {
 	s.Merge()
-	if !s.Syncs() {
+	if s.boot != "" {
 		s.syncAll()
 		s.boot = ""
 		s.WriteStanding()

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"errors"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/commit"
+	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wire"
+)
+
+// A Policy says when an instance's logs are synced.
+//
+// With commit.SyncBeforeOutput entries are only written, and a Sync covers them later. All else, such as a standing or a new
+// generation, is synced at once and with all before it, as in commit.SyncBeforeMail.
+type Policy struct {
+	Mode commit.Mode
+	// Boot names this boot of the host. It is not used if entries are saved by syncing them.
+	Boot string
+}
+
+// inUse is the boot that a standing has while its log is in use.
+func (p Policy) inUse() string {
+	if p.Mode.SavesBySync() {
+		return ""
+	}
+	return p.Boot
+}
+
+// A Sync makes durable what some logs had been given when it began. They may grow meanwhile.
+type Sync struct {
+	journal *Journal
+	files   []fileEnd
+	logs    []logEnd
+}
+
+type fileEnd struct {
+	*File
+	size int64
+}
+
+type logEnd struct {
+	store *Store
+	end   wire.Position
+}
+
+// BeginSync is given all the stores of an instance, and their journal if they have one. That must not be dirty.
+func BeginSync(j *Journal, stores []*Store) *Sync {
+	y := &Sync{journal: j}
+	if j != nil {
+		y.add(j.Last().File, j.Last().Size)
+	}
+	for _, s := range stores {
+		if y.logs = append(y.logs, logEnd{s, s.Log.Last()}); j == nil {
+			y.add(s.Log.File, s.Log.Size)
+		}
+	}
+	return y
+}
+
+func (y *Sync) add(f *File, size int64) {
+	if f.unsynced() > 0 {
+		f.syncs++
+		y.files = append(y.files, fileEnd{f, size})
+	}
+}
+
+// HasWork reports whether Run would do anything.
+func (y *Sync) HasWork() bool { return len(y.files) > 0 }
+
+// Run waits for the disk. It is for another goroutine.
+func (y *Sync) Run() (err error) {
+	for _, f := range y.files {
+		if !failpoint.On(failpoint.SkipLaterSync) {
+			err = errors.Join(err, f.Sync())
+		}
+	}
+	return err
+}
+
+// Finish follows a Run that has succeeded.
+func (y *Sync) Finish() {
+	for _, f := range y.files {
+		f.synced = max(f.synced, f.size)
+		if f.syncs--; f.closed {
+			diskio.Must(f.Close())
+		}
+	}
+	if j := y.journal; j != nil && y.HasWork() {
+		diskio.Must(j.note(j.Last()))
+	}
+	for _, l := range y.logs {
+		s, log := l.store, l.store.Log
+		if l.end.After(log.synced) && (l.end.Index < log.Before.Index || log.Holds(l.end)) {
+			log.synced = l.end
+		}
+		for _, f := range y.files {
+			if f.File == log.File && !f.closed {
+				s.note(log)
+			}
+		}
+	}
+}
+
+// Synced is where the log ended when its last finished Sync began. The disk has a log that ends there or later.
+func (s *Store) Synced() wire.Position { return s.Log.synced }
+
+// Unsynced is how many bytes a Sync would have to write for a log that is in no journal.
+func (s *Store) Unsynced() int64 { return s.Log.File.unsynced() }
+
+// Unsynced is how many bytes a Sync would have to write.
+func (j *Journal) Unsynced() int64 { return j.Last().File.unsynced() }
+
+// NoteStable records that a flush has covered an entry, so that no rollback gives it up in silence (R5). Nothing waits for the record.
+func (s *Store) NoteStable(p wire.Position) {
+	if s.Mode.Flushes() && p.After(s.Log.Stable) {
+		s.Log.Stable = p
+		s.note(s.Log)
+	}
+}
+
+// note appends a record that no sync is owed for.
+func (s *Store) note(l *Log) { s.write(l, &logRecord{kind: recordNote, stable: l.Stable}) }
+
+// note is as a Store's.
+func (j *Journal) note(s *Segment) error { return j.write(s, &journalRecord{}) }
