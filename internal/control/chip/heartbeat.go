@@ -3,7 +3,6 @@ package chip
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -224,54 +223,11 @@ func (s *controller) isReplaced() bool {
 	return 2*count > len(others)
 }
 
-// A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
-type probe struct {
-	took, began atomic.Int64 // the latter since the start, or zero
-	failure     atomic.Pointer[error]
-}
-
-var started = time.Now()
-
-func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error) {
-	for sleep(ctx, gap) {
-		began := time.Since(started)
-		p.began.Store(int64(began))
-		p.failure.Store(new(task()))
-		p.took.Store(int64(time.Since(started) - began))
-		p.began.Store(0)
-	}
-}
-
-// lastError is that of the last task that has ended.
-func (p *probe) lastError() error {
-	if err := p.failure.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-func (p *probe) reading() time.Duration {
-	if began := p.began.Load(); began != 0 {
-		return max(time.Duration(p.took.Load()), time.Since(started)-time.Duration(began))
-	}
-	return time.Duration(p.took.Load())
-}
-
-// compute is 10 ms of work on a fast processor. A third of it would often fit into the turn that Linux gives to any thread that wakes.
-func compute() error {
-	const steps = 150_000
-	var sum [sha256.Size]byte
-	for range steps {
-		sum = sha256.Sum256(sum[:])
-	}
-	return nil
-}
-
 // examine keeps the host's vitals up to date, and its verdicts on them and on the other hosts' networks.
 func (s *controller) examine(ctx context.Context) {
 	var disk, store, processor probe
 	var health members.Health
-	var room atomic.Int64
+	var room, unqueued atomic.Int64
 	room.Store(instance.Room(s.chip.Instances()))
 	reserve := instance.Reserve(s.chip.Instances())
 	go disk.repeat(ctx, diskEvery, func() error {
@@ -279,7 +235,10 @@ func (s *controller) examine(ctx context.Context) {
 		return instance.ProbeDisk(s.chip.Instances())
 	})
 	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
-	go processor.repeat(ctx, heartbeatEvery, compute)
+	go processor.repeat(ctx, heartbeatEvery, func() error {
+		unqueued.Store(int64(timeOutsideRunQueue(compute)))
+		return nil
+	})
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
 		for _, host := range s.chip.others(s.chip.Here) {
@@ -288,7 +247,8 @@ func (s *controller) examine(ctx context.Context) {
 			}
 		}
 		usual, complaints := s.judgeNetworks()
-		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Network: usual, Room: room.Load(), Reserve: reserve}
+		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Unqueued: time.Duration(unqueued.Load()),
+			Network: usual, Room: room.Load(), Reserve: reserve}
 		if took := store.reading(); took >= diskHangs {
 			own.Disk = max(own.Disk, took)
 		}

@@ -342,6 +342,20 @@ func TestAHostRecoversThoughASyncIsLateNowAndThen(t *testing.T) {
 	}
 }
 
+func TestAThrottledHostAilsAmongBusyOnes(t *testing.T) {
+	const ms = time.Millisecond
+	busy := Vitals{Processor: 85 * ms, Unqueued: 20 * ms}
+	for own, ails := range map[Vitals]bool{{Processor: 600 * ms, Unqueued: 435 * ms}: true, {Processor: 600 * ms, Unqueued: 22 * ms}: false} {
+		var h Health
+		for at := time.Duration(0); at <= slowLasts; at += slowLasts / 3 {
+			h.Judge(time.Unix(0, 0).Add(at), own, []Vitals{busy, busy})
+		}
+		if (h.Ailment != "") != ails {
+			t.Errorf("with %+v its ailment is %q", own, h.Ailment)
+		}
+	}
+}
+
 func TestAHostAilsOnlyIfItAloneIsNearlyFull(t *testing.T) {
 	const reserve = 64 << 20
 	with := func(room int64) Vitals { return Vitals{Room: room, Reserve: reserve} }

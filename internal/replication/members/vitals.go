@@ -13,6 +13,9 @@ type Vitals struct {
 	Disk      time.Duration `json:"disk"`
 	Processor time.Duration `json:"processor"`
 	Network   time.Duration `json:"network"`
+	// Unqueued is the last sum's time, less its waits for a core. Where all hosts are busy those waits would hide one that is
+	// throttled, or stopped again and again.
+	Unqueued time.Duration `json:"unqueued"`
 	// Full says that the write found no room, and Broken how else it failed.
 	Full   bool   `json:"full,omitempty"`
 	Broken string `json:"broken,omitempty"`
@@ -108,6 +111,7 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 		of   func(Vitals) time.Duration
 	}{
 		{"processor", func(v Vitals) time.Duration { return v.Processor }}, // first, since it makes the others slow too
+		{"processor", func(v Vitals) time.Duration { return v.Unqueued }},
 		{"disk", func(v Vitals) time.Duration { return v.Disk }},
 	} {
 		all := []time.Duration{part.of(v)}
