@@ -39,3 +39,15 @@ The first run did not say which calls had waited, so `check` now does. Since the
 
 ## Getting well
 A host had to be well for its whole rest, and any one reading of four times the median began that again. On a busy machine under `check` one whose disk had been mended was still ailing after 90 s. Only slowness that lasts for 0.75 s now does.
+
+## A slow processor on a busy machine
+`TestPromisesOnHosts/4/slow-processor` failed once: "kernel 2 is back on host h2", 13 s into the fault. Its evidence was not kept. Six to nine copies of that check on eight cores showed two causes that fit.
+
+**The check kept the numbers of the host's instances from before the fault.** A host that gets no core at all in its millisecond is taken for lost, and its instances are started on others, under the same numbers.
+The check then took kernel 2, on its own instance on another host, for one that was back. A harsher throttle gave the same message in 7 runs of 15, and the five that we read had h2 removed. With the present layout asked for, it was 0 of 6. The throttle is as it was.
+
+**Waits for a core hid a throttled host.** The healthy hosts' sums took 40 to 160 ms, of which they ran for 20, and the stopped host's 300 to 900. So it was only just ten times slower, or not.
+Less the time in Linux's run queue, the healthy ones read 18 to 25 ms however busy, and the stopped one mostly 200 or more. That is now judged too.
+
+The throttle's millisecond is itself 8 to 14 ms at the median on such a machine, and up to 400. Neither a raw `nanosleep` nor a short slice changed that. `SCHED_FIFO` did, and so did stopping the host for 80 times as long as it had run:
+both got it removed, which is another fault than the one that is meant.

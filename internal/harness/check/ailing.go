@@ -29,16 +29,19 @@ func (b *breaker) ail(kind string, spoil func(host int) (mend func())) {
 	allRun := func(where func(k chip.KernelStatus) bool) bool {
 		return !slices.ContainsFunc(b.chip.Status(b.ctx).Kernels, func(k chip.KernelStatus) bool { return k.State != instance.Running || !where(k) })
 	}
+	// A host that is slow enough is taken for lost, and then its instances are started on others under the same numbers.
+	isOnHost := func(k chip.KernelStatus) bool { return slices.Contains(b.instancesOn(host), k.Instance) }
 	elsewhere := func() bool {
-		return allRun(func(k chip.KernelStatus) bool { return !slices.Contains(ids, k.Instance) })
+		return allRun(func(k chip.KernelStatus) bool { return !isOnHost(k) })
 	}
 	began, mend := b.now(), spoil(host)
 	b.say("%s %s", kind, hostName(host))
 	b.until(began, "its kernels run elsewhere", elsewhere)
 	b.hold(Fault{Kind: kind, What: fmt.Sprint(kind, " ", hostName(host), " goes on"), Start: began, Slowed: ids}, ailmentLasts, b.apartFrom(ids...))
-	for _, k := range b.chip.Status(b.ctx).Kernels {
-		if slices.Contains(ids, k.Instance) {
-			b.fail("kernel %d is back on host %s, which still ails", k.ID, hostName(host))
+	status := b.chip.Status(b.ctx)
+	for _, k := range status.Kernels {
+		if isOnHost(k) {
+			b.fail("kernel %d is back on host %s, which still ails. The hosts are %+v", k.ID, hostName(host), status.Hosts)
 		}
 	}
 	mend()
