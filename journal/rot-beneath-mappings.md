@@ -48,7 +48,17 @@ which is 1 to 2 MiB each. The checksums are a thousandth of what is mapped, and 
 ## What is left
 - A page that is read wrongly, used and evicted again between two checks. To see that, every evicted page would have to be read back at each check, which never ends for a file larger than memory.
 - Guests' memory that has overflowed to the disk. Linux writes it out at a time of its own, so there is no checksum to compare with.
-- On overlayfs, a store through a writable mapping that is older than the lease and has no descriptor ([test/open](../test/open/n176-older-mapping-on-overlayfs)). It needs no fault and no disk. `read` now catches it, and a mapping does not.
-  This one is not beyond any design: a private copy for each instance avoids it, and would give up the one shared compiler in every container.
 
-**Tests.** `TestAGuestNeverReadsRotInAFileThatIsInUse` on a real loop device, and internal/storage/hostfile/watch_test.go. No test rots a translation on a real disk.
+## An older mapping on overlayfs
+A lease there overlooks a writable mapping whose descriptor has been closed, and a store through it needs no fault of ours and no disk.
+
+| option | verdict |
+|---|---|
+| a private copy for each instance | Exact, and gives up the one shared compiler in every container. Used only where the upper layer cannot be written back, as on tmpfs |
+| a new shared copy at each start, leased from its birth | Exact. Every `rookery run` in a container would first write the toolchain again. Not built |
+| end the instance whenever a file's mtime moves | `touch` over the store would end every instance ([n205](bugs/n205-touch-over-the-store-stops-the-chip.md)) |
+| **write the pages back, and check the file again when its mtime has moved** | Chosen. The first store to a clean page moves the mtime before it lands. It costs an `fstat` for each file in use at each check, on overlayfs only, which was not timed |
+
+It misses a store that is undone, or whose time is put back, between two checks. The first two options would not, so that is a choice and no proof.
+
+**Tests.** `TestAGuestNeverReadsRotInAFileThatIsInUse` on a real loop device, `TestAGuestNeverReadsAStoreThroughAnOlderMappingOnOverlayfs`, and internal/storage/hostfile/watch_test.go. No test rots a translation on a real disk.

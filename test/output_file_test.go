@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 )
@@ -67,6 +68,23 @@ END
 func TestTheModeAndTimesOfAnOutputReachTheHost(t *testing.T) {
 	t.Parallel()
 	likeTheHost(t, up(t, 3), `$job sh -c 'echo x; chmod 751 /dev/stdout; touch -a -d @1000 -; touch -m -d @2000.5 -; stat -Lc "%a %Y" /dev/fd/1 >&2' 2>&1 >f; stat -c '%a %X %y' f`)
+}
+
+func TestAnOutputCanBeOpenedAgainForReading(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	likeTheHost(t, chip, `$job sh -c 'seq 3; cat /dev/fd/3 3>&1 >&2; head -c1 <&1 >&2 2>/dev/null || echo refused >&2' 2>&1 >f`)
+	job := chip.Binary.Path + " exec --state " + chip.State
+	linked := onHost(t, dir, `echo 'int main() { return 7; }' | `+job+` gcc -xc -o /dev/stdout - >f; test -x f; `+job+` ./f || echo $?`)
+	expect(t, "the status of what was linked", linked, "7\n")
+}
+
+func TestProcNamesTheFilesThatAreStreams(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), must(filepath.EvalSymlinks(t.TempDir()))(t)
+	names := onHost(t, dir, "mkdir in; : >in/a; "+chip.Binary.Path+" exec --state "+chip.State+
+		" --mount in:/m readlink /proc/self/fd/0 /proc/self/fd/1 /proc/self/fd/2 <in/a >in/b 2>c; cat in/b")
+	expect(t, "the names", names, "/m/a\n/m/b\n"+dir+"/c (deleted)\n")
 }
 
 func TestJobsThatShareAnOutputDoNotSplitEachOthersWrites(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -114,6 +115,24 @@ func TestAttachGoesOnInTheSamePipe(t *testing.T) {
 		}
 		expect(t, "what the job read", second.ends(0), text[:1000000])
 		expect(t, "what it left", string(must(io.ReadAll(pipe))(t)), text[1000000:])
+	}
+}
+
+// The first client is killed as its output appears, by which time it has consumed what the job has read, and has seldom confirmed that.
+func TestAttachFindsItsPlaceInInputThatRepeats(t *testing.T) {
+	t.Parallel()
+	chip, text := up(t, 3), strings.Repeat("y\n", 20000)
+	for range 5 {
+		pipe := pipeOf(t, text)
+		cmd := reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 2 >/dev/null; sleep 0.1; perl -e 'sysread STDIN, $b, 1000; syswrite STDOUT, $b'; "+awaitGo+"; wc -c"))
+		said := must(cmd.StdoutPipe())(t)
+		must(0, cmd.Start())(t)
+		must(io.ReadFull(said, make([]byte, 1000)))(t)
+		must(0, cmd.Process.Kill())(t)
+		_ = cmd.Wait()
+		second := begin(t, reading(pipe, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())))
+		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
+		expect(t, "what the job read", second.ends(0), text[:1000]+"38998\n")
 	}
 }
 

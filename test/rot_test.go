@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/harness/need"
 	"rookery/internal/storage/store"
 )
 
@@ -87,4 +89,34 @@ func TestAGuestNeverReadsRotInAFileThatIsInUse(t *testing.T) {
 			expect(t, "the output", s.ends(0), line+line)
 		})
 	}
+}
+
+// A lease there overlooks a mapping whose descriptor has been closed.
+func TestAGuestNeverReadsAStoreThroughAnOlderMappingOnOverlayfs(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "to mount an overlay")
+	program, dir := compile(t, crossCompiler, "testdata/rereader.c"), t.TempDir()
+	onHost(t, dir, "mkdir lower upper work merged")
+	if err := syscall.Mount("none", dir+"/merged", "overlay", 0, "lowerdir="+dir+"/lower,upperdir="+dir+"/upper,workdir="+dir+"/work"); err != nil {
+		t.Skipf("this host mounts no overlay there: %v", err)
+	}
+	t.Cleanup(func() { must(0, syscall.Unmount(dir+"/merged", syscall.MNT_DETACH))(t) })
+	home, root, line := dir+"/merged/store", smallImage(t), "right "+rand.Text()+"\n"
+	content := line + strings.Repeat(".", 100<<10)
+	must(0, os.WriteFile(root+"/source", []byte(content), 0o644))(t)
+	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "1", "--image", root)
+	file := must(os.OpenFile(objectIn(home, content), os.O_RDWR, 0))(t)
+	page := must(syscall.Mmap(int(file.Fd()), 0, len(line), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))(t)
+	defer func() { must(0, syscall.Munmap(page))(t) }()
+	copy(page, "right") // so that the next store would need no fault
+	file.Close()
+	s := begin(t, on(t, chip, "exec", program, "mapped", "/source"))
+	s.await(line)
+	if !eventually(func() bool { return isThere(objectIn(chip.State+"/files", content)) }) {
+		t.Fatal("the file gets no second copy")
+	}
+	copy(page, "wrong")
+	s.enter("\n")
+	s.stdin.Close()
+	expect(t, "the output", s.ends(0), line+line)
 }

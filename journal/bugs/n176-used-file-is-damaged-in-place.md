@@ -28,4 +28,4 @@ On NFS every instance has a copy of all that it reads. Copies go to the store's 
 Linux tells a process nothing when it reads a mapped page again, so bytes stay right only if they stay in memory. That was tried, with `mlock` before the check. As root the reproducer passed with a file of 16 MiB. Under the usual `ulimit -l` of 8 MiB it failed as before.
 And where it works, every file that was ever read ([d4](d4-job-files-leak.md)) takes memory that no allowance counts and Linux cannot take back, so it was taken out. A store on a file system with checksums turns the rot into the failed sector above.
 
-**Since then.** The rot has been fixed, and the writer on overlayfs reproduced: see [rot-beneath-mappings.md](../rot-beneath-mappings.md).
+**Since then.** The rot and the writer on overlayfs have been fixed: see [rot-beneath-mappings.md](../rot-beneath-mappings.md).

@@ -26,6 +26,9 @@ const (
 var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes: " +
 	"do not trust what they made, and give each an input of its own")
 
+var errLostPlace = errors.New("the job's last client was killed just as it read from the pipe, whose bytes repeat, " +
+	"so the job may have missed some: do not trust what it made")
+
 // An inputPipe sends a stdin that is a pipe or a stream socket. It sends ahead what waits there, and consumes only what the
 // job has read, so the rest is left to the next command.
 //
@@ -33,8 +36,9 @@ var errSharedInput = errors.New("another program read the job's input at the sam
 type inputPipe struct {
 	in *input
 
-	mu     sync.Mutex // is taken before in.mu
-	peeker *peeker
+	mu       sync.Mutex // is taken before in.mu
+	peeker   *peeker
+	bookmark *bookmark
 	// position is that of the pipe's first byte, and confirmed the last that the kernel was told.
 	position, confirmed int64
 	ahead               []byte
@@ -45,6 +49,7 @@ type inputPipe struct {
 	recalling bool
 	// stale says that the pipe no longer begins with ahead, and shared that the job has read some of that all the same.
 	stale, shared bool
+	unsure        bool // of its place in what earlier clients sent
 	some          bool // the pipe has had bytes for the job
 	over          bool
 }
@@ -62,6 +67,7 @@ func (p *inputPipe) run(ctx context.Context) {
 	}
 	p.over = true
 	p.peeker.close()
+	p.bookmark.close()
 }
 
 func (p *inputPipe) wake() { p.change(func() {}) }
@@ -159,7 +165,11 @@ func (p *inputPipe) findPlace() {
 	}
 	p.inherited = nil
 	p.peeker.widen() // as the earlier client may have
+	left := p.bookmark.get()
 	for _, mark := range earlier.Marks {
+		if mark.Position < left.From {
+			continue
+		}
 		size := int(earlier.End - mark.Position)
 		if size <= 0 {
 			break
@@ -167,10 +177,16 @@ func (p *inputPipe) findPlace() {
 		data, _ := p.peeker.peek(0, size) // sendAhead meets any error again
 		if len(data) == size && bytes.HasPrefix(data, mark.Sample) {
 			p.position, p.ahead, p.some = mark.Position, bytes.Clone(data), true
+			p.unsure = mark.Position < left.To && p.fitsLater(earlier, left.To)
 			break
 		}
 	}
 	p.consumeTo(earlier.Taken)
+}
+
+// fitsLater reports whether the pipe, which seems to begin at position, may as well begin at a later one.
+func (p *inputPipe) fitsLater(earlier *message.Lookahead, later int64) bool {
+	return later >= earlier.End || bytes.HasPrefix(p.ahead, p.ahead[later-p.position:])
 }
 
 // consumeTo removes from the pipe what the job has read.
@@ -184,12 +200,14 @@ func (p *inputPipe) consumeTo(position int64) {
 		return
 	}
 	p.compareHead()
+	p.bookmark.put(place{p.position, p.position + int64(size)})
 	for rest := p.ahead[:size]; len(rest) > 0 && !p.stale; {
-		data, err := p.peeker.consume(min(len(rest), inputChunk))
+		data, err := p.peeker.consume(len(rest)) // in one call, so that a kill leaves the pipe at a mark
 		p.stale = err != nil && err != syscall.EINTR || !bytes.HasPrefix(rest, data)
 		rest = rest[len(data):]
 	}
 	p.position, p.ahead, p.shared = p.position+int64(size), p.ahead[size:], p.shared || p.stale
+	p.bookmark.put(place{p.position, p.position})
 	p.stale = p.stale && len(p.ahead) > 0
 	if p.position >= bulkInput {
 		p.peeker.widen()
@@ -239,6 +257,8 @@ func (p *inputPipe) failure() error {
 	defer p.mu.Unlock()
 	if p.shared {
 		return errSharedInput
+	} else if p.unsure {
+		return errLostPlace
 	}
 	return nil
 }

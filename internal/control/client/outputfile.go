@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -31,6 +31,7 @@ func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
 		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
 		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
 		Device: info.Sys().(*syscall.Stat_t).Dev, Inode: info.Sys().(*syscall.Stat_t).Ino,
+		MayRead: unix.Access(descriptorPath(f), unix.R_OK) == nil,
 		Foreign: os.Geteuid() != 0 && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid(),
 	}
 	if input, isFile := stdin.(*os.File); isFile {
@@ -175,7 +176,7 @@ func (f *outputFile) setAttribute(e message.Edit) (err error) {
 	return err
 }
 
-func descriptorPath(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
+func descriptorPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
 
 func (f *outputFile) writeAt(data []byte, position int64) error {
 	flags, err := unix.FcntlInt(f.file.Fd(), unix.F_GETFL, 0)

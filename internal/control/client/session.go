@@ -297,6 +297,9 @@ func (s *session) close(ctx context.Context, err error) error {
 		return s.withAdvice(err)
 	case whole && s.complete:
 		s.collect(ctx)
+		if s.inputPipe != nil {
+			s.inputPipe.bookmark.remove()
+		}
 	case s.complete:
 		s.note("not all of the output was written; %s", cmp.Or(s.kept(), "the rest is lost"))
 	}

@@ -4,9 +4,13 @@ import (
 	"context"
 	"io"
 	"os"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
 )
 
 // retryPause follows an EAGAIN. That is no failure: another program that shares the stream has made it non-blocking.
@@ -34,13 +38,37 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 	}
 }
 
-// describeOutputs tells a new job which of its outputs are files.
+// describeOutputs tells a new job which of its outputs are files, and the names of all its streams that are.
 func (s *session) describeOutputs() {
 	s.start.OneOutput, s.start.OpenedTwice = s.job.OneOutput && !s.paired, s.paired
 	s.start.OutputFiles[message.Stdout] = describeOutput(s.job.Stdout, s.job.Stdin)
 	if !s.start.OneOutput {
 		s.start.OutputFiles[message.Stderr] = describeOutput(s.job.Stderr, s.job.Stdin)
 	}
+	for stream, w := range [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr} {
+		if file := s.start.OutputFiles[stream]; file != nil {
+			file.Path = s.nameInJob(w.(*os.File))
+		}
+	}
+	if s.start.Input.Regular {
+		s.start.InputPath = s.nameInJob(s.job.Stdin.(*os.File))
+	}
+}
+
+// nameInJob is the path of an open file in one of the job's folders. Any other file has no path on the chip, and so is
+// called by the host's, as deleted: a program that opened that one would get another file.
+func (s *session) nameInJob(f *os.File) string {
+	const deleted = " (deleted)"
+	name, err := os.Readlink(descriptorPath(f))
+	if err != nil {
+		return ""
+	}
+	for _, m := range slices.Backward(s.start.Mounts) {
+		if m.Dir != "" && hostfile.Within(name, m.Dir) {
+			return path.Join(m.Guest, strings.TrimPrefix(name, m.Dir))
+		}
+	}
+	return strings.TrimSuffix(name, deleted) + deleted
 }
 
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {
@@ -58,6 +86,9 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 			return
 		}
 		s.inputPipe = &inputPipe{in: s.input, peeker: peeker}
+		if s.outlivesClient() {
+			s.inputPipe.bookmark = newBookmark(s.start.Nonce, source.Pipe)
+		}
 		if greeting != nil {
 			earlier := greeting.Lookahead
 			s.inputPipe.position = earlier.End

@@ -53,7 +53,7 @@ type Description struct {
 	// it holds Position meanwhile.
 	Offset   int64
 	Position coherence.Line
-	// Flags are the status flags. The access mode is in Cap.Rights.
+	// Flags are the status flags. The access mode is in Cap.Rights, unless a File puts a narrower one here, and enforces that.
 	Flags uint32
 	// Async is nil until a guest has said something about signal-driven I/O.
 	Async *Async

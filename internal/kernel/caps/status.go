@@ -28,7 +28,7 @@ type Status struct {
 // Apply implements Operation.
 func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 	flags := d.Flags
-	if !d.Cap.PathOnly {
+	if !d.Cap.PathOnly && flags&abi.O_ACCMODE == 0 {
 		modes := [...]uint32{abi.O_ACCMODE, abi.O_RDONLY, abi.O_WRONLY, abi.O_RDWR}
 		flags |= modes[d.Cap.Rights&(MayRead|MayWrite)]
 	}

@@ -53,10 +53,10 @@ type inputFile struct {
 }
 
 // openInputFile also returns descriptor 0.
-func openInputFile(n *node.Node, in *input, source message.Source) (*inputFile, caps.Ticket) {
+func openInputFile(n *node.Node, in *input, source message.Source, path string) (*inputFile, caps.Ticket) {
 	f := &inputFile{in: in, source: source}
 	in.stat.Mtime = source.Mtime
-	ticket := caps.NewRoot(n, f, abi.O_RDONLY, in.path())
+	ticket := caps.NewRoot(n, f, abi.O_RDONLY, cmp.Or(path, in.path()))
 	d, _ := caps.Find(n, ticket.Cap)
 	d.Offset, f.own = source.Offset, new(d.Share())
 	return f, ticket

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -67,15 +68,17 @@ func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ti
 		out.stdin.stat.Dev, out.stdin.stat.Ino = out.stat.Dev, out.stat.Ino
 	}
 	flags := uint32(abi.O_WRONLY)
-	if state.Readable {
+	if state.Readable || state.MayRead {
 		flags = abi.O_RDWR
 	}
 	if state.Appends {
 		flags |= abi.O_APPEND
 	}
-	ticket := caps.NewRoot(n, out.file, flags, out.path())
+	ticket := caps.NewRoot(n, out.file, flags, cmp.Or(state.Path, out.path()))
 	d, _ := caps.Find(n, ticket.Cap)
-	d.Offset = state.Offset
+	if d.Offset = state.Offset; !state.Readable {
+		d.Flags |= abi.O_WRONLY // any right to read is only for those who open /dev/stdout, as a linker does
+	}
 	return ticket
 }
 
@@ -385,6 +388,9 @@ func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
 
 // Read is for a file that is open for reading too. Like a read of stdin, it waits for a client.
 func (f *outputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if c.Flags&abi.O_ACCMODE == abi.O_WRONLY {
+		return nil, abi.EBADF
+	}
 	call := inspectingOf(f, c)
 	if call.own != nil && call.own.answer != nil {
 		answer := call.own.answer

@@ -34,6 +34,7 @@ func (e cacheEntry) watch(file *os.File, m image) *hostfile.Watch {
 		// The process is started again, and its kernels are replayed from their logs.
 		log.Fatalf("%s has been damaged on the disk, and its code cannot be trusted any more", e)
 	}}
+	w.SetFile(int(file.Fd()))
 	if !w.StartIfSumIs(e.newChecksum().Sum32(), binary.BigEndian.Uint32(written[:])) {
 		return nil
 	}

@@ -105,7 +105,7 @@ func guard(memory []byte, entry cacheEntry, file *os.File, writers hostfile.Writ
 	leases.watched.Do(watchLeases)
 	leases.Lock()
 	defer leases.Unlock()
-	if writers == hostfile.CannotTell || len(leases.all) >= mostLeases() {
+	if len(leases.all) >= mostLeases() || !writers.AllowWatch(int(file.Fd())) {
 		return false
 	}
 	watch := entry.watch(file, memory)

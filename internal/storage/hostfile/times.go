@@ -58,7 +58,7 @@ func MountOf(dir int, name string) uint64 {
 func ChangesWillShow(fd int) bool {
 	writers := Lease(fd)
 	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // which fails if there is none
-	return writers == NoWriter || writers == MaybeMapped && WriteBack(fd)
+	return writers.AllowWatch(fd)
 }
 
 // WriteBack cleans a file's pages, so that the next store to each is a first one again. It asks for the file's

@@ -33,6 +33,9 @@ type Watch struct {
 	gaps map[int]pageSet
 	// unusedChecks counts the checks since the file was last in use.
 	unusedChecks int
+	// idleLooks is the same for the checks of its exposure.
+	idleLooks int
+	exposure  exposure
 }
 
 const (
@@ -49,18 +52,21 @@ var watched = struct {
 	sync.Mutex
 	all      map[*Watch]struct{}
 	canaries int
+	// exposed are those of all whose files are.
+	exposed    map[*Watch]struct{}
+	anyExposed atomic.Bool
 	// crowd is the number of watches at which those that are not in use are stopped.
 	crowd int
 	// faults and reads are the counts as they were before the last check.
 	faults atomic.Int64
 	reads  int64
-}{all: map[*Watch]struct{}{}}
+}{all: map[*Watch]struct{}{}, exposed: map[*Watch]struct{}{}}
 
 // Start checks the file and watches it from now on. If it is watched already, that costs nothing.
 func (w *Watch) Start() {
 	watched.Lock()
 	defer watched.Unlock()
-	w.unusedChecks = 0
+	w.unusedChecks, w.idleLooks = 0, 0
 	if _, started := watched.all[w]; !started {
 		w.add()
 		w.check()
@@ -97,6 +103,7 @@ func (w *Watch) Stop() {
 	defer watched.Unlock()
 	if _, started := watched.all[w]; started {
 		w.check()
+		w.checkStores()
 		w.remove()
 	}
 }
@@ -106,6 +113,7 @@ func (w *Watch) Stop() {
 // It is mostly quick. A page that was evicted can be seen again only by a page fault of this process, and only after some process
 // has read from a disk. The canaries are looked at only if both have happened.
 func CheckWatched() {
+	checkExposed()
 	faults, major := pageFaults()
 	if faults == watched.faults.Load() {
 		return
@@ -135,6 +143,10 @@ func (w *Watch) add() {
 		watched.crowd = max(mostCanaries/2, 2*len(watched.all))
 	}
 	watched.all[w] = struct{}{}
+	if w.exposure.hasMoved() || w.exposure.file.Load() != nil { // the caller reads the file next
+		watched.exposed[w] = struct{}{}
+		watched.anyExposed.Store(true)
+	}
 	if len(w.Mapping) < leastCanary || watched.canaries == mostCanaries {
 		return
 	}
@@ -148,6 +160,7 @@ func (w *Watch) add() {
 
 func (w *Watch) remove() {
 	delete(watched.all, w)
+	delete(watched.exposed, w)
 	if w.canary != nil {
 		_ = unix.MunmapPtr(unsafe.Pointer(&w.canary[0]), uintptr(len(w.canary))) // a failure only wastes address space
 		w.canary, w.gaps = nil, nil
@@ -162,6 +175,7 @@ func (w *Watch) checkOrExpire(most int) {
 	}
 	w.check()
 	if w.unusedChecks > most {
+		w.checkStores()
 		w.remove()
 	}
 }

@@ -37,6 +37,9 @@ func Lease(fd int) Writers {
 	return NoWriter
 }
 
+// AllowWatch reports whether each write to a file for which Lease has given this answer must first break the lease, or move its times.
+func (w Writers) AllowWatch(fd int) bool { return w == NoWriter || w == MaybeMapped && WriteBack(fd) }
+
 // IsLocal reports whether a file system is known to have no writers but those that this host's Linux sees.
 func IsLocal(system *unix.Statfs_t) bool {
 	switch uint32(system.Type) {

@@ -301,7 +301,7 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		d.noteMappingLocked(h, data, sums)
 	}
 	if leased && mapped && intact {
-		d.guard.keep(fd, h)
+		d.guard.keep(fd, h, &d.watched[h].watch)
 		return data, nil
 	}
 	if mapped && !intact {

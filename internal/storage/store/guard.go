@@ -32,13 +32,14 @@ type guard struct {
 	started time.Time
 	vouched atomic.Int64 // the time since started at which all leases were last found to hold
 
-	mu     sync.Mutex
-	leases map[int]image.Hash // by descriptor
+	mu      sync.Mutex
+	leases  map[int]image.Hash             // by descriptor
+	watches map[image.Hash]*hostfile.Watch // of their mappings
 }
 
 // Guard makes the Disk safe from other programs' writes to the store. It comes before the first use.
 func (d *Disk) Guard() {
-	d.guard = &guard{store: d.store, started: time.Now(), leases: map[int]image.Hash{}}
+	d.guard = &guard{store: d.store, started: time.Now(), leases: map[int]image.Hash{}, watches: map[image.Hash]*hostfile.Watch{}}
 	broken := make(chan os.Signal, 1)
 	signal.Notify(broken, unix.SIGIO)
 	go func() {
@@ -71,7 +72,7 @@ var mostLeases = sync.OnceValue(func() int64 {
 
 // lease reports whether any writer will have to wait until a file is closed.
 func lease(fd int) bool {
-	if writers := hostfile.Lease(fd); writers != hostfile.NoWriter && writers != hostfile.MaybeMapped {
+	if !hostfile.Lease(fd).AllowWatch(fd) {
 		return false
 	}
 	// Linux would signal the thread that asked, which may have ended by then.
@@ -80,10 +81,11 @@ func lease(fd int) bool {
 }
 
 // keep takes over the descriptor of a file that has a lease and is mapped.
-func (g *guard) keep(fd int, h image.Hash) {
+func (g *guard) keep(fd int, h image.Hash, watch *hostfile.Watch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.leases[fd] = h
+	g.leases[fd], g.watches[h] = h, watch
+	watch.SetFile(fd)
 	if isBroken(fd) { // its signal may have come too early
 		g.yieldAllLocked()
 	}
@@ -143,6 +145,11 @@ func (g *guard) yieldLocked(broken map[int]image.Hash) error {
 			return fmt.Errorf("%s: %w", g.store.object(h), errChanged)
 		}
 		log.Printf("another program has opened %s for writing; a copy has taken its place", g.store.object(h))
+		if _, leased := g.leases[moves[fd]]; leased {
+			g.watches[h].SetFile(moves[fd])
+		} else {
+			g.watches[h].ForgetFile()
+		}
 		delete(g.leases, fd)
 		unix.Close(fd)
 	}

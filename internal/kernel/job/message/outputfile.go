@@ -9,6 +9,10 @@ type OutputFile struct {
 	Offset, Size, Mtime int64
 	Permissions         uint32
 	Appends, Readable   bool
+	// MayRead says that the client's user could open it for reading.
+	MayRead bool
+	// Path is what /proc calls it.
+	Path string
 	// IsStdin says that stdin is the same file, and MovesStdin that it is the same open description too.
 	IsStdin, MovesStdin bool
 	// Foreign says that it is another user's, so that its mode and times cannot be set.

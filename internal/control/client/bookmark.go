@@ -1,0 +1,62 @@
+package client
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/hostfile"
+)
+
+// A bookmark is a file that tells the next client of a job how far this one has consumed their pipe, should it be killed before
+// the kernel has heard. The bytes alone cannot tell that where they repeat. It needs no sync, since the pipe ends with the host.
+// Without one, as on a full disk, the next client goes by the bytes. All its methods take nil for that of a job which has no next client.
+type bookmark struct {
+	path string
+	file *os.File
+}
+
+// A place says that the pipe begins at From, or anywhere up to To if the client was killed within the call that consumed it.
+type place struct{ From, To int64 }
+
+// newBookmark takes the job's nonce, which no other user can guess.
+func newBookmark(nonce uint64, pipe message.PipeID) *bookmark {
+	return &bookmark{path: filepath.Join(os.TempDir(), fmt.Sprintf("rookery-pipe-%x-%x-%x", nonce, pipe.Device, pipe.Inode))}
+}
+
+func (b *bookmark) put(p place) {
+	if b == nil {
+		return
+	}
+	if b.file == nil {
+		_ = os.Remove(b.path) // an earlier client's
+		b.file, _ = os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	data, _ := binary.Append(nil, binary.LittleEndian, p)
+	if _, err := b.file.WriteAt(data, 0); err != nil {
+		_ = os.Remove(b.path) // an old place is worse than none
+	}
+}
+
+// get returns the zero place if there is none.
+func (b *bookmark) get() (p place) {
+	if b != nil && hostfile.CheckSecret(b.path) == nil {
+		_, _ = binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(p)), binary.LittleEndian, &p) // a short file leaves p alone
+	}
+	return p
+}
+
+func (b *bookmark) close() {
+	if b != nil {
+		b.file.Close()
+	}
+}
+
+// remove is for a job that has been collected.
+func (b *bookmark) remove() {
+	if b != nil {
+		_ = os.Remove(b.path) // there may be none
+	}
+}
