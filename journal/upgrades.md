@@ -41,6 +41,9 @@ A second reader found that the journal alone is not all that a folder's return n
 | The rest of a file that was written in place, after a conflict | The whole file, read from its home. A second replay writes it, only if the first was asked to resend | The old version's hash: it is not known once the chip has written the file. One replay for both: its numbers would depend on the host, and a client that is killed could not go on |
 | Reads of what the host had changed | Each name that the job used in the absence, with its version and date | |
 
+A server that had outlived its job still lost its last lines: 4 of 977 in one run. `down` stops the folder's server first, and the gateway then forgot a folder with no job.
+It now keeps one that such a process has changed, while anything there is open or unsynced. Ending those processes on the old chip was rejected, since a failed upgrade must leave it as it was.
+
 The new records are new kinds and not new fields, so a reader that lacks them refuses the archive, and only if it has one.
 The check of reads sees only a file's last change, and dates a removal by its directory. It misses one that a later change hides.
 

@@ -67,3 +67,17 @@ func TestChangesThatBelongToNoJobAreCarried(t *testing.T) {
 	now.do("attach", fmt.Sprint(jobs[1].ID))
 	same(t, "the file", read(t, dir+"/inner/log"), "first second")
 }
+
+func TestTheLastWordsOfAServerReachItsFolder(t *testing.T) {
+	t.Parallel()
+	old, dir := newChip(t, otherVersion(t)), t.TempDir()
+	old.do("exec", "--dir", dir, guest(t), "leave-logger")
+	old.guest("write", "/tmp/go", "")
+	await(t, "the log", func() bool { data, _ := os.ReadFile(dir + "/log"); return string(data) == "hello" })
+	now := old.with(thisVersion(t))
+	now.start("upgrade").ends(0, "belong to no job")
+	var jobs []struct{ ID uint64 }
+	check(t, json.Unmarshal([]byte(now.do("jobs", "--json")), &jobs))
+	now.do("attach", fmt.Sprint(jobs[0].ID))
+	same(t, "the log", read(t, dir+"/log"), "hello, goodbye")
+}

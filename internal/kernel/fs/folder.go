@@ -63,6 +63,8 @@ type folder struct {
 	number uint32
 	top    node.Name
 	mounts int
+	// outlived says that a process has changed it while it had no job. All its changes are then promised, and it lasts while anything is open.
+	outlived bool
 	// path is the host's for it, as the last job gave that.
 	path string
 
@@ -164,7 +166,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	switch j := &f.journal; {
 	case f.mounts > 0:
 	case len(f.servers) == 0:
-		if j.synced >= j.promised {
+		if j.synced >= j.promised && !(f.outlived && len(f.held) > 0) {
 			g.close(n, f)
 		}
 	case j.synced < j.last:

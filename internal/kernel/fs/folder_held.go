@@ -120,6 +120,9 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		}
 	}
 	f.hold(n, changed)
+	if f.outlived && len(f.servers) == 0 {
+		gatewayPart.Of(n).tidy(n, f)
+	}
 }
 
 // hold has the server told whether some files are open.

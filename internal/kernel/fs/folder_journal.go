@@ -118,6 +118,9 @@ func (f *folder) askSync(n *node.Node, through uint64) {
 // record adds a change, whose Targets have their paths, to a folder's journal. send must follow.
 func (g *gateway) record(n *node.Node, f *folder, c *change) {
 	f.journal.add(n, c)
+	if f.outlived = f.mounts == 0 && (f.outlived || len(f.servers) > 0); f.outlived {
+		f.journal.promised = f.journal.last
+	}
 	this := changeRef{f.number, c.message.Number}
 	need := func(earlier changeRef) {
 		if earlier.folder != f.number && g.unanswered(earlier) {

@@ -100,6 +100,16 @@ func main() {
 		write("/tmp/fetched", "")
 		await("/tmp/go")
 		fmt.Fprint(must(os.OpenFile(args[0], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)), args[1])
+	case "leave-logger":
+		check(exec.Command("/proc/self/exe", "logger").Start())
+	case "logger":
+		terminated := make(chan os.Signal, 1)
+		signal.Notify(terminated, unix.SIGTERM)
+		await("/tmp/go")
+		log := must(os.Create("log"))
+		fmt.Fprint(log, "hello")
+		<-terminated
+		fmt.Fprint(log, ", goodbye")
 	case "spray":
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))
