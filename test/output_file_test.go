@@ -87,6 +87,30 @@ func TestProcNamesTheFilesThatAreStreams(t *testing.T) {
 	expect(t, "the names", names, "/m/a\n/m/b\n"+dir+"/c (deleted)\n")
 }
 
+func TestTheLocksOfAnOutputAreTheHosts(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	const shell = `try='flock -n 1 && echo got >&2 || echo refused >&2'
+		range='use Fcntl; sub range { $l = pack "s s x4 q q i x4", $_[1], 0, $_[2], 5, 0; print STDERR fcntl(STDOUT, $_[0], $l) ? "ok" : $!, " @{[unpack q(s s x4 q q), $l]}\n" }'
+		`
+	for _, script := range []string{
+		// The host's lock bars the job, unless it is of the same description.
+		`exec 3>>f; flock 3; $job sh -c "$try" 2>&1 >>f; $job sh -c "$try" 2>&1 >&3; $job flock -u 1 >&3; flock -n f echo free`,
+		// The job's bars the host, for as long as its description lasts.
+		`exec 3>>f; $job flock 1 >&3; flock -n f echo free || echo held; exec 3>&-; flock -n f echo free`,
+		`mkfifo in; $job sh -c 'flock /dev/stdout sh -c "echo >&2; read x"; flock -n /dev/stdout echo >&2; read x' <in 2>&1 >>f |
+			{ exec 3>in; read x; flock -n f echo free || echo held; echo >&3; read x; flock f echo free; echo >&3; }`,
+		// Jobs that count under a lock lose no step.
+		`echo 0 >f; for n in 1 2 3; do $job sh -c 'for i in $(seq 9); do flock 1; n=$(tail -n1 /dev/stdin </dev/fd/3); echo $((n + 1)); flock -u 1; done 3>&1' >>f & done; wait; cat f`,
+		// Record locks, while a process of another job holds one.
+		`mkfifo in; $job perl -e "$range"'; range F_SETLK, F_WRLCK, 10; <STDIN>; range F_SETLK, F_UNLCK, 10; <STDIN>' <in 2>&1 >>f | { exec 3>in; read x
+			$job perl -e "$range"'; range F_GETLK, F_WRLCK, 8; range F_SETLK, F_WRLCK, 8; range F_SETLK, F_WRLCK, 2; range F_SETLK, F_RDLCK, 2' 2>&1 >>f </dev/null
+			echo >&3; $job perl -e "$range"'; range F_SETLKW, F_WRLCK, 8' 2>&1 >>f </dev/null; echo >&3; cat; }`,
+	} {
+		likeTheHost(t, chip, shell+script)
+	}
+}
+
 func TestJobsThatShareAnOutputDoNotSplitEachOthersWrites(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)

@@ -59,6 +59,7 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 	kept := s.stranger || s.outlivesClient()
 	go func() {
 		defer close(out.done)
+		defer dropLocks(w)
 		switch out.err = out.copy(ctx, &s.link, w); {
 		case out.err == nil:
 		case readerLeft(out.err) && !s.stranger:

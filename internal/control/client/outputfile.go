@@ -31,7 +31,7 @@ func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
 		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
 		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
 		Device: info.Sys().(*syscall.Stat_t).Dev, Inode: info.Sys().(*syscall.Stat_t).Ino,
-		MayRead: unix.Access(descriptorPath(f), unix.R_OK) == nil,
+		MayRead: mayRead(f),
 		Foreign: os.Geteuid() != 0 && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid(),
 	}
 	if input, isFile := stdin.(*os.File); isFile {
@@ -72,7 +72,7 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	if own == nil {
 		return newSequentialOutput(w, first)
 	}
-	f := &outputFile{file: w.(*os.File), appends: first.Appends}
+	f := &outputFile{file: w.(*os.File), appends: first.Appends, lockers: map[message.LockOwner]*os.File{}}
 	if s.stranger {
 		f.floor, f.shift = nextWrite(own), nextWrite(own)-nextWrite(first)
 		f.otherMode = own.Appends != first.Appends
@@ -100,6 +100,7 @@ type outputFile struct {
 	// byPosition says that the job's offset is kept in offset, and is not the file's.
 	byPosition bool
 	offset     int64
+	lockers    map[message.LockOwner]*os.File
 }
 
 func (f *outputFile) Write(data []byte) (int, error) {
@@ -206,6 +207,9 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 	f, isFile := w.(*outputFile)
 	if !isFile {
 		return state
+	}
+	if m.Lock != nil {
+		state.Obstacle, state.Errno = f.lock(*m.Lock)
 	}
 	now := describeInput(f.file)
 	state.Known, state.Offset, state.Size, state.Mtime = now.Regular, max(f.floor, now.Offset)-f.shift, now.Size-f.shift, now.Mtime

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -320,7 +321,8 @@ type Flock struct {
 	Wait bool
 	PID  int32 // the caller
 
-	ask node.Ask
+	ask     node.Ask
+	outside *outsideLocking
 }
 
 // Apply implements caps.Operation.
@@ -334,7 +336,12 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole, l.Taker = true, f.PID
-	return nil, f.ask.Do(t, lockHome(t.Node, file), &setLock{File: file, Lock: l, Wait: f.Wait})
+	request := &setLock{File: file, Lock: l, Wait: f.Wait}
+	if _, outside := d.File().(LockedOutside); outside {
+		f.outside = cmp.Or(f.outside, &outsideLocking{request: *request})
+		return f.outside.step(t, d)
+	}
+	return nil, f.ask.Do(t, lockHome(t.Node, file), request)
 }
 
 // RecordLock is the Operation of fcntl's locks. A test's answer is an abi.Flock.
@@ -345,6 +352,8 @@ type RecordLock struct {
 	Test, Wait bool
 
 	size, ask node.Ask
+	call      caps.Call
+	outside   *outsideLocking
 }
 
 // Apply implements caps.Operation.
@@ -354,29 +363,42 @@ func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	}
 	request := &setLock{File: file, Test: r.Test, Wait: r.Wait}
-	if !r.ask.Begun() {
+	if !r.ask.Begun() && r.outside == nil {
 		if request.Lock, err = r.resolve(t, d); err != nil {
 			return nil, err
 		}
+	}
+	if _, outside := d.File().(LockedOutside); outside {
+		r.outside = cmp.Or(r.outside, &outsideLocking{request: *request})
+		return r.outside.step(t, d)
 	}
 	return node.Do[any](t, &r.ask, lockHome(t.Node, file), request)
 }
 
 func (r *RecordLock) resolve(t *node.Task, d *caps.Description) (lock, error) {
 	f, from, h := r.Lock, int64(0), handleOf(d)
+	sized, isSized := d.File().(caps.Sized)
 	switch {
 	case f.Type < 0 || f.Type > abi.F_UNLCK || r.Test && f.Type == abi.F_UNLCK || f.Whence < 0 || f.Whence > abi.SEEK_END:
 		return lock{}, abi.EINVAL
 	case !r.Test && f.Type != abi.F_UNLCK && !d.Cap.Rights.Has([...]caps.Rights{caps.MayRead, caps.MayWrite}[f.Type]):
 		return lock{}, abi.EBADF
+	case !r.Test && f.Type == abi.F_RDLCK && d.Flags&abi.O_ACCMODE == abi.O_WRONLY:
+		return lock{}, abi.EBADF
 	case f.Whence == abi.SEEK_CUR:
 		from = d.Offset
-	case f.Whence == abi.SEEK_END && h != nil: // a stream has no size
+	case f.Whence == abi.SEEK_END && h != nil:
 		stat, err := part.Of(t.Node).statOf(t, &r.size, h.opened.Node)
 		if err != nil {
 			return lock{}, err
 		}
 		from = stat.Size
+	case f.Whence == abi.SEEK_END && isSized:
+		size, err := sized.Size(t, &r.call)
+		if err != nil {
+			return lock{}, err
+		}
+		from = size
 	}
 	if f.Start > math.MaxInt64-from {
 		return lock{}, abi.EOVERFLOW

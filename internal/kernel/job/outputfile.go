@@ -32,6 +32,10 @@ type outputFile struct {
 
 	question *inspection // that the client has yet to answer, or nil
 	answers  node.Queue
+
+	// lockOwners may have an open file at the client, and releasing counts those that are yet to be closed there.
+	lockOwners []message.LockOwner
+	releasing  int
 }
 
 // An inspection is one message.InspectOutput.
@@ -90,14 +94,20 @@ func (f *outputFile) hasClient() bool {
 	return f.out.transcript.reader != nil && !f.out.ended && !f.out.orphaned
 }
 
-// ask sends a question, unless one is open or some of the output has yet to be sent.
+// ask is send, for the state and some bytes.
 func (f *outputFile) ask(n *node.Node, position int64, length int) (asked bool) {
+	return f.send(n, message.InspectOutput{Position: position, Length: length})
+}
+
+// send sends a question, unless one is open or some of the output has yet to be sent.
+func (f *outputFile) send(n *node.Node, m message.InspectOutput) (asked bool) {
 	tr := f.out.transcript
 	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) || f.twin != nil && tr.behind(f.twin.out.which) {
 		return false
 	}
 	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits}
-	n.TellClient(tr.reader.client, message.InspectOutput{Stream: f.out.which, Position: position, Length: length})
+	m.Stream = f.out.which
+	n.TellClient(tr.reader.client, m)
 	return true
 }
 
@@ -428,11 +438,3 @@ func (f *outputFile) Close(t *node.Task, c *caps.Call) error { return f.out.Clos
 
 // Inode implements fs.Unnamed.
 func (f *outputFile) Inode() *abi.Stat { return f.out.Inode() }
-
-// Locks is for package fs.
-func (f *outputFile) Locks() *fs.StreamLocks { return f.out.Locks() }
-
-// Unlock implements caps.Locker.
-func (f *outputFile) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
-	return f.out.Unlock(t, c, process, through)
-}

@@ -1,6 +1,9 @@
 package message
 
-import "rookery/internal/codec"
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+)
 
 func init() { codec.Register(InspectOutput{}, OutputState{}) }
 
@@ -66,6 +69,26 @@ type InspectOutput struct {
 	Stream   Stream
 	Position int64
 	Length   int
+	// Lock, if it is set, is to be done first.
+	Lock *OutputLock
+}
+
+// An OutputLock sets, clears or tests a lock of an OutputFile, without waiting. It is safe to repeat.
+type OutputLock struct {
+	Owner LockOwner
+	// Close drops all of the Owner's locks instead.
+	Close bool
+	// Whole says that it is flock's, and Type is abi.F_RDLCK and so on.
+	Whole, Test bool
+	Type        int16
+	First, Last int64
+}
+
+// A LockOwner is a process, or an open file by its name on the chip. The zero LockOwner is the client's own open file.
+type LockOwner struct {
+	PID  int32
+	Home int
+	File uint64
 }
 
 // OutputState answers InspectOutput. It is not Known if the client has no such file, or cannot read it.
@@ -74,4 +97,7 @@ type OutputState struct {
 	Known               bool
 	Offset, Size, Mtime int64
 	Bytes               []byte
+	// Errno is that of a Lock. With EAGAIN, a test tells of the Obstacle.
+	Errno    abi.Errno
+	Obstacle abi.Flock
 }

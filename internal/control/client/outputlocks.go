@@ -1,0 +1,81 @@
+package client
+
+import (
+	"errors"
+	"math"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/job/message"
+)
+
+// lock makes one of the job's calls on the host, without waiting. It fails with EAGAIN if another lock is in the way.
+func (f *outputFile) lock(m message.OutputLock) (obstacle abi.Flock, _ abi.Errno) {
+	if m.Close {
+		f.lockers[m.Owner].Close() // which may be nil, if an earlier client had it
+		delete(f.lockers, m.Owner)
+		return obstacle, 0
+	}
+	file, err := f.lockerFor(m.Owner)
+	if err == nil && m.Whole {
+		err = unix.Flock(int(file.Fd()), [...]int{abi.F_RDLCK: unix.LOCK_SH, abi.F_WRLCK: unix.LOCK_EX, abi.F_UNLCK: unix.LOCK_UN}[m.Type]|unix.LOCK_NB)
+	} else if err == nil {
+		obstacle, err = lockRange(file, m)
+	}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	if err != nil && errno != unix.EAGAIN && errno != unix.EBADF {
+		return obstacle, abi.ENOLCK
+	}
+	return obstacle, abi.Errno(errno)
+}
+
+func lockRange(file *os.File, m message.OutputLock) (abi.Flock, error) {
+	lock := unix.Flock_t{Type: m.Type, Start: m.First}
+	if m.Last != math.MaxInt64 {
+		lock.Len = m.Last - m.First + 1
+	}
+	if !m.Test {
+		return abi.Flock{}, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock)
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
+		return abi.Flock{}, err
+	}
+	return abi.Flock{Type: lock.Type, Start: lock.Start, Len: lock.Len, PID: -1}, unix.EAGAIN // the host's pids mean nothing on the chip
+}
+
+// lockerFor returns the open file that holds an owner's locks.
+func (f *outputFile) lockerFor(owner message.LockOwner) (*os.File, error) {
+	if owner == (message.LockOwner{}) {
+		return f.file, nil
+	} else if file := f.lockers[owner]; file != nil {
+		return file, nil
+	}
+	flags := os.O_WRONLY
+	if mayRead(f.file) {
+		flags = os.O_RDWR
+	}
+	file, err := os.OpenFile(descriptorPath(f.file), flags, 0)
+	if err == nil {
+		f.lockers[owner] = file
+	}
+	return file, err
+}
+
+func mayRead(f *os.File) bool { return unix.Access(descriptorPath(f), unix.R_OK) == nil }
+
+// dropLocks follows the last write to an output.
+func dropLocks(w any) {
+	switch w := w.(type) {
+	case *outputFile:
+		for _, file := range w.lockers {
+			file.Close()
+		}
+	case *outputPair:
+		for _, each := range w.writers {
+			dropLocks(each)
+		}
+	}
+}

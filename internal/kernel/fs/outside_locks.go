@@ -1,0 +1,90 @@
+package fs
+
+import (
+	"slices"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// A job's output that is a file is locked on the host too, where each owner has an open file of its own. So its locks exclude
+// the host's programs, and other jobs that write the same file.
+//
+// Invariant: while the job has a client, a lock is on the host before it is on the chip.
+
+// An OutsideLock is one call on such a file.
+type OutsideLock struct {
+	// The owner is a process, or else the open file with this name. Root says that this is the host's own.
+	PID  int32
+	File node.Name
+	Root bool
+	// Type is abi.F_RDLCK and so on. Whole says that the lock is flock's.
+	Type        int16
+	Whole, Test bool
+	First, Last int64
+}
+
+// LockedOutside is a File, with StreamLocks, whose locks a host holds too.
+type LockedOutside interface {
+	// LockOutside does not wait for the holder of a lock that is in the way. It returns that lock with EAGAIN.
+	LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error)
+}
+
+// An outsideLocking is a setLock for such a file, at its home.
+type outsideLocking struct {
+	request      setLock
+	call         caps.Call
+	pause, until int64
+	// heldOutside says that the host has agreed, and that the chip has yet to.
+	heldOutside bool
+}
+
+func (o *outsideLocking) step(t *node.Task, d *caps.Description) (any, error) {
+	r := &o.request
+	// The chip knows the holder of a record lock, and finds deadlocks. But flock gives up its old lock even if it fails.
+	if !o.heldOutside && (r.Lock.Whole || !r.isBarred(t.Node)) {
+		obstacle, err := o.lockOutside(t, d)
+		if err != node.ErrWait && err != nil && r.wait != nil {
+			r.wait.end(t.Node)
+		}
+		if err == abi.EAGAIN && r.Test {
+			return obstacle, nil
+		} else if err != nil {
+			return nil, err
+		}
+		o.heldOutside = true
+	}
+	return r.Serve(t)
+}
+
+func (r *setLock) isBarred(n *node.Node) bool {
+	lt := part.Of(n).locks[r.File.key()]
+	return lt != nil && slices.ContainsFunc(lt.locks, r.Lock.conflicts)
+}
+
+func (o *outsideLocking) lockOutside(t *node.Task, d *caps.Description) (abi.Flock, error) {
+	r, l := &o.request, o.request.Lock
+	if t.Node.Now() < o.until {
+		if t.Interrupted() {
+			return abi.Flock{}, abi.ERESTARTSYS
+		}
+		return abi.Flock{}, t.WakeAt(o.until)
+	}
+	obstacle, err := d.File().(LockedOutside).LockOutside(t, &o.call, OutsideLock{
+		PID: l.Owner.PID, File: l.Owner.File, Root: l.Owner.PID == 0 && !d.Cap.Derived,
+		Type: l.Type, Whole: l.Whole, Test: r.Test, First: l.First, Last: l.Last,
+	})
+	if err != abi.EAGAIN || r.Test {
+		return obstacle, err
+	}
+	if l.Type = abi.F_UNLCK; l.Whole {
+		_, _ = (&setLock{File: r.File, Lock: l}).step(t) // as the host has. Nothing bars that
+	}
+	if !r.Wait {
+		return obstacle, err
+	}
+	o.call, o.pause = caps.Call{}, min(max(2*o.pause, leastLockPause), mostLockPause)
+	o.until = t.Node.Now() + o.pause
+	return o.lockOutside(t, d)
+}
