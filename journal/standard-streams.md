@@ -16,7 +16,7 @@ What that needed:
 - Two jobs on one pipe would both get the same bytes. Clients take turns, by record locks on the pipe, and the holder recalls what its job has not read when another waits.
   A plain lock with no recall deadlocks when the first job waits for the second. `spec/pipedinput` checks this in 427,088 states. It was written after the code, and found no fault in it.
 - A killed client leaves in the pipe bytes that the job has too. The kernel keeps each position that the client may have reached, with the next 256 bytes, and `attach` on the same pipe takes the first that fits.
-  That can be too early only if the client died between consuming and its confirmation's arrival, and the input repeats itself at just that distance.
+  That was too early if the client died between consuming and its confirmation's arrival, and the input repeated itself at just that distance: see [the bookmark](#one-file-behind-several-streams-and-what-else-was-left).
 - A confirmation costs a commit, so it rides on the next data, or goes every 10 ms.
 
 **A wrong guess.** At first each read was reported at once. A guest's own `tee(2)` reads and puts back, so its bytes were consumed on the host. Such a read is now marked, and reported when it is over.
@@ -49,6 +49,7 @@ The last is the round trip of `fstat`: 0.5 ms for each program that prints. An e
 ## What no design avoids
 - **The size of a stream's file while no client answers.** Take two runs that differ only in whether the host appended after the client left. The kernel has the same inputs in both, so it gives the same answer, which is wrong in one, or else it waits or fails.
   Perl and Python call `fstat` on their streams as they start, so to wait or fail would break the promise that a job goes on without its client.
+  A helper that outlived the client, as a folder's server does, would keep the size true after `--detach`. It was not built, and the argument holds as soon as it, or its host, is lost.
 - **A program that is no client, and reads the pipe at the same moment.** The guest's read and the host's are two steps on two machines, and Linux has no way to put bytes back or to shut a reader out.
   If the host's comes first, a guest that is killed in between loses bytes. If the guest's does, both readers may get them. The second can be noticed, and gives 125.
   This case has got worse: it used to give each byte to one reader. Reading on demand would make it rare, at the cost in the first table.
@@ -59,10 +60,27 @@ The last is the round trip of `fstat`: 0.5 ms for each program that prints. An e
 ## Looked at, and left as limits
 - [n95](bugs/n95-closed-stream-is-dev-null.md): before Linux 6.10 no call is known that tells the `/dev/null` of Go's runtime from a user's, and pure Go runs nothing earlier.
 - [n297](bugs/n297-stopped-client-is-refused.md): a refusal, with nothing run or lost. To lift it a kernel would have to keep the id of every discarded job for ever.
-- Mapping an output, and passing its modes, times, locks and status flags on to the host, could be built, and were not.
 
 ## Found afterwards
 - **Torn writes.** Four jobs that wrote whole lines to one pipe gave 80 different lines for 4, and to one file 6 to 25. The transcript cut writes at its 16 KiB chunks and at the credit, and the client joined them beyond PIPE_BUF.
   Chunks of at most 4 KiB would have mended that, at 3% of the room for kept output. Each chunk notes where writes end instead, which takes at most about ten entries.
 - **A first poll that did not wait found an empty pipe,** since nothing is sent before the job asks. To send at once would only shorten that race, and every job would then compete for a pipe that it never reads.
   So the client states how much waits. A poll of a terminal took a whole line, and now uses the same figure.
+
+## One file behind several streams, and what else was left
+To serve such streams as files of a live folder was considered, and not built. A folder's file has no offset that is shared with the host's commands, may have no name, and cannot be given again to the pipe of an `attach`. So the transcript stays. None of this was timed.
+
+| fault | chosen | what lost |
+|---|---|---|
+| `>f 2>f` was merged | Two streams, sent in the job's order and written by one goroutine. Each tells the other the size | One stream with a descriptor on each edit: `attach >a 2>b` could not part them |
+| telling `>f 2>f` from `>f 2>&1` | An open-file lock on a far byte, tested through the other descriptor | `kcmp`, which containers refuse. `F_DUPFD_QUERY`, which needs Linux 6.10. Toggling a flag, which races with other clients |
+| `<>f >&0` had two offsets | Descriptor 0 is the output's description, and each read is a round trip | |
+| `<f 1<>f` read old bytes | A read that meets what the job has overwritten goes through the output | Doing so for every read, which would slow each filter that works in place |
+| `gcc -o /dev/stdout >f` got `EACCES` | The root has the right to read, and its own mode stays write-only | Letting an open of `/proc/PID/fd/N` gain rights, which no capability may |
+| modes and times | Edits in the transcript | |
+| locks | Questions to the client, which has an open file for each owner | The union that a folder's server holds: the lock of the host's own description must be that description's |
+| `/proc/self/fd` named a pipe | The path in a folder, or else the host's with " (deleted)" | The host's alone, as in a container: `realpath` would lead to another file of the chip |
+| `attach` in input that repeats | The client notes its place in a file before and after it consumes. A kill within that one call gives 125 if the bytes cannot decide | Longer samples, which do nothing for `yes`. Giving 125 whenever two marks fit, which would fail most such runs. Splicing into a file, which is exact, and does not work for sockets |
+
+**Not done, and not impossible.** `mmap` of an output fails with `ENODEV`, also as descriptor 0 after `<>f >&0`. Status flags, and the locks and modes of a stdin, stay the job's own, and a write to descriptor 0 after `<>f` alone fails with `EBADF`.
+A lock that was taken with no client, or under an earlier one, is not the host's. An `attach` with another `$TMPDIR` has only the bytes to go by.

@@ -70,6 +70,11 @@ func TestTheModeAndTimesOfAnOutputReachTheHost(t *testing.T) {
 	likeTheHost(t, up(t, 3), `$job sh -c 'echo x; chmod 751 /dev/stdout; touch -a -d @1000 -; touch -m -d @2000.5 -; stat -Lc "%a %Y" /dev/fd/1 >&2' 2>&1 >f; stat -c '%a %X %y' f`)
 }
 
+func TestAStdinThatIsAFileHasItsModeAndIdentity(t *testing.T) {
+	t.Parallel()
+	likeTheHost(t, up(t, 3), `seq 3 >f; chmod 754 f; ${job:+$job --dir . --} sh -c 'stat -Lc %a /dev/stdin; [ /dev/stdin -ef f ] && echo same; cp /dev/stdin f 2>/dev/null; cat f' <f`)
+}
+
 func TestAnOutputCanBeOpenedAgainForReading(t *testing.T) {
 	t.Parallel()
 	chip, dir := up(t, 3), t.TempDir()

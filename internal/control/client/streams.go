@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/hostfile"
 )
@@ -50,8 +52,9 @@ func (s *session) describeOutputs() {
 			file.Path = s.nameInJob(w.(*os.File))
 		}
 	}
-	if s.start.Input.Regular {
-		s.start.InputPath = s.nameInJob(s.job.Stdin.(*os.File))
+	var stat unix.Stat_t
+	if f, _ := s.job.Stdin.(*os.File); s.start.Input.Regular && unix.Fstat(int(f.Fd()), &stat) == nil {
+		s.start.InputFile = message.InputFile{Path: s.nameInJob(f), Permissions: stat.Mode & 0o777, Device: stat.Dev, Inode: stat.Ino}
 	}
 }
 

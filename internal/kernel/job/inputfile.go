@@ -53,10 +53,13 @@ type inputFile struct {
 }
 
 // openInputFile also returns descriptor 0.
-func openInputFile(n *node.Node, in *input, source message.Source, path string) (*inputFile, caps.Ticket) {
+func openInputFile(n *node.Node, in *input, source message.Source, file message.InputFile) (*inputFile, caps.Ticket) {
 	f := &inputFile{in: in, source: source}
 	in.stat.Mtime = source.Mtime
-	ticket := caps.NewRoot(n, f, abi.O_RDONLY, cmp.Or(path, in.path()))
+	if file.Inode != 0 { // cat, grep and tar refuse to read what they write
+		in.stat.Mode, in.stat.Dev, in.stat.Ino = abi.S_IFIFO|file.Permissions&0o777, fs.HostDevice(file.Device), file.Inode
+	}
+	ticket := caps.NewRoot(n, f, abi.O_RDONLY, cmp.Or(file.Path, in.path()))
 	d, _ := caps.Find(n, ticket.Cap)
 	d.Offset, f.own = source.Offset, new(d.Share())
 	return f, ticket

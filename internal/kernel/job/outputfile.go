@@ -68,9 +68,6 @@ func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ti
 	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
 	// cat, grep and tar refuse to read what they write, which may also be in a live folder.
 	out.stat.Dev, out.stat.Ino = fs.HostDevice(state.Device), state.Inode
-	if state.IsStdin {
-		out.stdin.stat.Dev, out.stdin.stat.Ino = out.stat.Dev, out.stat.Ino
-	}
 	flags := uint32(abi.O_WRONLY)
 	if state.Readable || state.MayRead {
 		flags = abi.O_RDWR

@@ -125,7 +125,7 @@ func (s *streams) openApart(n *node.Node, start *message.Start) (tickets [3]caps
 			return tickets
 		}
 	}
-	tickets[0] = s.openStdin(n, start.Input, start.InputPath)
+	tickets[0] = s.openStdin(n, start.Input, start.InputFile)
 	s.stdin.noteWaiting(start.InputWaits)
 	if s.file != nil {
 		s.file.outputs = files
@@ -133,11 +133,11 @@ func (s *streams) openApart(n *node.Node, start *message.Start) (tickets [3]caps
 	return tickets
 }
 
-func (s *streams) openStdin(n *node.Node, source message.Source, path string) (stdin caps.Ticket) {
+func (s *streams) openStdin(n *node.Node, source message.Source, file message.InputFile) (stdin caps.Ticket) {
 	if !source.Regular || source.Offset < 0 {
 		return caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path())
 	}
-	s.file, stdin = openInputFile(n, s.stdin, source, path)
+	s.file, stdin = openInputFile(n, s.stdin, source, file)
 	return stdin
 }
 

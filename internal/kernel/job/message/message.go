@@ -79,8 +79,8 @@ type Start struct {
 	StderrApart bool
 	// Input is what the first client has for stdin, for a client that attaches later.
 	Input Source
-	// InputPath is what /proc calls that, if it is a regular file.
-	InputPath string
+	// InputFile says more of that, if it is a regular file.
+	InputFile InputFile
 	// InputWaits is how many bytes were in that when the job was started, if it is a pipe.
 	InputWaits int
 	// OutputFiles describes those of stdout and stderr that are regular files.

@@ -62,6 +62,13 @@ type Source struct {
 	Typed bool
 }
 
+// An InputFile is what fstat and /proc tell of the first client's Source.
+type InputFile struct {
+	Path          string
+	Permissions   uint32
+	Device, Inode uint64
+}
+
 // Fetch asks for a Piece of the first client's Source, which is a regular file.
 type Fetch struct{ Offset int64 }
 
