@@ -102,8 +102,12 @@ At 7baf6513, with seed 47037130, `folder-power`, `one-power`, the upgrades and `
 A new server's catch-up waited for the locks to be taken again, and taking a lock waited for the catch-up. So a job that still held a lock when its folder came back hung for good.
 No test had held one for that long. A lock now waits for the catch-up only after it has given up its file's turn. `TestAJobKeepsItsLockThroughAnAbsence` hangs without that.
 
-The same reader found four changed tests weaker than before, and they have not been restored:
-- Four tests of a lost index have no replacement, though that refusal still serves roots and carried programs.
-- The floor of the test of inodes fell from 80 files to 4.
-- Three tests of salvage no longer have a folder of the host's.
-- The audit's `edit()` removes products on any future date, even with no clock set back, which could hide a wrong date.
+The same reader found changed tests that were weaker than before. Another has restored them:
+
+| what was weaker | now |
+|---|---|
+| Four tests of a lost index had no replacement | They lose the index of the job's root. A live folder has none, so salvage no longer has names of it to report as lost |
+| The floor of the test of inodes fell from 80 files to 4 | A job reads 80 files of a folder. That showed that the message no longer said which disk was full |
+| Three tests of salvage had no folder of the host's | Each runs with one and without. Kernel 0 is the only fast core, so that it is the gateway |
+| The audit's `edit()` removed products on any future date | Only if the clock has been set back since the last edit, and by enough to explain that date |
+| `TestMessagesOfAChange` had no folder | It runs both ways, with the same counts |

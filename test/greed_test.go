@@ -306,6 +306,32 @@ func TestAHostsOwnProgramsLeaveInodesForTheLogs(t *testing.T) {
 	expect(t, "the output", run(t, cmd), "is full\n")
 }
 
+// A job takes the files that it reads into the store. That must not bar the first 80 files or 16 MiB, nor may the last take all.
+func TestAHostsOwnFoldersLeaveSomethingForTheLogs(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	for name, c := range map[string]struct{ disk, others, fill, column, least string }{
+		"inodes": {",nr_inodes=600", "1", "for i in $(seq 20); do echo $taken $i >job/$i; done", "iavail", "50"},
+		"room":   {"", "192M", "head -c 4M /dev/urandom >job/noise", "avail", "8000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script := `mkdir disk job; mount -t tmpfs -o size=256m,mode=700` + c.disk + ` none disk; export ROOKERY_HOME=$PWD/disk/store
+				fallocate -l ` + c.others + ` disk/others
+				trap '"$0" down --state disk/chip' EXIT
+				"$0" up --state disk/chip --kernels 3
+				taken=0
+				while ` + c.fill + `; "$0" exec --state disk/chip --dir job cat $(ls job) >read 2>said; do cat job/* | cmp - read; taken=$((taken+1)); done
+				grep -o -m 1 "is full" said || cat said
+				test $taken -ge 4 || echo only $taken folders were taken
+				test $(df -k --output=` + c.column + ` disk | tail -1) -ge ` + c.least + ` || echo too little is left`
+			cmd := exec.CommandContext(within(t, 2), "unshare", "-Urm", "sh", "-ec", script, rookery(t).Path)
+			cmd.Dir = t.TempDir()
+			expect(t, "the output", run(t, cmd), "is full\n")
+		})
+	}
+}
+
 // The disk is large, and others have left little of it. That must not bar the first programs, nor may the last take all.
 func TestAHostsOwnProgramsLeaveRoomForTheLogs(t *testing.T) {
 	t.Parallel()

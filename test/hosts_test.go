@@ -50,7 +50,13 @@ func hostEntry(i int, address string) string {
 
 // threeHosts writes root/chip.toml for the hosts h0 to h2, and gives each a folder and a store of its own.
 func threeHosts(t *testing.T, root string, kernels int) (hosts [3]*rig.Chip, addresses [3]string) {
-	file := fmt.Sprintf("[[cores]]\ntype = 'a'\ncount = %d\n", kernels)
+	return threeHostsOf(t, root, equalCores(kernels))
+}
+
+func equalCores(count int) string { return fmt.Sprintf("[[cores]]\ntype = 'a'\ncount = %d\n", count) }
+
+// threeHostsOf is given the start of the chip's file.
+func threeHostsOf(t *testing.T, root, file string) (hosts [3]*rig.Chip, addresses [3]string) {
 	for i := range hosts {
 		addresses[i] = freeAddress(t)
 		file += hostEntry(i, addresses[i])

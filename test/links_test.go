@@ -10,8 +10,12 @@ import (
 
 // startHosts runs a chip on three hosts, h0 to h2, each with a folder and a store of its own. key is the name of a file.
 func startHosts(t *testing.T) (hosts [3]*rig.Chip, running [3]*session, addresses [3]string, key string) {
+	return startHostsOf(t, equalCores(9))
+}
+
+func startHostsOf(t *testing.T, cores string) (hosts [3]*rig.Chip, running [3]*session, addresses [3]string, key string) {
 	root := t.TempDir()
-	hosts, addresses = threeHosts(t, root, 9)
+	hosts, addresses = threeHostsOf(t, root, cores)
 	image := smallImage(t)
 	for i := range hosts {
 		running[i] = begin(t, on(t, hosts[i], "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", image))

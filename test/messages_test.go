@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,7 +17,14 @@ import (
 func TestMessagesOfAChange(t *testing.T) {
 	chip := upWith(t, rookery(t), "--kernels", "64")
 	program := compile(t, crossCompiler, "testdata/recalls.c")
-	cmd := chip.Command(within(t, 1), rig.Job{Args: []string{program}})
+	t.Run("carried in", func(t *testing.T) { countRecalls(t, chip, rig.Job{Args: []string{program}}) })
+	t.Run("in a folder", func(t *testing.T) {
+		countRecalls(t, chip, rig.Job{Dir: filepath.Dir(program), Args: []string{"./recalls"}})
+	})
+}
+
+func countRecalls(t *testing.T, chip *rig.Chip, job rig.Job) {
+	cmd := chip.Command(within(t, 1), job)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	stdin, stdout := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)

@@ -67,18 +67,48 @@ func TestSalvage(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", folder)).ends(125, "not an empty folder")
 }
 
-func TestSalvageNamesWhatIsLost(t *testing.T) {
+// nineCores has kernel 0 as the only fast one, which makes it the gateway of the host's folders.
+var nineCores = "[[cores]]\ntype = 'fast'\ncount = 1\nclock = '2GHz'\n" + equalCores(8)
+
+// withAndWithoutAFolder runs a test for jobs that work in /job, and for jobs that work in a folder of the host's.
+func withAndWithoutAFolder(t *testing.T, test func(t *testing.T, inFolder bool)) {
 	t.Parallel()
-	hosts, running, _, _ := startHosts(t)
-	s := begin(t, on(t, hosts[0], "exec", "--via", "0", "taskset", "-c", "0", "sh", "-c", "echo one >a; echo same >same; "+strings.ReplaceAll(scribe, "sub/a", "a")))
+	for name, inFolder := range map[string]bool{"in the chip": false, "in a folder": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, inFolder)
+		})
+	}
+}
+
+// leaveText leaves a finished job that has a text in the file a: one that it has made, or one of the host's that it has read.
+func leaveText(t *testing.T, chip *rig.Chip, via, text string, inFolder bool) {
+	t.Helper()
+	if inFolder {
+		leaveJob(t, chip, "--via", via, "--dir", folderWith(t, "echo "+text+" >a"), "cat", "a")
+	} else {
+		leaveJob(t, chip, "--via", via, "sh", "-c", "echo "+text+" >a")
+	}
+}
+
+func TestSalvageNamesWhatIsLost(t *testing.T) { withAndWithoutAFolder(t, salvageWithAKernelLost) }
+
+func salvageWithAKernelLost(t *testing.T, inFolder bool) {
+	hosts, running, _, _ := startHostsOf(t, nineCores)
+	job := []string{"taskset", "-c", "0", "sh", "-c", "echo one >a; echo same >same; " + strings.ReplaceAll(scribe, "sub/a", "a")}
+	old, all := "a", "a four long same same\none\nmore\n"
+	if inFolder {
+		job = []string{"--dir", scribesFolder(t), "sh", "-c", scribe}
+		old, all = "sub/a", "four link long same sub same\none\nmore\n"
+	}
+	s := begin(t, on(t, hosts[0], "exec", append([]string{"--via", "0"}, job...)...))
 	s.await("ready")
 	_ = s.cmd.Process.Kill()
 	salvage := func(status int, others ...string) (files, stdout string) {
 		into := t.TempDir()
 		stdout = begin(t, on(t, hosts[0], "salvage", append([]string{"--into", into}, others...)...)).ends(status, "may be behind")
-		return onHost(t, into, "cd *; ls | tr '\\n' ' '; cat same a"), stdout
+		return onHost(t, into, "cd *; ls | tr '\\n' ' '; cat same "+old), stdout
 	}
-	const all = "a four long same same\none\nmore\n"
 	files, _ := salvage(0)
 	expect(t, "with every host there", files, all)
 
@@ -340,11 +370,14 @@ func TestSalvageKeepsHardLinksToASymbolicLink(t *testing.T) {
 
 // The logs that were set aside are of more starts, and so of later terms, than those with which the chip went on.
 func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
-	t.Parallel()
+	withAndWithoutAFolder(t, salvagePastAHistoryThatWasGivenUp)
+}
+
+func salvagePastAHistoryThatWasGivenUp(t *testing.T, inFolder bool) {
 	chip, kept, into := up(t, 3), t.TempDir(), t.TempDir()
 	runJob := func(text string) {
 		run(t, on(t, chip, "up"))
-		leaveJob(t, chip, "--via", "0", "sh", "-c", "echo "+text+" >a")
+		leaveText(t, chip, "0", text, inFolder)
 		run(t, on(t, chip, "down"))
 	}
 	run(t, on(t, chip, "down"))
@@ -362,13 +395,17 @@ func TestSalvagePassesOverLogsSetAsideOfAHistoryThatWasGivenUp(t *testing.T) {
 }
 
 // With nine kernels most disks have only one, and so cannot be compared with the old disk.
-func TestSalvageGivesBothHistories(t *testing.T) {
-	t.Parallel()
-	chip, kept := up(t, 9), t.TempDir()
+func TestSalvageGivesBothHistories(t *testing.T) { withAndWithoutAFolder(t, salvageBothHistories) }
+
+func salvageBothHistories(t *testing.T, inFolder bool) {
+	debian(t)
+	kept := t.TempDir()
+	must(0, os.WriteFile(kept+"/chip.toml", []byte(nineCores), 0o600))(t)
+	chip := upWith(t, rookery(t), "--image", imageName, "--chip", kept+"/chip.toml")
 	runJobs := func(text string) {
 		run(t, on(t, chip, "up"))
-		leaveJob(t, chip, "--via", "0", "sh", "-c", "echo "+text+" >a")
-		leaveJob(t, chip, "--via", "4", "sh", "-c", "echo "+text+" >a")
+		leaveText(t, chip, "0", text, inFolder)
+		leaveText(t, chip, "4", text, inFolder)
 		run(t, on(t, chip, "down"))
 	}
 	run(t, on(t, chip, "down"))

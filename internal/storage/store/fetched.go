@@ -24,7 +24,12 @@ func (s Store) OpenCopy(h image.Hash) (*os.File, error) { return os.Open(s.objec
 
 // PutOpen calls fill, which may have any number of open files copied at once. They are in the store when it returns.
 func (s ForFolders) PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error {
-	return s.inOwnBatch(func(b *batch) error { return fill(b.putOpen) })
+	return s.inOwnBatch(func(b *batch) error {
+		return fill(func(f *os.File) (image.Entry, error) {
+			e, err := b.putOpen(f)
+			return e, s.writeError(err) // fill may go on without that file
+		})
+	})
 }
 
 // PutTree keeps the index of what b holds, and returns its name.

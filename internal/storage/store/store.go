@@ -279,11 +279,22 @@ func Sum(r io.Reader) (image.Hash, int64, error) {
 	return image.Hash(sum.Sum(nil)), size, err
 }
 
-// writeError adds the remedy to an error that a full disk has caused.
+// A fullError says that the store's disk is full, and what to do.
+type fullError struct {
+	store Store
+	cause error
+}
+
+func (e fullError) Error() string {
+	return fmt.Sprintf("the disk of the store %s is full: make room, or set %s to a folder on another disk: %v", e.store, HomeVariable, e.cause)
+}
+
+func (e fullError) Unwrap() error { return e.cause }
+
+// writeError adds the remedy, once, to an error that a full disk has caused.
 func (s Store) writeError(err error) error {
-	if hostfile.IsFull(err) {
-		return fmt.Errorf("the disk of the store %s is full: make room, or set %s to a folder on another disk: %w",
-			s, HomeVariable, err)
+	if _, said := errors.AsType[fullError](err); !said && hostfile.IsFull(err) {
+		return fullError{s, err}
 	}
 	return err
 }
