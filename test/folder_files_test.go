@@ -86,7 +86,7 @@ func TestAFolderWithOtherFilesIsNoStore(t *testing.T) {
 	prune("/data").ends(125, "is not a store", store.HomeVariable)
 	expect(t, "the folder", onHost(t, dir, "cat data/*/*; ls -A data | xargs"), "precious\nprecious\nobjects tmp\n")
 	prune("/empty").ends(0)
-	onHost(t, dir, "echo >empty/tmp/1; rmdir empty/.is-*") // as an earlier build has left it
+	onHost(t, dir, "echo >empty/tmp/1; rmdir empty/.is-*") // as a copy that drops empty folders leaves it
 	prune("/empty").ends(0)
 }
 

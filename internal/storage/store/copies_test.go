@@ -102,20 +102,6 @@ func TestPruneSparesAChipWhoseLinkACopyHasFollowed(t *testing.T) {
 	}
 }
 
-func TestPruneSparesAMovedChipOfAnEarlierBuild(t *testing.T) {
-	s := must(Open(t.TempDir()))
-	_, tree := stampedFolder(t, s, "one")
-	link := s.path("users", tree.String())
-	check(t, os.Symlink(t.TempDir()+"/chip.json", link))
-	if _, err := s.Prune(); err == nil || !s.Has(tree) {
-		t.Fatal("pruned under a chip")
-	}
-	check(t, os.Remove(link))
-	if must(s.Prune()); s.Has(tree) {
-		t.Error("the chip still counts without its link")
-	}
-}
-
 func TestPruneKeepsTheImageOfAChipOnAnotherDisk(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	state, err := os.MkdirTemp("/dev/shm", "rookery-test-")

@@ -227,14 +227,10 @@ func (s Store) findUsers(links []userLink) (dirs, left []string) {
 	return dirs, left
 }
 
-// checkUnwitnessed fails for the links of earlier builds, which led to chip.json. They have no witness and name no trees, so only
-// the user can tell whether a chip that is not found has been moved. So it is with a link that a copy of the store has made a plain file of.
+// checkUnwitnessed fails for a link that a copy of the store has made a plain file of. Only the user can tell whether its chip still exists.
 func (s Store) checkUnwitnessed(links []userLink) (err error) {
 	for _, link := range links {
-		if filepath.Base(link.target) == "chip.json" {
-			err = errors.Join(err, fmt.Errorf("the chip of an earlier build in %s may have been moved, and need any file of the store; "+
-				"if it has been removed, remove %s too", filepath.Dir(link.target), s.path("users", link.name)))
-		} else if link.target == "" && new(image.Hash).UnmarshalText([]byte(link.name)) == nil {
+		if link.target == "" && new(image.Hash).UnmarshalText([]byte(link.name)) == nil {
 			err = errors.Join(err, fmt.Errorf("%s was a link to a chip, which may need any file of the store, until the store was copied; "+
 				"if that chip has been removed, remove this too", s.path("users", link.name)))
 		}

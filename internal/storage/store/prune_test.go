@@ -5,7 +5,6 @@ import (
 	"testing"
 )
 
-// An earlier build made a store of any folder.
 func TestPruneLeavesWhatNoStoreHasMade(t *testing.T) {
 	s := must(Open(t.TempDir()))
 	theirs := []string{s.path("tmp", "draft"), s.path("tmp", "2024"), s.path("objects", "model"), s.path("users", "ann"), s.path("folders", "tax")}

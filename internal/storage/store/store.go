@@ -115,23 +115,15 @@ func Open(dir string) (Store, error) {
 	return Store(dir), nil
 }
 
-// IsStore reports whether a folder is a store, whoever's it is. Those of earlier builds have no sign, and are known by their parts.
-func IsStore(dir string) bool { return isStoreWith(dir, "") }
+// IsStore reports whether a folder is a store, whoever's it is.
+func IsStore(dir string) bool {
+	_, err := os.Lstat(dir + "/" + signName)
+	return err == nil
+}
 
 // MakesStore reports whether a folder that is no store would pass for one if it had something at a name.
 func MakesStore(dir, name string) bool {
-	name = strings.ToLower(name) // as some file systems do
-	return (name == signName || slices.Contains(oldestParts, name)) && isStoreWith(dir, name) && !IsStore(dir)
-}
-
-var oldestParts = []string{"objects", "images", "folders", "translations", "tmp"}
-
-func isStoreWith(dir, added string) bool {
-	lacks := func(name string) bool {
-		_, err := os.Lstat(dir + "/" + name)
-		return err != nil && name != added
-	}
-	return !lacks(signName) || !slices.ContainsFunc(oldestParts, lacks)
+	return strings.ToLower(name) == signName && !IsStore(dir) // some file systems ignore case
 }
 
 // IsPart reports whether a store trusts what it has under a name. Of its own folders, only the rig's are for jobs to write.
