@@ -77,6 +77,7 @@ To serve such streams as files of a live folder was considered, and not built. A
 | `<>f >&0` had two offsets | Descriptor 0 is the output's description, and each read is a round trip | |
 | `<f 1<>f` read old bytes | A read that meets what the job has overwritten goes through the output | Doing so for every read, which would slow each filter that works in place |
 | `gcc -o /dev/stdout >f` got `EACCES` | The root has the right to read, and its own mode stays write-only | Letting an open of `/proc/PID/fd/N` gain rights, which no capability may |
+| A job that set `O_APPEND`, as make does, put the shared offset back to where it took the end to be, and the next command overwrote what others had written | One `pwritev2` with `RWF_APPEND`, which moves the offset too | To append and then seek, between which another command can write |
 | modes and times | Edits in the transcript | |
 | locks | Questions to the client, which has an open file for each owner | The union that a folder's server holds: the lock of the host's own description must be that description's |
 | `/proc/self/fd` named a pipe | The path in a folder, or else the host's with " (deleted)" | The host's alone, as in a container: `realpath` would lead to another file of the chip |

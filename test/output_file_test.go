@@ -33,6 +33,11 @@ END
 	for _, script := range []string{
 		// Commands that share a file's offset lose nothing to each other.
 		`{ for n in 1 2 3; do $job sh -c 'for i in $(seq 30); do seq 300; done' & done; wait; } >log; sort log | cksum`,
+		// So it is if some set O_APPEND, as make does.
+		`{ for n in 1 2 3; do $job perl -MFcntl -e 'fcntl STDOUT, F_SETFL, O_APPEND; syswrite STDOUT, "$_\n" for 1 .. 300' & done
+			seq 99; wait; echo end; } >log; sort log | cksum`,
+		`mkfifo go; { $job perl -MFcntl -e 'fcntl STDOUT, F_SETFL, O_APPEND; syswrite STDOUT, "a"; <STDIN>; syswrite STDOUT, "b"' <go &
+			{ until [ -s log ]; do sleep 0.01; done; echo host; echo >&3; } 3>go; wait; echo end; } >log; cat log`,
 		// What the host writes meanwhile shows in the size and the offset.
 		`mkfifo go; { $job perl -e 'syswrite STDOUT, "a"; <STDIN>; print -s STDOUT, " ", sysseek STDOUT, 0, 1' <go &
 			{ until [ -s log ]; do sleep 0.01; done; echo host; echo >&3; } 3>go; wait; } >log; cat log`,

@@ -121,7 +121,7 @@ func TestAttachGoesOnInTheSamePipe(t *testing.T) {
 // The first client is killed as its output appears, by which time it has consumed what the job has read, and has seldom confirmed that.
 func TestAttachFindsItsPlaceInInputThatRepeats(t *testing.T) {
 	t.Parallel()
-	chip, text := up(t, 3), strings.Repeat("y\n", 20000)
+	chip, text := up(t, 3), strings.Repeat("y\n", 200000)
 	for range 5 {
 		pipe := pipeOf(t, text)
 		cmd := reading(pipe, on(t, chip, "exec", "sh", "-c", "head -c 2 >/dev/null; sleep 0.1; perl -e 'sysread STDIN, $b, 1000; syswrite STDOUT, $b'; "+awaitGo+"; wc -c"))
@@ -132,7 +132,7 @@ func TestAttachFindsItsPlaceInInputThatRepeats(t *testing.T) {
 		_ = cmd.Wait()
 		second := begin(t, reading(pipe, on(t, chip, "attach", jobsOf(t, chip)[0].ID.String())))
 		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
-		expect(t, "what the job read", second.ends(0), text[:1000]+"38998\n")
+		expect(t, "what the job read", second.ends(0), text[:1000]+"398998\n")
 	}
 }
 

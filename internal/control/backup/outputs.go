@@ -18,6 +18,7 @@ var editKinds = []message.EditKind{
 	archive.OutputEdit_TRUNCATE: message.Truncate, archive.OutputEdit_ALLOCATE: message.Allocate, archive.OutputEdit_RESERVE: message.Reserve,
 	archive.OutputEdit_PUNCH_HOLE: message.PunchHole, archive.OutputEdit_SYNC: message.Sync,
 	archive.OutputEdit_SET_MODE: message.SetMode, archive.OutputEdit_SET_ATIME: message.SetAtime, archive.OutputEdit_SET_MTIME: message.SetMtime,
+	archive.OutputEdit_APPEND_AND_MOVE: message.AppendAndMove,
 }
 
 // putOutputFiles leaves out an output whose beginning the chip no longer has. `attach` takes that for a plain stream too.

@@ -136,6 +136,8 @@ func (f *outputFile) edit(e message.Edit, data []byte) error {
 	switch e.Kind {
 	case message.Append:
 		return f.withFlags(os.O_WRONLY|os.O_APPEND, func(file *os.File) (int, error) { return file.Write(data) })
+	case message.AppendAndMove:
+		return f.appendAndMove(data)
 	case message.Seek:
 		f.offset, f.byPosition = e.Position, f.byPosition || position < f.floor
 		if f.byPosition {
@@ -178,6 +180,21 @@ func (f *outputFile) setAttribute(e message.Edit) (err error) {
 }
 
 func descriptorPath(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
+
+// appendAndMove does both in one call, or a command that shares the offset could write over the data.
+func (f *outputFile) appendAndMove(data []byte) error {
+	const atOffset = -1
+	for len(data) > 0 {
+		count, err := unix.Pwritev2(int(f.file.Fd()), [][]byte{data}, atOffset, unix.RWF_APPEND)
+		if err != nil {
+			return os.NewSyscallError("write", err)
+		}
+		data = data[count:]
+	}
+	end, err := f.file.Seek(0, io.SeekCurrent)
+	f.offset = end - f.shift
+	return err
+}
 
 func (f *outputFile) writeAt(data []byte, position int64) error {
 	flags, err := unix.FcntlInt(f.file.Fd(), unix.F_GETFL, 0)
@@ -264,6 +281,9 @@ func (s *sequentialOutput) Write(data []byte) (int, error) {
 
 func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
 	switch {
+	case e.Kind == message.AppendAndMove:
+		s.offset = s.end + int64(len(data))
+		fallthrough
 	case e.Kind == message.Append, e.Kind == message.WriteAt && e.Position == s.end:
 		s.end, s.begun = s.end+int64(len(data)), true
 		return writeAll(s.to, data)
@@ -284,7 +304,7 @@ func (j joinedOutput) Write(data []byte) (int, error) { return len(data), writeA
 
 func (j joinedOutput) edit(e message.Edit, data []byte) error {
 	switch {
-	case e.Kind == message.Append:
+	case e.Kind == message.Append, e.Kind == message.AppendAndMove:
 		return writeAll(j.to, data)
 	case e.KeepsBytes():
 		return nil

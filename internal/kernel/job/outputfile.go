@@ -284,11 +284,13 @@ func (f *outputFile) Write(t *node.Task, c *caps.Call, data []byte) (int, error)
 	data = data[:min(int64(len(data)), min(c.Limit.Bytes(), fs.MaxSize)-c.Offset)]
 	if c.AtRootOffset && appends == f.state.Appends {
 		edit = message.Edit{}
+	} else if c.AtRootOffset && appends { // the job has set O_APPEND, as make does. Only the host knows where the end is
+		edit.Kind = message.AppendAndMove
 	}
 	if err := f.record(t, c, edit, data); err != nil {
 		return 0, err
 	}
-	if end := c.Offset + int64(len(data)); c.AtRootOffset && end != f.state.Offset { // the job has changed O_APPEND
+	if end := c.Offset + int64(len(data)); c.AtRootOffset && end != f.state.Offset { // the job has cleared O_APPEND
 		f.apply(t.Node, message.Edit{Kind: message.Seek, Position: end}, nil)
 	}
 	return len(data), nil
@@ -371,6 +373,9 @@ func (f *outputFile) apply(n *node.Node, edit message.Edit, data []byte) {
 		state.Size = max(state.Size, edit.Position+length)
 	case message.Append:
 		state.Size += length
+	case message.AppendAndMove:
+		state.Size += length
+		state.Offset = state.Size
 	case message.Seek:
 		state.Offset = edit.Position
 	case message.Truncate:

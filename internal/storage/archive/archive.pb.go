@@ -31,7 +31,7 @@ const (
 	OutputEdit_WRITE_AT OutputEdit_Kind = 0
 	// Puts bytes at the end.
 	OutputEdit_APPEND OutputEdit_Kind = 1
-	// Moves the offset to position. No other kind moves it.
+	// Moves the offset to position.
 	OutputEdit_SEEK OutputEdit_Kind = 2
 	// Makes the file position bytes long.
 	OutputEdit_TRUNCATE OutputEdit_Kind = 3
@@ -44,6 +44,8 @@ const (
 	OutputEdit_SET_MODE  OutputEdit_Kind = 8
 	OutputEdit_SET_ATIME OutputEdit_Kind = 9
 	OutputEdit_SET_MTIME OutputEdit_Kind = 10
+	// Puts bytes at the end, and leaves the offset there.
+	OutputEdit_APPEND_AND_MOVE OutputEdit_Kind = 11
 )
 
 // Enum value maps for OutputEdit_Kind.
@@ -60,19 +62,21 @@ var (
 		8:  "SET_MODE",
 		9:  "SET_ATIME",
 		10: "SET_MTIME",
+		11: "APPEND_AND_MOVE",
 	}
 	OutputEdit_Kind_value = map[string]int32{
-		"WRITE_AT":   0,
-		"APPEND":     1,
-		"SEEK":       2,
-		"TRUNCATE":   3,
-		"ALLOCATE":   4,
-		"RESERVE":    5,
-		"PUNCH_HOLE": 6,
-		"SYNC":       7,
-		"SET_MODE":   8,
-		"SET_ATIME":  9,
-		"SET_MTIME":  10,
+		"WRITE_AT":        0,
+		"APPEND":          1,
+		"SEEK":            2,
+		"TRUNCATE":        3,
+		"ALLOCATE":        4,
+		"RESERVE":         5,
+		"PUNCH_HOLE":      6,
+		"SYNC":            7,
+		"SET_MODE":        8,
+		"SET_ATIME":       9,
+		"SET_MTIME":       10,
+		"APPEND_AND_MOVE": 11,
 	}
 )
 
@@ -1957,14 +1961,14 @@ const file_archive_proto_rawDesc = "" +
 	"\x04both\x18\x02 \x01(\bR\x04both\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x18\n" +
-	"\aappends\x18\x05 \x01(\bR\aappends\"\xc0\x02\n" +
+	"\aappends\x18\x05 \x01(\bR\aappends\"\xd5\x02\n" +
 	"\n" +
 	"OutputEdit\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .rookery.archive.OutputEdit.KindR\x04kind\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x12R\bposition\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x03R\x06length\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\fR\x05bytes\"\x99\x01\n" +
+	"\x05bytes\x18\x05 \x01(\fR\x05bytes\"\xae\x01\n" +
 	"\x04Kind\x12\f\n" +
 	"\bWRITE_AT\x10\x00\x12\n" +
 	"\n" +
@@ -1979,7 +1983,8 @@ const file_archive_proto_rawDesc = "" +
 	"\bSET_MODE\x10\b\x12\r\n" +
 	"\tSET_ATIME\x10\t\x12\r\n" +
 	"\tSET_MTIME\x10\n" +
-	"\"\xb6\x01\n" +
+	"\x12\x13\n" +
+	"\x0fAPPEND_AND_MOVE\x10\v\"\xb6\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"guest_path\x18\x01 \x01(\fR\tguestPath\x12\x1b\n" +

@@ -34,20 +34,21 @@ type Edit struct {
 // EditKind says what an Edit does.
 type EditKind uint8
 
-// The kinds of Edit. Only NoEdit and Seek move the file's offset.
+// The kinds of Edit. Only NoEdit, AppendAndMove and Seek move the file's offset.
 const (
-	NoEdit    EditKind = iota
-	WriteAt            // writes at Position
-	Append             // writes at the end
-	Seek               // to Position
-	Truncate           // to Position
-	Allocate           // Length bytes from Position on, and lengthens the file to hold them
-	Reserve            // the same, and leaves its length alone
-	PunchHole          // turns Length bytes from Position on into zeros
-	Sync               // saves the file on its disk
-	SetMode            // to the permissions in Position
-	SetAtime           // to the nanoseconds in Position
-	SetMtime           // likewise
+	NoEdit        EditKind = iota
+	WriteAt                // writes at Position
+	AppendAndMove          // writes at the end, and leaves the offset there
+	Append                 // writes at the end
+	Seek                   // to Position
+	Truncate               // to Position
+	Allocate               // Length bytes from Position on, and lengthens the file to hold them
+	Reserve                // the same, and leaves its length alone
+	PunchHole              // turns Length bytes from Position on into zeros
+	Sync                   // saves the file on its disk
+	SetMode                // to the permissions in Position
+	SetAtime               // to the nanoseconds in Position
+	SetMtime               // likewise
 )
 
 // KeepsBytes reports whether the file's bytes, length and offset stay as they are.
