@@ -182,8 +182,10 @@ static struct order order_for(const char *name, double seconds) {
     if (!strcmp(name, "none")) return (struct order){FLAT_OUT};
     for (int n = 0; n < COUNT(acts); n++)
         if (!strcmp(name, acts[n].name)) return (struct order){FLAT_OUT, n, .seconds = seconds / (acts[n].shared ? 40 : 4)};
-    for (int n = 0; n < COUNT(acts); n++) dprintf(2, "%s ", acts[n].name);
-    FAIL("those are the acts, and \"%s\" is none of them", name);
+    dprintf(2, "there is no act \"%s\"; choose from", name);
+    for (int n = 0; n < COUNT(acts); n++) dprintf(2, " %s,", acts[n].name);
+    dprintf(2, " none\n");
+    exit(1);
 }
 
 static void make_files(char *folder) {

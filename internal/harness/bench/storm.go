@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,17 +15,20 @@ func storm(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.onPeerAndChip(func(phase string, r rig.Runner) error {
-		c, err := s.measure(r, job)
-		if err != nil {
-			return err
+	return s.onPeerAndChip(func(where string, r rig.Runner) error {
+		for _, variant := range []string{"private", "traded", "together"} {
+			phase := variant + ", " + where
+			c, err := s.measure(r, rig.Job{Dir: job.Dir, Args: append(slices.Clip(job.Args), variant)})
+			if err != nil {
+				return err
+			}
+			unmaps, err := strconv.ParseFloat(strings.TrimSpace(c.output), 64)
+			if err != nil {
+				return fmt.Errorf("wrong answer from %s: %w", phase, err)
+			}
+			s.add(phase, "unmaps", unmaps/c.wall.Seconds(), "a second")
+			s.addCost(phase, c)
 		}
-		unmaps, err := strconv.ParseFloat(strings.TrimSpace(c.output), 64)
-		if err != nil {
-			return fmt.Errorf("wrong answer from %s: %w", phase, err)
-		}
-		s.add(phase, "unmaps", unmaps/c.wall.Seconds(), "a second")
-		s.addCost(phase, c)
 		return nil
 	})
 }
