@@ -111,3 +111,12 @@ The same reader found changed tests that were weaker than before. Another has re
 | Three tests of salvage had no folder of the host's | Each runs with one and without. Kernel 0 is the only fast core, so that it is the gateway |
 | The audit's `edit()` removed products on any future date | Only if the clock has been set back since the last edit, and by enough to explain that date |
 | `TestMessagesOfAChange` had no folder | It runs both ways, with the same counts |
+
+## Locks, read again
+A reader that had not written the fix of the deadlock killed servers and clients under three jobs that took turns, and under a holder with a waiter. Those held, with both kinds of lock. Two other things did not.
+- **An update was lost with status 0.** A job read a count under a lock on another file. Its server was killed, the host took the lock and added one, and the job then wrote over that.
+  Only the locked file itself, and reads after the host's change, had counted as conflicts. Now so does a file that the job read since it took a lock, or has open for reading.
+  Counting all that the job had ever read was rejected: any edit during an absence would then fail a build that holds some lock. A lock in one folder does not cover files of another.
+- **A lock could be missing on the host.** It was noted only after the call had waited for listings. A server that took over meanwhile did not take it again.
+
+A server that is paused keeps its locks. If another takes over, that cannot have them, and the job ends with 125. That is from reading the code, and was not run.

@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
 
 // The job still holds its lock when the folder comes back, so the new server must take it again.
 func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
@@ -11,10 +15,87 @@ func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
 	pid := onHost(t, dir, "tr -d '\n' <pid")
 	m.job(t, "echo >"+job.pipe+"; read x </tmp/alone"+pid).ends(0)
 	m.attach(job.shell)
-	if !eventually(func() bool { return onHost(t, dir, `grep ":$(stat -c %i lock) " /proc/locks || :`) != "" }) {
+	if !eventually(func() bool { return hostLocks(t, dir) != "" }) {
 		t.Fatal("the lock was not taken again")
 	}
 	m.job(t, "echo >/tmp/back"+pid+"; read x <"+job.pipe+".done").ends(0)
 	job.exits(0)
 	expect(t, "the log", onHost(t, dir, "cat log"), "held\nagain\n")
+}
+
+// increment is a script that adds one to the file "count" under a lock.
+const increment = `locked wait sh -c 'read n <count; echo $((n + 1)) >count'`
+
+// The job has read a count under its lock when the lock goes with the server. The host then takes it, and changes the count.
+func TestAnUpdateUnderALostLockIsAConflict(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		for _, read := range []string{"flock 7; read n <count", "exec 6<count; sleep 0.1; flock 7; read n <&6"} {
+			dir := folderWith(t, ": >lock; echo 0 >count")
+			sh := m.shell(t, "--dir", dir)
+			sh.enter("exec 7<lock; " + read + "\n")
+			sh.do(":")
+			host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-c", withLock["flock"]+increment)))
+			waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
+			m.killServer(sh)
+			host.ends(0)
+			sh.do("echo $((n + 1)) >count; flock -u 7")
+			sh.exits(125, "lock")
+		}
+	})
+}
+
+// hostLocks returns Linux's lines for the locks on the file "lock".
+func hostLocks(t *testing.T, dir string) string {
+	return onHost(t, dir, `grep ":$(stat -c %i lock) " /proc/locks || :`)
+}
+
+// Nothing of the host's competes, so no loss of the server may cost an update, give two jobs one lock, or leave one behind.
+func TestJobsTakeTurnsThroughLostServers(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		for _, locked := range withLock {
+			dir := folderWith(t, ": >lock; echo 0 >count")
+			shells := []*shell{m.shell(t, "--dir", dir), m.shell(t, "--dir", dir), m.shell(t, "--dir", dir)}
+			for _, sh := range shells {
+				sh.send(locked + "until [ -e stop ]; do " + increment + "; echo >>turns; done")
+			}
+			for round := range 12 {
+				before := onHost(t, dir, "cat turns 2>/dev/null | wc -l")
+				waitUntil(t, "the jobs go on", func() bool { return onHost(t, dir, "cat turns 2>/dev/null | wc -l") != before })
+				m.killServer(shells[round%len(shells)])
+			}
+			onHost(t, dir, ": >stop")
+			for _, sh := range shells {
+				sh.done()
+			}
+			onHost(t, dir, locked+"locked try true")
+			for _, sh := range shells {
+				sh.exits(0)
+			}
+			expect(t, "the count", onHost(t, dir, "cat count"), onHost(t, dir, "wc -l <turns"))
+		}
+	})
+}
+
+// One job holds the lock and another waits for it, while the server is lost again and again.
+func TestALockAndItsWaiterOutlastLostServers(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		for _, locked := range withLock {
+			dir := folderWith(t, ": >lock")
+			holder, waiter := m.shell(t, "--dir", dir), m.shell(t, "--dir", dir)
+			holder.send(locked + "locked wait sh -c 'echo first >log; until [ -e go ]; do sleep 0.02; done; echo last >>log'")
+			awaitFile(t, dir+"/log", "first\n")
+			waiter.send(locked + "locked wait sh -c 'echo waiter >>log'")
+			for _, sh := range []*shell{holder, waiter, holder, waiter} {
+				m.killServer(sh)
+				waitUntil(t, "the lock is taken again", func() bool { return hostLocks(t, dir) != "" })
+			}
+			onHost(t, dir, ": >go")
+			holder.done()
+			waiter.done()
+			onHost(t, dir, locked+"locked try true")
+			holder.exits(0)
+			waiter.exits(0)
+			expect(t, "the log", onHost(t, dir, "cat log"), "first\nlast\nwaiter\n")
+		}
+	})
 }

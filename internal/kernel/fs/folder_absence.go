@@ -13,8 +13,8 @@ import (
 
 // While a folder has no server, jobs go on from what the chip has. That may be out of date, and what they make of it would pass for
 // newer than the host's change. So each kernel notes when it last opened each file for reading, and when a server is back,
-// a file that was read after the host had changed it is a conflict. So is one that was locked. So is a name that was looked up or
-// listed, unless the job looks again once the server is back, as one does that waits for a file.
+// a file that was read after the host had changed it is a conflict. So is one that was locked, or was read under a lock that
+// went with the server. So is a name that was looked up or listed, unless the job looks again once the server is back, as one does that waits for a file.
 
 func init() { codec.Register(takeReads{}, reads{}, (*catchUp)(nil), (*relock)(nil)) }
 
@@ -30,8 +30,12 @@ type absence struct {
 	missed     bool
 	catchingUp int
 	// locked is as in a folder, for the locks that servers have taken away with them.
-	locked   map[node.Name]uint32
-	suspects []suspect
+	locked map[node.Name]uint32
+	// lockers has, for each file that is locked, when each mount first took a lock on it. lostLocks has the earliest
+	// of those dates for each mount whose locks servers have taken away.
+	lockers   map[node.Name][]mountRead
+	lostLocks map[uint32]int64
+	suspects  []suspect
 	// since is the date at which the server left.
 	since int64
 }
@@ -50,10 +54,30 @@ func (a *absence) missedBy(read mountRead, changedAt int64) bool {
 
 func (a *absence) noteLocks(locked map[node.Name]uint32) {
 	if a.locked == nil {
-		a.locked = map[node.Name]uint32{}
+		a.locked, a.lostLocks = map[node.Name]uint32{}, map[uint32]int64{}
 	}
 	maps.Copy(a.locked, locked)
 	a.missed = a.missed || len(locked) > 0
+	for _, file := range slices.SortedFunc(maps.Keys(a.lockers), compareInodes) {
+		for _, taken := range a.lockers[file] {
+			a.lostLocks[taken.Mount] = min(taken.Date, cmp.Or(a.lostLocks[taken.Mount], taken.Date))
+		}
+	}
+}
+
+func (a *absence) noteLocker(file node.Name, taken mountRead) {
+	if a.lockers == nil {
+		a.lockers = map[node.Name][]mountRead{}
+	}
+	if lastRead(a.lockers[file], taken.Mount) == 0 {
+		a.lockers[file] = append(a.lockers[file], taken)
+	}
+}
+
+// wasUnderLostLock reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
+func (a *absence) wasUnderLostLock(read mountRead, isOpen bool) bool {
+	taken, lost := a.lostLocks[read.Mount]
+	return lost && (isOpen || read.Date >= taken-usualDelay) // kernels' dates differ by up to that
 }
 
 type mountRead struct {
@@ -160,6 +184,8 @@ func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
 	for _, read := range g.files.Look(name).reads {
 		if f.absence.missedBy(read, changedAt) {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
+		} else if f.absence.locked[name] != read.Mount && f.absence.wasUnderLostLock(read, f.held[name] > 0) {
+			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name)), "")
 		}
 	}
 }
@@ -236,7 +262,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
-		f.absence.locked = nil
+		f.absence.locked, f.absence.lostLocks = nil, nil
 	}
 	g.changed.WakeAll()
 	return nil, nil

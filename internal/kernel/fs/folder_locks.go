@@ -113,11 +113,13 @@ func locksOn(n *node.Node, file node.Name) []lock {
 }
 
 // noteLocks follows a change of the locks that the server holds.
-func (f *folder) noteLocks(file node.Name, locks []lock, mount uint32) {
+func (f *folder) noteLocks(file node.Name, locks []lock, mount uint32, date int64) {
 	if !slices.ContainsFunc(locks, func(l lock) bool { return l.Folder == f.number }) {
 		delete(f.locked, file)
+		delete(f.absence.lockers, file)
 	} else if mount != 0 {
 		f.locked[file] = mount
+		f.absence.noteLocker(file, mountRead{mount, date})
 	}
 }
 
@@ -194,11 +196,14 @@ func (r *setLock) lockOnHost(t *node.Task, w *hostLockWait) error {
 	}
 	after.set(r.Lock)
 	err := w.locking.step(t, w.folder, file, after.locks, false)
-	if err == node.ErrWait || err != nil && r.Lock.Type != abi.F_UNLCK {
-		return err
+	if err != nil && err != node.ErrWait && r.Lock.Type == abi.F_UNLCK {
+		err = nil
 	}
-	w.folder.noteLocks(file, after.locks, r.File.Volume.Mount)
-	return nil
+	// It counts as soon as a server has it, since the next one may come before the wait has ended, and must take it again.
+	if q := w.locking.question; err == nil || q != nil && q.done && q.err == nil {
+		w.folder.noteLocks(file, after.locks, r.File.Volume.Mount, t.Node.Date())
+	}
+	return err
 }
 
 // unlockLive is unlockAll for a file of a live folder.
@@ -227,7 +232,7 @@ func (r *unlockLive) Serve(t *node.Task) (any, error) {
 		if err := r.locking.step(t, r.folders[0], file, left, false); err == node.ErrWait {
 			return nil, err
 		}
-		r.folders[0].noteLocks(file, left, 0)
+		r.folders[0].noteLocks(file, left, 0, 0)
 	}
 	r.turn.end(t, file)
 	return r.unlockAll.Serve(t)

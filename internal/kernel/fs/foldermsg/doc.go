@@ -103,6 +103,6 @@
 // A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
 // When a server detaches or is dismissed, its locks go with it. Jobs go on from what the chip has, and their changes are kept.
 // The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
-// gateway itself reports a conflict if a lock cannot be had again, if a locked file has changed, or if a job has used a file
-// or a name after the host changed it.
+// gateway itself reports a conflict if a lock cannot be had again, if a file that was locked or was read under a lock has changed,
+// or if a job has used a file or a name after the host changed it.
 package foldermsg

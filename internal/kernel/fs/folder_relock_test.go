@@ -1,0 +1,73 @@
+package fs
+
+import (
+	"testing"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
+)
+
+func TestWhatWasReadUnderALostLockAndHasChangedIsAProblem(t *testing.T) {
+	for name, story := range map[string]struct {
+		readsUnderLock, unlocks bool
+		problem                 string
+	}{
+		"read under it":    {true, false, "had read it under a lock"},
+		"read long before": {false, false, ""},
+		"given up by then": {true, true, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+				lock := c.must(2, c.path("/a/lock").opening(abi.O_CREAT|abi.O_RDONLY)).(caps.Ticket)
+				c.wantText(2, "/a/f", "old")
+				c.rest()
+				c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
+				if story.readsUnderLock {
+					c.wantText(2, "/a/f", "old")
+				}
+				if story.unlocks {
+					c.must(2, using(lock, &Flock{Type: abi.F_UNLCK}))
+				}
+				c.rest()
+				c.kill(s)
+				c.rest()
+				c.host.write("f", "host")
+				c.attach(s)
+				c.rest()
+				c.wantProblem(story.problem)
+				lock.Drop(c.Nodes[2])
+			})
+		})
+	}
+}
+
+// One that stands by replaces the server at each point of the call in turn. The host has moved an open directory, so the call waits for a tracer.
+func TestALockIsOnTheHostWheneverItsServerWasReplaced(t *testing.T) {
+	for at := range 20 {
+		oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+			lock := c.must(2, c.path("/a/f").opening(abi.O_RDONLY)).(caps.Ticket)
+			dir := c.must(2, c.path("/a/sub").opening(abi.O_RDONLY)).(caps.Ticket)
+			c.rest()
+			c.host.put("far", c.host.newFile(abi.S_IFDIR|0o755))
+			c.host.put("far/sub", c.host.find("sub"))
+			c.host.put("sub", nil)
+			steps := 0
+			c.fault = func() {
+				if steps++; steps == at+1 {
+					old := s.peer
+					c.attach(s)
+					s.inbox, s.outbox = nil, nil
+					c.fromServer(old, nil)
+				}
+			}
+			c.must(2, using(lock, &Flock{Type: abi.F_WRLCK, Wait: true}))
+			c.fault = nil
+			c.rest()
+			if s.flocks[c.host.find("f")] != abi.F_WRLCK {
+				t.Errorf("after a new server at step %d, the host does not have the lock", at)
+			}
+			dir.Drop(c.Nodes[2])
+			lock.Drop(c.Nodes[2])
+		})
+	}
+}
