@@ -70,6 +70,36 @@ const (
 	DrainedSeatsAreLost Name = "DrainedSeatsAreLost"
 	// LostSeatsAreGood counts a lost host's seats as good disks.
 	LostSeatsAreGood Name = "LostSeatsAreGood"
+	// NoGate lets output leave when it is committed.
+	NoGate Name = "NoGate"
+	// JoinFlush lets output leave with a flush that began before it was committed.
+	JoinFlush Name = "JoinFlush"
+	// AckUnstable acknowledges a client's input when it is committed.
+	AckUnstable Name = "AckUnstable"
+	// ExpireUnstable tells a client that its attachment has ended when that is committed.
+	ExpireUnstable Name = "ExpireUnstable"
+	// CheckpointUnstable truncates a log at a checkpoint with no flush.
+	CheckpointUnstable Name = "CheckpointUnstable"
+	// CheckpointOnCopies truncates a log at a checkpoint whose entries are synced only in rescue copies.
+	CheckpointOnCopies Name = "CheckpointOnCopies"
+	// FlushOwnLogOnly has a flush cover only the kernel of its coordinator.
+	FlushOwnLogOnly Name = "FlushOwnLogOnly"
+	// ReportUnsynced answers a flush with no sync.
+	ReportUnsynced Name = "ReportUnsynced"
+	// OneSyncedCopy has a flush be content with one synced log.
+	OneSyncedCopy Name = "OneSyncedCopy"
+	// OneReport has a flush take its target from one seat.
+	OneReport Name = "OneReport"
+	// SyncAnyMajority has a flush be content if the files of any majority have been synced.
+	SyncAnyMajority Name = "SyncAnyMajority"
+	// NoRescuer has nobody sync the files of a silent instance.
+	NoRescuer Name = "NoRescuer"
+	// NoRescueCopies has nobody copy a log whose sync hangs.
+	NoRescueCopies Name = "NoRescueCopies"
+	// RescueUnsynced has the rescuer sync no log.
+	RescueUnsynced Name = "RescueUnsynced"
+	// RescueWithoutMemo has the rescuer report for any seat whose log it can read.
+	RescueWithoutMemo Name = "RescueWithoutMemo"
 	// IgnoreMajority proposes windows with no word from a majority.
 	IgnoreMajority Name = "IgnoreMajority"
 	// BelieveHearsayForEver puts no end to what is only heard of roll calls.

@@ -25,6 +25,7 @@ const (
 	instanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
 	supervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
 	foldersCommand    = "_folders"    // STATE
+	rescuerCommand    = "_rescuer"    // STATE
 	firstFlag         = "--first"
 	arrivedFlag       = "--arrived"
 	relapsesFlag      = "--relapses"
@@ -33,10 +34,10 @@ const (
 	temporaryFlag     = "--temporary"
 )
 
-// Main returns at once, unless this process was started as an instance, a supervisor or a folder server: then it does
+// Main returns at once, unless this process was started as an instance, a supervisor, a folder server or a rescuer: then it does
 // that work and exits. Call it first in main, or in TestMain.
 func Main() {
-	if len(os.Args) < 3 || !slices.Contains([]string{instanceCommand, supervisorCommand, foldersCommand}, os.Args[1]) {
+	if len(os.Args) < 3 || !slices.Contains([]string{instanceCommand, supervisorCommand, foldersCommand, rescuerCommand}, os.Args[1]) {
 		return
 	}
 	// Linux has named it after the link that it was started by. The name is only for people.
@@ -49,6 +50,8 @@ func Main() {
 		err = supervise(state, rest)
 	case foldersCommand:
 		err = serveFolders(state)
+	case rescuerCommand:
+		err = serveRescues(state)
 	default:
 		err = serve(state, rest)
 	}
@@ -98,6 +101,7 @@ func serve(state string, args []string) error {
 		}
 	}
 	cfg.Memo = mapMemo(replica.MemoName(memo), cfg.Chip.Layout())
+	cfg.StartRescuer = func(conn *os.File) (func(), error) { return c.startRescuer(id, conn) }
 	cfg.MadeFile = c.fileCounter(id)
 	if err := remove(c.process(id).sealMark()); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -33,8 +34,8 @@ type memo struct {
 const (
 	// memoFD is where an instance finds its file.
 	memoFD = 3
-	// A file is made with memoTitle, and Linux shows it as memoLink.
-	memoTitle = "memo-%d"
+	// A file is made with memoTitle, which has its name and its instance, and Linux shows it as memoLink.
+	memoTitle = "memo-%d-of-%d"
 	memoLink  = "/memfd:" + memoTitle + " (deleted)"
 )
 
@@ -51,7 +52,7 @@ func (m *memos) of(id int, l replica.Layout) memo {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, tried := m.all[id]; !tried {
-		file, err := newMemoFile(m.name, l.MemoSize())
+		file, err := newMemoFile(m.name, id, l.MemoSize())
 		if err != nil {
 			log.Printf("instance %d gets no memo: %v", id, err)
 		}
@@ -62,30 +63,57 @@ func (m *memos) of(id int, l replica.Layout) memo {
 
 // adopt takes over the memo of an instance, if that lives. It comes before any is started.
 func (m *memos) adopt(id int, p process) {
+	if found := openMemo(id, p, strconv.Itoa(memoFD)); found.file != nil {
+		m.all[id] = found
+	}
+}
+
+// openMemo returns the memo of an instance, if a process has it under this descriptor.
+func openMemo(id int, p process, fd string) memo {
 	nameAt := func(path string) (name replica.MemoName) {
 		link, _ := os.Readlink(path)
-		_, _ = fmt.Sscanf(link, memoLink, &name) // any other file has none
+		var of int
+		if _, err := fmt.Sscanf(link, memoLink, &name, &of); err != nil || of != id {
+			return 0
+		}
 		return name
 	}
 	pid := p.pid()
-	path := fmt.Sprintf("/proc/%d/fd/%d", pid, memoFD)
+	path := fmt.Sprintf("/proc/%d/fd/%s", pid, fd)
 	name := nameAt(path)
 	if name == 0 {
-		return
+		return memo{}
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return
+		return memo{}
 	}
 	if p.pid() != pid || nameAt(fmt.Sprint("/proc/self/fd/", file.Fd())) != name { // the pid may have been another's by then
 		file.Close()
-		return
+		return memo{}
 	}
-	m.all[id] = memo{name, file}
+	return memo{name, file}
 }
 
-func newMemoFile(name replica.MemoName, size int) (*os.File, error) {
-	fd, err := unix.MemfdCreate(fmt.Sprintf(memoTitle, name), unix.MFD_CLOEXEC)
+// copyMemo returns a copy of an instance's memo from the first of some processes that has it, or zero.
+func copyMemo(id int, l replica.Layout, holders ...process) replica.Memo {
+	for _, p := range holders {
+		fds, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.pid())) // one that is dead has none
+		for _, fd := range fds {
+			if m := openMemo(id, p, fd.Name()); m.file != nil {
+				defer m.file.Close()
+				bytes := make([]byte, l.MemoSize())
+				if _, err := m.file.ReadAt(bytes, 0); err == nil {
+					return replica.Memo{Name: m.name, Bytes: bytes}
+				}
+			}
+		}
+	}
+	return replica.Memo{}
+}
+
+func newMemoFile(name replica.MemoName, id, size int) (*os.File, error) {
+	fd, err := unix.MemfdCreate(fmt.Sprintf(memoTitle, name, id), unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}

@@ -109,9 +109,28 @@ type End struct {
 	Owed       Flags  // to go in the next batch
 	gapAt      uint64 // got+1 when a gap was last reported
 
+	// Shown, if it is set, is as much of this end as its batches may reveal.
+	Shown *View
+
 	Digests
 	RetryAt, RetryGap int64
 	hunting           bool
+}
+
+// A View is how far one end had got at some moment.
+type View struct {
+	Sent, Taken uint64
+	ofTaken     Digest
+}
+
+// View is how far it has got now.
+func (c *End) View() View { return View{c.Sent, c.Taken, c.OfTaken} }
+
+func (c *End) shown() View {
+	if c.Shown != nil {
+		return *c.Shown
+	}
+	return c.View()
 }
 
 // Weight is about what a message costs in memory.
@@ -190,16 +209,16 @@ func (c *End) Accept(b *Batch) [][]byte {
 }
 
 // Pending reports whether a batch is due.
-func (c *End) Pending() bool { return c.Owed != 0 || c.Posted < c.Sent && c.Flying < MaxFlying }
+func (c *End) Pending() bool { return c.Owed != 0 || c.Posted < c.shown().Sent && c.Flying < MaxFlying }
 
 // Header returns a batch with no messages.
 func (c *End) Header(f Flags) Batch {
-	c.Told = c.Taken
-	taken := c.Taken
+	v := c.shown()
+	c.Told = v.Taken
 	if failpoint.Compiled && failpoint.On(failpoint.AckUncommitted) {
-		taken = c.Got
+		v.Taken = c.Got
 	}
-	return Batch{Flags: f, Taken: taken, got: c.Got, Acked: c.Acked, ofTaken: c.OfTaken, First: c.Posted + 1}
+	return Batch{Flags: f, Taken: v.Taken, got: c.Got, Acked: c.Acked, ofTaken: v.ofTaken, First: c.Posted + 1}
 }
 
 // Next returns the next batch, and counts its messages as transmitted.
@@ -207,7 +226,7 @@ func (c *End) Next() Batch {
 	b := c.Header(c.Owed)
 	c.Owed = 0
 	unposted, size := c.Queue[c.Posted-c.Acked:], 0
-	for len(b.Messages) < len(unposted) && size < maxBatch && c.Flying+size < MaxFlying {
+	for c.Posted+uint64(len(b.Messages)) < c.shown().Sent && size < maxBatch && c.Flying+size < MaxFlying {
 		size += Weight(unposted[len(b.Messages)])
 		b.Messages = unposted[:len(b.Messages)+1]
 	}

@@ -104,6 +104,8 @@ type Config struct {
 	Memory int64 `json:"memory,omitempty"`
 	// CoreMemory is the memory of the chip's largest core, or 0 if it is not known.
 	CoreMemory int64 `json:"core_memory,omitempty"`
+	// StartRescuer starts a process that gives conn to ServeRescues. It is for a Mode with flushes.
+	StartRescuer func(conn *os.File) (kill func(), err error) `json:"-"`
 	// MadeFile, if it is set, is called for each new file of the disk, before anything is written to that.
 	MadeFile func() `json:"-"`
 	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.

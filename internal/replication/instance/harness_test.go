@@ -22,11 +22,12 @@ import (
 	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
 )
 
 const configVariable = "ROOKERY_TEST_INSTANCE"
 
-// TestMain makes the test binary an instance with toy kernels, if it is started as one.
+// TestMain makes the test binary an instance with toy kernels, or its rescuer, if it is started as one.
 func TestMain(m *testing.M) {
 	text := os.Getenv(configVariable)
 	if text == "" {
@@ -35,6 +36,17 @@ func TestMain(m *testing.M) {
 	var cfg instance.Config
 	if err := json.Unmarshal([]byte(text), &cfg); err != nil {
 		log.Fatal(err)
+	}
+	if len(os.Args) > 1 {
+		if err := instance.ServeRescues(cfg.Chip, os.Stdin, func(int) replica.Memo { return replica.Memo{} }); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	cfg.StartRescuer = func(conn *os.File) (func(), error) {
+		cmd := exec.Command(os.Args[0], "rescuer")
+		cmd.Stdin, cmd.Stderr = conn, os.Stderr
+		return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }, cmd.Start()
 	}
 	log.SetFlags(log.Lmicroseconds)
 	log.SetPrefix(fmt.Sprintf("[%d] ", cfg.ID))

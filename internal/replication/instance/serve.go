@@ -52,6 +52,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 	defer disk.close()
 	disk.made = cfg.MadeFile
 	s := &server{cfg: cfg, disk: disk, finished: make(chan func(), cfg.Chip.Kernels), stopped: make(chan struct{})}
+	s.rescuer.start = cfg.StartRescuer
 	s.heap = newHeapHolding(cfg)
 	afterEachCollection(s.heap.update)
 	if s.network, err = listen(cfg, s); err != nil {
@@ -68,7 +69,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Mode: cfg.Chip.Mode(), Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		RunAhead: farApart || cfg.Chip.Durability == Power, FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
-		Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
+		Rescue: s.rescue, Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
 	s.node = replica.NewNode(config)
@@ -125,6 +126,7 @@ type server struct {
 	runners []*runner
 	threads int // GOMAXPROCS, once it has grown
 	relief  *relief
+	rescuer rescuer
 	heap    *heapHolding
 	// finished has what Background is to call on the loop.
 	finished     chan func()

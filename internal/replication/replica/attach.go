@@ -24,6 +24,10 @@ type attachment struct {
 	expiresAt int64
 	warned    bool // its last call has begun
 	closing   bool // its detachment is on its way into the log
+	// isKnown says that the client may know of the attachment, and held is what it may know when tickets have opened (gate.go).
+	isKnown bool
+	held    []heldView
+	unheld  int // bytes taken since the last of those
 }
 
 // sessions issues a kernel's attachments, and expires them.
@@ -47,7 +51,7 @@ type applicant struct {
 	instance int
 }
 
-func (c *link) reachable() bool { return c.located || !c.Peer.IsClient() }
+func (c *link) reachable() bool { return c.located && c.isKnown || !c.Peer.IsClient() }
 
 // clientPeer names a kernel's n-th attachment.
 func clientPeer(kernel int, n uint64) machine.Peer {
@@ -82,7 +86,7 @@ func (s *sessions) setExpiry(c *link, after int64, warned bool) {
 // detach ends an attachment. Its entry is committed.
 func (s *sessions) detach(c *link) {
 	if c.located {
-		s.post.transmit(c, c.Route.Instance, channel.Batch{Flags: channel.FlagExpired})
+		s.post.bidFarewell(stray{c.Peer, c.token, c.Route.Instance})
 	}
 	s.post.queued -= c.Queued
 	c.located = false
@@ -159,7 +163,7 @@ type stray struct {
 // disown tells a client that its attachment has expired, unless it exists.
 func (p *post) disown(s stray) {
 	if c := p.byPeer[s.peer]; c == nil || c.token != s.token {
-		p.n.send(s.instance, frameToClient, p.kernel, &channel.Batch{Peer: s.peer, Token: s.token, Term: p.term, Flags: channel.FlagExpired})
+		p.bidFarewell(s)
 	}
 }
 

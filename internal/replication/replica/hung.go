@@ -29,7 +29,7 @@ func (l *leader) diskHangs() bool {
 	}
 	writes := v.chain.Writes.Load()
 	writing := writes%2 == 1
-	if h.looks++; writes != h.writes || !writing && !v.overfull() {
+	if h.looks++; writes != h.writes || !writing && (!v.overfull() || v.syncing.isDone()) {
 		h.looks = 0
 	}
 	h.due, h.writes = l.n.now+hangLookEvery, writes

@@ -127,6 +127,7 @@ func (l *leader) step() {
 	l.sessions.step()
 	l.inbox.step()
 	l.halt(l.post.flush(l.windows.manner()))
+	g.store.NoteStable(l.post.stable)
 	proven := l.caughtUp() && !l.windows.unproven
 	l.refuge.step(&l.tracker, &l.saver, &l.progress, proven && l.halted == "")
 	if g.seat != 0 && l.halted == "" && !l.cramped {
@@ -291,7 +292,7 @@ func (l *leader) collect() {
 			l.withhold(out)
 		}
 	}
-	if l.saver.syncing.isDone() {
+	if l.saver.syncing.isDone() && l.isStable() {
 		l.saver.truncate()
 		if l.g.shyFor = 0; !l.saver.room.short() {
 			l.g.retreat = retreat{}
@@ -321,6 +322,7 @@ func (l *leader) emit(out output) {
 	case out.saved:
 		l.addOutputs(l.saver.saving)
 		l.saver.finish(&l.progress)
+		l.saver.ticket = l.post.hold(l.n.now + checkpointFlushDelay)
 	case out.observe != nil:
 		out.observe()
 	case l.post.enqueue(out):

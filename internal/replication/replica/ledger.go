@@ -72,6 +72,7 @@ func (l *leader) restore(g *ledger) {
 		l.post.queued += c.Queued
 		if c.Peer.IsClient() {
 			l.sessions.anchor(c, line.token, line.epoch)
+			*c.Shown, c.isKnown = c.View(), true // a checkpoint is stable (G3)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Memo struct {
 // markSize is more than the record of a mark can take.
 const markSize = 128
 
+func (m Memo) slot(kernel int) []byte { return m.Bytes[kernel*markSize:][:markSize] }
+
 // MemoSize is how many bytes each instance needs.
 func (l Layout) MemoSize() int { return l.Kernels * markSize }
 
@@ -80,7 +82,7 @@ func (g *group) openMark(begins bool) {
 	if memo.Name == 0 {
 		return
 	}
-	s.Slot = memo.Bytes[g.kernel*markSize:][:markSize]
+	s.Slot = memo.slot(g.kernel)
 	s.Mark = wal.Mark{Since: t.since, Fence: s.Fence, Rounds: s.Lineage.SumOfRounds(), Reach: s.Log.Last()}
 	for seat := range g.seats {
 		s.Mark.Holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
@@ -94,11 +96,16 @@ func (g *group) openMark(begins bool) {
 				s.Mark.Holders[seat] = other.heldBy(t.names[seat])
 			}
 		}
-	case whole && s.Doubt == "" && old.Since == t.since && old.Fence <= s.Fence && old.Rounds == s.Mark.Rounds &&
-		(!old.Reach.After(s.Mark.Reach) || failpoint.On(failpoint.TrustMemoOverDisk)):
+	case whole && old.Since == t.since && bearsOut(s, &old):
 		s.Mark.Holders = old.Holders
 	}
 	s.PublishMark()
+}
+
+// bearsOut reports whether a disk has all that a mark tells of.
+func bearsOut(s *wal.Store, m *wal.Mark) bool {
+	return s.Doubt == "" && m.Fence <= s.Fence && m.Rounds == s.Lineage.SumOfRounds() &&
+		(!m.Reach.After(s.Log.Last()) || failpoint.On(failpoint.TrustMemoOverDisk))
 }
 
 // nameIn returns the name under which a seat is held, given the last holder that is known, who may be of an earlier tenure.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rookery/internal/replication/channel"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
@@ -52,6 +53,7 @@ const (
 	frameStarved       // starvation
 	frameAskRoom       // askRoom
 	frameTellRoom      // tellRoom
+	frameFlush         // commit.FlushFrame
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {
@@ -85,6 +87,7 @@ type Node struct {
 	byKernel []*group // the same, with nil where it has no seat
 	majority majority
 	detours  detours
+	gate     *commit.Gate
 	routes   map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
 	started  []*Engine
 	ailing   []int // hosts
@@ -108,9 +111,10 @@ type Node struct {
 	load                hostLoad
 	suspectedAt         int64 // see suspectAll
 	loopback            [][]byte
-	batchIn, batchOut   channel.Batch // scratch
-	buf                 []byte        // scratch, for a frame
-	escortIn, escortOut escort        // scratch
+	batchIn, batchOut   channel.Batch     // scratch
+	flushIn             commit.FlushFrame // scratch
+	buf                 []byte            // scratch, for a frame
+	escortIn, escortOut escort            // scratch
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -118,6 +122,7 @@ func NewNode(cfg Config) (n *Node) {
 	n = &Node{cfg: cfg, now: cfg.Host.Now(), next: never, routes: map[int]channel.Route{}, byKernel: make([]*group, cfg.Layout.Kernels)}
 	n.rereading = rereading{since: n.now, due: never}
 	n.majority.init(n)
+	n.gate = newGate(n)
 	n.detours = detours{n: n, byPeer: map[int]*inquiry{}}
 	defer n.catch()
 	if cfg.Layout.IsKeeper(cfg.ID) {
@@ -238,6 +243,8 @@ func (n *Node) receive(from int, frame []byte) {
 		handle(body, func(m *moved) { n.onMoved(from, kernel, m) })
 	case frameHail, frameHailed, frameForward, frameForwarded:
 		n.detours.receive(from, direct, kind, body)
+	case frameFlush:
+		n.onFlushFrame(from, body)
 	case frameFailed:
 		n.down(from)
 	default:
@@ -269,6 +276,7 @@ func (n *Node) Down(instance int) {
 
 func (n *Node) down(instance int) {
 	n.majority.witnesses.down(instance)
+	n.gate.Down(n.now, instance)
 	for _, g := range n.groups {
 		if g.lead != nil {
 			g.lead.tracker.down(instance)
@@ -315,6 +323,7 @@ func (n *Node) step() {
 		for _, g := range n.groups {
 			n.stepGroup(g)
 		}
+		n.stepGate()
 		n.majority.step()
 		n.detours.step()
 		n.reread()

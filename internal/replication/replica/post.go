@@ -45,6 +45,8 @@ type post struct {
 	claims, staked []claim
 	// strays and stakedStrays are the same for clients that it does not know.
 	strays, stakedStrays []stray
+
+	gated
 }
 
 func newPost(n *Node, kernel int, term uint64, in *inbox) post {
@@ -85,7 +87,9 @@ func (e *elsewhere) Code(c *wire.Coder) { wire.Number(c, &e.sender) }
 
 func (p *post) addLink(peer machine.Peer) *link {
 	c := &link{End: channel.End{Peer: peer, RetryAt: never}, ackAt: never}
-	if !peer.IsClient() {
+	if peer.IsClient() {
+		c.Shown = new(channel.View)
+	} else {
 		if p.byKernel == nil {
 			p.byKernel = make([]*link, p.n.cfg.Layout.Kernels)
 		}
@@ -147,8 +151,12 @@ func (p *post) take(in input) bool {
 	c.Taken++
 	c.OfTaken.Add(in.payload)
 	c.Got = max(c.Got, c.Taken)
-	c.untold += channel.Weight(in.payload)
-	if c.untold >= ackBytes {
+	if c.Peer.IsClient() { // the gate has the acknowledgement made
+		c.unheld += channel.Weight(in.payload)
+		p.touch(c)
+		return true
+	}
+	if c.untold += channel.Weight(in.payload); c.untold >= ackBytes {
 		p.touch(c)
 	}
 	p.oweAck(c)
@@ -272,6 +280,7 @@ func (p *post) flush(manner channel.Flags) (breach string) {
 	if p.n.fire(&p.scanAt) {
 		p.scan()
 	}
+	p.stepGate()
 	for _, c := range p.dirty {
 		c.isDirty = false
 		if c.Forked() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
@@ -341,7 +350,7 @@ func (p *post) transmit(c *link, instance int, next channel.Batch) {
 	b := &p.n.batchOut
 	*b = next
 	if p.address(c, b); c.Peer.IsClient() {
-		p.n.send(instance, frameToClient, p.kernel, b)
+		p.n.sendToClient(instance, p.kernel, b)
 		return
 	}
 	leisure, hurry := p.urge(c, b, c.hurried)

@@ -16,7 +16,7 @@ func (n *Node) onBatch(from, kernel int, b *channel.Batch) {
 	switch {
 	case b.Token == 0 && (b.Peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.Peer) == kernel):
 	case b.Token != 0 && n.obituary(g) != "":
-		n.send(from, frameToClient, kernel, &channel.Batch{Token: b.Token, Failure: n.obituary(g)})
+		n.sendToClient(from, kernel, &channel.Batch{Token: b.Token, Failure: n.obituary(g)}) // which promises nothing
 	case g != nil && g.lead != nil:
 		n.majority.relayed(b.Hearsay)
 		g.lead.onBatch(from, b)

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wal"
@@ -52,6 +53,8 @@ type saver struct {
 	saving *ledger
 	// syncing is set once that checkpoint has been written, until the log has been truncated behind it.
 	syncing *chainSync
+	// ticket opens when all that the checkpoint rests on is stable.
+	ticket commit.Ticket
 	// spoilt says that it found no room. The machine takes its blocks for saved all the same, and so must be given up.
 	spoilt bool
 	// wanted asks for a checkpoint whatever it costs, and wholeWanted that it start a new chain.

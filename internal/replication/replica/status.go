@@ -55,7 +55,7 @@ func (n *Node) Status() Status {
 		return Status{State: Failed, Reason: n.failure.Error()}
 	}
 	s := Status{State: Up, Detours: n.detours.list(), Seating: n.seating()}
-	if len(n.touched) > 0 {
+	if len(n.touched) > 0 || n.gate.HasCopies() {
 		s.State = CatchingUp
 	}
 	for _, g := range n.groups {

@@ -100,13 +100,16 @@ type Chip struct {
 	instances []*instance // each where the latest Layout has it
 	clients   map[uint64]*Client
 	history   history
-	net       network
+	// spares are the folders of rescue copies, by name.
+	spares map[string]*disk
+	net    network
 	// busy is the time that the machines have taken in this event.
 	busy int64
 	// furthestAhead is the greatest skew that there has been.
 	furthestAhead time.Duration
 	// coreFree is when the core of Options.EventCost has done all that is waiting for it.
 	coreFree int64
+	rescues  int   // orders that rescuers have done
 	hidden   int64 // see HideRoom
 }
 
@@ -121,7 +124,7 @@ func New(opts Options) *Chip {
 	if opts.MaxLog == 0 {
 		opts.MaxLog = 1 << 20
 	}
-	c := &Chip{opts: opts, rand: rand.New(rand.NewPCG(opts.Seed, 1)), now: epoch, clients: map[uint64]*Client{}}
+	c := &Chip{opts: opts, rand: rand.New(rand.NewPCG(opts.Seed, 1)), now: epoch, clients: map[uint64]*Client{}, spares: map[string]*disk{}}
 	c.history.init(c)
 	c.net.init(c)
 	c.layout = replica.Layout{Kernels: opts.Kernels, Hosts: opts.Hosts}

@@ -24,6 +24,8 @@ type disk struct {
 	failing Calls
 	// hung says that work in the background never ends.
 	hung bool
+	// sealed says that the rescuer's reads hang too.
+	sealed bool
 	// fuse, if positive, counts down the operations until the process dies, in the middle of the last.
 	// It is negative from then on.
 	fuse int

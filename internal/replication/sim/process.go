@@ -61,6 +61,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	if in.memo == nil {
 		in.memo = make([]byte, c.layout.MemoSize())
 	}
+	cfg.Rescue = p.rescue
 	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)

@@ -17,17 +17,23 @@ import (
 // RescuePrefix begins the names of a kernel's rescue copies.
 func RescuePrefix(kernel int) string { return "rescue." + StorePrefix(kernel) }
 
+// HasEntries reports whether a file is a log, or a segment of a journal.
+func HasEntries(name string) bool { return inJournal(name) || strings.HasPrefix(name, segmentPrefix) }
+
 // ReadLogs returns the logs of a folder by their prefixes, rescue copies too. It writes nothing, and takes the checkpoints on trust.
 // If the folder is in use, a log that is being replaced may be missed, and is then in doubt.
 func ReadLogs(disk diskio.Disk, chip string, p Policy) (stores map[string]*Store, err error) {
 	defer diskio.Catch(&err)
-	j := ReadJournal(disk, chip, p) // which may have no segments
-	names, err := j.List()
+	j := ReadJournal(disk, chip, p)
+	if len(j.Segments) > 0 {
+		disk = j
+	}
+	names, err := disk.List()
 	diskio.Must(err)
 	stores = map[string]*Store{}
 	for _, name := range names {
 		if prefix, _, isLog := strings.Cut(name, "log."); isLog && stores[prefix] == nil {
-			stores[prefix] = readStore(j, prefix, chip, p, false)
+			stores[prefix] = readStore(disk, prefix, chip, p, false)
 		}
 	}
 	if j.Unread != nil {

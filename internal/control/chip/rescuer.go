@@ -1,0 +1,31 @@
+package chip
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/instance"
+	"rookery/internal/replication/replica"
+)
+
+// startRescuer is instance.Config's StartRescuer.
+func (c *Chip) startRescuer(id int, conn *os.File) (kill func(), err error) {
+	pid, err := launch{args: []string{rescuerCommand, c.State}, stdin: conn, output: c.process(id).log()}.start()
+	return func() {
+		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
+		go reap(pid)                     // which takes as long as a sync hangs
+	}, err
+}
+
+// serveRescues is the life of a rescuer. It ends with its instance, which has the other end of its standard input.
+func serveRescues(state string) error {
+	c, err := Open(state)
+	if err != nil {
+		return err
+	}
+	chip := c.Instances()
+	return instance.ServeRescues(chip, os.Stdin, func(id int) replica.Memo {
+		return copyMemo(id, chip.Layout(), c.process(id), c.supervisor())
+	})
+}

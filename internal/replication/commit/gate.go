@@ -1,0 +1,233 @@
+package commit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
+)
+
+// Times are nanoseconds on the host's clock. They are advice, and no safety rests on them.
+const (
+	never       = math.MaxInt64
+	millisecond = int64(time.Millisecond)
+	second      = int64(time.Second)
+
+	// A ticket that can wait this long is left to a keeper, so that one flush serves the whole chip.
+	leisure = 10 * millisecond
+	// A keeper has requestPatience for such a flush. After that it is asked for none for shunFor.
+	requestPatience, shunFor = 500 * millisecond, 5 * second
+)
+
+// A Ticket stands for all that any kernel had committed when it was taken. It opens when that is stable (G1).
+// An instance's tickets open in order, and zero is always open.
+type Ticket uint64
+
+// GateConfig describes a chip on one host to one of its instances.
+type GateConfig struct {
+	Mode Mode
+	// The instances from Kernels up to Instances are keepers.
+	Self, Kernels, Instances int
+	// Seats lists the instances that keep a kernel's log. The first is the kernel's own.
+	Seats func(kernel int) []int
+	// Process is random, and tells this process's flushes from any other's.
+	Process uint64
+	Host    GateHost
+}
+
+// GateHost is the instance around a Gate. None of its methods may call the Gate.
+type GateHost interface {
+	// Send may lose, repeat or reorder frames. It is used for the Gate's own instance too. f is valid only during the call.
+	Send(instance int, f *FlushFrame)
+	// Ends appends where the log of each settled seat ends, in the order of their kernels (F2).
+	Ends(to []LogEnd) []LogEnd
+	// Forward sends the other seats those entries that they may lack, ahead of any later frame (F3).
+	Forward()
+	// Sync begins to sync all that the logs have been given, unless it reports that there is nothing. If it succeeds, Gate.Synced follows.
+	Sync() (begun bool)
+	// Rescue gives the rescuer an order. Gate.Rescued follows, unless a disk hangs.
+	Rescue(RescueOrder)
+	// Stretch lengthens a timeout by the host's lag.
+	Stretch(timeout int64) int64
+}
+
+// LogEnd is where a kernel's log ends on one seat.
+type LogEnd struct {
+	Kernel int
+	End    wire.Position
+}
+
+// Gate is an instance's part in making entries stable. It issues tickets, has flushes made for them, and serves the flushes of others.
+// Tell it what has happened, and then call Step.
+type Gate struct {
+	cfg GateConfig
+	now int64
+	// wakeAt is when Step is next due.
+	wakeAt int64
+
+	// next is the ticket that Hold gives. No flush has been begun or requested for it.
+	next, opened Ticket
+	// due is when a flush should begin for next, if that has been taken.
+	due int64
+	// copied lists the kernels that the flush which opened the last ticket covered only by rescue copies.
+	copied []int
+
+	request request
+	// shunned has, for each keeper, the time until which no flush is requested of it.
+	shunned []int64
+	// guests are the instances that have requested a flush of this one.
+	guests []guest
+
+	coordinator
+	witness
+}
+
+// A request has left a ticket to a keeper.
+type request struct {
+	ticket   Ticket // zero if there is none
+	keeper   int
+	giveUpAt int64
+}
+
+type guest struct {
+	instance int
+	name     FlushName
+	ticket   Ticket
+}
+
+// NewGate returns a Gate with no ticket taken.
+func NewGate(cfg GateConfig) *Gate {
+	g := &Gate{cfg: cfg, next: 1, due: never, wakeAt: never}
+	if cfg.Mode.Flushes() {
+		g.shunned = make([]int64, cfg.Instances-cfg.Kernels)
+	}
+	return g
+}
+
+// Hold takes a ticket, whose flush should begin by the time due. Where there are no flushes it is open at once (G4).
+func (g *Gate) Hold(due int64) Ticket {
+	if !g.cfg.Mode.Flushes() || failpoint.On(failpoint.NoGate) {
+		return 0
+	}
+	if failpoint.On(failpoint.JoinFlush) && g.flush.ticket != 0 {
+		return g.flush.ticket
+	}
+	g.due = min(g.due, due)
+	return g.next
+}
+
+// IsOpen reports whether a ticket has opened.
+func (g *Gate) IsOpen(t Ticket) bool { return t <= g.opened }
+
+// Opened is the last ticket that has.
+func (g *Gate) Opened() Ticket { return g.opened }
+
+// RestsOnCopies reports that what the open tickets stand for may, of this kernel, be synced only in rescue copies.
+// A checkpoint must then take another ticket (G3).
+func (g *Gate) RestsOnCopies(kernel int) bool { return slices.Contains(g.copied, kernel) }
+
+// Receive takes a frame from an instance. f is valid only during the call.
+func (g *Gate) Receive(now int64, from int, f *FlushFrame) {
+	if !g.cfg.Mode.Flushes() || !f.fits(&g.cfg) {
+		return
+	}
+	g.now = now
+	switch f.kind {
+	case flushRequest:
+		g.guests = slices.DeleteFunc(g.guests, func(other guest) bool { return other.instance == from })
+		g.guests = append(g.guests, guest{from, f.name, g.Hold(now + f.within)})
+	case flushStable:
+		if t := Ticket(f.name.Number); f.name.Process == g.cfg.Process && t < g.next {
+			g.open(t, f.copied)
+		}
+	case flushAsk, flushAskTogether:
+		g.onAsk(from, f)
+	case flushMarker:
+		g.onMarker(from, f)
+	case flushReport:
+		g.onReport(from, f)
+	}
+}
+
+// Down says that a connection to an instance has closed or been refused.
+func (g *Gate) Down(now int64, instance int) {
+	if !g.cfg.Mode.Flushes() {
+		return
+	}
+	g.now = now
+	if g.request.ticket != 0 && g.request.keeper == instance {
+		g.request.giveUpAt = now
+	}
+	g.missPeer(instance)
+	g.missParty(instance)
+}
+
+// Step does all that is due, and returns when it next wants to be called.
+func (g *Gate) Step(now int64) int64 {
+	if !g.cfg.Mode.Flushes() {
+		return never
+	}
+	g.now, g.wakeAt = now, never
+	g.stepFlush()
+	g.stepTickets()
+	g.stepWitness()
+	return g.wakeAt
+}
+
+// reached reports whether time t has come, and otherwise asks for a Step then.
+func (g *Gate) reached(t int64) bool {
+	if g.now < t {
+		g.wakeAt = min(g.wakeAt, t)
+	}
+	return g.now >= t
+}
+
+// stepTickets begins or requests a flush for the ticket that has been taken (F1).
+func (g *Gate) stepTickets() {
+	if r := &g.request; r.ticket != 0 && g.reached(r.giveUpAt) {
+		g.shunned[r.keeper-g.cfg.Kernels] = g.now + shunFor
+		g.due, r.ticket = min(g.due, g.now+leisure), 0
+	}
+	if g.due == never {
+		return
+	}
+	keeper := g.cfg.Kernels + slices.IndexFunc(g.shunned, func(until int64) bool { return until <= g.now })
+	mayRequest := keeper >= g.cfg.Kernels && keeper != g.cfg.Self && len(g.guests) == 0 && g.request.ticket == 0 && !g.HasCopies()
+	switch {
+	case mayRequest && g.due-g.now >= leisure:
+		f := FlushFrame{kind: flushRequest, within: g.due - g.now}
+		g.request = request{keeper: keeper, giveUpAt: g.due + g.cfg.Host.Stretch(requestPatience)}
+		g.request.ticket = g.takeNext()
+		f.name = g.nameOf(g.request.ticket)
+		g.cfg.Host.Send(keeper, &f)
+		g.reached(g.request.giveUpAt)
+	case g.flush.ticket == 0 && g.reached(g.due):
+		g.beginFlush(g.takeNext())
+	}
+}
+
+func (g *Gate) takeNext() Ticket {
+	g.next, g.due = g.next+1, never
+	return g.next - 1
+}
+
+func (g *Gate) nameOf(t Ticket) FlushName { return FlushName{g.cfg.Process, uint64(t)} }
+
+// open opens all tickets up to t, whose flush has ended.
+func (g *Gate) open(t Ticket, copied []int) {
+	if t <= g.opened {
+		return
+	}
+	g.opened, g.copied = t, append(g.copied[:0], copied...)
+	if g.request.ticket <= t {
+		g.request.ticket = 0
+	}
+	g.guests = slices.DeleteFunc(g.guests, func(waiting guest) bool {
+		if waiting.ticket <= t {
+			g.cfg.Host.Send(waiting.instance, &FlushFrame{kind: flushStable, name: waiting.name, copied: g.copied})
+		}
+		return waiting.ticket <= t
+	})
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"rookery/internal/replication/commit"
+	"rookery/internal/replication/wire"
+)
+
+// gateHost is the Node as its commit.Gate sees it.
+type gateHost struct{ *Node }
+
+func newGate(n *Node) *commit.Gate {
+	cfg := commit.GateConfig{
+		Mode: n.cfg.Mode, Self: n.cfg.ID, Kernels: n.cfg.Layout.Kernels, Instances: n.cfg.Layout.Instances(), Seats: n.cfg.Layout.Seats, Host: gateHost{n},
+	}
+	if cfg.Mode.Flushes() {
+		cfg.Process = n.cfg.Rand.Uint64()
+	}
+	return commit.NewGate(cfg)
+}
+
+// An instance whose disk has failed takes no more part in flushes (F3).
+
+func (n *Node) onFlushFrame(from int, body []byte) {
+	if n.failure == nil && n.cfg.Layout.Exists(from) && wire.Decode(body, &n.flushIn) {
+		n.gate.Receive(n.now, from, &n.flushIn)
+	}
+}
+
+func (n *Node) stepGate() {
+	if n.failure == nil {
+		opened := n.gate.Opened()
+		n.next = min(n.next, n.gate.Step(n.now))
+		n.again = n.again || n.gate.Opened() != opened
+	}
+}
+
+func (h gateHost) Send(instance int, f *commit.FlushFrame) { h.send(instance, frameFlush, 0, f) }
+
+func (h gateHost) Stretch(timeout int64) int64 { return h.stretch(timeout) }
+
+func (h gateHost) Ends(to []commit.LogEnd) []commit.LogEnd {
+	for _, g := range h.byKernel {
+		if g != nil && g.settled() {
+			to = append(to, commit.LogEnd{Kernel: g.kernel, End: g.store.Log.Last()})
+		}
+	}
+	return to
+}
+
+func (h gateHost) Forward() { h.forwardRelayed() }
+
+// forwardRelayed has nothing to do while entries reach every seat from their leader.
+func (n *Node) forwardRelayed() {}
+
+func (h gateHost) Sync() (begun bool) {
+	atOnce := false
+	h.syncLogs(func() {
+		if atOnce = !begun; begun {
+			h.gate.Synced()
+		}
+	})
+	return !atOnce
+}
+
+func (h gateHost) Rescue(o commit.RescueOrder) {
+	h.cfg.Rescue(o, func(r *commit.RescueReport) {
+		if h.failure == nil {
+			h.now = h.cfg.Host.Now()
+			h.gate.Rescued(h.now, r)
+		}
+	})
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/commit"
+	"rookery/internal/replication/wal"
+	"rookery/internal/replication/wire"
+)
+
+// Rescuer does for a flush what a silent instance does not (F6, F7). It is for a process of its own, since no instance may
+// open another's files. That instance may be running meanwhile: what it removes, it has first replaced by what is synced (C8).
+type Rescuer struct {
+	Layout     Layout
+	Chip, Boot string
+	Folders    RescueFolders
+}
+
+// RescueFolders is the state folder of a chip on one host. Each Disk comes with a function that closes it.
+type RescueFolders interface {
+	// Instance opens the folder of an instance, so that nothing there can be made or written. It may fail with fs.ErrNotExist.
+	Instance(id int) (Disk, func(), error)
+	// Memo returns the memo of an instance, or zero if none is to be had. The instance may be writing to it.
+	Memo(id int) Memo
+	// Spare opens a folder for rescue copies, and makes it if need be. Spares lists them, and RemoveSpare removes one with its files.
+	Spare(name string) (Disk, func(), error)
+	Spares() ([]string, error)
+	RemoveSpare(name string) error
+}
+
+// Do may be called by many goroutines.
+func (r *Rescuer) Do(o commit.RescueOrder) *commit.RescueReport {
+	report := &commit.RescueReport{RescueOrder: o}
+	// Each spare folder has one writer, and one seat of any kernel. So a copy gives way only to a later one of the same log.
+	owner := fmt.Sprintf("%016x.", o.Flush.Process)
+	var err error
+	switch o.Task {
+	case commit.SyncFiles:
+		err = r.syncFiles(o.Instance)
+	case commit.ProbeSpare:
+		err = r.inSpare("probe", Disk.Sync)
+	case commit.CopyLogs:
+		report.Logs, err = r.copyLogs(o.Instance, o.Kernels, fmt.Sprint(owner, o.Instance, "."))
+	case commit.DropCopies:
+		err = r.dropCopies(owner)
+	}
+	if err != nil {
+		report.Failure = err.Error()
+	}
+	return report
+}
+
+// unlessGone is for a seat with no files, which counts as synced.
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (r *Rescuer) syncFiles(instance int) error {
+	disk, release, err := r.Folders.Instance(instance)
+	if err != nil {
+		return unlessGone(err)
+	}
+	defer release()
+	names, err := disk.List()
+	if err != nil {
+		return unlessGone(err)
+	}
+	for _, name := range names {
+		if !wal.HasEntries(name) || failpoint.On(failpoint.RescueUnsynced) {
+			continue
+		}
+		f, err := disk.Open(name)
+		if err == nil {
+			err = errors.Join(f.Sync(), f.Close())
+		}
+		if unlessGone(err) != nil {
+			return err
+		}
+	}
+	return disk.Sync()
+}
+
+func (r *Rescuer) inSpare(name string, use func(Disk) error) error {
+	disk, release, err := r.Folders.Spare(name)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return use(disk)
+}
+
+func (r *Rescuer) readLogs(instance int) (map[string]*wal.Store, error) {
+	disk, release, err := r.Folders.Instance(instance)
+	if err != nil {
+		return nil, unlessGone(err)
+	}
+	defer release()
+	return wal.ReadLogs(disk, r.Chip, wal.Policy{Mode: commit.SyncBeforeOutput, Boot: r.Boot})
+}
+
+// copyLogs puts the copies in folders whose names begin with spares.
+func (r *Rescuer) copyLogs(instance int, kernels []int, spares string) (logs []commit.CopiedLog, err error) {
+	memo := r.Folders.Memo(instance)
+	memo.Bytes = bytes.Clone(memo.Bytes) // before the logs are read, or it could be ahead of them
+	stores, err := r.readLogs(instance)
+	if err != nil {
+		return nil, err
+	}
+	for _, kernel := range kernels {
+		seats := r.Layout.Seats(kernel)
+		copied := commit.CopiedLog{LogEnd: commit.LogEnd{Kernel: kernel}}
+		if s := stores[wal.StorePrefix(kernel)]; s != nil {
+			if s.Unread != nil {
+				return nil, s.Unread.Err
+			}
+			for place := range len(seats)/2 + 1 {
+				if err := r.inSpare(fmt.Sprint(spares, place), func(to Disk) error { return wal.Rescue(to, kernel, s) }); err != nil {
+					return nil, err
+				}
+			}
+			copied.End, copied.IsSure = s.Log.Last(), isSure(memo, kernel, slices.Index(seats, instance), s)
+		}
+		logs = append(logs, copied)
+	}
+	return logs, nil
+}
+
+// isSure reports whether a memo shows that a seat has been settled, and that a log has all that it has acknowledged.
+func isSure(memo Memo, kernel, seat int, s *wal.Store) bool {
+	if failpoint.On(failpoint.RescueWithoutMemo) {
+		return true
+	}
+	var mark wal.Mark
+	if memo.Name == 0 {
+		return false
+	}
+	_, state := wire.ReadRecord(memo.slot(kernel), &mark)
+	return state == wire.RecordWhole && !s.Rebooted && bearsOut(s, &mark) && memoOf(mark.Holders[seat]) == memo.Name
+}
+
+func (r *Rescuer) dropCopies(owner string) error {
+	names, err := r.Folders.Spares()
+	for _, name := range names {
+		if strings.HasPrefix(name, owner) {
+			err = errors.Join(err, r.Folders.RemoveSpare(name))
+		}
+	}
+	return err
+}
