@@ -219,3 +219,14 @@ func TestASignalDoesNotMakeTheSizeOfStdinStale(t *testing.T) {
 	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
 	expect(t, "the size", s.ends(0), "ready 18")
 }
+
+func TestTwoDescriptionsOverwriteEachOtherInOrderWhileHarried(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	const program = `sh -ec 'for i in $(seq 20); do flock /dev/stdout seq $i 9000; seq $i 3 30000 >&2; done' >f 2>f; cksum f`
+	chip, dir := up(t, kernels), t.TempDir()
+	want := onHost(t, dir, program)
+	for faults := harry(t, chip, kernels); faults.Load() < 4 && !t.Failed(); {
+		expect(t, "the file", onHost(t, dir, chip.Binary.Path+" exec --timeout 5m --state "+chip.State+" "+program), want)
+	}
+}

@@ -49,5 +49,7 @@ Of two renames of a file with one name that reach the inode in the wrong order, 
 **Cost.** A `readlink` whose name still leads to the file asks the inode too, unless its kernel has the file's attributes and they are older than the open.
 
 **What remains.** Each kernel remembers 4,096 such steps and 4,096 directories. Some bound is needed while opens send nothing: the home cannot tell which of any number of past names somebody holds, and its memory is finite.
-That is no proof that no design avoids it, since the first in the table does, at its price. Past the bound a link shows an earlier name of the same file, with " (deleted)".
+That is no proof that no design avoids it, since the first in the table does, at its price. Past the bound a link shows an earlier name of the same file, with " (deleted)" ([reproducer](../../test/open/n131-old-name-past-the-bound)).
+Two more designs were thought through. To keep every step while the file is open lets one held file take all of the chip's memory. To have every kernel bring its open files, programs and mappings up to date before a step
+is forgotten would be exact and cost an open nothing, but must also reach those that are on their way in messages. It was not built.
 And by the code, not seen: if one hard link is renamed away and made again while an open of it is under way, that open may follow the older one.
