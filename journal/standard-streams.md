@@ -83,6 +83,6 @@ To serve such streams as files of a live folder was considered, and not built. A
 | `/proc/self/fd` named a pipe | The path in a folder, or else the host's with " (deleted)" | The host's alone, as in a container: `realpath` would lead to another file of the chip |
 | `attach` in input that repeats | The client notes its place in a file before and after it consumes. A kill within that one call gives 125 if the bytes cannot decide | Longer samples, which do nothing for `yes`. Giving 125 whenever two marks fit, which would fail most such runs. Splicing into a file, which is exact, and does not work for sockets |
 
-**Not done, and not impossible.** `mmap` of an output fails with `ENODEV`, also as descriptor 0 after `<>f >&0`. Status flags, and the locks and modes of a stdin, stay the job's own, and a write to descriptor 0 after `<>f` alone fails with `EBADF`.
+**Not done, and not impossible.** `mmap` of an output fails with `ENODEV`, also as descriptor 0 after `<>f >&0`. Status flags, and a mode that is set on stdin, stay the job's own, and a write to descriptor 0 after `<>f` alone fails with `EBADF`.
 A lock that was taken with no client, or under an earlier one, is not the host's. An `attach` with another `$TMPDIR` has only the bytes to go by, and a job that is never collected leaves its 16 bytes there.
 The link in `/proc` of a write-only output has the mode of its capability, `lrwx`, where Linux has `l-wx`.

@@ -97,7 +97,7 @@ func TestProcNamesTheFilesThatAreStreams(t *testing.T) {
 	expect(t, "the names", names, "/m/a\n/m/b\n"+dir+"/c (deleted)\n")
 }
 
-func TestTheLocksOfAnOutputAreTheHosts(t *testing.T) {
+func TestTheLocksOfAStreamAreTheHosts(t *testing.T) {
 	t.Parallel()
 	chip := up(t, 3)
 	const shell = `try='flock -n 1 && echo got >&2 || echo refused >&2'
@@ -106,6 +106,8 @@ func TestTheLocksOfAnOutputAreTheHosts(t *testing.T) {
 	for _, script := range []string{
 		// The host's lock bars the job, unless it is of the same description.
 		`exec 3>>f; flock 3; $job sh -c "$try" 2>&1 >>f; $job sh -c "$try" 2>&1 >&3; $job flock -u 1 >&3; flock -n f echo free`,
+		`: >f; exec 3<f; flock -s 3; $job sh -c 'flock -n 0 || echo refused; flock -ns 0 && flock -ns /dev/stdin echo shared' <f; $job flock 0 <&3; flock -ns f true || echo held`,
+		`: >f; $job sh -c 'flock /dev/stdin true; flock /dev/stdin echo >&2; while flock -n 0; do flock -u 0; sleep 0.01; done' <f 2>&1 | { read x; flock f cat; }`,
 		// The job's bars the host, for as long as its description lasts.
 		`exec 3>>f; $job flock 1 >&3; flock -n f echo free || echo held; exec 3>&-; flock -n f echo free`,
 		`mkfifo in; $job sh -c 'flock /dev/stdout sh -c "echo >&2; read x"; flock -n /dev/stdout echo >&2; read x' <in 2>&1 >>f |

@@ -17,7 +17,8 @@ import (
 type inputFile struct {
 	mu       sync.Mutex
 	file     *os.File
-	supplied int64 // to the job, by all its clients
+	locks    *fileLocks // are used only by the session's goroutine
+	supplied int64      // to the job, by all its clients
 	// aligned says that the job's positions are this file's: all that was supplied lies in it in one run, from origin on.
 	aligned bool
 	origin  int64

@@ -72,7 +72,10 @@ func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *messag
 	if own == nil {
 		return newSequentialOutput(w, first)
 	}
-	f := &outputFile{file: w.(*os.File), appends: first.Appends, lockers: map[message.LockOwner]*os.File{}}
+	f := &outputFile{file: w.(*os.File), appends: first.Appends, locks: newFileLocks(w.(*os.File), os.O_WRONLY)}
+	if own.MayRead {
+		f.locks.mode = os.O_RDWR
+	}
 	if s.stranger {
 		f.floor, f.shift = nextWrite(own), nextWrite(own)-nextWrite(first)
 		f.otherMode = own.Appends != first.Appends
@@ -100,7 +103,7 @@ type outputFile struct {
 	// byPosition says that the job's offset is kept in offset, and is not the file's.
 	byPosition bool
 	offset     int64
-	lockers    map[message.LockOwner]*os.File
+	locks      *fileLocks
 }
 
 func (f *outputFile) Write(data []byte) (int, error) {
@@ -226,7 +229,7 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 		return state
 	}
 	if m.Lock != nil {
-		state.Obstacle, state.Errno = f.lock(*m.Lock)
+		state.Obstacle, state.Errno = f.locks.lock(*m.Lock)
 	}
 	now := describeInput(f.file)
 	state.Known, state.Offset, state.Size, state.Mtime = now.Regular, max(f.floor, now.Offset)-f.shift, now.Size-f.shift, now.Mtime
@@ -315,5 +318,11 @@ func (j joinedOutput) edit(e message.Edit, data []byte) error {
 // inspectOutput answers on the link that asked, since the kernel asks anew on another.
 func (s *session) inspectOutput(ctx context.Context, m message.InspectOutput) {
 	asker := s.link.Load()
+	if m.Stream == message.Stdin { // the kernel asks only a client that has the job's file
+		state := message.OutputState{Stream: m.Stream}
+		state.Obstacle, state.Errno = s.inputFile.locks.lock(*m.Lock)
+		asker.send(ctx, state)
+		return
+	}
 	s.outputs[m.Stream].afterQueued(func(w io.Writer) { asker.send(ctx, inspect(w, m)) })
 }

@@ -196,6 +196,9 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	defer cancel()
 	defer s.dropLayer()
 	s.startStreams(ctx, greeting)
+	if s.inputFile != nil {
+		defer s.inputFile.locks.close()
+	}
 	if greeting != nil {
 		s.takeTerminal()
 		s.skip(*greeting)

@@ -78,6 +78,7 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 	switch source := describeInput(s.job.Stdin); {
 	case source.Regular:
 		s.inputFile = &inputFile{file: s.job.Stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
+		s.inputFile.locks = newFileLocks(s.inputFile.file, os.O_RDONLY)
 		if greeting != nil {
 			s.inputFile.supplied = greeting.EarlierInput
 		}

@@ -8,7 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// A job's output that is a file is locked on the host too, where each owner has an open file of its own. So its locks exclude
+// A job's stream that is a file is locked on the host too, where each owner has an open file of its own. So its locks exclude
 // the host's programs, and other jobs that write the same file.
 //
 // Invariant: while the job has a client, a lock is on the host before it is on the chip.

@@ -46,6 +46,9 @@ type inputFile struct {
 	questioning         bool
 	answers             node.Queue
 
+	hostLocks    *hostLocks
+	lockQuestion *inspection // that the client has yet to answer, or nil
+
 	// copy is what mappings show: a file in memory, with the first copied bytes. It is nil until one is asked for.
 	copy   *caps.Ticket
 	copied int64
@@ -54,7 +57,7 @@ type inputFile struct {
 
 // openInputFile also returns descriptor 0.
 func openInputFile(n *node.Node, in *input, source message.Source, file message.InputFile) (*inputFile, caps.Ticket) {
-	f := &inputFile{in: in, source: source}
+	f := &inputFile{in: in, source: source, hostLocks: new(hostLocks)}
 	in.stat.Mtime = source.Mtime
 	if file.Inode != 0 { // cat, grep and tar refuse to read what they write
 		in.stat.Mode, in.stat.Dev, in.stat.Ino = abi.S_IFIFO|file.Permissions&0o777, fs.HostDevice(file.Device), file.Inode
@@ -128,7 +131,7 @@ func (f *inputFile) measured(m message.Measured) {
 
 // part forgets what a client that has gone was asked.
 func (f *inputFile) part() {
-	f.asked, f.questioning = false, false
+	f.asked, f.questioning, f.lockQuestion = false, false, nil
 	f.answers.WakeAll()
 }
 
@@ -342,11 +345,3 @@ func (f *inputFile) Stat(t *node.Task, c *caps.Call) (abi.Stat, error) {
 
 // Inode implements fs.Unnamed.
 func (f *inputFile) Inode() *abi.Stat { return f.in.Inode() }
-
-// Locks is for package fs.
-func (f *inputFile) Locks() *fs.StreamLocks { return f.in.Locks() }
-
-// Unlock implements caps.Locker.
-func (f *inputFile) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
-	return f.in.Unlock(t, c, process, through)
-}

@@ -33,9 +33,7 @@ type outputFile struct {
 	question *inspection // that the client has yet to answer, or nil
 	answers  node.Queue
 
-	// lockOwners may have an open file at the client, and releasing counts those that are yet to be closed there.
-	lockOwners []message.LockOwner
-	releasing  int
+	hostLocks *hostLocks
 }
 
 // An inspection is one message.InspectOutput.
@@ -64,7 +62,7 @@ func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
 }
 
 func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ticket {
-	out.file = &outputFile{out: out, state: state}
+	out.file = &outputFile{out: out, state: state, hostLocks: new(hostLocks)}
 	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
 	// cat, grep and tar refuse to read what they write, which may also be in a live folder.
 	out.stat.Dev, out.stat.Ino = fs.HostDevice(state.Device), state.Inode

@@ -71,6 +71,8 @@ func (s *streams) confirm(n *node.Node, m message.Credit) {
 func (s *streams) inspected(m message.OutputState) {
 	if out := s.output(m.Stream); out != nil && out.file != nil {
 		out.file.answered(m)
+	} else if m.Stream == message.Stdin && s.file != nil {
+		s.file.locked(m)
 	}
 }
 
@@ -214,7 +216,7 @@ func (s *streams) stalled(n *node.Node) bool {
 		asking := out.file != nil && out.file.question != nil
 		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
-	return full(s.stdout) || full(s.stderr) || s.file != nil && s.file.questioning
+	return full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.lockQuestion != nil)
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.

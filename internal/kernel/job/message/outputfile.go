@@ -70,12 +70,12 @@ type InspectOutput struct {
 	Stream   Stream
 	Position int64
 	Length   int
-	// Lock, if it is set, is to be done first.
-	Lock *OutputLock
+	// Lock, if it is set, is to be done first. That is all that can be asked of Stdin.
+	Lock *FileLock
 }
 
-// An OutputLock sets, clears or tests a lock of an OutputFile, without waiting. It is safe to repeat.
-type OutputLock struct {
+// A FileLock sets, clears or tests a lock of a stream that is a file, without waiting. It is safe to repeat.
+type FileLock struct {
 	Owner LockOwner
 	// Close drops all of the Owner's locks instead.
 	Close bool

@@ -12,8 +12,20 @@ import (
 	"rookery/internal/kernel/job/message"
 )
 
+// fileLocks holds the job's locks on a stream that is a file.
+type fileLocks struct {
+	file *os.File
+	// lockers are the open files of all owners but the job's first description, for which file stands.
+	lockers map[message.LockOwner]*os.File
+	mode    int // in which they are opened
+}
+
+func newFileLocks(file *os.File, mode int) *fileLocks {
+	return &fileLocks{file: file, lockers: map[message.LockOwner]*os.File{}, mode: mode}
+}
+
 // lock makes one of the job's calls on the host, without waiting. It fails with EAGAIN if another lock is in the way.
-func (f *outputFile) lock(m message.OutputLock) (obstacle abi.Flock, _ abi.Errno) {
+func (f *fileLocks) lock(m message.FileLock) (obstacle abi.Flock, _ abi.Errno) {
 	if m.Close {
 		f.lockers[m.Owner].Close() // which may be nil, if an earlier client had it
 		delete(f.lockers, m.Owner)
@@ -32,7 +44,7 @@ func (f *outputFile) lock(m message.OutputLock) (obstacle abi.Flock, _ abi.Errno
 	return obstacle, abi.Errno(errno)
 }
 
-func lockRange(file *os.File, m message.OutputLock) (abi.Flock, error) {
+func lockRange(file *os.File, m message.FileLock) (abi.Flock, error) {
 	lock := unix.Flock_t{Type: m.Type, Start: m.First}
 	if m.Last != math.MaxInt64 {
 		lock.Len = m.Last - m.First + 1
@@ -47,21 +59,23 @@ func lockRange(file *os.File, m message.OutputLock) (abi.Flock, error) {
 }
 
 // lockerFor returns the open file that holds an owner's locks.
-func (f *outputFile) lockerFor(owner message.LockOwner) (*os.File, error) {
+func (f *fileLocks) lockerFor(owner message.LockOwner) (*os.File, error) {
 	if owner == (message.LockOwner{}) {
 		return f.file, nil
 	} else if file := f.lockers[owner]; file != nil {
 		return file, nil
 	}
-	flags := os.O_WRONLY
-	if mayRead(f.file) {
-		flags = os.O_RDWR
-	}
-	file, err := os.OpenFile(descriptorPath(f.file), flags, 0)
+	file, err := os.OpenFile(descriptorPath(f.file), f.mode, 0)
 	if err == nil {
 		f.lockers[owner] = file
 	}
 	return file, err
+}
+
+func (f *fileLocks) close() {
+	for _, file := range f.lockers {
+		file.Close()
+	}
 }
 
 func mayRead(f *os.File) bool { return unix.Access(descriptorPath(f), unix.R_OK) == nil }
@@ -70,9 +84,7 @@ func mayRead(f *os.File) bool { return unix.Access(descriptorPath(f), unix.R_OK)
 func dropLocks(w any) {
 	switch w := w.(type) {
 	case *outputFile:
-		for _, file := range w.lockers {
-			file.Close()
-		}
+		w.locks.close()
 	case *outputPair:
 		for _, each := range w.writers {
 			dropLocks(each)
