@@ -49,4 +49,15 @@ The check of reads sees only a file's last change, and dates a removal by its di
 
 ## A large chip
 A chip of d59d5dab with 1 GB in 14,000 files, on 8 kernels and a host at a load of 60 to 300, one run each: `upgrade` took 211 s, `export` 107 s, and `up --from` 177 s.
-Every name, mode, owner, time and size, and the bytes of the two files that were summed, were the same afterwards. Where the time goes was not looked into.
+Every name, mode, owner, time and size, and the bytes of the two files that were summed, were the same afterwards.
+On eight quiet cores, with 360 MB in 5,000 files on 8 kernels and durability `power`, an export kept about one core busy: a batch of 1 MB waited in turn for a commit, for other kernels' pages and for zstd.
+Six proxies now read runs of 8 MB side by side, each on a kernel of its own. One run each:
+
+| | one reader | six |
+|---|--:|--:|
+| `export` | 16.3 s | 7.5 s |
+| `up --from`, which reads all back | 41.2 s | 25.7 s |
+
+## A full disk
+With 1, 20 or 110 MB free an upgrade failed with its cause, and lost nothing. With 45 MB it waited in silence, since the copy waits for room as any chip does.
+It now gives up once its disk has had under 64 MB for five seconds.

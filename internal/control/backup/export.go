@@ -93,7 +93,9 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 // read gives a sink the chip's files, and some finished jobs.
 func (e *Exporter) read(ctx context.Context, jobs []message.Job, sink archive.Sink) (changed []string, _ error) {
 	err := withProxy(ctx, e.Source, jobs, func(p *chipfiles.Proxy) (err error) {
-		changed, err = p.Read(sink)
+		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
+			return withNthProxy(ctx, e.Source, jobs, number, use)
+		})
 		return err
 	})
 	if err != nil {

@@ -16,6 +16,11 @@ import (
 
 // withProxy runs the system call proxy on a chip that has some jobs, for as long as use takes.
 func withProxy(ctx context.Context, s Source, jobs []message.Job, use func(*chipfiles.Proxy) error) error {
+	return withNthProxy(ctx, s, jobs, 0, use)
+}
+
+// withNthProxy is for one of several that run at once. They get different kernels, where they can.
+func withNthProxy(ctx context.Context, s Source, jobs []message.Job, n int, use func(*chipfiles.Proxy) error) error {
 	dir, err := os.MkdirTemp(s.Chip().Store.Scratch(), "")
 	if err != nil {
 		return err
@@ -30,7 +35,14 @@ func withProxy(ctx context.Context, s Source, jobs []message.Job, use func(*chip
 	for _, j := range jobs {
 		held[j.Kernel]++
 	}
-	kernel := slices.Index(held, slices.Min(held))
+	var roomiest []int
+	least := slices.Min(held)
+	for kernel, count := range held {
+		if count == least {
+			roomiest = append(roomiest, kernel)
+		}
+	}
+	kernel := roomiest[n%len(roomiest)]
 
 	stdin, requests := io.Pipe()
 	answers, stdout := io.Pipe()

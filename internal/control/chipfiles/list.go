@@ -15,6 +15,8 @@ type file struct {
 	stat
 	target []byte
 	xattrs []*archive.Xattr
+	// link is an earlier name of the same file, if it has one.
+	link []byte
 }
 
 func (f *file) is(kind uint32) bool { return f.Mode&abi.S_IFMT == kind }

@@ -22,7 +22,7 @@ func IsDisturbed(err error) bool {
 
 // Read gives a sink all the chip's own files. It returns those that changed meanwhile. If there are none,
 // the sink has had the files as they all were at one moment.
-func (p *Proxy) Read(sink archive.Sink) (changed []string, _ error) {
+func (p *Proxy) Read(sink archive.Sink, launch Launcher) (changed []string, _ error) {
 	files, err := p.list()
 	if err == nil {
 		err = p.describe(files)
@@ -32,19 +32,28 @@ func (p *Proxy) Read(sink archive.Sink) (changed []string, _ error) {
 	}
 	firstNames := map[uint64]string{} // by inode
 	for _, f := range files {
-		entry := entryOf(f)
 		if first, known := firstNames[f.Inode]; known {
-			entry.Link = []byte(first)
+			f.link = []byte(first)
 		} else if f.Links > 1 && !f.is(abi.S_IFDIR) {
 			firstNames[f.Inode] = f.path
 		}
+	}
+	if err := p.readRuns(splitIntoRuns(files), launch, sink); err != nil {
+		return nil, err
+	}
+	after, err := p.list()
+	return differences(files, after), err
+}
+
+func (p *Proxy) readFiles(files []*file, sink archive.Sink) error {
+	for _, f := range files {
+		entry := entryOf(f)
 		p.inTurn(func() error { return sink.Put(entry) })
 		if entry.Size > 0 && entry.Link == nil {
 			p.readFile(f, sink)
 		}
 	}
-	after, err := p.list()
-	return differences(files, after), err
+	return p.flush()
 }
 
 // inTurn does something once the calls queued so far have been handled.
@@ -63,7 +72,7 @@ func (p *Proxy) inTurn(do func() error) {
 func entryOf(f *file) *archive.Entry {
 	entry := &archive.Entry{
 		Path: []byte(f.path), Mode: f.Mode, Uid: f.UID, Gid: f.GID, Atime: nanoseconds(f.Atime), Mtime: nanoseconds(f.Mtime),
-		Target: f.target, Device: f.Rdev, Xattrs: f.xattrs,
+		Target: f.target, Link: f.link, Device: f.Rdev, Xattrs: f.xattrs,
 	}
 	if f.is(abi.S_IFREG) {
 		entry.Size = f.Size

@@ -76,7 +76,7 @@ func (h *host) upgrade(ctx context.Context) error {
 	if err := h.stopOld(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := whileThereIsRoom(ctx, h.dir)
 	defer cancel(nil)
 	var err error
 	if h.place() == 0 {
@@ -156,7 +156,7 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	if h.manyHosts() {
 		resume = "host"
 	}
-	stands := fmt.Sprintf("resume it with `%s %s`", h.old.path, resume)
+	stands := fmt.Sprintf("resume it with `%s %s --state %s`", h.old.path, resume, h.dir)
 	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
 		stands = "it is up"
 	}
@@ -215,11 +215,16 @@ func Restore(ctx context.Context, state string, contents *backup.File, opts chip
 	}
 	h := &host{Options: Options{Step: step}, folder: f}
 	err = os.RemoveAll(f.work(stagedName))
+	filling, cancel := whileThereIsRoom(ctx, f.dir)
+	defer cancel(nil)
 	if err == nil {
-		err = h.startAlone(ctx, opts)
+		err = h.startAlone(filling, opts)
 	}
 	if err == nil {
-		err = h.fill(ctx, contents)
+		err = h.fill(filling, contents)
+	}
+	if err != nil && filling.Err() != nil {
+		err = context.Cause(filling)
 	}
 	h.release()
 	if err == nil {

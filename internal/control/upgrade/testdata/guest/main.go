@@ -110,6 +110,12 @@ func main() {
 		fmt.Fprint(log, "hello")
 		<-terminated
 		fmt.Fprint(log, ", goodbye")
+	case "bulk":
+		for i := range 60 {
+			write(fmt.Sprint("/root/bulk-", i), strings.Repeat(fmt.Sprintf("%7d", i), 150_000))
+		}
+		write("/root/bulk-3-large", strings.Repeat("0123456789abcdef!", 1_200_000))
+		check(os.Link("/root/bulk-0", "/var/tmp/bulk"))
 	case "spray":
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))
