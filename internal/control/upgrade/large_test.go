@@ -21,10 +21,10 @@ func TestFilesThatTakeSeveralReadersAreCarried(t *testing.T) {
 	same(t, "the files", now.files(), before)
 }
 
-func TestAnUpgradeThatFillsItsDiskGivesUp(t *testing.T) {
+func TestAnUpgradeDoesNotWaitOnAFullDisk(t *testing.T) {
 	t.Parallel()
-	need.Root(t)
-	binary, disk := otherVersion(t), t.TempDir()
+	need.Root(t, "to mount a small disk")
+	binary, disk := firstVersion(t), t.TempDir()
 	if err := unix.Mount("none", disk, "tmpfs", 0, "size=500m,mode=700"); err != nil {
 		t.Skip("needs a small file system: ", err)
 	}
@@ -35,6 +35,7 @@ func TestAnUpgradeThatFillsItsDiskGivesUp(t *testing.T) {
 	old.do("up", "--kernels", "3", "--host-memory", "1GiB")
 	old.guest("write", "/root/file", "kept")
 	before := old.files()
+	old.detach("sleep", "3600") // the copy then stays unfinished, as one does that waits for room
 	old.do("down")
 
 	ballast, err := os.Create(filepath.Join(disk, "ballast"))
@@ -42,12 +43,12 @@ func TestAnUpgradeThatFillsItsDiskGivesUp(t *testing.T) {
 	defer ballast.Close()
 	var room unix.Statfs_t
 	check(t, unix.Statfs(disk, &room))
-	check(t, unix.Fallocate(int(ballast.Fd()), 0, 0, int64(room.Bavail)*room.Bsize-4<<20))
+	check(t, unix.Fallocate(int(ballast.Fd()), 0, 0, int64(room.Bavail)*room.Bsize-56<<20))
 	now := old.with(thisVersion(t))
-	now.start("upgrade", "--old", binary, "--end-jobs").ends(125, "is full", "the old chip stands")
+	now.start("upgrade", "--old", binary).ends(125, "is full", "the old chip stands")
 
 	check(t, ballast.Truncate(0))
-	now.do("upgrade", "--old", binary)
+	now.do("upgrade", "--old", binary, "--end-jobs")
 	now.do("up")
 	same(t, "the files", now.files(), before)
 }

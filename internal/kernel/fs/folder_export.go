@@ -178,7 +178,7 @@ func (r *tellUses) useOf(n *node.Node, g *gateway, f *folder, name node.Name, lo
 	if file == nil {
 		return use
 	}
-	if use.Until = max(looked, r.lastOf(file.reads)); slices.Contains(r.asked.Mounts, f.absence.locked[name]) {
+	if use.Until = max(looked, r.lastOf(file.reads)); r.reliedOnLock(f, name, file) {
 		use.Until = n.Date()
 	}
 	// The host may have a change that has no Result, and then its version is not the one that was seen.
@@ -187,6 +187,13 @@ func (r *tellUses) useOf(n *node.Node, g *gateway, f *folder, name node.Name, lo
 		use.Mode, use.Seen = file.mode, file.seen
 	}
 	return use
+}
+
+// reliedOnLock reports whether a lock that went with the server was to keep a file as it is.
+func (r *tellUses) reliedOnLock(f *folder, name node.Name, file *hostFile) bool {
+	return slices.Contains(r.asked.Mounts, f.absence.locked[name]) || slices.ContainsFunc(file.reads, func(read mountRead) bool {
+		return slices.Contains(r.asked.Mounts, read.Mount) && f.absence.wasUnderLostLock(read, f.held[name] > 0)
+	})
 }
 
 func (r *tellUses) lastOf(reads []mountRead) (last int64) {
