@@ -42,6 +42,22 @@ const (
 	HoleIsDamage Name = "HoleIsDamage"
 	// DamageIsHole takes damage to what was synced for an unsynced tail.
 	DamageIsHole Name = "DamageIsHole"
+	// KeepOrphans has a rollback remove nothing.
+	KeepOrphans Name = "KeepOrphans"
+	// DropOrphansOnce has it keep what rests on an orphan.
+	DropOrphansOnce Name = "DropOrphansOnce"
+	// StampByIndex has it take any entry at a stamp's index for the one that was meant.
+	StampByIndex Name = "StampByIndex"
+	// IgnoreRescue has it pass over the rescuers' copies.
+	IgnoreRescue Name = "IgnoreRescue"
+	// RollBackStable has it remove entries that are known to be stable.
+	RollBackStable Name = "RollBackStable"
+	// OnlyTruncate has it give no seat the entries that it lacks.
+	OnlyTruncate Name = "OnlyTruncate"
+	// RollBackInSameEpoch has it add no entry of a new epoch.
+	RollBackInSameEpoch Name = "RollBackInSameEpoch"
+	// ForgetHalfARollback starts a chip as it is if no log of another boot is left.
+	ForgetHalfARollback Name = "ForgetHalfARollback"
 	// SkipCheckpointSync truncates a log behind a checkpoint that is not synced.
 	SkipCheckpointSync Name = "SkipCheckpointSync"
 	// CountUnwrittenEntry has a leader count its own copy of an entry that it has not written.

@@ -33,7 +33,8 @@ func (c *Chip) packDisks(w io.Writer, prefix string) error {
 	archive := tar.NewWriter(w)
 	names, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+prefix+"*")
 	aside, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+asideName+"*/"+prefix+"*")
-	names = append(names, aside...)
+	rescued, _ := fs.Glob(os.DirFS(c.State), "rescue/*/"+prefix+"*")
+	names = slices.Concat(names, aside, rescued)
 	isChain := func(name string) bool { return strings.Contains(path.Base(name), ".chain.") }
 	for _, chains := range []bool{false, true} {
 		for _, name := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isChain(name) != chains }) {

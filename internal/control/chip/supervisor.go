@@ -38,17 +38,19 @@ const (
 	relapseWithin = 90 * time.Second
 )
 
-// supervisor restarts instances that die, and the folder server. Its only other duties are to have them take turns at the
+// supervisor restarts instances that die, and the folder server, and rolls the chip back after a loss of power.
+// Its only other duties are to have them take turns at the
 // host's cores, and to keep their memos. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
-	chip     *Chip
-	tied     bool // to an owner
-	version  int  // of the Layout
-	local    []int
-	wards    []ward      // by instance
-	children map[int]int // instances by pid
-	memos    memos
-	folders  ward // the folder server
+	chip      *Chip
+	tied      bool // to an owner
+	version   int  // of the Layout
+	local     []int
+	wards     []ward      // by instance
+	children  map[int]int // instances by pid
+	memos     memos
+	rollbacks rollbacks
+	folders   ward // the folder server
 	// isDisowned reports that the state folder has been removed, even if there is another in its place.
 	isDisowned func() bool
 }
@@ -203,6 +205,9 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 		default:
 			due = append(due, id)
 		}
+	}
+	if len(due) > 0 && !s.mayStart() {
+		return wait, false
 	}
 	// Keepers come first, or every other instance would keep trying to connect to them.
 	first, _ := slices.BinarySearch(due, s.chip.Instances().Kernels)

@@ -28,6 +28,9 @@ func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Se
 		var copies []replica.Copy
 		for i, state := range slices.Concat(states, aside) {
 			chip.State = state
+			if i == 0 {
+				_ = RollBack(chip, diskPatience, true) // if it refuses, each kernel is taken as far as its own disks go
+			}
 			for id := range chip.mostInstances() { // the membership may have been lost
 				if dir, err := os.Open(chip.Dir(id)); err == nil {
 					defer dir.Close()
@@ -35,6 +38,8 @@ func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Se
 				}
 			}
 		}
-		replica.Salvage(replica.Config{Layout: chip.Layout(), Chip: chip.name(), Factory: factory, Host: &server{}}, copies, runtime.NumCPU())(yield)
+		boot, _ := chip.Boot() // without it, damage may pass for the end of a log
+		cfg := replica.Config{Layout: chip.Layout(), Chip: chip.name(), Mode: chip.Mode(), Boot: boot, Factory: factory, Host: &server{}}
+		replica.Salvage(cfg, copies, runtime.NumCPU())(yield)
 	}
 }

@@ -206,7 +206,7 @@ func (g *group) endPass() {
 				best = r
 			}
 		}
-		o.refusal = g.refusal(best.last)
+		o.refusal = refusal(g.kernel, g.seats, rd.reports, best.last)
 		if o.refusal != "" {
 			g.startPass(o)
 			return
@@ -260,17 +260,18 @@ func (r *report) mayLack(best wire.Position) bool {
 
 // refusal says why the logs that were read cannot be trusted, if so. Each committed entry was on a
 // majority of the disks, so it is still on a good one unless a majority is bad.
-func (g *group) refusal(best wire.Position) string {
+func refusal(kernel int, seats []int, reports []*report, best wire.Position) string {
 	var bad []string
-	for seat, r := range g.round.reports {
+	for seat, r := range reports {
 		if r.mayLack(best) {
-			bad = append(bad, fmt.Sprintf("instance %d's is %s", g.seats[seat], r.doubt))
+			bad = append(bad, fmt.Sprintf("instance %d's is %s", seats[seat], r.doubt))
 		}
 	}
-	if len(bad) <= len(g.seats)/2 {
+	if len(bad) <= len(seats)/2 {
 		return ""
 	}
 	return fmt.Sprintf("kernel %d cannot be recovered, because %d of its %d disks are bad (%s) and work that was "+
-		"confirmed may be missing; put a good disk back and restart its instance, or save what is left with `rookery salvage` and start a new chip",
-		g.kernel, len(bad), len(g.seats), strings.Join(bad, ", "))
+		"confirmed may be missing; %s", kernel, len(bad), len(seats), strings.Join(bad, ", "), refusalAdvice)
 }
+
+const refusalAdvice = "put a good disk back and restart its instance, or save what is left with `rookery salvage` and start a new chip"

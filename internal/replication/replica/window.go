@@ -42,6 +42,8 @@ type Window struct {
 	Length   uint64
 	inputs   []input
 	stamps   []commit.Stamp
+	// stable is the index of the last entry that its leader knew to be (R5).
+	stable uint64
 }
 
 type inputKind uint8
@@ -85,6 +87,7 @@ func (w *Window) Code(c *wire.Coder) {
 		c.Bytes(&in.payload)
 	})
 	wire.List(c, &w.stamps, func(s *commit.Stamp) { s.Code(c) })
+	c.Uint(&w.stable)
 }
 
 // isWindow tells windows from Raft's own empty and membership entries.

@@ -22,6 +22,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Links {
 		m.strikeLinks()
 	}
+	if c.opts.Blackouts {
+		c.After(c.between(0, time.Second), m.strikeBlackout)
+	}
 	if c.opts.Frail {
 		m.strikeFrail()
 	}
@@ -185,17 +188,27 @@ func (m *monkey) strikeFrail() {
 }
 
 func (m *monkey) strikeDisk(id int) {
+	if m.isUp() && (m.opts.Hosts == 0 || m.bearsABadHost()) {
+		m.spoilDisk(id)
+	} else if _, imaged := m.images[id]; !imaged {
+		m.images[id] = m.Image(id)
+	}
+}
+
+// isUp reports whether a disk may go bad.
+func (m *monkey) isUp() bool {
+	for id := range m.instances {
+		if m.layout.Exists(id) && m.Status(id).State != replica.Up {
+			return false
+		}
+	}
+	return len(m.instances) >= 3
+}
+
+func (m *monkey) spoilDisk(id int) {
 	image, imaged := m.images[id]
 	if !imaged {
 		m.images[id] = m.Image(id)
-	}
-	for other := range m.instances {
-		if m.layout.Exists(other) && m.Status(other).State != replica.Up || len(m.instances) < 3 {
-			return
-		}
-	}
-	if m.opts.Hosts > 0 && !m.bearsABadHost() {
-		return
 	}
 	faults := []fault{
 		{"wipe", m.Wipe}, {"power off", m.LosePower},

@@ -38,6 +38,8 @@ type Options struct {
 	Unsynced bool
 	// Gated is durability "power" on one host: commit.SyncBeforeOutput. An instance that loses power alone then has a bad disk.
 	Gated bool
+	// Blackouts makes Chaos cut the power of the whole chip too, which must be Gated. Without it, Blackout must not be called.
+	Blackouts bool
 	// Ahead has leaders run ahead, as they do on many hosts.
 	Ahead bool
 	// Near has them do so as on one host, with no escorts.
@@ -85,6 +87,8 @@ var ErrTimeout = errors.New("nothing came of waiting")
 type Chip struct {
 	// Aged counts the hosts that Chaos has put back.
 	Aged int
+	// Rollbacks counts those that have been completed, and Orphans the entries that they have given up.
+	Rollbacks, Orphans int
 
 	opts   Options
 	rand   *rand.Rand
@@ -100,9 +104,12 @@ type Chip struct {
 	instances []*instance // each where the latest Layout has it
 	clients   map[uint64]*Client
 	history   history
-	// spares are the folders of rescue copies, by name.
+	// spares has the rescuers' folders, by name.
 	spares map[string]*disk
-	net    network
+	// dark is set from a Blackout until PowerOn.
+	dark  bool
+	boots int
+	net   network
 	// busy is the time that the machines have taken in this event.
 	busy int64
 	// furthestAhead is the greatest skew that there has been.

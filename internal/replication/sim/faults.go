@@ -59,7 +59,7 @@ func (c *Chip) Stop(id int) {
 func (c *Chip) Restart(id int) { c.restart(c.instances[id]) }
 
 func (c *Chip) restart(in *instance) {
-	if h := c.hosts[in.host]; in.process == nil && !h.off && belongs(h.layout, in) {
+	if h := c.hosts[in.host]; in.process == nil && !c.dark && !h.off && belongs(h.layout, in) {
 		c.start(in, false, 0)
 	}
 }

@@ -19,6 +19,8 @@ type history struct {
 	kernels []*shadow
 	// streams has the digest of each message that one peer has sent to another.
 	streams map[[2]machine.Peer][]uint64
+	// unsure has them as they were before the last rollback, for a sender of which that may have kept more than is known.
+	unsure  map[[2]machine.Peer][]uint64
 	ignored bool
 }
 
@@ -34,6 +36,7 @@ type shadow struct {
 	start, length  uint64
 	sent, received map[machine.Peer]uint64
 	blocks         map[uint64][]byte // of its last checkpoint
+	steps          []step            // all, if there are Options.Blackouts
 }
 
 // mark is where a window left a machine.
@@ -42,11 +45,12 @@ type mark struct{ term, ticks, hash uint64 }
 func (h *history) init(c *Chip) {
 	h.chip, h.streams = c, map[[2]machine.Peer][]uint64{}
 	for id := range c.opts.Kernels {
-		h.kernels = append(h.kernels, &shadow{
-			id: machine.Peer(id), windows: map[uint64]mark{},
-			sent: map[machine.Peer]uint64{}, received: map[machine.Peer]uint64{},
-		})
+		h.kernels = append(h.kernels, newShadow(machine.Peer(id)))
 	}
+}
+
+func newShadow(id machine.Peer) *shadow {
+	return &shadow{id: id, windows: map[uint64]mark{}, sent: map[machine.Peer]uint64{}, received: map[machine.Peer]uint64{}}
 }
 
 func (h *history) close() {
@@ -104,7 +108,11 @@ func (h *history) message(from, to machine.Peer, number uint64, payload []byte) 
 }
 
 func (h *history) delivery(from, to machine.Peer, number uint64, payload []byte) {
-	if stream := h.streams[[2]machine.Peer{from, to}]; number > uint64(len(stream)) || stream[number-1] != xxh3.Hash(payload) {
+	pair := [2]machine.Peer{from, to}
+	if was := h.unsure[pair]; number == uint64(len(h.streams[pair]))+1 && number <= uint64(len(was)) {
+		h.streams[pair] = append(h.streams[pair], was[number-1]) // which its sender must then make again
+	}
+	if stream := h.streams[pair]; number > uint64(len(stream)) || stream[number-1] != xxh3.Hash(payload) {
 		h.failf("delivery %d from peer %d to peer %d is not the message that was sent in that place", number, from, to)
 	}
 }
@@ -140,6 +148,9 @@ func (h *history) follow(s *shadow, w *replica.Window, inputs []machine.Input) {
 			s.received[in.From]++
 			h.delivery(in.From, s.id, s.received[in.From], in.Payload)
 		}
+	}
+	if h.chip.opts.Blackouts {
+		s.steps = append(s.steps, step{w, inputs})
 	}
 	s.machine.Apply(w.Now, w.Set, w.Seed, inputs)
 	h.checkClock(s, s.machine)

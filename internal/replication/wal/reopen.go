@@ -37,6 +37,7 @@ func ReopenStore(disk diskio.Disk, prefix, chip string, p Policy) *Store {
 	if j, _ := disk.(*Journal); s.Rebooted && s.Unread == nil && !j.Spoilt() {
 		s.Doubt = DoubtRebooted
 	}
+	s.RolledBack = false
 	s.Adopt(s.Log)
 	return s
 }
@@ -118,7 +119,7 @@ func (s *Store) readBest(verify bool) *Log {
 		if r.spoilt || s.Unread != nil && !interim {
 			s.Kept = append(s.Kept, r.name)
 		}
-		s.Fence, s.Doubt = max(s.Fence, r.Fence), graver(s.Doubt, r.Doubt)
+		s.Fence, s.Doubt, s.RolledBack = max(s.Fence, r.Fence), graver(s.Doubt, r.Doubt), s.RolledBack || r.RolledBack
 		if r.reach.After(s.Reach) {
 			s.Reach = r.reach
 		}

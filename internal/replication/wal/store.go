@@ -62,6 +62,8 @@ type Standing struct {
 	Doubt string
 	// boot names the host's boot. It is empty if every write is synced, or the log has been sealed.
 	boot string
+	// RolledBack says that a rollback wrote it, and no instance has opened it since.
+	RolledBack bool
 	// Lineage has at least the epochs of the entries that are in the same file.
 	Lineage Lineage
 }
@@ -94,6 +96,7 @@ func (r *logRecord) Code(c *wire.Coder) {
 		c.Uint(&r.Standing.Fence)
 		c.String(&r.Standing.Doubt)
 		c.String(&r.Standing.boot)
+		c.Bool(&r.Standing.RolledBack)
 		r.Standing.Lineage.Code(c)
 	}
 	if r.kind == recordHead {
@@ -318,6 +321,9 @@ func (s *Store) syncCheckpoint(l *Log) {
 		diskio.Must(f.Sync())
 	}
 }
+
+// IsSealed reports whether a store that has been read was closed.
+func (s *Store) IsSealed() bool { return s.boot == "" }
 
 // Close seals the log, so that a reboot does not age it.
 func (s *Store) Close() {
