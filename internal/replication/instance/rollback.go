@@ -26,9 +26,6 @@ const diskPatience, syncPatience = 20 * time.Second, time.Minute
 // ErrUnread says that a disk cannot be read, and is being waited for.
 var ErrUnread = errors.New("a disk cannot be read")
 
-// RescueRoot has a folder for each rescuer's copies.
-func (c Chip) RescueRoot() string { return filepath.Join(c.State, "rescue") }
-
 // RollBack makes the logs agree if the host has lost power since they were written, and else does nothing. It comes before any
 // instance of a chip is started while none runs, and none may be until it has returned nil. If it fails it may be tried again.
 //
@@ -149,13 +146,13 @@ func (r *rollback) read(id int, alive func()) (l lockedFolder, err error) {
 }
 
 func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
-	entries, err := os.ReadDir(r.chip.RescueRoot())
+	entries, err := os.ReadDir(r.chip.rescueDir())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() })
 	rescued, failures := onEachDisk(len(entries), diskPatience, func(i int, alive func()) (map[string]*wal.Store, error) {
-		dir, err := os.Open(filepath.Join(r.chip.RescueRoot(), entries[i].Name()))
+		dir, err := os.Open(filepath.Join(r.chip.rescueDir(), entries[i].Name()))
 		if err != nil {
 			return nil, err
 		}
@@ -173,7 +170,7 @@ func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
 
 // dropRescues may fail. The seats now have later logs, so a copy that stays only takes room.
 func (r *rollback) dropRescues() {
-	if _, err := os.Lstat(r.chip.RescueRoot()); err == nil && os.RemoveAll(r.chip.RescueRoot()) == nil {
+	if _, err := os.Lstat(r.chip.rescueDir()); err == nil && os.RemoveAll(r.chip.RescueRoot()) == nil {
 		_ = hostfile.SyncDir(r.chip.State)
 	}
 }

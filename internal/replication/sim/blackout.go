@@ -21,7 +21,7 @@ func (c *Chip) Blackout() {
 			d.tear(c.rand)
 		}
 		d.losePower(c.rand)
-		d.hung, d.fuse = false, 0
+		d.hung, d.sealed, d.fuse = false, false, 0
 	}
 	for _, in := range c.instances {
 		c.end(in)
