@@ -101,7 +101,8 @@ func (p *post) stepGate() {
 		return isOpen(f.ticket)
 	})
 	for len(p.positions) > 0 && isOpen(p.positions[0].ticket) {
-		p.stable, p.positions = p.positions[0].Position, slices.Delete(p.positions, 0, 1)
+		p.stable = p.positions[0].Position
+		p.positions = slices.Delete(p.positions, 0, 1)
 	}
 }
 

@@ -378,6 +378,7 @@ func (l *leader) propose() {
 	g, n := l.g, l.n
 	w := &Window{Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
+	w.stable = l.post.stable.Index
 	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
 		w.inputs = l.inbox.take()

@@ -32,7 +32,8 @@ func (h *history) rewind(plan *replica.Rollback) {
 		}
 		next := plan.WindowAfter(k, last)
 		h.remake(s.id, kept[k], next)
-		// Its log goes on with windows whose commit no leader had heard of. Their mail may have been taken.
+		// Its log goes on with windows whose commit no leader had heard of. Their mail may have been taken,
+		// and their input confirmed.
 		unseen[k] = next != nil && len(kept[k]) == len(s.steps)
 	}
 	for pair, stream := range old {
@@ -53,7 +54,7 @@ func (h *history) rewind(plan *replica.Rollback) {
 		if made := h.streams[pair]; uint64(len(made)) < cl.received || !slices.Equal(made[:cl.received], old[pair][:cl.received]) {
 			h.failf("a client has seen %d messages of kernel %d, and the rollback has given up some of those", cl.received, cl.kernel)
 		}
-		if kept := h.kernels[cl.kernel].received[cl.Peer()]; kept < cl.end.Acked {
+		if kept := h.kernels[cl.kernel].received[cl.Peer()]; kept < cl.end.Acked && !unseen[cl.kernel] {
 			h.failf("a client has seen %d of its messages confirmed by kernel %d, and the rollback has kept %d", cl.end.Acked, cl.kernel, kept)
 		}
 	}
