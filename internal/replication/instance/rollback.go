@@ -170,7 +170,7 @@ func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
 
 // dropRescues may fail. The seats now have later logs, so a copy that stays only takes room.
 func (r *rollback) dropRescues() {
-	if _, err := os.Lstat(r.chip.rescueDir()); err == nil && os.RemoveAll(r.chip.RescueRoot()) == nil {
+	if _, err := os.Lstat(r.chip.rescueDir()); err == nil && os.RemoveAll(r.chip.rescueDir()) == nil {
 		_ = hostfile.SyncDir(r.chip.State)
 	}
 }
