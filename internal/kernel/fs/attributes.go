@@ -39,7 +39,7 @@ const (
 
 // metBy reports whether a call can go by attributes that it has found without asking.
 func (w want) metBy(a *Attributes) bool {
-	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched)
+	return !(w == wantTimes && a.Storing || w == wantProgram && a.Written || w.needsBytes() && a.Unfetched || w != wantName && a.pagesLag())
 }
 
 func (w want) needsBytes() bool { return w == wantFetched || w == wantContent || w == wantProgram }
@@ -155,12 +155,14 @@ type fetchAttributes struct {
 	stores    node.Ask
 	census    *census
 	fetch     node.Ask
+	// fetched says that a request which needs no bytes has waited for them once.
+	fetched bool
 }
 
 func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, part.Of(t.Node)
 	if r.fetch.Begun() {
-		if err := r.fetch.Do(t, n.ID, nil); err != nil {
+		if err := r.fetch.Do(t, n.ID, nil); err == node.ErrWait || err != nil && !r.fetched {
 			return nil, err
 		}
 		r.fetch = node.Ask{}
@@ -178,9 +180,10 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	if err := in.line.Lock(t); err != nil {
 		return nil, err
 	}
-	if in.Unfetched && (r.Want.needsBytes() || r.Size > 0) {
+	if needsBytes := r.Want.needsBytes() || r.Size > 0; in.Unfetched && needsBytes || in.pagesLag() && !r.fetched {
+		r.fetched = !needsBytes
 		s.endTurn(t, r.File.Inode, in)
-		if err := r.fetch.Do(t, n.ID, &fetchBytes{File: r.File}); err != nil {
+		if err := r.fetch.Do(t, n.ID, &fetchBytes{File: r.File}); err == node.ErrWait {
 			return nil, err
 		}
 		return r.Serve(t)
@@ -216,6 +219,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
 	g.Attributes.Written = in.mayBeWritten(t.Node, r.Inode)
+	if in.pagesLag() {
+		g.Attributes.Size = min(in.Size, in.object.Size())
+	}
 	if r.inBase() && in.hasObject() && in.isProgram() {
 		in.shownTo.Add(t.From)
 	}

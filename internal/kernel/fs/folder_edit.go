@@ -156,6 +156,9 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	} else {
 		in.setOwner(v.stored(in.owner()))
 	}
+	if in.Shown && !was.Shown {
+		t.Node.Tell(v.Anchor, noteMapped{r.File})
+	}
 	if err != nil || !mayReachHost(r.Edit) {
 		return answer, err
 	}

@@ -49,19 +49,19 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	file.news.note(f.number, g.clock)
 	file.links = stat.Links
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
-	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
+	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(stat)
 		file.content = stat.Content
 		return
 	}
-	e := &refresh{Inode: name, Folder: f.number, Stat: *stat, Same: same, Flushes: file.flushes}
+	e := &refresh{Inode: name, Volume: f.volume(), Stat: *stat, Same: same, Flushes: file.flushes}
 	round.Ask(t, name.Home, &update{File: Ref{f.volume(), name}, Edit: e})
 }
 
 // refresh is the Edit that gives an inode the host's version. Its answer is a refreshed.
 type refresh struct {
 	Inode  node.Name
-	Folder uint32
+	Volume Volume
 	Stat   foldermsg.Stat
 	// Same says that the inode has that version, if perhaps not its bytes.
 	Same bool
@@ -80,7 +80,7 @@ func (in *inode) isOpen() bool { return in.opens > 0 || len(in.users) > 0 }
 
 func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	n, stat := t.Node, &e.Stat
-	answer := refreshed{Inode: e.Inode, Folder: e.Folder, Stat: e.Stat}
+	answer := refreshed{Inode: e.Inode, Folder: e.Volume.Number, Stat: e.Stat}
 	if in.directory != nil {
 		(&pollShard{Dir: e.Inode}).poll(n).Install(n)
 	}
@@ -88,6 +88,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		return answer, nil
 	}
 	hasBytes := stat.Size == 0 || stat.Content != image.Hash{}
+	wasRead := in.Content != image.Hash{}
 	switch {
 	case e.Same && !hasBytes:
 	case in.object == nil || !in.isOpen() || !e.Same && !in.Shown && !in.isProgram():
@@ -95,6 +96,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		in.takeContent(stat)
 	case !hasBytes:
 		in.Unfetched, answer.Mapped = true, true
+		in.object.SetOverdue(awaitBytes{Ref{e.Volume, e.Inode}})
 	case !e.Same || in.Unfetched:
 		if err := e.copyIn(t, in); err != nil {
 			return nil, err
@@ -103,6 +105,8 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 	}
 	if !e.Same {
 		in.takeVersion(stat)
+	} else if hasBytes && stat.Mode&abi.S_IFMT == abi.S_IFREG { // the host may have changed its length as it was being read
+		in.Size = stat.Size
 	}
 	if in.Mode != stat.Mode && in.owners != nil {
 		for _, holder := range in.owners.Holders() {
@@ -110,7 +114,7 @@ func (e *refresh) apply(t *node.Task, in *inode) (any, error) {
 		}
 	}
 	in.takeRights(stat)
-	answer.Taken = true
+	answer.Taken, answer.Bereft = true, wasRead && in.Unfetched && in.isOpen()
 	return answer, nil
 }
 
@@ -184,6 +188,8 @@ type refreshed struct {
 	Taken  bool
 	// Mapped says that mappings may show the old bytes until the new ones are fetched.
 	Mapped bool
+	// Bereft says that it is open, and has just been left without the bytes that were fetched.
+	Bereft bool
 }
 
 func (r refreshed) Install(n *node.Node) {
@@ -214,7 +220,7 @@ func (r refreshed) Install(n *node.Node) {
 		file.content = r.Stat.Content
 	}
 	file.seen.Version, file.mode = now, r.Stat.Mode
-	if r.Mapped {
+	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
 	}
 }
@@ -251,8 +257,11 @@ func (r *fetchBytes) Serve(t *node.Task) (any, error) {
 	if err == nil {
 		err = r.fetch.Do(t, r.File.Volume.Anchor, &askBytes{File: r.File})
 	}
-	if in := s.inodes.Get(r.File.Inode); in != nil && err != node.ErrWait {
-		in.live.fetching--
+	in := s.inodes.Get(r.File.Inode)
+	if in != nil && err != node.ErrWait {
+		if in.live.fetching--; err != nil || in.isOpen() { // or else the asker's turn comes first
+			s.reap(t.Node, r.File.Inode, in)
+		}
 	}
 	return nil, err
 }

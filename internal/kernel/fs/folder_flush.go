@@ -467,7 +467,7 @@ func (r *recordFlush) record(n *node.Node, g *gateway, f *folder) bool {
 		if m.File = target; m.Sets&foldermsg.SetsMode != 0 {
 			file.mode = m.Mode
 		}
-		g.record(n, f, &change{message: m, mount: r.File.Volume.Mount, files: [2]node.Name{name}})
+		g.record(n, f, &change{message: m, mount: r.File.Volume.Mount, files: [2]node.Name{name}, dispensable: file.removed})
 	}
 	if file.flushes++; !file.written {
 		file.written, f.written = true, g.appendKnown(f.written, name)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
@@ -76,14 +75,17 @@ func (r *heldTimer) Serve(t *node.Task) (any, error) {
 }
 
 // TellOpenFiles has the servers of live folders hold the files that are open on this kernel. It goes before a write of output.
-func TellOpenFiles(n *node.Node) {
+func TellOpenFiles(n *node.Node) { tellOpenFiles(n, func(openFile) bool { return true }) }
+
+func tellOpenFiles(n *node.Node, due func(openFile) bool) {
 	o := openFilesPart.Of(n)
 	if len(o.untold) == 0 {
 		return
 	}
 	files, tell := slices.SortedFunc(maps.Keys(o.untold), openFile.compare), tellHeld{}
-	clear(o.untold)
+	files = slices.DeleteFunc(files, func(file openFile) bool { return !due(file) })
 	for i, file := range files {
+		delete(o.untold, file)
 		if o.counts[file] > 0 {
 			tell.Opened = append(tell.Opened, file.inode)
 		} else {
@@ -151,7 +153,9 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 			if f.held[file] == 0 || g.files.Look(file) == nil {
 				m.Closed = append(m.Closed, handleFor(file))
 			} else if target, err := g.target(f, file); err == nil {
-				m.Open = append(m.Open, target)
+				if m.Open = append(m.Open, target); g.files.Look(file).mapped {
+					m.Mapped = append(m.Mapped, target.Handle)
+				}
 			} else {
 				return nil, g.changed.Wait(t)
 			}
@@ -167,12 +171,6 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 	h.done, f.holders = true, slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	g.changed.WakeAll()
 	return nil, nil
-}
-
-// needsHost reports whether a file is open and only the host has its bytes. It then keeps its record after a guest has removed it.
-func (g *gateway) needsHost(n *node.Node, name node.Name) bool {
-	in := part.Of(n).inodes.Look(name)
-	return in != nil && in.Unfetched && slices.ContainsFunc(g.folders, func(f *folder) bool { return f.held[name] > 0 })
 }
 
 // traceHeld follows the host's taking of a file's last name. It finds what is open of that file, or beneath that directory.
@@ -232,9 +230,7 @@ func (r *tracer) step(t *node.Task, g *gateway) error {
 	}
 	found := r.question.answer.(foldermsg.Located)
 	if found.Path == "" {
-		if file := g.files.Look(r.file); file != nil && file.mode&abi.S_IFMT == abi.S_IFREG && hasOtherBytes(file.seen.Version, found.Version) {
-			g.fetch(n, f, r.file).forOpenFile = true
-		}
+		g.takeWritten(n, f, r.file, found.Version)
 		return nil
 	}
 	if r.lister == nil {

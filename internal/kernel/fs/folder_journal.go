@@ -53,6 +53,8 @@ type change struct {
 	previous [2]changeRef
 	// needs are the changes of other folders that go before it.
 	needs []changeRef
+	// dispensable says that a guest had removed the file. The chip keeps that, so nothing is lost if the host cannot be given it.
+	dispensable bool
 	// left has the File and To of its latest Result.
 	left [2]foldermsg.State
 }
@@ -71,6 +73,10 @@ func (c *change) targets() [2]*foldermsg.Target {
 
 func handleFor(file node.Name) foldermsg.Handle {
 	return foldermsg.Handle(file.Serial<<16 | uint64(file.Home))
+}
+
+func fileOf(h foldermsg.Handle) node.Name {
+	return node.Name{Home: node.ID(h & 0xffff), Serial: uint64(h >> 16)}
 }
 
 func (j *journal) add(n *node.Node, c *change) {
@@ -218,6 +224,12 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		return
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
+	if c.dispensable {
+		*result = foldermsg.Result{Number: result.Number, File: result.File}
+		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
+			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
+		}
+	}
 	g.report(c.mount, result.Problem, result.Note)
 	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
 		file.refusal, file.refusedFor = result.Refusal, c.mount
@@ -318,7 +330,7 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
 			file.content = image.Hash{}
 		}
-		if unseen && result.Problem == "" {
+		if unseen && result.Problem == "" && !file.removed {
 			g.blameIfLocked(f, name)
 		}
 	}
@@ -332,7 +344,9 @@ func (g *gateway) afterChanges(n *node.Node, f *folder, name node.Name, file *ho
 	case file.released:
 		g.files.Delete(name)
 	case file.overlooked && file.moving == 0:
-		file.overlooked = false
+		if file.overlooked = false; len(file.names) == 0 && file.isRegular() && f.held[name] > 0 {
+			g.fetch(n, f, name).forOpenFile = true
+		}
 		for _, at := range file.names {
 			if g.isBeneath(at.Dir, f.top) {
 				g.doubt(n, f, at)
@@ -354,6 +368,9 @@ func (g *gateway) tellBacklog(n *node.Node, peer machine.Peer, name foldermsg.Fo
 		c := *j.changes.Look(number)
 		if c.message.Awaited = false; number > j.answered {
 			g.presumeAll(&c)
+		}
+		if c.dispensable {
+			c.message = foldermsg.Change{Number: number, Op: foldermsg.Skip}
 		}
 		part.Changes = append(part.Changes, j.withPresentIDs(c.message))
 		if bytes += c.size(); bytes >= foldermsg.MostData {

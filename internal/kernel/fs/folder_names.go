@@ -215,9 +215,10 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	if file.links -= min(1, file.links); file.directory != nil {
 		g.packed.Delete(file.key())
 	}
-	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0 && !g.needsHost(t.Node, name)) {
+	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0 && !g.isShared(t.Node, name)) {
 		g.release(t.Node, name)
 	} else {
+		file.removed = nameless && file.links == 0
 		c.tellLinks(t, g, name)
 	}
 }

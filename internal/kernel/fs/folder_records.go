@@ -61,6 +61,8 @@ type hostFile struct {
 	overlooked bool
 	written    bool // it is among some folder's written files
 	released   bool
+	// removed says that a guest has removed its last link, and mapped that one has mapped it at some time.
+	removed, mapped bool
 
 	directory *hostDirectory
 }
@@ -68,6 +70,8 @@ type hostFile struct {
 func (*hostFile) Settled() bool { return true }
 
 func (file *hostFile) isTheHosts() bool { return file.number != 0 }
+
+func (file *hostFile) isRegular() bool { return file.mode&abi.S_IFMT == abi.S_IFREG }
 
 func (file *hostFile) key() hostKey { return hostKey{file.account, file.seen.ID} }
 
@@ -374,7 +378,9 @@ func (onlyRecall) apply(*node.Task, *inode) (any, error) { return nil, nil }
 
 // tellIfUnused is reap for a file that is nameless.
 func (in *inode) tellIfUnused(n *node.Node, name node.Name) {
-	if len(in.line.Holders()) > 0 {
+	if in.live.fetching > 0 { // it is being opened
+		return
+	} else if len(in.line.Holders()) > 0 {
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: onlyRecall{}})
 	} else if writerPart.Of(n).dirty[name] == nil {
 		in.live.nameless = false

@@ -151,6 +151,12 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 			return err
 		}
 		f.answer(m.Question, m.Errno, m)
+	case foldermsg.Written:
+		if file := g.files.Look(fileOf(m.File)); file != nil && len(file.names) == 0 && !g.unanswered(file.lastChange) {
+			g.takeWritten(n, f, fileOf(m.File), m.Version)
+		} else if file != nil && len(file.names) == 0 {
+			g.files.Get(fileOf(m.File)).overlooked = true
+		}
 	case foldermsg.Held:
 		f.answer(m.Question, 0, nil)
 	case foldermsg.Located:
@@ -205,6 +211,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 			f.absence.since = n.Date()
 		}
 		g.goOnAlone(f)
+		g.releaseRemoved(n, f)
 		f.absence.noteLocks(f.locked)
 		if len(f.servers) > 0 {
 			g.beginTerm(n, f)

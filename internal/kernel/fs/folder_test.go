@@ -353,7 +353,7 @@ func TestAReaderOfALostFileIsNeverGivenZeros(t *testing.T) {
 		c.host.write("f", "newer")
 		c.check()
 		c.must(0, c.path("/a/f").removing(false))
-		if got, err := c.try(2, using(file, &caps.Read{Size: 10})); err != abi.ESTALE && got != "newer" {
+		if got, err := c.try(2, using(file, &caps.Read{Size: 10})); err != nil || got != "newer" {
 			t.Errorf("the read gave %q, %v", got, err)
 		}
 		file.Drop(c.Nodes[2])

@@ -30,6 +30,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
+	tellHostFiles(t.Node, p.dir.Volume)
 	var only node.Name
 	at := Location{p.dir, p.name}
 	err := p.rely(t, nil, func() (err error) {

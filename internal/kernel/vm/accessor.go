@@ -64,6 +64,9 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	var p page
 	if o != nil {
 		if o.beyondEnd(key.Index) {
+			if o.awaitGrowth(x.task) {
+				return p, node.ErrWait
+			}
 			return p, ErrBeyondEnd
 		}
 		if p = o.pages.get(key.Index); o.modeOf(p) >= modeFor(write) {

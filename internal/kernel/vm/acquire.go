@@ -64,6 +64,9 @@ func (m *Memory) request(key pageKey, write, guess bool) acquire {
 func (r acquire) Serve(t *node.Task) (any, error) {
 	o := Of(t.Node).object(r.Page.Object)
 	if o == nil || o.beyondEnd(r.Page.Index) {
+		if !r.Guess && o.awaitGrowth(t) {
+			return nil, node.ErrWait
+		}
 		return nil, abi.EFAULT
 	}
 	this := span{r.Page.Index, r.Page.Index + 1}

@@ -46,6 +46,18 @@ func (o *Object) ID() ObjectID { return o.id }
 // Size is the file's length, at its home.
 func (o *Object) Size() int64 { return o.size }
 
+// SetOverdue says that the file may be longer than its pages are yet. An access beyond them then has the home serve a request, which
+// must be a comparable value, and tries again. Nil ends that.
+func (o *Object) SetOverdue(r node.Request) {
+	o.touch()
+	o.overdue = r
+}
+
+// awaitGrowth is for an access beyond the end, and reports whether that must wait.
+func (o *Object) awaitGrowth(t *node.Task) bool {
+	return o != nil && o.overdue != nil && t.Fetch(o.id.home, o.overdue) == node.ErrWait
+}
+
 // Shared reports whether any page is granted to another kernel.
 func (o *Object) Shared() bool { return o.lines > 0 }
 

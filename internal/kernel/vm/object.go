@@ -70,6 +70,8 @@ type Object struct {
 	size      int64
 	base      image.Hash
 	basePages uint64
+	// overdue is as in SetOverdue.
+	overdue node.Request
 }
 
 // object returns what this kernel has of an object, or nil.

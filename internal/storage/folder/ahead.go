@@ -86,15 +86,17 @@ func (s *server) listAhead(path string, id foldermsg.FileID) (*directory, folder
 }
 
 // addSmallContents is for changes that the host makes while a job runs. A large file may be a log that keeps growing, and each
-// version would take the store's room, so that waits until it is asked for or the next job starts.
+// version would take the store's room, so that waits until it is asked for or the next job starts. Mapped files come with their bytes too.
 func (s *server) addSmallContents(ctx context.Context, listings []foldermsg.Listing) {
 	const small = 256 << 10
 	if s.config.Ahead && len(listings) > 0 {
 		_ = s.addContents(ctx, listings, small) // a job that wants one of them gets the error
+	} else if len(s.handles.mapped) > 0 && len(listings) > 0 {
+		_ = s.addContents(ctx, listings, 0) // likewise
 	}
 }
 
-// addContents fetches the files of some listings that are up to a size, and names their bytes there.
+// addContents fetches the files of some listings that are up to a size, or mapped, and names their bytes there.
 func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, most int64) error {
 	type wanted struct {
 		dir *directory
@@ -108,7 +110,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 				continue
 			}
 			d.noteUnfetched(e.Name)
-			if e.Stat.Size <= most {
+			if e.Stat.Size <= most || e.Stat.Size <= largeFile && s.handles.mapped[e.Stat.ID] > 0 {
 				all = append(all, wanted{d, &l.Entries[i]})
 			}
 		}
@@ -150,6 +152,10 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 	}
 	for i, w := range all {
 		r := readings[i]
+		if r.err == nil && s.handles.mapped[r.id] > 0 { // a later version is better than none, and its own report follows
+			w.Stat.Version, w.Stat.Size = s.versionOf(r.status), r.entry.Size
+			w.Stat.Mtime, w.Stat.Ctime = s.clock.toChip(r.version.Mtime), s.clock.toChip(r.version.Ctime)
+		}
 		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
 			w.Stat.Content = r.entry.Content
 			delete(w.dir.unfetched, w.Name)

@@ -36,7 +36,7 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 }
 
 func (s *server) beginFetch(q foldermsg.Fetch) *reading {
-	f, name, err := s.find(q.File)
+	f, name, err := s.findOpened(q.File)
 	if err == nil && !f.isRegular() {
 		err = unix.ESTALE
 	}

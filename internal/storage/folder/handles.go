@@ -2,6 +2,7 @@ package folder
 
 import (
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,57 +17,80 @@ var descriptorShare = sync.OnceValue(func() int {
 })
 
 // handles keeps descriptors of the files that were lately written, so that later writes follow a file that the host moves.
-// It has two generations, and closes the older one when the newer is full.
 // Those that guests have open are kept apart, and do not age.
-type handles struct{ newer, older, open map[foldermsg.Handle]int }
+type handles struct {
+	generations[foldermsg.Handle]
+	open map[foldermsg.Handle]*heldFile
+	// mapped counts those of open that guests have mapped.
+	mapped map[foldermsg.FileID]int
+	// reported are as in departed.go.
+	reported generations[foldermsg.FileID]
+	agedAt   time.Time
+}
+
+// A heldFile is one that a guest has open.
+type heldFile struct {
+	fd              int
+	id              foldermsg.FileID
+	regular, mapped bool
+	// version is the last that reportNameless has found.
+	version foldermsg.Version
+}
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {
-	fd, held = h.open[handle]
-	if !held {
-		fd, held = h.recent(handle)
+	if f := h.open[handle]; f != nil {
+		return f.fd, true
 	}
-	return fd, held
-}
-
-func (h *handles) recent(handle foldermsg.Handle) (fd int, held bool) {
-	fd, held = h.newer[handle]
-	if !held {
-		fd, held = h.older[handle]
-	}
-	return fd, held
-}
-
-// keep makes a descriptor of its own. If there is none to be had, the file is only found by its path.
-func (h *handles) keep(handle foldermsg.Handle, f file) {
-	h.drop(handle)
-	if h.newer == nil || len(h.newer) >= descriptorShare()/4 {
-		h.age()
-	}
-	fd, err := duplicate(f.fd)
-	if err == nil {
-		h.newer[handle] = fd
-	}
-}
-
-func (h *handles) drop(handle foldermsg.Handle) {
-	if fd, held := h.recent(handle); held {
-		unix.Close(fd)
-		delete(h.newer, handle)
-		delete(h.older, handle)
-	}
-}
-
-func (h *handles) age() {
-	for _, fd := range h.older {
-		unix.Close(fd)
-	}
-	h.older, h.newer = h.newer, map[foldermsg.Handle]int{}
+	return h.generations.get(handle)
 }
 
 func (h *handles) close() {
 	for handle := range h.open {
 		h.release(handle)
 	}
-	h.age()
-	h.age()
+	h.generations.close()
+	h.reported.close()
+}
+
+// generations has two of descriptors, and closes the older one when the newer is full.
+type generations[Key comparable] struct{ newer, older map[Key]int }
+
+func (g *generations[Key]) get(key Key) (fd int, held bool) {
+	fd, held = g.newer[key]
+	if !held {
+		fd, held = g.older[key]
+	}
+	return fd, held
+}
+
+// keep makes a descriptor of its own. If there is none to be had, the file is only found by its path.
+func (g *generations[Key]) keep(key Key, f file) {
+	g.drop(key)
+	if g.newer == nil || len(g.newer) >= descriptorShare()/4 {
+		g.age()
+	}
+	fd, err := duplicate(f.fd)
+	if err == nil {
+		g.newer[key] = fd
+	}
+}
+
+func (g *generations[Key]) drop(key Key) {
+	if fd, held := g.get(key); held {
+		unix.Close(fd)
+		delete(g.newer, key)
+		delete(g.older, key)
+	}
+}
+
+func (g *generations[Key]) age() {
+	for _, fd := range g.older {
+		unix.Close(fd)
+	}
+	g.older, g.newer = g.newer, map[Key]int{}
+}
+
+func (g *generations[Key]) close() {
+	g.age()
+	g.age()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -17,33 +18,45 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 		s.handles.release(handle)
 	}
 	for _, target := range m.Open {
-		f, _, err := s.find(target)
+		f, _, err := s.findOpened(target)
 		if err == nil {
-			s.handles.hold(target.Handle, f)
+			s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
 		}
 	}
 	return s.send(ctx, foldermsg.Held{Question: m.Question})
 }
 
-func (h *handles) hold(handle foldermsg.Handle, f file) {
+func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) {
 	h.release(handle)
 	if len(h.open) >= 8*descriptorShare() {
 		return
 	}
 	if h.open == nil {
-		h.open = map[foldermsg.Handle]int{}
+		h.open, h.mapped = map[foldermsg.Handle]*heldFile{}, map[foldermsg.FileID]int{}
 	}
 	fd, err := duplicate(f.fd)
-	if err == nil {
-		h.open[handle] = fd
+	if err != nil {
+		return
+	}
+	h.open[handle] = &heldFile{fd: fd, id: f.id, regular: f.isRegular(), mapped: mapped}
+	if mapped {
+		h.mapped[f.id]++
 	}
 }
 
 func (h *handles) release(handle foldermsg.Handle) {
-	if fd, held := h.open[handle]; held {
-		unix.Close(fd)
-		delete(h.open, handle)
+	f := h.open[handle]
+	if f == nil {
+		return
+	}
+	unix.Close(f.fd)
+	delete(h.open, handle)
+	if !f.mapped {
+		return
+	}
+	if h.mapped[f.id]--; h.mapped[f.id] == 0 {
+		delete(h.mapped, f.id)
 	}
 }
 

@@ -223,6 +223,9 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 	if !sc.all && d.told[name] == s.summarize(st) {
 		return e, false, nil
 	}
+	if st.isRegular() && (d.whole || len(sc.names) > 0) && d.told[name] != s.summarize(st) && s.keepReported(place{dir: dir, name: name, found: st}) == unix.ESTALE {
+		return s.compareName(d, dir, name, sc)
+	}
 	e.Name = name
 	e.Stat, err = s.describe(dir.fd, name, st)
 	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write

@@ -52,6 +52,18 @@ func TestTheHostsChangesAreReported(t *testing.T) {
 	}
 }
 
+func TestAVersionThatWasJustReportedOutlastsItsName(t *testing.T) {
+	g := serving(t, "echo old >a")
+	g.list(".")
+	g.host("echo newer >a")
+	g.news()
+	opened := g.target("a")
+	g.host("echo another >b; mv b a")
+	fetched := ask[foldermsg.Fetched](g, foldermsg.Fetch{Question: 1, File: opened})
+	expect(t, "the error", fetched.Errno, 0)
+	expect(t, "the bytes", fetched.Stat.Content, image.Sum([]byte("newer\n")))
+}
+
 func TestAChangeIsReportedUnasked(t *testing.T) {
 	g := serving(t, ":")
 	g.list(".")

@@ -116,6 +116,7 @@ func (a *attempt) letGo(t foldermsg.Target, st status) {
 		return
 	}
 	a.handles.drop(t.Handle)
+	a.handles.reported.drop(a.chipID(st))
 	if !a.systems.of(st).local {
 		a.dirty.remove(st)
 		a.syncing.Wait()

@@ -177,7 +177,13 @@ func (s *server) reportUnwatched(ctx context.Context) error {
 	for g, names := range names {
 		looks = append(looks, look{g.dir, scope{names: names, rereadUpTo: g.rereadUpTo}})
 	}
-	return s.report(ctx, looks)
+	if err := s.report(ctx, looks); err != nil {
+		return err
+	}
+	if err := s.ageReported(ctx); err != nil {
+		return err
+	}
+	return s.reportNameless(ctx)
 }
 
 func (s *server) unwatchedSubdirs(d *directory) (names []string) {

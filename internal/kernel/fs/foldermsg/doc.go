@@ -23,6 +23,7 @@
 //	Located              <-    Locate
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
+//	Written              ->    only unasked
 //	                     <-    Idle, when the last job has let go of the folder
 //
 // The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file, may come late.
@@ -72,6 +73,7 @@
 // The server keeps descriptors of the files that it has lately made or written, or is told to Hold, by Handle.
 // So a file that the host renames or
 // removes, or whose mode forbids writing, takes the writes of a guest that has it open, as on Linux.
+// For a second it also keeps one of each new version that it reports, since a guest may be opening that.
 // It never sets a set-id bit, other than the one that a directory has or inherits, and gives a Note instead.
 //
 // # Exactly once

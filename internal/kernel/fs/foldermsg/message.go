@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -150,6 +150,8 @@ type Hold struct {
 	Question uint64
 	Open     []Target
 	Closed   []Handle
+	// Mapped are those of Open that guests have mapped. Their Entries have Content, unless that is large.
+	Mapped []Handle
 }
 
 // Held answers Hold.
@@ -169,6 +171,12 @@ type Located struct {
 	Errno    abi.Errno
 	// Path is empty if it is no longer in the folder.
 	Path    string
+	Version Version
+}
+
+// Written comes unasked, when a file that is held and has no name in the folder may have other bytes.
+type Written struct {
+	File    Handle
 	Version Version
 }
 
