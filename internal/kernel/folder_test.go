@@ -59,6 +59,8 @@ func (f *flatFolder) answer(m any) any {
 		return m
 	case foldermsg.Hold:
 		return foldermsg.Held{Question: m.Question}
+	case foldermsg.Probe:
+		return foldermsg.Probed{Question: m.Question}
 	case foldermsg.Sync:
 		return foldermsg.Synced(m)
 	case foldermsg.Check:

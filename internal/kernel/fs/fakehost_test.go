@@ -148,6 +148,8 @@ func (s *fakeServer) step() {
 		} else {
 			s.outbox = append(s.outbox, foldermsg.Located{Question: m.Question, Errno: abi.ESTALE})
 		}
+	case foldermsg.Probe:
+		s.outbox = append(s.outbox, foldermsg.Probed{Question: m.Question})
 	case foldermsg.Sync:
 		s.outbox = append(s.outbox, foldermsg.Synced(m))
 	case foldermsg.List:

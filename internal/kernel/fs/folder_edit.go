@@ -20,10 +20,10 @@ func init() { codec.Register(rewrite{}) }
 // A liveUpdate is what an update of such a file remembers.
 type liveUpdate struct {
 	// before is a fetch or a flush that it needs, and after the flush that it ends with. It does not have the turn during either.
-	before, after node.Ask
-	admitted      bool
-	refusal       error
-	answer        any
+	before, after    node.Ask
+	admitted, probed bool
+	refusal          error
+	answer           any
 }
 
 // mayReachHost reports whether an edit can leave something to flush.
@@ -94,11 +94,13 @@ func (in *inode) prerequisite(n *node.Node, r *update) node.Request {
 		in.Unfetched = false
 		in.pages(n) // which are zeros
 	}
-	if in.Unfetched && in.needsBytes(r.Edit) {
+	patches := in.patchesUnread(r.Edit)
+	if in.Unfetched && in.needsBytes(r.Edit) && !patches {
 		return &fetchBytes{File: r.File}
 	}
 	d := writerPart.Of(n).dirty[r.File.Inode]
-	if d != nil && mayReachHost(r.Edit) && (d.volume.folder() != r.File.Volume.folder() || len(d.next.tail) >= foldermsg.MostData/2) {
+	if d != nil && mayReachHost(r.Edit) && (d.volume.folder() != r.File.Volume.folder() || len(d.next.tail) >= foldermsg.MostData/2 ||
+		d.next.patch != nil || patches && !d.next.isClean()) {
 		return &flushFile{File: r.File.Inode}
 	}
 	return nil
@@ -132,6 +134,10 @@ func (r *update) admit(n *node.Node, in *inode) node.Request {
 	if u.refusal = in.refusalOnHost(r.Edit); u.refusal != nil {
 		return nil
 	}
+	if e, resizes := r.Edit.(Resize); resizes && e.ByName && in.isProgram() && in.live.kept && !u.probed {
+		u.probed = true
+		return &askNotRunning{File: r.File}
+	}
 	first := in.prerequisite(n, r)
 	u.admitted = first == nil
 	return first
@@ -146,8 +152,11 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 
 	was := in.Attributes
 	in.setOwner(v.shown(in.owner()))
-	if w, appends := r.Edit.(*write); appends && in.Unfetched {
-		answer, err = w.appendUnfetched(t.Node, in)
+	patches := in.patchesUnread(r.Edit)
+	if patches {
+		answer, err = in.patchUnread(t.Node, r.Edit)
+	} else if w, appends := r.Edit.(*write); appends && in.Unfetched {
+		answer, err = w.writeUnfetched(t.Node, in)
 	} else {
 		answer, err = r.Edit.apply(t, in)
 	}
@@ -173,7 +182,11 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		t.Node.Tell(v.Anchor, noteOwner{v.Mount})
 	}
 	if in.live.kept {
-		if changed := in.dirtOf(r.Edit, &was); !changed.isClean() {
+		changed := in.dirtOf(r.Edit, &was)
+		if patches {
+			changed = in.patchOf(r.Edit, changed)
+		}
+		if !changed.isClean() {
 			markDirty(t.Node, r.File, in, changed)
 		}
 	}
@@ -188,14 +201,18 @@ func (v *Volume) deniedBy(mode uint32) uint8 {
 	return uint8(^mode >> 6 & 7)
 }
 
-// appendUnfetched makes a file longer whose bytes the chip does not have. So a line for a long log does not cost the whole log.
-func (e *write) appendUnfetched(n *node.Node, in *inode) (any, error) {
-	e.Offset = in.Size
+// writeUnfetched is apply for a file whose bytes the chip does not have. So a line for a long log does not cost the whole log.
+func (e *write) writeUnfetched(n *node.Node, in *inode) (any, error) {
+	if e.Append {
+		e.Offset = in.Size
+	}
 	size := allowed(len(e.Data), e.Offset, e.Limit)
 	if size == 0 {
 		return nil, caps.ErrOverLimit
+	} else if e.Offset+int64(size) > MaxSize {
+		return nil, abi.EFBIG
 	}
-	in.Size += int64(size)
+	in.Size = max(in.Size, e.Offset+int64(size))
 	in.written(n, e.By)
 	return e.Offset, nil
 }
@@ -302,6 +319,8 @@ type dirt struct {
 	// tail is what has been appended, at tailAt, to a file that is Unfetched.
 	tail   []byte
 	tailAt int64
+	// patch is a change in place of such a file. It is flushed by itself.
+	patch *foldermsg.Change
 	// grows says that it has been made longer other than by a write.
 	grows bool
 	sets  foldermsg.Attributes
@@ -310,7 +329,7 @@ type dirt struct {
 }
 
 func (d *dirt) isClean() bool {
-	return !d.cuts && len(d.extents)+len(d.tail) == 0 && !d.grows && d.sets == 0 && !d.mayStore && !d.stored
+	return d.patch == nil && !d.cuts && len(d.extents)+len(d.tail) == 0 && !d.grows && d.sets == 0 && !d.mayStore && !d.stored
 }
 
 // add takes in what has happened afterwards.
@@ -333,7 +352,7 @@ func (d *dirt) add(later dirt) {
 	if len(d.tail) == 0 {
 		d.tailAt = later.tailAt
 	}
-	d.tail = append(d.tail, later.tail...)
+	d.tail, d.patch = append(d.tail, later.tail...), cmp.Or(later.patch, d.patch)
 	d.grows, d.sets = d.grows || later.grows, d.sets|later.sets
 	d.overwrites = d.overwrites || later.overwrites || d.grows
 	d.mayStore, d.stored = d.mayStore || later.mayStore, d.stored || later.stored

@@ -233,6 +233,7 @@ func hostStat(file *hostFile, in *inode) foldermsg.Stat {
 	return foldermsg.Stat{
 		ID: file.seen.ID, Version: file.seen.Version, Mode: in.Mode, Links: in.Links, Size: in.Size, Atime: in.Atime, Mtime: in.Mtime, Ctime: in.Ctime,
 		Denied: in.Denied, Foreign: in.Foreign, ReadOnly: in.ReadOnly, Target: file.target, Xattrs: in.userXattrs(), Content: in.Content,
+		Holes: in.Holes, Gaps: in.live.gaps,
 	}
 }
 

@@ -49,7 +49,7 @@ func (g *gateway) refresh(t *node.Task, round *node.Round, f *folder, name node.
 	file.news.note(f.number, g.clock)
 	file.links = stat.Links
 	// Those who have been granted a file as Unfetched ask its home before they read, so they need no recall.
-	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
+	if in := part.Of(n).inodes.Get(name); unchanged && in != nil && in.Size == stat.Size && in.Holes == stat.Holes && in.object == nil && !in.line.Busy() && in.isFlushed(n, name, file.flushes) {
 		in.takeContent(stat)
 		file.content = stat.Content
 		return
@@ -152,6 +152,7 @@ func (in *inode) dropObject() {
 func (in *inode) takeContent(stat *foldermsg.Stat) {
 	if stat.Mode&abi.S_IFMT == abi.S_IFREG {
 		in.Content, in.Unfetched = stat.Content, stat.Size > 0 && stat.Content == image.Hash{}
+		in.Holes, in.live.gaps = stat.Holes, stat.Gaps
 		in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	}
 }

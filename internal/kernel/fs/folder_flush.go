@@ -337,6 +337,9 @@ func (r *flusher) fill(t *node.Task, in *inode) error {
 	if len(left.tail) > 0 {
 		r.add(in, foldermsg.Change{Op: foldermsg.Append, Offset: left.tailAt, Data: left.tail})
 	}
+	if left.patch != nil {
+		r.add(in, *left.patch)
+	}
 	if left.grows {
 		r.add(in, foldermsg.Change{Op: foldermsg.Truncate, Size: r.size})
 	}

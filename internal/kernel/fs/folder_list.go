@@ -22,7 +22,9 @@ type hostDirectory struct {
 	listed, evicted bool
 	// frozen says that its grants are being recalled, so that names can change with no claim.
 	frozen bool
-	checks checkList
+	// unreadable says that the host has refused the last listing of all its names.
+	unreadable bool
+	checks     checkList
 	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
 	doubts  map[string]uint64
 	pending map[string]pendingName
@@ -101,11 +103,14 @@ func isCurrent(n *node.Node, dir *Ref) bool {
 		return false
 	}
 	d := file.directory
-	return d.listed && !d.frozen && len(d.doubts) == 0 && d.checks.covers(&dir.Volume)
+	return d.listed && !d.frozen && !d.unreadable && len(d.doubts) == 0 && d.checks.covers(&dir.Volume)
 }
 
 // A listWait is a task's wait for the names of directories. Its zero value is ready.
-type listWait struct{ lister *lister }
+type listWait struct {
+	lister *lister
+	asked  []hostName // see stepFor
+}
 
 // step returns nil if the directory's names may be used in this step. Its doubts count unless ignoresDoubts is set, which a task
 // that holds a claim must do: a name that is claimed stays in doubt.
@@ -157,10 +162,10 @@ func (w *listWait) step(t *node.Task, dir Ref, ignoresDoubts bool) error {
 	return g.changed.Wait(t)
 }
 
-// awaitNames goes before the first claim of a call, with all the directories in which it is going to claim names.
-func (c *claim) awaitNames(t *node.Task, dirs ...Ref) error {
-	for i := 0; i < len(dirs) && c.slot == nil; i++ {
-		if err := c.names.step(t, dirs[i], false); err != nil {
+// awaitNames goes before the first claim of a call, with all the names that it is going to claim.
+func (c *claim) awaitNames(t *node.Task, names ...place) error {
+	for i := 0; i < len(names) && c.slot == nil; i++ {
+		if err := c.names.stepFor(t, names[i]); err != nil {
 			return err
 		}
 	}
@@ -197,6 +202,8 @@ type lister struct {
 	all    bool
 	// again asks for another of all the names, if its question has been put already.
 	again bool
+	// byName says that its last question was only about some names.
+	byName bool
 
 	question *question
 	tries    int
@@ -272,13 +279,14 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 		return g.changed.Wait(t)
 	case m.Dir == foldermsg.FileID{}:
 		return errAbsent
-	case !d.listed && g.packed.Look(dir.key()) == nil, l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
+	case !d.listed && g.packed.Look(dir.key()) == nil && (l.all || !d.unreadable), l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
 		m.Whole = true
 	case !l.all && len(d.doubts) == 0:
 		return nil
 	case !l.all:
 		m.Names = slices.Sorted(maps.Keys(d.doubts))
 	}
+	l.byName = len(m.Names) > 0
 	l.question = g.ask(t.Node, l.folder, l.dir, func(number uint64) any {
 		m.Question = number
 		return m

@@ -90,6 +90,7 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	m.freeze.thaw(g)
 	if q := m.question; q != nil && g.isDirectory(m.dir) && len(q.message.(foldermsg.List).Names) == 0 {
 		g.noteListed(f, m.dir, q.lastMount)
+		g.files.Get(m.dir).directory.unreadable = false
 	}
 	tellWatchers(t.Node, m.events)
 	return nil
@@ -110,7 +111,7 @@ func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
 		m.dir = known.name
 	}
 	if g.isDirectory(m.dir) {
-		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted {
+		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted || d.unreadable {
 			g.unpack(n, f, m.dir)
 			return true
 		}

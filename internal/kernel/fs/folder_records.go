@@ -323,6 +323,8 @@ type liveInode struct {
 	nameless bool
 	// neverFetched says that it has been Unfetched from the start.
 	neverFetched bool
+	// gaps are those of its Content.
+	gaps foldermsg.Gaps
 	// flushes counts those that it has sent, and fetching the calls that wait for its bytes.
 	flushes  uint64
 	fetching int32

@@ -157,6 +157,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		} else if file != nil && len(file.names) == 0 {
 			g.files.Get(fileOf(m.File)).overlooked = true
 		}
+	case foldermsg.Probed:
+		f.answer(m.Question, m.Errno, nil)
 	case foldermsg.Held:
 		f.answer(m.Question, 0, nil)
 	case foldermsg.Located:

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 )
@@ -34,7 +35,23 @@ func (r seekHole) Serve(t *node.Task) (any, error) {
 	if in.Unfetched {
 		return r.find(in.Size, nil)
 	}
+	if in.live != nil && in.object == nil && r.Offset >= 0 && r.Offset < in.Size {
+		return r.findAmong(in.Size, in.live.gaps)
+	}
 	return r.find(in.Size, in.object)
+}
+
+// findAmong is find for a file that is as its host has it.
+func (r seekHole) findAmong(size int64, gaps foldermsg.Gaps) (int64, error) {
+	switch start, end, found := gaps.Next(r.Offset); {
+	case r.Hole && found:
+		return min(max(start, r.Offset), size), nil
+	case !found || start > r.Offset:
+		return r.find(size, nil)
+	case end < size:
+		return end, nil
+	}
+	return 0, abi.ENXIO
 }
 
 // find takes a file with no object to have no holes.

@@ -76,7 +76,7 @@ type lookupName struct {
 
 func (r *lookupName) Serve(t *node.Task) (any, error) {
 	if r.Name != ".." {
-		if err := r.claim.awaitNames(t, r.Dir); err != nil {
+		if err := r.claim.awaitNames(t, place{Dir: r.Dir, Name: r.Name}); err != nil {
 			return nil, err
 		}
 	} else if r.claim.slot == nil && isBeingTraced(t.Node, r.Dir) {

@@ -80,7 +80,7 @@ func (r *addName) step(t *node.Task) (added, error) {
 		return added{}, r.set(t)
 	}
 	if r.From == nil {
-		if err := c.awaitNames(t, r.At.Dir); err != nil {
+		if err := c.awaitNames(t, r.At); err != nil {
 			return added{}, err
 		}
 	}
@@ -141,7 +141,7 @@ func (r *removeName) Serve(t *node.Task) (any, error) {
 
 func (r *removeName) step(t *node.Task) (Entry, error) {
 	c := &r.claim
-	if err := c.awaitNames(t, r.At.Dir); err != nil {
+	if err := c.awaitNames(t, r.At); err != nil {
 		return Entry{}, err
 	}
 	if err := c.lock(t, r.At); err != nil {

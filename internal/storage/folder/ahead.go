@@ -157,7 +157,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 			w.Stat.Mtime, w.Stat.Ctime = s.clock.toChip(r.version.Mtime), s.clock.toChip(r.version.Ctime)
 		}
 		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
-			w.Stat.Content = r.entry.Content
+			s.giveContent(&w.Stat, r.entry)
 			delete(w.dir.unfetched, w.Name)
 		}
 	}

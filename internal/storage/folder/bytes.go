@@ -71,8 +71,8 @@ func (a *attempt) changeBytes() error {
 	return err
 }
 
-// replaceProgram empties a file that the host is running. On Linux the job's open would have failed, upon which `cp -f` and
-// `install` remove the file and make it anew. It is too late for that error, so this does the same.
+// replaceProgram empties a file that the host has begun to run since its Probe, or while there was no server. A failed open would
+// have been followed by what `cp -f` and `install` do, which is to remove the file and make it anew. So this does the same.
 func (a *attempt) replaceProgram(p place, old file) error {
 	if err := retry(func() error { return unix.Unlinkat(p.dir.fd, p.name, 0) }); err != nil {
 		return err

@@ -67,7 +67,7 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 	answer, err := foldermsg.Fetched{Question: q.Question}, r.err
 	if err == nil {
 		answer.Stat, err = s.describe(r.fd, "", r.status)
-		answer.Stat.Content, answer.Stat.Size = r.entry.Content, r.entry.Size
+		s.giveContent(&answer.Stat, r.entry)
 	}
 	if err != nil && err != unix.ESTALE && err != unix.EACCES {
 		s.tell("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)

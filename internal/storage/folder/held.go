@@ -60,6 +60,21 @@ func (h *handles) release(handle foldermsg.Handle) {
 	}
 }
 
+// probe answers a Probe. Linux tells only a writer that a program is running.
+func (s *server) probe(ctx context.Context, m foldermsg.Probe) error {
+	answer := foldermsg.Probed{Question: m.Question}
+	if f, _, err := s.find(m.File); err == nil {
+		w, err := f.reopen(unix.O_WRONLY | unix.O_NONBLOCK)
+		if err == nil {
+			w.Close()
+		} else if err == unix.ETXTBSY {
+			answer.Errno = abi.ETXTBSY
+		}
+		f.close()
+	}
+	return s.send(ctx, answer)
+}
+
 // trace answers a Locate.
 func (s *server) trace(ctx context.Context, m foldermsg.Locate) error {
 	f, _, err := s.find(foldermsg.Target{Handle: m.File})

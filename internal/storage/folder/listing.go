@@ -117,6 +117,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	s.inUse[d.id], s.linking[d] = d, true
 	listing, err := s.compare(d, dir, scope{names: m.Names, all: m.Whole || len(m.Names) > 0, rereadUpTo: anySize})
 	if err != nil {
+		d.whole = d.whole && err != unix.EACCES // from now on the chip asks for single names
 		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
 	}
 	listing.Question = m.Question

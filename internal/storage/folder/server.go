@@ -354,6 +354,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
 		return s.hold(ctx, m)
+	case foldermsg.Probe:
+		return s.probe(ctx, m)
 	case foldermsg.Locate:
 		return s.trace(ctx, m)
 	case foldermsg.Check:

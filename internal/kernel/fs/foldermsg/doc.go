@@ -21,6 +21,7 @@
 //	Checked              <-    Check
 //	Held                 <-    Hold
 //	Located              <-    Locate
+//	Probed               <-    Probe
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
 //	Written              ->    only unasked

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -54,6 +54,9 @@ type Stat struct {
 	Xattrs image.Xattrs
 	// Content names the bytes of a regular file in this Version. It is zero if it is empty, or they have not been fetched.
 	Content image.Hash
+	// Holes is how many whole blocks of a regular file take no room. If any do, Gaps says where Content has only zeros.
+	Holes int64
+	Gaps  Gaps
 }
 
 // Serve offers to serve a folder. It is the first message of its attachment.
@@ -178,6 +181,18 @@ type Located struct {
 type Written struct {
 	File    Handle
 	Version Version
+}
+
+// Probe asks whether the host is running a program that a guest is about to write.
+type Probe struct {
+	Question uint64
+	File     Target
+}
+
+// Probed answers Probe. Errno is ETXTBSY if it is.
+type Probed struct {
+	Question uint64
+	Errno    abi.Errno
 }
 
 // A Range is a record lock. Last is math.MaxInt64 if it has no end.
