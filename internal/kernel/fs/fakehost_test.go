@@ -181,6 +181,14 @@ func (s *fakeServer) find(name string) *fakeFile {
 
 // notify tells of all that differs from what the chip has been told.
 func (s *fakeServer) notify() {
+	first := len(s.outbox)
+	defer func() {
+		for i := first; i < len(s.outbox)-1; i++ {
+			l := s.outbox[i].(foldermsg.Listing)
+			l.WithNext = true
+			s.outbox[i] = l
+		}
+	}()
 	for _, dir := range slices.SortedFunc(maps.Keys(s.told), func(a, b *fakeFile) int { return cmp.Compare(a.inode, b.inode) }) {
 		if l := s.differences(dir, nil); len(l.Entries)+len(l.Gone) > 0 {
 			s.outbox = append(s.outbox, l)

@@ -73,7 +73,9 @@ type folder struct {
 	privileged bool
 	questions  []*question
 	// partial is the beginning of a Listing that comes in parts.
-	partial  *foldermsg.Listing
+	partial *foldermsg.Listing
+	// batch has those that wait for the next.
+	batch    []*listingMerge
 	toldIdle bool
 	// watched says that it has a watchdog, and silent how many pings have been sent since the server was last heard.
 	watched bool

@@ -18,6 +18,35 @@ import (
 
 func init() { codec.Register((*tellEvents)(nil)) }
 
+// A batchMerge takes in listings that show the host's changes in order only together. It keeps all their directories frozen meanwhile.
+type batchMerge struct {
+	due    []*listingMerge
+	freeze freeze
+}
+
+func newBatchMerge(t *node.Task, g *gateway, f *folder) *batchMerge {
+	b := &batchMerge{due: f.batch}
+	for _, m := range b.due {
+		if known := g.inodes.Look(hostKey{f.name.Account, m.listing.Dir}); len(b.due) > 1 && known != nil && g.isDirectory(known.name) {
+			b.freeze.add(t, known.name)
+		}
+	}
+	return b
+}
+
+func (b *batchMerge) step(t *node.Task, g *gateway, f *folder) error {
+	if err := b.freeze.round.Wait(); err != nil {
+		return err
+	}
+	for ; len(b.due) > 0; b.due = b.due[1:] {
+		if err := b.due[0].step(t, g, f); err != nil {
+			return err
+		}
+	}
+	b.freeze.thaw(g)
+	return nil
+}
+
 type listingMerge struct {
 	listing  *foldermsg.Listing
 	question *question // or nil

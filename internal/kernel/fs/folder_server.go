@@ -93,7 +93,7 @@ type fromServer struct {
 	peer    machine.Peer
 	message any
 
-	merge *listingMerge
+	merge *batchMerge
 	round node.Round
 }
 
@@ -132,7 +132,10 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 			if whole == nil {
 				return nil
 			}
-			r.merge = &listingMerge{listing: whole, question: f.question(m.Question)}
+			if f.batch = append(f.batch, &listingMerge{listing: whole, question: f.question(m.Question)}); m.WithNext {
+				return nil
+			}
+			r.merge, f.batch = newBatchMerge(t, g, f), nil
 		}
 		if err := r.merge.step(t, g, f); err != nil {
 			return err
@@ -206,6 +209,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	if served {
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
+		f.batch = nil
 		for _, q := range f.questions {
 			q.sent = false
 		}

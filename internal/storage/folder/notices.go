@@ -18,9 +18,26 @@ type look struct {
 	scope
 }
 
-// report sends the differences that some looks find, in their order.
+// mostRounds bounds how often a report looks again at what has changed while it was looking.
+const mostRounds = 8
+
+// report sends the differences that some looks find, to be taken in together. A look shows the present, so whatever the host has
+// changed before it must go with it.
 func (s *server) report(ctx context.Context, looks []look) error {
-	var listings []foldermsg.Listing
+	listings := s.lookAt(looks)
+	for round := 1; len(listings) > 0 && len(looks) > 0 && round < mostRounds; round++ {
+		looks = s.eventLooks()
+		listings = append(listings, s.lookAt(looks)...)
+	}
+	s.addSmallContents(ctx, listings)
+	for i := range len(listings) - 1 {
+		listings[i].WithNext = true
+	}
+	return s.sendListings(ctx, listings)
+}
+
+// lookAt returns the differences that some looks find, in their order. The caller must send them.
+func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 	// A directory that has been moved is found again only by the look at its new parent, which may come later. Hence two passes.
 	for pass := 0; pass < 2; pass++ {
 		var missed []look
@@ -40,8 +57,7 @@ func (s *server) report(ctx context.Context, looks []look) error {
 		}
 		looks = missed
 	}
-	s.addSmallContents(ctx, listings)
-	return s.sendListings(ctx, listings)
+	return listings
 }
 
 func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error) {
@@ -64,7 +80,10 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 }
 
 // reportEvents reports all that inotify has told of until now.
-func (s *server) reportEvents(ctx context.Context) error {
+func (s *server) reportEvents(ctx context.Context) error { return s.report(ctx, s.eventLooks()) }
+
+// eventLooks takes the events until now, and returns where to look for them.
+func (s *server) eventLooks() []look {
 	s.noteMounts()
 	events, overflowed := s.watcher.take()
 	var looks []look
@@ -93,7 +112,7 @@ func (s *server) reportEvents(ctx context.Context) error {
 			looks = append(looks, look{dir: d})
 		}
 	}
-	return s.report(ctx, looks)
+	return looks
 }
 
 // Of the files that were last fetched or written, so many are looked at again with no event. The very last are also read again

@@ -39,7 +39,8 @@
 //
 // The chip remembers every Listing for as long as the folder has a server. The server remembers what it has told, with the
 // effects of the chip's own changes (a directory that the chip made counts as listed), and watches those directories and the mounts among them.
-// When they differ from the host it sends a Listing of the differences, within 50 ms, in the order of the host's changes. It sends those
+// When they differ from the host it sends a Listing of the differences, within 50 ms, in the order of the host's changes.
+// Those of one look are taken in together. It sends those
 // that it has been notified of before any answer that a guest waits for. It does not echo the chip's own changes. A name that has moved is
 // reported at its new place first.
 //

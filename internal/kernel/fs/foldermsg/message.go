@@ -132,6 +132,8 @@ type Listing struct {
 	Gone    []string
 	// More says that the next message is a Listing with more Entries or Gone of this one.
 	More bool
+	// WithNext says that no guest may use a name of this directory until the next Listing has been taken in too. Neither was asked for.
+	WithNext bool
 }
 
 // Fetch asks for the bytes of a regular file, in whatever version it has now.
