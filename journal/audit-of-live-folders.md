@@ -120,3 +120,6 @@ A reader that had not written the fix of the deadlock killed servers and clients
 - **A lock could be missing on the host.** It was noted only after the call had waited for listings. A server that took over meanwhile did not take it again.
 
 A server that is paused keeps its locks. If another takes over, that cannot have them, and the job ends with 125. That is from reading the code, and was not run.
+
+**Open:** with seed 203798175, `sharing` broke P36. The server was killed while a job held the lock, and the host's program took it and counted on. Both counted 16, and the job ended with 125 and both versions.
+That is what the contract says of a lost lock, but the audit allows no conflict there. To pass always, a process that outlives the server would have to keep the locks' descriptors. That is not built.

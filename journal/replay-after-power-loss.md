@@ -17,7 +17,7 @@ written in place and sent to the disk with `fdatasync`, which leaves no new time
 ## The rule
 | the file as it is found | verdict |
 |---|---|
-| Its ctime is over 250 ms later than its last change's Result, and its mtime is none of the job's | The host's. A conflict, kept beside it. Appends by both are not one |
+| Its ctime is over 250 ms later than its last change's Result by both the chip's clock and its own, and its mtime is none of the job's | The host's. A conflict, kept beside it. Appends by both are not one |
 | Its times and bytes are all the job's, and no change would replace a byte within its old length by another | The job's. Nothing is kept |
 | Anything else | Either's. It is copied to `$TMPDIR/rookery-results-*`, and a note names the copy |
 
@@ -31,10 +31,14 @@ Two edits leave the very state that a loss of power leaves with no edit. Neither
 - The host writes zeros, or the job's earlier bytes, in place over bytes that the job has just added, and no time reaches the disk.
 - Within 250 ms of the job's last change, the host cuts off bytes that the job has just added, and sets the mtime back to one of the job's.
 
-The reverse is left too. If the disk kept a write of the job's last 250 ms without the time that is set after it, and the chip lacks the old bytes, the state is that of an edit
+The reverse is left too. If the disk kept the job's last write without the time that is set after it, both fell in one tick of the clock, and the chip lacks the old bytes, the state is that of an edit
 of the same length. That is reported as a conflict, and both versions are kept.
 
 A file that the server cannot read, or that has over 64 GiB of holes, is not copied.
+
+## What went wrong
+The first version judged lateness by the chip's clock alone. In the audit's scene `clocks`, 2 of 290 jobs then had a false conflict. Each replayed change now carries the ctime that it left, which needs no offset.
+It also gave a note for a log that both sides appended to.
 
 ## Tests
 `replay_doubts_test.go` crosses four ways of writing with five edits, early and late, with and without the old bytes.

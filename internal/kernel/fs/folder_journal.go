@@ -256,7 +256,8 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
 	if result.Problem == "" && (c.message.Op < foldermsg.Write || result.File.Version != foldermsg.Version{}) {
-		j.changes.Get(result.Number).message.MadeAt = n.Date()
+		m := &j.changes.Get(result.Number).message
+		m.MadeAt, m.LeftCtime = n.Date(), result.File.Version.Ctime
 	}
 	if c.message.Op == foldermsg.Create { // by this a later server finds the file, whatever its name is by then
 		j.changes.Get(result.Number).message.File.Seen.ID = result.File.ID
@@ -273,6 +274,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 // files have other ids or versions. The chip must learn those, or it would take them for the host's own changes.
 func (g *gateway) takeLaterResult(f *folder, c *change, result *foldermsg.Result) {
 	j := &f.journal
+	if c.message.MadeAt != 0 && result.Problem == "" {
+		c.message.LeftCtime = max(c.message.LeftCtime, result.File.Version.Ctime)
+	}
 	for i, state := range [...]foldermsg.State{result.File, result.To} {
 		if state == c.left[i] || state.ID == (foldermsg.FileID{}) || c.files[i] == f.top || c.files[i] == (node.Name{}) {
 			continue

@@ -60,6 +60,11 @@ func (s *server) authorOf(f *replayedFile, open file, edited bool) (author, erro
 	isGiven := slices.ContainsFunc(f.given, func(given int64) bool { return s.clock.toHost(given) == mtime })
 	isLate := !isOld && s.changedAfterJob(f)
 	onlyAppends := !slices.ContainsFunc(f.byteChanges, func(c foldermsg.Change) bool { return c.Op != foldermsg.Append && c.Op != foldermsg.Create })
+	if onlyAppends && edited {
+		if own, err := f.explainsRange(open, f.oldLength(), open.size()); !own || err != nil {
+			return byJob, err // the host has appended too, and an append replaces none of its bytes
+		}
+	}
 	switch {
 	case isLate && !isGiven && !(edited && onlyAppends): // appends never conflict
 		return byHost, nil
@@ -73,8 +78,9 @@ func (s *server) authorOf(f *replayedFile, open file, edited bool) (author, erro
 }
 
 // changedAfterJob reports whether a file's ctime is provably later than all of the replayed changes of it.
+// Both clocks must say so, since either may have been set, and an earlier replay may have made the changes again.
 func (s *server) changedAfterJob(f *replayedFile) bool {
-	return !f.unheard && f.ctime > s.clock.toHost(f.lastMade)+clockError
+	return !f.unheard && f.ctime > max(s.clock.toHost(f.lastMade), f.leftCtime)+clockError
 }
 
 // overwritesOldBytes reports whether the changes would replace any bytes within the file's old length, where a write of the host's
@@ -172,7 +178,7 @@ func (a *attempt) judgeDoubted() {
 		case found.author == byHost:
 			a.problem(conflictText, a.hostPath(name), printable(found.copyPath))
 		default:
-			a.note("%s was written again, since its machine had lost the job's last changes. If the host had edited it too, that version is %s",
+			a.note("%s was written again, since the job's last changes may not have reached the disk. If the host had edited it too, that version is %s",
 				a.hostPath(name), printable(found.copyPath))
 		}
 		f.endDoubt()

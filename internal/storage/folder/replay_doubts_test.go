@@ -121,3 +121,35 @@ func TestAReplayOfTheJobsOwnWorkSaysNothing(t *testing.T) {
 		}
 	}
 }
+
+// The host's clock has been set, so by the chip's the file seems to have changed long after the job's write.
+func TestAClockThatWasSetIsNoEdit(t *testing.T) {
+	g := serving(t, beforeEdits)
+	story := g.editAsJob("rewritten", false)
+	g.host(": >f")
+	for _, c := range story {
+		c.MadeAt, c.LeftCtime = c.MadeAt-int64(time.Minute), g.target("f").Seen.Version.Ctime
+	}
+	expect(t, "the problems", g.replay(story), "")
+	g.wantFiles("f:job")
+}
+
+// The disk has the job's last write without the time that was set just after it, and the chip never fetched the old bytes.
+func TestATimeBeforeTheJobsLastIsNoConflict(t *testing.T) {
+	g := serving(t, beforeEdits)
+	story := g.editAsJob("overwritten", false)
+	g.host("touch f")
+	story[0].LeftCtime = g.target("f").Seen.Version.Ctime + 1
+	heardJustNow(story...)
+	expect(t, "what is said", g.replay(story)+g.notes, "")
+	g.wantFiles("f:job f:end")
+}
+
+func TestAReplaySaysNothingOfALogThatBothAppendTo(t *testing.T) {
+	g := serving(t, beforeEdits)
+	unmade := writing(foldermsg.Append, g.target("f"), 8, "job\n")
+	g.number, unmade.Number = 1, 1
+	g.host("echo host >>f")
+	expect(t, "what is said", g.replay([]*foldermsg.Change{unmade})+g.notes, "")
+	g.wantFiles("f:old f:end f:host f:job")
+}

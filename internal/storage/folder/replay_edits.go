@@ -28,6 +28,8 @@ type byteHistory struct {
 	last     uint64
 	lastMade int64
 	unheard  bool
+	// leftCtime is the latest LeftCtime.
+	leftCtime int64
 }
 
 // clockError bounds the difference between a time by the chip's clock and one that the host gave at the same moment.
@@ -45,6 +47,7 @@ func (h *byteHistory) noteTarget(t foldermsg.Target, c foldermsg.Change) {
 
 func (h *byteHistory) noteChange(c foldermsg.Change) {
 	h.noteTarget(c.File, c)
+	h.leftCtime = max(h.leftCtime, c.LeftCtime)
 	h.given = append(h.given, c.Mtime)
 	switch c.Op {
 	case foldermsg.Create, foldermsg.Write, foldermsg.Append, foldermsg.Truncate, foldermsg.Punch:
@@ -78,7 +81,7 @@ func (s *server) hasOnlyJobsTimes(h *byteHistory, now status) bool {
 		return !own[mtime] && !isSynced
 	}
 	// The disk may have kept a write without the time that was set after it. Had that been the host's, a later change would have met it.
-	clearedLater := now.version.Ctime+clockError < s.clock.toHost(h.lastCleared)
+	clearedLater := now.version.Ctime+clockError < s.clock.toHost(h.lastCleared) || now.version.Ctime < h.leftCtime
 	return (clearedLater || !isForeign(now.version.Mtime)) && !slices.ContainsFunc(h.seen, isForeign)
 }
 

@@ -90,8 +90,10 @@ type Change struct {
 	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
 	Awaited bool
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
-	MadeAt   int64
-	File, To Target
+	MadeAt int64
+	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.
+	LeftCtime int64
+	File, To  Target
 
 	Offset, Size int64
 	Data         []byte
