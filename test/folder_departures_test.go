@@ -12,6 +12,7 @@ func TestAJobGoesOnWithWhatTheHostMovesOrRemoves(t *testing.T) {
 		"into a new directory":      {"echo 1 >log", "exec 4>>log", "mkdir -p a/b; mv log a/b", "echo 2 >&4"},
 		"after many other files":    {"mkdir old", "exec 4>log; echo 1 >&4; for i in $(seq 700); do echo >f$i; done", "mv log old", "echo 2 >&4"},
 		"its directory is moved":    {"mkdir d old; echo 1 >d/a", "cd d", "mv d old", "cat a; echo 2 >b; ls"},
+		"its directory is removed":  {"mkdir -p d/e; echo 1 >d/a", "cd d/e", "rmdir d/e", "/bin/pwd -P 2>/dev/null || echo gone; cat ../a"},
 		"a file grows and is gone":  {"seq 50000 >a", "exec 4<a; read x <&4", "echo more >>a; rm a", "cksum <&4"},
 		"it grows and is replaced":  {"seq 50000 >a", "exec 4<a; read x <&4", "echo more >>a; echo new >b; mv b a", "cksum <&4; cat a"},
 		"a removed file is written": {"echo 1 >a", "exec 4<>a 5<a; read x <&4", "echo 2 >>a; rm a", "echo 3 >&4; cat <&5"},

@@ -159,6 +159,9 @@ func (r askLastParent) Serve(t *node.Task) (any, error) {
 	if in := part.Of(t.Node).inodes.Look(r.Dir.Inode); in != nil && in.directory.lastParent.exists() {
 		return in.directory.lastParent, nil
 	}
+	if sh := part.Of(t.Node).shards.Look(r.Dir.Inode); sh != nil && r.Dir.Volume.Kind == Live && isOrphan(t.Node, r.Dir) {
+		return sh.entry(".."), nil
+	}
 	if parent := rememberedParent(t.Node, r.Dir.Inode); parent.exists() {
 		return parent, nil
 	}
