@@ -11,8 +11,8 @@ func (m *model) stepFlush(x *stepper) {
 		m.beginFlush(x)
 	case m.coarse:
 		m.syncMajority(x, f.kernel)
-	case m.isCovered(&x.From):
-		x.Try(search.Step{Format: "the flush has covered kernel %d", A: f.kernel}, m.advanceFlush)
+	case m.isCovered(&x.From, withCopies):
+		m.leaveKernel(x, f.kernel)
 	default:
 		for i := range m.seats {
 			m.flushSeat(x, f.kernel, i)
@@ -23,11 +23,24 @@ func (m *model) stepFlush(x *stepper) {
 	}
 }
 
-func (m *model) advanceFlush(s *state) {
-	rescued := s.kernels[s.flush.kernel].rescue != [maxSeats]ref{}
-	if rescued && s.flush.saver == s.flush.kernel+1 && m.variant != "rescued-base" {
-		s.flush.saver = 0 // rule G3
+// leaveKernel is for one that is covered. If that needs no rescue copy, those that there are may go, or stay (rule F7).
+func (m *model) leaveKernel(x *stepper, k uint8) {
+	onSeats := m.isCovered(&x.From, withoutCopies)
+	x.Try(search.Step{Format: "the flush has covered kernel %d", A: k}, func(s *state) {
+		if !onSeats && s.flush.saver == k+1 && m.variant != "rescued-base" {
+			s.flush.saver = 0 // rule G3
+		}
+		m.advanceFlush(s)
+	})
+	if (onSeats || m.variant == "early-drop") && x.From.kernels[k].rescue != [maxSeats]ref{} {
+		x.Try(search.Step{Format: "the flush has covered kernel %d, and its copies are removed", A: k}, func(s *state) {
+			clear(s.kernels[k].rescue[:])
+			m.advanceFlush(s)
+		})
 	}
+}
+
+func (m *model) advanceFlush(s *state) {
 	s.flush = flush{open: true, owed: s.flush.owed, saver: s.flush.saver, kernel: s.flush.kernel + 1}
 	if s.flush.kernel == m.kernels || m.variant == "own-log-only" {
 		m.endFlush(s)
@@ -108,6 +121,7 @@ func (m *model) flushSeat(x *stepper, k, i uint8) {
 		x.Try(search.Step{Format: "kernel %d: the log of seat %d is synced", A: k, B: i}, func(s *state) {
 			s.kernels[k].seats[i].synced = log
 			s.flush.secured |= 1 << i
+			s.flush.copied &^= 1 << i
 		})
 	}
 	if from.hung|from.sealed == 0 || m.variant == "no-rescue" {
@@ -123,6 +137,7 @@ func (m *model) flushSeat(x *stepper, k, i uint8) {
 				s.kernels[k].rescue[place] = me.greater(me.rescue[place], log)
 				if secures {
 					s.flush.secured |= 1 << i
+					s.flush.copied |= 1 << i
 				}
 			})
 		}
@@ -138,8 +153,10 @@ func (m *model) forward(x *stepper, k, i uint8) {
 	}
 }
 
+const withCopies, withoutCopies = true, false
+
 // isCovered is rule F4.
-func (m *model) isCovered(s *state) bool {
+func (m *model) isCovered(s *state, countCopies bool) bool {
 	f := &s.flush
 	me := &s.kernels[f.kernel]
 	needReports, needCopies, needSecured := m.quorum(), m.quorum(), m.seats
@@ -152,15 +169,19 @@ func (m *model) isCovered(s *state) bool {
 		needSecured = m.quorum()
 	}
 	var copies uint8
+	secured := f.secured
+	if !countCopies {
+		secured &^= f.copied
+	}
 	for i := range m.seats {
-		if f.secured.has(i) && !me.before(me.seats[i].synced, f.target) {
+		if secured.has(i) && !me.before(me.seats[i].synced, f.target) {
 			copies++
 		}
-		if me.rescue[i] != 0 && !me.before(me.rescue[i], f.target) {
+		if countCopies && me.rescue[i] != 0 && !me.before(me.rescue[i], f.target) {
 			copies++
 		}
 	}
-	return f.secured.size() >= needSecured || f.reported.size() >= needReports && (copies >= needCopies || f.target == 0)
+	return secured.size() >= needSecured || f.reported.size() >= needReports && (copies >= needCopies || f.target == 0)
 }
 
 func (m *model) endFlush(s *state) {

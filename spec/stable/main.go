@@ -30,6 +30,7 @@ var variants = map[string]string{
 	"proxy-majority":   "a flush is content if the files of any majority have been synced",
 	"early-checkpoint": "a log is truncated at a checkpoint with no flush",
 	"rescued-base":     "a log is truncated at a checkpoint whose entries are synced only in rescue copies",
+	"early-drop":       "rescue copies are removed when a flush has ended that needed them",
 	"late-outbox":      "a checkpoint leaves out messages that were acknowledged after its flush began",
 	"stamp-index":      "a stamp has no term",
 	"stamp-no-verdict": "mail is stamped with its window, and not with the verdict that it waited for",

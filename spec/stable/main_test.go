@@ -47,7 +47,7 @@ func TestWrongVariantsFail(t *testing.T) {
 		"":                                {"no-gate", "own-log-only", "join-flush", "no-rollback"},
 		"-hosts":                          {"hosts-unsynced"},
 		"-kernels 1 -empty":               {"one-copy", "one-report", "proxy-majority"},
-		"-kernels 1 -entries 1 -stalls 2": {"ignore-rescue", "no-proxy", "no-rescue", "online-rollback"},
+		"-kernels 1 -entries 1 -stalls 2": {"ignore-rescue", "early-drop", "no-proxy", "no-rescue", "online-rollback"},
 		"-kernels 1 -entries 1 -stalls 1 -losses 2 -checkpoints": {"rescued-base"},
 		"-coarse -checkpoints":                                  {"early-checkpoint", "late-outbox"},
 		"-coarse -takeovers 1":                                  {"stamp-index", "stamp-inherited"},

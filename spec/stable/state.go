@@ -121,6 +121,8 @@ type flush struct {
 	kernel            uint8
 	target            ref
 	reported, secured set
+	// copied are those of secured that are so only by a rescue copy.
+	copied set
 }
 
 type phase uint8
