@@ -138,3 +138,20 @@ func BenchmarkTimer(b *testing.B) {
 	_, err := call(c.ctx, a, toy.Job{Hops: b.N, Sleep: int64(time.Millisecond)})
 	c.must(err)
 }
+
+// BenchmarkAnswer times a client's call that needs no other kernel: a commit and the gate.
+func BenchmarkAnswer(b *testing.B) {
+	for _, kernels := range []int{1, 3, 16, 128} {
+		b.Run(fmt.Sprint("kernels=", kernels), func(b *testing.B) {
+			c := startChip(b, kernels, instance.Power)
+			c.awaitWhole()
+			a := c.attach(0, instance.AnyInstance)
+			before := c.cpu()
+			for b.Loop() {
+				_, err := call(c.ctx, a, toy.Job{})
+				c.must(err)
+			}
+			b.ReportMetric(float64(c.cpu()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}

@@ -120,9 +120,9 @@ func (p *post) holdView(c *link) {
 	if isNew || view.Sent > last.Sent || last.taken+c.unheld >= ackBytes {
 		due = p.n.now
 	}
-	next := heldView{p.hold(due), view, c.unheld}
-	if failpoint.On(failpoint.AckUnstable) && view.Sent == last.Sent && len(c.held) == 0 && !isNew {
-		next.ticket = 0
+	next := heldView{View: view, taken: c.unheld}
+	if !failpoint.On(failpoint.AckUnstable) || due == p.n.now || len(c.held) > 0 {
+		next.ticket = p.hold(due)
 	}
 	switch c.unheld = 0; {
 	case len(c.held) == 0:

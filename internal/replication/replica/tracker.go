@@ -174,7 +174,7 @@ func (t *tracker) sparesDisk() bool {
 func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
 
 func (t *tracker) keepersSync() bool {
-	return t.g.seat == 0 && t.g.store.Syncs() && t.n.cfg.Layout.Keepers() > 0
+	return t.g.seat == 0 && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Layout.Keepers() > 0
 }
 
 // onDisks is Raft's commit index, less what that owes to a write that the leader has put off.

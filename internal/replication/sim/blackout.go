@@ -36,7 +36,11 @@ func (m *monkey) strikeBlackout() {
 	if m.now >= m.until {
 		return
 	}
-	defer m.After(m.between(0, 4*time.Second>>m.rand.IntN(7)), m.strikeBlackout)
+	gap := m.between(0, 4*time.Second>>m.rand.IntN(7))
+	if m.opts.Hangs {
+		gap += 4 * time.Second
+	}
+	defer m.After(gap, m.strikeBlackout)
 	whole := m.isUp()
 	m.Blackout()
 	for _, in := range m.instances {

@@ -25,6 +25,9 @@ func (c *Chip) Chaos(d time.Duration) {
 	if c.opts.Blackouts {
 		c.After(c.between(0, time.Second), m.strikeBlackout)
 	}
+	if c.opts.Hangs {
+		m.strikeSyncs()
+	}
 	if c.opts.Frail {
 		m.strikeFrail()
 	}
@@ -42,7 +45,7 @@ func (c *Chip) Chaos(d time.Duration) {
 			m.mendHosts()
 		}
 		for id, in := range c.instances {
-			in.disk.fuse, in.disk.failing = 0, 0
+			in.disk.fuse, in.disk.failing, in.disk.hung = 0, 0, false
 			m.mend(id)
 		}
 	})

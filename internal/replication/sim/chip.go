@@ -52,6 +52,8 @@ type Options struct {
 	Skews bool
 	// Links makes Chaos break single links too.
 	Links bool
+	// Hangs makes Chaos hang the syncs of a chip that is Gated, for long enough that logs are copied. Blackouts are then rarer.
+	Hangs bool
 	// Frail makes Chaos fail reads and syncs too, and cut the power of many instances at once, tearing any file.
 	Frail bool
 	// EventCost, if set, puts all instances on one core, which takes this long over each frame, timer

@@ -7,6 +7,7 @@ import (
 
 	"time"
 
+	"rookery/internal/machine"
 	"rookery/internal/replication/replica"
 )
 
@@ -127,4 +128,25 @@ func (c *Chip) ImageHost(h int) (putBack func()) {
 		c.restoreHost(h, image)
 		c.MendHost(h)
 	}
+}
+
+// SetSealed says whether the rescuer's syncs and reads of an instance's disk hang.
+func (c *Chip) SetSealed(id int, sealed bool) { c.instances[id].disk.sealed = sealed }
+
+// Rescues counts the orders that rescuers have done, and Spares the folders that have rescue copies.
+func (c *Chip) Rescues() int { return c.rescues }
+
+func (c *Chip) Spares() (count int) {
+	for _, d := range c.spares {
+		count += min(1, len(d.files))
+	}
+	return count
+}
+
+// IsAcknowledged reports whether the kernel has acknowledged all that was sent.
+func (cl *Client) IsAcknowledged() bool { return cl.end.Unacknowledged() == 0 }
+
+// HasMade reports whether a client's kernel has made a message that it has yet to get.
+func (c *Chip) HasMade(cl *Client) bool {
+	return uint64(len(c.history.streams[[2]machine.Peer{machine.Peer(cl.kernel), cl.Peer()}])) > cl.received
 }

@@ -23,12 +23,29 @@ func (p *process) rescue(o commit.RescueOrder, done func(*commit.RescueReport)) 
 			rescuer := replica.Rescuer{Layout: c.layout, Chip: c.opts.Name, Boot: p.boot(), Folders: rescueFolders{c}}
 			report := rescuer.Do(o)
 			c.rescues++
+			if o.Task != commit.SyncFiles || report.Failure != "" {
+				c.logf("the rescuer of instance %d: %+v", p.id, *report)
+			}
 			p.do(c.now+int64(c.between(0, time.Millisecond)), func() {
 				done(report)
 				p.stepSoon()
 			})
 		}
 	})
+}
+
+// strikeSyncs hangs those of some disks, until the next blackout or for some seconds.
+func (m *monkey) strikeSyncs() {
+	if m.now >= m.until {
+		return
+	}
+	m.After(m.between(0, 2*time.Second), m.strikeSyncs)
+	seats := m.layout.Seats(m.rand.IntN(m.layout.Kernels))
+	id := seats[m.rand.IntN(len(seats))]
+	m.logf("fault: the syncs of %d hang", id)
+	d := m.instances[id].disk
+	d.hung = true
+	m.After(m.between(3*time.Second, 10*time.Second), func() { d.hung = false })
 }
 
 // rescueFolders is a replica.RescueFolders.
