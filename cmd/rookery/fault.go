@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,6 +76,10 @@ func faultCommand() *cobra.Command {
 			return err
 		}
 		return c.FillDisk(host)
+	})
+	add("power", "After a second, kill every instance and lose what it had not synced; they stay down until up", cobra.NoArgs, func(c *chip.Chip, _ []string) error {
+		_, err := c.CutPower(context.Background(), time.Second, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		return err
 	})
 	add("heal", "End all cuts, and any delay, skew or fault of a disk", cobra.NoArgs, func(c *chip.Chip, _ []string) error { return c.Heal() })
 	return cmd

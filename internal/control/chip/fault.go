@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -59,6 +60,29 @@ func (c *Chip) Kill(ids ...int) error { return c.everywhere(context.Background()
 
 // Wipe kills instances and empties their disks. They stay down until Restart.
 func (c *Chip) Wipe(ids ...int) error { return c.everywhere(context.Background(), wipe, ids) }
+
+// CutPower lets the chip run for a while, kills every instance, and takes from their files at random what they had not synced
+// meanwhile. It returns how many bytes that was. The instances stay down until Up, which then rolls the chip back.
+func (c *Chip) CutPower(ctx context.Context, after time.Duration, random *rand.Rand) (unsynced int64, err error) {
+	if err := c.CheckUsable(); err != nil {
+		return 0, err
+	}
+	err = c.exclusively(func() error {
+		outage, err := instance.PrepareOutage(c.Instances())
+		if err != nil {
+			return err
+		}
+		defer outage.Cancel()
+		if !sleep(ctx, after) {
+			return ctx.Err()
+		}
+		if err = c.killHere(ctx, c.local()); err == nil {
+			unsynced, err = outage.Strike(random)
+		}
+		return err
+	})
+	return unsynced, err
+}
 
 // Restart kills those of the instances that are running, and starts them all. It returns when their
 // processes exist; Ready tells when they have caught up.

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -31,7 +32,7 @@ type breaker struct {
 }
 
 // FaultKinds lists the faults, by the names that Options.Faults takes.
-var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew", "kill-server", "pause-server"}
+var FaultKinds = []string{"kill", "kill-many", "pause", "cut", "cut-link", "mute", "pause-cut", "strand", "wipe", "age", "corrupt", "kill-all", "down", "storm", "long-cut", "skew", "kill-server", "pause-server", "power"}
 
 // strike goes through the kinds in random order, again and again. It does each at least once.
 func (b *breaker) strike(kinds []string, until time.Duration) {
@@ -45,7 +46,7 @@ func (b *breaker) strike(kinds []string, until time.Duration) {
 		"corrupt": func() {
 			b.spoil("corrupt", b.victim(), func(id int) error { return rig.CorruptDisk(b.disk(id), b.random) })
 		},
-		"cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew, "kill-server": b.killServer, "pause-server": b.pauseServer,
+		"power": b.cutPower, "cut-link": b.cutLink, "age": b.age, "strand": b.strand, "skew": b.skew, "kill-server": b.killServer, "pause-server": b.pauseServer,
 		"lose-hosts": b.loseHosts, "late-host": b.lateHost, "swap-host": b.swapHost, "old-host": b.oldHost, "host-link": b.cutHostLink,
 		"slow-host": b.slowHost, "slow-processor": b.slowProcessor, "slow-network": b.slowNetwork, "full-host": b.fullHost, "slow-everywhere": b.slowEverywhere,
 	}
@@ -262,6 +263,11 @@ func (b *breaker) spoil(kind string, id int, ruin func(id int) error) {
 // age puts back a copy of a disk, which is seconds old or, from the second time on, may be minutes.
 func (b *breaker) age() {
 	id := b.victim()
+	b.spoil("age", id, b.backUp(id))
+}
+
+// backUp returns what puts a copy of a disk back.
+func (b *breaker) backUp(id int) (putBack func(id int) error) {
 	backup := filepath.Join(b.scratch, "disk"+strconv.Itoa(id))
 	if _, err := os.Stat(backup); err != nil || b.random.IntN(2) == 0 {
 		b.try(b.chip.Pause(id))
@@ -269,7 +275,36 @@ func (b *breaker) age() {
 		b.try(b.chip.Resume(id))
 		b.rest(500, 2000)
 	}
-	b.spoil("age", id, func(id int) error { return rig.CopyDisk(backup, b.disk(id)) })
+	return func(id int) error { return rig.CopyDisk(backup, b.disk(id)) }
+}
+
+// cutPower takes what was not synced from all the disks at once. Half of the time one of them is ruined too.
+// With durability "crash", which promises nothing then, it only kills.
+func (b *breaker) cutPower() {
+	if !b.chip.Instances().Mode().Flushes() {
+		b.try(b.chip.Kill(b.chip.All()...))
+		b.hold(Fault{Kind: "power", What: "kill every instance"}, 0, nil)
+		b.patiently("to come up", b.chip.Up)
+		return
+	}
+	id, how, ruin := b.victim(), pick(b.random, "", "", "", "wipe", "age", "corrupt"), func(int) error { return nil }
+	switch how {
+	case "wipe":
+		ruin = func(id int) error { return b.chip.Wipe(id) }
+	case "age":
+		ruin = b.backUp(id)
+	case "corrupt":
+		ruin = func(id int) error { return rig.CorruptDisk(b.disk(id), b.random) }
+	}
+	b.patiently("to be whole", b.chip.Ready)
+	unsynced, err := b.chip.CutPower(b.ctx, time.Duration(50+b.random.IntN(1000))*time.Millisecond, b.random)
+	b.try(errors.Join(err, ruin(id)))
+	f := Fault{Kind: "power", What: fmt.Sprintf("cut the power, with %d bytes unsynced", unsynced)}
+	if how != "" {
+		f.What += fmt.Sprintf(", and %s the disk of %d", how, id)
+	}
+	b.hold(f, 0, nil)
+	b.patiently("to come up", b.chip.Up)
 }
 
 func (b *breaker) killAll() {

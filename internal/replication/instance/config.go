@@ -6,8 +6,10 @@ package instance
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -154,5 +156,9 @@ func (c Chip) Boot() (string, error) {
 	if id = bytes.TrimSpace(id); err != nil || len(id) == 0 {
 		return "", fmt.Errorf("cannot tell one boot of this host from the next by %s: %v", bootFile, cmp.Or(err, io.ErrUnexpectedEOF))
 	}
-	return string(id), nil
+	acted, err := os.ReadFile(filepath.Join(c.State, outages))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return fmt.Sprintf("%s/%d", id, len(acted)), nil
 }

@@ -118,12 +118,13 @@ func (f *file) Size() (int64, error) {
 
 // Sync leaves out the file's times, which nothing reads, and which would cost a second write.
 func (f *file) Sync() error {
+	ended := noteSync(f.Name(), int(f.Fd()))
 	injected.beforeSync()
 	err := error(unix.EINTR)
 	for err == unix.EINTR {
 		err = unix.Fdatasync(int(f.Fd()))
 	}
-	if err != nil {
+	if err = cmp.Or(err, ended(err == nil)); err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil

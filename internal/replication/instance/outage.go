@@ -1,0 +1,150 @@
+package instance
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// An outage is a fault that does to a chip's files what a loss of power would, and needs no privilege. While one is being
+// prepared, whoever syncs a file notes in a ledger how long that was as the sync began. The rest may then go.
+// It rests on the files' growing only at their ends, as they do in a Mode with flushes. It leaves their names alone.
+
+// The names of two files in a chip's State. Outages counts those that there have been, each of which is another boot.
+const syncLedger, outages = "synced", "outages"
+
+// noteSync begins a sync of a file of an instance or a rescuer. If an outage is being prepared, its result notes the sync's success.
+func noteSync(path string, fd int) (ended func(succeeded bool) error) {
+	state := filepath.Dir(filepath.Dir(filepath.Dir(path)))
+	ledger, err := unix.Open(filepath.Join(state, syncLedger), unix.O_WRONLY|unix.O_APPEND|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return func(bool) error { return nil }
+	}
+	var st unix.Stat_t
+	err = unix.Fstat(fd, &st)
+	return func(succeeded bool) error {
+		if err == nil && succeeded {
+			_, err = unix.Write(ledger, fmt.Appendf(nil, "%d %s\n", st.Size, strings.TrimPrefix(path, state)))
+		}
+		return errors.Join(err, unix.Close(ledger))
+	}
+}
+
+// An Outage is being prepared.
+type Outage struct{ chip Chip }
+
+// PrepareOutage syncs the chip's files. Only what it writes from now on can be lost.
+func PrepareOutage(chip Chip) (*Outage, error) {
+	if !chip.Mode().Flushes() {
+		return nil, fmt.Errorf("a loss of power can be acted out only on a chip with one host and durability %q", Power)
+	}
+	o := &Outage{chip}
+	err := os.WriteFile(o.path(syncLedger), nil, 0o600)
+	for _, folder := range o.folders() {
+		entries, _ := os.ReadDir(folder) // it may have been removed
+		for _, e := range entries {
+			if f, failure := os.Open(filepath.Join(folder, e.Name())); failure == nil {
+				err = errors.Join(err, (&file{File: f}).Sync(), f.Close())
+			} else if !errors.Is(failure, fs.ErrNotExist) {
+				err = errors.Join(err, failure)
+			}
+		}
+	}
+	if err != nil {
+		o.Cancel()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *Outage) path(name string) string { return filepath.Join(o.chip.State, name) }
+
+func (o *Outage) folders() (paths []string) {
+	for _, parent := range []string{filepath.Dir(o.chip.Dir(0)), o.chip.rescueDir()} {
+		entries, _ := os.ReadDir(parent) // there may be none
+		for _, e := range entries {
+			paths = append(paths, filepath.Join(parent, e.Name()))
+		}
+	}
+	return paths
+}
+
+// Cancel may also follow Strike.
+func (o *Outage) Cancel() { _ = os.Remove(o.path(syncLedger)) }
+
+// Strike is for when all instances have been killed, and cannot start. It returns how many bytes had not been synced.
+func (o *Outage) Strike(random *rand.Rand) (unsynced int64, err error) {
+	var disks []*disk
+	for _, folder := range o.folders() {
+		d, err := openDisk(folder) // which waits for a rescuer to end
+		if err != nil {
+			return 0, err
+		}
+		defer d.close()
+		disks = append(disks, d)
+	}
+	ledger, err := os.ReadFile(o.path(syncLedger))
+	if err != nil {
+		return 0, err
+	}
+	synced := map[string]int64{}
+	for line := range bytes.Lines(ledger) {
+		var size int64
+		var name string
+		if _, err := fmt.Sscan(string(line), &size, &name); err != nil {
+			return 0, fmt.Errorf("%s: %w", o.path(syncLedger), err)
+		}
+		synced[o.path(name)] = max(synced[o.path(name)], size)
+	}
+	// Whatever happens from here on, the next start is in another boot.
+	count, _ := os.ReadFile(o.path(outages))
+	if err := os.WriteFile(o.path(outages), append(count, '+'), 0o600); err != nil {
+		return 0, err
+	}
+	for _, d := range disks {
+		names, err := d.List()
+		if err != nil {
+			return 0, err
+		}
+		for _, name := range names {
+			tail, err := tear(d.Path(name), synced[d.Path(name)], random)
+			if unsynced += tail; err != nil {
+				return 0, err
+			}
+		}
+	}
+	return unsynced, nil
+}
+
+// tear takes all of a file's tail, or its end, or some of its sectors.
+func tear(path string, synced int64, random *rand.Rand) (tail int64, err error) {
+	const sector = 512
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() <= synced {
+		return 0, err
+	}
+	tail = info.Size() - synced
+	switch random.IntN(4) {
+	case 0, 1:
+		return tail, os.Truncate(path, synced)
+	case 2:
+		return tail, os.Truncate(path, synced+random.Int64N(tail))
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	for range 1 + random.IntN(4) {
+		at := max(synced, (synced+random.Int64N(tail))&^(sector-1))
+		_, failure := f.WriteAt(make([]byte, min(info.Size(), at&^(sector-1)+sector)-at), at)
+		err = errors.Join(err, failure)
+	}
+	return tail, errors.Join(err, f.Close())
+}
