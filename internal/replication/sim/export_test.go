@@ -150,3 +150,6 @@ func (cl *Client) IsAcknowledged() bool { return cl.end.Unacknowledged() == 0 }
 func (c *Chip) HasMade(cl *Client) bool {
 	return uint64(len(c.history.streams[[2]machine.Peer{machine.Peer(cl.kernel), cl.Peer()}])) > cl.received
 }
+
+// Hush stops the story, for a test that runs many chips.
+func (c *Chip) Hush() { c.opts.Logf = nil }
