@@ -26,11 +26,10 @@ func Replay(chip Chip, id, kernel int, factory machine.Factory) error {
 func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Seq[replica.History] {
 	return func(yield func(replica.History) bool) {
 		var copies []replica.Copy
+		boot, _ := chip.Boot() // without it, damage may pass for the end of a log
 		for i, state := range slices.Concat(states, aside) {
 			chip.State = state
-			if i == 0 {
-				_ = RollBack(chip, diskPatience, true) // if it refuses, each kernel is taken as far as its own disks go
-			}
+			rollBackCopy(chip, boot)
 			for id := range chip.mostInstances() { // the membership may have been lost
 				if dir, err := os.Open(chip.Dir(id)); err == nil {
 					defer dir.Close()
@@ -38,7 +37,6 @@ func Salvage(chip Chip, states, aside []string, factory machine.Factory) iter.Se
 				}
 			}
 		}
-		boot, _ := chip.Boot() // without it, damage may pass for the end of a log
 		cfg := replica.Config{Layout: chip.Layout(), Chip: chip.name(), Mode: chip.Mode(), Boot: boot, Factory: factory, Host: &server{}}
 		replica.Salvage(cfg, copies, runtime.NumCPU())(yield)
 	}

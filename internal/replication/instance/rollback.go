@@ -38,12 +38,17 @@ func RollBack(chip Chip, failingFor time.Duration, knownBoot bool) error {
 	if err != nil {
 		return err
 	}
-	r := &rollback{chip: chip, patient: failingFor < diskPatience, cfg: replica.Config{
-		Layout: chip.Layout(), Chip: chip.name(), Mode: chip.Mode(), Boot: boot, MaxLog: maxLog(chip.Kernels),
-	}}
+	r := newRollback(chip, boot)
+	r.patient = failingFor < diskPatience
 	switch boots, unread := r.look(); {
 	case boots.Other || unread && !knownBoot:
-		return r.run()
+		began := time.Now()
+		orphans, err := r.run()
+		if err == nil {
+			log.Printf("the host has restarted since the chip ran: its logs were rolled back by %d entries that no client had seen, in %v",
+				orphans, time.Since(began).Round(time.Millisecond))
+		}
+		return err
 	case boots.Sealed:
 		r.dropRescues()
 	}
@@ -54,6 +59,19 @@ type rollback struct {
 	chip    Chip
 	cfg     replica.Config
 	patient bool
+}
+
+func newRollback(chip Chip, boot string) *rollback {
+	return &rollback{chip: chip, cfg: replica.Config{Layout: chip.Layout(), Chip: chip.name(), Mode: chip.Mode(), Boot: boot, MaxLog: maxLog(chip.Kernels)}}
+}
+
+// rollBackCopy is for a copy of a state folder that is to be salvaged. If it refuses, each kernel is taken as far as its own disks go.
+func rollBackCopy(chip Chip, boot string) {
+	if r := newRollback(chip, boot); chip.Mode().Flushes() {
+		if boots, _ := r.look(); boots.Other {
+			_, _ = r.run()
+		}
+	}
 }
 
 // look is R1. unread says that some kernel has a majority of disks that cannot be read.
@@ -89,8 +107,8 @@ type lockedFolder struct {
 	alive *func()
 }
 
-func (r *rollback) run() error {
-	began := time.Now()
+// run is R3 to R7.
+func (r *rollback) run() (orphans uint64, _ error) {
 	locked, failures := onEachDisk(r.chip.Size(), diskPatience, r.read)
 	folders, writing := make([]*replica.Folder, len(locked)), false
 	defer func() {
@@ -106,11 +124,11 @@ func (r *rollback) run() error {
 	}
 	rescued, err := r.readRescues()
 	if err = cmp.Or(cmp.Or(failures...), err); err != nil && r.patient {
-		return fmt.Errorf("%w: %w", ErrUnread, err)
+		return 0, fmt.Errorf("%w: %w", ErrUnread, err)
 	}
 	plan, refusal := replica.PlanRollback(r.cfg.Layout, folders, rescued, rand.Uint64())
 	if refusal != nil {
-		return errors.Join(refusal, err)
+		return 0, errors.Join(refusal, err)
 	}
 	writing = true
 	_, failures = onEachDisk(len(locked), syncPatience, func(id int, alive func()) (struct{}, error) {
@@ -123,12 +141,10 @@ func (r *rollback) run() error {
 		return struct{}{}, plan.Write(id, now())
 	})
 	if err := plan.Confirm(failures); err != nil {
-		return err
+		return 0, err
 	}
 	r.dropRescues()
-	log.Printf("the host has restarted since the chip ran: its logs were rolled back by %d entries that no client had seen, in %v",
-		plan.Orphans(), time.Since(began).Round(time.Millisecond))
-	return nil
+	return plan.Orphans(), nil
 }
 
 func (r *rollback) read(id int, alive func()) (l lockedFolder, err error) {
