@@ -3,6 +3,7 @@ package sim_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"strings"
@@ -287,6 +288,38 @@ func TestARollbackWaitsForRoom(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		b.each(func(id int) { b.SetFull(id, false) })
+		b.must(b.PowerOn())
+		b.goesOn()
+	}
+}
+
+// One disk is empty, and another too far behind to be given the log. Try after try is cut short. If one overlooked the
+// name that an earlier had left, the two good disks would seem to be of different histories.
+func TestManyTriesOfARollbackMakeOneHistory(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(60) {
+		b, random := beginBusy(t, 3, 2*seed), rand.New(rand.NewPCG(seed, 0))
+		b.goesOn()
+		b.Kill(2)
+		for range 5 {
+			b.work()
+			b.answer(b.client)
+		}
+		b.work()
+		b.Blackout()
+		b.Wipe(0)
+		for range 12 {
+			b.each(func(id int) { b.KillAtOperation(id, 0) })
+			b.KillAtOperation(1+random.IntN(2), 1+random.IntN(14))
+			if err := b.PowerOn(); err == nil {
+				b.Blackout()
+			} else if !strings.Contains(err.Error(), "the process is dead") {
+				t.Fatalf("seed %d: %v", seed, err)
+			} else if random.IntN(3) == 0 {
+				b.Blackout()
+			}
+		}
+		b.each(func(id int) { b.KillAtOperation(id, 0) })
 		b.must(b.PowerOn())
 		b.goesOn()
 	}

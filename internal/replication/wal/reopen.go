@@ -104,6 +104,7 @@ func (s *Store) readBest(verify bool) *Log {
 		}
 	}
 	var best *Log
+	var bestFence uint64
 	vouched := false // by a log from before any failed read
 	for _, r := range readings {
 		interim := r.Doubt == DoubtUnreadable
@@ -123,8 +124,9 @@ func (s *Store) readBest(verify bool) *Log {
 		if r.reach.After(s.Reach) {
 			s.Reach = r.reach
 		}
-		if r.log != nil && (best == nil || r.log.Last().After(best.Last())) {
-			best, s.Lineage = r.log, r.Lineage
+		// Of two that end alike, the later fence has the later lineage. A rollback must not overlook the name that an earlier try has left.
+		if r.log != nil && (best == nil || r.log.Last().After(best.Last()) || r.log.Last() == best.Last() && r.Fence > bestFence) {
+			best, bestFence, s.Lineage = r.log, r.Fence, r.Lineage
 		}
 	}
 	if s.Unread != nil {
