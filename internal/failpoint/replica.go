@@ -38,6 +38,8 @@ const (
 	SkipJournalSync Name = "SkipJournalSync"
 	// SkipLaterSync reports a sync of the logs that was never made.
 	SkipLaterSync Name = "SkipLaterSync"
+	// SweepUnsynced removes a log and its checkpoint before what replaces them is synced.
+	SweepUnsynced Name = "SweepUnsynced"
 	// HoleIsDamage takes what a loss of power has left of an unsynced tail for damage.
 	HoleIsDamage Name = "HoleIsDamage"
 	// DamageIsHole takes damage to what was synced for an unsynced tail.

@@ -215,7 +215,7 @@ func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs
 
 // truncate puts a checkpoint to use that is on the disk.
 func (v *saver) truncate() {
-	v.store.Replace(v.store.Log.Rebased(v.chain.Tip))
+	v.store.Rebase(v.chain.Tip)
 	v.saving, v.syncing = nil, nil
 }
 

@@ -352,7 +352,7 @@ func (g *group) stepFetch() {
 	g.shyFor = 0
 	g.dropFetch()
 	if continues {
-		s.Replace(s.Log.Rebased(k))
+		s.Rebase(k)
 	} else {
 		// Whatever is here is either covered by the checkpoint, or was never committed. To Raft this
 		// is a restart that forgets neither term nor vote.

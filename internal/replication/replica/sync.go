@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/diskio"
@@ -62,10 +63,11 @@ func (n *Node) syncLogs(done func()) {
 	})
 }
 
-// syncAhead keeps what a flush would have to write small.
+// syncAhead keeps what a flush would have to write small, and lets go of the files that a checkpoint has replaced.
 func (n *Node) syncAhead() {
 	const mostUnsynced = 1 << 20
-	if n.cfg.Mode.Flushes() && !n.syncingAhead && n.unsyncedBytes() >= mostUnsynced {
+	owesSync := func(g *group) bool { return g.store.OwesSync() }
+	for n.cfg.Mode.Flushes() && !n.syncingAhead && (n.unsyncedBytes() >= mostUnsynced || slices.ContainsFunc(n.groups, owesSync)) {
 		n.syncingAhead = true
 		n.syncLogs(func() { n.syncingAhead = false })
 	}

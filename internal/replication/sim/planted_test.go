@@ -71,6 +71,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.HoleIsDamage}},
 	{"taking damage for such a hole", "TestARollbackRefusesTwoBadDisks", "does not refuse",
 		failpoints{failpoint.DamageIsHole}},
+	{"removing a log before its successor is synced", "TestChaosWithOrphans", "cannot be recovered|a client has seen",
+		failpoints{failpoint.SweepUnsynced}},
 	{"keeping orphans", "TestChaosWithOrphans", "is not the message that was sent",
 		failpoints{failpoint.KeepOrphans}},
 	{"keeping what rests on an orphan", "TestChaosWithOrphans", "is not the message that was sent",

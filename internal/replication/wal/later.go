@@ -11,8 +11,8 @@ import (
 
 // A Policy says when an instance's logs are synced.
 //
-// With commit.SyncBeforeOutput entries are only written, and a Sync covers them later. All else, such as a standing or a new
-// generation, is synced at once and with all before it, as in commit.SyncBeforeMail.
+// With commit.SyncBeforeOutput entries are only written, and a Sync covers them later. So is a log's move to a later checkpoint.
+// All else, such as a standing, is synced at once and with all before it, as in commit.SyncBeforeMail.
 type Policy struct {
 	Mode commit.Mode
 	// Boot names this boot of the host. It is not used if entries are saved by syncing them.
@@ -32,6 +32,8 @@ type Sync struct {
 	journal *Journal
 	files   []fileEnd
 	logs    []logEnd
+	// names is a folder whose list of files is to be synced too, or nil.
+	names diskio.Disk
 }
 
 type fileEnd struct {
@@ -40,8 +42,9 @@ type fileEnd struct {
 }
 
 type logEnd struct {
-	store *Store
-	end   wire.Position
+	store   *Store
+	end     wire.Position
+	changes uint64
 }
 
 // BeginSync is given all the stores of an instance, and their journal if they have one. That must not be dirty.
@@ -51,8 +54,10 @@ func BeginSync(j *Journal, stores []*Store) *Sync {
 		y.add(j.Last().File, j.Last().Size)
 	}
 	for _, s := range stores {
-		if y.logs = append(y.logs, logEnd{s, s.Log.Last()}); j == nil {
-			y.add(s.Log.File, s.Log.Size)
+		if y.logs = append(y.logs, logEnd{s, s.Log.Last(), s.changes}); j == nil {
+			if y.add(s.Log.File, s.Log.Size); s.OwesSync() {
+				y.names = s.Disk
+			}
 		}
 	}
 	return y
@@ -66,7 +71,7 @@ func (y *Sync) add(f *File, size int64) {
 }
 
 // HasWork reports whether Run would do anything.
-func (y *Sync) HasWork() bool { return len(y.files) > 0 }
+func (y *Sync) HasWork() bool { return len(y.files) > 0 || y.names != nil }
 
 // Run waits for the disk. It is for another goroutine.
 func (y *Sync) Run() (err error) {
@@ -74,6 +79,9 @@ func (y *Sync) Run() (err error) {
 		if !failpoint.On(failpoint.SkipLaterSync) {
 			err = errors.Join(err, f.Sync())
 		}
+	}
+	if y.names != nil {
+		err = errors.Join(err, y.names.Sync())
 	}
 	return err
 }
@@ -99,8 +107,15 @@ func (y *Sync) Finish() {
 				s.note(log)
 			}
 		}
+		if l.changes > s.settledChanges {
+			s.settledChanges = l.changes
+			s.sweep(true)
+		}
 	}
 }
+
+// OwesSync reports whether files that nothing needs may be waiting for a Sync.
+func (s *Store) OwesSync() bool { return s.changes > s.settledChanges }
 
 // Synced is where the log ended when its last finished Sync began. The disk has a log that ends there or later.
 func (s *Store) Synced() wire.Position { return s.Log.synced }

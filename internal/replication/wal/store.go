@@ -44,6 +44,8 @@ type Store struct {
 	// Growing is a chain that no log names yet, but that is being written.
 	Growing    uint64
 	generation uint64
+	// changes counts the logs that have been made or removed without a sync, and settledChanges those that one has covered since.
+	changes, settledChanges uint64
 	// Mark is copied to Slot, which is the seat's part of the Memo, or nil.
 	Mark     Mark
 	Slot     []byte
@@ -76,6 +78,8 @@ type logRecord struct {
 	base     snapshot.Checkpoint // recordHead
 	entries  []*pb.Entry         // recordHead, recordEntries
 	stable   wire.Position       // recordHead, recordNote
+	// isCopy says that a head has nothing that an older generation lacks, and so need not be synced at once. It is not written.
+	isCopy bool
 }
 
 type recordKind uint8
@@ -154,10 +158,13 @@ func (s *Store) write(l *Log, r *logRecord) {
 	if r.kind != recordNote {
 		l.File.owed = l.Size
 	}
-	atOnce := s.Syncs() && (r.kind.hasStanding() || !s.syncsLater() && !failpoint.On(failpoint.AckUnsynced))
+	atOnce := s.Syncs() && (r.kind.hasStanding() && !r.isCopy || !s.syncsLater() && !failpoint.On(failpoint.AckUnsynced))
 	if atOnce {
 		diskio.Must(l.File.Sync())
 		l.blanks.synced, l.File.synced = l.blanks.written, l.Size
+		if s.OwesSync() && !l.isJournalled() { // for the file's name
+			diskio.Must(s.Disk.Sync())
+		}
 	}
 	s.markWrite(r)
 	if atOnce && s.syncsLater() && !l.isJournalled() {
@@ -211,7 +218,9 @@ func (s *Store) WriteStanding() {
 }
 
 // create gives l a file. Its checkpoint must be on disk already.
-func (s *Store) create(l *Log) *Log {
+func (s *Store) create(l *Log) *Log { return s.createAs(l, false) }
+
+func (s *Store) createAs(l *Log, isCopy bool) *Log {
 	s.generation++
 	name, done := fmt.Sprintf("%slog.%d", s.Prefix, s.generation), false
 	defer func() {
@@ -221,8 +230,10 @@ func (s *Store) create(l *Log) *Log {
 	}()
 	l.Size, l.Sum, l.blanks = 0, 0, blanks{}
 	l.File = openFile(s.Disk, name)
-	s.write(l, &logRecord{kind: recordHead, Standing: s.Standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index), stable: l.Stable})
-	if s.Syncs() {
+	s.write(l, &logRecord{kind: recordHead, Standing: s.Standing, chip: s.Chip, base: l.Base, entries: l.Since(l.Base.Index), stable: l.Stable, isCopy: isCopy})
+	if isCopy {
+		s.changes++
+	} else if s.Syncs() {
 		diskio.Must(s.Disk.Sync())
 	}
 	l.Name, done = name, true
@@ -230,13 +241,19 @@ func (s *Store) create(l *Log) *Log {
 }
 
 // Replace makes l the log.
-func (s *Store) Replace(l *Log) {
+func (s *Store) Replace(l *Log) { s.replace(l, false) }
+
+// Rebase makes the log start at c, a checkpoint of one of its entries. If those are synced later, so is this: the old files then
+// stay until a Sync has covered the new one (C8).
+func (s *Store) Rebase(c snapshot.Checkpoint) { s.replace(s.Log.Rebased(c), s.syncsLater()) }
+
+func (s *Store) replace(l *Log, later bool) {
 	previous := s.Log
-	s.Log = s.create(l)
+	s.Log = s.createAs(l, later)
 	s.wrote()
 	diskio.Must(previous.File.Close())
 	s.CheckLength()
-	s.Sweep()
+	s.sweep(later)
 }
 
 // Rewrite gives the logs new files with the same entries, so that the old ones can go.
@@ -284,7 +301,10 @@ func (s *Store) Shed(learner bool) (err error) {
 func (s *Store) Trust() { s.Doubt, s.Kept, s.Unread = "", nil, nil }
 
 // Sweep removes the files that nothing needs.
-func (s *Store) Sweep() {
+func (s *Store) Sweep() { s.sweep(false) }
+
+// sweep may leave to later those that must wait for a sync.
+func (s *Store) sweep(later bool) {
 	needed := append([]string{s.Log.Name, s.ChainName(s.Log.Base.Chain), s.ChainName(s.Growing)}, s.Kept...)
 	if s.Old != nil {
 		needed = append(needed, s.Old.Name, s.ChainName(s.Old.Base.Chain))
@@ -293,14 +313,26 @@ func (s *Store) Sweep() {
 	diskio.Must(err)
 	// Logs go first, and for good: one that came back without its chain would look corrupt.
 	for _, kind := range []string{"log.", "chain."} {
-		removed := false
-		for _, name := range names {
-			if strings.HasPrefix(name, s.Prefix+kind) && !slices.Contains(needed, name) {
-				diskio.Must(s.Disk.Remove(name))
-				removed = true
+		garbage := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return !strings.HasPrefix(name, s.Prefix+kind) || slices.Contains(needed, name)
+		})
+		inOrder := kind == "log." && s.Log.isJournalled() // a journal cannot keep a removal, and lose what came before it
+		if s.OwesSync() && !(later && inOrder) && !failpoint.On(failpoint.SweepUnsynced) {
+			if later {
+				return
 			}
+			diskio.Must(s.Log.File.Sync())
+			diskio.Must(s.Disk.Sync())
+			s.settledChanges = s.changes
 		}
-		if removed && kind == "log." && s.Syncs() {
+		for _, name := range garbage {
+			diskio.Must(s.Disk.Remove(name))
+		}
+		switch {
+		case len(garbage) == 0 || kind != "log." || !s.Syncs():
+		case later:
+			s.changes++
+		default:
 			diskio.Must(s.Disk.Sync())
 		}
 	}
@@ -327,7 +359,9 @@ func (s *Store) IsSealed() bool { return s.boot == "" }
 
 // Close seals the log, so that a reboot does not age it.
 func (s *Store) Close() {
-	s.Merge()
+	if s.Merge(); s.OwesSync() {
+		s.Sweep() // or an older generation would be left unsealed
+	}
 	if s.boot != "" {
 		s.syncAll()
 		s.boot = ""
