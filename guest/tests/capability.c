@@ -516,3 +516,30 @@ CHIP_CASE(a_far_close_drops_the_record_locks_of_the_process) {
     far_root = OK(open("f", O_RDWR | O_CREAT, 0644));
     join_thread(start_thread(lock_and_close_far_away, 1));
 }
+
+/* Threads on four CPUs create by turns. Each must get the lowest descriptor, and all must see what it has done. */
+static atomic_int turn;
+
+static void *create_by_turns(void *cpu) {
+    on_cpu((long)cpu);
+    for (int mine = (long)cpu; mine < 24; mine += 4) {
+        AWAIT(turn == mine);
+        int lowest = far_root + 1 + mine % 3;
+        if (mine % 3 == 0 && mine > 0) OK(close_range(lowest, lowest + 2, 0));
+        CHECK_ERR(open("missing/f", O_WRONLY | O_CREAT, 0600), ENOENT);
+        CHECK_EQ(open("f", O_RDWR | O_CREAT, 0600), lowest);
+        OK(close(lowest));
+        CHECK_EQ(open("f", O_RDWR | O_CREAT | O_CLOEXEC, 0600), lowest);
+        for (int fd = far_root + 1; fd < lowest; fd++) CHECK_EQ(fcntl(fd, F_GETFD), FD_CLOEXEC);
+        CHECK_ERR(fcntl(lowest + 1, F_GETFD), EBADF);
+        turn++;
+    }
+    return NULL;
+}
+
+CASE(threads_that_create_by_turns_get_the_lowest_descriptors) {
+    pthread_t threads[4];
+    far_root = new_root();
+    for (long cpu = 0; cpu < COUNT(threads); cpu++) threads[cpu] = start_thread(create_by_turns, cpu);
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}

@@ -2,6 +2,8 @@ package failpoint
 
 // The bugs of the kernel.
 const (
+	// ForgetAside frees the descriptors that are set aside in a block which comes back.
+	ForgetAside Name = "ForgetAside"
 	// CloseBelowBlock closes below the block that open is served from, with no recall.
 	CloseBelowBlock Name = "CloseBelowBlock"
 	// ReuseDelegatedDescriptor gives out a descriptor that is delegated.

@@ -17,6 +17,8 @@ var plantedBugs = []struct {
 }{
 	{"closing below the block that open is served from", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of",
 		failpoints{failpoint.CloseBelowBlock}},
+	{"freeing what is set aside in a block that comes back", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of|while it was delegated",
+		failpoints{failpoint.ForgetAside}},
 	{"giving out a descriptor that is delegated", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of|while it was delegated",
 		failpoints{failpoint.ReuseDelegatedDescriptor}},
 	{"forking without the blocks", ".", "TestDescriptorsInSimulation/fork_inherits_what_a_far", `use\(far_fds`,

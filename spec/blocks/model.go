@@ -1,10 +1,10 @@
 // Package blocks is an exhaustive model of delegated descriptors (internal/kernel/caps, delegate.go and block.go).
 //
-// Kernel 0 is home to a table of three descriptors. A thread on each of three kernels opens, derives and closes. The home may
-// answer any open or derive from afar with a block of one descriptor, and a holder may give its block back at any time. Messages
-// keep their order on each link. The model keeps the one table that Linux would have, and changes it where a call takes effect.
+// Kernel 0 is home to a table of three descriptors. A thread on each of three kernels opens, derives, closes and creates. A create
+// sets a descriptor aside, and later fills or frees it. The home may answer any call from afar but a close with a block of one descriptor,
+// and a holder may give its block back at any time. Messages keep their order on each link. The model keeps the one table that Linux would have, and changes it where a call takes effect.
 //
-// Safety: open gives the lowest free descriptor of that table, derive a free one, either fails only if there is none, and close finds
+// Safety: open and create give the lowest free descriptor of that table, derive a free one, either fails only if there is none, and close finds
 // what is there. Progress: when nothing more can happen, every call has returned.
 //
 // Not modelled: copies of single slots, longer blocks, limits, and the calls that recall every block.
@@ -30,6 +30,12 @@ const (
 	OpenAnywhere
 	// RecallOvertakes sends recalls by a faster way than blocks.
 	RecallOvertakes
+	// FreeTakenHere closes, with no message, a descriptor that the home counts as taken.
+	FreeTakenHere
+	// TakenIsEmpty has the home treat a descriptor that it set aside as not filled yet, and not recall it.
+	TakenIsEmpty
+	// ForgetAside gives a block back without saying that its descriptor is set aside.
+	ForgetAside
 )
 
 const (
@@ -46,12 +52,19 @@ const (
 	open
 	derive
 	closing
+	create
+	fill
+	free
 	done
+	setAside    // at the home
+	takenBlock  // set aside, at its holder
+	lowestAside // a lowestBlock that is set aside
 	block       // for derive
 	lowestBlock // for open too
 	recall
 	returned
 	returnedFilled
+	returnedAside
 )
 
 type message struct {
@@ -66,17 +79,20 @@ func (s set) has(fd uint8) bool { return s>>fd&1 != 0 }
 func (s set) lowestFree() uint8 { return uint8(bits.TrailingZeros8(^uint8(s))) }
 
 type state struct {
-	linux    set
+	// linux are the descriptors that are not free, and linuxAside those of them that are not open either.
+	linux, linuxAside set
+	// filling is 0, or one more than the descriptor that a kernel's create has set aside.
+	filling  [kernels]uint8
 	begun    uint8
 	busy     [kernels]bool
 	up, down [kernels][6]message
 	// filled are the slots that each kernel has: the home's own, and those of a holder's blocks.
-	filled, held, heldLowest [kernels]set
+	filled, aside, held, heldLowest, heldTaken [kernels]set
 
 	// At the home:
-	serving           [kernels]message
-	holder            [descriptors]uint8
-	lowest, recalling set
+	serving                  [kernels]message
+	holder                   [descriptors]uint8
+	lowest, taken, recalling set
 }
 
 // Check visits every state of a variant.
@@ -87,26 +103,31 @@ func (v Variant) next(x *search.Stepper[state]) {
 		if !x.From.busy[k] && x.From.begun < calls {
 			v.begin(x, k, message{kind: open}, "open")
 			v.begin(x, k, message{kind: derive}, "derive")
+			v.begin(x, k, message{kind: create}, "create")
 			for fd := range uint8(descriptors) {
 				v.begin(x, k, message{closing, fd}, "close")
 			}
 		}
+		if fd := x.From.filling[k]; fd != 0 {
+			x.Try(search.Step{Format: "kernel %d has made its file", A: k}, func(s *state) { s.endCreate(k, message{fill, fd - 1}) })
+			x.Try(search.Step{Format: "kernel %d fails to make its file", A: k}, func(s *state) { s.endCreate(k, message{free, fd - 1}) })
+		}
 		for fd := range uint8(descriptors) {
 			if x.From.held[k].has(fd) {
-				x.Try(search.Step{Format: "kernel %d gives up %d", A: k, B: fd}, func(s *state) { s.giveUp(k, fd) })
+				x.Try(search.Step{Format: "kernel %d gives up %d", A: k, B: fd}, func(s *state) { v.giveUp(s, k, fd) })
 			}
 		}
 		for place, m := range x.From.down[k] {
 			if m.kind != none && place == 0 || m.kind == recall && v == RecallOvertakes {
-				x.Try(search.Step{Format: "kernel %d hears from the home", A: k}, func(s *state) { s.hear(k, search.Take(s.down[k][:], place)) })
+				x.Try(search.Step{Format: "kernel %d hears from the home", A: k}, func(s *state) { v.hear(s, k, search.Take(s.down[k][:], place)) })
 			}
 		}
 		if x.From.up[k][0].kind != none {
 			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { s.receive(k, search.Take(s.up[k][:], 0)) })
 		}
-		for _, delegates := range []bool{false, true} {
-			if s := x.Begin(); s.serving[k].kind != none && (!delegates || k != home) {
-				if fault := v.serve(s, k, delegates); *s != x.From || fault != "" {
+		for _, offer := range []kind{none, block, lowestBlock} {
+			if s := x.Begin(); s.serving[k].kind != none && (offer == none || k != home) {
+				if fault := v.serve(s, k, offer); *s != x.From || fault != "" {
 					x.Emit(search.Step{Format: "the home serves kernel %d", A: k}, fault)
 				}
 			}
@@ -126,18 +147,22 @@ func (s *state) stuck() bool {
 // begin makes a call in one of the kernel's blocks if it can, and otherwise sends it home.
 func (v Variant) begin(x *search.Stepper[state], k uint8, call message, name string) {
 	s, fault := x.Begin(), ""
-	s.begun++
-	usable := s.held[k] &^ s.filled[k]
-	if call.kind == open && v != OpenAnywhere {
+	if s.begun++; call.kind == create {
+		s.begun++ // for its second half
+	}
+	usable := s.held[k] &^ s.filled[k] &^ s.aside[k]
+	if call.kind != derive && v != OpenAnywhere {
 		usable &= s.heldLowest[k]
 	}
 	switch {
-	case call.kind == closing && s.held[k].has(call.fd):
+	case call.kind == closing && s.held[k].has(call.fd) && (!s.heldTaken[k].has(call.fd) || v == FreeTakenHere):
 		fault = s.empty(k, call.fd)
 	case call.kind != closing && usable != 0:
 		fd := (^usable).lowestFree()
 		fault = s.take(call.kind, fd)
-		s.filled[k] |= 1 << fd
+		if s.occupy(k, call.kind, fd); call.kind == create {
+			s.busy[k], s.filling[k] = true, fd+1
+		}
 	default:
 		s.busy[k] = true
 		search.Push(s.up[k][:], call)
@@ -148,60 +173,106 @@ func (v Variant) begin(x *search.Stepper[state], k uint8, call message, name str
 // take is the moment at which a call gets a descriptor, or fails if that is beyond the table.
 func (s *state) take(call kind, fd uint8) string {
 	want := s.linux.lowestFree()
-	if s.linux.has(fd) || fd != want && (call == open || fd == descriptors) {
+	if s.linux.has(fd) || fd != want && (call != derive || fd == descriptors) {
 		return "a call does not get the descriptor that it should"
 	}
 	if fd < descriptors {
 		s.linux |= 1 << fd
 	}
+	if fd < descriptors && call == create {
+		s.linuxAside |= 1 << fd
+	}
 	return ""
+}
+
+// occupy puts what a call has made in a slot that kernel k keeps.
+func (s *state) occupy(k uint8, call kind, fd uint8) {
+	if call == create {
+		s.aside[k] |= 1 << fd
+	} else {
+		s.filled[k] |= 1 << fd
+	}
+}
+
+// endCreate fills or frees the descriptor in its block if it may, and otherwise at the home.
+func (s *state) endCreate(k uint8, end message) {
+	if s.filling[k] = 0; s.held[k].has(end.fd) && (end.kind == fill || !s.heldTaken[k].has(end.fd)) {
+		s.busy[k] = false
+		s.settle(k, end)
+	} else {
+		search.Push(s.up[k][:], end)
+	}
+}
+
+func (s *state) settle(k uint8, end message) {
+	s.aside[k] &^= 1 << end.fd
+	if s.linuxAside &^= 1 << end.fd; end.kind == fill {
+		s.filled[k] |= 1 << end.fd
+	} else {
+		s.linux &^= 1 << end.fd
+	}
 }
 
 func (s *state) empty(k, fd uint8) string {
-	if s.filled[k].has(fd) != s.linux.has(fd) {
+	if s.filled[k].has(fd) != (s.linux &^ s.linuxAside).has(fd) {
 		return "close is wrong about whether the descriptor was open"
 	}
 	s.filled[k] &^= 1 << fd
-	s.linux &^= 1 << fd
+	s.linux &^= 1 << fd &^ s.linuxAside
 	return ""
 }
 
-func (s *state) giveUp(k, fd uint8) {
+func (v Variant) giveUp(s *state, k, fd uint8) {
 	m := message{returned, fd}
 	if s.filled[k].has(fd) {
 		m.kind = returnedFilled
+	} else if s.aside[k].has(fd) && v != ForgetAside {
+		m.kind = returnedAside
 	}
+	s.aside[k] &^= 1 << fd
+	s.heldTaken[k] &^= 1 << fd
 	s.filled[k] &^= 1 << fd
 	s.held[k] &^= 1 << fd
 	s.heldLowest[k] &^= 1 << fd
 	search.Push(s.up[k][:], m)
 }
 
-func (s *state) hear(k uint8, m message) {
-	if m.kind == recall {
+func (v Variant) hear(s *state, k uint8, m message) {
+	bit := set(1) << m.fd
+	switch m.kind {
+	case recall:
 		if s.held[k].has(m.fd) {
-			s.giveUp(k, m.fd)
+			v.giveUp(s, k, m.fd)
 		}
-		return
+	case done:
+		s.busy[k] = false
+	case setAside:
+		s.filling[k] = m.fd + 1
+	case block, lowestBlock:
+		s.busy[k], s.held[k], s.filled[k] = false, s.held[k]|bit, s.filled[k]|bit
+	case takenBlock, lowestAside:
+		s.filling[k], s.held[k], s.aside[k] = m.fd+1, s.held[k]|bit, s.aside[k]|bit
 	}
-	s.busy[k] = false
-	if m.kind != done {
-		s.held[k] |= 1 << m.fd
-		s.filled[k] |= 1 << m.fd
-	}
-	if m.kind == lowestBlock {
-		s.heldLowest[k] |= 1 << m.fd
+	switch m.kind {
+	case lowestBlock, lowestAside:
+		s.heldLowest[k] |= bit
+	case takenBlock:
+		s.heldTaken[k] |= bit
 	}
 }
 
 func (s *state) receive(k uint8, m message) {
-	if m.kind != returned && m.kind != returnedFilled {
+	switch m.kind {
+	case returned:
+	case returnedFilled:
+		s.filled[home] |= 1 << m.fd
+	case returnedAside:
+		s.aside[home] |= 1 << m.fd
+	default:
 		s.serving[k] = m
 		return
 	}
-	if m.kind == returnedFilled {
-		s.filled[home] |= 1 << m.fd
-	}
+	s.taken &^= 1 << m.fd
 	s.holder[m.fd] = home
 	s.lowest &^= 1 << m.fd
 	s.recalling &^= 1 << m.fd
@@ -227,41 +298,64 @@ func (s *state) out() (out set) {
 	return out
 }
 
-// serve is one step of kernel k's call at the home.
-func (v Variant) serve(s *state, k uint8, delegates bool) (fault string) {
+// serve is one step of kernel k's call at the home, which answers with the kind of block that is on offer if it can.
+func (v Variant) serve(s *state, k uint8, offer kind) (fault string) {
 	call, answer := s.serving[k], message{kind: done}
-	delegates = delegates && s.recalling == 0
-	fd, vacant := s.filled[home].lowestFree(), ^(s.filled[home]|s.out())&(1<<descriptors-1)
+	if s.recalling != 0 {
+		offer = none
+	}
+	notFree := s.filled[home] | s.aside[home] | s.taken
+	fd, vacant := notFree.lowestFree(), ^(notFree|s.out())&(1<<descriptors-1)
 	switch {
-	case call.kind == closing:
+	case call.kind == closing, call.kind == fill, call.kind == free:
 		needed := set(1) << call.fd
-		if v != CloseBelow {
+		if v == TakenIsEmpty && call.kind == closing {
+			needed &^= s.taken
+		}
+		if v != CloseBelow && call.kind != fill {
 			needed |= s.lowest
 		}
 		if !s.reclaim(needed) {
 			return ""
 		}
-		fault = s.empty(home, call.fd)
-	case call.kind == derive && delegates && vacant != 0:
+		if call.kind == closing {
+			fault = s.empty(home, call.fd)
+		} else {
+			s.settle(home, call)
+		}
+	case call.kind == derive && offer == block && vacant != 0:
 		fd = uint8(bits.Len8(uint8(vacant)) - 1)
 		fault, answer, s.holder[fd] = s.take(derive, fd), message{block, fd}, k
 	default:
 		if v == SkipBlocks {
-			fd = (s.filled[home] | s.out()).lowestFree()
+			fd = (notFree | s.out()).lowestFree()
 		}
 		if !s.reclaim(1 << fd) {
 			return ""
 		}
-		fault = s.take(call.kind, fd)
-		switch {
-		case fd < descriptors && delegates:
-			answer, s.holder[fd] = message{lowestBlock, fd}, k
-			s.lowest |= 1 << fd
-		case fd < descriptors:
-			s.filled[home] |= 1 << fd
+		if fault = s.take(call.kind, fd); fd < descriptors {
+			answer = s.place(k, call.kind, fd, offer)
 		}
 	}
 	s.serving[k] = message{}
 	search.Push(s.down[k][:], answer)
 	return fault
+}
+
+// place decides who keeps the slot of the lowest descriptor, which a call has just got, and returns the answer.
+func (s *state) place(k uint8, call kind, fd uint8, offer kind) message {
+	switch {
+	case offer == lowestBlock:
+		if s.holder[fd], s.lowest = k, s.lowest|1<<fd; call == create {
+			return message{lowestAside, fd}
+		}
+		return message{lowestBlock, fd}
+	case offer == block && call == create:
+		s.holder[fd], s.taken = k, s.taken|1<<fd
+		return message{takenBlock, fd}
+	}
+	if s.occupy(home, call, fd); call == create {
+		return message{setAside, fd}
+	}
+	return message{kind: done}
 }

@@ -9,17 +9,49 @@ import (
 
 // A call that waits for its file, and cannot give that back, sets a descriptor aside first, as on Linux. The descriptor
 // is then neither open nor free: no other call is given it, dup2 onto it fails with EBUSY, and a fork does not inherit it.
+//
+// A kernel that asks from afar is delegated the slot (delegate.go), and so fills it with no message.
 
-func init() { codec.Register(setAside{}, fill{}) }
+func init() { codec.Register((*setAside)(nil), fill{}) }
 
 // SetAside returns the lowest free descriptor, or the error that Install would give. Fill must follow.
 func (tb *Table) SetAside(t *node.Task, ask *node.Ask, limit uint64) (int, error) {
-	return atHome[int](t, ask, tb, setAside{bound(limit)})
+	var request change
+	if !ask.Begun() {
+		if fd, ok := tb.setAsideAtOnce(bound(limit)); ok {
+			ask.Settle(fd)
+			return fd, nil
+		}
+		tb.shed(func(b *block) bool { return b.kind == lowest || b.kind == taken && b.aside == 0 })
+		request = &setAside{limit: bound(limit)}
+	}
+	answer, err := atHome[any](t, ask, tb, request)
+	if grant, delegated := answer.(*blockGrant); delegated {
+		return grant.span.first, nil
+	}
+	fd, _ := answer.(int)
+	return fd, err
 }
 
-type setAside struct{ limit int }
+func (tb *Table) setAsideAtOnce(limit int) (int, bool) {
+	b, fd := tb.freeAtOnce(limit, false)
+	if b != nil {
+		b.aside |= b.bit(fd)
+		b.served++
+	} else if fd >= 0 {
+		tb.aside = append(tb.aside, fd)
+	}
+	return fd, fd >= 0
+}
 
-func (s setAside) apply(t *node.Task, tb *Table) (any, error) {
+// setAside answers with a descriptor, or with a blockGrant that begins with it.
+type setAside struct {
+	limit int
+	habit verdict
+}
+
+func (s *setAside) apply(t *node.Task, tb *Table) (any, error) {
+	habitual := tb.judgeHabit(t, &s.habit, false, true)
 	fd, err := tb.claimLowest(t, 0)
 	if err != nil {
 		return nil, err
@@ -27,15 +59,52 @@ func (s setAside) apply(t *node.Task, tb *Table) (any, error) {
 	if err := tb.admit(fd, s.limit); err != nil {
 		return nil, err
 	}
-	tb.aside = append(tb.aside, fd)
+	if habitual && tb.mayDelegate(t, fd) {
+		if span := tb.lowSpan(fd, s.limit); span.end > fd {
+			return tb.grantBlock(t, span, Ticket{}, false), nil
+		}
+	}
+	if tb.aside = append(tb.aside, fd); tb.mayDelegate(t, fd) && tb.lines[fd] == nil {
+		return tb.grantBlock(t, span{fd, fd + 1, taken}, Ticket{}, false), nil
+	}
 	return fd, nil
 }
 
 // Fill puts a ticket at a descriptor that was set aside, or frees that if the ticket is the zero one. It
 // returns nil or ErrWait.
 func (tb *Table) Fill(t *node.Task, ask *node.Ask, fd int, closeOnExec bool, ticket Ticket) error {
-	_, err := atHome[installed](t, ask, tb, fill{fd, closeOnExec, ticket})
+	if !ask.Begun() {
+		if tb.fillAtOnce(fd, closeOnExec, ticket) {
+			ask.Settle(nil)
+			return nil
+		}
+		tb.giveUp(func(b *block) bool { return b.has(fd) || b.kind == lowest && ticket.Cap == (Cap{}) })
+	}
+	_, err := atHome[any](t, ask, tb, fill{fd, closeOnExec, ticket})
 	return err
+}
+
+func (tb *Table) fillAtOnce(fd int, closeOnExec bool, ticket Ticket) bool {
+	frees := ticket.Cap == Cap{}
+	switch b := tb.blockOf(fd); {
+	case b != nil && (!frees || b.kind != taken):
+		if b.aside &^= b.bit(fd); !frees {
+			b.put(tb.node, fd, ticket, closeOnExec)
+		}
+	case tb.atHome() && !frees:
+		tb.unsetAside(fd)
+		ticket.Redeem(tb.node)
+		tb.set(fd, slot{cap: ticket.Cap, closeOnExec: closeOnExec})
+	default:
+		return false
+	}
+	return true
+}
+
+func (tb *Table) unsetAside(fd int) {
+	if i := slices.Index(tb.aside, fd); i >= 0 {
+		tb.aside = slices.Delete(tb.aside, i, i+1)
+	}
 }
 
 type fill struct {
@@ -50,7 +119,7 @@ func (f fill) apply(t *node.Task, tb *Table) (any, error) {
 			return nil, err
 		}
 	}
-	tb.aside = slices.DeleteFunc(tb.aside, func(fd int) bool { return fd == f.fd })
+	tb.unsetAside(f.fd)
 	var answer installed
 	if f.ticket.Cap != (Cap{}) {
 		answer.put(t, tb, f.fd, f.ticket, f.closeOnExec)

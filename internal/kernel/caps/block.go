@@ -13,12 +13,14 @@ import (
 // else, and each is a reference. So this kernel fills, uses and closes them with no message, until it gives the block back.
 
 func init() {
-	codec.Register((*fillHere)(nil), (*closeHere)(nil), recallBlock{})
+	codec.Register((*blockGrant)(nil), (*closeHere)(nil), recallBlock{})
 }
 
 type block struct {
 	span
 	slots []slot
+	// aside has a bit for each slot that is set aside.
+	aside uint16
 	// lockOwner is the table's, which does not change while a block is out.
 	lockOwner int32
 	// served counts the calls that it has saved a round trip.
@@ -28,13 +30,23 @@ type block struct {
 // A span is the descriptors from first up to end.
 type span struct {
 	first, end int
-	// lowest says that no descriptor below first is free, so that open may be served from the span.
-	lowest bool
+	kind       blockKind
 }
+
+type blockKind uint8
+
+const (
+	// A block that is anywhere serves only calls that may return any free descriptor.
+	anywhere blockKind = iota
+	// No descriptor below a lowest block is free, so it serves open too.
+	lowest
+	// A taken block is one descriptor that the home has set aside. Only the home frees it, and so an open passes over it with no recall.
+	taken
+)
 
 func (s span) has(fd int) bool { return s.first <= fd && fd < s.end }
 
-// blockGrant is a new block, with the ticket that is to be in its first slot.
+// blockGrant is a new block, with the ticket that is to be in its first slot. With no ticket, that slot is set aside.
 type blockGrant struct {
 	table       node.Name
 	span        span
@@ -45,8 +57,11 @@ type blockGrant struct {
 
 func (g *blockGrant) Install(n *node.Node) {
 	b := &block{span: g.span, slots: make([]slot, g.span.end-g.span.first), lockOwner: g.lockOwner}
-	g.ticket.Redeem(n)
-	b.slots[0] = slot{cap: g.ticket.Cap, closeOnExec: g.closeOnExec}
+	if g.ticket.Cap == (Cap{}) {
+		b.aside = b.bit(b.first)
+	} else {
+		b.put(n, b.first, g.ticket, g.closeOnExec)
+	}
 	tb := part.Of(n).tables[g.table]
 	tb.blocks = append(tb.blocks, b)
 }
@@ -63,32 +78,31 @@ func (tb *Table) blockOf(fd int) *block {
 
 func (b *block) slot(fd int) *slot { return &b.slots[fd-b.first] }
 
-// freeHere returns a descriptor of this kernel's blocks that would do for an install, if there is one.
-func (tb *Table) freeHere(limit int, anywhere bool) (int, bool) {
-	for _, b := range tb.blocks {
-		free := slices.IndexFunc(b.slots, slot.empty)
-		if free >= 0 && b.first+free < limit && (b.lowest || anywhere) {
-			return b.first + free, true
+func (b *block) bit(fd int) uint16 { return 1 << (fd - b.first) }
+
+func (b *block) put(n *node.Node, fd int, ticket Ticket, closeOnExec bool) {
+	ticket.Redeem(n)
+	*b.slot(fd) = slot{cap: ticket.Cap, closeOnExec: closeOnExec}
+}
+
+// freeAtOnce returns the descriptor that an install can take with no message and no wait, and its block if it has one. Otherwise it returns -1.
+func (tb *Table) freeAtOnce(limit int, anyFree bool) (*block, int) {
+	if tb.atHome() && tb.delegated == nil {
+		if fd := tb.lowestFree(0); tb.admit(fd, limit) == nil {
+			return nil, fd
 		}
 	}
-	return 0, false
-}
-
-// fillHere is an install into a block.
-type fillHere struct {
-	fd          int
-	ticket      Ticket
-	closeOnExec bool
-}
-
-var fillsHere = node.NewScratch[fillHere]()
-
-func (f *fillHere) apply(t *node.Task, tb *Table) (any, error) {
-	b := tb.blockOf(f.fd)
-	b.served++
-	f.ticket.Redeem(t.Node)
-	*b.slot(f.fd) = slot{cap: f.ticket.Cap, closeOnExec: f.closeOnExec}
-	return installed{fds: []int{f.fd}}, nil
+	for _, b := range tb.blocks {
+		if b.kind != lowest && !anyFree {
+			continue
+		}
+		for fd := b.first; fd < min(b.end, limit); fd++ {
+			if b.slot(fd).empty() && b.aside&b.bit(fd) == 0 {
+				return b, fd
+			}
+		}
+	}
+	return nil, -1
 }
 
 // closeHere closes one descriptor of a block. It needs the block only in its first step.
@@ -117,21 +131,40 @@ func (c *closeHere) apply(t *node.Task, tb *Table) (any, error) {
 	return new(c.answer), nil
 }
 
-// giveUp returns the blocks that are picked to the table's home, with what they hold.
+// giveUp ends the blocks that are picked. This step must go on to begin a request, which takes them home, or to sendReturns.
 func (tb *Table) giveUp(picked func(*block) bool) {
 	tb.blocks = slices.DeleteFunc(tb.blocks, func(b *block) bool {
 		if !picked(b) {
 			return false
 		}
-		returned := blockReturned{table: tb.name, first: b.first, served: b.served}
+		returned := blockReturned{table: tb.name, first: b.first, served: b.served, aside: b.aside}
 		for i, s := range b.slots {
 			if !s.empty() {
 				returned.slots = append(returned.slots, movingSlot{fd: b.first + i, closeOnExec: s.closeOnExec, ticket: s.cap.take(tb.node)})
 			}
 		}
-		tb.node.Tell(tb.name.Home, returned)
+		tb.returning = append(tb.returning, returned)
 		return true
 	})
+}
+
+// shed is giveUp for blocks that nobody else is known to want. This kernel keeps copies of their slots.
+func (tb *Table) shed(picked func(*block) bool) {
+	before := len(tb.returning)
+	tb.giveUp(picked)
+	for i := before; i < len(tb.returning); i++ {
+		tb.returning[i].copied = true
+		for _, s := range tb.returning[i].slots {
+			tb.copies[s.fd] = s.ticket.Cap
+		}
+	}
+}
+
+func (tb *Table) sendReturns() {
+	for _, returned := range tb.returning {
+		tb.node.Tell(tb.name.Home, returned)
+	}
+	tb.returning = nil
 }
 
 // recallBlock may cross the block, if that was given up unasked. It cannot meet a later grant of the same
@@ -144,5 +177,6 @@ type recallBlock struct {
 func (r recallBlock) Deliver(n *node.Node, _ node.ID) {
 	if tb := part.Of(n).tables[r.table]; tb != nil {
 		tb.giveUp(func(b *block) bool { return b.first == r.first })
+		tb.sendReturns()
 	}
 }

@@ -13,8 +13,9 @@ import (
 //
 // cap_derive may return any free descriptor, so many kernels can each have a block for it, far above those in use.
 // open must return the lowest. So one kernel at a time can have the block that begins there, while nothing below is closed.
+// Any other that sets a descriptor aside (aside.go) is delegated that one.
 //
-// Invariant: a delegated descriptor has no slot, line or usable copy but its holder's. To the home it looks free, and the home
+// Invariant: a delegated descriptor has no slot, line or usable copy but its holder's. To the home it looks free or set aside, and the home
 // recalls it before it relies on that: for a lookup, a change, a listing or a fork, and before it gives the number out.
 //
 // Nothing is delegated while a recall is out. A task that waits for one is stepped before the next message is read,
@@ -35,6 +36,7 @@ const (
 // delegations is what a home knows of its table's blocks. Most tables never have any.
 type delegations struct {
 	out       []delegation // in order
+	lowest    span         // the one of that kind, if there is any
 	recalling int
 	returned  node.Queue
 
@@ -97,10 +99,11 @@ func (tb *Table) reclaimAll(t *node.Task) error { return tb.reclaim(t, 0, MaxDes
 
 // reclaimToFree is reclaim for descriptors that are about to be free, and so lower than the block that open is served from.
 func (tb *Table) reclaimToFree(t *node.Task, first, last int) error {
-	if d := tb.delegated; d != nil && len(d.out) > 0 && d.out[0].lowest && !failpoint.On(failpoint.CloseBelowBlock) {
-		last = max(last, d.out[0].first)
+	err := tb.reclaim(t, first, last)
+	if d := tb.delegated; d != nil && d.lowest.first > last && !failpoint.On(failpoint.CloseBelowBlock) {
+		err = tb.reclaim(t, d.lowest.first, d.lowest.first)
 	}
-	return tb.reclaim(t, first, last)
+	return err
 }
 
 // claimLowest is the first free descriptor from least on, once it is sure to be free. It may return ErrWait.
@@ -127,43 +130,63 @@ func (tb *Table) Unpin() { tb.pins-- }
 // delegate answers an install with a new block, if the asker is likely to use one. If not, it returns nil.
 // It may return ErrWait.
 func (tb *Table) delegate(t *node.Task, i *install) (*blockGrant, error) {
-	afar := t.From != t.Node.ID && len(i.tickets) == 1
-	if tb.delegated == nil {
-		if !afar {
-			return nil, nil
-		}
-		tb.delegated = new(delegations)
-	}
-	d := tb.delegated
-	if !i.counted {
-		i.counted, i.habitual = true, d.count(t.From, i.anywhere) && afar
-	}
-	if !i.habitual || d.recalling > 0 || tb.pins > 0 {
+	if !tb.judgeHabit(t, &i.habit, i.anywhere, len(i.tickets) == 1) || !tb.mayDelegate(t, 0) {
 		return nil, nil
 	}
-	// A block stays among the ordinarySlots, so that the table always has room to take it back.
-	limit := min(i.limit, ordinarySlots)
 	var s span
 	if i.anywhere {
-		s = tb.highSpan(limit)
+		s = tb.highSpan(min(i.limit, ordinarySlots))
 	} else {
 		first, err := tb.claimLowest(t, 0)
 		if err != nil {
 			return nil, err
 		}
-		s = span{first, tb.vacantUntil(first, min(first+openingBlock, limit)), true}
+		s = tb.lowSpan(first, i.limit)
 	}
 	if s.end == s.first {
 		return nil, nil
 	}
-	d.out = slices.Insert(d.out, len(d.out)-len(d.from(s.first)), delegation{span: s, holder: t.From})
-	return &blockGrant{tb.name, s, tb.lockOwner, i.tickets[0], i.closeOnExec}, nil
+	return tb.grantBlock(t, s, i.tickets[0], i.closeOnExec), nil
+}
+
+// A verdict says whether a request's asker is to have a block. It is given once, in the request's first step.
+type verdict struct{ habitual, given bool }
+
+// judgeHabit counts a request for a descriptor, and reports whether it is one of a habit that a block would serve.
+func (tb *Table) judgeHabit(t *node.Task, v *verdict, anyFree, single bool) bool {
+	afar := t.From != t.Node.ID && single
+	if tb.delegated == nil && afar {
+		tb.delegated = new(delegations)
+	}
+	if tb.delegated != nil && !v.given {
+		*v = verdict{tb.delegated.count(t.From, anyFree) && afar, true}
+	}
+	return v.habitual
+}
+
+// mayDelegate reports whether t's asker may have a block from first on. A block stays among the ordinarySlots, so that the table
+// always has room to take it back.
+func (tb *Table) mayDelegate(t *node.Task, first int) bool {
+	return t.From != t.Node.ID && tb.delegated.recalling == 0 && tb.pins == 0 && first < ordinarySlots
+}
+
+func (tb *Table) grantBlock(t *node.Task, s span, ticket Ticket, closeOnExec bool) *blockGrant {
+	d := tb.delegated
+	if d.out = slices.Insert(d.out, len(d.out)-len(d.from(s.first)), delegation{span: s, holder: t.From}); s.kind == lowest {
+		d.lowest = s
+	}
+	return &blockGrant{tb.name, s, tb.lockOwner, ticket, closeOnExec}
+}
+
+// lowSpan returns the vacant block that begins at the lowest free descriptor. It may be empty.
+func (tb *Table) lowSpan(first, limit int) span {
+	return span{first, tb.vacantUntil(first, min(first+openingBlock, limit, ordinarySlots)), lowest}
 }
 
 // count notes an install, and reports whether such have become a habit.
-func (d *delegations) count(from node.ID, anywhere bool) bool {
+func (d *delegations) count(from node.ID, anyFree bool) bool {
 	const leastDerives, leastOpens = 2, 3
-	if anywhere {
+	if anyFree {
 		return d.deriving.confirmed(leastDerives)
 	}
 	if from != d.opener {
@@ -201,29 +224,49 @@ type blockReturned struct {
 	first  int
 	served int
 	slots  []movingSlot
+	aside  uint16
+	// copied says that the sender keeps copies of the slots.
+	copied bool
 }
 
-func (r blockReturned) Deliver(n *node.Node, _ node.ID) {
-	tb := part.Of(n).tables[r.table]
+func (r blockReturned) Deliver(n *node.Node, from node.ID) {
+	part.Of(n).tables[r.table].takeBack(r, from)
+}
+
+// takeBack reports whether the block had been recalled.
+func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 	d := tb.delegated
 	i := len(d.out) - len(d.from(r.first))
-	if d.out[i].first != r.first {
+	ended := d.out[i]
+	if ended.first != r.first {
 		panic("a block came back that was not delegated")
 	}
-	if d.out[i].recalled {
-		d.recalling--
-	}
-	if d.out[i].lowest {
-		d.opening.judge(r.served)
-	} else {
-		d.deriving.judge(r.served)
-	}
 	d.out = slices.Delete(d.out, i, i+1)
+	switch ended.kind {
+	case anywhere:
+		d.deriving.judge(r.served)
+	case lowest:
+		d.lowest = span{}
+		d.opening.judge(r.served)
+	case taken:
+		tb.unsetAside(r.first)
+	}
+	for fd := ended.first; fd < ended.end; fd++ {
+		if r.aside>>(fd-ended.first)&1 != 0 && !failpoint.On(failpoint.ForgetAside) {
+			tb.aside = append(tb.aside, fd)
+		}
+	}
 	for _, s := range r.slots {
 		if tb.has(s.fd) {
 			panic("a descriptor was filled while it was delegated")
 		}
-		tb.arrive(s)
+		if tb.arrive(s); r.copied {
+			tb.lineOf(s.fd).Add(from)
+		}
 	}
-	d.returned.WakeAll()
+	if ended.recalled {
+		d.recalling--
+		d.returned.WakeAll()
+	}
+	return ended.recalled
 }

@@ -65,6 +65,48 @@ func TestTheOnlyKernelThatOpensSendsNothing(t *testing.T) {
 	r.end()
 }
 
+// create sets a descriptor aside, fills, uses and closes it, and counts the messages.
+func (r *rig) create(on node.ID) int {
+	call := r.setAside(on, 1024)
+	messages := r.finish(call).Messages
+	fd := call.Answer.(int)
+	messages += r.finish(r.fill(descriptor{on, fd}, NewRoot(r.Nodes[on], new(testFile), abi.O_RDWR, ""))).Messages
+	return messages + r.finish(r.lookup(on, fd)).Messages + r.finish(r.close(on, r.tables[on], fd)).Messages
+}
+
+func TestSettingADescriptorAsideCostsNoMoreThanInstallingIt(t *testing.T) {
+	r := newRig(t, 4)
+	r.span()
+	for round := range 12 {
+		if messages := r.create(node.ID(1 + round%3)); messages != 4 {
+			t.Fatalf("taking turns, round %d took %d messages, want 4", round, messages)
+		}
+	}
+	for round := range 10 {
+		if messages := r.create(1); round > 2 && messages > 0 {
+			t.Fatalf("alone, round %d took %d messages", round, messages)
+		}
+	}
+	r.end()
+}
+
+func TestFilesThatStayOpenLeaveNoBlocksBehind(t *testing.T) {
+	r := newRig(t, 3)
+	r.span()
+	for fd := range 100 {
+		on := node.ID(1 + fd%2)
+		r.finish(r.setAside(on, 1024))
+		r.finish(r.fill(descriptor{on, fd}, NewRoot(r.Nodes[on], new(testFile), abi.O_RDWR, "")))
+	}
+	for fd := range 100 {
+		on := node.ID(1 + fd%2)
+		if messages := r.finish(r.lookup(on, fd)).Messages; messages > 0 || len(r.tables[on].blocks) > 1 {
+			t.Fatalf("using %d took %d messages, among %d blocks", fd, messages, len(r.tables[on].blocks))
+		}
+	}
+	r.end()
+}
+
 // Without blocks, a round takes five round trips: an install, a lookup, and a close that recalls a copy and gives a reference back.
 func TestBlocksThatAreAlwaysRecalledCostLittle(t *testing.T) {
 	const rounds, without = 1000, 10
@@ -123,11 +165,70 @@ func (r *rig) tryAdd(on node.ID, anywhere bool, limit int) trial {
 	}}
 }
 
+// setAsideCap is what a plainTable has for a descriptor that is neither open nor free.
+var setAsideCap = Cap{Serial: ^uint64(0)}
+
+func (p plainTable) open(fd int) Cap {
+	if p[fd] == setAsideCap {
+		return Cap{}
+	}
+	return p[fd]
+}
+
+func (r *rig) setAside(on node.ID, limit int) *nodetest.Call {
+	return r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return r.tables[on].SetAside(t, ask, uint64(limit)) })
+}
+
+func (r *rig) fill(d descriptor, ticket Ticket) *nodetest.Call {
+	return r.Start(d.on, func(t *node.Task, ask *node.Ask) (any, error) {
+		return nil, r.tables[d.on].Fill(t, ask, d.fd, false, ticket)
+	})
+}
+
+// A creation is a call of SetAside that no Fill has followed yet.
+type creation struct {
+	on   node.ID
+	call *nodetest.Call
+}
+
+func (r *rig) trySetAside(on node.ID, limit int) trial {
+	call := r.setAside(on, limit)
+	r.creations = append(r.creations, creation{on, call})
+	return trial{call, func(p plainTable) error {
+		want := p.lowest(0)
+		if want >= limit || call.Err != nil {
+			return expect(call.Err == abi.EMFILE, want >= limit)
+		}
+		p[want] = setAsideCap
+		return expect(call.Answer, want)
+	}}
+}
+
+// tryFill ends the oldest creation, which has returned.
+func (r *rig) tryFill(fails bool) trial {
+	oldest := r.creations[0]
+	if r.creations = r.creations[1:]; oldest.call.Err != nil {
+		return trial{oldest.call, func(plainTable) error { return nil }}
+	}
+	var ticket Ticket
+	if !fails {
+		ticket = NewRoot(r.Nodes[oldest.on], new(testFile), abi.O_RDWR, "")
+	}
+	fd := oldest.call.Answer.(int)
+	return trial{r.fill(descriptor{oldest.on, fd}, ticket), func(p plainTable) error {
+		was := p[fd]
+		if p[fd] = ticket.Cap; fails {
+			delete(p, fd)
+		}
+		return expect(was, setAsideCap)
+	}}
+}
+
 func (r *rig) tryClose(on node.ID, first, last int) trial {
 	call := r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) { return r.tables[on].Close(t, ask, first, last) })
 	return trial{call, func(p plainTable) error {
 		before := len(p)
-		maps.DeleteFunc(p, func(fd int, _ Cap) bool { return first <= fd && fd <= last })
+		maps.DeleteFunc(p, func(fd int, c Cap) bool { return first <= fd && fd <= last && c != setAsideCap })
 		return expect(call.Answer, before-len(p))
 	}}
 }
@@ -137,12 +238,17 @@ func (r *rig) tryDuplicate(on node.ID, fd, target int, exact bool) trial {
 		return r.tables[on].Duplicate(t, ask, fd, target, exact, false, 1024)
 	})
 	return trial{call, func(p plainTable) error {
-		if p[fd] == (Cap{}) {
+		if p.open(fd) == (Cap{}) {
 			return expect(call.Err, abi.EBADF)
 		}
 		want := target
 		if !exact {
 			want = p.lowest(target)
+		} else if p[target] == setAsideCap {
+			return expect(call.Err, abi.EBUSY)
+		}
+		if call.Err != nil {
+			return call.Err
 		}
 		p[want] = p[fd]
 		return expect(call.Answer, want)
@@ -156,7 +262,9 @@ func (r *rig) tryList(on node.ID) trial {
 		for _, e := range call.Answer.([]Entry) {
 			listed[e.FD] = e.Cap
 		}
-		return expect(maps.Equal(listed, p), true)
+		open := maps.Clone(p)
+		maps.DeleteFunc(open, func(_ int, c Cap) bool { return c == setAsideCap })
+		return expect(maps.Equal(listed, open), true)
 	}}
 }
 
@@ -167,7 +275,12 @@ func (r *rig) try(on node.ID, random *rand.Rand, p plainTable, alone bool) trial
 	if open := slices.Sorted(maps.Keys(p)); len(open) > 0 && random.IntN(4) > 0 {
 		fd = open[random.IntN(len(open))]
 	}
-	switch pick := random.IntN(40); {
+	if len(r.creations) > 0 && r.creations[0].call.Done && random.IntN(3) == 0 {
+		return r.tryFill(random.IntN(4) == 0)
+	}
+	switch pick := random.IntN(46) - 6; {
+	case pick < 0:
+		return r.trySetAside(on, limit-random.IntN(2)*random.IntN(limit))
 	case pick < 16:
 		return r.tryAdd(on, pick < 7, limit-random.IntN(2)*random.IntN(limit))
 	case pick < 31 || pick < 32 && !alone:
@@ -180,7 +293,7 @@ func (r *rig) try(on node.ID, random *rand.Rand, p plainTable, alone bool) trial
 		return r.tryList(on)
 	}
 	call := r.lookup(on, fd)
-	return trial{call, func(p plainTable) error { return expect(call.Answer, p[fd]) }}
+	return trial{call, func(p plainTable) error { return expect(call.Answer, p.open(fd)) }}
 }
 
 // explain looks for an order of the trials in which a plainTable gives their results, and returns all that it may then hold.
@@ -234,6 +347,10 @@ func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
 			}
 			possible = next
 		}
+		for len(r.creations) > 0 {
+			r.tryFill(false)
+		}
+		r.Settle()
 		r.end()
 	}
 }

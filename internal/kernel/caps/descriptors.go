@@ -11,7 +11,7 @@ import (
 // The methods here that take an Ask work on any kernel, and are called again with it after ErrWait.
 
 func init() {
-	codec.Register((*install)(nil), installed{}, (*duplicate)(nil), markRange{}, readMark{}, share{}, list{}, []Entry(nil))
+	codec.Register((*install)(nil), installed{}, (*duplicate)(nil), duplicated{}, markRange{}, readMark{}, share{}, list{}, []Entry(nil))
 }
 
 // Install puts tickets in the lowest free slots, and returns their descriptors. If they do not all fit
@@ -28,11 +28,13 @@ func (tb *Table) InstallAnywhere(t *node.Task, ask *node.Ask, limit uint64, tick
 
 func (tb *Table) install(t *node.Task, ask *node.Ask, i *install) ([]int, error) {
 	if len(tb.blocks) > 0 && !ask.Begun() {
-		if fd, ok := tb.freeHere(i.limit, i.anywhere); ok && len(i.tickets) == 1 {
-			answer, err := here[installed](t, ask, tb, fillsHere.New(t, fillHere{fd, i.tickets[0], i.closeOnExec}))
-			return answer.fds, err
+		if b, fd := tb.freeAtOnce(i.limit, i.anywhere); b != nil && len(i.tickets) == 1 {
+			b.put(t.Node, fd, i.tickets[0], i.closeOnExec)
+			b.served++
+			ask.Settle(installed{fds: []int{fd}})
+		} else {
+			tb.shed(func(b *block) bool { return b.kind == lowest }) // which the home would have to recall
 		}
-		tb.giveUp(func(b *block) bool { return b.lowest }) // which the home would have to recall
 	}
 	answer, err := atHome[installed](t, ask, tb, i)
 	return answer.fds, err
@@ -47,8 +49,7 @@ type install struct {
 	limit       int
 	closeOnExec bool
 	anywhere    bool
-	// habitual says that the asker is to have a block, and counted that this has been decided.
-	habitual, counted bool
+	habit       verdict
 }
 
 // installed grants the new slots to the kernel that asked, which is about to use them.
@@ -96,10 +97,16 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 func (i *installed) put(t *node.Task, tb *Table, fd int, ticket Ticket, closeOnExec bool) {
 	ticket.Redeem(t.Node)
 	tb.set(fd, slot{cap: ticket.Cap, closeOnExec: closeOnExec})
-	if t.From != t.Node.ID && !tb.lineOf(fd).Busy() {
-		tb.lineOf(fd).Add(t.From)
-		i.grants = append(i.grants, slotGrant{tb.name, fd, ticket.Cap})
+	i.grants = tb.volunteer(t, fd, i.grants)
+}
+
+// volunteer adds a grant of a slot that has just been filled, if the asker is far and can have one at once.
+func (tb *Table) volunteer(t *node.Task, fd int, grants []slotGrant) []slotGrant {
+	if t.From == t.Node.ID || tb.lineOf(fd).Busy() {
+		return grants
 	}
+	tb.lineOf(fd).Add(t.From)
+	return append(grants, slotGrant{tb.name, fd, tb.slots[fd].cap})
 }
 
 func (i *install) refuse(n *node.Node) { Discard(n, i.tickets) }
@@ -119,9 +126,10 @@ func (tb *Table) admit(fd, limit int) error {
 // if exact is set, target itself, which it closes first. target is below limit.
 func (tb *Table) Duplicate(t *node.Task, ask *node.Ask, fd, target int, exact, closeOnExec bool, limit uint64) (int, error) {
 	if !ask.Begun() {
-		tb.giveUp(func(b *block) bool { return b.has(fd) || b.lowest && !exact })
+		tb.giveUp(func(b *block) bool { return b.has(fd) || b.kind == lowest && !exact })
 	}
-	return atHome[int](t, ask, tb, &duplicate{fd: fd, target: target, limit: bound(limit), exact: exact, closeOnExec: closeOnExec})
+	answer, err := atHome[duplicated](t, ask, tb, &duplicate{fd: fd, target: target, limit: bound(limit), exact: exact, closeOnExec: closeOnExec})
+	return answer.fd, err
 }
 
 type duplicate struct {
@@ -138,8 +146,22 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 		}
 		d.placed = true
 	}
-	return d.target, d.removal.wait(t)
+	if err := d.removal.wait(t); err != nil {
+		return nil, err
+	}
+	answer := duplicated{fd: d.target}
+	if !d.exact { // the target of a dup2 is mostly for a program that is yet to start
+		answer.grants = tb.volunteer(t, d.target, nil)
+	}
+	return answer, nil
 }
+
+type duplicated struct {
+	fd     int
+	grants []slotGrant
+}
+
+func (d duplicated) Install(n *node.Node) { installed{grants: d.grants}.Install(n) }
 
 func (d *duplicate) place(t *node.Task, tb *Table) error {
 	if err := tb.reclaim(t, d.fd, d.fd); err != nil {
@@ -233,6 +255,7 @@ func (tb *Table) Share(t *node.Task, ask *node.Ask, fd int) (Ticket, error) {
 		if err != nil {
 			return Ticket{}, err
 		}
+		tb.shed(func(b *block) bool { return b.has(fd) })
 	}
 	return atHome[Ticket](t, ask, tb, share{fd})
 }

@@ -38,7 +38,7 @@ func (tb *Table) QuickDerive(fd int, rights Rights, limit uint64) (int, bool) {
 	if parent == nil || parent.revoked != nil || !parent.Cap.Rights.Has(rights|MayDerive) {
 		return 0, false
 	}
-	b, free := tb.freeAnywhere(bound(limit))
+	b, free := tb.freeAtOnce(bound(limit), true)
 	if free < 0 {
 		return 0, false
 	}
@@ -50,18 +50,6 @@ func (tb *Table) QuickDerive(fd int, rights Rights, limit uint64) (int, bool) {
 		tb.set(free, filled)
 	}
 	return free, true
-}
-
-// freeAnywhere returns the descriptor that InstallAnywhere would take at once, with its block if it has one, or else -1.
-func (tb *Table) freeAnywhere(limit int) (*block, int) {
-	if tb.atHome() && tb.delegated == nil {
-		if fd := tb.lowestFree(0); tb.admit(fd, limit) == nil {
-			return nil, fd
-		}
-	} else if fd, ok := tb.freeHere(limit, true); ok {
-		return tb.blockOf(fd), fd
-	}
-	return nil, -1
 }
 
 // QuickRevoke is Revoke.
@@ -94,7 +82,7 @@ func (tb *Table) QuickClose(fd int) bool {
 		return false
 	}
 	switch b := tb.blockOf(fd); {
-	case b != nil && b.lockOwner == 0:
+	case b != nil && b.lockOwner == 0 && b.kind != taken:
 		*b.slot(fd), b.served = slot{}, b.served+1
 	case tb.atHome() && tb.delegated == nil && tb.lockOwner == 0 && tb.lines[fd] == nil:
 		tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)

@@ -27,12 +27,12 @@ func (tb *Table) empty(t *node.Task, ask *node.Ask, first, last int) (*emptied, 
 	}
 	excused := first == last && !tb.atHome()
 	if excused {
-		if tb.blockOf(first) != nil {
+		if b := tb.blockOf(first); b != nil && b.kind != taken {
 			return here[*emptied](t, ask, tb, closesHere.New(t, closeHere{fd: first}))
 		}
 		tb.closing[first]++
 	}
-	tb.giveUp(func(b *block) bool { return first < b.end && (b.lowest || b.first <= last) })
+	tb.giveUp(func(b *block) bool { return first < b.end && (b.kind == lowest || b.first <= last) })
 	return atHome[*emptied](t, ask, tb, closeRanges.New(t, closeRange{next: first, last: last, excused: excused}))
 }
 

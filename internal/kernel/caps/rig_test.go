@@ -38,8 +38,9 @@ func (f *testFile) Pack(*node.Node) Luggage {
 // A rig is a chip with one process on each kernel, whose table is homed there.
 type rig struct {
 	*nodetest.Chip
-	t      testing.TB
-	tables []*Table
+	t         testing.TB
+	tables    []*Table
+	creations []creation
 }
 
 func newRig(t testing.TB, kernels int) *rig {

@@ -106,6 +106,8 @@ type tableRequest struct {
 	name   node.Name
 	table  *Table // once it is at home
 	change change
+	// returned are blocks that the sender gives up with it, until the first step.
+	returned []blockReturned
 }
 
 func (r *tableRequest) Serve(t *node.Task) (any, error) {
@@ -116,6 +118,14 @@ func (r *tableRequest) Serve(t *node.Task) (any, error) {
 			}
 			return nil, abi.EBADF
 		}
+	}
+	awaited := false
+	for _, block := range r.returned {
+		awaited = r.table.takeBack(block, t.From) || awaited
+	}
+	if r.returned = nil; awaited { // those who recalled them go first
+		t.Wake()
+		return nil, node.ErrWait
 	}
 	return r.change.apply(t, r.table)
 }
@@ -130,7 +140,9 @@ func atHome[Answer any](t *node.Task, ask *node.Ask, tb *Table, c change) (Answe
 	if tb.atHome() {
 		return here[Answer](t, ask, tb, c)
 	}
-	return node.Do[Answer](t, ask, tb.name.Home, tableRequests.New(t, tableRequest{name: tb.name, change: c}))
+	request := &tableRequest{name: tb.name, change: c, returned: tb.returning}
+	tb.returning = nil
+	return node.Do[Answer](t, ask, tb.name.Home, request)
 }
 
 // here begins a change that this kernel can serve: it is the home, or holds the block.

@@ -54,6 +54,12 @@ func TestOpenAndCloseAwayFromHomeAreOneRoundTripEach(t *testing.T) {
 	}
 }
 
+// isOnItsWayHome reports whether the home still takes a descriptor to be delegated to a kernel that has no block of it.
+func (r *rig) isOnItsWayHome(holder *Table, fd int) bool {
+	d := r.tables[0].delegated
+	return d != nil && len(d.from(fd)) > 0 && d.from(fd)[0].has(fd) && d.from(fd)[0].holder == holder.node.ID
+}
+
 // Threads on all kernels fight over four slots.
 func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 	for seed := range seeds.Each(300) {
@@ -85,6 +91,9 @@ func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 						if table.closing[fd] == 0 {
 							t.Fatalf("seed %d: kernel %d has both a block and a usable copy of slot %d", seed, table.node.ID, fd)
 						}
+						continue
+					}
+					if r.isOnItsWayHome(table, fd) { // whatever would change it waits for that, and then finds the copy listed
 						continue
 					}
 					if c, err := table.Lookup(table.node.NewTask(), fd); err == nil && (!r.tables[0].has(fd) || r.tables[0].slots[fd].cap != c) {

@@ -31,10 +31,11 @@ type Table struct {
 	lastUsed *Description `codec:"-"` // see Trace
 
 	// If it is attached:
-	blocks  []*block
-	copies  map[int]Cap
-	closing map[int]int // how many closes of each descriptor are on their way home
-	closed  node.Queue
+	blocks    []*block
+	returning []blockReturned // within a step: see giveUp
+	copies    map[int]Cap
+	closing   map[int]int // how many closes of each descriptor are on their way home
+	closed    node.Queue
 }
 
 type slot struct {
@@ -73,6 +74,7 @@ func AttachTable(n *node.Node, name node.Name) *Table {
 // Detach ends what AttachTable began. It sends nothing but the blocks that this kernel holds.
 func (tb *Table) Detach() {
 	tb.giveUp(func(*block) bool { return true })
+	tb.sendReturns()
 	delete(part.Of(tb.node).tables, tb.name)
 	tb.ended = true
 	tb.refund()

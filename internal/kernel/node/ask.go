@@ -35,6 +35,9 @@ type Ask struct {
 // Begun reports whether Do has been called.
 func (a *Ask) Begun() bool { return a.answered || a.local != nil || a.remote != nil }
 
+// Settle stands in for a request that its asker has served in passing. Do returns the answer from then on.
+func (a *Ask) Settle(answer any) { *a = Ask{answered: true, answer: answer} }
+
 // Pending reports whether the request has left its task, and has no answer yet.
 func (a *Ask) Pending() bool { return a.remote != nil && !a.remote.answered }
 

@@ -236,6 +236,27 @@ static void recall_a_block(void) {
     CHECK(fds[0] > told[1] + 2 && dup(told[1]) == told[1] + 2);
 }
 
+/* The holder fills the descriptor that its create has set aside, and the home does not hear of that until it looks. */
+static void *create_and_keep(void *unused) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    begin();
+    OK(close(OK(creat("/tmp/closed", 0600))));
+    int fd = OK(creat("/tmp/kept", 0600));
+    CHECK_EQ(write(telling, &fd, sizeof fd), sizeof fd);
+    for (;;) pause();
+}
+
+static void recall_what_was_set_aside(void) {
+    int fd;
+    start_thread(create_and_keep, 0);
+    CHECK_EQ(read(told[0], &fd, sizeof fd), sizeof fd);
+    CHECK_EQ(dup(told[1]), fd + 1);
+    CHECK_EQ(fcntl(fd, F_GETFD), 0);
+    end();
+    CHECK_EQ(fd, told[1] + 1);
+}
+
 static void *protect_and_unmap(void *region) {
     on_cpu(HOLDER);
     int telling = told[1];
@@ -691,6 +712,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "pushed")) push();
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
+    else if (!strcmp(argv[1], "aside")) delegate(recall_what_was_set_aside);
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
