@@ -87,3 +87,27 @@ The third row was a wrong guess: that it went to and fro between two pipes. Both
 `wc`. `ls -l` went from 10 s to 1. `build --quick` on 32 kernels, both versions side by side, took 90.5 s before and 88.9 after, with 969 and 1,001 migrations.
 
 It does nothing for calls that go to many kernels in turn, such as `rm` of files in a directory that has been spread.
+
+## A script that wandered
+libpng's `configure` is serial, and took 1.5 times as long on 32 kernels as on one. It made only about 50 moves, so the first guess, that its pipelines' stages were sent away, was a small part.
+A log of each move showed that the *shell* moved 13 times, after which all of its files were a round trip away.
+
+| 32 kernels, `crash`, each row on top of the last, one or two runs | moves | messages |
+|---|--:|--:|
+| as it was | 47, 49, 51 | 9,200 to 10,600 |
+| a program whose last run was brief has a trial of 4 million ticks | 36, 38 | 10,000, 10,400 |
+| the balancer waits for 8 million ticks of crowding without a break | 10 | 9,000 |
+| after an `exec` that had to wait, too, the parent goes first | 11, 13 | 2,250, 2,350 |
+| pinned with `taskset` | 0 | 1,770 |
+
+- **Brief programs.** A trial for every dynamic program had made `build` a fifth slower (above). Our reading is that gcc's driver then stays with `make`, and makes its temporary files a round trip away from its `cc1`.
+  So a program is judged with its children's time, by the report that its parent gets anyway. On gzip's `configure` this alone halved the messages, from 71,900 to 38,800.
+- **The balancer** took a process of under 1 MiB whenever two others were waiting, and its measure of crowding was reset only when a slice ended with nobody waiting. In a script few slices end.
+- **The order of waking.** An `exec` that waited for a lookup put the child in the queue before its `vfork` released the parent. So the parent looked busy, and the script's own shell was sent away at its start.
+
+A `build` at scale 0.3 on 64 kernels made 212 and 239 moves for 277, and 18,900 and 20,300 messages for 25,600 and 26,700. The host was too busy for its times to count.
+
+**Beside the day,** every kernel has some of the day's threads in its queue at the start of a window. By the code, they made each new program of a build leave its kernel, and each other kernel refuse it.
+Threads of other jobs that have lately slept on a timer now count for neither. That was not measured by itself.
+
+Not built: dropping a move when the queue has emptied by the time that room is found. The last child of `make -j` would then share its kernel.

@@ -184,7 +184,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Profiler.exec(e.loaded.exe)
 	t.Stride.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}
-	if !e.loaded.dynamic { // the dynamic linker alone would outlast a trial
+	if t.Plans.Trial = LongTrialDue; !e.loaded.dynamic { // the dynamic linker alone would outlast a short one
 		t.Plans.Trial = TrialDue
 	}
 	if m := p.groupState; !p.Dying() {

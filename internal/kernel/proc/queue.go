@@ -48,6 +48,9 @@ func (q *RunQueue) Interactive() bool {
 	})
 }
 
+// Woken lists the threads that have slept, and are next.
+func (q *RunQueue) Woken() []*Thread { return q.urgent }
+
 // Party stands for the set of jobs that want the core for a long computation. current may be nil.
 func (q *RunQueue) Party(current *Thread) (party uint64) {
 	add := func(job node.Name) {

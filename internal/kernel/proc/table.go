@@ -51,8 +51,9 @@ type Table struct {
 	forks, oomKills uint64
 	latest          Birth
 
-	load   loadAverages
-	births births
+	load      loadAverages
+	births    births
+	lifetimes lifetimes
 	// sendings are the signals that this kernel has sent of itself, and that are still on their way.
 	sendings []*sending
 

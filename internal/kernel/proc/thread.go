@@ -184,6 +184,7 @@ type Trial uint8
 const (
 	NoTrial Trial = iota
 	TrialDue
+	LongTrialDue // only if it seems brief
 	OnTrial
 	Tried
 )

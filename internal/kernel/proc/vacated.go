@@ -3,6 +3,7 @@ package proc
 import (
 	"slices"
 
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 func (k *Table) noteVacated(id node.ID, r report) {
-	dear := r.Cost.User >= longComputation || r.OwnProgram && r.Peak >= largeProgram
+	dear := r.Cost.User >= longComputation || r.Program.Volume.Kind != fs.Image && r.Peak >= largeProgram
 	if !k.node.Config.ManyHosts || !dear {
 		return
 	}

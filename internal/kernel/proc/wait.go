@@ -32,15 +32,16 @@ type report struct {
 	Cost          Cost
 	UID           uint32
 	Peak          uint64
-	// OwnProgram says that the child ran a file that can be written, and not one of the image.
-	OwnProgram bool
+	// Program is the file that it ran last, and Execed says that it has called exec itself.
+	Program fs.Ref
+	Execed  bool
 }
 
 func (p *Process) report(status abi.WaitStatus) report {
 	a := p.attributes
 	return report{
 		a.Parent, p.PID, status, p.exitSignal, p.cost().plus(p.childCost), a.Credentials.Real().UID, max(p.peak, p.childPeak),
-		a.ExeFile.Ref.Volume.Kind != fs.Image,
+		a.ExeFile.Ref, p.execed,
 	}
 }
 
@@ -66,6 +67,9 @@ func (r report) Serve(t *node.Task) (any, error) {
 		return nil, nil // news of a stop that took a longer way
 	}
 	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
+	if ended && r.Execed {
+		k.lifetimes.note(r.Program, r.Cost)
+	}
 	if ended && t.From != k.node.ID {
 		k.noteVacated(t.From, r)
 	}

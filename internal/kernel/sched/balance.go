@@ -14,7 +14,7 @@ type balancer struct {
 	seeking int   // proposals in progress
 	next    int64 // no proposal before this
 	backOff int64
-	alone   uint64 // the tick at which a slice last ended with no other thread waiting
+	alone   uint64 // the last tick at which at most one thread wanted the core
 }
 
 const (
@@ -29,6 +29,8 @@ const (
 	// The kernel must also have been crowded for about as long as the move takes. A make that wakes beside
 	// a compiler soon sleeps again.
 	crowdedTicksPerByte = 16
+	// Whatever its size, that is longer than a script's pipeline of brief programs lasts, whose shell belongs with its files.
+	leastCrowded = 2 * proc.BriefTicks
 	// Between hosts a move takes farther times as long: each byte is sent, and then twice more as log.
 	farther = 16
 	// A file stays where it was made, so after a move each write of it is a round trip.
@@ -38,10 +40,7 @@ const (
 // Balance is called when a thread has used up its slice and gone back in the queue.
 func (s *Scheduler) Balance() {
 	b, load := &s.balancer, s.table.Queue.Len()
-	if load < 2 {
-		b.alone = s.node.Ticks
-	}
-	if load < 2 || s.node.Now() < b.next {
+	if load < 2 || s.node.Now() < b.next || s.node.Ticks-b.alone < leastCrowded {
 		return
 	}
 	examined := 0

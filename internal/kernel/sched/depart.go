@@ -20,6 +20,8 @@ const (
 	// trialTicks is how long a new program runs before it is placed. That costs less than a move does, and one
 	// that has ended by then needs none. It is longer between hosts, as a move is.
 	trialTicks = 32 << 10
+	// A program that seems brief has a longer trial, unless more want the core than a pipeline of longPipeline stages would explain.
+	longPipeline = 4
 )
 
 // A Departure is a thread's last stop on its way from the kernel to the core: it goes to another kernel
@@ -105,11 +107,15 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 		return false
 	} else if newborn && !p.Solitary() {
 		return d.placeNewborn(s, t)
-	} else if others := s.table.Queue.Len(); newborn && others > 0 && n.Now() >= truceEnd(p) {
+	} else if others := s.rivals(t, newborn); others > 0 && n.Now() >= truceEnd(p) {
 		// Its parent has had its turn by now. One that only waits for it leaves this kernel as idle as any,
 		// and with the warmest caches.
 		if t.Plans.Trial == proc.TrialDue {
 			t.Plans.Trial, t.Credit = proc.OnTrial, trialTicks*s.distance()
+			return false
+		}
+		if t.Plans.Trial == proc.LongTrialDue && others <= longPipeline && p.SeemsBrief() {
+			t.Plans.Trial, t.Credit = proc.OnTrial, proc.BriefTicks
 			return false
 		}
 		d.reason, d.wish.load = crowded, others+1
@@ -122,6 +128,14 @@ func (d *Departure) decide(s *Scheduler, t *proc.Thread) (held bool) {
 		d.reason, d.wish = drawn, wish{affinity: node.Set{t.Plans.Callee}, load: onlyIfIdle, mostMoved: mostMovedToBalance, patience: placePatience}
 	}
 	return false
+}
+
+// rivals is how many threads a newborn would have to share the core with, and zero for any other.
+func (s *Scheduler) rivals(t *proc.Thread, newborn bool) int {
+	if !newborn {
+		return 0
+	}
+	return s.table.Queue.Len() - s.passersBy(t.Process.Job)
 }
 
 // A thread fights if it waits for pages more than it computes, for long enough not to be just starting:

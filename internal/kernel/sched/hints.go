@@ -65,6 +65,10 @@ func (s *Scheduler) Wake(t *proc.Thread, slept bool) {
 	if slept {
 		t.Rested, t.Plans.CameBehind = s.node.Now(), 0
 	}
+	if t.Newborn { // after an exec that had to wait, too, the parent goes first, to show whether it has more to do
+		s.table.Queue.Preempt(t)
+		return
+	}
 	waker := s.table.Current
 	if !slept && waker != nil && waker.Process == t.Process && t.Registers.X[abi.RegA7] == futexCall && t.Process.Together() {
 		s.table.Queue.WakeBeside(t)

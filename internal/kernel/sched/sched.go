@@ -26,7 +26,7 @@ type Scheduler struct {
 	naps    node.Queue
 	// fetching counts the threads that wait for a page, which is only a pause in their running.
 	fetching int
-	// stalled is when a thread last began to wait for another kernel. It will soon want the core again.
+	// stalled is when a thread with no time to spare last began to wait for another kernel. It will soon want the core again.
 	stalled int64
 
 	balancer balancer
@@ -50,6 +50,9 @@ func (s *Scheduler) UpdateLoad() {
 	if s.table.Current != nil {
 		s.node.Load++
 	}
+	if s.node.Load < 2 {
+		s.balancer.alone = s.node.Ticks
+	}
 }
 
 // BeginWindow is called for each entry, before its messages.
@@ -71,7 +74,9 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 	if calling {
 		extendStreak(t)
 	}
-	s.stalled, t.Plans.Stalled = s.node.Now(), t.Ticks
+	if t.Plans.Stalled = t.Ticks; s.Pressed(t) {
+		s.stalled = s.node.Now()
+	}
 }
 
 // Fetching notes that a thread has begun to wait for a page, or has stopped.
@@ -83,10 +88,23 @@ func (s *Scheduler) Fetching(begun bool) {
 	}
 }
 
-// demand is the load as a newcomer would find it.
-func (s *Scheduler) demand() int {
-	if s.UpdateLoad(); s.node.Load == 0 && s.node.Now() < s.stalled+stallTime {
+// demand is the load as a newcomer from a job would find it.
+func (s *Scheduler) demand(job node.Name) int {
+	s.UpdateLoad()
+	load := s.node.Load - s.passersBy(job)
+	if load == 0 && s.node.Now() < s.stalled+stallTime {
 		return 1
 	}
-	return s.node.Load
+	return load
+}
+
+// passersBy counts the threads of other jobs that have woken, and have lately slept on a timer. They will soon sleep again. On a chip
+// with many such, any kernel has some at the start of a window, so they are no reason to leave one or to shun it.
+func (s *Scheduler) passersBy(job node.Name) (count int) {
+	for _, t := range s.table.Queue.Woken() {
+		if t.Process.Job != job && !s.Pressed(t) {
+			count++
+		}
+	}
+	return count
 }

@@ -27,6 +27,7 @@ const (
 // The answer is a verdict.
 type seek struct {
 	Process proc.Address
+	Job     node.Name
 	// Join says that the thread will come without its process.
 	Join bool
 	// Bytes is the memory that will come with it otherwise.
@@ -73,7 +74,7 @@ func (r *seek) Serve(t *node.Task) (any, error) {
 	n, s := t.Node, Of(t.Node)
 	if r.reservation == (node.Name{}) {
 		noteLoads(n, r.Seen) // so the last kernel with too many hears of the last with too few
-		load, bytes, fits := max(s.demand(), s.siblings(r)), uint64(0), false
+		load, bytes, fits := max(s.demand(r.Job), s.siblings(r)), uint64(0), false
 		if r.suits(load) {
 			var err error
 			if bytes, fits, err = r.findRoom(t); err != nil {
@@ -234,7 +235,7 @@ func (search *Search) step(task *node.Task, t *proc.Thread, w wish) error {
 			follows = 0
 		}
 		r = &seek{
-			Process: p.Address(), Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
+			Process: p.Address(), Job: p.Job, Join: search.join, Bytes: search.bytes, Insist: insist, Affinity: w.affinity, Needs: t.Needs,
 			Load: w.load, Seen: []sighting{{Kernel: n.ID}}, Follows: follows, Deadline: search.deadline,
 		}
 		var found bool

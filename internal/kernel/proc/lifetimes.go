@@ -1,0 +1,34 @@
+package proc
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/fs"
+)
+
+// A script's pipelines are mostly of programs that end sooner than they could be moved. A compiler's driver is as quick, but it should
+// move before it makes the files that its children will write. Nothing at the exec tells them apart, so a kernel remembers
+// which programs have been brief, children and all. This is only advice for placement.
+
+const (
+	// BriefTicks is about what a move costs a program, with the round trips to its parent's pipes and files.
+	BriefTicks = 2 * Slice
+	mostBrief  = 64
+)
+
+// lifetimes lists the programs whose last run for a parent on this kernel was brief, the latest last.
+type lifetimes struct{ brief []fs.Ref }
+
+func (l *lifetimes) note(program fs.Ref, cost Cost) {
+	if i := slices.Index(l.brief, program); i >= 0 {
+		l.brief = slices.Delete(l.brief, i, i+1)
+	}
+	if cost.User+cost.System <= BriefTicks {
+		l.brief = append(l.brief[max(0, len(l.brief)+1-mostBrief):], program)
+	}
+}
+
+// SeemsBrief reports whether the last run of the process's program was.
+func (p *Process) SeemsBrief() bool {
+	return slices.Contains(p.table.lifetimes.brief, p.attributes.ExeFile.Ref)
+}
