@@ -3,6 +3,7 @@ package hostfile
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,12 +41,18 @@ func (w *Watch) ForgetFile() { w.exposure.file.Store(nil) }
 func (e *exposure) hasMoved() bool {
 	fd := e.file.Load()
 	var now unix.Stat_t
-	if fd == nil || unix.Fstat(*fd, &now) == nil && e.settled && now.Mtim == e.mtime {
+	if fd == nil || rawStat(*fd, &now) && e.settled && now.Mtim == e.mtime {
 		return false
 	}
 	// The time is taken first: a page that is stored to after it has been cleaned must move it again.
 	e.mtime, e.settled = now.Mtim, time.Since(time.Unix(now.Mtim.Unix())).Abs() > clockTick && WriteBack(*fd)
 	return true
+}
+
+// rawStat is raw for the reason that paging.go gives.
+func rawStat(fd int, st *unix.Stat_t) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_FSTAT, uintptr(fd), uintptr(unsafe.Pointer(st)), 0)
+	return errno == 0
 }
 
 // checkStores is called with watched locked.

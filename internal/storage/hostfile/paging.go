@@ -10,7 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// This file asks Linux about paging, for watch.go.
+// This file asks Linux about paging, for watch.go. Its calls wait for no disk, and are raw: an instance makes them in most windows,
+// and an ordinary call would wake the runtime's monitor thread, which costs ten times as much. See journal/outside-the-commit.md.
 
 var pageSize = unix.Getpagesize()
 
@@ -35,14 +36,34 @@ func procFile(path string) func() int {
 
 var vmstat, pagemap = procFile("/proc/vmstat"), procFile("/proc/self/pagemap")
 
+// readAt returns what it could read into a buffer that is not empty.
+func readAt(fd int, buffer []byte, offset int64) []byte {
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset), 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:n]
+}
+
+// vmstatHead is how much of that file diskReads asks for, since Linux formats no more than that. It is used with watched locked.
+var vmstatHead []byte
+
 // diskReads grows whenever any process of the host begins to read from a block device.
 func diskReads() (count int64, known bool) {
-	var buffer [8 << 10]byte
-	n, _ := unix.Pread(vmstat(), buffer[:], 0)
-	_, rest, _ := bytes.Cut(buffer[:max(n, 0)], []byte("\npgpgin "))
-	digits, _, whole := bytes.Cut(rest, []byte("\n"))
+	const whole, slack = 8 << 10, 64 // the numbers before ours grow and shrink
+	if vmstatHead == nil {
+		vmstatHead = make([]byte, whole)
+	}
+	text := readAt(vmstat(), vmstatHead, 0)
+	_, rest, _ := bytes.Cut(text, []byte("\npgpgin "))
+	digits, rest, found := bytes.Cut(rest, []byte("\n"))
+	if !found {
+		vmstatHead = vmstatHead[:whole]
+		return 0, false
+	}
+	vmstatHead = vmstatHead[:min(len(text)-len(rest)+slack, whole)]
 	count, err := strconv.ParseInt(string(digits), 10, 64)
-	return count, whole && err == nil
+	return count, err == nil
 }
 
 // isSurelyMapped reports whether all pages of a mapping are known to be in this process's page tables. It is several times as
@@ -58,7 +79,7 @@ func isSurelyMapped(mapping []byte) bool {
 		inverted, required, anyOf, flagsToReturn uint64
 	}{start: start, end: start + uint64(len(mapping)), ranges: &scannedRange, mostRanges: 1, mostPages: 1, inverted: pageIsPresent, required: pageIsPresent}
 	request.size = uint64(unsafe.Sizeof(request))
-	found, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(pagemap()), pagemapScan, uintptr(unsafe.Pointer(&request)))
+	found, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(pagemap()), pagemapScan, uintptr(unsafe.Pointer(&request)))
 	return errno == 0 && found == 0
 }
 
@@ -80,7 +101,7 @@ func (s *pageSet) has(page int) bool { return s[page/64]&(1<<(page%64)) != 0 }
 func mappedPages(span []byte) (mapped pageSet, all bool) {
 	const entrySize, presentBit = 8, 1 << 63
 	var entries [spanPages * entrySize]byte
-	_, _ = unix.Pread(pagemap(), entries[:pagesIn(span)*entrySize], int64(addressOf(span))/int64(pageSize)*entrySize)
+	readAt(pagemap(), entries[:pagesIn(span)*entrySize], int64(addressOf(span))/int64(pageSize)*entrySize)
 	all = true
 	for page := range pagesIn(span) {
 		if binary.NativeEndian.Uint64(entries[page*entrySize:])&presentBit != 0 {
@@ -95,7 +116,7 @@ func mappedPages(span []byte) (mapped pageSet, all bool) {
 // cachedPages returns the pages of a span that are in the page cache. Where Linux does not tell, all are.
 func cachedPages(span []byte) (cached pageSet) {
 	var flags [spanPages]byte
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, addressOf(span), uintptr(len(span)), uintptr(unsafe.Pointer(&flags)))
+	_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, addressOf(span), uintptr(len(span)), uintptr(unsafe.Pointer(&flags)))
 	for page := range pagesIn(span) {
 		if errno != 0 || flags[page]&1 != 0 {
 			cached.add(page)
