@@ -61,6 +61,7 @@ var settings = map[string]setting{
 	"allowance": {cores: "[[cores]]\ntype = 'a'\ncount = 8\nmemory = '16MiB'\n", only: ofKinds("kernel.askLoan", "kernel.loan")},
 	"atomic":    {kernels: 16, only: ofKinds("vm.remoteAtomic", "uint64"), gathers: "vm.acquire", prompt: true},
 	"synced":    {synced: true, guest: "process"},
+	"spared":    {cores: "[[cores]]\ntype = 'a'\ncount = 8\n", hosts: 3, synced: true, guest: "process"},
 	"ahead":     {cores: "[[cores]]\ntype = 'a'\ncount = 8\n", hosts: 3, guest: "process"},
 }
 
@@ -93,8 +94,9 @@ var (
 		{"watch", map[int]string{0: "watcher", 1: "maker", 2: "bystander"}, 2, "fs.tellWatcher"},
 		{"allowance", map[int]string{1: "borrower", theOther: "lender"}, 2, "kernel.loan"},
 		{"atomic", map[int]string{1: "asker", theOther: "home"}, 2, "vm.remoteAtomic"},
-		{"synced", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"}, // where a leader leaves its entries to the keepers' disks
-		{"ahead", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"},  // between hosts, where keepers escort messages
+		{"synced", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"}, // where output waits for a flush
+		{"spared", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"}, // where a leader leaves its entries to the keepers' disks
+		{"ahead", map[int]string{1: "source", 2: "destination"}, 2, "sched.arrival"},  // between hosts, where mail crosses a network to its relay
 	}
 )
 

@@ -74,6 +74,14 @@ const (
 	AppendWithoutBlanks Name = "AppendWithoutBlanks"
 	// RelayUnwritten has a keeper pass on the messages of a window that it lacks.
 	RelayUnwritten Name = "RelayUnwritten"
+	// RelayInAnyTerm has a relay pass on mail though it has heard of a later term.
+	RelayInAnyTerm Name = "RelayInAnyTerm"
+	// OneRelay sends mail through one relay, however many a quorum needs.
+	OneRelay Name = "OneRelay"
+	// AppendInOldTerm has a seat append for the leader of its last entry, though it has voted since.
+	AppendInOldTerm Name = "AppendInOldTerm"
+	// VoteUnfed has a seat vote without the entries that its Raft has not been fed.
+	VoteUnfed Name = "VoteUnfed"
 	// KeepStandby keeps a standby whose leader is heard again.
 	KeepStandby Name = "KeepStandby"
 	// SkipFindVerdict shows a read before the log says that its file was found.

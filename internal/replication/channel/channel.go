@@ -146,9 +146,8 @@ func (c *End) Push(payload []byte) {
 	}
 }
 
-// Hear takes in where the other end stands. from is the instance that spoke for it. It reports whether what
-// was transmitted is to be sent again.
-func (c *End) Hear(from int, b *Batch) (rewound bool) {
+// Hear takes in where the other end stands. from is the instance that spoke for it.
+func (c *End) Hear(from int, b *Batch) {
 	for ; c.Acked < b.Taken && len(c.Queue) > 0; c.Acked++ {
 		c.Made.Add(c.Queue[0])
 		w := Weight(c.Queue[0])
@@ -169,16 +168,15 @@ func (c *End) Hear(from int, b *Batch) (rewound bool) {
 		c.Owed |= FlagRewind
 	}
 	if b.Term < c.Route.Term {
-		return false // what a deposed leader has merely received counts for nothing
+		return // what a deposed leader has merely received counts for nothing
 	}
-	rewound = c.Route != Route{from, b.Term} || b.Flags&FlagRewind != 0
+	rewound := c.Route != Route{from, b.Term} || b.Flags&FlagRewind != 0
 	if c.Route = (Route{from, b.Term}); rewound {
 		c.Posted, c.Flying = max(c.Acked, min(b.got, c.Sent)), 0
 		for _, payload := range c.Queue[:c.Posted-c.Acked] {
 			c.Flying += Weight(payload)
 		}
 	}
-	return rewound
 }
 
 // Answered reports whether b shows that the other end is alive and is not waiting for a lost message.
@@ -209,7 +207,15 @@ func (c *End) Accept(b *Batch) [][]byte {
 }
 
 // Pending reports whether a batch is due.
-func (c *End) Pending() bool { return c.Owed != 0 || c.Posted < c.shown().Sent && c.Flying < MaxFlying }
+func (c *End) Pending() bool { return c.Owed != 0 || c.PendingUpTo(c.Sent) }
+
+// PendingUpTo reports whether a message that is no later than last is due.
+func (c *End) PendingUpTo(last uint64) bool {
+	return c.Posted < min(last, c.shown().Sent) && c.Flying < MaxFlying
+}
+
+// Rewind has all that is not acknowledged transmitted again.
+func (c *End) Rewind() { c.Posted, c.Flying = c.Acked, 0 }
 
 // Header returns a batch with no messages.
 func (c *End) Header(f Flags) Batch {
@@ -222,11 +228,14 @@ func (c *End) Header(f Flags) Batch {
 }
 
 // Next returns the next batch, and counts its messages as transmitted.
-func (c *End) Next() Batch {
+func (c *End) Next() Batch { return c.NextUpTo(c.Sent) }
+
+// NextUpTo is Next with no message after last.
+func (c *End) NextUpTo(last uint64) Batch {
 	b := c.Header(c.Owed)
 	c.Owed = 0
-	unposted, size := c.Queue[c.Posted-c.Acked:], 0
-	for c.Posted+uint64(len(b.Messages)) < c.shown().Sent && size < maxBatch && c.Flying+size < MaxFlying {
+	unposted, size := c.Queue[c.Posted-c.Acked:max(min(last, c.shown().Sent), c.Posted)-c.Acked], 0
+	for len(b.Messages) < len(unposted) && size < maxBatch && c.Flying+size < MaxFlying {
 		size += Weight(unposted[len(b.Messages)])
 		b.Messages = unposted[:len(b.Messages)+1]
 	}

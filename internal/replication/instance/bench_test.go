@@ -40,7 +40,7 @@ func BenchmarkHop(b *testing.B) {
 	for _, k := range []struct {
 		kernels, chains int
 		durability      instance.Durability
-	}{{2, 1, instance.Crash}, {3, 1, instance.Crash}, {16, 1, instance.Crash}, {16, 1, instance.Power}, {64, 2048, instance.Crash}} {
+	}{{2, 1, instance.Crash}, {3, 1, instance.Crash}, {5, 1, instance.Crash}, {16, 1, instance.Crash}, {16, 1, instance.Power}, {64, 2048, instance.Crash}} {
 		b.Run(fmt.Sprintf("kernels=%d/chains=%d/%s", k.kernels, k.chains, k.durability), func(b *testing.B) {
 			c := startChip(b, k.kernels, k.durability)
 			c.awaitWhole()

@@ -139,10 +139,13 @@ func (c Chip) name() string { return cmp.Or(c.Identity, c.Birth) }
 
 // Mode is replica.Config's.
 func (c Chip) Mode() commit.Mode {
-	if c.Durability == Power {
+	switch {
+	case c.Durability != Power:
+		return commit.Unsynced
+	case len(c.Hosts) > 1:
 		return commit.SyncBeforeMail
 	}
-	return commit.Unsynced
+	return commit.SyncBeforeOutput
 }
 
 const bootFile = "/proc/sys/kernel/random/boot_id"

@@ -3,46 +3,62 @@ package replica
 import (
 	"slices"
 
+	"rookery/internal/failpoint"
 	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
+	"rookery/internal/replication/wire"
 )
 
-// Between hosts, or where it needs a sync, a commit takes milliseconds. A leader that waited for each would leave mail unread meanwhile, and would
-// have to guess how far its kernel gets by then. So there it runs its own window as soon as it has proposed it, and has
-// a few in flight. spec/windows has the model, and journal/running-ahead.md the reasons.
+// A leader runs its own window as soon as it has proposed it, and has several in flight (C1). spec/windows has the model.
 //
-// Invariant: nothing that a window has made leaves this seat's charge until the window has committed, and no
-// input is acknowledged before then. The engine is dropped with the term. So from outside it is as if each window had run
-// only once it was committed. escort.go has the one way in which a message can leave sooner than the leader knows.
+// Invariant: what the engine has made is stamped with the last entry that it had been given. Until that is known to be committed,
+// mail leaves only along a path (relay.go), and nothing else leaves at all. No input is acknowledged before its commit, and the
+// engine is dropped with the term. So from outside it is as if each window had run only once it was committed.
 
-// mostInFlight bounds the windows that have been proposed and not committed.
-const mostInFlight = 8
+const (
+	// mostInFlight and mostBytesInFlight bound the windows that have been proposed and are not known to be committed.
+	// At half of either, the leader asks to hear of them at once.
+	mostInFlight, mostBytesInFlight = 128, 1 << 20
+	// mostGathering bounds how long a window, and mail that is not urgent, wait for the rest of that window's mail.
+	mostGathering = millisecond
+)
 
-// ahead is what a leader has run and not yet committed.
+// ahead is what a leader has run and does not know to be committed.
 type ahead struct {
 	// last is the index of the last window that the engine was given before its commit.
 	last uint64
-	// expedited is the last window whose commit has been hastened.
-	expedited uint64
-	// made is what the engine has made and the channels have not been given, in order.
-	made []output
+	// withheld is what the engine has made that is no mail, in order.
+	withheld []stamped
+	// awaited is the last stamp of a client's output among that.
+	awaited uint64
 }
 
-// runsAhead reports whether this leader would run a window before it commits. On one host a kernel that is paced does not:
-// it would make more windows, and has time to wait.
-func (l *leader) runsAhead() bool {
-	cfg := &l.n.cfg
-	return cfg.RunAhead && l.g.seat == 0 && (cfg.FarApart || !l.progress.hints.Paced)
+type stamped struct {
+	output
+	stamp uint64
 }
+
+// early is a message that was made before its stamp was known to be committed.
+type early struct {
+	link  *link
+	stamp uint64
+}
+
+// given is the index of the last entry that the engine has been given.
+func (l *leader) given() uint64 { return max(l.fed, l.ahead.last) }
 
 // mayRun reports whether a window with these inputs may run before it commits, and if so counts them as given to the engine.
-// Of messages, only a kernel's next is sure to be taken when the window does commit.
+// Only the next message of a channel is sure to be taken when the window does commit.
 func (p *post) mayRun(inputs []input) bool {
 	for _, in := range inputs {
 		if in.kind == inputDisk || in.isVerdict() {
 			continue
 		}
+		if in.kind != inputMessage {
+			return false
+		}
 		c := p.link(in.from)
-		if in.from.IsClient() || in.kind != inputMessage || in.number != max(c.Taken, c.foreseen)+1 {
+		if c == nil || in.number != max(c.Taken, c.foreseen)+1 {
 			return false
 		}
 		c.foreseen = in.number
@@ -57,6 +73,9 @@ func (a *ahead) run(e *Engine, w *Window) {
 		switch in.kind {
 		case inputMessage:
 			inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
+			if in.from.IsClient() {
+				a.awaited = w.Index // so is its acknowledgement, and most likely an answer
+			}
 		case inputDisk:
 			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		}
@@ -65,31 +84,118 @@ func (a *ahead) run(e *Engine, w *Window) {
 	e.feed(job{window: w, inputs: inputs, early: true, firstRun: true}, true)
 }
 
-// withhold keeps an output until its window has committed.
-func (l *leader) withhold(out output) {
-	if out.waited = out.observe == nil; out.waited {
-		if urgent := l.post.await(out, l.tracker.escorter(out.window), l.windows.manner()); urgent && l.n.cfg.FarApart && out.window > l.ahead.expedited {
-			l.ahead.expedited = l.ahead.last
-			l.tracker.expedite()
+// handOn takes an output as the engine makes it.
+func (l *leader) handOn(out output) {
+	a, stamp := &l.ahead, l.given()
+	switch isMessage := out.observe == nil && !out.saved; {
+	case stamp <= l.fed || failpoint.On(failpoint.SendUncommitted) && isMessage:
+		l.emit(out)
+	case out.saved:
+		panic("replica: a window has run ahead of a checkpoint")
+	case !isMessage:
+		a.withheld = append(a.withheld, stamped{out, out.window})
+	case out.to.IsClient():
+		a.withheld, a.awaited = append(a.withheld, stamped{out, stamp}), stamp
+	default:
+		l.saver.logged += int64(len(out.payload))
+		c := l.post.enqueueEarly(out, stamp)
+		if o, number := l.n.cfg.Observer, c.Sent; o != nil {
+			to, payload := out.to, out.payload
+			a.withheld = append(a.withheld, stamped{output{observe: func() { o.Sent(l.g.kernel, to, number, payload) }}, stamp})
 		}
 	}
-	l.ahead.made = append(l.ahead.made, out)
 }
 
 // release emits what was withheld and has now committed.
 func (l *leader) release() {
-	made, count := l.ahead.made, 0
-	for ; count < len(made) && made[count].window <= l.fed; count++ {
-		l.emit(made[count])
+	withheld, count := l.ahead.withheld, 0
+	for ; count < len(withheld) && withheld[count].stamp <= l.fed; count++ {
+		l.emit(withheld[count].output)
 	}
-	l.ahead.made = slices.Delete(made, 0, count)
+	l.ahead.withheld = slices.Delete(withheld, 0, count)
 }
 
-// expedite hastens the commit of windows that have gone at leisure.
-func (t *tracker) expedite() {
-	for _, b := range t.backups {
-		if b.eager {
-			t.g.send(b.seat, frameExpedite, nil)
+// gathers reports that the last window is about to make more mail, which should share a write with what there is.
+func (l *leader) gathers() bool {
+	p, ws := &l.progress, &l.windows
+	working := !ws.begun(p) || !p.idle && p.hints.Urgent
+	return working && l.ahead.last == ws.last.Index && l.inFlight() && !l.n.reached(ws.proposedAt+mostGathering)
+}
+
+// haste says how soon the leader needs to hear of its last window's commit.
+func (l *leader) haste() haste {
+	ws := &l.windows
+	switch {
+	case !l.inFlight():
+		return lazily
+	case l.ahead.last != ws.last.Index, l.ahead.awaited > l.fed, l.progress.failure != nil:
+		return atOnce
+	case 2*len(ws.flying) >= mostInFlight, 2*ws.flyingBytes >= mostBytesInFlight:
+		return atOnce
+	}
+	return l.post.haste
+}
+
+// cleared is the last message that rests only on what is known to be committed.
+func (c *link) cleared() uint64 { return c.Sent - c.early }
+
+// enqueueEarly takes mail whose stamp is not known to be committed.
+func (p *post) enqueueEarly(out output, stamp uint64) *link {
+	c := p.link(out.to)
+	p.push(c, out.payload)
+	c.madeAt, c.early, p.early = stamp, c.early+1, append(p.early, early{c, stamp})
+	return c
+}
+
+// noteCommit lets the mail that rests on entries up to at go directly (C6).
+func (p *post) noteCommit(at wire.Position) {
+	count := 0
+	for ; count < len(p.early) && p.early[count].stamp <= at.Index; count++ {
+		c := p.early[count].link
+		if c.early--; c.Posted < c.cleared() || c.Forked() {
+			p.touch(c)
+		}
+		p.awaitAck(c)
+	}
+	if p.committed, p.early = at, slices.Delete(p.early, 0, count); len(p.early) == 0 {
+		p.haste = lazily
+	}
+}
+
+// relay sends along a path what it can of a link's early mail, and notes that the rest waits for a commit.
+func (p *post) relay(c *link, t *tracker, manner channel.Flags) {
+	most := mostRelayed
+	if p.n.cfg.FarApart {
+		most = mostRelayedFar
+	}
+	last := max(c.Posted, c.Acked)
+	for last < c.Sent && len(c.Queue[last-c.Acked]) <= most {
+		last++
+	}
+	if p.n.now >= c.directUntil && c.PendingUpTo(last) {
+		if path := t.path(c.madeAt, c.Route.Instance); len(path) > 0 {
+			for b := &p.n.batchOut; c.PendingUpTo(last); {
+				*b = p.next(c, last, manner)
+				p.address(c, b)
+				b.Stamp = wire.Position{Term: p.term, Index: c.madeAt}
+				leisure, hurry := p.urge(c, b, c.hurried)
+				t.sendAlong(path, c, b, leisure, hurry)
+			}
+		}
+	}
+	if c.PendingUpTo(c.Sent) {
+		if p.haste = max(p.haste, shortly); !p.leisure || c.hurried {
+			p.haste = atOnce
+		}
+	}
+}
+
+// repeat sends again the mail that a relay may have failed to pass on, which has saved the log only up to an index.
+func (p *post) repeat(saved uint64) {
+	for _, c := range p.links {
+		if c.madeAt > saved && c.Posted > c.Acked {
+			c.Rewind()
+			p.touch(c)
 		}
 	}
 }

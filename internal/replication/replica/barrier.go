@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wire"
 )
 
 // segmentLogs is the size of a segment of the journal, in units of Config.MaxLog.
@@ -14,15 +14,16 @@ const segmentLogs = 4
 
 // heldFrame waits for the journal.
 type heldFrame struct {
-	to    int
-	lane  Lane
-	frame []byte
+	to   int
+	lane Lane
+	end  int // of its bytes in Node.heldBytes
 }
 
 // transmit sends a frame as soon as all that has been written to a log is on the disk.
 func (n *Node) transmit(to int, lane Lane, frame []byte) {
 	if n.journal != nil && (len(n.held) > 0 || n.journal.Dirty()) && !failpoint.On(failpoint.AckBeforeJournal) {
-		n.held = append(n.held, heldFrame{to, lane, bytes.Clone(frame)})
+		n.heldBytes = append(n.heldBytes, frame...)
+		n.held = append(n.held, heldFrame{to, lane, len(n.heldBytes)})
 	} else {
 		n.dispatch(to, lane, frame)
 	}
@@ -36,11 +37,12 @@ func (n *Node) commitJournal() bool {
 	}
 	n.cfg.Host.Flush()
 	diskio.Must(j.Commit())
+	start := 0
 	for _, h := range n.held {
-		n.dispatch(h.to, h.lane, h.frame)
+		n.dispatch(h.to, h.lane, n.heldBytes[start:h.end])
+		start = h.end
 	}
-	clear(n.held)
-	n.held = n.held[:0]
+	n.held, n.heldBytes = n.held[:0], wire.Reuse(n.heldBytes)
 	n.cfg.Host.Flush()
 	return true
 }

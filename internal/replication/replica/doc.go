@@ -3,8 +3,9 @@
 //
 // A Node is one instance. It has a seat in a few groups, and each group keeps the Raft log of one
 // kernel. The group's leader turns the messages that reach the kernel into windows (windows.go), and
-// an Engine executes a window once it is committed (engine.go). What the machine sends leaves on
-// numbered channels (package channel, post.go, attach.go). The log (package wal) is cut short behind checkpoints
+// an Engine executes each at once (engine.go, ahead.go). Windows reach the other seats ahead of Raft (append.go, shipping.go).
+// What the machine sends leaves on numbered channels (package channel, post.go, attach.go), through the seats that commit it (relay.go).
+// The log (package wal) is cut short behind checkpoints
 // (package snapshot, ship.go), for which room is claimed first (room.go).
 //
 // When things fail: a backup notices (watch.go) and takes the kernel over if it has room (memory.go), a restarted seat rejoins

@@ -23,7 +23,7 @@ const (
 	firstRate = 0.1
 )
 
-// Engine executes the committed windows of one kernel.
+// Engine executes the windows of one kernel.
 //
 // It is the only part of a Node that may be used by a second goroutine, so that Raft never waits for
 // a machine. Whoever drives the Node calls Work, from one goroutine at a time, until it gives Spent.
@@ -61,7 +61,7 @@ type Engine struct {
 	deferred            bool // see Defer
 }
 
-// job is a committed window, or else a call of Trim, RunUrgent or Run.
+// job is a window, or else a call of Trim, RunUrgent or Run.
 type job struct {
 	trim, onlyUrgent bool
 	shed             bool // ShedAll comes before Trim
@@ -80,8 +80,6 @@ type output struct {
 	saved   bool
 	observe func()
 	verdict *verdict
-	// The leader sets waited if it came before its window's commit.
-	waited bool
 }
 
 // progress is what the leader knows of its engine.

@@ -49,17 +49,6 @@ func (h gateHost) Ends(to []commit.LogEnd) []commit.LogEnd {
 
 func (h gateHost) Forward() { h.forwardRelayed() }
 
-// forwardRelayed sends the entries that leaders have held back.
-func (n *Node) forwardRelayed() {
-	for _, g := range n.groups {
-		if g.lead != nil {
-			for _, b := range g.lead.tracker.backups {
-				g.lead.tracker.release(b)
-			}
-		}
-	}
-}
-
 func (h gateHost) Sync() (begun bool) {
 	atOnce := false
 	h.syncLogs(func() {

@@ -31,6 +31,9 @@ type group struct {
 	members            members
 	term, vote, commit uint64
 	leaderID           uint64
+	unfed              unfed
+	debts              debts
+	parked             []parcel
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
 
@@ -52,13 +55,10 @@ type group struct {
 	// weight is what the seat holds of its host's memory. It looks for no room before crampedUntil.
 	weight       uint64
 	crampedUntil int64
-	// leisure says that the kernel does not wait for its last window's commit, so that its entries and their answers travel AtLeisure.
-	leisure bool
 
 	// These are scratch, to spare each commit some allocations.
 	decoded, outgoing raftMessage
-	inbound, proposal inbound
-	proposed          pb.Entry
+	inbound           inbound
 	inboundBusy       bool
 }
 
@@ -134,16 +134,25 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 func (s raftStorage) Entries(lo, hi, size uint64) ([]*pb.Entry, error) {
 	return s.g.store.Log.Entries(lo, hi, size)
 }
-func (s raftStorage) Term(i uint64) (uint64, error) { return s.g.store.Log.Term(i) }
-func (s raftStorage) FirstIndex() (uint64, error)   { return s.g.store.Log.FirstIndex() }
-func (s raftStorage) LastIndex() (uint64, error)    { return s.g.store.Log.LastIndex(), nil }
+
+func (s raftStorage) Term(i uint64) (uint64, error) {
+	if last, _ := s.LastIndex(); i > last {
+		return 0, raft.ErrUnavailable
+	}
+	return s.g.store.Log.Term(i)
+}
+
+func (s raftStorage) FirstIndex() (uint64, error) { return s.g.store.Log.FirstIndex() }
+func (s raftStorage) LastIndex() (uint64, error) {
+	return s.g.store.Log.LastIndex() - uint64(s.g.unfed.entries), nil
+}
 
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.store.Log.Snapshot() }
 
 // startRaft makes a Raft node from the group's term, vote and members. Only the checkpoint is taken
 // as committed.
 func (g *group) startRaft() {
-	g.commit = g.store.Log.Base.Index
+	g.commit, g.unfed = g.store.Log.Base.Index, unfed{}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.id, Storage: raftStorage{g}, Applied: g.commit, Logger: silentLogger{},
 		// Only a leader is ticked, and a tick is a heartbeat. Elections are called by watch.go.
@@ -200,6 +209,7 @@ func (g *group) leave() {
 	g.store.Flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
+	g.unfed, g.debts, g.parked = unfed{}, debts{}, nil
 	g.id = g.newID(g.seat, g.n.cfg.Memo.Name)
 	g.store.Merge()
 	g.join = join{due: g.n.now}
@@ -221,8 +231,9 @@ func (g *group) settled() bool {
 	return !g.vacant && g.mayVote() && g.members.votes(g.id) && len(g.members.outgoing) == 0
 }
 
-// toRaft returns the Raft node for a change.
+// toRaft returns the Raft node for a change, once it has been fed (C5).
 func (g *group) toRaft() *raft.RawNode {
+	g.feedRaft()
 	g.stirred = true
 	return g.raft
 }
@@ -232,40 +243,29 @@ func (g *group) campaign() {
 }
 
 func (g *group) stepRaft(m *raftMessage) {
-	node, in := g.toRaft(), &g.inbound
+	if !failpoint.On(failpoint.VoteUnfed) || g.lead != nil || m.kind != pb.MsgVote && m.kind != pb.MsgPreVote {
+		g.feedRaft()
+	}
+	g.tellRaft(m)
+}
+
+func (g *group) tellRaft(m *raftMessage) {
+	node, in := g.raft, &g.inbound
 	if g.inboundBusy {
 		in = new(inbound)
 	}
 	in.raftMessage = *m
 	_ = node.Step(in.forRaft()) // it fails only for an answer from an id that has been removed
-	g.inboundBusy = true
-}
-
-// propose is RawNode.Propose, less its allocations. Raft copies the entry.
-func (g *group) propose(data []byte) {
-	node, p := g.toRaft(), &g.proposal
-	p.raftMessage = raftMessage{kind: pb.MsgProp, from: g.id, entries: append(p.entries[:0], &g.proposed)}
-	g.proposed.Data = data
-	if err := node.Step(p.forRaft()); err != nil {
-		panic(err)
-	}
-	g.proposed.Data = nil
+	g.stirred, g.inboundBusy = true, true
 }
 
 func (g *group) sendRaft(m raftMessage) {
 	g.outgoing = m
-	if g.leisure && (m.kind == pb.MsgApp || m.kind == pb.MsgAppResp) {
-		g.n.sendAt(true, g.seats[seatOf(m.to)], frameRaftAtLeisure, g.kernel, &g.outgoing)
-	} else {
-		g.send(seatOf(m.to), frameRaft, &g.outgoing)
-	}
+	g.send(seatOf(m.to), frameRaft, &g.outgoing)
 }
 
 func (g *group) receive(seat int, kind frameKind, body []byte) {
-	if kind == frameRaft || kind == frameRaftAtLeisure {
-		if g.lead == nil {
-			g.leisure = kind == frameRaftAtLeisure
-		}
+	if kind == frameRaft {
 		if m := &g.decoded; wire.Decode(body, m) && m.couldBeFrom(seat) {
 			g.onRaft(seat, m)
 		}
@@ -275,13 +275,17 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	switch kind {
 	case frameProbe:
 		handle(body, func(p *probe) { g.onProbe(seat, p) })
-	case frameEscort:
-		if e := &g.n.escortIn; wire.Decode(body, e) {
-			g.onEscort(seat, e)
+	case frameAppend:
+		if a := &g.n.appendIn; wire.Decode(body, a) {
+			g.onAppend(seat, a)
 		}
-	case frameExpedite:
-		if g.lead == nil && seat == 0 {
-			g.send(seat, frameExpedite, nil)
+	case frameParcel:
+		if p := &g.n.parcelIn; wire.Decode(body, p) {
+			g.onParcel(p)
+		}
+	case frameAck:
+		if a := &g.n.ackIn; g.lead != nil && wire.Decode(body, a) {
+			g.lead.tracker.onAck(seat, a)
 		}
 	case frameNote:
 		handle(body, g.onNote)
@@ -343,6 +347,8 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 		if m.term == g.term && g.overfull() && !g.trickles(m) {
 			return
 		}
+	case pb.MsgHeartbeat:
+		g.sendAck(atOnce) // the answer would otherwise show the seat to be behind
 	case pb.MsgPreVote:
 		if !g.mayVote() || g.defendsLeader() {
 			return
@@ -370,6 +376,8 @@ func (g *group) step() {
 	if g.lead != nil {
 		g.lead.step()
 	} else if g.raft != nil {
+		g.stepParked()
+		g.stepAck()
 		g.stepWatch()
 		g.stepFetch()
 		g.stepStandby()
@@ -415,7 +423,10 @@ func (g *group) handleReady(rd *raft.Ready) {
 			g.lead.tracker.replicate(flatten(m))
 		}
 	}
-	if len(rd.Entries) > 0 {
+	if g.unfed.entries > 0 && !(failpoint.On(failpoint.VoteUnfed) && len(rd.Entries) == 0) {
+		g.tookUnfed(rd.Entries)
+		rd.Messages = nil // its answer: the acknowledgement is owed already
+	} else if len(rd.Entries) > 0 {
 		g.storeEntries(rd.Entries)
 		g.checkCaughtUp()
 		if rd.Entries[0].GetIndex() <= g.members.index {
@@ -440,18 +451,17 @@ func (g *group) storeEntries(entries []*pb.Entry) {
 	if g.lead == nil {
 		g.trustLeader(0)
 		g.store.Append(entries)
-		if cfg.Breakpoint != nil {
-			g.n.commitJournal()
-			cfg.Breakpoint.atEntries(Stored, g.kernel, entries)
-		}
+		g.noteStored(entries)
 		return
 	}
 	cfg.Host.Flush()
-	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)
-	if len(entries) == 1 && isWindow(entries[0]) && g.lead.tracker.sparesDisk() {
-		g.store.AppendLater(entries)
-	} else {
-		g.store.Append(entries)
+	g.store.Append(entries)
+}
+
+func (g *group) noteStored(entries []*pb.Entry) {
+	if b := g.n.cfg.Breakpoint; b != nil {
+		g.n.commitJournal()
+		b.atEntries(Stored, g.kernel, entries)
 	}
 }
 

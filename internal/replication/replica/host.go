@@ -37,9 +37,7 @@ type Config struct {
 	// Boot names this boot of the host, unless the Mode saves by syncing. A log that was left unsealed in another boot counts as
 	// old, if no rollback has seen to it.
 	Boot string
-	// RunAhead lets a leader run its windows before they commit: see ahead.go.
-	RunAhead bool
-	// FarApart says that frames cross a network. Those that can wait then do, and keepers escort what has been run ahead. It needs RunAhead.
+	// FarApart says that frames cross a network. Those that can wait then do.
 	FarApart bool
 	Factory  machine.Factory
 	Host     Host
@@ -127,6 +125,6 @@ type Observer interface {
 	Applied(kernel int, w *Window, inputs []machine.Input, m machine.Machine) (committed func())
 	// Sent gives a kernel's message, and its number on its channel.
 	Sent(kernel int, to machine.Peer, number uint64, payload []byte)
-	// Escorted is Sent at a keeper, which may not have seen the messages before it.
-	Escorted(kernel int, to machine.Peer, number uint64, payload []byte)
+	// Relayed is Sent at a relay, which may not have seen the messages before it.
+	Relayed(kernel int, to machine.Peer, number uint64, payload []byte)
 }

@@ -126,9 +126,11 @@ func (l *leader) step() {
 	l.tellOfReplay()
 	l.sessions.step()
 	l.inbox.step()
-	l.halt(l.post.flush(l.windows.manner()))
+	if !l.progress.hints.Paced || l.post.hurried || !l.gathers() {
+		l.halt(l.post.flush(&l.tracker, l.windows.manner()))
+	}
 	g.store.NoteStable(l.post.stable)
-	proven := l.caughtUp() && !l.windows.unproven
+	proven := l.windows.begun(&l.progress) && !l.windows.unproven
 	l.refuge.step(&l.tracker, &l.saver, &l.progress, proven && l.halted == "")
 	if g.seat != 0 && l.halted == "" && !l.cramped {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
@@ -141,9 +143,32 @@ func (l *leader) step() {
 	if l.trimmer.due(l.n, &l.progress, l.windows.proposedAt) || shed {
 		l.engine.trim(shed)
 	}
+	if g.lead != l {
+		return
+	}
 	l.windows.listen(l.blocked())
+	l.ship()
 	if l.tracker.step(l.progress.idle && !l.progress.hints.Paced) {
-		l.tracker.chores(l.note(0), l.inFlight(), l.halted != "")
+		l.tracker.chores(l.note(0), l.windows.flyingFor() > choresEvery/2 || l.inFlight() && len(l.windows.flying) == 0, l.halted != "")
+	}
+	if saved, lapsed := l.tracker.takeLapse(); lapsed {
+		l.post.repeat(saved)
+		l.n.again = true
+	}
+}
+
+// ship sends the eager backups what no mail has taken along, and asks for their answer if anything waits for it.
+func (l *leader) ship() {
+	h := l.haste()
+	if l.n.cfg.Mode.SavesBySync() && l.inFlight() {
+		h = max(h, shortly)
+	}
+	if h != lazily {
+		l.windows.asked()
+		l.tracker.expectCommit(l.windows.pace.roundTrip)
+	}
+	if h != lazily || !l.gathers() {
+		l.tracker.shipToEager(h)
 	}
 }
 
@@ -155,7 +180,8 @@ func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 
 // blocked reports whether the next window must wait for a commit.
 func (l *leader) blocked() bool {
-	return l.inFlight() && (l.ahead.last != l.windows.last.Index || len(l.windows.flying) >= mostInFlight)
+	ws := &l.windows
+	return l.inFlight() && (l.ahead.last != ws.last.Index || len(ws.flying) >= mostInFlight || ws.flyingBytes >= mostBytesInFlight)
 }
 
 // caughtUp reports whether the last window has committed, and the engine has begun it.
@@ -211,27 +237,32 @@ func (l *leader) feed() {
 
 func (l *leader) feedUpTo(committed uint64) {
 	g := l.g
+	if committed == l.fed && l.post.committed.Index == committed {
+		return
+	}
 	for _, e := range g.store.Log.Since(l.fed)[:committed-l.fed] {
 		if !isWindow(e) {
 			continue
 		}
-		w := windowOf(e)
+		var w *Window
+		mine := e.GetTerm() == l.term
+		if mine {
+			w = l.windows.flying[0].Window
+		} else {
+			w = windowOf(e)
+		}
 		j := job{window: w, inputs: l.take(w)}
 		l.saver.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.entered += int64(len(e.Data))
 		l.tracker.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.peak = max(l.saver.peak, w.weight)
-		mine := w.Term == l.term
 		j.firstRun = mine
 		if mine {
-			if proposed := l.windows.flying[0].index; w.Index != proposed {
-				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, w.Index, proposed))
+			if w.Index != e.GetIndex() {
+				panic(fmt.Sprintf("replica: kernel %d's window %d was proposed as %d", g.kernel, e.GetIndex(), w.Index))
 			}
 			l.windows.committed()
 			l.tracker.committed(w.Index)
-			if len(l.windows.flying) > 0 {
-				l.tracker.expectCommit(l.windows.flying[0].at, l.windows.pace.roundTrip)
-			}
 		}
 		if w.Index <= l.ahead.last {
 			continue
@@ -241,8 +272,9 @@ func (l *leader) feedUpTo(committed uint64) {
 		}
 		l.engine.feed(j, mine)
 	}
-	l.fed, l.post.committed.Index = committed, committed
-	l.post.committed.Term, _ = g.store.Log.Term(committed)
+	term, _ := g.store.Log.Term(committed)
+	l.fed = committed
+	l.post.noteCommit(wire.Position{Term: term, Index: committed})
 }
 
 // take records a committed window in the channels, and returns what it has for the machine.
@@ -282,17 +314,13 @@ func (l *leader) collect() {
 	l.weigh()
 	l.windows.slack.update(l.progress.hints)
 	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
-	for _, out := range l.unlogged.sift(outputs, l.fed) {
+	for _, out := range l.unlogged.sift(outputs, l.given()) {
 		if l.saver.spoilt {
 			break // the machine may since have read a block that it had shed from the wrong place
 		}
-		if out.window <= l.fed || failpoint.On(failpoint.SendUncommitted) && out.observe == nil && !out.saved {
-			l.emit(out)
-		} else {
-			l.withhold(out)
-		}
+		l.handOn(out)
 	}
-	if l.saver.syncing.isDone() && l.isStable() {
+	if l.saver.syncing.isDone() && l.isStable() && l.g.raftHasCommitted(l.saver.chain.Tip.Index) {
 		l.saver.truncate()
 		if l.g.shyFor = 0; !l.saver.room.short() {
 			l.g.retreat = retreat{}
@@ -399,27 +427,27 @@ func (l *leader) propose() {
 		}
 		l.unlogged.tell(w)
 		w.inputs = l.saver.tell(w.inputs)
-		early = l.runsAhead() && !l.saver.next && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
+		early = !l.saver.next && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {
 			room = 0
 		}
 		w.Cut = l.engine.cut(max(minSlice, room))
 	}
-	g.leisure = early && n.cfg.FarApart
 	n.buf = wire.Encode(n.buf, w)
 	data := bytes.Clone(n.buf)
 	n.buf = wire.Reuse(n.buf)
-	g.propose(data)
-	if early {
-		l.ahead.run(l.engine, windowOf(wire.NewEntry(w.Term, w.Index, pb.EntryNormal, data)))
-	}
 	clear(w.inputs)
+	entry := wire.NewEntry(w.Term, w.Index, pb.EntryNormal, data)
+	g.appendOwn(entry)
+	if w = windowOf(entry); early { // it runs what a replay will
+		l.ahead.run(l.engine, w)
+	}
 	if withMail {
 		l.saver.brake(len(data))
 	}
-	l.windows.proposed(w)
-	l.tracker.expectCommit(n.now, ahead)
+	l.windows.proposed(w, len(data))
+	n.again = n.again || len(g.seats) == 1 // it is committed already
 }
 
 // note says how long the backups may go without news. A kernel is quiet if nothing would be

@@ -14,7 +14,7 @@ import (
 //
 // A loss holds for one window. A find holds until the next window that saves, since a checkpoint there leaves its entry behind.
 //
-// Invariant: nothing that the machine has made since a verdict is shown until the window that has it has committed. Verdicts are logged
+// Invariant: nothing that the machine has made since a verdict is shown until the window that has it has committed (ahead.go). Verdicts are logged
 // in the order in which they were made.
 
 // A read is the use of a file in a window.
@@ -128,7 +128,7 @@ func (e *Engine) learn(all []verdict) bool {
 	return true
 }
 
-// unlogged is what a leader's engine has made since the first verdict that has yet to commit.
+// unlogged is what a leader's engine has made since the first verdict that is in no window which it has been given.
 type unlogged struct {
 	made []output
 	// loggedIn has, for each verdict in made that has been proposed, the window that has it. untold are the rest.
@@ -140,8 +140,8 @@ type unlogged struct {
 	checkpoint bool
 }
 
-// sift takes what the engine has made, and returns what does not depend on a verdict that is not committed.
-func (u *unlogged) sift(outputs []output, committed uint64) (free []output) {
+// sift takes what the engine has made, and returns what does not depend on a verdict after the entry given, which is to be its stamp.
+func (u *unlogged) sift(outputs []output, given uint64) (free []output) {
 	for i, out := range outputs {
 		if out.verdict != nil {
 			u.untold = append(u.untold, out.verdict.input())
@@ -158,7 +158,7 @@ func (u *unlogged) sift(outputs []output, committed uint64) (free []output) {
 	for _, out := range u.made {
 		if out.verdict == nil {
 			free, u.checkpoint = append(free, out), u.checkpoint && !out.saved // over what has been copied to made
-		} else if len(u.loggedIn) > 0 && u.loggedIn[0] <= committed {
+		} else if len(u.loggedIn) > 0 && u.loggedIn[0] <= given {
 			u.loggedIn = u.loggedIn[1:]
 		} else {
 			break

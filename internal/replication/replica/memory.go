@@ -95,7 +95,7 @@ func (l *leader) weigh() {
 	if uncut {
 		weight += uint64(v.entered * (v.room.seats + 1) / memoryUnit)
 	}
-	if weight > g.weight || weight < g.weight && l.caughtUp() {
+	if weight > g.weight || weight < g.weight && l.windows.begun(&l.progress) {
 		g.hold(weight)
 		v.overweight = uncut && !memory.Fits()
 	}

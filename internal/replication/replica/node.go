@@ -42,18 +42,18 @@ const (
 	frameMoved   // moved
 	frameHail    // hail, as is the next
 	frameHailed
-	frameForward       // a frame for the receiver to pass on
-	frameForwarded     // one that the sender passes on
-	frameEscort        // escort
-	frameRaftAtLeisure // raftMessage, whose answer need not hurry either
-	frameExpedite      // nothing: it takes along what is at leisure, to a keeper and back
-	frameEscorted      // escorted
-	framePassOver      // passOver
-	frameRotten        // held
-	frameStarved       // starvation
-	frameAskRoom       // askRoom
-	frameTellRoom      // tellRoom
-	frameFlush         // commit.FlushFrame
+	frameForward   // a frame for the receiver to pass on
+	frameForwarded // one that the sender passes on
+	frameParcel    // parcel
+	frameAppend    // appended
+	frameAck       // ack
+	frameRelayed   // relayed
+	framePassOver  // passOver
+	frameRotten    // held
+	frameStarved   // starvation
+	frameAskRoom   // askRoom
+	frameTellRoom  // tellRoom
+	frameFlush     // commit.FlushFrame
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {
@@ -98,23 +98,27 @@ type Node struct {
 	failure      error // of the disk: all groups have stopped
 
 	// These are for a keeper.
-	journal  *wal.Journal
-	held     []heldFrame
-	tidiedAt int64 // the size of the journal's last segment at the time
+	journal   *wal.Journal
+	held      []heldFrame
+	heldBytes []byte
+	tidiedAt  int64 // the size of the journal's last segment at the time
 
-	now                 int64
-	date                date
-	next                int64 // when Step is due
-	again               bool  // something has happened that another pass of Step must see
-	lag                 lag
-	rereading           rereading
-	load                hostLoad
-	suspectedAt         int64 // see suspectAll
-	loopback            [][]byte
-	batchIn, batchOut   channel.Batch     // scratch
-	flushIn             commit.FlushFrame // scratch
-	buf                 []byte            // scratch, for a frame
-	escortIn, escortOut escort            // scratch
+	now                   int64
+	date                  date
+	next                  int64 // when Step is due
+	again                 bool  // something has happened that another pass of Step must see
+	lag                   lag
+	rereading             rereading
+	load                  hostLoad
+	suspectedAt           int64 // see suspectAll
+	loopback              [][]byte
+	batchIn, batchOut     channel.Batch // scratch
+	buf                   []byte        // scratch, for a frame
+	parcelIn, parcelOut   parcel        // scratch, as are the rest
+	appendIn, appendOut   appended
+	relayedIn, relayedOut relayed
+	flushIn               commit.FlushFrame
+	ackIn                 ack
 }
 
 // NewNode opens the instance's logs. If the disk fails, so does the Node: see Status.
@@ -186,25 +190,34 @@ func (n *Node) group(kernel int) *group {
 }
 
 func (n *Node) send(to int, kind frameKind, kernel int, body wire.Coded) {
-	n.sendAt(n.cfg.FarApart && (kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
+	lane := Urgent
+	if kind == frameBatch {
+		lane = Mail
+	}
+	n.sendOn(n.atLeisure(lane, kind == framePing || kind == framePong || kind == frameNote), to, kind, kernel, body)
 }
 
-// sendAt is send, at leisure if so.
-func (n *Node) sendAt(leisure bool, to int, kind frameKind, kernel int, body wire.Coded) {
-	var manner Lane
-	if leisure {
-		manner = AtLeisure
+// atLeisure adds AtLeisure to a lane, if so and if frames cross a network.
+func (n *Node) atLeisure(lane Lane, so bool) Lane {
+	if so && n.cfg.FarApart {
+		return lane | AtLeisure
 	}
+	return lane
+}
+
+func (n *Node) sendOn(lane Lane, to int, kind frameKind, kernel int, body wire.Coded) {
 	n.buf = appendFrame(n.buf, kind, n.address(kernel), body)
-	switch {
-	case to == n.cfg.ID:
-		n.loopback, n.again = append(n.loopback, bytes.Clone(n.buf)), true
-	case kind == frameBatch || kind == frameEscorted:
-		n.transmit(to, Mail|manner, n.buf)
-	default:
-		n.transmit(to, Urgent|manner, n.buf)
-	}
+	n.post(lane, to, n.buf)
 	n.buf = wire.Reuse(n.buf)
+}
+
+// post sends a frame to any instance, which may be this one.
+func (n *Node) post(lane Lane, to int, frame []byte) {
+	if to == n.cfg.ID {
+		n.loopback, n.again = append(n.loopback, bytes.Clone(frame)), true
+	} else {
+		n.transmit(to, lane, frame)
+	}
 }
 
 // Receive takes a frame from another instance. The frame is valid only during the call.
@@ -225,9 +238,10 @@ func (n *Node) receive(from int, frame []byte) {
 		if wire.Decode(body, &n.batchIn) {
 			n.onBatch(from, kernel, &n.batchIn)
 		}
-	case frameEscorted:
-		if e := (escorted{batch: &n.batchIn}); wire.Decode(body, &e) && n.cfg.Layout.Exists(e.from) {
-			n.onBatch(e.from, kernel, e.batch)
+	case frameRelayed:
+		r := &n.relayedIn
+		if r.batch = &n.batchIn; wire.Decode(body, r) && n.cfg.Layout.Exists(r.from) {
+			n.onBatch(r.from, kernel, r.batch)
 		}
 	case frameToClient:
 		handle(body, func(b *channel.Batch) { n.relayToClient(from, kernel, b) })
@@ -300,7 +314,7 @@ func (n *Node) shareWakeUp() {
 	if len(n.groups) != 1 || n.groups[0].lead == nil {
 		return
 	}
-	if l := n.groups[0].lead; l.windows.slack.hints.Paced && l.windows.deaf && !l.inFlight() {
+	if l := n.groups[0].lead; l.windows.slack.hints.Paced && l.windows.deaf && l.haste() == lazily && !l.gathers() {
 		n.next = max(n.next, l.windows.nextAt())
 	}
 }

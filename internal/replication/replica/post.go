@@ -31,6 +31,10 @@ type post struct {
 	inbox  *inbox
 	// committed is the last entry that is known to be.
 	committed wire.Position
+	// early is the mail that rests on later ones, in order, and haste how soon some of that needs their commit.
+	early   []early
+	haste   haste
+	hurried bool // some link is
 
 	links  []*link
 	byPeer map[machine.Peer]*link
@@ -67,8 +71,10 @@ type link struct {
 	hurried            bool          // the next batch is to hurry the peer
 	foreseen           uint64        // the last of its messages that the engine was given early
 	stamp              wire.Position // the greatest of its mail
-	escorts            escorts
-	overtakers         []input
+	// early counts its last messages that are, and madeAt is the stamp of the last that was.
+	early, madeAt uint64
+	directUntil   int64 // see relayPause
+	overtakers    []input
 	attachment
 }
 
@@ -127,19 +133,22 @@ func (p *post) enqueue(out output) bool {
 	if c == nil {
 		return false
 	}
-	p.queued -= c.Queued
-	c.Push(payload)
-	p.queued += c.Queued
-	c.hurried = c.hurried || machine.IsUrgent(payload)
-	if out.waited {
-		p.settle(out)
-	}
-	p.touch(c)
-	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), to, payload)
+	p.push(c, payload)
 	if o := p.n.cfg.Observer; o != nil {
 		o.Sent(p.kernel, to, c.Sent, payload)
 	}
 	return true
+}
+
+func (p *post) push(c *link, payload []byte) {
+	p.queued -= c.Queued
+	c.Push(payload)
+	p.queued += c.Queued
+	if machine.IsUrgent(payload) || c.Peer.IsClient() {
+		c.hurried, p.hurried = true, true
+	}
+	p.touch(c)
+	p.n.cfg.Breakpoint.at(Made, machine.Peer(p.kernel), c.Peer, payload)
 }
 
 // take records that a committed window has a message, and reports whether it is the next on its channel.
@@ -190,9 +199,7 @@ func (p *post) absorb(c *link, from int, b *channel.Batch) {
 		c.stalledAt = 0
 	}
 	p.queued -= c.Queued
-	if c.Hear(from, b) {
-		c.escorts.gone = 0
-	}
+	c.Hear(from, b)
 	p.queued += c.Queued
 	ahead := b.Taken > c.Sent || b.Acked > c.Taken
 	if ahead {
@@ -206,7 +213,7 @@ func (p *post) absorb(c *link, from int, b *channel.Batch) {
 	if b.Stamp.After(c.stamp) {
 		c.stamp = b.Stamp
 	}
-	if p.n.cfg.FarApart && !c.Peer.IsClient() {
+	if !c.Peer.IsClient() {
 		c.keepOvertakers(b)
 	}
 	fresh := c.Accept(b)
@@ -276,41 +283,57 @@ func (p *post) misrouted(c *link, instance int) {
 }
 
 // flush sends what is due, with some of FlagPatient and FlagSlack. It says why the kernel must halt, if so.
-func (p *post) flush(manner channel.Flags) (breach string) {
+func (p *post) flush(t *tracker, manner channel.Flags) (breach string) {
 	if p.n.fire(&p.scanAt) {
 		p.scan()
 	}
 	p.stepGate()
 	for _, c := range p.dirty {
 		c.isDirty = false
-		if c.Forked() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
+		// Early mail may be no part of history, if this leader has been deposed.
+		if c.Forked() && c.Acked <= c.cleared() && breach == "" && !failpoint.On(failpoint.IgnoreContradictions) {
 			breach = p.contradicted(c, fmt.Sprintf("diverged, unless history is lost: the %d messages that peer %d has committed are not those that the log makes", c.Acked, c.Peer))
 		}
 		if !c.reachable() || c.Forked() {
 			continue
 		}
-		for c.Pending() || c.untold >= ackBytes {
-			b := c.Next()
-			if len(b.Messages) > 0 && !c.Peer.IsClient() {
-				b.Flags, c.waitsLong = b.Flags|manner, c.waitsLong || manner&channel.FlagPatient != 0
-			}
+		for c.Owed != 0 || c.PendingUpTo(c.cleared()) || c.untold >= ackBytes {
+			b := p.next(c, c.cleared(), manner)
 			p.transmit(c, c.Route.Instance, b)
 			p.n.cfg.Breakpoint.atSent(p.n.cfg.Host, p.kernel, c.Peer, b.Messages)
 		}
-		if c.hurried = false; len(c.Queue) == 0 {
-			c.RetryAt, c.waitsLong = never, c.waitsLong && c.escorts.gone > 0
-		} else if c.RetryAt == never {
-			c.RetryAt = p.n.now + p.n.stretch(channel.AnswerTime)
-			if c.waitsLong {
-				c.RetryAt += patientDelay
-			}
+		if c.early > 0 && c.PendingUpTo(c.Sent) {
+			p.relay(c, t, manner)
 		}
-		p.scanAt = min(p.scanAt, c.RetryAt)
+		c.hurried = c.hurried && c.Posted < c.Sent
+		p.awaitAck(c)
 	}
 	clear(p.dirty)
-	p.dirty = p.dirty[:0]
+	p.dirty, p.hurried = p.dirty[:0], false
 	p.n.reached(p.scanAt)
 	return breach
+}
+
+// awaitAck sets the time of a link's first poke. A peer owes nothing for early mail, which may still be waiting for its commit.
+func (p *post) awaitAck(c *link) {
+	if len(c.Queue) == 0 {
+		c.RetryAt, c.waitsLong = never, false
+	} else if c.RetryAt == never && c.cleared() > c.Acked {
+		c.RetryAt = p.n.now + p.n.stretch(channel.AnswerTime)
+		if c.waitsLong {
+			c.RetryAt += patientDelay
+		}
+	}
+	p.scanAt = min(p.scanAt, c.RetryAt)
+}
+
+// next returns a link's next batch, with no message after last.
+func (p *post) next(c *link, last uint64, manner channel.Flags) channel.Batch {
+	b := c.NextUpTo(last)
+	if len(b.Messages) > 0 && !c.Peer.IsClient() {
+		b.Flags, c.waitsLong = b.Flags|manner, c.waitsLong || manner&channel.FlagPatient != 0
+	}
+	return b
 }
 
 // scan sends the acknowledgements that found no ride, and pokes the peers that owe one.
@@ -329,7 +352,7 @@ func (p *post) scan() {
 }
 
 func (p *post) poke(c *link) {
-	c.stalledAt, c.escorts.pausedUntil = cmp.Or(c.stalledAt, p.n.now), p.n.now+escortPause
+	c.stalledAt, c.directUntil = cmp.Or(c.stalledAt, p.n.now), p.n.now+relayPause
 	c.SearchAgain(p.n.now, p.n.stretch(0))
 	if c.RetryGap > channel.AnswerTime { // a hunt's first pokes are too quick to show anything
 		p.n.detours.doubt(c.Route.Instance)
@@ -354,7 +377,7 @@ func (p *post) transmit(c *link, instance int, next channel.Batch) {
 		return
 	}
 	leisure, hurry := p.urge(c, b, c.hurried)
-	if p.n.sendAt(leisure, instance, frameBatch, int(c.Peer), b); hurry {
+	if p.n.sendOn(p.n.atLeisure(Mail, leisure), instance, frameBatch, int(c.Peer), b); hurry {
 		p.n.send(instance, frameHurry, int(c.Peer), nil)
 	}
 }

@@ -114,7 +114,7 @@ func (g *group) reseat(old Layout) {
 	}
 	if g.lead != nil && l.Planning() {
 		g.lead.tracker.changing = g.store.Log.Last().Index + 1 // see covers
-		g.propose(nil)
+		_ = g.toRaft().Propose(nil)                            // only a seat that does not lead drops a proposal
 	}
 }
 

@@ -346,7 +346,7 @@ func (g *group) stepFetch() {
 		return
 	}
 	continues := s.Log.Holds(k.Position)
-	if continues && g.commit < k.Index {
+	if continues && !g.raftHasCommitted(k.Index) {
 		return // Raft must first hear that the entries it covers are committed
 	}
 	g.shyFor = 0

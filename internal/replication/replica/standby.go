@@ -41,6 +41,7 @@ func (g *group) stepStandby() {
 		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term}
 	}
 	if l := g.standby.leader; l != nil {
+		g.feedRaft()
 		l.engine = l.warm
 		l.feedUpTo(max(l.fed, min(g.commit, g.store.Log.LastIndex())))
 		l.engine = nil

@@ -14,7 +14,7 @@ const (
 	Made      Stage = "made"      // and it has not left
 	Sent      Stage = "sent"      // the Host has flushed it
 	Arrived   Stage = "arrived"   // and it is in no entry
-	Proposed  Stage = "proposed"  // its entry has left for a backup, and is not on the leader's disk
+	Proposed  Stage = "proposed"  // its entry is made, and is not on the leader's disk
 	Stored    Stage = "stored"    // a backup has written the entry, and has not said so
 	Committed Stage = "committed" // and the machine has not seen it
 	Applied   Stage = "applied"   // and nothing that came of it has left

@@ -6,12 +6,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wal"
 )
 
-// A commit needs a quorum and no more. So the leader sends each window at once only to that many
-// backups, the eager ones. What is for the others, and every bare notice of a commit, is held back
-// and merged, until the next chores or until an eager backup turns out to be slow.
+// A commit needs a quorum and no more. So the leader ships each window at once only to that many backups, the eager
+// ones (shipping.go). What Raft has for the others, and every bare notice of a commit, is held back and merged, until the next chores
+// or until an eager backup turns out to be slow.
 const (
 	choresEvery = 200 * millisecond
 	// hedge is how much later than usual an eager backup may be. On a full host one often waits that long
@@ -35,7 +36,8 @@ type backup struct {
 	steady  bool   // it accepted the last append
 	lost    bool   // its socket has closed since it was heard
 	eager   bool
-	tardy   bool // the last chores found it without what it was sent by the ones before
+	shipping
+	tardy bool // the last chores found it without what it was sent by the ones before
 
 	held      raftMessage // an append, unless its addressee is zero
 	heldBytes int
@@ -68,12 +70,19 @@ type tracker struct {
 	// committed by then.
 	rush     bool
 	hurryAt  int64
+	expected uint64 // the last index that hurryAt was set for
 	choresAt int64
 	released uint64 // the last index as of the last chores, which all have had time to acknowledge
 	// retries counts the heartbeats since every backup was last up to date, and RetryAt is the next.
-	retries int
-	retryAt int64
-	beatAt  int64
+	retries  int
+	retryAt  int64
+	beatAt   int64
+	beatLast uint64 // the last index at that time
+	// lapsed says that a relay may have lost mail whose stamp is after lapsedAfter.
+	lapsed      bool
+	lapsedAfter uint64
+	views       []commit.Backup // scratch
+	route       commit.Path     // scratch
 	// sparing says that only the successors need the checkpoint, and logged counts this term's bytes of log: see successor.go.
 	sparing         bool
 	logged, yieldAt int64
@@ -102,6 +111,8 @@ func (t *tracker) backup(seat int) *backup {
 func (t *tracker) identify(seat int, id uint64) *backup {
 	b := t.backup(seat)
 	if b.id != id {
+		t.g.feedRaft() // what the old id has acknowledged may have been counted
+		t.lapse(b, 0)
 		*b = backup{seat: seat, id: id}
 		t.retries, t.retryAt, t.rush = 0, 0, true
 		t.scheduleChores()
@@ -114,14 +125,16 @@ func (t *tracker) onAnswer(seat int, m *raftMessage) {
 	b := t.identify(seat, m.from)
 	b.outside = false
 	if m.kind != pb.MsgAppResp {
-		b.steady = (b.steady || b.seat == 0) && b.match >= t.g.store.Log.LastIndex()
+		b.steady = (b.steady || b.seat == 0) && b.match >= max(t.beatLast, 1)
 		return
 	}
 	b.steady = !m.reject
 	if b.steady {
-		b.match = max(b.match, m.index)
+		t.matched(b, m.index)
 		return
 	}
+	t.lapse(b, b.match)
+	b.sent = b.match
 	if m.hint < t.g.store.Log.Before.Index {
 		t.offer(b)
 	}
@@ -147,15 +160,19 @@ func (t *tracker) replicate(m raftMessage) {
 	for _, e := range m.entries {
 		b.heldBytes += len(e.Data) + wal.EntryOverhead
 	}
-	if !b.steady || b.eager && len(m.entries) > 0 || b.heldBytes > maxHeldBytes || !t.g.members.votes(m.to) {
+	if !b.steady || b.eager && m.index+uint64(len(m.entries)) > b.sent || b.heldBytes > maxHeldBytes || !t.g.members.votes(m.to) {
 		t.release(b)
 	}
 	t.scheduleChores()
 }
 
 func (t *tracker) release(b *backup) {
-	if b.held.to != 0 {
-		t.g.sendRaft(b.held)
+	if m := b.held; m.to != 0 {
+		for m.to == b.id && len(m.entries) > 0 && (m.index < b.match || b.steady && m.index < b.sent) {
+			m.logTerm, m.index, m.entries = m.entries[0].GetTerm(), m.index+1, m.entries[1:]
+		}
+		b.sent = max(b.sent, m.index+uint64(len(m.entries)))
+		t.g.sendRaft(m)
 		clear(b.held.entries)
 		b.held, b.heldBytes = raftMessage{entries: b.held.entries[:0]}, 0
 	}
@@ -164,11 +181,14 @@ func (t *tracker) release(b *backup) {
 // sparesDisk reports whether the leader may leave a window off its own disk for now, and have both keepers make the
 // quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
 func (t *tracker) sparesDisk() bool {
+	if !t.keepersSync() {
+		return false
+	}
 	committed := t.onDisks()
 	behind := func(b *backup) bool {
-		return !b.steady || t.ails(b) || b.match+mostBehind < committed && (b.tardy || t.n.now-b.heard > syncHedge)
+		return !t.isFit(b) || b.match+mostBehind < committed && (b.tardy || t.n.now-b.heard > syncHedge)
 	}
-	return t.keepersSync() && !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
+	return !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
 }
 
 func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
@@ -177,43 +197,31 @@ func (t *tracker) keepersSync() bool {
 	return t.g.seat == 0 && t.n.cfg.Mode.SavesBySync() && t.n.cfg.Layout.Keepers() > 0
 }
 
-// onDisks is Raft's commit index, less what that owes to a write that the leader has put off.
+// onDisks is the last entry that is known to be committed. Raft may not have heard of that yet, or may count a write that the leader has put off.
 func (t *tracker) onDisks() uint64 {
-	commit, written := t.g.commit, t.g.store.Written()
-	if commit <= written || failpoint.On(failpoint.CountUnwrittenEntry) {
-		return commit
+	written := t.g.store.Written()
+	if failpoint.On(failpoint.CountUnwrittenEntry) {
+		written = t.g.store.Log.LastIndex()
 	}
+	index := min(t.g.commit, written)
+	if !t.isChanging() {
+		return max(index, t.quorum(written).Committed())
+	}
+	everywhere := t.g.commit
 	for _, b := range t.backups {
-		commit = min(commit, b.match)
+		everywhere = min(everywhere, b.match)
 	}
-	return max(commit, written)
+	return max(index, everywhere)
 }
 
-// expectCommit takes a window in flight, and about how long its commit should take.
-func (t *tracker) expectCommit(proposedAt, trip int64) {
-	late := hedge
-	if t.keepersSync() {
-		late = syncHedge
-	}
-	t.hurryAt = min(t.hurryAt, proposedAt+late+2*trip)
-}
-
-// committed makes eager those backups that committed the window at index.
-func (t *tracker) committed(index uint64) {
-	t.hurryAt = never
-	wanted := len(t.g.seats) / 2
-	for _, b := range t.backups {
-		b.eager = t.keepersSync() || wanted > 0 && b.match >= index && t.g.members.votes(b.id)
-		if b.eager {
-			wanted--
-		}
-	}
-}
+// isChanging reports that the term's first entry or a change of members has yet to commit. Only Raft counts a quorum then.
+func (t *tracker) isChanging() bool { return t.g.commit < t.changing || len(t.g.members.outgoing) > 0 }
 
 func (t *tracker) down(instance int) {
 	for _, b := range t.backups {
 		if t.g.seats[b.seat] == instance {
 			b.lost = true
+			t.lapse(b, 0)
 		}
 		if t.g.seats[b.seat] == instance && b.steady {
 			b.steady, b.eager, t.rush = false, false, true
@@ -225,7 +233,8 @@ func (t *tracker) down(instance int) {
 // heartbeat makes Raft find out where each backup is, and send what it lacks.
 func (t *tracker) heartbeat() {
 	if t.n.now-t.beatAt >= millisecond {
-		t.beatAt, t.rush = t.n.now, true
+		t.beatAt, t.beatLast, t.rush = t.n.now, t.g.store.Log.LastIndex(), true
+		t.shipToEager(lazily)
 		t.g.toRaft().Tick()
 	}
 }
@@ -243,7 +252,11 @@ func (t *tracker) step(idle bool) (chores bool) {
 	if !t.stillLeads() {
 		return false
 	}
-	urgent := t.n.fire(&t.hurryAt) || t.rush || g.commit < t.changing || len(g.members.outgoing) > 0
+	t.findLate()
+	urgent := t.n.fire(&t.hurryAt) || t.rush || t.isChanging() || !t.hasEagerQuorum() && t.onDisks() < g.store.Log.LastIndex()
+	if urgent || chores || g.unfed.isLong() {
+		g.feedRaft()
+	}
 	if urgent || chores {
 		t.rush = false
 		for _, b := range t.backups {
@@ -268,9 +281,10 @@ func (t *tracker) stillLeads() bool {
 // chores retries whatever may have been lost, and tells the backups when all is quiet. They stop
 // when there is nothing left to do, so an idle group sends nothing.
 //
-// inFlight says that a window has yet to commit, and halted that there will be no more.
+// inFlight says that a commit is late, and halted that there will be no more.
 func (t *tracker) chores(note *note, inFlight, halted bool) {
 	log := t.g.store.Log
+	t.preferFirstSeats()
 	retry, behind := t.n.now >= t.retryAt || inFlight, false
 	for _, b := range t.backups {
 		// A late word of a closed socket, or a late refusal, leaves a backup unsteady with nothing more to be sent.

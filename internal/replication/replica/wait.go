@@ -20,7 +20,7 @@ type Wait struct {
 	Kernels []int `json:"kernels,omitempty"`
 }
 
-func (l *leader) commitOverdue() bool { return l.inFlight() && l.n.now-l.windows.proposedAt > overdue }
+func (l *leader) commitOverdue() bool { return l.windows.flyingFor() > overdue }
 
 func (l *leader) wait() (w Wait) {
 	w.Memory, w.Pool = l.cramped, l.progress.hints.Crowded

@@ -15,6 +15,8 @@ const (
 	// way through, or after renewEvery if it is kept waiting for a core.
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
+	// farWindows is how many may be proposed in one round trip between hosts, however crowded the kernel is.
+	farWindows = 8
 	// maxWindow bounds what a successor must run when ticks have become dearer than they were. A machine charges for the worst that
 	// its work may cost, so the rate can be a hundred times too high for what follows.
 	minWindow, maxWindow = 200_000, 1 << 31
@@ -23,7 +25,7 @@ const (
 // windows decides when a leader's next window is due, and how long it and the one before are.
 //
 // The next is proposed only when the engine has begun the last, so a cut is always of a window whose progress is
-// known. Unless the leader runs ahead, that leaves one in flight at a time, and batches whatever arrives meanwhile.
+// known. Whatever arrives meanwhile shares it.
 type windows struct {
 	n *Node
 
@@ -33,7 +35,8 @@ type windows struct {
 	unproven    bool          // this term's only window is its first
 	proposedAt  int64
 	committedAt int64
-	flying      []proposal // this term's windows that have yet to commit
+	flying      []proposal // this term's windows that are not known to be committed
+	flyingBytes int
 
 	pace  pace
 	slack slack
@@ -41,8 +44,10 @@ type windows struct {
 }
 
 type proposal struct {
-	index uint64
-	at    int64
+	*Window
+	bytes int
+	// It was proposed at at. askedAt is when the leader asked to hear of its commit, or zero.
+	at, askedAt int64
 }
 
 func newWindows(n *Node, log *wal.Log, standIn bool) windows {
@@ -65,7 +70,7 @@ func (ws *windows) begun(p *progress) bool { return p.loaded && p.begun == ws.la
 func (ws *windows) nextAt() int64 {
 	gap := ws.pace.gap()
 	if ws.n.cfg.FarApart {
-		gap = min(gap, ws.pace.roundTrip/mostInFlight)
+		gap = min(gap, ws.pace.roundTrip/farWindows)
 	}
 	return ws.proposedAt + max(gap, ws.slack.length())
 }
@@ -120,10 +125,10 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 }
 
 // proposed notes that w is now the last window.
-func (ws *windows) proposed(w *Window) {
+func (ws *windows) proposed(w *Window, bytes int) {
 	ws.last, ws.length, ws.proposedAt = wire.Position{Term: w.Term, Index: w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.successor
-	ws.flying = append(ws.flying, proposal{w.Index, ws.n.now})
+	ws.flying, ws.flyingBytes = append(ws.flying, proposal{Window: w, bytes: bytes, at: ws.n.now}), ws.flyingBytes+bytes
 	if len(w.inputs) > 0 {
 		ws.slack.hurriedUntil = 0
 	}
@@ -132,13 +137,32 @@ func (ws *windows) proposed(w *Window) {
 // committed notes that the oldest window in flight is.
 func (ws *windows) committed() {
 	n := ws.n
-	took := n.now - ws.flying[0].at
-	ws.flying = slices.Delete(ws.flying, 0, 1)
+	oldest := ws.flying[0]
+	took := n.now - oldest.askedAt
+	if oldest.askedAt == 0 {
+		took = max(0, n.now-oldest.at-lapse) // only so much is surely the commit's
+	}
+	ws.flying, ws.flyingBytes = slices.Delete(ws.flying, 0, 1), ws.flyingBytes-oldest.bytes
 	ws.committedAt = n.now
 	ws.pace.timeCommit(took)
 	if took < second { // any longer, and it was a fault
 		n.lag.observe(n.now, took)
 	}
+}
+
+// asked notes that the leader has asked to hear of the commits.
+func (ws *windows) asked() {
+	for i := len(ws.flying) - 1; i >= 0 && ws.flying[i].askedAt == 0; i-- {
+		ws.flying[i].askedAt = ws.n.now
+	}
+}
+
+// flyingFor is the age of the oldest window in flight.
+func (ws *windows) flyingFor() int64 {
+	if len(ws.flying) == 0 {
+		return 0
+	}
+	return ws.n.now - ws.flying[0].at
 }
 
 // listen decides whether mail is worth waking for. blocked says that the next window waits for a commit.

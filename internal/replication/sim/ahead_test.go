@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replication/sim"
 )
@@ -11,6 +12,11 @@ import (
 // farApart is a chip with keepers whose frames each take a crossing.
 func farApart(t *testing.T, opts sim.Options) (*script, *sim.Client) {
 	opts.Kernels, opts.Unsynced = 8, true
+	return crossed(t, opts)
+}
+
+// crossed is any chip whose frames do.
+func crossed(t *testing.T, opts sim.Options) (*script, *sim.Client) {
 	s := begin(t, opts)
 	s.Delay(crossing)
 	client := s.attach(0, 0)
@@ -20,22 +26,51 @@ func farApart(t *testing.T, opts sim.Options) (*script, *sim.Client) {
 
 const crossing = time.Millisecond
 
-func TestAHopIsTwoCrossings(t *testing.T) {
+// A message passes as many relays as a quorum needs, and its receiver is the last of them if it has a seat.
+func TestAHopTakesTheFewestCrossings(t *testing.T) {
 	t.Parallel()
 	const hops = 200
-	crossings := func(ahead bool) float64 {
-		s, client := farApart(t, sim.Options{Ahead: ahead})
-		return float64(s.timeOf(client, toy.Job{Hops: hops})) / float64(hops*crossing)
+	for _, k := range []struct {
+		opts      sim.Options
+		crossings float64
+	}{
+		{sim.Options{Kernels: 8, Unsynced: true, Ahead: true}, 2},
+		{sim.Options{Kernels: 8, Unsynced: true}, 2},
+		{sim.Options{Kernels: 8, Gated: true}, 2},
+		{sim.Options{Kernels: 8}, 3}, // the leader's disk is spared, so it hears both keepers first
+		{sim.Options{Kernels: 2, Unsynced: true}, 1},
+		{sim.Options{Kernels: 3, Gated: true}, 1},
+		{sim.Options{Kernels: 3}, 1},
+		{sim.Options{Kernels: 5, Gated: true}, 2},
+		{sim.Options{Kernels: 7, Gated: true}, 3},
+	} {
+		s, client := crossed(t, k.opts)
+		if got := float64(s.timeOf(client, toy.Job{Hops: hops})) / float64(hops*crossing); got > k.crossings*9/8+0.1 {
+			t.Errorf("%+v: a hop takes %.2f crossings, and %v would do", k.opts, got, k.crossings)
+		}
 	}
-	with, without := crossings(true), crossings(false)
-	t.Logf("%.1f crossings, and %.1f with no running ahead", with, without)
-	if with > without*3/4 {
-		t.Error("running ahead should save a third")
+}
+
+// Mail that is inside a relay when that stops is repeated without it, long before its receiver would be poked.
+func TestMailGoesRoundALostRelay(t *testing.T) {
+	t.Parallel()
+	const hops, most = 100, 150 * time.Millisecond
+	for seed := range seeds.Each(8) {
+		s := begin(t, sim.Options{Kernels: 8, Unsynced: true, Seed: seed})
+		client := s.attach(0, 0)
+		s.call(client, toy.Job{Hops: hops})
+		usual := s.timeOf(client, toy.Job{Hops: hops})
+		lose := []func(int){s.Pause, s.Kill}[seed/2%2]
+		s.After(usual/3, func() { lose(keeperA + int(seed%2)) })
+		// Each of the four kernels that it relays for finds out by itself.
+		if took := s.timeOf(client, toy.Job{Hops: hops}); took > 2*usual+2*most {
+			t.Errorf("seed %d: the job took %v, and %v with both keepers", seed, took, usual)
+		}
 	}
 }
 
 // Whoever has just acted is lost, after each event of a job that visits three kernels: a leader that has run ahead, a keeper
-// that has escorted its message, or the receiver. The cut comes first, so that what it has just sent may be lost too.
+// that has relayed its message, or the receiver. The cut comes first, so that what it has just sent may be lost too.
 func TestALossAtEachStepOfRunningAhead(t *testing.T) {
 	t.Parallel()
 	for events, answered := 0, false; !answered; events++ {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rookery/internal/harness/seeds"
+	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replication/sim"
 )
@@ -194,6 +195,38 @@ func TestChaosWithLateSyncs(t *testing.T) {
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Gated: true,
 			Frail: seed%4 == 0 && kernels > 1, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+		})
+	})
+}
+
+// paced is a machine that says that timers start its work, so that its kernel lets mail gather.
+type paced struct{ machine.Machine }
+
+func (p paced) Hints() machine.Hints {
+	h := p.Machine.Hints()
+	h.Paced = true
+	return h
+}
+
+// TestChaosOnPaths is TestChaos with paths of one to three relays, and with some kernels that have slack.
+func TestChaosOnPaths(t *testing.T) {
+	t.Parallel()
+	usual := 2*runtime.NumCPU() + 12
+	if testing.Short() {
+		usual = 5
+	}
+	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
+		kernels := []int{5, 8, 4, 7, 3}[seed%5]
+		factory := func(id int, send machine.Send) machine.Machine {
+			m := toy.Factory(kernels, false)(id, send)
+			if uint64(id)%3 == seed%4 {
+				return paced{m}
+			}
+			return m
+		}
+		return chaosOn(sim.Options{
+			Kernels: kernels, Seed: seed, Factory: factory, Logf: logf,
+			Unsynced: seed%2 == 0, Gated: seed%4 == 1, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }

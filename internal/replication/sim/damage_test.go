@@ -137,7 +137,7 @@ func TestAJournalOutlivesATornWriteThatLengthensIt(t *testing.T) {
 
 func tearJournals(t *testing.T, lastWords int, losePower func(*sim.Chip, int)) {
 	t.Parallel()
-	for seed := range seeds.Each(32) {
+	for seed := range seeds.Each(160) {
 		s := begin(t, sim.Options{Kernels: 8, Seed: seed})
 		client, job := s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("cargo"), 300)}
 		for range 40 {

@@ -133,6 +133,19 @@ func TestABlockedKernelHoldsUpNoOthersOutput(t *testing.T) {
 	}
 }
 
+// A keeper cannot forward what it has relayed. The other's report must not make the flush ask for less.
+func TestAFlushCoversWhatOnlyOneKeeperHas(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(12) {
+		s, client := withUnsyncedMail(t, sim.Options{Seed: seed})
+		s.CutLink(itsKeeperA, itsKeeperB)
+		count := s.answer(client)
+		s.Heal()
+		s.blackOut(itsKeeperA)
+		s.expectCount(client, count+1)
+	}
+}
+
 func TestOneLostKeeperNeedsNoRescuer(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(4) {

@@ -17,7 +17,7 @@ import (
 type history struct {
 	chip    *Chip
 	kernels []*shadow
-	// streams has the digest of each message that one peer has sent to another.
+	// streams has the digest of each message that one peer has sent to another, or zero for one that has been overtaken.
 	streams map[[2]machine.Peer][]uint64
 	// unsure has them as they were before the last rollback, for a sender of which that may have kept more than is known.
 	unsure  map[[2]machine.Peer][]uint64
@@ -68,7 +68,7 @@ func (h *history) failf(format string, args ...any) {
 	}
 }
 
-// Applied is part of replica.Observer, as are Sent and Escorted.
+// Applied is part of replica.Observer, as are Sent and Relayed.
 func (h *history) Applied(kernel int, w *replica.Window, inputs []machine.Input, m machine.Machine) func() {
 	got := mark{w.Term, m.Ticks(), m.Hash()}
 	return func() { h.committed(kernel, w, inputs, m, got) }
@@ -91,10 +91,12 @@ func (h *history) Sent(kernel int, to machine.Peer, number uint64, payload []byt
 	h.message(machine.Peer(kernel), to, number, payload)
 }
 
-func (h *history) Escorted(kernel int, to machine.Peer, number uint64, payload []byte) {
-	if from := machine.Peer(kernel); number <= uint64(len(h.streams[[2]machine.Peer{from, to}]))+1 {
-		h.message(from, to, number, payload)
+func (h *history) Relayed(kernel int, to machine.Peer, number uint64, payload []byte) {
+	pair := [2]machine.Peer{machine.Peer(kernel), to}
+	if missing := int(number) - len(h.streams[pair]); missing > 0 { // the earlier ones may have gone another way
+		h.streams[pair] = append(h.streams[pair], make([]uint64, missing)...)
 	}
+	h.message(pair[0], to, number, payload)
 }
 
 func (h *history) message(from, to machine.Peer, number uint64, payload []byte) {
@@ -102,6 +104,8 @@ func (h *history) message(from, to machine.Peer, number uint64, payload []byte) 
 	switch stream := h.streams[pair]; {
 	case number == uint64(len(stream))+1:
 		h.streams[pair] = append(stream, digest)
+	case number <= uint64(len(stream)) && stream[number-1] == 0:
+		stream[number-1] = digest
 	case number > uint64(len(stream)) || stream[number-1] != digest:
 		h.failf("kernel %d has two histories: it made two different messages number %d for peer %d", from, number, to)
 	}

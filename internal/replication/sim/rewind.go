@@ -21,6 +21,11 @@ type step struct {
 // It goes by what the machines do, and not by the stamps.
 func (h *history) rewind(plan *replica.Rollback) {
 	old := h.streams
+	for pair, was := range h.unsure { // of which some may not have been made again since the last rollback
+		if known := len(old[pair]); known < len(was) {
+			old[pair] = append(old[pair], was[known:]...)
+		}
+	}
 	h.streams, h.unsure = maps.Clone(old), map[[2]machine.Peer][]uint64{}
 	maps.DeleteFunc(h.streams, func(pair [2]machine.Peer, _ []uint64) bool { return !pair[0].IsClient() })
 	kept, unseen := make([][]step, len(h.kernels)), make([]bool, len(h.kernels))

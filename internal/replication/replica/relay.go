@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"rookery/internal/machine"
+	"rookery/internal/replication/channel"
+	"rookery/internal/replication/commit"
+	"rookery/internal/replication/wire"
+)
+
+// Mail that rests on a window which the leader does not know to be committed goes along a path (package commit). To its channel that
+// is one more way of transmitting, and what it loses is repeated.
+
+const (
+	// mostRelayed is the longest message that is worth sending twice, and mostRelayedFar the same between hosts.
+	mostRelayed, mostRelayedFar = 128 << 10, 16 << 10
+	// A link that has had to be poked goes without relays for relayPause: they may not reach the other end.
+	relayPause = 10 * second
+	// mostParked bounds the parcels that a relay keeps because they have overtaken their entry.
+	mostParked = 64
+	// mostOvertakers bounds the messages that a link keeps because they have come out of turn.
+	mostOvertakers = 64
+)
+
+// parcel is a frame on its way along a path.
+type parcel struct {
+	stamp wire.Position
+	path  commit.Path // what is left of it, from the seat that has the parcel on
+	// The frame is for an instance, which is thought to lead the kernel receiver.
+	instance, receiver int
+	hurry, leisure     bool
+	frame              []byte
+}
+
+func (p *parcel) Code(c *wire.Coder) {
+	p.stamp.Code(c)
+	if count := c.Count(len(p.path)); c.Reading {
+		p.path = slices.Grow(p.path[:0], count)[:count]
+	}
+	for i := range p.path {
+		c.Uint(&p.path[i])
+	}
+	wire.Number(c, &p.instance)
+	wire.Number(c, &p.receiver)
+	c.Bools(&p.hurry, &p.leisure)
+	c.Rest(&p.frame)
+}
+
+// relayed is a batch that its sender's instance has not sent itself.
+type relayed struct {
+	from  int // that instance
+	batch *channel.Batch
+}
+
+func (r *relayed) Code(c *wire.Coder) {
+	wire.Number(c, &r.from)
+	r.batch.Code(c)
+}
+
+// sendAlong sends a batch along a path, behind the entries that its relays lack.
+func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, leisure, hurry bool) {
+	n := t.n
+	for _, id := range path {
+		t.ship(t.backup(seatOf(id)), lazily, leisure)
+	}
+	p := &n.parcelOut
+	n.relayedOut = relayed{n.cfg.ID, b}
+	*p = parcel{
+		stamp: b.Stamp, path: path, instance: c.Route.Instance, receiver: int(c.Peer), hurry: hurry, leisure: leisure,
+		frame: appendFrame(wire.Reuse(p.frame), frameRelayed, n.address(int(c.Peer)), &n.relayedOut),
+	}
+	t.g.sendParcel(p)
+}
+
+func (g *group) sendParcel(p *parcel) {
+	g.n.sendOn(g.n.atLeisure(Urgent, p.leisure), g.seats[seatOf(p.path[0])], frameParcel, g.kernel, p)
+}
+
+func (g *group) onParcel(p *parcel) {
+	layout := g.n.cfg.Layout
+	if len(p.path) == 0 || slices.ContainsFunc(p.path, func(id uint64) bool { return seatOf(id) >= len(g.seats) }) ||
+		p.receiver < 0 || p.receiver >= layout.Kernels || !layout.Exists(p.instance) {
+		return
+	}
+	switch g.asSeat().Judge(p.path[0], p.stamp) {
+	case commit.Pass:
+		g.passOn(*p)
+	case commit.Keep:
+		if len(g.parked) == mostParked {
+			g.parked = slices.Delete(g.parked, 0, 1)
+		}
+		kept := *p
+		kept.path, kept.frame = slices.Clone(p.path), bytes.Clone(p.frame)
+		g.parked = append(g.parked, kept)
+	}
+}
+
+// stepParked judges again the parcels that have overtaken their entry.
+func (g *group) stepParked() {
+	g.parked = slices.DeleteFunc(g.parked, func(p parcel) bool {
+		ruling := g.asSeat().Judge(p.path[0], p.stamp)
+		if ruling == commit.Pass {
+			g.passOn(p)
+		}
+		return ruling != commit.Keep
+	})
+}
+
+// passOn sends a parcel to the next relay, or its frame to the receiver. Like any frame it waits for the journal.
+func (g *group) passOn(p parcel) {
+	n := g.n
+	if p.path = p.path[1:]; len(p.path) > 0 {
+		next := p
+		g.sendParcel(&next)
+		return
+	}
+	n.post(n.atLeisure(Mail, p.leisure), p.instance, p.frame)
+	if p.hurry {
+		n.send(p.instance, frameHurry, p.receiver, nil)
+	}
+	if other := n.byKernel[p.receiver]; other != nil && other.debts.leader == p.instance {
+		other.sendAck(lazily)
+	}
+	if n.cfg.Observer != nil || n.cfg.Breakpoint != nil {
+		g.notePassed(p.receiver, p.frame)
+	}
+}
+
+// notePassed tells a test of the messages in a frame.
+func (g *group) notePassed(receiver int, frame []byte) {
+	n, r := g.n, relayed{batch: new(channel.Batch)}
+	if kind, _, body, _ := splitFrame(frame, n.address(n.cfg.Layout.Kernels)); kind != frameRelayed || !wire.Decode(body, &r) {
+		return
+	}
+	if o := n.cfg.Observer; o != nil {
+		for i, payload := range r.batch.Messages {
+			o.Relayed(g.kernel, machine.Peer(receiver), r.batch.First+uint64(i), payload)
+		}
+	}
+	if n.cfg.Breakpoint != nil {
+		n.commitJournal()
+		n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(receiver), r.batch.Messages)
+	}
+}
+
+// keepOvertakers keeps a batch that has come before its turn, as one does that takes a shorter way than the last.
+func (c *link) keepOvertakers(b *channel.Batch) {
+	for i, payload := range b.Messages {
+		if number := b.First + uint64(i); b.First > c.Got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostRelayedFar {
+			c.overtakers = append(c.overtakers, input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
+		}
+	}
+}
+
+// nextOvertaker returns one whose turn has come, and counts it as received.
+func (c *link) nextOvertaker() (in input, found bool) {
+	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.Got })
+	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.Got+1 })
+	if i < 0 {
+		return in, false
+	}
+	c.Got++
+	return c.overtakers[i], true
+}
