@@ -104,7 +104,7 @@ func (c *Chip) fileCounter(id int) func() {
 	}
 	count := max(file.Count, inName)
 	var mu sync.Mutex
-	return func() {
+	countOne := func() {
 		mu.Lock()
 		defer mu.Unlock()
 		count++
@@ -122,6 +122,10 @@ func (c *Chip) fileCounter(id int) func() {
 			inName = count
 		}
 	}
+	if c.Instances().Mode().Flushes() { // an instance's loop then waits for no sync, and the count may trail the file by one
+		return func() { go countOne() }
+	}
+	return countOne
 }
 
 // tallyBoot is empty if the instances' tallies are synced.
