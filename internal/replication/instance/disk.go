@@ -118,7 +118,7 @@ func (f *file) Size() (int64, error) {
 
 // Sync leaves out the file's times, which nothing reads, and which would cost a second write.
 func (f *file) Sync() error {
-	ended := noteSync(f.Name(), int(f.Fd()))
+	ended := noteSync(f.File)
 	injected.beforeSync()
 	err := error(unix.EINTR)
 	for err == unix.EINTR {

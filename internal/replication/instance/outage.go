@@ -11,27 +11,28 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/replication/wal"
 )
 
 // An outage is a fault that does to a chip's files what a loss of power would, and needs no privilege. While one is being
 // prepared, whoever syncs a file notes in a ledger how long that was as the sync began. The rest may then go.
-// It rests on the files' growing only at their ends, as they do in a Mode with flushes. It leaves their names alone.
+// It rests on the files' growing only at their ends, or over blanks, as they do in a Mode with flushes. It leaves their names alone.
 
 // The names of two files in a chip's State. Outages counts those that there have been, each of which is another boot.
 const syncLedger, outages = "synced", "outages"
 
 // noteSync begins a sync of a file of an instance or a rescuer. If an outage is being prepared, its result notes the sync's success.
-func noteSync(path string, fd int) (ended func(succeeded bool) error) {
-	state := filepath.Dir(filepath.Dir(filepath.Dir(path)))
+func noteSync(f *os.File) (ended func(succeeded bool) error) {
+	state := filepath.Dir(filepath.Dir(filepath.Dir(f.Name())))
 	ledger, err := unix.Open(filepath.Join(state, syncLedger), unix.O_WRONLY|unix.O_APPEND|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return func(bool) error { return nil }
 	}
-	var st unix.Stat_t
-	err = unix.Fstat(fd, &st)
+	e, err := extentOf(f)
 	return func(succeeded bool) error {
 		if err == nil && succeeded {
-			_, err = unix.Write(ledger, fmt.Appendf(nil, "%d %s\n", st.Size, strings.TrimPrefix(path, state)))
+			_, err = unix.Write(ledger, fmt.Appendf(nil, "%d %d %s\n", e.used, e.size, strings.TrimPrefix(f.Name(), state)))
 		}
 		return errors.Join(err, unix.Close(ledger))
 	}
@@ -94,14 +95,15 @@ func (o *Outage) Strike(random *rand.Rand) (unsynced int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	synced := map[string]int64{}
+	synced := map[string]extent{}
 	for line := range bytes.Lines(ledger) {
-		var size int64
+		var e extent
 		var name string
-		if _, err := fmt.Sscan(string(line), &size, &name); err != nil {
+		if _, err := fmt.Sscan(string(line), &e.used, &e.size, &name); err != nil {
 			return 0, fmt.Errorf("%s: %w", o.path(syncLedger), err)
 		}
-		synced[o.path(name)] = max(synced[o.path(name)], size)
+		was := synced[o.path(name)]
+		synced[o.path(name)] = extent{max(was.used, e.used), max(was.size, e.size)}
 	}
 	// Whatever happens from here on, the next start is in another boot.
 	count, _ := os.ReadFile(o.path(outages))
@@ -123,28 +125,54 @@ func (o *Outage) Strike(random *rand.Rand) (unsynced int64, err error) {
 	return unsynced, nil
 }
 
-// tear takes all of a file's tail, or its end, or some of its sectors.
-func tear(path string, synced int64, random *rand.Rand) (tail int64, err error) {
+// extent is how long a file is, and how much of that is not the blanks that a log keeps ahead of it.
+type extent struct{ used, size int64 }
+
+func extentOf(f *os.File) (extent, error) {
+	const atOnce = 64 << 10
+	info, err := f.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return extent{}, err
+	}
+	for e, buf := (extent{info.Size(), info.Size()}), make([]byte, atOnce); ; {
+		at := max(0, e.used-atOnce)
+		if _, err := f.ReadAt(buf[:e.used-at], at); err != nil {
+			return e, err
+		}
+		if e.used = at + int64(len(wal.TrimBlanks(buf[:e.used-at], at))); e.used > at || at == 0 {
+			return e, nil
+		}
+	}
+}
+
+// tear takes all that a file has been given since its last sync, or the end of that, or some of its sectors.
+func tear(path string, synced extent, random *rand.Rand) (tail int64, err error) {
 	const sector = 512
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() <= synced {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, unix.EISDIR) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
-	tail = info.Size() - synced
-	switch random.IntN(4) {
-	case 0, 1:
-		return tail, os.Truncate(path, synced)
-	case 2:
-		return tail, os.Truncate(path, synced+random.Int64N(tail))
-	}
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
+	defer f.Close()
+	now, err := extentOf(f)
+	if tail = now.used - synced.used; err != nil || tail <= 0 {
 		return 0, err
 	}
-	for range 1 + random.IntN(4) {
-		at := max(synced, (synced+random.Int64N(tail))&^(sector-1))
-		_, failure := f.WriteAt(make([]byte, min(info.Size(), at&^(sector-1)+sector)-at), at)
+	undo := func(from, to int64) {
+		was := make([]byte, to-from)
+		copy(was, wal.Blanks(from, int(max(0, min(to, synced.size)-from))))
+		_, failure := f.WriteAt(was, from)
 		err = errors.Join(err, failure)
 	}
-	return tail, errors.Join(err, f.Close())
+	if how := random.IntN(4); how < 3 {
+		from := synced.used + int64(how/2)*random.Int64N(tail)
+		undo(from, max(from, synced.size))
+		return tail, errors.Join(err, f.Truncate(max(from, synced.size)))
+	}
+	for range 1 + random.IntN(4) {
+		at := (synced.used + random.Int64N(tail)) &^ (sector - 1)
+		undo(max(at, synced.used), min(at+sector, now.size))
+	}
+	return tail, err
 }

@@ -18,6 +18,9 @@ import (
 //
 // Invariant: in such a file every record is written over blanks that have been synced, so none that is torn leaves zeros in a record.
 // A journal's records are whole sectors. Those of a log are too many and too small for that: see label.go.
+//
+// A file whose entries are synced later has watermarks for that (watermark.go), and blanks only for speed. It gets them while its syncs
+// are small, so a busy one is not written twice.
 
 var (
 	blankMark   = []byte("not yet written\n")
@@ -57,6 +60,15 @@ func (b *blanks) overwrite(file diskio.File, record []byte, at int64) error {
 	return err
 }
 
+// topUp comes before a sync, which then covers the new blanks too. Nothing waits for them.
+func (b *blanks) topUp(f *File, size int64) {
+	const smallSync, leastBlank = 32 << 10, 4 << 10
+	spare := min(max(size/4, leastBlank), mostBlank)
+	if b.written = max(b.written, size); f.unsynced() < smallSync && b.written < size+spare/2 {
+		_ = b.extend(f, sectorEnd(size+spare)) // without them it is only slower
+	}
+}
+
 func (b *blanks) extend(file diskio.File, to int64) error {
 	for b.written < to {
 		run := blankRun()[b.written%sectorSize:]
@@ -86,7 +98,20 @@ func unused(file []byte, from, to int) bool {
 	return true
 }
 
-func sectorEnd(offset int) int { return offset&^(sectorSize-1) + sectorSize }
+func sectorEnd[T int | int64](offset T) T { return offset&^(sectorSize-1) + sectorSize }
+
+// Blanks returns what a file with blanks has at an offset, where nothing else has been written.
+func Blanks(at int64, n int) []byte {
+	return bytes.Repeat(blankMark, n/len(blankMark)+2)[at%int64(len(blankMark)):][:n]
+}
+
+// TrimBlanks returns a part of a file that begins at an offset, without the blanks at its end.
+func TrimBlanks(part []byte, at int64) []byte {
+	for n := len(part); n > 0 && part[n-1] == blankMark[(at+int64(n)-1)%int64(len(blankMark))]; n-- {
+		part = part[:n-1]
+	}
+	return part
+}
 
 // partlyBlank reports whether the record that data begins with, and that is not whole, was never written in full.
 func partlyBlank(data []byte) bool {

@@ -205,7 +205,11 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 		var r journalRecord
 		rest, state := wire.ReadRecord(data, &r)
 		if state == wire.RecordCorrupt && j.policy.Mode.Flushes() {
-			return boot != j.policy.Boot && !wasSynced(file, len(file)-len(data), j.chip, &r, &r.mark)
+			at := len(file) - len(data)
+			if _, state := wire.ReadRecord(TrimBlanks(data, int64(at)), &r); state == wire.RecordTorn { // no record ends as a blank does
+				return true
+			}
+			return boot != j.policy.Boot && !wasSynced(file, at, j.chip, &r, &r.mark)
 		} else if state != wire.RecordWhole {
 			return state == wire.RecordTorn || partlyBlank(data)
 		}

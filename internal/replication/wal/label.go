@@ -89,6 +89,7 @@ func readLabelled(file []byte, offset int, b *label, r *logRecord) (next int, st
 	}
 	data, state := wire.ReadRecord(file[start:], b)
 	if state != wire.RecordWhole {
+		_, state = wire.ReadRecord(TrimBlanks(file[start:], int64(start)), b) // the write may have ended inside it
 		return 0, state
 	}
 	end := len(file) - len(data) + b.size

@@ -51,11 +51,11 @@ type logEnd struct {
 func BeginSync(j *Journal, stores []*Store) *Sync {
 	y := &Sync{journal: j}
 	if j != nil {
-		y.add(j.Last().File, j.Last().Size)
+		y.add(j.Last().File, j.Last().Size, &j.Last().blanks)
 	}
 	for _, s := range stores {
 		if y.logs = append(y.logs, logEnd{s, s.Log.Last(), s.changes}); j == nil {
-			if y.add(s.Log.File, s.Log.Size); s.OwesSync() {
+			if y.add(s.Log.File, s.Log.Size, &s.Log.blanks); s.OwesSync() {
 				y.names = s.Disk
 			}
 		}
@@ -63,8 +63,9 @@ func BeginSync(j *Journal, stores []*Store) *Sync {
 	return y
 }
 
-func (y *Sync) add(f *File, size int64) {
+func (y *Sync) add(f *File, size int64, b *blanks) {
 	if f.unsynced() > 0 {
+		b.topUp(f, size)
 		f.syncs++
 		y.files = append(y.files, fileEnd{f, size})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -62,7 +63,7 @@ func (l *lateLog) path() string {
 func (l *lateLog) bytes() []byte {
 	data, err := os.ReadFile(l.path())
 	diskio.Must(err)
-	return data
+	return TrimBlanks(data, 0)
 }
 
 // readAs puts data in place of the file.
@@ -96,7 +97,11 @@ func TestAnySectorsOfAnUnsyncedTailMayBeMissing(t *testing.T) {
 			data := l.bytes()
 			for at := synced; at < len(data); at = sectorEnd(at) {
 				if r.IntN(4) == 0 {
-					clear(data[at:min(len(data), sectorEnd(at))])
+					if sector := data[at:min(len(data), sectorEnd(at))]; r.IntN(2) == 0 {
+						clear(sector)
+					} else {
+						copy(sector, Blanks(int64(at), len(sector)))
+					}
 				}
 			}
 			if s := l.readAs(nextBoot, data[:len(data)-r.IntN(2)*r.IntN(len(data)-synced)]); s.Doubt != "" || !s.Rebooted || !s.Log.Holds(end) {
@@ -119,11 +124,35 @@ func TestDamageToWhatWasSyncedIsNoHole(t *testing.T) {
 		for at := range whole {
 			data := bytes.Clone(whole)
 			data[at] ^= 4
-			if s := l.readAs(thisBoot, data); s.Doubt == "" {
+			if s := l.readAs(thisBoot, withBlanks(data)); s.Doubt == "" {
 				t.Errorf("damage to byte %d of %d is missed in the boot that wrote it", at, len(data))
 			}
-			if s := l.readAs(nextBoot, data[:noted]); (s.Doubt != "") != (at < synced) {
+			if s := l.readAs(nextBoot, withBlanks(data[:noted])); (s.Doubt != "") != (at < synced) {
 				t.Errorf("with damage to byte %d, of %d that were synced, the log is %q", at, synced, s.Doubt)
+			}
+		}
+	})
+}
+
+func withBlanks(data []byte) []byte { return slices.Concat(data, Blanks(int64(len(data)), 2000)) }
+
+// SIGKILL can end a write at any page.
+func TestAWriteOverBlanksMayBeCutShort(t *testing.T) {
+	bothWays(t, func(t *testing.T, open func() *lateLog) {
+		for size := 0; size < sectorSize; size += 7 {
+			l := open()
+			l.add(1, make([]byte, size))
+			l.beginSync().Finish()
+			if info, err := os.Stat(l.path()); err != nil || info.Size() < int64(len(l.bytes()))+sectorSize {
+				t.Fatalf("a small sync has left no blanks (%v)", err)
+			}
+			start := len(l.bytes())
+			l.add(1, bytes.Repeat([]byte("entry"), 300))
+			whole := l.bytes()
+			for end := sectorEnd(start); end < len(whole); end += sectorSize {
+				if s := l.readAs(thisBoot, withBlanks(whole[:end])); s.Doubt != "" || s.Log.LastIndex() != 1 {
+					t.Fatalf("cut at %d of %d, the log is %q", end, len(whole), s.Doubt)
+				}
 			}
 		}
 	})

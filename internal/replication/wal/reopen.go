@@ -182,9 +182,10 @@ func parseLog(data []byte, chip string, p Policy) (got reading) {
 		var r logRecord
 		next, state := readLabelled(data, offset, &b, &r)
 		switch {
-		case state == wire.RecordTorn:
+		case state != wire.RecordWhole && p.Mode.Flushes() && isVouchedFor(data, offset, chip):
+			got.Doubt, got.spoilt = DoubtCorrupt, true
 			return got
-		case state != wire.RecordWhole && p.Mode.Flushes() && got.boot != p.Boot && !isVouchedFor(data, offset, chip):
+		case state == wire.RecordTorn, state != wire.RecordWhole && p.Mode.Flushes() && got.boot != p.Boot:
 			return got
 		case state == wire.RecordZeroed && got.log != nil:
 			got.Fence, got.Doubt, got.reach, got.spoilt = b.fence, graver(got.Doubt, DoubtZeroed), b.reach, true

@@ -7,7 +7,7 @@ import (
 	"rookery/internal/replication/wire"
 )
 
-// A file whose entries are synced later has no blanks, and a loss of power may take any sectors of its tail. So each record says how
+// If a file's entries are synced later, a loss of power may leave any sectors of its tail blank or zero. So each record says how
 // far the file was known to be synced, and a short one follows each sync. In a file of another boot the first record that is not
 // whole ends the log, and is damage only if a later one says that it had been synced (R2). Within a boot nothing can have been lost.
 
