@@ -1,8 +1,10 @@
 package test
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -27,6 +29,7 @@ func TestAJobKeepsItsLockThroughAnAbsence(t *testing.T) {
 const increment = `locked wait sh -c 'read n <count; echo $((n + 1)) >count'`
 
 // The job has read a count under its lock when the lock goes with the server. The host then takes it, and changes the count.
+// A server of the chip's own loses none.
 func TestAnUpdateUnderALostLockIsAConflict(t *testing.T) {
 	onLastingMachines(t, func(t *testing.T, m *machine) {
 		for _, read := range []string{"flock 7; read n <count", "exec 6<count; sleep 0.1; flock 7; read n <&6"} {
@@ -37,6 +40,13 @@ func TestAnUpdateUnderALostLockIsAConflict(t *testing.T) {
 			host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-c", withLock["flock"]+increment)))
 			waitUntil(t, "the host waits for the lock", func() bool { return strings.Contains(hostLocks(t, dir), "->") })
 			m.killServer(sh)
+			if !m.clientServes { // the chip's next server has the lock
+				sh.do("echo $((n + 1)) >count; flock -u 7")
+				host.ends(0)
+				sh.exits(0)
+				expect(t, "the count", onHost(t, dir, "cat count"), "2\n")
+				continue
+			}
 			host.ends(0)
 			sh.do("echo $((n + 1)) >count; flock -u 7")
 			sh.exits(125, "lock")
@@ -98,4 +108,35 @@ func TestALockAndItsWaiterOutlastLostServers(t *testing.T) {
 			expect(t, "the log", onHost(t, dir, "cat log"), "first\nlast\nwaiter\n")
 		}
 	})
+}
+
+func TestALockThatEndsWhileItsServerIsDeadIsReleased(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), folderWith(t, ": >lock")
+	sh := m.shell(t, "--dir", dir)
+	sh.enter("exec 7<lock; flock 7; mkfifo /tmp/go /tmp/done; (read x </tmp/go; flock -u 7; echo >/tmp/done) &\n")
+	sh.do(":")
+	supervisor := status(t, m.chip).Supervisor
+	must(0, errors.Join(syscall.Kill(supervisor, syscall.SIGSTOP), syscall.Kill(m.server(sh), syscall.SIGKILL)))(t)
+	defer syscall.Kill(supervisor, syscall.SIGCONT)
+	m.job(t, "echo >/tmp/go; read x </tmp/done").ends(0)
+	onHost(t, dir, "! flock -n lock true")
+	must(0, syscall.Kill(supervisor, syscall.SIGCONT))(t)
+	onHost(t, dir, "flock -w 60 lock true")
+	sh.exits(0)
+}
+
+func TestAProcessThatOutlivesItsJobKeepsItsFolder(t *testing.T) {
+	t.Parallel()
+	m, dir := localMachine(t), t.TempDir()
+	m.job(t, "mkfifo /tmp/go; setsid sh -c 'while read x </tmp/go; do echo $x >>log; done' </dev/null >/dev/null 2>&1 & sleep 0.2", "--dir", dir).ends(0)
+	old := status(t, m.chip).FolderServer
+	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
+	waitUntil(t, "there is another server", func() bool { pid := status(t, m.chip).FolderServer; return pid != 0 && pid != old })
+	m.job(t, "echo one >/tmp/go").ends(0)
+	awaitFile(t, dir+"/log", "one\n")
+	run(t, on(t, m.chip, "down"))
+	run(t, on(t, m.chip, "up"))
+	m.job(t, "echo two >/tmp/go").ends(0)
+	awaitFile(t, dir+"/log", "one\ntwo\n")
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 	folderSocket = "folders.socket" // in processes/
 	// folderLinger is how long the chip's cache of a folder stays warm after its last job.
 	folderLinger = 10 * time.Minute
+	// lockerFlag says that the server has been given the sockets of a folder.Locker, from lockerFD on.
+	lockerFlag, lockerFD = "--locker", 3
 )
 
 type folderRequest struct {
@@ -62,7 +65,7 @@ func (c *Chip) folderServer() process { return process(c.path("processes/folders
 func (c *Chip) FolderServer() int { return c.folderServer().pid() }
 
 // serveFolders is the life of a folder server.
-func serveFolders(state string) error {
+func serveFolders(state string, flags []string) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
@@ -82,6 +85,9 @@ func serveFolders(state string) error {
 	}
 	config := c.FolderConfig(len(c.Hosts) > 1)
 	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
+	if slices.Contains(flags, lockerFlag) {
+		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)
+	}
 	pool := folder.NewPool(config)
 	records, _ := os.ReadDir(c.path("folders")) // without them, the folders are out of reach until `attach`
 	for _, record := range records {

@@ -49,7 +49,7 @@ func Main() {
 	case supervisorCommand:
 		err = supervise(state, rest)
 	case foldersCommand:
-		err = serveFolders(state)
+		err = serveFolders(state, rest)
 	case rescuerCommand:
 		err = serveRescues(state)
 	default:

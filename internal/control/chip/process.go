@@ -119,10 +119,11 @@ func (p process) lastWords() string {
 // launch describes how to start this program again in some role.
 type launch struct {
 	args   []string
-	stdin  *os.File // nil for none
-	memo   *os.File // or nil. It becomes memoFD
-	output string   // a file to append to
-	env    []string // besides this process's own, which win
+	stdin  *os.File   // nil for none
+	memo   *os.File   // or nil. It becomes memoFD
+	locker []*os.File // or nil. They become lockerFD and the next
+	output string     // a file to append to
+	env    []string   // besides this process's own, which win
 	sys    syscall.SysProcAttr
 }
 
@@ -143,6 +144,9 @@ func (l launch) start() (int, error) {
 	files := []uintptr{l.stdin.Fd(), output.Fd(), output.Fd()}
 	if l.memo != nil {
 		files = append(files, l.memo.Fd())
+	}
+	for _, socket := range l.locker {
+		files = append(files, socket.Fd())
 	}
 	pid, err := syscall.ForkExec(self, append([]string{"rookery"}, l.args...), &syscall.ProcAttr{
 		Dir: "/", Env: append(os.Environ(), l.env...), Sys: &l.sys, Files: files,

@@ -19,6 +19,7 @@ import (
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/folder"
 )
 
 // lookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
@@ -40,7 +41,7 @@ const (
 
 // supervisor restarts instances that die, and the folder server, and rolls the chip back after a loss of power.
 // Its only other duties are to have them take turns at the
-// host's cores, and to keep their memos. Nothing is lost with those, so another can take its place at any time.
+// host's cores, and to keep their memos and the folder server's locks. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
 	chip      *Chip
 	tied      bool // to an owner
@@ -50,7 +51,8 @@ type supervisor struct {
 	children  map[int]int // instances by pid
 	memos     memos
 	rollbacks rollbacks
-	folders   ward // the folder server
+	folders   ward       // the folder server
+	locker    []*os.File // the sockets of its folder.Locker
 	// isDisowned reports that the state folder has been removed, even if there is another in its place.
 	isDisowned func() bool
 }
@@ -223,7 +225,13 @@ func (s *supervisor) tendFolderServer() time.Duration {
 	} else if p.pid() != 0 || time.Now().Before(w.notBefore) {
 		return adoptedPoll
 	}
-	l := launch{args: []string{foldersCommand, s.chip.State}, output: p.log()}
+	if s.locker == nil {
+		s.locker, _ = folder.LockerSockets() // or else jobs' locks end with the server
+	}
+	l := launch{args: []string{foldersCommand, s.chip.State}, output: p.log(), locker: s.locker}
+	if s.locker != nil {
+		l.args = append(l.args, lockerFlag)
+	}
 	if s.tied {
 		l.sys.Pdeathsig = syscall.SIGKILL
 	}

@@ -129,6 +129,8 @@ type Status struct {
 	Counters           map[string]float64
 	// FolderServer is the process that serves the folders of the host that was asked.
 	FolderServer int `json:"folder_server"`
+	// Supervisor starts that process again.
+	Supervisor int `json:"supervisor"`
 	// HostCPU is the processor time that the living instances had used. It is read from the host.
 	HostCPU time.Duration `json:"-"`
 }

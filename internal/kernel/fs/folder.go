@@ -69,14 +69,15 @@ type folder struct {
 	path string
 
 	// servers are in the order in which they came. The first serves.
-	servers    []machine.Peer
-	privileged bool
-	questions  []*question
+	servers             []machine.Peer
+	privileged, lingers bool
+	questions           []*question
 	// partial is the beginning of a Listing that comes in parts.
 	partial *foldermsg.Listing
 	// batch has those that wait for the next.
-	batch    []*listingMerge
-	toldIdle bool
+	batch []*listingMerge
+	// toldInUse is as in the last Idle.
+	toldIdle, toldInUse bool
 	// watched says that it has a watchdog, and silent how many pings have been sent since the server was last heard.
 	watched bool
 	silent  int
@@ -168,16 +169,16 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 	switch j := &f.journal; {
 	case f.mounts > 0:
 	case len(f.servers) == 0:
-		if j.synced >= j.promised && !(f.outlived && len(f.held) > 0) {
+		if j.synced >= j.promised && !((f.outlived || f.lingers) && len(f.held) > 0) {
 			g.close(n, f)
 		}
 	case j.synced < j.last:
 		f.askSync(n, j.last)
-	case !f.toldIdle:
-		f.toldIdle = true
+	case !f.toldIdle || f.toldInUse != (len(f.held) > 0):
+		f.toldIdle, f.toldInUse = true, len(f.held) > 0
 		g.dropWrittenPages(n, f)
 		g.dropOrphans(n)
-		n.TellClient(f.servers[0], foldermsg.Idle{})
+		n.TellClient(f.servers[0], foldermsg.Idle{InUse: f.toldInUse})
 	}
 }
 

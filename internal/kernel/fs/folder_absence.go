@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -35,7 +36,9 @@ type absence struct {
 	// of those dates for each mount whose locks servers have taken away.
 	lockers   map[node.Name][]mountRead
 	lostLocks map[uint32]int64
-	suspects  []suspect
+	// mayBeKept says that all of those went with the last server, and kept that the present one has locks which no job may want.
+	mayBeKept, kept bool
+	suspects        []suspect
 	// since is the date at which the server left.
 	since int64
 }
@@ -56,6 +59,7 @@ func (a *absence) noteLocks(locked map[node.Name]uint32) {
 	if a.locked == nil {
 		a.locked, a.lostLocks = map[node.Name]uint32{}, map[uint32]int64{}
 	}
+	a.mayBeKept, a.kept = len(a.locked) == 0, false
 	maps.Copy(a.locked, locked)
 	a.missed = a.missed || len(locked) > 0
 	for _, file := range slices.SortedFunc(maps.Keys(a.lockers), compareInodes) {
@@ -63,6 +67,21 @@ func (a *absence) noteLocks(locked map[node.Name]uint32) {
 			a.lostLocks[taken.Mount] = min(taken.Date, cmp.Or(a.lostLocks[taken.Mount], taken.Date))
 		}
 	}
+}
+
+// takeKept is for locks that no program of the host's can have had meanwhile.
+func (g *gateway) takeKept(n *node.Node, f *folder, files []foldermsg.Handle) {
+	a := &f.absence
+	for _, file := range files {
+		if a.mayBeKept {
+			delete(a.locked, fileOf(file))
+		}
+	}
+	if len(a.locked) == 0 {
+		a.locked, a.lostLocks = nil, nil
+	}
+	a.kept, a.missed = true, a.missed || a.catchingUp == 0
+	g.send(n, f)
 }
 
 func (a *absence) noteLocker(file node.Name, taken mountRead) {
@@ -263,6 +282,10 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
 		f.absence.locked, f.absence.lostLocks = nil, nil
+		if f.absence.kept {
+			f.absence.kept = false
+			g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Relocked: true} })
+		}
 	}
 	g.changed.WakeAll()
 	return nil, nil

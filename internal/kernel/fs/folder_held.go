@@ -122,7 +122,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		}
 	}
 	f.hold(n, changed)
-	if f.outlived && len(f.servers) == 0 {
+	if f.lingers || f.outlived && len(f.servers) == 0 {
 		gatewayPart.Of(n).tidy(n, f)
 	}
 }

@@ -330,7 +330,9 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 			g.identify(name, file, state.ID)
 		}
 		unseen := state.Version == foldermsg.Version{}
-		file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
+		if destroyed := state.ID == (foldermsg.FileID{}) && op <= foldermsg.Exchange; !destroyed { // or else Written tells of any other bytes
+			file.seen.Version, file.overlooked = state.Version, file.overlooked || unseen
+		}
 		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
 			file.content = image.Hash{}
 		}

@@ -19,7 +19,7 @@ func tellHostFiles(n *node.Node, v Volume) {
 		return
 	}
 	tellOpenFiles(n, func(file openFile) bool {
-		return openFilesPart.Of(n).counts[file] > 0 && file.inode.Home == file.folder.Gateway && !isGuestMade(n, file.inode)
+		return openFilesPart.Of(n).counts[file] == 0 || file.inode.Home == file.folder.Gateway && !isGuestMade(n, file.inode)
 	})
 }
 

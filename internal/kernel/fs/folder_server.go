@@ -162,6 +162,8 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		}
 	case foldermsg.Probed:
 		f.answer(m.Question, m.Errno, nil)
+	case foldermsg.Kept:
+		g.takeKept(n, f, m.Files)
 	case foldermsg.Held:
 		f.answer(m.Question, 0, nil)
 	case foldermsg.Located:
@@ -193,7 +195,7 @@ func (f *folder) assemble(part foldermsg.Listing) *foldermsg.Listing {
 }
 
 func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg.Serve) {
-	f.servers, f.privileged = append(f.servers, peer), m.Privileged
+	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
 	if len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
 		f.watch(n)

@@ -14,6 +14,9 @@ import (
 
 // hold keeps descriptors of the files that guests have open. One that cannot be had is only found by its path.
 func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
+	if m.Relocked {
+		s.dropLocks(isInherited)
+	}
 	for _, handle := range m.Closed {
 		s.handles.release(handle)
 	}

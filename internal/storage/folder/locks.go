@@ -22,6 +22,8 @@ type lockedFile struct {
 	writable        bool  // ranged is open for writing
 	// shared says that a program on the host writes it too, and written that the chip has written it under these locks.
 	shared, written bool
+	// inherited says that it is from an earlier term, and the chip has not named it since. The last change of its locks may be missing above.
+	inherited bool
 }
 
 func (l *lockedFile) close() {
@@ -36,18 +38,23 @@ func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 		l = &lockedFile{flock: abi.F_UNLCK}
 	}
 	answer := foldermsg.Locked{Question: m.Question}
-	gains := !m.Test && l.gains(m)
+	gains, ranged := !m.Test && (l.inherited || l.gains(m)), l.ranged
 	name, err := s.openForLocks(l, m)
+	if ranged != nil && ranged != l.ranged { // or else its read locks would be in the way
+		s.saveLocks()
+	}
 	if err == nil && m.Test {
 		answer.Obstacle, err = l.test(m.Ranges)
 	} else if err == nil {
 		err = l.set(m.Flock, m.Ranges)
+		l.inherited = l.inherited && err != nil
 	}
 	s.locks[m.File.Handle] = l
 	if l.flock == abi.F_UNLCK && len(l.ranges) == 0 {
 		l.close()
 		delete(s.locks, m.File.Handle)
 	}
+	s.saveLocks()
 	answer.Errno = errnoOf(err)
 	if gains && err == nil {
 		s.noteUse(name)
@@ -169,7 +176,7 @@ func (l *lockedFile) set(flock int16, ranges []foldermsg.Range) error {
 			err = l.setRange(r)
 		}
 	}
-	if err == nil && flock != l.flock {
+	if err == nil && (flock != l.flock || l.inherited && l.flocked != nil) {
 		err = l.setFlock(flock)
 		if err != nil {
 			_ = l.setFlock(l.flock) // Linux gives up a shared lock before it tries for the exclusive one

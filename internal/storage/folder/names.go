@@ -131,6 +131,7 @@ func (a *attempt) destroyed(st status) {
 		delete(a.views, st.id)
 		delete(a.unlinked, st.id)
 		delete(a.dirs, st.id)
+		delete(a.paths, st.id)
 		delete(a.guard.plain, st.id)
 		delete(a.inUse, st.id)
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Now func() time.Time
 	// Ledgers returns the folder in which every server of this user on this machine has its ledger. It is nil if the chip ends with this process.
 	Ledgers func() (string, error)
+	// Locker is nil unless another process takes the place of this one when it dies.
+	Locker *Locker
 	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
 	Ahead bool
 	// Linger is for how long a server goes on once no job has its folder. If it is 0, a server ends with its last Share.
@@ -241,6 +243,7 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *se
 	s := &server{
 		pool: p, config: p.config, folder: folder, top: top, systems: known, life: ctx, stop: stop, dirty: newDirtySet(),
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
+		locks: map[foldermsg.Handle]*lockedFile{},
 	}
 	p.servers[folder] = s
 	go func() {

@@ -66,6 +66,9 @@ type server struct {
 	ledger    *ledger
 	dirty     *dirtySet
 	refuge    string
+	// locks outlast a session. Their Handles are those of locksJournal.
+	locks        map[foldermsg.Handle]*lockedFile
+	locksJournal uint64
 	*session
 }
 
@@ -74,6 +77,8 @@ type session struct {
 	link          Link
 	offered       time.Time // when Serve was sent
 	serving, idle bool
+	stoodBy       <-chan time.Time // or nil
+	outlived      bool             // as Idle.InUse
 	dateQuestions []dateQuestion
 	watcher       *watcher
 	mounts        *mountTable
@@ -85,7 +90,6 @@ type session struct {
 	recent        []event                         // names: see noteUse
 	fetches       int                             // since it was last idle
 	handles       handles
-	locks         map[foldermsg.Handle]*lockedFile
 	views         map[foldermsg.FileID]*view
 	replay        *replay // while changes with no record are made again
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
@@ -124,20 +128,22 @@ var (
 
 // run returns when the server is no longer wanted, or cannot go on.
 func (s *server) run(ctx context.Context) error {
+	s.claimLocks()
+	defer s.endLocks()
 	for {
 		link, err := s.config.Dial(ctx, s.folder.Account)
 		if err != nil {
 			return err
 		}
 		s.session = &session{
-			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1), locks: map[foldermsg.Handle]*lockedFile{},
+			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
 			mounts: newMountTable(), paths: map[foldermsg.FileID]int{},
 			unlinked:  map[foldermsg.FileID]foldermsg.Version{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
 		err = s.converse(ctx)
-		if failure := s.endSession(ctx); failure != nil {
+		if failure := s.endSession(ctx, errors.Is(err, ErrExpired)); failure != nil {
 			return failure
 		}
 		if !errors.Is(err, ErrExpired) && !errors.Is(err, errReplaced) && err != errDiverged {
@@ -146,8 +152,8 @@ func (s *server) run(ctx context.Context) error {
 	}
 }
 
-// endSession fails if a sync that was under way has.
-func (s *server) endSession(ctx context.Context) (err error) {
+// endSession fails if a sync that was under way has. goesOn says that the next session is likely to be wanted for the same locks.
+func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 	s.copying.Wait()
 	s.syncing.Wait()
 	if len(s.syncDone) > 0 {
@@ -155,8 +161,8 @@ func (s *server) endSession(ctx context.Context) (err error) {
 			err = s.endSync(ctx, outcome)
 		}
 	}
-	for _, l := range s.locks { // first, so that the next server finds them free
-		l.close()
+	if !goesOn { // first, so that the next server finds them free
+		s.endLocks()
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
 	s.handles.close()
@@ -206,7 +212,7 @@ func (s *server) converse(ctx context.Context) error {
 	defer cancel()
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
-	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged})
+	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0})
 	if err == nil {
 		err = s.takeShares(ctx)
 	}
@@ -225,7 +231,7 @@ func (s *server) converse(ctx context.Context) error {
 		if s.applied > s.syncStarted && syncDue == nil {
 			syncDue = time.After(syncDelay)
 		}
-		if !s.idle {
+		if !s.idle || s.outlived {
 			lingered = nil
 		} else if lingered == nil && s.config.Linger > 0 {
 			lingered = time.After(s.config.Linger)
@@ -248,6 +254,10 @@ func (s *server) converse(ctx context.Context) error {
 			poll, pollEvery = nil, max(leastPoll, min(pollShare*time.Since(began), 5*time.Second))
 		case large := <-s.copied:
 			err = s.endLargeFetch(ctx, large)
+		case <-s.stoodBy:
+			if !s.serving {
+				s.dropLocks(anyLock)
+			}
 		case <-syncDue:
 			syncDue = nil
 			s.startSync()
@@ -309,12 +319,15 @@ func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan ar
 func (s *server) handle(ctx context.Context, message any) error {
 	switch m := message.(type) {
 	case foldermsg.Standby:
+		s.stoodBy = time.After(claimWithin) // the one before it may only be its dead forerunner
 		return nil
 	case foldermsg.Serving:
 		return s.beginServing(ctx, m)
 	case foldermsg.Date:
 		return s.takeDate(ctx, m)
 	case foldermsg.Idle:
+		s.outlived = m.InUse
+		s.dropLocks(isInherited)
 		return s.becomeIdle()
 	case foldermsg.Sync:
 		s.syncWanted = m.Through
@@ -387,6 +400,9 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 	s.serving, s.sentBefore = true, m.Sent
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
 	s.setClock(m.Date, s.offered)
+	if err := s.offerLocks(ctx, m.Journal); err != nil {
+		return err
+	}
 	if s.config.Ahead && len(s.dateQuestions) == 0 { // it has stood by, and fetches once it has made the waiting changes
 		return s.askDate(ctx, []*Share{})
 	}

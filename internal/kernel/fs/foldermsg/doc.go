@@ -24,7 +24,7 @@
 //	Probed               <-    Probe
 //	Synced               <-    Sync
 //	Listing, Synced      ->    also unasked
-//	Written              ->    only unasked
+//	Written, Kept        ->    only unasked
 //	                     <-    Idle, when the last job has let go of the folder
 //
 // The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file, may come late.
@@ -105,7 +105,8 @@
 // # Absence
 //
 // A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
-// When a server detaches or is dismissed, its locks go with it. Jobs go on from what the chip has, and their changes are kept.
+// When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them.
+// Jobs go on from what the chip has, and their changes are kept.
 // The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
 // gateway itself reports a conflict if a lock cannot be had again, if a file that was locked or was read under a lock has changed,
 // or if a job has used a file or a name after the host changed it.

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	codec.Register(Serve{}, Standby{}, Serving{}, Idle{}, AskDate{}, Date{}, Ping{}, Dismissed{}, List{}, Listing{}, Fetch{}, Fetched{},
-		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{})
+		Lock{}, Locked{}, Check{}, Checked{}, Hold{}, Held{}, Locate{}, Located{}, Written{}, Probe{}, Probed{}, Kept{})
 }
 
 // An Account names one user, with one set of groups, on one machine. It is a hash of those.
@@ -64,6 +64,8 @@ type Serve struct {
 	Folder Folder
 	// Privileged says that modes do not bind the account.
 	Privileged bool
+	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
+	Lingers bool
 }
 
 // Standby says that another server has the folder for now.
@@ -93,7 +95,10 @@ type Dismissed struct{}
 
 // Idle says that no job has the folder, and that all its changes are synced. If the server detaches while that is so, the chip
 // forgets the folder and its Journal, unless another is standing by.
-type Idle struct{}
+type Idle struct {
+	// InUse says that a process which has outlived its job has something open there. Another Idle follows when none has.
+	InUse bool
+}
 
 // List asks for a directory. Its answer has ESTALE if Path does not lead to Dir.
 type List struct {
@@ -157,6 +162,8 @@ type Hold struct {
 	Closed   []Handle
 	// Mapped are those of Open that guests have mapped. Their Entries have Content, unless that is large.
 	Mapped []Handle
+	// Relocked ends the locks that were Kept, and that no Lock has named since.
+	Relocked bool
 }
 
 // Held answers Hold.
@@ -223,6 +230,9 @@ type Locked struct {
 	// Obstacle is what a Test has found in the way.
 	Obstacle Range
 }
+
+// Kept is the first thing that a server says after Serving, if it has an earlier term's locks. It has had them with no break.
+type Kept struct{ Files []Handle }
 
 // Check asks for all that the host has changed until now.
 type Check struct{ Question uint64 }

@@ -1,0 +1,245 @@
+package folder
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// A Locker keeps the locks of a process's servers when that dies, for the next. A lock belongs to an open file, and one that is on
+// its way through a socket stays open. So it is a pair of sockets that another process holds, and that nobody reads.
+//
+// Invariant: each file that has a lock is in some message there. The new messages are sent before the old ones are taken out.
+// If a message cannot be sent, its locks only end with this process, which the chip then reports.
+type Locker struct {
+	in, out int
+
+	mu     sync.Mutex
+	queued int
+	locks  map[foldermsg.Folder][]keptLock
+	// unclaimed has the folders whose locks are an earlier process's, and that no server has had since.
+	unclaimed map[foldermsg.Folder]bool
+}
+
+// A keptLock is a lockedFile in a Locker. Its descriptors are its own, and follow in the order of the fields.
+type keptLock struct {
+	Folder                    foldermsg.Folder
+	Journal                   uint64
+	Handle                    foldermsg.Handle
+	Flocked, Ranged, Writable bool
+	Flock                     int16
+	Ranges                    []foldermsg.Range
+
+	fds []int
+}
+
+const (
+	// locksInMessage is within Linux's bound of 253 descriptors.
+	locksInMessage = 100
+	// claimWithin is how long an earlier process's locks wait for a server of their folder, and then for its term.
+	claimWithin = 30 * time.Second
+)
+
+// LockerSockets makes the pair of a Locker, for the process that outlives the servers.
+func LockerSockets() ([]*os.File, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return []*os.File{os.NewFile(uintptr(fds[0]), "locker"), os.NewFile(uintptr(fds[1]), "locker")}, nil
+}
+
+// OpenLocker takes over those sockets, and what is in them.
+func OpenLocker(in, out int) *Locker {
+	k := &Locker{in: in, out: out, locks: map[foldermsg.Folder][]keptLock{}, unclaimed: map[foldermsg.Folder]bool{}}
+	if unix.SetsockoptInt(out, unix.SOL_SOCKET, unix.SO_PEEK_OFF, 0) != nil {
+		return nil
+	}
+	text, control := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(2*4*locksInMessage))
+	for ; ; k.queued++ {
+		size, controlSize, _, _, err := unix.Recvmsg(out, text, control, unix.MSG_PEEK|unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC)
+		if err != nil {
+			break
+		}
+		k.takeIn(text[:size], control[:controlSize])
+	}
+	k.publish()
+	time.AfterFunc(claimWithin, k.dropUnclaimed)
+	return k
+}
+
+// takeIn lets a later message's lock replace an earlier one's.
+func (k *Locker) takeIn(text, control []byte) {
+	var fds []int
+	if messages, _ := unix.ParseSocketControlMessage(control); len(messages) == 1 {
+		fds, _ = unix.ParseUnixRights(&messages[0])
+	}
+	var locks []keptLock
+	_ = json.Unmarshal(text, &locks) // or else there are none
+	for _, l := range locks {
+		count := len(slices.DeleteFunc([]bool{l.Flocked, l.Ranged}, func(has bool) bool { return !has }))
+		if count > len(fds) {
+			break
+		}
+		l.fds, fds = fds[:count], fds[count:]
+		k.locks[l.Folder] = append(slices.DeleteFunc(k.locks[l.Folder], func(old keptLock) bool {
+			if old.Handle == l.Handle {
+				closeAll(old.fds)
+			}
+			return old.Handle == l.Handle
+		}), l)
+		k.unclaimed[l.Folder] = true
+	}
+	closeAll(fds)
+}
+
+func closeAll(fds []int) {
+	for _, fd := range fds {
+		unix.Close(fd)
+	}
+}
+
+func (k *Locker) dropUnclaimed() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for folder := range k.unclaimed {
+		k.replace(folder, nil)
+	}
+}
+
+// replace takes over the descriptors.
+func (k *Locker) replace(folder foldermsg.Folder, locks []keptLock) {
+	old := k.locks[folder]
+	if k.locks[folder] = locks; len(locks) == 0 {
+		delete(k.locks, folder)
+	}
+	if len(old)+len(locks) > 0 {
+		k.publish()
+	}
+	for _, l := range old {
+		closeAll(l.fds)
+	}
+}
+
+func (k *Locker) publish() {
+	old := k.queued
+	for some := range slices.Chunk(slices.Concat(slices.Collect(maps.Values(k.locks))...), locksInMessage) {
+		var text bytes.Buffer
+		var fds []int
+		for _, l := range some {
+			fds = append(fds, l.fds...)
+		}
+		if json.NewEncoder(&text).Encode(some) == nil && unix.Sendmsg(k.in, text.Bytes(), unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT) == nil {
+			k.queued++
+		}
+	}
+	for ; old > 0; old, k.queued = old-1, k.queued-1 {
+		_, _, _ = unix.Recvfrom(k.out, make([]byte, 1), unix.MSG_DONTWAIT) // Linux closes its descriptors
+	}
+}
+
+// saveLocks gives the Locker, if there is one, the locks as they are now.
+func (s *server) saveLocks() {
+	k := s.config.Locker
+	if k == nil {
+		return
+	}
+	var locks []keptLock
+	for handle, l := range s.locks {
+		kept := keptLock{Folder: s.folder, Journal: s.locksJournal, Handle: handle, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
+		keep := func(f *os.File) bool {
+			fd, err := duplicate(int(f.Fd())) // it fails for nil
+			if err == nil {
+				kept.fds = append(kept.fds, fd)
+			}
+			return err == nil
+		}
+		kept.Flocked = keep(l.flocked)
+		kept.Ranged = keep(l.ranged)
+		if kept.Flocked == (l.flocked != nil) && kept.Ranged == (l.ranged != nil) {
+			locks = append(locks, kept)
+		} else {
+			closeAll(kept.fds)
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.replace(s.folder, locks)
+}
+
+// claimLocks gives a new server those that the Locker has for its folder.
+func (s *server) claimLocks() {
+	k := s.config.Locker
+	if k == nil {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.unclaimed, s.folder)
+	for _, kept := range k.locks[s.folder] {
+		var files []*os.File
+		for _, fd := range kept.fds {
+			if fd, err := duplicate(fd); err == nil {
+				files = append(files, os.NewFile(uintptr(fd), "the file"))
+			}
+		}
+		if len(files) != len(kept.fds) {
+			continue
+		}
+		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable}
+		if kept.Flocked {
+			l.flocked = files[0]
+		}
+		if kept.Ranged {
+			l.ranged, l.shared = files[len(files)-1], true // there is no telling any more
+		}
+		s.locks[kept.Handle], s.locksJournal = l, kept.Journal
+	}
+}
+
+// offerLocks begins a term. It tells the chip which locks have been held all along.
+func (s *server) offerLocks(ctx context.Context, journal uint64) error {
+	if journal != s.locksJournal {
+		s.dropLocks(anyLock)
+	}
+	if s.locksJournal = journal; len(s.locks) == 0 {
+		return nil
+	}
+	for _, l := range s.locks {
+		l.inherited = true
+	}
+	return s.send(ctx, foldermsg.Kept{Files: slices.Sorted(maps.Keys(s.locks))})
+}
+
+func anyLock(*lockedFile) bool { return true }
+
+func isInherited(l *lockedFile) bool { return l.inherited }
+
+func (s *server) dropLocks(due func(*lockedFile) bool) {
+	maps.DeleteFunc(s.locks, func(_ foldermsg.Handle, l *lockedFile) bool {
+		if due(l) {
+			l.close()
+		}
+		return due(l)
+	})
+	s.saveLocks()
+}
+
+// endLocks leaves them in the Locker if the process is ending, since the next is to have them.
+func (s *server) endLocks() {
+	s.pool.mu.Lock()
+	if s.pool.closed {
+		s.config.Locker = nil
+	}
+	s.pool.mu.Unlock()
+	s.dropLocks(anyLock)
+}
