@@ -72,6 +72,11 @@ func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
 	runOnThreeKernels(t, "testdata/newborns.c")
 }
 
+func TestAThreadThatSpinsGivesWay(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/spinners.c")
+}
+
 func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/sharers.c")

@@ -104,6 +104,11 @@ func TestGuestsReplayFromAnyCheckpoint(t *testing.T) {
 			}))
 		})
 	}
+	t.Run("spinners", func(t *testing.T) {
+		t.Parallel()
+		guest := compile(t, "testdata/spinners.c")
+		fewSeeds(t, 2, func(seed uint64) error { return run(guest, seed, 0, "ok\n") })
+	})
 	t.Run("churn", func(t *testing.T) {
 		t.Parallel()
 		guest := compile(t, "testdata/churn.c")

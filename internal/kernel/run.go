@@ -50,6 +50,7 @@ func (k *Kernel) runThreads(target uint64, onlyUrgent bool) {
 			k.table.Current = k.table.Queue.Next()
 			k.table.Current.Registers.Reservation = 0
 			k.table.Current.SetDiscount(k.node.DiscountFor(proc.Slice))
+			k.sched.BeginTurn(k.table.Current)
 		case t.Calling:
 			t.Calling = false
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
@@ -76,7 +77,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 	if pinning {
 		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
-	due = min(due, k.memory.NextReview())
+	due = min(due, k.memory.NextReview(), k.sched.NextLook())
 	n.Core.SetWatchpoints(t.Process.Watchpoints())
 	n.Core.SetLapsedCovers(t.Process.LapsedCovers())
 	var executed uint64
@@ -128,7 +129,10 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 			k.enter(t, trap)
 		}
 	} else if t.Credit <= 0 && !t.Mem.Pinning() {
+		k.sched.GivesWay(t) // it does so anyway, but will from now on be looked at sooner
 		k.endSlice(t)
+	} else if n.Ticks >= k.sched.NextLook() && k.sched.GivesWay(t) {
+		k.yield(t, true)
 	} else {
 		t.Registers.Reservation = 0
 		k.settle()

@@ -254,6 +254,9 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 		surchargePart.Of(t.Task.Node).ticks += s.Executed * sequelSurcharge
 	}
 	tr.calling, tr.napping = false, tr.call.Yielded && sched.Spinning(t)
+	if n := t.Task.Node; tr.call.FoundNothing(tr.result, tr.err) && proc.Of(n).Current == t {
+		tr.call.Yielded = sched.Of(n).PolledInVain(t)
+	}
 	return nil
 }
 

@@ -175,6 +175,15 @@ type Plans struct {
 	}
 	// Pose is a hash of its registers at the end of its last slice.
 	Pose uint64
+	// Spin is for sched/spin.go.
+	Spin struct {
+		// Watched is what it was last found waiting on, and Doublings says how much later than usual it is first looked at.
+		Watched   uint64
+		Doublings uint8
+		Until     uint64 // the Ticks at which it stops being looked at
+		// Polls counts its calls in a row that found nothing ready, the last when Ticks was LastPoll.
+		Polls, LastPoll uint64
+	}
 }
 
 // A Trial is the short run that a new program has on a crowded kernel, before it is placed.

@@ -35,6 +35,7 @@ type Scheduler struct {
 	pace     pace
 	speed    speedometer
 	hints    hints
+	lookout  lookout
 }
 
 var part = node.NewPart(func(n *node.Node) *Scheduler { return &Scheduler{node: n, table: proc.Of(n)} })

@@ -14,8 +14,8 @@ func init() {
 	declare(
 		Syscall{Name: "epoll_create1", Run: sysEpollCreate, Changes: true},
 		Syscall{Name: "epoll_ctl", Run: sysEpollControl},
-		Syscall{Name: "epoll_pwait", Run: sysEpollWait},
-		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2},
+		Syscall{Name: "epoll_pwait", Run: sysEpollWait, Polls: true},
+		Syscall{Name: "epoll_pwait2", Run: sysEpollWait2, Polls: true},
 	)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	declare(Syscall{Name: "ppoll", Run: sysPpoll}, Syscall{Name: "pselect6", Run: sysPselect})
+	declare(Syscall{Name: "ppoll", Run: sysPpoll, Polls: true}, Syscall{Name: "pselect6", Run: sysPselect, Polls: true})
 }
 
 // A polling is a call of ppoll or pselect6.

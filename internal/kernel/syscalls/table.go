@@ -22,6 +22,8 @@ type Syscall struct {
 	Changes bool
 	// Reads and Writes say that the result is a count of bytes for /proc/PID/io.
 	Reads, Writes bool
+	// Polls says that a result of 0 means that nothing was ready.
+	Polls bool
 	// Gap says how the call falls short of Linux's, if it does.
 	Gap string
 }
@@ -37,6 +39,15 @@ func declare(rows ...Syscall) {
 		}
 		table[number] = &rows[i]
 	}
+}
+
+// FoundNothing reports whether a call that has ended so is one that a thread repeats until another has done something.
+func (c *Call) FoundNothing(result uint64, err error) bool {
+	if c.Number >= uint64(len(table)) || table[c.Number] == nil {
+		return false
+	}
+	row := table[c.Number]
+	return row.Polls && err == nil && result == 0 || row.Reads && err == abi.EAGAIN
 }
 
 // Table lists every call of the ABI in order. Run is nil in those that are missing.

@@ -47,6 +47,19 @@ func (s *Space) Resolve(addr uint64, access riscv.Access) (riscv.Page, bool) {
 	return s.resolveSource(m, addr, access)
 }
 
+// Look is a riscv.Reader that only looks. It fails wherever the core would fault.
+func (s *Space) Look(addr uint64, into []byte, access riscv.Access) error {
+	for len(into) > 0 {
+		page, found := s.Resolve(addr, access)
+		if !found {
+			return abi.EFAULT
+		}
+		n := copy(into, page.Bytes[addr%PageSize:])
+		into, addr = into[n:], addr+uint64(n)
+	}
+	return nil
+}
+
 // OnlyLoads implements riscv.Memory. To own a page of a file for writing would move the file's times. A mapping that is
 // not here yet is fetched by the Read, and the question is then asked again.
 func (s *Space) OnlyLoads(addr uint64) bool {

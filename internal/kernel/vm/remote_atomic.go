@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"encoding/binary"
+
 	"slices"
 
 	"rookery/internal/abi"
@@ -189,13 +191,10 @@ func (x *Accessor) planRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.T
 }
 
 // instruction only looks. It returns 0, which is illegal, if the four bytes at pc are not all here.
-func (s *Space) instruction(pc uint64) (word uint32) {
-	for i := range uint64(4) {
-		page, found := s.Resolve(pc+i, riscv.Execute)
-		if !found {
-			return 0
-		}
-		word |= uint32(page.Bytes[(pc+i)%PageSize]) << (8 * i)
+func (s *Space) instruction(pc uint64) uint32 {
+	var word [4]byte
+	if s.Look(pc, word[:], riscv.Execute) != nil {
+		return 0
 	}
-	return word
+	return binary.LittleEndian.Uint32(word[:])
 }

@@ -1,0 +1,72 @@
+package sched
+
+import (
+	"math"
+
+	"rookery/internal/kernel/proc"
+	"rookery/internal/riscv"
+)
+
+// A thread that waits in a loop keeps the core from the one that it waits for. So one that has been found spinning at the end of a slice
+// is looked at early in its next turns too, and yields if it spins. While it finds the same values turn after turn, it gets eight times as
+// long each time, up to a whole slice: then no loop that only looks like a wait can starve, or waste the core on switches.
+
+const (
+	soonestLook = 128
+	// Later looks come after a lookPart of the turn so far, which bounds both what they cost and what is spun in vain.
+	lookPart = 4
+	// spinnerTicks is how long a thread runs without being found spinning before the early looks end.
+	spinnerTicks = 16 * proc.Slice
+	// After leastPolls calls in a tight loop that have found nothing ready, each further one yields.
+	leastPolls = 4
+)
+
+// A lookout has the kernel's ticks at which the present turn began, and at which its thread is next looked at.
+type lookout struct{ began, next uint64 }
+
+// BeginTurn is called when a thread gets the core.
+func (s *Scheduler) BeginTurn(t *proc.Thread) {
+	if s.lookout.next = 0; t.Ticks < t.Plans.Spin.Until {
+		s.lookout = lookout{s.node.Ticks, s.node.Ticks + soonestLook<<t.Plans.Spin.Doublings}
+	}
+}
+
+// NextLook is the kernel's tick at which GivesWay is due.
+func (s *Scheduler) NextLook() uint64 {
+	if s.lookout.next == 0 {
+		return math.MaxUint64
+	}
+	return s.lookout.next
+}
+
+// GivesWay looks at the thread on the core, and reports whether it spins while others want the core.
+func (s *Scheduler) GivesWay(t *proc.Thread) bool {
+	if l := &s.lookout; l.next != 0 {
+		l.next = s.node.Ticks + max((s.node.Ticks-l.began)/lookPart, soonestLook)
+	}
+	space, spin := t.Process.Space, &t.Plans.Spin
+	if s.table.Queue.Len() == 0 || t.Process.Solitary() && !space.Contested() || t.Observer != 0 || t.Stride != nil || t.Mem.Pinning() {
+		return false
+	}
+	watched := riscv.Spin(t.Registers, space.Look)
+	if watched == 0 {
+		return false
+	}
+	if watched != spin.Watched {
+		spin.Doublings = 0
+	} else if soonestLook<<spin.Doublings <= proc.Slice {
+		spin.Doublings += 3
+	}
+	spin.Watched, spin.Until = watched, t.Ticks+spinnerTicks
+	return true
+}
+
+// PolledInVain notes a call that has found nothing ready without waiting, and reports whether the thread should yield.
+func (s *Scheduler) PolledInVain(t *proc.Thread) bool {
+	spin := &t.Plans.Spin
+	if t.Ticks-spin.LastPoll > tightLoop {
+		spin.Polls = 0
+	}
+	spin.Polls, spin.LastPoll = spin.Polls+1, t.Ticks
+	return spin.Polls >= leastPolls && s.table.Queue.Len() > 0
+}
