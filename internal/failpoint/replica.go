@@ -58,8 +58,8 @@ const (
 	OnlyTruncate Name = "OnlyTruncate"
 	// RollBackInSameEpoch has it add no entry of a new epoch.
 	RollBackInSameEpoch Name = "RollBackInSameEpoch"
-	// ForgetHalfARollback starts a chip as it is if no log of another boot is left.
-	ForgetHalfARollback Name = "ForgetHalfARollback"
+	// TrustBootID starts a chip as it is if no log of another boot is left.
+	TrustBootID Name = "TrustBootID"
 	// SkipCheckpointSync truncates a log behind a checkpoint that is not synced.
 	SkipCheckpointSync Name = "SkipCheckpointSync"
 	// CountUnwrittenEntry has a leader count its own copy of an entry that it has not written.

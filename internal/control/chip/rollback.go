@@ -12,8 +12,8 @@ import (
 
 // rollbacks is what a supervisor remembers of instance.RollBack, which it calls whenever it is about to start a chip that has no instance running.
 type rollbacks struct {
-	// knownBoot says that instances have run since the host started.
-	knownBoot bool
+	// isWarm says that it has seen instances run, and no rollback fail since.
+	isWarm bool
 	// failingSince is zero unless the last try has failed.
 	failingSince, notBefore time.Time
 }
@@ -21,12 +21,12 @@ type rollbacks struct {
 // rollbackEvery is how often one that has failed is tried again. It is less than troubleLasts.
 const rollbackEvery = 2 * time.Second
 
-// mayStart reports whether instances may be started. If the host has lost power, it rolls the chip back first.
+// mayStart reports whether instances may be started. If the host may have lost power, it rolls the chip back first.
 func (s *supervisor) mayStart() bool {
 	r := &s.rollbacks
 	runs := func(id int) bool { return s.wards[id].first || s.wards[id].pid != 0 || s.chip.process(id).pid() != 0 }
 	if slices.ContainsFunc(s.local, runs) {
-		r.knownBoot = true
+		r.isWarm = true
 		return true
 	}
 	if time.Now().Before(r.notBefore) {
@@ -36,13 +36,14 @@ func (s *supervisor) mayStart() bool {
 	if r.failingSince.IsZero() {
 		r.failingSince = began
 	}
-	err := instance.RollBack(s.chip.Instances(), began.Sub(r.failingSince), r.knownBoot)
+	err := instance.RollBack(s.chip.Instances(), began.Sub(r.failingSince), r.isWarm)
 	go debug.FreeOSMemory() // it has read every log
 	if err == nil {
-		*r = rollbacks{knownBoot: true}
+		*r = rollbacks{isWarm: true}
 		return true
 	}
 	log.Print(err)
+	r.isWarm = false
 	if r.notBefore = time.Now().Add(rollbackEvery); !errors.Is(err, instance.ErrUnread) {
 		s.chip.reportTrouble(err.Error())
 	}

@@ -26,11 +26,11 @@ const diskPatience, syncPatience = 20 * time.Second, time.Minute
 // ErrUnread says that a disk cannot be read, and is being waited for.
 var ErrUnread = errors.New("a disk cannot be read")
 
-// RollBack makes the logs agree if the host has lost power since they were written, and else does nothing. It comes before any
+// RollBack makes the logs agree if they may have lost what was not synced, and else does nothing. It comes before any
 // instance of a chip is started while none runs, and none may be until it has returned nil. If it fails it may be tried again.
 //
-// It has been failing for so long. knownBoot says that instances have run in this boot, so that a disk which cannot be read hides no loss of power.
-func RollBack(chip Chip, failingFor time.Duration, knownBoot bool) error {
+// It has been failing for so long. isWarm is as for replica.Boots.CallsForRollback.
+func RollBack(chip Chip, failingFor time.Duration, isWarm bool) error {
 	if !chip.Mode().Flushes() {
 		return nil
 	}
@@ -41,15 +41,15 @@ func RollBack(chip Chip, failingFor time.Duration, knownBoot bool) error {
 	r := newRollback(chip, boot)
 	r.patient = failingFor < diskPatience
 	switch boots, unread := r.look(); {
-	case boots.Other || unread && !knownBoot:
+	case boots.CallsForRollback(isWarm) || unread && !isWarm:
 		began := time.Now()
 		orphans, err := r.run()
 		if err == nil {
-			log.Printf("the host has restarted since the chip ran: its logs were rolled back by %d entries that no client had seen, in %v",
+			log.Printf("the chip had not stopped cleanly: its logs were rolled back by %d entries that no client had seen, in %v",
 				orphans, time.Since(began).Round(time.Millisecond))
 		}
 		return err
-	case boots.Sealed:
+	case !boots.Any && !boots.IsDoubted:
 		r.dropRescues()
 	}
 	return nil
@@ -79,7 +79,7 @@ func (r *rollback) look() (all replica.Boots, unread bool) {
 	each, failures := onEachDisk(r.chip.Size(), diskPatience, func(id int, alive func()) (replica.Boots, error) {
 		dir, err := os.Open(r.chip.Dir(id))
 		if errors.Is(err, fs.ErrNotExist) {
-			return replica.Boots{}, nil
+			return replica.Boots{IsDoubted: true}, nil
 		} else if err != nil {
 			return replica.Boots{}, err
 		}
@@ -88,9 +88,8 @@ func (r *rollback) look() (all replica.Boots, unread bool) {
 		cfg.Disk = watchedDisk{newDisk(dir), alive}
 		return replica.LookAtFolder(cfg)
 	})
-	all.Sealed = true
-	for _, b := range each {
-		all = replica.Boots{Other: all.Other || b.Other, Sealed: all.Sealed && b.Sealed}
+	for id, b := range each {
+		all = all.With(b).With(replica.Boots{IsDoubted: failures[id] != nil})
 	}
 	for kernel := range r.chip.Kernels {
 		seats := r.cfg.Layout.Seats(kernel)
@@ -173,7 +172,7 @@ func (r *rollback) readRescues() ([]map[string]*wal.Store, error) {
 			return nil, err
 		}
 		defer dir.Close()
-		stores, err := wal.ReadLogs(watchedDisk{newDisk(dir), alive}, r.cfg.Chip, wal.Policy{Mode: r.cfg.Mode, Boot: r.cfg.Boot})
+		stores, err := wal.ReadLogs(watchedDisk{newDisk(dir), alive}, r.cfg.Chip, wal.Policy{Mode: r.cfg.Mode, Boot: r.cfg.Boot, IsCold: true})
 		for _, s := range stores {
 			if s.Unread != nil {
 				err = s.Unread.Err

@@ -19,8 +19,8 @@ import (
 // commit.PlanRollback says where each log ends. This file reads the disks for it, and writes what it has chosen.
 // spec/stable is the model.
 //
-// Invariant: a log that called for a rollback, or that one has written, calls for another until a Node has opened it. So one that is
-// cut short is begun again (R7), even if only sealed logs are left to write.
+// Invariant: a log that a rollback has written is not sealed. So one that is cut short is begun again (R7), even if only sealed logs are
+// left to write.
 
 // A Folder is what has been read of one instance's disk.
 type Folder struct {
@@ -38,16 +38,27 @@ type leftSeat struct {
 
 // Boots says which boots have left logs unsealed.
 type Boots struct {
-	// Other calls for a rollback (R1). It is also set if the last may not have ended.
-	Other bool
-	// Sealed says that none has, and that no log is in doubt.
-	Sealed bool
+	// Other is for another boot, and Any for this one too.
+	Other, Any bool
+	// IsDoubted says that some log is missing or in doubt.
+	IsDoubted bool
+}
+
+// CallsForRollback is R1, for a chip in which no instance runs. isWarm says that the caller has seen them run, and has begun no
+// rollback since. Otherwise the boot's id proves nothing: a file system can lose its cache with no reboot, and a snapshot has none.
+func (b Boots) CallsForRollback(isWarm bool) bool {
+	return b.Other || b.Any && !isWarm && !failpoint.On(failpoint.TrustBootID)
+}
+
+// With is what two sets of logs say together.
+func (b Boots) With(c Boots) Boots {
+	return Boots{b.Other || c.Other, b.Any || c.Any, b.IsDoubted || c.IsDoubted}
 }
 
 // LookAtFolder is quick, since it reads no checkpoint. It uses cfg's Chip, Mode, Boot and Disk, and writes nothing.
 func LookAtFolder(cfg Config) (b Boots, err error) {
 	stores, err := wal.ReadLogs(cfg.Disk, cfg.Chip, cfg.policy())
-	b.Sealed = err == nil && len(stores) > 0
+	b.IsDoubted = err != nil || len(stores) == 0
 	for prefix, s := range stores {
 		if prefix[0] != 'k' { // a bundle is never sealed
 			continue
@@ -55,7 +66,7 @@ func LookAtFolder(cfg Config) (b Boots, err error) {
 		if s.Unread != nil {
 			err = s.Unread.Err
 		}
-		b = Boots{b.Other || s.Rebooted || s.RolledBack && !failpoint.On(failpoint.ForgetHalfARollback), b.Sealed && s.IsSealed() && s.Doubt == ""}
+		b = b.With(Boots{s.Rebooted, !s.IsSealed(), s.Doubt != ""})
 	}
 	return b, err
 }
@@ -64,8 +75,10 @@ func LookAtFolder(cfg Config) (b Boots, err error) {
 func ReadFolder(cfg Config) (f *Folder) {
 	f = &Folder{cfg: cfg, seats: map[int]*leftSeat{}}
 	defer diskio.Catch(&f.Err)
+	policy := cfg.policy()
+	policy.IsCold = true
 	if cfg.Layout.IsKeeper(cfg.ID) {
-		f.journal = wal.ReadJournal(cfg.Disk, cfg.Chip, cfg.policy())
+		f.journal = wal.ReadJournal(cfg.Disk, cfg.Chip, policy)
 		cfg.Disk = f.journal
 	}
 	for kernel := range cfg.Layout.Kernels {
@@ -73,7 +86,7 @@ func ReadFolder(cfg Config) (f *Folder) {
 		if seat < 0 {
 			continue
 		}
-		s := wal.ReadStore(cfg.Disk, cfg.Layout.seatPrefix(kernel, seat), cfg.Chip, cfg.policy())
+		s := wal.ReadStore(cfg.Disk, cfg.Layout.seatPrefix(kernel, seat), cfg.Chip, policy)
 		if cfg.Unborn && s.Doubt == wal.DoubtEmpty {
 			s.Trust()
 		}
@@ -247,7 +260,7 @@ func (p *kernelPlan) rewrite(seat int) {
 		}
 		log = log.Continued(from, rest)
 	}
-	s.Fence, s.Lineage, s.RolledBack = p.epoch, p.lineage, true
+	s.Fence, s.Lineage = p.epoch, p.lineage
 	s.Adopt(log)
 	diskio.Must(s.Log.File.Close())
 }
@@ -271,5 +284,5 @@ func (r *Rollback) Confirm(failures []error) error {
 }
 
 func (r *Rollback) unwritten(failures []error) error {
-	return fmt.Errorf("the logs cannot be written after the restart of the host: %w; nothing that was confirmed is lost; make room, or mend the disk, and try again", cmp.Or(failures...))
+	return fmt.Errorf("the logs cannot be written to roll the chip back: %w; nothing that was confirmed is lost; make room, or mend the disk, and try again", cmp.Or(failures...))
 }

@@ -10,11 +10,14 @@ import (
 )
 
 // Blackout cuts the power of a chip that is Gated. Every disk loses any part of what was not synced, and every memo is lost.
-// Clients live on. No instance starts until PowerOn has succeeded.
+// Clients live on. Sometimes the boot's id stays, as when a file system is mounted again.
+// No instance starts until PowerOn has succeeded.
 func (c *Chip) Blackout() {
 	c.logf("the power fails")
 	c.dark = true
-	c.boots++
+	if c.rand.IntN(4) != 0 {
+		c.boots++
+	}
 	tearing := c.rand.IntN(4) != 0
 	for _, d := range c.allDisks() {
 		if tearing && c.rand.IntN(4) != 0 {
@@ -98,14 +101,14 @@ func (c *Chip) rollBack() error {
 	for _, in := range c.instances {
 		cfg := replica.Config{Layout: c.layout, ID: in.id, Chip: c.opts.Name, Mode: c.mode(), Boot: in.boot(), Disk: in.disk, MaxLog: c.opts.MaxLog}
 		boots, err := replica.LookAtFolder(cfg)
-		folders, needed = append(folders, replica.ReadFolder(cfg)), needed || boots.Other || err != nil
+		folders, needed = append(folders, replica.ReadFolder(cfg)), needed || boots.CallsForRollback(false) || err != nil
 	}
 	if !needed {
 		return nil
 	}
 	var rescued []map[string]*wal.Store
 	for _, d := range c.allDisks()[len(c.instances):] {
-		stores, _ := wal.ReadLogs(d, c.opts.Name, wal.Policy{Mode: c.mode(), Boot: c.instances[0].boot()}) // or else it is the bad disk
+		stores, _ := wal.ReadLogs(d, c.opts.Name, wal.Policy{Mode: c.mode(), Boot: c.instances[0].boot(), IsCold: true}) // or else it is the bad disk
 		rescued = append(rescued, stores)
 	}
 	plan, err := replica.PlanRollback(c.layout, folders, rescued, c.rand.Uint64())

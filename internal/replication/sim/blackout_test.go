@@ -150,7 +150,7 @@ func TestHalfARollbackIsBegunAgain(t *testing.T) {
 		b.Blackout()
 		b.KillAtOperation(0, 1)
 		if b.PowerOn() == nil {
-			t.Fatal("the rollback did not write to a sealed disk")
+			t.Errorf("seed %d: no rollback has written to the sealed disk", seed)
 		}
 		b.KillAtOperation(0, 0)
 		b.must(b.PowerOn())

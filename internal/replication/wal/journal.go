@@ -209,7 +209,7 @@ func (j *Journal) replay(s *Segment, incomplete map[string]bool) bool {
 			if _, state := wire.ReadRecord(TrimBlanks(data, int64(at)), &r); state == wire.RecordTorn { // no record ends as a blank does
 				return true
 			}
-			return boot != j.policy.Boot && !wasSynced(file, at, j.chip, &r, &r.mark)
+			return j.policy.mayHaveHoles(boot) && !wasSynced(file, at, j.chip, &r, &r.mark)
 		} else if state != wire.RecordWhole {
 			return state == wire.RecordTorn || partlyBlank(data)
 		}

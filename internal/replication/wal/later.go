@@ -17,6 +17,13 @@ type Policy struct {
 	Mode commit.Mode
 	// Boot names this boot of the host. It is not used if entries are saved by syncing them.
 	Boot string
+	// IsCold reads every file as one of another boot. It is for a rollback, after which it does no harm if an unsynced tail is lost.
+	IsCold bool
+}
+
+// mayHaveHoles reports whether a file that was written in a boot may have lost what was not synced.
+func (p Policy) mayHaveHoles(boot string) bool {
+	return p.Mode.Flushes() && (boot != p.Boot || p.IsCold)
 }
 
 // inUse is the boot that a standing has while its log is in use.

@@ -14,7 +14,7 @@ import (
 	"rookery/internal/replication/wire"
 )
 
-var thisBoot, nextBoot = Policy{commit.SyncBeforeOutput, "one"}, Policy{commit.SyncBeforeOutput, "two"}
+var thisBoot, nextBoot = Policy{Mode: commit.SyncBeforeOutput, Boot: "one"}, Policy{Mode: commit.SyncBeforeOutput, Boot: "two"}
 
 // A lateLog is one whose entries are synced later, by itself or in a journal.
 type lateLog struct {

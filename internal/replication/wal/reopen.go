@@ -37,7 +37,6 @@ func ReopenStore(disk diskio.Disk, prefix, chip string, p Policy) *Store {
 	if j, _ := disk.(*Journal); s.Rebooted && s.Unread == nil && !j.Spoilt() {
 		s.Doubt = DoubtRebooted
 	}
-	s.RolledBack = false
 	s.Adopt(s.Log)
 	return s
 }
@@ -120,7 +119,7 @@ func (s *Store) readBest(verify bool) *Log {
 		if r.spoilt || s.Unread != nil && !interim {
 			s.Kept = append(s.Kept, r.name)
 		}
-		s.Fence, s.Doubt, s.RolledBack = max(s.Fence, r.Fence), graver(s.Doubt, r.Doubt), s.RolledBack || r.RolledBack
+		s.Fence, s.Doubt = max(s.Fence, r.Fence), graver(s.Doubt, r.Doubt)
 		if r.reach.After(s.Reach) {
 			s.Reach = r.reach
 		}
@@ -185,7 +184,7 @@ func parseLog(data []byte, chip string, p Policy) (got reading) {
 		case state != wire.RecordWhole && p.Mode.Flushes() && isVouchedFor(data, offset, chip):
 			got.Doubt, got.spoilt = DoubtCorrupt, true
 			return got
-		case state == wire.RecordTorn, state != wire.RecordWhole && p.Mode.Flushes() && got.boot != p.Boot:
+		case state == wire.RecordTorn, state != wire.RecordWhole && p.mayHaveHoles(got.boot):
 			return got
 		case state == wire.RecordZeroed && got.log != nil:
 			got.Fence, got.Doubt, got.reach, got.spoilt = b.fence, graver(got.Doubt, DoubtZeroed), b.reach, true

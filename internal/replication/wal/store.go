@@ -64,8 +64,6 @@ type Standing struct {
 	Doubt string
 	// boot names the host's boot. It is empty if every write is synced, or the log has been sealed.
 	boot string
-	// RolledBack says that a rollback wrote it, and no instance has opened it since.
-	RolledBack bool
 	// Lineage has at least the epochs of the entries that are in the same file.
 	Lineage Lineage
 }
@@ -100,7 +98,6 @@ func (r *logRecord) Code(c *wire.Coder) {
 		c.Uint(&r.Standing.Fence)
 		c.String(&r.Standing.Doubt)
 		c.String(&r.Standing.boot)
-		c.Bool(&r.Standing.RolledBack)
 		r.Standing.Lineage.Code(c)
 	}
 	if r.kind == recordHead {
