@@ -16,7 +16,7 @@ const (
 	second      = int64(time.Second)
 
 	// A ticket that can wait this long is left to a keeper, so that one flush serves the whole chip.
-	leisure = 10 * millisecond
+	leisure = 5 * millisecond
 	// A keeper has requestPatience for such a flush. After that it is asked for none for shunFor.
 	requestPatience, shunFor = 500 * millisecond, 5 * second
 )

@@ -70,7 +70,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		Mode: cfg.Chip.Mode(), Factory: factory, Host: s, Disk: disk, Rand: rand.New(rand.NewChaCha8(seed)),
 		MaxReplay: maxReplay(cfg.Chip.Kernels), LogRoom: logRoom(cfg), Crowd: crowd, Busy: new(usage).busy,
 		FarApart: farApart, Room: room, Memory: newHoldings(cfg), MaxPeak: cfg.Memory / 8,
-		Rescue: s.rescue, Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
+		SyncLogs: s.syncLogs, Rescue: s.rescue, Date: s.readDate, Touched: disk.touched, Breakpoint: breakpoint(), Failed: func(err error, journalled int64) { s.diskFailed(ctx, err, journalled) },
 	}
 	config.MaxLog, config.LogSpace = sizeLogs(cfg.Chip, room.Free())
 	s.node = replica.NewNode(config)
@@ -121,14 +121,15 @@ func maxReplay(kernels int) time.Duration {
 // server is the event loop of an instance, and the Host of its Node.
 type server struct {
 	*network
-	cfg     Config
-	disk    *disk
-	node    *replica.Node
-	runners []*runner
-	threads int // GOMAXPROCS, once it has grown
-	relief  *relief
-	rescuer rescuer
-	heap    *heapHolding
+	cfg       Config
+	disk      *disk
+	node      *replica.Node
+	runners   []*runner
+	threads   int // GOMAXPROCS, once it has grown
+	relief    *relief
+	rescuer   rescuer
+	syncTimes syncTimes
+	heap      *heapHolding
 	// finished has what Background is to call on the loop.
 	finished     chan func()
 	stopping     atomic.Bool

@@ -27,7 +27,9 @@ type attachment struct {
 	// isKnown says that the client may know of the attachment, and held is what it may know when tickets have opened (gate.go).
 	isKnown bool
 	held    []heldView
-	unheld  int // bytes taken since the last of those
+	// pacedUntil is when it will have earned the flushes that its output has had.
+	pacedUntil int64
+	unheld     int // bytes taken since the last of those
 }
 
 // sessions issues a kernel's attachments, and expires them.

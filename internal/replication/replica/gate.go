@@ -24,6 +24,13 @@ const (
 	copiedCheckpointDelay = second
 )
 
+// A client that has not spoken is not known to wait. It gets outputBurst flushes at once, and then one in each outputPace, unless
+// there is so much output that the job would soon wait for credit.
+const (
+	outputPace, outputBurst = 10 * millisecond, 4
+	muchOutput              = 64 << 10
+)
+
 // A heldView is what a link may show once a ticket has opened.
 type heldView struct {
 	ticket commit.Ticket
@@ -116,13 +123,22 @@ func (p *post) holdView(c *link) {
 	if view == last.View && !isNew {
 		return
 	}
+	if view.Taken > last.Taken {
+		c.pacedUntil = 0
+	}
 	due := p.n.now + ackFlushDelay
-	if isNew || view.Sent > last.Sent || last.taken+c.unheld >= ackBytes {
+	switch {
+	case isNew, last.taken+c.unheld >= ackBytes, view.Sent > last.Sent && c.Queued-c.Flying >= muchOutput:
 		due = p.n.now
+	case view.Sent > last.Sent:
+		due = max(p.n.now, c.pacedUntil-outputBurst*outputPace)
 	}
 	next := heldView{View: view, taken: c.unheld}
 	if !failpoint.On(failpoint.AckUnstable) || due == p.n.now || len(c.held) > 0 {
 		next.ticket = p.hold(due)
+	}
+	if view.Sent > last.Sent && next.ticket != last.ticket {
+		c.pacedUntil = max(c.pacedUntil, p.n.now) + outputPace
 	}
 	switch c.unheld = 0; {
 	case len(c.held) == 0:

@@ -51,7 +51,7 @@ func (n *Node) syncLogs(done func()) {
 		done()
 		return
 	}
-	n.cfg.Host.Background(y.Run, func(err error) {
+	n.cfg.SyncLogs(y.Run, func(err error) {
 		if n.groups == nil {
 			return
 		}

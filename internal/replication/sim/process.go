@@ -61,7 +61,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 	if in.memo == nil {
 		in.memo = make([]byte, c.layout.MemoSize())
 	}
-	cfg.Rescue = p.rescue
+	cfg.SyncLogs, cfg.Rescue = p.syncLogs, p.rescue
 	cfg.Failed, cfg.Memo = p.diskFailed, replica.Memo{Name: c.hosts[in.host].memo, Bytes: in.memo}
 	if c.opts.Capacity != 0 {
 		c.shareDisk(in, &cfg)
@@ -224,6 +224,15 @@ func (p *process) Background(work func() error, done func(error)) {
 			report()
 		}
 	})
+}
+
+// syncLogs is replica.Config's SyncLogs.
+func (p *process) syncLogs(work func() error, done func(error)) {
+	if !p.disk.hung && p.chip.rand.IntN(8) == 0 {
+		done(work())
+	} else {
+		p.Background(work, done)
+	}
 }
 
 func (p *process) Logf(format string, args ...any) {
