@@ -38,9 +38,9 @@ type flush struct {
 	began     int64
 	uncovered int // kernels
 	rounds    int
-	// The last round began at askedAt, and awaits these instances.
-	askedAt int64
-	awaited []int
+	// The last round began at askedAt, had its last answer at heardAt, and awaits these instances.
+	askedAt, heardAt int64
+	awaited          []int
 }
 
 // party is what a coordinator knows of an instance.
@@ -72,7 +72,7 @@ func (g *Gate) beginFlush(t Ticket) {
 	for _, seats := range g.findings {
 		clear(seats)
 	}
-	g.flush = flush{ticket: t, began: g.now, uncovered: g.cfg.Kernels, rounds: 1, askedAt: g.now, awaited: g.flush.awaited[:0]}
+	g.flush = flush{ticket: t, began: g.now, uncovered: g.cfg.Kernels, rounds: 1, askedAt: g.now, heardAt: g.now, awaited: g.flush.awaited[:0]}
 	if failpoint.On(failpoint.FlushOwnLogOnly) {
 		for kernel, seats := range g.seats {
 			if !slices.Contains(seats[:1], g.cfg.Self) && g.cfg.Self < g.cfg.Kernels {
@@ -89,6 +89,9 @@ func (g *Gate) beginFlush(t Ticket) {
 }
 
 func (g *Gate) askKeepers() {
+	if !g.isKeeper(g.cfg.Self) {
+		g.forward() // which saves a hop
+	}
 	for keeper := g.cfg.Kernels; keeper < g.cfg.Instances; keeper++ {
 		g.ask(keeper, flushAskTogether)
 	}
@@ -167,6 +170,7 @@ func (g *Gate) onReport(from int, f *FlushFrame) {
 			}
 		}
 	}
+	g.flush.heardAt = g.now
 	g.stopAwaiting(from)
 	g.noteSynced(from)
 }
@@ -208,12 +212,21 @@ func (g *Gate) stepFlush() {
 		return
 	}
 	g.stepRescue()
-	// The second round follows at once. A later one waits for entries that are on their way, or for a frame that was lost.
-	if rest := min(longestRest, (1<<min(f.rounds-1, 20)-1)*millisecond); g.reached(f.askedAt + rest) {
-		f.rounds, f.askedAt = f.rounds+1, g.now
+	// A kernel that has a target most likely waits only for the second report of a seat that has been sent entries.
+	if f.rounds == 1 && g.lacksTargets() || g.reached(f.heardAt+min(longestRest, millisecond<<min(f.rounds, 20))) {
+		f.rounds, f.askedAt, f.heardAt = f.rounds+1, g.now, g.now
 		g.askAll()
 		g.stepFlush()
 	}
+}
+
+func (g *Gate) lacksTargets() bool {
+	for kernel, seats := range g.findings {
+		if _, hasTarget := targetOf(seats); g.isUncovered(kernel) && !hasTarget {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Gate) endFlush() {

@@ -9,6 +9,10 @@ import (
 // A FlushName is never used for two flushes (F1).
 type FlushName struct{ Process, Number uint64 }
 
+func (n FlushName) isAfter(other FlushName) bool {
+	return n.Process == other.Process && n.Number > other.Number
+}
+
 type flushKind uint8
 
 const (
@@ -16,7 +20,7 @@ const (
 	flushStable                       // its answer: one that began after the request has ended
 	flushAsk                          // from a coordinator: sync, and report
 	flushAskTogether                  // the same, to every keeper at once
-	flushMarker                       // between keepers that are asked together: all that I had relayed has been sent
+	flushMarker                       // to a keeper: I have been asked, and have sent you what you lacked
 	flushReport                       // to the coordinator: all my files have been synced since you asked
 	flushKinds
 )
@@ -26,10 +30,12 @@ type FlushFrame struct {
 	kind flushKind
 	name FlushName
 
-	within      int64        // flushRequest: how soon the flush should begin
-	copied      []int        // flushStable: see Gate.RestsOnCopies
-	coordinator int          // flushMarker
-	seats       []seatReport // flushReport: of those that are settled
+	within      int64 // flushRequest: how soon the flush should begin
+	copied      []int // flushStable: see Gate.RestsOnCopies
+	coordinator int   // flushMarker
+	// A marker says whether all keepers were asked, and whether there was anything to send.
+	isToAll, followsEntries bool
+	seats                   []seatReport // flushReport: of those that are settled
 }
 
 // A seatReport has where a log ended when its seat was asked, and when the sync began.
@@ -49,6 +55,7 @@ func (f *FlushFrame) Code(c *wire.Coder) {
 		wire.List(c, &f.copied, func(kernel *int) { wire.Number(c, kernel) })
 	case flushMarker:
 		wire.Number(c, &f.coordinator)
+		c.Bools(&f.isToAll, &f.followsEntries)
 	case flushReport:
 		if n := c.Count(len(f.seats)); c.Reading {
 			f.seats = slices.Grow(f.seats[:0], n)[:n]

@@ -43,8 +43,8 @@ type GateHost interface {
 	Send(instance int, f *FlushFrame)
 	// Ends appends where the log of each settled seat ends, in the order of their kernels (F2).
 	Ends(to []LogEnd) []LogEnd
-	// Forward sends the other seats those entries that they may lack, ahead of any later frame (F3).
-	Forward()
+	// Forward sends the other seats those entries that they may lack, ahead of any later frame (F3). It appends the instances that get any, each once.
+	Forward(to []int) []int
 	// Sync begins to sync all that the logs have been given, unless it reports that there is nothing. If it succeeds, Gate.Synced follows.
 	Sync() (begun bool)
 	// Rescue gives the rescuer an order. Gate.Rescued follows, unless a disk hangs.
@@ -101,7 +101,7 @@ type guest struct {
 func NewGate(cfg GateConfig) *Gate {
 	g := &Gate{cfg: cfg, next: 1, due: never, wakeAt: never}
 	if cfg.Mode.Flushes() {
-		g.shunned = make([]int64, cfg.Instances-cfg.Kernels)
+		g.shunned, g.joined = make([]int64, cfg.Instances-cfg.Kernels), map[int]FlushName{}
 	}
 	return g
 }
@@ -142,8 +142,10 @@ func (g *Gate) Receive(now int64, from int, f *FlushFrame) {
 		if t := Ticket(f.name.Number); f.name.Process == g.cfg.Process && t < g.next {
 			g.open(t, f.copied)
 		}
-	case flushAsk, flushAskTogether:
-		g.onAsk(from, f)
+	case flushAsk:
+		g.onAsk(from, f.name)
+	case flushAskTogether:
+		g.join(from, f.name)
 	case flushMarker:
 		g.onMarker(from, f)
 	case flushReport:

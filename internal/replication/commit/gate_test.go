@@ -22,10 +22,17 @@ func TestATicketIsOpenAtOnceWhereNothingIsFlushed(t *testing.T) {
 
 func TestAFlushAsksOnlyKeepersAndEachSyncsOnce(t *testing.T) {
 	w := newGateWorld(t, 16, 4)
-	for kernel := range 16 {
-		w.write(kernel, 5, ownSeat, firstKeeper+kernel/4%2)
+	flushEntry := func(index uint64) int64 {
+		for kernel := range 16 {
+			w.write(kernel, index, ownSeat, firstKeeper+kernel/4%2)
+		}
+		return w.flush(3)
 	}
-	if took, want := w.flush(3), 3*hop+syncTime; took != want {
+	flushEntry(4) // from which they learn whose markers to expect
+	for _, in := range w.instances {
+		in.asks, in.syncs = 0, 0
+	}
+	if took, want := flushEntry(5), 3*hop+syncTime; took != want {
 		t.Errorf("it took %d ns, and not %d", took, want)
 	}
 	for kernel := range 16 {
@@ -40,8 +47,8 @@ func TestAFlushAsksOnlyKeepersAndEachSyncsOnce(t *testing.T) {
 	if w.runFor(60 * second); w.frames != frames {
 		t.Errorf("%d frames were sent with no ticket taken", w.frames-frames)
 	}
-	if took := w.flush(3); took >= syncTime {
-		t.Errorf("with nothing unsynced it took %d ns", took)
+	if took := w.flush(3); took != 2*hop || w.frames != frames+2*4 {
+		t.Errorf("with nothing unsynced it took %d ns, and %d frames", took, w.frames-frames)
 	}
 }
 

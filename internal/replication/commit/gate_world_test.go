@@ -165,10 +165,16 @@ func (in *gateInstance) Ends(to []LogEnd) []LogEnd {
 	return to
 }
 
-func (in *gateInstance) Forward() {
-	for kernel, index := range in.written {
+func (in *gateInstance) Forward(to []int) []int {
+	for _, kernel := range slices.Sorted(maps.Keys(in.written)) {
 		for _, id := range in.w.seats(kernel)[1:] {
-			far := in.w.instances[id]
+			far, index := in.w.instances[id], in.written[kernel]
+			if far.written[kernel] >= index {
+				continue
+			}
+			if !slices.Contains(to, id) {
+				to = append(to, id)
+			}
 			in.w.after(hop, func() {
 				if !far.isStopped && !far.isUnsettled {
 					far.written[kernel] = max(far.written[kernel], index)
@@ -176,6 +182,7 @@ func (in *gateInstance) Forward() {
 			})
 		}
 	}
+	return to
 }
 
 // beginSync calls done when what has been written by now is synced, unless that hangs.

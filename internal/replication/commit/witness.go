@@ -8,110 +8,140 @@ import (
 
 // An instance that is asked notes where its logs end, forwards what it has relayed, syncs, and reports (F2, F3).
 //
-// Each of a kernel's two keepers may have entries that the other lacks, and a flush needs them synced on both. If both synced at once, they
-// would have to sync again. So a keeper sends a marker behind what it forwards, and waits for those of its peers before it syncs.
-// That saves time and nothing else: a marker may be lost.
-
-// markerPatience is how long a keeper waits for one. It waits no more for a peer that has let it down, until it hears from that.
-const markerPatience = 5 * millisecond
+// Each of a kernel's two keepers may have entries that the other lacks, and a flush needs them synced on both. So a marker follows what is
+// forwarded, and its receiver takes that for a question too. If it had begun to sync it would now have to sync again. So a keeper waits for the
+// markers of those that have lately forwarded something, and they send one even if they have nothing. That saves time and nothing else:
+// a marker may be lost.
+const (
+	// A keeper expects markers for markerLease after the last that followed entries. Their sender goes on for twice as long.
+	markerLease = 100 * millisecond
+	// markerPatience is how long it waits for one.
+	markerPatience = 5 * millisecond
+)
 
 // witness is the part of a Gate that answers coordinators.
 type witness struct {
-	// peers are the keepers that share a kernel with this one, once it has been asked.
+	// peers are the keepers to which this one has forwarded entries, or that have to it.
 	peers []peer
+	// joined has, by coordinator, the last flush that asked all keepers.
+	joined map[int]FlushName
 	// questions has one for each coordinator that is owed an answer, and answering those whose sync is under way.
 	questions, answering []question
 	isSyncing            bool
 	ends                 []LogEnd // scratch
+	receivers            []int    // scratch
 }
 
 type peer struct {
-	instance int
-	isAbsent bool
+	instance                 int
+	owedUntil, expectedUntil int64
 }
 
 type question struct {
 	coordinator int
 	name        FlushName
-	// isAsked is false while only markers have come.
-	isAsked bool
-	// isTogether says that its peers have been asked too, and marked lists those whose markers have come.
-	isTogether bool
-	marked     []int
-	// syncAt is when it stops waiting for markers.
-	syncAt int64
-	seats  []seatReport
+	// It waits for the markers of these peers, but only until syncAt.
+	awaited []int
+	syncAt  int64
+	seats   []seatReport
 }
 
-// questionOf returns nil if the coordinator is known to have begun a later flush.
+func (g *Gate) isKeeper(instance int) bool { return instance >= g.cfg.Kernels }
+
+func (g *Gate) peerOf(instance int) *peer {
+	i := slices.IndexFunc(g.peers, func(p peer) bool { return p.instance == instance })
+	if i < 0 {
+		i, g.peers = len(g.peers), append(g.peers, peer{instance: instance})
+	}
+	return &g.peers[i]
+}
+
+// questionOf returns the one that waits for a sync to begin, or makes it. It returns nil if there is one for a later flush.
 func (g *Gate) questionOf(coordinator int, name FlushName) *question {
 	i := slices.IndexFunc(g.questions, func(q question) bool { return q.coordinator == coordinator })
 	if i < 0 {
 		i, g.questions = len(g.questions), append(g.questions, question{})
 	}
 	q := &g.questions[i]
-	if q.name.Process == name.Process && q.name.Number > name.Number {
+	if q.name.isAfter(name) {
 		return nil
 	}
 	if q.name != name {
-		*q = question{coordinator: coordinator, name: name}
+		g.ends = g.cfg.Host.Ends(g.ends[:0])
+		*q = question{coordinator: coordinator, name: name, seats: make([]seatReport, len(g.ends))}
+		for i, e := range g.ends {
+			q.seats[i] = seatReport{kernel: e.Kernel, end: e.End}
+		}
 	}
 	return q
 }
 
-func (g *Gate) onAsk(from int, f *FlushFrame) {
-	q := g.questionOf(from, f.name)
+// onAsk is for a question to this instance alone.
+func (g *Gate) onAsk(coordinator int, name FlushName) {
+	if g.questionOf(coordinator, name) == nil {
+		return
+	}
+	for _, instance := range g.forward() {
+		g.cfg.Host.Send(instance, &FlushFrame{kind: flushMarker, name: name, coordinator: coordinator, followsEntries: true})
+	}
+}
+
+// forward returns the keepers that have been sent entries. Where there are none, every seat is asked.
+func (g *Gate) forward() []int {
+	g.receivers = slices.DeleteFunc(g.cfg.Host.Forward(g.receivers[:0]), func(instance int) bool { return !g.isKeeper(instance) })
+	return g.receivers
+}
+
+// join is for a question to all keepers, of which this one may have heard from another.
+func (g *Gate) join(coordinator int, name FlushName) {
+	if last := g.joined[coordinator]; last == name || last.isAfter(name) {
+		return
+	}
+	q := g.questionOf(coordinator, name)
 	if q == nil {
 		return
 	}
-	g.ends = g.cfg.Host.Ends(g.ends[:0])
-	q.isAsked, q.syncAt, q.seats = true, g.now, make([]seatReport, len(g.ends))
-	for i, e := range g.ends {
-		q.seats[i] = seatReport{kernel: e.Kernel, end: e.End}
+	g.joined[coordinator], q.syncAt = name, g.now+g.cfg.Host.Stretch(markerPatience)
+	receivers := g.forward()
+	for _, instance := range receivers {
+		g.peerOf(instance).owedUntil = g.now + 2*markerLease
 	}
-	g.cfg.Host.Forward()
-	if q.isTogether = f.kind == flushAskTogether; q.isTogether {
-		q.syncAt += g.cfg.Host.Stretch(markerPatience)
-		for _, p := range g.findPeers() {
-			g.cfg.Host.Send(p.instance, &FlushFrame{kind: flushMarker, name: f.name, coordinator: from})
+	for _, p := range g.peers {
+		if g.now < p.owedUntil {
+			f := FlushFrame{kind: flushMarker, name: name, coordinator: coordinator, isToAll: true, followsEntries: slices.Contains(receivers, p.instance)}
+			g.cfg.Host.Send(p.instance, &f)
+		}
+		if g.now < p.expectedUntil {
+			q.awaited = append(q.awaited, p.instance)
 		}
 	}
-}
-
-func (g *Gate) findPeers() []peer {
-	if g.peers != nil {
-		return g.peers
-	}
-	for kernel := range g.cfg.Kernels {
-		keepers := g.cfg.Seats(kernel)[1:]
-		for _, other := range keepers {
-			if other != g.cfg.Self && slices.Contains(keepers, g.cfg.Self) && !slices.Contains(g.peers, peer{instance: other}) {
-				g.peers = append(g.peers, peer{instance: other})
-			}
-		}
-	}
-	return g.peers
 }
 
 func (g *Gate) onMarker(from int, f *FlushFrame) {
-	if q := g.questionOf(f.coordinator, f.name); q != nil && !slices.Contains(q.marked, from) {
-		q.marked = append(q.marked, from)
+	if f.isToAll {
+		g.join(f.coordinator, f.name)
 	}
-	g.setAbsent(from, false)
+	if f.followsEntries {
+		if g.questionOf(f.coordinator, f.name); f.isToAll {
+			g.peerOf(from).expectedUntil = g.now + markerLease
+		}
+	}
+	for i := range g.questions {
+		if q := &g.questions[i]; q.name == f.name {
+			q.awaited = slices.DeleteFunc(q.awaited, func(instance int) bool { return instance == from })
+		}
+	}
 }
 
-func (g *Gate) missPeer(instance int) { g.setAbsent(instance, true) }
-
-func (g *Gate) setAbsent(instance int, isAbsent bool) {
-	if i := slices.IndexFunc(g.peers, func(p peer) bool { return p.instance == instance }); i >= 0 {
-		g.peers[i].isAbsent = isAbsent
+// missPeer ends all waiting for the markers of an instance.
+func (g *Gate) missPeer(instance int) {
+	if g.isKeeper(instance) {
+		g.peerOf(instance).expectedUntil = 0
 	}
-}
-
-// isRipe reports whether a question waits only for a sync.
-func (g *Gate) isRipe(q *question) bool {
-	awaited := func(p peer) bool { return !p.isAbsent && !slices.Contains(q.marked, p.instance) }
-	return q.isAsked && (!slices.ContainsFunc(g.peers, awaited) || g.reached(q.syncAt))
+	for i := range g.questions {
+		q := &g.questions[i]
+		q.awaited = slices.DeleteFunc(q.awaited, func(other int) bool { return other == instance })
+	}
 }
 
 func (g *Gate) stepWitness() {
@@ -119,7 +149,7 @@ func (g *Gate) stepWitness() {
 		return
 	}
 	g.questions = slices.DeleteFunc(g.questions, func(q question) bool {
-		ripe := g.isRipe(&q)
+		ripe := len(q.awaited) == 0 || g.reached(q.syncAt)
 		if ripe {
 			g.answering = append(g.answering, q)
 		}
@@ -132,10 +162,8 @@ func (g *Gate) stepWitness() {
 	for i := range g.answering {
 		q := &g.answering[i]
 		q.seats = withSynced(q.seats, g.ends)
-		for _, p := range g.peers {
-			if q.isTogether && !slices.Contains(q.marked, p.instance) {
-				g.missPeer(p.instance)
-			}
+		for _, instance := range q.awaited {
+			g.missPeer(instance)
 		}
 	}
 	if g.isSyncing = !failpoint.On(failpoint.ReportUnsynced) && g.cfg.Host.Sync(); !g.isSyncing {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wire"
 )
@@ -47,7 +49,28 @@ func (h gateHost) Ends(to []commit.LogEnd) []commit.LogEnd {
 	return to
 }
 
-func (h gateHost) Forward() { h.forwardRelayed() }
+func (h gateHost) Forward(to []int) []int {
+	for _, g := range h.groups {
+		for seat, instance := range g.seats {
+			if g.owesEntries(seat) && !slices.Contains(to, instance) {
+				to = append(to, instance)
+			}
+		}
+	}
+	h.forwardRelayed()
+	return to
+}
+
+// owesEntries reports whether forwardRelayed would send a seat any.
+func (g *group) owesEntries(seat int) bool {
+	switch {
+	case seat == g.seat:
+		return false
+	case g.lead != nil:
+		return g.lead.tracker.backup(seat).sent < g.store.Log.LastIndex()
+	}
+	return g.debts.relayed.After(g.debts.forwarded) && seat != seatOf(g.leaderID)
+}
 
 func (h gateHost) Sync() (begun bool) {
 	atOnce := false
