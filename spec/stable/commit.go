@@ -94,4 +94,11 @@ func (m *model) commit(k *kernel) {
 	if m.hosts && m.variant != "hosts-unsynced" || m.variant == "no-gate" {
 		k.shown = k.committed
 	}
+	k.showVouched()
+}
+
+func (k *kernel) showVouched() {
+	if k.holds(k.committed, k.vouched) {
+		k.shown, k.vouched = k.greater(k.shown, k.vouched), 0
+	}
 }

@@ -37,7 +37,7 @@ func losePower(s *state) {
 	s.stopped, s.hung, s.sealed, s.unreadable = 0, 0, 0, 0
 	for k := range s.kernels {
 		me := &s.kernels[k]
-		me.term, me.leader, me.committed, me.learners, me.kept = 0, 0, 0, 0, 0
+		me.term, me.leader, me.committed, me.learners, me.kept, me.vouched = 0, 0, 0, 0, 0, 0
 	}
 }
 

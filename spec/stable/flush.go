@@ -41,9 +41,27 @@ func (m *model) leaveKernel(x *stepper, k uint8) {
 }
 
 func (m *model) advanceFlush(s *state) {
-	s.flush = flush{open: true, owed: s.flush.owed, saver: s.flush.saver, kernel: s.flush.kernel + 1}
+	m.checkAhead(s)
+	s.flush = flush{open: true, owed: s.flush.owed, ahead: s.flush.ahead, saver: s.flush.saver, kernel: s.flush.kernel + 1}
 	if s.flush.kernel == m.kernels || m.variant == "own-log-only" {
 		m.endFlush(s)
+	}
+}
+
+// checkAhead is rule G5, as the flush leaves a kernel.
+func (m *model) checkAhead(s *state) {
+	f := &s.flush
+	me, synced := &s.kernels[f.kernel], uint8(0)
+	if m.variant == "ahead-late" {
+		f.ahead[f.kernel] = me.seats[me.leader].written
+	}
+	for i := range m.seats {
+		if (m.coarse || f.secured.has(i) && !f.copied.has(i)) && !me.before(me.seats[i].synced, f.ahead[f.kernel]) {
+			synced++
+		}
+	}
+	if synced < m.quorum() && m.variant != "ahead-unsynced" {
+		f.ahead[f.kernel] = 0
 	}
 }
 
@@ -86,6 +104,9 @@ func (m *model) beginFlush(x *stepper) {
 	hasOutput := false
 	for k := range m.kernels {
 		me := &x.From.kernels[k]
+		if m.ahead && me.seats[me.leader].written != me.committed {
+			begun.ahead[k], hasOutput = me.seats[me.leader].written, true
+		}
 		hasOutput = hasOutput || me.shown != me.committed
 		if !m.checkpoints || me.base == me.committed {
 			continue
@@ -188,7 +209,9 @@ func (m *model) endFlush(s *state) {
 	f := s.flush
 	s.flush = flush{}
 	for k := range f.kernel {
-		s.kernels[k].shown = f.owed[k]
+		me := &s.kernels[k]
+		me.shown, me.vouched = me.greater(me.shown, f.owed[k]), f.ahead[k]
+		me.showVouched()
 		if m.variant == "join-flush" {
 			s.kernels[k].shown = s.kernels[k].committed
 		}

@@ -27,6 +27,8 @@ var variants = map[string]string{
 	"one-copy":         "a flush is content with one synced copy",
 	"one-report":       "a flush takes its target from one seat",
 	"join-flush":       "output leaves with a flush that began before it was committed",
+	"ahead-late":       "a flush serves an entry that it finds synced, and that was proposed after it began",
+	"ahead-unsynced":   "a flush serves an entry that had been proposed when it began, synced or not",
 	"proxy-majority":   "a flush is content if the files of any majority have been synced",
 	"early-checkpoint": "a log is truncated at a checkpoint with no flush",
 	"rescued-base":     "a log is truncated at a checkpoint whose entries are synced only in rescue copies",
@@ -54,6 +56,7 @@ type model struct {
 	kernels, seats                                 uint8
 	entries, takeovers, losses, stalls, sealed     uint8
 	small, hosts, coarse, verdicts, checkpoints    bool
+	ahead                                          bool
 	emptyDisk, oldDisk, unreadableDisk, withBackup bool
 }
 
@@ -75,6 +78,7 @@ func check(args []string) search.Result {
 	flags.BoolVar(&m.coarse, "coarse", false, "a flush syncs a majority of a kernel's seats in one step, which leaves room for larger bounds")
 	flags.BoolVar(&m.verdicts, "verdicts", false, "an entry may have the verdict on a file that the window before it read")
 	flags.BoolVar(&m.checkpoints, "checkpoints", false, "kernels take checkpoints")
+	flags.BoolVar(&m.ahead, "ahead", false, "a flush also serves the entries that had been proposed when it began, if it finds them synced")
 	flags.BoolVar(&m.emptyDisk, "empty", false, "the bad disk may be emptied")
 	flags.BoolVar(&m.oldDisk, "old", false, "the bad disk may be put back to a copy")
 	flags.BoolVar(&m.unreadableDisk, "unreadable", false, "the bad disk may be unreadable until the next loss of power")

@@ -13,6 +13,8 @@ func TestDesignHolds(t *testing.T) {
 	searchtest.Commands(t, check, searchtest.Holds,
 		"-empty",
 		"-small -empty",
+		"-ahead -empty",
+		"-ahead -kernels 1 -entries 1 -takeovers 1 -empty",
 		"-hosts -empty",
 		"-kernels 1 -entries 1 -seats 5 -empty",
 		"-kernels 1 -entries 1 -takeovers 1 -empty",
@@ -27,6 +29,7 @@ func TestDesignHolds(t *testing.T) {
 		searchtest.Commands(t, check, searchtest.Holds,
 			"-entries 3 -empty",
 			"-takeovers 1",
+			"-ahead -kernels 1 -entries 2 -takeovers 1 -empty",
 			"-checkpoints -verdicts -empty",
 			"-losses 2 -empty -old -unreadable",
 			"-stalls 2 -empty",
@@ -45,6 +48,7 @@ func TestDesignHolds(t *testing.T) {
 func TestWrongVariantsFail(t *testing.T) {
 	searchtest.Variants(t, check, variants, map[string][]string{
 		"":                                {"no-gate", "own-log-only", "join-flush", "no-rollback"},
+		"-ahead":                          {"ahead-late", "ahead-unsynced"},
 		"-hosts":                          {"hosts-unsynced"},
 		"-kernels 1 -empty":               {"one-copy", "one-report", "proxy-majority"},
 		"-kernels 1 -entries 1 -stalls 2": {"ignore-rescue", "early-drop", "no-proxy", "no-rescue", "online-rollback"},

@@ -71,6 +71,8 @@ type kernel struct {
 	// shown is what clients have seen, and base the checkpoint. forgotten is the last entry that takes a message which
 	// its sender's checkpoint has left out.
 	shown, base, forgotten ref
+	// vouched may be shown once it is committed.
+	vouched ref
 	// kept is where the rollback that is under way ends the log.
 	kept ref
 }
@@ -117,6 +119,8 @@ type flush struct {
 	// owed is what each kernel had committed when it began. saver is the kernel whose checkpoint waits, plus one.
 	owed  [maxKernels]ref
 	saver uint8
+	// ahead is what each had proposed by then, unless the flush has not found that synced.
+	ahead [maxKernels]ref
 	// The rest is about the kernel that it has come to.
 	kernel            uint8
 	target            ref
