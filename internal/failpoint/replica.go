@@ -100,6 +100,8 @@ const (
 	NoGate Name = "NoGate"
 	// JoinFlush lets output leave with a flush that began before it was committed.
 	JoinFlush Name = "JoinFlush"
+	// ShowUnsyncedAhead takes a flush to have synced all that had been proposed when it began.
+	ShowUnsyncedAhead Name = "ShowUnsyncedAhead"
 	// AckUnstable acknowledges a client's input when it is committed.
 	AckUnstable Name = "AckUnstable"
 	// ExpireUnstable tells a client that its attachment has ended when that is committed.

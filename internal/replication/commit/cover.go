@@ -77,6 +77,22 @@ func targetOf(seats []finding) (target wire.Position, found bool) {
 	return target, found
 }
 
+// syncedOnMajority is the furthest that a majority of the seats have reported to be synced.
+func syncedOnMajority(seats []finding) (furthest wire.Position) {
+	for i := range seats {
+		s, asFar := &seats[i], 0
+		for j := range seats {
+			if !s.synced.After(seats[j].synced) {
+				asFar++
+			}
+		}
+		if asFar >= majorityOf(seats) && s.synced.After(furthest) {
+			furthest = s.synced
+		}
+	}
+	return furthest
+}
+
 func countSynced(seats []finding) (count int) {
 	for i := range seats {
 		if seats[i].files == onSeats {

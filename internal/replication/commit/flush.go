@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
 )
 
 // A flush goes in rounds. The first asks the keepers, or every instance if there are none. A round is over when all that it asked have
@@ -30,6 +31,8 @@ type coordinator struct {
 	// findings and covers are by kernel, and of the flush that is under way.
 	findings [][]finding
 	covers   []cover
+	// syncedThrough is by kernel too: see HasSeenSynced.
+	syncedThrough []wire.Position
 	rescues
 }
 
@@ -55,6 +58,7 @@ type party struct {
 
 func (g *Gate) makeTables() {
 	g.parties, g.covers = make([]party, g.cfg.Instances), make([]cover, g.cfg.Kernels)
+	g.syncedThrough = make([]wire.Position, g.cfg.Kernels)
 	for kernel := range g.cfg.Kernels {
 		seats := g.cfg.Seats(kernel)
 		g.seats, g.findings = append(g.seats, seats), append(g.findings, make([]finding, len(seats)))
@@ -234,6 +238,11 @@ func (g *Gate) endFlush() {
 	for kernel, c := range g.covers {
 		if c == onCopies {
 			copied = append(copied, kernel)
+		}
+	}
+	for _, kernel := range g.parties[g.cfg.Self].kernels {
+		if p := syncedOnMajority(g.findings[kernel]); p.After(g.syncedThrough[kernel]) {
+			g.syncedThrough[kernel] = p
 		}
 	}
 	t := g.flush.ticket

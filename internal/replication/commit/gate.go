@@ -124,6 +124,12 @@ func (g *Gate) IsOpen(t Ticket) bool { return t <= g.opened }
 // Opened is the last ticket that has.
 func (g *Gate) Opened() Ticket { return g.opened }
 
+// HasSeenSynced reports whether a flush of this instance has found a majority of a kernel's seats synced up to a position or beyond.
+// The instance must have a seat itself.
+func (g *Gate) HasSeenSynced(kernel int, p wire.Position) bool {
+	return g.syncedThrough != nil && !p.After(g.syncedThrough[kernel]) || failpoint.On(failpoint.ShowUnsyncedAhead)
+}
+
 // RestsOnCopies reports that what the open tickets stand for may, of this kernel, be synced only in rescue copies.
 // A checkpoint must then take another ticket (G3).
 func (g *Gate) RestsOnCopies(kernel int) bool { return slices.Contains(g.copied, kernel) }

@@ -87,7 +87,11 @@ func (a *ahead) run(e *Engine, w *Window) {
 // handOn takes an output as the engine makes it.
 func (l *leader) handOn(out output) {
 	a, stamp := &l.ahead, l.given()
-	switch isMessage := out.observe == nil && !out.saved; {
+	isMessage := out.observe == nil && !out.saved
+	if isMessage && out.to.IsClient() {
+		l.post.expectOutput(out.to, stamp)
+	}
+	switch {
 	case stamp <= l.fed || failpoint.On(failpoint.SendUncommitted) && isMessage:
 		l.emit(out)
 	case out.saved:

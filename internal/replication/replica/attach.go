@@ -24,12 +24,7 @@ type attachment struct {
 	expiresAt int64
 	warned    bool // its last call has begun
 	closing   bool // its detachment is on its way into the log
-	// isKnown says that the client may know of the attachment, and held is what it may know when tickets have opened (gate.go).
-	isKnown bool
-	held    []heldView
-	// pacedUntil is when it will have earned the flushes that its output has had.
-	pacedUntil int64
-	unheld     int // bytes taken since the last of those
+	outlet
 }
 
 // sessions issues a kernel's attachments, and expires them.
@@ -61,13 +56,14 @@ func clientPeer(kernel int, n uint64) machine.Peer {
 }
 
 // attach issues an attachment. Its entry is committed.
-func (s *sessions) attach(token, epoch uint64) {
+func (s *sessions) attach(token, epoch, index uint64) {
 	if s.byToken[token] != nil {
 		return
 	}
 	s.issued++
 	c := s.post.addLink(clientPeer(s.post.kernel, s.issued))
 	s.anchor(c, token, epoch)
+	c.restsOn = index
 	if i := slices.IndexFunc(s.applicants, func(a applicant) bool { return a.token == token }); i >= 0 {
 		c.Route.Instance, c.located, c.Owed = s.applicants[i].instance, true, channel.FlagRewind
 		s.applicants = slices.Delete(s.applicants, i, i+1)
@@ -137,6 +133,9 @@ func (s *sessions) onBatch(from int, b *channel.Batch) {
 		s.setExpiry(c, silenceLimit, false)
 		if c.closing {
 			b.Messages = nil
+		}
+		if len(b.Messages) > 0 {
+			c.pacedUntil = 0
 		}
 		s.post.absorb(c, from, b)
 		if b.Flags&channel.FlagClose != 0 && c.Got+1 == b.First+uint64(len(b.Messages)) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/machine"
 	"rookery/internal/replication/channel"
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/wire"
@@ -13,8 +14,7 @@ import (
 // So a link to a client keeps what it may show apart from what it has, and a checkpoint waits before a log names it. Both take a
 // ticket from the instance's commit.Gate (flush.go). Where that opens at once, the same code runs.
 //
-// Invariant: no frame to a client tells of a message, an input, an attachment or its end, until a ticket has opened that was taken
-// after its entry had committed (G1, G2).
+// Invariant: no frame to a client tells of a message, an input, an attachment or its end, until its entry is stable (G1, G2).
 
 // How soon the flush should begin for what nobody waits for.
 const (
@@ -31,9 +31,12 @@ const (
 	muchOutput              = 64 << 10
 )
 
-// A heldView is what a link may show once a ticket has opened.
+// mostHeldViews bounds those of a link. The last then gives way to each later one.
+const mostHeldViews = 64
+
+// A heldView is what a link may show once an entry is stable.
 type heldView struct {
-	ticket commit.Ticket
+	index uint64
 	channel.View
 	taken int // bytes, since the view before
 }
@@ -44,10 +47,13 @@ type farewell struct {
 	stray
 }
 
-// A heldPosition is stable once a ticket has opened.
-type heldPosition struct {
-	ticket commit.Ticket
-	wire.Position
+// A pledge is what a ticket will make stable.
+type pledge struct {
+	ticket    commit.Ticket
+	due       int64
+	committed wire.Position
+	// proposed is a later window of this term, or the same. It is stable too, once it has committed, if a majority is known to have synced it (G5).
+	proposed wire.Position
 }
 
 // gated is the part of a post that waits for tickets.
@@ -55,9 +61,21 @@ type gated struct {
 	// withheld lists the links that have views held.
 	withheld  []*link
 	farewells []farewell
-	positions []heldPosition
-	// stable is the last entry that is known to be.
-	stable wire.Position
+	pledges   []pledge
+	// proposed is the last window of this term, and stable the last entry that is known to be that.
+	proposed, stable wire.Position
+}
+
+// outlet is the part of a client's link that does.
+type outlet struct {
+	// isKnown says that the client may know of the attachment, and held is what it may know later.
+	isKnown bool
+	held    []heldView
+	unheld  int // bytes taken since the last of those
+	// restsOn is the last entry on which the attachment, its input or its output does.
+	restsOn uint64
+	// pacedUntil is when it will have earned the flushes that its output has had.
+	pacedUntil int64
 }
 
 // sendToClient is the one way by which a frame leaves for a client. A batch of a link shows what link.Shown lets it.
@@ -67,12 +85,51 @@ func (n *Node) sendToClient(instance, kernel int, b *channel.Batch) {
 
 // hold takes a ticket for all that the kernel has committed.
 func (p *post) hold(due int64) commit.Ticket {
-	held := heldPosition{p.n.gate.Hold(due), p.committed}
-	if last := len(p.positions) - 1; last >= 0 && p.positions[last].ticket == held.ticket {
-		p.positions = p.positions[:last]
+	next := pledge{p.n.gate.Hold(due), due, p.committed, p.committed}
+	if last := len(p.pledges) - 1; last >= 0 && p.pledges[last].ticket == next.ticket {
+		next.due, p.pledges = min(due, p.pledges[last].due), p.pledges[:last]
 	}
-	p.positions = append(p.positions, held)
-	return held.ticket
+	if next.due <= p.n.now && p.proposed.After(p.committed) { // a flush that can wait is made elsewhere, and tells less
+		next.proposed = p.proposed
+	}
+	p.pledges = append(p.pledges, next)
+	return next.ticket
+}
+
+// await sees to it that a flush for an entry begins by the time due. It reports whether that takes one more.
+func (p *post) await(index uint64, due int64) bool {
+	serves := func(l pledge) bool { return l.proposed.Index >= index && l.due <= due }
+	if index <= p.stable.Index || slices.ContainsFunc(p.pledges, serves) {
+		return false
+	}
+	before := len(p.pledges)
+	p.hold(due)
+	return len(p.pledges) > before
+}
+
+func (c *link) outputDue(now int64) int64 {
+	if c.Queued-c.Flying >= muchOutput {
+		return now
+	}
+	return max(now, c.pacedUntil-outputBurst*outputPace)
+}
+
+func (p *post) awaitOutput(c *link, index uint64) {
+	if p.await(index, c.outputDue(p.n.now)) {
+		c.pacedUntil = max(c.pacedUntil, p.n.now) + outputPace
+	}
+}
+
+// expectOutput is told of a message to a client as the engine makes it. If that is urgent, its flush does not wait for its commit (G5).
+func (p *post) expectOutput(to machine.Peer, stamp uint64) {
+	c := p.link(to)
+	if c == nil {
+		return
+	}
+	c.restsOn = max(c.restsOn, stamp)
+	if p.n.cfg.Mode.Flushes() && c.located && stamp > p.committed.Index && c.outputDue(p.n.now) == p.n.now {
+		p.awaitOutput(c, stamp)
+	}
 }
 
 // bidFarewell is for an attachment that the committed log does not have.
@@ -93,57 +150,70 @@ func (p *post) stepGate() {
 			p.holdView(c)
 		}
 	}
-	isOpen := p.n.gate.IsOpen
+	fellShort := p.redeem()
 	p.withheld = slices.DeleteFunc(p.withheld, func(c *link) bool {
-		for len(c.held) > 0 && isOpen(c.held[0].ticket) {
+		for len(c.held) > 0 && c.held[0].index <= p.stable.Index {
 			p.show(c, c.held[0])
 			c.held = slices.Delete(c.held, 0, 1)
 		}
 		return len(c.held) == 0
 	})
+	if fellShort && len(p.withheld) > 0 {
+		p.hold(p.n.now)
+	}
 	p.farewells = slices.DeleteFunc(p.farewells, func(f farewell) bool {
-		if isOpen(f.ticket) {
+		isOpen := p.n.gate.IsOpen(f.ticket)
+		if isOpen {
 			p.n.sendToClient(f.instance, p.kernel, &channel.Batch{Peer: f.peer, Token: f.token, Term: p.term, Flags: channel.FlagExpired})
 		}
-		return isOpen(f.ticket)
+		return isOpen
 	})
-	for len(p.positions) > 0 && isOpen(p.positions[0].ticket) {
-		p.stable = p.positions[0].Position
-		p.positions = slices.Delete(p.positions, 0, 1)
-	}
 }
 
-// holdView takes a ticket for a link, unless it has one for all that there is to show.
+// redeem takes what the open tickets have made stable. It reports whether any has fallen short of what was proposed.
+func (p *post) redeem() (fellShort bool) {
+	p.pledges = slices.DeleteFunc(p.pledges, func(l pledge) bool {
+		if !p.n.gate.IsOpen(l.ticket) {
+			return false
+		}
+		if l.proposed != l.committed && p.n.cfg.Mode.Flushes() && !p.n.gate.HasSeenSynced(p.kernel, l.proposed) {
+			l.proposed, fellShort = l.committed, true
+		}
+		reached := l.proposed
+		if reached.After(p.committed) {
+			reached = p.committed
+		}
+		if reached.After(p.stable) {
+			p.stable = reached
+		}
+		return reached == l.proposed
+	})
+	return fellShort
+}
+
+// holdView has a flush made for what a link has, unless that has been done.
 func (p *post) holdView(c *link) {
 	last := heldView{View: *c.Shown}
 	if len(c.held) > 0 {
 		last = c.held[len(c.held)-1]
 	}
-	view, isNew := c.View(), !c.isKnown && len(c.held) == 0
-	if view == last.View && !isNew {
-		return
-	}
-	if view.Taken > last.Taken {
-		c.pacedUntil = 0
-	}
-	due := p.n.now + ackFlushDelay
+	next, isNew := heldView{min(c.restsOn, p.committed.Index), c.View(), c.unheld}, !c.isKnown && len(c.held) == 0
 	switch {
-	case isNew, last.taken+c.unheld >= ackBytes, view.Sent > last.Sent && c.Queued-c.Flying >= muchOutput:
-		due = p.n.now
-	case view.Sent > last.Sent:
-		due = max(p.n.now, c.pacedUntil-outputBurst*outputPace)
-	}
-	next := heldView{View: view, taken: c.unheld}
-	if !failpoint.On(failpoint.AckUnstable) || due == p.n.now || len(c.held) > 0 {
-		next.ticket = p.hold(due)
-	}
-	if view.Sent > last.Sent && next.ticket != last.ticket {
-		c.pacedUntil = max(c.pacedUntil, p.n.now) + outputPace
+	case next.View == last.View && !isNew:
+		return
+	case isNew, last.taken+next.taken >= ackBytes:
+		p.await(next.index, p.n.now)
+	case next.Sent > last.Sent:
+		p.awaitOutput(c, next.index)
+	case failpoint.On(failpoint.AckUnstable) && len(c.held) == 0:
+		next.index = 0
+	default:
+		p.await(next.index, p.n.now+ackFlushDelay)
 	}
 	switch c.unheld = 0; {
 	case len(c.held) == 0:
 		c.held, p.withheld = append(c.held, next), append(p.withheld, c)
-	case last.ticket == next.ticket:
+	case last.index == next.index || len(c.held) == mostHeldViews:
 		next.taken += last.taken
 		c.held[len(c.held)-1] = next
 	default:

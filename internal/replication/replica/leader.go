@@ -167,7 +167,9 @@ func (l *leader) ship() {
 		l.windows.asked()
 		l.tracker.expectCommit(l.windows.pace.roundTrip)
 	}
-	if h != lazily || !l.gathers() {
+	if l.ahead.awaited > l.fed && l.n.cfg.Mode.Flushes() { // a flush will want it on every seat
+		l.tracker.shipToFit(h)
+	} else if h != lazily || !l.gathers() {
 		l.tracker.shipToEager(h)
 	}
 }
@@ -287,7 +289,7 @@ func (l *leader) take(w *Window) []machine.Input {
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputAttach:
-			l.sessions.attach(in.number, wire.EpochOf(w.Term))
+			l.sessions.attach(in.number, wire.EpochOf(w.Term), w.Index)
 		case inputDetach:
 			if c := l.post.link(in.from); c != nil {
 				l.sessions.detach(c)
@@ -297,7 +299,7 @@ func (l *leader) take(w *Window) []machine.Input {
 		case inputDisk:
 			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		default:
-			if l.post.take(in) {
+			if l.post.take(in, w.Index) {
 				inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
 			}
 		}
@@ -446,6 +448,7 @@ func (l *leader) propose() {
 	if withMail {
 		l.saver.brake(len(data))
 	}
+	l.post.proposed = wire.Position{Term: w.Term, Index: w.Index}
 	l.windows.proposed(w, len(data))
 	n.again = n.again || len(g.seats) == 1 // it is committed already
 }

@@ -152,7 +152,7 @@ func (p *post) push(c *link, payload []byte) {
 }
 
 // take records that a committed window has a message, and reports whether it is the next on its channel.
-func (p *post) take(in input) bool {
+func (p *post) take(in input, index uint64) bool {
 	c := p.link(in.from)
 	if c == nil || in.number != c.Taken+1 {
 		return false
@@ -161,7 +161,7 @@ func (p *post) take(in input) bool {
 	c.OfTaken.Add(in.payload)
 	c.Got = max(c.Got, c.Taken)
 	if c.Peer.IsClient() { // the gate has the acknowledgement made
-		c.unheld += channel.Weight(in.payload)
+		c.unheld, c.restsOn = c.unheld+channel.Weight(in.payload), max(c.restsOn, index)
 		p.touch(c)
 		return true
 	}

@@ -75,7 +75,9 @@ func (t *tracker) ship(b *backup, h haste, leisure bool) {
 		a.haste = atOnce
 	}
 	for _, other := range t.backups {
-		a.everywhere = min(a.everywhere, other.sent)
+		if !t.shipsToFit || !t.isFit(other) {
+			a.everywhere = min(a.everywhere, other.sent)
+		}
 	}
 	g.sendEntries(a, b.sent, last, t.n.atLeisure(Urgent, leisure))
 	if b.sent, b.asked, b.haste = last, last, a.haste; b.dueAt == 0 {
@@ -93,11 +95,23 @@ func (t *tracker) shipToEager(h haste) {
 	}
 }
 
-func (t *tracker) shipToAll() {
+// shipToFit asks only the eager backups to answer in haste. None has to forward what it gets.
+func (t *tracker) shipToFit(h haste) {
+	t.shipsToFit = true
 	for _, b := range t.backups {
-		if t.isFit(b) {
+		if t.isFit(b) && b.eager {
+			t.ship(b, h, false)
+		} else if t.isFit(b) {
 			t.ship(b, lazily, false)
-		} else {
+		}
+	}
+	t.shipsToFit = false
+}
+
+func (t *tracker) shipToAll() {
+	t.shipToFit(lazily)
+	for _, b := range t.backups {
+		if !t.isFit(b) {
 			t.g.feedRaft()
 			t.release(b)
 		}

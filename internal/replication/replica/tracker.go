@@ -81,6 +81,7 @@ type tracker struct {
 	// lapsed says that a relay may have lost mail whose stamp is after lapsedAfter.
 	lapsed      bool
 	lapsedAfter uint64
+	shipsToFit  bool            // during that call
 	views       []commit.Backup // scratch
 	route       commit.Path     // scratch
 	// sparing says that only the successors need the checkpoint, and logged counts this term's bytes of log: see successor.go.
