@@ -168,7 +168,7 @@ type rescueFolders struct {
 func (f rescueFolders) Memo(id int) replica.Memo { return f.memo(id) }
 
 func (f rescueFolders) Instance(id int) (replica.Disk, func(), error) {
-	dir, err := os.Open(f.chip.Dir(id))
+	dir, err := os.OpenFile(f.chip.Dir(id), readOnly, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -204,11 +204,14 @@ func (f rescueFolders) RemoveSpare(name string) error {
 
 func (c Chip) rescueDir() string { return filepath.Join(c.State, "rescue") }
 
+// readOnly writes no time of access, which would wait for a disk that hangs.
+const readOnly = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NOATIME
+
 // othersDisk is the folder of an instance that may be running. Its files can be read and synced.
 type othersDisk struct{ *disk }
 
 func (d othersDisk) Open(name string) (replica.File, error) {
-	fd, err := unix.Openat(int(d.dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(int(d.dir.Fd()), name, readOnly, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: d.Path(name), Err: err}
 	}
