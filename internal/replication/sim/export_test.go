@@ -153,3 +153,6 @@ func (c *Chip) HasMade(cl *Client) bool {
 
 // Hush stops the story, for a test that runs many chips.
 func (c *Chip) Hush() { c.opts.Logf = nil }
+
+// LogSyncs counts those that an instance's process has begun beside its loop.
+func (c *Chip) LogSyncs(id int) int { return c.instances[id].process.logSyncs }

@@ -146,6 +146,47 @@ func TestAFlushCoversWhatOnlyOneKeeperHas(t *testing.T) {
 	}
 }
 
+// One keeper gets no entries, and so has nothing to sync. The other has them, and is slow.
+func TestASeatThatIsBehindEndsNoFlush(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(12) {
+		s := beginGated(t, sim.Options{Kernels: 48, Seed: seed})
+		client := s.attach(bystander, bystander)
+		s.SetHung(itsKeeperA, true)
+		s.CutLink(itsKeeperA, itsKeeperB)
+		s.CutLink(blocked, itsKeeperB)
+		client.Send(toy.Job{Hops: 200}.Encode())
+		s.must(s.RunUntil(func() bool { return s.HasMade(client) }))
+		s.After(150*time.Millisecond, func() { s.SetHung(itsKeeperA, false) })
+		s.answer(client)
+		s.Heal()
+		s.blackOut(blocked)
+		s.expectCount(client, 2)
+	}
+}
+
+// The flush ends while both keepers are stopped, and so before the entry has reached either.
+func TestAFlushThatIsAheadOfAnEntryDoesNotCount(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(24) {
+		s := beginGated(t, sim.Options{Kernels: 8, Seed: seed})
+		client := s.attach(0, 0)
+		count := s.call(client, toy.Job{})
+		s.Pause(keeperA)
+		s.Pause(keeperB)
+		client.Send(toy.Job{}.Encode())
+		s.must(s.RunFor(500 * time.Millisecond))
+		for _, keeper := range []int{keeperA, keeperB} {
+			s.Resume(keeper)
+			s.SetHung(keeper, true)
+			s.After(50*time.Millisecond, func() { s.SetHung(keeper, false) })
+		}
+		s.answer(client)
+		s.blackOut(0)
+		s.expectCount(client, count+2)
+	}
+}
+
 func TestOneLostKeeperNeedsNoRescuer(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(4) {
@@ -233,4 +274,23 @@ func TestChaosWithHungSyncs(t *testing.T) {
 			Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 5),
 		})
 	})
+}
+
+// A job that answers without pause, to a client that says nothing more, does not keep the keepers syncing.
+func TestOutputThatNobodyWaitsForIsPaced(t *testing.T) {
+	t.Parallel()
+	s := beginGated(t, sim.Options{Kernels: 8})
+	client := s.attach(0, 0)
+	const jobs, gap = 1000, 500 * time.Microsecond
+	for i := range jobs {
+		client.Send(toy.Job{Sleep: int64(time.Second + time.Duration(i)*gap)}.Encode())
+	}
+	s.answer(client)
+	before := s.LogSyncs(keeperA)
+	for range jobs - 1 {
+		s.answer(client)
+	}
+	if syncs := s.LogSyncs(keeperA) - before; syncs < 10 || syncs > 100 {
+		t.Errorf("half a second of output took %d syncs", syncs)
+	}
 }

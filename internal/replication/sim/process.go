@@ -36,6 +36,7 @@ type process struct {
 	dead, paused bool
 	backlog      []func() // what fell due while it was paused
 	stepAt       int64
+	logSyncs     int
 	holds        map[int]int64 // of the host's memory, by kernel
 	said         string        // in this event
 	found        map[[32]byte]bool
@@ -228,7 +229,7 @@ func (p *process) Background(work func() error, done func(error)) {
 
 // syncLogs is replica.Config's SyncLogs.
 func (p *process) syncLogs(work func() error, done func(error)) {
-	if !p.disk.hung && p.chip.rand.IntN(8) == 0 {
+	if p.logSyncs++; !p.disk.hung && p.chip.rand.IntN(8) == 0 {
 		done(work())
 	} else {
 		p.Background(work, done)
