@@ -115,10 +115,12 @@ func (p *poller) wait(deadline int64, mail replica.Appetite) []unix.EpollEvent {
 	return p.events[:p.count]
 }
 
-// readMail returns so many of the last wait's events, and then those of the mail.
+// readMail returns the events of the mail, and then so many of the last wait's. What is urgent often follows mail that was not.
 func (p *poller) readMail(kept int) []unix.EpollEvent {
 	p.mailRead = p.woke
-	return p.events[:kept+rawEvents(p.mail, p.events[kept:], 0)]
+	copy(p.events[maxEvents:], p.events[:kept])
+	count := rawEvents(p.mail, p.events[:maxEvents], 0)
+	return append(p.events[:count], p.events[maxEvents:][:kept]...)
 }
 
 // sleep fills events.

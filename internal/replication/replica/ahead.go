@@ -188,7 +188,7 @@ func (p *post) relay(c *link, t *tracker, manner channel.Flags) {
 		}
 	}
 	if c.PendingUpTo(c.Sent) {
-		if p.haste = max(p.haste, shortly); !p.leisure || c.hurried {
+		if p.haste = max(p.haste, shortly); !p.leisure || c.hurried || !p.n.cfg.FarApart {
 			p.haste = atOnce
 		}
 	}

@@ -23,6 +23,11 @@ const (
 	// An acknowledgement that nobody waits for rides with other mail to the leader's instance. Otherwise it goes at the
 	// second tick of ackTick, so that a keeper wakes once for all that it owes.
 	ackTick = 10 * millisecond
+	// A kernel with slack ships as mail, which a keeper that has just had some leaves unread for relayTick. So it wakes once
+	// for many windows.
+	relayTick = 2 * millisecond
+	// longestGap is how long an append waits for an earlier one, which may be on another lane.
+	longestGap = 10 * millisecond
 )
 
 // haste says how soon a leader wants to hear of a commit.
@@ -41,12 +46,20 @@ type appended struct {
 	haste haste
 	// everywhere is the last entry that all backups have been sent.
 	everywhere uint64
+	// asMail says that it has come on that lane.
+	asMail bool
+
+	// These are not encoded. It has waited for an earlier one, until a time, and had come from a seat.
+	waited bool
+	until  int64
+	seat   int
 }
 
 func (a *appended) Code(c *wire.Coder) {
 	a.raftMessage.Code(c)
 	wire.Number(c, &a.haste)
 	c.Uint(&a.everywhere)
+	c.Bool(&a.asMail)
 }
 
 func (a *appended) order() commit.Append {
@@ -95,8 +108,9 @@ type debts struct {
 	forwarded, relayed wire.Position
 }
 
+// asSeat first lets Raft act on all that it has been told, which may change the term.
 func (g *group) asSeat() commit.Seat {
-	if g.raft == nil || g.lead != nil {
+	if g.drain(); g.raft == nil || g.lead != nil {
 		return commit.Seat{}
 	}
 	return commit.Seat{ID: g.id, Term: g.term, Leader: g.leaderID, Log: g.store.Log}
@@ -157,6 +171,9 @@ func (g *group) onAppend(seat int, a *appended) {
 	if a.kind != pb.MsgApp || seatOf(a.from) >= len(g.seats) || seatOf(a.from) == g.seat {
 		return
 	}
+	if a.asMail && !a.waited {
+		g.n.deafUntil = g.n.now + relayTick
+	}
 	s, log := g.asSeat(), g.store.Log
 	if s.Follows(a.order()) {
 		a.skipHeld(log)
@@ -165,6 +182,11 @@ func (g *group) onAppend(seat int, a *appended) {
 	case s.Follows(order) && len(a.entries) == 0 && log.Holds(order.After):
 	case len(a.entries) > 0 && s.MayAppend(order) && g.mayVote() && !g.overfull() && a.hasOnlyOwnWindows():
 		g.appendUnfed(a, seat == seatOf(a.from))
+	case s.Follows(order) && a.index > log.LastIndex() && len(g.premature) < mostParked && !a.waited:
+		kept := *a
+		kept.waited, kept.seat, kept.until = true, seat, g.n.now+longestGap
+		g.premature = append(g.premature, kept)
+		return
 	case seat == seatOf(a.from) || s.Follows(order) && log.Holds(order.After):
 		g.onRaft(seatOf(a.from), &a.raftMessage)
 		return
@@ -174,6 +196,18 @@ func (g *group) onAppend(seat int, a *appended) {
 	g.oweAck(a)
 	if g.unfed.isLong() {
 		g.feedRaft()
+	}
+}
+
+// stepPremature takes the appends whose turn has come. It leaves it to Raft to mend a gap that has lasted.
+func (g *group) stepPremature() {
+	for len(g.premature) > 0 {
+		a := g.premature[0]
+		if a.index > g.store.Log.LastIndex() && !g.n.reached(a.until) {
+			return
+		}
+		g.premature = slices.Delete(g.premature, 0, 1)
+		g.onAppend(a.seat, &a)
 	}
 }
 

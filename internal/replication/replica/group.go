@@ -34,6 +34,7 @@ type group struct {
 	unfed              unfed
 	debts              debts
 	parked             []parcel
+	premature          []appended
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
 
@@ -209,7 +210,7 @@ func (g *group) leave() {
 	g.store.Flush()
 	g.dropFetch()
 	g.raft, g.leaderID, g.mustHold, g.round.fencedBy = nil, 0, 0, 0
-	g.unfed, g.debts, g.parked = unfed{}, debts{}, nil
+	g.unfed, g.debts, g.parked, g.premature = unfed{}, debts{}, nil, nil
 	g.id = g.newID(g.seat, g.n.cfg.Memo.Name)
 	g.store.Merge()
 	g.join = join{due: g.n.now}
@@ -376,6 +377,7 @@ func (g *group) step() {
 	if g.lead != nil {
 		g.lead.step()
 	} else if g.raft != nil {
+		g.stepPremature()
 		g.stepParked()
 		g.stepAck()
 		g.stepWatch()

@@ -315,7 +315,7 @@ func (l *leader) collect() {
 	l.release()
 	l.weigh()
 	l.windows.slack.update(l.progress.hints)
-	l.post.leisure = l.n.cfg.FarApart && l.g.seat == 0 && l.progress.hints.Paced
+	l.post.leisure = l.g.seat == 0 && l.progress.hints.Paced
 	for _, out := range l.unlogged.sift(outputs, l.given()) {
 		if l.saver.spoilt {
 			break // the machine may since have read a block that it had shed from the wrong place

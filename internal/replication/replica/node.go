@@ -110,6 +110,7 @@ type Node struct {
 	lag                   lag
 	rereading             rereading
 	load                  hostLoad
+	deafUntil             int64 // see relayTick
 	suspectedAt           int64 // see suspectAll
 	loopback              [][]byte
 	batchIn, batchOut     channel.Batch // scratch
@@ -352,6 +353,7 @@ func (n *Node) step() {
 		}
 	}
 	n.syncAhead()
+	n.reached(n.deafUntil)
 }
 
 // stepGroup skips a backup to which nothing has happened: a keeper has many. A leader also depends on its engine
@@ -404,7 +406,10 @@ func (n *Node) Appetite() Appetite {
 			a = Appetite{min(a.From, l.windows.nextAt()), a.Wakes || !l.windows.deaf}
 		}
 	}
-	if a.From == never {
+	switch relays := n.journal != nil; {
+	case relays:
+		return Appetite{Wakes: a.Wakes || n.now >= n.deafUntil}
+	case a.From == never:
 		return Appetite{Wakes: true}
 	}
 	return a

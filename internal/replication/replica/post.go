@@ -387,7 +387,7 @@ func (p *post) urge(c *link, b *channel.Batch, urgent bool) (leisure, hurry bool
 	if len(b.Messages) == 0 {
 		return p.n.cfg.FarApart && b.Flags&(channel.FlagPoke|channel.FlagRewind) == 0, false
 	}
-	return p.leisure && !urgent, urgent && (c.slack || p.leisure)
+	return p.leisure && !urgent, urgent && (c.slack || p.leisure && p.n.cfg.FarApart)
 }
 
 // address completes a batch that is about to leave, and counts its acknowledgement as made.

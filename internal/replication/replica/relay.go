@@ -62,8 +62,10 @@ func (r *relayed) Code(c *wire.Coder) {
 // sendAlong sends a batch along a path, behind the entries that its relays lack.
 func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, leisure, hurry bool) {
 	n := t.n
+	// A relay that is woken reads what has come as mail too, so the rest of a hurried window may as well keep to one lane.
+	unhurried := leisure && !t.g.lead.post.hurried
 	for _, id := range path {
-		t.ship(t.backup(seatOf(id)), lazily, leisure)
+		t.ship(t.backup(seatOf(id)), lazily, unhurried)
 	}
 	p := &n.parcelOut
 	n.relayedOut = relayed{n.cfg.ID, b}
@@ -71,11 +73,11 @@ func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, leisure
 		stamp: b.Stamp, path: path, instance: c.Route.Instance, receiver: int(c.Peer), hurry: hurry, leisure: leisure,
 		frame: appendFrame(wire.Reuse(p.frame), frameRelayed, n.address(int(c.Peer)), &n.relayedOut),
 	}
-	t.g.sendParcel(p)
+	t.g.sendParcel(t.laneTo(t.backup(seatOf(path[0])), unhurried), p)
 }
 
-func (g *group) sendParcel(p *parcel) {
-	g.n.sendOn(g.n.atLeisure(Urgent, p.leisure), g.seats[seatOf(p.path[0])], frameParcel, g.kernel, p)
+func (g *group) sendParcel(lane Lane, p *parcel) {
+	g.n.sendOn(lane, g.seats[seatOf(p.path[0])], frameParcel, g.kernel, p)
 }
 
 func (g *group) onParcel(p *parcel) {
@@ -113,7 +115,7 @@ func (g *group) passOn(p parcel) {
 	n := g.n
 	if p.path = p.path[1:]; len(p.path) > 0 {
 		next := p
-		g.sendParcel(&next)
+		g.sendParcel(n.atLeisure(Urgent, p.leisure), &next)
 		return
 	}
 	n.post(n.atLeisure(Mail, p.leisure), p.instance, p.frame)

@@ -79,10 +79,21 @@ func (t *tracker) ship(b *backup, h haste, leisure bool) {
 			a.everywhere = min(a.everywhere, other.sent)
 		}
 	}
-	g.sendEntries(a, b.sent, last, t.n.atLeisure(Urgent, leisure))
+	lane := t.laneTo(b, leisure)
+	a.asMail = lane == Mail
+	g.sendEntries(a, b.sent, last, lane)
 	if b.sent, b.asked, b.haste = last, last, a.haste; b.dueAt == 0 {
 		b.dueAt = t.nextDue()
 	}
+}
+
+// laneTo is the lane for a backup's entries and parcels. leisure says that nobody is in a hurry for them.
+func (t *tracker) laneTo(b *backup, leisure bool) Lane {
+	cfg := &t.n.cfg
+	if leisure && t.g.lead.post.leisure && !cfg.FarApart && cfg.Layout.IsKeeper(t.g.seats[b.seat]) {
+		return Mail
+	}
+	return t.n.atLeisure(Urgent, leisure)
 }
 
 func (t *tracker) nextDue() int64 { return t.n.now + min(t.n.stretch(lapse), lapse+mostLapse) }
@@ -90,7 +101,7 @@ func (t *tracker) nextDue() int64 { return t.n.now + min(t.n.stretch(lapse), lap
 func (t *tracker) shipToEager(h haste) {
 	for _, b := range t.backups {
 		if b.eager && t.isFit(b) {
-			t.ship(b, h, h != atOnce)
+			t.ship(b, h, h == lazily || h == shortly && t.n.cfg.FarApart)
 		}
 	}
 }

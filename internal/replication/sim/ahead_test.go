@@ -121,3 +121,22 @@ func (s *script) cutThenWipe(id int) {
 		s.Restart(id)
 	})
 }
+
+// Kernels with slack ship on one lane, and on another for urgent mail. So appends overtake each other, and some are lost.
+func TestAppendsOutOfTurn(t *testing.T) {
+	t.Parallel()
+	const kernels, jobs = 8, 60
+	for seed := range seeds.Each(12) {
+		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Gated: true, Lossy: true, Factory: hurryingFactory(kernels, func(int) bool { return true })})
+		client := s.attach(0, 0)
+		for i := range jobs {
+			s.After(time.Duration(i)*time.Millisecond, func() { client.Send(toy.Job{Hops: 40}.Encode()) })
+		}
+		for i := range uint64(jobs) {
+			if count := s.answer(client); count != i+1 {
+				t.Fatalf("seed %d: the kernel counts %d jobs of %d", seed, count, i+1)
+			}
+		}
+		s.Close()
+	}
+}

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"rookery/internal/harness/seeds"
 	"rookery/internal/machine"
@@ -199,12 +202,36 @@ func TestChaosWithLateSyncs(t *testing.T) {
 	})
 }
 
-// paced is a machine that says that timers start its work, so that its kernel lets mail gather.
-type paced struct{ machine.Machine }
+// hurrying is a toy of which some messages are urgent. If it is paced, it says that timers start its work, so that its kernel lets mail gather.
+type hurrying struct {
+	machine.Machine
+	paced bool
+}
 
-func (p paced) Hints() machine.Hints {
-	h := p.Machine.Hints()
-	h.Paced = true
+func hurryingFactory(kernels int, paced func(id int) bool) machine.Factory {
+	return func(id int, send machine.Send) machine.Machine {
+		return hurrying{toy.Factory(kernels, false)(id, func(to machine.Peer, payload []byte) {
+			if !to.IsClient() {
+				payload = slices.Insert(payload, 0, byte(xxh3.Hash(payload))&machine.UrgentBit)
+			}
+			send(to, payload)
+		}), paced(id)}
+	}
+}
+
+func (m hurrying) Apply(now, set int64, seed uint64, inputs []machine.Input) {
+	inputs = slices.Clone(inputs)
+	for i, in := range inputs {
+		if !in.From.IsClient() && len(in.Payload) > 0 {
+			inputs[i].Payload = in.Payload[1:]
+		}
+	}
+	m.Machine.Apply(now, set, seed, inputs)
+}
+
+func (m hurrying) Hints() machine.Hints {
+	h := m.Machine.Hints()
+	h.Paced = m.paced
 	return h
 }
 
@@ -217,13 +244,7 @@ func TestChaosOnPaths(t *testing.T) {
 	}
 	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
 		kernels := []int{5, 8, 4, 7, 3}[seed%5]
-		factory := func(id int, send machine.Send) machine.Machine {
-			m := toy.Factory(kernels, false)(id, send)
-			if uint64(id)%3 == seed%4 {
-				return paced{m}
-			}
-			return m
-		}
+		factory := hurryingFactory(kernels, func(id int) bool { return uint64(id)%3 != seed%4 })
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: factory, Logf: logf,
 			Unsynced: seed%2 == 0, Gated: seed%4 == 1, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
