@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"slices"
 	"time"
 
 	"rookery/internal/failpoint"
@@ -41,6 +40,8 @@ const (
 	FlagPatient
 	// FlagSlack says that the sender leaves its mail unread for a while, unless it is hurried.
 	FlagSlack
+	// FlagHurry says that the receiver should not let these messages wait for its slack.
+	FlagHurry
 )
 
 // Batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
@@ -72,12 +73,7 @@ func (b *Batch) Code(c *wire.Coder) {
 		c.Uint(v)
 	}
 	wire.Number(c, &b.ofTaken)
-	if n := c.Count(len(b.Messages)); c.Reading {
-		b.Messages = slices.Grow(b.Messages[:0], n)[:n] // nothing keeps the list of a batch that was read
-	}
-	for i := range b.Messages {
-		c.Bytes(&b.Messages[i])
-	}
+	wire.Refill(c, &b.Messages, c.Bytes)
 	c.String(&b.Failure)
 	if b.Token == 0 && len(b.Messages) > 0 {
 		b.Stamp.Code(c)

@@ -67,8 +67,8 @@ func (p *post) mayRun(inputs []input) bool {
 }
 
 // run gives the engine a window that has just been proposed.
-func (a *ahead) run(e *Engine, w *Window) {
-	inputs := make([]machine.Input, 0, len(w.inputs))
+func (a *ahead) run(e *Engine, w *proposal) {
+	inputs := w.given[:0]
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputMessage:
@@ -80,8 +80,8 @@ func (a *ahead) run(e *Engine, w *Window) {
 			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
 		}
 	}
-	a.last = w.Index
-	e.feed(job{window: w, inputs: inputs, early: true, firstRun: true}, true)
+	a.last, w.given = w.Index, inputs
+	e.feed(job{window: &w.Window, inputs: inputs, early: true, firstRun: true}, true)
 }
 
 // handOn takes an output as the engine makes it.
@@ -182,8 +182,8 @@ func (p *post) relay(c *link, t *tracker, manner channel.Flags) {
 				*b = p.next(c, last, manner)
 				p.address(c, b)
 				b.Stamp = wire.Position{Term: p.term, Index: c.madeAt}
-				leisure, hurry := p.urge(c, b, c.hurried)
-				t.sendAlong(path, c, b, leisure, hurry)
+				// A relay that is woken reads its mail too, so all of a hurried window may as well keep to one lane.
+				t.sendAlong(path, c, b, p.urge(c, b), p.leisure && !p.hurried)
 			}
 		}
 	}

@@ -152,7 +152,8 @@ func (g *group) tookUnfed(entries []*pb.Entry) {
 // appendOwn adds a window to a leader's log (C1). Raft must have nothing to do.
 func (g *group) appendOwn(e *pb.Entry) {
 	t, cfg := &g.lead.tracker, &g.n.cfg
-	entries := append(g.n.appendOut.entries[:0], e)
+	g.own[0] = e
+	entries := g.own[:]
 	g.store.AppendLater(entries)
 	g.unfed.add(entries)
 	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)
@@ -246,15 +247,18 @@ func (g *group) oweAck(a *appended) {
 
 // sendAck sends the acknowledgement that is owed, if any. A lazy one goes as mail, for which a leader with slack does not wake.
 func (g *group) sendAck(h haste) {
-	d, lane := &g.debts, Urgent
-	if d.ack.id == 0 {
-		return
-	}
 	if h == lazily {
-		lane = Mail
+		g.sendAckOn(g.n.atLeisure(Mail, true))
+	} else {
+		g.sendAckOn(g.n.atLeisure(Urgent, h == shortly))
 	}
-	g.n.sendOn(g.n.atLeisure(lane, h != atOnce), d.leader, frameAck, g.kernel, &d.ack)
-	d.ack = ack{}
+}
+
+func (g *group) sendAckOn(lane Lane) {
+	if d := &g.debts; d.ack.id != 0 {
+		g.n.sendOn(lane, d.leader, frameAck, g.kernel, &d.ack)
+		d.ack = ack{}
+	}
 }
 
 func (g *group) stepAck() {
@@ -292,7 +296,6 @@ func (g *group) forward() {
 // sendEntries completes a, and sends the entries that follow after, up to last. It sends one frame even if there are none.
 func (g *group) sendEntries(a appended, after, last uint64, lane Lane) {
 	log, out := g.store.Log, &g.n.appendOut
-	spare := out.entries
 	for first := true; after < last || first && after == last; first = false {
 		*out = a
 		out.kind, out.term, out.index = pb.MsgApp, g.term, after
@@ -301,5 +304,5 @@ func (g *group) sendEntries(a appended, after, last uint64, lane Lane) {
 		after += uint64(len(out.entries))
 		g.n.sendOn(lane, g.seats[seatOf(a.to)], frameAppend, g.kernel, out)
 	}
-	out.entries = spare
+	out.entries = nil
 }

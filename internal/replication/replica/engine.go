@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"rookery/internal/failpoint"
@@ -42,6 +43,10 @@ type Engine struct {
 	runTicks float64 // recent ticks of Run,
 	runTime  float64 // and the time that they took
 	firstRun bool    // nobody has run the window before
+
+	// untold says that there is news that the leader has not been woken for, which it is by gatherUntil. clock is when work last ended.
+	untold             bool
+	gatherUntil, clock int64
 
 	reads reads
 
@@ -207,12 +212,16 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	case effort == Spent:
 		e.release()
 		return Spent
+	case effort == Stalled && e.untold:
+		e.untold = false
+		return Reported
 	case effort != Worked:
 		return effort
 	case e.machine == nil:
 		e.load()
 	case next.window != nil:
 		e.apply(next)
+		return e.publish(!next.early || !e.gathers())
 	case next.trim:
 		if s, ok := e.machine.(machine.Shedder); ok && next.shed {
 			s.ShedAll()
@@ -265,8 +274,12 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 		e.claimed = target
 		return next, target, Worked
 	}
-	next, e.queue[0] = e.queue[0], job{}
-	e.queue, e.claimed = e.queue[1:], 0
+	next, e.queue[0], e.claimed = e.queue[0], job{}, 0
+	if len(e.queue) == 1 {
+		e.queue = e.queue[:0] // keeps the room for the next
+	} else {
+		e.queue = e.queue[1:]
+	}
 	return next, 0, Worked
 }
 
@@ -296,6 +309,7 @@ func (e *Engine) apply(j job) {
 	}
 	e.cfg.Breakpoint.atInputs(Committed, e.kernel, j.inputs)
 	began := e.cfg.Host.Now()
+	e.gatherUntil = began + mostGathering
 	e.window = wire.Position{Term: w.Term, Index: w.Index} // what Apply sends is this window's
 	if e.firstRun = j.firstRun; w.saves {
 		e.reads.found, e.reads.savedAt = map[[32]byte]bool{}, w.Index
@@ -368,12 +382,22 @@ func (e *Engine) run(target uint64, onlyUrgent bool) bool {
 		e.now.rate = e.runTicks / e.runTime
 	}
 	passedHalf := before.ran < e.length/2 && e.now.ran >= e.length/2
-	return len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || before.hints.Urgent && !e.now.hints.Urgent || passedHalf
+	news := e.untold || len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || before.hints.Urgent && !e.now.hints.Urgent
+	return news && !e.gathers() || passedHalf
+}
+
+// gathers reports that the leader would only keep what has been made until there is more (leader.gathers), and so need not hear of it yet.
+func (e *Engine) gathers() bool {
+	p := &e.now
+	e.untold = p.hints.Paced && p.hints.Urgent && !p.idle && p.failure == nil && p.ran < e.length && e.clock < e.gatherUntil &&
+		!slices.ContainsFunc(e.outputs, func(out output) bool { return out.to.IsClient() || machine.IsUrgent(out.payload) })
+	return e.untold
 }
 
 // account charges the time since began, and returns the part of it that counts as work.
 func (e *Engine) account(began int64) int64 {
-	took := e.cfg.Host.Now() - began
+	e.clock = e.cfg.Host.Now()
+	took := e.clock - began
 	worked := min(took, 3*sliceTime)
 	e.now.spent, e.now.worked = e.now.spent+took, e.now.worked+worked
 	return worked

@@ -60,6 +60,7 @@ type group struct {
 	// These are scratch, to spare each commit some allocations.
 	decoded, outgoing raftMessage
 	inbound           inbound
+	own               [1]*pb.Entry
 	inboundBusy       bool
 }
 

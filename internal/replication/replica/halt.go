@@ -71,7 +71,7 @@ func replayStore(cfg Config, kernel int, s *wal.Store, end replayEnd) (_ *leader
 	for _, e := range s.Log.Since(s.Log.Base.Index) {
 		if isWindow(e) && e.GetIndex() <= end.window {
 			w := windowOf(e)
-			l.engine.feed(job{window: w, inputs: l.take(w)}, true)
+			l.engine.feed(job{window: w, inputs: l.take(w, nil)}, true)
 		}
 	}
 	l.engine.limit = min(l.engine.limit, end.ticks)

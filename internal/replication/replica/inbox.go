@@ -1,6 +1,11 @@
 package replica
 
-import "rookery/internal/replication/channel"
+import (
+	"bytes"
+	"slices"
+
+	"rookery/internal/replication/channel"
+)
 
 // Grace and slack keep a slow chip alive, and whoever is paused at the wrong moments gets them too. So
 // they count for nothing where a client could tell.
@@ -18,11 +23,34 @@ type inbox struct {
 	ready []input
 	// quarantine holds the inputs of clients that no roll call covers yet, in order of arrival.
 	quarantine []arrival
+	// chunk has the payloads of the last few.
+	chunk []byte
 }
 
 type arrival struct {
 	input
 	at int64
+}
+
+// keep copies a payload, for an input that is about to arrive.
+func (b *inbox) keep(payload []byte) []byte {
+	const chunkSize = 32 << 10
+	if len(payload) > chunkSize/2 {
+		return bytes.Clone(payload)
+	}
+	if len(b.chunk)+len(payload) > cap(b.chunk) {
+		b.chunk = make([]byte, 0, min(chunkSize, 2*(cap(b.chunk)+len(payload))))
+	}
+	start := len(b.chunk)
+	b.chunk = append(b.chunk, payload...)
+	return slices.Clip(b.chunk[start:])
+}
+
+// recycle is called when the inputs that were taken are no longer used.
+func (b *inbox) recycle() {
+	if b.empty() {
+		b.chunk = b.chunk[:0]
+	}
 }
 
 // arrive queues an input for a window.

@@ -30,11 +30,13 @@ type leader struct {
 	n    *Node
 	term uint64
 
-	engine   *Engine // nil until the log is known to be committed as far as the last window
-	warm     *Engine // until then, the one that it began with as a standby
-	progress progress
-	spare    []output
-	fed      uint64 // the index up to which the engine has been given the log
+	engine      *Engine // nil until the log is known to be committed as far as the last window
+	warm        *Engine // until then, the one that it began with as a standby
+	progress    progress
+	spare       []output
+	spareInputs []machine.Input
+	draft       Window // scratch
+	fed         uint64 // the index up to which the engine has been given the log
 
 	halted             string
 	cramped            bool  // the host has no room for the engine
@@ -247,13 +249,21 @@ func (l *leader) feedUpTo(committed uint64) {
 			continue
 		}
 		var w *Window
-		mine := e.GetTerm() == l.term
+		var own *proposal
+		mine, hasRun := e.GetTerm() == l.term, e.GetIndex() <= l.ahead.last
 		if mine {
-			w = l.windows.flying[0].Window
+			own = l.windows.flying[0]
+			w = &own.Window
 		} else {
 			w = windowOf(e)
 		}
-		j := job{window: w, inputs: l.take(w)}
+		j := job{window: w}
+		if hasRun {
+			l.spareInputs = l.take(w, l.spareInputs[:0])
+			clear(l.spareInputs)
+		} else {
+			j.inputs = l.take(w, make([]machine.Input, 0, len(w.inputs)))
+		}
 		l.saver.logged += int64(len(e.Data)) + wal.EntryOverhead
 		l.saver.entered += int64(len(e.Data))
 		l.tracker.logged += int64(len(e.Data)) + wal.EntryOverhead
@@ -266,7 +276,10 @@ func (l *leader) feedUpTo(committed uint64) {
 			l.windows.committed()
 			l.tracker.committed(w.Index)
 		}
-		if w.Index <= l.ahead.last {
+		if hasRun {
+			if w.Index <= l.progress.begun {
+				l.windows.recycle(own)
+			}
 			continue
 		}
 		if mine && l.saver.next {
@@ -279,13 +292,12 @@ func (l *leader) feedUpTo(committed uint64) {
 	l.post.noteCommit(wire.Position{Term: term, Index: committed})
 }
 
-// take records a committed window in the channels, and returns what it has for the machine.
-func (l *leader) take(w *Window) []machine.Input {
+// take records a committed window in the channels, and appends what it has for the machine.
+func (l *leader) take(w *Window, inputs []machine.Input) []machine.Input {
 	l.commits++
 	if w.successor && w.standIn {
 		l.takeovers, l.lastReason = l.takeovers+1, w.reason
 	}
-	inputs := make([]machine.Input, 0, len(w.inputs))
 	for _, in := range w.inputs {
 		switch in.kind {
 		case inputAttach:
@@ -406,13 +418,14 @@ func (l *leader) held() bool { return l.post.queued > maxOutbox || l.handback.fr
 
 func (l *leader) propose() {
 	g, n := l.g, l.n
-	w := &Window{Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
+	w := &l.draft
+	*w = Window{stamps: w.stamps[:0], Term: l.term, Index: g.store.Log.LastIndex() + 1, standIn: g.seat != 0, reason: l.reason, Seed: n.cfg.Rand.Uint64()}
 	w.Now, w.Set = l.calendar.next(n)
 	w.stable = l.post.stable.Index
 	withMail := !l.windows.inherited && l.takesMail()
 	if withMail {
 		w.inputs = l.inbox.take()
-		w.stamps = l.post.stamps(w.inputs)
+		w.stamps = l.post.appendStamps(w.stamps, w.inputs)
 	}
 	ahead := l.windows.plan(w, &l.progress, l.held())
 	early := false
@@ -442,14 +455,14 @@ func (l *leader) propose() {
 	clear(w.inputs)
 	entry := wire.NewEntry(w.Term, w.Index, pb.EntryNormal, data)
 	g.appendOwn(entry)
-	if w = windowOf(entry); early { // it runs what a replay will
-		l.ahead.run(l.engine, w)
+	if own := l.windows.proposed(entry); early { // it runs what a replay will
+		l.ahead.run(l.engine, own)
 	}
 	if withMail {
+		l.inbox.recycle()
 		l.saver.brake(len(data))
 	}
 	l.post.proposed = wire.Position{Term: w.Term, Index: w.Index}
-	l.windows.proposed(w, len(data))
 	n.again = n.again || len(g.seats) == 1 // it is committed already
 }
 

@@ -38,7 +38,6 @@ const (
 	framePong
 	frameFailed  // nothing: the sender's disk has failed
 	frameClosing // nothing: the sender is stopping cleanly
-	frameHurry   // nothing: mail has been sent to a kernel that should not wait for its slack
 	frameMoved   // moved
 	frameHail    // hail, as is the next
 	frameHailed
@@ -250,10 +249,6 @@ func (n *Node) receive(from int, frame []byte) {
 		handle(body, func(e *elsewhere) { n.onNotHere(from, kernel, e) })
 	case frameAsk, frameVouch, framePing, framePong:
 		handle(body, func(r *roll) { n.majority.receive(from, kind, r) })
-	case frameHurry:
-		if g := n.group(kernel); g != nil && g.lead != nil {
-			g.lead.windows.slack.hurry()
-		}
 	case frameMoved:
 		handle(body, func(m *moved) { n.onMoved(from, kernel, m) })
 	case frameHail, frameHailed, frameForward, frameForwarded:

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -75,6 +74,7 @@ type link struct {
 	early, madeAt uint64
 	directUntil   int64 // see relayPause
 	overtakers    []input
+	gapEnds       int64 // when the messages before those are asked for again, or zero
 	attachment
 }
 
@@ -172,8 +172,8 @@ func (p *post) take(in input, index uint64) bool {
 	return true
 }
 
-// stamps returns one for each kernel that has mail among inputs (C7).
-func (p *post) stamps(inputs []input) (stamps []commit.Stamp) {
+// appendStamps appends one for each kernel that has mail among inputs (C7).
+func (p *post) appendStamps(stamps []commit.Stamp, inputs []input) []commit.Stamp {
 	for _, in := range inputs {
 		known := func(s commit.Stamp) bool { return s.Kernel == int(in.from) }
 		if in.kind == inputMessage && !in.from.IsClient() && !slices.ContainsFunc(stamps, known) {
@@ -213,18 +213,24 @@ func (p *post) absorb(c *link, from int, b *channel.Batch) {
 	if b.Stamp.After(c.stamp) {
 		c.stamp = b.Stamp
 	}
-	if !c.Peer.IsClient() {
-		c.keepOvertakers(b)
+	var fresh [][]byte
+	if c.Peer.IsClient() || !c.keepOvertakers(b) {
+		fresh = c.Accept(b)
 	}
-	fresh := c.Accept(b)
 	for i, payload := range fresh {
 		number := c.Got - uint64(len(fresh)-1-i)
 		p.n.cfg.Breakpoint.at(Arrived, c.Peer, machine.Peer(p.kernel), payload)
-		p.inbox.arrive(input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
+		p.inbox.arrive(input{from: c.Peer, number: number, payload: p.inbox.keep(payload)})
 	}
 	for in, found := c.nextOvertaker(); found; in, found = c.nextOvertaker() {
 		p.n.cfg.Breakpoint.at(Arrived, c.Peer, machine.Peer(p.kernel), in.payload)
 		p.inbox.arrive(in)
+	}
+	if len(c.overtakers) == 0 {
+		c.gapEnds = 0
+	} else if c.gapEnds == 0 {
+		c.gapEnds = p.n.now + longestMailGap
+		p.scanAt = min(p.scanAt, c.gapEnds)
 	}
 	if len(b.Messages) > 0 {
 		c.patient, c.slack = b.Flags&channel.FlagPatient != 0, b.Flags&channel.FlagSlack != 0
@@ -342,12 +348,16 @@ func (p *post) scan() {
 		if !c.reachable() {
 			continue
 		}
+		if c.gapEnds != 0 && p.n.now >= c.gapEnds {
+			c.gapEnds, c.Owed = never, c.Owed|channel.FlagRewind
+			p.touch(c)
+		}
 		if p.n.now >= c.RetryAt {
 			p.poke(c)
 		} else if p.n.now+ackDelay/2 >= c.ackAt {
 			p.transmit(c, c.Route.Instance, c.Header(0))
 		}
-		p.scanAt = min(p.scanAt, c.RetryAt, c.ackAt)
+		p.scanAt = min(p.scanAt, c.RetryAt, c.ackAt, cmp.Or(c.gapEnds, never))
 	}
 }
 
@@ -376,18 +386,19 @@ func (p *post) transmit(c *link, instance int, next channel.Batch) {
 		p.n.sendToClient(instance, p.kernel, b)
 		return
 	}
-	leisure, hurry := p.urge(c, b, c.hurried)
-	if p.n.sendOn(p.n.atLeisure(Mail, leisure), instance, frameBatch, int(c.Peer), b); hurry {
-		p.n.send(instance, frameHurry, int(c.Peer), nil)
-	}
+	p.n.sendOn(p.urge(c, b), instance, frameBatch, int(c.Peer), b)
 }
 
-// urge reports whether a batch may go at leisure, and whether its receiver is to be hurried.
-func (p *post) urge(c *link, b *channel.Batch, urgent bool) (leisure, hurry bool) {
+// urge returns the lane by which a batch is to reach a kernel. If that may be leaving its mail unread, an urgent batch goes past it.
+func (p *post) urge(c *link, b *channel.Batch) Lane {
 	if len(b.Messages) == 0 {
-		return p.n.cfg.FarApart && b.Flags&(channel.FlagPoke|channel.FlagRewind) == 0, false
+		return p.n.atLeisure(Mail, b.Flags&(channel.FlagPoke|channel.FlagRewind) == 0)
 	}
-	return p.leisure && !urgent, urgent && (c.slack || p.leisure && p.n.cfg.FarApart)
+	if c.hurried && (c.slack || p.leisure) {
+		b.Flags |= channel.FlagHurry
+		return Urgent
+	}
+	return p.n.atLeisure(Mail, p.leisure && !c.hurried)
 }
 
 // address completes a batch that is about to leave, and counts its acknowledgement as made.

@@ -21,7 +21,9 @@ const (
 	// mostParked bounds the parcels that a relay keeps because they have overtaken their entry.
 	mostParked = 64
 	// mostOvertakers bounds the messages that a link keeps because they have come out of turn.
-	mostOvertakers = 64
+	mostOvertakers = 256
+	// longestMailGap is how long it waits for those before them, which may be on another lane, or in a relay.
+	longestMailGap = 20 * millisecond
 )
 
 // parcel is a frame on its way along a path.
@@ -30,21 +32,16 @@ type parcel struct {
 	path  commit.Path // what is left of it, from the seat that has the parcel on
 	// The frame is for an instance, which is thought to lead the kernel receiver.
 	instance, receiver int
-	hurry, leisure     bool
+	lane               Lane
 	frame              []byte
 }
 
 func (p *parcel) Code(c *wire.Coder) {
 	p.stamp.Code(c)
-	if count := c.Count(len(p.path)); c.Reading {
-		p.path = slices.Grow(p.path[:0], count)[:count]
-	}
-	for i := range p.path {
-		c.Uint(&p.path[i])
-	}
+	wire.Refill(c, (*[]uint64)(&p.path), c.Uint)
 	wire.Number(c, &p.instance)
 	wire.Number(c, &p.receiver)
-	c.Bools(&p.hurry, &p.leisure)
+	wire.Number(c, &p.lane)
 	c.Rest(&p.frame)
 }
 
@@ -59,21 +56,19 @@ func (r *relayed) Code(c *wire.Coder) {
 	r.batch.Code(c)
 }
 
-// sendAlong sends a batch along a path, behind the entries that its relays lack.
-func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, leisure, hurry bool) {
+// sendAlong sends a batch along a path, behind the entries that its relays lack. leisure says that nobody is in a hurry for those.
+func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, lane Lane, leisure bool) {
 	n := t.n
-	// A relay that is woken reads what has come as mail too, so the rest of a hurried window may as well keep to one lane.
-	unhurried := leisure && !t.g.lead.post.hurried
 	for _, id := range path {
-		t.ship(t.backup(seatOf(id)), lazily, unhurried)
+		t.ship(t.backup(seatOf(id)), lazily, leisure)
 	}
 	p := &n.parcelOut
 	n.relayedOut = relayed{n.cfg.ID, b}
 	*p = parcel{
-		stamp: b.Stamp, path: path, instance: c.Route.Instance, receiver: int(c.Peer), hurry: hurry, leisure: leisure,
+		stamp: b.Stamp, path: path, instance: c.Route.Instance, receiver: int(c.Peer), lane: lane,
 		frame: appendFrame(wire.Reuse(p.frame), frameRelayed, n.address(int(c.Peer)), &n.relayedOut),
 	}
-	t.g.sendParcel(t.laneTo(t.backup(seatOf(path[0])), unhurried), p)
+	t.g.sendParcel(t.laneTo(t.backup(seatOf(path[0])), leisure), p)
 }
 
 func (g *group) sendParcel(lane Lane, p *parcel) {
@@ -83,7 +78,7 @@ func (g *group) sendParcel(lane Lane, p *parcel) {
 func (g *group) onParcel(p *parcel) {
 	layout := g.n.cfg.Layout
 	if len(p.path) == 0 || slices.ContainsFunc(p.path, func(id uint64) bool { return seatOf(id) >= len(g.seats) }) ||
-		p.receiver < 0 || p.receiver >= layout.Kernels || !layout.Exists(p.instance) {
+		p.lane&^AtLeisure > Mail || p.lane < 0 || p.receiver < 0 || p.receiver >= layout.Kernels || !layout.Exists(p.instance) {
 		return
 	}
 	switch g.asSeat().Judge(p.path[0], p.stamp) {
@@ -115,15 +110,12 @@ func (g *group) passOn(p parcel) {
 	n := g.n
 	if p.path = p.path[1:]; len(p.path) > 0 {
 		next := p
-		g.sendParcel(n.atLeisure(Urgent, p.leisure), &next)
+		g.sendParcel(Urgent|p.lane&AtLeisure, &next)
 		return
 	}
-	n.post(n.atLeisure(Mail, p.leisure), p.instance, p.frame)
-	if p.hurry {
-		n.send(p.instance, frameHurry, p.receiver, nil)
-	}
+	n.post(p.lane, p.instance, p.frame)
 	if other := n.byKernel[p.receiver]; other != nil && other.debts.leader == p.instance {
-		other.sendAck(lazily)
+		other.sendAckOn(p.lane)
 	}
 	if n.cfg.Observer != nil || n.cfg.Breakpoint != nil {
 		g.notePassed(p.receiver, p.frame)
@@ -147,17 +139,25 @@ func (g *group) notePassed(receiver int, frame []byte) {
 	}
 }
 
-// keepOvertakers keeps a batch that has come before its turn, as one does that takes a shorter way than the last.
-func (c *link) keepOvertakers(b *channel.Batch) {
+// keepOvertakers keeps a batch that has come before its turn, as one does that takes a shorter way than the last. It reports whether it did.
+func (c *link) keepOvertakers(b *channel.Batch) bool {
+	if b.First <= c.Got+1 || len(c.overtakers)+len(b.Messages) > mostOvertakers {
+		return false
+	}
 	for i, payload := range b.Messages {
-		if number := b.First + uint64(i); b.First > c.Got+1 && len(c.overtakers) < mostOvertakers && len(payload) <= mostRelayedFar {
+		number := b.First + uint64(i)
+		if !slices.ContainsFunc(c.overtakers, func(in input) bool { return in.number == number }) {
 			c.overtakers = append(c.overtakers, input{from: c.Peer, number: number, payload: bytes.Clone(payload)})
 		}
 	}
+	return true
 }
 
 // nextOvertaker returns one whose turn has come, and counts it as received.
 func (c *link) nextOvertaker() (in input, found bool) {
+	if len(c.overtakers) == 0 {
+		return in, false
+	}
 	c.overtakers = slices.DeleteFunc(c.overtakers, func(in input) bool { return in.number <= c.Got })
 	i := slices.IndexFunc(c.overtakers, func(in input) bool { return in.number == c.Got+1 })
 	if i < 0 {

@@ -35,6 +35,9 @@ func (l *leader) onBatch(from int, b *channel.Batch) {
 	case b.Token != 0:
 		l.sessions.onBatch(from, b)
 	default:
+		if b.Flags&channel.FlagHurry != 0 {
+			l.windows.slack.hurry()
+		}
 		l.post.absorb(l.post.link(b.Peer), from, b)
 	}
 }

@@ -22,7 +22,7 @@ const (
 	farSlack = 3 * millisecond
 	// busyPeriod is how often Config.Busy is asked.
 	busyPeriod = second
-	// hurryTime is how long after a frameHurry its mail may come, which is on another connection.
+	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
 	hurryTime = 2 * millisecond
 )
 

@@ -80,21 +80,24 @@ func (w *Window) Code(c *wire.Coder) {
 	wire.Number(c, &w.Set)
 	c.Uint(&w.Seed)
 	c.Uint(&w.Length)
-	wire.List(c, &w.inputs, func(in *input) {
+	wire.Refill(c, &w.inputs, func(in *input) {
 		wire.Number(c, &in.kind)
 		wire.Number(c, &in.from)
 		c.Uint(&in.number)
 		c.Bytes(&in.payload)
 	})
-	wire.List(c, &w.stamps, func(s *commit.Stamp) { s.Code(c) })
+	wire.Refill(c, &w.stamps, func(s *commit.Stamp) { s.Code(c) })
 	c.Uint(&w.stable)
 }
 
 // isWindow tells windows from Raft's own empty and membership entries.
 func isWindow(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
 
-func windowOf(e *pb.Entry) *Window {
-	w := &Window{Term: e.GetTerm(), Index: e.GetIndex()}
+func windowOf(e *pb.Entry) *Window { return new(Window).read(e) }
+
+// read makes w the window of an entry.
+func (w *Window) read(e *pb.Entry) *Window {
+	*w = Window{Term: e.GetTerm(), Index: e.GetIndex(), inputs: w.inputs, stamps: w.stamps}
 	if !wire.Decode(e.Data, w) {
 		panic("replica: a window that passed its checksum cannot be decoded")
 	}

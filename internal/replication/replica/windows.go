@@ -3,7 +3,10 @@ package replica
 import (
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"rookery/internal/failpoint"
+	"rookery/internal/machine"
 	"rookery/internal/replication/channel"
 	"rookery/internal/replication/wal"
 	"rookery/internal/replication/wire"
@@ -35,8 +38,9 @@ type windows struct {
 	unproven    bool          // this term's only window is its first
 	proposedAt  int64
 	committedAt int64
-	flying      []proposal // this term's windows that are not known to be committed
+	flying      []*proposal // this term's windows that are not known to be committed
 	flyingBytes int
+	spare       []*proposal // that nothing uses any more
 
 	pace  pace
 	slack slack
@@ -44,7 +48,8 @@ type windows struct {
 }
 
 type proposal struct {
-	*Window
+	Window
+	given []machine.Input // to the engine, before the commit
 	bytes int
 	// It was proposed at at. askedAt is when the leader asked to hear of its commit, or zero.
 	at, askedAt int64
@@ -124,13 +129,36 @@ func (ws *windows) plan(w *Window, p *progress, held bool) (ahead int64) {
 	return ws.pace.roundTrip
 }
 
-// proposed notes that w is now the last window.
-func (ws *windows) proposed(w *Window, bytes int) {
+// proposed notes that an entry is now the last window.
+func (ws *windows) proposed(e *pb.Entry) *proposal {
+	w := ws.newProposal()
+	w.read(e)
+	w.bytes, w.at, w.askedAt = len(e.Data), ws.n.now, 0
 	ws.last, ws.length, ws.proposedAt = wire.Position{Term: w.Term, Index: w.Index}, w.Length, ws.n.now
 	ws.inherited, ws.unproven = false, w.successor
-	ws.flying, ws.flyingBytes = append(ws.flying, proposal{Window: w, bytes: bytes, at: ws.n.now}), ws.flyingBytes+bytes
+	ws.flying, ws.flyingBytes = append(ws.flying, w), ws.flyingBytes+w.bytes
 	if len(w.inputs) > 0 {
 		ws.slack.hurriedUntil = 0
+	}
+	return w
+}
+
+func (ws *windows) newProposal() (w *proposal) {
+	last := len(ws.spare) - 1
+	if last < 0 {
+		return new(proposal)
+	}
+	w, ws.spare = ws.spare[last], ws.spare[:last]
+	return w
+}
+
+// recycle takes a window that is committed, and that the engine has begun. Fresh memory would be in no cache.
+func (ws *windows) recycle(w *proposal) {
+	const mostInputs = 64
+	if cap(w.inputs) <= mostInputs && ws.n.cfg.Observer == nil { // which may keep it
+		clear(w.inputs)
+		clear(w.given)
+		ws.spare = append(ws.spare, w)
 	}
 }
 

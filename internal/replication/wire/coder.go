@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 )
 
@@ -129,6 +130,16 @@ func (c *Coder) String(v *string) {
 func List[T any](c *Coder, v *[]T, each func(*T)) {
 	if n := c.Count(len(*v)); c.Reading {
 		*v = make([]T, n)
+	}
+	for i := range *v {
+		each(&(*v)[i])
+	}
+}
+
+// Refill is List for a slice that nothing keeps, so that reading may use its room again.
+func Refill[T any](c *Coder, v *[]T, each func(*T)) {
+	if n := c.Count(len(*v)); c.Reading {
+		*v = slices.Grow((*v)[:0], n)[:n]
 	}
 	for i := range *v {
 		each(&(*v)[i])
