@@ -46,6 +46,8 @@ const (
 	LendFromEarlierPool Name = "LendFromEarlierPool"
 	// ForgetShareDebt does not count the memory that is kept beyond a new share.
 	ForgetShareDebt Name = "ForgetShareDebt"
+	// KeepPrefixThroughChmod changes the group that a directory passes on, and leaves its loans out.
+	KeepPrefixThroughChmod Name = "KeepPrefixThroughChmod"
 	// RecallNameAtOnce recalls a name in the step that lends it.
 	RecallNameAtOnce Name = "RecallNameAtOnce"
 	// ChmodWithoutRecall changes a directory's mode with no recall.

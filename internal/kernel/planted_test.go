@@ -61,6 +61,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.LendFromEarlierPool}},
 	{"not counting what is kept beyond a new share", ".", "TestRegrouping", "more than their shares",
 		failpoints{failpoint.ForgetShareDebt}},
+	{"leaving a prefix lent through a chmod", "./fs", "TestAFileUnderAPrefixHasItsDirectorysGroup", "has group 0",
+		failpoints{failpoint.KeepPrefixThroughChmod}},
 	{"recalling a name in the step that lends it", "./fs", "TestTheLoanThatMakesADirectoryHotComesBack", "a call never returned",
 		failpoints{failpoint.RecallNameAtOnce}},
 	{"changing a directory's mode with no recall", "./fs", "TestAUserPaysOnce", "granted the old mode",

@@ -24,6 +24,12 @@ const (
 	RecallOvertakes
 	// KeepReturned goes on using a loan that has been given back.
 	KeepReturned
+	// ReturnBeforeMove gives the old name's loan back, with the name gone, as the rename sets out.
+	ReturnBeforeMove
+	// MoveWaits has the shard of the new name wait for its loan, and not refuse.
+	MoveWaits
+	// DropRefused gives the old name back as gone though the rename was refused.
+	DropRefused
 )
 
 const kernels, mostCalls = 2, 6
@@ -45,6 +51,8 @@ const (
 	lend
 	recall
 	giveBack
+	arrive // a file whose old name is lent to the sender
+	refuse
 )
 
 func (call kind) apply(f folder) folder {

@@ -15,3 +15,11 @@ func TestWrongVariantsFail(t *testing.T) {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}
 }
+
+func TestMovesHold(t *testing.T) { searchtest.Holds(t, CheckMoves(Correct)) }
+
+func TestWrongMovesFail(t *testing.T) {
+	for name, variant := range map[string]Variant{"return before the move": ReturnBeforeMove, "move waits": MoveWaits, "drop what was refused": DropRefused} {
+		t.Run(name, func(t *testing.T) { searchtest.Fails(t, CheckMoves(variant)) })
+	}
+}

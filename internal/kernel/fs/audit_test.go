@@ -69,14 +69,27 @@ func (c *chip) auditLoans() {
 	lent, borrowed := 0, 0
 	for _, n := range c.Nodes {
 		borrowed += len(part.Of(n).borrowed)
+		for _, prefixes := range part.Of(n).prefixes {
+			borrowed += len(prefixes)
+		}
 		for dir, sh := range part.Of(n).shards.Unordered() {
 			changing := 0
 			for _, class := range sh.classes {
 				changing += class.changing
 			}
 			for _, l := range sh.loans {
-				b := part.Of(c.Nodes[l.borrower]).borrowed[lender{dir, n.ID}]
-				if lent++; l.recalled || b == nil || b.First != l.slots[0].name {
+				s := part.Of(c.Nodes[l.borrower])
+				if lent++; l.scope != nil {
+					if _, found := searchScopes(s.prefixes[lender{dir, n.ID}], l.prefix()); l.recalled || !found {
+						c.t.Fatalf("kernel %d has lent %+v (%+v), and its borrower has it: %t", n.ID, l.scope, l, found)
+					}
+					for range sh.classesOf(l.scope) {
+						changing--
+					}
+					continue
+				}
+				b := s.borrowed[lender{dir, n.ID}]
+				if l.recalled || b == nil || b.First != l.slots[0].name {
 					c.t.Fatalf("kernel %d has lent %s (%+v), and its borrower has %+v", n.ID, l.slots[0].name, l, b)
 				}
 				changing -= len(l.slots)

@@ -55,10 +55,14 @@ func (c *claim) lock(t *node.Task, p place) error {
 			return err
 		}
 	}
-	if err := c.slot.line.Lock(t); err != nil || c.slot.loan == nil {
+	if err := c.slot.line.Lock(t); err != nil {
 		return err
 	}
-	c.shard.recall(t.Node, c.slot.loan)
+	loan := c.shard.lentWith(t.Node, c.slot.name, c.slot)
+	if loan == nil {
+		return nil
+	}
+	c.shard.recall(t.Node, loan)
 	return c.shard.waits.Wait(t)
 }
 
@@ -144,6 +148,11 @@ func (c *claim) prepare(t *node.Task, shows bool) error {
 	return nil
 }
 
+// isAsGoodAsPrepared reports whether prepare would have nothing to wait for.
+func (c *claim) isAsGoodAsPrepared() bool {
+	return c.shard.reported && len(c.slot.line.Holders()) == 0 && c.shard.class(c.slot.class).line.Unused()
+}
+
 // mayAdd returns nil if the directory can take a new name in this step.
 func (c *claim) mayAdd(t *node.Task) error {
 	switch c.shard.phase {
@@ -178,8 +187,7 @@ func (c *claim) release(t *node.Task, err error) error {
 	}
 	sh, sl := c.shard, c.slot
 	if c.class != nil {
-		c.class.changing--
-		c.class.changed = t.Node.Now()
+		c.class.endChange(t.Node)
 	}
 	sl.line.Unlock(t)
 	if sl.claims--; sl.claims == 0 {

@@ -15,7 +15,7 @@
 // trip for each directory, and making an object file disturbs none of those who probe.
 //
 // Where files are short-lived, the kernel that makes one is lent its name, and renames and removes it with
-// no message (loan.go).
+// no message (loan.go). A thread whose names all begin alike is lent that prefix, and makes them with none too (prefix.go).
 //
 // A task holds at most two names, the two of a rename or a link, and waits for the second only if it sorts
 // after the first. Where else it would have to wait for a name, it lets go and starts again.

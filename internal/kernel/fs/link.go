@@ -2,7 +2,6 @@ package fs
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -18,7 +17,7 @@ import (
 // is never given one by way of its last. A link from a descriptor therefore finds a name of the file first: the one that
 // it was opened by, or else any that some kernel knows of.
 
-func init() { codec.Register((*linkFrom)(nil), findName{}, place{}) }
+func init() { codec.Register((*linkFrom)(nil), (*findName)(nil), place{}) }
 
 // Link gives the file another name.
 func (p *Path) Link(t *node.Task, to *Path) error { return p.stopRelying(t.Node, p.addLink(t, to)) }
@@ -118,7 +117,7 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 		}
 		l.searching, to.ask = true, node.Ask{}
 	}
-	if err := l.search.AskAll(t, t.Node.Everyone(), findName{p.found.Ref}); err != nil {
+	if err := l.search.AskAll(t, t.Node.Everyone(), &findName{File: p.found.Ref}); err != nil {
 		return Entry{}, err
 	}
 	for i := range l.search.Len() {
@@ -130,35 +129,59 @@ func (p *Path) nameLink(t *node.Task, to *Path) (Entry, error) {
 }
 
 // findName answers with a place at which this kernel knows a file to be, or ENOENT. It is the least, whatever the order of the shelf.
-type findName struct{ File Ref }
+type findName struct {
+	File Ref
 
-func (r findName) Serve(t *node.Task) (any, error) {
+	begun  bool
+	places []place
+	// lenders are the directories that are still to be looked through, each when its loans are back.
+	lenders []node.Name
+	loans   reclaim
+}
+
+func (r *findName) Serve(t *node.Task) (any, error) {
 	n, s, v := t.Node, part.Of(t.Node), r.File.Volume
 	if v.Kind == Live {
 		return gatewayPart.Of(n).findName(r.File)
 	}
-	var places []place
-	for _, sh := range s.shards.Unordered() {
-		if sh.dir.Volume != v || sh.phase == removed {
-			continue
-		}
-		n.Ticks += uint64(sh.slots.byName.Len())
-		for sl := range sh.differences {
-			if sl.entry.Inode == r.File.Inode {
-				places = append(places, place{Dir: sh.dir, Name: sl.name})
+	if !r.begun {
+		r.begun = true
+		for dir, sh := range s.shards.Unordered() {
+			if sh.dir.Volume == v && len(sh.loans) > 0 {
+				r.lenders = append(r.lenders, dir)
+			} else {
+				r.search(n, sh)
 			}
 		}
+		slices.SortFunc(r.lenders, compareInodes)
+		slices.SortFunc(r.places, comparePlaces)
 	}
-	for _, shard := range slices.SortedFunc(maps.Keys(s.borrowed), lender.compare) {
-		if b := s.borrowed[shard]; b.Entry.Inode == r.File.Inode && b.Name != "" {
-			places = append(places, place{Dir: Ref{v, b.Dir}, Name: b.Name})
+	for ; len(r.lenders) > 0; r.lenders = r.lenders[1:] {
+		sh := s.shards.Get(r.lenders[0])
+		if err := r.loans.step(t, sh); err != nil {
+			return nil, err
 		}
+		r.search(n, sh)
 	}
-	if len(places) == 0 {
+	if len(r.places) == 0 {
 		return nil, abi.ENOENT
 	}
-	return slices.MinFunc(places, func(a, b place) int { return (&move{From: b, To: a}).compare() }), nil
+	return slices.MinFunc(r.places, comparePlaces), nil
 }
+
+func (r *findName) search(n *node.Node, sh *shard) {
+	if sh == nil || sh.dir.Volume != r.File.Volume || sh.phase == removed {
+		return
+	}
+	n.Ticks += uint64(sh.slots.byName.Len())
+	for sl := range sh.differences {
+		if sl.entry.Inode == r.File.Inode {
+			r.places = append(r.places, place{Dir: sh.dir, Name: sl.name})
+		}
+	}
+}
+
+func comparePlaces(a, b place) int { return (&move{From: b, To: a}).compare() }
 
 // linkFrom makes the new name while it holds an old one.
 func (p *Path) linkFrom(t *node.Task, from place, to *Path, file Entry) (Entry, error) {

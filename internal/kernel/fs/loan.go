@@ -2,7 +2,6 @@ package fs
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"rookery/internal/abi"
@@ -14,9 +13,10 @@ import (
 // A temporary file is made, perhaps renamed from "x.new" to "x", and removed, all by one kernel. Where a shard has
 // seen that happen, it lends the kernel that makes a file its name and the name's stem, and the rest needs no
 // message. The loan goes back with that kernel's next request to the shard, or when anyone else wants it.
+// A thread whose names all begin alike is lent that prefix instead (prefix.go). borrow.go is the borrower's side of both.
 //
-// Invariant: while a loan lasts, only the borrower knows what its names stand for. No grant covers them, and the
-// shard takes the loan back before it looks at either, lists its names, tells its time, is sealed or is spread. spec/names is the model.
+// Invariant: while a loan lasts, only the borrower knows what its names stand for. No grant covers one that it may change, and the
+// shard takes the loan back before it looks at any, lists its names, tells its time, is sealed or is spread. spec/names is the model.
 
 func init() { codec.Register(recallLoan{}, sendRecall{}, (*borrowed)(nil)) }
 
@@ -25,34 +25,26 @@ const (
 	mostFavour = 64
 	// recallCost is far above what a recall costs, so that files which are made for others to read are seldom lent.
 	recallCost = 16
-	// mostBorrowed bounds the loans that a kernel keeps.
-	mostBorrowed = 1 << 12
 )
 
-// A loan is the shard's record. Its slots are empty, and are not freed, until it is back.
+// A loan is the shard's record. Its slots are empty, and are not freed, until it is back. The loan of a prefix has a scope instead.
 type loan struct {
 	borrower node.ID
 	slots    []*slot
+	scope    *scope
 	recalled bool
 }
 
-// borrowed is the borrower's record, and the notice that returns it.
-type borrowed struct {
-	Dir node.Name
-	// First is the name under which the file was made, and Name the one that it has now, if any.
-	First, Name string
-	Entry       Entry
-	Changes     int
-	Changed     int64
+// lentWith returns the loan that covers a name, or nil. sl is the name's slot, if it has one.
+func (sh *shard) lentWith(n *node.Node, name string, sl *slot) *loan {
+	if sl != nil && sl.loan != nil {
+		return sl.loan
+	}
+	if l, found := findScope(sh.prefixes, name); found && l.scope.covers(n, name) {
+		return l
+	}
+	return nil
 }
-
-// A lender is a shard, of which a kernel has at most one loan.
-type lender struct {
-	dir  node.Name
-	home node.ID
-}
-
-func (b *borrowed) covers(name string) bool { return name == b.First || name == stem(b.First) }
 
 func (sh *shard) favourBy(more int) { sh.favour = max(-mostFavour, min(sh.favour+more, mostFavour)) }
 
@@ -63,16 +55,38 @@ func (sh *shard) noteOwn(t *node.Task, file Entry) {
 	}
 }
 
-// lend takes the place of claim.set for a new file, if it returns a loan.
-func (c *claim) lend(t *node.Task, file Entry) *borrowed {
-	sh, name := c.shard, c.slot.name
-	if sh.favour <= 0 || sh.reclaiming > 0 || sh.dir.Volume.Kind != Shared || c.slot.claims > 1 ||
-		file.Type != abi.S_IFREG || file.Inode.Home != t.From || t.From == t.Node.ID {
+// setOrLend is claim.set for a name in the shared volume that a thread gives to a file, and may return a loan that covers it.
+func (c *claim) setOrLend(t *node.Task, file Entry, thread int32) *borrowed {
+	sh, n := c.shard, t.Node
+	if file.Type != abi.S_IFREG {
+		c.set(t, file)
 		return nil
 	}
+	maker := sh.noteMaker(t, thread, c.slot)
+	mayLend := t.From != n.ID && sh.reclaiming == 0 && c.slot.claims == 1
+	if mayLend && maker.isSteady() && (sh.spread || !sh.heat.high(n)) { // a hot one must come to rest, to be spread
+		if sh.clearWay(t, maker) {
+			c.set(t, file)
+			return sh.lendPrefix(t, maker, c.slot)
+		}
+		mayLend = !maker.isSteady() // or this loan would be in the way next time
+	}
+	if mayLend && sh.favour > 0 && file.Inode.Home == t.From && !c.slot.entry.exists() {
+		if loan := c.lend(t, file); loan != nil {
+			return loan
+		}
+	}
+	c.set(t, file)
+	return nil
+}
+
+// lend takes the place of claim.set, if it returns a loan.
+func (c *claim) lend(t *node.Task, file Entry) *borrowed {
+	sh, name := c.shard, c.slot.name
 	slots := []*slot{c.slot}
 	if plain := stem(name); plain != name {
-		if plain == "." || plain == ".." || sh.slots.byName.Get(plain) != nil || !sh.class(classOf(plain)).line.Unused() {
+		if plain == "." || plain == ".." || sh.slots.byName.Get(plain) != nil || !sh.class(classOf(plain)).line.Unused() ||
+			sh.lentWith(t.Node, plain, nil) != nil {
 			return nil
 		}
 		slots = append(slots, sh.slot(t.Node, plain))
@@ -92,8 +106,13 @@ func (sh *shard) recall(n *node.Node, loans ...*loan) {
 	for _, l := range loans {
 		if !l.recalled {
 			l.recalled = true
-			sh.favourBy(-recallCost)
-			recall := recallLoan{sh.dir.Inode, l.slots[0].name}
+			recall := recallLoan{Dir: sh.dir.Inode, OfPrefix: l.scope != nil}
+			if recall.OfPrefix {
+				recall.First = l.scope.Prefix
+			} else {
+				recall.First = l.slots[0].name
+				sh.favourBy(-recallCost)
+			}
 			if failpoint.On(failpoint.RecallNameAtOnce) {
 				n.Tell(l.borrower, recall)
 			} else {
@@ -138,111 +157,31 @@ func (r *reclaim) step(t *node.Task, sh *shard) error {
 	return sh.waits.Wait(t)
 }
 
-// recallLoan follows its loan on one channel. If the loan is not there, it is on its way back.
-type recallLoan struct {
-	Dir   node.Name
-	First string
-}
-
-func (r recallLoan) Deliver(n *node.Node, from node.ID) {
-	s, shard := part.Of(n), lender{r.Dir, from}
-	if b := s.borrowed[shard]; b != nil && b.First == r.First {
-		s.giveBack(n, shard)
-	}
-}
-
-// borrow takes a loan in, and returns any earlier one of that shard.
-func (s *state) borrow(n *node.Node, home node.ID, b *borrowed) {
-	if len(s.borrowed) >= mostBorrowed {
-		for _, shard := range slices.SortedFunc(maps.Keys(s.borrowed), lender.compare) {
-			s.giveBack(n, shard)
-		}
-	}
-	shard := lender{b.Dir, home}
-	s.giveBack(n, shard)
-	s.borrowed[shard] = b
-}
-
-func (a lender) compare(b lender) int {
-	return cmp.Or(cmp.Compare(a.home, b.home), compareInodes(a.dir, b.dir))
-}
-
-func (s *state) giveBack(n *node.Node, shard lender) {
-	if b := s.borrowed[shard]; b != nil {
-		delete(s.borrowed, shard)
-		n.Tell(shard.home, b)
-	}
-}
-
-// giveBackFor returns a loan that is spent, or that covers the name of a request which this step sends to the shard.
-// A create, which is what mostly follows, takes it along, and that saves one message in three.
-func (s *state) giveBackFor(n *node.Node, shard lender, name string, request node.Request) {
-	b := s.borrowed[shard]
-	if b == nil || b.Name != "" && !b.covers(name) {
-		return
-	}
-	if add, ok := request.(*addName); ok {
-		delete(s.borrowed, shard)
-		add.Returned = b
-	} else {
-		s.giveBack(n, shard)
-	}
-}
-
 // Deliver ends the loan.
 func (b *borrowed) Deliver(n *node.Node, _ node.ID) {
 	sh := part.Of(n).shards.Get(b.Dir)
+	var l *loan
+	if b.Prefix != nil {
+		l = sh.takePrefixBack(n, b.Prefix)
+	} else {
+		l = sh.takeNameBack(n, b)
+	}
+	i := slices.Index(sh.loans, l)
+	sh.loans = slices.Delete(sh.loans, i, i+1)
+	sh.changed = max(sh.changed, b.Changed)
+	sh.waits.WakeAll()
+}
+
+func (sh *shard) takeNameBack(n *node.Node, b *borrowed) *loan {
 	l := sh.slots.byName.Get(b.First).loan
 	if b.Name != "" {
 		sh.put(n, sh.slots.byName.Get(b.Name), b.Entry)
 	}
 	for _, sl := range l.slots {
 		sl.loan = nil
-		sh.classes[sl.class].changing--
-		sh.classes[sl.class].changed = n.Now()
+		sh.classes[sl.class].endChange(n)
 		sh.tidy(sl)
 	}
-	i := slices.Index(sh.loans, l)
-	sh.loans = slices.Delete(sh.loans, i, i+1)
-	sh.changed = max(sh.changed, b.Changed)
 	sh.favourBy(cmp.Or(b.Changes, -1))
-	sh.waits.WakeAll()
-}
-
-// loanOf returns this kernel's loan of a name, or nil.
-func (s *state) loanOf(n *node.Node, dir Ref, name string) *borrowed {
-	if len(s.borrowed) == 0 {
-		return nil
-	}
-	if b := s.borrowed[lender{dir.Inode, s.route(n, dir, name)}]; b != nil && b.covers(name) {
-		return b
-	}
-	return nil
-}
-
-// change gives the file the other name of the loan, or none.
-func (b *borrowed) change(n *node.Node, name string) {
-	b.Name, b.Changed = name, n.ChangeTime()
-	b.Changes++
-}
-
-// removeBorrowed is an unlink with no message, if it returns a file.
-func (s *state) removeBorrowed(n *node.Node, dir Ref, name string, only node.Name) Entry {
-	b := s.loanOf(n, dir, name)
-	if b == nil || b.Name != name || !b.Entry.is(only) {
-		return Entry{}
-	}
-	b.change(n, "")
-	return b.Entry
-}
-
-// moveBorrowed is a rename with no message, if it returns a file.
-func (s *state) moveBorrowed(n *node.Node, m *move) Entry {
-	b := s.loanOf(n, m.From.Dir, m.From.Name)
-	if b == nil || b.Name != m.From.Name || m.changesParent() || m.compare() == 0 || !b.covers(m.To.Name) ||
-		m.exchange() || m.FromDir || m.ToDir || m.Clearance.refusal(b.Entry, Entry{}) != nil {
-		return Entry{}
-	}
-	b.change(n, m.To.Name)
-	return b.Entry
+	return l
 }

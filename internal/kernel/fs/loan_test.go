@@ -25,8 +25,8 @@ func TestAShortLivedFileCostsOneRoundTrip(t *testing.T) {
 	c.must(1, c.path("/tmp/d").mkdir())
 	c.must(5, c.path("/tmp/d/first").creating())
 	c.must(5, c.path("/tmp/d/first").removing(false))
-	for _, name := range numbered("/tmp/d/%d", 3) {
-		c.costs(2, "creating, and returning the last loan", 5, c.path(name+".new").creating())
+	for thread, name := range numbered("/tmp/d/%d", 3) {
+		c.costs(2, "creating, and returning the last loan", 5, c.path(name+".new").by(1+thread).creating())
 		c.costs(0, "renaming", 5, c.path(name+".new").renaming(c.path(name), 0))
 		c.costs(0, "opening", 5, c.path(name).writing(0, "x"))
 		c.costs(0, "removing", 5, c.path(name).removing(false))

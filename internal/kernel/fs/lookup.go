@@ -114,6 +114,8 @@ func (sh *shard) grant(t *node.Task, sl *slot, g *grantNames, follower bool) {
 			c.line.Add(t.From)
 			g.Classes |= 1 << sl.class
 			g.Class, g.Differences = sl.class, sh.differencesIn(t.Node, sl.class)
+		} else if c != nil && c.changing > 0 {
+			sh.recallIdlePrefixes(t.Node)
 		}
 	}
 	if g.Classes&(1<<sl.class) == 0 && sl.entry.exists() {

@@ -36,7 +36,8 @@ func TestEveryNameCallAtOnce(t *testing.T) {
 		reached[i] = marks{}
 		workers.Go(func() {
 			for seed := next.Add(1) - 1; seed < uint64(count) && !t.Failed(); seed = next.Add(1) - 1 {
-				playMedley(seeded{t, first + seed}, reached[i])
+				playMedley(seeded{t, first + seed}, false, reached[i])
+				playMedley(seeded{t, first + seed}, true, reached[i])
 			}
 		})
 	}
@@ -64,7 +65,7 @@ func (s seeded) Fatal(args ...any)                 { panic(fmt.Sprint(args...)) 
 func (s seeded) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 func (s seeded) Errorf(format string, args ...any) { s.Fatalf(format, args...) }
 
-func playMedley(t seeded, reached marks) {
+func playMedley(t seeded, hasty bool, reached marks) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			if _, crashed := failure.(runtime.Error); crashed {
@@ -74,6 +75,7 @@ func playMedley(t seeded, reached marks) {
 		}
 	}()
 	m := newMedley(t, rand.New(rand.NewPCG(t.seed, 2)), reached)
+	m.hasty = hasty
 	for range 2000 {
 		m.step()
 	}
@@ -92,6 +94,7 @@ type medley struct {
 	busy      int                         // how many of the players take part
 	eagerly   int                         // in 100 steps, how many deliver a message
 	generous  bool                        // shards lend all that they can
+	hasty     bool                        // they lend prefixes to any thread, and threads make files in runs and rename them to anywhere
 
 	dirs        [3]Ref // the root, and two that were made in it
 	players     [6]player
@@ -179,6 +182,9 @@ func (m *medley) step() {
 	if m.generous {
 		m.favour(m.dirs[m.random.IntN(3)])
 	}
+	if m.hasty {
+		m.trustMakers()
+	}
 	switch choice := m.random.IntN(100); {
 	case choice < 6:
 		m.meddlings[m.random.IntN(len(m.meddlings))](m, m.Nodes[m.anyKernel()])
@@ -189,7 +195,11 @@ func (m *medley) step() {
 			}
 		}
 	default:
-		if i := m.random.IntN(m.busy); !m.players[i].busy {
+		i := m.random.IntN(m.busy)
+		if m.hasty && !m.oneIn(4) {
+			i = int(m.clock/100) % m.busy
+		}
+		if !m.players[i].busy {
 			m.play(i)
 		}
 	}
@@ -233,6 +243,10 @@ func (m *medley) play(i int) {
 		to.Dir = at.Dir
 	}
 	switch {
+	case m.hasty && p.made.Name != "" && m.oneIn(2):
+		what, at, p.made = []verb{rename, rename, renameNoReplace}[m.random.IntN(3)], p.made, to
+	case m.hasty && p.made.Name == "" && m.oneIn(2):
+		what, p.made = create, at
 	case p.made.Name != "" && m.oneIn(2):
 		what, at, to = []verb{rename, unlink}[m.random.IntN(2)], p.made, place{Dir: p.made.Dir, Name: stem(p.made.Name)}
 		if p.made = to; what == unlink {
@@ -267,6 +281,7 @@ func (m *medley) begin(i int, what verb, at, to place) {
 	}
 	n := m.Nodes[p.on]
 	e := &nameCall{verb: what, at: at, to: to, path: *m.path(at.Name).in(at.Dir), other: *m.path(to.Name).in(to.Dir)}
+	e.path.caller.TID = int32(i)
 	nameCalls.Of(n)[i] = e
 	n.Spawn(e)
 	n.Drain()

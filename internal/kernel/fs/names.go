@@ -22,9 +22,10 @@ type addName struct {
 	Entry Entry
 	// GivesWay says that the sender holds a name that sorts after this one.
 	GivesWay bool
-	// New says that the file has just been made, with this Group.
-	New   bool
-	Group inheritedGroup
+	// New says that the file has just been made, by Thread and with this Group.
+	New    bool
+	Thread int32
+	Group  inheritedGroup
 	// Returned is the sender's last loan from this shard, until the first step ends it.
 	Returned *borrowed
 	// In a live folder, a New file has Mode and Mtime and its home would Enrol, and a link is From a name that the sender holds.
@@ -37,6 +38,8 @@ type addName struct {
 	host     *nameChange
 	enrolled bool
 }
+
+func (r *addName) returned() **borrowed { return &r.Returned }
 
 func (r *addName) Serve(t *node.Task) (any, error) {
 	if r.Returned != nil {
@@ -107,8 +110,8 @@ func (r *addName) step(t *node.Task) (added, error) {
 	if r.New && r.Group != c.shard.group {
 		return added{Group: new(c.shard.group)}, nil
 	}
-	if loan := c.lend(t, r.Entry); loan != nil {
-		return added{Home: t.Node.ID, Loan: loan}, nil
+	if r.New && r.At.Dir.Volume.Kind == Shared {
+		return added{Home: t.Node.ID, Loan: c.setOrLend(t, r.Entry, r.Thread)}, nil
 	}
 	return added{}, r.set(t)
 }

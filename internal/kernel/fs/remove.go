@@ -41,7 +41,9 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		return err
 	}
 	if s := part.Of(t.Node); !isDir && !p.ask.Begun() && (p.more == nil || !p.more.removed.exists()) {
-		if file := s.removeBorrowed(t.Node, p.dir, p.name, only); file.exists() {
+		if file, done := s.removeBorrowed(t.Node, p.dir, p.name, only); done && !file.exists() {
+			return abi.ENOENT
+		} else if done {
 			if s.dropLinkHere(t, file.Inode, at) {
 				return nil
 			}

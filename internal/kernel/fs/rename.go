@@ -144,8 +144,11 @@ type renamed struct {
 
 func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
 	if !p.ask.Begun() {
-		if file := part.Of(t.Node).moveBorrowed(t.Node, &what); file.exists() {
-			return renamed{Moved: [2]node.Name{file.Inode}}, nil
+		if done, dealt, err := p.moveBorrowed(t, &what); dealt || err != nil {
+			if dealt && t.Node.Watching {
+				p.ask.Settle(done) // for NameTurn.Renamed
+			}
+			return done, err
 		}
 	}
 	return p.move(t, what)
@@ -245,7 +248,7 @@ func (r *moveFrom) step(t *node.Task) (renamed, error) {
 		c.set(t, old)
 		return renamed{Moved: [2]node.Name{moved.Inode, old.Inode}}, nil
 	}
-	if !m.changesParent() && m.To.Name == stem(m.From.Name) {
+	if m.changesParent() || m.To.Name == stem(m.From.Name) || !c.shard.hasShare(t.Node, m.To.Name) {
 		c.shard.noteOwn(t, moved)
 	}
 	c.set(t, Entry{})

@@ -256,7 +256,7 @@ func (r *Report) findName(t *node.Task, subject *Subject) (unlinked bool, _ erro
 			return true, err
 		}
 	}
-	if err := r.search.AskAll(t, t.Node.Everyone(), findName{file.Ref}); err != nil {
+	if err := r.search.AskAll(t, t.Node.Everyone(), &findName{File: file.Ref}); err != nil {
 		return false, err
 	}
 	for i := range r.search.Len() {

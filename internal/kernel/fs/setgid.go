@@ -3,6 +3,7 @@ package fs
 import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/failpoint"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
@@ -15,7 +16,7 @@ import (
 // Invariant: a shard that has reported a change knows the directory's group. The answer to its report tells it, and
 // a chmod or chown tells all that have reported before it returns.
 
-func init() { codec.Register(tellGroup{}, askGroup{}, inheritedGroup{}) }
+func init() { codec.Register(tellGroup{}, (*changeGroup)(nil), askGroup{}, inheritedGroup{}) }
 
 // An inheritedGroup is zero for a directory that passes none on.
 type inheritedGroup struct {
@@ -46,7 +47,7 @@ func (in *inode) inherit(group inheritedGroup, asked uint32, by *cred.Credential
 	}
 }
 
-// tellGroup goes from a directory's inode to a shard, as an answer or as a request.
+// tellGroup goes from a directory's inode to a shard.
 type tellGroup struct {
 	Dir   node.Name
 	Group inheritedGroup
@@ -58,8 +59,20 @@ func (r tellGroup) Install(n *node.Node) {
 	}
 }
 
-func (r tellGroup) Serve(t *node.Task) (any, error) {
-	r.Install(t.Node)
+// changeGroup brings a tellGroup after a chmod or a chown. Those who have borrowed a prefix go by the old group, and must give it back.
+type changeGroup struct {
+	Tell tellGroup
+
+	loans reclaim
+}
+
+func (r *changeGroup) Serve(t *node.Task) (any, error) {
+	if !failpoint.On(failpoint.KeepPrefixThroughChmod) {
+		if err := r.loans.step(t, part.Of(t.Node).shards.Get(r.Tell.Dir)); err != nil {
+			return nil, err
+		}
+	}
+	r.Tell.Install(t.Node)
 	return nil, nil
 }
 
@@ -75,11 +88,18 @@ func (r askGroup) Serve(t *node.Task) (any, error) {
 
 // nameNewFile asks for the name of the file that has just been made, or returns what is there.
 func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
+	s := part.Of(t.Node)
+	if b := s.prefixFor(t.Node, p.dir, p.name, e); b != nil && !p.ask.Begun() {
+		if b.Prefix.Group != p.progress().group {
+			s.inodes.Get(e.Inode).inherit(b.Prefix.Group, mode, p.caller.Credentials)
+		}
+		return b.add(t.Node, p.name, e), nil
+	}
 	for m := p.progress(); ; p.ask = (node.Ask{}) {
 		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
-			add := &addName{At: at, Entry: e, New: true, Group: m.group}
+			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: m.group}
 			if v := at.Dir.Volume; v.Kind == Live {
-				in := part.Of(t.Node).inodes.Look(e.Inode)
+				in := s.inodes.Look(e.Inode)
 				add.Mode, add.Mtime, add.Enrol = in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
 			}
 			return add
@@ -88,6 +108,6 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
 			return answer.Old, err
 		}
 		m.group = *answer.Group
-		part.Of(t.Node).inodes.Get(e.Inode).inherit(m.group, mode, p.caller.Credentials)
+		s.inodes.Get(e.Inode).inherit(m.group, mode, p.caller.Credentials)
 	}
 }

@@ -41,6 +41,8 @@ type shard struct {
 	subdirs       int32 // added since it last asked
 
 	loans      []*loan
+	prefixes   []*loan // those of them that have a scope, by prefix
+	lastMade   lastMade
 	favour     int
 	reclaiming int // tasks that wait for all loans to be back
 
@@ -84,6 +86,8 @@ type class struct {
 	changed  int64 // when the last of them ended
 	size     int   // slots in shadows and added
 }
+
+func (c *class) endChange(n *node.Node) { c.changing, c.changed = c.changing-1, n.Now() }
 
 // classOf puts names with the same suffix in the same class, 1 to 63. Class 0 is "..".
 func classOf(name string) uint8 {

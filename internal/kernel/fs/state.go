@@ -42,8 +42,10 @@ type state struct {
 	askingIn map[node.Name]int // the lookups among them, by directory
 	scan     scan
 
-	borrowed  map[lender]*borrowed
-	reliances map[node.Name]*reliance // by what is relied on
+	borrowed     map[lender]*borrowed
+	prefixes     map[lender][]*borrowed // by prefix
+	prefixWeight int
+	reliances    map[node.Name]*reliance // by what is relied on
 
 	// uses are the files of other kernels that are open here.
 	uses map[node.Name]use
@@ -67,7 +69,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		longWrites: map[node.Name]*longWrite{}, jobs: map[uint32]*jobVolume{}, views: map[node.Name]*view{}, askingIn: map[node.Name]int{},
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
-		volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
+		prefixes: map[lender][]*borrowed{}, volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
 		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{},
 	}
 })

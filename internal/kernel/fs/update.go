@@ -163,7 +163,7 @@ func (r *update) Serve(t *node.Task) (any, error) {
 		s.noteTouched(n, r.File)
 	}
 	if group := in.groupForChildren(); group != oldGroup && len(in.directory.changing) > 0 {
-		return nil, r.telling.AskAll(t, in.directory.changing, tellGroup{r.File.Inode, group})
+		return nil, r.telling.AskAll(t, in.directory.changing, &changeGroup{Tell: tellGroup{r.File.Inode, group}})
 	}
 	return r.finish(t, in, answer, err)
 }

@@ -48,7 +48,7 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 		switch sl := sh.slots.byName.Look(name); {
 		case dir.Volume.Kind == Live && name != ".." && !isCurrent(n, &dir),
 			dir.Volume.Kind == Live && name == ".." && isOrphan(n, dir),
-			sh.phase != inUse || sl != nil && (sl.line.Busy() || sl.loan != nil):
+			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name, sl) != nil:
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
 			return Entry{}, asInBase
@@ -56,10 +56,8 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 			return sl.entry, known
 		}
 	}
-	if b := s.loanOf(n, dir, name); b != nil && b.Name == name {
-		return b.Entry, known
-	} else if b != nil {
-		return Entry{}, known
+	if b := s.loanOf(n, dir, name); b != nil {
+		return b.entry(name), known
 	}
 	v := s.views[dir.Inode]
 	if v == nil || dir.Volume.Kind == Live && name != ".." && !v.checks.covers(&dir.Volume) {

@@ -74,6 +74,7 @@ type progress struct {
 	group       inheritedGroup // that it was given
 	removed     Entry          // under a loan
 	renamed     *renamed       // once the names have changed
+	departure   *departure
 	stamps      [2]node.Ask
 	linking     *linking
 	refused     error // a link, which only looks at the new name now

@@ -402,6 +402,35 @@ static void recall_a_name(void) {
     OK(rmdir("/tmp/lent"));
 }
 
+/* The holder earns a prefix, and makes two files under it. It delivers one to a directory of a third kernel's. */
+static void *make_under_a_prefix(void *unused) {
+    on_cpu(HOLDER);
+    int telling = told[1];
+    OK(close(OK(creat("../delivered/first", 0600))));
+    for (char name[] = "job-0"; name[4] < '6'; name[4]++) OK(close(OK(creat(name, 0600))));
+    begin();
+    OK(close(OK(creat("job-kept", 0600))));
+    OK(unlink("job-0"));
+    OK(close(OK(creat("job-sent", 0600))));
+    OK(rename("job-sent", "../delivered/mail"));
+    OK(close(OK(creat("job-again", 0600))));
+    OK(close(OK(creat("job-last", 0600))));
+    CHECK_EQ(write(telling, "", 1), 1);
+    for (;;) pause();
+}
+
+static void recall_a_prefix(void) {
+    char byte;
+    EXITS(CHILD(2, OK(mkdir("/tmp/delivered", 0700))), 0);
+    OK(mkdir("/tmp/lent", 0700));
+    OK(chdir("/tmp/lent"));
+    start_thread(make_under_a_prefix, 0);
+    CHECK_EQ(read(told[0], &byte, 1), 1);
+    OK(access("job-last", F_OK));
+    end();
+    CHECK(!access("job-kept", F_OK) && !access("../delivered/mail", F_OK) && access("job-0", F_OK) && access("job-sent", F_OK));
+}
+
 /* In these the holder looks, tells the home, and looks again when the home has changed what it saw. */
 static void await_change(void) {
     char byte;
@@ -719,6 +748,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
     else if (!strcmp(argv[1], "mode")) delegate(recall_a_mode);
     else if (!strcmp(argv[1], "name")) delegate(recall_a_name);
+    else if (!strcmp(argv[1], "prefix")) delegate(recall_a_prefix);
     else if (!strcmp(argv[1], "offer")) delegate(withdraw_an_offer);
     else if (!strcmp(argv[1], "vacancy")) delegate(recall_a_vacancy);
     else if (!strcmp(argv[1], "run")) delegate(recall_from_a_run);
