@@ -171,7 +171,7 @@ func TestChaosWithHastyRecoveries(t *testing.T) {
 		case 3:
 			opts.Links = true
 		case 5:
-			opts.Hosts, opts.Ahead, opts.OldHosts = max(4, kernels-int(seed%3)), true, seed%5 != 0
+			opts.Hosts, opts.FarApart, opts.OldHosts = max(4, kernels-int(seed%3)), true, seed%5 != 0
 		}
 		return chaosOn(opts)
 	})

@@ -34,7 +34,7 @@ func TestAHopTakesTheFewestCrossings(t *testing.T) {
 		opts      sim.Options
 		crossings float64
 	}{
-		{sim.Options{Kernels: 8, Unsynced: true, Ahead: true}, 2},
+		{sim.Options{Kernels: 8, Unsynced: true, FarApart: true}, 2},
 		{sim.Options{Kernels: 8, Unsynced: true}, 2},
 		{sim.Options{Kernels: 8, Gated: true}, 2},
 		{sim.Options{Kernels: 8}, 3}, // the leader's disk is spared, so it hears both keepers first
@@ -75,7 +75,7 @@ func TestALossAtEachStepOfRunningAhead(t *testing.T) {
 	t.Parallel()
 	for events, answered := 0, false; !answered; events++ {
 		for _, lose := range []func(*script, int){(*script).kill, (*script).cutThenWipe} {
-			s, client := farApart(t, sim.Options{Ahead: true})
+			s, client := farApart(t, sim.Options{FarApart: true})
 			client.OnMessage = func([]byte) { answered = true }
 			client.Send(toy.Job{Hops: 2}.Encode())
 			if victim, acted := s.lastToAct(events); acted && !answered {

@@ -154,7 +154,7 @@ func TestChaosWithKeepers(t *testing.T) {
 	})
 }
 
-// TestChaosRunningAhead is TestChaos with leaders that run ahead, most of them with keepers to escort their messages.
+// TestChaosRunningAhead is TestChaos as between hosts, mostly with keepers to relay the mail.
 func TestChaosRunningAhead(t *testing.T) {
 	t.Parallel()
 	usual := 2*runtime.NumCPU() + 12
@@ -164,13 +164,13 @@ func TestChaosRunningAhead(t *testing.T) {
 	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
 		kernels := []int{8, 9, 3, 10, 8}[seed%5]
 		return chaosOn(sim.Options{
-			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Ahead: true,
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, FarApart: true,
 			Unsynced: seed%4 != 0, Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }
 
-// TestChaosAheadOfSyncs is the same as on one host with durability "power".
+// TestChaosAheadOfSyncs has seats that sync each entry, with no frames at leisure.
 func TestChaosAheadOfSyncs(t *testing.T) {
 	t.Parallel()
 	usual := runtime.NumCPU() + 8
@@ -180,7 +180,7 @@ func TestChaosAheadOfSyncs(t *testing.T) {
 	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
 		kernels := []int{8, 9, 3, 1, 5}[seed%5]
 		return chaosOn(sim.Options{
-			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Ahead: true, Near: true,
+			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
 			Turns: seed%8 >= 4, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})

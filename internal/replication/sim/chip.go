@@ -40,10 +40,8 @@ type Options struct {
 	Gated bool
 	// Blackouts makes Chaos cut the power of the whole chip too, which must be Gated. Without it, Blackout must not be called.
 	Blackouts bool
-	// Ahead has leaders run ahead, as they do on many hosts.
-	Ahead bool
-	// Near has them do so as on one host, with no escorts.
-	Near bool
+	// FarApart is replica.Config's.
+	FarApart bool
 	// Turns makes long computations wait half of the time, as on a crowded host.
 	Turns bool
 	// Lossy makes the network lose, repeat and reorder a few frames.

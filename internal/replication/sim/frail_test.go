@@ -24,7 +24,7 @@ func TestFrailDisks(t *testing.T) {
 		kernels := []int{3, 8, 5, 3, 9}[seed%5]
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf, Frail: true,
-			Unsynced: seed%4 == 0, Ahead: seed%8 > 4, Near: true, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+			Unsynced: seed%4 == 0, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func beginGated(t *testing.T, opts sim.Options) *script {
-	opts.Gated, opts.Blackouts, opts.Ahead, opts.Near = true, true, true, true
+	opts.Gated, opts.Blackouts = true, true
 	return begin(t, opts)
 }
 

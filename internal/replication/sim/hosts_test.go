@@ -17,7 +17,7 @@ var shapes = [][2]int{{9, 4}, {12, 5}, {4, 4}, {8, 3}, {5, 5}, {7, 4}, {15, 6}}
 func onHosts(seed uint64) sim.Options {
 	shape := shapes[seed%uint64(len(shapes))]
 	return sim.Options{
-		Kernels: shape[0], Hosts: shape[1], Seed: seed, Factory: toy.Factory(shape[0], false), Ahead: true,
+		Kernels: shape[0], Hosts: shape[1], Seed: seed, Factory: toy.Factory(shape[0], false), FarApart: true,
 		Unsynced: seed%2 == 0, Lossy: seed%3 == 0, Links: seed%4 == 1, MaxLog: 2000 << (seed % 5),
 	}
 }

@@ -19,7 +19,7 @@ func TestChaosWithNoRoomForLogs(t *testing.T) {
 		kernels := []int{8, 3, 9, 5, 3}[seed%5]
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: toy.Factory(kernels, false), Logf: logf,
-			Unsynced: seed%4 != 0, Ahead: seed%4 == 2, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 3), LogRoom: 1,
+			Unsynced: seed%4 != 0, FarApart: seed%4 == 2, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 3), LogRoom: 1,
 		})
 	})
 }

@@ -70,7 +70,7 @@ func TestChaosWithLostFiles(t *testing.T) {
 	inParallel(t, usual, func(seed uint64, logf func(string, ...any)) (int, error) {
 		kernels, luck := []int{3, 8, 3, 5, 9, 1, 3}[seed%7], rand.New(rand.NewPCG(seed, 4))
 		chip := sim.New(sim.Options{
-			Kernels: kernels, Seed: seed, Factory: newReader(kernels), Logf: logf, Ahead: seed%3 == 0, Near: seed%6 == 0,
+			Kernels: kernels, Seed: seed, Factory: newReader(kernels), Logf: logf, FarApart: seed%6 == 3,
 			Unsynced: seed%2 == 0, Lossy: seed%5 == 0, MaxLog: 2000 << (seed % 8),
 			Finds: func(_ int, file [32]byte) bool { return file[0] != 0 && luck.IntN(2) == 0 },
 		})

@@ -14,7 +14,7 @@ import (
 // A bare majority has restarted, all or some of it, and the last job is on only one of its disks.
 func TestABareMajorityRecoversByItsMemos(t *testing.T) {
 	t.Parallel()
-	for _, opts := range []sim.Options{{Kernels: 3}, {Kernels: 5}, {Kernels: 7}, {Kernels: 9}, {Kernels: 9, Unsynced: true}, {Kernels: 9, Hosts: 3, Ahead: true}} {
+	for _, opts := range []sim.Options{{Kernels: 3}, {Kernels: 5}, {Kernels: 7}, {Kernels: 9}, {Kernels: 9, Unsynced: true}, {Kernels: 9, Hosts: 3, FarApart: true}} {
 		for how, leave := range away {
 			t.Run(fmt.Sprint(opts.Kernels, opts.Hosts, opts.Unsynced, " ", how), func(t *testing.T) {
 				t.Parallel()
@@ -157,7 +157,7 @@ func TestChaosWithHastyMajorities(t *testing.T) {
 		case 2:
 			opts.Unsynced, opts.Frail = true, false
 		case 4, 5:
-			opts.Hosts, opts.Ahead, opts.OldHosts, opts.Frail = 4, true, seed%6 == 5, false
+			opts.Hosts, opts.FarApart, opts.OldHosts, opts.Frail = 4, true, seed%6 == 5, false
 		}
 		opts.Factory = toy.Factory(opts.Kernels, false)
 		return chaosOn(opts)

@@ -124,7 +124,7 @@ func TestChaosWithNoRoomToStandIn(t *testing.T) {
 		kernels := []int{8, 3, 9, 5, 3}[seed%5]
 		return chaosOn(sim.Options{
 			Kernels: kernels, Seed: seed, Factory: withHeavy(kernels, 0, 2), Logf: logf, HostMemory: heavyHeap * int64(1+seed%2),
-			Unsynced: seed%4 != 0, Ahead: seed%4 == 2, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
+			Unsynced: seed%4 != 0, FarApart: seed%4 == 2, Lossy: seed%3 == 0, MaxLog: 2000 << (seed % 7),
 		})
 	})
 }

@@ -32,7 +32,7 @@ func TestTheSeatWithLeastToReplayTakesOver(t *testing.T) {
 			s.Restart(own)
 		}},
 	} {
-		for _, opts := range []sim.Options{{}, {Ahead: true}, {Unsynced: true}} {
+		for _, opts := range []sim.Options{{}, {FarApart: true}, {Unsynced: true}} {
 			opts.Kernels, opts.MaxLog = 9, 40<<10
 			s := begin(t, opts)
 			client := s.attach(0, 1)
