@@ -33,6 +33,9 @@ func (l *leader) onBatch(from int, b *channel.Batch) {
 	switch {
 	case l.engine == nil || l.halted != "": // the sender will try again
 	case b.Token != 0:
+		if len(b.Messages) > 0 || b.Peer == 0 || b.Flags&channel.FlagClose != 0 { // a command waits for each, or a guest for a folder's server
+			l.windows.slack.hurry()
+		}
 		l.sessions.onBatch(from, b)
 	default:
 		if b.Flags&channel.FlagHurry != 0 {
