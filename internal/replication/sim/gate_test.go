@@ -294,3 +294,26 @@ func TestOutputThatNobodyWaitsForIsPaced(t *testing.T) {
 		t.Errorf("half a second of output took %d syncs", syncs)
 	}
 }
+
+// The first keeper to be paused is the witness of roll calls, whose late answers make every other timeout grow.
+func TestAPausedKeeperHoldsUpOutputBrieflyAlsoAfterAnother(t *testing.T) {
+	t.Parallel()
+	s := beginGated(t, sim.Options{Kernels: 48})
+	client := s.attach(bystander, bystander)
+	slowestAnswer := func() (slowest time.Duration) {
+		for end := s.Now().Add(2 * time.Second); s.Now().Before(end); s.must(s.RunFor(10 * time.Millisecond)) {
+			began := s.Now()
+			s.call(client, toy.Job{})
+			slowest = max(slowest, s.Now().Sub(began))
+		}
+		return slowest
+	}
+	s.Pause(itsKeeperA)
+	slowestAnswer()
+	s.Resume(itsKeeperA)
+	slowestAnswer()
+	s.Pause(50)
+	if took := slowestAnswer(); took > 250*time.Millisecond {
+		t.Errorf("an answer took %v", took)
+	}
+}
