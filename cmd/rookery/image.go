@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/debian"
+	"rookery/internal/control/warm"
 	"rookery/internal/observe/insight"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/image/oci"
@@ -21,7 +24,7 @@ func init() { commands = append(commands, imageCommand) }
 func imageCommand() *cobra.Command {
 	cmd := group("image", "Make and list the root file systems that chips run")
 	cmd.Long = cmd.Short + ".\n\nThey are kept in the user's cache folder, or in $" + store.HomeVariable + "."
-	cmd.AddCommand(imageDebianCommand(), imageImportCommand(), imagePullCommand(), &cobra.Command{
+	cmd.AddCommand(imageDebianCommand(), imageImportCommand(), imagePullCommand(), imageWarmCommand(), &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List the images",
@@ -103,7 +106,7 @@ func imageImportCommand() *cobra.Command {
 		ctx, stop := interruptible(cmd)
 		defer stop()
 		defer showProgress("importing " + args[1])()
-		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return oci.Import(ctx, s, args[1]) })
+		return makeImage(ctx, args[0], func(s store.Store) (image.Hash, error) { return oci.Import(ctx, s, args[1]) })
 	}
 	return cmd
 }
@@ -127,7 +130,43 @@ func imagePullCommand() *cobra.Command {
 		ctx, stop := interruptible(cmd)
 		defer stop()
 		defer showProgress("pulling " + args[1])()
-		return makeImage(args[0], func(s store.Store) (image.Hash, error) { return oci.Pull(ctx, s, args[1], *insecure) })
+		return makeImage(ctx, args[0], func(s store.Store) (image.Hash, error) { return oci.Pull(ctx, s, args[1], *insecure) })
+	}
+	return cmd
+}
+
+func imageWarmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "warm NAME",
+		Short:             "Translate the programs of which an image carries profiles, as is done when it is made",
+		Example:           "  rookery image warm debian\n  rookery image warm debian --save-image trained",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeImages,
+	}
+	cmd.Long = cmd.Short + ".\n\nUse it after an upgrade or a prune, so that the first build is as fast as the second."
+	saveAs := cmd.Flags().String("save-image", "", "first add the profiles that runs on this host have gathered, and keep that as the image `NAME`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		s, err := storeFor(cmp.Or(*saveAs, args[0]))
+		if err != nil {
+			return err
+		}
+		h, err := s.Named(args[0])
+		if err == nil && *saveAs != "" {
+			if h, err = warm.Carry(s, h); err == nil {
+				err = s.SetName(*saveAs, h)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		done := showProgress("translating " + args[0])
+		used, err := warm.Translate(ctx, s, h)
+		if done(); err == nil {
+			say("the image has %d profiles that fit its programs", used)
+		}
+		return err
 	}
 	return cmd
 }
@@ -140,7 +179,7 @@ func storeFor(name string) (store.Store, error) {
 	return store.Default()
 }
 
-func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
+func makeImage(ctx context.Context, name string, fill func(store.Store) (image.Hash, error)) error {
 	s, err := storeFor(name)
 	if err != nil {
 		return err
@@ -156,7 +195,11 @@ func makeImage(name string, fill func(store.Store) (image.Hash, error)) error {
 	if doubt := oci.Doubt(tree); doubt != "" {
 		say("warning: %s", doubt)
 	}
-	return s.SetName(name, h)
+	if err := s.SetName(name, h); err != nil {
+		return err
+	}
+	_, err = warm.Translate(ctx, s, h)
+	return err
 }
 
 func listImages(w io.Writer) error {

@@ -58,9 +58,17 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 	if done(); err != nil {
 		return nil, fmt.Errorf("fetching Debian: %w", err)
 	}
-	defer opts.Waiting("installing its packages, on a chip")()
-	if notes, err = install(ctx, opts, laidOut, debs); err != nil {
+	done = opts.Waiting("installing its packages, on a chip")
+	notes, err = runOnChip(ctx, opts.Store, laidOut, kernels, client.Job{
+		Args: []string{"sh", "-c", installScript}, SaveImage: opts.Name,
+		Mounts: []client.Mount{{Host: debs, Guest: "/tmp/debs", ReadOnly: true}}, Cwd: "/tmp/debs",
+	})
+	if done(); err != nil {
 		return nil, fmt.Errorf("installing Debian's packages: %w", err)
+	}
+	defer opts.Waiting("profiling and translating its compilers")()
+	if err := train(ctx, opts); err != nil {
+		return notes, fmt.Errorf("the image is made, but profiling its compilers failed: %w", err)
 	}
 	return notes, nil
 }
@@ -87,8 +95,9 @@ func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
 	})
 }
 
-func install(ctx context.Context, opts Options, laidOut image.Hash, debs string) (notes []string, _ error) {
-	c, err := chip.Temporary(chip.Options{Description: chip.Corvid(kernels), Tree: laidOut, Store: opts.Store})
+// runOnChip runs a job on a chip of its own, and returns what that has said.
+func runOnChip(ctx context.Context, s store.Store, tree image.Hash, kernels int, job client.Job) (notes []string, _ error) {
+	c, err := chip.Temporary(chip.Options{Description: chip.Corvid(kernels), Tree: tree, Store: s})
 	if err != nil {
 		return nil, err
 	}
@@ -97,10 +106,8 @@ func install(ctx context.Context, opts Options, laidOut image.Hash, debs string)
 	defer abort(nil)
 	go func() { abort(c.Watch(ctx)) }()
 	var said bytes.Buffer
-	result, err := client.Run(ctx, c, client.Job{
-		Args: []string{"sh", "-c", installScript}, SaveImage: opts.Name, Stdout: &said, OneOutput: true,
-		Mounts: []client.Mount{{Host: debs, Guest: "/tmp/debs", ReadOnly: true}}, Cwd: "/tmp/debs",
-	})
+	job.Stdout, job.OneOutput = &said, true
+	result, err := client.Run(ctx, c, job)
 	if said.Len() > 0 {
 		notes = append(notes, strings.TrimSpace(said.String()))
 	}

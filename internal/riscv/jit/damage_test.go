@@ -330,7 +330,7 @@ func TestATranslationIsSharedOnlyOnceItsTextIsVouchedFor(t *testing.T) {
 func TestATranslationIsWatchedOnlyWhileItIsUsed(t *testing.T) {
 	entry := cacheEntry(cacheDir(t) + "/image")
 	unmap(entry.generation(0).store(noise(16 * riscv.PageSize)))
-	f := openFile(riscv.Text{}, 0, false, entry)
+	f := openFile(riscv.Text{}, 0, fileKey{}, entry)
 	defer unmap(f.current.Load().image)
 	var inUse func() bool
 	withWatch(f.current.Load().image, func(w *hostfile.Watch) { inUse = w.InUse })

@@ -9,7 +9,7 @@
 //
 //   - scan.go sweeps the code for labels: the places where generated code can be entered.
 //   - convention.go chooses the registers that live in the host's.
-//   - trace.go finds the hot paths, once profile.go has gathered samples.
+//   - trace.go finds the hot paths, once profile.go has gathered samples or saved.go has found some.
 //   - zone.go gives hot loops their own choice of registers.
 //   - port.go lets traces go to each other without counting instructions on the way.
 //   - promote.go lets indirect jumps in traces go straight to their likely targets.

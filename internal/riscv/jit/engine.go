@@ -125,7 +125,7 @@ func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 		if !fixed {
 			slot = (int(binary.LittleEndian.Uint16(text.File[:])) + variant) % riscv.Slots
 		}
-		f = openFile(*text, slot, direct, e.cache.entry(sha256.Sum256(encoded)))
+		f = openFile(*text, slot, key, e.cache.entry(sha256.Sum256(encoded)))
 		known[key] = f
 	}
 	return f

@@ -17,10 +17,10 @@ import (
 // the text has been interpreted for a while. Later generations are made from samples (profile.go). All
 // are kept for as long as the file is, since a core may still be running them. Only a copy's ever goes (keep.go).
 type file struct {
-	text   riscv.Text
-	slot   int
-	direct bool
-	entry  cacheEntry
+	text  riscv.Text
+	slot  int
+	key   fileKey
+	entry cacheEntry
 
 	current  atomic.Pointer[generation] // nil while the first is pending
 	heat     atomic.Int64               // instructions interpreted
@@ -37,8 +37,8 @@ type generation struct {
 	previous *generation
 }
 
-func openFile(text riscv.Text, slot int, direct bool, entry cacheEntry) *file {
-	f := &file{text: text, slot: slot, direct: direct, entry: entry, ready: make(chan struct{}), users: new(hostfile.Users[riscv.Use])}
+func openFile(text riscv.Text, slot int, key fileKey, entry cacheEntry) *file {
+	f := &file{text: text, slot: slot, key: key, entry: entry, ready: make(chan struct{}), users: new(hostfile.Users[riscv.Use])}
 	f.loadAfter(-1)
 	return f
 }
@@ -126,9 +126,18 @@ func (f *file) Interpreted(instructions int64) {
 func (f *file) Demand() {
 	f.demanded.Do(func() {
 		if f.Pending() {
-			go f.obtain(0, nil)
+			go f.obtainFirst()
 		}
 	})
+}
+
+// obtainFirst skips the generations that a saved profile has been through.
+func (f *file) obtainFirst() {
+	if p := f.savedProfile(); p != nil {
+		f.obtain(int(p.header.Generation), func() map[sample]int64 { return p.samples })
+	} else {
+		f.obtain(0, nil)
+	}
 }
 
 // obtain waits for another process to make a generation, or makes it from the samples that gather returns.
@@ -140,7 +149,7 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 	}
 	defer unlock()
 	defer runtime.KeepAlive(f.Use()) // a later generation is made from the first
-	src := textSource(&f.text, f.slot, f.direct)
+	src := textSource(&f.text, f.slot, f.key.Direct)
 	if gather != nil {
 		src.samples = gather()
 	}
@@ -152,7 +161,9 @@ func (f *file) obtain(number int, gather func() map[sample]int64) {
 	}
 	switch built := build(src, entry); {
 	case built != nil:
-		f.publish(f.own(built), number)
+		if f.publish(f.own(built), number); number > 0 {
+			f.saveProfile(number, src.samples)
+		}
 	case f.Pending():
 		f.publish(untranslated, lastGeneration)
 	default:

@@ -30,8 +30,10 @@ func (t *tally) add(batch []byte) {
 	}
 }
 
+func (s sample) isBounded() bool { return s.instructions <= maxSample || s.isJump() }
+
 func (t *tally) spill(r *tallied) {
-	if r.count > 0 && (r.instructions <= maxSample || r.isJump()) {
+	if r.count > 0 && r.isBounded() {
 		t.counts[r.sample] += r.count
 	}
 	r.count = 0

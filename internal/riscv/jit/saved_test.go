@@ -1,0 +1,84 @@
+package jit
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/riscv"
+)
+
+// trainedProfile returns the one profile that running the adder leaves in a cache.
+func trainedProfile(t *testing.T, dir string) (f *file, packed []byte) {
+	t.Helper()
+	f, _ = runAdder(t, dir, lastGeneration)
+	paths := SavedProfiles(dir)
+	if len(paths) != 1 {
+		t.Fatalf("the profiles are %v", paths)
+	}
+	packed, err := os.ReadFile(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f, packed
+}
+
+func TestAProfileOutlivesItsTranslations(t *testing.T) {
+	dir := cacheDir(t)
+	trainedProfile(t, dir)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), profileSuffix) {
+			os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	f, found := runAdder(t, dir, 0)
+	if first := f.current.Load(); found || first.number != lastGeneration || first.previous != nil {
+		t.Errorf("found at once: %v. It has generation %d, after %v", found, first.number, first.previous)
+	}
+}
+
+func TestAnyProfileGivesRightCodeAtOnce(t *testing.T) {
+	f, packed := trainedProfile(t, cacheDir(t))
+	for seed := range uint64(20) {
+		p, err := ReadProfile(bytes.NewReader(packed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		random := rand.New(rand.NewPCG(seed, 0))
+		for range 10 * seed {
+			p.samples[sample{random.Uint32() >> random.IntN(32), random.Uint32() >> random.IntN(32)}] = int64(random.Uint32() >> random.IntN(32))
+		}
+		if p, err = ReadProfile(bytes.NewReader(p.pack())); err != nil {
+			t.Fatal(err)
+		}
+		dir := cacheDir(t)
+		p.Translate(dir, f.text.Content)
+		if f, found := runAdder(t, dir, 0); !found || f.Generation() != lastGeneration {
+			t.Fatalf("seed %d: found at once: %v, with generation %d", seed, found, f.Generation())
+		}
+	}
+}
+
+func TestWhatIsNoProfileIsRefused(t *testing.T) {
+	_, packed := trainedProfile(t, cacheDir(t))
+	bad := map[string][]byte{"empty": nil, "text": []byte("hello"), "cut short": packed[:len(packed)-9]}
+	for name, spoil := range map[string]func(*profileHeader){
+		"another format":     func(h *profileHeader) { h.Magic[len(h.Magic)-1]++ },
+		"a later generation": func(h *profileHeader) { h.Generation++ },
+		"no slot":            func(h *profileHeader) { h.Key.Variant = -1 },
+		"long vectors":       func(h *profileHeader) { h.Key.VectorSize = riscv.MaxVLEN },
+	} {
+		p, _ := ReadProfile(bytes.NewReader(packed))
+		spoil(&p.header)
+		bad[name] = p.pack()
+	}
+	for name, b := range bad {
+		if _, err := ReadProfile(bytes.NewReader(b)); err == nil {
+			t.Errorf("%s: it was taken", name)
+		}
+	}
+}
