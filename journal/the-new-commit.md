@@ -106,6 +106,8 @@ because after a loss of power the sender's replay makes it again. G3 is what mak
 - **G3.** No log names a checkpoint, and none is offered to a backup, until a flush has ended that began after its ledger was complete,
   outboxes included. It also waits for as long as its kernel has a rescue copy (F7).
 - **G4.** Where saved means synced, or nothing is ever synced, a committed entry is stable at once. The same code runs, with no flush.
+- **G5.** A flush also serves an entry of the leader's own term that had been proposed before it began, once that has committed and a majority
+  is known to have synced a log that ends at or after it. [the-gate.md](the-gate.md) has this, and where the code differs from F1, F7 and R5.
 
 ### A flush
 - **F1.** Any instance may coordinate a flush, and several may be under way. Each has a number, which with the coordinator's random id is never
