@@ -71,7 +71,7 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 	case riscv.Counter:
 		k.readCounter(t, why)
 	case riscv.Missing:
-		tr.missing = why.Needs
+		tr.missing = why.Needs()
 	case riscv.Misaligned:
 		t.Force(abi.FaultInfo(abi.SIGBUS, abi.BUS_ADRALN, why.Addr))
 	case riscv.Breakpoint:
@@ -140,11 +140,12 @@ const timeBase = 1
 
 func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
 	value := t.Ticks
-	if why.CSR == csrTime {
+	rd, csr := why.Counter()
+	if csr == csrTime {
 		value = uint64(k.node.Show(node.Uptime) / timeBase)
 	}
-	if why.Rd != 0 {
-		t.Registers.X[why.Rd] = value
+	if rd != 0 {
+		t.Registers.X[rd] = value
 	}
 }
 

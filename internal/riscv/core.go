@@ -92,23 +92,35 @@ const (
 	Budget     Cause = iota // the budget was used up at a stopping place
 	Ecall                   // a system call
 	Pause                   // the pause hint: the guest is spinning
-	Counter                 // a read of cycle, time or instret: the kernel sets X[Rd], unless Rd is 0
+	Counter                 // a read of cycle, time or instret: the kernel sets X[rd], unless rd is 0
 	Fault                   // Memory refused Access at Addr
 	Misaligned              // an atomic access at an unaligned Addr
 	Breakpoint              // ebreak
 	Illegal                 // no core has this instruction
-	Missing                 // the instruction is in extension Needs, which this core lacks, or needs vector registers
+	Missing                 // the instruction is in an extension that this core lacks, or needs vector registers
 	Watched                 // an access would touch a Watchpoint, at Addr
 )
 
-// Trap describes the end of a Run.
+// Trap describes the end of a Run. With more than four fields, the compiler would not keep one in registers.
 type Trap struct {
 	Cause  Cause
 	Access Access
-	Needs  Extensions
-	Rd     uint8
-	CSR    uint16
-	Addr   uint64
 	// Foreseen marks a Fault of an instruction that is still to come. If it cannot be served, nothing comes of it.
 	Foreseen bool
+	// Addr is an address, but for the causes that have a method below.
+	Addr uint64
 }
+
+// MissingTrap is the Trap of an instruction that the core lacks.
+func MissingTrap(needs Extensions) Trap { return Trap{Cause: Missing, Addr: uint64(needs)} }
+
+// Needs is for the cause Missing.
+func (t Trap) Needs() Extensions { return Extensions(t.Addr) }
+
+// CounterTrap is the Trap of an instruction that reads a counter into a register.
+func CounterTrap(rd uint8, csr uint16) Trap {
+	return Trap{Cause: Counter, Addr: uint64(csr)<<8 | uint64(rd)}
+}
+
+// Counter is for that cause.
+func (t Trap) Counter() (rd uint8, csr uint16) { return uint8(t.Addr), uint16(t.Addr >> 8) }

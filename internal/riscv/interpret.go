@@ -201,7 +201,7 @@ func (c *Core) execute(s *space, r *Registers, in Inst) Trap {
 	case op.IsFloat():
 		return executeFloat(r, in)
 	case op.Needs()&^c.extensions != 0:
-		return Trap{Cause: Missing, Needs: op.Needs()}
+		return MissingTrap(op.Needs())
 	case op.Needs() != 0:
 		return c.executeOptional(s, r, in)
 	case CSRRW <= op && op <= CSRRCI:
@@ -229,14 +229,14 @@ func (c *Core) executeCSR(r *Registers, in Inst) Trap {
 		mask = 0xff
 	case CSRCycle, CSRTime, CSRInstret:
 		if !in.WritesCSR() {
-			return Trap{Cause: Counter, Rd: in.Rd, CSR: uint16(in.Imm)}
+			return CounterTrap(in.Rd, uint16(in.Imm))
 		}
 		return Trap{Cause: Illegal}
 	default:
 		if in.Imm < csrFirstEvent || in.Imm > csrLastEvent || in.WritesCSR() {
 			return Trap{Cause: Illegal}
 		} else if c.extensions&Zihpm == 0 {
-			return Trap{Cause: Missing, Needs: Zihpm}
+			return MissingTrap(Zihpm)
 		}
 	}
 	old := r.FCSR >> shift & mask

@@ -144,7 +144,7 @@ func HalfNeeds(in *vector.Inst, o vector.Operands) Extensions {
 func (c *Core) executeVector(s *space, r *Registers, in Inst) Trap {
 	u := &s.state.Vector
 	if u.Size == 0 {
-		return Trap{Cause: Missing, Needs: in.Op.Needs()}
+		return MissingTrap(in.Op.Needs())
 	}
 	var trap Trap
 	before := u.Control
@@ -198,7 +198,7 @@ func (c *Core) executeOnElements(s *space, r *Registers, in Inst) Trap {
 		return Trap{Cause: Illegal}
 	}
 	if v.needs&^c.extensions != 0 {
-		return Trap{Cause: Missing, Needs: V | v.needs}
+		return MissingTrap(V | v.needs)
 	}
 	if in.Op == VLOAD || in.Op == VSTORE {
 		trap := s.accessVector(&v.Inst, &v.operands, r.X[in.Rs1], r.X[in.Rs2])
