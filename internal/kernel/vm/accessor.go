@@ -85,19 +85,20 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		m.unpin(pinned)
 		return true
 	})
-	if p.migratory && !write && !p.central {
-		write, o.pages.at(key.Index).guessed = true, true
+	if p.is(pageMigratory) && !write && !p.is(pageCentral) {
+		write = true
+		o.pages.at(key.Index).set(pageGuessed)
 	}
 	if write {
 		m.holds.want(m.node, key)
 	}
 	x.awaited, x.awaitedFrom, x.Waits.ToWrite = key, m.node.Now(), write
-	if p.lost && m.asks.share(x.task, key, modeFor(write)) != nil {
+	if p.is(pageLost) && m.asks.share(x.task, key, modeFor(write)) != nil {
 		x.inOrder = true
 		return p, node.ErrWait
 	}
 	var near span
-	if !p.lost && !key.Object.isFile() {
+	if !p.is(pageLost) && !key.Object.isFile() {
 		near = neighbourhood(o, key.Index, x.Waits.Cold)
 	}
 	if err := m.fetch(x.task, key, write, bounds, near); err != node.ErrWait {
@@ -112,10 +113,10 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 	n := o.memory.node
 	switch {
 	case key == x.awaited:
-		o.memory.holds.pin(n, key, write || p.guessed)
+		o.memory.holds.pin(n, key, write || p.is(pageGuessed))
 		o.memory.asks.end(x.task)
 		x.pins, x.awaited, x.PinnedFor = append(x.pins, key), pageKey{}, 0
-		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.lost {
+		if w, waited := &x.Waits, n.Now()-x.awaitedFrom; p.is(pageLost) {
 			w.Since = cmp.Or(w.Since, x.awaitedFrom)
 			w.Fights, w.FightTime, w.Home = w.Fights+1, w.FightTime+waited, key.Object.home
 			if o.memory.holds.wasBusy(key) {
@@ -124,12 +125,12 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		} else {
 			w.Cold++
 		}
-	case !p.unproven:
+	case !p.is(pageUnproven):
 		return
 	}
-	o.pages.at(key.Index).unproven = false
+	o.pages.at(key.Index).clear(pageUnproven)
 	// A page that came to be written still counts as written. But a file's home owns even those that may only be read.
-	write = write || p.unproven && o.modeOf(p) == owned && !(key.Object.isFile() && o.atHome())
+	write = write || p.is(pageUnproven) && o.modeOf(p) == owned && !(key.Object.isFile() && o.atHome())
 	x.Recent.add(key, write)
 }
 

@@ -56,7 +56,8 @@ func (m *Memory) request(key pageKey, write, guess bool) acquire {
 		return r
 	}
 	if o := m.object(key.Object); o != nil && o.pages.get(key.Index).mode == shared {
-		r.Keeps, o.pages.at(key.Index).kept = true, true
+		r.Keeps = true
+		o.pages.at(key.Index).set(pageKept)
 	}
 	return r
 }
@@ -199,12 +200,14 @@ func (o *Object) demote(index uint64, p *page, keep mode) {
 	}
 	o.flush(span{index, index + 1})
 	if p.mode == owned { // losing the read copy that is left of it says nothing new
-		p.migratory, p.guessed, p.dirty = p.frame != nil && !p.guessed, false, false
+		p.setTo(pageMigratory, p.frame != nil && !p.is(pageGuessed))
+		p.clear(pageGuessed | pageDirty)
 	}
 	if p.frame != nil {
 		o.memory.holds.lose(o.memory.node, pageKey{o.id, index}, p.mode)
 	}
-	if p.mode, p.lost = keep, p.lost || p.frame != nil; keep == absent {
+	p.setTo(pageLost, p.is(pageLost) || p.frame != nil)
+	if p.mode = keep; keep == absent {
 		o.setFrame(p, nil)
 	}
 }
@@ -250,13 +253,13 @@ func (g pageGrant) Install(n *node.Node) {
 	}
 	if g.Data != nil && p.mode == absent {
 		o.setFrame(p, o.frameOf(g.Page.Index, g.Data))
-		p.forked = g.Forked
+		p.setTo(pageForked, g.Forked)
 		if n.Counters.PageTransfers++; o.space != nil {
 			o.space.fetched++
 		}
 	}
 	p.mode, p.ownerEpoch = max(p.mode, g.Mode), max(p.ownerEpoch, g.OwnerEpoch)
-	p.central = g.Central
+	p.setTo(pageCentral, g.Central)
 	if g.Handed {
 		p.noteTurn(g.By)
 	} else {

@@ -47,7 +47,7 @@ func (o *Object) growAround(index uint64, bounds span) {
 	for index = around.First; index < around.End; index++ {
 		if p := o.pages.get(index); p.frame == nil && p.line == nil && o.modeOf(p) == owned {
 			o.own(index, nil)
-			o.pages.at(index).spare = spare
+			o.pages.at(index).setTo(pageSpare, spare)
 			o.memory.node.Charge(PageSize)
 		}
 	}
@@ -66,10 +66,10 @@ func (o *Object) hasData(s span) bool {
 func (a *arena) dropSpares() {
 	o := a.pages
 	for index, p := range o.pages.each(everything) {
-		if !p.spare {
+		if !p.is(pageSpare) {
 			continue
 		}
-		p.spare = false
+		p.clear(pageSpare)
 		if m := a.find(index << pageShift); m != nil && m.Source == nil && p.line == nil && o.modeOf(*p) == owned && !p.holdsData() {
 			o.flush(span{index, index + 1})
 			o.setFrame(p, nil)

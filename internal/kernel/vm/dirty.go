@@ -20,8 +20,9 @@ func init() { codec.Register((*cleanPages)(nil), storeGrant{}, Stores{}) }
 
 // noteStore goes before a store to a file's page that this kernel owns.
 func (o *Object) noteStore(index uint64) {
-	if p := o.pages.at(index); !p.dirty {
-		p.dirty, o.storedAt = true, o.memory.node.ChangeTime()
+	if p := o.pages.at(index); !p.is(pageDirty) {
+		p.set(pageDirty)
+		o.storedAt = o.memory.node.ChangeTime()
 	}
 }
 
@@ -157,7 +158,8 @@ func (r *cleanPages) awaitPins(t *node.Task, m *Memory) error {
 func (o *Object) clean(s span) {
 	found := false
 	for _, p := range o.pages.each(s) {
-		found, p.dirty = found || p.dirty, false
+		found = found || p.is(pageDirty)
+		p.clear(pageDirty)
 	}
 	if found {
 		o.flush(s)

@@ -117,7 +117,7 @@ func (o *Object) awaitStore(t *node.Task, index uint64) error {
 		o.clean(everything)
 	}
 	switch p := o.pages.get(index); {
-	case p.dirty || p.frame == nil:
+	case p.is(pageDirty) || p.frame == nil:
 		return nil
 	case m.writes != machine.DiskSlowsWrites && o.swollen <= mostForOne && m.swollen <= mostForAll:
 		o.try(index)
@@ -165,7 +165,7 @@ func (o *Object) packedSize(index uint64) int64 {
 // seesStore reports whether a store to a page of o must fault, so that the kernel can note it or count it.
 func (o *Object) seesStore(p page, mapping *Mapping) bool {
 	if o.memory.countsStores(mapping) {
-		return !p.dirty || o.tally != o.memory.tally
+		return !p.is(pageDirty) || o.tally != o.memory.tally
 	}
-	return !p.dirty && mapping.movesTimes()
+	return !p.is(pageDirty) && mapping.movesTimes()
 }

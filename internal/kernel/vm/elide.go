@@ -37,19 +37,23 @@ func (x *Accessor) Elide(r *riscv.Registers, fault riscv.Trap) (executed uint64,
 	n, e := x.task.Node, &x.elisions
 	switch {
 	case p.mode == absent: // or one lock that is really taken would have everybody take theirs
-		p.migratory, lacked = false, riscv.Trap{Cause: riscv.Fault, Access: riscv.Read, Addr: fault.Addr, Foreseen: true}
-	case p.elided || p.unelided < mostUnelided || p.unelided%tryEvery == 0:
+		p.clear(pageMigratory)
+		lacked = riscv.Trap{Cause: riscv.Fault, Access: riscv.Read, Addr: fault.Addr, Foreseen: true}
+	case p.is(pageElided) || p.unelided < mostUnelided || p.unelided%tryEvery == 0:
 		executed, lacked = n.Core.Elide(x.Space.View(), r, fault.Addr, longestSection)
 	}
 	switch {
 	case executed > 0:
-		p.elided, p.unelided, p.migratory = true, 0, false
+		p.set(pageElided)
+		p.clear(pageMigratory)
+		p.unelided = 0
 		*e = elisions{paidBy: max(e.paidBy, n.Ticks) + elisionTicks}
 	case lacked.Foreseen && e.foreseen < mostForeseen:
 		e.foreseen++
 	default:
 		p.unelided++
-		p.elided, e.foreseen, lacked = p.elided && p.unelided < mostRelapses, 0, riscv.Trap{}
+		p.setTo(pageElided, p.is(pageElided) && p.unelided < mostRelapses)
+		e.foreseen, lacked = 0, riscv.Trap{}
 	}
 	return executed, lacked
 }
@@ -61,11 +65,11 @@ func (x *Accessor) lockAt(r *riscv.Registers, fault riscv.Trap) *page {
 		return nil
 	}
 	switch p := a.pages.pages.get(index); {
-	case !p.lost || x.elisions.paidBy > x.task.Node.Ticks+mostOwed:
+	case !p.is(pageLost) || x.elisions.paidBy > x.task.Node.Ticks+mostOwed:
 		return nil
-	case a.pages.modeOf(p) == absent && !p.elided:
+	case a.pages.modeOf(p) == absent && !p.is(pageElided):
 		return nil
-	case a.pages.modeOf(p) == owned && (!p.guessed || p.mode != owned): // a guess that is left unproven lets the page be shared again
+	case a.pages.modeOf(p) == owned && (!p.is(pageGuessed) || p.mode != owned): // a guess that is left unproven lets the page be shared again
 		return nil
 	}
 	m := a.find(fault.Addr)

@@ -95,7 +95,7 @@ func (m *Memory) sendHome(to abode, most uint64) (sent uint64) {
 				return sent
 			}
 			o.surrender(index, p)
-			p.lost = true // a thread that keeps coming back for them is better off at their home
+			p.set(pageLost) // a thread that keeps coming back for them is better off at their home
 			sent++
 		}
 	}

@@ -66,6 +66,6 @@ func (x *Accessor) Follow(w WorkingSet) {
 
 // doubt makes the next use of a page fault, which shows that it is still in a working set.
 func (o *Object) doubt(index uint64) {
-	o.pages.at(index).unproven = true
+	o.pages.at(index).set(pageUnproven)
 	o.flush(span{index, index + 1})
 }

@@ -168,7 +168,7 @@ func (r freeze) Serve(t *node.Task) (any, error) {
 func (s *Space) forgetWrites() {
 	for _, a := range s.arenas {
 		for _, p := range a.pages.pages.each(everything) {
-			p.migratory = false
+			p.clear(pageMigratory)
 		}
 	}
 }

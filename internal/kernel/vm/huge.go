@@ -22,7 +22,7 @@ func (x *Accessor) growHuge(addr uint64) {
 	x.Space.View().Expect(start)
 	for index := here.First; index < here.End; index++ {
 		a.pages.own(index, nil)
-		a.pages.pages.at(index).spare = true
+		a.pages.pages.at(index).set(pageSpare)
 	}
 	x.Filled, x.Faults = x.Filled+hugePages, x.Faults+hugePages
 	x.task.Node.Charge(riscv.BlockSize)

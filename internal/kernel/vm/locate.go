@@ -85,7 +85,7 @@ func (s *Space) Watch(on bool) {
 
 // ready reports whether the core may use a page with no help from the kernel.
 func (o *Object) ready(p page, write bool) bool {
-	return !p.unproven && o.modeOf(p) >= modeFor(write) && (!write || p.frame != nil && !p.copiesOnWrite() && !p.guessed)
+	return !p.is(pageUnproven) && o.modeOf(p) >= modeFor(write) && (!write || p.frame != nil && !p.copiesOnWrite() && !p.is(pageGuessed))
 }
 
 func (m *Memory) show(f *frame, write bool) riscv.Page {
@@ -106,7 +106,7 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 		return riscv.Page{}, false
 	}
 	p := o.pages.get(key.Index)
-	p.unproven = p.unproven && access != riscv.Execute // the core wants all of a program, even what never runs
+	p.setTo(pageUnproven, p.is(pageUnproven) && access != riscv.Execute) // the core wants all of a program, even what never runs
 	if !o.ready(p, access == riscv.Write) || access == riscv.Write && o.seesStore(p, m) {
 		return riscv.Page{}, false
 	}
@@ -301,7 +301,7 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 	if m.movesTimes() {
 		o.noteStore(key.Index)
 	} else if counted {
-		o.pages.at(key.Index).dirty = true
+		o.pages.at(key.Index).set(pageDirty)
 	}
 	f := o.own(key.Index, o.beneath(key.Index))
 	return f.page(), f, nil

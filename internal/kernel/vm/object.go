@@ -120,7 +120,8 @@ func (o *Object) setFrame(p *page, f *frame) {
 		o.memory.release(p.frame)
 		o.frames--
 	}
-	if p.frame, p.forked = f, false; f != nil {
+	p.clear(pageForked)
+	if p.frame = f; f != nil {
 		o.frames++
 	}
 	if o.id.isFile() {
@@ -131,7 +132,7 @@ func (o *Object) setFrame(p *page, f *frame) {
 // own returns the frame of an owned page, ready to be written. An empty page starts as beneath.
 func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 	p := o.pages.at(index)
-	if p.guessed, p.spare, p.forked = false, false, false; p.frame == nil || p.frame.refs > 1 {
+	if p.clear(pageGuessed | pageSpare | pageForked); p.frame == nil || p.frame.refs > 1 {
 		if p.frame != nil {
 			beneath = p.frame.page()
 		}

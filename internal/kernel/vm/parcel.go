@@ -105,7 +105,7 @@ func (a *arena) unpackPage(moved movedPage) {
 	}
 	p := o.pages.at(moved.index)
 	o.setFrame(p, f)
-	p.forked = moved.forked
+	p.setTo(pageForked, moved.forked)
 }
 
 // patchedFrame returns a new frame with the bytes of a page that has moved.

@@ -95,7 +95,7 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	}
 	demand := m.request(key, write, false)
 	if o := m.object(key.Object); o != nil && write {
-		demand.Shuns = o.pages.get(key.Index).central
+		demand.Shuns = o.pages.get(key.Index).is(pageCentral)
 	}
 	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {
 		return err
@@ -105,7 +105,7 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 		least = fileReadAhead
 	}
 	o, run := m.object(key.Object), uint64(0)
-	if least > 0 && o != nil && o.frames > fileReadAhead && uint64(o.frames)*densePart >= bounds.End-bounds.First && !o.pages.get(key.Index).lost {
+	if least > 0 && o != nil && o.frames > fileReadAhead && uint64(o.frames)*densePart >= bounds.End-bounds.First && !o.pages.get(key.Index).is(pageLost) {
 		first := key.Index &^ (denseBlock - 1)
 		if near = (span{first, first + denseBlock}); !m.streams.begin(key.Object, near) {
 			near = span{}
@@ -115,7 +115,7 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	}
 	var wanted []uint64
 	for index := max(near.First, bounds.First); index < min(near.End, bounds.End); index++ {
-		if index != key.Index && (run > 0 || o == nil || !o.pages.get(index).lost) {
+		if index != key.Index && (run > 0 || o == nil || !o.pages.get(index).is(pageLost)) {
 			wanted = append(wanted, index)
 		}
 	}

@@ -114,7 +114,7 @@ func (x *Accessor) QuickStore(addr uint64) bool {
 	if m == nil || m.Source != nil || !m.written || m.Prot&riscv.Write == 0 {
 		return false
 	}
-	if p := a.pages.pages.get(index); p.line != nil || p.unproven || p.central {
+	if p := a.pages.pages.get(index); p.line != nil || p.is(pageUnproven) || p.is(pageCentral) {
 		return false
 	}
 	x.growHuge(addr)

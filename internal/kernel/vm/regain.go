@@ -43,7 +43,7 @@ func (s *Space) RegainFrom(deserted node.ID) {
 	var b batch
 	for _, key := range wanted {
 		b.add(key.Object.home, acquire{Page: key, Write: true, Guess: true})
-		s.memory.object(key.Object).pages.at(key.Index).hints = hints{}
+		s.memory.object(key.Object).pages.at(key.Index).forgetHints()
 	}
 	b.start(s.memory.node)
 }
@@ -70,7 +70,7 @@ func (r regain) Serve(t *node.Task) (any, error) {
 		m.holders = nil
 	}
 	for _, p := range a.pages.pages.each(whole) {
-		p.hints = hints{}
+		p.forgetHints()
 	}
 	if view := a.pages.space.view; view != nil {
 		view.Calm()

@@ -53,7 +53,7 @@ func (o *Object) releasePages(s span) bool {
 		if p.mode == owned {
 			count++
 		}
-		if count > smallRange || p.kept && p.mode != owned || p.stay != notPassed {
+		if count > smallRange || p.is(pageKept) && p.mode != owned || p.stay != notPassed {
 			return false
 		}
 	}

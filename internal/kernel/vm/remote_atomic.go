@@ -160,7 +160,7 @@ func (x *Accessor) RunRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Tr
 		return false, err
 	}
 	if o.over = true; err != nil {
-		a.pages.pages.at(fault.Addr >> pageShift).central = false
+		a.pages.pages.at(fault.Addr >> pageShift).clear(pageCentral)
 		return false, nil
 	}
 	if r.PC += 4; o.rd != 0 {
@@ -175,7 +175,7 @@ func (x *Accessor) planRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.T
 	if a == nil || fault.Access != riscv.Write || a.pages.atHome() {
 		return nil
 	}
-	if p := a.pages.pages.get(fault.Addr >> pageShift); !p.central || p.mode == owned {
+	if p := a.pages.pages.get(fault.Addr >> pageShift); !p.is(pageCentral) || p.mode == owned {
 		return nil
 	}
 	if x.task.Node.Ticks-x.remoteAtomics.tick > fightTicks {

@@ -48,7 +48,7 @@ func (o *Object) grantRun(t *node.Task, pages []uint64, write bool) runGrant {
 	// Where the home has had to take a page back, it is at work, and would soon want its other pages too.
 	inUse := o.space != nil && slices.ContainsFunc(pages, func(index uint64) bool {
 		p := o.pages.get(index)
-		return p.lost && o.modeOf(p) == owned
+		return p.is(pageLost) && o.modeOf(p) == owned
 	})
 	for _, index := range pages {
 		p := o.pages.get(index)

@@ -53,7 +53,7 @@ func (o *Object) surrender(index uint64, p *page) {
 // letGo drops this kernel's copy of a page that it has sent away unasked.
 func (o *Object) letGo(index uint64, p *page) {
 	o.demote(index, p, absent)
-	p.lost, p.migratory = false, false // not in a fight
+	p.clear(pageLost | pageMigratory) // not in a fight
 }
 
 // DropCopies forgets the pages that this kernel may only read, away from their homes, and that no access is waiting for.
@@ -83,9 +83,9 @@ func (o *Object) dropCopies(sparing bool) {
 		o.touch()
 	}
 	for index, p := range o.pages.each(everything) {
-		if o.isIdleCopy(index, p) && !p.kept && !(sparing && o.isLasting(p)) {
+		if o.isIdleCopy(index, p) && !p.is(pageKept) && !(sparing && o.isLasting(p)) {
 			o.letGo(index, p)
-			p.lost = !o.id.isFile() // a thread that keeps coming back for private pages is better off at their home
+			p.setTo(pageLost, !o.id.isFile()) // a thread that keeps coming back for private pages is better off at their home
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (o *Object) isIdleCopy(index uint64, p *page) bool {
 // its frame is a fork's too, so that nothing would be freed.
 func (o *Object) isLasting(p *page) bool {
 	n := o.memory.node
-	return o.space != nil && (p.kept || p.frame.refs > 1) && n.PoolOf(o.id.home) == n.PoolOf(n.ID)
+	return o.space != nil && (p.is(pageKept) || p.frame.refs > 1) && n.PoolOf(o.id.home) == n.PoolOf(n.ID)
 }
 
 // OwnLastingCopies asks for them in a round, as if to write. Only so does a home give up its own bytes of a page.

@@ -36,38 +36,58 @@ type page struct {
 	ownerEpoch uint64
 	pairing
 	mode mode
-	// kept marks a page whose read copy must not be released: a request to own it may be on its way.
-	kept bool
-	// dirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
-	dirty bool
-	// forked marks a private page whose frame a fork had shared on the kernel that it came from. It is a copy already, and
+	// unelided counts the atomic operations in a row that have had to ask for the page (elide.go). It is a hint.
+	unelided uint8
+	pageFlags
+}
+
+// pageFlags are bits, so that a page's record is half a cache line.
+type pageFlags uint16
+
+const (
+	// pageKept marks a page whose read copy must not be released: a request to own it may be on its way.
+	pageKept pageFlags = 1 << iota
+	// pageDirty marks a page of a file whose stores the file's times take no more notice of (dirty.go).
+	pageDirty
+	// pageForked marks a private page whose frame a fork had shared on the kernel that it came from. It is a copy already, and
 	// its first store faults only to be counted.
-	forked bool
-	hints
+	pageForked
+
+	// The rest are hints, which decide only how soon a page is asked for, and in which mode. No answer depends on them.
+
+	// pageUnproven marks a page that followed a thread here. The first use faults, to keep the page in the
+	// thread's working set.
+	pageUnproven
+	// pageCentral marks a page that its home would rather keep, and run remote atomics on (remote_atomic.go).
+	pageCentral
+	// pageLost marks a page that this kernel has had to give up at some time.
+	pageLost
+	// pageMigratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
+	// a lock, so a read asks for ownership. That is pageGuessed until a store proves it right.
+	pageMigratory
+	pageGuessed
+	// pageElided marks a page on which an atomic operation has not had to ask for it.
+	pageElided
+	// pageSpare marks a private page that was given a frame beside pages that hold data, before any store to it (ahead.go).
+	pageSpare
+)
+
+func (f pageFlags) is(flag pageFlags) bool { return f&flag != 0 }
+func (f *pageFlags) set(flags pageFlags)   { *f |= flags }
+func (f *pageFlags) clear(flags pageFlags) { *f &^= flags }
+
+func (f *pageFlags) setTo(flag pageFlags, on bool) {
+	if f.clear(flag); on {
+		f.set(flag)
+	}
+}
+
+func (p *page) forgetHints() {
+	p.pageFlags, p.unelided = p.pageFlags&(pageKept|pageDirty|pageForked), 0
 }
 
 // copiesOnWrite reports whether Linux would have to copy the page at the next store.
-func (p *page) copiesOnWrite() bool { return p.forked || p.frame != nil && p.frame.refs > 1 }
-
-// hints decide only how soon a page is asked for, and in which mode. No answer depends on them.
-type hints struct {
-	// unproven marks a page that followed a thread here. The first use faults, to keep the page in the
-	// thread's working set.
-	unproven bool
-	// central marks a page that its home would rather keep, and run remote atomics on (remote atomic.go).
-	central bool
-	// lost marks a page that this kernel has had to give up at some time.
-	lost bool
-	// migratory marks one that this kernel wrote while it last had it. It will probably do so again, as with
-	// a lock, so a read asks for ownership. That is guessed until a store proves it right.
-	migratory, guessed bool
-	// unelided counts the atomic operations in a row that have had to ask for the page (elide.go).
-	unelided uint8
-	// elided marks a page on which one has not had to.
-	elided bool
-	// spare marks a private page that was given a frame beside pages that hold data, before any store to it (ahead.go).
-	spare bool
-}
+func (p *page) copiesOnWrite() bool { return p.is(pageForked) || p.frame != nil && p.frame.refs > 1 }
 
 // span is a range of page numbers.
 type span struct{ First, End uint64 }
