@@ -21,7 +21,7 @@ func shapeHeap(chip Chip) []byte {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	kept := ballast(chip)
-	growInHugePages(chip)
+	growInHugePages(chip, len(kept))
 	return kept
 }
 
@@ -39,18 +39,6 @@ func untouched(size int) []byte {
 	b.Grow(size)
 	b.WriteByte(0)
 	return unsafe.Slice(unsafe.StringData(b.String()), size)
-}
-
-// growInHugePages has the heap's next hugeGrowth bytes backed by huge pages, where Linux gives those on request. An instance
-// that wakes misses the TLB on most pages that it touches. What an idle one needs lies before them, and stays small.
-//
-// Go has no way to ask for that. But it never unmaps a range that it has had, so the advice outlasts the slice.
-func growInHugePages(chip Chip) {
-	const smallGrowth = 4 << 20
-	hugeGrowth := min(128<<20, (32<<30)/neighbours(chip)) // even unused, each 64 MiB costs the runtime some memory
-	room := untouched(smallGrowth + hugeGrowth)
-	_ = unix.Madvise(room[smallGrowth:], unix.MADV_HUGEPAGE) // only advice
-	runtime.GC()
 }
 
 const (

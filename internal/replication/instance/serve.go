@@ -40,7 +40,7 @@ func serve(ctx context.Context, cfg Config, factory machine.Factory) error {
 		return err
 	}
 	stopSamplingHeap()
-	mapCodeInHugePages()
+	mapProgramInHugePages()
 	defer runtime.KeepAlive(shapeHeap(cfg.Chip))
 	parallel.SetThreads(leastThreads)
 	forLoops.setAll()
