@@ -84,6 +84,10 @@ const (
 	ReadLentBytes Name = "ReadLentBytes"
 	// PollLentBytes polls a stream whose bytes are lent.
 	PollLentBytes Name = "PollLentBytes"
+	// LodgeWhileCalled moves a file on which a call waits.
+	LodgeWhileCalled Name = "LodgeWhileCalled"
+	// ForgetStrayedFile takes a file that leaves during a poll for one that is not ready.
+	ForgetStrayedFile Name = "ForgetStrayedFile"
 	// IgnoreCrossedRead takes a read that crossed a loan for a new one.
 	IgnoreCrossedRead Name = "IgnoreCrossedRead"
 	// SkipMappingHolder skips a holder in the recall of a mapping.

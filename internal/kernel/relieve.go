@@ -94,7 +94,7 @@ func (r askBurden) answer(n *node.Node) (b burden) {
 	costs, counted := make(caps.Costs, n.Kernels()), map[vm.ObjectID]bool{}
 	costs[r.Kernel] = r.PerOpenFile
 	for _, p := range proc.Of(n).Processes() {
-		open := costs.Of(p.Files) + r.Charges.Of(p.Files, r.Kernel)
+		open := costs.Of(p.Files) + r.Charges.Of(p.Files)
 		bytes := open
 		if n.ID == r.Kernel {
 			bytes += p.Space.Weight() + p.Space.TransientWeight(counted)

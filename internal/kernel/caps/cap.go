@@ -42,7 +42,9 @@ type Cap struct {
 	// PathOnly is O_PATH: it names a file, and does not open it.
 	PathOnly bool
 	// Named is set for a stream that has a name in the tree, and so may be watched: a FIFO.
-	Named  bool
+	Named bool
+	// Roams is set if its description may be kept away from its home: see lodge.go.
+	Roams  bool
 	Serial uint64
 }
 
@@ -60,7 +62,11 @@ type Description struct {
 	// Since is for a Sided file, which notes there how things were at the open. A child begins with its parent's.
 	Since int
 
-	object *object // nil once it is closed or revoked
+	object *object // nil once it is closed or revoked, and while it is away
+
+	// While it is away, all but the count of its references is lodged with the keeper.
+	away   bool
+	keeper node.ID
 
 	references int          // held on this kernel
 	exported   ledger       // held elsewhere, or on their way
@@ -99,6 +105,7 @@ type object struct {
 	readers int // those of them that may read
 	writers int // and that may write
 	family  family
+	party   *party // if the file is a Roamer
 }
 
 // File is what the capability opens.
@@ -122,6 +129,8 @@ func (d *Description) Call() Call { return Call{Flags: d.Flags, Offset: d.Offset
 // state is this package's part of a kernel.
 type state struct {
 	descriptions register
+	lodged       map[Cap]*Description // homed elsewhere, and kept here
+	guesses      map[Cap]node.ID      // where others are lodged
 	holdings     map[Cap]*holding     // homed elsewhere, and referred to here
 	granted      map[Cap]bool         // homed elsewhere, and usable here for mappings
 	tables       map[node.Name]*Table // that have a name: homed or attached here
@@ -139,6 +148,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		descriptions: register{older: map[uint64]*Description{}}, holdings: map[Cap]*holding{},
 		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
 		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{}, guards: map[node.Name]*Guard{},
+		lodged: map[Cap]*Description{}, guesses: map[Cap]node.ID{},
 	}
 })
 
@@ -146,7 +156,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return s.descriptions.count() + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + len(s.guards) + s.extraSlots + s.reserved
+	return s.descriptions.count() + len(s.lodged) + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + len(s.guards) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.
@@ -171,7 +181,9 @@ func newDescription(n *node.Node, o *object, c Cap, flags uint32) *Description {
 		d = new(Description)
 	}
 	*d, s.spare = Description{Cap: c, Flags: flags &^ openOnly, object: o}, nil
-	o.open++
+	if o.open++; o.party != nil {
+		o.party.busy++
+	}
 	if c.Rights.Has(MayRead) {
 		o.readers++
 	}
@@ -188,18 +200,26 @@ func (d *Description) christen(n *node.Node) {
 	part.Of(n).descriptions.add(d)
 }
 
-// Find returns the description of a capability that is homed on n, if it can be used. The error is
-// EBADF or EKEYREVOKED.
+// Find returns the description of a capability that is kept on n, if it can be used. The error is
+// EBADF, EKEYREVOKED or ErrElsewhere.
 func Find(n *node.Node, c Cap) (*Description, error) {
+	if c.Home != n.ID {
+		if d := part.Of(n).lodged[c]; d != nil {
+			return d, nil
+		}
+		return nil, ErrElsewhere
+	}
 	d := part.Of(n).descriptions.find(c.Serial)
 	switch {
 	case d == nil:
 		return nil, abi.EBADF
+	case d.away:
+		return nil, ErrElsewhere
 	case d.revoked != nil:
 		return nil, abi.EKEYREVOKED
 	}
 	return d, nil
 }
 
-// Watch has t woken when the capability is revoked or closed.
+// Watch has t woken when the capability is revoked or closed, or its description leaves.
 func (d *Description) Watch(t *node.Task) { _ = d.changed.Wait(t) }

@@ -15,14 +15,16 @@ func init() { codec.Register((*Closing)(nil), (*giveBack)(nil)) }
 // Its zero value is ready for use.
 type Closing struct {
 	tickets []Ticket // to go to their homes
+	lodgers []Cap    // that are homed here and away, and have no reference left
 	unlocks []*lastUnlock
 	files   []*lastClose
 	round   node.Round
 }
 
 type lastClose struct {
-	file File
-	call Call
+	file  File
+	party *party
+	call  Call
 }
 
 // Add uses a ticket up. Wait must follow.
@@ -59,7 +61,16 @@ func (c *Closing) sweep(n *node.Node, d *Description) {
 	if d.needed() {
 		return
 	}
-	part.Of(n).descriptions.remove(d)
+	switch {
+	case d.away:
+		d.references, c.lodgers = 1, append(c.lodgers, d.Cap)
+		return
+	case d.Lodged(n):
+		delete(part.Of(n).lodged, d.Cap)
+		n.Tell(d.Cap.Home, vacated{d.Cap})
+	default:
+		part.Of(n).descriptions.remove(d)
+	}
 	if d.revoked != nil {
 		return // the revoke does the rest
 	}
@@ -76,8 +87,11 @@ func (c *Closing) detach(n *node.Node, d *Description) {
 	c.dropLocks(d)
 	d.object = nil
 	o.family.remove(d)
-	if o.open--; o.open == 0 {
-		c.files = append(c.files, &lastClose{file: o.file, call: Call{Flags: d.Flags}})
+	if o.open--; o.party != nil {
+		o.party.part(d, o.open == 0)
+	}
+	if o.open == 0 {
+		c.files = append(c.files, &lastClose{file: o.file, party: o.party, call: Call{Flags: d.Flags}})
 		return
 	}
 	if d.Cap.Rights.Has(MayRead) {
@@ -104,7 +118,11 @@ func (c *Closing) Wait(t *node.Task) error {
 		return node.ErrWait
 	}
 	c.files = slices.DeleteFunc(c.files, func(l *lastClose) bool {
-		return l.file.Close(t, &l.call) != node.ErrWait
+		if l.file.Close(t, &l.call) == node.ErrWait {
+			return false
+		}
+		l.party.closed()
+		return true
 	})
 	if len(c.files) > 0 {
 		return node.ErrWait
@@ -113,6 +131,10 @@ func (c *Closing) Wait(t *node.Task) error {
 }
 
 func (c *Closing) send(t *node.Task) {
+	for _, name := range c.lodgers {
+		c.round.Ask(t, name.Where(t.Node), name.Route(t.Node, &letGo{cap: name}))
+	}
+	c.lodgers = nil
 	slices.SortStableFunc(c.tickets, func(a, b Ticket) int { return cmp.Compare(a.Cap.Home, b.Cap.Home) })
 	for len(c.tickets) > 0 {
 		home, count := c.tickets[0].Cap.Home, 1
@@ -129,8 +151,8 @@ func (c *Closing) abandon(n *node.Node) {
 	for _, t := range c.tickets {
 		n.Post(t.Cap.Home, &giveBack{tickets: []Ticket{t}})
 	}
-	if len(c.unlocks)+len(c.files) > 0 {
-		n.Spawn(&Closing{unlocks: c.unlocks, files: c.files})
+	if len(c.lodgers)+len(c.unlocks)+len(c.files) > 0 {
+		n.Spawn(&Closing{lodgers: c.lodgers, unlocks: c.unlocks, files: c.files})
 	}
 }
 
@@ -145,7 +167,7 @@ func (c *Closing) leave(n *node.Node) {
 	}
 }
 
-func (c *Closing) empty() bool { return len(c.tickets)+len(c.unlocks)+len(c.files) == 0 }
+func (c *Closing) empty() bool { return len(c.tickets)+len(c.lodgers)+len(c.unlocks)+len(c.files) == 0 }
 
 // Discard gives up references that a guest has passed and that nobody is to have. They may be the last, so the system call
 // that discards them returns only when that has had its effect.

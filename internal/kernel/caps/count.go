@@ -152,7 +152,9 @@ func (c Cap) take(n *node.Node) Ticket {
 	if h.references--; h.references > 0 {
 		return c.share(n)
 	}
-	delete(s.holdings, c)
+	if delete(s.holdings, c); c.Roams {
+		delete(s.guesses, c)
+	}
 	return h.ticket
 }
 
@@ -168,14 +170,37 @@ type exportedThrough struct {
 	ledger ledger
 }
 
-// References returns a copy.
-func (d *Description) References() References {
-	r := References{onlyTickets: true}
-	for _, member := range d.object.family.members(d) {
-		r.onlyTickets = r.onlyTickets && member.references == 0 && len(member.calls) == 0
+// References returns a copy, for an Operation. It may return ErrWait.
+//
+// The references to a lodged root are counted first. If nobody could use it then, none has been derived from it since.
+func (d *Description) References(t *node.Task, ask *node.Ask) (r References, err error) {
+	members := d.object.family.members(d)
+	r.onlyTickets = true
+	if root := members[0]; ask.Begun() || root.Lodged(t.Node) {
+		if r, err = node.Do[References](t, ask, root.Cap.Home, countAtHome{root.Cap}); err != nil {
+			return r, err
+		}
+	}
+	for _, member := range members {
+		others := slices.ContainsFunc(member.calls, func(call *node.Task) bool { return call != t })
+		if r.onlyTickets = r.onlyTickets && !others; member.Lodged(t.Node) {
+			continue
+		}
+		r.onlyTickets = r.onlyTickets && member.references == 0
 		r.exported = append(r.exported, exportedThrough{member.Cap, slices.Clone(member.exported)})
 	}
-	return r
+	return r, nil
+}
+
+// countAtHome answers with the References to a root that is lodged.
+type countAtHome struct{ cap Cap }
+
+func (c countAtHome) Serve(t *node.Task) (any, error) {
+	d := part.Of(t.Node).descriptions.find(c.cap.Serial)
+	if d == nil {
+		return References{}, nil
+	}
+	return References{d.references == 0, []exportedThrough{{c.cap, slices.Clone(d.exported)}}}, nil
 }
 
 // AreAll reports whether the file would be closed if these tickets, which existed at that moment, were given up.

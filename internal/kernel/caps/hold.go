@@ -25,7 +25,7 @@ func (d *Description) Hold(n *node.Node) {
 	}
 }
 
-// Release is the request, for the capability's home, that ends a hold. It never waits.
+// Release is the request, for Cap.Route, that ends a hold. It never waits.
 type Release struct {
 	Cap Cap
 	// Undo gives back what was not stored, unless it is nil. Its error is the request's.
@@ -34,7 +34,7 @@ type Release struct {
 
 // Serve implements node.Request.
 func (r Release) Serve(t *node.Task) (any, error) {
-	d := part.Of(t.Node).descriptions.find(r.Cap.Serial)
+	d := part.Of(t.Node).description(r.Cap)
 	d.calls[slices.Index(d.calls, d.holder)], d.holder = t, nil
 	return (&use{op: r}).resume(t, d)
 }

@@ -96,6 +96,9 @@ type Read struct {
 	transfer transfer
 }
 
+// Use implements User.
+func (*Read) Use() Use { return Reading }
+
 // Data is what was read. Bytes are good only in the step that is given them.
 type Data struct {
 	Bytes []byte
@@ -187,6 +190,9 @@ type Write struct {
 	transfer transfer
 	written  int
 }
+
+// Use implements User.
+func (w *Write) Use() Use { return WriteUse(len(w.Bytes)) }
 
 // Broken is the answer to a Write whose pipe lost its last reader part of the way. Linux sends SIGPIPE
 // for that, though not if it was a socket.

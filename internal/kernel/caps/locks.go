@@ -64,17 +64,19 @@ func (o ownLocks) apply(t *node.Task, tb *Table) (any, error) {
 type unlock struct {
 	cap   Cap
 	owner int32
+	file  Locker
 	call  Call
 }
 
 func (u *unlock) Serve(t *node.Task) (any, error) {
-	d := part.Of(t.Node).descriptions.find(u.cap.Serial)
-	file := d.locker
-	if d.object != nil {
-		file, _ = d.File().(Locker)
+	if u.file == nil { // the description may leave while this waits
+		d := part.Of(t.Node).description(u.cap)
+		if u.file = d.locker; d.object != nil {
+			u.file, _ = d.File().(Locker)
+		}
 	}
-	if file == nil || d.Cap.PathOnly {
+	if u.file == nil || u.cap.PathOnly {
 		return nil, nil
 	}
-	return nil, file.Unlock(t, &u.call, u.owner, node.Name{})
+	return nil, u.file.Unlock(t, &u.call, u.owner, node.Name{})
 }

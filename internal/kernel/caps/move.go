@@ -1,14 +1,19 @@
 package caps
 
-import "rookery/internal/kernel/node"
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+)
 
 // A TableImage is a table on its way to a new home.
 //
 // A family of capabilities goes along if nothing but this table refers to any of them, and its File is
-// Portable. They get new names on arrival, which nobody can notice. All others stay where they are.
+// Portable. So does such a party. They get new names on arrival, which nobody can notice. All others stay where they are.
 type TableImage struct {
 	slots     []movingSlot
 	families  []movingFamily
+	parties   []*party
 	lockOwner int32
 }
 
@@ -17,6 +22,7 @@ type movingSlot struct {
 	closeOnExec bool
 	description *Description // if it goes along; or else
 	ticket      Ticket
+	at          node.ID // where that is thought to be kept
 }
 
 type movingFamily struct {
@@ -28,10 +34,15 @@ type movingFamily struct {
 // Export ends a table that is homed here and attached nowhere. No call that has looked up one of its
 // descriptors may be in progress. It sends nothing.
 func (tb *Table) Export() *TableImage {
-	image := &TableImage{families: tb.packFamilies(), lockOwner: tb.lockOwner}
+	image := &TableImage{families: tb.packFamilies(), parties: tb.packParties(), lockOwner: tb.lockOwner}
 	leaving := map[Cap]*Description{}
 	for _, f := range image.families {
 		for _, d := range f.members {
+			leaving[d.Cap] = d
+		}
+	}
+	for _, p := range image.parties {
+		for _, d := range p.members {
 			leaving[d.Cap] = d
 		}
 	}
@@ -41,6 +52,7 @@ func (tb *Table) Export() *TableImage {
 		}
 		moving := movingSlot{fd: fd, closeOnExec: s.closeOnExec, description: leaving[s.cap]}
 		if moving.description == nil {
+			moving.at = s.cap.Where(tb.node)
 			moving.ticket = s.cap.take(tb.node)
 		}
 		image.slots = append(image.slots, moving)
@@ -73,6 +85,33 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 		}
 		if family, ok := pack(tb.node, o, members[o]); ok {
 			packed = append(packed, family)
+		}
+	}
+	return packed
+}
+
+// packParties takes out the parties that only this table has anything to do with.
+func (tb *Table) packParties() (packed []*party) {
+	var uses map[*Description]int
+	shared := func(d *Description) bool { return uses[d] < d.references || !d.unshared() }
+	for _, s := range tb.slots {
+		if !s.cap.Roams || s.cap.Home != tb.node.ID {
+			continue
+		}
+		d, err := Find(tb.node, s.cap)
+		if err != nil || !d.unshared() {
+			continue
+		}
+		if uses == nil {
+			uses = map[*Description]int{}
+		}
+		uses[d]++
+		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free() {
+			p.leave(tb.node)
+			for _, member := range p.members {
+				part.Of(tb.node).descriptions.remove(member)
+			}
+			packed = append(packed, p)
 		}
 	}
 	return packed
@@ -112,6 +151,12 @@ func ImportTable(n *node.Node, image *TableImage) *Table {
 	for _, f := range image.families {
 		f.arrive(n)
 	}
+	for _, p := range image.parties {
+		for _, d := range p.members {
+			d.christen(n)
+		}
+		p.arrive(n)
+	}
 	tb := NewTable(n)
 	tb.lockOwner = image.lockOwner
 	for _, s := range image.slots {
@@ -127,5 +172,8 @@ func ImportTable(n *node.Node, image *TableImage) *Table {
 // arrive fills a slot that has come with a ticket.
 func (tb *Table) arrive(s movingSlot) {
 	s.ticket.Redeem(tb.node)
+	if c := s.ticket.Cap; c.Roams && s.at != c.Home {
+		c.guess(tb.node, s.at)
+	}
 	tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec})
 }

@@ -10,7 +10,7 @@ import (
 
 func init() { codec.Register((*use)(nil)) }
 
-// An Operation is a node.Request that is served at a capability's home, with its description.
+// An Operation is a node.Request that is served with a capability's description, at its home or where that is lodged.
 // It is of a registered type, and checks for itself the rights and the kind of File that it needs.
 // The description stays open until it has finished. It may not Forward.
 //
@@ -58,35 +58,51 @@ func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, c.Home, nil)
 	}
-	return node.Do[Answer](t, ask, c.Home, uses.New(t, use{cap: c, op: op}))
+	return node.Do[Answer](t, ask, c.Where(t.Node), uses.New(t, use{cap: c, op: op}))
 }
 
 var uses = node.NewScratch[use]()
 
-// Request is op as a request for c.Home, such as a node.Round needs.
+// Request is op as a request for c.Home or c.Where, such as a node.Round needs.
 func (c Cap) Request(op Operation) node.Request { return &use{cap: c, op: op} }
 
 type use struct {
 	cap     Cap
 	op      Operation
 	waiting *Description // once it is among that description's calls
+	relay   *routed      // if it has come to the wrong kernel
 }
 
 func (u *use) Serve(t *node.Task) (any, error) {
+	if u.relay != nil {
+		return u.relay.Serve(t)
+	}
 	if u.waiting != nil {
 		return u.resume(t, u.waiting)
 	}
 	d, err := Find(t.Node, u.cap)
 	if err == abi.EBADF {
 		return nil, ErrGone
+	} else if err == ErrElsewhere {
+		u.relay, u.op = &routed{cap: u.cap, origin: t.From, request: u.cap.Request(u.op)}, nil
+		return u.relay.Serve(t)
 	} else if err != nil {
 		return nil, err
 	}
 	answer, err := u.op.Apply(t, d)
 	if err == node.ErrWait {
 		u.waiting, d.calls = d, append(d.calls, t)
+	} else if d.Cap.Roams {
+		u.count(t, d)
+		d.tend(t.Node)
 	}
 	return answer, err
+}
+
+func (u *use) count(t *node.Task, d *Description) {
+	if user, ok := u.op.(User); ok {
+		d.NoteUse(t.Node, t.From, user.Use())
+	}
 }
 
 func (u *use) resume(t *node.Task, d *Description) (any, error) {
@@ -102,8 +118,10 @@ func (u *use) resume(t *node.Task, d *Description) (any, error) {
 			err = abi.EKEYREVOKED
 		}
 	}
+	u.count(t, d)
 	var c Closing
 	c.sweep(t.Node, d)
 	c.leave(t.Node) // its descriptor may have been closed while it waited
+	d.tend(t.Node)
 	return answer, err
 }

@@ -27,6 +27,9 @@ func (tb *Table) local(fd int) *Description {
 		s.found = part.Of(tb.node).descriptions.find(s.cap.Serial)
 	}
 	if s.found != nil && !s.cap.Derived {
+		if s.found.away {
+			return nil
+		}
 		tb.lastUsed = s.found
 	}
 	return s.found

@@ -91,7 +91,7 @@ type Costs []uint64
 // Cost is this kernel's entry in Costs, if its streams hold so many bytes.
 func Cost(n *node.Node, buffered uint64) uint64 {
 	s := part.Of(n)
-	return (buffered + uint64(s.reserved)) / uint64(max(1, s.descriptions.count()))
+	return (buffered + uint64(s.reserved)) / uint64(max(1, s.descriptions.count()+len(s.lodged)))
 }
 
 // Of is what a table's open files keep, or 0 if there are no Costs.
@@ -101,7 +101,7 @@ func (c Costs) Of(tb *Table) (bytes uint64) {
 	}
 	for _, s := range tb.slots {
 		if !s.empty() {
-			bytes += c[s.cap.Home]
+			bytes += c[s.cap.Where(tb.node)]
 		}
 	}
 	return bytes + uint64(tb.extra*slotOverhead)
@@ -110,8 +110,8 @@ func (c Costs) Of(tb *Table) (bytes uint64) {
 // A Holder is a File that knows how many bytes of its kernel's streams it keeps there.
 type Holder interface{ Holds() int }
 
-// Charges say that more exactly than Costs, for one home: by serial, for the capabilities that keep much.
-type Charges map[uint64]uint64
+// Charges say that more exactly than Costs, for one kernel: for the capabilities that keep much.
+type Charges map[Cap]uint64
 
 // Charge returns this kernel's Charges, and their sum.
 func Charge(n *node.Node) (charges Charges, sum uint64) {
@@ -120,22 +120,22 @@ func Charge(n *node.Node) (charges Charges, sum uint64) {
 	Some(n, func(d *Description) bool {
 		if holder, ok := d.File().(Holder); ok && holder.Holds() >= much {
 			bytes := uint64(holder.Holds() / max(1, d.object.open))
-			charges[d.Cap.Serial], sum = bytes, sum+bytes
+			charges[d.Cap], sum = bytes, sum+bytes
 		}
 		return false
 	})
 	return charges, sum
 }
 
-// Of is what a table's open files keep at the home whose Charges these are. A dup keeps no more.
-func (c Charges) Of(tb *Table, home node.ID) (bytes uint64) {
+// Of is what a table's open files keep at the kernel whose Charges these are. A dup keeps no more.
+func (c Charges) Of(tb *Table) (bytes uint64) {
 	if tb == nil {
 		return 0
 	}
-	counted := map[uint64]bool{}
+	counted := map[Cap]bool{}
 	for _, s := range tb.slots {
-		if serial := s.cap.Serial; s.cap.Home == home && c[serial] > 0 && !counted[serial] {
-			bytes, counted[serial] = bytes+c[serial], true
+		if c[s.cap] > 0 && !counted[s.cap] {
+			bytes, counted[s.cap] = bytes+c[s.cap], true
 		}
 	}
 	return bytes

@@ -8,7 +8,7 @@ func TestAnOpenFileIsChargedOnceHoweverManyDescriptorsItHas(t *testing.T) {
 	for range 10 {
 		table.slots = append(table.slots, table.slots[pipe.fd])
 	}
-	if got := (Charges{r.capOf(pipe).Serial: 1 << 20}).Of(table, 0); got != 1<<20 {
+	if got := (Charges{r.capOf(pipe): 1 << 20}).Of(table); got != 1<<20 {
 		t.Errorf("charged %d bytes for a pipe that holds 1 MiB", got)
 	}
 }

@@ -62,6 +62,9 @@ func (r *ReadAhead) Settle(t *node.Task) error {
 	return r.waiters.Wait(t)
 }
 
+// Settled reports whether no other kernel has any of the stream's bytes.
+func (r *ReadAhead) Settled() bool { return r.lent == 0 }
+
 // Lending reports whether any stream of this kernel has bytes on loan.
 func Lending(n *node.Node) bool { return len(part.Of(n).lenders) > 0 }
 
@@ -111,11 +114,11 @@ func ReadyFor(n *node.Node, c Cap, kernel node.ID) {
 }
 
 func (r *ReadAhead) lend(n *node.Node) {
-	if r.turns < leastTurns<<r.doublings || r.lent > 0 {
+	if r.turns < leastTurns<<r.doublings || !r.Settled() {
 		return
 	}
 	d, err := Find(n, r.reader)
-	if err != nil || len(d.calls) > 0 { // a read that is waiting here is answered as usual
+	if err != nil || len(d.calls) > 0 || d.object.party.due() { // a read that is waiting here is answered as usual
 		return
 	}
 	stream := d.File().(Stream)
@@ -147,35 +150,48 @@ func endLoan(n *node.Node, reader Cap, size int) {
 	r.waiters.WakeAll()
 }
 
-// A borrower is a kernel's side of this, for one capability. It has either a loan, or a read that is under way.
+// A borrower is a kernel's side of this, for one capability. It has both a loan and a read that is under way only if that was sent to the wrong kernel.
 type borrower struct {
-	loan []byte
-	read node.Ask
-	size int
+	loan   []byte
+	lender node.ID
+	read   node.Ask
+	asked  node.ID
+	size   int
 }
 
 // DoRead is DoCap for a Read, which it may serve from a loan. Once it has returned data, ask must be set to zero.
 func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 	n := t.Node
-	if c.Home == n.ID || c.Derived || c.Rights&(MayRead|MayMap) != MayRead {
+	if c.Derived || c.Rights&(MayRead|MayMap) != MayRead || !ask.Begun() && c.Where(n) == n.ID || c.Home == n.ID && !c.Roams {
 		return DoCap[Data](t, ask, c, read)
 	}
 	borrowers := part.Of(n).borrowers
 	b := borrowers[c]
 	if ask.Begun() || read.Size == 0 || read.At.Explicit || read.Hold || b.read.Pending() {
 		if b.read.Begun() && !b.read.Pending() {
-			delete(borrowers, c)
+			b.read = node.Ask{}
+			b.keep(n, c)
 		}
 		return DoCap[Data](t, ask, c, read)
 	}
 	if b.loan != nil {
 		delete(borrowers, c)
-		n.Tell(c.Home, returnLoan{c, read.Size})
+		n.Tell(b.lender, returnLoan{c, read.Size})
 		return Data{Bytes: b.loan[:min(read.Size, len(b.loan))]}, nil
 	}
-	data, err := node.Do[Data](t, ask, c.Home, &borrowingRead{use: use{cap: c, op: read}})
-	borrowers[c] = borrower{read: *ask, size: read.Size}
+	at := c.Where(n)
+	data, err := node.Do[Data](t, ask, at, &borrowingRead{use: use{cap: c, op: read}})
+	borrowers[c] = borrower{read: *ask, asked: at, size: read.Size}
 	return data, err
+}
+
+// keep stores the borrower, unless it has nothing to remember.
+func (b borrower) keep(n *node.Node, c Cap) {
+	if borrowers := part.Of(n).borrowers; b.loan != nil || b.read.Begun() {
+		borrowers[c] = b
+	} else {
+		delete(borrowers, c)
+	}
 }
 
 // A borrowingRead is a Read that any loan which crosses it will answer. A kernel has at most one under way for a capability.
@@ -185,12 +201,12 @@ func (b *borrowingRead) Serve(t *node.Task) (any, error) {
 	u, n := &b.use, t.Node
 	stream := part.Of(n).lenders[u.cap]
 	// Had the loan arrived before this read left, the read would have been served there.
-	if stream != nil && stream.ReadAhead().kernel == t.From && !failpoint.On(failpoint.IgnoreCrossedRead) {
+	if stream != nil && u.relay == nil && stream.ReadAhead().kernel == t.From && !failpoint.On(failpoint.IgnoreCrossedRead) {
 		endLoan(n, u.cap, u.op.(*Read).Size)
 		return nil, node.ErrPreempted
 	}
 	answer, err := u.Serve(t)
-	if d := part.Of(n).descriptions.find(u.cap.Serial); err == nil && d != nil {
+	if d, missing := Find(n, u.cap); err == nil && missing == nil {
 		if stream, ok := d.File().(Stream); ok {
 			stream.ReadAhead().noteRead(u.cap, t.From)
 		}
@@ -203,22 +219,23 @@ type streamLoan struct {
 	bytes  []byte
 }
 
-func (l streamLoan) Deliver(n *node.Node, _ node.ID) {
-	borrowers := part.Of(n).borrowers
-	if b := borrowers[l.reader]; b.read.Pending() {
+func (l streamLoan) Deliver(n *node.Node, from node.ID) {
+	if b := part.Of(n).borrowers[l.reader]; b.read.Pending() && b.asked == from {
 		b.read.Preempt(n, Data{Bytes: l.bytes[:min(b.size, len(l.bytes))]})
 	} else {
-		borrowers[l.reader] = borrower{loan: l.bytes}
+		b.loan, b.lender = l.bytes, from
+		b.keep(n, l.reader)
 	}
 }
 
 // recallLoan needs no answer if the loan has been read, since word of that is on its way.
 type recallLoan struct{ reader Cap }
 
-func (r recallLoan) Deliver(n *node.Node, home node.ID) {
-	if borrowers := part.Of(n).borrowers; borrowers[r.reader].loan != nil {
-		delete(borrowers, r.reader)
-		n.Tell(home, returnLoan{reader: r.reader})
+func (r recallLoan) Deliver(n *node.Node, from node.ID) {
+	if b := part.Of(n).borrowers[r.reader]; b.loan != nil && b.lender == from {
+		b.loan = nil
+		b.keep(n, r.reader)
+		n.Tell(from, returnLoan{reader: r.reader})
 	}
 }
 

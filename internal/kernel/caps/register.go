@@ -1,6 +1,7 @@
 package caps
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -38,12 +39,21 @@ func (r *register) remove(d *Description) {
 	}
 }
 
-// Some reports whether a capability that is homed on n, and not revoked, passes a test.
+// Some reports whether a capability that is kept on n, and not revoked, passes a test.
 func Some(n *node.Node, test func(*Description) bool) bool {
 	r := &part.Of(n).descriptions
 	n.Ticks += uint64(r.count())
 	passes := func(d *Description) bool { return d != nil && d.object != nil && test(d) }
+	for _, c := range slices.SortedFunc(maps.Keys(part.Of(n).lodged), compareCaps) {
+		if passes(part.Of(n).lodged[c]) {
+			return true
+		}
+	}
 	return passes(r.newest) || slices.ContainsFunc(slices.Sorted(maps.Keys(r.older)), func(serial uint64) bool { return passes(r.older[serial]) })
+}
+
+func compareCaps(a, b Cap) int {
+	return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Serial, b.Serial))
 }
 
 func (r *register) count() int {

@@ -116,7 +116,7 @@ func (r *removal) release(t *node.Task, c Cap, lockOwner int32) {
 		r.closing.release(t.Node, c)
 		return
 	}
-	r.unlocks.Ask(t, c.Home, &unlock{cap: c, owner: lockOwner})
+	r.unlocks.Ask(t, c.Where(t.Node), c.Route(t.Node, &unlock{cap: c, owner: lockOwner}))
 	r.locked = append(r.locked, c)
 }
 

@@ -269,6 +269,9 @@ type StreamLocks struct {
 	name node.Name // zero until one is asked for
 }
 
+// Used reports whether a lock has ever been asked for.
+func (s *StreamLocks) Used() bool { return s.name != node.Name{} }
+
 func (s *StreamLocks) file() Ref { return Ref{Volume{Kind: Anonymous}, s.name} }
 
 // Unlock is as in caps.Locker.

@@ -41,7 +41,10 @@ func Plentiful(n *node.Node) bool {
 func Buffered(n *node.Node) uint64 { return part.Of(n).buffered }
 
 // A Buffer is a queue of bytes. It must be emptied before it is forgotten.
-type Buffer struct{ bytes []byte }
+type Buffer struct {
+	bytes      []byte
+	travelling bool // see Leave
+}
 
 // Len is the number of bytes queued.
 func (b *Buffer) Len() int { return len(b.bytes) }

@@ -21,15 +21,15 @@ const (
 type eventFD struct {
 	caps.Inert
 	fs.AnonymousInode
+	Counter
 	count     uint64
 	semaphore bool
-	activity  Activity
 }
 
 // NewEventFD makes an eventfd on n.
 func NewEventFD(n *node.Node, count uint64, flags uint32) caps.Ticket {
 	e := &eventFD{count: count, semaphore: flags&abi.EFD_SEMAPHORE != 0}
-	return caps.NewRoot(n, e, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[eventfd]")
+	return NewRoamer(n, e, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[eventfd]")
 }
 
 func (e *eventFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
@@ -37,14 +37,14 @@ func (e *eventFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return nil, abi.EINVAL
 	}
 	if e.count == 0 {
-		return nil, e.activity.Wait(t, c.Nonblocking())
+		return nil, e.Activity.Wait(t, c.Nonblocking())
 	}
 	taken := e.count
 	if e.semaphore {
 		taken = 1
 	}
 	e.count -= taken
-	e.activity.Departed()
+	e.Activity.Departed()
 	return binary.LittleEndian.AppendUint64(nil, taken), nil
 }
 
@@ -57,13 +57,13 @@ func (e *eventFD) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 		return 0, abi.EINVAL
 	}
 	if added > maxCount-e.count {
-		return 0, e.activity.Wait(t, c.Nonblocking())
+		return 0, e.Activity.Wait(t, c.Nonblocking())
 	}
 	e.count += added
-	e.activity.Arrived()
+	e.Activity.Arrived()
 	return countSize, nil
 }
 
 func (e *eventFD) Poll(t *node.Task) caps.Readiness {
-	return e.activity.Report(t, If(e.count > 0, abi.POLLIN)|If(e.count < maxCount, abi.POLLOUT))
+	return e.Activity.Report(t, If(e.count > 0, abi.POLLIN)|If(e.count < maxCount, abi.POLLOUT))
 }

@@ -69,7 +69,9 @@ func NewPipe(n *node.Node, flags uint32, owner cred.Owner, most uint64) (read, w
 	p := &pipe{stat: NewStat(n, pipeDevice, abi.S_IFIFO|0o600, owner), size: int(min(defaultPipeSize, most))}
 	path := "pipe:[" + strconv.FormatUint(p.stat.Ino, 10) + "]"
 	read = caps.NewRoot(n, p.open(true, false), flags&^abi.O_DIRECT|abi.O_RDONLY, path)
-	return read, caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
+	write = caps.NewRoot(n, p.open(false, true), flags|abi.O_WRONLY, path)
+	caps.Roam(n, &read, &write)
+	return read, write
 }
 
 func (p *pipe) open(reads, writes bool) *pipeEnd {

@@ -18,12 +18,12 @@ func init() { codec.Register((*timerFD)(nil), SetTimer{}, Timer{}) }
 type timerFD struct {
 	caps.Inert
 	fs.AnonymousInode
+	Counter
 	// base is the clock that it was made with, and by the one that due is by. A length of time is always monotonic.
 	base, by node.Clock
 	due      int64 // or machine.Never
 	interval int64
 	expiries uint64
-	activity Activity
 	// cancelOnSet has a read fail once if the date has jumped, which it had done jumps times.
 	cancelOnSet, canceled bool
 	jumps                 uint64
@@ -32,7 +32,7 @@ type timerFD struct {
 // NewTimerFD makes a timerfd on n.
 func NewTimerFD(n *node.Node, base node.Clock, flags uint32) caps.Ticket {
 	timer := &timerFD{base: base, due: machine.Never}
-	return caps.NewRoot(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
+	return NewRoamer(n, timer, flags&abi.O_NONBLOCK|abi.O_RDWR, "anon_inode:[timerfd]")
 }
 
 func (f *timerFD) catchUp(now int64) {
@@ -40,7 +40,7 @@ func (f *timerFD) catchUp(now int64) {
 		return
 	}
 	if f.expiries == 0 {
-		f.activity.Arrived()
+		f.Activity.Arrived()
 	}
 	if f.interval == 0 {
 		f.expiries, f.due = 1, machine.Never
@@ -55,7 +55,7 @@ func (f *timerFD) catchUp(now int64) {
 func (f *timerFD) ready(n *node.Node) bool {
 	if f.cancelOnSet && f.jumps != n.DateJumps() {
 		f.canceled, f.jumps = true, n.DateJumps()
-		f.activity.Arrived()
+		f.Activity.Arrived()
 	}
 	f.catchUp(n.Read(f.by))
 	return f.expiries > 0 || f.canceled
@@ -74,14 +74,14 @@ func (f *timerFD) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return nil, abi.EINVAL
 	}
 	if !f.ready(t.Node) {
-		if err := f.activity.Wait(t, c.Nonblocking()); err != node.ErrWait {
+		if err := f.Activity.Wait(t, c.Nonblocking()); err != node.ErrWait {
 			return nil, err
 		}
 		return nil, f.await(t)
 	}
 	count, canceled := f.expiries, f.canceled
 	f.expiries, f.canceled = 0, false
-	f.activity.Departed()
+	f.Activity.Departed()
 	if canceled {
 		return nil, abi.ECANCELED
 	}
@@ -92,7 +92,7 @@ func (f *timerFD) Poll(t *node.Task) caps.Readiness {
 	if !f.ready(t.Node) {
 		_ = f.await(t)
 	}
-	return f.activity.Report(t, If(f.expiries > 0 || f.canceled, abi.POLLIN))
+	return f.Activity.Report(t, If(f.expiries > 0 || f.canceled, abi.POLLIN))
 }
 
 // Timer is a struct itimerspec, in nanoseconds. A Value of zero is a timer that is off.
@@ -132,6 +132,6 @@ func (s SetTimer) Apply(t *node.Task, d *caps.Description) (any, error) {
 	f.interval, f.expiries = s.New.Interval, 0
 	f.cancelOnSet = s.CancelOnSet && s.Absolute && f.base == node.Realtime
 	f.canceled, f.jumps = false, t.Node.DateJumps()
-	f.activity.Departed()
+	f.Activity.Departed()
 	return old, nil
 }

@@ -82,6 +82,7 @@ func (p *Probe) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if _, polls := d.File().(caps.Poller); !isEpoll && !polls {
 		return nil, abi.EPERM
 	} else if !isEpoll {
+		d.List()
 		return false, nil
 	}
 	if d.Cap == p.Into || p.depth == maxDepth {

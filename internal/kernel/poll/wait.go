@@ -33,6 +33,8 @@ type Interest struct {
 	// An exclusive one names its epoll, and is asleep once it has been found not to be met (exclusive.go).
 	exclusive node.Name
 	asleep    bool
+	// at is the kernel that this attempt asks.
+	at node.ID
 }
 
 // InterestCost is about how many bytes a wait keeps for each.
@@ -69,9 +71,14 @@ type Wait struct {
 	Deadline int64
 	Waiter   caps.Waiter
 
-	depth   int // how many epolls it is inside
-	paths   int // among how many mostPeeked is divided, if it is inside any
+	depth int // how many epolls it is inside
+	paths int // among how many mostPeeked is divided, if it is inside any
+	// A scan's wait is delegated, by the kernel on which the search began.
+	delegated bool
+	origin    node.ID
+
 	begun   bool
+	strayed bool       // a file that was here has left
 	hurried bool       // the questions have been told to answer now
 	stale   bool       // they are no longer the ones to ask
 	round   node.Round // a question for each part of a relay, then for each nested epoll, then for each other home
@@ -98,9 +105,12 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	if err := w.settle(t); err != nil {
 		return nil, err
 	}
+	if !w.begun {
+		w.locate(t)
+	}
 	found := w.lookHere(t)
-	over := w.over(t)
-	stop = stop || over || w.stale || len(found) > 0
+	over, prompt := w.over(t), stop
+	stop = stop || over || w.stale || w.strayed || len(found) > 0
 	if !w.begun {
 		w.begun, w.hurried = true, stop
 		w.askElsewhere(t)
@@ -116,37 +126,61 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 		return nil, err
 	}
 	found, err := w.gather(t, found)
-	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths}
+	strayed := w.strayed && !failpoint.On(failpoint.ForgetStrayedFile)
+	*w = Wait{Interests: w.Interests, Deadline: w.Deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths, delegated: w.delegated, origin: w.origin}
+	if strayed && err == nil { // it may have been ready all along, so even a wait that is over must look for it
+		return w.attempt(t, prompt)
+	}
 	return found, err
 }
 
-// settle waits until the readiness of every file that is homed here is known.
+// locate chooses whom to ask for each file.
+func (w *Wait) locate(t *node.Task) {
+	if !w.delegated {
+		w.origin = t.Node.ID
+	}
+	for k := range w.Interests {
+		if i := &w.Interests[k]; w.delegated {
+			i.at = i.Cap.Onward(t.Node)
+			i.Cap.Correct(t, w.origin)
+		} else {
+			i.at = i.Cap.Where(t.Node)
+		}
+	}
+}
+
+// settle waits until the readiness of every file that is kept here is known.
 func (w *Wait) settle(t *node.Task) (err error) {
 	if !caps.Lending(t.Node) || failpoint.On(failpoint.PollLentBytes) {
 		return nil
 	}
 	for _, i := range w.Interests {
-		if i.Cap.Home == t.Node.ID && caps.Settle(t, i.Cap) != nil {
+		if caps.Settle(t, i.Cap) != nil {
 			err = node.ErrWait
 		}
 	}
 	return err
 }
 
-// lookHere polls the files that are homed here, each of which will wake t.
+// lookHere polls the files that are kept here, each of which will wake t.
 func (w *Wait) lookHere(t *node.Task) (found []Found) {
 	t.Node.Ticks += uint64(len(w.Interests))
 	for k := range w.Interests {
 		i := &w.Interests[k]
-		if i.Cap.Home != t.Node.ID {
+		if i.at != t.Node.ID {
 			continue
 		}
 		d, err := caps.Find(t.Node, i.Cap)
-		if err != nil {
+		if err == caps.ErrElsewhere {
+			w.strayed = true
+			continue
+		} else if err != nil {
 			found = append(found, Found{Key: i.Key, Err: err})
 			continue
 		}
-		d.Watch(t)
+		if d.Watch(t); !w.begun {
+			d.NoteUse(t.Node, w.origin, caps.Polling)
+		}
 		if _, nested := d.File().(*Epoll); !nested {
 			r := w.readinessFor(t, i, d.Poller())
 			r.Events &^= w.relay(t.Node, i, d.File())
@@ -205,17 +239,18 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	}
 	var far []Interest
 	for _, i := range w.Interests {
-		if i.Cap.Home != t.Node.ID {
+		if i.at != t.Node.ID {
 			far = append(far, i)
 		}
 	}
-	slices.SortStableFunc(far, func(a, b Interest) int { return cmp.Compare(a.Cap.Home, b.Cap.Home) })
+	slices.SortStableFunc(far, func(a, b Interest) int { return cmp.Compare(a.at, b.at) })
 	for len(far) > 0 {
-		home, count := far[0].Cap.Home, 1
-		for count < len(far) && far[count].Cap.Home == home {
+		home, count := far[0].at, 1
+		for count < len(far) && far[count].at == home {
 			count++
 		}
-		w.round.Ask(t, home, &scan{Wait{Interests: far[:count], Deadline: deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths}})
+		part := Wait{Interests: far[:count], Deadline: deadline, Waiter: w.Waiter, depth: w.depth, paths: w.paths, delegated: true, origin: w.origin}
+		w.round.Ask(t, home, &scan{part})
 		far = far[count:]
 	}
 }
@@ -246,8 +281,12 @@ type scan struct{ wait Wait }
 
 func (s *scan) Serve(t *node.Task) (any, error) {
 	found, err := s.wait.Step(t)
+	if err == node.ErrWait {
+		return nil, err
+	}
 	next := 0 // the interests are in the order of their keys too
 	for _, i := range s.wait.Interests {
+		caps.Tend(t.Node, i.Cap)
 		if next < len(found) && found[next].Key == i.Key {
 			if found[next].Readiness.Events&i.Events&readable != 0 {
 				caps.ReadyFor(t.Node, i.Cap, t.From)

@@ -224,6 +224,12 @@ type SetAction struct {
 	discarding node.Round
 }
 
+// Idle reports whether it would change nothing of a process with these attributes, and discard no signal.
+// Nearly all of those that posix_spawn makes are so.
+func (r *SetAction) Idle(a *Attributes) bool {
+	return a != nil && a.Action(r.Signal) == r.Action && !a.ignores(r.Signal)
+}
+
 // Serve runs at the process's home.
 func (r *SetAction) Serve(t *node.Task) (any, error) {
 	if r.old == nil {
@@ -236,12 +242,13 @@ func (r *SetAction) Serve(t *node.Task) (any, error) {
 
 // replace discards a signal that it makes ignored, wherever that is pending.
 func (r *SetAction) replace(t *node.Task, p *Process) error {
-	err := p.edit(t, func(a *Attributes) error {
+	if p.attributes.Action(r.Signal) == r.Action && !p.line.Queued(t) {
+		r.old = new(r.Action)
+	} else if err := p.edit(t, func(a *Attributes) error {
 		r.old = new(a.Action(r.Signal))
 		a.setAction(r.Signal, r.Action)
 		return nil
-	})
-	if err != nil {
+	}); err != nil {
 		return err
 	}
 	if !p.attributes.ignores(r.Signal) {

@@ -17,7 +17,7 @@ func init() {
 
 // Kill sends a signal to a process, wherever it is. As in Linux, the id may be that of any of its threads.
 func Kill(t *node.Task, ask *node.Ask, id PID, info abi.SigInfo, by *Sender) error {
-	return ask.Do(t, t.Node.ID, &killByID{kill: kill{id, info, by}})
+	return ask.Do(t, Of(t.Node).likelyKernel(id), &killByID{kill: kill{id, info, by}})
 }
 
 // KillRequest is Kill by the kernel, as a request for any kernel.
@@ -40,7 +40,7 @@ func (r *killByID) Serve(t *node.Task) (any, error) {
 	if !r.thread.Begun() {
 		if _, err := r.kill.Serve(t); err == nil && Of(t.Node).processes[r.PID] != nil {
 			Of(t.Node).processes[r.PID].awaitEffect(t, &r.members, r.Info.Signal)
-			return nil, r.members.Wait()
+			return exchangeSightings(t, r.PID, r.Info.PID), r.members.Wait()
 		} else if err != abi.ESRCH || r.OnlyProcess {
 			return nil, err
 		}
@@ -103,7 +103,7 @@ func (r *killVia) Serve(t *node.Task) (any, error) {
 
 // KillThread sends a signal to a thread, wherever it is. If pid is not 0, it must be that process's.
 func KillThread(t *node.Task, ask *node.Ask, pid, tid PID, info abi.SigInfo, by *Sender) error {
-	return ask.Do(t, t.Node.ID, &killThread{PID: pid, TID: tid, Info: info, By: by})
+	return ask.Do(t, Of(t.Node).likelyKernel(tid), &killThread{PID: pid, TID: tid, Info: info, By: by})
 }
 
 type killThread struct {
@@ -172,7 +172,7 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 			return nil, err
 		}
 	}
-	return nil, thread.signalFrom(t, &r.home, r.Info)
+	return exchangeSightings(t, r.TID, r.Info.PID), thread.signalFrom(t, &r.home, r.Info)
 }
 
 // KillAll sends a signal to every process on the chip but one.

@@ -50,6 +50,7 @@ func (t *Thread) Pack(to node.ID, whole bool) Parcel {
 	p, k := t.Process, t.Process.table
 	t.Record(event.Event{Kind: event.Leave, Number: uint64(to)})
 	t.remove()
+	delete(k.seen, t.TID)
 	p.Account.sent.Add(to)
 	p.Account.left++
 	t.Registers.Reservation = 0

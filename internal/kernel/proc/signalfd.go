@@ -17,14 +17,14 @@ func init() { codec.Register((*signalFD)(nil), pendingSignals{}, WatchSignals{},
 type signalFD struct {
 	caps.Inert
 	fs.AnonymousInode
-	wanted   abi.SigSet
-	changes  uint32 // of wanted, each of which is an edge
-	activity ipc.Activity
+	ipc.Counter
+	wanted  abi.SigSet
+	changes uint32 // of wanted, each of which is an edge
 }
 
 // NewSignalFD makes a signalfd on n.
 func NewSignalFD(n *node.Node, wanted abi.SigSet, flags uint32) caps.Ticket {
-	return caps.NewRoot(n, &signalFD{wanted: wanted &^ unblockable}, flags|abi.O_RDWR, "anon_inode:[signalfd]")
+	return ipc.NewRoamer(n, &signalFD{wanted: wanted &^ unblockable}, flags|abi.O_RDWR, "anon_inode:[signalfd]")
 }
 
 // WatchSignals is the caps.Operation that changes a signalfd's signals.
@@ -38,7 +38,7 @@ func (w WatchSignals) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	}
 	f.wanted = w.Wanted &^ unblockable
 	f.changes++
-	f.activity.Changed()
+	f.Activity.Changed()
 	return nil, nil
 }
 
@@ -57,7 +57,7 @@ func (f *signalFD) Read(_ *node.Task, c *caps.Call, size int) ([]byte, error) {
 	return nil, SignalsWanted{f.wanted, c.Nonblocking()}
 }
 
-func (f *signalFD) Poll(t *node.Task) caps.Readiness { return f.activity.Report(t, 0) }
+func (f *signalFD) Poll(t *node.Task) caps.Readiness { return f.Activity.Report(t, 0) }
 
 // Parts implements caps.Relay. A process's signals are at its home, and a thread's are where it is.
 // Each of the two queues counts its arrivals in one half of the file's.

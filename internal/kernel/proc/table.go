@@ -41,6 +41,8 @@ type Table struct {
 	// went says where each process or thread went when it last left this kernel. Every pointer leads
 	// forward in time, behind the hand-off itself, so following them always ends where it is now.
 	went map[traveller]pointer
+	// seen says where some were last heard of: see whereabouts.go.
+	seen map[PID]node.ID
 	// tookAlong has those of the processes in went that a search for a file's users must follow (pursue.go).
 	tookAlong map[PID]baggage
 
@@ -96,8 +98,8 @@ type pointer struct {
 var part = node.NewPart(func(n *node.Node) *Table {
 	return &Table{
 		node: n, processes: map[PID]*Process{}, threads: map[PID]*Thread{}, went: map[traveller]pointer{},
-		tookAlong: map[PID]baggage{},
-		taken:     map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
+		tookAlong: map[PID]baggage{}, seen: map[PID]node.ID{},
+		taken: map[PID]bool{}, zombies: map[PID]*Description{}, roots: map[PID]*Root{}, groups: map[PID]*group{},
 		watched:  map[PID]*pidFD{},
 		accounts: map[node.Name]*Account{}, ledgers: map[node.Name]*ledger{}, userTurns: map[uint32]*node.Queue{},
 	}

@@ -18,7 +18,7 @@ import (
 // A socket may have many capabilities, and its first may be closed. So the suspects are the capabilities that wait, which
 // lead to every socket of a cycle, and a socket's references are those of its whole family.
 
-func init() { codec.Register((*collector)(nil), inspect{}, inspection{}, purge{}) }
+func init() { codec.Register((*collector)(nil), (*inspect)(nil), inspection{}, purge{}) }
 
 // The pause between collections doubles, until another descriptor is sent.
 const (
@@ -112,7 +112,7 @@ func (c *collector) look(t *node.Task) error {
 	for pass := range c.passes {
 		for round := &c.passes[pass]; round.Len() < len(c.suspects) || round.Wait() != nil || c.followed < round.Len(); {
 			for _, name := range c.suspects[round.Len():] {
-				round.Ask(t, name.Home, name.Request(inspect{c.name, pass}))
+				round.Ask(t, name.Home, name.Request(&inspect{visit: visit{c.name, pass}}))
 			}
 			if err := round.Wait(); err != nil {
 				return err
@@ -183,6 +183,11 @@ func (c *collector) garbage() (garbage []caps.Cap) {
 
 // inspect is the caps.Operation of a pass. Its answer is an inspection.
 type inspect struct {
+	visit visit
+	count node.Ask
+}
+
+type visit struct {
 	collection node.Name
 	pass       int
 }
@@ -196,15 +201,16 @@ type inspection struct {
 	references caps.References
 }
 
-func (i inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (i *inspect) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err != nil {
 		return nil, err
-	} else if s.inspected == i {
+	} else if s.inspected == i.visit && !i.count.Begun() {
 		return inspection{socket: s.cap}, nil
 	}
-	s.inspected = i
-	return inspection{s.cap, true, s.held(), s.inbox.taken, d.References()}, nil
+	s.inspected = i.visit
+	references, err := d.References(t, &i.count)
+	return inspection{s.cap, true, s.held(), s.inbox.taken, references}, err
 }
 
 // purge is the caps.Operation that gives up what a socket holds, after which counting does the rest.

@@ -78,8 +78,8 @@ type socket struct {
 
 	inbox               inbox
 	ahead               caps.ReadAhead
-	carrier             bool    // the collector lists it
-	inspected           inspect // the last that it has answered in full
+	carrier             bool  // the collector lists it
+	inspected           visit // the last that it has answered in full
 	cork                *cork
 	readShut, writeShut bool
 	gotEnd, wasReset    bool      // of TCP: the other end has finished sending, or the connection was broken off
@@ -116,7 +116,12 @@ func NewPair(n *node.Node, pid int32, by *cred.Credentials, family, kind, protoc
 	b := newSocket(n, a.identity, by.Owner(), family, a.kind)
 	a.join(b)
 	b.join(a)
-	return []caps.Ticket{a.root(n, uint32(kind)), b.root(n, uint32(kind))}, nil
+	ends := []caps.Ticket{a.root(n, uint32(kind)), b.root(n, uint32(kind))}
+	if !a.datagram() {
+		caps.Roam(n, &ends[0], &ends[1])
+		a.cap, b.cap = ends[0].Cap, ends[1].Cap
+	}
+	return ends, nil
 }
 
 func check(family, kind, protocol int) error {
@@ -265,7 +270,7 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 
 // Parts implements caps.Relay, for a unix datagram socket whose peer is on another kernel.
 func (s *socket) Parts(n *node.Node, _ caps.Waiter) (uint32, []caps.Part) {
-	if s.peer == (node.Name{}) || s.peer.Home == n.ID || s.writeShut {
+	if !s.datagram() || s.peer == (node.Name{}) || s.peer.Home == n.ID || s.writeShut {
 		return 0, nil
 	}
 	return abi.POLLOUT, []caps.Part{{Home: s.peer.Home, Poller: outlet{s.peer}}}

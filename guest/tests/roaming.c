@@ -1,0 +1,175 @@
+/* Pipes, socket pairs and eventfds that are used from one CPU after another. On a chip they follow their users. */
+#include "check.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+
+enum { OFTEN = 14, CPUS = 3 };
+
+static int ends[2];
+
+static int events_of(int fd) {
+    struct pollfd p = {fd, POLLIN, 0};
+    OK(poll(&p, 1, 0));
+    return p.revents;
+}
+
+/* Polls from a CPU for long enough that the file goes there. */
+static void draw_to(int cpu, int fd) { EXITS(CHILD(cpu, for (int n = 0; n < OFTEN; n++) events_of(fd)), 0); }
+
+static void make_ends(int is_socket) {
+    on_cpu(0);
+    OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+}
+
+#define BOTH_KINDS(...) for (int is_socket = 0; is_socket < 2; is_socket++) { make_ends(is_socket); __VA_ARGS__; close(ends[0]), close(ends[1]); }
+
+static void put(const char *text) { CHECK_EQ(write(ends[1], text, strlen(text)), strlen(text)); }
+
+static const char *take(void) {
+    static char got[16];
+    memset(got, 0, sizeof got);
+    OK(read(ends[0], got, sizeof got - 1));
+    return got;
+}
+
+CASE(bytes_go_along) {
+    BOTH_KINDS(put("a"); draw_to(1, ends[0]); put("b"); draw_to(2, ends[0]); put("c"); draw_to(0, ends[0]); CHECK_STR(take(), "abc"))
+}
+
+CASE(close_has_had_its_effect_when_it_returns) {
+    signal(SIGPIPE, SIG_IGN);
+    BOTH_KINDS(draw_to(1, ends[0]); OK(close(ends[1])); CHECK(events_of(ends[0]) & POLLHUP); draw_to(2, ends[0]); CHECK_STR(take(), ""))
+    BOTH_KINDS(draw_to(1, ends[0]); OK(close(ends[0])); CHECK_ERR(write(ends[1], "a", 1), EPIPE))
+}
+
+CASE(no_count_is_lost) {
+    enum { ROUNDS = 4 };
+    on_cpu(0);
+    int counter = OK(eventfd(0, 0));
+    pid_t children[CPUS];
+    for (int c = 0; c < CPUS; c++)
+        children[c] = CHILD(c, for (int n = 0; n < ROUNDS * OFTEN; n++) {
+            if (n % OFTEN == 0) on_cpu((c + n / OFTEN) % CPUS), usleep(3000 * c);
+            OK(eventfd_write(counter, 1));
+        });
+    for (int c = 0; c < CPUS; c++) EXITS(children[c], 0);
+    eventfd_t sum;
+    OK(eventfd_read(counter, &sum));
+    CHECK_EQ(sum, CPUS * ROUNDS * OFTEN);
+}
+
+/* The poll waits for CPU 2's answer about the other file, and meanwhile writes draw this one away. */
+CASE(what_is_ready_stays_so) {
+    on_cpu(2);
+    int other = OK(epoll_create1(0));
+    for (int round = 0; round < 4; round++) {
+        on_cpu(0);
+        int counter = OK(eventfd(1, 0));
+        pid_t writer = CHILD(1, for (int n = 0; n < 2 * OFTEN; n++) OK(eventfd_write(counter, 1)));
+        pid_t rival = CHILD(1, for (int n = 0; n < 2 * OFTEN; n++) OK(eventfd_write(counter, 1)));
+        for (int n = 0; n < OFTEN; n++) {
+            struct pollfd both[] = {{counter, POLLIN, 0}, {other, POLLIN, 0}};
+            CHECK_EQ(poll(both, 2, 0), 1);
+        }
+        EXITS(writer, 0), EXITS(rival, 0);
+    }
+}
+
+CASE(blocked_calls_are_woken) {
+    BOTH_KINDS(pid_t reader = CHILD(2, CHECK_STR(take(), "a")); usleep(20000); draw_to(1, ends[0]); put("a"); EXITS(reader, 0))
+    BOTH_KINDS(pid_t poller = CHILD(2, CHECK_EQ(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1), 1));
+               usleep(20000); draw_to(1, ends[0]); put("a"); EXITS(poller, 0))
+}
+
+static void do_nothing(int signal) {}
+
+CASE(interrupted_read_takes_nothing) {
+    OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL));
+    BOTH_KINDS(draw_to(1, ends[0]);
+               EXITS(CHILD(2, char c; ualarm(30000, 30000); CHECK_ERR(read(ends[0], &c, 1), EINTR); ualarm(0, 0)), 0);
+               put("a"); CHECK_STR(take(), "a"))
+}
+
+CASE(epoll_keeps_its_files_and_edges) {
+    on_cpu(0);
+    int counter = OK(eventfd(1, 0)), epoll = OK(epoll_create1(0));
+    struct epoll_event e = {EPOLLIN | EPOLLET};
+    OK(epoll_ctl(epoll, EPOLL_CTL_ADD, counter, &e));
+    for (int cpu = 1; cpu <= CPUS; cpu++) {
+        CHECK_EQ(epoll_wait(epoll, &e, 1, 0), 1);
+        on_cpu(cpu % CPUS);
+        for (int n = 0; n < OFTEN; n++) events_of(counter);
+        CHECK_EQ(epoll_wait(epoll, &e, 1, 0), 0);
+        OK(eventfd_write(counter, 1));
+    }
+    OK(epoll_ctl(epoll, EPOLL_CTL_DEL, counter, NULL));
+}
+
+CASE(own_files_go_with_the_process) {
+    BOTH_KINDS(int copy = OK(dup(ends[1])), timer = OK(timerfd_create(CLOCK_MONOTONIC, 0)); uint64_t expiries;
+               OK(timerfd_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 20000000}, NULL));
+               put("a"); on_cpu(1); put("b"); OK(close(ends[1])); on_cpu(2); CHECK_STR(take(), "ab");
+               CHECK_EQ(read(timer, &expiries, sizeof expiries), sizeof expiries); CHECK_EQ(expiries, 1);
+               CHECK_EQ(events_of(ends[0]), 0); OK(close(copy)); CHECK_STR(take(), ""); OK(close(timer)))
+}
+
+CASE(reopened_end_keeps_the_pipe_open) {
+    char path[32];
+    make_ends(0);
+    draw_to(1, ends[0]);
+    sprintf(path, "/proc/self/fd/%d", ends[1]);
+    int again = OK(open(path, O_WRONLY));
+    OK(close(ends[1]));
+    ends[1] = again;
+    draw_to(2, ends[0]);
+    put("a");
+    CHECK_STR(take(), "a");
+    OK(close(again));
+    CHECK_STR(take(), "");
+}
+
+CASE(locks_stay_in_force) {
+    BOTH_KINDS(draw_to(1, ends[0]); OK(lockf(ends[1], F_TLOCK, 0)); draw_to(2, ends[0]);
+               EXITS(CHILD(2, CHECK_ERR(lockf(ends[1], F_TLOCK, 0), EAGAIN)), 0); OK(close(OK(dup(ends[1]))));
+               EXITS(CHILD(2, OK(lockf(ends[1], F_TLOCK, 0))), 0))
+}
+
+static union { struct cmsghdr header; char room[CMSG_SPACE(sizeof(int))]; } control;
+static struct msghdr message = {.msg_iov = &(struct iovec){(char[1]){}, 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+
+static void pass(int through, int fd) {
+    control.header = (struct cmsghdr){CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
+    memcpy(CMSG_DATA(&control.header), &fd, sizeof fd);
+    CHECK_EQ(sendmsg(through, &message, 0), 1);
+}
+
+CASE(descriptors_in_flight_go_along) {
+    make_ends(1);
+    int counter = OK(eventfd(7, 0));
+    eventfd_t count;
+    pass(ends[1], counter);
+    OK(close(counter));
+    draw_to(1, ends[0]), draw_to(2, ends[0]);
+    CHECK_EQ(recvmsg(ends[0], &message, 0), 1);
+    memcpy(&counter, CMSG_DATA(&control.header), sizeof counter);
+    OK(eventfd_read(counter, &count));
+    CHECK_EQ(count, 7);
+}
+
+/* A socket that waits in its own queue is garbage only once it has no descriptor either. */
+CHIP_CASE(ring_is_collected_where_it_has_gone) {
+    int witness[2];
+    make_ends(1);
+    OK(pipe(witness));
+    pass(ends[1], ends[0]), pass(ends[1], witness[1]);
+    OK(close(witness[1]));
+    draw_to(1, ends[0]);
+    CHECK_EQ(poll(&(struct pollfd){witness[0], POLLIN, 0}, 1, 400), 0);
+    OK(close(ends[0])), OK(close(ends[1]));
+    CHECK_EQ(read(witness[0], &(char){0}, 1), 0);
+}

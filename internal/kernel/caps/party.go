@@ -1,0 +1,188 @@
+package caps
+
+import (
+	"slices"
+
+	"rookery/internal/failpoint"
+	"rookery/internal/kernel/node"
+)
+
+// A Roamer is a File whose state can be taken to another kernel as it is, together with that of the others in its party.
+type Roamer interface {
+	// MayLeave reports whether nothing else on this kernel has to do with it, other than polls.
+	MayLeave() bool
+	// Leave wakes those polls, and ends the File's part in this kernel's accounts.
+	Leave(n *node.Node)
+	// Arrive is told the name of its root, which may be new. It reports whether the kernel has room to spare for it.
+	Arrive(n *node.Node, root Cap) bool
+}
+
+// A Use is a kind of call, as it counts in the choice of a file's kernel. The higher has the better claim: a poll from
+// afar costs the most, and a read the least, since bytes can be sent ahead of it.
+type Use uint8
+
+// The uses.
+const (
+	Reading Use = iota
+	Writing
+	Polling
+)
+
+// A User is an Operation that counts so.
+type User interface{ Use() Use }
+
+// WriteUse is the Use of a write. A large one makes good use of its message, and is best sent to its reader.
+func WriteUse(size int) Use {
+	if size >= 32<<10 {
+		return Reading
+	}
+	return Writing
+}
+
+const (
+	// A party goes to the kernel that has made so many uses of one kind running, with none as high from its keeper.
+	leastClaim = 3
+	// It takes contestedClaim if the keeper has made a lower one within the last contestTime.
+	contestedClaim = 12
+	contestTime    = 50 * node.Millisecond
+	// Both double after each stay that saw fewer than worthwhileUses by the keeper.
+	worthwhileUses    = 3
+	mostMoveDoublings = 5
+)
+
+// A party is the open files that share some state, such as the two ends of a pipe, and so can only move together.
+type party struct {
+	members []*Description // the roots that are open
+	// busy counts the capabilities that were derived from those, and the Files that are being closed.
+	busy int
+	// listed says that something knows a member by name without having a reference.
+	listed bool
+
+	claims      [Polling + 1]claim
+	usedAt      int64 // by the keeper
+	unfruitful  uint8 // so many more uses by the keeper would make this stay worthwhile
+	doublings   uint8
+	destination claim           // zero unless a move is due
+	room        [2]*Description `codec:"-"`
+}
+
+type claim struct {
+	kernel node.ID
+	uses   uint16
+}
+
+// Roam lets the files of some new roots go where they are used. They must be Roamers, and the tickets their only references.
+func Roam(n *node.Node, tickets ...*Ticket) {
+	p := new(party)
+	p.members = p.room[:0]
+	for _, ticket := range tickets {
+		d := part.Of(n).descriptions.find(ticket.Cap.Serial)
+		d.Cap.Roams, d.object.party, p.members = true, p, append(p.members, d)
+		ticket.Cap = d.Cap
+	}
+}
+
+// List says that the capability's name is being kept without a reference, as an epoll keeps it. So it must stay the same.
+func (d *Description) List() {
+	if p := d.object.party; p != nil {
+		p.listed = true
+	}
+}
+
+// Lodged reports whether the description is kept away from its home.
+func (d *Description) Lodged(n *node.Node) bool { return d.Cap.Home != n.ID }
+
+// NoteUse counts a call that a kernel has made.
+func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
+	p := d.object.party
+	if p == nil {
+		return
+	}
+	if by == n.ID {
+		clear(p.claims[:use+1])
+		p.usedAt, p.unfruitful = n.Now(), max(p.unfruitful, 1)-1
+		if !slices.ContainsFunc(p.claims[:], func(c claim) bool { return c.uses > 0 && c.kernel == p.destination.kernel }) {
+			p.destination = claim{}
+		}
+		return
+	}
+	c, enough := &p.claims[use], uint16(leastClaim)
+	if c.kernel != by {
+		*c = claim{kernel: by}
+	}
+	if p.usedAt != 0 && n.Now() < p.usedAt+contestTime {
+		enough = contestedClaim
+	}
+	if c.uses = min(c.uses+1, contestedClaim<<mostMoveDoublings); c.uses >= enough<<p.doublings {
+		p.destination = *c
+	}
+}
+
+// Tend moves the file that a capability opens, if it is here and that is due. It must end the step's use of it.
+func Tend(n *node.Node, c Cap) {
+	if d, err := Find(n, c); err == nil {
+		d.tend(n)
+	}
+}
+
+func (d *Description) tend(n *node.Node) {
+	if d.object == nil || !d.object.party.due() {
+		return
+	}
+	p := d.object.party
+	if !p.free() {
+		return
+	}
+	if p.unfruitful > 0 {
+		p.doublings = min(p.doublings+1, mostMoveDoublings)
+	} else {
+		p.doublings = 0
+	}
+	p.unfruitful = worthwhileUses
+	p.send(n, p.destination.kernel)
+}
+
+func (p *party) due() bool { return p != nil && p.destination.uses > 0 }
+
+// free reports whether the party could leave now.
+func (p *party) free() bool {
+	return p.busy == 0 && !slices.ContainsFunc(p.members, func(d *Description) bool {
+		called := len(d.calls) > 0 && !failpoint.On(failpoint.LodgeWhileCalled)
+		return called || d.Async != nil || !d.File().(Roamer).MayLeave()
+	})
+}
+
+func (p *party) leave(n *node.Node) {
+	p.claims, p.destination, p.usedAt = [len(p.claims)]claim{}, claim{}, 0
+	for _, d := range p.members {
+		d.File().(Roamer).Leave(n)
+		d.changed.WakeAll()
+		d.object.family, d.first, d.last = family{}, 0, 0
+	}
+}
+
+func (p *party) arrive(n *node.Node) (welcome bool) {
+	welcome = true
+	for _, d := range p.members {
+		welcome = d.File().(Roamer).Arrive(n, d.Cap) && welcome
+	}
+	return welcome
+}
+
+// part takes out a description that is being detached from its object. If it is the last, closed must follow.
+func (p *party) part(d *Description, last bool) {
+	if d.Cap.Derived {
+		p.busy--
+	} else {
+		p.members = slices.DeleteFunc(p.members, func(m *Description) bool { return m == d })
+	}
+	if last {
+		p.busy++
+	}
+}
+
+func (p *party) closed() {
+	if p != nil {
+		p.busy--
+	}
+}

@@ -1,0 +1,46 @@
+package socket
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+)
+
+// The two ends of a socketpair that is not for datagrams are a party of caps.Roamers. They keep their names, by which they find each other on any
+// kernel. A name also says where a socket was made, so none that is bound may leave.
+
+// MayLeave implements caps.Roamer.
+func (s *socket) MayLeave() bool {
+	return !s.bound && s.ahead.Settled() && !s.locks.Used()
+}
+
+// Leave implements caps.Roamer.
+func (s *socket) Leave(n *node.Node) {
+	state := part.Of(n)
+	delete(state.sockets, s.name)
+	state.queued -= len(s.held())
+	if s.carrier {
+		s.carrier = false
+		state.collector.carriers = slices.DeleteFunc(state.collector.carriers, func(other *socket) bool { return other == s })
+	}
+	s.inbox.data.Leave(n)
+	s.activity.Wake()
+	s.ahead = caps.ReadAhead{}
+}
+
+// Arrive implements caps.Roamer.
+func (s *socket) Arrive(n *node.Node, root caps.Cap) bool {
+	state, rights := part.Of(n), len(s.held())
+	state.sockets[s.name], s.cap = s, root
+	if state.queued += rights; rights > 0 {
+		s.watchCarrier(n)
+	}
+	return s.inbox.data.Arrive(n) && state.queued <= maxQueued/4
+}
+
+// Use implements caps.User.
+func (*Receive) Use() caps.Use { return caps.Reading }
+
+// Use implements caps.User.
+func (op *Send) Use() caps.Use { return caps.WriteUse(len(op.Bytes)) }
