@@ -90,9 +90,13 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 	return packed
 }
 
+// mostCarried bounds the bytes that go along in pipes and sockets, for which the destination has reserved no room.
+const mostCarried = 64 << 10
+
 // packParties takes out the parties that only this table has anything to do with.
 func (tb *Table) packParties() (packed []*party) {
 	var uses map[*Description]int
+	room := mostCarried
 	shared := func(d *Description) bool { return uses[d] < d.references || !d.unshared() }
 	for _, s := range tb.slots {
 		if !s.cap.Roams || s.cap.Home != tb.node.ID {
@@ -106,7 +110,8 @@ func (tb *Table) packParties() (packed []*party) {
 			uses = map[*Description]int{}
 		}
 		uses[d]++
-		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free() {
+		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free() && p.holds() <= room {
+			room -= p.holds()
 			p.leave(tb.node)
 			for _, member := range p.members {
 				part.Of(tb.node).descriptions.remove(member)

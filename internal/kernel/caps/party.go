@@ -152,6 +152,16 @@ func (p *party) free() bool {
 	})
 }
 
+// holds is how many bytes its streams have.
+func (p *party) holds() (bytes int) {
+	for _, d := range p.members {
+		if holder, ok := d.File().(Holder); ok {
+			bytes += holder.Holds()
+		}
+	}
+	return bytes
+}
+
 func (p *party) leave(n *node.Node) {
 	p.claims, p.destination, p.usedAt = [len(p.claims)]claim{}, claim{}, 0
 	for _, d := range p.members {
