@@ -110,10 +110,10 @@ static void *echo(void *unused) {
     return unused;
 }
 
-static void quick_turns(int threads) {
+static void quick_turns(int threads, int by_datagram) {
     on_cpu(0);
     OK(pipe(ends));
-    OK(pipe(reports));
+    OK(by_datagram ? socketpair(AF_UNIX, SOCK_DGRAM, 0, reports) : pipe(reports));
     pthread_t echoes[2];
     pid_t children[2];
     for (long n = 0, word; n < 60; n++) {
@@ -129,4 +129,7 @@ static void quick_turns(int threads) {
         else EXITS(children[n], 0);
 }
 
-CASE(quick_turns_lose_and_repeat_nothing) { quick_turns(0), quick_turns(1); }
+CASE(quick_turns_lose_and_repeat_nothing) { quick_turns(0, 0), quick_turns(1, 0); }
+
+/* A pipe of reports would go to its writer, whose next read would then be early. */
+CASE(quick_turns_by_datagram_lose_and_repeat_nothing) { quick_turns(0, 1), quick_turns(1, 1); }
