@@ -88,6 +88,10 @@ const (
 	LodgeWhileCalled Name = "LodgeWhileCalled"
 	// ForgetStrayedFile takes a file that leaves during a poll for one that is not ready.
 	ForgetStrayedFile Name = "ForgetStrayedFile"
+	// ReadShortOfAdvance serves a read from an advance that does not fill it.
+	ReadShortOfAdvance Name = "ReadShortOfAdvance"
+	// RefuseBehindAdvance refuses a write for want of room that the reader of an advance has made.
+	RefuseBehindAdvance Name = "RefuseBehindAdvance"
 	// IgnoreCrossedRead takes a read that crossed a loan for a new one.
 	IgnoreCrossedRead Name = "IgnoreCrossedRead"
 	// SkipMappingHolder skips a holder in the recall of a mapping.

@@ -19,7 +19,7 @@ import (
 	"rookery/internal/replication/sim"
 )
 
-var subjects = flag.String("subjects", "pipe,socket,turns,roaming,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
+var subjects = flag.String("subjects", "pipe,socket,turns,roaming,flow,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
 
 var caseName = regexp.MustCompile(`(?m)^(?:CHIP_|ROOT_)?CASE\((\w+)\)`)
 

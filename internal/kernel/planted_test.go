@@ -103,6 +103,14 @@ var plantedBugs = []struct {
 		failpoints{failpoint.PollLentBytes}},
 	{"taking a read that crossed a loan for a new one", ".", "TestCommunication/turns", "quick_turns|nothing came of waiting",
 		failpoints{failpoint.IgnoreCrossedRead}},
+	{"reading short of what has been written", ".", "TestCommunication/flow", "read_gets_what_was_written_since",
+		failpoints{failpoint.ReadShortOfAdvance}},
+	{"refusing a write for which a reader has made room", ".", "TestCommunication/flow", "write_finds_the_room",
+		failpoints{failpoint.RefuseBehindAdvance}},
+	{"moving a file on which a call waits", ".", "TestCommunication/roaming", "blocked_calls_are_woken|panic",
+		failpoints{failpoint.LodgeWhileCalled}},
+	{"losing sight of a file during a poll", ".", "TestCommunication/roaming", "what_is_ready_stays_so",
+		failpoints{failpoint.ForgetStrayedFile}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -131,6 +131,9 @@ func (d *Description) tend(n *node.Node) {
 	}
 	p := d.object.party
 	if !p.free() {
+		if stream, ok := d.File().(Stream); ok && stream.ReadAhead().out.open { // which might never end of itself
+			stream.ReadAhead().recall(n)
+		}
 		return
 	}
 	if p.unfruitful > 0 {

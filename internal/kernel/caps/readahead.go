@@ -45,25 +45,34 @@ type ReadAhead struct {
 	turns, doublings int
 
 	lent     int // bytes
+	out      outflow
 	recalled bool
 	waiters  node.Queue
 }
 
-// Settle returns ErrWait while bytes are lent, and recalls them. Like a wait for a grant, it ends without
+// Settle returns ErrWait while bytes are lent or sent in advance, and recalls them. Like a wait for a grant, it ends without
 // any guest's help, so even a call that must not block waits.
 func (r *ReadAhead) Settle(t *node.Task) error {
-	if r.lent == 0 {
+	if r.Settled() {
 		return nil
 	}
-	if !r.recalled {
-		r.recalled = true
-		t.Node.Tell(r.kernel, recallLoan{r.reader})
-	}
+	r.recall(t.Node)
 	return r.waiters.Wait(t)
 }
 
+func (r *ReadAhead) recall(n *node.Node) {
+	switch {
+	case r.recalled:
+	case r.out.open:
+		n.Tell(r.kernel, recallAdvance{r.reader})
+	default:
+		n.Tell(r.kernel, recallLoan{r.reader})
+	}
+	r.recalled = true
+}
+
 // Settled reports whether no other kernel has any of the stream's bytes.
-func (r *ReadAhead) Settled() bool { return r.lent == 0 }
+func (r *ReadAhead) Settled() bool { return r.lent == 0 && !r.out.open }
 
 // Lending reports whether any stream of this kernel has bytes on loan.
 func Lending(n *node.Node) bool { return len(part.Of(n).lenders) > 0 }
@@ -74,10 +83,11 @@ func Settle(t *node.Task, c Cap) error {
 	if err != nil {
 		return nil
 	}
-	return d.settle(t)
+	return d.Settle(t)
 }
 
-func (d *Description) settle(t *node.Task) error {
+// Settle is that of its File, if that is a Stream.
+func (d *Description) Settle(t *node.Task) error {
 	if stream, ok := d.File().(Stream); ok {
 		return stream.ReadAhead().Settle(t)
 	}
@@ -86,8 +96,15 @@ func (d *Description) settle(t *node.Task) error {
 
 // Poll is for a Poller, which cannot wait. It reports whether bytes are lent, and then has t woken when they are no more.
 func (r *ReadAhead) Poll(t *node.Task) bool {
-	r.polled = true
+	r.polled, r.out.leftovers = true, 0
 	return r.Settle(t) != nil
+}
+
+// PollForRoom is Poll for a writer, to whom a loan makes no difference.
+func (r *ReadAhead) PollForRoom(t *node.Task) {
+	if r.out.leftovers = 0; r.out.open {
+		_ = r.Settle(t)
+	}
 }
 
 // Wrote follows each write, and is told whether the stream was empty before.
@@ -100,6 +117,7 @@ func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
 		r.lend(n)
 	}
 	r.answered, r.polled = false, false
+	r.extendAdvance(n)
 }
 
 // ReadyFor says that a poll through a capability is about to tell another kernel that there is something to read.
@@ -130,7 +148,7 @@ func (r *ReadAhead) lend(n *node.Node) {
 
 func (r *ReadAhead) noteRead(reader Cap, kernel node.ID) {
 	if r.reader != reader || r.kernel != kernel {
-		r.reader, r.kernel, r.turns = reader, kernel, 0
+		r.reader, r.kernel, r.turns, r.out.leftovers = reader, kernel, 0, 0
 	}
 	r.answered = true
 }
@@ -159,11 +177,16 @@ type borrower struct {
 	size   int
 }
 
-// DoRead is DoCap for a Read, which it may serve from a loan. Once it has returned data, ask must be set to zero.
+// DoRead is DoCap for a Read, which it may serve from a loan or an advance. Once it has returned data, ask must be set to zero.
 func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 	n := t.Node
 	if c.Derived || c.Rights&(MayRead|MayMap) != MayRead || !ask.Begun() && c.Where(n) == n.ID || c.Home == n.ID && !c.Roams {
 		return DoCap[Data](t, ask, c, read)
+	}
+	if in := part.Of(n).inflows[c]; in != nil && !ask.Begun() && read.Size > 0 && !read.At.Explicit {
+		if bytes := in.take(n, read); bytes != nil {
+			return Data{Bytes: bytes}, nil
+		}
 	}
 	borrowers := part.Of(n).borrowers
 	b := borrowers[c]
@@ -201,14 +224,15 @@ func (b *borrowingRead) Serve(t *node.Task) (any, error) {
 	u, n := &b.use, t.Node
 	stream := part.Of(n).lenders[u.cap]
 	// Had the loan arrived before this read left, the read would have been served there.
-	if stream != nil && u.relay == nil && stream.ReadAhead().kernel == t.From && !failpoint.On(failpoint.IgnoreCrossedRead) {
+	if stream != nil && u.relay == nil && stream.ReadAhead().lent > 0 && stream.ReadAhead().kernel == t.From && !failpoint.On(failpoint.IgnoreCrossedRead) {
 		endLoan(n, u.cap, u.op.(*Read).Size)
 		return nil, node.ErrPreempted
 	}
 	answer, err := u.Serve(t)
-	if d, missing := Find(n, u.cap); err == nil && missing == nil {
-		if stream, ok := d.File().(Stream); ok {
+	if d, missing := Find(n, u.cap); err == nil && missing == nil && u.relay == nil {
+		if stream, ok := d.File().(Stream); ok && stream.ReadAhead().Settled() {
 			stream.ReadAhead().noteRead(u.cap, t.From)
+			stream.ReadAhead().beginAdvance(n, d, u.op.(*Read).Size)
 		}
 	}
 	return answer, err

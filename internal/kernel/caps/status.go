@@ -54,7 +54,7 @@ type Unread struct{ call Call }
 func (u *Unread) Apply(t *node.Task, d *Description) (any, error) {
 	switch file := d.File().(type) {
 	case Buffered:
-		if err := d.settle(t); err != nil {
+		if err := d.Settle(t); err != nil {
 			return nil, err
 		}
 		count, err := file.Unread()

@@ -177,7 +177,15 @@ func (e *pipeEnd) Holds() int {
 }
 
 func (e *pipeEnd) Lendable() []byte {
-	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 && p.writable() {
+	if e.pipe.writable() {
+		return e.Front()
+	}
+	return nil
+}
+
+// Front implements caps.Flow.
+func (e *pipeEnd) Front() []byte {
+	if p := e.pipe; len(p.packets) == 0 && p.activity.Held() == 0 {
 		return p.data.Bytes()
 	}
 	return nil
@@ -224,10 +232,10 @@ func (e *pipeEnd) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	if p.readers.open == 0 {
 		return 0, abi.EPIPE
 	}
-	if err := p.ahead.Settle(t); err != nil {
+	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Spliced
+	if err := p.ahead.AwaitRoom(t, len(data) <= p.room() && c.Packets == nil, !c.Nonblocking()); err != nil {
 		return 0, err
 	}
-	isPacket := c.Flags&abi.O_DIRECT != 0 && !c.Spliced
 	if isPacket {
 		data = data[:min(len(data), abi.PIPE_BUF)]
 	}
@@ -291,6 +299,9 @@ func (e *pipeEnd) Side(d *caps.Description) caps.Poller {
 func (s pipeSide) Poll(t *node.Task) caps.Readiness {
 	p := s.pipe
 	unsettled := s.reads && p.ahead.Poll(t)
+	if s.writes {
+		p.ahead.PollForRoom(t)
+	}
 	reading := If(p.unread() > 0 && !unsettled, abi.POLLIN) | If(p.writers.open == 0 && p.writers.ever > s.pastWriters, abi.POLLHUP)
 	writing := If(p.writable(), abi.POLLOUT) | If(p.readers.open == 0, abi.POLLERR)
 	p.activity.NoteRoom(p.writable())

@@ -138,6 +138,9 @@ func (a awaitRoom) Apply(t *node.Task, d *caps.Description) (any, error) {
 	if !ok {
 		return true, nil
 	}
+	if err := d.Settle(t); err != nil {
+		return nil, err
+	}
 	nonblocking := (d.Flags|a.Flags)&abi.O_NONBLOCK != 0
 	_, socket := file.(caps.Framed)
 	if l, ok := file.(interface{ Listening() bool }); ok && l.Listening() { // it never has room, and its write fails

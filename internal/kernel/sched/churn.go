@@ -96,8 +96,11 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 // for another kernel is about to use what it got, which stays here. Most processes end in their infancy, and one that
 // does so far from its parent must report to it, and give up each inherited descriptor at that one's home.
 func leavesLooseEnds(t *proc.Thread, now int64) bool {
-	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy
+	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy || servesOthers(t.Process)
 }
+
+// servesOthers reports whether a process has so many descriptors that its files would take long to follow it, and its clients to find them.
+func servesOthers(p *proc.Process) bool { return p.Solitary() && p.Files.Span() > manyDescriptors }
 
 // wouldCrawl reports whether a process would probably make many round trips after a move, which between hosts would take it seconds.
 // Its files and pipes stay where they were made.

@@ -1,0 +1,108 @@
+/* A reader on another CPU that has been taking small pieces of a pipe or a socket, and then something else happens.
+ * On a chip, the next bytes are at the reader's kernel by then. Byte n of the stream is n % 251. */
+#include "check.h"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+enum { PIECE = 4096, MOST = 16 * PIECE };
+
+static int ends[2], orders[2], reports[2];
+static long written, taken;
+static unsigned char buffer[MOST];
+
+static long try_to_put(long size) {
+    for (long n = 0; n < size; n++) buffer[n] = (written + n) % 251;
+    long count = write(ends[1], buffer, size);
+    return written += count > 0 ? count : 0, count;
+}
+
+static void put(long size) { CHECK_EQ(try_to_put(size), size); }
+
+static long take(long size) {
+    long count = OK(read(ends[0], buffer, size));
+    for (long n = 0; n < count; n++) CHECK_EQ(buffer[n], (taken + n) % 251);
+    return taken += count, count;
+}
+
+/* Orders and reports go by datagram, which is a way that the stream's own news does not take. */
+static void obey(void) {
+    for (long order[2]; CHECK_EQ(read(orders[0], order, sizeof order), sizeof order), order[0];) {
+        taken = order[1];
+        long count = take(order[0]);
+        CHECK_EQ(write(reports[1], &count, sizeof count), sizeof count);
+    }
+}
+
+static void order(long size) { CHECK_EQ(write(orders[1], (long[]){size, taken}, 2 * sizeof size), 2 * sizeof size); }
+
+static long report(void) {
+    long count;
+    CHECK_EQ(read(reports[0], &count, sizeof count), sizeof count);
+    return taken += count, count;
+}
+
+static long take_afar(long size) { return order(size), report(); }
+
+static int has(int fd, int events) { return OK(poll(&(struct pollfd){fd, events, 0}, 1, 0)); }
+
+static int unread(void) {
+    int count;
+    OK(ioctl(ends[0], FIONREAD, &count));
+    return count;
+}
+
+static void make_ends(int is_socket) {
+    on_cpu(0);
+    written = taken = 0;
+    OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+}
+
+/* Leaves 13 pieces unread. */
+static pid_t begin(int is_socket) {
+    on_cpu(2);
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, orders));
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, reports));
+    make_ends(is_socket);
+    pid_t reader = CHILD(1, close(ends[1]); obey());
+    put(MOST);
+    for (int n = 0; n < 3; n++) CHECK_EQ(take_afar(PIECE), PIECE), put(0);
+    return reader;
+}
+
+#define MIDWAY_IN(kinds, ...) for (int is_socket = 0; is_socket < kinds; is_socket++) { \
+    pid_t reader = begin(is_socket); \
+    __VA_ARGS__; \
+    order(0); \
+    EXITS(reader, 0); \
+    close(ends[0]), close(ends[1]); }
+#define MIDWAY(...) MIDWAY_IN(2, __VA_ARGS__)
+
+CASE(read_gets_what_was_written_since) { MIDWAY(put(5); CHECK_EQ(take_afar(MOST), 13 * PIECE + 5)) }
+CASE(another_reader_goes_on_from_there) { MIDWAY(CHECK_EQ(take(7), 7); CHECK_EQ(take_afar(9), 9); CHECK_EQ(take(MOST), 13 * PIECE - 16)) }
+CASE(count_leaves_out_what_was_read) { MIDWAY(CHECK_EQ(unread(), 13 * PIECE)) }
+CASE(poll_does_not_see_what_was_read) { MIDWAY(CHECK_EQ(take_afar(13 * PIECE), 13 * PIECE); CHECK(!has(ends[0], POLLIN))) }
+CASE(data_comes_before_the_end) { MIDWAY(close(ends[1]); CHECK_EQ(take_afar(MOST), 13 * PIECE); CHECK_EQ(take_afar(1), 0)) }
+CASE(nobody_reads_the_rest) { MIDWAY() }
+
+CASE(poll_finds_the_room) { MIDWAY_IN(1, put(2 * PIECE); put(PIECE); take_afar(PIECE); CHECK(has(ends[1], POLLOUT))) }
+CASE(blocked_write_finds_the_room) { MIDWAY_IN(1, for (int n = 0; n < 6; n++) put(PIECE), take_afar(PIECE); put(3 * PIECE)) }
+
+CASE(write_finds_the_room_and_no_more) {
+    MIDWAY_IN(1, OK(fcntl(ends[1], F_SETFL, O_NONBLOCK)); put(3 * PIECE); CHECK_ERR(try_to_put(1), EAGAIN))
+}
+
+static void flow(long write_size, long read_size) {
+    enum { TOTAL = 300000 };
+    for (int is_socket = 0; is_socket < 2; is_socket++) {
+        make_ends(is_socket);
+        pid_t writer = CHILD(1, close(ends[0]); while (written < TOTAL) put(write_size));
+        pid_t reader = CHILD(2, close(ends[1]); while (take(read_size)); CHECK_EQ(taken, TOTAL));
+        close(ends[0]), close(ends[1]);
+        EXITS(writer, 0), EXITS(reader, 0);
+    }
+}
+
+CASE(small_pieces_arrive_in_order) { flow(3000, 4096); }
+CASE(large_writes_are_read_in_small_pieces) { flow(60000, 5000); }
