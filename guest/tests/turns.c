@@ -110,15 +110,16 @@ static void *echo(void *unused) {
     return unused;
 }
 
-static void quick_turns(int threads, int by_datagram) {
+static void quick_turns(int threads, int hesitant) {
     on_cpu(0);
     OK(pipe(ends));
-    OK(by_datagram ? socketpair(AF_UNIX, SOCK_DGRAM, 0, reports) : pipe(reports));
+    OK(pipe(reports));
     pthread_t echoes[2];
     pid_t children[2];
     for (long n = 0, word; n < 60; n++) {
         if (n % 30 == 0 && threads) echoes[n / 30] = start_thread(echo, 0);
         else if (n % 30 == 0) children[n / 30] = CHILD(1, end_it(), echo(NULL));
+        if (hesitant) usleep(n % 30 * (n % 30) * 5);
         CHECK_EQ(write(ends[1], &n, sizeof n), sizeof n);
         CHECK_EQ(read(reports[0], &word, sizeof word), sizeof word);
         CHECK_EQ(word, n);
@@ -131,5 +132,5 @@ static void quick_turns(int threads, int by_datagram) {
 
 CASE(quick_turns_lose_and_repeat_nothing) { quick_turns(0, 0), quick_turns(1, 0); }
 
-/* A pipe of reports would go to its writer, whose next read would then be early. */
-CASE(quick_turns_by_datagram_lose_and_repeat_nothing) { quick_turns(0, 1), quick_turns(1, 1); }
+/* Some of the pauses end while a read is on its way. */
+CASE(quick_turns_with_pauses_lose_and_repeat_nothing) { quick_turns(0, 1), quick_turns(1, 1); }

@@ -62,7 +62,7 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	if n.Config.LeastMoves == 0 {
 		return
 	}
-	if p := t.Process; n.Now() > c.lightUntil-lightMemory/2 && free(t) && p.Solitary() && p.Space.Resident() <= mostLight {
+	if p := t.Process; n.Now() > c.lightUntil-lightMemory/2 && free(t) && p.Solitary() && isLight(p) {
 		c.lightUntil = n.Now() + lightMemory
 	}
 	if n.Now() < c.due || !free(t) || t.Ticks == t.Plans.Arrived || n.Kernels() == 1 {
@@ -76,7 +76,7 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
 	switch size := p.Space.Resident(); {
-	case p.Solitary() && (size > mostMovedOnDemand || size > mostLight && now < c.lightUntil):
+	case p.Solitary() && (size > mostMovedOnDemand || !isLight(p) && now < c.lightUntil):
 		return // a compiler, say, which would do little else than fetch its memory
 	case n.Config.ManyHosts && p.Solitary() && wouldCrawl(t):
 		return
@@ -96,11 +96,13 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 // for another kernel is about to use what it got, which stays here. Most processes end in their infancy, and one that
 // does so far from its parent must report to it, and give up each inherited descriptor at that one's home.
 func leavesLooseEnds(t *proc.Thread, now int64) bool {
-	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy || servesOthers(t.Process)
+	return t.Ticks < t.Plans.Stalled+afterStall || now < t.Process.LastFork()+infancy
 }
 
-// servesOthers reports whether a process has so many descriptors that its files would take long to follow it, and its clients to find them.
-func servesOthers(p *proc.Process) bool { return p.Solitary() && p.Files.Span() > manyDescriptors }
+// isLight also leaves out a server, whose files would take long to follow it, and its clients to find them.
+func isLight(p *proc.Process) bool {
+	return p.Space.Resident() <= mostLight && p.Files.Span() <= manyDescriptors
+}
 
 // wouldCrawl reports whether a process would probably make many round trips after a move, which between hosts would take it seconds.
 // Its files and pipes stay where they were made.
