@@ -7,6 +7,7 @@
 #include "../../../guest/registers.h"
 #include "../../../guest/rookery.h"
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/inotify.h>
 
 /* The job's client is attached to CPU 0. The two steps_test.go know these parts. */
@@ -331,6 +332,37 @@ static void recall_from_a_pair(void) {
     CHECK_EQ(read(told[0], &turn, sizeof turn), sizeof turn);
     CHECK_EQ(pages[0], TURNS);
     end();
+}
+
+/* A counter goes to one writer, and by way of its home to the next. Then the home closes it. */
+static void lodge_a_counter(void) {
+    enum { WRITES = 13 };
+    int counter = OK(eventfd(0, 0));
+    eventfd_t sum;
+    begin();
+    for (int cpu = HOLDER; cpu <= HOLDER + 1; cpu++) EXITS(CHILD(cpu, for (int n = 0; n < WRITES; n++) OK(eventfd_write(counter, cpu))), 0);
+    OK(eventfd_read(counter, &sum));
+    CHECK_EQ(sum, WRITES * (2 * HOLDER + 1));
+    OK(close(counter));
+    end();
+}
+
+/* A reader is sent a pipe's bytes in advance, and takes some of them. The home recalls the rest for a read of its own. */
+static void recall_an_advance(void) {
+    char text[8] = "";
+    int *data = batons[0];
+    OK(pipe(data));
+    CHECK_EQ(write(data[1], "abcdefg", 7), 7);
+    pid_t reader = CHILD(HOLDER, for (int n = 0; n < 4; n++) {
+        if (n == 1) begin();
+        CHECK(read(data[0], text, 1) == 1 && *text == 'a' + n);
+    }; CHECK_EQ(write(told[1], "", 1), 1); pause());
+    CHECK_EQ(read(told[0], text, 1), 1);
+    CHECK_EQ(read(data[0], text, 7), 3);
+    CHECK_STR(text, "efg");
+    end();
+    OK(kill(reader, SIGKILL));
+    OK(waitpid(reader, NULL, 0));
 }
 
 /* A reader takes turns with a pipe's home, and is always late. One loan is read, and the next is recalled by a write. */
@@ -746,6 +778,8 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
     else if (!strcmp(argv[1], "stream")) delegate(recall_from_a_reader);
+    else if (!strcmp(argv[1], "lodging")) delegate(lodge_a_counter);
+    else if (!strcmp(argv[1], "advance")) delegate(recall_an_advance);
     else if (!strcmp(argv[1], "mode")) delegate(recall_a_mode);
     else if (!strcmp(argv[1], "name")) delegate(recall_a_name);
     else if (!strcmp(argv[1], "prefix")) delegate(recall_a_prefix);
