@@ -1,6 +1,8 @@
 /* Placement and balancing, as guests see them. */
 #include "check.h"
 
+#include <sys/socket.h>
+
 enum { BUSY = 256 };
 
 /* One page for each, so that reporting is no reason to move two together. */
@@ -97,12 +99,12 @@ CHIP_CASE(threads_that_fight_come_together) {
     printf("together after %ld ms\n", (now_ns() - start) / 1000000);
 }
 
-/* As a shell does with the lines of a pipe. It fails by never arriving. */
-CHIP_CASE(reader_of_bytes_goes_to_its_pipe) {
+/* Unlike a pipe, a socket for datagrams does not come to its user. It fails by never arriving. */
+CHIP_CASE(reader_of_bytes_goes_to_its_socket) {
     int ends[2];
     char byte;
     on_cpu(0);
-    OK(pipe(ends));
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
     int home = sched_getcpu();
     on_cpu(1);
     on_any_cpu();

@@ -9,7 +9,7 @@ import (
 )
 
 // A process that does little but call one other kernel is drawn there, if that kernel is idle. A shell
-// that reads lines from a pipe would otherwise make a round trip for each byte, and a walk of a tree several for each directory.
+// that reads lines from a terminal would otherwise make a round trip for each byte, and a walk of a tree several for each directory.
 
 const (
 	// Each streakTicks of computing take a call off a streak: they last about as long as a round trip.
