@@ -43,6 +43,8 @@ var writerPart = node.NewPart(func(*node.Node) *writer {
 type enrolment struct {
 	serial    uint64
 	confirmed bool
+	// waitedFor says that a write has had to ask for it, and so the next is likely to.
+	waitedFor bool
 }
 
 // enrol is the request for an enrolment, and its answer. It also rides on the request for a new file's name.
@@ -68,7 +70,7 @@ func (e enrol) Serve(t *node.Task) (any, error) {
 
 func (e enrol) Install(n *node.Node) {
 	if w := writerPart.Of(n); w.enrolments[e.Folder].serial == e.Serial {
-		w.enrolments[e.Folder] = enrolment{e.Serial, true}
+		w.enrolments[e.Folder] = enrolment{e.Serial, true, w.enrolments[e.Folder].waitedFor}
 	}
 }
 
@@ -77,7 +79,9 @@ func awaitEnrolment(t *node.Task, key folderKey) error {
 	if writerPart.Of(t.Node).enrolments[key].confirmed {
 		return nil
 	}
-	return t.Fetch(key.Gateway, newEnrol(t.Node, key))
+	e := newEnrol(t.Node, key)
+	writerPart.Of(t.Node).enrolments[key] = enrolment{serial: e.Serial, waitedFor: true}
+	return t.Fetch(key.Gateway, e)
 }
 
 // resign ends an enrolment, at the gateway. Its zero value ends none.
@@ -280,7 +284,7 @@ func (r *flusher) request(n *node.Node) *recordFlush {
 	w, v := writerPart.Of(n), r.dirty.volume
 	request := &recordFlush{File: Ref{v, r.file}, Changes: r.batch}
 	r.batch, r.bytes = nil, 0
-	if r.left.isClean() && r.dirty.next.isClean() && w.dirtyIn[v.folder()] == 1 && part.Of(n).volumeWriters[v.Name()] == 0 && v.Anchor != n.ID {
+	if r.left.isClean() && r.dirty.next.isClean() && w.dirtyIn[v.folder()] == 1 && part.Of(n).volumeWriters[v.Name()] == 0 && v.Anchor != n.ID && !w.enrolments[v.folder()].waitedFor {
 		request.Resign = w.resignation(n, v.folder())
 	}
 	return request

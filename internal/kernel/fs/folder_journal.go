@@ -248,6 +248,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
 	}
 	g.clock++
+	g.takeLease(n, f, c, result)
 	if !c.message.Awaited { // guests may have seen the chip's time for the directories, so the next listing must bring the host's
 		result.Dirs = [2]foldermsg.Version{}
 	}

@@ -22,6 +22,8 @@ type nameChange struct {
 	entries [2]Entry
 	mode    uint32
 	mtime   int64
+	// opens says that the call would as well have opened a file that was there.
+	opens bool
 
 	flush         node.Ask
 	links         node.Round
@@ -100,11 +102,16 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
-	entry.message.Awaited = f.reachable()
+	if m := &entry.message; !c.mayAssume(n, g, f) {
+		m.Awaited = f.reachable()
+	} else if m.Assumed, m.Date = foldermsg.Contested, n.Date(); c.opens {
+		m.Assumed = foldermsg.Shared
+	}
+	f.runs.count(c.op, moved.isDir())
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
 		if moved.isDir() {
-			file.directory, file.links = &hostDirectory{listed: true}, 1
+			file.directory, file.links = &hostDirectory{listed: true, madeBy: c.volume.Mount, lease: g.files.Look(c.names[0].Dir).directory.lease}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}
@@ -232,7 +239,7 @@ func (c *nameChange) tellLinks(t *node.Task, g *gateway, name node.Name) {
 func (r *addName) writeThrough(t *node.Task) error {
 	v := r.At.Dir.Volume
 	if v.Kind == Live && r.host == nil {
-		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime}
+		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime, opens: r.Opens}
 		if r.From != nil {
 			r.host.op, r.host.names = foldermsg.Link, [...]hostName{r.From.hostName(), r.At.hostName()}
 		} else if !r.New { // O_TMPFILE has made it, and its bytes and attributes follow

@@ -16,6 +16,8 @@ type NewFile struct {
 	Device   uint64
 	Target   string
 	Endpoint node.Name
+	// Opens says that the call would as well open a file that is there.
+	Opens bool
 }
 
 // Make makes a file of any type, homed on this kernel, and returns its name across the chip.
@@ -103,7 +105,7 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 			s.hold(n, m.made)
 		}
 	}
-	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target}, file.Mode)
+	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target}, &file)
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		s.inodes.Delete(m.made.Inode)
 		countOpen(n, &m.made, -1)

@@ -74,7 +74,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 		if p.rest != "" && !p.namesNoEntry() {
 			return false, abi.EISDIR
 		}
-		old, err := p.create(t, mode)
+		old, err := p.create(t, flags, mode)
 		switch {
 		case err != nil:
 			return false, err
@@ -91,7 +91,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 }
 
 // create makes an open regular file under the last name, or returns what is there.
-func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
+func (p *Path) create(t *node.Task, flags, mode uint32) (Node, error) {
 	seen := p.seen() != nil && *p.seen() == place{Dir: p.dir, Name: p.name}
 	if seen || !p.dir.Volume.mayChange() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
@@ -102,7 +102,7 @@ func (p *Path) create(t *node.Task, mode uint32) (Node, error) {
 		}
 		return old, err
 	}
-	old, err := p.add(t, NewFile{Mode: abi.S_IFREG | mode&0o7777}, true)
+	old, err := p.add(t, NewFile{Mode: abi.S_IFREG | mode&0o7777, Opens: flags&abi.O_EXCL == 0}, true)
 	if err != node.ErrWait {
 		p.ask = node.Ask{}
 	}

@@ -87,11 +87,11 @@ func (r askGroup) Serve(t *node.Task) (any, error) {
 }
 
 // nameNewFile asks for the name of the file that has just been made, or returns what is there.
-func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
+func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) {
 	s := part.Of(t.Node)
 	if b := s.prefixFor(t.Node, p.dir, p.name, e); b != nil && !p.ask.Begun() {
 		if b.Prefix.Group != p.progress().group {
-			s.inodes.Get(e.Inode).inherit(b.Prefix.Group, mode, p.caller.Credentials)
+			s.inodes.Get(e.Inode).inherit(b.Prefix.Group, file.Mode, p.caller.Credentials)
 		}
 		return b.add(t.Node, p.name, e), nil
 	}
@@ -100,7 +100,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
 			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: m.group}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
-				add.Mode, add.Mtime, add.Enrol = in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
+				add.Opens, add.Mode, add.Mtime, add.Enrol = file.Opens, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
 			}
 			return add
 		})
@@ -108,6 +108,6 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, mode uint32) (Entry, error) {
 			return answer.Old, err
 		}
 		m.group = *answer.Group
-		s.inodes.Get(e.Inode).inherit(m.group, mode, p.caller.Credentials)
+		s.inodes.Get(e.Inode).inherit(m.group, file.Mode, p.caller.Credentials)
 	}
 }

@@ -54,11 +54,14 @@ func (s *server) isUnwritten(t foldermsg.Target, st status) bool {
 // clear comes before what is at a place is removed or replaced. If that would destroy something that the chip has not seen,
 // it keeps that under another name, and reports that the place is free.
 func (a *attempt) clear(t foldermsg.Target, p place, wantDir bool) (free bool, _ error) {
-	if a.Awaited { // the call has yet to return, so it comes after all that the host has done, as it might on Linux
+	if a.Awaited || a.precedesCall(p.found) { // the call comes after all that the host has done, as it might on Linux
 		return false, nil
 	}
 	unseen, err := a.holdsUnseen(t, p, wantDir)
-	if err != nil || !unseen {
+	if err == unix.ESTALE && a.Op == foldermsg.Remove { // the host has removed it since the look
+		a.checkWon(p, true)
+		return true, nil
+	} else if err != nil || !unseen {
 		return false, err
 	}
 	return true, a.keepHostVersion(p)

@@ -29,6 +29,8 @@ type directory struct {
 	unfetched map[string]bool
 	// covered says that inotify reports its changes.
 	covered bool
+	// hides says that it has had a name that no job may see.
+	hides bool
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
 }
@@ -120,7 +122,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 		d.whole = d.whole && err != unix.EACCES // from now on the chip asks for single names
 		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
 	}
-	listing.Question = m.Question
+	listing.Question, listing.Leased = m.Question, s.mayLease(dir)
 	s.addSmallContents(ctx, []foldermsg.Listing{listing})
 	return s.sendListing(ctx, listing)
 }
@@ -211,6 +213,7 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		return e, false, err
 	}
 	if st.isDevice() || s.guard.hides(dir, name, st) {
+		d.hides = true
 		return e, false, unix.ENOENT
 	}
 	if st.isRegular() && st.size() <= sc.rereadUpTo {

@@ -16,6 +16,7 @@ func (a *attempt) changeNames() error {
 		from, err = a.locateAnew(a.File.Path)
 	}
 	if err == unix.ESTALE && a.Op == foldermsg.Remove && !a.Awaited { // it has gone with its directory
+		a.checkWon(place{path: a.File.Path}, true)
 		return nil
 	} else if err != nil {
 		return err
@@ -50,6 +51,8 @@ func (a *attempt) changeNames() error {
 	} else if err != nil {
 		return err
 	}
+	a.backdate(from.dir)
+	a.result.Leased = a.Awaited && a.mayLease(from.dir)
 	a.result.Dirs = [2]foldermsg.Version{a.noteDirectory(from.dir), a.noteDirectory(to.dir)}
 	for i, version := range a.result.Dirs {
 		if version != (foldermsg.Version{}) {
@@ -149,6 +152,7 @@ func (a *attempt) create(p place) error {
 	if err != nil {
 		return err
 	}
+	a.checkWon(p, there)
 	if !there && p.found.exists() {
 		if err := a.keepHostVersion(p); err != nil {
 			return err
@@ -158,7 +162,12 @@ func (a *attempt) create(p place) error {
 		if err := a.record(); err != nil {
 			return err
 		}
-		if err := makeNode(p.dir.fd, p.name, a.Mode&^setID, a.LinkTarget); err != nil {
+		if err := makeNode(p.dir.fd, p.name, a.Mode&^setID, a.LinkTarget); err == unix.EEXIST && !a.Awaited {
+			if p.found, err = a.systems.stat(p.dir.fd, p.name); err == nil || err == unix.ENOENT { // the host has come since the look
+				return a.create(p)
+			}
+			return err
+		} else if err != nil {
 			return err
 		}
 	}
@@ -197,7 +206,7 @@ func (a *attempt) isCreated(p place) (bool, error) {
 	case p.found.kind() != a.Mode&unix.S_IFMT:
 		return false, nil
 	case p.found.isRegular():
-		return p.found.size() == 0, a.guard.checkChange(p.dir, p.name, p.found)
+		return p.found.size() == 0 || a.Assumed == foldermsg.Shared && !a.blind, a.guard.checkChange(p.dir, p.name, p.found)
 	case p.found.isSymlink():
 		target, err := readLink(p.dir.fd, p.name)
 		return target == a.LinkTarget, err
@@ -227,6 +236,7 @@ func (a *attempt) remove(p place) error {
 	replaced := a.earlier != nil && a.earlier.Found.ID != a.chipID(p.found) // since an earlier server removed it
 	_, diverted := a.ledger.diverted[a.File.Handle]
 	if !p.found.exists() || replaced || diverted && !a.isExpected(a.File, p.found) {
+		a.checkWon(p, !diverted)
 		a.vacated(p)
 		a.watcher.suspect(a.nameOf(p))
 		return nil
@@ -239,7 +249,9 @@ func (a *attempt) remove(p place) error {
 		return err
 	}
 	if !free {
-		if err := a.unlink(p); err != nil {
+		if err := a.unlink(p); err == unix.ENOENT && !a.Awaited {
+			a.checkWon(p, true)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -83,12 +83,27 @@ const (
 // MostData bounds the Data of one Change.
 const MostData = 1 << 20
 
+// An Assumption says why a change of a name has not been awaited although there was a server.
+type Assumption uint8
+
+const (
+	// NotAssumed is for all other changes.
+	NotAssumed Assumption = iota
+	// Shared is for an open that would as well have taken a file that was there. The server then takes that.
+	Shared
+	// Contested is for a call that would have failed if the host had come first. The server then gives a Problem.
+	Contested
+)
+
 // A Change is one thing that a job has done to a folder.
 type Change struct {
 	Number uint64
 	Op     Op
 	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
 	Awaited bool
+	// Assumed goes with the Date of the call.
+	Assumed Assumption
+	Date    int64
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.
@@ -124,6 +139,8 @@ type Result struct {
 	Refusal abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
+	// Leased, for an awaited change, says that others in the directory of its File may be Assumed for a moment.
+	Leased bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool
 }

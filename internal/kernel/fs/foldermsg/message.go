@@ -137,6 +137,8 @@ type Listing struct {
 	Gone    []string
 	// More says that the next message is a Listing with more Entries or Gone of this one.
 	More bool
+	// Leased, in an answer, is as in a Result.
+	Leased bool
 	// WithNext says that no guest may use a name of this directory until the next Listing has been taken in too. Neither was asked for.
 	WithNext bool
 }

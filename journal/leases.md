@@ -1,0 +1,1 @@
+# Names that do not wait for the host

@@ -1,0 +1,119 @@
+// Leases checks one change of one name in a live folder, beside a program of the host's (internal/kernel/fs/folder_lease.go).
+//
+// The job opens the name with O_CREAT, makes it with O_EXCL, or removes it. Its call is awaited or assumed. The host makes the name
+// with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
+//
+// Properties:
+//   - If both are told that they have won the name, the job ends with a Problem. That never happens to an awaited call.
+//   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
+//   - There is no Problem unless both have won.
+package main
+
+import (
+	"flag"
+
+	"rookery/spec/search"
+)
+
+var variants = map[string]string{
+	"silent-create":  "an empty file of the host's will do for one that the job has made with O_EXCL",
+	"silent-remove":  "it is no conflict that what the job has removed has gone",
+	"trust-look":     "a call of the server's that fails for what has come since its look is taken to be done",
+	"open-contested": "an open is treated as O_EXCL is",
+}
+
+var variant string
+
+// The job's calls.
+const (
+	none uint8 = iota
+	open
+	exclusive
+	remove
+)
+
+// The server's steps.
+const (
+	sent uint8 = iota
+	looked
+	done
+)
+
+type state struct {
+	call, step                uint8
+	assumed, exists, written  bool
+	found                     bool // by the server's look
+	jobWon, hostWon, hostDone bool
+	problem, moved            bool
+}
+
+func next(x *search.Stepper[state]) {
+	s := &x.From
+	if s.call == none {
+		for call := open; call <= remove; call++ {
+			x.Try(search.Step{Format: "the job awaits call %d", A: call}, func(t *state) { t.call, t.exists = call, call == remove })
+			x.Try(search.Step{Format: "the job assumes call %d", A: call}, func(t *state) {
+				t.call, t.exists, t.assumed, t.jobWon = call, call == remove, true, call != open
+			})
+		}
+		return
+	}
+	if !s.hostDone {
+		x.Try(search.Step{Format: "the host tries for the name"}, func(t *state) {
+			t.hostDone, t.hostWon, t.exists = true, t.isFree(), t.call != remove
+		})
+	} else if s.hostWon && s.exists && !s.written {
+		x.Try(search.Step{Format: "the host writes its file"}, func(t *state) { t.written = true })
+	}
+	switch s.step {
+	case sent:
+		x.Try(search.Step{Format: "the server looks"}, func(t *state) { t.step, t.found = looked, t.exists })
+	case looked:
+		x.Try(search.Step{Format: "the server acts"}, (*state).act)
+	}
+}
+
+// isFree reports whether the name is still to be won.
+func (s *state) isFree() bool { return s.exists == (s.call == remove) }
+
+func (s *state) act() {
+	s.step = done
+	switch {
+	case s.found != s.exists:
+		if variant != "trust-look" {
+			s.step = sent
+		}
+	case s.isFree():
+		s.exists, s.jobWon = s.call != remove, s.call != open
+	case !s.assumed: // the call fails, or opens what is there
+	case s.call == remove:
+		s.problem = variant != "silent-remove"
+	case s.call == exclusive || variant == "open-contested":
+		s.problem, s.moved = s.written || variant != "silent-create", s.written
+	}
+}
+
+func settle(s *state) (fault string) {
+	both := s.jobWon && s.hostWon
+	switch {
+	case both && !s.assumed:
+		return "both have won a name that was awaited"
+	case both && s.step == done && !s.problem:
+		return "both have won the name, and nobody is told"
+	case s.moved && s.call == open:
+		return "an open has taken the name from the host's file"
+	case s.problem && !both:
+		return "there is a conflict with nobody"
+	}
+	return ""
+}
+
+// check visits every state.
+func check(args []string) search.Result {
+	flags := flag.NewFlagSet("leases", flag.ExitOnError)
+	search.VariantFlag(flags, &variant, variants)
+	_ = flags.Parse(args) // which exits on an error
+	return (&search.Model[state]{Next: next, Settle: settle}).Check()
+}
+
+func main() { search.Main(check) }
