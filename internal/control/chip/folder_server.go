@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -69,6 +70,8 @@ func serveFolders(state string, flags []string) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGXFSZ)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
+	ballast := make([]byte, 32<<20) // takes no memory itself, and keeps a small heap from being collected all the time
+	defer runtime.KeepAlive(ballast)
 	c, err := Open(state)
 	if err != nil {
 		return err

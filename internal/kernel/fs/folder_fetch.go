@@ -351,7 +351,9 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 		if err != nil {
 			return g.changed.Wait(t)
 		}
-		r.question = g.ask(t.Node, r.folder, r.file, func(number uint64) any { return foldermsg.Fetch{Question: number, File: target} })
+		r.question = g.ask(t.Node, r.folder, r.file, func(number uint64) any {
+			return foldermsg.Fetch{Question: number, File: target, Walks: r.folder.walk.underWay(t.Node)}
+		})
 	}
 }
 

@@ -136,6 +136,11 @@ func (f *folder) hold(n *node.Node, files []node.Name) {
 	}
 }
 
+// isDue reports whether output must wait for it. Nothing rests on the news of a close.
+func (h *holder) isDue() bool {
+	return !h.done && slices.ContainsFunc(h.files, func(file node.Name) bool { return h.folder.held[file] > 0 })
+}
+
 // A holder puts one Hold.
 type holder struct {
 	folder *folder

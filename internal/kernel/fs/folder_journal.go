@@ -256,7 +256,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.settleName(n, f, c.names[i], result, i)
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
-	if result.Problem == "" && (c.message.Op < foldermsg.Write || result.File.Version != foldermsg.Version{}) {
+	if result.Problem == "" && (c.message.Op < foldermsg.Write && c.message.Assumed != foldermsg.Shared || result.File.Version != foldermsg.Version{}) {
 		m := &j.changes.Get(result.Number).message
 		m.MadeAt, m.LeftCtime = n.Date(), result.File.Version.Ctime
 	}

@@ -125,7 +125,7 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	if !r.gathered {
 		r.gathered, r.holders = true, slices.Clone(f.holders)
 	}
-	if r.Depth == Visible && slices.ContainsFunc(r.holders, func(h *holder) bool { return !h.done }) {
+	if r.Depth == Visible && slices.ContainsFunc(r.holders, (*holder).isDue) {
 		return nil, g.changed.Wait(t)
 	}
 	reached := j.heard // what an earlier server has answered, a reboot may have undone

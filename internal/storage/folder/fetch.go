@@ -18,7 +18,7 @@ import (
 // That version is then out of date, so a Listing follows.
 func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 	for _, q := range questions { // first, since no answer may be older than a listing that comes before it
-		if err := s.fetchNeighbours(ctx, event{cmp.Or(q.File.Dir, s.folder.Top), path.Base(q.File.Path)}); err != nil {
+		if err := s.fetchNeighbours(ctx, event{cmp.Or(q.File.Dir, s.folder.Top), path.Base(q.File.Path)}, q.Walks); err != nil {
 			return err
 		}
 	}

@@ -122,6 +122,9 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 		d.whole = d.whole && err != unix.EACCES // from now on the chip asks for single names
 		return s.send(ctx, foldermsg.Listing{Question: m.Question, Dir: m.Dir, Errno: errnoOf(err)})
 	}
+	if listing.Whole {
+		s.noteListed(d)
+	}
 	listing.Question, listing.Leased = m.Question, s.mayLease(dir)
 	s.addSmallContents(ctx, []foldermsg.Listing{listing})
 	return s.sendListing(ctx, listing)

@@ -3,6 +3,7 @@ package folder
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -20,33 +21,91 @@ const (
 	mostNeighbours, neighbourSize, neighbourhoodSize = 256, 256 << 10, 4 << 20
 )
 
-// fetchNeighbours gives the chip the bytes of a file, if that is small, and of those whose names follow it.
-func (s *server) fetchNeighbours(ctx context.Context, wanted event) error {
+// A neighbourhood is what is left of the bounds of one fetch.
+type neighbourhood struct {
+	files int
+	bytes int64
+}
+
+// fetchNeighbours gives the chip the bytes of a file, if that is small, and of those whose names follow it. For a job that walks
+// the tree, it goes on in and beneath the directories that were listed last.
+func (s *server) fetchNeighbours(ctx context.Context, wanted event, walks bool) error {
 	s.fetches++
 	d := s.dirs[wanted.dir]
 	if d == nil || s.fetches <= plainFetches {
 		return nil
 	}
-	names := s.unfetchedFrom(d, wanted.name, min(4*s.fetches, mostNeighbours))
-	if len(names) < 2 {
+	room := neighbourhood{min(4*s.fetches, mostNeighbours), neighbourhoodSize}
+	var looks []look
+	add := func(d *directory, first string) {
+		if names := s.unfetchedFrom(d, first, &room); len(names) > 0 {
+			looks = append(looks, look{d, scope{names: names, all: true}})
+		}
+	}
+	add(d, wanted.name)
+	var listings []foldermsg.Listing
+	for walks && len(s.listed) > 0 && room.files > 0 && room.bytes > 0 {
+		next := s.listed[len(s.listed)-1]
+		s.listed = s.listed[:len(s.listed)-1]
+		if next.told == nil {
+			var listing foldermsg.Listing
+			if next, listing = s.listSmall(next); next == nil {
+				continue
+			}
+			listings, room.files = append(listings, listing), room.files-1
+		}
+		if next != d {
+			add(next, "")
+		}
+		for _, name := range slices.Sorted(maps.Keys(next.subdirs)) {
+			if id := next.told[name].id; s.dirs[id] == nil {
+				s.noteListed(&directory{id: id, path: path.Join(next.path, name)})
+			}
+		}
+	}
+	if len(listings) == 0 && (len(looks) == 0 || len(looks) == 1 && len(looks[0].names) < 2) {
 		return nil
 	}
-	listing, _, err := s.differences(look{d, scope{names: names, all: true}})
-	if err != nil { // a job that wants one of them gets the error
-		return nil
+	bare := len(listings)
+	listings = append(listings, s.lookAt(looks)...)
+	_ = s.addContents(ctx, listings[bare:], neighbourSize) // a job that wants one of them gets the error
+	return s.sendListings(ctx, listings)
+}
+
+// listSmall returns nil unless a directory is still unknown to the chip, and cheap to list. The caller must send the listing.
+func (s *server) listSmall(wanted *directory) (*directory, foldermsg.Listing) {
+	const most = 32 << 10
+	dir, err := s.openKnown(wanted.path, wanted.id)
+	if err != nil {
+		return nil, foldermsg.Listing{}
 	}
-	_ = s.addContents(ctx, []foldermsg.Listing{listing}, neighbourSize) // likewise
-	return s.sendListing(ctx, listing)
+	defer dir.close()
+	if s.dirs[wanted.id] != nil || dir.size() > most || !s.systems.of(dir.status).local {
+		return nil, foldermsg.Listing{}
+	}
+	d := s.track(dir, wanted.path)
+	listing, err := s.compare(d, dir, scope{})
+	if err != nil {
+		return nil, foldermsg.Listing{}
+	}
+	return d, listing
+}
+
+// noteListed is for a directory in which a job may be about to read. One that has not been listed has only its id and path.
+func (s *server) noteListed(d *directory) {
+	const most = 1024
+	if !strings.Contains("/"+d.path, "/.") {
+		s.listed = append(s.listed[max(0, len(s.listed)+1-most):], d)
+	}
 }
 
 // unfetchedFrom lists small files from a name on, and then from the first. It leaves out hidden ones, which often hold secrets.
-func (s *server) unfetchedFrom(d *directory, first string, most int) (names []string) {
+func (s *server) unfetchedFrom(d *directory, first string, room *neighbourhood) (names []string) {
 	if len(d.sorted) != len(d.told) { // a list that is out of date only makes a worse choice
 		d.sorted = slices.Sorted(maps.Keys(d.told))
 	}
 	start, _ := slices.BinarySearch(d.sorted, first)
-	room := int64(neighbourhoodSize)
-	for i := 0; i < min(len(d.sorted), 4*mostNeighbours) && len(names) < most && room > 0; i++ {
+	for i := 0; i < min(len(d.sorted), 4*mostNeighbours) && room.files > 0 && room.bytes > 0; i++ {
 		name := d.sorted[(start+i)%len(d.sorted)]
 		told := d.told[name]
 		size, known := told.version.Size, s.copies[told.id]
@@ -54,7 +113,7 @@ func (s *server) unfetchedFrom(d *directory, first string, most int) (names []st
 			continue
 		}
 		if name == first || !strings.HasPrefix(name, ".") {
-			names, room = append(names, name), room-size
+			names, room.files, room.bytes = append(names, name), room.files-1, room.bytes-size
 		}
 	}
 	return names

@@ -88,6 +88,7 @@ type session struct {
 	linking       map[*directory]bool             // has all of those that have linked files
 	protected     map[event]bool                  // the files that the chip has been told it cannot write, because of the guard
 	recent        []event                         // names: see noteUse
+	listed        []*directory                    // see noteListed
 	fetches       int                             // since it was last idle
 	handles       handles
 	views         map[foldermsg.FileID]*view
@@ -410,7 +411,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 }
 
 func (s *server) becomeIdle() error {
-	s.idle, s.recent, s.fetches = true, nil, 0
+	s.idle, s.recent, s.listed, s.fetches = true, nil, nil, 0
 	clear(s.inUse)
 	clear(s.views)
 	clear(s.unlinked)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -85,9 +86,10 @@ func (w *watcher) collect() {
 	}
 	_ = conn.Read(func(uintptr) (done bool) { // it fails when the file is closed
 		w.mu.Lock()
-		defer w.mu.Unlock()
 		w.readLocked()
 		w.signalLocked()
+		w.mu.Unlock()
+		time.Sleep(2 * time.Millisecond) // or else it wakes several times for each change of the chip's
 		return false
 	})
 }

@@ -147,6 +147,8 @@ type Listing struct {
 type Fetch struct {
 	Question uint64
 	File     Target
+	// Walks says that a job is going from directory to directory.
+	Walks bool
 }
 
 // Fetched answers Fetch. Errno is ESTALE if the file is not to be found.
