@@ -129,7 +129,7 @@ func TestALockThatEndsWhileItsServerIsDeadIsReleased(t *testing.T) {
 func TestAProcessThatOutlivesItsJobKeepsItsFolder(t *testing.T) {
 	t.Parallel()
 	m, dir := localMachine(t), t.TempDir()
-	m.job(t, "mkfifo /tmp/go; setsid sh -c 'while read x </tmp/go; do echo $x >>log; done' </dev/null >/dev/null 2>&1 & sleep 0.2", "--dir", dir).ends(0)
+	m.job(t, "mkfifo /tmp/go; setsid sh -c 'while read x; do echo $x >>log; done <>/tmp/go' </dev/null >/dev/null 2>&1 &", "--dir", dir).ends(0)
 	old := status(t, m.chip).FolderServer
 	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
 	waitUntil(t, "there is another server", func() bool { pid := status(t, m.chip).FolderServer; return pid != 0 && pid != old })

@@ -58,10 +58,12 @@ type job struct {
 	exited              message.Exited
 	lingering           lingering
 	// outlived says that it has a root to save, and has left processes that could change that. Its accounts then stay open.
-	outlived   bool
-	standstill standstill
-	tally      proc.Tally
-	notes      notes
+	outlived bool
+	// hasStragglers says that it has folders, and has left processes that could use them. Its accounts then stay open too.
+	hasStragglers bool
+	standstill    standstill
+	tally         proc.Tally
+	notes         notes
 	// unsettled says that it has ended, and that the hosts of its folders have yet to confirm its changes. problems are as in Done.
 	unsettled bool
 	problems  []string
@@ -191,10 +193,10 @@ func (j *job) drain(t *node.Task) error {
 // since it needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
 	if !j.start.Count {
-		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived})
+		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived || j.hasStragglers})
 		return nil
 	}
-	j.tally.Job, j.tally.Keep = j.root.Job, j.outlived
+	j.tally.Job, j.tally.Keep = j.root.Job, j.outlived || j.hasStragglers
 	_, err := j.tally.Serve(t)
 	return err
 }
@@ -219,6 +221,9 @@ func (j *job) forget(n *node.Node) {
 	j.streams.transcript.release(n)
 	fs.ReleaseJob(n, j.view)
 	j.releasePath(n)
+	if j.hasStragglers {
+		watchStragglers(n, j.root.Job, j.folders)
+	}
 	for _, v := range j.folders {
 		fs.UnmountFolder(n, v)
 	}
@@ -227,7 +232,7 @@ func (j *job) forget(n *node.Node) {
 	if j.root != nil {
 		delete(s.named, j.root.Job)
 	}
-	if j.outlived {
+	if j.outlived && !j.hasStragglers {
 		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
 }

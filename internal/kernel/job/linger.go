@@ -99,7 +99,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	case gone && now.Presence != before:
 		return // look again at once
 	case !l.held && (gone || !now.Writing):
-		l.over, j.outlived = true, !gone && j.savesRoot()
+		l.end(j, gone)
 		return
 	}
 	written := j.streams.transcript.written()
@@ -120,7 +120,7 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 	if l.spent < busyPatience && l.idle < idlePatience && (l.cutBy == 0 || gone) {
 		return
 	}
-	l.over, j.outlived = true, !gone && j.savesRoot()
+	l.end(j, gone)
 	if now.Writing && (l.cutBy != 0 || j.interrupted && j.exited.Status() != 0) {
 		// The user wants the job over. What is half written would pass for a result, unless its make can remove it.
 		j.cutShort(l.cutBy)
@@ -180,4 +180,8 @@ func (s *standstill) step(t *node.Task, j *job) error {
 		}
 	}
 	return nil
+}
+
+func (l *lingering) end(j *job, gone bool) {
+	l.over, j.outlived, j.hasStragglers = true, !gone && j.savesRoot(), !gone && len(j.folders) > 0
 }
