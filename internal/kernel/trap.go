@@ -171,6 +171,7 @@ func (tr *trap) Serve(task *node.Task) (any, error) {
 		sched.Of(task.Node).Wake(t, task.Node.Ringing && !napping)
 	}
 	if err == nil {
+		tr.call.End()
 		traps.Give(task.Node, tr)
 	}
 	return nil, err

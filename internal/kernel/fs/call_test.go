@@ -78,7 +78,7 @@ func (e *nameCall) Serve(t *node.Task) (any, error) {
 	if e.done, e.err = true, err; !e.file.exists() {
 		e.file = Entry{Inode: e.path.found.Inode, Type: e.path.found.Type}
 	}
-	e.made = e.file.Inode == e.path.progress().made.Inode
+	e.made = e.file.Inode == e.path.made
 	return nil, nil
 }
 

@@ -297,7 +297,7 @@ func (r *makeAtGateway) Serve(t *node.Task) (any, error) {
 		r.path = &Path{caller: Caller{Context: Context{Umask: r.Umask}, Credentials: r.By}, dir: r.At.Dir, name: r.At.Name}
 	}
 	old, err := r.path.makeHere(t, r.File, false)
-	return madeAtGateway{r.path.progress().made, old}, err
+	return madeAtGateway{r.path.madeFile(), old}, err
 }
 
 // makeInFolder is makeHere for such a file.
@@ -307,6 +307,6 @@ func (p *Path) makeInFolder(t *node.Task, file NewFile) (Entry, error) {
 	}
 	request := &makeAtGateway{At: Location{p.dir, p.name}, File: file, Umask: p.caller.Umask, By: p.caller.Credentials}
 	answer, err := node.Do[madeAtGateway](t, &p.ask, p.dir.Volume.Anchor, request)
-	p.progress().made = answer.Made
+	p.made = answer.Made.Inode
 	return answer.Old, err
 }

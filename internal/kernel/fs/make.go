@@ -29,7 +29,7 @@ func (p *Path) Make(t *node.Task, file NewFile) (Ref, error) {
 	if err == nil && old.exists() {
 		err = abi.EEXIST
 	}
-	return p.progress().made, err
+	return p.madeFile(), err
 }
 
 // vacancy walks to where a name is to be made, and refuses what plainly cannot be.
@@ -91,7 +91,7 @@ func (p *Path) makeAndName(t *node.Task, file NewFile, hold bool) (Entry, error)
 }
 
 func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
-	n, s, m := t.Node, part.Of(t.Node), p.progress()
+	n, s := t.Node, part.Of(t.Node)
 	if !p.ask.Begun() {
 		if p.finder.ask.Begun() {
 			return p.takenOr(t, abi.ENOSPC)
@@ -102,14 +102,15 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 			return p.takenOr(t, err)
 		}
 		if hold {
-			s.hold(n, m.made)
+			s.hold(n, p.madeFile())
 		}
 	}
-	old, err := p.nameNewFile(t, Entry{m.made.Inode, file.Mode & abi.S_IFMT, file.Target}, &file)
+	old, err := p.nameNewFile(t, Entry{p.made, file.Mode & abi.S_IFMT, file.Target}, &file)
 	if err != node.ErrWait && (err != nil || old.exists()) {
-		s.inodes.Delete(m.made.Inode)
-		countOpen(n, &m.made, -1)
-		(&removeShard{Dir: m.made}).end(n)
+		made := p.madeFile()
+		s.inodes.Delete(made.Inode)
+		countOpen(n, &made, -1)
+		(&removeShard{Dir: made}).end(n)
 	}
 	return old, err
 }
@@ -138,7 +139,7 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 	if err != nil {
 		return err
 	}
-	p.progress().made, p.progress().group = made, inheritedGroup{}
+	p.made, p.group = made.Inode, inheritedGroup{}
 	in.Device, in.Endpoint = file.Device, file.Endpoint
 	if in.live != nil {
 		in.live.kept = true

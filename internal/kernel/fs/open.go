@@ -79,7 +79,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 		case err != nil:
 			return false, err
 		case old.Type == 0:
-			p.found, p.stage = Node{Ref: p.more.made, Type: abi.S_IFREG}, atEnd
+			p.found, p.stage = Node{Ref: p.madeFile(), Type: abi.S_IFREG}, atEnd
 			return true, nil
 		case flags&abi.O_EXCL != 0:
 			return false, abi.EEXIST

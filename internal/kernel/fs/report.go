@@ -31,7 +31,7 @@ func (p *Path) Subject() Subject {
 
 // Created reports whether Open has made the file.
 func (p *Path) Created() bool {
-	return p.more != nil && p.more.made == p.found.Ref && p.found.Volume.writable()
+	return p.made == p.found.Inode && p.found.Volume.writable()
 }
 
 // SubjectOf returns what a capability opens. It may return ErrWait.

@@ -90,14 +90,14 @@ func (r askGroup) Serve(t *node.Task) (any, error) {
 func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) {
 	s := part.Of(t.Node)
 	if b := s.prefixFor(t.Node, p.dir, p.name, e); b != nil && !p.ask.Begun() {
-		if b.Prefix.Group != p.progress().group {
+		if b.Prefix.Group != p.group {
 			s.inodes.Get(e.Inode).inherit(b.Prefix.Group, file.Mode, p.caller.Credentials)
 		}
 		return b.add(t.Node, p.name, e), nil
 	}
-	for m := p.progress(); ; p.ask = (node.Ask{}) {
+	for ; ; p.ask = (node.Ask{}) {
 		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
-			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: m.group}
+			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
 				add.Opens, add.Mode, add.Mtime, add.Enrol = file.Opens, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
@@ -107,7 +107,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 		if err != nil || answer.Group == nil {
 			return answer.Old, err
 		}
-		m.group = *answer.Group
-		s.inodes.Get(e.Inode).inherit(m.group, file.Mode, p.caller.Credentials)
+		p.group = *answer.Group
+		s.inodes.Get(e.Inode).inherit(p.group, file.Mode, p.caller.Credentials)
 	}
 }

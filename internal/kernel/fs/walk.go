@@ -62,18 +62,18 @@ type Path struct {
 
 	finder finder
 	// What the call remembers once the walk is over.
-	ask  node.Ask
-	more *progress
+	ask   node.Ask
+	made  node.Name      // in the volume of dir
+	group inheritedGroup // that it was given
+	more  *progress
 }
 
 // progress is what the longer calls remember, and the short ones need not allocate.
 type progress struct {
 	checks      *checks
 	reliesOn    []premise
-	made        Ref
-	group       inheritedGroup // that it was given
-	removed     Entry          // under a loan
-	renamed     *renamed       // once the names have changed
+	removed     Entry    // under a loan
+	renamed     *renamed // once the names have changed
 	departure   *departure
 	stamps      [2]node.Ask
 	linking     *linking
@@ -92,6 +92,8 @@ type progress struct {
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves
 }
+
+func (p *Path) madeFile() Ref { return Ref{p.dir.Volume, p.made} }
 
 func (p *Path) progress() *progress {
 	if p.more == nil {
@@ -146,8 +148,7 @@ func (p *Path) start(t *node.Task) error {
 		}
 	}
 	switch {
-	case p.caller.Root != nil && p.caller.Root.Volume.checkIndex(t.Node) != nil,
-		!strings.HasPrefix(p.whole, "/") && from.Volume.checkIndex(t.Node) != nil:
+	case !strings.HasPrefix(p.whole, "/") && from.Volume.checkIndex(t.Node) != nil:
 		return abi.EIO
 	case p.whole == "":
 		p.found, p.stage = from, atEnd
@@ -157,7 +158,7 @@ func (p *Path) start(t *node.Task) error {
 		return abi.EACCES
 	default:
 		p.dir = from.Ref
-		p.enter(p.whole)
+		return p.enter(t.Node, p.whole)
 	}
 	return nil
 }
@@ -171,15 +172,19 @@ func (p *Path) guard(c caps.Cap) error {
 }
 
 // enter goes on along a path that is not empty, from dir or from the root.
-func (p *Path) enter(path string) {
-	if path[0] == '/' {
+func (p *Path) enter(n *node.Node, path string) error {
+	switch root := p.caller.Root; {
+	case path[0] != '/':
+	case root == nil:
 		p.dir = Ref{}
-		if p.caller.Root != nil {
-			p.dir = *p.caller.Root
-		}
+	case root.Volume.checkIndex(n) != nil:
+		return abi.EIO
+	default:
+		p.dir = *root
 	}
 	p.rest = path
 	p.next()
+	return nil
 }
 
 // next splits off the next name. Slashes at the end stay in rest.
@@ -314,8 +319,7 @@ func (p *Path) follow(t *node.Task) error {
 		if p.found.Volume.Kind == Live {
 			p.progress().folderLink = &folderLink{p.found.Ref, len(p.rest)}
 		}
-		p.enter(link.Path + p.rest)
-		return nil
+		return p.enter(t.Node, link.Path+p.rest)
 	case link.Cap == caps.Cap{}:
 		p.name = "."
 		return p.jump(t.Node, directory(link.Dir))

@@ -48,6 +48,9 @@ func (s *Scratch[T]) Give(n *Node, p *T) {
 	}
 }
 
+// A Reuser takes back what came from a Scratch, whatever its type.
+type Reuser interface{ Reuse(n *Node, object any) }
+
 // mostInStock bounds what is kept of each type.
 const mostInStock = 8
 
@@ -55,11 +58,12 @@ const mostInStock = 8
 const mostInUse = 16
 
 type scratchObject struct {
-	from   interface{ takeBack(n *Node, object any) }
+	from   Reuser
 	object any
 }
 
-func (s *Scratch[T]) takeBack(n *Node, object any) {
+// Reuse is Give, and first clears the object, so that it keeps nothing alive.
+func (s *Scratch[T]) Reuse(n *Node, object any) {
 	var blank T
 	p := object.(*T)
 	*p = blank
@@ -70,7 +74,7 @@ func (s *Scratch[T]) takeBack(n *Node, object any) {
 func (n *Node) endScratch(before int, finished bool) {
 	for i, used := range n.inUse[before:] {
 		if n.inUse[before+i] = (scratchObject{}); finished {
-			used.from.takeBack(n, used.object)
+			used.from.Reuse(n, used.object)
 		}
 	}
 	n.inUse = n.inUse[:before]

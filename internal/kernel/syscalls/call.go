@@ -35,6 +35,7 @@ type Call struct {
 	Sequel *Sequel
 
 	state   any
+	stock   node.Reuser `codec:"-"` // that state came from
 	watched *watchedCall
 	ended   *endedCall
 	walk    *walkingCall
@@ -59,10 +60,17 @@ func stateOf[T any]() func(*Call) *T {
 	scratch := node.NewScratch[T]()
 	return func(c *Call) *T {
 		if c.state == nil {
-			var blank T
-			c.state = scratch.New(c.Task, blank)
+			c.state, c.stock = scratch.Take(c.Node), scratch
 		}
 		return c.state.(*T)
+	}
+}
+
+// End goes after the last use of the call. Its state is then blank and ready for another, however long it has waited.
+func (c *Call) End() {
+	if c.stock != nil {
+		c.stock.Reuse(c.Node, c.state)
+		c.state, c.stock = nil, nil
 	}
 }
 
