@@ -89,10 +89,10 @@ func (c *chip) auditLoans() {
 					continue
 				}
 				b := s.borrowed[lender{dir, n.ID}]
-				if l.recalled || b == nil || b.First != l.slots[0].name {
-					c.t.Fatalf("kernel %d has lent %s (%+v), and its borrower has %+v", n.ID, l.slots[0].name, l, b)
+				if l.recalled || b == nil || b.First != l.first {
+					c.t.Fatalf("kernel %d has lent %s (%+v), and its borrower has %+v", n.ID, l.first, l, b)
 				}
-				changing -= len(l.slots)
+				changing -= 1 + count(stem(l.first) != l.first)
 			}
 			if changing != 0 || sh.reclaiming != 0 || len(sh.claimed) != 0 {
 				c.t.Fatalf("a shard on kernel %d is not at rest: %+v", n.ID, sh)

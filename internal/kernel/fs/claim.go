@@ -58,7 +58,7 @@ func (c *claim) lock(t *node.Task, p place) error {
 	if err := c.slot.line.Lock(t); err != nil {
 		return err
 	}
-	loan := c.shard.lentWith(t.Node, c.slot.name, c.slot)
+	loan := c.shard.lentWith(t.Node, c.slot.name)
 	if loan == nil {
 		return nil
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
@@ -27,18 +29,41 @@ const (
 	recallCost = 16
 )
 
-// A loan is the shard's record. Its slots are empty, and are not freed, until it is back. The loan of a prefix has a scope instead.
+// A loan is the shard's record, of the name first and its stem, or else of a scope. No two of the former have one stem.
 type loan struct {
 	borrower node.ID
-	slots    []*slot
+	first    string
 	scope    *scope
 	recalled bool
 }
 
-// lentWith returns the loan that covers a name, or nil. sl is the name's slot, if it has one.
-func (sh *shard) lentWith(n *node.Node, name string, sl *slot) *loan {
-	if sl != nil && sl.loan != nil {
-		return sl.loan
+func hashStem(name string) uint32 { return uint32(xxh3.HashString(stem(name))) }
+
+func (sh *shard) addLoan(l *loan) {
+	sh.loans, sh.loanStems = append(sh.loans, l), append(sh.loanStems, hashStem(l.first))
+}
+
+// loanOfName returns the index of the loan of a name, not by its prefix, or -1.
+func (sh *shard) loanOfName(name string) int {
+	if len(sh.loans) == len(sh.prefixes) {
+		return -1
+	}
+	wanted := hashStem(name)
+	for i, hash := range sh.loanStems {
+		if hash != wanted {
+			continue
+		}
+		if l := sh.loans[i]; l.scope == nil && (name == l.first || name == stem(l.first)) {
+			return i
+		}
+	}
+	return -1
+}
+
+// lentWith returns the loan that covers a name, or nil.
+func (sh *shard) lentWith(n *node.Node, name string) *loan {
+	if i := sh.loanOfName(name); i >= 0 {
+		return sh.loans[i]
 	}
 	if l, found := findScope(sh.prefixes, name); found && l.scope.covers(n, name) {
 		return l
@@ -83,20 +108,18 @@ func (c *claim) setOrLend(t *node.Task, file Entry, thread int32) *borrowed {
 // lend takes the place of claim.set, if it returns a loan.
 func (c *claim) lend(t *node.Task, file Entry) *borrowed {
 	sh, name := c.shard, c.slot.name
-	slots := []*slot{c.slot}
 	if plain := stem(name); plain != name {
-		if plain == "." || plain == ".." || sh.slots.byName.Get(plain) != nil || !sh.class(classOf(plain)).line.Unused() ||
-			sh.lentWith(t.Node, plain, nil) != nil {
+		if plain == "." || plain == ".." || sh.slots.byName.Get(plain) != nil || sh.lentWith(t.Node, plain) != nil {
 			return nil
 		}
-		slots = append(slots, sh.slot(t.Node, plain))
+		class := sh.class(classOf(plain))
+		if !class.line.Unused() {
+			return nil
+		}
+		class.changing++
 	}
-	l := &loan{borrower: t.From, slots: slots}
-	for _, sl := range slots {
-		sl.loan = l
-		sh.class(sl.class).changing++
-	}
-	sh.loans = append(sh.loans, l)
+	c.class.changing++
+	sh.addLoan(&loan{borrower: t.From, first: name})
 	c.noteChange(t)
 	return &borrowed{Dir: sh.dir.Inode, First: name, Name: name, Entry: file}
 }
@@ -110,7 +133,7 @@ func (sh *shard) recall(n *node.Node, loans ...*loan) {
 			if recall.OfPrefix {
 				recall.First = l.scope.Prefix
 			} else {
-				recall.First = l.slots[0].name
+				recall.First = l.first
 				sh.favourBy(-recallCost)
 			}
 			if failpoint.On(failpoint.RecallNameAtOnce) {
@@ -160,28 +183,24 @@ func (r *reclaim) step(t *node.Task, sh *shard) error {
 // Deliver ends the loan.
 func (b *borrowed) Deliver(n *node.Node, _ node.ID) {
 	sh := part.Of(n).shards.Get(b.Dir)
-	var l *loan
+	var i int
 	if b.Prefix != nil {
-		l = sh.takePrefixBack(n, b.Prefix)
+		i = slices.Index(sh.loans, sh.takePrefixBack(n, b.Prefix))
 	} else {
-		l = sh.takeNameBack(n, b)
+		i = sh.loanOfName(b.First)
+		sh.takeNameBack(n, b)
 	}
-	i := slices.Index(sh.loans, l)
-	sh.loans = slices.Delete(sh.loans, i, i+1)
+	sh.loans, sh.loanStems = slices.Delete(sh.loans, i, i+1), slices.Delete(sh.loanStems, i, i+1)
 	sh.changed = max(sh.changed, b.Changed)
 	sh.waits.WakeAll()
 }
 
-func (sh *shard) takeNameBack(n *node.Node, b *borrowed) *loan {
-	l := sh.slots.byName.Get(b.First).loan
+func (sh *shard) takeNameBack(n *node.Node, b *borrowed) {
 	if b.Name != "" {
-		sh.put(n, sh.slots.byName.Get(b.Name), b.Entry)
+		sh.put(n, sh.slot(n, b.Name), b.Entry)
 	}
-	for _, sl := range l.slots {
-		sl.loan = nil
-		sh.classes[sl.class].endChange(n)
-		sh.tidy(sl)
+	if sh.classes[classOf(b.First)].endChange(n); stem(b.First) != b.First {
+		sh.classes[classOf(stem(b.First))].endChange(n)
 	}
 	sh.favourBy(cmp.Or(b.Changes, -1))
-	return l
 }

@@ -47,7 +47,7 @@ func (m *medley) receive(link nodetest.Link, payload []byte) {
 func lent(n *node.Node, p place) *loan {
 	s := part.Of(n)
 	if sh := s.shards.Look(p.Dir.Inode); sh != nil {
-		return sh.lentWith(n, p.Name, sh.slots.byName.Look(p.Name))
+		return sh.lentWith(n, p.Name)
 	}
 	return nil
 }

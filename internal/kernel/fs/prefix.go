@@ -188,7 +188,8 @@ func (sh *shard) lendPrefix(t *node.Task, m *maker, made *slot) *borrowed {
 	}
 	l := &loan{borrower: t.From, scope: new(b.scope)}
 	i, _ := searchScopes(sh.prefixes, b.Prefix)
-	sh.loans, sh.prefixes = append(sh.loans, l), slices.Insert(sh.prefixes, i, l)
+	sh.addLoan(l)
+	sh.prefixes = slices.Insert(sh.prefixes, i, l)
 	return &borrowed{Dir: sh.dir.Inode, Prefix: b}
 }
 
@@ -198,7 +199,7 @@ func (sh *shard) clearWay(t *node.Task, m *maker) bool {
 	var inTheWay []*loan
 	prefix, ofOthers := m.prefix(), 0
 	for _, l := range sh.loans {
-		if l.scope == nil && strings.HasPrefix(keyOf(stem(l.slots[0].name)), prefix) ||
+		if l.scope == nil && strings.HasPrefix(keyOf(stem(l.first)), prefix) ||
 			l.scope != nil && (strings.HasPrefix(l.prefix(), prefix) || strings.HasPrefix(prefix, l.prefix())) {
 			inTheWay, ofOthers = append(inTheWay, l), ofOthers+count(l.borrower != t.From)
 		}

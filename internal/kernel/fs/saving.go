@@ -16,7 +16,7 @@ func (in *inode) Settled() bool {
 	return !in.line.Busy() && !in.ownershipBusy()
 }
 
-func (sl *slot) Settled() bool { return sl.claims == 0 && sl.loan == nil && !sl.line.Busy() }
+func (sl *slot) Settled() bool { return sl.claims == 0 && !sl.line.Busy() }
 
 func (sh *shard) Settled() bool {
 	return sh.phase == inUse && len(sh.claimed)+len(sh.loans)+sh.reclaiming == 0 && !sh.waits.Waiting()

@@ -41,7 +41,8 @@ type shard struct {
 	subdirs       int32 // added since it last asked
 
 	loans      []*loan
-	prefixes   []*loan // those of them that have a scope, by prefix
+	loanStems  []uint32 // for each of them, so that a search touches no other
+	prefixes   []*loan  // those of them that have a scope, by prefix
 	lastMade   lastMade
 	favour     int
 	reclaiming int // tasks that wait for all loans to be back
@@ -65,7 +66,6 @@ type slot struct {
 	entry    Entry
 	position uint64 // in added, if it is there
 	line     coherence.Line
-	loan     *loan
 	claims   int32
 	order    int32 // in shadows
 	class    uint8
@@ -145,7 +145,7 @@ func (sh *shard) slot(n *node.Node, name string) *slot {
 }
 
 func (sh *shard) tidy(sl *slot) {
-	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.loan == nil && sl.line.Unused() {
+	if !sl.shadow && sl.position == 0 && sl.claims == 0 && sl.line.Unused() {
 		sh.slots.byName.Delete(sl.name)
 	}
 }

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,7 +38,10 @@ func shardIndex(n *node.Node, name string) int {
 func stem(name string) string {
 	const longestSuffix = 4
 	for {
-		rest := strings.TrimRightFunc(name, func(r rune) bool { return 'a' <= r && r <= 'z' })
+		rest := name
+		for len(name)-len(rest) <= longestSuffix && rest != "" && 'a' <= rest[len(rest)-1] && rest[len(rest)-1] <= 'z' {
+			rest = rest[:len(rest)-1]
+		}
 		if len(rest) < 2 || rest[len(rest)-1] != '.' || len(name)-len(rest) > longestSuffix {
 			return name
 		}

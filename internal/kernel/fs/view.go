@@ -48,7 +48,7 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 		switch sl := sh.slots.byName.Look(name); {
 		case dir.Volume.Kind == Live && name != ".." && !isCurrent(n, &dir),
 			dir.Volume.Kind == Live && name == ".." && isOrphan(n, dir),
-			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name, sl) != nil:
+			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name) != nil:
 			return Entry{}, unknown
 		case sl == nil || sl.inBase && !sl.shadow:
 			return Entry{}, asInBase
