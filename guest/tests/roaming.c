@@ -1,4 +1,4 @@
-/* Pipes, socket pairs and eventfds that are used from one CPU after another. On a chip they follow their users. */
+/* Pipes, socket pairs, eventfds and the memfds of threads that are used from one CPU after another. On a chip they follow their users. */
 #include "check.h"
 
 #include <poll.h>
@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+#include "../rookery.h"
 
 enum { OFTEN = 14, CPUS = 3 };
 
@@ -172,4 +173,59 @@ CHIP_CASE(ring_is_collected_where_it_has_gone) {
     CHECK_EQ(poll(&(struct pollfd){witness[0], POLLIN, 0}, 1, 400), 0);
     OK(close(ends[0])), OK(close(ends[1]));
     CHECK_EQ(read(witness[0], &(char){0}, 1), 0);
+}
+
+static void *rest(void *unused) { return pause(), unused; }
+
+static int make_memory_file(void) {
+    on_cpu(0);
+    start_thread(rest, 0);
+    int file = OK(memfd_create("roaming", 0));
+    CHECK_EQ(write(file, "\0", 1), 1);
+    return file;
+}
+
+static char first_byte(int file) {
+    char byte;
+    CHECK_EQ(pread(file, &byte, 1, 0), 1);
+    return byte;
+}
+
+static void count_on(int cpu, int file) {
+    on_cpu(cpu);
+    for (int n = 0; n < 5; n++) CHECK_EQ(pwrite(file, &(char){first_byte(file) + 1}, 1, 0), 1);
+}
+
+CASE(memory_file_keeps_its_bytes_offset_and_number) {
+    int file = make_memory_file();
+    struct stat before, after;
+    OK(fstat(file, &before));
+    count_on(1, file), count_on(2, file), count_on(0, file), count_on(1, file);
+    OK(fstat(file, &after));
+    CHECK_EQ(first_byte(file), 20);
+    CHECK_EQ(lseek(file, 0, SEEK_CUR), 1);
+    CHECK_EQ(after.st_ino, before.st_ino);
+}
+
+CASE(mapping_of_a_memory_file_shows_later_writes) {
+    int file = make_memory_file();
+    count_on(1, file), on_cpu(2);
+    volatile char *shown = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    count_on(2, file), ++*shown, count_on(0, file);
+    OK(close(file));
+    CHECK_EQ(*shown, 16);
+}
+
+CHIP_CASE(revoke_reaches_what_was_derived_on_the_way) {
+    int file = make_memory_file();
+    for (int cpu = 1; cpu <= CPUS; cpu++) {
+        int child = OK(cap_derive(file, CAP_READ | CAP_MAP));
+        volatile char *shown = OK(mmap(NULL, PAGE, PROT_READ, MAP_SHARED, child, 0));
+        count_on(cpu % CPUS, file);
+        CHECK_EQ(*shown, 10 * cpu - 5);
+        OK(cap_revoke(file));
+        CHECK_ERR(read(child, &(char){0}, 1), EKEYREVOKED);
+        OK(munmap((void *)shown, PAGE)), OK(close(child));
+        count_on(cpu % CPUS, file);
+    }
 }

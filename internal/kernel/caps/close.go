@@ -16,6 +16,7 @@ func init() { codec.Register((*Closing)(nil), (*giveBack)(nil)) }
 type Closing struct {
 	tickets []Ticket // to go to their homes
 	lodgers []Cap    // that are homed here and away, and have no reference left
+	freed   []Cap    // roots that are due to move, and have lost a descendant
 	unlocks []*lastUnlock
 	files   []*lastClose
 	round   node.Round
@@ -78,6 +79,9 @@ func (c *Closing) sweep(n *node.Node, d *Description) {
 	for _, holder := range d.grants {
 		n.Tell(holder, forgetGrant{d.Cap})
 	}
+	if p := d.object.party; d.Cap.Derived && p.due() && len(p.members) > 0 {
+		c.freed = append(c.freed, p.members[0].Cap)
+	}
 	c.detach(n, d)
 }
 
@@ -110,6 +114,10 @@ func (c *Closing) detach(n *node.Node, d *Description) {
 
 // Wait returns ErrWait until all that was added has had its effect, and then nil.
 func (c *Closing) Wait(t *node.Task) error {
+	for _, root := range c.freed {
+		Tend(t.Node, root)
+	}
+	c.freed = nil
 	c.send(t)
 	c.unlocks = slices.DeleteFunc(c.unlocks, func(l *lastUnlock) bool {
 		return l.file.Unlock(t, &l.call, 0, l.through) != node.ErrWait

@@ -16,7 +16,7 @@ import (
 // is sent, none is sent once the capability is marked, and the recall follows on the same channel.
 
 func init() {
-	codec.Register(fetchGrant{}, grant{}, recall{}, forgetGrant{}, (*mapping)(nil), mapped{})
+	codec.Register(fetchGrant{}, grant{}, recall{}, forgetGrant{}, (*mapping)(nil), mapped{}, (*mapRoamer)(nil))
 }
 
 // Check implements vm.Right.
@@ -105,8 +105,47 @@ func (f forgetGrant) Deliver(n *node.Node, _ node.ID) { delete(part.Of(n).grante
 // Map returns what a mapping of a descriptor shows. The Source's Right, if it has one, comes with one
 // reference on this kernel, however often Map is called with the same ask.
 func Map(t *node.Task, ask *node.Ask, table *Table, fd int, prot riscv.Access, shared, library bool) (vm.Source, error) {
-	m, err := Do[mapped](t, ask, table, fd, &mapping{write: shared && prot&riscv.Write != 0, call: Call{Shared: shared, Library: library}})
+	var c Cap
+	var m mapped
+	var err error
+	if !ask.Begun() {
+		if c, err = table.Lookup(t, fd); err != nil {
+			return m.source, err
+		}
+	}
+	if op := (&mapping{write: shared && prot&riscv.Write != 0, call: Call{Shared: shared, Library: library}}); c.Roams {
+		m, err = node.Do[mapped](t, ask, t.Node.ID, &mapRoamer{cap: c, table: table, fd: fd, op: op})
+	} else {
+		m, err = DoCap[mapped](t, ask, c, op)
+	}
 	return m.source, err
+}
+
+// mapRoamer maps a root that may be lodged. Its keeper can make no reference, so the mapping has one from the table.
+type mapRoamer struct {
+	cap          Cap
+	table        *Table
+	fd           int
+	op           *mapping
+	share, apply node.Ask
+}
+
+func (r *mapRoamer) Serve(t *node.Task) (any, error) {
+	ticket, err := r.table.Share(t, &r.share, r.fd)
+	if err != nil {
+		return nil, err
+	}
+	m, err := mapped{}, error(ErrGone)
+	if ticket.Cap == r.cap {
+		m, err = DoCap[mapped](t, &r.apply, r.cap, r.op)
+	}
+	if err == nil {
+		m.source.Right, m.ticket = r.cap, ticket
+		return m, nil
+	} else if err != node.ErrWait {
+		Discard(t.Node, []Ticket{ticket})
+	}
+	return nil, err
 }
 
 type mapping struct {
@@ -149,6 +188,10 @@ func (d *Description) mapThrough(holder node.ID, source vm.Source, watching bool
 	}
 	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) && (!watching || source.Origin == nil) {
 		return mapped{source: source} // nothing to keep alive, and nothing to revoke
+	}
+	if d.Cap.Roams {
+		d.Tether()
+		return mapped{source: source} // see mapRoamer
 	}
 	if d.Cap.Derived {
 		// The home is listed too, since a thread may come here and use the mapping without a fetch.

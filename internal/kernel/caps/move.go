@@ -20,6 +20,7 @@ type TableImage struct {
 type movingSlot struct {
 	fd          int
 	closeOnExec bool
+	uses        uint32
 	description *Description // if it goes along; or else
 	ticket      Ticket
 	at          node.ID // where that is thought to be kept
@@ -50,7 +51,7 @@ func (tb *Table) Export() *TableImage {
 		if s.empty() {
 			continue
 		}
-		moving := movingSlot{fd: fd, closeOnExec: s.closeOnExec, description: leaving[s.cap]}
+		moving := movingSlot{fd: fd, closeOnExec: s.closeOnExec, uses: s.uses, description: leaving[s.cap]}
 		if moving.description == nil {
 			moving.at = s.cap.Where(tb.node)
 			moving.ticket = s.cap.take(tb.node)
@@ -74,7 +75,7 @@ func (tb *Table) packFamilies() (packed []movingFamily) {
 			continue
 		}
 		o := d.object
-		if _, portable := o.file.(Portable); !portable || !d.unshared() {
+		if _, portable := o.file.(Portable); !portable || o.party != nil || !d.unshared() {
 			continue
 		}
 		if uses[d]++; uses[d] < d.references {
@@ -110,7 +111,7 @@ func (tb *Table) packParties() (packed []*party) {
 			uses = map[*Description]int{}
 		}
 		uses[d]++
-		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free() && p.holds() <= room {
+		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free(tb.node) && p.holds() <= room {
 			room -= p.holds()
 			p.leave(tb.node)
 			for _, member := range p.members {
@@ -180,5 +181,5 @@ func (tb *Table) arrive(s movingSlot) {
 	if c := s.ticket.Cap; c.Roams && s.at != c.Home {
 		c.guess(tb.node, s.at)
 	}
-	tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec})
+	tb.set(s.fd, slot{cap: s.ticket.Cap, closeOnExec: s.closeOnExec, uses: s.uses})
 }

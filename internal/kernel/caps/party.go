@@ -10,7 +10,7 @@ import (
 // A Roamer is a File whose state can be taken to another kernel as it is, together with that of the others in its party.
 type Roamer interface {
 	// MayLeave reports whether nothing else on this kernel has to do with it, other than polls.
-	MayLeave() bool
+	MayLeave(n *node.Node) bool
 	// Leave wakes those polls, and ends the File's part in this kernel's accounts.
 	Leave(n *node.Node)
 	// Arrive is told the name of its root, which may be new. It reports whether the kernel has room to spare for it.
@@ -57,6 +57,8 @@ type party struct {
 	busy int
 	// listed says that something knows a member by name without having a reference.
 	listed bool
+	// tethered says that something knows where its state is.
+	tethered bool
 
 	claims      [Polling + 1]claim
 	usedAt      int64 // by the keeper
@@ -89,18 +91,30 @@ func (d *Description) List() {
 	}
 }
 
+// Tether keeps the file on this kernel for good.
+func (d *Description) Tether() {
+	if p := d.object.party; p != nil {
+		p.tethered = true
+	}
+}
+
 // Lodged reports whether the description is kept away from its home.
 func (d *Description) Lodged(n *node.Node) bool { return d.Cap.Home != n.ID }
 
-// NoteUse counts a call that a kernel has made.
+// NoteUse counts a call that a kernel has made. Those on a file that is no stream all count alike.
 func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
-	p := d.object.party
-	if p == nil {
+	if !d.Cap.Roams {
 		return
+	}
+	p := d.object.party
+	if d.Cap.Rights.Has(MayMap) {
+		use = Polling
 	}
 	if by == n.ID {
 		clear(p.claims[:use+1])
-		p.usedAt, p.unfruitful = n.Now(), max(p.unfruitful, 1)-1
+		if p.unfruitful = max(p.unfruitful, 1) - 1; use < Polling {
+			p.usedAt = n.Now()
+		}
 		if !slices.ContainsFunc(p.claims[:], func(c claim) bool { return c.uses > 0 && c.kernel == p.destination.kernel }) {
 			p.destination = claim{}
 		}
@@ -126,11 +140,11 @@ func Tend(n *node.Node, c Cap) {
 }
 
 func (d *Description) tend(n *node.Node) {
-	if d.object == nil || !d.object.party.due() {
+	if !d.Cap.Roams || d.object == nil || !d.object.party.due() {
 		return
 	}
 	p := d.object.party
-	if !p.free() {
+	if !p.free(n) {
 		if stream, ok := d.File().(Stream); ok && stream.ReadAhead().out.open { // which might never end of itself
 			stream.ReadAhead().recall(n)
 		}
@@ -148,10 +162,10 @@ func (d *Description) tend(n *node.Node) {
 func (p *party) due() bool { return p != nil && p.destination.uses > 0 }
 
 // free reports whether the party could leave now.
-func (p *party) free() bool {
-	return p.busy == 0 && !slices.ContainsFunc(p.members, func(d *Description) bool {
+func (p *party) free(n *node.Node) bool {
+	return p.busy == 0 && !p.tethered && !slices.ContainsFunc(p.members, func(d *Description) bool {
 		called := len(d.calls) > 0 && !failpoint.On(failpoint.LodgeWhileCalled)
-		return called || d.Async != nil || !d.File().(Roamer).MayLeave()
+		return called || d.Async != nil || d.Position.Busy() || !d.File().(Roamer).MayLeave(n)
 	})
 }
 

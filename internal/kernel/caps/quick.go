@@ -10,7 +10,7 @@ import (
 // kept here. Each reports false, and has changed nothing, unless the general path would have had nothing to recall
 // or wait for.
 
-// local returns the description that a descriptor names, revoked or not, if it is homed here and this kernel knows so.
+// local returns the description that a descriptor names, revoked or not, if it is kept here and this kernel knows so.
 func (tb *Table) local(fd int) *Description {
 	var s *slot
 	if b := tb.blockOf(fd); b != nil {
@@ -20,8 +20,10 @@ func (tb *Table) local(fd int) *Description {
 	} else if c := tb.copies[fd]; tb.closing[fd] == 0 {
 		s = &slot{cap: c}
 	}
-	if s == nil || s.empty() || s.cap.Home != tb.node.ID {
+	if s == nil || s.empty() {
 		return nil
+	} else if s.cap.Home != tb.node.ID {
+		return part.Of(tb.node).lodged[s.cap]
 	}
 	if s.found == nil || s.found.Cap != s.cap {
 		s.found = part.Of(tb.node).descriptions.find(s.cap.Serial)
@@ -47,6 +49,7 @@ func (tb *Table) QuickDerive(fd int, rights Rights, limit uint64) (int, bool) {
 	}
 	child := parent.derive(tb.node, rights, parent.Flags)
 	child.references = 1
+	parent.NoteUse(tb.node, tb.node.ID, Polling)
 	if filled := (slot{cap: child.Cap, found: child}); b != nil {
 		*b.slot(free), b.served = filled, b.served+1
 	} else {
@@ -75,13 +78,14 @@ func (tb *Table) QuickRevoke(fd int) bool {
 		victim.changed.WakeAll()
 	}
 	detachVictims(n, victims)
+	d.NoteUse(n, n.ID, Polling)
 	return true
 }
 
 // QuickClose is Close, for a descriptor that is not the last thing to keep a capability open.
 func (tb *Table) QuickClose(fd int) bool {
 	d := tb.local(fd)
-	if d == nil || d.references == 1 && d.revoked == nil {
+	if d == nil || d.Lodged(tb.node) || d.references == 1 && d.revoked == nil {
 		return false
 	}
 	switch b := tb.blockOf(fd); {
@@ -123,7 +127,9 @@ func (tb *Table) QuickReadAt(fd int, offset int64, size int) ([]byte, abi.Errno,
 		return nil, 0, false
 	}
 	data, ok := file.Peek(tb.node, offset, size)
-	tb.node.Charge(len(data))
+	if tb.node.Charge(len(data)); ok {
+		d.NoteUse(tb.node, tb.node.ID, Reading)
+	}
 	return data, 0, ok
 }
 

@@ -23,6 +23,12 @@ func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 	return parent.derive(t.Node, r.Rights, parent.Flags).Share(), nil
 }
 
+// Use implements User.
+func (Derive) Use() Use { return Polling }
+
+// Use implements User.
+func (*Revoke) Use() Use { return Polling }
+
 // Reopen is Derive for an open of /proc/PID/fd/N, which has flags of its own.
 type Reopen struct {
 	Rights Rights

@@ -65,7 +65,7 @@ func (w *Write) endInSeries(t *node.Task, d *Description) (answer *Unfinished) {
 	return answer
 }
 
-// ReleaseOffset is the request, for the capability's home, that ends a series early. It is no Operation, so it works after a revoke.
+// ReleaseOffset is the request, for Cap.Route, that ends a series early. It is no Operation, so it works after a revoke.
 type ReleaseOffset struct {
 	Cap    Cap
 	Series node.Name
@@ -74,7 +74,7 @@ type ReleaseOffset struct {
 // Serve implements node.Request.
 func (r ReleaseOffset) Serve(t *node.Task) (any, error) {
 	held := heldPart.Of(t.Node).bySeries
-	if d := part.Of(t.Node).descriptions.find(r.Cap.Serial); d != nil {
+	if d := part.Of(t.Node).description(r.Cap); d != nil {
 		d.Position.Unlock(held[r.Series])
 	}
 	delete(held, r.Series)

@@ -11,7 +11,7 @@ func init() { codec.Register(summons{}, summoned{}) }
 
 // leastUses is how often a root is used from afar before it is first summoned. It is summoned again
 // each time that the count has doubled, so a file that cannot come costs little.
-const leastUses = 16
+const leastUses = 4
 
 // A summoning has taken the reference out of one slot, and left only a name there, which may be about to change.
 // Another process that looks into the table must wait for its end.
@@ -54,7 +54,7 @@ func (tb *Table) Summon(t *node.Task, fd int) error {
 	}
 	answer.family.arrive(t.Node)
 	root := answer.family.members[0]
-	root.references, tb.slots[fd].cap = 1, root.Cap
+	root.references, tb.slots[fd].cap, tb.slots[fd].uses = 1, root.Cap, 0
 	return nil
 }
 
@@ -63,7 +63,7 @@ func (tb *Table) worthSummoning(fd int) bool {
 		return false
 	}
 	s := &tb.slots[fd]
-	if s.cap.Home == tb.node.ID || s.cap.Derived || !s.cap.Rights.Has(MayMap) {
+	if s.cap.Home == tb.node.ID || s.cap.Derived || s.cap.Roams || !s.cap.Rights.Has(MayMap) {
 		return false
 	}
 	s.uses++

@@ -59,6 +59,7 @@ func (op identify) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	open := opened{Node: Node{Type: foreign}}
 	if h := handleOf(d); h != nil {
 		open = h.opened
+		d.Tether()
 	} else if fifo := fifoOf(d); fifo != nil && op.ForName {
 		open = fifo.handle.opened
 	} else if fifo != nil {

@@ -39,11 +39,10 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 		}
 		return packed
 	}
-	in := s.inodes.Get(r.Inode)
-	if in == nil || n.Watching || f.access != onlyReads || in.opens > 1 || in.Extended || len(in.users) > 0 || !in.line.Unused() ||
-		s.locks[r] != nil || in.Size > largestLuggage || in.object != nil && in.object.Shared() {
+	if !f.MayLeave(n) {
 		return nil
 	}
+	in := s.inodes.Get(r.Inode)
 	if in.Storing {
 		in.noteStores(in.object.TakeStoreTime())
 	}
@@ -53,11 +52,28 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 	if in.object != nil {
 		packed.data = make([]byte, in.Size)
 		if _, err := in.object.ReadAt(n.NewTask(), packed.data, 0); err != nil {
-			panic("an object that is not shared had to wait")
+			panic("an object that is whole had to wait")
 		}
 	}
 	s.letGo(n, r)
 	return packed
+}
+
+// MayLeave implements caps.Roamer, for a memory file that is mapped nowhere. Copies of its pages end with the old inode.
+func (f *regular) MayLeave(n *node.Node) bool {
+	s, r := part.Of(n), f.opened.Ref
+	in := s.inodes.Look(r.Inode)
+	return in != nil && !n.Watching && f.access == onlyReads && in.opens == 1 && !in.Extended && len(in.users) == 0 && in.line.Unused() &&
+		s.locks[r] == nil && in.Size <= largestLuggage && (in.object == nil || in.object.Whole())
+}
+
+// Leave implements caps.Roamer.
+func (f *regular) Leave(n *node.Node) { f.packed = f.Pack(n) }
+
+// Arrive implements caps.Roamer.
+func (f *regular) Arrive(n *node.Node, _ caps.Cap) bool {
+	*f = *f.packed.Unpack(n).(*regular)
+	return !Full(n)
 }
 
 // Unpack implements caps.Luggage.

@@ -23,10 +23,11 @@ type regular struct {
 	// Once it has moved, the hold is still that of the kernel holder, so that it never lapses on the way.
 	moved   bool
 	holder  node.ID
-	created bool       // by the open
-	access  access     // which is counted where the hold is
-	name    *node.Name // nil until it is mapped or leased (readers.go)
-	flush   *node.Ask  // see closeLive
+	created bool         // by the open
+	access  access       // which is counted where the hold is
+	name    *node.Name   // nil until it is mapped or leased (readers.go)
+	flush   *node.Ask    // see closeLive
+	packed  caps.Luggage // between Leave and Arrive
 }
 
 // WasCreated is the Operation of F_CREATED_QUERY. Its answer is a bool.

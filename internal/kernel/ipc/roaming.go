@@ -28,7 +28,7 @@ func (b *Buffer) Arrive(n *node.Node) bool {
 type Counter struct{ Activity Activity }
 
 // MayLeave implements caps.Roamer.
-func (*Counter) MayLeave() bool { return true }
+func (*Counter) MayLeave(*node.Node) bool { return true }
 
 // Leave implements caps.Roamer.
 func (c *Counter) Leave(*node.Node) { c.Activity.Wake() }
@@ -44,9 +44,9 @@ func NewRoamer(n *node.Node, file caps.File, flags uint32, path string) caps.Tic
 }
 
 // MayLeave keeps a timer with the kernel whose jumps of the date it has counted.
-func (f *timerFD) MayLeave() bool { return !f.cancelOnSet }
+func (f *timerFD) MayLeave(*node.Node) bool { return !f.cancelOnSet }
 
-func (e *pipeEnd) MayLeave() bool { return e.pipe.ahead.Settled() && !e.pipe.locks.Used() }
+func (e *pipeEnd) MayLeave(*node.Node) bool { return e.pipe.ahead.Settled() && !e.pipe.locks.Used() }
 
 func (e *pipeEnd) Leave(n *node.Node) {
 	p := e.pipe

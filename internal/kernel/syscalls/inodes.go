@@ -268,7 +268,11 @@ func sysMemfdCreate(c *Call) (uint64, error) {
 		if err != nil {
 			return caps.Ticket{}, err
 		}
-		return fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0, c.Thread.Credentials.Owner())
+		ticket, err := fs.NewMemoryFile(c.Task, name, flags&abi.MFD_ALLOW_SEALING != 0, c.Thread.Credentials.Owner())
+		if err == nil && !c.Thread.Process.Solitary() { // or else it moves with its process
+			caps.Roam(c.Node, &ticket)
+		}
+		return ticket, err
 	})
 }
 

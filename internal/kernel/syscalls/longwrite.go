@@ -44,7 +44,7 @@ func (x *transfer) endLong(c *Call) (uint64, error) {
 
 // releaseOffset ends a series early, and returns the call's result.
 func (x *transfer) releaseOffset(c *Call, series node.Name) (uint64, error) {
-	if err := c.Ask.Do(c.Task, x.cap.Home, caps.ReleaseOffset{Cap: x.cap, Series: series}); err != nil {
+	if err := c.Ask.Do(c.Task, x.cap.Where(c.Node), x.cap.Route(c.Node, caps.ReleaseOffset{Cap: x.cap, Series: series})); err != nil {
 		return 0, err
 	}
 	return partial(x.done, abi.EFAULT) // only a read that could store nothing has a series and no bytes

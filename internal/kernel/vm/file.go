@@ -61,6 +61,9 @@ func (o *Object) awaitGrowth(t *node.Task) bool {
 // Shared reports whether any page is granted to another kernel.
 func (o *Object) Shared() bool { return o.lines > 0 }
 
+// Whole reports whether the home has every page, and is recalling none.
+func (o *Object) Whole() bool { return o.away == 0 && !o.line.Busy() }
+
 // Touched is how many bytes of the file are in pages that some kernel has, at its home.
 func (o *Object) Touched() (bytes uint64) {
 	for _, p := range o.pages.each(everything) {

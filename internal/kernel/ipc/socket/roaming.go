@@ -11,7 +11,7 @@ import (
 // kernel. A name also says where a socket was made, so none that is bound may leave.
 
 // MayLeave implements caps.Roamer.
-func (s *socket) MayLeave() bool {
+func (s *socket) MayLeave(*node.Node) bool {
 	return !s.bound && s.ahead.Settled() && !s.locks.Used()
 }
 
