@@ -106,3 +106,17 @@ static void flow(long write_size, long read_size) {
 
 CASE(small_pieces_arrive_in_order) { flow(3000, 4096); }
 CASE(large_writes_are_read_in_small_pieces) { flow(60000, 5000); }
+
+/* A full socket is not writable again until much of it has been read. */
+CASE(socket_finds_the_room) {
+    for (int polls = 0; polls < 2; polls++) {
+        pid_t reader = begin(1);
+        OK(fcntl(ends[1], F_SETFL, O_NONBLOCK));
+        while (try_to_put(MOST) > 0) {}
+        while (written - taken > 2 * PIECE) take_afar(PIECE);
+        if (polls) CHECK(has(ends[1], POLLOUT));
+        put(MOST), put(MOST);
+        order(0);
+        EXITS(reader, 0);
+    }
+}

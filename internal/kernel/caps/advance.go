@@ -31,6 +31,12 @@ type Flow interface {
 	Front() []byte
 }
 
+// A Duplex is a Flow whose writes go to another.
+type Duplex interface {
+	// Outgoing returns the ReadAhead of that one, or nil.
+	Outgoing(n *node.Node) *ReadAhead
+}
+
 // An outflow is the keeper's side of an advance.
 type outflow struct {
 	open                 bool
@@ -45,6 +51,9 @@ func (r *ReadAhead) AwaitRoom(t *node.Task, fits, blocks bool) error {
 	}
 	return r.Settle(t)
 }
+
+// Advancing reports whether the stream may have more room than it seems to.
+func (r *ReadAhead) Advancing() bool { return r.out.open }
 
 // beginAdvance follows a read of so many bytes by the stream's reader.
 func (r *ReadAhead) beginAdvance(n *node.Node, d *Description, size int) {

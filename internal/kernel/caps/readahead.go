@@ -88,10 +88,17 @@ func Settle(t *node.Task, c Cap) error {
 
 // Settle is that of its File, if that is a Stream.
 func (d *Description) Settle(t *node.Task) error {
-	if stream, ok := d.File().(Stream); ok {
-		return stream.ReadAhead().Settle(t)
+	stream, ok := d.File().(Stream)
+	if !ok {
+		return nil
 	}
-	return nil
+	err := stream.ReadAhead().Settle(t)
+	if duplex, ok := stream.(Duplex); ok {
+		if out := duplex.Outgoing(t.Node); out != nil && out.out.open {
+			return out.Settle(t)
+		}
+	}
+	return err
 }
 
 // Poll is for a Poller, which cannot wait. It reports whether bytes are lent, and then has t woken when they are no more.

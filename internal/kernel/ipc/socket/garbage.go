@@ -218,6 +218,9 @@ type purge struct{}
 
 func (purge) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, closing := d.File().(*socket), new(caps.Closing)
+	if err := s.ahead.Settle(t); err != nil {
+		return nil, err
+	}
 	s.stopListening(t.Node, closing)
 	s.inbox.discard(t.Node, closing)
 	t.Node.Spawn(closing)

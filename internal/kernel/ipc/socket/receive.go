@@ -220,8 +220,24 @@ func (s *socket) ReadAhead() *caps.ReadAhead { return &s.ahead }
 
 // Lendable implements caps.Stream. TCP lends nothing, since a cork is pulled by calls that cannot wait for a loan.
 func (s *socket) Lendable() []byte {
-	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) == 1 && in.messages[0].plain() && s.activity.Held() == 0 {
-		return in.data.Bytes()
+	if len(s.inbox.messages) == 1 {
+		return s.Front()
+	}
+	return nil
+}
+
+// Front implements caps.Flow.
+func (s *socket) Front() []byte {
+	if in := &s.inbox; s.unix() && s.kind == abi.SOCK_STREAM && len(in.messages) > 0 && in.messages[0].plain() && s.activity.Held() == 0 {
+		return in.data.Bytes()[:in.messages[0].length]
+	}
+	return nil
+}
+
+// Outgoing implements caps.Duplex.
+func (s *socket) Outgoing(n *node.Node) *caps.ReadAhead {
+	if other := s.other(n); other != nil {
+		return &other.ahead
 	}
 	return nil
 }

@@ -131,22 +131,23 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 			other.reset()
 		}
 		return nil
-	case s.roomIn(t.Node, other) <= 0:
+	case s.roomIn(t.Node, other) <= 0 && !other.ahead.Advancing():
 		return op.patience.wait(t, s)
 	}
+	data := op.Bytes[op.sent:]
 	if !failpoint.On(failpoint.WriteBehindLentBytes) {
-		if err := other.ahead.Settle(t); err != nil {
+		fits, blocks := len(data) <= s.roomIn(t.Node, other), !op.patience.nonblocking && op.patience.timeout == 0
+		if err := other.ahead.AwaitRoom(t, fits, blocks); err != nil {
 			return err
 		}
 	}
-	data := op.Bytes[op.sent:]
 	if op.urgent() {
 		s.uncork(t.Node)
 	} else if s.holdSegment(t.Node, data, op.Flags) {
 		op.sent = len(op.Bytes)
 		return nil
 	}
-	if s.roomIn(t.Node, other) <= 0 { // the cork has filled it
+	if s.roomIn(t.Node, other) <= 0 { // the cork may have filled it
 		return op.patience.wait(t, s)
 	}
 	if s.kind == abi.SOCK_STREAM {

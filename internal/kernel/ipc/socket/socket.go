@@ -257,6 +257,9 @@ func (s *socket) Poll(t *node.Task) caps.Readiness {
 	if other != nil && s.datagram() && other.room() <= 0 {
 		other.activity.Report(t, 0) // it does not know who is connected to it
 	}
+	if other != nil {
+		other.ahead.PollForRoom(t)
+	}
 	s.noteRoom(t.Node)
 	unsettled := s.ahead.Poll(t)
 	readable := s.activity.Held() > 0 || len(s.inbox.messages) > 0 && (s.unix() || len(s.inbox.messages) > s.hidden())
