@@ -10,7 +10,7 @@ import (
 func init() { codec.Register(summons{}, summoned{}) }
 
 // leastUses is how often a root is used from afar before it is first summoned. It is summoned again
-// each time that the count has doubled, so a file that cannot come costs little.
+// each time that the count has grown fourfold, so a file that cannot come costs little.
 const leastUses = 4
 
 // A summoning has taken the reference out of one slot, and left only a name there, which may be about to change.
@@ -67,7 +67,7 @@ func (tb *Table) worthSummoning(fd int) bool {
 		return false
 	}
 	s.uses++
-	return s.uses >= leastUses && bits.OnesCount32(s.uses) == 1 && part.Of(tb.node).holdings[s.cap].references == 1
+	return s.uses >= leastUses && bits.OnesCount32(s.uses) == 1 && bits.TrailingZeros32(s.uses)%2 == 0 && part.Of(tb.node).holdings[s.cap].references == 1
 }
 
 // summons brings a root's home what may be its last reference.
