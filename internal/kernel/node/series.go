@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
@@ -50,11 +51,14 @@ func (n *Node) TellInSeries(to ID, notice Notice) {
 func (n *Node) receiveDelta(from ID, delta []byte, ends bool) {
 	s := &n.series
 	if ends {
+		if last := s.received[from]; cap(last) > cap(s.spare) {
+			s.spare = last
+		}
 		delete(s.received, from)
 		return
 	}
 	last := s.received[from]
-	b := applyDelta(s.spare[:0], last, delta)
+	b := applyDelta(slices.Grow(s.spare[:0], len(last)+len(delta)), last, delta)
 	s.received[from], s.spare = b, last
 	if failpoint.On(failpoint.DeltaAgainstFirst) && last != nil {
 		s.received[from], s.spare = last, nil
@@ -66,45 +70,48 @@ func (n *Node) receiveDelta(from ID, delta []byte, ends bool) {
 // message, and how far these lie from where the last copy would have gone on to by now. A library's dictionary would
 // do the same, but its tables are ten times the size of these messages, and are never in the processor's caches.
 
-const (
-	// Every deltaStride-th position of the old message is indexed, by the eight bytes there.
-	deltaStride    = 4
-	deltaIndexBits = 11
-)
+// A deltaIndex finds the words of the old message that lie at multiples of eight.
+type deltaIndex [1 << deltaIndexBits]uint16
 
-func deltaHash(b []byte) uint64 {
-	return binary.LittleEndian.Uint64(b) * 0x9e3779b97f4a7c15 >> (64 - deltaIndexBits)
+const deltaIndexBits = 10
+
+func (x *deltaIndex) place(word uint64) *uint16 {
+	return &x[word*0x9e3779b97f4a7c15>>(64-deltaIndexBits)]
 }
 
 func appendDelta(delta, old, b []byte) []byte {
-	var index [1 << deltaIndexBits]uint16
-	for at := 0; at+8 <= len(old); at += deltaStride {
-		index[deltaHash(old[at:])] = uint16(at)
+	var index deltaIndex
+	for at := 0; at+8 <= len(old); at += 8 {
+		*index.place(binary.LittleEndian.Uint64(old[at:])) = uint16(at)
 	}
-	done, shift := 0, 0 // b[at] is expected at old[at+shift]
-	step := func(at, from, size int) {
+	for done, shift := 0, 0; ; {
+		at, from, size := index.nextCopy(old, b, done, shift)
 		delta = append(binary.AppendUvarint(delta, uint64(at-done)), b[done:at]...)
 		delta = binary.AppendVarint(binary.AppendUvarint(delta, uint64(size)), int64(from-at-shift))
+		if size == 0 {
+			return delta
+		}
 		done, shift = at+size, from-at
 	}
-	for at := 0; at+8 <= len(b) && len(old) >= 8; {
-		from := min(at+shift, len(old))
-		size := commonPrefix(b[at:], old[from:])
-		if size < 4 { // a step takes three bytes
-			from = int(index[deltaHash(b[at:])])
-			if size = commonPrefix(b[at:], old[from:]); size < 8 {
-				at++
+}
+
+// nextCopy finds bytes of b, from done on, that old has too. It looks for b[at] first at old[at+shift]. If there are none, size is 0.
+func (x *deltaIndex) nextCopy(old, b []byte, done, shift int) (at, from, size int) {
+	// Its steps grow while it finds nothing. They are odd, so that some meet the index.
+	for at = done; at+8 <= len(b) && len(old) >= 8; at += 1 + (at-done)/32*2 {
+		word := binary.LittleEndian.Uint64(b[at:])
+		if from = at + shift; from+8 > len(old) || word != binary.LittleEndian.Uint64(old[from:]) {
+			if from = int(*x.place(word)); word != binary.LittleEndian.Uint64(old[from:]) {
 				continue
 			}
-			for at > done && from > 0 && b[at-1] == old[from-1] {
-				at, from, size = at-1, from-1, size+1
-			}
 		}
-		step(at, from, size)
-		at = done
+		size = commonPrefix(b[at:], old[from:])
+		for at > done && from > 0 && b[at-1] == old[from-1] {
+			at, from, size = at-1, from-1, size+1
+		}
+		return at, from, size
 	}
-	step(len(b), 0, 0)
-	return delta
+	return len(b), 0, 0
 }
 
 func commonPrefix(a, b []byte) int {

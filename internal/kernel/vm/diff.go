@@ -18,8 +18,8 @@ import (
 type diff []byte
 
 const (
-	wordSize = 8
-	lineSize = 64
+	wordSize  = 8
+	groupSize = 64 * wordSize
 
 	likeLast = 1 << 3
 	gapShift = 4
@@ -44,26 +44,18 @@ func diffWithin(limit int, page, base *[PageSize]byte) (diff, bool) {
 	var out [PageSize]byte
 	var last uint64
 	size, next := 0, 0
-	for line := 0; line < PageSize; line += lineSize {
-		if [lineSize]byte(page[line:]) == [lineSize]byte(base[line:]) {
-			continue
-		}
-		if size > limit {
-			return nil, false
-		}
-		for at := line; at < line+lineSize; at += wordSize {
+	for group := 0; group < PageSize; group += groupSize {
+		for rest := changedWords((*[groupSize]byte)(page[group:]), (*[groupSize]byte)(base[group:])); rest != 0; rest &= rest - 1 {
+			if size > limit {
+				return nil, false
+			}
+			at := group + bits.TrailingZeros64(rest)*wordSize
 			word := binary.LittleEndian.Uint64(page[at:])
-			change := word ^ binary.LittleEndian.Uint64(base[at:])
-			if change == 0 {
-				continue
-			}
-			gap := (at - next) / wordSize
-			header := min(gap, longGap) << gapShift
-			if word^last < change {
-				change, header = word^last, header|likeLast
-			}
+			change, gap := word^binary.LittleEndian.Uint64(base[at:]), (at-next)/wordSize
+			_, nearerLast := bits.Sub64(word^last, change, 0)
+			change = min(change, word^last)
 			extra := (bits.Len64(change|1) - 1) / 8
-			out[size] = byte(header | extra)
+			out[size] = byte(min(gap, longGap)<<gapShift | int(nearerLast)*likeLast | extra)
 			if size++; gap >= longGap {
 				binary.LittleEndian.PutUint16(out[size:], uint16(gap))
 				size += 2
@@ -73,6 +65,18 @@ func diffWithin(limit int, page, base *[PageSize]byte) (diff, bool) {
 		}
 	}
 	return slices.Clone(out[:size]), true
+}
+
+// changedWords has a bit for each word that differs. No processor could predict a branch on that, so it has none.
+func changedWords(group, base *[groupSize]byte) (changed uint64) {
+	if *group == *base {
+		return 0
+	}
+	for at := groupSize - wordSize; at >= 0; at -= wordSize {
+		change := binary.LittleEndian.Uint64(group[at:]) ^ binary.LittleEndian.Uint64(base[at:])
+		changed = changed<<1 | (change|-change)>>63
+	}
+	return changed
 }
 
 // patch turns a copy of the base into the page. The diff must not be whole.

@@ -14,7 +14,7 @@ func init() { codec.Register(bringHome{}, destroyFile{}, wakeLater{}) }
 // is not the zero Hash, and as zeros beyond it.
 func NewObject(n *node.Node, base image.Hash, size int64) *Object {
 	m := Of(n)
-	o := &Object{memory: m, id: ObjectID{name: n.NewName(), home: n.ID}, size: size, base: base}
+	o := &Object{memory: m, id: ObjectID{name: n.NewName(), home: n.ID}, size: size, base: base, pages: table{spares: &m.spareArrays}}
 	if base != (image.Hash{}) {
 		o.basePages = RoundUp(uint64(size)) >> pageShift
 	}
@@ -270,7 +270,8 @@ func (o *Object) Destroy() {
 }
 
 func (o *Object) free() {
-	o.drop(everything)
+	o.blankOut(everything)
+	o.pages.end()
 	o.line.Abandon()
 	o.memory.forgetFile(o.id)
 	o.former.AddAll(o.copiers)

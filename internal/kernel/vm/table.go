@@ -123,7 +123,7 @@ const chunkPages = 64
 type table struct {
 	chunks []chunk // in order
 	last   int     `codec:"-"` // where the last search ended
-	// spares, if it is set, has blank arrays that address spaces have left.
+	// spares, if it is set, has blank arrays that other tables have left.
 	spares *[]*[chunkPages]page `codec:"-"`
 }
 
@@ -219,7 +219,7 @@ func (t *table) blankArray() (array *[chunkPages]page) {
 }
 
 // mostSpareArrays is what a few small processes have.
-const mostSpareArrays = 16
+const mostSpareArrays = 32
 
 // end empties a table whose records are all blank, and will never be used again.
 func (t *table) end() {
