@@ -57,6 +57,10 @@ var plantedBugs = []struct {
 	name, flags, symptom string
 	failpoints           failpoints
 }{
+	{"showing what is not synced", "--kernels 9 --faults power", "promise [1367]|out of step|halted|cannot be recovered",
+		failpoints{failpoint.NoGate}},
+	{"keeping orphans after a loss of power", "--kernels 9 --faults power", "promise [136]|out of step|halted",
+		failpoints{failpoint.KeepOrphans}},
 	{"running an entry before it commits", "--kernels 5 --faults cut", "promise [136]|out of step|halted",
 		failpoints{failpoint.RunUncommitted}},
 	{"voting from an old disk", "--kernels 3 --faults age", "promise [136]|out of step|halted|panic",

@@ -22,6 +22,10 @@ func TestALossOfPowerUnderLoad(t *testing.T) {
 	b, old := openBook(t, "power", ""), t.TempDir()
 	must(0, rig.CopyDisk(b.disk(2), old))(t)
 	thenAlso := []func(){
+		func() { // the file system was mounted again, in the same boot
+			b.killAll()
+			must(0, os.Remove(filepath.Join(b.chip.State, "outages")))(t)
+		},
 		func() {},
 		func() { b.do("down") }, // which must not seal what the power has torn
 		b.killAll,
@@ -42,6 +46,15 @@ func TestALossOfPowerUnderLoad(t *testing.T) {
 	if b.close(); b.rollbacks() != len(thenAlso) {
 		t.Error("a chip that had stopped cleanly was rolled back")
 	}
+}
+
+func TestARollbackGoesOnWithoutADiskThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	b := openBook(t, "power", "")
+	b.do("fault", "power")
+	onHost(t, b.disk(3), `for f in *.log.*; do rm $f; ln -s $f $f; done`)
+	b.do("up")
+	b.close()
 }
 
 func TestARefusedRollbackWritesNothing(t *testing.T) {

@@ -36,8 +36,10 @@ func (s *supervisor) mayStart() bool {
 	if r.failingSince.IsZero() {
 		r.failingSince = began
 	}
+	usual := debug.SetGCPercent(20) // it holds every log, and reading them makes much garbage
 	err := instance.RollBack(s.chip.Instances(), began.Sub(r.failingSince), r.isWarm)
-	go debug.FreeOSMemory() // it has read every log
+	debug.SetGCPercent(usual)
+	go debug.FreeOSMemory()
 	if err == nil {
 		*r = rollbacks{isWarm: true}
 		return true
