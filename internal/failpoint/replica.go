@@ -74,8 +74,8 @@ const (
 	AppendWithoutBlanks Name = "AppendWithoutBlanks"
 	// RelayUnwritten has a keeper pass on the messages of a window that it lacks.
 	RelayUnwritten Name = "RelayUnwritten"
-	// RelayInAnyTerm has a relay pass on mail though it has heard of a later term.
-	RelayInAnyTerm Name = "RelayInAnyTerm"
+	// StampOwnWindow stamps mail with the window that made it, though it has waited for a later one's verdict.
+	StampOwnWindow Name = "StampOwnWindow"
 	// OneRelay sends mail through one relay, however many a quorum needs.
 	OneRelay Name = "OneRelay"
 	// AppendInOldTerm has a seat append for the leader of its last entry, though it has voted since.

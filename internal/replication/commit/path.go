@@ -128,9 +128,7 @@ const (
 // Judge rules on mail that is addressed to the id to (C4).
 func (s Seat) Judge(to uint64, stamp wire.Position) Ruling {
 	switch {
-	case s.Term == 0 || to != s.ID:
-		return Drop
-	case stamp.Term != s.Term && !failpoint.On(failpoint.RelayInAnyTerm):
+	case s.Term == 0 || to != s.ID || stamp.Term != s.Term:
 		return Drop
 	case s.Log.Holds(stamp) || failpoint.On(failpoint.RelayUnwritten):
 		return Pass

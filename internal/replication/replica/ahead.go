@@ -87,6 +87,9 @@ func (a *ahead) run(e *Engine, w *proposal) {
 // handOn takes an output as the engine makes it.
 func (l *leader) handOn(out output) {
 	a, stamp := &l.ahead, l.given()
+	if failpoint.On(failpoint.StampOwnWindow) {
+		stamp = out.window
+	}
 	isMessage := out.observe == nil && !out.saved
 	if isMessage && out.to.IsClient() {
 		l.post.expectOutput(out.to, stamp)

@@ -140,3 +140,43 @@ func TestAppendsOutOfTurn(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A leader that was cut off comes back after each of the last events of its successor's election, and is given work. The successor
+// is then cut off. So the third seat may have voted, and have heard nothing since.
+func TestALeaderReturnsAtEachStepOfAnElection(t *testing.T) {
+	t.Parallel()
+	const successor = 1
+	cutOff := func() (*script, *sim.Client) {
+		s, client := crossed(t, sim.Options{Kernels: 3, Unsynced: true})
+		other := s.attach(0, successor)
+		s.Pause(successor) // so that the third seat is shipped each window
+		s.call(client, toy.Job{})
+		s.must(s.RunFor(100 * time.Millisecond))
+		s.call(client, toy.Job{})
+		s.Resume(successor)
+		s.must(s.RunFor(500 * time.Millisecond))
+		s.Cut(0)
+		other.Send(toy.Job{}.Encode()) // which has the backups probe
+		s.Pause(2)                     // so that it is not the first to stand
+		s.After(800*time.Millisecond, func() { s.Resume(2) })
+		return s, client
+	}
+	elected := 0
+	s, _ := cutOff()
+	s.must(s.RunUntil(func() bool { elected++; return len(s.Status(successor).Kernels) == 2 }))
+	for events := elected - 15; events <= elected; events++ {
+		s, client := cutOff()
+		for range events {
+			s.Step()
+		}
+		s.Heal()
+		s.Cut(successor)
+		s.After(time.Second, s.Heal)
+		s.call(client, toy.Job{})
+		s.must(s.RunFor(4 * time.Second))
+		if count := s.call(client, toy.Job{}); count != 6 {
+			t.Fatalf("after %d events of %d the kernel counts %d jobs of 6", events, elected, count)
+		}
+		s.Close()
+	}
+}
