@@ -1,7 +1,8 @@
 # The new commit: mail waits for a write, and output for a flush
 
-**Designed and model-checked, and not built.** Nothing here was timed. Costs are arithmetic on measurements of d59d5dab and of
-unsafe prototypes, which section 1 repeats. The models are [spec/relay](../spec/relay) and [spec/stable](../spec/stable), whose
+Sections 1 to 6 are the design, as it was before anything was built: their costs are arithmetic on measurements of d59d5dab and of
+unsafe prototypes. Section 7 says what was built of the path, where that differs, and what it gained.
+The models are [spec/relay](../spec/relay) and [spec/stable](../spec/stable), whose
 comments cite the rules of section 3 by number. Follow those rules to the letter, or extend the models first.
 
 In short, for a chip on one host with durability `power`:
@@ -303,85 +304,68 @@ takes 1.5 s to notice, and its replay up to 2 s at 256 kernels, which overlap. S
 
 **A rollback** reads each log once, writes the tails, and syncs once for each instance. R4 is linear if each sender has a list of the stamps that name it.
 
-## 7. The plan
-### The package `internal/replication/commit`
-It has no I/O, clock, goroutine or random source, and does not import Raft. One `Core` serves an instance.
+## 7. What was built
+This section covers C1 to C8. Package `commit` has the rules as pure functions (`path.go`), and `replica` acts on them
+(`ahead.go`, `append.go`, `shipping.go`, `relay.go`). Its parts share only `Mode` and `Stamp`.
 
-```go
-type Mode uint8 // Unsynced, SyncBeforeMail, SyncBeforeOutput: the table in section 3
-
-// Seat is what Raft knows. The caller gives it again whenever it changes.
-type Seat struct {
-	ID, Term, Leader uint64
-	Voters           []uint64 // empty while the members are changing
-	Settled          bool
-	Log              Log // End() Position; Holds(Position) bool; Since(index) []Entry
-}
-
-func New(mode Mode, self int, seats func(kernel int) []int, random uint64) *Core
-func (c *Core) SetSeat(kernel int, s Seat)
-
-// A leader's calls.
-func (c *Core) Propose(kernel int, e Entry)                     // C1, C2
-func (c *Core) Send(kernel int, stamp Position, m Mail)         // C2, C6
-func (c *Core) Committed(kernel int, p Position)                // from Raft
-func (c *Core) Hold(kernel int, p Position, urgent bool) Ticket // the one gate: a flush that begins after both this call and p's commit
-
-// Every seat's calls.
-func (c *Core) Receive(from int, f Frame)  // Append, Mail, Ack, FlushRequest, FlushAsk, FlushReport, Stable
-func (c *Core) Unfed(kernel int) []Entry   // C5: called before any use of Raft
-func (c *Core) Written(w WriteID)
-func (c *Core) Synced(s SyncID)
-func (c *Core) Rescued(r RescueReport)
-func (c *Core) Ready(now int64) Ready
-
-// Ready is done in this order. A frame appears only once the writes that it rests on have been reported.
-type Ready struct {
-	Writes  []Write
-	Sync    SyncID    // if not zero, begin a sync beside the loop
-	Frames  []Envelope
-	ToRaft  []Message // what C3 declined, and acknowledgements
-	Opened  []Ticket
-	Rescues []Rescue
-	WakeAt  int64
-}
-
-// PlanRollback is R3 to R6, as a pure function.
-func PlanRollback(kernels []Disks, name uint64) (Plan, *Refusal)
-```
-
-A client's link keeps what it may show (`sent`, `taken` and the digest) apart from what it has, and moves that up when a ticket opens. It
-takes a ticket only when one of those has changed. The frames to clients are made in `post.go`, `attach.go` and `route.go`: make that one function.
-
-### How `replica` splits
-These have been moved out, and leadership transfer is written once, in `transfer.go`. Six seeds of every chaos test told the same story, line for line, before and after.
-
-| package | job | what the new commit changes there |
+### Where it differs from the design
+| planned | built | why |
 |---|---|---|
-| `wire`, `diskio` | fields, records and positions; a folder of files | nothing |
-| `channel` | numbered streams | a batch gains C7's stamp. Its present `Stamp` is the time of a roll call, and needs another name first |
-| `snapshot` | files of checkpoints | nothing |
-| `wal` | a seat's log, and a keeper's journal | R2, and syncs that return later. An empty boot id now means both "syncs every write" and "sealed": part those. A seat that R6 has rewritten gets no `DoubtRebooted` |
+| One `Core` with a `Ready` of writes, frames and tickets | Pure predicates for the path. The gate and the rollback are types of their own | A `Core` would have held a second copy of each seat's term, members and log, to be kept equal to Raft's. `cached-term` is that very bug |
+| Output is held until its commit, and copied to an escort meanwhile | Mail enters its channel at once, and a link counts how many of its last messages are *early* | One queue, one way of repeating. The price: a deposed leader may hear of a digest that its early mail contradicts, so only committed mail can halt a kernel |
+| The entry travels along the path | The leader ships it to each relay, and a relay keeps mail that has overtaken its entry | Paths differ by receiver on a small chip, and only the leader knows what each seat has been sent |
+| Relays forward entries and feed Raft every 25 ms | Only for a flush. Otherwise the leader's chores send the third copy within 200 ms, as before | That needs no wake-up of its own. Raft is fed then, or at 512 entries or 256 KiB |
+| A keeper holds mail until just before its receiver's window | It passes mail on at once, but itself reads what is not urgent only every 2 ms | A receiver with slack already leaves mail unread, so holding saves no wake-up. With eight keepers it gets 0.4 messages a window from each, so it saves few writes either |
+| The spared disk goes, and between hosts mail follows the leader's sync | It stays, for chips with keepers on many hosts. There mail waits for both keepers' answers (C6) | Otherwise every kernel would sync every window, where a keeper syncs once for many ([keepers.md](keepers.md)). A path of both keepers is no fewer crossings than C6, and is not modelled. Not timed both ways |
+| Eager and lazy backups go, and so does the journal's barrier | Both stay | The eager ones are the usual path. The barrier is C4's "has saved" for free, and with `SyncBeforeOutput` it waits only for a write |
+| A sync between hosts runs beside the keeper's loop | It is on the loop, as before | Not done |
 
-The move was mechanical, so `wal.Store` and `channel.End` still show fields that `replica` sets. Replace those with methods as the steps below touch them.
-`replica` keeps the node, Raft's glue, the leader and its engine, and the handling of failures. `commit` takes its decisions from `ahead.go`, `escort.go`, `barrier.go` and `tracker.go`.
+Gone: `escort.go`, `RunAhead`, committing before running, `frameExpedite`, `frameHurry`, and Raft's messages at leisure. Stand-ins, and windows with a client's input, run ahead too.
 
-### What goes
-- `escort.go`, and all of `ahead.go` but feeding the engine. `RunAhead` and `FarApart` become the mode.
-- The spared disk: `sparesDisk`, `syncHedge`, `AppendLater`, `onDisks` and `spec/spared`.
-- Eager and lazy backups in `tracker.go`, `frameExpedite`, `frameHurry` as a frame of its own, and the part of `pace.go` that times commits.
-- The journal's rule that no frame leaves while it is unsynced (`barrier.go`), and its sync on the loop. Fences and standings still wait for their sync.
-- Blanks as the way to tell a torn record, on one host (R2). They halve a sync and double the bytes written, so measure the journal both ways.
+**Acknowledgements.** A relay answers at the second tick of 10 ms, or with other mail for that instance, on the lane for which a kernel with slack does not wake.
+A leader asks for an answer at once when something waits: output, a checkpoint, large mail, or half of its 128 windows or 1 MiB in flight.
 
-### Steps
-First land the types above, with no behaviour. Then four engineers can work side by side. Each step keeps the simulator's tests green,
-and turns its rules' wrong variants into failpoints.
+**A lost relay.** One that owes an answer for 40 ms has *lapsed*. The links whose last stamp it had not acknowledged send their whole queue again, directly, once another seat has committed it.
+If it stops after it has answered for an entry and before it has passed on that entry's last mail, and no other window follows, only the channel's poke finds that out, after 400 ms.
 
-| | A: the path | B: the gate | C: disks | D: tests |
-|---|---|---|---|---|
-| 1 | C1 to C6 in `commit`, with scripted tests | One function for frames to clients. Tickets for those and for checkpoints, which open at once (G4) | Stamps (C7). R2's records | The simulator's disk loses any sectors that were not synced. A whole host loses power. Its checker forgets what was rolled back, and fails if a client saw it |
-| 2 | Use it for `crash`, and delete what it replaces. Measure | F1 to F5 in `commit`. Syncs beside the loop, and C8 | `PlanRollback`, against a naive twin | Real chips on a file system that drops unsynced writes, or hangs its syncs, with a boot id that a test can change |
-| 3 | `SyncBeforeMail`, for all chips with `power`. This is safe to release | The rescuer (F6, F7) | R1, R6 and R7 in the supervisor. `salvage` and `replay` use the same plan | `check` gains losses of power, alone and with a bad disk, and both keepers paused beside a witness that needs neither |
-| 4 | Batch mail that is not urgent. Let clients' input run ahead | Pace the flushes. Time a folder's creates | Losses of power at each write of a rollback | The stalls, at full size |
+### What each change gained
+A quarter of the day (64 kernels, 8 cores of a shared virtual machine). Other work kept the load between 20 and 140, and the same binary took from 6.2 to 9.0 µs. So only
+figures in one row were taken in turn, and counts are the better guide.
 
-Switch one host to `SyncBeforeOutput` only when all of row 3 has landed. Logs never cross a release, so their format needs no migration.
+| change | before | after |
+|---|---|---|
+| The path, with `crash`: a hop on 16 kernels; on 3 | 197; 64 µs | 125; 33 µs |
+| The path and the gate, with `power`: a hop on 16 kernels | 471 µs | 114 µs, so a round trip is **230** (separate runs) |
+| The same: the day, in µs a change; p99 of a create | 11.4; seconds | 6.2 to 9.0; 80 to 150 ms (separate runs) |
+| The same, with all below and others' gains: `bursty`, in µs a change; calls within 50 ms | 47.5; 45% | 33; 79% (separate runs) |
+| The path on three hosts of one machine, the day flat out: `power`; `crash` | 404,000; 702,000 changes a second | 617,000; 1,013,000 (one pair each, with others' gains) |
+| Keepers read at a tick: their wake-ups a second; µs a change | 10,600; 8.8, 9.0 | 2,800; 8.8, 8.9. A create's median rose by 2.5 ms |
+| No frame for hurrying, one report a window, windows' memory used again: a leader's steps a window; µs a change | 3.5; 7.8, 6.8 | 2.4; 7.65, 6.4 |
+| Sleeping Go's monitor for 40 ms, not 2 | 8.8, 8.9 | 8.5, 8.2. Not kept: the cause was a slow system call on the loop ([outside-the-commit.md](outside-the-commit.md)) |
+
+The tick saved less CPU than guessed (0.1 µs for 0.25), since a keeper's cost is in its writes. It stays because each wake-up also preempts a compiler.
+
+Beside the quarter day, builds made 19,000 to 24,000 jobs an hour, with all of the day made and a p99 of 130 to 480 ms. One run of four, at a load of 130, had a p99 of 2.7 s and no build that ended in time.
+Under the day alone, the longest wait was 139 ms with a keeper paused for 4 s, 141 with one killed, 128 with a kernel's own instance killed, and 1,417 with that paused.
+
+### How far from the roofline
+Microseconds of CPU for one window of the day, which had 53 changes and cost 412 in all. One profile, on a slow minute.
+
+| | leader | keeper | floor, with warm caches |
+|---|--:|--:|--:|
+| writing the entry: in Linux; in Go | 7.5; 6 | 3; 4 | 3 |
+| sending: one write, and a keeper's 2.7 | 6 | 9 | 8 |
+| reading the entry and its mail; waking for them | | 3; 3.5 | 3 |
+| coding and routing them | 8 | 12 | 2 |
+| Raft; hearing of the commit | 3.5; 3 | 2 | 0 |
+| **the commit** | **34** | **37** | **16** |
+| what a window needs anyway: waking, reading mail, proposing | 65 | | |
+
+So the commit is 71 µs a window, or 1.3 a change, of which some 10 µs of sending would be paid without it. It was 5.8. No function has more than 2 µs: the rest is cache misses.
+
+### What went wrong
+- **Pokes for early mail.** On a network of 3 s every link poked its peer for mail that could not have arrived, and the simulator counted 40% more frames. A link's first poke now waits for the commit.
+- **Two lanes reorder.** With the tick, an urgent append can overtake one that went as mail. Such an append is kept for 10 ms, and the poller reads mail first. The first version took the next kept append
+  while Raft still had a `Ready` for the last, and keepers panicked under load. The simulator missed it, since its toy had neither slack nor urgent mail. Now it has both (`TestAppendsOutOfTurn`).
+- **Chaos does not find `cached-term`** in some minutes of seeds: a leader must return within the millisecond between a vote and the winner's first append. A sweep over an election's events does.
+  `any-term`, `any-id` and the variants for learners have only the model and `commit`'s own tests.
