@@ -123,10 +123,11 @@ func (l *leader) release() {
 }
 
 // gathers reports that the last window is about to make more mail, which should share a write with what there is.
+// A kernel with no slack ships its entry at once, so that the relay wakes while the window runs.
 func (l *leader) gathers() bool {
 	p, ws := &l.progress, &l.windows
 	working := !ws.begun(p) || !p.idle && p.hints.Urgent
-	return working && l.ahead.last == ws.last.Index && l.inFlight() && !l.n.reached(ws.proposedAt+mostGathering)
+	return p.hints.Paced && working && l.ahead.last == ws.last.Index && l.inFlight() && !l.n.reached(ws.proposedAt+mostGathering)
 }
 
 // haste says how soon the leader needs to hear of its last window's commit.

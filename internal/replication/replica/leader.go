@@ -128,7 +128,7 @@ func (l *leader) step() {
 	l.tellOfReplay()
 	l.sessions.step()
 	l.inbox.step()
-	if !l.progress.hints.Paced || l.post.hurried || !l.gathers() {
+	if l.post.hurried || !l.gathers() {
 		l.halt(l.post.flush(&l.tracker, l.windows.manner()))
 	}
 	g.store.NoteStable(l.post.stable)

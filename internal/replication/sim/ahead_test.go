@@ -180,3 +180,43 @@ func TestALeaderReturnsAtEachStepOfAnElection(t *testing.T) {
 		s.Close()
 	}
 }
+
+// An entry is lost on its way to the keepers, and its mail is not. Then its leader is lost with its disk.
+func TestMailWhoseEntryIsLost(t *testing.T) {
+	t.Parallel()
+	const computes = 2 * crossing
+	for seed := range seeds.Each(6) {
+		s, client := farApart(t, sim.Options{Seed: seed})
+		s.CutLink(0, keeperA)
+		s.CutLink(0, keeperB)
+		client.Send(toy.Job{Hops: 2, Ticks: uint64(computes)}.Encode())
+		ran := s.Status(0).Kernels[0].Counters
+		s.must(s.RunUntil(func() bool { return s.Status(0).Kernels[0].Counters.Instructions > ran.Instructions }))
+		s.Heal()
+		s.must(s.RunUntil(func() bool { return s.Status(0).Kernels[0].Counters.Messages > ran.Messages }))
+		s.cutThenWipe(0)
+		if count := s.answer(client); count != 2 {
+			t.Fatalf("seed %d: the kernel counts %d jobs of 2", seed, count)
+		}
+		s.must(s.RunUntil(s.Whole))
+		s.call(client, toy.Job{Hops: 200})
+		s.Close()
+	}
+}
+
+// The leader and its mail's receiver are cut off together, and are no quorum.
+func TestAMinorityCommitsNoMail(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(16) {
+		s, client := crossed(t, sim.Options{Kernels: 5, Unsynced: true, Seed: seed})
+		other := s.attach(0, 2)
+		s.Cut(0, 1)
+		client.Send(toy.Job{Hops: 2}.Encode())
+		s.call(other, toy.Job{Hops: 50}) // once the others have taken both over
+		s.Heal()
+		if count := s.answer(client); count != 3 {
+			t.Fatalf("seed %d: the kernel counts %d jobs of 3", seed, count)
+		}
+		s.Close()
+	}
+}

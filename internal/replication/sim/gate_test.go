@@ -63,7 +63,7 @@ func TestInputThatWasAcknowledgedOutlivesABlackout(t *testing.T) {
 
 func TestAnAttachmentAndItsEndOutliveABlackout(t *testing.T) {
 	t.Parallel()
-	for seed := range seeds.Each(10) {
+	for seed := range seeds.Each(100) {
 		s := beginGated(t, sim.Options{Kernels: 8, Seed: seed})
 		client := s.attach(0, 0)
 		s.blackOut(0)

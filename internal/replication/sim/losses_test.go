@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/harness/seeds"
 	"rookery/internal/machine"
 	"rookery/internal/machine/toy"
 	"rookery/internal/replication/sim"
@@ -90,4 +91,29 @@ func TestChaosWithLostFiles(t *testing.T) {
 		}
 		return chip.Frames(), nil
 	})
+}
+
+// A leader misses a file that the keepers have, in a window that is committed. They never hear of its verdict, and take over.
+func TestMailWaitsForItsVerdict(t *testing.T) {
+	t.Parallel()
+	const kernels, computes = 8, 20 * time.Millisecond
+	for seed := range seeds.Each(4) {
+		s := begin(t, sim.Options{
+			Kernels: kernels, Seed: seed, Factory: newReader(kernels), Unsynced: true,
+			Finds: func(instance int, file [32]byte) bool { return instance != 0 && file[0] != 0 },
+		})
+		s.Unwatch()
+		client := s.attach(0, 0)
+		s.call(client, toy.Job{})
+		client.Send(toy.Job{Hops: 2, Ticks: uint64(computes)}.Encode())
+		s.must(s.RunFor(computes / 2))
+		s.CutLink(0, keeperA)
+		s.CutLink(0, keeperB)
+		s.must(s.RunFor(2 * computes))
+		s.cutThenWipe(0)
+		s.answer(client)
+		s.must(s.RunUntil(s.Whole))
+		s.call(client, toy.Job{Hops: 200})
+		s.Close()
+	}
 }
