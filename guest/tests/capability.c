@@ -543,3 +543,33 @@ CASE(threads_that_create_by_turns_get_the_lowest_descriptors) {
     for (long cpu = 0; cpu < COUNT(threads); cpu++) threads[cpu] = start_thread(create_by_turns, cpu);
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
 }
+
+/* Four threads at once open and close. None may get another's descriptor, nor a higher one than they could all have open. */
+static pthread_barrier_t round_ends;
+
+static void *open_and_close_at_once(void *cpu) {
+    on_cpu((long)cpu);
+    for (int round = 0; round < 8; round++) {
+        for (int i = 0; i < 5; i++) {
+            int ends[2];
+            char byte;
+            OK(pipe(ends));
+            int copy = i == 4 ? OK(dup(ends[0])) : ends[0];
+            CHECK(ends[0] <= far_root + 12 && ends[1] <= far_root + 12 && copy <= far_root + 12);
+            CHECK(write(ends[1], &(char){(long)cpu}, 1) == 1 && read(copy, &byte, 1) == 1 && byte == (long)cpu);
+            OK(close(ends[0]) | close(ends[1]) | (copy == ends[0] ? 0 : close(copy)));
+        }
+        pthread_barrier_wait(&round_ends);
+        if (round % 4 == (long)cpu) CHECK(dup(far_root) == far_root + 1 && close(far_root + 1) == 0);
+        pthread_barrier_wait(&round_ends);
+    }
+    return NULL;
+}
+
+CASE(threads_that_open_and_close_at_once_get_the_lowest_descriptors) {
+    pthread_t threads[4];
+    far_root = new_root();
+    pthread_barrier_init(&round_ends, NULL, COUNT(threads));
+    for (long cpu = 0; cpu < COUNT(threads); cpu++) threads[cpu] = start_thread(open_and_close_at_once, cpu);
+    for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}

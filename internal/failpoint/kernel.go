@@ -2,6 +2,8 @@ package failpoint
 
 // The bugs of the kernel.
 const (
+	// StayFresh passes over a brief block long after it was given.
+	StayFresh Name = "StayFresh"
 	// ForgetAside frees the descriptors that are set aside in a block which comes back.
 	ForgetAside Name = "ForgetAside"
 	// CloseBelowBlock closes below the block that open is served from, with no recall.

@@ -19,6 +19,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.CloseBelowBlock}},
 	{"freeing what is set aside in a block that comes back", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of|while it was delegated",
 		failpoints{failpoint.ForgetAside}},
+	{"passing over a brief block that may have been closed", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of",
+		failpoints{failpoint.StayFresh}},
 	{"giving out a descriptor that is delegated", "./caps", "TestDelegatedDescriptorsAreLinearizable", "no order of|while it was delegated",
 		failpoints{failpoint.ReuseDelegatedDescriptor}},
 	{"forking without the blocks", ".", "TestDescriptorsInSimulation/fork_inherits_what_a_far", `use\(far_fds`,

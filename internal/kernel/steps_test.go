@@ -47,7 +47,7 @@ var (
 	scenes = []scene{
 		{"process", movers}, {"thread", append(movers, role{"home", 0})}, {"revoke", holders}, {"unmap", holders}, {"block", lenders}, {"loan", lenders},
 		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
-		{"aside", lenders}, {"prefix", append(lenders, role{"new shard", 2})}, {"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
+		{"aside", lenders}, {"brief", lenders}, {"prefix", append(lenders, role{"new shard", 2})}, {"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
 		{"allowance", []role{{"borrower", 1}, {"first lender", 2}, {"second lender", 3}, {"third lender", 0}}}, {"atomic", []role{{"home", 0}, {"asker", 1}}},
 		{"lodging", partners}, {"advance", lenders}, {slowReliance, reliers[:1]},
 	}
@@ -60,7 +60,7 @@ const sceneKernels = 4
 const slowReliance = "reliance-slow"
 
 // shows has a kind of message that some scenes must have between their stamps, or the short cut was not taken.
-var shows = map[string]string{"aside": "caps.recallBlock", "prefix": "*fs.moveLent", "run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "atomic": "*vm.remoteAtomic",
+var shows = map[string]string{"aside": "caps.recallBlock", "brief": "caps.blockReturned", "prefix": "*fs.moveLent", "run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "atomic": "*vm.remoteAtomic",
 	"lodging": "caps.leaving", "advance": "caps.recallAdvance"}
 
 // config is the chip that a scene needs.

@@ -7,7 +7,7 @@
 // Safety: open and create give the lowest free descriptor of that table, derive a free one, either fails only if there is none, and close finds
 // what is there. Progress: when nothing more can happen, every call has returned.
 //
-// Not modelled: copies of single slots, longer blocks, limits, and the calls that recall every block.
+// Not modelled: the timer by which a brief block comes back with no recall, copies of single slots, longer blocks, limits, and the calls that recall every block.
 package blocks
 
 import (
@@ -36,6 +36,10 @@ const (
 	TakenIsEmpty
 	// ForgetAside gives a block back without saying that its descriptor is set aside.
 	ForgetAside
+	// StayFresh has open pass over a brief block that its holder may have heard of.
+	StayFresh
+	// LowestAboveBrief gives a block for open above a brief one.
+	LowestAboveBrief
 )
 
 const (
@@ -58,6 +62,7 @@ const (
 	done
 	setAside    // at the home
 	takenBlock  // set aside, at its holder
+	briefBlock  // for an open, which its holder closes alone
 	lowestAside // a lowestBlock that is set aside
 	block       // for derive
 	lowestBlock // for open too
@@ -93,6 +98,8 @@ type state struct {
 	serving                  [kernels]message
 	holder                   [descriptors]uint8
 	lowest, taken, recalling set
+	// fresh are the brief blocks that the home has given since anybody last heard anything.
+	fresh set
 }
 
 // Check visits every state of a variant.
@@ -123,7 +130,7 @@ func (v Variant) next(x *search.Stepper[state]) {
 			}
 		}
 		if x.From.up[k][0].kind != none {
-			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { s.receive(k, search.Take(s.up[k][:], 0)) })
+			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { v.receive(s, k, search.Take(s.up[k][:], 0)) })
 		}
 		for _, offer := range []kind{none, block, lowestBlock} {
 			if s := x.Begin(); s.serving[k].kind != none && (offer == none || k != home) {
@@ -239,6 +246,7 @@ func (v Variant) giveUp(s *state, k, fd uint8) {
 
 func (v Variant) hear(s *state, k uint8, m message) {
 	bit := set(1) << m.fd
+	v.age(s)
 	switch m.kind {
 	case recall:
 		if s.held[k].has(m.fd) {
@@ -248,7 +256,7 @@ func (v Variant) hear(s *state, k uint8, m message) {
 		s.busy[k] = false
 	case setAside:
 		s.filling[k] = m.fd + 1
-	case block, lowestBlock:
+	case block, lowestBlock, briefBlock:
 		s.busy[k], s.held[k], s.filled[k] = false, s.held[k]|bit, s.filled[k]|bit
 	case takenBlock, lowestAside:
 		s.filling[k], s.held[k], s.aside[k] = m.fd+1, s.held[k]|bit, s.aside[k]|bit
@@ -261,7 +269,14 @@ func (v Variant) hear(s *state, k uint8, m message) {
 	}
 }
 
-func (s *state) receive(k uint8, m message) {
+func (v Variant) age(s *state) {
+	if v != StayFresh {
+		s.fresh = 0
+	}
+}
+
+func (v Variant) receive(s *state, k uint8, m message) {
+	v.age(s)
 	switch m.kind {
 	case returned:
 	case returnedFilled:
@@ -273,6 +288,7 @@ func (s *state) receive(k uint8, m message) {
 		return
 	}
 	s.taken &^= 1 << m.fd
+	s.fresh &^= 1 << m.fd
 	s.holder[m.fd] = home
 	s.lowest &^= 1 << m.fd
 	s.recalling &^= 1 << m.fd
@@ -301,10 +317,10 @@ func (s *state) out() (out set) {
 // serve is one step of kernel k's call at the home, which answers with the kind of block that is on offer if it can.
 func (v Variant) serve(s *state, k uint8, offer kind) (fault string) {
 	call, answer := s.serving[k], message{kind: done}
-	if s.recalling != 0 {
+	if s.recalling != 0 || offer == lowestBlock && s.fresh != 0 && v != LowestAboveBrief {
 		offer = none
 	}
-	notFree := s.filled[home] | s.aside[home] | s.taken
+	notFree := s.filled[home] | s.aside[home] | s.taken | s.fresh
 	fd, vacant := notFree.lowestFree(), ^(notFree|s.out())&(1<<descriptors-1)
 	switch {
 	case call.kind == closing, call.kind == fill, call.kind == free:
@@ -350,6 +366,9 @@ func (s *state) place(k uint8, call kind, fd uint8, offer kind) message {
 			return message{lowestAside, fd}
 		}
 		return message{lowestBlock, fd}
+	case offer == block && call == open:
+		s.holder[fd], s.fresh = k, s.fresh|1<<fd
+		return message{briefBlock, fd}
 	case offer == block && call == create:
 		s.holder[fd], s.taken = k, s.taken|1<<fd
 		return message{takenBlock, fd}

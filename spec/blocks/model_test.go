@@ -12,6 +12,7 @@ func TestWrongVariantsFail(t *testing.T) {
 	for name, variant := range map[string]Variant{
 		"skip blocks": SkipBlocks, "close below": CloseBelow, "open anywhere": OpenAnywhere, "recall overtakes": RecallOvertakes,
 		"free what is taken": FreeTakenHere, "taken is empty": TakenIsEmpty, "forget aside": ForgetAside,
+		"stay fresh": StayFresh, "lowest above brief": LowestAboveBrief,
 	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}

@@ -22,7 +22,7 @@ func (tb *Table) SetAside(t *node.Task, ask *node.Ask, limit uint64) (int, error
 			ask.Settle(fd)
 			return fd, nil
 		}
-		tb.shed(func(b *block) bool { return b.kind == lowest || b.kind == taken && b.aside == 0 })
+		tb.shed(func(b *block) bool { return b.holdsUpOpens() || b.kind == taken && b.aside == 0 })
 		request = &setAside{limit: bound(limit)}
 	}
 	answer, err := atHome[any](t, ask, tb, request)
@@ -61,11 +61,11 @@ func (s *setAside) apply(t *node.Task, tb *Table) (any, error) {
 	}
 	if habitual && tb.mayDelegate(t, fd) {
 		if span := tb.lowSpan(fd, s.limit); span.end > fd {
-			return tb.grantBlock(t, span, Ticket{}, false), nil
+			return tb.grantBlock(t, span, false), nil
 		}
 	}
 	if tb.aside = append(tb.aside, fd); tb.mayDelegate(t, fd) && tb.lines[fd] == nil {
-		return tb.grantBlock(t, span{fd, fd + 1, taken}, Ticket{}, false), nil
+		return tb.grantBlock(t, span{fd, fd + 1, taken}, false), nil
 	}
 	return fd, nil
 }

@@ -25,6 +25,7 @@ type block struct {
 	lockOwner int32
 	// served counts the calls that it has saved a round trip.
 	served int
+	timer  *node.Task // of a brief one
 }
 
 // A span is the descriptors from first up to end.
@@ -42,28 +43,36 @@ const (
 	lowest
 	// A taken block is one descriptor that the home has set aside. Only the home frees it, and so an open passes over it with no recall.
 	taken
+	// A brief block has what one call has opened: see brief.go.
+	brief
 )
+
+// holdsUpOpens reports whether the home must have the block back to know the lowest free descriptor.
+func (s span) holdsUpOpens() bool { return s.kind == lowest || s.kind == brief }
 
 func (s span) has(fd int) bool { return s.first <= fd && fd < s.end }
 
-// blockGrant is a new block, with the ticket that is to be in its first slot. With no ticket, that slot is set aside.
+// blockGrant is a new block, with the tickets that are to be in its first slots. With none, the first is set aside.
 type blockGrant struct {
 	table       node.Name
 	span        span
 	lockOwner   int32
-	ticket      Ticket
+	tickets     []Ticket
 	closeOnExec bool
 }
 
 func (g *blockGrant) Install(n *node.Node) {
 	b := &block{span: g.span, slots: make([]slot, g.span.end-g.span.first), lockOwner: g.lockOwner}
-	if g.ticket.Cap == (Cap{}) {
+	if len(g.tickets) == 0 {
 		b.aside = b.bit(b.first)
-	} else {
-		b.put(n, b.first, g.ticket, g.closeOnExec)
+	}
+	for i, ticket := range g.tickets {
+		b.put(n, b.first+i, ticket, g.closeOnExec)
 	}
 	tb := part.Of(n).tables[g.table]
-	tb.blocks = append(tb.blocks, b)
+	if tb.blocks = append(tb.blocks, b); b.kind == brief {
+		b.timer = n.Spawn(&briefTimer{tb, b, n.Now() + briefTime})
+	}
 }
 
 // blockOf returns the block that has fd, if this kernel holds it.
@@ -93,7 +102,7 @@ func (tb *Table) freeAtOnce(limit int, anyFree bool) (*block, int) {
 		}
 	}
 	for _, b := range tb.blocks {
-		if b.kind != lowest && !anyFree {
+		if b.kind != lowest && (b.kind != anywhere || !anyFree) {
 			continue
 		}
 		for fd := b.first; fd < min(b.end, limit); fd++ {
@@ -124,6 +133,7 @@ func (c *closeHere) apply(t *node.Task, tb *Table) (any, error) {
 			c.removal.release(t, s.cap, b.lockOwner)
 			*s, c.answer.count = slot{}, 1
 		}
+		tb.returnIfSpent(b)
 	}
 	if err := c.removal.wait(t); err != nil {
 		return nil, err
@@ -136,6 +146,9 @@ func (tb *Table) giveUp(picked func(*block) bool) {
 	tb.blocks = slices.DeleteFunc(tb.blocks, func(b *block) bool {
 		if !picked(b) {
 			return false
+		}
+		if b.timer != nil {
+			b.timer.Wake()
 		}
 		returned := blockReturned{table: tb.name, first: b.first, served: b.served, aside: b.aside}
 		for i, s := range b.slots {

@@ -13,7 +13,7 @@ import (
 //
 // cap_derive may return any free descriptor, so many kernels can each have a block for it, far above those in use.
 // open must return the lowest. So one kernel at a time can have the block that begins there, while nothing below is closed.
-// Any other that sets a descriptor aside (aside.go) is delegated that one.
+// Any other that sets a descriptor aside (aside.go) is delegated that one, and so is one that is likely to close it at once (brief.go).
 //
 // Invariant: a delegated descriptor has no slot, line or usable copy but its holder's. To the home it looks free or set aside, and the home
 // recalls it before it relies on that: for a lookup, a change, a listing or a fork, and before it gives the number out.
@@ -40,8 +40,10 @@ type delegations struct {
 	recalling int
 	returned  node.Queue
 
-	deriving, opening habit
-	opener            node.ID // whose opens those were
+	fresh []int // see brief.go
+
+	deriving, opening, closing habit
+	opener                     node.ID // whose opens those were
 }
 
 type delegation struct {
@@ -59,12 +61,19 @@ func (h *habit) confirmed(least int) bool {
 	return h.streak >= least+h.wariness
 }
 
-func (h *habit) judge(served int) {
-	if served >= worthwhile {
+func (h *habit) judge(paid bool) {
+	if paid {
 		h.wariness /= 2
 	} else {
 		h.streak, h.wariness = 0, min(2*h.wariness+1, mostWary)
 	}
+}
+
+func (tb *Table) delegations() *delegations {
+	if tb.delegated == nil {
+		tb.delegated = new(delegations)
+	}
+	return tb.delegated
 }
 
 // from returns the blocks that are out, from the first that ends above fd on.
@@ -112,6 +121,10 @@ func (tb *Table) claimLowest(t *node.Task, least int) (int, error) {
 	if failpoint.On(failpoint.ReuseDelegatedDescriptor) {
 		return fd, nil
 	}
+	if d := tb.delegated; d != nil && len(d.from(fd)) > 0 && d.from(fd)[0].has(fd) && d.from(fd)[0].kind == brief {
+		t.Crossed = true
+		return fd, d.returned.Wait(t)
+	}
 	return fd, tb.reclaim(t, fd, fd)
 }
 
@@ -146,7 +159,7 @@ func (tb *Table) delegate(t *node.Task, i *install) (*blockGrant, error) {
 	if s.end == s.first {
 		return nil, nil
 	}
-	return tb.grantBlock(t, s, i.tickets[0], i.closeOnExec), nil
+	return tb.grantBlock(t, s, i.closeOnExec, i.tickets...), nil
 }
 
 // A verdict says whether a request's asker is to have a block. It is given once, in the request's first step.
@@ -154,12 +167,9 @@ type verdict struct{ habitual, given bool }
 
 // judgeHabit counts a request for a descriptor, and reports whether it is one of a habit that a block would serve.
 func (tb *Table) judgeHabit(t *node.Task, v *verdict, anyFree, single bool) bool {
-	afar := t.From != t.Node.ID && single
-	if tb.delegated == nil && afar {
-		tb.delegated = new(delegations)
-	}
-	if tb.delegated != nil && !v.given {
-		*v = verdict{tb.delegated.count(t.From, anyFree) && afar, true}
+	afar := t.From != t.Node.ID
+	if (afar || tb.delegated != nil) && !v.given {
+		*v = verdict{tb.delegations().count(t.From, anyFree) && afar && single, true}
 	}
 	return v.habitual
 }
@@ -170,16 +180,21 @@ func (tb *Table) mayDelegate(t *node.Task, first int) bool {
 	return t.From != t.Node.ID && tb.delegated.recalling == 0 && tb.pins == 0 && first < ordinarySlots
 }
 
-func (tb *Table) grantBlock(t *node.Task, s span, ticket Ticket, closeOnExec bool) *blockGrant {
+func (tb *Table) grantBlock(t *node.Task, s span, closeOnExec bool, tickets ...Ticket) *blockGrant {
 	d := tb.delegated
 	if d.out = slices.Insert(d.out, len(d.out)-len(d.from(s.first)), delegation{span: s, holder: t.From}); s.kind == lowest {
 		d.lowest = s
+	} else if s.kind == brief {
+		tb.freshen(s)
 	}
-	return &blockGrant{tb.name, s, tb.lockOwner, ticket, closeOnExec}
+	return &blockGrant{tb.name, s, tb.lockOwner, tickets, closeOnExec}
 }
 
 // lowSpan returns the vacant block that begins at the lowest free descriptor. It may be empty.
 func (tb *Table) lowSpan(first, limit int) span {
+	if len(tb.delegated.fresh) > 0 { // they are below, and are closed with no word
+		return span{}
+	}
 	return span{first, tb.vacantUntil(first, min(first+openingBlock, limit, ordinarySlots)), lowest}
 }
 
@@ -233,7 +248,7 @@ func (r blockReturned) Deliver(n *node.Node, from node.ID) {
 	part.Of(n).tables[r.table].takeBack(r, from)
 }
 
-// takeBack reports whether the block had been recalled.
+// takeBack reports whether any task may be waiting for the block.
 func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 	d := tb.delegated
 	i := len(d.out) - len(d.from(r.first))
@@ -244,12 +259,14 @@ func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 	d.out = slices.Delete(d.out, i, i+1)
 	switch ended.kind {
 	case anywhere:
-		d.deriving.judge(r.served)
+		d.deriving.judge(r.served >= worthwhile)
 	case lowest:
 		d.lowest = span{}
-		d.opening.judge(r.served)
+		d.opening.judge(r.served >= worthwhile)
 	case taken:
 		tb.unsetAside(r.first)
+	case brief:
+		d.closing.judge(len(r.slots) == 0)
 	}
 	for fd := ended.first; fd < ended.end; fd++ {
 		if r.aside>>(fd-ended.first)&1 != 0 && !failpoint.On(failpoint.ForgetAside) {
@@ -266,7 +283,8 @@ func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 	}
 	if ended.recalled {
 		d.recalling--
-		d.returned.WakeAll()
 	}
-	return ended.recalled
+	awaited := d.returned.Waiting()
+	d.returned.WakeAll()
+	return awaited
 }

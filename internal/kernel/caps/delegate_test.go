@@ -107,6 +107,60 @@ func TestFilesThatStayOpenLeaveNoBlocksBehind(t *testing.T) {
 	r.end()
 }
 
+func TestWhatIsClosedAtOnceCostsThreeMessages(t *testing.T) {
+	r := newRig(t, 9)
+	r.span()
+	for round := range 10 {
+		messages := 0
+		r.Observe = func(nodetest.Message) { messages++ }
+		var calls []*nodetest.Call
+		for _, n := range r.Nodes[1:] {
+			call, _ := r.addPair(n.ID)
+			calls = append(calls, call)
+		}
+		// Each thread closes both ends as soon as it has them, and no time passes.
+		for waves := 0; slices.ContainsFunc(calls, func(c *nodetest.Call) bool { return c != nil }); waves++ {
+			if r.Settle(); waves == 2 {
+				t.Fatalf("round %d: those who waited were not served together", round)
+			}
+			for i, call := range calls {
+				if call == nil || !call.Done {
+					continue
+				}
+				for _, fd := range call.Answer.([]int) {
+					r.close(node.ID(1+i), r.tables[1+i], fd)
+				}
+				calls[i] = nil
+			}
+		}
+		if r.Settle(); round > 0 && messages != 3*len(calls) {
+			t.Fatalf("round %d took %d messages", round, messages)
+		}
+	}
+	r.end()
+}
+
+func TestFilesThatStayOpenSeldomHoldUpOtherOpens(t *testing.T) {
+	r, heldUp := newRig(t, 3), 0
+	r.span()
+	for range 300 {
+		first, _ := r.add(1, false, 1024)
+		r.Settle()
+		second, _ := r.add(2, false, 1024)
+		if r.Settle(); !second.Done {
+			heldUp++
+		}
+		r.pass(2 * briefTime)
+		r.Settle()
+		r.finish(r.close(1, r.tables[1], first.Answer.([]int)[0]))
+		r.finish(r.close(2, r.tables[2], second.Answer.([]int)[0]))
+	}
+	if heldUp == 0 || heldUp > 12 {
+		t.Errorf("%d opens of 300 waited for a block", heldUp)
+	}
+	r.end()
+}
+
 // Without blocks, a round takes five round trips: an install, a lookup, and a close that recalls a copy and gives a reference back.
 func TestBlocksThatAreAlwaysRecalledCostLittle(t *testing.T) {
 	const rounds, without = 1000, 10
@@ -162,6 +216,22 @@ func (r *rig) tryAdd(on node.ID, anywhere bool, limit int) trial {
 		}
 		p[fd] = c
 		return expect(fd, want)
+	}}
+}
+
+func (r *rig) addPair(on node.ID) (*nodetest.Call, [2]Cap) {
+	ends := []Ticket{NewRoot(r.Nodes[on], new(testFile), abi.O_RDWR, ""), NewRoot(r.Nodes[on], new(testFile), abi.O_RDWR, "")}
+	return r.Start(on, func(t *node.Task, ask *node.Ask) (any, error) {
+		return r.tables[on].Install(t, ask, 1024, false, ends...)
+	}), [2]Cap{ends[0].Cap, ends[1].Cap}
+}
+
+func (r *rig) tryAddPair(on node.ID) trial {
+	call, ends := r.addPair(on)
+	return trial{call, func(p plainTable) error {
+		want := [2]int{p.lowest(0), p.lowest(p.lowest(0) + 1)}
+		p[want[0]], p[want[1]] = ends[0], ends[1]
+		return expect([2]int(call.Answer.([]int)), want)
 	}}
 }
 
@@ -278,7 +348,9 @@ func (r *rig) try(on node.ID, random *rand.Rand, p plainTable, alone bool) trial
 	if len(r.creations) > 0 && r.creations[0].call.Done && random.IntN(3) == 0 {
 		return r.tryFill(random.IntN(4) == 0)
 	}
-	switch pick := random.IntN(46) - 6; {
+	switch pick := random.IntN(49) - 9; {
+	case pick < -6:
+		return r.tryAddPair(on)
 	case pick < 0:
 		return r.trySetAside(on, limit-random.IntN(2)*random.IntN(limit))
 	case pick < 16:
@@ -320,7 +392,7 @@ func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
 				on = node.ID(random.IntN(4))
 			}
 			if d := r.tables[0].delegated; d != nil {
-				d.deriving.wariness, d.opening.wariness = 0, 0
+				d.deriving.wariness, d.opening.wariness, d.closing.wariness = 0, 0, -leastCloses*int(seed%2)
 			}
 			calls := max(1, random.IntN(8)-4)
 			trials := []trial{r.try(on, random, possible[0], calls == 1)}
@@ -330,7 +402,7 @@ func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
 				trials = append(trials, r.try(node.ID(random.IntN(4)), random, possible[0], false))
 			}
 			for slices.ContainsFunc(trials, func(x trial) bool { return !x.call.Done }) {
-				if !r.DeliverAny(random) {
+				if !r.DeliverAny(random) && !r.pass(node.Second) {
 					t.Fatalf("seed %d, round %d: a call never ended", seed, round)
 				}
 			}
@@ -350,6 +422,7 @@ func TestDelegatedDescriptorsAreLinearizable(t *testing.T) {
 		for len(r.creations) > 0 {
 			r.tryFill(false)
 		}
+		r.pass(node.Second)
 		r.Settle()
 		r.end()
 	}

@@ -33,7 +33,7 @@ func (tb *Table) install(t *node.Task, ask *node.Ask, i *install) ([]int, error)
 			b.served++
 			ask.Settle(installed{fds: []int{fd}})
 		} else {
-			tb.shed(func(b *block) bool { return b.kind == lowest }) // which the home would have to recall
+			tb.shed((*block).holdsUpOpens)
 		}
 	}
 	answer, err := atHome[installed](t, ask, tb, i)
@@ -88,6 +88,12 @@ func (i *install) apply(t *node.Task, tb *Table) (any, error) {
 		}
 		least = answer.fds[k] + 1
 	}
+	if len(i.tickets) > 0 && !i.anywhere {
+		if s := tb.briefSpan(t, answer.fds...); s.end > s.first {
+			answer.block = tb.grantBlock(t, s, i.closeOnExec, i.tickets...)
+			return answer, nil
+		}
+	}
 	for k, ticket := range i.tickets {
 		answer.put(t, tb, answer.fds[k], ticket, i.closeOnExec)
 	}
@@ -126,7 +132,7 @@ func (tb *Table) admit(fd, limit int) error {
 // if exact is set, target itself, which it closes first. target is below limit.
 func (tb *Table) Duplicate(t *node.Task, ask *node.Ask, fd, target int, exact, closeOnExec bool, limit uint64) (int, error) {
 	if !ask.Begun() {
-		tb.giveUp(func(b *block) bool { return b.has(fd) || b.kind == lowest && !exact })
+		tb.shed(func(b *block) bool { return b.has(fd) || b.holdsUpOpens() && !exact })
 	}
 	answer, err := atHome[duplicated](t, ask, tb, &duplicate{fd: fd, target: target, limit: bound(limit), exact: exact, closeOnExec: closeOnExec})
 	return answer.fd, err
@@ -137,6 +143,7 @@ type duplicate struct {
 	exact, closeOnExec bool
 	placed             bool
 	removal            removal
+	block              *blockGrant
 }
 
 func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
@@ -150,7 +157,7 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 		return nil, err
 	}
 	answer := duplicated{fd: d.target}
-	if !d.exact { // the target of a dup2 is mostly for a program that is yet to start
+	if answer.block = d.block; d.block == nil && !d.exact { // the target of a dup2 is mostly for a program that is yet to start
 		answer.grants = tb.volunteer(t, d.target, nil)
 	}
 	return answer, nil
@@ -159,9 +166,10 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 type duplicated struct {
 	fd     int
 	grants []slotGrant
+	block  *blockGrant
 }
 
-func (d duplicated) Install(n *node.Node) { installed{grants: d.grants}.Install(n) }
+func (d duplicated) Install(n *node.Node) { installed{grants: d.grants, block: d.block}.Install(n) }
 
 func (d *duplicate) place(t *node.Task, tb *Table) error {
 	if err := tb.reclaim(t, d.fd, d.fd); err != nil {
@@ -192,6 +200,12 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 		return abi.EBUSY
 	}
 	c := tb.slots[d.fd].cap
+	if !d.exact && c.Home == t.From { // or the close would have to go there
+		if s := tb.briefSpan(t, d.target); s.end > s.first {
+			d.block = tb.grantBlock(t, s, d.closeOnExec, c.share(t.Node))
+			return nil
+		}
+	}
 	c.Retain(t.Node)
 	if tb.has(d.target) {
 		d.removal.remove(t, tb, d.target)

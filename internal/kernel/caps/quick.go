@@ -89,7 +89,7 @@ func (tb *Table) QuickClose(fd int) bool {
 		return false
 	}
 	switch b := tb.blockOf(fd); {
-	case b != nil && b.lockOwner == 0 && b.kind != taken:
+	case b != nil && b.lockOwner == 0 && (b.kind == anywhere || b.kind == lowest):
 		*b.slot(fd), b.served = slot{}, b.served+1
 	case tb.atHome() && tb.delegated == nil && tb.lockOwner == 0 && tb.lines[fd] == nil:
 		tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)

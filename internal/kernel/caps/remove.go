@@ -57,7 +57,9 @@ func (c *closeRange) apply(t *node.Task, tb *Table) (any, error) {
 		}
 		if tb.has(c.next) {
 			c.removal.remove(t, tb, c.next)
-			c.answer.count++
+			if c.answer.count++; c.excused {
+				tb.delegations().closing.streak++
+			}
 		}
 		tb.unlockSlot(t, c.next)
 	}

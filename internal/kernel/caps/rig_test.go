@@ -41,6 +41,7 @@ type rig struct {
 	t         testing.TB
 	tables    []*Table
 	creations []creation
+	now       int64
 }
 
 func newRig(t testing.TB, kernels int) *rig {
@@ -62,6 +63,17 @@ func (r *rig) capOf(d descriptor) Cap { return r.tables[d.on].slots[d.fd].cap }
 func (r *rig) finish(call *nodetest.Call) nodetest.Traffic {
 	r.t.Helper()
 	return r.Finish(r.t, call)
+}
+
+// pass lets time go by, and reports whether any kernel had a timer.
+func (r *rig) pass(time int64) (timed bool) {
+	r.now += time
+	for _, n := range r.Nodes {
+		timed = timed || n.Sleepers() > 0
+		n.BeginWindow(r.now, 0)
+		n.FireTimers()
+	}
+	return timed
 }
 
 func (r *rig) open(on node.ID, file File) descriptor {

@@ -123,7 +123,7 @@ func (r *tableRequest) Serve(t *node.Task) (any, error) {
 	for _, block := range r.returned {
 		awaited = r.table.takeBack(block, t.From) || awaited
 	}
-	if r.returned = nil; awaited { // those who recalled them go first
+	if r.returned = nil; awaited { // those who have waited go first
 		t.Wake()
 		return nil, node.ErrWait
 	}

@@ -102,7 +102,9 @@ func TestEveryUsableCopyOfASlotIsCurrent(t *testing.T) {
 				}
 			}
 		}
-		r.Settle()
+		for r.Settle(); r.pass(node.Second); {
+			r.Settle()
+		}
 		for _, call := range calls {
 			if !call.Done {
 				t.Fatalf("seed %d: a call never ended", seed)

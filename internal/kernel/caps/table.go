@@ -133,7 +133,7 @@ func (tb *Table) lowestFree(least int) int {
 		tb.filled++
 	}
 	fd := max(least, tb.filled)
-	for tb.has(fd) || slices.Contains(tb.aside, fd) {
+	for tb.has(fd) || slices.Contains(tb.aside, fd) || tb.isFresh(fd) {
 		fd++
 	}
 	return fd

@@ -258,6 +258,31 @@ static void recall_what_was_set_aside(void) {
     CHECK_EQ(fd, told[1] + 1);
 }
 
+/* Two kernels take turns to make a pipe and close it, until each is left to close its own. */
+static void *pipe_and_close(void *unused) {
+    int telling = told[1], ends[2];
+    for (int turn = 0; turn < 6; turn++) {
+        on_cpu(HOLDER + 1 - turn % 2);
+        if (turn == 5) begin();
+        OK(pipe(ends));
+        OK(close(ends[0]));
+        OK(close(ends[1]));
+    }
+    OK(pipe(ends));
+    OK(close(ends[0]));
+    CHECK_EQ(write(telling, ends, sizeof ends), sizeof ends);
+    for (;;) pause();
+}
+
+static void await_a_brief_block(void) {
+    int ends[2];
+    start_thread(pipe_and_close, 0);
+    CHECK_EQ(read(told[0], ends, sizeof ends), sizeof ends);
+    CHECK_EQ(dup(told[1]), ends[0]);
+    end();
+    CHECK(ends[0] == told[1] + 1 && dup(told[1]) == ends[1] + 1);
+}
+
 static void *protect_and_unmap(void *region) {
     on_cpu(HOLDER);
     int telling = told[1];
@@ -774,6 +799,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "process") || !strcmp(argv[1], "thread")) migrate(!strcmp(argv[1], "process"));
     else if (!strcmp(argv[1], "block")) delegate(recall_a_block);
     else if (!strcmp(argv[1], "aside")) delegate(recall_what_was_set_aside);
+    else if (!strcmp(argv[1], "brief")) delegate(await_a_brief_block);
     else if (!strcmp(argv[1], "loan")) delegate(recall_a_loan);
     else if (!strcmp(argv[1], "reserve")) delegate(recall_a_reserve);
     else if (!strcmp(argv[1], "pair")) delegate(recall_from_a_pair);
