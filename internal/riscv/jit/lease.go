@@ -71,19 +71,18 @@ func watchLeases() {
 	}()
 }
 
-// vouched is the time since started at which all leases were last found to hold.
+// trusted is the time since started until which all leases are known to hold.
 var (
 	started = time.Now()
-	vouched atomic.Int64
+	trusted atomic.Int64
 )
 
 // Vouch returns only if no mapped file has been overwritten until now; hostfile.CheckWatched does the same for rot.
 // A process that has been stopped for longer than Linux keeps a
 // writer waiting runs on for a moment before it hears the signal, and nothing may come of what it does then.
 func Vouch() {
-	const trust = time.Second // far less than a writer waits
 	now := time.Since(started)
-	if now < time.Duration(vouched.Load())+trust {
+	if now < time.Duration(trusted.Load()) {
 		return
 	}
 	leases.Lock()
@@ -97,7 +96,7 @@ func Vouch() {
 		close(checked)
 	}()
 	<-checked
-	vouched.Store(int64(now))
+	trusted.Store(int64(now + hostfile.LeaseTrust()))
 }
 
 // guard keeps a file open, and so its lease, until its mapping is unmapped. It reports whether it can, and the file is whole.

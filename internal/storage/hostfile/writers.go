@@ -1,6 +1,13 @@
 package hostfile
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Writers is what Linux says of whether any program has a file open, or mapped, for writing.
 type Writers uint8
@@ -47,4 +54,12 @@ func IsLocal(system *unix.Statfs_t) bool {
 		return true
 	}
 	return KeepsTimes(system)
+}
+
+// LeaseTrust is how long a lease is sure to keep writers out, from a time when none was waiting. It is far less than Linux lets one
+// wait, and as long as that allows: to ask about a lease takes a walk over those of every process that has the file.
+func LeaseTrust() time.Duration {
+	text, _ := os.ReadFile("/proc/sys/fs/lease-break-time")
+	seconds, _ := strconv.Atoi(strings.TrimSpace(string(text))) // what cannot be read gives the least
+	return time.Duration(min(max(seconds/4, 1), 10)) * time.Second
 }

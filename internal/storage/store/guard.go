@@ -30,7 +30,7 @@ import (
 type guard struct {
 	store   Store
 	started time.Time
-	vouched atomic.Int64 // the time since started at which all leases were last found to hold
+	trusted atomic.Int64 // the time since started until which all leases are known to hold
 
 	mu      sync.Mutex
 	leases  map[int]image.Hash             // by descriptor
@@ -52,11 +52,10 @@ func (d *Disk) Guard() {
 // Vouch ends the process if a file of a guarded Disk has changed. A process that has been stopped for longer than Linux keeps a
 // writer waiting runs on for a moment before it hears the signal, and nothing may come of what it does then.
 func (d *Disk) Vouch() {
-	const trust = time.Second // far less than a writer waits
 	if g := d.guard; g != nil {
-		if now := time.Since(g.started); now >= time.Duration(g.vouched.Load())+trust {
+		if now := time.Since(g.started); now >= time.Duration(g.trusted.Load()) {
 			g.yieldAll()
-			g.vouched.Store(int64(now))
+			g.trusted.Store(int64(now + hostfile.LeaseTrust()))
 		}
 		hostfile.CheckWatched()
 	}
