@@ -23,6 +23,7 @@ const (
 	MAP_NORESERVE       = 0x4000
 	MAP_POPULATE        = 0x8000
 	MAP_NONBLOCK        = 0x10000
+	MAP_STACK           = 0x20000
 	MAP_HUGETLB         = 0x40000
 	MAP_FIXED_NOREPLACE = 0x100000
 	// MAP_VALID are the flags that MAP_SHARED_VALIDATE lets through.

@@ -73,8 +73,8 @@ func unlimited(t *proc.Thread) *proc.Attributes {
 }
 
 func quickMmap(t *proc.Thread, args *[6]uint64) (uint64, bool) {
-	const fixed = abi.MAP_FIXED | abi.MAP_FIXED_NOREPLACE
-	if !isSmallRange(args[0], args[1]) || args[3]&^fixed != abi.MAP_PRIVATE|abi.MAP_ANONYMOUS || args[5] != 0 {
+	const fixed, ignored = abi.MAP_FIXED | abi.MAP_FIXED_NOREPLACE, abi.MAP_STACK | abi.MAP_NORESERVE
+	if !isSmallRange(args[0], args[1]) || args[3]&^(fixed|ignored) != abi.MAP_PRIVATE|abi.MAP_ANONYMOUS || args[5] != 0 {
 		return 0, false
 	}
 	a := unlimited(t)

@@ -37,9 +37,10 @@ static char *any_place(void) { return regions[below(REGIONS)]; }
 
 static void use_memory(void) {
     char *p = any_place();
+    int hints = state >> 32 & (MAP_STACK | MAP_NORESERVE);
     switch (below(11)) {
     case 0: case 1:
-        p = (char *)heed(syscall(SYS_mmap, 0, 2 * PAGE - below(2), any_protection(), MAP_PRIVATE | MAP_ANONYMOUS, -1, below(32) == 0));
+        p = (char *)heed(syscall(SYS_mmap, 0, 2 * PAGE - below(2), any_protection(), MAP_PRIVATE | MAP_ANONYMOUS | hints, -1, below(32) == 0));
         if (p != MAP_FAILED) heed(munmap(atomic_exchange(&regions[below(REGIONS)], p), 2 * PAGE));
         break;
     case 2: heed(munmap(p + (below(4) == 0), any_size())); break;

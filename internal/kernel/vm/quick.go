@@ -26,9 +26,12 @@ func (s *Space) undisputed(start, end uint64) *arena {
 	return a
 }
 
-// soleMapping returns the anonymous mapping that holds all of a range, if no other kernel has a copy of it.
+// isSole reports whether a mapping is anonymous, and no other kernel has a copy of it.
+func (m *Mapping) isSole() bool { return m.Source == nil && len(m.holders) == 0 }
+
+// soleMapping returns the mapping that holds all of a range, if it isSole.
 func (a *arena) soleMapping(start, end uint64) *Mapping {
-	if m := a.find(start); m != nil && end <= m.End && m.Source == nil && len(m.holders) == 0 {
+	if m := a.find(start); m != nil && end <= m.End && m.isSole() {
 		return m
 	}
 	return nil
@@ -86,11 +89,11 @@ func (s *Space) QuickUnmap(start, end uint64) bool {
 	if a == nil {
 		return false
 	}
-	m := a.soleMapping(start, end)
-	if m == nil {
+	mappings := a.within(start, end)
+	if len(mappings) == 0 || !a.covers(start, end) || slices.ContainsFunc(mappings, func(m *Mapping) bool { return !m.isSole() }) {
 		return false
 	}
-	if m == a.newest && m.Start == start && m.End == end {
+	if m := mappings[0]; m == a.newest && m.Start == start && m.End == end {
 		s.memory.spareMapping, a.newest = m, nil
 	}
 	a.remove(start, end)
