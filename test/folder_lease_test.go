@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 )
 
 // Both go for the same names, in a directory that the job has made and at the end of a long run of its own.
@@ -61,5 +62,27 @@ func TestATreeIsUnpackedAndRemovedAsOnLinux(t *testing.T) {
 		sh.do("rm -rf x y")
 		sh.exits(0)
 		expect(t, "what is left", onHost(t, dir, "ls; mv copy x; find x | wc -l"), "copy\nstamp\ntar\n381\n")
+	})
+}
+
+func TestLongRunsOutlastTheirServers(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		const list = `export LC_ALL=C; find x -printf '%p %M %T@\n' | sort; find x -type f -exec cksum {} + | sort`
+		dir := folderWith(t, `for d in $(seq 30); do mkdir -p x/$d/sub; for f in $(seq 15); do seq $d$f >x/$d/sub/$f; done; done
+			find x -exec touch -d @1000 {} +; tar cf tar x`)
+		want := onHost(t, dir, list+"; rm -r x")
+		sh := m.shell(t, "--dir", dir)
+		sh.send("until [ -e stop ]; do tar xf tar; rm -r x; echo >>rounds; done; tar xf tar")
+		for round := range 8 {
+			before := onHost(t, dir, "cat rounds 2>/dev/null | wc -l")
+			waitUntil(t, "the job goes on", func() bool { return onHost(t, dir, "cat rounds 2>/dev/null | wc -l") != before })
+			time.Sleep(time.Duration(round) * 20 * time.Millisecond) // so that each kill falls elsewhere in the round
+			m.killServer(sh)
+		}
+		onHost(t, dir, ": >stop")
+		sh.done()
+		sh.exits(0)
+		expect(t, "the tree", onHost(t, dir, list), want)
+		expect(t, "the folder", onHost(t, dir, "ls"), "rounds\nstop\ntar\nx\n")
 	})
 }
