@@ -21,3 +21,16 @@ A wrong guess: that `open` gave the `ESTALE`. It already looked the name up agai
 
 The fault of order showed in an existing test once that `ESTALE` was gone, which had made a reader look again. It can still happen if the host changes watched files during each of the eight looks,
 or in the moment between a report and the answer to a List or a Fetch. Through descriptors that are already open, the files of one report change one after another.
+
+## Locks through a server's death
+A lock belongs to an open file, so a killed server's went with it. The host could then take the lock while the job still held it, and the job ended with 125.
+
+| option | |
+|---|---|
+| A process that holds the descriptors | One more for each chip, with a protocol and a life of its own |
+| **A pair of sockets that the supervisor holds** | Chosen. A descriptor in a message keeps its locks. The server sends the new set before it takes the old one out, and the next one peeks at them |
+
+The first try dropped such locks when the new server was told to stand by. But it always is, behind its own dead forerunner. So it keeps them for 30 s. If a live client serves that folder meanwhile, its jobs find them in the way.
+Locks still end with a client that serves, with the supervisor and server together, and with the host.
+
+A process that had outlived its job lost its folder at a clean stop of the server. Counting what is open there was not enough, since a working directory at the top holds nothing. Now the job's anchor looks every 10 s whether it has processes left.
