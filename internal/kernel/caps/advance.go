@@ -27,6 +27,7 @@ const (
 
 // A Flow is a Stream that can be sent in advance. Its writers call AwaitRoom.
 type Flow interface {
+	Stream
 	// Front returns those of its first bytes that reads of any sizes would take in turn.
 	Front() []byte
 }
@@ -68,7 +69,7 @@ func (r *ReadAhead) beginAdvance(n *node.Node, d *Description, size int) {
 	if r.out.leftovers++; r.out.leftovers < leastLeftovers<<r.out.doublings || d.object.party.due() {
 		return
 	}
-	r.out.open, r.out.sent, part.Of(n).lenders[r.reader] = true, min(len(front), MaxTransfer), d.File().(Stream)
+	r.out.open, r.out.sent, part.Of(n).lenders[r.reader] = true, min(len(front), MaxTransfer), flow
 	n.Tell(r.kernel, advanced{r.reader, front[:r.out.sent], true})
 }
 
@@ -97,6 +98,7 @@ func (m readOfAdvance) Deliver(n *node.Node, _ node.ID) {
 	r := stream.ReadAhead()
 	if r.out.sent -= m.count; m.count > 0 {
 		stream.Skip(n, m.count)
+		r.linger.noteRead(m.count)
 	}
 	if !m.ended {
 		r.extendAdvance(n)

@@ -96,8 +96,26 @@ type Read struct {
 	transfer transfer
 }
 
+func (r *Read) take(t *node.Task, file File) ([]byte, error) {
+	call := &r.transfer.call
+	if t.From == t.Node.ID {
+		return file.Read(t, call, r.Size)
+	}
+	flow, flows := file.(Flow)
+	if !flows || call.Nonblocking() || !flow.ReadAhead().Settled() {
+		return file.Read(t, call, r.Size)
+	}
+	linger := &flow.ReadAhead().linger
+	if err := linger.wait(t, len(flow.Front())); err != nil {
+		return nil, err
+	}
+	data, err := file.Read(t, call, r.Size)
+	linger.noteRead(len(data))
+	return data, err
+}
+
 // Use implements User.
-func (*Read) Use() Use { return Reading }
+func (r *Read) Use() Use { return ReadUse(r.Hold) }
 
 // Data is what was read. Bytes are good only in the step that is given them.
 type Data struct {
@@ -123,7 +141,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var err error
 	if r.Size > 0 {
 		x.call.Caller, x.call.Faults, x.call.Hold, x.call.Tentative = r.Caller, r.Faults, r.Hold, r.Tentative
-		if data, err = d.File().Read(t, &x.call, r.Size); err == node.ErrWait {
+		if data, err = r.take(t, d.File()); err == node.ErrWait {
 			return nil, err
 		}
 		x.advance(t, len(data))

@@ -31,6 +31,14 @@ const (
 // A User is an Operation that counts so.
 type User interface{ Use() Use }
 
+// ReadUse is the Use of a read. From afar, one that asks for a hold takes two round trips.
+func ReadUse(hold bool) Use {
+	if hold {
+		return Polling
+	}
+	return Reading
+}
+
 // WriteUse is the Use of a write. A large one makes good use of its message, and is best sent to its reader.
 func WriteUse(size int) Use {
 	if size >= 32<<10 {

@@ -39,8 +39,8 @@ func (s *socket) Arrive(n *node.Node, root caps.Cap) bool {
 	return s.inbox.data.Arrive(n) && state.queued <= maxQueued/4
 }
 
-// Use implements caps.User.
-func (*Receive) Use() caps.Use { return caps.Reading }
+// Use implements caps.User. Nothing is sent ahead of it, so it costs as much as a write.
+func (op *Receive) Use() caps.Use { return max(caps.Writing, caps.ReadUse(op.Hold)) }
 
 // Use implements caps.User.
 func (op *Send) Use() caps.Use { return caps.WriteUse(len(op.Bytes)) }
