@@ -18,12 +18,13 @@ type Roamer interface {
 }
 
 // A Use is a kind of call, as it counts in the choice of a file's kernel. The higher has the better claim: a poll from
-// afar costs the most, and a read the least, since bytes can be sent ahead of it.
+// afar costs the most, and a read little, since bytes can be sent ahead of it.
 type Use uint8
 
 // The uses.
 const (
-	Reading Use = iota
+	Pouring Use = iota
+	Reading
 	Writing
 	Polling
 )
@@ -42,7 +43,7 @@ func ReadUse(hold bool) Use {
 // WriteUse is the Use of a write. A large one makes good use of its message, and is best sent to its reader.
 func WriteUse(size int) Use {
 	if size >= 32<<10 {
-		return Reading
+		return Pouring
 	}
 	return Writing
 }

@@ -13,13 +13,14 @@ import (
 
 // A large message is compressed, and a very large one is cut into pieces. Receive undoes both.
 
-// leastSqueezed is the size from which a message is worth compressing.
-const leastSqueezed = 1024
+// A message is worth compressing from leastSqueezed on if it is sparse, and from alwaysSqueezed on if it is text or code.
+// One that is neither costs little to try.
+const leastSqueezed, alwaysSqueezed = 1 << 10, 8 << 10
 
 // squeeze compresses a message, if that helps. On its way it is copied some twenty times, into three logs
 // among others, and pages are mostly zeros. The result depends on nothing but b and the build.
 func (n *Node) squeeze(b []byte) []byte {
-	if len(b) < leastSqueezed || !sparse(b) {
+	if len(b) < leastSqueezed || len(b) < alwaysSqueezed && !sparse(b) {
 		return b
 	}
 	size := 1 + s2.MaxEncodedLen(len(b))
@@ -31,7 +32,7 @@ func (n *Node) squeeze(b []byte) []byte {
 	return n.squeezed[:size]
 }
 
-// sparse reports whether a sample of b has a fair share of zeros. Compressing all else costs more than it saves.
+// sparse reports whether a sample of b has a fair share of zeros.
 func sparse(b []byte) bool {
 	const samples = 64
 	zeros := 0
