@@ -175,6 +175,8 @@ type Hints struct {
 	// BulkySince is when the process that is computing began, if it holds much memory that it will give up when it is
 	// done, and no other kernel computes with it. Otherwise it is zero.
 	BulkySince int64
+	// Fresh says that the computation has only just begun. Most end soon, and many are links of a chain that others wait for.
+	Fresh bool
 	// Behind says that it is Paced, and that some of that work has lately been far too late all the same.
 	Behind bool
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.

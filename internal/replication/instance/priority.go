@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,32 +23,59 @@ var (
 	forExchanges = priority{unix.SCHED_NORMAL, time.Millisecond}
 	// Every commit waits for two loops, so a loop takes the core from a guest. With a shorter slice, it would lose the
 	// core in the middle of a window.
-	forLoops  = priority{unix.SCHED_NORMAL, time.Millisecond}
-	forGuests = priority{unix.SCHED_BATCH, 3 * time.Millisecond}
+	forLoops = priority{unix.SCHED_NORMAL, time.Millisecond}
+	// Where humble threads give way of their own accord (runner.go), it waits for that. It would otherwise stop one in the middle of
+	// a slice, and that kernel would be deaf until every loop on the core had finished.
+	forPacedLoops = priority{unix.SCHED_BATCH, time.Millisecond}
+	forGuests     = priority{unix.SCHED_BATCH, 3 * time.Millisecond}
+	// Linux may charge a thread that gives way for its whole slice.
+	forHumbleGuests = priority{unix.SCHED_BATCH, 500 * time.Microsecond}
 )
 
-// humbleNice is how much nicer than the loops a humble thread is.
-const humbleNice = 10
+// humbleNice is how much nicer than the loops a humble thread is, and pacedNice how much nicer than the keepers a paced instance is.
+const humbleNice, pacedNice = 10, 5
+
+// guestThreads has the ids of the threads that have been given to guests.
+var guestThreads sync.Map
 
 // becomeGuestThread gives the caller's thread to guests for the rest of its life, which ends with the goroutine.
 // A humble one gives way to nearly everything. That cannot be undone without privilege, which is why it takes a thread of its own.
-func becomeGuestThread(humble bool) {
+func becomeGuestThread(humble bool) (end func()) {
 	runtime.LockOSThread()
 	tid := unix.Gettid()
-	forGuests.set(tid)
-	if inverse, err := unix.Getpriority(unix.PRIO_PROCESS, tid); humble && err == nil {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, tid, 20-inverse+humbleNice) // without it, waits are only longer
+	guestThreads.Store(tid, nil)
+	if humble {
+		forHumbleGuests.set(tid)
+		makeNicer(tid, humbleNice)
+	} else {
+		forGuests.set(tid)
+	}
+	return func() { guestThreads.Delete(tid) }
+}
+
+func makeNicer(tid, by int) {
+	if inverse, err := unix.Getpriority(unix.PRIO_PROCESS, tid); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, tid, 20-inverse+by) // without it, waits are only longer
 	}
 }
 
-// setAll gives it to every thread of the process, and so to those that they start.
+// setAll gives it to every thread of the process but the guests', and so to those that they start.
 func (p priority) setAll() {
-	tasks, _ := os.ReadDir("/proc/self/task")
-	for _, task := range tasks {
-		if tid, err := strconv.Atoi(task.Name()); err == nil {
+	for _, tid := range threadIDs() {
+		if _, isGuests := guestThreads.Load(tid); !isGuests {
 			p.set(tid)
 		}
 	}
+}
+
+func threadIDs() (tids []int) {
+	tasks, _ := os.ReadDir("/proc/self/task")
+	for _, task := range tasks {
+		if tid, err := strconv.Atoi(task.Name()); err == nil {
+			tids = append(tids, tid)
+		}
+	}
+	return tids
 }
 
 func (p priority) set(tid int) {

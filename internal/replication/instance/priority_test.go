@@ -10,7 +10,7 @@ func TestOnlyAHumbleThreadIsNicer(t *testing.T) {
 	niceness := func(humble bool) int {
 		got := make(chan int)
 		go func() {
-			becomeGuestThread(humble)
+			defer becomeGuestThread(humble)()
 			inverse, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
 			got <- 20 - inverse
 		}()
@@ -26,7 +26,7 @@ func TestAGuestsThreadHasNotTheLoopsPolicy(t *testing.T) {
 	policy := make(chan uint32)
 	go func() {
 		defer close(policy)
-		becomeGuestThread(false)
+		defer becomeGuestThread(false)()
 		if attr, err := unix.SchedGetAttr(0, 0); err == nil {
 			policy <- attr.Policy
 		}

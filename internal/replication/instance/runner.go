@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/replication/replica"
 )
 
@@ -124,6 +126,7 @@ func (r *runner) wake() {
 		go r.run(r.signals[humble], humble)
 	}
 	r.poller.park()
+	r.turns = 0 // what it is given next is other work
 	r.holder.Store(offerFor(humble))
 	select {
 	case r.signals[humble] <- struct{}{}:
@@ -138,27 +141,43 @@ func (r *runner) stop() {
 }
 
 func (r *runner) run(signal <-chan struct{}, humble bool) {
-	becomeGuestThread(humble)
+	defer becomeGuestThread(humble)()
 	core := anyCore
 	for range signal {
 		core = r.binding.follow(core) // which may wait for that core
-		if !r.holder.CompareAndSwap(offerFor(humble), heldByThread) {
-			continue
-		}
-		for effort := replica.Worked; effort != replica.Stalled && effort != replica.Spent; {
-			core = r.binding.follow(core)
-			effort = r.engine.Work(replica.Anything)
-			if effort == replica.Reported {
-				r.poller.wake()
-			}
-			if r.engine.Humble() != humble {
+		for r.holder.CompareAndSwap(offerFor(humble), heldByThread) {
+			if !r.work(humble) {
 				break
 			}
-		}
-		// The loop may have fed the engine since it stalled, and left it to this thread.
-		r.holder.Store(heldByLoop)
-		if r.engine.Ready() {
-			r.poller.wake()
+			if r.holder.Store(offerFor(humble)); humble {
+				r.giveWay()
+			}
+			core = r.binding.follow(core)
 		}
 	}
+}
+
+// work does one piece on a guests' thread. Unless the next is for that thread too, it hands the engine back to the loop.
+func (r *runner) work(humble bool) (more bool) {
+	effort := r.engine.Work(replica.Anything)
+	if effort == replica.Reported {
+		r.poller.wake()
+	}
+	if effort != replica.Stalled && effort != replica.Spent && r.engine.Humble() == humble {
+		return true
+	}
+	// The loop may have fed the engine since it stalled, and left it to this thread.
+	r.holder.Store(heldByLoop)
+	if r.engine.Ready() {
+		r.poller.wake()
+	}
+	return false
+}
+
+// giveWay lets the loops that want this core have it, at a moment when this kernel's own can take its engine back.
+func (r *runner) giveWay() {
+	if !r.engine.Humble() { // the loop has just fed it, and found it held
+		r.poller.wake()
+	}
+	unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 }

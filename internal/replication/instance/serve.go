@@ -138,6 +138,7 @@ type server struct {
 	waitsForRoom bool
 	lookedAt     int64 // see lookForFiles
 	scrubs       scrubs
+	manners      manners
 }
 
 func (s *server) loop() {
@@ -149,6 +150,7 @@ func (s *server) loop() {
 		s.readMailIfHurried()
 		next := s.step()
 		stalls.stepped()
+		s.keepManners()
 		if !s.poller.brisk() {
 			s.relief.rest()
 		}
@@ -196,7 +198,7 @@ func (s *server) awaitTurn() int64 {
 		case computing:
 			hints := e.Hints()
 			wants = claimFor(hints.Party)
-			wants.bulkySince, wants.behind = hints.BulkySince, hints.Behind
+			wants.bulkySince, wants.behind, wants.fresh = hints.BulkySince, hints.Behind, hints.Fresh
 		case !idle:
 			wants = s.turn.wants
 			wants.replays = 0

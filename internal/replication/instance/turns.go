@@ -29,6 +29,9 @@ import (
 // computations (machine.Hints) queue: the oldest, as many as there are cores, have turns like all others, and the rest
 // only those that nobody wants, and one now and then.
 //
+// A fresh computation (machine.Hints) goes before the others of its party. A script that runs one short program after another would
+// otherwise wait a round for each, and the work that follows it would begin only when the host had nothing else left to do.
+//
 // A replay after a take-over holds up all who need its kernel. It waits for no turn, and there is one fewer for each while it lasts.
 //
 // It is only advice, on which nothing but speed depends. An instance that gets none computes when it likes.
@@ -41,6 +44,8 @@ const (
 	longestTurn, round = 100 * time.Millisecond, 400 * time.Millisecond
 	// queuedWait is how long a bulky computation that is not among the oldest goes without a turn.
 	queuedWait = 2 * time.Second
+	// overtakenWait is how long a computation lets fresh ones go first.
+	overtakenWait = time.Second
 	// longestWait is how long an instance waits for a turn before it takes one unasked, and redialGap how long it does
 	// without an arbiter that it could not reach.
 	longestWait = int64(time.Second)
@@ -49,13 +54,13 @@ const (
 
 // A claim is what an instance sends: the party for which it wants a core, or how many cores its replays take, or wantsNone.
 type claim struct {
-	party      uint64
-	bulkySince int64
-	replays    int
-	behind     bool
+	party         uint64
+	bulkySince    int64
+	replays       int
+	behind, fresh bool
 }
 
-const claimSize = 18
+const claimSize = 19
 
 var wantsNone claim
 
@@ -68,11 +73,14 @@ func (c claim) bytes() (b [claimSize]byte) {
 	if c.behind {
 		b[17] = 1
 	}
+	if c.fresh {
+		b[18] = 1
+	}
 	return b
 }
 
 func claimIn(b [claimSize]byte) claim {
-	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0}
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0, b[18] != 0}
 }
 
 // It is told one byte: one of these, or a core (binding.go).
@@ -220,8 +228,18 @@ func (a *arbiter) nextParty() uint64 {
 	return party
 }
 
-// nextOf finds the first of a party who waits and need not queue, or else the oldest who must.
+// nextOf finds whose turn it is in a party.
 func (a *arbiter) nextOf(party uint64) int {
+	next := a.nextInOrder(party)
+	fresh := slices.IndexFunc(a.waiting, func(w *claimant) bool { return w.wants.party == party && w.wants.fresh })
+	if fresh >= 0 && a.now.Sub(a.waiting[next].since) < overtakenWait {
+		return fresh
+	}
+	return next
+}
+
+// nextInOrder finds the first of a party who waits and need not queue, or else the oldest who must.
+func (a *arbiter) nextInOrder(party uint64) int {
 	last, oldest := a.lastAdmitted(party), -1
 	for i, w := range a.waiting {
 		switch {

@@ -78,6 +78,21 @@ func TestPartiesShareTheCores(t *testing.T) {
 	}
 }
 
+// Fresh computations overtake the others, but cannot starve them.
+func TestFreshComputationsGoFirst(t *testing.T) {
+	old := &claimant{wants: claim{party: 1}}
+	a := &arbiter{cores: 1, waiting: []*claimant{old}}
+	for ; ; a.now = a.now.Add(turnLength) {
+		a.waiting = append(a.waiting, &claimant{wants: claim{party: 1, fresh: true}, since: a.now})
+		waited := a.now.Sub(old.since)
+		if isOld := a.takeNext() == old; isOld != (waited >= overtakenWait) {
+			t.Fatalf("after %v, it was the old computation's turn: %t", waited, isOld)
+		} else if isOld {
+			return
+		}
+	}
+}
+
 // On one core, the oldest bulky computation takes turns with the small one. The others get a turn when they have waited long.
 func TestBulkyComputationsQueue(t *testing.T) {
 	a, turns := &arbiter{cores: 1}, map[int64]int{}

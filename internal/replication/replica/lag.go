@@ -31,7 +31,8 @@ func (l *lag) late(now, by int64) {
 	}
 	l.raise(now, sample)
 	l.lateness, l.before = by, l.lateness
-	l.usual += (min(by, 2*overloadLateness) - l.usual) / 32
+	const mostCounted = 6 * millisecond
+	l.usual += (min(by, mostCounted) - l.usual) / 32
 }
 
 // ofHost is the part of the lag that is known not to be the network's. Only that is made worse by

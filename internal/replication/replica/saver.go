@@ -90,11 +90,11 @@ func (v *saver) startsChain(p *progress) bool {
 
 func (v *saver) mustStartChain() bool { return v.chain == nil || v.wholeWanted }
 
-// debt is how long a replay would take. Between hosts, where a checkpoint is dearest, it leaves out most of the time that went on waiting
-// for a core: the host that stands in gives a replay one of its own. It cannot beside threads that are paced by timers, which take no turns.
+// debt is how long a replay would take. Where a checkpoint is dearest, it leaves out much of the time that went on waiting for a core,
+// since a replay gets one of its own. That is between hosts, and beside threads that are paced by timers, whom checkpoints put further behind.
 func (v *saver) debt(p *progress) int64 {
 	spent := p.spent - v.before.spent
-	if v.n.cfg.FarApart && !p.hints.Paced {
+	if v.n.cfg.FarApart || p.hints.Paced {
 		return max(p.worked-v.before.worked, spent/2)
 	}
 	return spent

@@ -9,15 +9,15 @@ import "rookery/internal/machine"
 // A thread that computes, or has fallen behind, has no such time to spare. The messages that it causes are urgent, and
 // hurry their receivers. So whatever the slack costs a thread, it makes up for later.
 //
-// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer, and it would never catch up.
-// So there even a hurried kernel keeps some slack.
+// On a host that cannot keep up, all threads fall behind. To hurry them all would make each dearer. So there even a hurried kernel
+// keeps some slack, but little: the busiest threads need a round trip every 14 ms, and must be able to catch up.
 const (
 	// The slack grows from leastSlack to mostSlack as the host goes from easyBusy to fullyBusy, or its timers become crowdedLateness late.
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// A hurried kernel's slack grows to hurriedSlack as timers go from crowdedLateness to overloadLateness late.
-	hurriedSlack, overloadLateness = 8 * millisecond, 3 * millisecond
+	// A hurried kernel's slack grows likewise, from none to hurriedSlack.
+	hurriedSlack = 2 * millisecond
 	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack, and a hurried kernel has none.
 	farSlack = 3 * millisecond
 	// busyPeriod is how often Config.Busy is asked.
@@ -45,16 +45,22 @@ func between[T int64 | float64](v, low, high T) float64 {
 	return float64(min(max(v, low), high)-low) / float64(high-low)
 }
 
-// usual is the slack of a kernel that nobody waits for.
-func (s *slack) usual() int64 {
-	shortage := max(between(s.n.load.busy, easyBusy, fullyBusy), between(s.n.lag.usual, 0, crowdedLateness))
-	return leastSlack + int64(shortage*float64(mostSlack-leastSlack))
+// shortage is how short of cores the host is, as 0 to 1.
+func (s *slack) shortage() float64 {
+	return max(between(s.n.load.busy, easyBusy, fullyBusy), between(s.n.lag.usual, 0, crowdedLateness))
 }
+
+// usual is the slack of a kernel that nobody waits for.
+func (s *slack) usual() int64 { return leastSlack + int64(s.shortage()*float64(mostSlack-leastSlack)) }
 
 // update takes the machine's latest hints.
 func (s *slack) update(hints machine.Hints) {
 	if n := s.n; hints.Paced && n.cfg.Busy != nil && n.now >= n.load.at+busyPeriod {
-		n.load = hostLoad{n.cfg.Busy(), n.now}
+		busy := n.cfg.Busy()
+		if n.now > n.load.at+2*busyPeriod { // that is of a time before this work began, which is at its dearest now
+			busy = fullyBusy
+		}
+		n.load = hostLoad{busy, n.now}
 	}
 	s.hints = hints
 }
@@ -66,7 +72,7 @@ func (s *slack) hurried() int64 {
 	if s.n.cfg.Layout.Hosts > 1 {
 		return 0
 	}
-	return int64(between(s.n.lag.usual, crowdedLateness, overloadLateness) * float64(hurriedSlack))
+	return int64(s.shortage() * float64(hurriedSlack))
 }
 
 // length is the slack now.

@@ -76,6 +76,8 @@ func (ws *windows) nextAt() int64 {
 	gap := ws.pace.gap()
 	if ws.n.cfg.FarApart {
 		gap = min(gap, ws.pace.roundTrip/farWindows)
+	} else if ws.slack.hints.Paced {
+		gap = 0 // its slack does the batching
 	}
 	return ws.proposedAt + max(gap, ws.slack.length())
 }
