@@ -342,6 +342,7 @@ figures in one row were taken in turn, and counts are the better guide.
 | Keepers read at a tick: their wake-ups a second; µs a change | 10,600; 8.8, 9.0 | 2,800; 8.8, 8.9. A create's median rose by 2.5 ms |
 | No frame for hurrying, one report a window, windows' memory used again: a leader's steps a window; µs a change | 3.5; 7.8, 6.8 | 2.4; 7.65, 6.4 |
 | A kernel with no slack ships its entry before the window has run, not in one write with its mail: `bench calls` on 16 kernels, turns a second through pipes; through `epoll` | 3,800, 6,800; 2,300, 2,500 | 8,600, 8,100; 3,900, 3,800. The relay wakes while the window runs |
+| Mail for a kernel with no slack takes the urgent lane, which saves two calls of `epoll`: a hop on 16 kernels | 85, 87, 84 µs | 87, 76, 81, and nothing in `bench calls`. Not kept |
 | Sleeping Go's monitor for 40 ms, not 2 | 8.8, 8.9 | 8.5, 8.2. Not kept: the cause was a slow system call on the loop ([outside-the-commit.md](outside-the-commit.md)) |
 
 The tick saved less CPU than guessed (0.1 µs for 0.25), since a keeper's cost is in its writes. It stays because each wake-up also preempts a compiler.
@@ -368,6 +369,8 @@ So the commit is 71 µs a window, or 1.3 a change, of which some 10 µs of sendi
 - **Pokes for early mail.** On a network of 3 s every link poked its peer for mail that could not have arrived, and the simulator counted 40% more frames. A link's first poke now waits for the commit.
 - **Two lanes reorder.** With the tick, an urgent append can overtake one that went as mail. Such an append is kept for 10 ms, and the poller reads mail first. The first version took the next kept append
   while Raft still had a `Ready` for the last, and keepers panicked under load. The simulator missed it, since its toy had neither slack nor urgent mail. Now it has both (`TestAppendsOutOfTurn`).
+- **A small minority ran on.** A chip of up to seven kernels has no roll calls, and had relied on the wait for a commit to stop the minority side of a cut. With 128 windows in flight, guests there
+  computed for seconds, though nothing showed. No test saw it; a reading of the promises did. A leader now stops proposing when a window has been in flight for 300 ms.
 - **Chaos does not find `cached-term`** in some minutes of seeds: a leader must return within the millisecond between a vote and the winner's first append. A sweep over an election's events does.
   It found `unwritten`, `one-relay` and `stamp-no-verdict` only once in some hundred seeds, so each has a script too.
   `any-term`, `any-id` and the variants for learners have only the model and `commit`'s own tests.

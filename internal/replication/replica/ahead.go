@@ -19,6 +19,8 @@ const (
 	// mostInFlight and mostBytesInFlight bound the windows that have been proposed and are not known to be committed.
 	// At half of either, the leader asks to hear of them at once.
 	mostInFlight, mostBytesInFlight = 128, 1 << 20
+	// longestInFlight bounds how long it goes on proposing with no commit. On a small chip, that is what stops the minority side of a cut.
+	longestInFlight = 300 * millisecond
 	// mostGathering bounds how long a window, and mail that is not urgent, wait for the rest of that window's mail.
 	mostGathering = millisecond
 )

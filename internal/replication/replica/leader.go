@@ -185,7 +185,8 @@ func (l *leader) committed() uint64 { return max(l.fed, l.tracker.onDisks()) }
 // blocked reports whether the next window must wait for a commit.
 func (l *leader) blocked() bool {
 	ws := &l.windows
-	return l.inFlight() && (l.ahead.last != ws.last.Index || len(ws.flying) >= mostInFlight || ws.flyingBytes >= mostBytesInFlight)
+	return l.inFlight() && (l.ahead.last != ws.last.Index || len(ws.flying) >= mostInFlight || ws.flyingBytes >= mostBytesInFlight ||
+		ws.flyingFor() > longestInFlight)
 }
 
 // caughtUp reports whether the last window has committed, and the engine has begun it.

@@ -220,3 +220,21 @@ func TestAMinorityCommitsNoMail(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A chip of up to seven kernels has no roll calls. There a leader stops because nothing commits.
+func TestASmallMinorityStopsRunningAhead(t *testing.T) {
+	t.Parallel()
+	for _, kernels := range []int{3, 5, 7} {
+		s := begin(t, sim.Options{Kernels: kernels, Gated: true})
+		s.attach(0, 0).Send(forever.Encode())
+		s.must(s.RunFor(time.Second))
+		s.Cut([]int{0, 1, 2}[:kernels/2]...)
+		s.must(s.RunFor(time.Second))
+		ran := func() uint64 { return s.Status(0).Kernels[0].Counters.Instructions } // the majority's copy runs on
+		before := ran()
+		s.must(s.RunFor(3 * time.Second))
+		if ticks := ran() - before; ticks != 0 {
+			t.Errorf("the minority side of %d kernels ran %d ticks more than a second after the cut", kernels, ticks)
+		}
+	}
+}
