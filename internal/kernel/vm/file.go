@@ -14,7 +14,7 @@ func init() { codec.Register(bringHome{}, destroyFile{}, wakeLater{}) }
 // is not the zero Hash, and as zeros beyond it.
 func NewObject(n *node.Node, base image.Hash, size int64) *Object {
 	m := Of(n)
-	o := &Object{memory: m, id: ObjectID{name: n.NewName(), home: n.ID}, size: size, base: base, pages: table{spares: &m.spareArrays}}
+	o := &Object{memory: m, id: ObjectID{name: n.NewName(), home: n.ID}, size: size, base: base, pages: table{spares: &m.spareRows}}
 	if base != (image.Hash{}) {
 		o.basePages = RoundUp(uint64(size)) >> pageShift
 	}

@@ -30,18 +30,19 @@ func (x *Accessor) Trace(f *footprint.Footprint, addrs ...uint64) {
 	footprint.AddSlice(f, a.pages.pages.chunks)
 	next := a.gap(PageSize) >> pageShift
 	if i, found := a.pages.pages.search(next / chunkPages); found {
-		footprint.AddSlice(f, a.pages.pages.chunks[i].pages[next%chunkPages-min(next%chunkPages, smallRange-1):next%chunkPages+1])
+		if r := a.pages.pages.chunks[i].rows[next%chunkPages/rowPages]; r != nil {
+			footprint.AddSlice(f, r[next%rowPages-min(next%rowPages, smallRange-1):next%rowPages+1])
+		}
 	}
 }
 
 // Trace lists the bytes around an offset, and the records of their page.
 func (o *Object) Trace(f *footprint.Footprint, offset uint64) {
 	const around = 128
-	i, found := o.pages.search(offset >> pageShift / chunkPages)
-	if !found {
+	p, at := o.pages.find(offset>>pageShift), offset%PageSize
+	if p == nil {
 		return
 	}
-	p, at := &o.pages.chunks[i].pages[offset>>pageShift%chunkPages], offset%PageSize
 	if footprint.Add(f, p); p.frame != nil {
 		footprint.Add(f, p.frame)
 		if bytes := p.frame.core.Bytes; bytes != nil {
@@ -50,6 +51,6 @@ func (o *Object) Trace(f *footprint.Footprint, offset uint64) {
 	}
 	if o.space == nil {
 		footprint.Add(f, o)
-		footprint.Add(f, &o.pages.chunks[i])
+		footprint.Add(f, &o.pages.chunks[o.pages.last])
 	}
 }

@@ -246,7 +246,7 @@ func (s *Space) learnArena(number uint64, home node.ID) *arena {
 	i, found := s.searchArena(number)
 	if !found {
 		id := ObjectID{s.name, uint16(number + 1), home}
-		pages := &Object{memory: s.memory, id: id, space: s, pages: table{spares: &s.memory.spareArrays}}
+		pages := &Object{memory: s.memory, id: id, space: s, pages: table{spares: &s.memory.spareRows}}
 		s.arenas = slices.Insert(s.arenas, i, &arena{number: number, pages: pages})
 		s.firstOwn = nil
 	}

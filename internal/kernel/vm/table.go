@@ -117,32 +117,43 @@ func (s span) moved(from, to uint64) span {
 // alignedAround returns the range that holds a page, of a size that is a power of two.
 func alignedAround(index, size uint64) span { return span{index &^ (size - 1), index&^(size-1) + size} }
 
-const chunkPages = 64
+// A small process has a few pages in each of five chunks. So the records of a chunk come in rows, each when it is first needed.
+const chunkPages, rowPages = 64, 16
 
 // table is a sparse array of pages.
 type table struct {
 	chunks []chunk // in order
 	last   int     `codec:"-"` // where the last search ended
-	// spares, if it is set, has blank arrays that other tables have left.
-	spares *[]*[chunkPages]page `codec:"-"`
+	// spares, if it is set, has blank rows that other tables have left.
+	spares *[]*row `codec:"-"`
 }
+
+type row [rowPages]page
 
 type chunk struct {
 	number uint64
-	pages  *[chunkPages]page
-	// untouched has a bit for some of the records that at has never given out, and so are blank. A small process
-	// has nearly all, and a fork, a move or an exit need not fetch those into the processor's caches.
-	untouched uint64 `codec:"-"`
+	// given has a bit for each record that at has given out. The others are blank, and may have no row. A fork, a move or
+	// an exit need not fetch those into the processor's caches.
+	given uint64
+	rows  [chunkPages / rowPages]*row
 }
 
-// Encode implements codec.Custom. It leaves out the blank records, unless they are few: a guest may touch one page of each chunk.
-func (c *chunk) Encode(e *codec.Encoder) {
-	var used uint64
-	for rest := ^c.untouched; rest != 0; rest &= rest - 1 {
-		if i := bits.TrailingZeros64(rest); c.pages[i] != (page{}) {
+// record must have been given out.
+func (c *chunk) record(index uint64) *page { return &c.rows[index%chunkPages/rowPages][index%rowPages] }
+
+// used has a bit for each record that is not blank.
+func (c *chunk) used() (used uint64) {
+	for rest := c.given; rest != 0; rest &= rest - 1 {
+		if i := uint64(bits.TrailingZeros64(rest)); *c.record(i) != (page{}) {
 			used |= 1 << i
 		}
 	}
+	return used
+}
+
+// Encode implements codec.Custom. It leaves out the blank records: a guest may touch one page of each chunk.
+func (c *chunk) Encode(e *codec.Encoder) {
+	used := c.used()
 	e.Uint(c.number)
 	e.Uint(used)
 	c.code(used, e.Value)
@@ -150,23 +161,33 @@ func (c *chunk) Encode(e *codec.Encoder) {
 
 // Decode implements codec.Custom.
 func (c *chunk) Decode(d *codec.Decoder) {
-	*c = chunk{number: d.Uint(), pages: new([chunkPages]page)}
-	c.code(d.Uint(), d.Value)
+	*c = chunk{number: d.Uint(), given: d.Uint()}
+	for i := range c.rows {
+		if c.given>>(i*rowPages)&wholeRow != 0 {
+			c.rows[i] = new(row)
+		}
+	}
+	c.code(c.given, d.Value)
 }
 
+const wholeRow = 1<<rowPages - 1
+
 func (c *chunk) code(used uint64, value func(any)) {
-	if bits.OnesCount64(used) > chunkPages/2 {
-		value(c.pages)
-		return
-	}
-	for ; used != 0; used &= used - 1 {
-		value(&c.pages[bits.TrailingZeros64(used)])
+	for i, r := range c.rows {
+		inRow := used >> (i * rowPages) & wholeRow
+		if inRow == wholeRow {
+			value(r)
+			continue
+		}
+		for ; inRow != 0; inRow &= inRow - 1 {
+			value(&r[bits.TrailingZeros64(inRow)])
+		}
 	}
 }
 
 func (c *chunk) blank() bool {
-	for rest := ^c.untouched; rest != 0; rest &= rest - 1 {
-		if c.pages[bits.TrailingZeros64(rest)] != (page{}) {
+	for rest := c.given; rest != 0; rest &= rest - 1 {
+		if *c.record(uint64(bits.TrailingZeros64(rest))) != (page{}) {
 			return false
 		}
 	}
@@ -190,10 +211,18 @@ func (t *table) search(number uint64) (int, bool) {
 	return low, low < len(t.chunks) && t.chunks[low].number == number
 }
 
+// find returns a page's record, or nil for one that is surely blank.
+func (t *table) find(index uint64) *page {
+	if i, found := t.search(index / chunkPages); found && t.chunks[i].given>>(index%chunkPages)&1 != 0 {
+		return t.chunks[i].record(index)
+	}
+	return nil
+}
+
 // get returns a copy of a page's record.
 func (t *table) get(index uint64) page {
-	if i, found := t.search(index / chunkPages); found {
-		return t.chunks[i].pages[index%chunkPages]
+	if p := t.find(index); p != nil {
+		return *p
 	}
 	return page{}
 }
@@ -202,30 +231,35 @@ func (t *table) get(index uint64) page {
 func (t *table) at(index uint64) *page {
 	i, found := t.search(index / chunkPages)
 	if !found {
-		t.chunks = slices.Insert(t.chunks, i, chunk{index / chunkPages, t.blankArray(), ^uint64(0)})
+		t.chunks = slices.Insert(t.chunks, i, chunk{number: index / chunkPages})
 	}
 	c := &t.chunks[i]
-	c.untouched &^= 1 << (index % chunkPages)
-	return &c.pages[index%chunkPages]
+	if r := &c.rows[index%chunkPages/rowPages]; *r == nil {
+		*r = t.blankRow()
+	}
+	c.given |= 1 << (index % chunkPages)
+	return c.record(index)
 }
 
-func (t *table) blankArray() (array *[chunkPages]page) {
+func (t *table) blankRow() (r *row) {
 	if t.spares == nil || len(*t.spares) == 0 {
-		return new([chunkPages]page)
+		return new(row)
 	}
 	last := len(*t.spares) - 1
-	array, *t.spares = (*t.spares)[last], (*t.spares)[:last]
-	return array
+	r, *t.spares = (*t.spares)[last], (*t.spares)[:last]
+	return r
 }
 
-// mostSpareArrays is what a few small processes have.
-const mostSpareArrays = 32
+// mostSpareRows is what a few small processes have.
+const mostSpareRows = 64
 
 // end empties a table whose records are all blank, and will never be used again.
 func (t *table) end() {
 	for _, c := range t.chunks {
-		if t.spares != nil && len(*t.spares) < mostSpareArrays {
-			*t.spares = append(*t.spares, c.pages)
+		for _, r := range c.rows {
+			if r != nil && t.spares != nil && len(*t.spares) < mostSpareRows {
+				*t.spares = append(*t.spares, r)
+			}
 		}
 	}
 	t.chunks = nil
@@ -240,10 +274,10 @@ func (t *table) each(s span) iter.Seq2[uint64, *page] {
 			if base >= s.End {
 				return
 			}
-			wanted := ^c.untouched & (^uint64(0) << (max(base, s.First) - base)) &^ (^uint64(0) << (s.End - base))
+			wanted := c.given & (^uint64(0) << (max(base, s.First) - base)) &^ (^uint64(0) << (s.End - base))
 			for ; wanted != 0; wanted &= wanted - 1 {
 				i := uint64(bits.TrailingZeros64(wanted))
-				if p := &c.pages[i]; *p != (page{}) && !yield(base+i, p) {
+				if p := c.record(i); *p != (page{}) && !yield(base+i, p) {
 					return
 				}
 			}

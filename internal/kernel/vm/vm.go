@@ -70,9 +70,9 @@ type Memory struct {
 	sweptAt     int64 `codec:"-"`
 	leftBySweep int   `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
-	spareMapping *Mapping            `codec:"-"`
-	spareArrays  []*[chunkPages]page `codec:"-"`
-	spareFrames  []*frame            `codec:"-"`
+	spareMapping *Mapping `codec:"-"`
+	spareRows    []*row   `codec:"-"`
+	spareFrames  []*frame `codec:"-"`
 }
 
 var part = node.NewPart(func(n *node.Node) *Memory {
