@@ -96,6 +96,15 @@ func (d *Decoder) Uint() uint64 {
 	panic(failure{errShort})
 }
 
+// smallUint is Uint for a number of one byte, as most are, and can be inlined.
+func (d *Decoder) smallUint() (x uint64, ok bool) {
+	if d.pos >= len(d.buf) || d.buf[d.pos] >= 0x80 {
+		return 0, false
+	}
+	d.pos++
+	return uint64(d.buf[d.pos-1]), true
+}
+
 // Bytes reads what Encoder.Bytes wrote. The result aliases the input: copy what you keep.
 func (d *Decoder) Bytes() []byte { return d.take(d.Uint()) }
 
@@ -232,7 +241,10 @@ func (d *Decoder) follow(pl *plan, p unsafe.Pointer, n int) {
 func readUints[T unsigned](d *Decoder, p unsafe.Pointer, count uint16) {
 	values := unsafe.Slice((*T)(p), count)
 	for i := range values {
-		x := d.Uint()
+		x, small := d.smallUint()
+		if !small {
+			x = d.Uint()
+		}
 		if values[i] = T(x); uint64(T(x)) != x {
 			d.Fail(errRange)
 		}
@@ -243,7 +255,10 @@ func readUints[T unsigned](d *Decoder, p unsafe.Pointer, count uint16) {
 func readInts[T signed](d *Decoder, p unsafe.Pointer, count uint16) {
 	values := unsafe.Slice((*T)(p), count)
 	for i := range values {
-		u := d.Uint()
+		u, small := d.smallUint()
+		if !small {
+			u = d.Uint()
+		}
 		x := int64(u>>1) ^ -int64(u&1)
 		if values[i] = T(x); int64(T(x)) != x {
 			d.Fail(errRange)

@@ -53,7 +53,9 @@ type Space struct {
 func NewSpace(n *node.Node) *Space {
 	s := Attach(n, n.NewName())
 	s.users = 1
-	s.learnArena(0, n.ID)
+	const usualMappings, usualChunks = 12, 6 // of the least program
+	a := s.learnArena(0, n.ID)
+	a.mappings, a.pages.pages.chunks = make([]*Mapping, 0, usualMappings), make([]chunk, 0, usualChunks)
 	return s
 }
 
