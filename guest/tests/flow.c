@@ -59,20 +59,30 @@ static void make_ends(int is_socket) {
     OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
 }
 
+static void *rest(void *unused) { return pause(), unused; }
+
+/* A reader that has another thread could lose its buffer during a read. */
+static void read_as(int threaded) {
+    if (threaded) start_thread(rest, 0);
+}
+
+static int threaded;
+
 /* Leaves 13 pieces unread. */
 static pid_t begin(int is_socket) {
     on_cpu(2);
     OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, orders));
     OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, reports));
     make_ends(is_socket);
-    pid_t reader = CHILD(1, close(ends[1]); obey());
+    pid_t reader = CHILD(1, close(ends[1]); read_as(threaded); obey());
     put(MOST);
     for (int n = 0; n < 3; n++) CHECK_EQ(take_afar(PIECE), PIECE), put(0);
     return reader;
 }
 
-#define MIDWAY_IN(kinds, ...) for (int is_socket = 0; is_socket < kinds; is_socket++) { \
-    pid_t reader = begin(is_socket); \
+#define MIDWAY_IN(kinds, ...) for (int kind = 0; kind < 2 * kinds; kind++) { \
+    threaded = kind % 2; \
+    pid_t reader = begin(kind / 2); \
     __VA_ARGS__; \
     order(0); \
     EXITS(reader, 0); \
@@ -98,13 +108,14 @@ static void flow(long write_size, long read_size) {
     for (int is_socket = 0; is_socket < 2; is_socket++) {
         make_ends(is_socket);
         pid_t writer = CHILD(1, close(ends[0]); while (written < TOTAL) put(write_size));
-        pid_t reader = CHILD(2, close(ends[1]); while (take(read_size)); CHECK_EQ(taken, TOTAL));
+        pid_t reader = CHILD(2, close(ends[1]); read_as(threaded); while (take(read_size)); CHECK_EQ(taken, TOTAL));
         close(ends[0]), close(ends[1]);
         EXITS(writer, 0), EXITS(reader, 0);
     }
 }
 
 CASE(small_pieces_arrive_in_order) { flow(3000, 4096); }
+CASE(small_pieces_reach_a_reader_with_threads) { threaded = 1, flow(3000, 4096); }
 CASE(large_writes_are_read_in_small_pieces) { flow(60000, 5000); }
 
 /* A full socket is not writable again until much of it has been read. */
@@ -119,4 +130,29 @@ CASE(socket_finds_the_room) {
         order(0);
         EXITS(reader, 0);
     }
+}
+
+/* The buffer comes and goes under the reads, from another CPU. A read stores a piece or fails, and loses nothing. */
+static volatile int flickering = 1;
+
+static void *flicker(void *page) {
+    on_cpu(2);
+    while (flickering) OK(mprotect(page, PAGE, PROT_NONE)), OK(mprotect(page, PAGE, PROT_READ | PROT_WRITE)), usleep(300);
+    return NULL;
+}
+
+CASE(failed_read_takes_nothing) {
+    enum { READS = 40, SIZE = 1024 };
+    make_ends(0);
+    put(MOST);
+    EXITS(CHILD(1, unsigned char *page = private_memory(PAGE);
+                pthread_t thread = start_thread(flicker, (long)page);
+                for (int n = 0; n < READS;) {
+                    long count = read(ends[0], page, SIZE);
+                    CHECK(count == SIZE || (count == -1 && errno == EFAULT));
+                    if (count > 0) n++, taken += SIZE;
+                    if (count > 0 && n % 8 == 0) take(256);
+                }
+                flickering = 0; join_thread(thread)), 0);
+    CHECK_EQ(unread(), MOST - READS * SIZE - READS / 8 * 256);
 }

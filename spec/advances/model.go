@@ -1,7 +1,7 @@
 // Package advances is an exhaustive model of sending a stream's bytes ahead of its reader while it is written (internal/kernel/caps/advance.go).
 //
 // The keeper has a stream of numbered bytes with room for three, and a thread that writes a byte at a time, with or without
-// blocking, reads, and counts what is unread. Another kernel reads one byte or two. The keeper may begin an advance, or add to
+// blocking, reads, and counts what is unread. Another kernel reads one byte or two, and may hold a byte of an advance that it then stores or puts back. The keeper may begin an advance, or add to
 // it, at any time, and the reader may report at any time. Messages keep their order on each link.
 //
 // Safety: each byte is read once and in order, a read gets all that was written and that it has room for, the stream never
@@ -25,6 +25,8 @@ const (
 	KeepLateBytes
 	// NeverReport tells of reads only when the advance ends.
 	NeverReport
+	// EndWhileHeld answers a recall while a byte is held.
+	EndWhileHeld
 )
 
 const (
@@ -63,8 +65,8 @@ type state struct {
 	up, down                        [10]message
 
 	// At the reader.
-	reading, has           bool
-	next, left, unreported uint8
+	reading, has, holds, wanted bool
+	next, left, unreported      uint8
 
 	// At the keeper.
 	own                 kind
@@ -138,6 +140,14 @@ func (v Variant) nextOfReader(x *search.Stepper[state]) {
 			x.Try(search.Step{Format: "the reader reads %d", A: size}, func(s *state) { v.begin(s, size) })
 		}
 	}
+	if from.left > 0 && !from.holds && from.begun < calls {
+		x.Try(search.Step{Format: "the reader holds a byte"}, func(s *state) { s.holds, s.begun = true, s.begun+1 })
+	}
+	for stored := range uint8(2) {
+		if from.holds {
+			x.Try(search.Step{Format: "the reader stores %d", A: stored}, func(s *state) { s.release(stored) })
+		}
+	}
 	if from.unreported > 0 && v != NeverReport {
 		x.Try(search.Step{Format: "the reader reports"}, func(s *state) { s.tell(report) })
 	}
@@ -153,23 +163,36 @@ func (s *state) take(first, count, size uint8) {
 }
 
 func (v Variant) begin(s *state, size uint8) {
-	if s.begun++; s.left >= size || s.left > 0 && v == ReadShort {
-		count := min(size, s.left)
-		s.take(s.next, count, size)
-		s.next, s.left, s.unreported = s.next+count, s.left-count, s.unreported+count
+	if s.begun++; !s.holds && (s.left >= size || s.left > 0 && v == ReadShort) {
+		s.readAhead(size)
 		return
 	}
-	if s.has {
+	if s.has && !s.holds {
 		s.tell(end)
 	}
 	s.reading = true
 	search.Push(s.up[:], message{kind: read, size: size})
 }
 
+func (s *state) readAhead(size uint8) {
+	count := min(size, s.left)
+	s.take(s.next, count, size)
+	s.next, s.left, s.unreported = s.next+count, s.left-count, s.unreported+count
+}
+
+func (s *state) release(stored uint8) {
+	if s.holds = false; stored > 0 {
+		s.readAhead(stored)
+	}
+	if s.wanted {
+		s.tell(end)
+	}
+}
+
 func (s *state) tell(kind kind) {
 	search.Push(s.up[:], message{kind: kind, size: s.unreported})
 	if s.unreported = 0; kind == end {
-		s.has, s.next, s.left = false, 0, 0
+		s.has, s.wanted, s.next, s.left = false, false, 0, 0
 	}
 }
 
@@ -181,6 +204,8 @@ func (v Variant) hear(s *state, m message) {
 		s.has, s.next, s.left = true, m.from, m.size
 	case m.kind == more && s.has:
 		s.left += m.size
+	case m.kind == recall && s.holds && v != EndWhileHeld:
+		s.wanted = true
 	case m.kind == recall && s.has:
 		s.tell(end)
 	}

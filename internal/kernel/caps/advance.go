@@ -13,8 +13,11 @@ import (
 // Invariant: an advance is the front of the stream, and stays in it until the keeper hears that it has been read. It serves only
 // a read that it fills, whose result no later write could change. The keeper thus sees too little room at worst, which holds up
 // a write that may block until the reader reports. Whatever else could tell the difference recalls the advance and waits.
+// A read may hold its part of an advance (hold.go), which then neither serves another read nor ends.
 
-func init() { codec.Register(advanced{}, recallAdvance{}, readOfAdvance{}, (*reporter)(nil)) }
+func init() {
+	codec.Register(advanced{}, recallAdvance{}, readOfAdvance{}, (*reporter)(nil), releaseAdvance{})
+}
 
 const (
 	// An advance begins when so many reads running have each left enough for another. The number doubles with each recall.
@@ -121,6 +124,10 @@ type inflow struct {
 	lastRead   int64
 	reporting  bool // it has a reporter
 	bill       Bill
+
+	holder *node.Task
+	held   int  // bytes at the front
+	ending bool // once those are released
 }
 
 // advanced brings the first bytes of an advance, or more of one that the reader may have ended.
@@ -145,24 +152,47 @@ func (a advanced) Deliver(n *node.Node, from node.ID) {
 }
 
 // take serves a read, or else ends the advance, so that the keeper need not recall it.
-func (in *inflow) take(n *node.Node, read *Read) (data []byte) {
-	size := read.Size
+func (in *inflow) take(t *node.Task, read *Read) (data []byte) {
+	n, size := t.Node, read.Size
 	if failpoint.On(failpoint.ReadShortOfAdvance) && len(in.bytes) > 0 {
 		size = min(size, len(in.bytes))
 	}
-	if size > len(in.bytes) || read.Hold {
+	if size > len(in.bytes) || in.holder != nil {
 		in.end(n)
 		return nil
 	}
-	data, in.bytes = in.bytes[:size], in.bytes[size:]
 	n.Charge(size)
-	if in.unreported, in.lastRead = in.unreported+size, n.Now(); in.unreported >= mostUnreported {
+	if data = in.bytes[:size]; read.Hold {
+		in.holder, in.held = t, size
+	} else {
+		in.consume(n, size)
+	}
+	return data
+}
+
+func (in *inflow) consume(n *node.Node, count int) {
+	in.bytes = in.bytes[count:]
+	if in.unreported, in.lastRead = in.unreported+count, n.Now(); in.unreported >= mostUnreported {
 		in.report(n, false)
 	} else if !in.reporting {
 		in.reporting = true
 		n.Spawn(&reporter{in})
 	}
-	return data
+}
+
+// releaseAdvance is Release for bytes of an advance, of which the last were not stored.
+type releaseAdvance struct {
+	in       *inflow
+	unstored int
+}
+
+func (r releaseAdvance) Serve(t *node.Task) (any, error) {
+	in := r.in
+	in.holder = nil
+	if in.consume(t.Node, in.held-r.unstored); in.ending {
+		in.end(t.Node)
+	}
+	return nil, nil
 }
 
 func (in *inflow) report(n *node.Node, ended bool) {
@@ -171,6 +201,9 @@ func (in *inflow) report(n *node.Node, ended bool) {
 }
 
 func (in *inflow) end(n *node.Node) {
+	if in.ending = true; in.holder != nil {
+		return
+	}
 	in.report(n, true)
 	in.bill.Refund(n)
 	in.bytes = nil

@@ -25,11 +25,21 @@ func (d *Description) Hold(n *node.Node) {
 	}
 }
 
-// Release is the request, for Cap.Route, that ends a hold. It never waits.
+// Release is the request that ends a hold. It never waits.
 type Release struct {
 	Cap Cap
 	// Undo gives back what was not stored, unless it is nil. Its error is the request's.
 	Undo Operation
+}
+
+// Do has it served where the bytes are held, as node.Do would.
+func (r Release) Do(t *node.Task, ask *node.Ask) error {
+	n := t.Node
+	if in := part.Of(n).inflows[r.Cap]; in != nil && in.holder == t {
+		back, _ := r.Undo.(PutBack)
+		return ask.Do(t, n.ID, releaseAdvance{in, len(back.Bytes)})
+	}
+	return ask.Do(t, r.Cap.Where(n), r.Cap.Route(n, r))
 }
 
 // Serve implements node.Request.

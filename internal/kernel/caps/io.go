@@ -94,6 +94,7 @@ type Read struct {
 	Series    Series // if it has a Rest, or the Read has Hold, the answer may be Unfinished
 
 	transfer transfer
+	long     bool // it has taken so much that it is probably a part of a long stream
 }
 
 func (r *Read) take(t *node.Task, file File) ([]byte, error) {
@@ -115,7 +116,7 @@ func (r *Read) take(t *node.Task, file File) ([]byte, error) {
 }
 
 // Use implements User.
-func (r *Read) Use() Use { return ReadUse(r.Hold) }
+func (r *Read) Use() Use { return ReadUse(r.Hold && !r.long) }
 
 // Data is what was read. Bytes are good only in the step that is given them.
 type Data struct {
@@ -145,6 +146,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 			return nil, err
 		}
 		x.advance(t, len(data))
+		r.long = len(data) >= abi.PIPE_BUF/2
 	} else if _, refuses := d.File().(Directory); refuses {
 		err = abi.EISDIR
 	}

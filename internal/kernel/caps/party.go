@@ -32,7 +32,7 @@ const (
 // A User is an Operation that counts so.
 type User interface{ Use() Use }
 
-// ReadUse is the Use of a read. From afar, one that asks for a hold takes two round trips.
+// ReadUse is the Use of a read. From afar, one that asks for a hold takes two round trips, unless bytes are sent ahead of it.
 func ReadUse(hold bool) Use {
 	if hold {
 		return Polling
@@ -112,7 +112,7 @@ func (d *Description) Lodged(n *node.Node) bool { return d.Cap.Home != n.ID }
 
 // NoteUse counts a call that a kernel has made. Those on a file that is no stream all count alike.
 func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
-	if !d.Cap.Roams {
+	if !d.Cap.Roams || d.object == nil { // the call may have dropped its last reference
 		return
 	}
 	p := d.object.party

@@ -193,8 +193,8 @@ func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 		return DoCap[Data](t, ask, c, read)
 	}
 	if in := part.Of(n).inflows[c]; in != nil && !ask.Begun() && read.Size > 0 && !read.At.Explicit {
-		if bytes := in.take(n, read); bytes != nil {
-			return Data{Bytes: bytes}, nil
+		if bytes := in.take(t, read); bytes != nil {
+			return Data{Bytes: bytes, Held: read.Hold}, nil
 		}
 	}
 	borrowers := part.Of(n).borrowers

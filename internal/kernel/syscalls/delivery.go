@@ -57,7 +57,7 @@ func (d *delivery) stored() int { return d.size - len(d.unstored) }
 // giveBack applies the Operation that undoes the taking. It may return ErrWait.
 func (d *delivery) giveBack(c *Call, to caps.Cap, op caps.Operation) error {
 	if d.held {
-		return d.back.Do(c.Task, to.Where(c.Node), to.Route(c.Node, caps.Release{Cap: to, Undo: op}))
+		return caps.Release{Cap: to, Undo: op}.Do(c.Task, &d.back)
 	}
 	_, err := caps.DoCap[any](c.Task, &d.back, to, op)
 	return err
