@@ -35,7 +35,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [lost-files.md](lost-files.md): a used file of which every copy is lost.
 - [reading-back.md](reading-back.md): when an instance's files are read back.
 - [counting-heaps.md](counting-heaps.md): the instances' heaps and the host's memory.
-- [the-new-commit.md](the-new-commit.md): mail that waits for a write, and output for a flush. Designed and model-checked, and not built.
+- [the-new-commit.md](the-new-commit.md): mail that waits for a write, and output for a flush: the design, its models, and what its path gained.
+- [the-gate.md](the-gate.md): what output waits for: the flush, the rescuer, and two bad disks.
+- [the-rollback.md](the-rollback.md): what a chip on one host does after a loss of power.
+- [outside-the-commit.md](outside-the-commit.md): the rest of a change's cost: moves, allocation, and the layout of records.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -58,6 +61,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [translator-third-look.md](translator-third-look.md): why better code gains a compiler little, and what windows still wasted.
 - [translator-fourth-look.md](translator-fourth-look.md): where a compile's CPU goes on the whole host; huge pages from the start; the first run.
 - [translator-fifth-look.md](translator-fifth-look.md): overlays for the first run; other registers for Go; Go's monitor thread; why xz stays short of its bar.
+- [first-builds.md](first-builds.md): profiles that outlive a build of Rookery, and that images carry.
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
 - [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
 - [just-built-programs.md](just-built-programs.md): the core copies a program that can change, to translate it whole.
@@ -69,6 +73,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [encoders.md](encoders.md): the encoders of messages and checkpoints are generated at first use.
 - [homes-that-move.md](homes-that-move.md): a home moves only when nobody else holds anything of it.
 - [placement.md](placement.md): where a new process goes.
+- [spinning.md](spinning.md): a thread that waits in a loop gives way.
+- [objects-that-follow.md](objects-that-follow.md): pipes, socket pairs and counters go where they are used, and streams are sent ahead.
+- [bulk-reads.md](bulk-reads.md): reading a large file from another kernel, which asking ahead did not help.
 - [hand-off.md](hand-off.md): a thread's pages follow it eagerly: pulled, pushed or sublet.
 - [cost-of-a-move.md](cost-of-a-move.md): a forced move costs what its bytes do, so it goes as a delta, into frames that siblings share.
 - [hot-pages-options.md](hot-pages-options.md): a hot page can be held, have its threads gathered, or stay at home.
@@ -107,6 +114,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [lasting-jobs.md](lasting-jobs.md): a job is state of its kernel, and clients come and go.
 - [taking-folders-in.md](taking-folders-in.md): folders go in by hash, and come back through a staging folder.
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
+- [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.
+- [replay-after-power-loss.md](replay-after-power-loss.md): keeping the host's edits when a job's unsynced changes are made again.
+- [leases.md](leases.md): names that do not wait for the host.
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.
@@ -133,6 +143,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
+- [bursty.md](bursty.md): a second day that the kernel was not tuned for, and what it showed.
+- [testing-folders.md](testing-folders.md): stories that are played on Rookery and on Linux.
 - [earlier-figures.md](earlier-figures.md): every workload's figures at earlier commits.
 - [8f01c16/performance.md](8f01c16/performance.md): every figure of that commit, with its plots.
 - [d59d5dab/performance.md](d59d5dab/performance.md): every figure from then until that commit.
