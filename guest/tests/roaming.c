@@ -1,4 +1,4 @@
-/* Pipes, socket pairs, eventfds and the memfds of threads that are used from one CPU after another. On a chip they follow their users. */
+/* Pipes, unix connections, eventfds and the memfds of threads that are used from one CPU after another. On a chip they follow their users. */
 #include "check.h"
 
 #include <poll.h>
@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+#include <sys/un.h>
 #include "../rookery.h"
 
 enum { OFTEN = 14, CPUS = 3 };
@@ -22,12 +23,33 @@ static int events_of(int fd) {
 /* Polls from a CPU for long enough that the file goes there. */
 static void draw_to(int cpu, int fd) { EXITS(CHILD(cpu, for (int n = 0; n < OFTEN; n++) events_of(fd)), 0); }
 
-static void make_ends(int is_socket) {
-    on_cpu(0);
-    OK(is_socket ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+/* Connects ends[1] to a new listener, which it returns. */
+static int call_listener(void) {
+    struct sockaddr_un address = {AF_UNIX};
+    socklen_t size = sizeof address;
+    int listener = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+    OK(bind(listener, (void *)&address, sizeof(sa_family_t)));
+    OK(getsockname(listener, (void *)&address, &size));
+    OK(listen(listener, 1));
+    ends[1] = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+    OK(connect(ends[1], (void *)&address, size));
+    return listener;
 }
 
-#define BOTH_KINDS(...) for (int is_socket = 0; is_socket < 2; is_socket++) { make_ends(is_socket); __VA_ARGS__; close(ends[0]), close(ends[1]); }
+enum { PIPE, PAIR, ACCEPTED };
+
+static void make_ends(int kind) {
+    on_cpu(0);
+    if (kind == ACCEPTED) {
+        int listener = call_listener();
+        ends[0] = OK(accept(listener, NULL, NULL));
+        OK(close(listener));
+    } else {
+        OK(kind == PAIR ? socketpair(AF_UNIX, SOCK_STREAM, 0, ends) : pipe(ends));
+    }
+}
+
+#define EACH_KIND(...) for (int kind = PIPE; kind <= ACCEPTED; kind++) { make_ends(kind); __VA_ARGS__; close(ends[0]), close(ends[1]); }
 
 static void put(const char *text) { CHECK_EQ(write(ends[1], text, strlen(text)), strlen(text)); }
 
@@ -39,13 +61,21 @@ static const char *take(void) {
 }
 
 CASE(bytes_go_along) {
-    BOTH_KINDS(put("a"); draw_to(1, ends[0]); put("b"); draw_to(2, ends[0]); put("c"); draw_to(0, ends[0]); CHECK_STR(take(), "abc"))
+    EACH_KIND(put("a"); draw_to(1, ends[0]); put("b"); draw_to(2, ends[0]); put("c"); draw_to(0, ends[0]); CHECK_STR(take(), "abc"))
 }
 
 CASE(close_has_had_its_effect_when_it_returns) {
     signal(SIGPIPE, SIG_IGN);
-    BOTH_KINDS(draw_to(1, ends[0]); OK(close(ends[1])); CHECK(events_of(ends[0]) & POLLHUP); draw_to(2, ends[0]); CHECK_STR(take(), ""))
-    BOTH_KINDS(draw_to(1, ends[0]); OK(close(ends[0])); CHECK_ERR(write(ends[1], "a", 1), EPIPE))
+    EACH_KIND(draw_to(1, ends[0]); OK(close(ends[1])); CHECK(events_of(ends[0]) & POLLHUP); draw_to(2, ends[0]); CHECK_STR(take(), ""))
+    EACH_KIND(draw_to(1, ends[0]); OK(close(ends[0])); CHECK_ERR(write(ends[1], "a", 1), EPIPE))
+}
+
+CASE(connection_that_nobody_accepts_is_reset) {
+    on_cpu(0);
+    int listener = call_listener();
+    draw_to(1, ends[1]);
+    OK(close(listener));
+    CHECK_ERR(read(ends[1], &(char){0}, 1), ECONNRESET);
 }
 
 CASE(no_count_is_lost) {
@@ -82,8 +112,8 @@ CASE(what_is_ready_stays_so) {
 }
 
 CASE(blocked_calls_are_woken) {
-    BOTH_KINDS(pid_t reader = CHILD(2, CHECK_STR(take(), "a")); usleep(20000); draw_to(1, ends[0]); put("a"); EXITS(reader, 0))
-    BOTH_KINDS(pid_t poller = CHILD(2, CHECK_EQ(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1), 1));
+    EACH_KIND(pid_t reader = CHILD(2, CHECK_STR(take(), "a")); usleep(20000); draw_to(1, ends[0]); put("a"); EXITS(reader, 0))
+    EACH_KIND(pid_t poller = CHILD(2, CHECK_EQ(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1), 1));
                usleep(20000); draw_to(1, ends[0]); put("a"); EXITS(poller, 0))
 }
 
@@ -91,7 +121,7 @@ static void do_nothing(int signal) {}
 
 CASE(interrupted_read_takes_nothing) {
     OK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL));
-    BOTH_KINDS(draw_to(1, ends[0]);
+    EACH_KIND(draw_to(1, ends[0]);
                EXITS(CHILD(2, char c; ualarm(30000, 30000); CHECK_ERR(read(ends[0], &c, 1), EINTR); ualarm(0, 0)), 0);
                put("a"); CHECK_STR(take(), "a"))
 }
@@ -112,7 +142,7 @@ CASE(epoll_keeps_its_files_and_edges) {
 }
 
 CASE(own_files_go_with_the_process) {
-    BOTH_KINDS(int copy = OK(dup(ends[1])), timer = OK(timerfd_create(CLOCK_MONOTONIC, 0)); uint64_t expiries;
+    EACH_KIND(int copy = OK(dup(ends[1])), timer = OK(timerfd_create(CLOCK_MONOTONIC, 0)); uint64_t expiries;
                OK(timerfd_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 20000000}, NULL));
                put("a"); on_cpu(1); put("b"); OK(close(ends[1])); on_cpu(2); CHECK_STR(take(), "ab");
                CHECK_EQ(read(timer, &expiries, sizeof expiries), sizeof expiries); CHECK_EQ(expiries, 1);
@@ -121,7 +151,7 @@ CASE(own_files_go_with_the_process) {
 
 CASE(reopened_end_keeps_the_pipe_open) {
     char path[32];
-    make_ends(0);
+    make_ends(PIPE);
     draw_to(1, ends[0]);
     sprintf(path, "/proc/self/fd/%d", ends[1]);
     int again = OK(open(path, O_WRONLY));
@@ -135,7 +165,7 @@ CASE(reopened_end_keeps_the_pipe_open) {
 }
 
 CASE(locks_stay_in_force) {
-    BOTH_KINDS(draw_to(1, ends[0]); OK(lockf(ends[1], F_TLOCK, 0)); draw_to(2, ends[0]);
+    EACH_KIND(draw_to(1, ends[0]); OK(lockf(ends[1], F_TLOCK, 0)); draw_to(2, ends[0]);
                EXITS(CHILD(2, CHECK_ERR(lockf(ends[1], F_TLOCK, 0), EAGAIN)), 0); OK(close(OK(dup(ends[1]))));
                EXITS(CHILD(2, OK(lockf(ends[1], F_TLOCK, 0))), 0))
 }
@@ -150,7 +180,7 @@ static void pass(int through, int fd) {
 }
 
 CASE(descriptors_in_flight_go_along) {
-    make_ends(1);
+    make_ends(PAIR);
     int counter = OK(eventfd(7, 0));
     eventfd_t count;
     pass(ends[1], counter);
@@ -165,7 +195,7 @@ CASE(descriptors_in_flight_go_along) {
 /* A socket that waits in its own queue is garbage only once it has no descriptor either. */
 CHIP_CASE(ring_is_collected_where_it_has_gone) {
     int witness[2];
-    make_ends(1);
+    make_ends(PAIR);
     OK(pipe(witness));
     pass(ends[1], ends[0]), pass(ends[1], witness[1]);
     OK(close(witness[1]));

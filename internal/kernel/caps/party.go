@@ -87,10 +87,21 @@ func Roam(n *node.Node, tickets ...*Ticket) {
 	p := new(party)
 	p.members = p.room[:0]
 	for _, ticket := range tickets {
-		d := part.Of(n).descriptions.find(ticket.Cap.Serial)
-		d.Cap.Roams, d.object.party, p.members = true, p, append(p.members, d)
-		ticket.Cap = d.Cap
+		p.admit(n, ticket)
 	}
+}
+
+// RoamWith is Roam for one that joins the party of a root that is homed and kept here, unless that has been closed or has none.
+func RoamWith(n *node.Node, ticket *Ticket, root Cap) {
+	if d, err := Find(n, root); err == nil && root.Roams {
+		d.object.party.admit(n, ticket)
+	}
+}
+
+func (p *party) admit(n *node.Node, ticket *Ticket) {
+	d := part.Of(n).descriptions.find(ticket.Cap.Serial)
+	d.Cap.Roams, d.object.party, p.members = true, p, append(p.members, d)
+	ticket.Cap = d.Cap
 }
 
 // List says that the capability's name is being kept without a reference, as an epoll keeps it. So it must stay the same.

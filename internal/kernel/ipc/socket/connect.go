@@ -305,7 +305,10 @@ func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Acce
 	client.join(server)
 	server.join(client)
 	server.peerAddress = client.source(op.To).seenBy(server.family)
-	return Accepted{server.root(n, 0), server.peerAddress, server.name}
+	ticket := server.root(n, 0)
+	caps.RoamWith(n, &ticket, client.cap)
+	server.cap, server.unused = ticket.Cap, true
+	return Accepted{ticket, server.peerAddress, server.name}
 }
 
 // knock queues a connection at its listener. If it fails, the ticket is still the asker's.

@@ -61,7 +61,7 @@ func (op *Receive) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, error) {
-	s.async.awaitsData = false
+	s.async.awaitsData, s.unused = false, false
 	nonblocking := status&abi.O_NONBLOCK != 0 || op.Flags&abi.MSG_DONTWAIT != 0
 	if err := s.activity.AwaitHeld(t, op.Continued || !nonblocking && len(s.inbox.messages) == 0); err != nil {
 		return Received{}, err

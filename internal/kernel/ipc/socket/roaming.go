@@ -7,12 +7,12 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-// The two ends of a socketpair that is not for datagrams are a party of caps.Roamers. They keep their names, by which they find each other on any
-// kernel. A name also says where a socket was made, so none that is bound may leave.
+// The two ends of a unix connection are a party of caps.Roamers. They keep their names, by which they find each other on any
+// kernel. A name also says where a socket was made, so none may leave that a binding or a listener knows by it.
 
 // MayLeave implements caps.Roamer.
 func (s *socket) MayLeave(*node.Node) bool {
-	return !s.bound && s.ahead.Settled() && !s.locks.Used()
+	return s.connected && !s.connecting && !s.bound && !s.unused && s.ahead.Settled() && !s.locks.Used()
 }
 
 // Leave implements caps.Roamer.

@@ -77,7 +77,7 @@ func (s *socket) WriteEmpty(t *node.Task, c *caps.Call) error {
 }
 
 func (op *Send) send(t *node.Task, s *socket, status uint32) (int, error) {
-	switch {
+	switch s.unused = false; {
 	case op.urgent() && (s.kind != abi.SOCK_STREAM || s.unix() && len(op.Bytes) == 0):
 		return 0, abi.EOPNOTSUPP
 	case len(op.Rights) > 0 && !s.unix():

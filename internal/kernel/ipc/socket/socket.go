@@ -84,6 +84,7 @@ type socket struct {
 	readShut, writeShut bool
 	gotEnd, wasReset    bool      // of TCP: the other end has finished sending, or the connection was broken off
 	sentEnd             bool      // of TCP: it has told the other end so, which a shutdown before the connect does not
+	unused              bool      // it is a server's end on which no call has been made, and so may still be turned away
 	unaccepted          bool      // its listener has stopped without accepting it
 	failure             abi.Errno // to be reported once
 	closing             caps.Closing
@@ -101,7 +102,12 @@ func New(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol i
 	if s.netlink() {
 		s.netlinkProtocol = protocol
 	}
-	return s.root(n, uint32(kind)), nil
+	ticket := s.root(n, uint32(kind))
+	if s.unix() && !s.datagram() {
+		caps.Roam(n, &ticket)
+		s.cap = ticket.Cap
+	}
+	return ticket, nil
 }
 
 // NewPair makes two sockets on n that are connected to each other.
@@ -250,7 +256,7 @@ func (s *socket) Unread() (int, error) {
 }
 
 func (s *socket) Poll(t *node.Task) caps.Readiness {
-	if s.listening {
+	if s.unused = false; s.listening {
 		return s.activity.Report(t, ipc.If(len(s.arrivals) > 0, abi.POLLIN))
 	}
 	other := s.other(t.Node)
