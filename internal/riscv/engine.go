@@ -89,15 +89,9 @@ const (
 	keptCalls = 1 << 12
 )
 
-// State is all the memory that generated code uses, other than the guest's pages.
+// State is all the memory that generated code uses, other than the guest's pages. What every run uses comes first, since Go
+// reads the first byte to check a pointer for nil.
 type State struct {
-	// Calls is the host's stack while generated code runs, with room for a trampoline. It only predicts
-	// returns: any part of it may be dropped at any time.
-	Calls [8 + MaxSlice + keptCalls]Call
-	// Jumps has a part for each convention, which is indexed by the guest address halved.
-	Jumps [Conventions * JumpCacheSize]Jump
-	Bases [Slots]uint64
-
 	Top        uintptr // the address of the innermost of Calls
 	Window     uintptr // the window's Base, or 0
 	WindowSize uint64  // its Size, or the greatest number
@@ -119,8 +113,16 @@ type State struct {
 	Extensions Extensions
 	Shapes     Shapes
 
+	_ uint64 // aligns what follows, which is copied at every trap
 	Registers
 	TLB TLB
+
+	// Jumps has a part for each convention, which is indexed by the guest address halved.
+	Jumps [Conventions * JumpCacheSize]Jump
+	// Calls is the host's stack while generated code runs, with room for a trampoline. It only predicts
+	// returns: any part of it may be dropped at any time.
+	Calls [8 + MaxSlice + keptCalls]Call
+	Bases [Slots]uint64
 
 	// The rest is last, where a view that never uses it never touches its pages.
 	Vector vector.Unit
