@@ -145,13 +145,23 @@ func (o *Object) own(index uint64, beneath *[PageSize]byte) *frame {
 
 // drop forgets this kernel's copy of some pages. At the home they must have no lines, and become empty.
 func (o *Object) drop(s span) {
-	o.blankOut(s)
+	o.flush(s)
+	o.dropUnmapped(s)
+}
+
+// dropUnmapped is drop for pages that no TLB shows.
+func (o *Object) dropUnmapped(s span) {
+	o.blankUnmapped(s)
 	o.pages.prune(s)
 }
 
 // blankOut is drop, but keeps the chunks.
 func (o *Object) blankOut(s span) {
 	o.flush(s)
+	o.blankUnmapped(s)
+}
+
+func (o *Object) blankUnmapped(s span) {
 	for _, p := range o.pages.each(s) {
 		o.setFrame(p, nil)
 		*p = page{}

@@ -66,7 +66,7 @@ func (s *Space) quickInsert(start, size uint64, prot riscv.Access, marks Marks) 
 	}
 	*m, s.memory.spareMapping, a.newest = Mapping{Start: start, End: start + size, Marks: marks}, nil, m
 	m.setProt(prot)
-	a.pages.drop(pages)
+	a.pages.dropUnmapped(pages)
 	a.insert(m)
 	s.edited(a)
 	return true
@@ -97,7 +97,7 @@ func (s *Space) QuickUnmap(start, end uint64) bool {
 		s.memory.spareMapping, a.newest = m, nil
 	}
 	a.remove(start, end)
-	a.pages.drop(spanOf(start, end))
+	a.pages.dropUnmapped(spanOf(start, end))
 	s.edited(a)
 	return true
 }
