@@ -21,6 +21,8 @@ const (
 	leastStreak = 2
 	// mostWariness bounds how many more it may take, after loans that were of no use.
 	mostWariness = 1 << 10
+	// mostCredit is how many useless loans in a row a thread may have first, after useful ones.
+	mostCredit = 8
 	// mostInPrefix bounds the names that go with a loan, and those that it may have changed.
 	mostInPrefix = 1 << 9
 	// mostPrefixes bounds the loans of one shard.
@@ -124,6 +126,7 @@ type maker struct {
 
 	wariness int
 	saved    int // by its last loan
+	credit   int // what its loans have saved, less a round trip for each
 }
 
 // makers are forgotten as others take their places.
@@ -271,7 +274,8 @@ func (sh *shard) takePrefixBack(n *node.Node, b *borrowedPrefix) *loan {
 		class.endChange(n)
 	}
 	if m := placeOfMaker(n, b.Thread, sh.dir.Inode); m.thread == b.Thread && m.dir == sh.dir.Inode {
-		if m.saved = b.Saved; b.Saved == 0 {
+		if m.saved, m.credit = b.Saved, min(m.credit+b.Saved-1, mostCredit); m.credit < 0 {
+			m.credit = 0
 			m.rebuff()
 		} else if b.Saved > 1 {
 			m.wariness /= 2
