@@ -45,7 +45,7 @@ The loan used to go back in a message of its own, ahead of the next create. In f
 It now rides in the create, and 233 are left. The unlink of a lent name takes no turn on the inode if nobody else knows the file.
 
 One round trip for each file remains, and we see no way round it. Two kernels that create one name with `O_EXCL` must not both succeed, so one must hear of the other, unless the
-names were shared out beforehand. `day`'s are random, so a share would be the right one once in as many times as there are kernels.
+names were shared out beforehand. `day`'s are random, so a share would be the right one once in as many times as there are kernels. [creating-afar.md](creating-afar.md) lends such shares where names are not random.
 
 `build` was counted too. At a quarter of its size it sends 12,262 messages in 90 s of CPU, over half of them for files, so we left those alone.
 
