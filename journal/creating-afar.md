@@ -5,7 +5,7 @@ In `day`, 99% of the creates waited for another kernel. `fs.addName` was 29% of 
 A wide process's create was four round trips in a row: set a descriptor aside, make the name, fill the descriptor, close it.
 
 All figures are from a quarter of the chip's work: 64 kernels on 8 cores of a shared host. The counts repeat to about 1%. The CPU of one binary varied from 8.3 to 9.0 µs a
-change between runs, which is more than any one change here gains, so most are given as counts or as shares of a profile.
+change between runs, which is more than any one change here gains, so most are given as counts or as shares of a profile. In the tables of messages for one act, most of "now" is held by tests, and the rest was worked out from the protocols.
 
 ## What there was to gain
 `day.c` was edited, one way at a time. Two runs of 6 s each, with `crash` and the old commit.
