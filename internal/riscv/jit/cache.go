@@ -168,8 +168,13 @@ func (e cacheEntry) remove() {
 	}
 }
 
+// syncing keeps two syncs of one image from each removing the name that the other has made.
+var syncing sync.Mutex
+
 // sync gives the image its lasting name. If it fails, the image is made again after the next boot.
 func (e cacheEntry) sync() {
+	syncing.Lock()
+	defer syncing.Unlock()
 	written, err := hostfile.OpenRegular(e.unsynced(), os.O_RDONLY)
 	if err != nil {
 		return
