@@ -59,11 +59,11 @@ func keepBinary(c *Chip) error {
 		return err
 	}
 	// On a small disk the room is worth more to the logs: the program can be built again from its source, and they cannot.
-	const largestShare = 16
+	const largestShare = 8
 	if uint64(info.Size())*largestShare > disk.Bavail*uint64(disk.Bsize) {
 		return nil
 	}
-	// Chips of one version share a copy where they can, which saves writing and syncing 40 MB for each.
+	// Chips of one version share a copy where they can, which saves writing and syncing it for each.
 	for _, state := range c.Store.Users() {
 		other, err := Open(state)
 		if err == nil && other.Build == c.Build && os.Link(filepath.Join(state, BinaryName), kept) == nil {
