@@ -370,7 +370,10 @@ So the commit is 71 µs a window, or 1.3 a change, of which some 10 µs of sendi
 - **Two lanes reorder.** With the tick, an urgent append can overtake one that went as mail. Such an append is kept for 10 ms, and the poller reads mail first. The first version took the next kept append
   while Raft still had a `Ready` for the last, and keepers panicked under load. The simulator missed it, since its toy had neither slack nor urgent mail. Now it has both (`TestAppendsOutOfTurn`).
 - **A small minority ran on.** A chip of up to seven kernels has no roll calls, and had relied on the wait for a commit to stop the minority side of a cut. With 128 windows in flight, guests there
-  computed for seconds, though nothing showed. No test saw it; a reading of the promises did. A leader now stops proposing when a window has been in flight for 300 ms.
+  ran for seconds, or until the next checkpoint, though nothing showed. No test saw it; a reading of the promises did. A leader now stops proposing when a window has been in flight for 300 ms.
+- **A refused relay told nobody.** A sender used to learn from its own socket that an instance was dead, and hunted for the kernel at once. Through a relay its first mail to a kernel that had moved waited
+  for a poke. A relay now tells its leaders of a connection that is refused or closed.
+- **A thread that spins on the clock** asks for a window every 256 readings, and only the commit had limited that. A window for a timer alone now comes at least 50 µs after the last.
 - **Chaos does not find `cached-term`** in some minutes of seeds: a leader must return within the millisecond between a vote and the winner's first append. A sweep over an election's events does.
   It found `unwritten`, `one-relay` and `stamp-no-verdict` only once in some hundred seeds, so each has a script too.
   `any-term`, `any-id` and the variants for learners have only the model and `commit`'s own tests.

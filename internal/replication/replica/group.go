@@ -34,6 +34,7 @@ type group struct {
 	unfed              unfed
 	debts              debts
 	parked             []parcel
+	passedTo           uint64 // the instances that it has relayed mail to: see bitOf
 	premature          []appended
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
@@ -284,6 +285,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 	case frameParcel:
 		if p := &g.n.parcelIn; wire.Decode(body, p) {
 			g.onParcel(p)
+		}
+	case frameUnreachable:
+		if g.lead != nil {
+			handle(body, func(u *unreachable) { g.lead.post.reroute(u.instance) })
 		}
 	case frameAck:
 		if a := &g.n.ackIn; g.lead != nil && wire.Decode(body, a) {

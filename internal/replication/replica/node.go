@@ -41,18 +41,19 @@ const (
 	frameMoved   // moved
 	frameHail    // hail, as is the next
 	frameHailed
-	frameForward   // a frame for the receiver to pass on
-	frameForwarded // one that the sender passes on
-	frameParcel    // parcel
-	frameAppend    // appended
-	frameAck       // ack
-	frameRelayed   // relayed
-	framePassOver  // passOver
-	frameRotten    // held
-	frameStarved   // starvation
-	frameAskRoom   // askRoom
-	frameTellRoom  // tellRoom
-	frameFlush     // commit.FlushFrame
+	frameForward     // a frame for the receiver to pass on
+	frameForwarded   // one that the sender passes on
+	frameParcel      // parcel
+	frameAppend      // appended
+	frameAck         // ack
+	frameRelayed     // relayed
+	frameUnreachable // unreachable
+	framePassOver    // passOver
+	frameRotten      // held
+	frameStarved     // starvation
+	frameAskRoom     // askRoom
+	frameTellRoom    // tellRoom
+	frameFlush       // commit.FlushFrame
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {
@@ -294,6 +295,8 @@ func (n *Node) down(instance int) {
 		} else if g.leaderID != 0 && g.seats[seatOf(g.leaderID)] == instance {
 			g.stepAt = 0
 			g.leaderDown()
+		} else if !g.vacant {
+			g.tellUnreachable(instance)
 		}
 	}
 }

@@ -114,11 +114,27 @@ func (g *group) passOn(p parcel) {
 		return
 	}
 	n.post(p.lane, p.instance, p.frame)
+	g.passedTo |= bitOf(p.instance)
 	if other := n.byKernel[p.receiver]; other != nil && other.debts.leader == p.instance {
 		other.sendAckOn(p.lane)
 	}
 	if n.cfg.Observer != nil || n.cfg.Breakpoint != nil {
 		g.notePassed(p.receiver, p.frame)
+	}
+}
+
+// bitOf stands for an instance in a small set, which may confuse it with others.
+func bitOf(instance int) uint64 { return 1 << (instance % 64) }
+
+// unreachable tells a leader what it would have found out by sending its mail itself: an instance refuses connections, or has closed one.
+type unreachable struct{ instance int }
+
+func (u *unreachable) Code(c *wire.Coder) { wire.Number(c, &u.instance) }
+
+func (g *group) tellUnreachable(instance int) {
+	if g.passedTo&bitOf(instance) != 0 && g.leaderID != 0 {
+		g.passedTo &^= bitOf(instance)
+		g.send(seatOf(g.leaderID), frameUnreachable, &unreachable{instance})
 	}
 }
 

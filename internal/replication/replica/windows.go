@@ -18,6 +18,9 @@ const (
 	// way through, or after renewEvery if it is kept waiting for a core.
 	windowTime = 100 * millisecond
 	renewEvery = 150 * millisecond
+	// timerSlack is the least time from a window to one that only a timer asks for, as Linux has by default. A thread that
+	// spins on the clock would otherwise fill the log as fast as windows can be made.
+	timerSlack = 50 * microsecond
 	// farWindows is how many may be proposed in one round trip between hosts, however crowded the kernel is.
 	farWindows = 8
 	// maxWindow bounds what a successor must run when ticks have become dearer than they were. A machine charges for the worst that
@@ -103,7 +106,7 @@ func (ws *windows) nextLength(p *progress, held bool) uint64 {
 
 // due reports whether the kernel needs a window even if it has no input.
 func (ws *windows) due(p *progress, held bool) bool {
-	if ws.n.reached(p.timer) {
+	if ws.n.reached(max(p.timer, ws.proposedAt+timerSlack)) {
 		return true
 	}
 	if p.idle || ws.nextLength(p, held) == 0 && ws.length == 0 {

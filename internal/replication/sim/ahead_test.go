@@ -221,13 +221,16 @@ func TestAMinorityCommitsNoMail(t *testing.T) {
 	}
 }
 
-// A chip of up to seven kernels has no roll calls. There a leader stops because nothing commits.
+// A chip of up to seven kernels has no roll calls. There a leader stops because nothing commits. Its jobs mostly sleep, or else a checkpoint would stop it.
 func TestASmallMinorityStopsRunningAhead(t *testing.T) {
 	t.Parallel()
 	for _, kernels := range []int{3, 5, 7} {
 		s := begin(t, sim.Options{Kernels: kernels, Gated: true})
-		s.attach(0, 0).Send(forever.Encode())
-		s.must(s.RunFor(time.Second))
+		client := s.attach(0, 0)
+		for i := range 100 {
+			client.Send(toy.Job{Sleep: int64(i) * int64(50*time.Millisecond), Ticks: 1000}.Encode())
+		}
+		s.must(s.RunFor(500 * time.Millisecond))
 		s.Cut([]int{0, 1, 2}[:kernels/2]...)
 		s.must(s.RunFor(time.Second))
 		ran := func() uint64 { return s.Status(0).Kernels[0].Counters.Instructions } // the majority's copy runs on
@@ -235,6 +238,21 @@ func TestASmallMinorityStopsRunningAhead(t *testing.T) {
 		s.must(s.RunFor(3 * time.Second))
 		if ticks := ran() - before; ticks != 0 {
 			t.Errorf("the minority side of %d kernels ran %d ticks more than a second after the cut", kernels, ticks)
+		}
+	}
+}
+
+// Kernels first write to one whose own instance has long been dead. It is their relay that is refused.
+func TestMailFindsAKernelThatHasMoved(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(8) {
+		s := begin(t, sim.Options{Kernels: 3 + int(seed%4), Unsynced: true, Seed: seed})
+		client := s.attach(2, 2)
+		s.call(client, toy.Job{})
+		s.Kill(0)
+		s.must(s.RunFor(5 * time.Second))
+		if took := s.timeOf(client, toy.Job{Hops: 30}); took > 200*time.Millisecond {
+			t.Errorf("seed %d: the job took %v", seed, took)
 		}
 	}
 }
