@@ -20,6 +20,17 @@ class LiveErrands(Errands):
         self.history.end(id, programs=dict(zip(programs, ends)), files=files)
         shutil.rmtree(top)
 
+    async def founders(self):
+        """One or two jobs and a program of the host run founder.c in one folder."""
+        top, turns, lock, jobs = self._folder(), 40, random.choice(["flock", "fcntl"]), random.choice(["a", "ab"])
+        id = self.history.begin("founders", lock=lock, turns=turns)
+        args = [str(len(jobs) + 1), str(turns), lock]
+        programs = {name: await self.anywhere().client("exec", "--dir", top, "/founder", name, *args) for name in jobs}
+        programs["h"] = await asyncio.create_subprocess_exec(os.environ["FOUNDER"], "h", *args, cwd=top, stdout=PIPE, stderr=PIPE)
+        ends = await asyncio.gather(*map(finish, programs.values()))
+        self.history.end(id, programs=dict(zip(programs, ends)), files=texts(top))
+        shutil.rmtree(top)
+
     async def host_changes(self):
         """The host changes a folder and at once sends a line, which the job answers with all that it sees there."""
         top, machine, looks = self._folder("d"), self.anywhere(), []
@@ -57,6 +68,10 @@ class LiveErrands(Errands):
     async def shuffles(self):
         """A job makes changes that come out differently if one is left out, repeated or moved. This too may run through any fault."""
         await self.load.scripted(shuffle)
+
+    async def long_runs(self):
+        """A job makes and removes names in runs that are long enough not to wait for the host, or for a directory's home. This too may run through any fault."""
+        await self.load.scripted(long_runs)
 
     async def shared_streams(self):
         """A job reads the start of a pipe into a file, and then rewrites the file's first bytes. The host reads the rest, and writes on after the job."""
@@ -109,3 +124,17 @@ def shuffle(rng, with_input):
                            "mkdir d", "mv -T d e", "mv -T e d", "rm -r e", "sleep 0.1"])
         lines.append(f'said=$(exec 2>&1; {step}); echo $? "${{said##*: }}"')
     return "\n".join([*lines, "echo the end"])
+
+
+def long_runs(rng, with_input):
+    """A shell script that makes names as fast as it can, in its folder and in /tmp. Other processes list, copy and remove them, and pass bytes through long pipelines."""
+    lines = ['echo started; echo "$0" >>"$LEDGER"', "export LC_ALL=C; scratch=$(mktemp -d)"]
+    for n in range(rng.randint(3, 6)):
+        tree, count = rng.choice(["", "$scratch/"]) + f"t{n}", rng.choice([35, 70, 150])
+        lines += [f"mkdir -p {tree}/sub {tree}/other",
+                  f"(set -{rng.choice('Cf')}; for i in $(seq {count}); do echo $i >{tree}/sub/new$i; [ $((i % 30)) != 0 ] || ls {tree}/sub | cksum; done)",
+                  f"(set -C; true >{tree}/sub/new{rng.randint(1, count)}) 2>/dev/null; echo $?",
+                  f"cp -r {tree} copy{n}; cat copy{n}/sub/* | cat | sort | cksum",
+                  rng.choice([f"rm -r {tree}", f"rm -r copy{n}", f"rm -r copy{n}; cp -r {tree} copy{n}", f"rm -r {tree}; mkdir {tree}; echo again >{tree}/sub"]),
+                  f"seq {rng.choice([100, 200000])} | cat | tee bytes | cat | cksum"]
+    return "\n".join([*lines, '(cd $scratch; grep -r "" | sort | cksum); rm -r $scratch', "echo the end"])
