@@ -278,6 +278,20 @@ func (g *gateway) succeed(changes ...*foldermsg.Change) {
 func (g *gateway) replay(changes []*foldermsg.Change) (problems string) {
 	g.share.Close()
 	g.host("rm -f " + g.ledgers + "/*")
+	return g.resend(changes)
+}
+
+// replayWithLedger is replay for a machine that has kept the ledger through its reboot.
+func (g *gateway) replayWithLedger(changes []*foldermsg.Change) (problems string) {
+	ask[foldermsg.Checked](g, foldermsg.Check{}) // so that it has made one
+	kept := g.TempDir()
+	g.host("cp " + g.ledgers + "/* " + kept + "; sed -i s/" + strings.TrimSpace(self().boot) + "/earlier/g " + kept + "/*.log")
+	g.share.Close()
+	g.ledgers = kept
+	return g.resend(changes)
+}
+
+func (g *gateway) resend(changes []*foldermsg.Change) (problems string) {
 	g.serve()
 	for _, c := range changes {
 		g.toServer <- *c

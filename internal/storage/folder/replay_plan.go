@@ -28,7 +28,7 @@ func (s *server) planReplay(changes []foldermsg.Change) (*replay, error) {
 		}
 	}
 	if s.top.id.Inode == s.folder.Top.Inode { // in a copy of the folder, no file is found
-		h.reached = h.likeliestPrefix()
+		h.reached = h.likeliestPrefix(s.ledger.Synced)
 	}
 	for _, f := range h.files {
 		for _, name := range f.names {
@@ -237,8 +237,9 @@ func (s *server) lookFor(f *replayedFile, path string) (status, error) {
 
 // likeliestPrefix returns the first change after which the names agree best with what has been found. One name alone cannot
 // tell, since a file may come back to it. A file that is there counts for more than one that is not, which the host may have removed.
-func (r *replay) likeliestPrefix() (best uint64) {
-	steps := map[uint64]int{0: 0}
+// Those through synced are on the disk, whether or not the chip has heard that.
+func (r *replay) likeliestPrefix(synced uint64) (best uint64) {
+	steps := map[uint64]int{synced: 0}
 	for _, f := range r.files {
 		for _, name := range f.names {
 			weight := 0
@@ -255,7 +256,7 @@ func (r *replay) likeliestPrefix() (best uint64) {
 	score, bestScore := 0, math.MinInt
 	for _, number := range slices.Sorted(maps.Keys(steps)) {
 		score += steps[number]
-		if score > bestScore {
+		if number >= synced && score > bestScore {
 			best, bestScore = number, score
 		}
 	}

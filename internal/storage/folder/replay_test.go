@@ -141,7 +141,14 @@ func (m *model) draw() (*foldermsg.Change, string) {
 }
 
 // Any number of the changes have reached the disk, any number of those were synced, and the rest may have lost their bytes.
-func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
+func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) { rebootAmidRandomChanges(t, false) }
+
+// The same, but the chip has not heard of the last sync, and the ledger has its record.
+func TestRandomChangesAreMadeOnceThoughTheChipMissedASync(t *testing.T) {
+	rebootAmidRandomChanges(t, true)
+}
+
+func rebootAmidRandomChanges(t *testing.T, missesSync bool) {
 	const length, describe = 40, "find . | sort; grep -ra '' . | sort"
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -164,6 +171,9 @@ func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
 					r := g.change(c)
 					versions[c.File.Handle], versions[c.To.Handle] = r.File.Version, r.To.Version
 				}
+				if len(story) == synced && missesSync {
+					ask[foldermsg.Synced](g, foldermsg.Sync{Through: c.Number})
+				}
 				if len(story) <= sent {
 					c.MadeAt, g.number = time.Now().UnixNano(), c.Number
 				}
@@ -176,13 +186,32 @@ func TestRandomChangesAreMadeOnceThroughAReboot(t *testing.T) {
 					heardJustNow(story...)
 				}
 			}
-			expect(t, "the problems", g.replay(story[synced:]), "")
+			if missesSync {
+				expect(t, "the problems", g.replayWithLedger(story[m.IntN(synced+1):]), "")
+			} else {
+				expect(t, "the problems", g.replay(story[synced:]), "")
+			}
 			expect(t, "the folder", g.host(describe), g.host(script+describe))
 			if t.Failed() {
 				t.Logf("%d were made, and %d synced, of:\n%s", made, synced, script)
 			}
 		})
 	}
+}
+
+// Nothing shows on the disk that any of the changes was made, but the ledger has the first, which is therefore not made again.
+func TestAReplayBeginsAfterWhatTheLedgerHasSynced(t *testing.T) {
+	g, m := serving(t, ":"), &model{files: map[string]*modelFile{}}
+	create := &foldermsg.Change{Op: foldermsg.Create, File: foldermsg.Target{Path: "d", Handle: 1}, Mode: unix.S_IFDIR | 0o755}
+	m.files["d"] = &modelFile{create: create}
+	g.succeed(create)
+	ask[foldermsg.Synced](g, foldermsg.Sync{Through: create.Number})
+	rename := &foldermsg.Change{Op: foldermsg.Rename, File: m.target("d"), To: m.target("e"), Mode: create.Mode}
+	m.files["e"] = m.files["d"]
+	remove := &foldermsg.Change{Op: foldermsg.Remove, File: m.target("e"), Mode: create.Mode}
+	g.succeed(rename, remove)
+	expect(t, "the problems", g.replayWithLedger([]*foldermsg.Change{create, rename, remove}), "")
+	expect(t, "the files", g.host("ls"), "")
 }
 
 func TestFilesKeepTheirIDsIfARebootRenumbersTheirDisk(t *testing.T) {
