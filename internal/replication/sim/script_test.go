@@ -25,6 +25,9 @@ func begin(t *testing.T, opts sim.Options) *script {
 	if opts.Factory == nil {
 		opts.Factory = toy.Factory(opts.Kernels, false)
 	}
+	if strings.HasPrefix(t.Name(), "TestScriptsWithTheGate/") && !opts.Unsynced && opts.Hosts == 0 {
+		opts.Gated = true
+	}
 	opts.Logf = t.Logf
 	s := &script{sim.New(opts), t}
 	t.Cleanup(func() {

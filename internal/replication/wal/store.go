@@ -242,7 +242,10 @@ func (s *Store) Replace(l *Log) { s.replace(l, false) }
 
 // Rebase makes the log start at c, a checkpoint of one of its entries. If those are synced later, so is this: the old files then
 // stay until a Sync has covered the new one (C8).
-func (s *Store) Rebase(c snapshot.Checkpoint) { s.replace(s.Log.Rebased(c), s.syncsLater()) }
+// One that has rotted goes at once, since a start that found it would count the disk as bad.
+func (s *Store) Rebase(c snapshot.Checkpoint) {
+	s.replace(s.Log.Rebased(c), s.syncsLater() && !s.HasRotted())
+}
 
 func (s *Store) replace(l *Log, later bool) {
 	previous := s.Log
