@@ -44,7 +44,10 @@ Twelve planted bugs are each caught. 1,200 further seeds of `TestChaosWithBlacko
 | Ask Linux which pages are dirty | Not tried. A dirty page also has bytes that were synced |
 | **A ledger of syncs, kept where `fdatasync` is called** | **Chosen**: `rookery fault power`. It costs each sync one `open` that fails. It does not lose names; the simulator does |
 
-The audit's scenes `one-power`, `no-keepers`, `folder-power` and `failed-reads` kept every promise, through 93 faults and 69,000 calls.
+With the gate switched off, or orphans kept, `check` fails in its first or second run. Unplanted it passed 37 losses of power, on 5, 9 and 32 kernels.
+
+Nine of the audit's scenes for one host kept every promise, through 195 faults of all kinds and 147,000 calls. `upgrades` failed in both of its runs, for another reason:
+once its disk was half full the chip kept no copy of its binary, and the next upgrade asked for `--old`. So `export` under a loss of power was not reached.
 
 ## What a rollback costs
 A quarter of the day on 64 kernels, with 150 to 180 MB of logs, and four losses of power in two runs. The job ended with status 0 both times.
@@ -64,7 +67,7 @@ A keeper relays the mail of many kernels, so whatever its loop waits for, they a
 
 | | a second |
 |---|--:|
-| at first, when only entries were synced later | 41 |
+| at first, when only entries were synced later | 39 |
 | a log's move to a checkpoint is synced beside the loop, and the old files go afterwards | 14 |
 | the count of new files, which tells a backup that was copied over later ones, is too | about 2, by subtraction |
 
