@@ -37,6 +37,9 @@ which recalls. Writing behind, with the pipe at the reader, was not built: every
 | no lingering | 42; 1,324 | 91; 195 | 73; 750 | 122; 191 | 80; 906 |
 | none of them | 21; 8,296 | 24; 4,273 | 22; 8,239 | 72; 433 | 22; 8,289 |
 
+A reader that has threads holds what it reads, which took two round trips from afar. It now holds bytes of the advance instead: 12,339 messages and 8 MB/s became 985 and 26, in pieces of 4 KiB.
+That first gained nothing, since a stream has no front while it is held. The advance begins at the release.
+
 On 32 kernels, with 8 MB of digits, before and after lodging and advances (the commit changed in between too): `cat | bzip2 | md5sum` 4.4 s and 5,546 messages, then 1.7 s and 494, against 1.9 s on one kernel.
 The nine filters: 9.3 s and 39,856, then 0.9 s and 13,526.
 
@@ -60,6 +63,7 @@ add messages when a run is slow.
 | all of them | 259,632 | |
 
 In the offered phase, with all left out and with none: seed 2, 479,764 and 189,523 messages, 31.4 and 23.2 µs a change. Seed 3, 675,312 and 252,886, 33.1 and 23.3 µs.
+`bench bursty` at a quarter with the defaults, with the host at a load of 165: 99.6% of the calls made, 65% within 50 ms, 21 µs a change, and 139,000 changes a second flat out. Other changes share in that.
 `day` sends the same messages, at 7.1 and 7.3 µs a change before and 7.4 twice after.
 
 ## What went wrong, and what was not done

@@ -45,6 +45,7 @@ type Duplex interface {
 type outflow struct {
 	open                 bool
 	sent                 int // bytes that are not known to have been read
+	readSize             int // of the reader's last read here
 	leftovers, doublings int
 }
 
@@ -59,14 +60,19 @@ func (r *ReadAhead) AwaitRoom(t *node.Task, fits, blocks bool) error {
 // Advancing reports whether the stream may have more room than it seems to.
 func (r *ReadAhead) Advancing() bool { return r.out.open }
 
-// beginAdvance follows a read of so many bytes by the stream's reader.
-func (r *ReadAhead) beginAdvance(n *node.Node, d *Description, size int) {
-	flow, flows := d.File().(Flow)
-	if !flows || !r.Settled() {
+// beginAdvance follows a read through a capability, and the release of its hold, during which a Flow has no front.
+func beginAdvance(t *node.Task, c Cap) {
+	n := t.Node
+	d, err := Find(n, c)
+	if err != nil {
 		return
 	}
-	front := flow.Front()
-	if len(front) < size {
+	flow, flows := d.File().(Flow)
+	if !flows {
+		return
+	}
+	r, front := flow.ReadAhead(), flow.Front()
+	if r.reader != c || r.kernel != t.From || !r.Settled() || len(front) < r.out.readSize {
 		return
 	}
 	if r.out.leftovers++; r.out.leftovers < leastLeftovers<<r.out.doublings || d.object.party.due() {

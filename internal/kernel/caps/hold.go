@@ -46,7 +46,9 @@ func (r Release) Do(t *node.Task, ask *node.Ask) error {
 func (r Release) Serve(t *node.Task) (any, error) {
 	d := part.Of(t.Node).description(r.Cap)
 	d.calls[slices.Index(d.calls, d.holder)], d.holder = t, nil
-	return (&use{op: r}).resume(t, d)
+	answer, err := (&use{op: r}).resume(t, d)
+	beginAdvance(t, r.Cap)
+	return answer, err
 }
 
 // Apply is the part of Serve that is a call on the description.

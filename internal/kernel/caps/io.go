@@ -97,8 +97,8 @@ type Read struct {
 	long     bool // it has taken so much that it is probably a part of a long stream
 }
 
-func (r *Read) take(t *node.Task, file File) ([]byte, error) {
-	call := &r.transfer.call
+func (r *Read) take(t *node.Task, d *Description) ([]byte, error) {
+	file, call := d.File(), &r.transfer.call
 	if t.From == t.Node.ID {
 		return file.Read(t, call, r.Size)
 	}
@@ -111,7 +111,9 @@ func (r *Read) take(t *node.Task, file File) ([]byte, error) {
 		return nil, err
 	}
 	data, err := file.Read(t, call, r.Size)
-	linger.noteRead(len(data))
+	if linger.noteRead(len(data)); r.Hold && len(data) > 0 && !d.Cap.Derived {
+		flow.ReadAhead().noteReader(d.Cap, t.From, r.Size)
+	}
 	return data, err
 }
 
@@ -142,7 +144,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	var err error
 	if r.Size > 0 {
 		x.call.Caller, x.call.Faults, x.call.Hold, x.call.Tentative = r.Caller, r.Faults, r.Hold, r.Tentative
-		if data, err = r.take(t, d.File()); err == node.ErrWait {
+		if data, err = r.take(t, d); err == node.ErrWait {
 			return nil, err
 		}
 		x.advance(t, len(data))

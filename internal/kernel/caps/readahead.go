@@ -155,11 +155,11 @@ func (r *ReadAhead) lend(n *node.Node) {
 	}
 }
 
-func (r *ReadAhead) noteRead(reader Cap, kernel node.ID) {
+func (r *ReadAhead) noteReader(reader Cap, kernel node.ID, size int) {
 	if r.reader != reader || r.kernel != kernel {
 		r.reader, r.kernel, r.turns, r.out.leftovers = reader, kernel, 0, 0
 	}
-	r.answered = true
+	r.out.readSize = size
 }
 
 // endLoan takes in that a read of up to size bytes was served from a loan.
@@ -240,8 +240,9 @@ func (b *borrowingRead) Serve(t *node.Task) (any, error) {
 	answer, err := u.Serve(t)
 	if d, missing := Find(n, u.cap); err == nil && missing == nil && u.relay == nil {
 		if stream, ok := d.File().(Stream); ok && stream.ReadAhead().Settled() {
-			stream.ReadAhead().noteRead(u.cap, t.From)
-			stream.ReadAhead().beginAdvance(n, d, u.op.(*Read).Size)
+			stream.ReadAhead().noteReader(u.cap, t.From, u.op.(*Read).Size)
+			stream.ReadAhead().answered = true
+			beginAdvance(t, u.cap)
 		}
 	}
 	return answer, err
