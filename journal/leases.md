@@ -1,5 +1,7 @@
 # Names that do not wait for the host
 
+Built, and [taken out again](#why-it-was-taken-out). The code is that of f1ce5d84. The sections before that one describe it as it was.
+
 ## The problem
 Each new or removed name in a live folder waited for the host: a commit, the server's work and another commit, 0.7 to 1.6 ms on a quiet chip.
 `tar x` and `rm -r` took five times as long as with a snapshot. [An earlier try](live-folders.md#writing-names-behind-built-and-taken-out) wrote names behind, and was taken out, since a job and the host both won `O_EXCL` and `unlink` in silence.
@@ -25,7 +27,7 @@ The server dates the directory by the call, or it would be newer than a stamp th
 ## Figures
 Eight kernels, `power`, on 8 cores while the others had a load of 28 to 48. Times are of the whole `exec`, in ms, and vary by a third. The small tree has 2,331 names of Go's library, and the large one all 12,802.
 
-| | snapshot (d59d5dab) | before | now |
+| | snapshot (d59d5dab) | awaited | assumed |
 |---|--:|--:|--:|
 | `tar x`, small | 636, 633 | 2,969, 3,991 | 817, 1,035 |
 | `rm -r`, small | 550, 648 | 2,276, 3,023 | 623, 731 |
@@ -47,3 +49,21 @@ What each change gained by itself:
 ## A wrong guess
 That the folder slows builds, and that its one gateway is the cause. On 32 kernels, zlib and Lua with `make -j8` waited for another kernel 2,679 times in a folder and 2,912 times in `/tmp`, with as many messages.
 `configure` waited 495 times against 416, mostly in closes that flush. So the gateway was left as it is. Nothing here was measured beside the day's load.
+
+## Why it was taken out
+A review found three promises weaker than with every name awaited. Jobs of two users or machines could both win `O_EXCL` or `mkdir`. A host that took a lock in the middle of a run won it too.
+And two `rm -rf` of one tree could end with 125. These came from reading the rule, and its own test allowed the second.
+
+| option | why not |
+|---|---|
+| Assume nothing while a second account has a folder | It needs a register of accounts across gateways, and mends only the first |
+| Count runs by process, or only of files that are given a date, as by `tar` | It makes a double win rarer, and no more |
+| Go by the program's name | `tar` and `rm` take no locks, but the host's refusals and a second `rm` would still give 125 |
+| Keep only the plain `O_CREAT` | It gave builds nothing, and `tar` uses `O_EXCL` |
+
+Whatever the rule, the job is told that it has won before the host is asked, and nothing keeps the host out meanwhile. The variant `lease` of `spec/leases` shows it.
+So all names are awaited again, and `tar x` and `rm -r` should cost what the column "awaited" says. Fetching ahead and the smaller changes stay.
+
+What also stays is the server's check, now for changes that lose their server or have none. Those were silent if both won. An open for appends takes a file that the host has made meanwhile.
+One case is left, as before: the server dies between noting its intent and its result, and the host makes the same change. To call that a conflict would fail jobs that had no rival (the variant `doubt-conflicts`).
+A temporary name and a rename would tell the two apart, but the host's programs would see that name, and each change would take two calls. It was not built.

@@ -1,10 +1,11 @@
-// Leases checks one change of one name in a live folder, beside a program of the host's (internal/kernel/fs/folder_lease.go).
+// Leases checks one change of one name in a live folder, beside a program of the host's (internal/kernel/fs/folder_names.go).
 //
-// The job opens the name with O_CREAT, makes it with O_EXCL, or removes it. Its call is awaited or assumed. The host makes the name
+// The job opens the name for appends, makes it with O_EXCL, or removes it. Its call is awaited. The host makes the name
 // with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
+// It may die at any step. The job is then told that it has won, and the next server has the ledger, which says whether the change was begun.
 //
 // Properties:
-//   - If both are told that they have won the name, the job ends with a Problem. That never happens to an awaited call.
+//   - Both win the name only if a server has died. The job then ends with a Problem, unless the change had been begun.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
 //   - There is no Problem unless both have won.
 package main
@@ -16,10 +17,13 @@ import (
 )
 
 var variants = map[string]string{
-	"silent-create":  "an empty file of the host's will do for one that the job has made with O_EXCL",
-	"silent-remove":  "it is no conflict that what the job has removed has gone",
-	"trust-look":     "a call of the server's that fails for what has come since its look is taken to be done",
-	"open-contested": "an open is treated as O_EXCL is",
+	"lease":           "the job is told that it has won while its server lives",
+	"doubt-conflicts": "what is found after a change was begun is taken for the host's",
+	"doubt-counts":    "both must never win in silence, even if the change had been begun: this is the limit in docs/folders.md",
+	"silent-create":   "an empty file of the host's will do for one that the job has made with O_EXCL",
+	"silent-remove":   "it is no conflict that what the job has removed has gone",
+	"trust-look":      "a call of the server's that fails for what has come since its look is taken to be done",
+	"open-contested":  "an open is treated as O_EXCL is",
 }
 
 var variant string
@@ -36,6 +40,7 @@ const (
 const (
 	sent uint8 = iota
 	looked
+	acted
 	done
 )
 
@@ -45,6 +50,7 @@ type state struct {
 	found                     bool // by the server's look
 	jobWon, hostWon, hostDone bool
 	problem, moved            bool
+	died, inDoubt             bool
 }
 
 func next(x *search.Stepper[state]) {
@@ -52,11 +58,17 @@ func next(x *search.Stepper[state]) {
 	if s.call == none {
 		for call := open; call <= remove; call++ {
 			x.Try(search.Step{Format: "the job awaits call %d", A: call}, func(t *state) { t.call, t.exists = call, call == remove })
-			x.Try(search.Step{Format: "the job assumes call %d", A: call}, func(t *state) {
-				t.call, t.exists, t.assumed, t.jobWon = call, call == remove, true, call != open
-			})
 		}
 		return
+	}
+	if variant == "lease" && s.step == sent {
+		x.Try(search.Step{Format: "the job goes on"}, (*state).assume)
+	}
+	if !s.died && s.step != done {
+		x.Try(search.Step{Format: "the server dies"}, func(t *state) {
+			t.assume()
+			t.died, t.inDoubt, t.step = true, t.step != sent && t.found == (t.call == remove), sent
+		})
 	}
 	if !s.hostDone {
 		x.Try(search.Step{Format: "the host tries for the name"}, func(t *state) {
@@ -70,14 +82,18 @@ func next(x *search.Stepper[state]) {
 		x.Try(search.Step{Format: "the server looks"}, func(t *state) { t.step, t.found = looked, t.exists })
 	case looked:
 		x.Try(search.Step{Format: "the server acts"}, (*state).act)
+	case acted:
+		x.Try(search.Step{Format: "the server records the result"}, func(t *state) { t.step = done })
 	}
 }
+
+func (s *state) assume() { s.assumed, s.jobWon = true, s.call != open }
 
 // isFree reports whether the name is still to be won.
 func (s *state) isFree() bool { return s.exists == (s.call == remove) }
 
 func (s *state) act() {
-	s.step = done
+	s.step = acted
 	switch {
 	case s.found != s.exists:
 		if variant != "trust-look" {
@@ -86,6 +102,7 @@ func (s *state) act() {
 	case s.isFree():
 		s.exists, s.jobWon = s.call != remove, s.call != open
 	case !s.assumed: // the call fails, or opens what is there
+	case s.inDoubt && variant != "doubt-conflicts" && !s.written:
 	case s.call == remove:
 		s.problem = variant != "silent-remove"
 	case s.call == exclusive || variant == "open-contested":
@@ -96,9 +113,9 @@ func (s *state) act() {
 func settle(s *state) (fault string) {
 	both := s.jobWon && s.hostWon
 	switch {
-	case both && !s.assumed:
-		return "both have won a name that was awaited"
-	case both && s.step == done && !s.problem:
+	case both && !s.died:
+		return "both have won the name, with no fault"
+	case both && s.step == done && !s.problem && (!s.inDoubt || variant == "doubt-counts"):
 		return "both have won the name, and nobody is told"
 	case s.moved && s.call == open:
 		return "an open has taken the name from the host's file"

@@ -123,8 +123,6 @@ type fakeServer struct {
 	files   map[foldermsg.Handle]*fakeFile
 	left    map[foldermsg.Handle]foldermsg.State
 
-	// leases has it lease every directory.
-	leases         bool
 	lists, fetches int
 }
 
@@ -224,7 +222,7 @@ func (s *fakeServer) list(m foldermsg.List) foldermsg.Listing {
 		delete(s.told, dir)
 	}
 	l := s.differences(dir, m.Names)
-	l.Question, l.Leased = m.Question, s.leases
+	l.Question = m.Question
 	return l
 }
 
@@ -264,7 +262,7 @@ func (s *fakeServer) fits(target *foldermsg.Target) bool {
 
 // change reports a conflict, but keeps nothing.
 func (s *fakeServer) change(m *foldermsg.Change) foldermsg.Result {
-	result := foldermsg.Result{Number: m.Number, Leased: s.leases}
+	result := foldermsg.Result{Number: m.Number}
 	if m.Op == foldermsg.Skip {
 		return result
 	}

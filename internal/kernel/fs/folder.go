@@ -21,7 +21,7 @@ import (
 //
 // This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
 // changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go and folder_ahead.go, brought
-// up to date in folder_merge.go, written through in folder_names.go (or not: folder_lease.go) and put away in folder_evict.go. At a file's home, folder_edit.go
+// up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
 // folder_held.go the files that stay open, and folder_absence.go what follows a server's return.
@@ -102,7 +102,6 @@ type folder struct {
 	resent    uint64
 	// stale counts the changes of names that have met ESTALE since one was made.
 	stale int
-	runs  nameRuns
 	// dated is the last change whose time is known to have come.
 	dated uint64
 	// space is as the server last said.

@@ -279,6 +279,7 @@ func (r *askBytes) Serve(t *node.Task) (any, error) {
 	if r.fetcher != nil && !r.fetcher.done {
 		return nil, g.changed.Wait(t)
 	} else if r.fetcher != nil && r.fetcher.err != errAbsent {
+		g.report(r.File.Volume.Mount, "", r.fetcher.note)
 		return nil, r.fetcher.err
 	}
 	f, file := g.folderOf(r.File), g.files.Look(r.File.Inode)
@@ -307,6 +308,8 @@ type fetcher struct {
 	tries    int
 	done     bool
 	err      error
+	// note is as in Fetched.
+	note string
 }
 
 // fetch returns the file's fetcher, which it starts if there is none.
@@ -340,6 +343,7 @@ func (r *fetcher) step(t *node.Task, g *gateway) error {
 			return abi.ESTALE
 		}
 		if r.question != nil {
+			r.note, _ = r.question.answer.(string)
 			at, beneath := g.nameIn(r.folder, file)
 			if r.tries++; r.question.err != abi.ESTALE || !beneath || r.tries == mostTries {
 				return r.question.err

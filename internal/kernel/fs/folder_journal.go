@@ -248,7 +248,6 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		j.awaiting = slices.Delete(j.awaiting, 0, 1)
 	}
 	g.clock++
-	g.takeLease(n, f, c, result)
 	if !c.message.Awaited { // guests may have seen the chip's time for the directories, so the next listing must bring the host's
 		result.Dirs = [2]foldermsg.Version{}
 	}
@@ -256,7 +255,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		g.settleName(n, f, c.names[i], result, i)
 		g.settleFile(n, f, c.files[i], result, state, c.message.Op)
 	}
-	if result.Problem == "" && (c.message.Op < foldermsg.Write && c.message.Assumed != foldermsg.Shared || result.File.Version != foldermsg.Version{}) {
+	if result.Problem == "" && (c.message.Op < foldermsg.Write && c.message.Stake != foldermsg.Shared || result.File.Version != foldermsg.Version{}) {
 		m := &j.changes.Get(result.Number).message
 		m.MadeAt, m.LeftCtime = n.Date(), result.File.Version.Ctime
 	}

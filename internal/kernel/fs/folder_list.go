@@ -25,9 +25,6 @@ type hostDirectory struct {
 	// unreadable says that the host has refused the last listing of all its names.
 	unreadable bool
 	checks     checkList
-	lease      hostLease
-	// madeBy is the mount through which it was made, or 0.
-	madeBy uint32
 	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
 	doubts  map[string]uint64
 	pending map[string]pendingName

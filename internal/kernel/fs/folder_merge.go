@@ -229,14 +229,8 @@ func (m *listingMerge) apply(t *node.Task, g *gateway, f *folder) {
 			g.doubt(n, f, at)
 		} else {
 			added += count(diff.stat != nil)
-			if d.news.note(f.number, g.clock); d.listed {
-				d.lease = hostLease{}
-				f.runs.noteRival(n)
-			}
+			d.news.note(f.number, g.clock)
 		}
-	}
-	if m.question != nil && len(d.doubts) == 0 {
-		d.lease = f.newLease(n, l.Leased)
 	}
 	if !d.listed {
 		d.listed, m.events = l.Whole, nil

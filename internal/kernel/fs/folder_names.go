@@ -22,8 +22,8 @@ type nameChange struct {
 	entries [2]Entry
 	mode    uint32
 	mtime   int64
-	// opens says that the call would as well have opened a file that was there.
-	opens bool
+	// flags are those of the open that makes a file, or 0.
+	flags uint32
 
 	flush         node.Ask
 	links         node.Round
@@ -102,16 +102,11 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 			return err
 		}
 	}
-	if m := &entry.message; !c.mayAssume(n, g, f) {
-		m.Awaited = f.reachable()
-	} else if m.Assumed, m.Date = foldermsg.Contested, n.Date(); c.opens {
-		m.Assumed = foldermsg.Shared
-	}
-	f.runs.count(c.op, moved.isDir())
+	entry.message.Awaited, entry.message.Stake = f.reachable(), c.stake(f)
 	if c.op == foldermsg.Create {
 		file := &hostFile{account: f.name.Account, mode: entry.message.Mode, target: moved.Target}
 		if moved.isDir() {
-			file.directory, file.links = &hostDirectory{listed: true, madeBy: c.volume.Mount, lease: g.files.Look(c.names[0].Dir).directory.lease}, 1
+			file.directory, file.links = &hostDirectory{listed: true}, 1
 		}
 		g.files.Set(moved.Inode, file)
 	}
@@ -122,6 +117,20 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	}
 	g.send(n, f)
 	return nil
+}
+
+// stake matters if the change comes not to be awaited. A job that is left without its client for long may well make a directory or remove
+// a file as the host does, with no thought of a lock. A server that lingers is soon replaced, so there the two have raced.
+func (c *nameChange) stake(f *folder) foldermsg.Stake {
+	switch {
+	case c.flags&abi.O_EXCL != 0:
+		return foldermsg.Contested
+	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND:
+		return foldermsg.Shared
+	case f.lingers && c.flags == 0 && (c.op == foldermsg.Create || c.op == foldermsg.Remove):
+		return foldermsg.Contested
+	}
+	return foldermsg.NoStake
 }
 
 func (c *nameChange) countMoving(g *gateway, more int32) {
@@ -239,7 +248,7 @@ func (c *nameChange) tellLinks(t *node.Task, g *gateway, name node.Name) {
 func (r *addName) writeThrough(t *node.Task) error {
 	v := r.At.Dir.Volume
 	if v.Kind == Live && r.host == nil {
-		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime, opens: r.Opens}
+		r.host = &nameChange{op: foldermsg.Create, volume: v, names: [2]hostName{r.At.hostName()}, entries: [2]Entry{r.Entry}, mode: r.Mode, mtime: r.Mtime, flags: r.OpenFlags}
 		if r.From != nil {
 			r.host.op, r.host.names = foldermsg.Link, [...]hostName{r.From.hostName(), r.At.hostName()}
 		} else if !r.New { // O_TMPFILE has made it, and its bytes and attributes follow

@@ -15,7 +15,7 @@ import (
 	"rookery/internal/kernel/node/nodetest"
 )
 
-func init() { mostCached, leastCached, leastRun, calmHost = 4, 1, 0, 0 }
+func init() { mostCached, leastCached = 4, 1 }
 
 // The host's directory is mounted at /a, and its "sub" at /b too.
 
@@ -105,18 +105,6 @@ func newOverlappingChip(t *testing.T, random *rand.Rand) *liveChip {
 	return c
 }
 
-func withAndWithoutLeases(t *testing.T, test func(*testing.T, *liveChip, *rand.Rand)) {
-	for name, leases := range map[string]bool{"awaited": false, "leased": true} {
-		t.Run(name, func(t *testing.T) {
-			eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
-				c := newOverlappingChip(t, random)
-				c.servers[0].leases, c.servers[1].leases = leases, leases
-				test(t, c, random)
-			})
-		})
-	}
-}
-
 // killNowAndThen replaces servers between messages. They also tell of changes whenever they like.
 func (c *liveChip) killNowAndThen(oneIn int) {
 	c.fault = func() {
@@ -140,7 +128,8 @@ func (c *liveChip) wantAsOnHost() {
 
 // Calls that do not race give in a live folder what they give in /job, which is held against Linux elsewhere.
 func TestALiveFolderActsAsAnyOther(t *testing.T) {
-	withAndWithoutLeases(t, func(t *testing.T, c *liveChip, random *rand.Rand) {
+	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
+		c := newOverlappingChip(t, random)
 		c.must(0, c.path("sub").mkdir())
 		c.killNowAndThen(300)
 		c.restartsOthers = random.IntN(4) == 0
@@ -196,7 +185,8 @@ func (c *liveChip) raceCalls(count int, between func()) {
 }
 
 func TestRacingJobsNeverConflict(t *testing.T) {
-	withAndWithoutLeases(t, func(t *testing.T, c *liveChip, _ *rand.Rand) {
+	eachSeed(t, 50, func(t *testing.T, random *rand.Rand) {
+		c := newOverlappingChip(t, random)
 		c.killNowAndThen(300)
 		c.raceCalls(400, func() {})
 		if problems := c.sync(Final).Problems; problems != nil {

@@ -148,7 +148,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		if errno, failed := firstError(&r.round).(abi.Errno); failed {
 			m.Errno = errno
 		}
-		f.answer(m.Question, m.Errno, nil)
+		f.answer(m.Question, m.Errno, m.Note)
 	case foldermsg.Checked:
 		if err := r.refreshSubject(t, g, f, m.Question, m.Errno, &m.Top); err != nil {
 			return err

@@ -254,7 +254,6 @@ func (c *hostCheck) step(t *node.Task, f *folder) (checked foldermsg.Checked, _ 
 		return checked, err
 	}
 	if c.question == nil {
-		f.runs.restart()
 		c.question = gatewayPart.Of(t.Node).askCheck(t.Node, f)
 	}
 	if err := c.question.wait(t); err != nil {

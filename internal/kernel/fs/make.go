@@ -16,8 +16,8 @@ type NewFile struct {
 	Device   uint64
 	Target   string
 	Endpoint node.Name
-	// Opens says that the call would as well open a file that is there.
-	Opens bool
+	// OpenFlags are those of the open that makes it, or 0.
+	OpenFlags uint32
 }
 
 // Make makes a file of any type, homed on this kernel, and returns its name across the chip.

@@ -29,12 +29,12 @@ type addName struct {
 	// Returned is the sender's last loan from this shard, until the first step ends it.
 	Returned *borrowed
 	// In a live folder, a New file has Mode and Mtime and its home would Enrol, and a link is From a name that the sender holds.
-	// Opens is as in a NewFile.
-	Opens bool
-	Mode  uint32
-	Mtime int64
-	Enrol *enrol
-	From  *place
+	// OpenFlags are as in a NewFile.
+	OpenFlags uint32
+	Mode      uint32
+	Mtime     int64
+	Enrol     *enrol
+	From      *place
 
 	claim    claim
 	host     *nameChange

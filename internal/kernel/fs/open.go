@@ -102,7 +102,7 @@ func (p *Path) create(t *node.Task, flags, mode uint32) (Node, error) {
 		}
 		return old, err
 	}
-	old, err := p.add(t, NewFile{Mode: abi.S_IFREG | mode&0o7777, Opens: flags&abi.O_EXCL == 0}, true)
+	old, err := p.add(t, NewFile{Mode: abi.S_IFREG | mode&0o7777, OpenFlags: flags}, true)
 	if err != node.ErrWait {
 		p.ask = node.Ask{}
 	}

@@ -100,7 +100,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
-				add.Opens, add.Mode, add.Mtime, add.Enrol = file.Opens, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
+				add.OpenFlags, add.Mode, add.Mtime, add.Enrol = file.OpenFlags, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
 			}
 			return add
 		})

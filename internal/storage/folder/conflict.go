@@ -54,7 +54,7 @@ func (s *server) isUnwritten(t foldermsg.Target, st status) bool {
 // clear comes before what is at a place is removed or replaced. If that would destroy something that the chip has not seen,
 // it keeps that under another name, and reports that the place is free.
 func (a *attempt) clear(t foldermsg.Target, p place, wantDir bool) (free bool, _ error) {
-	if a.Awaited || a.precedesCall(p.found) { // the call comes after all that the host has done, as it might on Linux
+	if a.Awaited { // the call has yet to return, so it comes after all that the host has done, as it might on Linux
 		return false, nil
 	}
 	unseen, err := a.holdsUnseen(t, p, wantDir)
@@ -272,4 +272,12 @@ func (s *server) dropIfRepeated(c conflict) bool {
 	defer now.close()
 	repeated, _ := s.isPrefix(kept, now)
 	return repeated && unix.Unlinkat(kept.dir.fd, kept.name, 0) == nil
+}
+
+// checkWon reports that a change has lost its name to the host, although the job was told that it had won.
+func (a *attempt) checkWon(p place, lost bool) {
+	if lost && !a.Awaited && a.Stake == foldermsg.Contested && !a.inDoubt() {
+		what := map[foldermsg.Op]string{foldermsg.Create: "made", foldermsg.Remove: "removed"}[a.Op]
+		a.problem("%s was %s both by the job and on the host while the folder was out of reach, and each was told that it had come first", a.hostPath(p.path), what)
+	}
 }

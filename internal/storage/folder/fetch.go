@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path"
 
@@ -70,7 +71,7 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 		s.giveContent(&answer.Stat, r.entry)
 	}
 	if err != nil && err != unix.ESTALE && err != unix.EACCES {
-		s.tell("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)
+		answer.Note = fmt.Sprintf("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)
 	}
 	answer.Errno = errnoOf(err)
 	return s.send(ctx, answer)

@@ -29,8 +29,6 @@ type directory struct {
 	unfetched map[string]bool
 	// covered says that inotify reports its changes.
 	covered bool
-	// hides says that it has had a name that no job may see.
-	hides bool
 	// lost says that it could not be read after an event, so that any of its names may have changed.
 	lost bool
 }
@@ -125,7 +123,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	if listing.Whole {
 		s.noteListed(d)
 	}
-	listing.Question, listing.Leased = m.Question, s.mayLease(dir)
+	listing.Question = m.Question
 	s.addSmallContents(ctx, []foldermsg.Listing{listing})
 	return s.sendListing(ctx, listing)
 }
@@ -216,7 +214,6 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		return e, false, err
 	}
 	if st.isDevice() || s.guard.hides(dir, name, st) {
-		d.hides = true
 		return e, false, unix.ENOENT
 	}
 	if st.isRegular() && st.size() <= sc.rereadUpTo {

@@ -51,8 +51,6 @@ func (a *attempt) changeNames() error {
 	} else if err != nil {
 		return err
 	}
-	a.backdate(from.dir)
-	a.result.Leased = a.Awaited && a.mayLease(from.dir)
 	a.result.Dirs = [2]foldermsg.Version{a.noteDirectory(from.dir), a.noteDirectory(to.dir)}
 	for i, version := range a.result.Dirs {
 		if version != (foldermsg.Version{}) {
@@ -206,7 +204,7 @@ func (a *attempt) isCreated(p place) (bool, error) {
 	case p.found.kind() != a.Mode&unix.S_IFMT:
 		return false, nil
 	case p.found.isRegular():
-		return p.found.size() == 0 || a.Assumed == foldermsg.Shared && !a.blind, a.guard.checkChange(p.dir, p.name, p.found)
+		return p.found.size() == 0 || a.Stake == foldermsg.Shared && !a.blind, a.guard.checkChange(p.dir, p.name, p.found)
 	case p.found.isSymlink():
 		target, err := readLink(p.dir.fd, p.name)
 		return target == a.LinkTarget, err

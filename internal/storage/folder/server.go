@@ -516,13 +516,6 @@ func (s *server) setClock(date int64, asked time.Time) {
 
 func (s *server) send(ctx context.Context, message any) error { return s.link.Send(ctx, message) }
 
-// tell gives a note to the clients whose jobs have the folder.
-func (s *server) tell(format string, args ...any) {
-	for _, share := range s.pool.sharesOf(s) {
-		share.report(Report{Note: fmt.Sprintf(format, args...)})
-	}
-}
-
 // hostPath names a file of the folder for the user, wherever the folder is by now.
 func (s *server) hostPath(name string) string {
 	top, _ := os.Readlink(pathOf(s.top.fd)) // or else the path is relative

@@ -83,15 +83,15 @@ const (
 // MostData bounds the Data of one Change.
 const MostData = 1 << 20
 
-// An Assumption says why a change of a name has not been awaited although there was a server.
-type Assumption uint8
+// A Stake says what a server does if the host has come first to a name, and the change is not Awaited.
+type Stake uint8
 
 const (
-	// NotAssumed is for all other changes.
-	NotAssumed Assumption = iota
-	// Shared is for an open that would as well have taken a file that was there. The server then takes that.
+	// NoStake is for all other changes.
+	NoStake Stake = iota
+	// Shared is for an open for appends. The server takes the file that is there.
 	Shared
-	// Contested is for a call that would have failed if the host had come first. The server then gives a Problem.
+	// Contested is for a call that would have failed if the host had come first. The server gives a Problem.
 	Contested
 )
 
@@ -101,9 +101,7 @@ type Change struct {
 	Op     Op
 	// Awaited says that the change has not happened on the chip, and may fail. One that is sent again never is.
 	Awaited bool
-	// Assumed goes with the Date of the call.
-	Assumed Assumption
-	Date    int64
+	Stake   Stake
 	// MadeAt, in a change that is sent again, is when an earlier server said that it had met nothing of the host's. Otherwise it is 0.
 	MadeAt int64
 	// LeftCtime goes with MadeAt. It is the Ctime in which the latest such server left File, by the host's own clock, or 0.
@@ -139,8 +137,6 @@ type Result struct {
 	Refusal abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
-	// Leased, for an awaited change, says that others in the directory of its File may be Assumed for a moment.
-	Leased bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool
 }

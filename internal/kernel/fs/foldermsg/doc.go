@@ -62,12 +62,12 @@
 // not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
 // The gateway then lists those names and tries again. Versions do not matter to an awaited change.
 //
-// Changes of bytes and attributes are written behind. So are those of names that are Assumed, and all while there is no server. Those have
+// Changes of bytes and attributes are written behind, and so are all changes while there is no server. Those have
 // happened on the chip, and cannot fail:
 //
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
 //     version under another name, and gives a Problem. Equal bytes are no conflict, and nor are an append, a write beyond
-//     the end, a directory that is there already, or the removal of what has gone.
+//     the end, a directory that is there already, or the removal of what has gone, unless its Stake is Contested.
 //   - If one cannot be made, the server keeps the chip's version of that file elsewhere, sends its later changes there, and gives a Problem.
 //   - If either leaves the server with only a part of the chip's version, it sets Resend.
 //   - If it can keep nothing, it detaches, and its client fails. The changes stay on the chip.

@@ -137,8 +137,6 @@ type Listing struct {
 	Gone    []string
 	// More says that the next message is a Listing with more Entries or Gone of this one.
 	More bool
-	// Leased, in an answer, is as in a Result.
-	Leased bool
 	// WithNext says that no guest may use a name of this directory until the next Listing has been taken in too. Neither was asked for.
 	WithNext bool
 }
@@ -155,6 +153,8 @@ type Fetch struct {
 type Fetched struct {
 	Question uint64
 	Errno    abi.Errno
+	// Note may explain the Errno to the user. It goes by way of the chip, so that it cannot come after the job's end.
+	Note string
 	// Stat has the Content, and its Size.
 	Stat Stat
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Both go for the same names, in a directory that the job has made and at the end of a long run of its own.
+// Both go for the same names, in a directory that the job has made and once it is in a long run of its own.
 func TestAJobAndTheHostNeverBothWinAName(t *testing.T) {
 	const tickets = 1500
 	claims := map[string]struct {
@@ -28,7 +28,7 @@ func TestAJobAndTheHostNeverBothWinAName(t *testing.T) {
 			dir := t.TempDir()
 			sh := m.shell(t, "--dir", dir)
 			sh.do("mkdir -p d old/sub; (cd old/sub; seq 100 | xargs touch); " + c.setUp)
-			sh.send(fmt.Sprintf(`perl -MFcntl -e 'open G, ">go"; print scalar grep { %s } 1..%d'`, c.job, tickets))
+			sh.send(fmt.Sprintf(`perl -MFcntl -e 'print scalar grep { open G, ">go" if $_ == 100; %s } 1..%d'`, c.job, tickets))
 			for _, err := os.Stat(dir + "/go"); err != nil && t.Context().Err() == nil; _, err = os.Stat(dir + "/go") {
 			}
 			won := 0
@@ -37,11 +37,8 @@ func TestAJobAndTheHostNeverBothWinAName(t *testing.T) {
 					won++
 				}
 			}
-			if got := sh.done(); got == fmt.Sprint(tickets-won) {
-				sh.exits(0)
-			} else { // the host has come late, into a long run
-				sh.exits(125, "at the same moment")
-			}
+			expect(t, "the job's share", sh.done(), fmt.Sprint(tickets-won))
+			sh.exits(0)
 		}
 	}
 	onAllMachines(t, subtests(tests))
@@ -85,4 +82,56 @@ func TestLongRunsOutlastTheirServers(t *testing.T) {
 		expect(t, "the tree", onHost(t, dir, list), want)
 		expect(t, "the folder", onHost(t, dir, "ls"), "rounds\nstop\ntar\nx\n")
 	})
+}
+
+// The host waits for the job after each round, so that the two come to the next names together.
+func TestFilesThatBothMakeAtOnceDoNotConflict(t *testing.T) {
+	onAllMachines(t, func(t *testing.T, m *machine) {
+		const both = `perl -e 'for (1..150) {
+			open L, ">>log$_" or die; print L "%s\n"; close L;
+			sysopen F, "count$_", 66 or die; flock F, 2 or die; sysread F, $n, 9; sysseek F, 0, 0; syswrite F, $n + 1; close F;
+			%s }'`
+		dir := t.TempDir()
+		sh := m.shell(t, "--dir", dir)
+		sh.send(fmt.Sprintf(both, "job", ""))
+		onHost(t, dir, fmt.Sprintf(both, "host", `select undef, undef, undef, 0.0002 until -e "count$_" && -s "log$_" > 5`))
+		sh.done()
+		sh.exits(0)
+		expect(t, "the lines", onHost(t, dir, "cat log* | sort | uniq -c | xargs"), "150 host 150 job\n")
+		expect(t, "the counts", onHost(t, dir, "grep -lx 2 count* | wc -l"), "150\n")
+	})
+}
+
+func TestBothWinningANameWithNoServerIsAConflict(t *testing.T) {
+	t.Parallel()
+	t.Run("the client has gone", func(t *testing.T) {
+		t.Parallel()
+		dir := t.TempDir()
+		job := remoteMachine(t).leave(t, dir, "ls", "echo job >>log; (set -C; : >lock)")
+		onHost(t, dir, "echo host >>log; set -C; : >lock")
+		job.run()
+		job.collect(125, "lock was made both")
+		expect(t, "the folder", onHost(t, dir, "grep -r ."), "log:host\nlog:job\n")
+	})
+	for call, said := range map[string]string{`mkdir "lock"`: "lock was made both", `unlink "ticket"`: "ticket was removed both"} {
+		t.Run("the server dies in "+call, func(t *testing.T) {
+			t.Parallel()
+			m, dir := localMachine(t), folderWith(t, ": >ticket")
+			sh := m.shell(t, "--dir", dir)
+			pipe := "/tmp/" + sh.tag
+			sh.send(fmt.Sprintf(`mkfifo %s; ls -l; perl -e '$| = 1; print "ready\n"; open P, "%[1]s"; <P>; exit !%s'`, pipe, call))
+			sh.await("ready")
+			m.pauseServer(sh)
+			onHost(t, dir, "mkdir lock; rm ticket")
+			m.job(t, "echo >"+pipe).ends(0)
+			time.Sleep(time.Second) // for the call to be on its way
+			m.killServer(sh)
+			if _, status := sh.answer(); status == 0 {
+				sh.exits(125, said)
+			} else {
+				t.Log("the call has come after the next server, and has lost as on Linux")
+				sh.exits(0)
+			}
+		})
+	}
 }
