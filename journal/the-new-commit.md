@@ -374,6 +374,8 @@ So the commit is 71 µs a window, or 1.3 a change, of which some 10 µs of sendi
 - **A refused relay told nobody.** A sender used to learn from its own socket that an instance was dead, and hunted for the kernel at once. Through a relay its first mail to a kernel that had moved waited
   for a poke. A relay now tells its leaders of a connection that is refused or closed.
 - **A thread that spins on the clock** asks for a window every 256 readings, and only the commit had limited that. A window for a timer alone now comes at least 50 µs after the last.
+- **Channels have no causal order, and the old commit hid that.** A message that a third kernel's answer had caused was a whole commit behind a direct one. Now it can win. `IN_DELETE_SELF` was lost when a
+  close's question overtook the holder's word to the file's home; the home now asks the file's users first. Other such races in the kernel would be as much more likely.
 - **Chaos does not find `cached-term`** in some minutes of seeds: a leader must return within the millisecond between a vote and the winner's first append. A sweep over an election's events does.
   It found `unwritten`, `one-relay` and `stamp-no-verdict` only once in some hundred seeds, so each has a script too.
   `any-term`, `any-id` and the variants for learners have only the model and `commit`'s own tests.

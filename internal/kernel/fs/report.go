@@ -308,12 +308,22 @@ func (r lastName) Serve(t *node.Task) (any, error) {
 type askGone struct {
 	File Ref
 
-	everyone node.Round
+	everyone, users node.Round
 }
 
 func (r *askGone) Serve(t *node.Task) (any, error) {
 	const recallTime = node.Millisecond
-	switch in := part.Of(t.Node).inodes.Look(r.File.Inode); {
+	in := part.Of(t.Node).inodes.Look(r.File.Inode)
+	// The close may have been another kernel's, whose word that it is a user no more is still on its way. That comes before its answer.
+	if r.users.Len() == 0 && in != nil && in.Links == 0 && in.opens == 0 {
+		for _, user := range in.users {
+			r.users.Ask(t, user, ping{})
+		}
+	}
+	if err := r.users.Wait(); err != nil {
+		return nil, err
+	}
+	switch {
 	case r.everyone.Len() > 0 || in != nil && in.kept && in.Links == 0 && in.directory != nil:
 		return r.openNowhere(t)
 	case in == nil:
