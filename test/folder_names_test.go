@@ -3,6 +3,8 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -134,4 +136,24 @@ func TestBothWinningANameWithNoServerIsAConflict(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The second client is another user in a namespace of its own, so its job shares no cache with the first.
+func TestJobsOfTwoUsersNeverBothWinAName(t *testing.T) {
+	t.Parallel()
+	needMounts(t)
+	const tickets = 400
+	m, dir := remoteMachine(t), t.TempDir()
+	first := m.shell(t, "--dir", dir)
+	second := newShell(t, pinned+fails+"\n", func(args ...string) *exec.Cmd {
+		cmd := m.client(t, true, m.verb, append([]string{"--dir", dir}, args...)...)
+		cmd.Path, cmd.Args = must(exec.LookPath("unshare"))(t), append([]string{"unshare", "--map-user=4321", "--map-group=4321", cmd.Path}, cmd.Args[1:]...)
+		return cmd
+	})
+	claim := fmt.Sprintf(`perl -MFcntl -e 'print scalar grep { $_ %% 2 ? mkdir "d/$_" : sysopen F, "d/$_", O_CREAT|O_EXCL|O_WRONLY } 1..%d'`, tickets)
+	second.send("until [ -e d/50 ]; do :; done; " + claim)
+	first.send("mkdir d; " + claim)
+	expect(t, "the names that were won", fmt.Sprint(must(strconv.Atoi(first.done()))(t)+must(strconv.Atoi(second.done()))(t)), fmt.Sprint(tickets))
+	first.exits(0)
+	second.exits(0)
 }
