@@ -52,7 +52,7 @@ That the folder slows builds, and that its one gateway is the cause. On 32 kerne
 
 ## Why it was taken out
 A review found three promises weaker than with every name awaited. Jobs of two users or machines could both win `O_EXCL` or `mkdir`. A host that took a lock in the middle of a run won it too.
-And two `rm -rf` of one tree could end with 125. These came from reading the rule, and its own test allowed the second.
+And two `rm -rf` of one tree could end with 125. `test/folder_names_test.go` shows the first two on that code. The third comes from reading the rule.
 
 | option | why not |
 |---|---|
