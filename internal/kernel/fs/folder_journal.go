@@ -19,6 +19,9 @@ import (
 type journal struct {
 	// name and term are as in foldermsg.Serving.
 	name, term uint64
+	// ledgers are those of the latest server to attach, and of all whose terms are after mixedThrough.
+	ledgers      foldermsg.FileID
+	mixedThrough uint64
 
 	changes shelf.Map[uint64, *change]
 	// synced <= heard <= sent <= last, of the present server. answered and everSent are the greatest that heard and sent have been.

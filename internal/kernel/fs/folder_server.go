@@ -195,6 +195,9 @@ func (f *folder) assemble(part foldermsg.Listing) *foldermsg.Listing {
 }
 
 func (g *gateway) attach(n *node.Node, f *folder, peer machine.Peer, m foldermsg.Serve) {
+	if j := &f.journal; m.Ledgers != j.ledgers {
+		j.ledgers, j.mixedThrough = m.Ledgers, j.term+uint64(len(f.servers))
+	}
 	f.servers, f.privileged, f.lingers = append(f.servers, peer), m.Privileged, m.Lingers
 	if len(f.servers) > 1 {
 		n.TellClient(peer, foldermsg.Standby{})
@@ -231,8 +234,9 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 
 func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j := &f.journal
+	same := j.term - min(j.term, j.mixedThrough)
 	j.term, f.toldIdle = j.term+1, false
-	n.TellClient(f.servers[0], foldermsg.Serving{Journal: j.name, Term: j.term, Synced: j.synced, Sent: j.everSent, Date: n.Date()})
+	n.TellClient(f.servers[0], foldermsg.Serving{Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent, Date: n.Date()})
 	g.pump(n)
 }
 

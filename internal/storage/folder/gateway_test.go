@@ -84,6 +84,7 @@ type gateway struct {
 	share        *Share
 	reports      Reports
 	term, number uint64
+	sameLedgers  uint64
 	handles      map[foldermsg.FileID]foldermsg.Handle
 	notices      []foldermsg.Listing // that have come unasked
 	notes        string              // of a replay
@@ -104,7 +105,7 @@ func serving(t *testing.T, script string) *gateway { return newGateway(t, script
 func (g *gateway) serve() *gateway {
 	g.term++
 	g.pipe, g.reports = pipe{make(chan any, 1024), make(chan any, 1<<16)}, NewReports()
-	g.toServer <- foldermsg.Serving{Journal: 7, Term: g.term, Sent: g.number}
+	g.toServer <- foldermsg.Serving{Journal: 7, Term: g.term, SameLedgers: g.sameLedgers, Sent: g.number}
 	links := make(chan Link, 1)
 	links <- skewedPipe{g.pipe, g.skew}
 	pool := NewPool(Config{

@@ -79,6 +79,19 @@ func newLedger(journal uint64) *ledger {
 		diverted: map[foldermsg.Handle]diversion{}}
 }
 
+// ledgersID names the directory of the server's ledgers. It is zero if there is none, or if that cannot be had, which beginServing reports.
+func (s *server) ledgersID() foldermsg.FileID {
+	if s.config.Ledgers == nil {
+		return foldermsg.FileID{}
+	}
+	dir, _ := s.config.Ledgers()
+	st, err := statAt(unix.AT_FDCWD, dir)
+	if dir == "" || err != nil {
+		return foldermsg.FileID{}
+	}
+	return st.id
+}
+
 // openLedger takes over the ledger of a journal in a folder, after which no earlier server makes any change.
 func openLedger(ctx context.Context, dir string, m foldermsg.Serving) (l *ledger, err error) {
 	l = newLedger(m.Journal)
@@ -131,7 +144,8 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 	if l.Boot != self().boot { // a record may have reached the disk without its change
 		l.distrust()
 	}
-	if l.Boot != self().boot || l.Term+1 != m.Term {
+	// A server that had this ledger and is not in it was lost before it made any change.
+	if l.Boot != self().boot || l.Term >= m.Term || m.Term-l.Term-1 > m.SameLedgers {
 		l.BlindThrough = m.Sent
 	}
 	// A chip that has been put back to a backup gives out the same numbers again.

@@ -214,6 +214,24 @@ func TestAReplayBeginsAfterWhatTheLedgerHasSynced(t *testing.T) {
 	expect(t, "the files", g.host("ls"), "")
 }
 
+// A server is lost before it has opened its ledger. It can have made the last change only if that was another ledger.
+func TestATermThatTheLedgerLacksIsInDoubtOnlyIfItHadAnother(t *testing.T) {
+	for same, inDoubt := range []bool{true, false} {
+		t.Run(strconv.Itoa(same), func(t *testing.T) {
+			g := serving(t, "echo old >f")
+			file := g.target("f")
+			made, sent := writing(foldermsg.Write, file, 0, "one"), writing(foldermsg.Write, file, 0, "two")
+			g.succeed(made)
+			g.number++
+			sent.Number, sent.File.Follows = g.number, true
+			g.term, g.sameLedgers = g.term+1, uint64(same)
+			problems := g.resend([]*foldermsg.Change{made, sent})
+			expect(t, "whether there is something to say", problems+g.notes != "", inDoubt)
+			expect(t, "the file", g.host("cat f"), "two\n")
+		})
+	}
+}
+
 func TestFilesKeepTheirIDsIfARebootRenumbersTheirDisk(t *testing.T) {
 	g := serving(t, "echo old >file")
 	file := g.target("file")

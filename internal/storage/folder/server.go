@@ -213,7 +213,7 @@ func (s *server) converse(ctx context.Context) error {
 	defer cancel()
 	arrivals := listen(ctx, s.link)
 	s.offered = s.config.Now()
-	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0})
+	err := s.send(ctx, foldermsg.Serve{Folder: s.folder, Privileged: self().privileged, Lingers: s.config.Linger > 0, Ledgers: s.ledgersID()})
 	if err == nil {
 		err = s.takeShares(ctx)
 	}

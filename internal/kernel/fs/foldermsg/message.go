@@ -66,6 +66,8 @@ type Serve struct {
 	Privileged bool
 	// Lingers says that it stays when its clients have gone, and that another takes its place if it dies.
 	Lingers bool
+	// Ledgers is the directory in which it records the changes that it makes, or zero.
+	Ledgers FileID
 }
 
 // Standby says that another server has the folder for now.
@@ -75,6 +77,8 @@ type Standby struct{}
 type Serving struct {
 	// Journal is random, and names the sequence in which the changes are numbered. Term counts its servers.
 	Journal, Term uint64
+	// SameLedgers is how many of the servers just before this one are known to have had its Ledgers.
+	SameLedgers uint64
 	// Changes up to Synced are done with. Those up to Sent may have reached an earlier server, and no later one has.
 	Synced, Sent uint64
 	// Date is by the guests' clock.
