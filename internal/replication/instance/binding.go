@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -56,10 +58,30 @@ func (b *binding) hear(word byte) { b.core.Store(max(int32(word)-onCore, anyCore
 // follow takes the core that the calling thread is bound to, and returns the one that it is bound to afterwards.
 func (b *binding) follow(bound int) int {
 	core := int(b.core.Load())
-	var allowed unix.CPUSet
-	// The first thread is never bound, since it stands for what the process may use.
-	if core == bound || unix.Gettid() == os.Getpid() || unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
-		return core
+	if core != bound {
+		bindThread(unix.Gettid(), core)
+	}
+	return core
+}
+
+// unboundThread is never bound, since it stands for what the process may use. No goroutine runs on it.
+var unboundThread = sync.OnceValue(func() int {
+	name, _ := monitorThread()
+	if tid, err := strconv.Atoi(name); err == nil {
+		return tid
+	}
+	return os.Getpid()
+})
+
+func allowedCores() (allowed unix.CPUSet, err error) {
+	err = unix.SchedGetaffinity(unboundThread(), &allowed)
+	return allowed, err
+}
+
+func bindThread(tid, core int) {
+	allowed, err := allowedCores()
+	if err != nil || tid == unboundThread() {
+		return
 	}
 	if core != anyCore && core <= allowed.Count() {
 		cpu := -1
@@ -71,6 +93,5 @@ func (b *binding) follow(bound int) int {
 		allowed.Zero()
 		allowed.Set(cpu)
 	}
-	_ = unix.SchedSetaffinity(0, &allowed) // without it, the host is only a little slower
-	return core
+	_ = unix.SchedSetaffinity(tid, &allowed) // without it, the host is only a little slower
 }

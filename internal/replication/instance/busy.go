@@ -17,9 +17,9 @@ type usage struct {
 
 // busy gives the part of the time since the last call that those cores were not idle, or zero if Linux does not tell.
 func (u *usage) busy() float64 {
-	var allowed unix.CPUSet
+	allowed, err := allowedCores()
 	text := u.read()
-	if text == nil || unix.SchedGetaffinity(0, &allowed) != nil {
+	if text == nil || err != nil {
 		return 0
 	}
 	return u.update(text, &allowed)

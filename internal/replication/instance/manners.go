@@ -1,37 +1,87 @@
 package instance
 
-import "time"
+import (
+	"runtime"
+	"time"
 
-// When kernels are paced by timers (machine.Hints), hundreds of loops wake all the time, and most of them by a keeper's mail. On a full
-// host Linux puts them on that keeper's core. Every round trip passes two keepers, so if those must queue with the loops, threads fall
-// behind, are hurried, and wake the loops still more often. So a paced instance gives way to the keepers. It takes privilege to
-// raise a priority, so it lowers its own, for good.
+	"rookery/internal/replication/replica"
+)
 
-// pacedMemory is how long an instance goes on as if it were paced, so that it changes its threads seldom.
-const pacedMemory = int64(2 * time.Second)
+// When kernels are paced by timers (machine.Hints), hundreds of loops wake all the time, many of them by a keeper's mail. On a full
+// host Linux looks for no idle core, and leaves them in long queues, also on the keepers' cores. Every round trip passes two keepers,
+// so threads fall behind, are hurried, and wake the loops still more often. Two things prevent that (journal/day-beside-builds.md).
+//
+// A paced instance gives way to the keepers. It takes privilege to raise a priority, so it lowers its own, for good. And while the
+// host is full, it keeps its loop on one core, so that each core has as many as the next.
+
+const (
+	// mannersMemory is how long an instance goes on as if it were paced, or the host full, so that it changes its threads seldom.
+	mannersMemory = int64(2 * time.Second)
+	// A host is full from fullHost of its cores' time on.
+	fullHost = 0.7
+	// With fewer than leastLoopsOnCore for each core, to deal them out is too coarse.
+	leastLoopsOnCore = 4
+)
 
 // manners is how a kernel's own instance has set its threads.
 type manners struct {
-	pacedUntil int64 // or zero
-	isNicer    bool
+	paced, crowded lasting
+	isNicer        bool
+}
+
+// lasting is a condition that holds until mannersMemory after it was last seen.
+type lasting struct {
+	holds bool
+	until int64
+}
+
+func (l *lasting) update(seen bool, now int64) (changed bool) {
+	if seen {
+		l.until = now + mannersMemory
+	}
+	held := l.holds
+	l.holds = now < l.until
+	return l.holds != held
 }
 
 func (s *server) keepManners() {
-	m := &s.manners
-	switch paced := len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID && s.runners[0].engine.Hints().Paced; {
-	case paced && m.pacedUntil == 0:
-		forPacedLoops.setAll()
-		if !m.isNicer && s.cfg.Chip.Size() > s.cfg.Chip.Kernels {
-			for _, tid := range threadIDs() {
-				makeNicer(tid, pacedNice)
-			}
-			m.isNicer = true
+	m, chip := &s.manners, &s.cfg.Chip
+	paced := len(s.runners) == 1 && s.runners[0].engine.Kernel() == s.cfg.ID && s.runners[0].engine.Hints().Paced
+	if m.paced.update(paced, s.poller.woke) {
+		p := forLoops
+		if paced {
+			p = forPacedLoops
 		}
-		fallthrough
-	case paced:
-		m.pacedUntil = s.poller.woke + pacedMemory
-	case m.pacedUntil != 0 && s.poller.woke > m.pacedUntil:
-		forLoops.setAll()
-		m.pacedUntil = 0
+		p.setAll()
 	}
+	if paced && !m.isNicer && chip.Size() > chip.Kernels {
+		for _, tid := range threadIDs() {
+			makeNicer(tid, pacedNice)
+		}
+		m.isNicer = true
+	}
+	if m.crowded.update(paced && s.node.HostBusy() >= fullHost, s.poller.woke) {
+		core := anyCore
+		if m.crowded.holds {
+			core = coreOfLoop(chip.Layout(), s.cfg.ID, runtime.NumCPU())
+		}
+		eachOwnThread(func(tid int) { bindThread(tid, core) })
+	}
+}
+
+// coreOfLoop deals a host's cores out to its kernels in turn.
+func coreOfLoop(layout replica.Layout, id, cores int) int {
+	before, all := 0, 0
+	for kernel := range layout.Kernels {
+		if kernel == id {
+			before = all
+		}
+		if layout.HostOf(kernel) == layout.HostOf(id) {
+			all++
+		}
+	}
+	if all < leastLoopsOnCore*cores {
+		return anyCore
+	}
+	return 1 + before%cores
 }

@@ -29,28 +29,51 @@ var (
 	forPacedLoops = priority{unix.SCHED_BATCH, time.Millisecond}
 	forGuests     = priority{unix.SCHED_BATCH, 3 * time.Millisecond}
 	// Linux may charge a thread that gives way for its whole slice.
-	forHumbleGuests = priority{unix.SCHED_BATCH, 500 * time.Microsecond}
+	forHumbleGuests = priority{unix.SCHED_BATCH, time.Millisecond}
 )
 
 // humbleNice is how much nicer than the loops a humble thread is, and pacedNice how much nicer than the keepers a paced instance is.
 const humbleNice, pacedNice = 10, 5
 
 // guestThreads has the ids of the threads that have been given to guests.
-var guestThreads sync.Map
+var guestThreads = struct {
+	sync.Mutex
+	ids map[int]bool
+}{ids: map[int]bool{}}
+
+func noteGuestThread(tid int, is bool) {
+	guestThreads.Lock()
+	defer guestThreads.Unlock()
+	if guestThreads.ids[tid] = true; !is {
+		delete(guestThreads.ids, tid)
+	}
+}
+
+// eachOwnThread visits every thread of the process but the guests'. Those that they start inherit what is set.
+func eachOwnThread(visit func(tid int)) {
+	guestThreads.Lock()
+	defer guestThreads.Unlock()
+	for _, tid := range threadIDs() {
+		if !guestThreads.ids[tid] {
+			visit(tid)
+		}
+	}
+}
 
 // becomeGuestThread gives the caller's thread to guests for the rest of its life, which ends with the goroutine.
 // A humble one gives way to nearly everything. That cannot be undone without privilege, which is why it takes a thread of its own.
 func becomeGuestThread(humble bool) (end func()) {
 	runtime.LockOSThread()
 	tid := unix.Gettid()
-	guestThreads.Store(tid, nil)
+	noteGuestThread(tid, true)
+	bindThread(tid, anyCore)
 	if humble {
 		forHumbleGuests.set(tid)
 		makeNicer(tid, humbleNice)
 	} else {
 		forGuests.set(tid)
 	}
-	return func() { guestThreads.Delete(tid) }
+	return func() { noteGuestThread(tid, false) }
 }
 
 func makeNicer(tid, by int) {
@@ -59,14 +82,7 @@ func makeNicer(tid, by int) {
 	}
 }
 
-// setAll gives it to every thread of the process but the guests', and so to those that they start.
-func (p priority) setAll() {
-	for _, tid := range threadIDs() {
-		if _, isGuests := guestThreads.Load(tid); !isGuests {
-			p.set(tid)
-		}
-	}
-}
+func (p priority) setAll() { eachOwnThread(p.set) }
 
 func threadIDs() (tids []int) {
 	tasks, _ := os.ReadDir("/proc/self/task")

@@ -19,7 +19,9 @@ const (
 	// sliceTime is about how long one call of Run lasts. Generated code cannot be preempted, so this
 	// bounds how late a cut can be, and how long a message waits to leave a busy kernel.
 	sliceTime = 200 * microsecond
-	minSlice  = 2_000
+	// humbleSlice is the same for a computation that gives way between slices (Humble), and finds the caches cold after each.
+	humbleSlice = 700 * microsecond
+	minSlice    = 2_000
 	// firstRate is the ticks a nanosecond that are assumed before any are measured.
 	firstRate = 0.1
 )
@@ -270,7 +272,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	case allowed == Nothing, allowed == Brief && !runs && e.queue[0].save != nil:
 		return next, 0, TooLong
 	case runs:
-		target = min(end, e.now.ran+max(minSlice, uint64(e.now.rate*float64(sliceTime))))
+		target = min(end, e.now.ran+max(minSlice, uint64(e.now.rate*float64(e.slice()))))
 		e.claimed = target
 		return next, target, Worked
 	}
@@ -281,6 +283,14 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 		e.queue = e.queue[1:]
 	}
 	return next, 0, Worked
+}
+
+// slice is how long the next call of Run should last.
+func (e *Engine) slice() int64 {
+	if h := e.now.hints; h.Paced && !h.Urgent {
+		return humbleSlice
+	}
+	return sliceTime
 }
 
 func (e *Engine) load() {
@@ -398,7 +408,7 @@ func (e *Engine) gathers() bool {
 func (e *Engine) account(began int64) int64 {
 	e.clock = e.cfg.Host.Now()
 	took := e.clock - began
-	worked := min(took, 3*sliceTime)
+	worked := min(took, 3*e.slice())
 	e.now.spent, e.now.worked = e.now.spent+took, e.now.worked+worked
 	return worked
 }

@@ -40,6 +40,9 @@ type hostLoad struct {
 	at   int64
 }
 
+// HostBusy is for what part of the time the host's cores have lately been in use. It is only followed while a kernel here is Paced.
+func (n *Node) HostBusy() float64 { return n.load.busy }
+
 // between returns how far v is on the way from low to high, as 0 to 1.
 func between[T int64 | float64](v, low, high T) float64 {
 	return float64(min(max(v, low), high)-low) / float64(high-low)
