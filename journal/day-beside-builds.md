@@ -54,3 +54,19 @@ What was built only puts them first in their party's queue, so that a job of sho
 
 **Less patience** gives the day alone a p99 of about 50 ms once it has settled, at 25 ms. It takes 46,000 windows a second for 29,000 and 22 cores for 19, the start is worse, and beside builds even 60 ms
 collapsed (with loops not bound). So it stays at 100. A patience that follows the host's spare cores would have to be in the log, and is not built.
+
+## The result
+`rookery bench workday --quick --duration 60s` itself, with defaults and every output compared, in one run. The machine lost about 4% of its time to other tenants, thirty times as much as in the last table.
+
+| | | target |
+|---|--:|--:|
+| jobs an hour; qemu-user's | 23,546 (one batch, of 51 s, on the chip's first day); 20,942 | 4 times |
+| part of the day made; p99 | all; 845 ms | all; 100 |
+| host memory | 19.9 GiB | 19 to 21 |
+| longest stall after a kill; a pause (one run of 32 s each; a cut was not run) | 3.1 s; 2.9 | 2 |
+| p99 of all calls before those faults | 149; 129 ms | |
+
+There is no collapse, and the targets are missed. The batch was slower than either bold row, and we do not know how much of that is the lost time, the first day, or the two rows together.
+
+**The roofline.** A batch alone takes 315 s of this machine's CPU, and the day 20 of its cores. The other 12 could give 46,000 jobs an hour, and the best batch gave about 38,000. So on this machine four times qemu-user
+takes a day of about half the cost, however the host is shared. Checkpoints are no cheaper than they were, and the bound on a replay is still 2 s, which is most of the stall.
