@@ -103,6 +103,15 @@ CASE(write_finds_the_room_and_no_more) {
     MIDWAY_IN(1, OK(fcntl(ends[1], F_SETFL, O_NONBLOCK)); put(3 * PIECE); CHECK_ERR(try_to_put(1), EAGAIN))
 }
 
+CASE(reader_knows_that_it_is_at_the_mark) {
+    for (threaded = 0; threaded < 2; threaded++) {
+        make_ends(1);
+        put(10 * PIECE);
+        CHECK_EQ(send(ends[1], "!", 1, MSG_OOB), 1);
+        EXITS(CHILD(1, read_as(threaded); while (taken < written) take(PIECE); CHECK_EQ(sockatmark(ends[0]), 1)), 0);
+    }
+}
+
 static void flow(long write_size, long read_size) {
     enum { TOTAL = 300000 };
     for (int is_socket = 0; is_socket < 2; is_socket++) {

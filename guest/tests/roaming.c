@@ -70,6 +70,17 @@ CASE(close_has_had_its_effect_when_it_returns) {
     EACH_KIND(draw_to(1, ends[0]); OK(close(ends[0])); CHECK_ERR(write(ends[1], "a", 1), EPIPE))
 }
 
+CASE(end_can_be_given_a_name_anywhere) {
+    struct sockaddr_un address = {AF_UNIX, "name"}, peer = {0};
+    make_ends(PAIR);
+    draw_to(1, ends[0]);
+    OK(bind(ends[0], (void *)&address, sizeof address));
+    OK(getpeername(ends[1], (void *)&peer, &(socklen_t){sizeof peer}));
+    CHECK_STR(peer.sun_path, "name");
+    CHECK_ERR(connect(OK(socket(AF_UNIX, SOCK_DGRAM, 0)), (void *)&address, sizeof address), EPROTOTYPE);
+    CHECK_ERR(connect(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (void *)&address, sizeof address), ECONNREFUSED);
+}
+
 CASE(connection_that_nobody_accepts_is_reset) {
     on_cpu(0);
     int listener = call_listener();

@@ -45,6 +45,7 @@ func (k key) home(n *node.Node) node.ID {
 // A binding is one socket's hold on a key.
 type binding struct {
 	socket       node.Name
+	kind         int
 	ip           ip
 	only6        bool
 	reuseAddress bool
@@ -156,6 +157,7 @@ func (r unbindKey) Serve(t *node.Task) (any, error) {
 // find goes to a key's home, and on from there to the socket that is bound to it. Its answer is found.
 type find struct {
 	key    key
+	kind   int
 	ip     ip
 	sender node.Name
 	from   Address // of a UDP datagram
@@ -167,7 +169,6 @@ type find struct {
 
 type found struct {
 	socket    node.Name
-	kind      int
 	own       Address
 	listening bool
 	identity  Identity
@@ -176,11 +177,7 @@ type found struct {
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
 	k := keyOf(to, s.kind)
-	other, err := node.Do[found](t, ask, k.home(t.Node), &find{key: k, ip: to.ip, sender: s.name, from: s.source(to)})
-	if err == nil && other.kind != s.kind {
-		err = abi.EPROTOTYPE
-	}
-	return other, err
+	return node.Do[found](t, ask, k.home(t.Node), &find{key: k, kind: s.kind, ip: to.ip, sender: s.name, from: s.source(to)})
 }
 
 // Serve passes over the sockets that share a port and do not listen on it. Of UDP sockets, one that is connected to the
@@ -188,7 +185,11 @@ func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
 func (f *find) Serve(t *node.Task) (any, error) {
 	state := part.Of(t.Node)
 	if !f.listed {
-		f.listed, f.candidates = true, f.choose(state.names[f.key])
+		bindings := state.names[f.key]
+		if len(bindings) > 0 && bindings[0].kind != f.kind { // the socket itself may have roamed
+			return nil, abi.EPROTOTYPE
+		}
+		f.listed, f.candidates = true, f.choose(bindings)
 	}
 	for ; len(f.candidates) > 0; f.candidates = f.candidates[1:] {
 		name := f.candidates[0]
@@ -199,7 +200,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 		if s == nil {
 			continue
 		}
-		this := found{s.name, s.kind, s.own, s.listening, s.identity, s.options.clone()}
+		this := found{s.name, s.own, s.listening, s.identity, s.options.clone()}
 		switch udp := s.datagram() && !s.unix(); {
 		case udp && s.connected && s.peerAddress == f.from.seenBy(s.family), !udp && (s.listening || s.datagram() || len(f.candidates) == 1):
 			return this, nil
@@ -265,7 +266,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
 	}
 	c := &bindKey{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
-		socket: s.name, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
+		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
 		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort), owner: s.stat.UID,
 	}}
 	home := t.Node.ID
@@ -276,6 +277,9 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 	if err == nil {
 		a.port, s.anyPort = k.port, c.anyPort
 		s.own, s.bound, s.outgoing, s.reuses = a, true, c.binding.outgoing, c.binding.reuseAddress
+		if other := s.other(t.Node); other != nil && s.unix() && other.peer == s.name {
+			other.peerAddress = a
+		}
 	}
 	return err
 }

@@ -115,10 +115,13 @@ func (op *Receive) takeUrgent(s *socket) (Received, error) {
 type AtMark struct{}
 
 // Apply implements caps.Operation.
-func (AtMark) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (AtMark) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err != nil || s.datagram() && !s.unix() {
 		return nil, abi.ENOTTY
+	}
+	if err := s.ahead.Settle(t); err != nil {
+		return nil, err
 	}
 	if s.inbox.atMark() && s.activity.Held() == 0 {
 		return int32(1), nil
