@@ -40,6 +40,7 @@ func TestAnImageCarriesItsProfiles(t *testing.T) {
 	must(0, os.MkdirAll(dir, 0o755))(t)
 	must(0, os.WriteFile(dir+"/"+tree.Name(profile), must(disk.Read(tree.Content(profile)))(t), 0o644))(t)
 	must(0, os.WriteFile(dir+"/README", []byte("This is no profile.\n"), 0o644))(t)
+	must(0, os.WriteFile(dir+"/.keep", nil, 0o644))(t)
 
 	in(second, "image", "import", "trained", root)
 	if traced, _ := filepath.Glob(second + "/translations/*-[1-3]"); len(traced) != 1 {

@@ -45,7 +45,7 @@ func Translate(ctx context.Context, s store.Store, h image.Hash) (used int, _ er
 	files := sizes(tree)
 	first, count := tree.Children(dir)
 	for n := first; n < first+image.Node(count) && ctx.Err() == nil; n++ {
-		if tree.Mode(n).Type() != image.Regular {
+		if tree.Mode(n).Type() != image.Regular || tree.Size(n) == 0 {
 			continue
 		}
 		packed, err := disk.Read(tree.Content(n))
