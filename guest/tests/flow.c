@@ -141,6 +141,16 @@ CASE(socket_finds_the_room) {
     }
 }
 
+CASE(full_socket_takes_a_short_write_whole_or_not_at_all) {
+    for (long size = 1000; size < 32768; size *= 5) {
+        make_ends(1);
+        OK(fcntl(ends[1], F_SETFL, O_NONBLOCK));
+        for (long count; (count = try_to_put(size)) > 0;) CHECK_EQ(count, size);
+        CHECK_EQ(errno, EAGAIN);
+        close(ends[0]), close(ends[1]);
+    }
+}
+
 /* The buffer comes and goes under the reads, from another CPU. A read stores a piece or fails, and loses nothing. */
 static volatile int flickering = 1;
 

@@ -16,6 +16,8 @@ const (
 	maxQueued = 1 << 14
 	// grownBuffer is about what TCP's send buffer grows to on Linux's loopback.
 	grownBuffer = 2 << 20
+	// largestPiece is the most that Linux puts in one buffer of a unix stream.
+	largestPiece = 36544
 )
 
 // An inbox is what a socket has been sent. The lengths of its messages add up to that of its data.
@@ -67,6 +69,16 @@ func (s *socket) roomIn(n *node.Node, other *socket) int {
 	default:
 		return other.room() + size
 	}
+}
+
+// wholePieces is how much of a write to a stream goes into some room. As on Linux, a unix stream takes a whole piece if it has
+// any room, so the short writes of several writers are never mixed.
+func (s *socket) wholePieces(room int) int {
+	if !s.unix() {
+		return room
+	}
+	piece := min(s.options.number(sendBuffer)/2-64, largestPiece)
+	return (room + piece - 1) / piece * piece
 }
 
 // put adds a message to the socket's inbox.

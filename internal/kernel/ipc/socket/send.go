@@ -151,7 +151,7 @@ func (op *Send) sendConnected(t *node.Task, s *socket) error {
 		return op.patience.wait(t, s)
 	}
 	if s.kind == abi.SOCK_STREAM {
-		data = data[:min(len(data), s.roomIn(t.Node, other))]
+		data = data[:min(len(data), s.wholePieces(s.roomIn(t.Node, other)))]
 	}
 	if err := op.put(t.Node, s, other, data); err != nil {
 		return err
