@@ -425,6 +425,18 @@ static void *be_named(void *cpu) {
     return NULL;
 }
 
+CASE(first_thread_can_be_signalled_until_it_is_reaped) {
+    on_cpu(0);
+    pid_t child = CHILD(1, on_cpu(2));
+    OK(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT));
+    on_cpu(3);
+    OK(tgkill(child, child, SIGTERM));
+    OK(syscall(SYS_tkill, child, 0));
+    CHECK_ERR(tgkill(getpid(), child, 0), ESRCH);
+    EXITS(child, 0);
+    CHECK_ERR(tgkill(child, child, 0), ESRCH);
+}
+
 CASE(id_of_a_thread_names_its_process) {
     signal(SIGUSR1, note_taker);
     signal(SIGUSR2, note_taker);

@@ -146,7 +146,9 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 		return nil, r.By.permit(r.Info.Signal, Init, Init, nil)
 	}
 	thread, err := Of(t.Node).FindThread(t, r.TID)
-	if err != nil {
+	if err == abi.ESRCH && (r.PID == 0 || r.PID == r.TID) { // a first thread that has ended is there until its process is reaped
+		return nil, r.home.Do(t, t.Node.ID, &killByID{kill: kill{PID: r.TID, By: r.By}, OnlyProcess: true})
+	} else if err != nil {
 		return nil, err
 	}
 	if r.PID != 0 && r.PID != thread.Process.PID {
