@@ -39,6 +39,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [the-gate.md](the-gate.md): what output waits for: the flush, the rescuer, and two bad disks.
 - [the-rollback.md](the-rollback.md): what a chip on one host does after a loss of power.
 - [outside-the-commit.md](outside-the-commit.md): the rest of a change's cost: moves, allocation, and the layout of records.
+- [day-beside-builds.md](day-beside-builds.md): why the day collapsed at full size: keepers' priority, loops that are bound to cores, and compilers that give way.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -94,6 +95,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [names-and-grants.md](names-and-grants.md): names in a directory are granted by suffix.
 - [hot-directories.md](hot-directories.md): a hot directory is spread by the stem of the name.
 - [lent-names.md](lent-names.md): a short-lived file's name is lent to the kernel that makes it.
+- [creating-afar.md](creating-afar.md): why a random name needs its round trip, loans of prefixes, and cheaper descriptors.
 - [records-at-rest.md](records-at-rest.md): a checkpoint writes only the records of files that have changed.
 - [long-writes.md](long-writes.md): keeping a write of many chunks whole, and what the ctime of a rename costs.
 - [times-of-stores.md](times-of-stores.md): how a store through a mapping moves mtime.
@@ -116,7 +118,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [live-folders.md](live-folders.md): what replaced that: a folder is cached at one gateway kernel, with names written through and bytes behind.
 - [host-races.md](host-races.md): what a job sees while the host changes its folder, and locks through a server's death.
 - [replay-after-power-loss.md](replay-after-power-loss.md): keeping the host's edits when a job's unsynced changes are made again.
-- [leases.md](leases.md): names that do not wait for the host.
+- [leases.md](leases.md): names that did not wait for the host, and why that was taken out.
 - [folder-server.md](folder-server.md): which process serves a folder, the ledger, conflicts, what inotify misses, and what it all costs.
 - [upgrades.md](upgrades.md): carrying a chip across releases by an archive.
 - [standard-streams.md](standard-streams.md): a piped stdin is sent ahead without being consumed, and a redirected output is a file to the job.

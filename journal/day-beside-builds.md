@@ -5,7 +5,7 @@ With [the new commit](the-new-commit.md) a quarter of `workday` was healthy. At 
 arrears grew nearly as fast as the clock, no build ended, and all the while 16 to 20% of the cores were idle.
 
 All runs are of 256 kernels with `power` on 32 virtual cores of an AMD EPYC. That machine is slow: qemu-user makes 18,000 jobs an hour, `build` alone takes
-16 s, and the day alone takes 19 to 22 cores. Settings were switched on a running chip by a throwaway patch, which did not compare outputs.
+16 s, and the day alone takes 19 to 22 cores. Settings were switched on a running chip by [a throwaway patch](experiments/day-beside-builds/knobs.patch) to f636a57c, which did not compare outputs.
 **Each figure is one batch of ten builds, or 8 s of the day.** Each table is one sitting, and the code changed between them. A p99 is of the worst kind of call.
 
 ## The cause
