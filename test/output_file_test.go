@@ -72,7 +72,7 @@ END
 
 func TestTheModeAndTimesOfAnOutputReachTheHost(t *testing.T) {
 	t.Parallel()
-	likeTheHost(t, up(t, 3), `$job sh -c 'echo x; chmod 751 /dev/stdout; touch -a -d @1000 -; touch -m -d @2000.5 -; stat -Lc "%a %Y" /dev/fd/1 >&2' 2>&1 >f; stat -c '%a %X %y' f`)
+	likeTheHost(t, up(t, 3), `$job sh -c 'echo x; chmod 751 /dev/stdout; touch -a -d @1000 -; touch -m -d @2000.5 -; stat -Lc "%a %Y" /dev/fd/3 3>&1 >&2' 2>&1 >f; stat -c '%a %X %y' f`)
 }
 
 func TestAStdinThatIsAFileHasItsModeAndIdentity(t *testing.T) {
