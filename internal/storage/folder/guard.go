@@ -27,9 +27,17 @@ type OwnFolders interface {
 	ForgedByFile(name, file string) bool
 }
 
+// A dirID has the time of birth too, since limits outlast those of other chips, and a job's own may then get the same inode.
+type dirID struct {
+	Inode inode
+	Birth int64
+}
+
+func (st status) dirID() dirID { return dirID{st.inode(), st.id.Birth} }
+
 // A Name is an entry of a directory. It stays the same when the directory is moved, or the file is replaced.
 type Name struct {
-	Dir  inode
+	Dir  dirID
 	Name string
 }
 
@@ -40,7 +48,7 @@ type Limits struct {
 	// Fixed names cannot be written, removed or replaced.
 	Fixed []Name
 	// Private directories lead to something of Rookery's own. A job cannot let other users write them, nor shut their owner out.
-	Private []inode
+	Private []dirID
 }
 
 // Hide hides what a path leads to, and protects the way to it.
@@ -51,9 +59,9 @@ func (l *Limits) Hide(path string) {
 	}
 	for _, step := range way {
 		l.Fixed = appendName(l.Fixed, step)
-		st, err := statAt(unix.AT_FDCWD, step)
-		if err == nil && st.isDir() && !slices.Contains(l.Private, st.inode()) {
-			l.Private = append(l.Private, st.inode())
+		st, err := systems{}.stat(unix.AT_FDCWD, step)
+		if err == nil && st.isDir() && !slices.Contains(l.Private, st.dirID()) {
+			l.Private = append(l.Private, st.dirID())
 		}
 	}
 }
@@ -69,12 +77,12 @@ func (l *Limits) Fix(path string) {
 // appendName leaves out a real path at which this user can see nothing.
 func appendName(names []Name, real string) []Name {
 	dir, last := split(real)
-	parent, err := statAt(unix.AT_FDCWD, dir+"/.")
+	parent, err := systems{}.stat(unix.AT_FDCWD, dir+"/.")
 	if err != nil {
 		return names
 	}
 	_, err = statAt(unix.AT_FDCWD, real)
-	if name := (Name{parent.inode(), last}); err == nil && !slices.Contains(names, name) {
+	if name := (Name{parent.dirID(), last}); err == nil && !slices.Contains(names, name) {
 		return append(names, name)
 	}
 	return names
@@ -83,18 +91,18 @@ func appendName(names []Name, real string) []Name {
 // A guard enforces the Limits of all the jobs that a server has.
 type guard struct {
 	own           OwnFolders
-	hidden, fixed map[inode][]string // by directory
-	private       map[inode]bool
+	hidden, fixed map[dirID][]string
+	private       map[dirID]bool
 	// plain has the versions in which directories were found not to be Rookery's own. Every step of every path asks that.
 	plain map[foldermsg.FileID]foldermsg.Version
 }
 
 func newGuard(own OwnFolders) *guard {
-	return &guard{own, map[inode][]string{}, map[inode][]string{}, map[inode]bool{}, map[foldermsg.FileID]foldermsg.Version{}}
+	return &guard{own, map[dirID][]string{}, map[dirID][]string{}, map[dirID]bool{}, map[foldermsg.FileID]foldermsg.Version{}}
 }
 
 func (g *guard) add(l Limits) {
-	addNames := func(to map[inode][]string, names []Name) {
+	addNames := func(to map[dirID][]string, names []Name) {
 		for _, n := range names {
 			if !slices.Contains(to[n.Dir], n.Name) {
 				to[n.Dir] = append(to[n.Dir], n.Name)
@@ -121,7 +129,7 @@ func isAmong(names []string, d file, name string, st status) bool {
 
 // hides reports whether what is at a name is kept from every job.
 func (g *guard) hides(d file, name string, st status) bool {
-	if isAmong(g.hidden[d.inode()], d, name, st) {
+	if isAmong(g.hidden[d.dirID()], d, name, st) {
 		return true
 	} else if version, known := g.plain[st.id]; !st.isDir() || known && version == st.version {
 		return false
@@ -158,7 +166,7 @@ func (g *guard) checkChange(d file, name string, st status) error {
 	switch {
 	case g.hides(d, name, st):
 		return errOwn
-	case isAmong(g.fixed[d.inode()], d, name, st):
+	case isAmong(g.fixed[d.dirID()], d, name, st):
 		return errFixed
 	}
 	return nil
@@ -167,7 +175,7 @@ func (g *guard) checkChange(d file, name string, st status) error {
 // checkNew fails if nothing may be put at a name.
 func (g *guard) checkNew(d file, name string) error {
 	switch {
-	case slices.Contains(g.hidden[d.inode()], name):
+	case slices.Contains(g.hidden[d.dirID()], name):
 		return errOwn
 	case g.own.ForgedByName(hostfile.At(d.fd, "."), name):
 		return errForged
@@ -178,7 +186,7 @@ func (g *guard) checkNew(d file, name string) error {
 // checkMode fails if a directory must not have a mode.
 func (g *guard) checkMode(st status, mode uint32) error {
 	gained, lost := mode&^st.mode, st.mode&^mode
-	if g.private[st.inode()] && (gained&0o022 != 0 || lost&(unix.S_ISVTX|0o100) != 0) {
+	if g.private[st.dirID()] && (gained&0o022 != 0 || lost&(unix.S_ISVTX|0o100) != 0) {
 		return errExposed
 	}
 	return nil

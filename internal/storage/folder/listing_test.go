@@ -178,6 +178,21 @@ func TestRookerysOwnFilesAreKeptFromJobs(t *testing.T) {
 	expect(t, "the mode", g.host("stat -c %a way"), "755\n")
 }
 
+// The limits are of a directory that has gone, and whose inode another has taken.
+func TestANewDirectoryHasNoLimitsOfAnOldOne(t *testing.T) {
+	g := newGateway(t, "mkdir way; : >way/state")
+	g.limits.Hide(g.dir + "/way/state")
+	for _, names := range [][]Name{g.limits.Hidden, g.limits.Fixed} {
+		for i := range names {
+			names[i].Dir.Birth--
+		}
+	}
+	g.serve()
+	g.list(".")
+	expect(t, "the names", namesIn(g.list("way")), "state")
+	g.succeed(g.removing("way/state"))
+}
+
 func TestAJobThatReadsManyFilesIsGivenTheirNeighbours(t *testing.T) {
 	g := serving(t, "for name in .env a b c d e f g; do printf $name >$name; done; seq 100000 >large")
 	g.list(".")
