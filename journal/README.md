@@ -133,6 +133,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [modelled-costs.md](modelled-costs.md): what the model charges for shared pages, mutexes and the kernel's work.
 - [looking-in.md](looking-in.md): waits, causes of messages and profiles, at no cost while nobody looks.
 - [moving-the-tree.md](moving-the-tree.md): the packages grouped by the architecture, and private words given the field's names.
+- [the-manual.md](the-manual.md): cutting the users' pages, and the details that left them.
+- [smaller-rules.md](smaller-rules.md): rules and reasons that left the pages on the design.
 
 ## Knowing that it works
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.
@@ -140,6 +142,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [testing-against-linux.md](testing-against-linux.md): guest tests run on the host's Linux first.
 - [users.md](users.md): credentials go with the thread, a directory's mode is granted by itself, and root pays one comparison.
 - [linux-test-project.md](linux-test-project.md): what other people's tests found, and where the state for the right answers is kept.
+- [compatibility-runs.md](compatibility-runs.md): suites and builds that were run outside `test.sh`.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [audit-of-live-folders.md](audit-of-live-folders.md): the audit with live folders, upgrades and shared streams, and each verdict.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
