@@ -125,7 +125,7 @@ func (c *nameChange) stake(f *folder) foldermsg.Stake {
 	switch {
 	case c.flags&abi.O_EXCL != 0:
 		return foldermsg.Contested
-	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND:
+	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND, f.lingers && c.flags&(abi.O_CREAT|abi.O_TRUNC) == abi.O_CREAT:
 		return foldermsg.Shared
 	case f.lingers && c.flags == 0 && (c.op == foldermsg.Create || c.op == foldermsg.Remove):
 		return foldermsg.Contested

@@ -36,3 +36,15 @@ func TestAnOpenForAppendsTakesTheHostsFile(t *testing.T) {
 	g.succeed(open, writing(foldermsg.Append, following(open), 0, "job\n"))
 	g.wantFiles("log:host log:job")
 }
+
+func TestAWriteToAFileThatWasTakenOverwritesNothingUnseen(t *testing.T) {
+	g := serving(t, ":")
+	g.list(".")
+	open := staked(g.creating("f", unix.S_IFREG|0o644), foldermsg.Shared)
+	g.host("echo host >f")
+	g.succeed(open)
+	if problem := g.change(writing(foldermsg.Write, following(open), 0, "ours\n")).Problem; !strings.Contains(problem, "f.rookery-host") {
+		t.Errorf("the problem is %q", problem)
+	}
+	g.wantFiles("f:ours f.rookery-host:host")
+}

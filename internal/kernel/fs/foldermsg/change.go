@@ -89,7 +89,7 @@ type Stake uint8
 const (
 	// NoStake is for all other changes.
 	NoStake Stake = iota
-	// Shared is for an open for appends. The server takes the file that is there.
+	// Shared is for an open that keeps what a file holds, as one for appends or for a lock does. The server takes the file that is there.
 	Shared
 	// Contested is for a call that would have failed if the host had come first. The server gives a Problem.
 	Contested
