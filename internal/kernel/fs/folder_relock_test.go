@@ -71,3 +71,28 @@ func TestALockIsOnTheHostWheneverItsServerWasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The server gives up a lock as it was asked to, and dies before it can say so. The host then has its turn.
+func TestALockThatWasBeingGivenUpIsNotLost(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		file := c.must(2, c.path("/a/f").opening(abi.O_RDONLY)).(caps.Ticket)
+		c.must(2, using(file, &Flock{Type: abi.F_WRLCK}))
+		c.wantText(2, "/a/f", "old")
+		c.rest()
+		unlock := c.Start(2, using(file, &Flock{Type: abi.F_UNLCK}))
+		for s.flocks[c.host.find("f")] != abi.F_UNLCK {
+			if !c.stepAny() {
+				t.Fatal("the server keeps the lock")
+			}
+		}
+		c.kill(s)
+		c.rest()
+		c.host.write("f", "host")
+		c.attach(s)
+		c.rest()
+		if c.wantProblem(""); !unlock.Done {
+			t.Error("the unlock has not returned")
+		}
+		file.Drop(c.Nodes[2])
+	})
+}

@@ -212,6 +212,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	served := f.servers[0] == peer
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
+		f.forgetLocksGivenUp()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch = nil
