@@ -145,6 +145,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [compatibility-runs.md](compatibility-runs.md): suites and builds that were run outside `test.sh`.
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [audit-of-live-folders.md](audit-of-live-folders.md): the audit with live folders, upgrades and shared streams, and each verdict.
+- [audit-of-the-new-commit.md](audit-of-the-new-commit.md): the audit of the gate and the rollback, its five finds, and what it did not check.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.
