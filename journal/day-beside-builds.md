@@ -70,3 +70,7 @@ There is no collapse, and the targets are missed. The batch was slower than eith
 
 **The roofline.** A batch alone takes 315 s of this machine's CPU, and the day 20 of its cores. The other 12 could give 46,000 jobs an hour, and the best batch gave about 38,000. So on this machine four times qemu-user
 takes a day of about half the cost, however the host is shared. Checkpoints are no cheaper than they were, and the bound on a replay is still 2 s, which is most of the stall.
+
+**On a faster machine of the same kind,** in turn with d59d5dab, three runs at 9e7a577f made 49,619, 47,069 and 63,306 jobs an hour, in batches of 17.5 to 25.7 s. qemu-user made 21,992.
+There a batch alone takes 223 s of CPU, or 5,400 jobs an hour for each core, and the day 8.5 µs a change, or 17 cores. The other 15 could give 81,000, so the runs reached 58 to 78% of that roofline.
+Four times qemu-user is 88,000: at that efficiency it takes a day of about 4 µs. The day alone had a worse p99 over 20 s (494 to 640 ms, of `exec`, `exit` and `wait`) than beside builds over 60. We guess that this is its first seconds, and did not look.

@@ -3,6 +3,19 @@
 These were once in [performance.md](../docs/performance.md). They are kept because they show what the work on `day` gained, and how far machines and
 sittings differ. Nothing here is a claim about the final code. Several figures in a cell are separate runs, in order.
 
+## At 36dd0696, with live folders and the old commit
+256 kernels with `power` on 32 EPYC cores, three runs in turn. qemu-user 7.2 made 20,200 jobs an hour.
+
+| | 0.1.0 | 0.2.0, at 36dd0696 |
+|---|---|---|
+| `build`, thousand jobs an hour | 87, 101, 98 | 81, 91, 92 |
+| against qemu-user | 4.3, 5.0, 4.8 | 4.0, 4.5, 4.5 |
+| host CPU, s | 248, 231, 236 | 259, 234, 236 |
+| `workday` for 45 s, builds that ended in time | none | **none** |
+| part of the day that was made, % | 72, 84, 85 | 75, 79, 79 |
+| how far the day was behind at the end, p99, s | 36, 31, 31 | 34, 33, 34 |
+| host memory, GiB | 18.5, 18.5, 18.9 | 18.5, 19.4, 18.9 |
+
 ## At 603ee59
 Two virtual machines of 32 processors, with durability `crash`. The EPYC ran nothing else. The Xeon, which is the machine of the final figures, grew faster during its
 sitting: qemu-user's `build` fell from 44 to 31 s. † ran beside other jobs that used few cores. Misses are in bold. `git show d572bc7:docs/performance.md` has the rest.
