@@ -21,3 +21,5 @@ The read is bound by CPU, about 29 ns a byte in four processes: 9.7 in the reade
 
 At 400 MiB/s the reader's loop has 2.4 ns a byte, which is about one read from a socket and one write to a file. So the bytes must not be entries: a grant would have to name
 contents that are stored once, as a file of the image is. That was not built.
+
+Since then every message of 8 KiB or more is compressed. A file of one repeated line is now read at 408 MiB/s, which says nothing of other files.

@@ -74,3 +74,7 @@ takes a day of about half the cost, however the host is shared. Checkpoints are 
 **On a faster machine of the same kind,** in turn with d59d5dab, three runs at 9e7a577f made 49,619, 47,069 and 63,306 jobs an hour, in batches of 17.5 to 25.7 s. qemu-user made 21,992.
 There a batch alone takes 223 s of CPU, or 5,400 jobs an hour for each core, and the day 8.5 µs a change, or 17 cores. The other 15 could give 81,000, so the runs reached 58 to 78% of that roofline.
 Four times qemu-user is 88,000: at that efficiency it takes a day of about 4 µs. The day alone had a worse p99 over 20 s (494 to 640 ms, of `exec`, `exit` and `wait`) than beside builds over 60. We guess that this is its first seconds, and did not look.
+
+**On a machine that was starved,** whose cores waited 1,030 and 2,423 s for the host's in two runs, `workday --duration 32s --fault kill` made 58% of the day, ended no build in time, and stalled for 17 s. Its outputs were right.
+`bursty --duration 20s` made 61% of its calls there, and then ended with 125: a Go process, probably the client, was refused a thread with EAGAIN. The count of threads was not recorded.
+Rescuers or syncs that pile up would fit, but that is a guess. On a quiet Xeon the same command passed, with at most 5,100 threads on the host and no rescuer in any sample.
