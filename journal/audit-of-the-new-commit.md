@@ -67,6 +67,7 @@ Each test that had changed since a0a14b66 was read against its old version.
 | with the fourth fix | 770107 | the same, four times | 93 | 76,630 | **P36 broken** in 3 of 535: the fifth find |
 | with the fifth | 770108 | the same | 96 | 78,184 | **P36 broken** in 1 of 873: see above |
 | 6b642726 | 770109 | `blackouts few-blackouts one-power long-runs folder-power sharing running-rot`, 85 s each | 154 | 133,536 | kept |
+| 612af2dd | 770110 | `hosts-power two-hosts hosts-upgrades bounds wide-blackouts upgrades`, 100 s each | 169 | 107,125 | kept, but **`upgrades` failed:** see below |
 
 | `rookery check --load build,day` | commit | seed | calls | verdict |
 |---|---|---|--:|---|
@@ -77,13 +78,18 @@ Each test that had changed since a0a14b66 was read against its old version.
 | 256 kernels | 372a7999 | 770205 | 238,387 | kept |
 | 64 kernels, with seven kinds of fault | 6b642726 | 770206 | 123,981 | kept |
 
+**`upgrades` failed in two of four runs on 612af2dd.** In the first, the eighth upgrade was refused with `ENOSPC`, and said that the old chip stood. Each round adds files, and the last round's `previous`
+took 524 MB of the scene's 1.5 GB. The audit then read the old chip with the new binary, so its verdicts of lost files show nothing, and nor was the old chip shown to be whole.
+The second, with the scene's own settings on a quiet machine, had the same verdicts, but its history was removed unread. Two more, side by side and one with disks of 6 GB, passed with fewer rounds.
+So a full disk is the likely cause of the second, and is not proved. The scene should bound its rounds, and `upgrade` could remove an earlier `previous` when it is short of room.
+
 In `hosts-crash`, after all were killed and one host was wiped, the kernels ran again after 16 s, but the chip was whole only after 82. No bound is promised, and the cause was not found.
 
 ## What was not checked
-- P5 (refusal and salvage), P28, P33, P34 and P43 to P45. Nor were the two cases of two bad disks played on real processes.
+- P33, and P43 to P45. Nor were the two cases of two bad disks played on real processes.
 - P25 and P26 with wrong clocks and slow hosts, but by `rookery check`. P29 to P32 only as far as `mirrors`, `threads` and `folders` reach.
 - 1,024 kernels, and the day or the builds at full size: `check` ran a fiftieth of each.
 - That a blocked kernel holds up no other's output, on real processes. The scenes check only that what was shown meanwhile survives.
 - A torn page, on a real file system. Upgrades from 0.1.0, since both versions were of one source. A killed gateway, but by chance.
-- Many hosts and upgrades after 9bcc6567, but for one `rookery check --hosts 5`.
+- Changes of members after 323123a2.
 - Pipes that move and prefixes that are lent have no check of their own from outside. The scripts, `mirror` and `races` use them, and nothing counts how often.
