@@ -45,7 +45,7 @@ func TestAHopTakesTheFewestCrossings(t *testing.T) {
 		{sim.Options{Kernels: 7, Gated: true}, 3},
 	} {
 		s, client := crossed(t, k.opts)
-		if got := float64(s.timeOf(client, toy.Job{Hops: hops})) / float64(hops*crossing); got > k.crossings*9/8+0.1 {
+		if got := float64(s.timeOf(client, toy.Job{Hops: hops})) / float64(hops*crossing); got > k.crossings*9/8 {
 			t.Errorf("%+v: a hop takes %.2f crossings, and %v would do", k.opts, got, k.crossings)
 		}
 	}
