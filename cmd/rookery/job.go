@@ -127,6 +127,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.job.Dir, "dir", "", "work in the host's folder `DIR`, to which /job leads")
 	flags.Var(mounts{&f.job.Mounts}, "mount", "show another folder, as `HOST[:GUEST][:ro]`; GUEST is HOST's own path unless given. Repeat it for more")
+	flags.Var(volumeMounts{&f.job.Volumes}, "volume", "show a named tree that stays on the chip's disks, as `NAME:PATH[:ro]`. Repeat it for more")
 	// A layer lets a job write outside its folders. It is off because lookups in the image then need messages: a build of Lua sent
 	// about 4,500 for 2,500 to 3,700, and `true` took 53 ms for 21. Turn it on to install packages. See journal/own-roots.md.
 	flags.BoolVar(&f.job.WritableRoot, "writable-root", false, "give the job a layer of its own over the image, to install packages in")

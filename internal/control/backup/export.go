@@ -14,6 +14,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/parallel"
@@ -26,11 +27,12 @@ type Source interface {
 	Chip() *chip.Chip
 	// Jobs lists the chip's jobs in the order of their ids.
 	Jobs(ctx context.Context) ([]message.Job, error)
+	Volumes(ctx context.Context) ([]*archive.Volume, error)
 	Processes(ctx context.Context) ([]message.Process, error)
 	// Kill ends a job, and keeps its results.
 	Kill(ctx context.Context, id message.JobID) error
 	// Exec runs a program of the host's on a kernel.
-	Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error
+	Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error
 	// UnusedJobID is greater than the ids of all the jobs that a kernel has started, less the chip's JobBase.
 	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
@@ -80,7 +82,7 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 	if err != nil {
 		return nil, err
 	}
-	changed, err = e.read(ctx, jobs, w)
+	changed, err = e.read(ctx, jobs, header.Volumes, w)
 	if err == nil {
 		err = e.readUnowned(ctx, behind, lastID, w)
 	}
@@ -90,11 +92,11 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 	return changed, w.Close()
 }
 
-// read gives a sink the chip's files, and some finished jobs.
-func (e *Exporter) read(ctx context.Context, jobs []message.Job, sink archive.Sink) (changed []string, _ error) {
-	err := withProxy(ctx, e.Source, jobs, func(p *chipfiles.Proxy) (err error) {
+// read gives a sink the chip's files with those of its volumes, and some finished jobs.
+func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*archive.Volume, sink archive.Sink) (changed []string, _ error) {
+	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
 		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
-			return withNthProxy(ctx, e.Source, jobs, number, use)
+			return withNthProxy(ctx, e.Source, jobs, volumes, number, use)
 		})
 		return err
 	})
@@ -187,7 +189,7 @@ func (e *Exporter) endProcesses(ctx context.Context, jobs []message.Job) error {
 			signals = []abi.Signal{abi.SIGKILL}
 		}
 		for _, signal := range signals {
-			if err := withProxy(ctx, e.Source, jobs, func(p *chipfiles.Proxy) error { return p.SignalAll(signal) }); err != nil {
+			if err := withProxy(ctx, e.Source, jobs, nil, func(p *chipfiles.Proxy) error { return p.SignalAll(signal) }); err != nil {
 				return err
 			}
 		}
@@ -205,6 +207,14 @@ func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
 	if err != nil {
 		return nil, err
 	}
+	volumes, err := s.Volumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var features []string
+	if len(volumes) > 0 {
+		features = append(features, archive.FeatureVolumes)
+	}
 	unused := make([]message.JobID, c.Kernels())
 	err = parallel.Each(len(unused), 64, func(kernel int) (err error) {
 		unused[kernel], err = s.UnusedJobID(ctx, kernel)
@@ -212,7 +222,7 @@ func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
 	})
 	return &archive.Header{
 		WrittenBy: release.Version(), Chip: text, ImageName: []byte(c.ImageName), ImageHash: c.Image[:],
-		LastJobId: c.JobBase + uint64(slices.Max(unused)),
+		LastJobId: c.JobBase + uint64(slices.Max(unused)), Volumes: volumes, RequiredFeatures: features,
 	}, err
 }
 

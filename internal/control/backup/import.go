@@ -13,6 +13,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 )
@@ -37,6 +38,11 @@ func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
 	if err != io.EOF {
 		return err
 	}
+	for _, v := range f.header.Volumes { // only now, since a quota may have been lowered below what its volume holds
+		if err := client.CreateVolume(ctx, c, v.Name, v.Quota); err != nil {
+			return err
+		}
+	}
 	if err := f.compare(ctx, c); err != nil {
 		return fmt.Errorf("checking the new chip against the archive: %w", err)
 	}
@@ -45,7 +51,7 @@ func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
 
 // importFiles returns the first job, or io.EOF.
 func importFiles(ctx context.Context, c *chip.Chip, r *archive.Reader) (next proto.Message, end error) {
-	err := withProxy(ctx, ThisRelease(c), nil, func(p *chipfiles.Proxy) error {
+	err := withProxy(ctx, ThisRelease(c), nil, r.Header.Volumes, func(p *chipfiles.Proxy) error {
 		w, err := chipfiles.NewWriter(p, c.Kernels())
 		for err == nil {
 			next, end = r.Next()
@@ -130,7 +136,7 @@ func (f *File) compare(ctx context.Context, c *chip.Chip) error {
 	}
 	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) })
 	var got archive.Inventory
-	if _, err := e.read(ctx, jobs, &got); err != nil {
+	if _, err := e.read(ctx, jobs, f.header.Volumes, &got); err != nil {
 		return err
 	}
 	return f.inventory.Check(&got)

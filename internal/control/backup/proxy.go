@@ -10,17 +10,19 @@ import (
 	"slices"
 
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image/utilities"
 )
 
-// withProxy runs the system call proxy on a chip that has some jobs, for as long as use takes.
-func withProxy(ctx context.Context, s Source, jobs []message.Job, use func(*chipfiles.Proxy) error) error {
-	return withNthProxy(ctx, s, jobs, 0, use)
+// withProxy runs the system call proxy, with some volumes, on a chip that has some jobs, for as long as use takes.
+func withProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*archive.Volume, use func(*chipfiles.Proxy) error) error {
+	return withNthProxy(ctx, s, jobs, volumes, 0, use)
 }
 
 // withNthProxy is for one of several that run at once. They get different kernels, where they can.
-func withNthProxy(ctx context.Context, s Source, jobs []message.Job, n int, use func(*chipfiles.Proxy) error) error {
+func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*archive.Volume, n int, use func(*chipfiles.Proxy) error) error {
 	dir, err := os.MkdirTemp(s.Chip().Store.Scratch(), "")
 	if err != nil {
 		return err
@@ -44,17 +46,22 @@ func withNthProxy(ctx context.Context, s Source, jobs []message.Job, n int, use 
 	}
 	kernel := roomiest[n%len(roomiest)]
 
+	var names []string
+	var mounts []client.VolumeMount
+	for _, v := range volumes {
+		names, mounts = append(names, v.Name), append(mounts, client.VolumeMount{Name: v.Name, Guest: archive.VolumesDir + v.Name})
+	}
 	stdin, requests := io.Pipe()
 	answers, stdout := io.Pipe()
 	exited := make(chan error, 1)
 	go func() {
-		err := s.Exec(ctx, program, kernel, stdin, stdout)
+		err := s.Exec(ctx, program, kernel, mounts, stdin, stdout)
 		ended := fmt.Errorf("the program that reaches the chip's files has ended: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 		stdin.CloseWithError(ended)
 		stdout.CloseWithError(ended)
 		exited <- err
 	}()
-	err = use(chipfiles.NewProxy(requests, answers))
+	err = use(chipfiles.NewProxy(requests, answers, names...))
 	requests.Close()
 	answers.Close()
 	return cmp.Or(err, <-exited)

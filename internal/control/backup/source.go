@@ -31,6 +31,14 @@ func (s *thisRelease) Jobs(ctx context.Context) ([]message.Job, error) {
 	return client.Jobs(ctx, s.chip)
 }
 
+func (s *thisRelease) Volumes(ctx context.Context) (volumes []*archive.Volume, _ error) {
+	list, err := client.Volumes(ctx, s.chip)
+	for _, v := range list {
+		volumes = append(volumes, &archive.Volume{Name: v.Name, Quota: v.Quota})
+	}
+	return volumes, err
+}
+
 func (s *thisRelease) Processes(ctx context.Context) ([]message.Process, error) {
 	return client.Processes(ctx, s.chip)
 }
@@ -40,8 +48,8 @@ func (s *thisRelease) Kill(ctx context.Context, id message.JobID) error {
 	return err
 }
 
-func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error {
-	result, err := client.Run(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Stdin: stdin, Stdout: stdout})
+func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
+	result, err := client.Run(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Volumes: volumes, Stdin: stdin, Stdout: stdout})
 	if err == nil && result.Status != 0 {
 		err = fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
 	}

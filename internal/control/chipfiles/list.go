@@ -21,8 +21,6 @@ type file struct {
 
 func (f *file) is(kind uint32) bool { return f.Mode&abi.S_IFMT == kind }
 
-func isTop(path string) bool { return slices.Contains(archive.Tops, path) }
-
 // list returns all the chip's own files with their stats, in the order of their paths. It goes a level at a time, so that
 // the number of round trips depends on the depth of the tree and not on its directories.
 func (p *Proxy) list() ([]*file, error) {
@@ -32,6 +30,9 @@ func (p *Proxy) list() ([]*file, error) {
 		if shared || top != "/root" {
 			level = append(level, &file{path: top})
 		}
+	}
+	for _, name := range p.volumes {
+		level = append(level, &file{path: archive.VolumesDir + name})
 	}
 	for len(level) > 0 && err == nil {
 		for _, f := range level {

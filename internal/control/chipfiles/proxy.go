@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
 	"rookery/internal/storage/image/utilities"
 )
 
@@ -58,8 +59,9 @@ var le = binary.LittleEndian
 // A round trip to the chip costs a commit, so calls are queued and go in batches. After the first failure, no result
 // is handled and no further batch is sent.
 type Proxy struct {
-	stdin  io.Writer
-	stdout io.Reader
+	stdin   io.Writer
+	stdout  io.Reader
+	volumes []string
 
 	data       []byte // that the queued calls point to
 	calls      []utilities.ProxyCall
@@ -70,9 +72,9 @@ type Proxy struct {
 	failure    error
 }
 
-// NewProxy takes the program's streams.
-func NewProxy(stdin io.Writer, stdout io.Reader) *Proxy {
-	return &Proxy{stdin: stdin, stdout: stdout, answer: make([]byte, utilities.ProxyBufferSize)}
+// NewProxy takes the program's streams, and the names of the volumes that it has in archive.VolumesDir.
+func NewProxy(stdin io.Writer, stdout io.Reader, volumes ...string) *Proxy {
+	return &Proxy{stdin: stdin, stdout: stdout, volumes: volumes, answer: make([]byte, utilities.ProxyBufferSize)}
 }
 
 // A handler takes what a call has returned. The output is valid only until it returns, and it must queue no call.
@@ -212,7 +214,7 @@ func (p *Proxy) exchange() error {
 // enter queues a move to the directory of a file, and returns the file's name there. Its path may have any length.
 func (p *Proxy) enter(file string) (name string) {
 	dir, name := path.Split(file)
-	if isTop(file) { // which may be reached by a link of the image's
+	if archive.IsTop(file) { // which may be reached by a link of the image's
 		dir, name = file+"/", "."
 	}
 	if dir == p.cwd {

@@ -93,7 +93,7 @@ func (w *Writer) create(e *archive.Entry) {
 	name := p.enter(file)
 	switch e.Type() {
 	case abi.S_IFDIR:
-		if !isTop(file) {
+		if !archive.IsTop(file) {
 			p.call(made, sysMkdirat, abi.AT_FDCWD, name, 0o700)
 		}
 		w.dirs = append(w.dirs, e)

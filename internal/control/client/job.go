@@ -34,6 +34,8 @@ type Job struct {
 	NoteUnkept bool
 	// Mounts are more folders.
 	Mounts []Mount
+	// Volumes are named trees of the chip's.
+	Volumes []VolumeMount
 	// Outputs are the files that CreateOutput has made. The job cannot replace them.
 	Outputs []string
 	// WritableRoot gives the job a layer of its own over the image. So does SaveImage, which is the name to keep the

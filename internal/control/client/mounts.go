@@ -66,7 +66,10 @@ func (s *session) resolveMount(m Mount) (_ Mount, err error) {
 
 // placeFolders adds the job's folders to the mounts of its Start.
 func (s *session) placeFolders(root *image.Tree) error {
-	var mounts []message.Mount
+	mounts, err := s.job.volumeMounts()
+	if err != nil {
+		return err
+	}
 	for _, m := range s.job.Mounts {
 		m, err := s.resolveMount(m)
 		if err != nil {
@@ -92,7 +95,7 @@ func (s *session) placeFolders(root *image.Tree) error {
 		if m == (message.Mount{Guest: s.start.JobPath, Dir: s.start.Dir}) {
 			continue
 		}
-		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir != "" }) {
+		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir+other.Volume != "" }) {
 			return fmt.Errorf("--mount: two folders cannot both be %s", given)
 		}
 		s.start.Mounts = append(s.start.Mounts, m)

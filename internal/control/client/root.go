@@ -22,7 +22,7 @@ func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	}
 	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.chip.Image, s.start.WritableRoot, s.start.Carried != image.Hash{}, s.start.JobPath)
 	for _, m := range s.start.Mounts {
-		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir == "")
+		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir+m.Volume == "")
 	}
 	key := image.Sum(inputs)
 	if root, found := s.chip.SecuredRoot(key); found {
@@ -55,7 +55,7 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 			s.start.Var, points = to, append(points, to+"/tmp")
 		}
 	}
-	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir == "" })
+	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir+m.Volume == "" })
 	if to, ok := leadsTo(b, "root"); ok && (ownHome || s.start.WritableRoot) {
 		b.MakeDirectories(to)
 		points = slices.DeleteFunc(points, func(point string) bool { return point == "root" })

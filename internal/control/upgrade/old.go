@@ -18,8 +18,10 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
+	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -168,7 +170,10 @@ func (o *oldChip) Kill(ctx context.Context, id message.JobID) error {
 	return o.run(ctx, nil, "kill", fmt.Sprint(id))
 }
 
-func (o *oldChip) Exec(ctx context.Context, program string, kernel int, stdin io.Reader, stdout io.Writer) error {
+// Volumes came after the first release.
+func (o *oldChip) Volumes(context.Context) ([]*archive.Volume, error) { return nil, nil }
+
+func (o *oldChip) Exec(ctx context.Context, program string, kernel int, _ []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
 	// Package exec would wait for the end of stdin even if the command had died.
 	theirs, ours, err := os.Pipe()
 	if err != nil {

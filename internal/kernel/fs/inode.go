@@ -92,6 +92,7 @@ type inode struct {
 	ownersChanger *node.Task
 
 	opens   int32    // on this kernel
+	volume  uint32   // the Number of its named volume, or 0 (quota.go)
 	users   node.Set // other kernels that have it open, and may have no grant
 	shownTo node.Set // of a file of the base, which has no users: the kernels that were told of its object
 	writers node.Set // other kernels that may have it open for writing (busy.go)
@@ -146,8 +147,17 @@ func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner)
 	if err := AwaitInode(t); err != nil {
 		return Ref{}, nil, err
 	}
+	if v.isNamed() {
+		if err := awaitCredit(t, v.Number, quotaWeight(0)); err != nil {
+			return Ref{}, nil, err
+		}
+	}
 	vm.Of(t.Node).AddOverhead(inodeOverhead)
 	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
+	if v.isNamed() {
+		in.volume = v.Number
+		in.charge(t.Node, quotaWeight(0))
+	}
 	if in.setOwner(v.stored(owner)); v.Kind == Live {
 		in.live, in.Denied = &liveInode{gateway: v.Anchor}, v.deniedBy(mode)
 	}
@@ -202,6 +212,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			caps.Unreserve(n, in.xattrs.bytes)
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
+		in.charge(n, -quotaWeight(in.Size))
 		s.inodes.Delete(name)
 		s.cached -= count(in.live != nil && in.Number != 0)
 		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {

@@ -62,14 +62,18 @@ func NewVolume(n *node.Node, c Contents) Volume { return part.Of(n).newVolume(n,
 
 // newVolume makes one of a job's volumes. role is rootNumber, or 0.
 func (s *state) newVolume(n *node.Node, c Contents, role uint32) Volume {
-	const volumes = 1 << 29
-	s.lastJob = s.lastJob%(volumes-1) + 1
-	v := Volume{Kind: Image, Anchor: n.ID, Number: s.lastJob<<1 | role, Base: c.Base, Owner: c.Owner}
+	v := Volume{Kind: Image, Anchor: n.ID, Number: s.newVolumeNumber() | role, Base: c.Base, Owner: c.Owner}
 	if c.Writable {
 		v.Kind = Job
 		s.jobs[v.Number] = &jobVolume{moves: new(coherence.Line), touched: map[image.Node]bool{}}
 	}
 	return v
+}
+
+func (s *state) newVolumeNumber() uint32 {
+	const volumes = 1 << 29
+	s.lastJob = s.lastJob%(volumes-1) + 1
+	return s.lastJob << 1
 }
 
 // ReleaseJob frees a job's volumes, at its anchor, and does not wait for that. A process that outlives

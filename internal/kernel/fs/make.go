@@ -108,6 +108,9 @@ func (p *Path) makeHere(t *node.Task, file NewFile, hold bool) (Entry, error) {
 	old, err := p.nameNewFile(t, Entry{p.made, file.Mode & abi.S_IFMT, file.Target}, &file)
 	if err != node.ErrWait && (err != nil || old.exists()) {
 		made := p.madeFile()
+		if in := s.inodes.Look(made.Inode); in != nil {
+			in.charge(n, -quotaWeight(0))
+		}
 		s.inodes.Delete(made.Inode)
 		countOpen(n, &made, -1)
 		(&removeShard{Dir: made}).end(n)
@@ -148,11 +151,16 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 		in.Size = int64(len(file.Target))
 		return nil
 	}
+	s.beginDirectory(n, made, in, parentEntry(p.dir, p.name))
+	return nil
+}
+
+// beginDirectory gives a new directory its shard.
+func (s *state) beginDirectory(n *node.Node, made Ref, in *inode, parent Entry) {
 	in.directory.stamped = in.Mtime
 	sh := newShard(made)
-	sh.put(n, sh.slot(n, ".."), parentEntry(p.dir, p.name))
+	sh.put(n, sh.slot(n, ".."), parent)
 	s.shards.Set(made.Inode, sh)
-	return nil
 }
 
 // parentEntry is the ".." of a directory that is called name in dir.

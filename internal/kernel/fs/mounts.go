@@ -83,7 +83,7 @@ func (c *Context) admits(v *Volume) bool {
 	case Image:
 		return v.Base == image.Hash{} || v.Base == c.Carried || v.Number&rootNumber != 0 || c.Mounts.has(*v)
 	}
-	return true
+	return !v.isNamed() || c.Mounts.has(*v)
 }
 
 // mountPoint returns the ".." of a directory that is mounted, and so has none of its own.
@@ -104,7 +104,7 @@ func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 		}
 	case dir == madeUpVar:
 		up.Target = "var"
-	case (v.Kind == Job || v.Kind == Live) && dir == v.root():
+	case (v.Kind == Job || v.Kind == Live || v.isNamed()) && dir == v.root():
 		up.Target = "job"
 	case v.writable() || dir.Inode.Serial != 0:
 		return Node{}, false

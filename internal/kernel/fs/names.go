@@ -112,7 +112,7 @@ func (r *addName) step(t *node.Task) (added, error) {
 	if r.New && r.Group != c.shard.group {
 		return added{Group: new(c.shard.group)}, nil
 	}
-	if r.New && r.At.Dir.Volume.Kind == Shared {
+	if r.New && r.At.Dir.Volume.Kind == Shared && !r.At.Dir.Volume.isNamed() { // a tree that may be discarded has no loans
 		return added{Home: t.Node.ID, Loan: c.setOrLend(t, r.Entry, r.Thread)}, nil
 	}
 	return added{}, r.set(t)

@@ -149,5 +149,9 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 			return abi.Statfs{}, err
 		}
 	}
+	if v.isNamed() {
+		err := applyQuota(t, &p.ask, v, &st)
+		return st, err
+	}
 	return st, nil
 }

@@ -17,7 +17,7 @@ type Kind uint8
 // The kinds of volume.
 const (
 	Image     Kind = iota
-	Shared         // /tmp, /var/tmp, /dev/shm and /root
+	Shared         // /tmp, /var/tmp, /dev/shm and /root, or with a Number a named volume (volume.go)
 	Job            // a /job, a /root or a root that is one job's own
 	Live           // a folder of the host's (folder.go)
 	Anonymous      // files that never have a name
@@ -74,6 +74,7 @@ func (v Volume) key() Volume {
 	if v.Kind == Live {
 		return Volume{Kind: Live}
 	}
+	v.ReadOnly = false
 	return v
 }
 
@@ -107,7 +108,7 @@ func (v Volume) baseInode(at image.Node) node.Name {
 }
 
 func (v Volume) root() Ref {
-	if v.Kind == Live {
+	if v.Kind == Live || v.isNamed() {
 		return Ref{v, node.Name{Home: v.Anchor, Serial: v.Top}}
 	}
 	return Ref{v, v.baseInode(image.Root)}

@@ -172,6 +172,9 @@ func (r *update) apply(t *node.Task, in *inode) (any, error) {
 	if in.live != nil {
 		return r.applyLive(t, in)
 	}
+	if in.volume != 0 {
+		return in.applyWithinQuota(t, r.Edit)
+	}
 	return r.Edit.apply(t, in)
 }
 

@@ -123,6 +123,12 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		for _, id := range n.Everyone() {
 			n.Spawn(&jobListing{client: from, kernel: id})
 		}
+	case message.ListVolumes:
+		n.Spawn(&volumeCommand{client: from, request: &fs.ListVolumes{}})
+	case message.CreateVolume:
+		n.Spawn(&volumeCommand{client: from, request: &fs.SetQuota{Name: m.Name, Quota: m.Quota}})
+	case message.RemoveVolume:
+		n.Spawn(&volumeCommand{client: from, name: m.Name, request: fs.RemoveVolume(m)})
 	case message.Regroup:
 		regroup(n, from, m)
 	}

@@ -46,6 +46,7 @@ type job struct {
 	collected               bool // by the starter
 
 	view    fs.Context
+	volumes []fs.Volume // the named ones that it has opened
 	mounted []fs.Ref    // the top of each of start.Mounts
 	folders []fs.Volume // those that are live
 	streams *streams
@@ -101,6 +102,7 @@ func (j *job) Serve(t *node.Task) (any, error) {
 		}
 		if j.stage <= draining && next > draining {
 			fs.Unstake(t.Node, j.view)
+			j.closeVolumes(t.Node)
 		}
 		j.stage = next
 		j.changed.WakeAll()

@@ -22,16 +22,17 @@ const carriedDir = "/host/"
 
 // launch starts a job's first process.
 type launch struct {
-	claim    node.Ask
-	claimed  bool
-	folder   node.Round
-	mounting fs.Mounting
-	chdir    fs.Chdir
-	search   fs.FolderSearch
-	program  proc.Program // has Files once the working directory is found
-	untried  []string
-	spawn    proc.Spawn
-	refusal  *message.Refused // the best reason so far
+	claim     node.Ask
+	claimed   bool
+	folder    node.Round
+	openedFor string // the mount point of the last named volume
+	mounting  fs.Mounting
+	chdir     fs.Chdir
+	search    fs.FolderSearch
+	program   proc.Program // has Files once the working directory is found
+	untried   []string
+	spawn     proc.Spawn
+	refusal   *message.Refused // the best reason so far
 }
 
 // step returns the process, or why there is none, or ErrWait.

@@ -38,6 +38,12 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 				return err
 			}
 			volume = func() fs.Volume { return live }
+		} else if m.Volume != "" {
+			named, err := l.openVolume(t, j, m, owner)
+			if err != nil {
+				return err
+			}
+			volume = func() fs.Volume { return named }
 		}
 		switch err := l.mounting.Step(t, j.view, m.Guest, volume); err {
 		case nil:

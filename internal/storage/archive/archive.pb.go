@@ -104,7 +104,7 @@ func (x OutputEdit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutputEdit_Kind.Descriptor instead.
 func (OutputEdit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10, 0}
+	return file_archive_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Change_Op int32
@@ -183,7 +183,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{13, 0}
+	return file_archive_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Records come in this order:
@@ -464,7 +464,9 @@ type Header struct {
 	ImageName []byte `protobuf:"bytes,4,opt,name=image_name,json=imageName,proto3" json:"image_name,omitempty"`
 	ImageHash []byte `protobuf:"bytes,5,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
 	// No job of the chip ever had a greater id.
-	LastJobId     uint64 `protobuf:"varint,6,opt,name=last_job_id,json=lastJobId,proto3" json:"last_job_id,omitempty"`
+	LastJobId uint64 `protobuf:"varint,6,opt,name=last_job_id,json=lastJobId,proto3" json:"last_job_id,omitempty"`
+	// In the order of their names. With any, the feature "named-volumes" is required.
+	Volumes       []*Volume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,67 @@ func (x *Header) GetLastJobId() uint64 {
 	return 0
 }
 
+func (x *Header) GetVolumes() []*Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+// Volume is a named tree. Its files are among the chip's own, below /volumes/NAME.
+type Volume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In bytes, or 0 for none.
+	Quota         int64 `protobuf:"varint,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volume) Reset() {
+	*x = Volume{}
+	mi := &file_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volume) ProtoMessage() {}
+
+func (x *Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
+func (*Volume) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Volume) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Volume) GetQuota() int64 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
 // Entry says what is at a path. A directory comes before what is made in it, and after what is removed from it.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +633,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +645,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +658,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{2}
+	return file_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -693,7 +756,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +768,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +781,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -753,7 +816,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +828,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +841,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Version) GetMode() uint32 {
@@ -842,7 +905,7 @@ type FileId struct {
 
 func (x *FileId) Reset() {
 	*x = FileId{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +917,7 @@ func (x *FileId) String() string {
 func (*FileId) ProtoMessage() {}
 
 func (x *FileId) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +930,7 @@ func (x *FileId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileId.ProtoReflect.Descriptor instead.
 func (*FileId) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileId) GetDevice() uint64 {
@@ -902,7 +965,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +977,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +990,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{6}
+	return file_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Data) GetOffset() int64 {
@@ -959,7 +1022,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1034,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1047,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{7}
+	return file_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1040,7 +1103,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1115,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1128,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{8}
+	return file_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Output) GetStderr() bool {
@@ -1097,7 +1160,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1172,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1185,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutputFile) GetStderr() bool {
@@ -1174,7 +1237,7 @@ type OutputEdit struct {
 
 func (x *OutputEdit) Reset() {
 	*x = OutputEdit{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1249,7 @@ func (x *OutputEdit) String() string {
 func (*OutputEdit) ProtoMessage() {}
 
 func (x *OutputEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1262,7 @@ func (x *OutputEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputEdit.ProtoReflect.Descriptor instead.
 func (*OutputEdit) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutputEdit) GetStderr() bool {
@@ -1256,7 +1319,7 @@ type Folder struct {
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1331,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1344,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11}
+	return file_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Folder) GetGuestPath() []byte {
@@ -1335,7 +1398,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1410,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1423,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{12}
+	return file_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Journal) GetId() uint64 {
@@ -1416,7 +1479,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1491,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1504,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{13}
+	return file_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetOp() Change_Op {
@@ -1565,7 +1628,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1640,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1653,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{14}
+	return file_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Target) GetPath() []byte {
@@ -1635,7 +1698,7 @@ type Whole struct {
 
 func (x *Whole) Reset() {
 	*x = Whole{}
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1710,7 @@ func (x *Whole) String() string {
 func (*Whole) ProtoMessage() {}
 
 func (x *Whole) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1723,7 @@ func (x *Whole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whole.ProtoReflect.Descriptor instead.
 func (*Whole) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{15}
+	return file_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Whole) GetPath() []byte {
@@ -1716,7 +1779,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1791,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1804,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{16}
+	return file_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Use) GetPath() []byte {
@@ -1792,7 +1855,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1867,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1880,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{17}
+	return file_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetNotes() [][]byte {
@@ -1845,7 +1908,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1920,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1933,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{18}
+	return file_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *End) GetSha256() []byte {
@@ -1902,7 +1965,7 @@ const file_archive_proto_rawDesc = "" +
 	"outputEdit\x12.\n" +
 	"\x05whole\x18\f \x01(\v2\x16.rookery.archive.WholeH\x00R\x05whole\x12(\n" +
 	"\x03use\x18\r \x01(\v2\x14.rookery.archive.UseH\x00R\x03useB\x06\n" +
-	"\x04kind\"\xc6\x01\n" +
+	"\x04kind\"\xf9\x01\n" +
 	"\x06Header\x12+\n" +
 	"\x11required_features\x18\x01 \x03(\tR\x10requiredFeatures\x12\x1d\n" +
 	"\n" +
@@ -1912,7 +1975,11 @@ const file_archive_proto_rawDesc = "" +
 	"image_name\x18\x04 \x01(\fR\timageName\x12\x1d\n" +
 	"\n" +
 	"image_hash\x18\x05 \x01(\fR\timageHash\x12\x1e\n" +
-	"\vlast_job_id\x18\x06 \x01(\x04R\tlastJobId\"\xb5\x02\n" +
+	"\vlast_job_id\x18\x06 \x01(\x04R\tlastJobId\x121\n" +
+	"\avolumes\x18\a \x03(\v2\x17.rookery.archive.VolumeR\avolumes\"2\n" +
+	"\x06Volume\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05quota\x18\x02 \x01(\x03R\x05quota\"\xb5\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2074,61 +2141,63 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_archive_proto_goTypes = []any{
 	(OutputEdit_Kind)(0), // 0: rookery.archive.OutputEdit.Kind
 	(Change_Op)(0),       // 1: rookery.archive.Change.Op
 	(*Record)(nil),       // 2: rookery.archive.Record
 	(*Header)(nil),       // 3: rookery.archive.Header
-	(*Entry)(nil),        // 4: rookery.archive.Entry
-	(*Xattr)(nil),        // 5: rookery.archive.Xattr
-	(*Version)(nil),      // 6: rookery.archive.Version
-	(*FileId)(nil),       // 7: rookery.archive.FileId
-	(*Data)(nil),         // 8: rookery.archive.Data
-	(*Job)(nil),          // 9: rookery.archive.Job
-	(*Output)(nil),       // 10: rookery.archive.Output
-	(*OutputFile)(nil),   // 11: rookery.archive.OutputFile
-	(*OutputEdit)(nil),   // 12: rookery.archive.OutputEdit
-	(*Folder)(nil),       // 13: rookery.archive.Folder
-	(*Journal)(nil),      // 14: rookery.archive.Journal
-	(*Change)(nil),       // 15: rookery.archive.Change
-	(*Target)(nil),       // 16: rookery.archive.Target
-	(*Whole)(nil),        // 17: rookery.archive.Whole
-	(*Use)(nil),          // 18: rookery.archive.Use
-	(*Outcome)(nil),      // 19: rookery.archive.Outcome
-	(*End)(nil),          // 20: rookery.archive.End
+	(*Volume)(nil),       // 4: rookery.archive.Volume
+	(*Entry)(nil),        // 5: rookery.archive.Entry
+	(*Xattr)(nil),        // 6: rookery.archive.Xattr
+	(*Version)(nil),      // 7: rookery.archive.Version
+	(*FileId)(nil),       // 8: rookery.archive.FileId
+	(*Data)(nil),         // 9: rookery.archive.Data
+	(*Job)(nil),          // 10: rookery.archive.Job
+	(*Output)(nil),       // 11: rookery.archive.Output
+	(*OutputFile)(nil),   // 12: rookery.archive.OutputFile
+	(*OutputEdit)(nil),   // 13: rookery.archive.OutputEdit
+	(*Folder)(nil),       // 14: rookery.archive.Folder
+	(*Journal)(nil),      // 15: rookery.archive.Journal
+	(*Change)(nil),       // 16: rookery.archive.Change
+	(*Target)(nil),       // 17: rookery.archive.Target
+	(*Whole)(nil),        // 18: rookery.archive.Whole
+	(*Use)(nil),          // 19: rookery.archive.Use
+	(*Outcome)(nil),      // 20: rookery.archive.Outcome
+	(*End)(nil),          // 21: rookery.archive.End
 }
 var file_archive_proto_depIdxs = []int32{
 	3,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
-	4,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
-	8,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
-	9,  // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
-	10, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
-	13, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
-	19, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
-	20, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
-	15, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
-	11, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
-	12, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
-	17, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
-	18, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
-	5,  // 13: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
-	6,  // 14: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
-	7,  // 15: rookery.archive.Version.id:type_name -> rookery.archive.FileId
-	0,  // 16: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
-	14, // 17: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
-	7,  // 18: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
-	1,  // 19: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
-	16, // 20: rookery.archive.Change.file:type_name -> rookery.archive.Target
-	16, // 21: rookery.archive.Change.to:type_name -> rookery.archive.Target
-	5,  // 22: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
-	6,  // 23: rookery.archive.Target.seen:type_name -> rookery.archive.Version
-	6,  // 24: rookery.archive.Use.seen:type_name -> rookery.archive.Version
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
+	9,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
+	10, // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
+	11, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
+	14, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
+	20, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
+	21, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
+	16, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
+	12, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
+	13, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
+	18, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
+	19, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
+	4,  // 13: rookery.archive.Header.volumes:type_name -> rookery.archive.Volume
+	6,  // 14: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
+	7,  // 15: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
+	8,  // 16: rookery.archive.Version.id:type_name -> rookery.archive.FileId
+	0,  // 17: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
+	15, // 18: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
+	8,  // 19: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
+	1,  // 20: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
+	17, // 21: rookery.archive.Change.file:type_name -> rookery.archive.Target
+	17, // 22: rookery.archive.Change.to:type_name -> rookery.archive.Target
+	6,  // 23: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
+	7,  // 24: rookery.archive.Target.seen:type_name -> rookery.archive.Version
+	7,  // 25: rookery.archive.Use.seen:type_name -> rookery.archive.Version
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -2157,7 +2226,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

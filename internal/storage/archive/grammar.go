@@ -12,10 +12,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/job/message"
 )
 
 // Tops are the directories that hold a chip's own files.
 var Tops = []string{"/dev/shm", "/root", "/tmp", "/var/tmp"}
+
+// VolumesDir has each named volume's files below its name. FeatureVolumes is required by an archive that has any.
+const (
+	VolumesDir     = "/volumes/"
+	FeatureVolumes = "named-volumes"
+)
+
+// IsTop reports whether a clean path is one of the Tops, or that of a volume.
+func IsTop(name string) bool {
+	dir, _ := path.Split(name)
+	return dir == VolumesDir || slices.Contains(Tops, name)
+}
 
 // maxJobID leaves room to count on from any id.
 const maxJobID = 1 << 62
@@ -46,6 +59,7 @@ type grammar struct {
 	// Data may cover the bytes of the last entry from dataFrom up to dataTo.
 	dataFrom, dataTo int64
 	job, lastJob     uint64
+	volumes          map[string]bool
 }
 
 func (g *grammar) accept(record proto.Message) error {
@@ -63,7 +77,13 @@ func (g *grammar) accept(record proto.Message) error {
 		if r.LastJobId > maxJobID || !isHashOrEmpty(r.ImageHash) {
 			return errors.New("the header is not valid")
 		}
-		g.lastJob = r.LastJobId
+		g.lastJob, g.volumes = r.LastJobId, map[string]bool{}
+		for _, v := range r.Volumes {
+			if message.CheckVolumeName(v.Name) != nil || g.volumes[v.Name] || v.Quota < 0 {
+				return fmt.Errorf("the volume %q is not valid", v.Name)
+			}
+			g.volumes[v.Name] = true
+		}
 		return g.move(inChipFiles, atStart)
 	case *Entry:
 		return g.acceptEntry(r)
@@ -134,6 +154,10 @@ func (g *grammar) isValidPath(name string, mayBeTop bool) bool {
 		return false
 	case g.at == inFolder:
 		return filepath.IsLocal(name)
+	}
+	if rest, inVolume := strings.CutPrefix(name, VolumesDir); inVolume {
+		volume, _, isBelow := strings.Cut(rest, "/")
+		return g.volumes[volume] && (isBelow || mayBeTop)
 	}
 	return slices.ContainsFunc(Tops, func(top string) bool { return name == top && mayBeTop || strings.HasPrefix(name, top+"/") })
 }

@@ -54,9 +54,10 @@ func NewReader(from io.Reader) (*Reader, error) {
 		return nil, err
 	}
 	r.Header = first.(*Header) // the grammar allows nothing else
-	// Format 1 has no optional features yet, so any is unknown.
-	if unknown := r.Header.RequiredFeatures; len(unknown) > 0 {
-		return nil, fmt.Errorf("%w: it was written by %q, and requires the feature %q", ErrTooNew, r.Header.WrittenBy, unknown[0])
+	for _, feature := range r.Header.RequiredFeatures {
+		if feature != FeatureVolumes {
+			return nil, fmt.Errorf("%w: it was written by %q, and requires the feature %q", ErrTooNew, r.Header.WrittenBy, feature)
+		}
 	}
 	return r, nil
 }

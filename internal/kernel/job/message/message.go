@@ -123,6 +123,8 @@ type Mount struct {
 	// Live, unless it is zero, is the host's folder that appears there, and Dir its path. Its server must attach (package foldermsg).
 	Live foldermsg.Folder
 	Dir  string
+	// Volume, unless it is empty, is the name of the chip's volume that appears there.
+	Volume string
 	// Folder is the tree that any other starts as. Its changes go nowhere.
 	Folder image.Hash
 }
