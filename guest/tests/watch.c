@@ -57,6 +57,14 @@ CASE(directory_hears_of_its_files_from_every_cpu) {
     CHECK_ERR(inotify_rm_watch(notify, wd), EINVAL);
 }
 
+CASE(moves_to_one_name_are_merged_whatever_their_cookies) {
+    touch("a"), touch("b"), touch("c");
+    int wd = watch(".", IN_MOVED_TO);
+    OK(rename("a", "f")), OK(rename("b", "f")), OK(rename("c", "g"));
+    TOLD(wd, IN_MOVED_TO, "f"), TOLD(wd, IN_MOVED_TO, "g");
+    CHECK(!next_event());
+}
+
 CASE(file_is_watched_until_its_last_name_and_open_have_gone) {
     EXITS(CHILD(1, touch("f")), 0);
     on_cpu(2);

@@ -92,10 +92,16 @@ func encodeEvent(number int32, e event) []byte {
 
 var overflowEvent = encodeEvent(-1, event{Mask: abi.IN_Q_OVERFLOW})
 
+// isRepeat compares two events as Linux does, which leaves out their cookies.
+func isRepeat(a, b []byte) bool {
+	const cookie, afterCookie = 8, 12
+	return bytes.Equal(a[:cookie], b[:cookie]) && bytes.Equal(a[afterCookie:], b[afterCookie:])
+}
+
 // put merges an event with the last, if the two are the same.
 func (in *inotify) put(n *node.Node, number int32, e event) {
 	switch record := encodeEvent(number, e); {
-	case len(in.queue) > 0 && bytes.Equal(record, in.queue[len(in.queue)-1]):
+	case len(in.queue) > 0 && isRepeat(record, in.queue[len(in.queue)-1]):
 		return
 	case len(in.queue) < MostQueuedEvents && caps.Reserve(n, len(record)):
 		in.queue = append(in.queue, record)
