@@ -66,4 +66,4 @@ So all names are awaited again, and `tar x` and `rm -r` should cost what the col
 
 What also stays is the server's check, now for changes that lose their server or have none. Those were silent if both won. An open for appends takes a file that the host has made meanwhile.
 One case is left, as before: the server dies between noting its intent and its result, and the host makes the same change. To call that a conflict would fail jobs that had no rival (the variant `doubt-conflicts`).
-A temporary name and a rename would tell the two apart, but the host's programs would see that name, and each change would take two calls. It was not built.
+A temporary name and a rename would tell the two apart, but the host's programs would see that name, and each change would take two calls. It was not built. [A mark](who-won.md) has since done that for new names.

@@ -3,9 +3,11 @@
 // The job opens the name for appends, makes it with O_EXCL, or removes it. Its call is awaited. The host makes the name
 // with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
 // It may die at any step. The job is then told that it has won, and the next server has the ledger, which says whether the change was begun.
+// What a server makes for O_EXCL has a mark, until the ledger has its id.
 //
 // Properties:
-//   - Both win the name only if a server has died. The job then ends with a Problem, unless the change had been begun.
+//   - Both win the name only if a server has died. The job then ends with a Problem, or with a Note if a removal had been begun.
+//   - No mark is left.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
 //   - There is no Problem unless both have won.
 package main
@@ -19,7 +21,9 @@ import (
 var variants = map[string]string{
 	"lease":           "the job is told that it has won while its server lives",
 	"doubt-conflicts": "what is found after a change was begun is taken for the host's",
-	"doubt-counts":    "both must never win in silence, even if the change had been begun: this is the limit in docs/folders.md",
+	"doubt-counts":    "a Note is not enough for a removal that had been begun: this is the limit in docs/folders.md",
+	"no-mark":         "whatever is found after a change was begun is taken for the job's",
+	"early-unmark":    "the mark is taken off before the ledger has the id",
 	"silent-create":   "an empty file of the host's will do for one that the job has made with O_EXCL",
 	"silent-remove":   "it is no conflict that what the job has removed has gone",
 	"trust-look":      "a call of the server's that fails for what has come since its look is taken to be done",
@@ -41,6 +45,8 @@ const (
 	sent uint8 = iota
 	looked
 	acted
+	identified
+	unmarked
 	done
 )
 
@@ -50,6 +56,7 @@ type state struct {
 	found                     bool // by the server's look
 	jobWon, hostWon, hostDone bool
 	problem, moved            bool
+	marked, idKnown, note     bool
 	died, inDoubt             bool
 }
 
@@ -64,10 +71,10 @@ func next(x *search.Stepper[state]) {
 	if variant == "lease" && s.step == sent {
 		x.Try(search.Step{Format: "the job goes on"}, (*state).assume)
 	}
-	if !s.died && s.step != done {
+	if s.step != done {
 		x.Try(search.Step{Format: "the server dies"}, func(t *state) {
 			t.assume()
-			t.died, t.inDoubt, t.step = true, t.step != sent && t.found == (t.call == remove), sent
+			t.died, t.inDoubt, t.step = true, t.inDoubt || t.step != sent && t.found == (t.call == remove), sent
 		})
 	}
 	if !s.hostDone {
@@ -83,6 +90,14 @@ func next(x *search.Stepper[state]) {
 	case looked:
 		x.Try(search.Step{Format: "the server acts"}, (*state).act)
 	case acted:
+		x.Try(search.Step{Format: "the server records what it has made"}, func(t *state) {
+			if t.step = identified; variant != "early-unmark" {
+				t.idKnown = t.idKnown || t.marked
+			}
+		})
+	case identified:
+		x.Try(search.Step{Format: "the server takes the mark off"}, func(t *state) { t.step, t.marked = unmarked, false })
+	case unmarked:
 		x.Try(search.Step{Format: "the server records the result"}, func(t *state) { t.step = done })
 	}
 }
@@ -100,9 +115,11 @@ func (s *state) act() {
 			s.step = sent
 		}
 	case s.isFree():
-		s.exists, s.jobWon = s.call != remove, s.call != open
+		s.exists, s.jobWon, s.marked = s.call != remove, s.call != open, s.call == exclusive
 	case !s.assumed: // the call fails, or opens what is there
-	case s.inDoubt && variant != "doubt-conflicts" && !s.written:
+	case s.marked, s.idKnown, s.inDoubt && variant == "no-mark":
+	case s.inDoubt && s.call == remove && variant != "doubt-conflicts":
+		s.note = true
 	case s.call == remove:
 		s.problem = variant != "silent-remove"
 	case s.call == exclusive || variant == "open-contested":
@@ -115,7 +132,7 @@ func settle(s *state) (fault string) {
 	switch {
 	case both && !s.died:
 		return "both have won the name, with no fault"
-	case both && s.step == done && !s.problem && (!s.inDoubt || variant == "doubt-counts"):
+	case both && s.step == done && !s.problem && (!s.note || variant == "doubt-counts"):
 		return "both have won the name, and nobody is told"
 	case s.moved && s.call == open:
 		return "an open has taken the name from the host's file"

@@ -87,7 +87,7 @@ func (b *breaker) build(want []string, text string) error {
 	defer stuck.Stop()
 	result, err := client.Run(b.ctx, b.chip, client.Job{Args: append([]string{p.maker}, chain...), Dir: p.dir, Stdout: &stdout, Stderr: &stderr})
 	words := strings.Fields(stdout.String())
-	if err != nil || result.Status != 0 || len(result.Notes) > 0 || len(words) == 0 {
+	if err != nil || result.Status != 0 || complains(result) || len(words) == 0 {
 		return fmt.Errorf("it ended with %s", describeEnd(result, err, stderr.String()))
 	}
 	nanoseconds, err := strconv.ParseInt(words[0], 10, 64)

@@ -101,7 +101,7 @@ func (j *desertedJob) attach(drop bool) {
 	j.run.exitIfOver()
 	got := out.take()
 	switch {
-	case drop && ctx.Err() == nil, !drop && (err != nil || result.Status != 0 || len(result.Notes) > 0):
+	case drop && ctx.Err() == nil, !drop && (err != nil || result.Status != 0 || complains(result)):
 		j.run.fail("lasting job %d, attached again, ended: %s", j.id, describeEnd(result, err, stderr.String()))
 	case !bytes.HasPrefix(got, j.output):
 		j.run.fail("lasting job %d gave a client other output than the one before", j.id)

@@ -2,12 +2,14 @@ package check
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"rookery/internal/control/client"
 	"rookery/internal/harness/bench"
+	"rookery/internal/kernel/fs/foldermsg"
 )
 
 // A Round is one run of a background workload.
@@ -38,6 +40,13 @@ func (r *run) prepareLoads(ctx context.Context) error {
 	return nil
 }
 
+// complains reports whether a job has any note but the one that a server's death in a change of names must give.
+func complains(result client.Result) bool {
+	return slices.ContainsFunc(result.Notes, func(note string) bool {
+		return !strings.HasSuffix(note, foldermsg.Undecided) || strings.Contains(note, "; ")
+	})
+}
+
 // repeat runs rounds until the faults are over, and at least one.
 func (r *run) repeat(load background) {
 	for first := true; first || !r.ending.Load(); first = false {
@@ -51,7 +60,7 @@ func (r *run) repeat(load background) {
 		}
 		result, err := client.Run(r.ctx, r.chip, job)
 		r.exitIfOver()
-		if round.End = r.now(); err != nil || result.Status != 0 || len(result.Notes) > 0 {
+		if round.End = r.now(); err != nil || result.Status != 0 || complains(result) {
 			round.Wrong = describeEnd(result, err, stderr.String())
 		} else if round.Done, err = next.Judge(stdout.String()); err != nil {
 			round.Wrong = err.Error()

@@ -114,6 +114,7 @@ type fakeServer struct {
 	folder foldermsg.Folder
 
 	peer          machine.Peer // 0 while it is away
+	term          uint64
 	inbox, outbox []any
 	told          map[*fakeFile]map[string]foldermsg.Stat
 	flocks        map[*fakeFile]int16
@@ -130,6 +131,8 @@ func (s *fakeServer) step() {
 	m := s.inbox[0]
 	s.inbox = s.inbox[1:]
 	switch m := m.(type) {
+	case foldermsg.Serving:
+		s.term = m.Term
 	case foldermsg.Change:
 		if result, made := s.results[m.Number]; !made || result.Errno != 0 {
 			s.results[m.Number] = s.change(&m)
@@ -262,7 +265,7 @@ func (s *fakeServer) fits(target *foldermsg.Target) bool {
 
 // change reports a conflict, but keeps nothing.
 func (s *fakeServer) change(m *foldermsg.Change) foldermsg.Result {
-	result := foldermsg.Result{Number: m.Number}
+	result := foldermsg.Result{Number: m.Number, Term: cmp.Or(s.results[m.Number].Term, s.term)}
 	if m.Op == foldermsg.Skip {
 		return result
 	}

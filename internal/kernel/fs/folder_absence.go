@@ -30,17 +30,24 @@ type absence struct {
 	// missed says that jobs have had to do without a server, and catchingUp counts the catchUps that are under way.
 	missed     bool
 	catchingUp int
-	// locked is as in a folder, for the locks that servers have taken away with them.
-	locked map[node.Name]uint32
-	// lockers has, for each file that is locked, when each mount first took a lock on it. lostLocks has the earliest
-	// of those dates for each mount whose locks servers have taken away.
-	lockers   map[node.Name][]mountRead
-	lostLocks map[uint32]int64
-	// mayBeKept says that all of those went with the last server, and kept that the present one has locks which no job may want.
-	mayBeKept, kept bool
-	suspects        []suspect
+	// lockers has, for each file that is locked, when each mount first took a lock on it.
+	lockers map[node.Name][]mountRead
+	lost    map[node.Name]*lostLock
+	// kept says that the present server has locks which no job may want.
+	kept     bool
+	suspects []suspect
 	// since is the date at which the server left.
 	since int64
+}
+
+// A lostLock stands for the locks on one file that a server has taken away with it, until a later one shows that no harm can have come of that.
+type lostLock struct {
+	mount   uint32 // as in folder.locked
+	lockers []mountRead
+	// term is that of the first server to have lost them.
+	term uint64
+	// endedAfter is 0, unless that server had been asked to give them all up. Then it is the last change that went before.
+	endedAfter uint64
 }
 
 // A suspect is a name that a job has looked at, last at a date, after the host had changed it.
@@ -55,30 +62,45 @@ func (a *absence) missedBy(read mountRead, changedAt int64) bool {
 	return read.Date > min(changedAt+usualDelay, max(changedAt, a.since))
 }
 
-func (a *absence) noteLocks(locked map[node.Name]uint32) {
-	if a.locked == nil {
-		a.locked, a.lostLocks = map[node.Name]uint32{}, map[uint32]int64{}
+// loseLocks is for a server that has gone, while the journal and the questions are still as it left them.
+func (f *folder) loseLocks() {
+	a, ending := &f.absence, map[node.Name]uint64{}
+	for _, q := range f.questions {
+		if q.sent && q.endsLocks() && q.after <= f.journal.heard {
+			f.noteLocks(q.subject, nil, 0, 0)
+		} else if q.sent && q.endsLocks() {
+			ending[q.subject] = q.after
+		}
 	}
-	a.mayBeKept, a.kept = len(a.locked) == 0, false
-	maps.Copy(a.locked, locked)
-	a.missed = a.missed || len(locked) > 0
-	for _, file := range slices.SortedFunc(maps.Keys(a.lockers), compareInodes) {
-		for _, taken := range a.lockers[file] {
-			a.lostLocks[taken.Mount] = min(taken.Date, cmp.Or(a.lostLocks[taken.Mount], taken.Date))
+	if a.lost == nil {
+		a.lost = map[node.Name]*lostLock{}
+	}
+	for _, file := range slices.SortedFunc(maps.Keys(f.locked), compareInodes) {
+		l := &lostLock{f.locked[file], slices.Clone(a.lockers[file]), f.journal.term, ending[file]}
+		if earlier := a.lost[file]; earlier != nil {
+			l.lockers, l.term, l.endedAfter = append(l.lockers, earlier.lockers...), earlier.term, 0
+		}
+		a.lost[file] = l
+	}
+	a.kept, a.missed = false, a.missed || len(f.locked) > 0
+}
+
+// noteMade forgets the locks whose own server had made all that was written under them, though it did not live to say so.
+func (a *absence) noteMade(result *foldermsg.Result) {
+	for _, file := range slices.SortedFunc(maps.Keys(a.lost), compareInodes) {
+		if l := a.lost[file]; l.endedAfter == result.Number && result.Term <= l.term {
+			delete(a.lost, file)
 		}
 	}
 }
 
 // takeKept is for locks that no program of the host's can have had meanwhile.
-func (g *gateway) takeKept(n *node.Node, f *folder, files []foldermsg.Handle) {
+func (g *gateway) takeKept(n *node.Node, f *folder, files []foldermsg.KeptFile) {
 	a := &f.absence
-	for _, file := range files {
-		if a.mayBeKept {
-			delete(a.locked, fileOf(file))
+	for _, kept := range files {
+		if l := a.lost[fileOf(kept.File)]; l != nil && kept.Since <= l.term {
+			delete(a.lost, fileOf(kept.File))
 		}
-	}
-	if len(a.locked) == 0 {
-		a.locked, a.lostLocks = nil, nil
 	}
 	a.kept, a.missed = true, a.missed || a.catchingUp == 0
 	g.send(n, f)
@@ -95,8 +117,20 @@ func (a *absence) noteLocker(file node.Name, taken mountRead) {
 
 // wasUnderLostLock reports whether a job may have relied on a lock to keep a file as it had read it. One that is open can be read at any time.
 func (a *absence) wasUnderLostLock(read mountRead, isOpen bool) bool {
-	taken, lost := a.lostLocks[read.Mount]
-	return lost && (isOpen || read.Date >= taken-usualDelay) // kernels' dates differ by up to that
+	covers := func(taken mountRead) bool {
+		return taken.Mount == read.Mount && (isOpen || read.Date >= taken.Date-usualDelay) // kernels' dates differ by up to that
+	}
+	return slices.ContainsFunc(slices.SortedFunc(maps.Keys(a.lost), compareInodes), func(file node.Name) bool {
+		return slices.ContainsFunc(a.lost[file].lockers, covers)
+	})
+}
+
+// loser is the mount that has lost its lock on a file, or 0.
+func (a *absence) loser(file node.Name) uint32 {
+	if l := a.lost[file]; l != nil {
+		return l.mount
+	}
+	return 0
 }
 
 type mountRead struct {
@@ -203,14 +237,14 @@ func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
 	for _, read := range g.files.Look(name).reads {
 		if f.absence.missedBy(read, changedAt) {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", and the job went on to read the old version: touch it, and run the job again", g.describe(f, name)), "")
-		} else if f.absence.locked[name] != read.Mount && f.absence.wasUnderLostLock(read, f.held[name] > 0) {
+		} else if f.absence.loser(name) != read.Mount && f.absence.wasUnderLostLock(read, f.held[name] > 0) {
 			g.report(read.Mount, fmt.Sprintf(changedMeanwhile+", though the job had read it under a lock", g.describe(f, name)), "")
 		}
 	}
 }
 
 func (g *gateway) blameIfLocked(f *folder, name node.Name) {
-	if mount := f.absence.locked[name]; mount != 0 {
+	if mount := f.absence.loser(name); mount != 0 {
 		g.report(mount, fmt.Sprintf(changedMeanwhile+", though the job had a lock on it", g.describe(f, name)), "")
 	}
 }
@@ -281,7 +315,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		}
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
-		f.absence.locked, f.absence.lostLocks = nil, nil
+		f.absence.lost = nil
 		if f.absence.kept {
 			f.absence.kept = false
 			g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Hold{Question: number, Relocked: true} })

@@ -191,7 +191,7 @@ func (r *tellUses) useOf(n *node.Node, g *gateway, f *folder, name node.Name, lo
 
 // reliedOnLock reports whether a lock that went with the server was to keep a file as it is.
 func (r *tellUses) reliedOnLock(f *folder, name node.Name, file *hostFile) bool {
-	return slices.Contains(r.asked.Mounts, f.absence.locked[name]) || slices.ContainsFunc(file.reads, func(read mountRead) bool {
+	return slices.Contains(r.asked.Mounts, f.absence.loser(name)) || slices.ContainsFunc(file.reads, func(read mountRead) bool {
 		return slices.Contains(r.asked.Mounts, read.Mount) && f.absence.wasUnderLostLock(read, f.held[name] > 0)
 	})
 }

@@ -227,8 +227,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		return
 	}
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
+	f.absence.noteMade(result)
 	if c.dispensable {
-		*result = foldermsg.Result{Number: result.Number, File: result.File}
+		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File}
 		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
 			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
 		}
@@ -339,7 +340,7 @@ func (g *gateway) settleFile(n *node.Node, f *folder, name node.Name, result *fo
 		if op >= foldermsg.Write && op <= foldermsg.Punch || unseen {
 			file.content = image.Hash{}
 		}
-		if unseen && result.Problem == "" && !file.removed {
+		if l := f.absence.lost[name]; l != nil && l.term < result.Term && unseen && result.Problem == "" && !file.removed {
 			g.blameIfLocked(f, name)
 		}
 	}

@@ -123,15 +123,10 @@ func (f *folder) noteLocks(file node.Name, locks []lock, mount uint32, date int6
 	}
 }
 
-// forgetLocksGivenUp is for a server that has gone. A file's last lock is not lost with it if the host has all that was written
-// under that, and the server had been asked to give it up.
-func (f *folder) forgetLocksGivenUp() {
-	for _, q := range f.questions {
-		m, isLock := q.message.(foldermsg.Lock)
-		if isLock && q.sent && q.after <= f.journal.heard && !m.Test && m.Flock == abi.F_UNLCK && len(m.Ranges) == 0 {
-			f.noteLocks(q.subject, nil, 0, 0)
-		}
-	}
+// endsLocks reports whether a question has the server give up its last lock on a file.
+func (q *question) endsLocks() bool {
+	m, isLock := q.message.(foldermsg.Lock)
+	return isLock && !m.Test && m.Flock == abi.F_UNLCK && len(m.Ranges) == 0
 }
 
 // A hostLockWait is what a setLock in a live folder remembers.

@@ -23,7 +23,8 @@ type nameChange struct {
 	mode    uint32
 	mtime   int64
 	// flags are those of the open that makes a file, or 0.
-	flags uint32
+	flags     uint32
+	noReplace bool
 
 	flush         node.Ask
 	links         node.Round
@@ -119,16 +120,15 @@ func (c *nameChange) begin(t *node.Task, g *gateway) error {
 	return nil
 }
 
-// stake matters if the change comes not to be awaited. A job that is left without its client for long may well make a directory or remove
-// a file as the host does, with no thought of a lock. A server that lingers is soon replaced, so there the two have raced.
+// stake matters if the change comes not to be awaited. A server that lingers is soon replaced, so there a plain open has raced with the host's.
 func (c *nameChange) stake(f *folder) foldermsg.Stake {
 	switch {
-	case c.flags&abi.O_EXCL != 0:
+	case c.noReplace:
+		return foldermsg.Vacant
+	case c.flags == 0 || c.flags&abi.O_EXCL != 0:
 		return foldermsg.Contested
 	case c.flags&(abi.O_APPEND|abi.O_TRUNC) == abi.O_APPEND, f.lingers && c.flags&(abi.O_CREAT|abi.O_TRUNC) == abi.O_CREAT:
 		return foldermsg.Shared
-	case f.lingers && c.flags == 0 && (c.op == foldermsg.Create || c.op == foldermsg.Remove):
-		return foldermsg.Contested
 	}
 	return foldermsg.NoStake
 }
@@ -280,7 +280,7 @@ func (m *move) onHost(moved, old Entry) *nameChange {
 		return nil
 	}
 	c := &nameChange{op: foldermsg.Rename, volume: m.To.Dir.Volume, names: [...]hostName{m.From.hostName(), m.To.hostName()}, entries: [...]Entry{moved, old}}
-	if m.exchange() {
+	if c.noReplace = m.Flags&abi.RENAME_NOREPLACE != 0; m.exchange() {
 		c.op = foldermsg.Exchange
 	}
 	return c

@@ -5,6 +5,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs/foldermsg"
 )
 
 func TestWhatWasReadUnderALostLockAndHasChangedIsAProblem(t *testing.T) {
@@ -95,4 +96,85 @@ func TestALockThatWasBeingGivenUpIsNotLost(t *testing.T) {
 		}
 		file.Drop(c.Nodes[2])
 	})
+}
+
+// The server dies at each point of a job's last write and its unlock or close. The host then has its turn.
+func TestALockIsLostOnlyIfTheHostLacksWhatWasWrittenUnderIt(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		for at := range 24 {
+			oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+				file := c.must(2, c.path("/a/f").opening(abi.O_RDWR)).(caps.Ticket)
+				c.must(2, using(file, &Flock{Type: abi.F_WRLCK}))
+				c.wantText(2, "/a/f", "old")
+				c.rest()
+				c.must(2, using(file, &caps.Write{Bytes: []byte("job")}))
+				if closes {
+					file.Drop(c.Nodes[2])
+					c.Nodes[2].Drain()
+				} else {
+					c.Start(2, using(file, &Flock{Type: abi.F_UNLCK}))
+					defer file.Drop(c.Nodes[2])
+				}
+				for range at {
+					c.stepAny()
+				}
+				written, givenUp := string(c.host.find("f").data) == "job", s.flocks[c.host.find("f")] == abi.F_UNLCK
+				c.kill(s)
+				c.rest()
+				c.host.write("f", "host")
+				c.attach(s)
+				c.rest()
+				if givenUp {
+					c.wantProblem("")
+				} else if !written {
+					c.wantProblem("conflict")
+				}
+			})
+		}
+	}
+}
+
+// The next server has to write another file, so the host has had the lock too early, though no write meets one of its own.
+func TestALockIsLostIfALaterServerMakesItsChanges(t *testing.T) {
+	oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+		lock := c.must(2, c.path("/a/log").opening(abi.O_CREAT|abi.O_WRONLY)).(caps.Ticket)
+		c.must(2, using(lock, &Flock{Type: abi.F_WRLCK}))
+		c.wantText(2, "/a/f", "old")
+		c.rest()
+		c.must(2, using(lock, &caps.Write{Bytes: []byte("job")}))
+		c.Start(2, using(lock, &Flock{Type: abi.F_UNLCK}))
+		for c.DeliverAny(c.random) {
+		}
+		c.kill(s)
+		c.rest()
+		c.host.write("f", "host")
+		c.attach(s)
+		c.rest()
+		c.wantProblem("had read it under a lock")
+		lock.Drop(c.Nodes[2])
+	})
+}
+
+// The second server dies before the chip has heard from it. The third has the lock from the first, or only from the second.
+func TestALockIsKeptOnlyIfItHasHadNoBreak(t *testing.T) {
+	for since, problem := range map[uint64]string{1: "", 2: "had a lock on it"} {
+		oneFolder(t, func(t *testing.T, c *liveChip, s *fakeServer) {
+			file := c.must(2, c.path("/a/f").opening(abi.O_RDONLY)).(caps.Ticket)
+			c.must(2, using(file, &Flock{Type: abi.F_WRLCK}))
+			c.rest()
+			for range 2 {
+				c.kill(s)
+				c.attach(s)
+			}
+			for handle, f := range s.files {
+				if f == c.host.find("f") {
+					s.outbox = append(s.outbox, foldermsg.Kept{Files: []foldermsg.KeptFile{{File: handle, Since: since}}})
+				}
+			}
+			c.host.write("f", "host")
+			c.rest()
+			c.wantProblem(problem)
+			file.Drop(c.Nodes[2])
+		})
+	}
 }

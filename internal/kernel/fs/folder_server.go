@@ -169,6 +169,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Located:
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Locked:
+		if q := f.question(m.Question); q != nil && q.endsLocks() { // the server may be lost before the call has ended
+			f.noteLocks(q.subject, nil, 0, 0)
+		}
 		f.answer(m.Question, m.Errno, m)
 	}
 	return nil
@@ -212,7 +215,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 	served := f.servers[0] == peer
 	f.servers = slices.DeleteFunc(f.servers, func(other machine.Peer) bool { return other == peer })
 	if served {
-		f.forgetLocksGivenUp()
+		f.loseLocks()
 		j := &f.journal
 		j.sent, j.heard, j.syncSent, j.inFlight, j.stalled, f.partial = j.synced, j.synced, j.synced, 0, false, nil
 		f.batch = nil
@@ -224,7 +227,6 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 		}
 		g.goOnAlone(f)
 		g.releaseRemoved(n, f)
-		f.absence.noteLocks(f.locked)
 		if len(f.servers) > 0 {
 			g.beginTerm(n, f)
 		}

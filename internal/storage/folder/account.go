@@ -17,6 +17,7 @@ import (
 type identity struct {
 	account foldermsg.Account
 	uid     uint32
+	groups  []int
 	// privileged says that modes do not bind it.
 	privileged bool
 	// boot is new each time that the machine starts.
@@ -36,8 +37,10 @@ var self = sync.OnceValue(func() identity {
 	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]) // or else it has none
 	privileged := capabilities[0].Effective&(1<<unix.CAP_DAC_OVERRIDE) != 0
 	sum := image.Sum(fmt.Appendln(nil, machine, os.Geteuid(), os.Getegid(), groups, privileged))
-	return identity{foldermsg.Account(binary.LittleEndian.Uint64(sum[:])), uint32(os.Geteuid()), privileged, string(boot)}
+	return identity{foldermsg.Account(binary.LittleEndian.Uint64(sum[:])), uint32(os.Geteuid()), append(groups, os.Getegid()), privileged, string(boot)}
 })
+
+func (i identity) isInGroup(gid uint32) bool { return slices.Contains(i.groups, int(gid)) }
 
 // OwnAccount names this process's user on this machine.
 func OwnAccount() foldermsg.Account { return self().account }

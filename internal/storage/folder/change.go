@@ -23,6 +23,8 @@ type attempt struct {
 	earlier *intent
 	// blind says that an earlier server may have made the change, and has left no record.
 	blind bool
+	// unmade says that this server has seen the name as it was before the change, so no earlier one has changed it.
+	unmade bool
 
 	// These are for a change of bytes. shared says that a program on the host writes the file too.
 	view   *view // or nil
@@ -100,6 +102,7 @@ func (a *attempt) carryOut() error {
 	if a.Number == a.ledger.BlindThrough {
 		a.judgeSuspects()
 	}
+	a.result.Term = cmp.Or(a.ledger.results[a.Number].Term, a.ledger.term)
 	return a.ledger.finish(a.Change, a.result)
 }
 
@@ -108,7 +111,7 @@ func (a *attempt) make() error {
 		return nil
 	}
 	if a.replay != nil && a.followReplay() {
-		return nil
+		return a.unmarkReplayed()
 	}
 	if d, diverted := a.ledger.diverted[a.File.Handle]; diverted && a.Op != foldermsg.Remove {
 		// A file that lacks some of its bytes must not be renamed over a good one.

@@ -273,11 +273,3 @@ func (s *server) dropIfRepeated(c conflict) bool {
 	repeated, _ := s.isPrefix(kept, now)
 	return repeated && unix.Unlinkat(kept.dir.fd, kept.name, 0) == nil
 }
-
-// checkWon reports that a change has lost its name to the host, although the job was told that it had won.
-func (a *attempt) checkWon(p place, lost bool) {
-	if lost && !a.Awaited && a.Stake == foldermsg.Contested && !a.inDoubt() {
-		what := map[foldermsg.Op]string{foldermsg.Create: "made", foldermsg.Remove: "removed"}[a.Op]
-		a.problem("%s was %s both by the job and on the host while the folder was out of reach, and each was told that it had come first", a.hostPath(p.path), what)
-	}
-}

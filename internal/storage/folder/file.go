@@ -69,6 +69,7 @@ type system struct {
 	number     uint64
 	local      bool // see hostfile.IsLocal
 	keepsTimes bool // see hostfile.KeepsTimes
+	keepsModes bool // with their sticky bits
 	// layered says that a file gets a new time of birth when it is first changed.
 	layered bool
 	// mayFollowLinks says that dating a symbolic link may date what it leads to, as on sshfs.
@@ -133,8 +134,19 @@ func systemAt(fd int, name string) (_ system, err error) {
 	facts, err := statfs(fd)
 	return system{
 		local: hostfile.IsLocal(&facts), keepsTimes: hostfile.KeepsTimes(&facts),
-		layered: facts.Type == unix.OVERLAYFS_SUPER_MAGIC, mayFollowLinks: facts.Type == unix.FUSE_SUPER_MAGIC,
+		keepsModes: keepsModes(&facts),
+		layered:    facts.Type == unix.OVERLAYFS_SUPER_MAGIC, mayFollowLinks: facts.Type == unix.FUSE_SUPER_MAGIC,
 	}, err
+}
+
+// keepsModes leaves out ZFS, where a chmod may be refused or may drop an ACL.
+func keepsModes(facts *unix.Statfs_t) bool {
+	switch uint32(facts.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
+		unix.OVERLAYFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return true
+	}
+	return false
 }
 
 func statfs(fd int) (facts unix.Statfs_t, err error) {

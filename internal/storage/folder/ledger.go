@@ -60,6 +60,8 @@ type intent struct {
 	Known   bool   `json:",omitempty"`
 	Problem string `json:",omitempty"`
 	Resend  bool   `json:",omitempty"`
+	// Marked says that a Create gives its file the mark. Found is then that file, from before the mark is taken off.
+	Marked bool `json:",omitempty"`
 }
 
 // A record is one line of the log. A zero State in Left says that the file has gone.

@@ -33,7 +33,7 @@ type Locker struct {
 // A keptLock is a lockedFile in a Locker. Its descriptors are its own, and follow in the order of the fields.
 type keptLock struct {
 	Folder                    foldermsg.Folder
-	Journal                   uint64
+	Journal, Since            uint64
 	Handle                    foldermsg.Handle
 	Flocked, Ranged, Writable bool
 	Flock                     int16
@@ -155,7 +155,7 @@ func (s *server) saveLocks() {
 	}
 	var locks []keptLock
 	for handle, l := range s.locks {
-		kept := keptLock{Folder: s.folder, Journal: s.locksJournal, Handle: handle, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
+		kept := keptLock{Folder: s.folder, Journal: s.locksJournal, Since: l.since, Handle: handle, Writable: l.writable, Flock: l.flock, Ranges: l.ranges}
 		keep := func(f *os.File) bool {
 			fd, err := duplicate(int(f.Fd())) // it fails for nil
 			if err == nil {
@@ -195,7 +195,7 @@ func (s *server) claimLocks() {
 		if len(files) != len(kept.fds) {
 			continue
 		}
-		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable}
+		l := &lockedFile{flock: kept.Flock, ranges: kept.Ranges, writable: kept.Writable, since: kept.Since}
 		if kept.Flocked {
 			l.flocked = files[0]
 		}
@@ -214,10 +214,11 @@ func (s *server) offerLocks(ctx context.Context, journal uint64) error {
 	if s.locksJournal = journal; len(s.locks) == 0 {
 		return nil
 	}
-	for _, l := range s.locks {
-		l.inherited = true
+	var kept foldermsg.Kept
+	for handle, l := range s.locks {
+		l.inherited, kept.Files = true, append(kept.Files, foldermsg.KeptFile{File: handle, Since: l.since})
 	}
-	return s.send(ctx, foldermsg.Kept{Files: slices.Sorted(maps.Keys(s.locks))})
+	return s.send(ctx, kept)
 }
 
 func anyLock(*lockedFile) bool { return true }

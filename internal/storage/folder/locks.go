@@ -24,6 +24,7 @@ type lockedFile struct {
 	shared, written bool
 	// inherited says that it is from an earlier term, and the chip has not named it since. The last change of its locks may be missing above.
 	inherited bool
+	since     uint64 // as in foldermsg.KeptFile
 }
 
 func (l *lockedFile) close() {
@@ -35,7 +36,7 @@ func (l *lockedFile) close() {
 func (s *server) lock(ctx context.Context, m foldermsg.Lock) error {
 	l := s.locks[m.File.Handle]
 	if l == nil {
-		l = &lockedFile{flock: abi.F_UNLCK}
+		l = &lockedFile{flock: abi.F_UNLCK, since: s.ledger.term}
 	}
 	answer := foldermsg.Locked{Question: m.Question}
 	gains, ranged := !m.Test && (l.inherited || l.gains(m)), l.ranged

@@ -156,11 +156,17 @@ func (a *attempt) create(p place) error {
 			return err
 		}
 	}
+	marked := there && a.winnerOf(p.found) == jobWon
 	if !there {
+		mode := a.Mode &^ setID
+		if marked = a.canMark(p.dir); marked {
+			mode |= mark
+		}
+		a.unmade, a.intent.Marked, a.intent.Found = true, marked, foldermsg.State{}
 		if err := a.record(); err != nil {
 			return err
 		}
-		if err := makeNode(p.dir.fd, p.name, a.Mode&^setID, a.LinkTarget); err == unix.EEXIST && !a.Awaited {
+		if err := makeNode(p.dir.fd, p.name, mode, a.LinkTarget); err == unix.EEXIST && !a.Awaited {
 			if p.found, err = a.systems.stat(p.dir.fd, p.name); err == nil || err == unix.ENOENT { // the host has come since the look
 				return a.create(p)
 			}
@@ -177,9 +183,14 @@ func (a *attempt) create(p place) error {
 	if f.kind() != kind {
 		return unix.EEXIST
 	}
+	if marked && f.mode&mark != 0 {
+		if err := a.unmark(&f); err != nil {
+			return err
+		}
+	}
 	// A program on the host may have written the new file already.
 	empty := !f.isRegular() || f.size() == 0
-	if empty && (!there || a.inDoubt()) {
+	if empty && (!there || a.winnerOf(p.found) != hostWon) {
 		a.dress(p.dir, f)
 	}
 	now, err := a.systems.stat(f.fd, "")
@@ -204,7 +215,8 @@ func (a *attempt) isCreated(p place) (bool, error) {
 	case p.found.kind() != a.Mode&unix.S_IFMT:
 		return false, nil
 	case p.found.isRegular():
-		return p.found.size() == 0 || a.Stake == foldermsg.Shared && !a.blind, a.guard.checkChange(p.dir, p.name, p.found)
+		willDo := p.found.size() == 0 || a.Stake == foldermsg.Shared && !a.blind || a.winnerOf(p.found) == jobWon
+		return willDo, a.guard.checkChange(p.dir, p.name, p.found)
 	case p.found.isSymlink():
 		target, err := readLink(p.dir.fd, p.name)
 		return target == a.LinkTarget, err
@@ -242,6 +254,7 @@ func (a *attempt) remove(p place) error {
 	if err := a.guard.checkChange(p.dir, p.name, p.found); err != nil {
 		return err
 	}
+	a.unmade = true
 	free, err := a.clear(a.File, p, a.Mode&unix.S_IFMT == unix.S_IFDIR)
 	if err != nil {
 		return err
@@ -311,7 +324,8 @@ func (a *attempt) checkArrival(from, to place) error {
 }
 
 func (a *attempt) link(from, to place) error {
-	if a.isExpected(a.File, to.found) { // an earlier server has made it
+	if a.isExpected(a.File, to.found) {
+		a.checkWon(to, true)
 		a.result.File = a.arrived(a.File, to.found, false, to)
 		return nil
 	}
@@ -339,7 +353,8 @@ func (a *attempt) link(from, to place) error {
 }
 
 func (a *attempt) rename(from, to place) error {
-	if !a.Awaited && a.isExpected(a.File, to.found) && !a.isExpected(a.File, from.found) { // an earlier server has made it
+	if !a.Awaited && a.isExpected(a.File, to.found) && !a.isExpected(a.File, from.found) {
+		a.checkWon(from, true)
 		a.vacated(from)
 		a.watcher.suspect(a.nameOf(from))
 		a.result.File = a.arrived(a.File, to.found, false, to)
@@ -358,6 +373,8 @@ func (a *attempt) rename(from, to place) error {
 			return err
 		} else if free {
 			to.found = status{}
+		} else if a.Stake == foldermsg.Vacant && !a.blind {
+			a.reportBothWon(to, "made")
 		}
 	}
 	wasTold := a.isTold(a.nameOf(from), from.found)
@@ -392,7 +409,8 @@ func renameToFreeName(fromDir int, from string, toDir int, to string) error {
 }
 
 func (a *attempt) exchange(from, to place) error {
-	if !a.Awaited && a.isExpected(a.File, to.found) { // an earlier server has made it
+	if !a.Awaited && a.isExpected(a.File, to.found) {
+		a.checkWon(from, true)
 		a.result.File, a.result.To = a.arrived(a.File, to.found, false, to), a.arrived(a.To, from.found, false, from)
 		return nil
 	}

@@ -398,7 +398,7 @@ func (s *server) beginServing(ctx context.Context, m foldermsg.Serving) error {
 		s.ledger = newLedger(m.Journal)
 		s.ledger.BlindThrough = m.Sent
 	}
-	s.serving, s.sentBefore = true, m.Sent
+	s.serving, s.sentBefore, s.ledger.term = true, m.Sent, m.Term
 	s.applied, s.syncStarted, s.synced, s.syncHeard = m.Synced, m.Synced, m.Synced, m.Synced
 	s.setClock(m.Date, s.offered)
 	if err := s.offerLocks(ctx, m.Journal); err != nil {

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -47,4 +49,91 @@ func TestAWriteToAFileThatWasTakenOverwritesNothingUnseen(t *testing.T) {
 		t.Errorf("the problem is %q", problem)
 	}
 	g.wantFiles("f:ours f.rookery-host:host")
+}
+
+func TestALinkOrAMoveThatBothHaveWonIsAProblem(t *testing.T) {
+	g := serving(t, "echo 1 | tee a b c x y")
+	changes := map[string]*foldermsg.Change{
+		"linked was made both": staked(g.naming(foldermsg.Link, "a", "linked"), foldermsg.Contested),
+		"b was moved both":     staked(g.naming(foldermsg.Rename, "b", "moved"), foldermsg.Contested),
+		"free was made both":   staked(g.naming(foldermsg.Rename, "c", "free"), foldermsg.Vacant),
+		"x was moved both":     staked(g.naming(foldermsg.Exchange, "x", "y"), foldermsg.Contested),
+	}
+	g.host("ln a linked; mv b moved; : >free; mv x z; mv y x; mv z y")
+	for want, c := range changes {
+		if problem := g.change(c).Problem; !strings.Contains(problem, want) {
+			t.Errorf("the problem is %q, want %q", problem, want)
+		}
+	}
+}
+
+// The ledger loses its last records, and the folder is put back, as a server leaves them that dies at that point.
+func TestTheMakerOfANameIsKnownWhereverItsServerDies(t *testing.T) {
+	for command, mode := range map[string]uint32{"touch": unix.S_IFREG | 0o644, "mkdir": unix.S_IFDIR | 0o755, "mkfifo": unix.S_IFIFO | 0o644} {
+		for when, c := range map[string]struct {
+			records int
+			script  string
+			bothWon bool
+		}{
+			"before the call":                  {1, "rm -r lock", false},
+			"before the call, with a rival":    {1, "rm -r lock; " + command + " lock", true},
+			"in the call":                      {1, "chmod +t lock", false},
+			"in the call, and the host writes": {1, "chmod +t lock; [ ! -f lock ] || echo host >>lock", false},
+			"before it takes the mark off":     {2, "chmod +t lock", false},
+			"before its result":                {2, ":", false},
+		} {
+			t.Run(command+" "+when, func(t *testing.T) {
+				g := serving(t, ":")
+				create := staked(g.creating("lock", mode), foldermsg.Contested)
+				again := *create
+				g.succeed(create)
+				g.keepRecords(c.records)
+				g.host(c.script)
+				again.Number = create.Number
+				r := g.serve().change(&again)
+				if r.Note != "" || (r.Problem != "") != c.bothWon {
+					t.Errorf("the result is %+v", r)
+				}
+				st, err := statAt(unix.AT_FDCWD, g.dir+"/lock")
+				g.check(err)
+				expect(t, "the mode", st.mode, mode)
+			})
+		}
+	}
+}
+
+func TestAChangeThatEitherMayHaveMadeIsNamed(t *testing.T) {
+	for name, change := range map[string]func(*gateway) *foldermsg.Change{
+		"a was removed": func(g *gateway) *foldermsg.Change { return g.removing("a") },
+		"a was moved":   func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Rename, "a", "b") },
+		"b was made":    func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Link, "a", "b") },
+		"s was made":    func(g *gateway) *foldermsg.Change { return g.creating("s", unix.S_IFLNK|0o777) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := serving(t, "echo 1 >a")
+			c := staked(change(g), foldermsg.Contested)
+			g.succeed(c)
+			g.keepRecords(1)
+			if r := g.serve().change(c); r.Problem != "" || !strings.Contains(r.Note, name) {
+				t.Errorf("the result is %+v", r)
+			}
+		})
+	}
+}
+
+// keepRecords gives the next server a copy of the ledger, with only so many records after its head.
+func (g *gateway) keepRecords(count int) {
+	kept := g.TempDir()
+	g.host(fmt.Sprintf("cp %s/* %s; sed -i %dq %[2]s/*.log", g.ledgers, kept, count+1))
+	g.ledgers = kept
+}
+
+func TestAMarkThatOutlastsALossOfPowerIsTakenOff(t *testing.T) {
+	g := serving(t, ":")
+	create := staked(g.creating("d", unix.S_IFDIR|0o755), foldermsg.Contested)
+	g.succeed(create)
+	g.host("chmod +t d")
+	create.MadeAt = time.Now().UnixNano()
+	expect(t, "the problems", g.replay([]*foldermsg.Change{create}), "")
+	expect(t, "the mode", g.host("stat -c %a d"), "755\n")
 }

@@ -93,6 +93,8 @@ const (
 	Shared
 	// Contested is for a call that would have failed if the host had come first. The server gives a Problem.
 	Contested
+	// Vacant is Contested for a Rename that may replace nothing.
+	Vacant
 )
 
 // A Change is one thing that a job has done to a folder.
@@ -122,6 +124,8 @@ type Change struct {
 // A Result says that programs on the host can see a Change.
 type Result struct {
 	Number uint64
+	// Term is that of the first server to have seen the change through.
+	Term uint64
 	// Errno is only for a change that is Awaited.
 	Errno abi.Errno
 	// File and To are the files that those Targets stood for, as the change has left them. The Version is zero if the
@@ -140,6 +144,9 @@ type Result struct {
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool
 }
+
+// Undecided ends the Note for a change that a lost server or the host may have made.
+const Undecided = "if a program on the host has done the same, it and the job were each told that they had come first"
 
 // Sync asks for Synced as soon as can be. Unasked, a server syncs within a few seconds.
 type Sync struct{ Through uint64 }

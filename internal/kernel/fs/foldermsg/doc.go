@@ -87,6 +87,8 @@
 //   - A change with a recorded Result is answered with that, unless that has an Errno: then it is tried anew.
 //   - A change that was begun is in doubt. If the targets are as they were found, it is made. If they are as it would
 //     have left them, or left them half way, it is finished. Otherwise it is made as in a conflict.
+//     What a Contested Create makes has the sticky bit until the ledger has its id, so it is never taken for the host's, nor that for it.
+//     Any other Contested change whose effect is there gives a Note, since the host may have made it.
 //   - The ledger is not synced with each change. If the machine has rebooted since it was written, or it is missing, every change
 //     after the last that was synced, up to Serving.Sent, is in doubt with no record of what was found. Each is made again
 //     unless its effect is there, and whatever else it would destroy is kept as in a conflict. An append is looked for at its Offset.
@@ -105,7 +107,8 @@
 // # Absence
 //
 // A server that leaves Pings unanswered is Dismissed: after 15 seconds, or 3 if another is standing by.
-// When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them.
+// When a server detaches or is dismissed, its locks count as lost, unless the next says that it has Kept them,
+// or it had been asked to give them up and the Results show that it made all the changes before that.
 // Jobs go on from what the chip has, and their changes are kept.
 // The next server is sent those, then the locks that jobs hold, and then a List of each directory that they have used. The
 // gateway itself reports a conflict if a lock cannot be had again, if a file that was locked or was read under a lock has changed,

@@ -239,8 +239,14 @@ type Locked struct {
 	Obstacle Range
 }
 
-// Kept is the first thing that a server says after Serving, if it has an earlier term's locks. It has had them with no break.
-type Kept struct{ Files []Handle }
+// Kept is the first thing that a server says after Serving, if it has an earlier term's locks.
+type Kept struct{ Files []KeptFile }
+
+// A KeptFile has been locked with no break Since some time in a term.
+type KeptFile struct {
+	File  Handle
+	Since uint64
+}
 
 // Check asks for all that the host has changed until now.
 type Check struct{ Question uint64 }

@@ -1,0 +1,47 @@
+# Locks and names at a server's death
+
+## The problem
+[The audit](audit-of-the-new-commit.md) left a false conflict in 1 of 873 rounds, and the manual listed two ways in which a job and the host could both win a name in silence.
+
+## Locks
+A test that kills the server at each step of a write and its unlock gave the audit's message at once. Reading the code for its kind gave the other rows.
+Which of them the audit had met is not known. The first two have tests of their own.
+
+| the lock counted as lost although | now |
+|---|---|
+| The server had made the writes and given it up, and their Results died with it | A Result has the term of the server that made it. The lock is lost only if a later one had to |
+| It had been kept all along, but a second server died before it could say so | Each kept lock has the term since which it has been held |
+| Its end had been answered, and the close was still waiting for other questions | It ends with the answer |
+| It had been kept, and only another file's was lost: reads under either were blamed | Lost locks are recorded by file |
+
+A record of each unlock in the ledger would cost a write, and miss the server that dies just before the unlock. To go by the file's ctime is unsafe, since a later edit hides an earlier one.
+
+## Names with no client
+`mkdir` and `unlink` were not contested for a client that had gone, on the guess that `mkdir -p` on both sides is more common than a lock. But the two are the same calls, so the guess hid a lock that both held.
+Now every change of names but a plain open is contested. That includes `link`, `rename` and `RENAME_NOREPLACE`, which had been silent with every server.
+The price: a job with no client and a host that make the same directory, or remove the same file, give 125.
+
+## A death between the call and its record
+| option | why, or why not |
+|---|---|
+| Call it a conflict | It fails jobs that had no rival (`doubt-conflicts` in `spec/leases`) |
+| A temporary name, and a rename | With no fault at all, the host's `find`, `tar` and `rm -r` would meet names that vanish, and watchers would hear of moves. It cannot do `rmdir` or `rename` |
+| `O_TMPFILE`, with its id recorded before the link | Only for regular files, and the host's file can take the freed inode within one tick of the clock |
+| Times of birth | A server can be paused for any time between its record and its call |
+| **The sticky bit in the call's mode, taken off once the ledger has the id** | Chosen. It costs one record and one `chmod` for each `mkdir`, `mknod` and `O_EXCL`, and nothing for a plain open |
+
+Only the last was built. It errs if the host, after such a death, makes that very name with the sticky bit although the job asked for none. And a file that the host moves away in that time keeps the bit.
+
+## What no rule can tell
+Take `unlink`. In one history the server records its intent, removes the name and dies, and the host does nothing. In another it records its intent and dies, and the host removes the name.
+The ledger, the chip and the folder are then the same, and the times can be too. The first needs status 0, since a fault may cost only time, and the second needs 125. A record cannot be written in the same call,
+and the call leaves nothing that could bear a mark. That holds for `rmdir`, `link`, `rename` and `symlink` too, if the host makes the very same change. So the command names the file, and keeps the job's status.
+Locks that are made by `link`, `rename` or `symlink` give each rival its own file, name or target, and those are told apart.
+
+## The manual's other limits
+| limit | verdict |
+|---|---|
+| SQLite in WAL mode on both sides, and order between two folders | Races, which line 5 of the contract allows, as NFS does |
+| Stores through an older mapping on overlayfs and FUSE | Still silent, and against line 3. Linux gives no event for them, so it would take a look at every fetched file before each input. Not built |
+| An open file with no name, after its server is lost | Still silent. No path leads a new server to it, though the descriptor could be kept as locks are. Not built |
+| The others | Costs, or they come with a message |
