@@ -87,7 +87,7 @@ func printStatus(w io.Writer, s chip.Status) error {
 			reasons = append(reasons, fmt.Sprintf("host %s is %s", h.Name, describeHost(h)))
 		}
 	}
-	reasons = slices.Concat(reasons, describeClocks(s), describeTakeovers(s))
+	reasons = slices.Concat(reasons, describeSeats(s), describeClocks(s), describeTakeovers(s))
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)
 	if len(reasons) > 0 {
@@ -97,6 +97,19 @@ func printStatus(w io.Writer, s chip.Status) error {
 		printText(table, "%v\n", errors.New(reason)) // it may have an instance's last lines
 	}
 	return table.Flush()
+}
+
+// describeSeats says nothing of a chip that is meant to bear one loss, and does.
+func describeSeats(s chip.Status) []string {
+	losses := [...]string{"cannot lose just any host", "bears the loss of one host at a time", "bears the loss of two hosts at once"}
+	line := fmt.Sprintf("each kernel has %d seats, and the chip %s", s.Seats, losses[s.Bears])
+	switch {
+	case s.Bears < s.Failures:
+		return []string{fmt.Sprintf("%s: failures = %d takes %d hosts or more, with under half of the kernels on any %[2]d", line, s.Failures, 2*s.Failures+1)}
+	case s.Failures > 1:
+		return []string{line}
+	}
+	return nil
 }
 
 func describeClocks(s chip.Status) (lines []string) {

@@ -94,6 +94,8 @@ const (
 	RemoveAnyHost Name = "RemoveAnyHost"
 	// DrainedSeatsAreLost counts a drained host's seats as lost disks.
 	DrainedSeatsAreLost Name = "DrainedSeatsAreLost"
+	// WidenWithoutPhantoms adds two seats to a group in which two of three still commit.
+	WidenWithoutPhantoms Name = "WidenWithoutPhantoms"
 	// LostSeatsAreGood counts a lost host's seats as good disks.
 	LostSeatsAreGood Name = "LostSeatsAreGood"
 	// NoGate lets output leave when it is committed.

@@ -31,6 +31,9 @@ func (s *controller) makeChanges(ctx context.Context) {
 	planLasts := shortestPlan
 	for wait := markEvery; sleep(ctx, wait); {
 		r, vote, _ := s.acceptor.State()
+		if seen != nil && r.Layout().Weights() != seen.Layout().Weights() {
+			s.weighedAt = time.Now()
+		}
 		if r != seen {
 			seen, seenAt = r, time.Now()
 		}
@@ -87,38 +90,68 @@ func (s *controller) presides(r *members.Membership) bool {
 
 // due returns the most urgent change that is called for and safe, or none.
 func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan bool) replica.Change {
-	var losses, plans []replica.Change
 	layout := r.Layout()
-	for host := range r.Hosts() {
-		switch p, wanted := s.peer(host), r.Wish(host).Wanted; {
-		case !layout.IsMember(host):
-			if wanted && p.Stocked && p.steady >= steadyBeats && p.Ailment == "" {
-				plans = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanAdd, Host: host})
-			}
-		case s.Misses(host):
-			losses, mayPlan = append(losses, replica.Change{Kind: replica.Lose, Host: host}), false
-		case !p.isHeard():
-			mayPlan = false
-		case !wanted:
-			plans = append(plans, replica.Change{Kind: replica.PlanRemove, Host: host})
-		}
+	changes := departures(replica.Lose, slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.Misses(host) }))
+	if !slices.ContainsFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() }) {
+		changes = s.plans(r)
 	}
-	changes := losses
-	if mayPlan {
-		changes = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanLevel})
-	}
-	changes = slices.DeleteFunc(changes, func(c replica.Change) bool { return !layout.Allows(c) })
+	changes = slices.DeleteFunc(changes, func(c replica.Change) bool { return !mayPlan && c.Kind != replica.Lose || !layout.Allows(c) })
 	if len(changes) == 0 {
 		return replica.Change{}
 	}
-	if changes[0].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[0].Host) != nil {
+	census := s.census(ctx, layout, layout.Members())
+	i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) })
+	if i < 0 || changes[i].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[i].Host) != nil {
 		return replica.Change{}
 	}
-	census := s.census(ctx, layout, layout.Members())
-	if i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) }); i >= 0 {
-		return changes[i]
+	return changes[i]
+}
+
+// plans lists those that may be called for while every member is heard, the most urgent first.
+func (s *controller) plans(r *members.Membership) (plans []replica.Change) {
+	var unwanted []int
+	layout := r.Layout()
+	for host := range r.Hosts() {
+		switch p, wanted, member := s.peer(host), r.Wish(host).Wanted, layout.IsMember(host); {
+		case member && !wanted:
+			unwanted = append(unwanted, host)
+		case !member && wanted && p.Stocked && p.steady >= steadyBeats && p.Ailment == "":
+			plans = slices.Insert(plans, 0, replica.Change{Kind: replica.PlanAdd, Host: host, Weights: s.weigh(layout, host)})
+		}
 	}
-	return replica.Change{}
+	if len(layout.Members())-len(unwanted) >= replica.HostsForTwo {
+		plans = append(plans, replica.Change{Kind: replica.PlanWiden})
+	}
+	if len(unwanted) == 0 || len(layout.Members()) <= replica.LeastHosts+1 { // on the last three nothing can move
+		plans = append(plans, replica.Change{Kind: replica.PlanLevel, Weights: s.weigh(layout)})
+	}
+	return append(plans, departures(replica.PlanRemove, unwanted)...)
+}
+
+// reweighAfter is how long the weights must have stood before they change with no new host.
+const reweighAfter = time.Minute
+
+// weigh returns new weights for the members and any newcomer, if they need them.
+func (s *controller) weigh(layout replica.Layout, newcomer ...int) replica.Weights {
+	vitals := map[int]members.Vitals{}
+	for _, host := range append(layout.Members(), newcomer...) {
+		vitals[host] = s.peer(host).Vitals
+		if newcomer == nil && (vitals[host].Pace == 0 || s.ailmentOf(host) != "" || time.Since(s.weighedAt) < reweighAfter) {
+			return ""
+		}
+	}
+	return members.Weigh(vitals, layout.Weights())
+}
+
+// departures lists the changes by which some members may go, or be made ready to.
+func departures(kind replica.ChangeKind, hosts []int) (changes []replica.Change) {
+	for _, host := range hosts {
+		changes = append(changes, replica.Change{Kind: kind, Host: host})
+	}
+	if len(hosts) > 0 {
+		changes = append(changes, replica.Change{Kind: replica.PlanNarrow, Host: hosts[0], Second: hosts[len(hosts)-1]})
+	}
+	return changes
 }
 
 // endOfPlan returns Finish or Cancel, or no change if it is too soon for either.

@@ -116,6 +116,8 @@ type Chip struct {
 	Here     int      `json:"here,omitempty"`
 	Key      []byte   `json:"key,omitempty"`
 	Founders []string `json:"founders,omitempty"`
+	// Weights has the founders' sizes, if they differed.
+	Weights replica.Weights `json:"weights,omitempty"`
 	// KeyFile is where this machine has the key, which no job may read.
 	KeyFile string `json:"key_file,omitempty"`
 	// Filed has the addresses that the chip file last gave, by name. Moves has those that replace a decree's (enrol.go).
@@ -290,7 +292,7 @@ func plan(state string, opts Options, durability instance.Durability) (c *Chip, 
 	if c.State, err = hostfile.Abs(state); err != nil {
 		return nil, err
 	}
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), c.checkFailures()); err != nil {
 		return nil, err
 	}
 	if err := checkLimits(c.Description); err != nil {
@@ -349,7 +351,7 @@ func (c *Chip) claimStore(trees ...image.Hash) error {
 // Instances is what package instance needs to reach the chip.
 func (c *Chip) Instances() instance.Chip {
 	chip := instance.Chip{State: c.State, Kernels: c.Kernels(), Durability: c.Durability, Here: c.Here, Entry: c.entry, EntryAddress: c.entryAddress, Key: c.Key, Build: c.Build}
-	chip.Birth, chip.Moves = c.Birth, c.Moves
+	chip.Birth, chip.Moves, chip.Failures, chip.Weights = c.Birth, c.Moves, c.Failures, c.Weights
 	for _, h := range c.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}
@@ -359,9 +361,9 @@ func (c *Chip) Instances() instance.Chip {
 	return chip.Current()
 }
 
-// Layout says which instances a new chip has, and where.
+// Layout says which instances a new chip has, and where if its hosts are alike.
 func (d Description) Layout() replica.Layout {
-	return replica.Layout{Kernels: d.Kernels(), Hosts: len(d.Hosts)}
+	return replica.Layout{Kernels: d.Kernels(), Hosts: len(d.Hosts), Failures: d.Failures}
 }
 
 // All lists the instances, keepers included.

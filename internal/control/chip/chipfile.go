@@ -65,6 +65,7 @@ func Parse(text string) (d Description, err error) {
 	// These are the keys whose zero value in a Description would pass for "not given".
 	var given struct {
 		Durability *string
+		Failures   *int
 		Cores      []struct{ VLEN *int }
 	}
 	d.Costs = new(defaultCosts) // the file may give only some
@@ -78,6 +79,9 @@ func Parse(text string) (d Description, err error) {
 		if d.Durability, err = ParseDurability(*given.Durability); err != nil {
 			return d, err
 		}
+	}
+	if given.Failures != nil && d.Failures != 1 && d.Failures != 2 {
+		return d, fmt.Errorf("failures is %d, and must be 1 or 2", d.Failures)
 	}
 	for i := range d.Cores {
 		c := &d.Cores[i]

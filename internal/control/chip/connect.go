@@ -49,7 +49,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	}
 	c.Description, c.Founders, c.ImageName, c.Image, c.entry = g.Description, g.Founders, g.ImageName, g.Image, g.Here
 	c.Moves, c.HostMemory, c.Booted = g.Moves, g.HostMemory, g.Booted // kernels that are replayed here need the configuration that they ran with
-	c.JobBase = g.JobBase
+	c.JobBase, c.Weights = g.JobBase, g.Weights
 	if c.Store, err = store.Default(); err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (c *Chip) otherHistory(ctx context.Context) *members.Membership {
 	heard := c.greetings(ctx, hosts)
 	known := c.membership().Decrees()
 	best, backers := mostAgreed(slices.DeleteFunc(heard, func(g greeting) bool { return members.Agree(g.Decrees, known) }))
-	if theirs := members.Found(c.Kernels(), len(c.Hosts)).With(best.Decrees); 2*backers > len(theirs.Layout().Members()) {
+	if theirs := members.Found(c.Description.Layout().Weighted(c.Weights)).With(best.Decrees); 2*backers > len(theirs.Layout().Members()) {
 		return theirs
 	}
 	return nil

@@ -71,7 +71,7 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 	if caller(4, restored, loss).otherHistory(ctx) != nil {
 		t.Error("hosts that are only behind passed for another history")
 	}
-	if caller(4, givenUp).hasOtherHosts(members.Found(4, 4).With([]members.Decree{restored})) {
+	if caller(4, givenUp).hasOtherHosts(members.Found(replica.Layout{Kernels: 4, Hosts: 4}).With([]members.Decree{restored})) {
 		t.Error("a client that can find its way would be ended")
 	}
 	client, page, ended := caller(3, givenUp, loss), caller(3, givenUp), make(chan error)

@@ -29,6 +29,8 @@ type controller struct {
 	changed chan struct{}
 	// advising keeps old advice from being written over new.
 	advising sync.Mutex
+	// weighedAt is when makeChanges last saw the weights change.
+	weighedAt time.Time
 
 	mu      sync.Mutex
 	own     heartbeat
@@ -90,6 +92,9 @@ func (s *controller) SaveMembership(r *members.Membership) error {
 			case !was && is:
 				s.say(fmt.Sprintf("host %s has joined", s.chip.hostName(host)))
 			}
+		}
+		if was, is := len(old.Layout().Seats(0)), len(next.Layout().Seats(0)); was != is {
+			s.say(fmt.Sprintf("each kernel now has %d seats", is))
 		}
 		old = next
 	}

@@ -36,6 +36,8 @@ type Description struct {
 	// Costs are the rest of that model's. Nil stands for the defaults.
 	Costs *Costs     `toml:"costs,omitempty" json:"costs,omitempty"`
 	Cores []CoreType `toml:"cores" json:"cores"`
+	// Failures is how many hosts may be lost at once: 1 or 2. Zero is the default, which depends on the number of hosts.
+	Failures int `toml:"failures,omitzero" json:"failures,omitempty"`
 	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
 	LostAfter Duration `toml:"lost_after,omitzero" json:"lost_after,omitempty"`
 	Hosts     []Host   `toml:"hosts" json:"hosts"`
@@ -120,7 +122,7 @@ func sameNames(a, b []Host) bool {
 
 func (d Description) sameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
-		d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
+		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
 }
 
 // Core returns the type of core id.
@@ -182,6 +184,19 @@ func (d Description) checkSpread() error {
 	if hosts := len(d.Hosts); hosts >= replica.LeastHosts && 2*((d.Kernels()+hosts-1)/hosts) >= d.Kernels() {
 		return fmt.Errorf("of %d kernels on %d hosts, one host would have half, and no majority would survive its loss: use one kernel more or less, or another host",
 			d.Kernels(), hosts)
+	}
+	if hosts := len(d.Hosts); hosts >= replica.HostsForTwo && d.Layout().Bears() < d.Failures {
+		return fmt.Errorf("of %d kernels on %d hosts, two hosts would have half, and no majority would survive their loss: use more kernels, or failures = 1",
+			d.Kernels(), hosts)
+	}
+	return nil
+}
+
+// checkFailures refuses to make a chip that could never have the hosts for them. Its file need not name any, since Slurm may.
+func (d Description) checkFailures() error {
+	if d.Failures > 1 && len(d.Hosts) < replica.LeastHosts {
+		return fmt.Errorf("failures = %d takes %d hosts, and a chip that begins on fewer than %d can add none: see docs/hosts.md",
+			d.Failures, replica.HostsForTwo, replica.LeastHosts)
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []Hos
 // adopt makes c the chip of a record, as its host of this name. It reports false if the record has none.
 func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
-	c.HostMemory, c.Booted, c.JobBase = record.HostMemory, record.Booted, record.JobBase
+	c.HostMemory, c.Booted, c.JobBase, c.Weights = record.HostMemory, record.Booted, record.JobBase, record.Weights
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
 	if len(record.Decrees) > c.membership().Len() {

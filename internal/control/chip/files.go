@@ -77,8 +77,8 @@ func (c *Chip) secureElsewhere(ctx context.Context, trees []image.Hash) (apart b
 	return apart, c.noteTrees(trees)
 }
 
-// copiesWanted is two, and half of all hosts: any majority that could go on without this host then has a copy.
-func (c *Chip) copiesWanted() int { return max(2, (len(c.Layout().Members())+1)/2) }
+// copiesWanted is enough for the failures that the chip bears, and half of all hosts: any majority that could go on without this host then has a copy.
+func (c *Chip) copiesWanted() int { return max(c.Layout().Copies(), (len(c.Layout().Members())+1)/2) }
 
 func (c *Chip) spare() store.Spare { return store.Spare(c.path("files")) }
 

@@ -12,6 +12,7 @@ import (
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
+	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
 )
 
@@ -44,6 +45,9 @@ type greeting struct {
 	Mixed bool
 	// JobBase is the chip's, or before there are Founders the one that this host was given.
 	JobBase uint64
+	// Weights are the chip's first. They come from the Cores of each founder.
+	Weights replica.Weights
+	Cores   int
 }
 
 const greetingTimeout = 3 * time.Second
@@ -77,7 +81,9 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 func newRecord(all []greeting) (record greeting) {
 	byClock := slices.SortedFunc(slices.Values(all), func(a, b greeting) int { return cmp.Compare(a.Booted, b.Booted) })
 	record.Booted = byClock[(len(all)-1)/2].Booted
-	for _, g := range all {
+	sizes := map[int]members.Vitals{}
+	for host, g := range all {
+		sizes[host] = members.Vitals{Cores: g.Cores}
 		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
 		record.HostMemory = append(record.HostMemory, g.HostMemory...)
 		record.JobBase = max(record.JobBase, g.JobBase)
@@ -85,6 +91,7 @@ func newRecord(all []greeting) (record greeting) {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}
 	}
+	record.Weights = members.Weigh(sizes, "")
 	return record
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -227,7 +228,8 @@ func (s *controller) isReplaced() bool {
 func (s *controller) examine(ctx context.Context) {
 	var disk, store, processor probe
 	var health members.Health
-	var room, unqueued atomic.Int64
+	var pacer members.Pacer
+	var room, unqueued, pace atomic.Int64
 	room.Store(instance.Room(s.chip.Instances()))
 	reserve := instance.Reserve(s.chip.Instances())
 	go disk.repeat(ctx, diskEvery, func() error {
@@ -236,7 +238,9 @@ func (s *controller) examine(ctx context.Context) {
 	})
 	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
 	go processor.repeat(ctx, heartbeatEvery, func() error {
-		unqueued.Store(int64(timeOutsideRunQueue(compute)))
+		took := timeOutsideRunQueue(compute)
+		unqueued.Store(int64(took))
+		pace.Store(int64(pacer.Add(took)))
 		return nil
 	})
 	for was := ""; sleep(ctx, judgeEvery); {
@@ -248,7 +252,7 @@ func (s *controller) examine(ctx context.Context) {
 		}
 		usual, complaints := s.judgeNetworks()
 		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Unqueued: time.Duration(unqueued.Load()),
-			Network: usual, Room: room.Load(), Reserve: reserve}
+			Network: usual, Room: room.Load(), Reserve: reserve, Cores: runtime.GOMAXPROCS(0), Pace: time.Duration(pace.Load())}
 		if took := store.reading(); took >= diskHangs {
 			own.Disk = max(own.Disk, took)
 		}

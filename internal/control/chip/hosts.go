@@ -285,8 +285,9 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.membership()
+		widens := member && countWanted(r) >= replica.HostsForTwo && r.Layout().Allows(replica.Change{Kind: replica.PlanWiden})
 		// A plan that was made for the opposite wish may still be finished.
-		return r.Layout().IsMember(host) == member && !r.Layout().Planning() || r.Wish(host).Wanted != member || c.isDown()
+		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && !widens || r.Wish(host).Wanted != member || c.isDown()
 	})
 	if errors.Is(err, ErrAnotherChip) {
 		return err

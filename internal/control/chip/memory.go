@@ -73,7 +73,7 @@ func (c *Chip) shareMemory(cores []node.Core) {
 	if len(c.Hosts) == 0 {
 		founded.Hosts = nil
 	}
-	layout, wanted := founded.Layout(), make([]float64, len(c.HostMemory))
+	layout, wanted := founded.Layout().Weighted(c.Weights), make([]float64, len(c.HostMemory))
 	for id := range cores {
 		cores[id].Pool = layout.HostOf(id)
 		wanted[cores[id].Pool] += float64(cores[id].Memory)

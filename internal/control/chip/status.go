@@ -39,6 +39,11 @@ type Status struct {
 	Keepers   []InstanceStatus `json:"keepers"`
 	// Hosts is empty for a chip on one machine.
 	Hosts []HostStatus `json:"hosts,omitempty"`
+	// Seats is how many copies each kernel's log has. Failures is how many hosts the chip is meant to bear the loss of at once,
+	// and Bears how many it can with its present members, when all are up. Those two are zero on fewer than three hosts.
+	Seats    int `json:"seats"`
+	Failures int `json:"failures"`
+	Bears    int `json:"bears"`
 	// Counters has, for a kernel that is being taken over, the last that any status showed.
 	Counters    Counters        `json:"counters"`
 	Faults      instance.Faults `json:"faults"`
@@ -117,6 +122,10 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid(), FolderServer: c.FolderServer()}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
+	layout := c.Layout()
+	if s.Seats = len(layout.Seats(0)); layout.Hosts >= replica.LeastHosts {
+		s.Failures, s.Bears = layout.Promises(), layout.Bears()
+	}
 	newest := make([]instance.KernelStatus, c.Kernels())
 	for id := range c.Kernels() {
 		s.Kernels = append(s.Kernels, KernelStatus{ID: id, CoreType: c.Core(id).Type, Instance: -1, State: Leaderless})

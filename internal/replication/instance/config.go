@@ -45,6 +45,9 @@ type Chip struct {
 	// Kernels is the number of kernels. From three up, logs are replicated.
 	Kernels    int        `json:"kernels"`
 	Durability Durability `json:"durability"`
+	// Failures and Weights are those of the first Layout.
+	Failures int             `json:"failures,omitempty"`
+	Weights  replica.Weights `json:"weights,omitempty"`
 
 	// Hosts has the address of each host's ServeHost, or is empty if all instances are on this one.
 	Hosts []string `json:"hosts,omitempty"`
@@ -65,7 +68,7 @@ type Chip struct {
 	// Birth does that for a chip that has no hosts.
 	Birth string `json:"birth,omitempty"`
 
-	membership *members.Membership // nil while the hosts are those that founded the chip
+	membership *members.Membership // nil unless the chip is from Current, and its hosts can change
 }
 
 // Outside is the Here of a client that is on none of the hosts.
@@ -131,7 +134,11 @@ func (c Chip) Layout() replica.Layout {
 	if c.membership != nil {
 		return c.membership.Layout()
 	}
-	return replica.Layout{Kernels: c.Kernels, Hosts: len(c.Hosts)}
+	return c.firstLayout(len(c.Hosts))
+}
+
+func (c Chip) firstLayout(founders int) replica.Layout {
+	return replica.Layout{Kernels: c.Kernels, Hosts: founders, Failures: c.Failures}.Weighted(c.Weights)
 }
 
 // name is replica.Config's Chip.

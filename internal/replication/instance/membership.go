@@ -56,7 +56,7 @@ func readDecrees(path string) (decrees []members.Decree, err error) {
 // Membership is the one that c was made with: see Current.
 func (c Chip) Membership() *members.Membership {
 	if c.membership == nil {
-		return members.Found(c.Kernels, len(c.Hosts))
+		return members.Found(c.Layout())
 	}
 	return c.membership
 }
@@ -85,17 +85,17 @@ func (c Chip) Knowing(decrees []members.Decree) Chip {
 		if stamp := (fileStamp{info.Size(), info.ModTime().UnixNano()}); stamp != known.files[i] {
 			if saved, err := readDecrees(path); err == nil {
 				if !members.Agree(known.Decrees(), saved) {
-					known.Membership = members.Found(c.Kernels, known.Layout().Hosts)
+					known.Membership = members.Found(c.firstLayout(known.Layout().Hosts))
 				}
 				known.Membership, known.files[i] = known.With(saved), stamp
 			}
 		}
 	}
 	known.Membership = known.With(decrees)
-	if known.Len() == 0 {
+	if c.membership = known.Membership; known.Len() == 0 {
 		return c
 	}
-	c.membership, c.Hosts = known.Membership, append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
+	c.Hosts = append(slices.Clone(c.Hosts), make([]string, max(0, known.Hosts()-len(c.Hosts)))...)
 	for host := range c.Hosts {
 		c.Hosts[host] = cmp.Or(known.Wish(host).Address, c.Hosts[host])
 		if move, moved := c.Moves[host]; moved && move.Holds(known.Membership, host) {

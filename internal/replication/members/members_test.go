@@ -69,7 +69,7 @@ func (m *machine) look() (*Acceptor, disk) {
 type cluster []*machine
 
 func newCluster(founders, all int) (c cluster, founding *Membership) {
-	founding = Found(16, founders)
+	founding = Found(replica.Layout{Kernels: 16, Hosts: founders})
 	for host := range all {
 		c = append(c, &machine{misses: true})
 		c[host].start(host, &disk{founding, &Vote{}}, true)

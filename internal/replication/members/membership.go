@@ -46,8 +46,8 @@ type Membership struct {
 }
 
 // Found returns the membership of a new chip.
-func Found(kernels, hosts int) *Membership {
-	return &Membership{layout: replica.Layout{Kernels: kernels, Hosts: hosts}, wishes: map[int]Wish{}, claims: map[int]claim{}}
+func Found(first replica.Layout) *Membership {
+	return &Membership{layout: first, wishes: map[int]Wish{}, claims: map[int]claim{}}
 }
 
 // Decrees lists all that have been made.

@@ -16,6 +16,9 @@ type Vitals struct {
 	// Unqueued is the last sum's time, less its waits for a core. Where all hosts are busy those waits would hide one that is
 	// throttled, or stopped again and again.
 	Unqueued time.Duration `json:"unqueued"`
+	// Cores is how many the host has for the chip. Pace is the usual Unqueued of the last minute, or zero if it has not run so long.
+	Cores int           `json:"cores"`
+	Pace  time.Duration `json:"pace"`
 	// Full says that the write found no room, and Broken how else it failed.
 	Full   bool   `json:"full,omitempty"`
 	Broken string `json:"broken,omitempty"`

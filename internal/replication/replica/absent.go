@@ -34,7 +34,7 @@ type absences struct {
 }
 
 // mostAbsent is how many seats a round can do without at best. So one of the first so many and one is there to coordinate it.
-func (g *group) mostAbsent() int { return (len(g.seats) - 1) / 2 }
+func (g *group) mostAbsent() int { return (g.size() - 1) / 2 }
 
 func (a *absences) ask(seat int, now int64) {
 	if a.asked[seat] == 0 {
@@ -66,15 +66,15 @@ func (g *group) mayGoOn() bool {
 	if len(g.round.leftOut) == 0 {
 		return true
 	}
-	l, reports := g.n.cfg.Layout, g.round.reports
-	if areSure(reports) {
+	if areSure(g.round.reports) {
 		return true
 	}
-	forks := forksAmong(reports)
+	l, reports := g.n.cfg.Layout, g.seatedReports()
+	seats, forks := l.Seats(g.kernel), forksAmong(reports)
 	for old := range reports {
 		bad := 0
 		for seat, r := range reports {
-			alike := seat == old || l.Hosts > 1 && l.HostOf(g.seats[seat]) == l.HostOf(g.seats[old])
+			alike := seat == old || l.Hosts > 1 && l.HostOf(seats[seat]) == l.HostOf(seats[old])
 			if alike || r.doubt != "" || slices.Contains(forks, r) {
 				bad++
 			}

@@ -30,7 +30,7 @@ func (n *Node) SetAiling(hosts []int) {
 }
 
 func (n *Node) ails(instance int) bool {
-	return len(n.ailing) > 0 && slices.Contains(n.ailing, n.cfg.Layout.HostOf(instance))
+	return len(n.ailing) > 0 && instance != nobody && slices.Contains(n.ailing, n.cfg.Layout.HostOf(instance))
 }
 
 func (g *group) leaderAils() bool { return g.leaderID != 0 && g.n.ails(g.seats[seatOf(g.leaderID)]) }
@@ -49,7 +49,7 @@ func (g *group) stepOusting() {
 	if !g.ousts() || !n.reached(o.due) || !g.couldRun() {
 		return
 	}
-	if o.began = cmp.Or(o.began, n.now); (g.standby.isCold() || g.isSpared()) && n.now < o.began+longestWarmUp {
+	if o.began = cmp.Or(o.began, n.now); (g.standby.isCold() || !g.standsBy()) && n.now < o.began+longestWarmUp {
 		o.due = n.now + firstWait
 		n.reached(o.due)
 		return

@@ -127,7 +127,7 @@ func (d *detours) unwrap(from int, kind frameKind, body []byte) {
 // doubt says that an instance has not answered when it should have.
 func (d *detours) doubt(peer int) {
 	n, q := d.n, d.byPeer[peer]
-	if peer == n.cfg.ID || n.cfg.Layout.Instances() < 3 || q != nil && (q.due != never || n.now-q.began < n.stretch(hailRest)) {
+	if peer == n.cfg.ID || peer == nobody || n.cfg.Layout.Instances() < 3 || q != nil && (q.due != never || n.now-q.began < n.stretch(hailRest)) {
 		return
 	}
 	if late := n.lag.ofHost(n.now); late > busyLateness && n.now-d.doubtedAt < busyRest*late {

@@ -76,7 +76,7 @@ func (w *welcome) Code(c *wire.Coder) {
 func (g *group) report() *report {
 	r := &report{
 		id: g.id, fence: g.store.Fence, fencedBy: g.round.fencedBy,
-		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.settled(),
+		leads: g.lead != nil, mayVote: g.mayVote(), settled: g.isAtRest(),
 	}
 	if g.raft != nil {
 		r.epoch, r.members = wire.EpochOf(g.term), g.members
@@ -86,7 +86,7 @@ func (g *group) report() *report {
 
 func (g *group) stepJoin() {
 	j, n := &g.join, g.n
-	if g.settled() {
+	if g.isAtRest() {
 		// Should it become unsettled, that is most likely for the moment of another seat's swap.
 		*j = join{due: n.now + probeGap}
 		return
@@ -110,7 +110,7 @@ func (g *group) onReport(seat int, r *report) {
 	} else if g.leaderID != 0 && seatOf(g.leaderID) == seat && r.id != g.leaderID {
 		g.loseLeader(restarted)
 	}
-	if g.seat <= g.mostAbsent() {
+	if g.rankOf(g.seat) <= g.mostAbsent() && !g.isWidening() {
 		g.coordinate(seat, r)
 	}
 }
@@ -176,32 +176,32 @@ func (t *tracker) admit() {
 	if g.commit < t.changing || len(g.members.outgoing) > 0 {
 		return
 	}
-	for _, b := range t.backups {
-		if changes := t.changesFor(b); changes != nil {
-			if !t.stillLeads() {
-				return
-			}
-			t.changing, t.rush = g.store.Log.LastIndex()+1, true
-			_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
-			return
-		}
+	changes := g.changesOfSize()
+	for i := 0; changes == nil && i < len(t.backups); i++ {
+		changes = t.changesFor(t.backups[i])
+	}
+	if changes != nil && t.stillLeads() {
+		t.changing, t.rush = g.store.Log.LastIndex()+1, true
+		_ = g.toRaft().ProposeConfChange(&pb.ConfChangeV2{Changes: changes}) // if dropped, it is proposed again
 	}
 }
 
+func confChange(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
+	return &pb.ConfChangeSingle{Type: &kind, NodeId: &id}
+}
+
 func (t *tracker) changesFor(b *backup) []*pb.ConfChangeSingle {
-	change := func(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
-		return &pb.ConfChangeSingle{Type: &kind, NodeId: &id}
-	}
 	m := &t.g.members
 	stale := slices.IndexFunc(m.learners, func(id uint64) bool { return seatOf(id) == b.seat && id != b.id })
 	switch {
+	case b.id == 0: // a new seat, which has yet to be heard from
 	case stale >= 0 && b.heard != 0:
-		return []*pb.ConfChangeSingle{change(pb.ConfChangeRemoveNode, m.learners[stale])}
+		return []*pb.ConfChangeSingle{confChange(pb.ConfChangeRemoveNode, m.learners[stale])}
 	case !m.has(b.id):
-		return []*pb.ConfChangeSingle{change(pb.ConfChangeAddLearnerNode, b.id)}
+		return []*pb.ConfChangeSingle{confChange(pb.ConfChangeAddLearnerNode, b.id)}
 	case !m.votes(b.id) && b.match >= m.index:
 		return []*pb.ConfChangeSingle{
-			change(pb.ConfChangeAddNode, b.id), change(pb.ConfChangeRemoveNode, m.voterAt(b.seat)),
+			confChange(pb.ConfChangeAddNode, b.id), confChange(pb.ConfChangeRemoveNode, m.voterAt(b.seat)),
 		}
 	}
 	return nil

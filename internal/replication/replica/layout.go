@@ -1,12 +1,16 @@
 package replica
 
-import "rookery/internal/replication/wal"
+import (
+	"slices"
+
+	"rookery/internal/replication/wal"
+)
 
 const (
 	// maxSeats is the largest chip on which every instance holds every log.
 	maxSeats = wal.MaxSeats
-	// usualSeats is the size of a group on a larger chip.
-	usualSeats = 3
+	// usualSeats is the size of a group on a larger chip, and wideSeats on one that bears the loss of two hosts.
+	usualSeats, wideSeats = 3, 5
 	// A host has a keeper for so many of its kernels, up to mostKeepers. More would share fewer syncs, and
 	// fewer would each have too many kernels to stand in for.
 	kernelsPerKeeper, mostKeepers = 16, 8
@@ -20,7 +24,9 @@ const (
 type Layout struct {
 	Kernels int
 	Hosts   int // that it began with; zero means one
-	// placement is nil until the hosts have changed: see placement.go.
+	// Failures is how many hosts it was asked to bear the loss of: 1 or 2, or zero for the default. See resize.go.
+	Failures int
+	// placement is nil while the hosts are alike and have not changed: see placement.go.
 	placement *placement
 }
 
@@ -76,9 +82,21 @@ func (l Layout) HostOf(instance int) int {
 	return instance % max(1, l.Hosts)
 }
 
-// Seats lists the instances that keep a kernel's log. The first is the kernel's own. They are on different hosts if
-// there are enough, and the kernels of one host have their backups on all the others in turn. The list must not be changed.
+// Seats lists the instances that keep a kernel's log. The first is the kernel's own. They are on different hosts if there
+// are enough, and the kernels of one host have their backups on all the others of its cell in turn. The list must not be changed.
 func (l Layout) Seats(kernel int) []int {
+	seats := l.bySeat(kernel)
+	if slices.Contains(seats, nobody) {
+		return slices.DeleteFunc(slices.Clone(seats), func(id int) bool { return id == nobody })
+	}
+	return seats
+}
+
+// nobody stands for the instance of a seat that its group does not have at present. The others keep their numbers, which are in Raft's ids.
+const nobody = -1
+
+// bySeat is Seats, by the seats' numbers.
+func (l Layout) bySeat(kernel int) []int {
 	if l.placement != nil {
 		return l.placement.seats[kernel]
 	}
@@ -93,10 +111,11 @@ func (l Layout) Seats(kernel int) []int {
 	case hosts < usualSeats:
 		seats = append(seats, n+kernel%keepers, n+(kernel+1)%keepers)
 	default:
-		turn := kernel / hosts
-		for i := range usualSeats - 1 {
-			host := (l.HostOf(kernel) + 1 + (turn+i)%(hosts-1)) % hosts
-			seats = append(seats, n+host+turn/(hosts-1)*hosts%keepers)
+		own, turn, cells := l.HostOf(kernel), kernel/hosts, cellsFor(hosts)
+		size := (hosts - own%cells + cells - 1) / cells
+		for i := range l.firstWidth() - 1 {
+			host := (own/cells+1+(turn+i)%(size-1))%size*cells + own%cells
+			seats = append(seats, n+host+turn/(size-1)*hosts%keepers)
 		}
 	}
 	return seats

@@ -7,7 +7,7 @@ import (
 
 // mover alters a new Layout for one host that comes or goes, and keeps the load even.
 //
-// It also spreads the backups of each host's kernels over all the others. A kernel's own instance can go only where it has
+// It also spreads the backups of each host's kernels over all the others of its cell. A kernel's own instance can go only where it has
 // no backup, so that is what keeps the load even after the next loss.
 type mover struct {
 	Layout
@@ -16,10 +16,11 @@ type mover struct {
 	backups map[int]int    // by host
 	logs    map[int]int    // by keeper
 	pairs   map[[2]int]int // by the hosts of a kernel and of a backup
+	quotas  quotas
 }
 
 func newMover(l Layout, begins tenure) *mover {
-	m := &mover{l, begins, map[int]int{}, map[int]int{}, map[int]int{}, map[[2]int]int{}}
+	m := &mover{l, begins, map[int]int{}, map[int]int{}, map[int]int{}, map[[2]int]int{}, l.quotas()}
 	for kernel := range l.Kernels {
 		m.count(kernel, 1)
 	}
@@ -79,67 +80,147 @@ func (m *mover) freeHosts(kernel int) []int {
 	})
 }
 
+// seatOn returns a kernel's seat on a host.
+func (m *mover) seatOn(kernel, host int) int {
+	return slices.IndexFunc(m.bySeat(kernel), func(id int) bool { return id != nobody && m.HostOf(id) == host })
+}
+
+// backupHosts lists those of a kernel's keepers.
+func (m *mover) backupHosts(kernel int) (hosts []int) {
+	for _, keeper := range m.keepersOf(kernel) {
+		hosts = append(hosts, m.HostOf(keeper))
+	}
+	return hosts
+}
+
+// placeBackup gives a seat to the host that is best for it.
+func (m *mover) placeBackup(kernel, seat int) {
+	m.moveBackup(kernel, seat, slices.MinFunc(m.freeHosts(kernel), m.byBackups(kernel)))
+}
+
+// movesLeft is how many more of a kernel's seats may move, and still be a minority.
+func (m *mover) movesLeft(kernel int) int {
+	left := (len(m.Seats(kernel)) - 1) / 2
+	for _, t := range m.placement.tenures[kernel] {
+		if m.hasBegun(t) {
+			left--
+		}
+	}
+	return left
+}
+
+func (m *mover) setMember(host int, is bool) {
+	p := m.placement
+	for len(p.members) <= host {
+		p.members, p.cellOf = append(p.members, false), append(p.cellOf, noCell)
+	}
+	p.members[host], p.cellOf[host] = is, noCell
+	m.mendCells()
+	m.quotas = m.Layout.quotas()
+}
+
 func (m *mover) remove(host int) {
-	m.placement.members[host] = false
+	m.setMember(host, false)
 	for kernel := range m.Kernels {
 		if m.HostOf(kernel) == host {
-			m.moveOwn(kernel, slices.MinFunc(m.freeHosts(kernel), func(a, b int) int { return m.kernels[a] - m.kernels[b] }))
+			m.moveOwn(kernel, slices.MinFunc(m.freeHosts(kernel), m.bySurplus))
 		}
 	}
 	for kernel := range m.Kernels {
-		for i, keeper := range m.keepersOf(kernel) {
-			if m.HostOf(keeper) == host {
-				m.moveBackup(kernel, i+1, slices.MinFunc(m.freeHosts(kernel), m.byBackups(kernel)))
-			}
+		if seat := m.seatOn(kernel, host); seat > 0 {
+			m.placeBackup(kernel, seat)
 		}
 	}
 }
 
 func (m *mover) add(host int) {
-	p := m.placement
-	p.members = append(p.members, make([]bool, max(0, host+1-len(p.members)))...)
-	p.members[host] = true
+	m.setMember(host, true)
 	m.level()
 }
 
-// level moves what makes the load more even, but one seat of a kernel at most. It reports whether there was any.
+// stride is a prime. The kernels are gone through in such steps, so that a host gets its share of every type of core.
+const stride = 7919
+
+// level moves what makes the load more even, and brings backups into their cells. It reports whether there was any.
 func (m *mover) level() (moved bool) {
-	// The kernels are gone through in steps of a prime, so that a host gets its share of every type of core.
-	const stride = 7919
-	members, untouched := m.Members(), func(kernel int) bool { return !slices.ContainsFunc(m.placement.tenures[kernel], m.hasBegun) }
-	byKernels := func(a, b int) int { return m.kernels[a] - m.kernels[b] }
-	for i, last := 0, 0; i < last+m.Kernels; i++ {
-		kernel := i * stride % m.Kernels
-		from, free := m.HostOf(kernel), m.freeHosts(kernel)
-		if len(free) == 0 || m.Keepers() > 0 && !untouched(kernel) || m.kernels[from] < m.kernels[slices.MaxFunc(members, byKernels)] {
-			continue
-		}
-		if to := slices.MinFunc(free, byKernels); m.kernels[from] > m.kernels[to]+1 {
-			m.moveOwn(kernel, to)
-			moved, last = true, i+1
-		}
-	}
-	for i := range m.Kernels {
-		kernel := i * stride % m.Kernels
-		keepers, free, byLoad := m.keepersOf(kernel), m.freeHosts(kernel), m.byBackups(kernel)
-		if keepers == nil || len(free) == 0 || !untouched(kernel) {
-			continue
-		}
-		keeper := slices.MaxFunc(keepers, func(a, b int) int { return byLoad(m.HostOf(a), m.HostOf(b)) })
-		from, to := m.HostOf(keeper), slices.MinFunc(free, byLoad)
-		if surplus := m.pairsWith(kernel, from) - m.pairsWith(kernel, to); surplus > 1 || surplus == 1 && m.backups[from] > m.backups[to]+1 {
-			m.moveBackup(kernel, slices.Index(m.Seats(kernel), keeper), to)
+	moved = m.levelKernels()
+	for i := 0; i < m.Kernels && m.Keepers() > 0; i++ {
+		for m.levelBackup(i * stride % m.Kernels) {
 			moved = true
 		}
 	}
 	return moved
 }
 
+func (m *mover) levelKernels() (moved bool) {
+	members := m.Members()
+	for i, last := 0, 0; i < last+m.Kernels; i++ {
+		kernel := i * stride % m.Kernels
+		from, open := m.HostOf(kernel), m.freeHosts(kernel)
+		if m.Keepers() > 0 && m.movesLeft(kernel) >= 2 { // it can change places with a backup
+			open = append(open, m.backupHosts(kernel)...)
+		}
+		hasMoved := m.Keepers() > 0 && m.hasBegun(m.tenure(kernel, 0))
+		if len(open) == 0 || hasMoved || m.bySurplus(from, slices.MaxFunc(members, m.bySurplus)) < 0 {
+			continue
+		}
+		if to := slices.MinFunc(open, m.bySurplus); m.bySurplus(from, to) > m.quotas.kernel {
+			if seat := m.seatOn(kernel, to); seat > 0 && m.Keepers() > 0 {
+				m.moveBackup(kernel, seat, from)
+			}
+			m.moveOwn(kernel, to)
+			moved, last = true, i+1
+		}
+	}
+	return moved
+}
+
+// levelBackup moves the backup of a kernel that is worst placed, if it has a better place.
+func (m *mover) levelBackup(kernel int) bool {
+	free, byLoad := m.freeHosts(kernel), m.byBackups(kernel)
+	if len(free) == 0 || m.movesLeft(kernel) == 0 {
+		return false
+	}
+	from, to := slices.MaxFunc(m.backupHosts(kernel), byLoad), slices.MinFunc(free, byLoad)
+	seat, surplus := m.seatOn(kernel, from), m.pairsWith(kernel, from)-m.pairsWith(kernel, to)
+	better := m.isAstray(kernel, from) || surplus > 1 || surplus == 1 && m.backups[from] > m.backups[to]+1
+	if !better || m.isAstray(kernel, to) || m.hasBegun(m.tenure(kernel, seat)) {
+		return false
+	}
+	m.moveBackup(kernel, seat, to)
+	return true
+}
+
+// surplus is how far a host's kernels are above its quota, in the unit of those.
+func (m *mover) surplus(host int) int { return m.kernels[host]*m.quotas.kernel - m.quotas.byHost[host] }
+
+func (m *mover) bySurplus(a, b int) int { return m.surplus(a) - m.surplus(b) }
+
 // byBackups orders hosts by how little they should have one more of a kernel's backups.
 func (m *mover) byBackups(kernel int) func(a, b int) int {
 	return func(a, b int) int {
-		return cmp.Or(m.pairsWith(kernel, a)-m.pairsWith(kernel, b), m.backups[a]-m.backups[b])
+		switch astray := m.isAstray(kernel, a); {
+		case astray == m.isAstray(kernel, b):
+			return cmp.Or(m.pairsWith(kernel, a)-m.pairsWith(kernel, b), m.backups[a]-m.backups[b])
+		case astray:
+			return 1
+		}
+		return -1
 	}
+}
+
+// isBadlyPlaced reports whether seats should move though no host comes or goes.
+func (l Layout) isBadlyPlaced() bool {
+	if l.Keepers() == 0 || l.placement == nil {
+		return l.lopsided()
+	}
+	return l.lopsided() || l.hasStrays() || l.Bears() < len(l.Seats(0))/2 || (l.Promises() > 1 || l.Weights() != "") && l.isUneven()
+}
+
+// isUneven reports whether some host has a kernel and an eighth above its quota.
+func (l Layout) isUneven() bool {
+	m := newMover(l, tenure{})
+	return slices.ContainsFunc(l.Members(), func(host int) bool { return m.surplus(host) >= m.quotas.kernel+m.quotas.byHost[host]/8 })
 }
 
 // lopsided reports whether the loss of a host would leave one of the last three with half of the kernels. That one

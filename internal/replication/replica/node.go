@@ -216,7 +216,7 @@ func (n *Node) sendOn(lane Lane, to int, kind frameKind, kernel int, body wire.C
 func (n *Node) post(lane Lane, to int, frame []byte) {
 	if to == n.cfg.ID {
 		n.loopback, n.again = append(n.loopback, bytes.Clone(frame)), true
-	} else {
+	} else if to != nobody {
 		n.transmit(to, lane, frame)
 	}
 }

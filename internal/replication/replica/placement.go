@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,7 +10,7 @@ import (
 // The hosts of a chip change one at a time, and each Change makes the next version of the Layout. Every process that
 // applies the same changes gets the same Layout.
 //
-// Invariants: a change moves a minority of the seats of any group, which on a chip with keepers is one. Seats that were on
+// Invariants: a change moves a minority of the seats of any group. Seats that were on
 // different hosts stay so. Kernels' own instances keep their numbers wherever they go, and keepers never move.
 
 // LeastHosts is how many hosts a chip must have to change them, and must keep.
@@ -19,6 +20,10 @@ const LeastHosts = usualSeats
 type Change struct {
 	Kind ChangeKind `json:"kind"`
 	Host int        `json:"host"`
+	// Second is for PlanNarrow: another host that is to go, or Host again.
+	Second int `json:"second,omitempty"`
+	// Weights is for PlanAdd and PlanLevel. If there are none, they stay as they are.
+	Weights Weights `json:"weights,omitempty"`
 	// Memos is for Finish: see Census.Finish.
 	Memos Memos `json:"memos,omitempty"`
 }
@@ -44,10 +49,13 @@ const (
 	// Lose moves the seats of a host that has not been heard from.
 	Lose ChangeKind = "lose"
 	// PlanAdd, PlanRemove and PlanLevel vacate the seats that are to move. The next change is Finish or Cancel.
-	// PlanLevel is for no host. It is allowed when the load is so uneven that it must be.
+	// PlanLevel is for no host. It is allowed with new Weights, or when seats are so badly placed that it must be.
 	PlanAdd    ChangeKind = "plan-add"
 	PlanRemove ChangeKind = "plan-remove"
 	PlanLevel  ChangeKind = "plan-level"
+	// PlanWiden gives every group five seats. PlanNarrow leaves it three, and none on the hosts that are to go. See resize.go.
+	PlanWiden  ChangeKind = "plan-widen"
+	PlanNarrow ChangeKind = "plan-narrow"
 	Finish     ChangeKind = "finish"
 	Cancel     ChangeKind = "cancel"
 )
@@ -55,11 +63,15 @@ const (
 // placement is a Layout that has changed. It is never altered once a Layout has it.
 type placement struct {
 	version int
-	members []bool     // by host
-	hostOf  []int      // by kernel, for its own instance
-	seats   [][]int    // by kernel
-	tenures [][]tenure // by kernel and seat
-	planned *placement // what Finish would make it, or nil
+	members []bool // by host
+	cellOf  []int  // by host: see cells.go
+	weights Weights
+	// wasLarge says that there have once been manyHosts.
+	wasLarge bool
+	hostOf   []int      // by kernel, for its own instance
+	seats    [][]int    // by kernel
+	tenures  [][]tenure // by kernel and seat
+	planned  *placement // what Finish would make it, or nil
 }
 
 // A tenure is the time for which a seat stays with one instance on one host.
@@ -67,6 +79,8 @@ type tenure struct {
 	since int // a version
 	// covered says that the other seats held all that was committed when it began.
 	covered bool
+	// lingers says that the tenure before it took part until it began, though a plan ended that.
+	lingers bool
 	// moves counts the seat's earlier tenures.
 	moves int
 	// names has the memos under which Finish took each of the group's seats to be held.
@@ -112,14 +126,18 @@ func (l Layout) everHosts() int {
 }
 
 func (l Layout) tenure(kernel, seat int) tenure {
-	if l.placement == nil {
+	if l.placement == nil || seat >= len(l.placement.tenures[kernel]) {
 		return tenure{}
 	}
 	return l.placement.tenures[kernel][seat]
 }
 
 func (l Layout) vacant(kernel, seat int) bool {
-	return l.Planning() && l.placement.planned.tenures[kernel][seat] != l.tenure(kernel, seat)
+	if !l.Planning() {
+		return false
+	}
+	next := l.placement.planned.tenures[kernel][seat]
+	return next != l.tenure(kernel, seat) && !next.lingers
 }
 
 // Allows reports whether a change can follow this version at all. Whether it is safe is for a Census to say.
@@ -131,9 +149,14 @@ func (l Layout) Allows(c Change) bool {
 	case PlanAdd:
 		return !l.Planning() && members >= LeastHosts && members < l.Kernels && c.Host >= 0 && !l.IsMember(c.Host)
 	case PlanLevel:
-		return !l.Planning() && l.lopsided() && newMover(l.successor(), tenure{since: -1}).level()
+		reweighs := c.Weights != "" && c.Weights != l.Weights() && l.Keepers() > 0
+		return !l.Planning() && (reweighs || l.isBadlyPlaced() && newMover(l.successor(), tenure{since: -1}).level())
 	case Lose, PlanRemove:
-		return !l.Planning() && members > LeastHosts && l.IsMember(c.Host)
+		return !l.Planning() && members > LeastHosts && l.IsMember(c.Host) && !l.MustNarrow()
+	case PlanWiden:
+		return !l.Planning() && l.Keepers() > 0 && !l.isWide() && l.Promises() > 1 && members >= wideSeats
+	case PlanNarrow:
+		return !l.Planning() && l.MustNarrow() && l.IsMember(c.Host) && l.IsMember(c.Second)
 	}
 	return false
 }
@@ -145,11 +168,16 @@ func (l Layout) Apply(c Change) Layout {
 	case Lose:
 		newMover(next, tenure{since: next.Version()}).remove(c.Host)
 	case PlanAdd:
-		next.plan().add(c.Host)
+		next.plan(c).add(c.Host)
 	case PlanRemove:
-		next.plan().remove(c.Host)
+		next.plan(c).remove(c.Host)
 	case PlanLevel:
-		next.plan().level()
+		next.plan(c).level()
+	case PlanWiden:
+		next.numberSeats(wideSeats)
+		next.plan(c).widen()
+	case PlanNarrow:
+		next.plan(c).narrow(c.Host, c.Second)
 	case Finish:
 		next.placement = l.placement.planned
 		next = next.withNames(c.Memos.byHost())
@@ -163,8 +191,8 @@ func (l Layout) withNames(byHost map[int]MemoName) Layout {
 	named.placement.version = l.Version()
 	for kernel, tenures := range named.placement.tenures {
 		for seat := range tenures {
-			for other, id := range l.Seats(kernel) {
-				if tenures[seat].since == l.Version() {
+			for other, id := range l.bySeat(kernel) {
+				if tenures[seat].since == l.Version() && id != nobody {
 					tenures[seat].names[other] = byHost[l.HostOf(id)]
 				}
 			}
@@ -174,20 +202,21 @@ func (l Layout) withNames(byHost map[int]MemoName) Layout {
 }
 
 // plan begins what Finish is to make of a new Layout.
-func (l Layout) plan() *mover {
+func (l Layout) plan(c Change) *mover {
 	planned := l.successor()
+	planned.placement.weights = cmp.Or(c.Weights, l.Weights())
 	l.placement.planned = planned.placement
 	return newMover(planned, tenure{since: planned.Version(), covered: true})
 }
 
 // successor is a copy with the next version, and nothing planned.
 func (l Layout) successor() Layout {
-	p := &placement{version: l.Version() + 1}
+	p := &placement{version: l.Version() + 1, weights: l.Weights(), wasLarge: l.hasBeenLarge()}
 	for host := range l.everHosts() {
-		p.members = append(p.members, l.IsMember(host))
+		p.members, p.cellOf = append(p.members, l.IsMember(host)), append(p.cellOf, l.cellOf(host))
 	}
 	for kernel := range l.Kernels {
-		seats := slices.Clone(l.Seats(kernel))
+		seats := slices.Clone(l.bySeat(kernel))
 		tenures := make([]tenure, len(seats))
 		for seat := range seats {
 			tenures[seat] = l.tenure(kernel, seat)

@@ -90,9 +90,24 @@ func (m *members) votes(id uint64) bool { return slices.Contains(m.voters, id) }
 
 func (m *members) has(id uint64) bool { return m.votes(id) || slices.Contains(m.learners, id) }
 
-// voterAt returns the id that votes for a seat.
+// voterAt returns the id that votes for a seat, or zero.
 func (m *members) voterAt(seat int) uint64 {
-	return m.voters[slices.IndexFunc(m.voters, func(id uint64) bool { return seatOf(id) == seat })]
+	if i := slices.IndexFunc(m.voters, func(id uint64) bool { return seatOf(id) == seat }); i >= 0 {
+		return m.voters[i]
+	}
+	return 0
+}
+
+// appendAt appends a seat's voter and its learners.
+func (m *members) appendAt(ids []uint64, seat int) []uint64 {
+	for _, some := range [...][]uint64{m.voters, m.learners} {
+		for _, id := range some {
+			if seatOf(id) == seat {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // quorum reports whether the ids for which yes holds can commit an entry.

@@ -156,18 +156,27 @@ func (g *group) coordinate(seat int, r *report) {
 
 func (g *group) startPass(o order) {
 	g.round.order, g.round.reports = o, make([]*report, len(g.seats))
-	for _, seat := range g.round.leftOut {
-		g.round.reports[seat] = &report{id: g.newID(seat, 0), doubt: doubtAbsent} // no process has that id, so none votes by it
+	for seat, instance := range g.seats {
+		if instance == nobody || slices.Contains(g.round.leftOut, seat) {
+			g.round.reports[seat] = &report{id: g.newID(seat, 0), doubt: doubtAbsent} // no process has that id, so none votes by it
+		}
 	}
 	g.sendOrder()
 }
 
 func (g *group) sendOrder() {
 	g.round.sentAt = g.n.now
-	for seat := range g.seats {
-		g.round.ask(seat, g.n.now)
-		g.send(seat, frameOrder, &g.round.order)
+	for seat, instance := range g.seats {
+		if instance != nobody {
+			g.round.ask(seat, g.n.now)
+			g.send(seat, frameOrder, &g.round.order)
+		}
 	}
+}
+
+// seatedReports are those of a pass, in the order of Layout.Seats.
+func (g *group) seatedReports() []*report {
+	return slices.DeleteFunc(slices.Clone(g.round.reports), func(r *report) bool { return g.seats[seatOf(r.id)] == nobody })
 }
 
 func (g *group) endPass() {
@@ -206,13 +215,13 @@ func (g *group) endPass() {
 				best = r
 			}
 		}
-		o.refusal = refusal(g.kernel, g.seats, rd.reports, best.last)
+		o.refusal = refusal(g.kernel, g.n.cfg.Layout.Seats(g.kernel), g.seatedReports(), best.last)
 		if o.refusal != "" {
 			g.startPass(o)
 			return
 		}
 		o.ids = nil
-		for _, r := range rd.reports {
+		for _, r := range g.seatedReports() {
 			o.ids = append(o.ids, r.id)
 		}
 		o.winner, o.lineage = best.id, nextLineage(rd.reports, wal.Founding{Epoch: o.epoch, Round: o.round, Start: best.last.Index + 1})

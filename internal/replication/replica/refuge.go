@@ -156,7 +156,7 @@ func (r *refuge) forFiles(t *tracker, v *saver, p *progress) (roomy []*backup) {
 			}
 		}
 	}
-	if v.room.movable = len(roomy) > len(t.g.seats)/2; !v.room.movable {
+	if v.room.movable = len(roomy) > t.g.size()/2; !v.room.movable {
 		return nil
 	}
 	return roomy
@@ -183,7 +183,7 @@ func (r *refuge) forCheckpoint(t *tracker, v *saver, p *progress) (roomy []*back
 	} else if r.soughtSince == 0 {
 		r.soughtSince = n.now
 	}
-	v.reprieved = lacking <= len(g.seats)/2 || len(roomy) > 0 && (!pressing || n.now < r.soughtSince+roomPatience)
+	v.reprieved = lacking <= g.size()/2 || len(roomy) > 0 && (!pressing || n.now < r.soughtSince+roomPatience)
 	return roomy, v.isHopeless() && (pressing || v.debt(p) <= refugeDebt)
 }
 

@@ -32,7 +32,7 @@ func (n *Node) SetLayout(l Layout) {
 		return
 	}
 	for _, g := range slices.Clone(n.groups) {
-		if l.Seats(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
+		if l.bySeat(g.kernel)[g.seat] != n.cfg.ID || l.tenure(g.kernel, g.seat) != old.tenure(g.kernel, g.seat) {
 			g.leave()
 			diskio.Must(g.store.Log.File.Close())
 			n.groups, n.byKernel[g.kernel] = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g }), nil
@@ -52,7 +52,7 @@ func (n *Node) openSeats(unheld int) {
 		hasFiles = n.removeOldTenures()
 	}
 	for kernel := range l.Kernels {
-		seats := l.Seats(kernel)
+		seats := l.bySeat(kernel)
 		if seat := slices.Index(seats, n.cfg.ID); seat >= 0 && n.byKernel[kernel] == nil {
 			t := l.tenure(kernel, seat)
 			covered := t.covered && !failpoint.On(failpoint.DrainedSeatsAreLost)
@@ -81,7 +81,7 @@ func prefixOf(name string) string { return name[:strings.Index(name, ".")+1] }
 func (n *Node) removeOldTenures() (found map[string]bool) {
 	l, present, found := n.cfg.Layout, map[string]bool{}, map[string]bool{}
 	for kernel := range l.Kernels {
-		if seat := slices.Index(l.Seats(kernel), n.cfg.ID); seat >= 0 {
+		if seat := slices.Index(l.bySeat(kernel), n.cfg.ID); seat >= 0 {
 			present[l.seatPrefix(kernel, seat)] = true
 		}
 	}
@@ -100,9 +100,12 @@ func (n *Node) removeOldTenures() (found map[string]bool) {
 func (g *group) reseat(old Layout) {
 	l := g.n.cfg.Layout
 	g.drain()
-	g.seats, g.stepAt, g.round.order = l.Seats(g.kernel), 0, order{} // a recovery must not count a former holder's report
+	g.seats, g.stepAt, g.round.order = l.bySeat(g.kernel), 0, order{} // a recovery must not count a former holder's report
 	g.join = join{due: g.n.now}
-	g.vacateIfPlanned()
+	if g.vacateIfPlanned(); g.lead != nil {
+		g.lead.tracker.listBackups()
+		g.lead.saver.room.seats = int64(g.size())
+	}
 	for seat := range g.seats {
 		switch gone := l.vacant(g.kernel, seat) || l.tenure(g.kernel, seat) != old.tenure(g.kernel, seat); {
 		case !gone || g.raft == nil:
@@ -142,8 +145,11 @@ func (t *tracker) covers() bool {
 	if !l.Planning() || min(g.commit, g.store.Written()) < t.changing || len(g.members.outgoing) > 0 {
 		return false
 	}
+	if surplus, lacking := g.misfits(); surplus != nil || lacking != nil {
+		return false
+	}
 	return !slices.ContainsFunc(t.backups, func(b *backup) bool {
-		return !l.vacant(g.kernel, b.seat) && (b.match < t.changing || !g.members.votes(b.id))
+		return !l.vacant(g.kernel, b.seat) && (b.match < max(t.changing, g.members.index) || !g.members.votes(b.id))
 	})
 }
 
@@ -167,7 +173,7 @@ func (n *Node) seating() Seating {
 		if g.lead != nil && g.lead.tracker.covers() {
 			s.Covered = append(s.Covered, g.kernel)
 			for _, id := range g.members.voters {
-				if l := n.cfg.Layout; !l.vacant(g.kernel, seatOf(id)) {
+				if l := n.cfg.Layout; !l.vacant(g.kernel, seatOf(id)) { // as phantoms are
 					s.noteStayer(l.HostOf(g.seats[seatOf(id)]), memoOf(holderOf(id)))
 				}
 			}
@@ -209,6 +215,11 @@ func (c Census) Finish(l Layout, told func(host int) MemoName) Change {
 	return Change{Kind: Finish, Memos: Memos(strings.Join(names, " "))}
 }
 
+// drains reports whether a change plans to take all seats from a host.
+func (c Change) drains(host int) bool {
+	return c.Kind == PlanRemove && host == c.Host || c.Kind == PlanNarrow && (host == c.Host || host == c.Second)
+}
+
 // Permits reports whether a change is allowed, and safe.
 func (c Census) Permits(l Layout, change Change) bool {
 	if !l.Allows(change) {
@@ -225,7 +236,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 		for _, id := range seats {
 			s := tells(id)
 			covered = covered || slices.Contains(s.Seating.Covered, kernel)
-			if s.State == Up || change.Kind == PlanRemove && l.HostOf(id) == change.Host { // it may be leaving because it has failed
+			if s.State == Up || change.drains(l.HostOf(id)) { // it may be leaving because it has failed
 				up++
 			}
 			if change.Kind == Lose && l.HostOf(id) == change.Host {
@@ -239,7 +250,7 @@ func (c Census) Permits(l Layout, change Change) bool {
 			if lost > 0 && lost+bad > len(seats)/2 && !failpoint.On(failpoint.RemoveAnyHost) {
 				return false
 			}
-		case PlanAdd, PlanRemove, PlanLevel:
+		case PlanAdd, PlanRemove, PlanLevel, PlanWiden, PlanNarrow:
 			if up < len(seats) {
 				return false
 			}

@@ -89,7 +89,7 @@ type room struct {
 }
 
 func newRoom(g *group) room {
-	return room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel, seats: int64(len(g.seats))}
+	return room{n: g.n, host: g.n.cfg.Room, kernel: g.kernel, seats: int64(g.size())}
 }
 
 // update takes a leader's need.

@@ -177,7 +177,7 @@ func (t *tracker) committed(index uint64) {
 	if t.hurryAt = never; t.expected > index {
 		t.expected = index
 	}
-	wanted := commit.Relays(len(t.g.seats))
+	wanted := commit.Relays(t.g.size())
 	for _, b := range t.backups {
 		if b.eager = b.eager && t.isFit(b); b.eager {
 			wanted--
@@ -191,7 +191,7 @@ func (t *tracker) committed(index uint64) {
 }
 
 func (t *tracker) hasEagerQuorum() bool {
-	wanted := commit.Relays(len(t.g.seats))
+	wanted := commit.Relays(t.g.size())
 	for _, b := range t.backups {
 		if b.eager && t.isFit(b) {
 			wanted--

@@ -37,7 +37,7 @@ func (g *group) stepStandby() {
 	}
 	// Where the host is overloaded, silence means little, and replays would add to it.
 	wanted := w.misses > standbyMisses && w.misses < probeLimit && !w.unborn && !w.closing && n.lag.overload(n.now) == 0
-	if s.of == nil && !g.isSpared() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
+	if s.of == nil && g.standsBy() && (ousts || wanted && g.mayVote() && g.crowding() == 0) && g.findRoom() {
 		g.standby = standby{leader: newStandby(g), of: g.store.Log, term: g.term}
 	}
 	if l := g.standby.leader; l != nil {
@@ -46,6 +46,11 @@ func (g *group) stepStandby() {
 		l.feedUpTo(max(l.fed, min(g.commit, g.store.Log.LastIndex())))
 		l.engine = nil
 	}
+}
+
+// standsBy reports whether this seat replays before it is elected. Of four keepers the first two stand first, and no two failures take both and the leader.
+func (g *group) standsBy() bool {
+	return !g.isSpared() && (g.rankOf(g.seat) < usualSeats || g.n.cfg.Layout.Keepers() == 0)
 }
 
 // isCold reports whether the standby has more to replay.

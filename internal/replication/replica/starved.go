@@ -50,7 +50,7 @@ func (t *tracker) famine() famine {
 			}
 		}
 	}
-	half := len(t.g.seats) / 2
+	half := t.g.size() / 2
 	return famine{hungry > 0, hungry > half, cramped > half}
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"rookery/internal/failpoint"
@@ -36,6 +34,8 @@ type backup struct {
 	steady  bool   // it accepted the last append
 	lost    bool   // its socket has closed since it was heard
 	eager   bool
+	// seatless says that the group has no such seat at present, though Raft may have an id for it.
+	seatless bool
 	shipping
 	tardy bool // the last chores found it without what it was sent by the ones before
 
@@ -64,6 +64,7 @@ type tracker struct {
 	term uint64
 
 	backups []*backup
+	bySeat  [maxSeats]*backup
 	// changing is the index that must commit before the members may change.
 	changing uint64
 	// rush sends all that is held, and hurryAt is when it will be set if the last window has not
@@ -91,22 +92,13 @@ type tracker struct {
 
 func newTracker(g *group) tracker {
 	t := tracker{g: g, n: g.n, term: g.term}
-	for seat := range g.seats {
-		if seat != g.seat {
-			t.backups = append(t.backups, &backup{seat: seat, id: g.members.voterAt(seat)})
-		}
-	}
+	t.listBackups()
 	t.changing, t.hurryAt, t.choresAt = g.store.Log.LastIndex()+1, never, t.n.now+choresEvery
 	t.noteCheckpoint(true)
 	return t
 }
 
-func (t *tracker) backup(seat int) *backup {
-	if seat > t.g.seat {
-		seat--
-	}
-	return t.backups[seat]
-}
+func (t *tracker) backup(seat int) *backup { return t.bySeat[seat] }
 
 // identify notes who speaks for a seat. Of a new id nothing is known.
 func (t *tracker) identify(seat int, id uint64) *backup {
@@ -148,7 +140,7 @@ func (t *tracker) replicate(m raftMessage) {
 		return // the latter is for this seat's former id
 	}
 	b := t.backup(seatOf(m.to))
-	if m.to != b.id && b.heard != 0 {
+	if m.to != b.id && b.heard != 0 || b.seatless {
 		return
 	}
 	if h := &b.held; h.to == m.to && h.index+uint64(len(h.entries)) == m.index {
@@ -179,17 +171,19 @@ func (t *tracker) release(b *backup) {
 	}
 }
 
-// sparesDisk reports whether the leader may leave a window off its own disk for now, and have both keepers make the
+// sparesDisk reports whether the leader may leave a window off its own disk for now, and have its keepers make the
 // quorum. A keeper syncs once for all its logs, and a sync for each kernel would be most of what the disk does.
 func (t *tracker) sparesDisk() bool {
 	if !t.keepersSync() {
 		return false
 	}
-	committed := t.onDisks()
-	behind := func(b *backup) bool {
-		return !t.isFit(b) || b.match+mostBehind < committed && (b.tardy || t.n.now-b.heard > syncHedge)
+	committed, keepingUp := t.onDisks(), 0
+	for _, b := range t.backups {
+		if t.isFit(b) && (b.match+mostBehind >= committed || !b.tardy && t.n.now-b.heard <= syncHedge) {
+			keepingUp++
+		}
 	}
-	return !t.rush && t.g.commit >= t.changing && !slices.ContainsFunc(t.backups, behind)
+	return !t.rush && t.g.commit >= t.changing && keepingUp > commit.Relays(t.g.size()) && !t.g.hasSeatlessVoters()
 }
 
 func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }
@@ -208,6 +202,9 @@ func (t *tracker) onDisks() uint64 {
 	if !t.isChanging() {
 		return max(index, t.quorum(written).Committed())
 	}
+	if t.g.hasSeatlessVoters() {
+		return index
+	}
 	everywhere := t.g.commit
 	for _, b := range t.backups {
 		everywhere = min(everywhere, b.match)
@@ -216,7 +213,9 @@ func (t *tracker) onDisks() uint64 {
 }
 
 // isChanging reports that the term's first entry or a change of members has yet to commit. Only Raft counts a quorum then.
-func (t *tracker) isChanging() bool { return t.g.commit < t.changing || len(t.g.members.outgoing) > 0 }
+func (t *tracker) isChanging() bool {
+	return t.g.commit < t.changing || len(t.g.members.outgoing) > 0 || t.g.hasSeatlessVoters()
+}
 
 func (t *tracker) down(instance int) {
 	for _, b := range t.backups {

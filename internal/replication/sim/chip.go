@@ -59,6 +59,8 @@ type Options struct {
 	EventCost time.Duration
 	// Hosts, if set, is how many the chip begins on. Chaos then changes and breaks those too.
 	Hosts int
+	// Failures is replica.Layout's. With two, Chaos also takes two hosts at once, and has the groups widen and narrow.
+	Failures int
 	// OldHosts makes it put their folders back to old copies too.
 	OldHosts bool
 	// Crowd is how many threads the instances are told want each core of their host. It slows nothing.
@@ -134,7 +136,7 @@ func New(opts Options) *Chip {
 	c := &Chip{opts: opts, rand: rand.New(rand.NewPCG(opts.Seed, 1)), now: epoch, clients: map[uint64]*Client{}, spares: map[string]*disk{}}
 	c.history.init(c)
 	c.net.init(c)
-	c.layout = replica.Layout{Kernels: opts.Kernels, Hosts: opts.Hosts}
+	c.layout = replica.Layout{Kernels: opts.Kernels, Hosts: opts.Hosts, Failures: opts.Failures}
 	c.place()
 	for _, in := range c.instances {
 		c.start(in, true, 0)

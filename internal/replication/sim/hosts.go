@@ -67,8 +67,10 @@ func (c *Chip) Census() replica.Census {
 }
 
 // Change changes the hosts, if the census permits it.
-func (c *Chip) Change(change replica.Change) bool {
-	census := c.Census()
+func (c *Chip) Change(change replica.Change) bool { return c.ChangeAfter(c.Census(), change) }
+
+// ChangeAfter is Change with a census that was taken some time ago.
+func (c *Chip) ChangeAfter(census replica.Census, change replica.Change) bool {
 	if !census.Permits(c.layout, change) {
 		return false
 	}
@@ -172,16 +174,17 @@ func (m *monkey) strikeHosts() {
 	m.After(m.between(0, 600*time.Millisecond>>m.rand.IntN(6)), m.strikeHosts)
 	h := m.rand.IntN(m.opts.Hosts + spareHosts)
 	host := m.hostAt(h)
+	if m.opts.Failures > 1 && m.rand.IntN(3) == 0 {
+		m.strikePair(h, m.rand.IntN(len(m.hosts)))
+		return
+	}
 	switch m.rand.IntN(16) {
 	case 0:
 		m.logf("fault: cut host %d off", h)
 		m.CutHost(h)
 		m.later("a host's cut", func() { m.MendHost(h) })
 	case 1, 2:
-		forGood := m.bearsABadHost()
-		m.logf("fault: lose host %d (for good: %v)", h, forGood)
-		m.LoseHost(h, forGood)
-		m.later("a host's loss", func() { m.MendHost(h) })
+		m.loseHost(h, m.bearsABadHost())
 	case 3:
 		m.SetAiling([]int{h}[:m.rand.IntN(2)]...)
 	case 4:
@@ -193,6 +196,28 @@ func (m *monkey) strikeHosts() {
 	default:
 		_ = m.Change(replica.Change{Kind: replica.Finish}) || m.Change(replica.Change{Kind: replica.PlanLevel}) ||
 			m.Change(replica.Change{Kind: replica.PlanAdd, Host: h}) || m.Change(replica.Change{Kind: replica.PlanRemove, Host: h})
+	}
+}
+
+func (m *monkey) loseHost(h int, forGood bool) {
+	m.logf("fault: lose host %d (for good: %v)", h, forGood)
+	m.LoseHost(h, forGood)
+	m.later("a host's loss", func() { m.MendHost(h) })
+}
+
+// strikePair does what only a chip that is to bear two failures is put through. The hosts may be the same.
+func (m *monkey) strikePair(a, b int) {
+	switch m.rand.IntN(8) {
+	case 0:
+		forGood := m.bearsABadHost()
+		m.loseHost(a, forGood)
+		m.loseHost(b, forGood && m.layout.Bears() > 1 && !m.layout.Planning())
+	case 1, 2:
+		m.Change(replica.Change{Kind: replica.PlanNarrow, Host: a, Second: b})
+	case 3:
+		m.Change(replica.Change{Kind: replica.PlanLevel, Weights: replica.WeightsOf(m.rand.Perm(len(m.hosts)))})
+	default:
+		m.Change(replica.Change{Kind: replica.PlanWiden})
 	}
 }
 

@@ -45,13 +45,18 @@ func eachSeedAtOnce(t *testing.T, count int, test func(t *testing.T, seed uint64
 
 func (s *script) change(kind replica.ChangeKind, host int) {
 	s.t.Helper()
+	s.decree(replica.Change{Kind: kind, Host: host})
+}
+
+func (s *script) decree(c replica.Change) {
+	s.t.Helper()
 	for range 600 {
-		if s.Change(replica.Change{Kind: kind, Host: host}) {
+		if s.Change(c) {
 			return
 		}
 		s.must(s.RunFor(100 * time.Millisecond))
 	}
-	s.t.Fatalf("%s of host %d is never permitted", kind, host)
+	s.t.Fatalf("%s of host %d is never permitted", c.Kind, c.Host)
 }
 
 func TestChaosWhileHostsChange(t *testing.T) {

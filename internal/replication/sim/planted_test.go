@@ -109,6 +109,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.RemoveAnyHost}},
 	{"counting a drained host's seats as lost disks", "TestAHostIsLostWhileAnotherIsDrained", "never permitted",
 		failpoints{failpoint.DrainedSeatsAreLost}},
+	{"adding two seats while two of three still commit", "TestTwoDisksAreLostAsTheGroupsWiden", "has two histories|history is lost",
+		failpoints{failpoint.WidenWithoutPhantoms}},
 	{"counting a lost host's seats as good disks", "TestASecondLostHostIsWaitedFor", "it was removed",
 		failpoints{failpoint.LostSeatsAreGood}},
 	{"recovering from the log of a host that was put back", "TestOldHostsWhileHostsChange", "has two histories|history is lost|panic",

@@ -359,6 +359,9 @@ func (j *Journal) Tidy(tight bool) (oldFile string) {
 			oldest = f
 		}
 	}
+	if oldest == nil { // every seat has moved away
+		oldest = &journalFile{first: j.Last().number}
+	}
 	for len(j.Segments) > 1 && j.Segments[0].number < oldest.first {
 		j.removeOldest()
 	}
