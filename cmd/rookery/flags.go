@@ -160,7 +160,7 @@ func (f mounts) Set(text string) error {
 type stateFlag struct{ dir, address, key string }
 
 func addStateFlag(cmd *cobra.Command) *stateFlag {
-	return addStateFlagAs(cmd, "the chip's state folder, `DIR`")
+	return addStateFlagAs(cmd, "the chip's state folder, `DIR` (default: $"+stateVariable+")")
 }
 
 func addStateFlagAs(cmd *cobra.Command, usage string) *stateFlag {

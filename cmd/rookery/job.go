@@ -68,12 +68,13 @@ func execCommand() *cobra.Command {
 		Short:   "Run a program on a chip that is up",
 		Example: `  rookery exec --state chip --dir . -- make -j16`,
 	}
-	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`."
+	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`, or give --rm."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
 	// Detaching frees the terminal, and gains no speed. It is off because only a client brings back the output and the status.
 	// Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
-	for _, needsClient := range []string{"stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
+	cmd.Flags().BoolVar(&jobFlags.job.Sweep, "rm", false, "end all of the job's processes with this command, even if that is killed, and keep nothing of it")
+	for _, needsClient := range []string{"rm", "stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
 	}
 	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
@@ -197,7 +198,7 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.OwnStore = store.Default
-	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", true, true
+	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", !job.Sweep, true
 	statsFile, err := createOutput(c, &job, "stats", f.stats)
 	if err != nil {
 		return err

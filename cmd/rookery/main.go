@@ -62,7 +62,9 @@ Start with "rookery demo".`,
 	}
 	adviseOnArguments(root)
 	checkValues(root)
-	root.PersistentPreRunE = func(*cobra.Command, []string) error { return checkEnvironment() }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		return errors.Join(checkEnvironment(), defaultState(cmd))
+	}
 	return root
 }
 

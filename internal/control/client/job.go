@@ -74,6 +74,8 @@ type Job struct {
 	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise
 	// it is killed when its client is lost.
 	Lasting bool
+	// Sweep kills the processes that are left when the job ends.
+	Sweep bool
 	// Detach has Run return as soon as the program has started, with only Result.ID. The job must be Lasting.
 	// Stdin is then not read, but the next client is told if the job misses it.
 	Detach bool
@@ -205,7 +207,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start = message.Start{Args: job.Args, Cwd: job.Cwd, Umask: ownUmask(), Count: job.Stats || job.Observe != nil, Observe: job.Observe != nil}
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
-	s.start.Profile, s.start.Lockstep = job.Profile, job.Lockstep
+	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

@@ -176,7 +176,7 @@ func (j *job) drain(t *node.Task) error {
 	if err := j.lingering.step(t, j); err != nil {
 		return err
 	}
-	if j.isBeingStopped() { // the wait may have ended so
+	if j.sweep(t.Node); j.isBeingStopped() { // the wait may have ended so too
 		return node.ErrWait
 	}
 	if err := j.streams.lastRead(t); err != nil {

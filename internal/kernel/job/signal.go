@@ -111,6 +111,14 @@ func (j *job) stop(n *node.Node, grace int64) {
 	}
 }
 
+// sweep kills what a job has left running, if it was asked to. That does not change its status.
+func (j *job) sweep(n *node.Node) {
+	if j.start.Sweep && j.stopping == nil {
+		j.stopping = &stop{job: j}
+		n.Spawn(j.stopping)
+	}
+}
+
 func (j *job) isBeingStopped() bool { return j.stopping != nil && !j.stopping.finished }
 
 // timeOut stops a job that is not ending already.

@@ -63,6 +63,8 @@ type Start struct {
 	Nonce uint64
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
 	Lasting bool
+	// Sweep kills the processes that are left when the job ends.
+	Sweep bool
 	// Detached says that the client wants nothing after Attached.
 	Detached bool
 	// Timeout, if positive, is after how many nanoseconds the kernel acts as on Stop.
