@@ -90,7 +90,7 @@ func TestAddressSanitizerWithThreads(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	onHost(t, ".", "cp testdata/sanitized.c "+dir)
-	said := run(t, runInImage(t, "--dir", dir, "-e", "ASAN_OPTIONS=detect_leaks=0", "sh", "-c",
+	said := run(t, runInImage(t, "--dir", dir, "sh", "-c",
 		"gcc -g -fsanitize=address -pthread sanitized.c && ./a.out && echo clean && ! ./a.out errs 2>&1"))
 	if !regexp.MustCompile(`(?s)^clean\n.*heap-use-after-free.*WRITE of size 1 .* thread T8.*in churn`).MatchString(said) {
 		t.Errorf("the sanitizer said:\n%s", said)

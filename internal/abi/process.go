@@ -8,6 +8,7 @@ const (
 	CLONE_FILES          = 0x400
 	CLONE_SIGHAND        = 0x800
 	CLONE_PIDFD          = 0x1000
+	CLONE_PTRACE         = 0x2000
 	CLONE_VFORK          = 0x4000
 	CLONE_PARENT         = 0x8000
 	CLONE_THREAD         = 0x10000
@@ -58,6 +59,9 @@ const StatusDumped WaitStatus = 0x80
 
 // StatusStopped is the status of a child that a signal stopped.
 func StatusStopped(signal Signal) WaitStatus { return WaitStatus(signal)<<8 | 0x7f }
+
+// Stopped reports whether it is the status of a stop.
+func (s WaitStatus) Stopped() bool { return s&0xff == 0x7f }
 
 // Decode returns the CLD_ code, and the exit code or signal that goes with it.
 func (s WaitStatus) Decode() (code int32, value uint64) {
@@ -139,6 +143,10 @@ const (
 	PR_GET_TAGGED_ADDR_CTRL = 56
 	PR_RISCV_V_SET_CONTROL  = 69
 	PR_RISCV_V_GET_CONTROL  = 70
+
+	PR_SET_PTRACER = 0x59616d61
+	// PR_OFFER_DESCRIPTORS is Rookery's own.
+	PR_OFFER_DESCRIPTORS = 0x526f6f6b
 )
 
 // Those of Linux's capabilities that some call asks for.

@@ -14,7 +14,7 @@ import (
 
 // serveQuickly reports whether it has dealt with a trap.
 func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
-	if k.noQuickPaths || k.node.Watching || k.turn.watching || t.Attention || t.Newborn || t.Observer != 0 || t.Process.Space.Frozen() || !t.Mem.AtRest() {
+	if k.noQuickPaths || k.node.Watching || k.turn.watching || t.Attention || t.Newborn || t.Observer != 0 || t.Supervised() || t.Process.Space.Frozen() || !t.Mem.AtRest() {
 		return false
 	}
 	k.node.Ticks++ // for the step, which a reading of the clock shows

@@ -52,7 +52,6 @@ func (k *Kernel) runThreads(target uint64, onlyUrgent bool) {
 			k.table.Current.SetDiscount(k.node.DiscountFor(proc.Slice))
 			k.sched.BeginTurn(k.table.Current)
 		case t.Calling:
-			t.Calling = false
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
 		case t.Attention || t.Process.Space.Frozen():
 			k.enter(t, riscv.Trap{Cause: riscv.Budget})

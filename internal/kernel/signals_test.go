@@ -42,3 +42,17 @@ func TestOrphanedGroups(t *testing.T) {
 		return communicate(guest, names[int(seed)%len(names)], seed, int(seed)/len(names))
 	})
 }
+
+// TestTracing has a tracer's requests race its tracees' news and moves, and the loss of kernels.
+func TestTracing(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/ptrace.c")
+	names := []string{
+		"every_call_is_seen_once_while_both_move", "children_and_threads_are_followed", "exec_by_a_far_thread_takes_the_first_id",
+		"a_process_on_the_move_is_attached", "a_stopped_process_is_listened_to", "a_tracer_that_ends_frees_or_kills",
+		"a_process_shares_descriptors_and_directory", "memory_is_read_and_written",
+	}
+	eachSeed(t, len(names), func(seed uint64) error {
+		return communicate(guest, names[int(seed)%len(names)], seed, int(seed)+int(seed)/len(names))
+	})
+}

@@ -25,6 +25,7 @@ type trap struct {
 
 	calling, faulting, napping bool
 	call                       syscalls.Call
+	admission                  *proc.Admission
 	fault                      riscv.Trap
 	fetching                   bool // the fault waits for another kernel
 	missing                    riscv.Extensions
@@ -57,7 +58,10 @@ func (k *Kernel) enter(t *proc.Thread, why riscv.Trap) {
 	tr := k.newTrap(t)
 	switch r := &t.Registers; why.Cause {
 	case riscv.Ecall:
-		tr.calling = true
+		if t.Supervised() && !t.Calling { // or else it was admitted where it began
+			tr.admission = new(proc.Admission)
+		}
+		tr.calling, t.Calling = true, false
 		c := &tr.call
 		c.Node, c.Task, c.Thread, c.Mem, c.Number, c.Args = k.node, t.Task, t, t.Mem, r.X[abi.RegA7], [6]uint64(r.X[abi.RegA0:])
 	case riscv.Fault:
@@ -214,7 +218,29 @@ func (tr *trap) step(t *proc.Thread) error {
 	return tr.leave(t)
 }
 
+// admit lets a tracer change the call, or answer in its place.
+func (tr *trap) admit(t *proc.Thread) error {
+	admitted, err := tr.admission.Step(t, tr.call.Args[0])
+	if err != nil {
+		return err
+	}
+	x := &t.Registers.X
+	tr.call.Number, tr.call.Args = x[abi.RegA7], [6]uint64(x[abi.RegA0:])
+	tr.admission, tr.returning, tr.result = nil, !admitted, x[abi.RegA0]
+	if o := tr.observation; o != nil && admitted {
+		o.Number, o.Args = tr.call.Number, tr.call.Args
+	} else {
+		tr.observation = nil
+	}
+	return nil
+}
+
 func (tr *trap) stepCall(t *proc.Thread) error {
+	if tr.admission != nil {
+		if err := tr.admit(t); err != nil {
+			return err
+		}
+	}
 	if tr.observation != nil && !tr.returning {
 		if err := tr.observation.before(t); err != nil {
 			return err
@@ -249,6 +275,7 @@ func (tr *trap) stepCall(t *proc.Thread) error {
 		explainFailure(t, "a call", tr.err)
 	}
 	t.Return(tr.result, tr.err)
+	t.LeaveCall()
 	if s := tr.call.Sequel; s != nil {
 		t.Registers = s.Registers
 		countInTrap(t, s.Executed)

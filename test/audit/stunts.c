@@ -192,7 +192,7 @@ static void vectors(void) {
 
 // Makes calls that Linux does not have, and some that the documents say are missing.
 static void missing(void) {
-	static const long known[] = {SYS_ptrace, SYS_io_uring_setup, SYS_io_uring_enter};
+	static const long known[] = {SYS_io_uring_register, SYS_io_uring_setup, SYS_io_uring_enter};
 	for (long i = 0; i < 1000; i++) {
 		long call = i < 3 ? known[i] : 600 + rand() % 3400;
 		if (syscall(call, 0, 0, 0, 0, 0, 0) != -1 || errno != ENOSYS) fail("there was no ENOSYS for call", call);

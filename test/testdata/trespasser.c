@@ -6,9 +6,12 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -36,9 +39,13 @@ static void through_proc(const char *pid) {
     }
     sprintf(path, "/proc/%s/exe", pid);
     REFUSED(path, execl(path, "sh", "-c", "echo its program ran", NULL));
-    sprintf(path, "/proc/%s/fd/6", pid); // a file in /tmp is everybody's
-    ALLOWED(path, open(path, O_RDONLY));
-    ALLOWED(path, readlink(path, text, sizeof text));
+    const char *closed[] = {"mem", "environ", "fd", "fd/0", "fd/6", "fdinfo/6"};
+    for (int i = 0; i < sizeof closed / sizeof *closed; i++) sprintf(path, "/proc/%s/%s", pid, closed[i]), REFUSED(path, open(path, O_RDONLY));
+    sprintf(path, "/proc/%s/cwd", pid);
+    REFUSED(path, readlink(path, text, sizeof text));
+    struct iovec span = {text, 1};
+    if (!ptrace(PTRACE_ATTACH, atoi(pid), 0L, 0L) || errno != EPERM || process_vm_readv(atoi(pid), &span, 1, &span, 1, 0) >= 0 || errno != EPERM)
+        printf("its memory is not refused (%m)\n");
     sprintf(path, "/proc/%d/root/job", getpid());
     ALLOWED(path, open(path, O_RDONLY));
     ALLOWED("its own", open("/proc/self/cwd/.", O_RDONLY));

@@ -15,6 +15,8 @@ type Table struct {
 	node  *node.Node
 	name  node.Name // its Serial is zero until somebody wants it
 	ended bool
+	// sharers is how many records of processes on this kernel have it, beyond the first.
+	sharers int
 
 	slots  []slot
 	filled int   // no slot below this is free
@@ -67,12 +69,17 @@ func AttachTable(n *node.Node, name node.Name) *Table {
 	tables := part.Of(n).tables
 	if tables[name] == nil {
 		tables[name] = &Table{node: n, name: name, copies: map[int]Cap{}, closing: map[int]int{}}
+		return tables[name]
 	}
-	return tables[name]
+	return tables[name].Retain()
 }
 
 // Detach ends what AttachTable began. It sends nothing but the blocks that this kernel holds.
 func (tb *Table) Detach() {
+	if tb.Shared() {
+		tb.sharers--
+		return
+	}
 	tb.giveUp(func(*block) bool { return true })
 	tb.sendReturns()
 	delete(part.Of(tb.node).tables, tb.name)
@@ -170,6 +177,27 @@ func (tb *Table) Fork() *Table {
 	return child
 }
 
+// Retain gives the table to one more process.
+func (tb *Table) Retain() *Table {
+	tb.sharers++
+	return tb
+}
+
+// Shared reports whether more than one process has it.
+func (tb *Table) Shared() bool { return tb.sharers > 0 }
+
+// Unshare exchanges a table that is homed here for one that no other process has. With ErrWait it returns the same.
+func (tb *Table) Unshare(t *node.Task) (*Table, error) {
+	if !tb.Shared() {
+		return tb, nil
+	}
+	if err := tb.reclaimAll(t); err != nil {
+		return tb, err
+	}
+	tb.sharers--
+	return tb.Fork(), nil
+}
+
 // used are the slots up to the last that is not empty.
 func (tb *Table) used() []slot {
 	for len(tb.slots) > 0 && tb.slots[len(tb.slots)-1].empty() {
@@ -182,9 +210,11 @@ func (tb *Table) used() []slot {
 // had its effect. The table is homed here, and attached nowhere.
 func (tb *Table) CloseOnExec(t *node.Task) error { return tb.leave(t, false) }
 
-// CloseAll is CloseOnExec for every descriptor, and ends the table.
+// CloseAll is CloseOnExec for every descriptor, and ends the table, unless another process has it.
 func (tb *Table) CloseAll(t *node.Task) error {
-	tb.Detach()
+	if tb.Detach(); !tb.ended {
+		return nil
+	}
 	return tb.leave(t, true)
 }
 

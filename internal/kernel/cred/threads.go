@@ -38,3 +38,10 @@ func (c *Credentials) isOnly(who Owner) bool {
 	t.User.FS, t.Group.FS = who.UID, who.GID
 	return t.User == same(who.UID) && t.Group == same(who.GID)
 }
+
+// ForTracing is c as ptrace judges it: by its real ids.
+func (c *Credentials) ForTracing() *Credentials {
+	real := c.Get()
+	real.User.FS, real.Group.FS = real.User.Real, real.Group.Real
+	return real.freeze()
+}

@@ -67,7 +67,7 @@ func (p *Path) require(t *node.Task, access uint32, w want) error {
 
 // mayOpen is require, with the flags of an open.
 func (p *Path) mayOpen(t *node.Task, flags uint32) error {
-	if p.caller.Credentials == nil || flags&abi.O_PATH != 0 || p.found.Type == abi.S_IFLNK {
+	if p.caller.Credentials == nil && p.found.Volume.Kind != Proc || flags&abi.O_PATH != 0 || p.found.Type == abi.S_IFLNK {
 		return nil
 	}
 	return p.checks().file.of(func() error {

@@ -23,7 +23,6 @@ func (t *Thread) Attend() error {
 }
 
 func (t *Thread) attendOnce() (done bool, err error) {
-	p := t.Process
 	switch {
 	case t.core != nil:
 		if err = t.core.step(t); err == nil {
@@ -36,13 +35,25 @@ func (t *Thread) attendOnce() (done bool, err error) {
 		return false, t.finishFrame()
 	case t.exit != nil && !t.taking.Begun():
 		return false, t.exit.step(t)
+	case t.traceStop != nil:
+		return false, t.awaitTracer()
+	case t.leavingCall:
+		t.leavingCall = false
+		t.stopForCall(abi.PTRACE_SYSCALL_INFO_EXIT)
+		return false, nil
 	case t.claiming.Begun():
 		return false, t.claimHandler()
 	case t.taken != nil:
 		return false, t.act()
 	case t.taking.Begun():
-	case p.groupState.Dying && p.groupState.Survivor != t.TID:
+	case t.doomed():
 		t.exit = &threadExit{withOthers: true}
+		return false, nil
+	case t.passed != nil && t.Trace != nil:
+		t.resumeSignal()
+		return false, nil
+	case t.owesNotice():
+		t.stopForNotice()
 		return false, nil
 	case t.held():
 		return false, t.park()
@@ -57,7 +68,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	if t.taken, err = t.takeDue(wanted); t.taken != nil || err != nil {
 		return false, err
 	}
-	if p.groupState.Dying && p.groupState.Survivor != t.TID || t.held() || t.shown != nil || t.passed != nil {
+	if t.doomed() || t.held() || t.shown != nil || t.passed != nil {
 		return false, nil // learnt while asking the home
 	}
 	if t.savedMask != nil {
@@ -104,7 +115,7 @@ func (t *Thread) act() error {
 		action.Handler = abi.SIG_DFL
 	}
 	t.taken = nil
-	if t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && !(harmless|stoppers).Has(info.Signal)) {
+	if t.stopsForSignal(info) || t.haltsFor(info, forced, action.Handler == abi.SIG_DFL && !(harmless|stoppers).Has(info.Signal)) {
 		return nil
 	}
 	if isOneShot(action) {

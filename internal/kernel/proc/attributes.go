@@ -43,6 +43,8 @@ type Attributes struct {
 	Credentials *cred.Credentials
 	// Undumpable closes it to its own user, in /proc, and it leaves no core file.
 	Undumpable bool
+	// OffersDescriptors lets other jobs open /proc/PID/fd/N, until exec.
+	OffersDescriptors bool
 	// Name is the short name that ps shows, and Exe the program's path.
 	Name, Exe string
 	ExeFile   fs.Node

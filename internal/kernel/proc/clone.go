@@ -56,6 +56,7 @@ type Clone struct {
 	after   int
 	vfork   *vforkWait
 	sibling *becomeSibling
+	traced  *tracedClone
 }
 
 // vforkWait holds a parent up until its child has called exec or ended. Both happen at the child's home,
@@ -183,8 +184,14 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		return 0, node.ErrWait
 	}
 	if c.child != nil {
+		if c.traced != nil && c.traced.admit(t, c.child) != nil {
+			return 0, node.ErrWait
+		}
 		t.Process.table.Queue.Wake(c.child)
 		c.child = nil
+	}
+	if c.traced != nil && c.traced.show(t, c.tid) != nil {
+		return 0, node.ErrWait
 	}
 	if c.vfork != nil && !c.vfork.over {
 		if t.heedFatalSignals(); !t.Process.groupState.Dying {
@@ -192,6 +199,9 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		}
 	}
 	if c.vfork != nil {
+		if c.traced != nil && c.traced.showRelease(t, c.tid) != nil {
+			return 0, node.ErrWait
+		}
 		t.Credit = max(t.Credit, afterVfork)
 	}
 	return c.tid, nil
@@ -265,7 +275,16 @@ func (c *Clone) process(t *Thread) error {
 		attributes.dropHandlers()
 	}
 	p := parent.table.newProcess(c.tid, parent.Job, &attributes)
-	p.Space, p.Files, p.exitSignal = space, parent.Files.Fork(), abi.Signal(c.Flags&abi.CSIGNAL)
+	p.Space, p.exitSignal = space, abi.Signal(c.Flags&abi.CSIGNAL)
+	if c.Flags&abi.CLONE_FILES != 0 {
+		p.Files = parent.Files.Retain()
+	} else {
+		p.Files = parent.Files.Fork()
+	}
+	if c.Flags&abi.CLONE_FS != 0 {
+		parent.sharesFS = cmp.Or(parent.sharesFS, p.PID)
+		p.sharesFS = parent.sharesFS
+	}
 	p.groupState.Covers, p.directories = parent.groupState.Covers, parent.directories.fork()
 	p.groupState.OOMAdjust, p.groupState.LeastOOMAdjust, p.forked = parent.groupState.OOMAdjust, parent.groupState.LeastOOMAdjust, true
 	p.setQuota(parent.quota)
@@ -319,6 +338,9 @@ func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	}
 	if c.Flags&abi.CLONE_PARENT_SETTID != 0 {
 		parent.Mem.Write(c.ParentTIDAddr, tid)
+	}
+	if parent.Trace != nil {
+		c.traced = parent.traceClone(child, c.Flags)
 	}
 	parent.Credit /= 2
 	child.Credit = parent.Credit

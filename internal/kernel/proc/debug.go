@@ -40,7 +40,7 @@ func (p *Process) Watchpoints() []riscv.Watchpoint {
 // held reports that the thread must not run now.
 func (t *Thread) held() bool {
 	m := &t.Process.groupState
-	return m.Stopped || m.Halted && m.Only != t.TID
+	return m.Stopped && t.Trace == nil || t.owesNotice() || m.Halted && m.Only != t.TID
 }
 
 // LapsedCovers are the breakpoints in its memory that no debugger waits at.

@@ -23,6 +23,7 @@ const (
 	Running  State = 'R'
 	Sleeping State = 'S'
 	Stopped  State = 'T'
+	Traced   State = 't'
 	Zombie   State = 'Z'
 )
 

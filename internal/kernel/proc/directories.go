@@ -1,13 +1,15 @@
 package proc
 
 import (
+	"cmp"
+
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*changeDirectory)(nil)) }
+func init() { codec.Register((*changeDirectory)(nil), (*SetUmask)(nil), umask(0)) }
 
 // directories keep alive the working directory and the root of a process's Attributes. Each is from an fs.Holding, and may be zero.
 type directories struct{ cwd, root caps.Ticket }
@@ -55,17 +57,31 @@ type changeDirectory struct {
 	IsRoot bool
 	Hold   caps.Ticket
 
-	done    bool
-	closing caps.Closing
+	passedOn bool
+	sharers  node.Round
+	done     bool
+	closing  caps.Closing
 }
 
 func (r *changeDirectory) Serve(t *node.Task) (any, error) {
-	if p := Of(t.Node).processes[r.PID]; !r.done {
+	p := Of(t.Node).processes[r.PID]
+	if !r.passedOn {
+		r.passedOn = true
+		for _, pid := range p.fsSharers() {
+			r.sharers.Ask(t, t.Node.ID, &changeDirectory{PID: pid, Dir: r.Dir, IsRoot: r.IsRoot, Hold: copyHold(&r.Hold), passedOn: true})
+		}
+	}
+	if !r.done && (p == nil || len(p.tids) == 0) { // a sharer that has ended meanwhile
+		if p != nil {
+			p.line.Unlock(t)
+		}
+		replaceHold(t.Node, &r.Hold, caps.Ticket{}, &r.closing)
+	} else if !r.done {
 		if err := p.edit(t, func(a *Attributes) error { return r.apply(p, a) }); err != nil {
 			return nil, err
 		}
 	}
-	return nil, r.closing.Wait(t)
+	return nil, cmp.Or(r.closing.Wait(t), r.sharers.Wait())
 }
 
 func (r *changeDirectory) apply(p *Process, a *Attributes) error {
@@ -77,4 +93,47 @@ func (r *changeDirectory) apply(p *Process, a *Attributes) error {
 	}
 	replaceHold(p.table.node, hold, r.Hold, &r.closing)
 	return nil
+}
+
+// fsSharers lists the other processes that have the same working directory, root and umask.
+func (p *Process) fsSharers() (pids []PID) {
+	if p.sharesFS == 0 {
+		return nil
+	}
+	for _, other := range p.table.Processes() {
+		if other != p && other.sharesFS == p.sharesFS && !other.Dying() {
+			pids = append(pids, other.PID)
+		}
+	}
+	return pids
+}
+
+// Shares reports, at the home, whether another process has its descriptors or its working directory.
+func (p *Process) Shares() bool { return p.Files.Shared() || len(p.fsSharers()) > 0 }
+
+// SetUmask is umask, served at the home. It answers with the old mask, a uint64.
+type SetUmask struct {
+	PID     PID
+	Mask    uint32
+	own     node.Ask
+	sharers node.Round
+}
+
+// Serve implements node.Request.
+func (r *SetUmask) Serve(t *node.Task) (any, error) {
+	if !r.own.Begun() {
+		for _, pid := range Of(t.Node).processes[r.PID].fsSharers() {
+			r.sharers.Ask(t, t.Node.ID, &change{PID: pid, Edit: umask(r.Mask)})
+		}
+	}
+	old, err := Change(t, &r.own, r.PID, umask(r.Mask))
+	return old, cmp.Or(err, r.sharers.Wait())
+}
+
+type umask uint32
+
+func (mask umask) Apply(a *Attributes) (uint64, error) {
+	old := a.FS.Umask
+	a.FS.Umask = uint32(mask)
+	return uint64(old), nil
 }

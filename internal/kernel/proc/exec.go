@@ -30,6 +30,7 @@ type Exec struct {
 	closed   bool
 
 	committed bool
+	traced    *tracedExec
 	unmapped  vm.Aftermath
 }
 
@@ -57,11 +58,11 @@ func (e *Exec) Step(t *Thread) error {
 
 func (e *Exec) step(t *Thread) (err error) {
 	if e.committed {
-		return e.unmapped.Wait(t.Task)
+		return e.finish(t)
 	}
 	p := t.Process
 	if e.loaded == nil {
-		e.loader.pid, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Credentials, t.NoNewPrivileges
+		e.loader.pid, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Credentials, t.NoNewPrivileges || t.Trace != nil && !t.Trace.privileged
 		e.loader.guardian, e.loader.vectorsOff = t, t.VectorControl.afterExec().Off
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
@@ -89,6 +90,9 @@ func (e *Exec) step(t *Thread) (err error) {
 		return err
 	}
 	if !e.closed {
+		if p.Files, err = p.Files.Unshare(t.Task); err != nil {
+			return err
+		}
 		if err := p.Files.CloseOnExec(t.Task); err != nil {
 			return err
 		}
@@ -97,9 +101,19 @@ func (e *Exec) step(t *Thread) (err error) {
 	if err := p.edit(t.Task, e.describe); err != nil {
 		return err
 	}
+	if t.Trace != nil || p.firstTracer != 0 {
+		e.traced = &tracedExec{former: t.TID}
+	}
 	e.commit(t)
 	e.committed = true
-	return e.unmapped.Wait(t.Task)
+	return e.finish(t)
+}
+
+func (e *Exec) finish(t *Thread) error {
+	if err := e.unmapped.Wait(t.Task); err != nil || e.traced == nil {
+		return err
+	}
+	return e.traced.step(t)
 }
 
 // endOthers returns nil once t is the only thread.
@@ -128,7 +142,7 @@ func (e *Exec) describe(a *Attributes) error {
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
 	a.Credentials, a.Undumpable = e.loaded.credentials, e.loaded.secure || e.loaded.unreadable
-	a.VectorLength = 0
+	a.VectorLength, a.OffersDescriptors = 0, false
 	a.dropHandlers()
 	return nil
 }
@@ -160,7 +174,7 @@ func (e *Exec) commit(t *Thread) {
 	p.Space.Leave(&e.unmapped)
 	sysv.Attribute(k.node, p.PID)
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
-	p.Settled, p.Gatherings, p.Score = 0, 0, Score{}
+	p.Settled, p.Gatherings, p.Score, p.sharesFS = 0, 0, Score{}, 0
 	p.Gather(false)
 	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
 	t.timers, t.ownership.execed = nil, k.node.Now()

@@ -47,7 +47,7 @@ func (r terminate) Deliver(n *node.Node, _ node.ID) {
 func (p *Process) terminate(status abi.WaitStatus) {
 	m := p.groupState
 	if !p.Dying() {
-		p.status, m = status, groupState{Dying: true, SharesMemory: !p.Space.Sole()}
+		p.status, m = status, groupState{Dying: true, Status: status, SharesMemory: !p.Space.Sole()}
 	}
 	m.Killed = m.Killed || status == abi.StatusKilled(abi.SIGKILL)
 	p.setGroupState(m)
@@ -62,6 +62,7 @@ type threadExit struct {
 	// withOthers says that the other threads end too. None of them may see that this one has: see effect.go.
 	withOthers bool
 	others     node.Ask
+	shown      bool // to its tracer
 	robust     robustWalk
 	clearing   tidClearing
 }
@@ -95,6 +96,9 @@ func (e *threadExit) step(t *Thread) error {
 			return err
 		}
 	}
+	if err := e.showExit(t); err != nil {
+		return err
+	}
 	if err := e.robust.step(t); err != nil {
 		return err
 	}
@@ -105,7 +109,7 @@ func (e *threadExit) step(t *Thread) error {
 	t.Record(event.Event{Kind: event.End})
 	t.remove()
 	p.table.forgetAll(traveller{t.TID, true}, t.life, t.visited, t.TID != p.PID)
-	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Status: e.status, undo: undoExit{list: t.UndoList, at: t.UndoAt}})
+	p.table.node.Post(p.Home, &threadEnded{PID: p.PID, TID: t.TID, Tracer: t.Tracer(), Status: e.status, undo: undoExit{list: t.UndoList, at: t.UndoAt}})
 	return nil
 }
 
@@ -124,10 +128,13 @@ func wakeOne(t *Thread, ask *node.Ask, addr uint64) error {
 // threadEnded tells the home. After the last thread, it goes on to end the process.
 type threadEnded struct {
 	PID, TID PID
+	Tracer   PID
 	Status   abi.WaitStatus
 
 	undo     undoExit
 	quota    node.Ask
+	news     node.Ask
+	tracees  node.Round
 	counted  bool
 	members  node.Round
 	hangUp   node.Ask
@@ -149,6 +156,9 @@ func (r *threadEnded) Serve(t *node.Task) (any, error) {
 		}
 		if err := r.undo.step(t, p); err != nil {
 			return nil, err
+		}
+		if r.Tracer != 0 && r.tellTracer(t, p) != nil {
+			return nil, node.ErrWait
 		}
 		r.counted, p.tids = true, remove(p.tids, r.TID)
 		if r.TID == r.PID && !p.groupState.Dying {
@@ -190,6 +200,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		return err
 	}
 	if err := p.directories.release(t, &r.holds); err != nil {
+		return err
+	}
+	if err := r.endTracing(t, p); err != nil {
 		return err
 	}
 	if p.anchors > 0 {

@@ -22,7 +22,7 @@ type inquest struct {
 // step returns ErrWait, nil, or ERESTARTNOINTR if the fork must let the other threads act first.
 func (q *inquest) step(t *Thread) error {
 	p := t.Process
-	if p.Solitary() || p.groupState.Debugger != 0 {
+	if p.Solitary() || p.groupState.Debugger != 0 || p.groupState.Traced > 0 {
 		return nil
 	}
 	fatal := p.attributes.unhandled(p.signals.set &^ (harmless | stoppers))

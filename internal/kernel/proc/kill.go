@@ -154,7 +154,7 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 	if r.PID != 0 && r.PID != thread.Process.PID {
 		return nil, abi.ESRCH
 	}
-	if p := thread.Process; r.Info.Signal != 0 && forWholeProcess.Has(r.Info.Signal) {
+	if p := thread.Process; r.Info.Signal != 0 && thread.leavesToHome(r.Info.Signal) {
 		return nil, r.home.Do(t, p.Home, &killByID{kill: kill{p.PID, r.Info, r.By}})
 	}
 	if err := r.By.permit(r.Info.Signal, thread.Process.PID, 0, thread.Credentials); err != nil {

@@ -14,13 +14,18 @@ func init() { codec.Register((*AccessMemory)(nil)) }
 // bad address, and answers with the bytes that it has moved. Serve it on any kernel.
 type AccessMemory struct {
 	PID PID
-	// Execs must still be that of the process's Attributes, or the addresses would be those of another program.
+	// Job must be the process's: no job looks into another.
+	Job node.Name
+	// Execs, unless it is 0, must still be that of the process's Attributes, or the addresses would be those of another program.
 	Execs      uint64
 	Addr, Size uint64
 	Data       []byte
 	// By must be allowed to inspect the process, which may have gained privileges since /proc/PID/mem was opened.
 	By *cred.Credentials
+	// Gently says that a write heeds the memory's protection.
+	Gently bool
 
+	lookup  lookup
 	process *Process // anchored while this is set
 	space   node.Name
 	page    *vm.Intrusion
@@ -30,13 +35,13 @@ type AccessMemory struct {
 // Serve implements node.Request.
 func (r *AccessMemory) Serve(t *node.Task) (any, error) {
 	if r.process == nil {
-		p, err := Of(t.Node).find(t, r.PID)
+		p, err := r.lookup.find(t, &r.PID)
 		switch {
 		case err != nil:
 			return nil, err
-		case p.Dying(), r.Execs != p.attributes.Execs:
+		case len(p.tids) == 0, r.Execs != 0 && r.Execs != p.attributes.Execs:
 			return nil, abi.ESRCH
-		case !p.attributes.MayBeInspectedBy(r.By):
+		case p.Job != r.Job || !p.attributes.MayBeInspectedBy(r.By):
 			return nil, abi.EACCES
 		}
 		r.process, r.space = p, p.Space.Name()
@@ -54,7 +59,7 @@ func (r *AccessMemory) move(t *node.Task) error {
 	for done := uint64(len(r.moved)); done < r.Size; done = uint64(len(r.moved)) {
 		if r.page == nil {
 			space, addr := r.process.Space, r.Addr+done
-			if space.Name() != r.space || r.process.Dying() || addr >= vm.Top {
+			if space.Name() != r.space || len(r.process.tids) == 0 || addr >= vm.Top {
 				return abi.EFAULT
 			}
 			if err := space.Thaw(t); err != nil {
@@ -66,6 +71,7 @@ func (r *AccessMemory) move(t *node.Task) error {
 				data = r.Data[done:][:size]
 			}
 			r.page = vm.Intrude(space, t, addr, size, data)
+			r.page.Gently = r.Gently
 		}
 		data, err := r.page.Step()
 		if err != nil {

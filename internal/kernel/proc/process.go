@@ -51,6 +51,8 @@ type Process struct {
 	vfork        *vforkWait
 	stopping     *groupStop
 	continuation *continuation // of the last stop
+	// sharesFS, unless it is 0, is common to the processes that CLONE_FS has given one working directory. They have one memory, and so one home.
+	sharesFS PID
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
 	// joining is the group that a setpgid is moving it to, or 0.
@@ -127,6 +129,8 @@ type homeState struct {
 	deathWish      abi.Signal // sent when the parent ends
 	forked, execed bool
 	children       map[PID]*child
+	tracees        *tracees
+	firstTracer    PID   // that of its first thread, if that has ended
 	reports        []PID // children with something to tell
 	rooted         bool  // listed by its group
 	lastWalk       node.Name
@@ -153,6 +157,10 @@ type groupState struct {
 	Offers  uint32     // counts the times that the first thread has passed them on: see offer.go
 	Timed   bool       // a timer or a limit waits for its CPU clock
 	Stopped bool
+	// StopSignal is what it last stopped for.
+	StopSignal abi.Signal
+	// Traced counts its threads that have a tracer.
+	Traced int32
 	// OOMAdjust is oom_score_adj, and LeastOOMAdjust the lowest that needs no privilege.
 	OOMAdjust, LeastOOMAdjust int16
 	// Gathered says that its threads should run at the home, if they may.
@@ -162,6 +170,8 @@ type groupState struct {
 	// Dying ends every thread but Survivor, which is the one that has called exec, or 0.
 	Dying    bool
 	Survivor PID
+	// Status is what the process is dying with.
+	Status abi.WaitStatus
 	// Killed says that SIGKILL has come, even if it was dying already. That ends a core dump.
 	Killed bool
 	// SharesMemory says that another process had its address space too, when it began to die.

@@ -88,7 +88,7 @@ func (p *Process) signal(info abi.SigInfo) error {
 	case stoppers.Has(signal):
 		p.discard(abi.SIGCONT.Set())
 	}
-	if signal == abi.SIGSTOP {
+	if signal == abi.SIGSTOP && p.groupState.Traced <= 0 {
 		p.beginStop(signal)
 		return nil
 	}
@@ -103,13 +103,13 @@ func (p *Process) signal(info abi.SigInfo) error {
 
 func (t *Thread) ignoresNow(signal abi.Signal) bool {
 	a := t.Process.attributes
-	return a != nil && a.ignores(signal) && !t.Mask.Has(signal) && (t.savedMask == nil || !t.savedMask.Has(signal))
+	return a != nil && t.Trace == nil && a.ignores(signal) && !t.Mask.Has(signal) && (t.savedMask == nil || !t.savedMask.Has(signal))
 }
 
 func (p *Process) publishPending() {
 	m := p.groupState
 	m.Pending, m.Ignored = p.signals.set, 0
-	for rest := m.Pending; rest != 0; rest &= rest - 1 {
+	for rest := m.Pending; rest != 0 && m.Traced <= 0; rest &= rest - 1 {
 		if signal := abi.Signal(bits.TrailingZeros64(uint64(rest)) + 1); p.attributes.ignores(signal) {
 			m.Ignored |= signal.Set()
 		}
@@ -164,13 +164,18 @@ func (p *Process) pokeTakers() {
 	}
 }
 
+// leavesToHome reports whether a signal for the thread acts at the home. A tracer has its say on SIGSTOP first.
+func (t *Thread) leavesToHome(signal abi.Signal) bool {
+	return forWholeProcess.Has(signal) && (signal != abi.SIGSTOP || t.Trace == nil)
+}
+
 // Signal sends a signal to this thread alone.
 func (t *Thread) Signal(info abi.SigInfo) error {
 	p := t.Process
 	if info.Signal == 0 {
 		return nil
 	}
-	if forWholeProcess.Has(info.Signal) {
+	if t.leavesToHome(info.Signal) {
 		p.table.node.Post(p.Home, kill{PID: p.PID, Info: info})
 		return nil
 	}
@@ -228,7 +233,9 @@ func (t *Thread) Pending(ask *node.Ask) (abi.SigSet, error) {
 
 // TakeSignal removes a pending signal that is wanted. It returns nil if there is none, and may return
 // ErrWait.
-func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) { return t.take(wanted, false) }
+func (t *Thread) TakeSignal(wanted abi.SigSet) (*abi.SigInfo, error) {
+	return t.take(wanted&^unblockable, false)
+}
 
 func (t *Thread) take(wanted abi.SigSet, due bool) (*abi.SigInfo, error) {
 	p := t.Process
@@ -271,7 +278,7 @@ func (t *Thread) heedFatalSignals() {
 // endsAtOnce reports whether a signal that is not blocked ends the process with no help from a thread. As in Linux, one that
 // would dump core waits to be taken, and so does any that a debugger must see.
 func (p *Process) endsAtOnce(signal abi.Signal) bool {
-	return p.attributes != nil && p.groupState.Debugger == 0 && !notFatalAtOnce.Has(signal) &&
+	return p.attributes != nil && p.groupState.Debugger == 0 && p.groupState.Traced <= 0 && !notFatalAtOnce.Has(signal) &&
 		p.attributes.Action(signal).Handler == abi.SIG_DFL
 }
 

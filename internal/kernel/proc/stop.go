@@ -18,14 +18,13 @@ func init() { codec.Register((*stop)(nil), parked{}) }
 // A groupStop is a stop that the parent has not yet been told of. The home cannot move meanwhile, since a thread
 // parks before it would leave.
 type groupStop struct {
-	signal abi.Signal
 	// awaited are the threads that have neither parked nor ended.
 	awaited []PID
 }
 
 func (p *Process) beginStop(signal abi.Signal) {
 	if m := p.groupState; !m.Stopped && !p.Dying() {
-		m.Stopped, p.stopping = true, &groupStop{signal, slices.Clone(p.tids)}
+		m.Stopped, m.StopSignal, p.stopping = true, signal, &groupStop{slices.Clone(p.tids)}
 		p.setGroupState(m)
 	}
 }
@@ -50,7 +49,7 @@ func (p *Process) noteStill(tid PID) {
 	}
 	if s.awaited = remove(s.awaited, tid); len(s.awaited) == 0 {
 		p.stopping = nil
-		p.table.node.Post(p.Home, p.report(abi.StatusStopped(s.signal)))
+		p.table.node.Post(p.Home, p.report(abi.StatusStopped(p.groupState.StopSignal)))
 	}
 }
 
@@ -62,12 +61,15 @@ func (t *Thread) parked() bool {
 
 // park holds a thread that is between calls, for a stop or for a debugger.
 func (t *Thread) park() error {
-	p := t.Process
-	if p.groupState.Stopped && !t.parked() {
+	t.tellParked()
+	return t.Process.changed.Wait(t.Task)
+}
+
+func (t *Thread) tellParked() {
+	if p := t.Process; p.groupState.Stopped && !t.parked() {
 		t.parkedUntil = p.groupState.Continues + 1
 		p.table.node.Tell(p.Home, parked{p.PID, t.TID, p.groupState.Continues})
 	}
-	return p.changed.Wait(t.Task)
 }
 
 type parked struct {
@@ -92,7 +94,11 @@ type stop struct {
 
 func (s *stop) Serve(t *node.Task) (any, error) {
 	p := Of(t.Node).processes[s.PID]
-	orphaned, err := Orphaned(t, &s.orphaned, p.attributes.Group)
+	var orphaned bool
+	var err error
+	if s.Signal != abi.SIGSTOP {
+		orphaned, err = Orphaned(t, &s.orphaned, p.attributes.Group)
+	}
 	if err == nil && !orphaned && p.groupState.Continues == s.Continues {
 		p.beginStop(s.Signal)
 	}

@@ -46,6 +46,8 @@ type Context struct {
 	// Profiler is nil unless that client wants a profile, and Stride unless it wants lockstep.
 	Profiler *Profiler
 	Stride   *Stride
+	// Trace is nil unless it has a tracer.
+	Trace *Trace
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.
 	Calling bool
 	// UndoList names its undo list (undo.go).
@@ -104,6 +106,8 @@ type Thread struct {
 	counted     Cost         // how much of its CPU time its process has been charged
 	exec        *Exec        // while that waits
 	exit        *threadExit
+	traceStop   *traceStop
+	leavingCall bool // its tracer may want to see the end of its call
 	crashReport *crashReport
 	core        *coreDump
 	gone        bool

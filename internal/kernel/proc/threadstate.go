@@ -12,8 +12,8 @@ func init() { codec.Register((*describeThread)(nil), ThreadDescription{}) }
 
 // ThreadDescription is a thread as /proc shows it. What /proc/PID shows of these is the first thread's.
 type ThreadDescription struct {
-	TID   PID
-	State State
+	TID, Tracer PID
+	State       State
 	// Name is empty unless the thread has named itself.
 	Name             string
 	Kernel           node.ID
@@ -56,12 +56,14 @@ func (r *describeThread) Serve(task *node.Task) (any, error) {
 			return nil, err
 		}
 		r.found = ThreadDescription{
-			TID: t.TID, State: Running, Name: t.Name, Kernel: task.Node.ID, Started: t.Started, Time: t.CPUTime(),
+			TID: t.TID, Tracer: t.Tracer(), State: Running, Name: t.Name, Kernel: task.Node.ID, Started: t.Started, Time: t.CPUTime(),
 			Pending: t.signals.set, Blocked: t.Mask, Affinity: t.Affinity, Settings: t.Settings,
 		}
-		if t.inCall() {
+		if s := t.traceStop; s != nil && !s.over {
+			r.found.State = Traced
+		} else if t.inCall() {
 			calling = t.Task
-		} else if t.parked() {
+		} else if t.parked() && t.held() {
 			r.found.State = Stopped
 		}
 	}

@@ -63,8 +63,8 @@ func (r report) Serve(t *node.Task) (any, error) {
 		return nil, nil
 	}
 	c := p.children[r.Child]
-	if c.ended {
-		return nil, nil // news of a stop that took a longer way
+	if c.ended || r.Status.Stopped() && p.tracee(r.Child) != nil {
+		return nil, nil // news of a stop that took a longer way, or that the parent has as the tracer
 	}
 	c.ended, c.status, c.cost, c.uid, c.peak = ended, r.Status, r.Cost, r.UID, r.Peak
 	if ended && r.Execed {
@@ -158,6 +158,17 @@ type Waited struct {
 	Cost   Cost
 	UID    uint32
 	Peak   uint64
+	// Traced says that it was told to a tracer.
+	Traced bool
+}
+
+// Info is the report as waitid gives it.
+func (w Waited) Info() abi.SigInfo {
+	code, value := w.Status.Decode()
+	if w.Traced && code == abi.CLD_STOPPED {
+		code = abi.CLD_TRAPPED
+	}
+	return abi.SigInfo{Signal: abi.SIGCHLD, Code: code, PID: w.PID, UID: int32(w.UID), Value: value}
 }
 
 // Serve may be interrupted.
@@ -219,7 +230,10 @@ func (w *Wait) living(p *Process) []PID {
 	if w.Child == 0 {
 		all = slices.Sorted(maps.Keys(p.children))
 	}
-	return slices.DeleteFunc(all, func(pid PID) bool { return p.children[pid].ended || !w.matches(pid, p.children[pid]) })
+	return slices.DeleteFunc(all, func(pid PID) bool {
+		c := p.children[pid]
+		return c == nil || c.ended || !w.matches(pid, c)
+	})
 }
 
 // findEnded answers with one of a parent's children that is a zombie, or 0.
@@ -243,6 +257,9 @@ func (w *Wait) matches(pid PID, c *child) bool {
 
 // take finds a report that is wanted, and says whether it was the child's last.
 func (w *Wait) take(p *Process) (reaped bool) {
+	if p.tracees != nil && w.takeTraced(p) {
+		return false
+	}
 	for _, pid := range p.reports {
 		c, option := p.children[pid], uint32(abi.WSTOPPED)
 		if c.ended {
@@ -253,7 +270,7 @@ func (w *Wait) take(p *Process) (reaped bool) {
 		if w.Options&option == 0 || !w.matches(pid, c) {
 			continue
 		}
-		w.found = Waited{pid, c.status, c.cost, c.uid, c.peak}
+		w.found = Waited{PID: pid, Status: c.status, Cost: c.cost, UID: c.uid, Peak: c.peak}
 		switch {
 		case w.Options&abi.WNOWAIT != 0:
 			return false
@@ -270,6 +287,8 @@ func (w *Wait) take(p *Process) (reaped bool) {
 
 func (w *Wait) anyChild(p *Process) bool {
 	switch {
+	case slices.ContainsFunc(p.traceeIDs(), func(tid PID) bool { return w.wantsTracee(p, tid) }):
+		return true
 	case w.Child != 0:
 		return p.children[w.Child] != nil
 	case w.Group == 0:

@@ -22,7 +22,7 @@ func unlessGone(err error) error {
 
 // readStrings reads some of the strings that a program was started with. If it has just been replaced or has ended, they are as they began.
 func readStrings(t *node.Task, q *fs.Query, d *proc.Description, start, end uint64, original []string) ([]byte, error) {
-	request := &proc.AccessMemory{PID: d.PID, Execs: d.Attributes.Execs, Addr: start, Size: end - start}
+	request := &proc.AccessMemory{PID: d.PID, Job: d.Job, Execs: d.Attributes.Execs, Addr: start, Size: end - start}
 	text, err := node.Do[[]byte](t, &q.Asks[1], t.Node.ID, request)
 	if err != nil && err != node.ErrWait {
 		return []byte(terminated(original)), nil
@@ -69,16 +69,13 @@ func (processes) Access(t *node.Task, q *fs.Query, file, version uint64, offset 
 	if pid == proc.Init {
 		return nil, nil
 	}
-	if pid != q.PID {
-		d, err := proc.Describe(t, &q.Asks[1], pid)
-		if err != nil {
-			return nil, unlessGone(err)
-		}
-		if d.Attributes.FS.Job != q.Job { // its memory would lead into that job's folders, which not even root may reach
-			return nil, abi.EACCES
-		}
+	d, err := proc.Describe(t, &q.Asks[1], pid)
+	if err != nil {
+		return nil, unlessGone(err)
+	} else if isOfAnotherJob(q, &d) {
+		return nil, abi.EACCES
 	}
-	request := &proc.AccessMemory{PID: pid, Execs: version, By: q.Credentials, Addr: uint64(offset), Size: uint64(size), Data: data}
+	request := &proc.AccessMemory{PID: pid, Job: d.Job, Execs: version, By: q.Credentials, Addr: uint64(offset), Size: uint64(size), Data: data}
 	moved, err := node.Do[[]byte](t, &q.Asks[0], t.Node.ID, request)
 	if err == nil && len(moved) == 0 && size > 0 {
 		return nil, abi.EIO

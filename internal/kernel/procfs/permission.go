@@ -46,7 +46,7 @@ func (r *askOwner) Serve(t *node.Task) (any, error) {
 func (p processes) Permit(t *node.Task, q *fs.Query, file uint64, access uint32) error {
 	f, static := parse(file), cred.File{Mode: p.Attributes(file).Mode}
 	switch {
-	case f.pid == 0 || access&^static.Mode == 0 && !kinds[f.kind].private:
+	case q.Credentials == nil && (f.pid == q.PID || !kinds[f.kind].jobOnly), f.pid == 0 || access&^static.Mode == 0 && !kinds[f.kind].private:
 		return q.Credentials.Permit(static, access)
 	case f.pid == q.PID && (f.kind == descriptors || kinds[f.kind].write != nil && f.index != 0 && access&abi.X_OK == 0): // whoever owns them
 		return nil
@@ -57,6 +57,9 @@ func (p processes) Permit(t *node.Task, q *fs.Query, file uint64, access uint32)
 	}
 	if err == nil && kinds[f.kind].private {
 		err = mayInspect(q, &d)
+	}
+	if err == nil && f.closedToJob(q, &d) {
+		err = abi.EACCES
 	}
 	return err
 }
@@ -72,4 +75,14 @@ func (fixed) Owner(*node.Node, uint64) (node.ID, node.Request) { return 0, nil }
 
 func (f fixed) Permit(_ *node.Task, q *fs.Query, file uint64, access uint32) error {
 	return q.Credentials.Permit(cred.File{Mode: f.Attributes(file).Mode}, access)
+}
+
+// isOfAnotherJob is true of a process whose memory and files not even root may reach.
+func isOfAnotherJob(q *fs.Query, d *proc.Description) bool {
+	return d.PID != proc.Init && d.Attributes.FS.Job != q.Job
+}
+
+func (f processFile) closedToJob(q *fs.Query, d *proc.Description) bool {
+	offered := f.kind == descriptors && d.Attributes.OffersDescriptors
+	return kinds[f.kind].jobOnly && isOfAnotherJob(q, d) && !offered
 }

@@ -76,21 +76,22 @@ var kinds = [...]struct {
 	name string
 	text processText
 	// private says that only a debugger may read it, and ownerOnly that its mode lets in no other user.
-	private, ownerOnly bool
-	write              func(t *node.Task, q *fs.Query, f processFile, text string) error
+	// jobOnly keeps out other jobs, even their root.
+	private, ownerOnly, jobOnly bool
+	write                       func(t *node.Task, q *fs.Query, f processFile, text string) error
 }{
-	descriptors: {name: "fd", ownerOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true},
-	threads: {name: "task"}, cwd: {name: "cwd"}, exe: {name: "exe"}, root: {name: "root"},
+	descriptors: {name: "fd", ownerOnly: true, jobOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true, jobOnly: true},
+	threads: {name: "task"}, cwd: {name: "cwd", jobOnly: true}, exe: {name: "exe"}, root: {name: "root", jobOnly: true},
 	childList: {name: "children", text: children},
 	{name: "comm", text: comm, write: nameThread},
 	{name: "io", text: transfers, private: true, ownerOnly: true},
 	{name: "personality", text: personality, private: true, ownerOnly: true},
 	{name: "stat", text: stat},
 	{name: "status", text: status},
-	mem: {name: "mem", private: true, ownerOnly: true},
+	mem: {name: "mem", private: true, ownerOnly: true, jobOnly: true},
 	{name: "cgroup", text: described(func(*proc.Description) string { return "" })}, // no hierarchy is mounted
 	{name: "cmdline", text: cmdline},
-	{name: "environ", text: environ, private: true, ownerOnly: true},
+	{name: "environ", text: environ, private: true, ownerOnly: true, jobOnly: true},
 	{name: "oom_score", text: oomScore},
 	{name: "oom_score_adj", text: described(oomAdjust), write: setOOMAdjust},
 	{name: "maps", text: maps, private: true},
@@ -350,8 +351,8 @@ func (p processes) Write(t *node.Task, q *fs.Query, file uint64, text []byte) er
 
 func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 	f := parse(file)
-	if f.pid != q.PID && !q.Credentials.Capable(abi.CAP_SYS_PTRACE) {
-		if d, err := describe(t, q, f.pid); err != nil || mayInspect(q, &d) != nil {
+	if f.pid != q.PID {
+		if d, err := describe(t, q, f.pid); err != nil || mayInspect(q, &d) != nil || f.closedToJob(q, &d) {
 			return fs.Link{}, cmp.Or[error](err, abi.EACCES)
 		}
 	}

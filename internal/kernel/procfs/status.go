@@ -104,7 +104,7 @@ func statm(t *node.Task, q *fs.Query, d *proc.Description, _ processFile) (strin
 }
 
 var (
-	stateNames  = map[proc.State]string{proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Zombie: "zombie"}
+	stateNames  = map[proc.State]string{proc.Running: "running", proc.Sleeping: "sleeping", proc.Stopped: "stopped", proc.Traced: "tracing stop", proc.Zombie: "zombie"}
 	nameEscapes = strings.NewReplacer("\n", `\n`, `\`, `\\`)
 )
 
@@ -119,7 +119,7 @@ func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (stri
 	var b strings.Builder
 	a := &d.Attributes
 	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", nameEscapes.Replace(thread.Name), a.FS.Umask, thread.State, stateNames[thread.State])
-	fmt.Fprintf(&b, "Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", d.PID, thread.TID, a.Parent)
+	fmt.Fprintf(&b, "Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t%d\n", d.PID, thread.TID, a.Parent, thread.Tracer)
 	c := thread.Settings.Credentials.Get()
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	const gap = "makes threads, forks and vforks; no namespaces, chosen ids or other mixes of sharing"
+	const gap = "no namespaces or chosen ids; processes share descriptors or a working directory only while they share memory, and never handlers"
 	declare(
 		Syscall{Name: "clone", Run: sysClone, Changes: true, Gap: gap},
 		Syscall{Name: "clone3", Run: sysClone3, Changes: true, Gap: gap},
@@ -85,12 +85,13 @@ func (s *cloning) step(c *Call) (uint64, error) {
 	const (
 		thread  = abi.CLONE_THREAD | abi.CLONE_VM | abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_SIGHAND
 		process = abi.CLONE_VM | abi.CLONE_VFORK | abi.CLONE_CLEAR_SIGHAND | abi.CLONE_PIDFD
+		shared  = abi.CLONE_FS | abi.CLONE_FILES
 		extras  = abi.CSIGNAL | abi.CLONE_SYSVSEM | abi.CLONE_SETTLS | abi.CLONE_PARENT_SETTID | abi.CLONE_CHILD_SETTID |
-			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_UNTRACED | abi.CLONE_PARENT | abi.CLONE_IO
+			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_PTRACE | abi.CLONE_UNTRACED | abi.CLONE_PARENT | abi.CLONE_IO
 	)
 	switch kind := s.Flags &^ extras; {
 	case kind == thread:
-	case kind&^process != 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal):
+	case kind&^(process|shared) != 0 || kind&shared != 0 && kind&abi.CLONE_VM == 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal):
 		return 0, abi.EINVAL
 	case c.needHome() != nil:
 		return 0, ErrGoHome
@@ -150,13 +151,13 @@ func (p *childsPidfd) give(c *Call, clone *proc.Clone) error {
 
 // requireAlone refuses a thread that would stop sharing what its process's threads must.
 func (c *Call) requireAlone() error {
-	if err := c.needHome(); err != nil || c.Thread.Process.Solitary() {
+	if err := c.needHome(); err != nil || c.Thread.Process.Solitary() && !c.Thread.Process.Shares() {
 		return err
 	}
 	return abi.EINVAL
 }
 
-// sysUnshare has nothing to do, since processes share none of these.
+// sysUnshare succeeds only where there is nothing to do.
 func sysUnshare(c *Call) (uint64, error) {
 	const namespaces, own = 0x7e020080, abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_THREAD | abi.CLONE_SIGHAND
 	switch flags := c.Args[0]; {

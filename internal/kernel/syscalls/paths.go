@@ -2,7 +2,6 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
-	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
@@ -13,7 +12,6 @@ import (
 // The calls that look at the file tree.
 
 func init() {
-	codec.Register(setUmask(0))
 	declare(
 		Syscall{Name: "openat", Run: sysOpenat, Changes: true, Gap: "few files of /proc, and none of /sys, can be written; /proc/PID/fd/N gives no more rights than N has"},
 		Syscall{Name: "newfstatat", Run: sysNewfstatat, Gap: "reading a file does not change its time of access"},
@@ -25,7 +23,7 @@ func init() {
 		Syscall{Name: "chdir", Run: func(c *Call) (uint64, error) { return chdir(c, byPath) }},
 		Syscall{Name: "fchdir", Run: func(c *Call) (uint64, error) { return chdir(c, byDescriptor) }},
 		Syscall{Name: "getcwd", Run: sysGetcwd},
-		Syscall{Name: "umask", Run: func(c *Call) (uint64, error) { return c.Edit(&c.Ask, setUmask(c.Args[0]&0o777)) }},
+		Syscall{Name: "umask", Run: sysUmask},
 		Syscall{Name: "statfs", Run: func(c *Call) (uint64, error) { return statfs(c, byPath) }, Gap: statfsGap},
 		Syscall{Name: "fstatfs", Run: func(c *Call) (uint64, error) { return statfs(c, byDescriptor) }, Gap: statfsGap},
 	)
@@ -276,12 +274,9 @@ func sysGetdents(c *Call) (uint64, error) {
 	return 0, abi.EFAULT
 }
 
-type setUmask uint32
-
-func (e setUmask) Apply(a *proc.Attributes) (uint64, error) {
-	old := a.FS.Umask
-	a.FS.Umask = uint32(e)
-	return uint64(old), nil
+func sysUmask(c *Call) (uint64, error) {
+	p := c.Thread.Process
+	return node.Do[uint64](c.Task, &c.Ask, p.Home, &proc.SetUmask{PID: p.PID, Mask: uint32(c.Args[0] & 0o777)})
 }
 
 func chdir(c *Call, how target) (uint64, error) {

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register(setDumpable(false))
+	codec.Register(setDumpable(false), offerDescriptors(false))
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
 		Syscall{Name: "capset", Run: sysCapset},
@@ -159,5 +159,13 @@ type setDumpable bool
 
 func (dumpable setDumpable) Apply(a *proc.Attributes) (uint64, error) {
 	a.Undumpable = !bool(dumpable)
+	return 0, nil
+}
+
+// offerDescriptors is the Edit of PR_OFFER_DESCRIPTORS.
+type offerDescriptors bool
+
+func (offer offerDescriptors) Apply(a *proc.Attributes) (uint64, error) {
+	a.OffersDescriptors = bool(offer)
 	return 0, nil
 }

@@ -34,7 +34,7 @@ var pollOfChip = stateOf[proc.Poll]()
 // calls it for the total memory alone, into a buffer on the stack. A debugger could still look at them, or stop on the way.
 func sysSysinfo(c *Call) (uint64, error) {
 	addr, poll := c.Args[0], pollOfChip(c)
-	if !poll.Begun() && !c.Thread.Process.Debugged() {
+	if !poll.Begun() && !c.Thread.Process.Debugged() && c.Thread.Trace == nil {
 		storeSysinfo(c, proc.OwnStatistics(c.Node))
 		if err := c.Mem.Flush(); err != nil {
 			return 0, err
@@ -130,6 +130,10 @@ func sysPrctl(c *Call) (uint64, error) {
 		if c.Args[1] <= 1 {
 			return c.Edit(&c.Ask, setDumpable(c.Args[1] == 1))
 		}
+	case abi.PR_SET_PTRACER: // any process of the job may attach already
+		return 0, nil
+	case abi.PR_OFFER_DESCRIPTORS:
+		return c.Edit(&c.Ask, offerDescriptors(c.Args[1] != 0))
 	case abi.PR_SET_CHILD_SUBREAPER:
 		return c.Edit(&c.Ask, proc.SetSubreaper(c.Args[1] != 0))
 	case abi.PR_GET_CHILD_SUBREAPER:

@@ -89,8 +89,7 @@ func sysWaitid(c *Call) (uint64, error) {
 	if err == nil && c.Args[2] != 0 {
 		var info abi.SigInfo
 		if found.PID != 0 {
-			info.Signal, info.PID, info.UID = abi.SIGCHLD, found.PID, int32(found.UID)
-			info.Code, info.Value = found.Status.Decode()
+			info = found.Info()
 		}
 		c.Mem.Write(c.Args[2], info.Bytes())
 	}

@@ -11,6 +11,8 @@ import (
 // An Intrusion is a debugger's read or write, at the root of a space. It stays
 // within one page. A write to private memory is made whatever its protection, as a breakpoint needs.
 type Intrusion struct {
+	// Gently makes a write heed the protection after all.
+	Gently   bool
 	accessor *Accessor
 	addr     uint64
 	data     []byte
@@ -55,7 +57,7 @@ func (in *Intrusion) store() error {
 		if err != nil {
 			return err
 		}
-		if m.Shared && m.Prot&riscv.Write == 0 || in.addr-start+uint64(len(in.data)) > PageSize {
+		if (m.Shared || in.Gently) && m.Prot&riscv.Write == 0 || in.addr-start+uint64(len(in.data)) > PageSize {
 			return abi.EFAULT
 		}
 		if m.Prot&riscv.Write == 0 {

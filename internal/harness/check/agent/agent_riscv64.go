@@ -49,6 +49,8 @@ func first() {
 	const withContext = 4 // SA_SIGINFO
 	action := [3]uintptr{faultHandler(), withContext}
 	call(syscall.SYS_RT_SIGACTION, uint64(syscall.SIGSEGV), address(&action), 0, 8, 0, 0)
+	const offerDescriptors = 0x526f6f6b // agents are jobs, and borrow from each other
+	call(syscall.SYS_PRCTL, offerDescriptors, 1, 0, 0, 0, 0)
 	serve(0, 1, 0)
 }
 
