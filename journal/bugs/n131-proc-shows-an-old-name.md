@@ -48,8 +48,19 @@ Of two renames of a file with one name that reach the inode in the wrong order, 
 
 **Cost.** A `readlink` whose name still leads to the file asks the inode too, unless its kernel has the file's attributes and they are older than the open.
 
-**What remains.** Each kernel remembers 4,096 such steps and 4,096 directories. Some bound is needed while opens send nothing: the home cannot tell which of any number of past names somebody holds, and its memory is finite.
-That is no proof that no design avoids it, since the first in the table does, at its price. Past the bound a link shows an earlier name of the same file, with " (deleted)" ([reproducer](../../test/open/n131-old-name-past-the-bound)).
-Two more designs were thought through. To keep every step while the file is open lets one held file take all of the chip's memory. To have every kernel bring its open files, programs and mappings up to date before a step
-is forgotten would be exact and cost an open nothing, but must also reach those that are on their way in messages. It was not built.
+## Past 4,096 steps
+**How it showed.** A kernel remembered 4,096 steps. After 5,000 rounds of `link` and `unlink`, a file that had been renamed showed its first name, as deleted.
+
+| design | |
+|---|---|
+| keep every step while the file is open | one held file could take all of the chip's memory |
+| have every kernel bring its open files, programs and mappings up to date before a step is forgotten | exact, but must also reach those that are on their way in messages. Not built |
+| keep every step that can change an answer, count it as memory, and refuse past a share | chosen |
+
+**Fix.** The whole trail stays in the inode while the file is open. Each time that it has doubled, a backward pass drops the steps without which their name comes to the same end, so a lock that is linked and unlinked for ever takes one.
+If a kernel's trails pass what its pipes may hold (16 MiB is some 100,000 steps), the file that passes it is cut to 16, and an older descriptor's link fails with `ENOMEM` and gives no wrong name.
+
+**Test.** guest/tests/trails.c, and fs/trails_test.go. None reaches the refusal.
+
+**What remains.** That refusal, which the second design would avoid. Each kernel still remembers only 4,096 removed directories: past those, a file that was renamed and then removed with its directory is rightly called deleted, but by the path that it was opened by.
 And by the code, not seen: if one hard link is renamed away and made again while an open of it is under way, that open may follow the older one.

@@ -84,8 +84,7 @@ type inode struct {
 	xattrs    *xattrs
 	trail     []trailStep // see trails.go
 	lostName  bool        // some name of it has been removed
-	// earlierSteps is what its steps are filed under in the kernel's nameHistory, if it has any there.
-	earlierSteps node.Name
+	longTrail *longTrail
 	// owners lists those who have been granted the ownership alone (ownership.go). It is nil while it is unused.
 	owners *coherence.Line
 	// ownersChanger is the chmod or chown that has begun its turn on that line, if any.
@@ -213,6 +212,7 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
 		in.charge(n, -quotaWeight(in.Size))
+		in.cutTrail(n)
 		s.inodes.Delete(name)
 		s.cached -= count(in.live != nil && in.Number != 0)
 		if d := in.directory; d != nil && d.parentHold.Cap != (caps.Cap{}) {

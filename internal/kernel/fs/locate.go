@@ -88,7 +88,9 @@ func (m *MappedName) Step(t *node.Task, source *vm.Source, mounts *Mounts) (stri
 		m.open, m.namer.Mounts = open, mounts
 	}
 	path, err := m.open.presentPath(t, &m.locator, &m.namer)
-	if err != nil && err != node.ErrWait {
+	if err == abi.ENOMEM {
+		return "//enomem", nil // as Linux's perf calls a mapping whose name it has no memory for
+	} else if err != nil && err != node.ErrWait {
 		return source.Path, nil
 	}
 	return path, err

@@ -1,9 +1,11 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
 )
@@ -34,7 +36,7 @@ type trailName struct {
 	Name string
 }
 
-func (l Location) inVolume() trailName { return trailName{l.Dir.Inode, l.Name} }
+func (l Location) inVolume() trailName { return trailName{l.Dir.Inode, strings.Clone(l.Name)} }
 
 // A trailStep is the rename of a name, or its removal if it has no To.
 type trailStep struct {
@@ -45,23 +47,26 @@ type trailStep struct {
 }
 
 const (
-	// stepsInInode is how many of its latest steps a file keeps itself.
+	// stepsInInode is how many steps a file keeps though nobody has it open, for the opens that are under way.
 	stepsInInode = 16
-	// mostRemembered bounds each list of a kernel's nameHistory.
+	// stepOverhead is about what a step takes of the host's memory, beside its names.
+	stepOverhead = 160
+	// mostRemembered bounds the directories of a kernel's nameHistory.
 	mostRemembered = 4096
 )
 
-// nameHistory is what a kernel remembers beyond its inodes, the oldest first.
-type nameHistory struct {
-	// steps are the earlier ones of files that were open.
-	steps []earlierStep
-	// directories are those that have been removed. An open file may have had its last name in one.
-	directories []formerDirectory
+// A longTrail is the account of a trail that has outgrown stepsInInode while its file was open.
+type longTrail struct {
+	bytes     int   // counted in the kernel's nameHistory
+	compacted int   // the length after the last compaction
+	lostUntil int64 // the date of the last step that was dropped for want of memory
 }
 
-type earlierStep struct {
-	file node.Name
-	step trailStep
+// nameHistory is what a kernel remembers beyond its inodes.
+type nameHistory struct {
+	trailBytes int // of all longTrails
+	// directories are those that have been removed, the oldest first. An open file may have had its last name in one.
+	directories []formerDirectory
 }
 
 type formerDirectory struct {
@@ -70,11 +75,6 @@ type formerDirectory struct {
 }
 
 var nameHistoryPart = node.NewPart(func(*node.Node) *nameHistory { return new(nameHistory) })
-
-// remember adds to a list of the nameHistory, and drops the oldest from a full one.
-func remember[T any](list []T, latest T) []T {
-	return append(list[max(0, len(list)+1-mostRemembered):], latest)
-}
 
 // noteTrail follows a rename, and goes before a removal is counted. Ctime must be the date of either.
 func (in *inode) noteTrail(n *node.Node, from, to Location) {
@@ -91,24 +91,73 @@ func (in *inode) noteTrail(n *node.Node, from, to Location) {
 		return
 	}
 	in.trail = append(in.trail, step)
-	if len(in.trail) <= stepsInInode {
-		return
+	switch {
+	case len(in.trail) <= stepsInInode:
+	case in.isOpen() || in.kept:
+		in.keepTrail(n)
+	default:
+		in.cutTrail(n)
 	}
-	if in.opens > 0 || len(in.users) > 0 || in.kept {
-		if in.earlierSteps == (node.Name{}) {
-			in.earlierSteps = n.NewName()
+}
+
+// keepTrail accounts for a new step of a file that may be open. The inode cannot know by which names, so it drops only
+// the steps that change no answer, until the kernel's trails have taken their share of its memory.
+func (in *inode) keepTrail(n *node.Node) {
+	long, history := allocate(&in.longTrail), nameHistoryPart.Of(n)
+	grown := trailBytes(in.trail[len(in.trail)-1:])
+	if len(in.trail) > 2*long.compacted {
+		in.trail = compactTrail(in.trail)
+		grown, long.compacted = trailBytes(in.trail)-long.bytes, len(in.trail)
+	}
+	long.bytes += grown
+	history.trailBytes += grown
+	if most := n.Config.Cores[n.ID].MostBuffered(); most > 0 && uint64(history.trailBytes) > most && len(in.trail) > stepsInInode {
+		lost := in.trail[len(in.trail)-stepsInInode-1].Date
+		in.cutTrail(n)
+		in.longTrail = &longTrail{lostUntil: lost}
+	}
+}
+
+// cutTrail leaves only the latest steps.
+func (in *inode) cutTrail(n *node.Node) {
+	if in.longTrail != nil {
+		nameHistoryPart.Of(n).trailBytes -= in.longTrail.bytes
+		in.longTrail = nil
+	}
+	if len(in.trail) > stepsInInode {
+		in.trail = slices.Clone(in.trail[len(in.trail)-stepsInInode:])
+	}
+}
+
+func trailBytes(steps []trailStep) (bytes int) {
+	for _, step := range steps {
+		bytes += stepOverhead + len(step.From.Name) + len(step.To.Name)
+	}
+	return bytes
+}
+
+// compactTrail drops each step without which its name would come to the same end.
+func compactTrail(steps []trailStep) (needed []trailStep) {
+	ends := map[trailName]trailEnd{}
+	endOf := func(name trailName) trailEnd { return cmp.Or(ends[name], trailEnd{trailName: name}) }
+	for _, step := range slices.Backward(steps) {
+		end := trailEnd{step.From, true}
+		if step.To != (trailName{}) {
+			end = endOf(step.To)
 		}
-		history := nameHistoryPart.Of(n)
-		history.steps = remember(history.steps, earlierStep{in.earlierSteps, in.trail[0]})
+		if step.Sole || end != endOf(step.From) {
+			ends[step.From], needed = end, append(needed, step)
+		}
 	}
-	in.trail = slices.Delete(in.trail, 0, 1)
+	slices.Reverse(needed)
+	return needed
 }
 
 // noteRemoved keeps the ".." that a directory had last.
 func noteRemoved(n *node.Node, dir node.Name, parent Entry) {
 	history := nameHistoryPart.Of(n)
 	parent.Target = strings.Clone(parent.Target) // or it would keep the whole path of the call
-	history.directories = remember(history.directories, formerDirectory{dir, parent})
+	history.directories = append(history.directories[max(0, len(history.directories)+1-mostRemembered):], formerDirectory{dir, parent})
 }
 
 // rememberedParent is for a directory that has ceased to exist. It returns the zero Entry if that was too long ago.
@@ -143,24 +192,25 @@ func (a askTrail) Serve(t *node.Task) (any, error) {
 	if in == nil {
 		return trailEnd{a.From, a.Missing}, nil
 	}
-	var steps []trailStep
-	if in.earlierSteps != (node.Name{}) {
-		for _, earlier := range nameHistoryPart.Of(t.Node).steps {
-			if earlier.file == in.earlierSteps {
-				steps = append(steps, earlier.step)
-			}
-		}
+	if in.longTrail != nil && a.Since < in.longTrail.lostUntil {
+		return nil, abi.ENOMEM
 	}
-	at, moved := a.From, false
-	for _, step := range append(steps, in.trail...) {
+	end, moved := a.follow(in.trail)
+	mayHaveForgotten := len(in.trail) >= stepsInInode && in.trail[0].Date > a.Since
+	end.Removed = end.Removed || in.Links == 0 || a.Missing && !moved && mayHaveForgotten
+	return end, nil
+}
+
+func (a askTrail) follow(steps []trailStep) (_ trailEnd, moved bool) {
+	at := a.From
+	for _, step := range steps {
 		switch {
 		case step.Date <= a.Since, step.From != at && !step.Sole:
 		case step.To == trailName{}:
-			return trailEnd{at, true}, nil
+			return trailEnd{at, true}, moved
 		default:
 			at, moved = step.To, true
 		}
 	}
-	mayHaveForgotten := len(in.trail) == stepsInInode && in.trail[0].Date > a.Since
-	return trailEnd{at, in.Links == 0 || a.Missing && !moved && mayHaveForgotten}, nil
+	return trailEnd{at, false}, moved
 }

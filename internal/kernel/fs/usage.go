@@ -53,5 +53,5 @@ const inodeOverhead = 2 << 10
 
 // Overhead is about what the files that are homed here take, beside their pages, and the chip's watches, and the changes that are kept for hosts.
 func Overhead(n *node.Node) uint64 {
-	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n))
+	return uint64(part.Of(n).inodes.Len()*inodeOverhead + watchPart.Of(n).kept*watchCost + journalBytes(n) + nameHistoryPart.Of(n).trailBytes)
 }
