@@ -4,6 +4,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <linux/inet_diag.h>
@@ -59,6 +60,88 @@ CHIP_CASE(unix_table_has_names) {
     on_cpu(1);
     sprintf(want, " 00010000 0001 01 %5ld here\n", inode_of(fd));
     CHECK(strstr(contents("/proc/net/unix"), want));
+}
+
+static int unsent(int fd) {
+    int size;
+    OK(ioctl(fd, TIOCOUTQ, &size));
+    return size;
+}
+
+static const int unix_kinds[] = {SOCK_STREAM, SOCK_DGRAM, SOCK_SEQPACKET};
+
+/* The overhead of a buffer differs between releases of Linux. */
+CASE(send_queue_has_what_is_unread) {
+    char bytes[1000] = {0};
+    for (int i = 0, ends[2]; i < 3; i++) {
+        OK(socketpair(AF_UNIX, unix_kinds[i], 0, ends));
+        CHECK_EQ(unsent(ends[0]), 0);
+        CHECK_EQ(write(ends[0], bytes, 1000), 1000);
+        on_cpu(i + 1);
+        CHECK(unsent(ends[0]) > 2048 && unsent(ends[0]) <= 2560);
+        CHECK_EQ(unsent(ends[1]), 0);
+        CHECK_EQ(read(ends[1], bytes, 1000), 1000);
+        CHECK_EQ(unsent(ends[0]), 0);
+    }
+    struct sockaddr_un name = {AF_UNIX, "receiver"};
+    int receiver = OK(socket(AF_UNIX, SOCK_DGRAM, 0));
+    OK(bind(receiver, (void *)&name, sizeof name));
+    on_cpu(0);
+    int sender = OK(socket(AF_UNIX, SOCK_DGRAM, 0));
+    OK(sendto(sender, bytes, 1000, 0, (void *)&name, sizeof name));
+    CHECK(unsent(sender) > 2048);
+    OK(close(receiver));
+    CHECK_EQ(unsent(sender), 0);
+}
+
+static void receives(int fd, int flags, int size, const char *want, int offset_after) {
+    char got[16] = {0};
+    int offset;
+    CHECK_EQ(recv(fd, got, size, flags), strlen(want));
+    CHECK(!strcmp(got, want));
+    OK(getsockopt(fd, SOL_SOCKET, SO_PEEK_OFF, &offset, &(socklen_t){sizeof offset}));
+    CHECK_EQ(offset, offset_after);
+}
+
+CASE(peeks_go_on_from_their_offset) {
+    for (int i = 0, ends[2]; i < 3; i++) {
+        int stream = unix_kinds[i] == SOCK_STREAM;
+        OK(socketpair(AF_UNIX, unix_kinds[i], 0, ends));
+        OK(write(ends[0], "abcde", 5)), OK(write(ends[0], "fgh", 3));
+        on_cpu(i + 1);
+        receives(ends[1], MSG_PEEK, 2, "ab", -1);
+        OK(setsockopt(ends[1], SOL_SOCKET, SO_PEEK_OFF, &(int){1}, sizeof(int)));
+        receives(ends[1], MSG_PEEK, 2, "bc", 3);
+        receives(ends[1], MSG_PEEK, 3, stream ? "def" : "de", stream ? 6 : 5);
+        receives(ends[1], MSG_PEEK, 9, stream ? "gh" : "fgh", 8);
+        CHECK_ERR(recv(ends[1], &(char){0}, 1, MSG_PEEK | MSG_DONTWAIT), EAGAIN);
+        receives(ends[1], 0, 4, "abcd", stream ? 4 : 3);
+        receives(ends[1], 0, 9, stream ? "efgh" : "fgh", 0);
+    }
+}
+
+/* One pair goes along with a process, and the other is drawn after it by use. */
+CHIP_CASE(unix_table_has_a_moving_socket_once) {
+    int ends[4];
+    char want[4][32], byte = 0;
+    OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), OK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends + 2));
+    for (int i = 0; i < 4; i++) sprintf(want[i], " 03 %5ld\n", inode_of(ends[i]));
+    int parent = getpid(), mover = OK(fork());
+    for (int cpu = 0; !mover; cpu++) {
+        if (getppid() != parent) _exit(0);
+        on_cpu(cpu % 4);
+        for (int i = 0; i < 4; i++) OK(write(ends[2], &byte, 1)), OK(read(ends[3], &byte, 1));
+    }
+    OK(close(ends[0])), OK(close(ends[1]));
+    for (int round = 0; round < 100; round++) {
+        const char *table = contents("/proc/net/unix");
+        for (int i = 0; i < 4; i++) {
+            const char *row = strstr(table, want[i]);
+            CHECK(row && !strstr(row + 1, want[i]));
+        }
+    }
+    OK(kill(mover, SIGKILL)), OK(waitpid(mover, NULL, 0));
+    CHECK(!strstr(contents("/proc/net/unix"), want[0]));
 }
 
 CHIP_CASE(traffic_is_counted) {

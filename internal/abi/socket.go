@@ -56,6 +56,7 @@ const (
 	SO_ACCEPTCONN = 30
 	SO_PROTOCOL   = 38
 	SO_DOMAIN     = 39
+	SO_PEEK_OFF   = 42
 )
 
 // Options of the protocols.

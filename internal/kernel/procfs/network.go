@@ -99,15 +99,15 @@ func inTable(all []socket.Listed, family, kind int) []socket.Listed {
 	return slices.DeleteFunc(slices.Clone(all), func(s socket.Listed) bool { return !s.InTable(family, kind) })
 }
 
-// ipTable has an empty queue for sending and no timer for each socket, since what is sent arrives at once.
+// ipTable has no timer for any socket, since what is sent arrives at once.
 // The address of the kernel's record is hidden, as it is from a user on Linux.
 func ipTable(family, kind int, heading string) reader {
 	return fromSockets(func(all []socket.Listed) string {
 		var b strings.Builder
 		fmt.Fprintln(&b, heading)
 		for i, s := range inTable(all, family, kind) {
-			fmt.Fprintf(&b, "%4d: %s %s %02X 00000000:%08X 00:00000000 00000000 %5d        0 %d 1 0000000000000000 0\n",
-				i, endpoint(s.Own), endpoint(s.Peer), s.State, s.Unread, s.UID, s.Inode)
+			fmt.Fprintf(&b, "%4d: %s %s %02X %08X:%08X 00:00000000 00000000 %5d        0 %d 1 0000000000000000 0\n",
+				i, endpoint(s.Own), endpoint(s.Peer), s.State, s.Unsent*oneIf(s.State != socket.Listening), s.Unread, s.UID, s.Inode)
 		}
 		return b.String()
 	})

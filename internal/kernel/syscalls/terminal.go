@@ -1,10 +1,13 @@
 package syscalls
 
 import (
+	"encoding/binary"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -14,11 +17,12 @@ func init() {
 	declareIoctl(ioctlTerminal,
 		abi.TCGETS, abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
 		abi.TCGETA, abi.TCSETA, abi.TCSETAW, abi.TCSETAF,
-		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCOUTQ, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
+		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
 		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK)
+	declareIoctl(ioctlUnsent, abi.TIOCOUTQ)
 	declareIoctl(ioctlOpenPeer, abi.TIOCGPTPEER)
 
-	codec.Register((*openTerminal)(nil), setTerminal{})
+	codec.Register((*openTerminal)(nil), setTerminal{}, (*outputQueue)(nil))
 	fs.OpenTerminal = func(device fs.Special) node.Request { return &openTerminal{Special: device} }
 	terminal.Orphaned = proc.Orphaned
 	terminal.Kill = func(t *node.Task, ask *node.Ask, session, target int32, info abi.SigInfo) error {
@@ -80,6 +84,22 @@ func (o *takeover) finish(t *node.Task, taken node.Name) error {
 	}
 	return o.forget.Do(t, o.last.Home, terminal.Forget{Terminal: o.last})
 }
+
+// outputQueue is the Operation of TIOCOUTQ, whose number is also that of SIOCOUTQ.
+type outputQueue struct{ ofSocket socket.Unsent }
+
+func (op *outputQueue) Apply(t *node.Task, d *caps.Description) (any, error) {
+	if size, err := op.ofSocket.Apply(t, d); err != abi.ENOTSOCK {
+		return size, err
+	}
+	reply, err := (&terminal.Control{Command: abi.TIOCOUTQ}).Apply(t, d)
+	if err != nil {
+		return nil, err
+	}
+	return int32(binary.LittleEndian.Uint32(reply.(terminal.Reply).Bytes)), nil
+}
+
+func ioctlUnsent(c *Call) (uint64, error) { return ioctlNumber(new(outputQueue))(c) }
 
 func ioctlTerminal(c *Call) (uint64, error) {
 	op := &terminal.Control{Command: uint32(c.Args[1])}

@@ -51,7 +51,7 @@ func (l *Listed) inetDiag() []byte {
 	b := []byte{byte(l.Family), byte(l.State), 0, 0}
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, l.Own.port), l.Peer.port)
 	b = le.AppendUint64(appendWords(append(b, addresses[:]...), 0), l.Inode)
-	return attribute(appendWords(b, 0, l.Unread, l.Backlog, int(l.UID), int(l.Inode)), shutdown, l.shutdown())
+	return attribute(appendWords(b, 0, l.Unread, l.Unsent, int(l.UID), int(l.Inode)), shutdown, l.shutdown())
 }
 
 // unixDiag is a struct unix_diag_msg, and its attributes.
@@ -64,7 +64,7 @@ func (l *Listed) unixDiag() []byte {
 	if l.PeerInode != 0 {
 		b = attribute(b, peer, word(int(l.PeerInode)))
 	}
-	b = attribute(b, queues, appendWords(nil, l.Unread, l.Backlog))
+	b = attribute(b, queues, appendWords(nil, l.Unread, l.Unsent))
 	return attribute(attribute(b, shutdown, l.shutdown()), uid, word(int(l.UID)))
 }
 

@@ -28,6 +28,8 @@ type inbox struct {
 	taken uint64
 	// urgent says that one of the messages is (urgent.go).
 	urgent bool
+	// peekAt is SO_PEEK_OFF, if that is set. Reads may take it below zero, which counts as zero, so that Rewind can undo them.
+	peekAt int
 }
 
 // A message is a datagram, or a stretch of a stream. Descriptors go with its first byte. They are only
@@ -39,6 +41,8 @@ type message struct {
 	header  ipHeader // of UDP
 	rights  []caps.Ticket
 	urgency urgency
+	peeked  bool      // with SO_PEEK_OFF, which shows an empty datagram once
+	sender  node.Name // of a unix datagram
 }
 
 func (m *message) plain() bool { return len(m.rights) == 0 && m.urgency == ordinary }
@@ -129,6 +133,7 @@ func (s *socket) Activity() *ipc.Activity { return &s.activity }
 // Rewind implements ipc.Source.
 func (s *socket) Rewind(n *node.Node, data []byte) {
 	s.inbox.data.PutFirst(n, data)
+	s.inbox.peekAt += len(data)
 	s.inbox.messages = slices.Insert(s.inbox.messages, 0, message{length: len(data), from: s.peerAddress, by: s.peerIdentity})
 	s.activity.Arrived()
 }
@@ -153,6 +158,7 @@ func stretch(messages []message, oneSender bool) int {
 // consume removes so many bytes, or an empty message, and returns the descriptors that went with them.
 func (in *inbox) consume(n *node.Node, count int) (rights []caps.Ticket) {
 	in.data.Take(n, count)
+	in.peekAt = max(0, in.peekAt) - count
 	for first := true; first || count > 0; first = false {
 		m := &in.messages[0]
 		rights, m.rights = append(rights, m.rights...), nil

@@ -12,7 +12,7 @@ import (
 
 // What /proc/net and netlink tell of the chip's sockets and its traffic. Both ask every kernel.
 
-func init() { codec.Register(listSockets{}, []Listed(nil), askTraffic{}, []Traffic(nil)) }
+func init() { codec.Register(listSockets{}, listing{}, askTraffic{}, []Traffic(nil)) }
 
 // A State is one of TCP's, by Linux's number. Other sockets borrow them.
 type State uint8
@@ -33,37 +33,100 @@ type Listed struct {
 	State        State
 	Own, Peer    Address
 	// Unread is the bytes that wait to be read or, for a listener, the connections that wait to be accepted.
-	Unread, Backlog int
-	UID             uint32
+	// Unsent is as SIOCOUTQ gives it or, for a listener, its backlog.
+	Unread, Unsent int
+	UID            uint32
 	// PeerInode is 0 unless the other end is open and on the same kernel, as that of a connection always is.
 	Inode, PeerInode    uint64
 	ReadShut, WriteShut bool
+
+	name    node.Name
+	charges []charge
 }
 
-// List describes every socket on the chip. It may return ErrWait.
+// List describes every socket on the chip, once. It may return ErrWait.
+//
+// One that moves may be on no kernel just as each is asked. But the kernel that made it knows that it is open,
+// so all are asked for it again, until it has been seen or closed.
 func List(t *node.Task, round *node.Round) ([]Listed, error) {
-	return node.Gather[Listed](t, round, listSockets{})
+	everyone := t.Node.Everyone()
+	for {
+		if err := round.AskAll(t, everyone, listSockets{}); err != nil {
+			return nil, err
+		}
+		all, missing := joinListings(round, len(everyone))
+		if len(missing) == 0 {
+			return all, nil
+		}
+		for _, id := range everyone {
+			round.Ask(t, id, listSockets{only: slices.Clone(missing)})
+		}
+	}
 }
 
-type listSockets struct{}
-
-func (listSockets) Serve(t *node.Task) (any, error) {
-	sockets := part.Of(t.Node).sockets
-	var all []Listed
-	for _, name := range slices.SortedFunc(maps.Keys(sockets), func(a, b node.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
-		all = append(all, sockets[name].listed(t.Node))
+// joinListings also returns the sockets that none has, and that are open by the last answers of so many kernels.
+func joinListings(round *node.Round, kernels int) (all []Listed, missing []node.Name) {
+	seen, unsent, answered := map[node.Name]bool{}, map[node.Name]int{}, true
+	for i := range round.Len() {
+		answer, _ := round.Answer(i)
+		one, ok := answer.(listing)
+		answered = answered && ok
+		for _, l := range one.sockets {
+			if seen[l.name] {
+				continue
+			}
+			seen[l.name], all = true, append(all, l)
+			for _, c := range l.charges {
+				unsent[c.sender] += c.size
+			}
+		}
+		if i >= round.Len()-kernels {
+			missing = append(missing, one.abroad...)
+		}
 	}
-	t.Node.Ticks += uint64(len(all))
-	return all, nil
+	for i := range all {
+		all[i].Unsent += unsent[all[i].name]
+	}
+	return all, slices.DeleteFunc(missing, func(name node.Name) bool { return seen[name] || !answered })
+}
+
+// listSockets answers with a listing: of all, unless some are named.
+type listSockets struct{ only []node.Name }
+
+type listing struct {
+	sockets []Listed
+	abroad  []node.Name
+}
+
+func (r listSockets) Serve(t *node.Task) (any, error) {
+	state, names := part.Of(t.Node), r.only
+	if len(names) == 0 {
+		names = sortedNames(state.sockets)
+	}
+	answer := listing{abroad: sortedNames(state.abroad)}
+	for _, name := range names {
+		if s := state.sockets[name]; s != nil {
+			answer.sockets = append(answer.sockets, s.listed(t.Node))
+		}
+	}
+	t.Node.Ticks += uint64(len(names))
+	return answer, nil
+}
+
+func sortedNames[T any](m map[node.Name]T) []node.Name {
+	return slices.SortedFunc(maps.Keys(m), func(a, b node.Name) int {
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Home, b.Home))
+	})
 }
 
 func (s *socket) listed(n *node.Node) Listed {
 	l := Listed{
 		Family: s.family, Kind: s.kind, State: s.state(), Own: s.own, Peer: Address{Family: s.family},
 		Unread: s.inbox.data.Len() + s.activity.Held(), UID: s.stat.UID, Inode: s.stat.Ino, ReadShut: s.readShut, WriteShut: s.writeShut,
+		Unsent: s.corked(), name: s.name, charges: s.charges(),
 	}
 	if s.listening {
-		l.Unread, l.Backlog = len(s.arrivals), s.backlog
+		l.Unread, l.Unsent = len(s.arrivals), s.backlog
 	}
 	if s.connected {
 		l.Own, l.Peer = s.source(s.peerAddress), s.peerAddress

@@ -29,6 +29,7 @@ var (
 	sendTimeout     = Option{abi.SOL_SOCKET, abi.SO_SNDTIMEO}
 	receiveTimeout  = Option{abi.SOL_SOCKET, abi.SO_RCVTIMEO}
 	broadcast       = Option{abi.SOL_SOCKET, abi.SO_BROADCAST}
+	peekOffset      = Option{abi.SOL_SOCKET, abi.SO_PEEK_OFF}
 	tcpCork         = Option{abi.IPPROTO_TCP, abi.TCP_CORK}
 	noDelay         = Option{abi.IPPROTO_TCP, abi.TCP_NODELAY}
 	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
@@ -42,7 +43,7 @@ const bufferSize = 212992
 var defaults = map[Option][]byte{
 	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0), urgentInline: word(0), broadcast: word(0),
 	linger: make([]byte, 8), sendTimeout: make([]byte, 16), receiveTimeout: make([]byte, 16),
-	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0),
+	sendBuffer: word(bufferSize), receiveBuffer: word(bufferSize), tcpCork: word(0), noDelay: word(0), peekOffset: word(-1),
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
 	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0),
 
@@ -158,6 +159,13 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 		case number < 0, number > 255, number == 0 && op.Option == ipv4.hops:
 			return nil, abi.EINVAL
 		}
+	case peekOffset:
+		if s.netlink() {
+			return nil, abi.EOPNOTSUPP
+		} else if err := s.ahead.Settle(t); err != nil {
+			return nil, err
+		}
+		s.inbox.peekAt = int(number)
 	case sendTimeout, receiveTimeout:
 		if !timeval(value).Valid() {
 			return nil, abi.EDOM
@@ -190,7 +198,7 @@ func (op *SetOption) told(t *node.Task) error {
 type GetOption struct{ Option Option }
 
 // Apply implements caps.Operation.
-func (op GetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
+func (op GetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	s, err := of(d, 0)
 	if err == nil {
 		err = s.hasLevel(op.Option.Level)
@@ -200,6 +208,10 @@ func (op GetOption) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if op.Option == peekOffset && s.hasPeekOffset() {
+		err := s.ahead.Settle(t)
+		return word(max(0, s.inbox.peekAt)), err
 	}
 	if value := s.options.get(op.Option); value != nil {
 		return value, nil

@@ -91,16 +91,16 @@ func (op *Receive) receive(t *node.Task, s *socket, status uint32) (Received, er
 		hidden = 0
 	}
 	op.patience.begin(s, nonblocking, receiveTimeout)
-	switch {
+	switch at := op.start(s, hidden); {
 	case s.listening && s.tcp():
 		return Received{}, abi.ENOTCONN
 	case s.failure != 0 && s.kind != abi.SOCK_STREAM:
 		return Received{}, s.takeFailure()
-	case len(s.inbox.messages) > hidden:
-		if op.peeksForMore(s) && op.patience.wait(t, s) == node.ErrWait {
+	case len(s.inbox.messages) > at.message:
+		if op.peeksForMore(s, at) && op.patience.wait(t, s) == node.ErrWait {
 			return Received{}, node.ErrWait
 		}
-		return op.take(t.Node, s, hidden), nil
+		return op.take(t.Node, s, at), nil
 	case meetsMark:
 		return Received{}, nil
 	case s.failure != 0 && !s.gotEnd:
@@ -134,19 +134,20 @@ func (op KeepFailure) Apply(_ *node.Task, d *caps.Description) (any, error) {
 }
 
 // peeksForMore is MSG_WAITALL for a peek, which cannot be made in pieces. Only TCP has that.
-func (op *Receive) peeksForMore(s *socket) bool {
+func (op *Receive) peeksForMore(s *socket, at place) bool {
 	const both = abi.MSG_PEEK | abi.MSG_WAITALL
-	return op.Flags&both == both && s.tcp() && s.inbox.data.Len() < op.Size && !s.readShut && !s.inbox.urgent && s.room() > 0
+	return op.Flags&both == both && s.tcp() && s.inbox.data.Len()-at.offset < op.Size && !s.readShut && !s.inbox.urgent && s.room() > 0
 }
 
 // take leaves the inbox as it is if it begins with hidden marks.
-func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
-	first, credentials := s.inbox.messages[hidden], s.unix() && s.options.on(passCredentials)
-	r := Received{Length: first.length, Stream: s.kind == abi.SOCK_STREAM, From: first.from, Controls: s.controlsFor(first)}
+func (op *Receive) take(n *node.Node, s *socket, at place) Received {
+	messages := s.inbox.messages[at.message:]
+	first, credentials := messages[0], s.unix() && s.options.on(passCredentials)
+	r := Received{Length: first.length - at.within, Stream: s.kind == abi.SOCK_STREAM, From: first.from, Controls: s.controlsFor(first)}
 	if r.Discarded = s.tcp() && op.Flags&abi.MSG_TRUNC != 0; r.Discarded {
-		r.Length = min(op.Size, stretch(s.inbox.messages[hidden:], false))
+		r.Length = min(op.Size, stretch(messages, false)-at.within)
 	} else if r.Stream {
-		r.Length = min(op.Size-op.Unwritable, stretch(s.inbox.messages[hidden:], credentials))
+		r.Length = min(op.Size-op.Unwritable, stretch(messages, credentials)-at.within)
 	}
 	if r.Stream && r.Length == 0 && op.Size > 0 {
 		return r
@@ -155,10 +156,10 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 		r.Sender = first.by
 	}
 	if !r.Discarded {
-		r.Bytes = s.inbox.data.Bytes()[hidden:][:min(op.Size, r.Length)]
+		r.Bytes = s.inbox.data.Bytes()[at.offset:][:min(op.Size, r.Length)]
 	}
 	n.Charge(len(r.Bytes))
-	if op.Flags&abi.MSG_PEEK == 0 && hidden == 0 {
+	if op.Flags&abi.MSG_PEEK == 0 && at.message == 0 {
 		if first.urgency == urgent && s.unix() { // even a read of no bytes passes the mark of one that is inline
 			s.inbox.messages[0].urgency, s.inbox.urgent = ordinary, false
 		}
@@ -169,12 +170,15 @@ func (op *Receive) take(n *node.Node, s *socket, hidden int) Received {
 			s.MadeRoom(n)
 		}
 	} else {
-		reach := r.Length
+		reach := at.within + r.Length
 		if r.Stream && s.unix() && op.Flags&abi.MSG_PEEK != 0 {
 			// As on Linux, a peek finds the next descriptors even if its buffer is full before their message.
-			reach = stretch(s.inbox.messages[hidden:], credentials)
+			reach = stretch(messages, credentials)
 		}
-		r.Rights = s.inbox.peekRights(hidden, reach)
+		r.Rights = s.inbox.peekRights(at.message, reach)
+		if op.peeksAtOffset(s) {
+			s.inbox.peekAt, messages[0].peeked = at.offset+min(op.Size, r.Length), true
+		}
 	}
 	return r
 }

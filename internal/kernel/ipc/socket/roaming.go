@@ -3,12 +3,20 @@ package socket
 import (
 	"slices"
 
+	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 )
 
 // The two ends of a unix connection are a party of caps.Roamers. They keep their names, by which they find each other on any
 // kernel. A name also says where a socket was made, so none may leave that a binding or a listener knows by it.
+
+func init() { codec.Register(closedAbroad{}) }
+
+// closedAbroad tells the kernel that made a socket that List need no longer look for it.
+type closedAbroad struct{ socket node.Name }
+
+func (c closedAbroad) Deliver(n *node.Node, _ node.ID) { delete(part.Of(n).abroad, c.socket) }
 
 // MayLeave implements caps.Roamer.
 func (s *socket) MayLeave(*node.Node) bool {
@@ -19,6 +27,9 @@ func (s *socket) MayLeave(*node.Node) bool {
 func (s *socket) Leave(n *node.Node) {
 	state := part.Of(n)
 	delete(state.sockets, s.name)
+	if s.name.Home == n.ID {
+		state.abroad[s.name] = true
+	}
 	state.queued -= len(s.held())
 	if s.carrier {
 		s.carrier = false
@@ -33,6 +44,7 @@ func (s *socket) Leave(n *node.Node) {
 func (s *socket) Arrive(n *node.Node, root caps.Cap) bool {
 	state, rights := part.Of(n), len(s.held())
 	state.sockets[s.name], s.cap = s, root
+	delete(state.abroad, s.name)
 	if state.queued += rights; rights > 0 {
 		s.watchCarrier(n)
 	}

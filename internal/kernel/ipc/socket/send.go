@@ -264,6 +264,9 @@ func (op *Send) route(t *node.Task, s *socket) error {
 	m := message{from: s.sender(), by: op.By, rights: op.Rights}
 	if !s.unix() {
 		m.from, m.header = s.source(op.to), op.header
+	} else {
+		m.sender = s.name
+		s.sentTo.Add(op.receiver.Home)
 	}
 	return op.deliver.Do(t, op.receiver.Home, &deliver{s.name, op.receiver, m, op.datagram, op.patience})
 }

@@ -21,6 +21,7 @@ func init() { codec.Register((*socket)(nil), Address{}, Name{}, (*Shutdown)(nil)
 type state struct {
 	sockets   map[node.Name]*socket // homed here
 	names     map[key][]binding     // homed here
+	abroad    map[node.Name]bool    // sockets that were made here, and are elsewhere or on their way
 	portTurn  int
 	traffic   Traffic    // that these sockets have received
 	queued    int        // descriptors in the inboxes of these sockets
@@ -28,13 +29,13 @@ type state struct {
 }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{sockets: map[node.Name]*socket{}, names: map[key][]binding{}}
+	return &state{sockets: map[node.Name]*socket{}, names: map[key][]binding{}, abroad: map[node.Name]bool{}}
 })
 
 // Leftovers is zero on a kernel that is home to no socket and no name.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.sockets) + len(s.names) + s.queued
+	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued
 }
 
 const socketDevice = 0x8
@@ -71,6 +72,7 @@ type socket struct {
 	peer         node.Name
 	peerAddress  Address
 	peerIdentity Identity
+	sentTo       node.Set // the kernels that may have its unix datagrams
 
 	listening bool
 	backlog   int
@@ -304,6 +306,9 @@ func (s *socket) Close(t *node.Task, c *caps.Call) error {
 	}
 	if sockets := part.Of(n).sockets; sockets[s.name] != nil {
 		delete(sockets, s.name)
+		if s.name.Home != n.ID {
+			n.Tell(s.name.Home, closedAbroad{s.name})
+		}
 		s.uncork(n)
 		s.hangUp(n)
 		s.stopListening(n, &s.closing)

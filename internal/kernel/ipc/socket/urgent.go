@@ -44,11 +44,15 @@ func (s *socket) putUrgent(n *node.Node, m message, data []byte) {
 // hidden is how many marks at the front of the inbox a read passes over.
 func (s *socket) hidden() int {
 	for i, m := range s.inbox.messages {
-		if m.urgency == ordinary || s.options.on(urgentInline) && (m.urgency == urgent || !s.unix()) {
+		if !s.hides(m) {
 			return i
 		}
 	}
 	return len(s.inbox.messages)
+}
+
+func (s *socket) hides(m message) bool {
+	return m.urgency != ordinary && (!s.options.on(urgentInline) || m.urgency == spent && s.unix())
 }
 
 func (s *socket) passOver(n *node.Node, marks int) {
