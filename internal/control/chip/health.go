@@ -59,23 +59,39 @@ func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
 }
 
 func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) error {
-	for next := 0; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Second):
+	for sleep(ctx, time.Second) {
+		// All watchers look at the same instances in any one second, and only the first need do so if it finds nothing amiss.
+		second := time.Now().Truncate(time.Second)
+		if note, err := os.Stat(c.path(allWellName)); err == nil && note.ModTime().Equal(second) && lookout.isAtEase() {
+			continue
 		}
-		all := which()
-		if next >= len(all) {
-			next = 0
+		groups := slices.Collect(slices.Chunk(which(), watchedEachSecond))
+		if len(groups) == 0 {
+			continue
 		}
-		ids := all[next:min(next+watchedEachSecond, len(all))]
-		next += len(ids)
-		some := c.query(ctx, ids, glance)
+		some := c.query(ctx, groups[uint64(second.Unix())%uint64(len(groups))], glance)
 		if err := c.diagnose(some); err != nil {
 			return err
 		}
-		lookout.see(ctx, c, some)
+		if lookout == nil {
+			continue
+		}
+		if lookout.isAtEase() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts(ctx) {
+			c.noteAllWell(second)
+		} else {
+			lookout.see(ctx, c)
+		}
+	}
+	return nil
+}
+
+// allWellName is an empty file, whose time is the last second in which a watcher found nothing amiss.
+const allWellName = "all-well"
+
+// noteAllWell may fail, which only leaves the others to look for themselves.
+func (c *Chip) noteAllWell(second time.Time) {
+	if !c.IsOutside() && !c.IsTemporary() && os.WriteFile(c.path(allWellName), nil, 0o600) == nil {
+		_ = os.Chtimes(c.path(allWellName), second, second)
 	}
 }
 

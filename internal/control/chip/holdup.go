@@ -104,12 +104,12 @@ type Lookout struct {
 	told          bool
 }
 
-// see is given some instances that have just been asked how they are.
-func (l *Lookout) see(ctx context.Context, c *Chip, some []InstanceStatus) {
-	if l == nil || time.Since(l.looked) < holdupPeriod {
-		return
-	}
-	if !l.lasting.Holds() && !slices.ContainsFunc(some, InstanceStatus.isAmiss) && !c.hasCuts(ctx) {
+// isAtEase reports whether there is a Lookout, and it follows no holdup.
+func (l *Lookout) isAtEase() bool { return l != nil && !l.lasting.Holds() }
+
+// see looks at the whole chip, while some part of it is amiss.
+func (l *Lookout) see(ctx context.Context, c *Chip) {
+	if time.Since(l.looked) < holdupPeriod {
 		return
 	}
 	now := c.Status(ctx).Holdup(l.Via)
