@@ -35,7 +35,7 @@ A job is running, finished, or blocked: it has no client, and has written all th
 It is listed until a client has had its output and status, or "rookery kill --discard" drops them.`
 	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, timeoutHelp)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := state.open()
 		if err != nil {
@@ -44,9 +44,11 @@ It is listed until a client has had its output and status, or "rookery kill --di
 		ctx, cancel := context.WithTimeoutCause(cmd.Context(), *timeout,
 			fmt.Errorf("no answer within %v: see `rookery status %s`", *timeout, c.Flags()))
 		defer cancel()
-		jobs, err := client.Jobs(ctx, c)
+		jobs, err := untilWholeOrBlocked(ctx, c, func() ([]message.Job, error) {
+			return client.ListJobs(ctx, c, message.ListJobs{Partial: !cmd.Flags().Changed("timeout")})
+		})
 		switch {
-		case err != nil && len(jobs) == 0:
+		case err != nil && len(jobs) == 0 && !errors.Is(err, client.ErrPartial):
 			return err
 		case *asJSON:
 			return errors.Join(err, printJSON(os.Stdout, append([]message.Job{}, jobs...)))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,11 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 )
 
 func init() { commands = append(commands, psCommand) }
+
+const timeoutHelp = "how long to wait for every kernel to answer; unless it is given, one that is silent for 7s is named and left out"
 
 func psCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -24,7 +28,7 @@ func psCommand() *cobra.Command {
 	}
 	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait for every kernel to answer")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, timeoutHelp)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := state.open()
 		if err != nil {
@@ -32,18 +36,29 @@ func psCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		list, err := client.Processes(ctx, c)
+		answer, err := untilWholeOrBlocked(ctx, c, func() (message.Processes, error) {
+			return client.Survey(ctx, c, message.List{Partial: !cmd.Flags().Changed("timeout")})
+		})
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return fmt.Errorf("not every kernel answered within %v: see `rookery status %s`", *timeout, c.Flags())
-		case err != nil:
+		case err != nil && !errors.Is(err, client.ErrPartial):
 			return err
 		case *asJSON:
-			return printJSON(os.Stdout, append([]message.Process{}, list...))
+			return errors.Join(err, printJSON(os.Stdout, append([]message.Process{}, answer.List...)))
 		}
-		return printProcesses(os.Stdout, list)
+		return errors.Join(err, printProcesses(os.Stdout, answer.List))
 	}
 	return cmd
+}
+
+// untilWholeOrBlocked asks again for a list that has left out kernels which were only slow.
+func untilWholeOrBlocked[List any](ctx context.Context, c *chip.Chip, ask func() (List, error)) (List, error) {
+	for {
+		if list, err := ask(); !errors.Is(err, client.ErrPartial) || c.Status(ctx).Holdup(nil).Holds() {
+			return list, err
+		}
+	}
 }
 
 func printProcesses(w io.Writer, list []message.Process) error {

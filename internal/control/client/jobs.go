@@ -12,23 +12,28 @@ import (
 
 // Jobs lists the jobs that run or wait to be collected, in the order of their ids. If ctx ends before every kernel
 // has answered, it returns the jobs of those that have, and an error that names the others.
-func Jobs(ctx context.Context, c *chip.Chip) (jobs []message.Job, _ error) {
-	l, err := askAny(ctx, c, message.ListJobs{})
+func Jobs(ctx context.Context, c *chip.Chip) ([]message.Job, error) {
+	return ListJobs(ctx, c, message.ListJobs{})
+}
+
+// ListJobs is Jobs, but may give up on kernels sooner.
+func ListJobs(ctx context.Context, c *chip.Chip, question message.ListJobs) (jobs []message.Job, _ error) {
+	l, err := askAny(ctx, c, question)
 	if err != nil {
 		return nil, err
 	}
 	defer l.Close()
 	silent := c.KernelIDs()
-	for len(silent) > 0 && err == nil {
+	for left := len(silent); left > 0 && err == nil; left-- {
 		var m any
 		m, err = l.receive(ctx)
-		if answer, ok := m.(message.Jobs); ok {
+		if answer, ok := m.(message.Jobs); ok && !answer.Silent {
 			jobs = append(jobs, answer.List...)
 			silent = slices.DeleteFunc(silent, func(kernel int) bool { return kernel == answer.Kernel })
 		}
 	}
-	if err != nil {
-		err = fmt.Errorf("the jobs of kernels %v are missing: %w", silent, err)
+	if len(silent) > 0 {
+		err = fmt.Errorf("the jobs of kernels %v are missing: %w", silent, cmp.Or(err, noAnswer(c)))
 	}
 	slices.SortFunc(jobs, func(a, b message.Job) int { return cmp.Compare(a.ID, b.ID) })
 	return jobs, err

@@ -44,7 +44,7 @@ const Unborn = abi.FUTEX_TID_MASK
 
 // A Query is one call of a Provider.
 type Query struct {
-	// These say who is looking. List is not told, and Read and Write are told who opened the file, without Files.
+	// These say who is looking. List is told only the Job, and Read and Write are told who opened the file, without Files.
 	Credentials *cred.Credentials
 	PID, TID    int32
 	Files       *caps.Table

@@ -25,14 +25,14 @@ func (measure) Serve(t *node.Task) (any, error) {
 
 // addUsage fills in the counts of a writable volume. Any kernel may hold its files, so all are asked.
 func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
-	if err := round.AskAll(t, t.Node.Everyone(), measure{}); err != nil {
+	replies, err := node.Canvass(t, round, measure{}, node.BriefPatience)
+	if err != nil {
 		return err
 	}
 	var used uint64
 	diskIsFull := false
-	for i := range t.Node.Kernels() {
-		answer, _ := round.Answer(i)
-		u := answer.(usage)
+	for i, answer := range replies.Answers {
+		u, _ := answer.(usage) // a kernel that is silent has nothing available
 		st.Blocks += t.Node.ShareOf(node.ID(i)) / abi.BlockSize
 		used += (u.Used + abi.BlockSize - 1) / abi.BlockSize
 		st.Available += u.Spare / abi.BlockSize

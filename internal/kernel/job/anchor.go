@@ -56,15 +56,25 @@ var part = node.NewPart(func(*node.Node) *state {
 func init() { codec.Register(report{}) }
 
 // Report tells the user of a job, from any kernel, of something that was done to it.
-func Report(n *node.Node, job node.Name, text string) { n.Tell(job.Home, report{job, text}) }
+func Report(n *node.Node, job node.Name, text string) { n.Tell(job.Home, report{Job: job, Text: text}) }
+
+// ReportAt is Report for the job that has a volume at /job.
+func ReportAt(n *node.Node, top fs.Volume, text string) {
+	n.Tell(top.Anchor, report{Top: top.Name(), Text: text})
+}
 
 type report struct {
-	Job  node.Name
-	Text string
+	Job, Top node.Name // one of them
+	Text     string
 }
 
 func (r report) Deliver(n *node.Node, _ node.ID) {
-	if j := part.Of(n).named[r.Job]; j != nil && !slices.Contains(j.notes, r.Text) {
+	s := part.Of(n)
+	j := s.named[r.Job]
+	if i := slices.IndexFunc(s.jobs, func(j *job) bool { return j.view.Job.Name() == r.Top }); i >= 0 {
+		j = s.jobs[i]
+	}
+	if j != nil && !slices.Contains(j.notes, r.Text) {
 		j.notes.add("%s", r.Text)
 	}
 }
@@ -118,10 +128,10 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 			n.TellClient(from, unknown(m.Job))
 		}
 	case message.List:
-		n.Spawn(&listing{client: from, wantsSample: m.Sample})
+		n.Spawn(&listing{client: from, wantsSample: m.Sample, patience: patienceOf(m.Partial)})
 	case message.ListJobs:
 		for _, id := range n.Everyone() {
-			n.Spawn(&jobListing{client: from, kernel: id})
+			n.Spawn(&jobListing{client: from, kernel: id, partial: m.Partial})
 		}
 	case message.ListVolumes:
 		n.Spawn(&volumeCommand{client: from, request: &fs.ListVolumes{}})

@@ -10,11 +10,20 @@ import (
 
 func init() { codec.Register((*listing)(nil), (*jobListing)(nil), listJobs{}) }
 
+// patienceOf is how long a listing waits for a kernel that is silent.
+func patienceOf(partial bool) int64 {
+	if partial {
+		return node.LongPatience
+	}
+	return machine.Never
+}
+
 // listing answers a client's List.
 type listing struct {
 	client      machine.Peer
 	round       node.Round
 	wantsSample bool
+	patience    int64
 	sampler     sampler
 }
 
@@ -26,10 +35,17 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 		}
 		answer.Sample = l.sampler.sample
 	}
-	all, err := proc.List(t, &l.round)
+	listed, err := proc.List(t, &l.round, l.patience)
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range listed.Silent {
+		answer.Silent = append(answer.Silent, int(id))
+	}
+	for _, pid := range listed.Unreached {
+		answer.Unreached = append(answer.Unreached, int(pid))
+	}
+	all := listed.Found
 	answer.List = make([]message.Process, len(all))
 	for i, d := range all {
 		answer.List[i] = message.Process{
@@ -46,13 +62,18 @@ func (l *listing) Serve(t *node.Task) (any, error) {
 
 // jobListing passes one kernel's jobs to a client.
 type jobListing struct {
-	client machine.Peer
-	kernel node.ID
-	ask    node.Ask
+	client  machine.Peer
+	kernel  node.ID
+	partial bool
+	lull    node.Lull
+	ask     node.Ask
 }
 
 func (l *jobListing) Serve(t *node.Task) (any, error) {
 	jobs, err := node.Do[message.Jobs](t, &l.ask, l.kernel, listJobs{})
+	if err == node.ErrWait && l.partial && l.lull.Length(t) >= node.LongPatience {
+		jobs, err = message.Jobs{Kernel: int(l.kernel), Silent: true}, nil
+	}
 	if err == nil {
 		t.Node.TellClient(l.client, jobs)
 	}

@@ -10,6 +10,7 @@ type question struct {
 	task     *Task
 	to       ID
 	serial   uint64
+	place    int32 // in its task's open
 	answered bool
 	answer   any
 	err      error
@@ -101,7 +102,7 @@ func install(n *Node, answer any) {
 func (t *Task) ask(to ID, r Request) *question {
 	n := t.Node
 	name := n.NewName()
-	q := &question{task: t, to: to, serial: name.Serial}
+	q := &question{task: t, to: to, serial: name.Serial, place: int32(len(t.open))}
 	n.asked[q.serial] = q
 	t.open = append(t.open, q)
 	if to != n.ID {
@@ -118,8 +119,10 @@ func (n *Node) settle(serial uint64, answer any, err error, crossed bool) *Task 
 	install(n, answer)
 	t := q.task
 	q.answered, q.answer, q.err, q.task = true, answer, err, nil
-	i := slices.Index(t.open, q)
-	t.open = slices.Delete(t.open, i, i+1)
+	last := len(t.open) - 1
+	t.open[q.place] = t.open[last]
+	t.open[q.place].place = q.place
+	t.open[last], t.open = nil, t.open[:last]
 	t.Crossed = t.Crossed || crossed
 	if t.fetching == q {
 		t.fetching = nil
@@ -198,7 +201,7 @@ func (r *Round) Interrupt(t *Task) {
 	}
 }
 
-// Answer returns what came of request i, after Wait has returned nil.
+// Answer returns what came of request i, or two nils if nothing has yet.
 func (r *Round) Answer(i int) (any, error) { return r.questions[i].answer, r.questions[i].err }
 
 // AskAll has an equal request served at each of the kernels, once, and waits for them all.

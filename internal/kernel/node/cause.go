@@ -23,7 +23,7 @@ func (n *Node) count(about any) {
 	}
 }
 
-// Uncounted is for embedding in a message that is sent only because a job is observed, and must not show in its report.
+// Uncounted is for embedding in a message that is sent only because a job is observed or the host is busy, and must not show in a report.
 type Uncounted struct{}
 
 func (Uncounted) uncounted() {}

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	codec.Register((*describe)(nil), Description{}, (*describeAll)(nil), []Description(nil), (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), (*NameThread)(nil), DeathWish{})
+	codec.Register((*describe)(nil), Description{}, (*listMaps)(nil), (*MeasureMemory)(nil), SetName(""), (*NameThread)(nil), DeathWish{})
 	codec.Register(ListChildren{}, Children(nil))
 }
 
@@ -94,6 +94,7 @@ func DescribeFully(t *node.Task, ask *node.Ask, id PID) (Description, error) {
 type describe struct {
 	PID      PID
 	homeOnly bool
+	brief    bool
 	lookup   lookup
 	census   census
 }
@@ -106,7 +107,7 @@ func (r *describe) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if zombie := Of(t.Node).zombies[r.PID]; zombie != nil {
-		return *zombie, nil
+		return r.answer(zombie), nil
 	}
 	if _, err := r.lookup.find(t, &r.PID); err != nil {
 		return nil, err
@@ -123,44 +124,15 @@ func (r *describe) Serve(t *node.Task) (any, error) {
 	if d.State == Sleeping && r.census.running {
 		d.State = Running
 	}
-	return d, nil
+	return r.answer(&d), nil
 }
 
-// List describes every process on the chip but Init, in order, without their environments. It may return ErrWait.
-func List(t *node.Task, round *node.Round) ([]Description, error) {
-	all, err := node.Gather[Description](t, round, &describeAll{})
-	slices.SortFunc(all, func(a, b Description) int { return int(a.PID - b.PID) })
-	return all, err
+func (r *describe) answer(d *Description) Description {
+	if r.brief {
+		return d.brief()
+	}
+	return *d
 }
-
-// describeAll lists the processes whose pids this kernel made. Asking their makers, and not their
-// homes, counts each once however it moves meanwhile.
-type describeAll struct{ round node.Round }
-
-func (r *describeAll) Serve(t *node.Task) (any, error) {
-	if r.round.Len() == 0 {
-		for _, pid := range slices.Sorted(maps.Keys(Of(t.Node).taken)) {
-			r.round.Ask(t, t.Node.ID, &describe{PID: pid, lookup: lookup{resolved: true}})
-		}
-	}
-	if err := r.round.Wait(); err != nil {
-		return nil, err
-	}
-	var all []Description
-	for i := range r.round.Len() {
-		answer, _ := r.round.Answer(i)
-		if d, found := answer.(Description); found {
-			if d.Attributes.Actions = nil; d.Attributes.Command != nil {
-				d.Attributes.Command = &Command{Argv: Abridge(d.Attributes.Command.Argv, listedArguments)}
-			}
-			all = append(all, d)
-		}
-	}
-	return all, nil
-}
-
-// listedArguments is how many bytes of a command List gives.
-const listedArguments = 2048
 
 // Abridge keeps about the first so many bytes of some words.
 func Abridge(words []string, room int) (kept []string) {

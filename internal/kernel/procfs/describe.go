@@ -10,6 +10,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
 )
 
 // A processText gives a file in /proc/PID or in /proc/PID/task/TID.
@@ -90,9 +91,9 @@ func transfers(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (s
 func children(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (_ string, err error) {
 	var pids proc.Children
 	if d.PID == proc.Init {
-		var all []proc.Description
-		all, err = proc.List(t, &q.Round)
-		for _, other := range all {
+		var all proc.Listing
+		all, err = proc.List(t, &q.Round, machine.Never)
+		for _, other := range all.Found {
 			if other.Attributes.Parent == proc.Init {
 				pids = append(pids, other.PID)
 			}

@@ -290,10 +290,11 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 		names = append(names, fs.Listed{Name: "mounts", Entry: link(mountsLink, "")})
 		names = append(names, fs.Listed{Name: "self", Entry: link(selfLink, "")}, fs.Listed{Name: "thread-self", Entry: link(threadSelfLink, "")})
 		add(strconv.Itoa(int(proc.Init)), processFile{pid: proc.Init})
-		all, err := proc.List(t, &q.Round)
-		for _, d := range all {
-			add(strconv.Itoa(int(d.PID)), processFile{pid: d.PID})
+		pids, silent, err := proc.ListPIDs(t, &q.Round)
+		for _, pid := range pids {
+			add(strconv.Itoa(int(pid)), processFile{pid: pid})
 		}
+		reportSilent(t, q, "processes", silent)
 		return names, err
 	case f.kind == top:
 		for k := top + 1; int(k) < len(kinds); k++ {

@@ -10,6 +10,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -150,8 +151,21 @@ func activity(n *node.Node, total *proc.Statistics) string {
 		sum, &each, total.Alarms, total.Spent.Sleeps+total.Spent.Preemptions, max(0, n.Date()-n.Read(node.Uptime))/node.Second, total.Forks, total.Running)
 }
 
+// reportSilent tells a job's user that a list has done without some kernels, since the guest cannot be told.
+func reportSilent(t *node.Task, q *fs.Query, what string, silent node.Set) {
+	if len(silent) > 0 {
+		job.ReportAt(t.Node, q.Job, fmt.Sprintf("kernels %v did not answer, so /proc left out their %s", silent, what))
+	}
+}
+
 func locks(t *node.Task, q *fs.Query, _ int) (string, error) {
-	held, err := node.Gather[fs.HeldLock](t, &q.Round, fs.ListLocks{})
+	replies, err := node.Canvass(t, &q.Round, fs.ListLocks{}, node.LongPatience)
+	reportSilent(t, q, "locks", replies.Silent)
+	var held []fs.HeldLock
+	for _, answer := range replies.Answers {
+		some, _ := answer.([]fs.HeldLock)
+		held = append(held, some...)
+	}
 	var b strings.Builder
 	for i, l := range held {
 		class, last := "POSIX  ADVISORY", fmt.Sprint(l.Last)

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/machine"
 )
 
 // The calls on a thread's policy of scheduling and its nice value.
@@ -184,17 +185,17 @@ func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
 	case which == abi.PRIO_PROCESS:
 		return []proc.PID{c.tid(1)}, nil
 	}
-	all, err := proc.List(c.Task, &s.listing)
+	all, err := proc.List(c.Task, &s.listing, machine.Never)
 	if err != nil {
 		return nil, err
 	}
 	uid := cmp.Or(uint32(who), c.Thread.Credentials.Real().UID)
-	for _, d := range all {
+	for _, d := range all.Found {
 		if who == 0 && d.PID == c.Thread.Process.PID {
 			who = d.Attributes.Group
 		}
 	}
-	for _, d := range all {
+	for _, d := range all.Found {
 		if which == abi.PRIO_USER && d.Attributes.Credentials.Real().UID == uid || which == abi.PRIO_PGRP && d.Attributes.Group == who {
 			tids = append(tids, d.Threads...)
 		}

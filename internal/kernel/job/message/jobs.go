@@ -106,12 +106,17 @@ type Killed struct {
 }
 
 // ListJobs asks for the chip's jobs. Each kernel answers with Jobs, so one that is out of reach hides only its own.
-type ListJobs struct{}
+type ListJobs struct {
+	// Partial is as in List.
+	Partial bool
+}
 
 // Jobs are those that one kernel anchors.
 type Jobs struct {
 	Kernel int
 	List   []Job
+	// Silent says that it did not answer.
+	Silent bool
 }
 
 // The states of a Job.

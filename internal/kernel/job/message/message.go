@@ -234,12 +234,16 @@ type Done struct {
 type List struct {
 	// Sample asks for Processes.Sample too.
 	Sample bool
+	// Partial does without kernels that are silent for longer than a take-over takes.
+	Partial bool
 }
 
 // Processes answers List.
 type Processes struct {
 	List   []Process
 	Sample Sample
+	// Silent are the kernels whose processes are missing. Unreached are the pids of others that wait for those kernels.
+	Silent, Unreached []int
 }
 
 // A Sample is a glance at what threads are doing.
