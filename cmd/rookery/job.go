@@ -77,6 +77,7 @@ func execCommand() *cobra.Command {
 	for _, needsClient := range []string{"rm", "stats", "gdb", "strace", "strace-file", "report", "trace", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
 	}
+	cmd.Flags().Var(priority{&jobFlags.job.Priority}, "priority", "get cores and memory before jobs of a lower `LEVEL`: low, normal, high, or a number, where those are -10, 0 and 10")
 	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := state.open()
@@ -140,7 +141,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.DurationVar(&f.job.Timeout, "timeout", 0, "end the job after so long, such as 90s")
 	// These two limits keep one job from taking the chip. They are off because no bound suits every job, and each fork and exit then
 	// costs a round trip, which was not timed. Set them on a chip that is shared. See journal/one-memory.md.
-	flags.Var(size{&f.job.Memory}, "memory", "kill the job's largest process when all together hold more than `SIZE`, such as 2GiB")
+	flags.Var(size{&f.job.Memory}, "memory", "wait until `SIZE`, such as 2GiB, can be set aside for the job, and kill its largest process when all together hold more")
 	flags.UintVar(&f.job.PIDs, "pids", 0, "let the job have at most `N` processes and threads at once")
 	// Off, because the job then waits for a debugger. Turn it on to step through a guest. Its cost while on was not measured;
 	// journal/looking-in.md has that while off.

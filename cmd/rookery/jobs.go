@@ -31,7 +31,8 @@ func jobsCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + `.
 
-A job is running, finished, or blocked: it has no client, and has written all the output that the chip keeps.
+A job is queued, running, finished, or blocked: it has no client, and has written all the output that the chip keeps.
+One that is queued waits for cores or for memory, and the number after that is its place.
 It is listed until a client has had its output and status, or "rookery kill --discard" drops them.`
 	// Off by default, for the reason in status.go.
 	state, asJSON := addStateFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
@@ -60,7 +61,7 @@ It is listed until a client has had its output and status, or "rookery kill --di
 
 func printJobs(w io.Writer, jobs []message.Job) error {
 	table := newTable(w)
-	fmt.Fprintln(table, "ID\tSTATE\tSTATUS\tCLIENT\tTIME\tOUTPUT\tDIR\tCOMMAND")
+	fmt.Fprintln(table, "ID\tSTATE\tSTATUS\tCLIENT\tTIME\tOUTPUT\tPRIORITY\tWAITS FOR\tDIR\tCOMMAND")
 	for _, j := range jobs {
 		status, attached := "-", "none"
 		if j.Status != nil {
@@ -69,8 +70,12 @@ func printJobs(w io.Writer, jobs []message.Job) error {
 		if j.Attached {
 			attached = "attached"
 		}
-		printText(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
-			insight.Grouped(uint64(j.Output)), cmp.Or(j.Dir, "-"), strings.Join(j.Args, " "))
+		wait := cmp.Or(j.WaitsFor, "-")
+		if j.Place > 0 {
+			wait += fmt.Sprintf(":%d", j.Place)
+		}
+		printText(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%d\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
+			insight.Grouped(uint64(j.Output)), j.Priority, wait, cmp.Or(j.Dir, "-"), strings.Join(j.Args, " "))
 	}
 	return table.Flush()
 }

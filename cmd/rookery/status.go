@@ -87,6 +87,9 @@ func printStatus(w io.Writer, s chip.Status) error {
 			reasons = append(reasons, fmt.Sprintf("host %s is %s", h.Name, describeHost(h)))
 		}
 	}
+	if q := s.Queued; q.ForCores+q.ForMemory > 0 {
+		reasons = append(reasons, fmt.Sprintf("queued jobs: %d for cores, %d for memory; see `rookery jobs`", q.ForCores, q.ForMemory))
+	}
 	reasons = slices.Concat(reasons, describeSeats(s), describeClocks(s), describeTakeovers(s))
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/kernel/sched"
 	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
@@ -43,6 +44,7 @@ type Kernel struct {
 	memory    *vm.Memory
 	table     *proc.Table
 	sched     *sched.Scheduler
+	queue     *queue.Queue
 	turn      *turn
 	surcharge *surcharge
 
@@ -76,6 +78,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 
 func (k *Kernel) adopt(n *node.Node) {
 	k.node, k.memory, k.table, k.sched, k.turn, k.surcharge = n, vm.Of(n), proc.Of(n), sched.Of(n), turnPart.Of(n), surchargePart.Of(n)
+	k.queue = queue.Of(n)
 }
 
 // vouchForReads comes before anything leaves the kernel that may depend on the host's files.
@@ -141,7 +144,7 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Files, h.Lasting = int64(k.memory.FileBytes())+k.memory.Kept(), k.memory.NewInFiles()
 	h.Rewritten, h.InRoot = k.memory.RewrittenInFiles(), ipc.Lasting(k.node)
 	h.Size = max(h.Files, h.Size-h.InRoot) // that is both charged and kept
-	h.Crowded = k.memory.Crowded()
+	h.Crowded, h.Queued = k.memory.Crowded(), k.queue.Length()
 	return h
 }
 

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/riscv"
 )
 
@@ -170,6 +171,9 @@ func (k *Kernel) endSlice(t *proc.Thread) {
 // yield ends a slice, which the thread may have given up willingly.
 func (k *Kernel) yield(t *proc.Thread, willingly bool) {
 	t.CheckCPUTime()
+	if !willingly {
+		queue.EndSlice(t)
+	}
 	k.leaveCore(t)
 	k.sched.Requeue(t, willingly)
 	k.sched.EndTrial(t)

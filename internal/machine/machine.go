@@ -183,6 +183,8 @@ type Hints struct {
 	Paced bool
 	// Crowded says that some of its work waits for memory that a fault has taken away. It is only shown.
 	Crowded bool
+	// Queued is only shown too.
+	Queued Queued
 	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
@@ -192,6 +194,12 @@ type Hints struct {
 	Files, Lasting, Rewritten int64
 	// InRoot is how much of Files is written anew by every checkpoint, which therefore cannot count on it to compress.
 	InRoot int64
+}
+
+// Queued counts the jobs that wait for their turn.
+type Queued struct {
+	ForCores  int `json:"for_cores"`
+	ForMemory int `json:"for_memory"`
 }
 
 // Saver receives a checkpoint: one root, and blocks that the root names by key. The checkpoint

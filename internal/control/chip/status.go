@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/machine"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
@@ -50,6 +51,8 @@ type Status struct {
 	Blocked     []Blocked       `json:"blocked"`
 	BrokenLinks []BrokenLink    `json:"broken_links"`
 	Clocks      Clocks          `json:"clocks"`
+	// Queued counts the jobs that wait for cores or memory, once for each host on which they do.
+	Queued machine.Queued `json:"queued"`
 	// Durability is the one in force, which may be more than was asked for.
 	Durability instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
@@ -147,6 +150,8 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 	}
 	for id, k := range s.Kernels {
 		s.Kernels[id].WaitsFor = c.waitsFor(k, newest[id], all)
+		s.Queued.ForCores += newest[id].Wait.Queued.ForCores
+		s.Queued.ForMemory += newest[id].Wait.Queued.ForMemory
 	}
 	s.Blocked = blocked(s.Kernels)
 	c.keepFromFalling(s.Kernels)

@@ -71,6 +71,8 @@ type Job struct {
 	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
 	Memory chip.Bytes
 	PIDs   uint
+	// Priority is as in message.Start.
+	Priority int
 	// Lasting makes the job outlive its client, and keep its results until one has had them all. Otherwise
 	// it is killed when its client is lost.
 	Lasting bool
@@ -208,6 +210,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
+	s.start.Priority = job.Priority
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

@@ -23,13 +23,22 @@ func ListJobs(ctx context.Context, c *chip.Chip, question message.ListJobs) (job
 		return nil, err
 	}
 	defer l.Close()
-	silent := c.KernelIDs()
+	silent, waiters := c.KernelIDs(), map[message.JobID]message.Waiter{}
 	for left := len(silent); left > 0 && err == nil; left-- {
 		var m any
 		m, err = l.receive(ctx)
 		if answer, ok := m.(message.Jobs); ok && !answer.Silent {
 			jobs = append(jobs, answer.List...)
+			for _, w := range answer.Waiters {
+				waiters[w.Job] = w
+			}
 			silent = slices.DeleteFunc(silent, func(kernel int) bool { return kernel == answer.Kernel })
+		}
+	}
+	for i := range jobs {
+		j := &jobs[i]
+		if w, waits := waiters[j.ID]; waits && (j.State == message.Running || j.WaitsFor == w.For) {
+			j.State, j.WaitsFor, j.Place = message.Queued, w.For, w.Place
 		}
 	}
 	if len(silent) > 0 {

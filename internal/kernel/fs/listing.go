@@ -119,7 +119,6 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	case dir.Volume.writable():
 		noteLook(n, &dir, ".")
 		p, err = s.listWritable(t, &op.query.Round, dir, after)
-	case dir.Volume.computed() && after > parentPosition && after == l.from: // its one page has been read to the end
 	case dir.Volume.computed():
 		op.query.Job = l.context.Job
 		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/kernel/sysctl"
 	"rookery/internal/machine"
 )
@@ -53,6 +54,8 @@ type job struct {
 	launch  launch
 	root    *proc.Root       // or else
 	refusal *message.Refused // why there is none
+
+	reservation *queue.Reservation // if its memory is limited
 
 	startTime, exitTime int64
 	stopping            *stop
@@ -103,6 +106,7 @@ func (j *job) Serve(t *node.Task) (any, error) {
 		if j.stage <= draining && next > draining {
 			fs.Unstake(t.Node, j.view)
 			j.closeVolumes(t.Node)
+			j.reservation.Release()
 		}
 		j.stage = next
 		j.changed.WakeAll()
@@ -121,6 +125,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 			return finished, nil
 		} else if err == nil {
 			part.Of(n).named[j.root.Job] = j
+			j.enqueue(n)
 		}
 		return running, err
 	case running:
@@ -134,6 +139,14 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 		return finished, node.ErrWait
 	}
 	return over, nil
+}
+
+// enqueue is for a job whose first process has been made, and has not run.
+func (j *job) enqueue(n *node.Node) {
+	j.root.SetRank(n, proc.Rank{Priority: j.start.Priority, Submitted: j.startTime, Job: uint64(j.id)})
+	if j.start.Memory > 0 {
+		j.reservation = queue.Reserve(n, j.root, j.start.Memory)
+	}
 }
 
 // watchClock ends the job at its timeout, whether or not a client is there to ask for that.

@@ -5,6 +5,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/queue"
 	"rookery/internal/machine"
 )
 
@@ -85,7 +86,7 @@ type listJobs struct{}
 
 func (listJobs) Serve(t *node.Task) (any, error) {
 	n := t.Node
-	answer, all := message.Jobs{Kernel: int(n.ID), List: importsPart.Of(n).list(n)}, part.Of(n).jobs
+	answer, all := message.Jobs{Kernel: int(n.ID), List: importsPart.Of(n).list(n), Waiters: queue.Waits(n)}, part.Of(n).jobs
 	for _, j := range all {
 		if !j.discarded {
 			answer.List = append(answer.List, j.describe(n, machine.MaxPayload/4/len(all)))
@@ -99,12 +100,14 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	tr, until := j.streams.transcript, n.Now()
 	d := message.Job{
 		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
-		Output: tr.written(), Args: proc.Abridge(j.start.Args, room),
+		Priority: j.start.Priority, Output: tr.written(), Args: proc.Abridge(j.start.Args, room),
 	}
 	switch {
 	case j.stage > draining:
 		status := j.exited.Status()
 		d.State, d.Status, until = message.Finished, &status, j.exitTime
+	case j.reservation.Waits():
+		d.State, d.WaitsFor = message.Queued, message.ForMemory
 	case j.client == nil && tr.room(n, message.Stdout) < j.streams.leastRoom():
 		d.State = message.Blocked
 	}

@@ -18,6 +18,7 @@ func init() { codec.Register((*Tally)(nil), audit{}, Account{}) }
 type Account struct {
 	// Counters has only what a thread is plainly the cause of: not messages, nor page transfers.
 	Counters machine.Counters
+	Queueing
 	// ToldOfDryPool says that the job has been told why a call failed here for want of memory.
 	ToldOfDryPool bool
 	sent          node.Set

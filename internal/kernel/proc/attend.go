@@ -44,6 +44,7 @@ func (t *Thread) attendOnce() (done bool, err error) {
 	case t.claiming.Begun():
 		return false, t.claimHandler()
 	case t.taken != nil:
+		t.givesWay = false
 		return false, t.act()
 	case t.taking.Begun():
 	case t.doomed():

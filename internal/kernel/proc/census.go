@@ -162,10 +162,10 @@ type sleepCheck struct {
 
 func (r *sleepCheck) Serve(t *node.Task) (any, error) { return r.probe.Step(t, r.target) }
 
-// awaitRelease returns ErrWait while a Census holds the thread's job.
+// awaitRelease returns ErrWait while a Census holds the thread's job, or the queue does.
 func (t *Thread) awaitRelease() error {
 	a := t.Process.Account
-	if !a.held {
+	if !a.held && !t.queued() {
 		return nil
 	}
 	t.Mem.Unpin() // whoever reads the job's files may need those pages

@@ -43,12 +43,16 @@ type ledger struct {
 	quota   Quota
 	threads int
 	// usage has each kernel's last report, and bound is their sum. Shared pages are in it many times.
-	usage      map[node.ID]uint64
+	usage      map[node.ID]usageReport
 	kernels    node.Set
 	bound      uint64
 	inspecting bool
 	refused    bool
 	breaches   []string
+	// measured is the sum without the reports' margins. Beyond allowed, the job is parked: see queued.go.
+	measured, allowed uint64
+	parked            node.Set
+	outgrown          node.Queue
 }
 
 // Breaches say what has been done to the job for going over its quota.
@@ -65,7 +69,7 @@ func (p *Process) openLedger(quota Quota) *ledger {
 	if quota == (Quota{}) {
 		return nil
 	}
-	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]uint64{}}
+	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]usageReport{}, allowed: quota.Memory}
 	p.table.ledgers[p.Job] = l
 	return l
 }
@@ -105,17 +109,17 @@ func (k *Table) ReportUsage() (step uint64) {
 		}
 		if bytes > t.reported || bytes+2*part < t.reported {
 			t.reported = bytes + part
-			k.node.Tell(t.job.Home, usageReport{t.job, t.reported})
+			k.node.Tell(t.job.Home, usageReport{t.job, t.reported, bytes})
 		}
 	}
 	k.tenants = slices.DeleteFunc(k.tenants, func(t *tenant) bool { return len(t.processes) == 0 })
 	return usageStep
 }
 
-// usageReport says that a job holds no more than so many Bytes on the sender.
+// usageReport says that a job holds no more than so many Bytes on the sender, and how many were Measured.
 type usageReport struct {
-	Job   node.Name
-	Bytes uint64
+	Job             node.Name
+	Bytes, Measured uint64
 }
 
 func (r usageReport) Deliver(n *node.Node, from node.ID) {
@@ -123,7 +127,11 @@ func (r usageReport) Deliver(n *node.Node, from node.ID) {
 	if l == nil {
 		return
 	}
-	l.bound, l.usage[from] = l.bound+r.Bytes-l.usage[from], r.Bytes
+	last := l.usage[from]
+	l.bound, l.measured, l.usage[from] = l.bound+r.Bytes-last.Bytes, l.measured+r.Measured-last.Measured, r
+	if l.isOutgrown() {
+		l.parkOn(n, from)
+	}
 	l.kernels.Add(from)
 	if l.bound > l.quota.Memory && !l.inspecting {
 		l.inspecting = true

@@ -111,6 +111,7 @@ type Thread struct {
 	crashReport *crashReport
 	core        *coreDump
 	gone        bool
+	givesWay    bool   // see GiveWayIfQueued
 	waits       uint32 `codec:"-"` // see NoteWait
 }
 
@@ -225,6 +226,7 @@ func (t *Thread) remove() {
 	p.table.node.CatchUp()
 	t.gone = true
 	t.Left.WakeAll()
+	p.Account.ThreadLeft.WakeAll()
 	p.threads = remove(p.threads, t)
 	delete(p.table.threads, t.TID)
 	p.pokeTakers()

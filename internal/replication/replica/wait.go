@@ -1,5 +1,7 @@
 package replica
 
+import "rookery/internal/machine"
+
 import "slices"
 
 // overdue is how long a commit or an acknowledgement must have taken for a status to tell of it.
@@ -14,6 +16,8 @@ type Wait struct {
 	Memory bool `json:"memory,omitempty"`
 	// Pool says that some of its guests wait for memory that a fault has taken from its pool. Its other work goes on.
 	Pool bool `json:"pool,omitempty"`
+	// Queued are the jobs that it keeps waiting.
+	Queued machine.Queued `json:"queued,omitzero"`
 	// Seats are the instances that have not acknowledged a window whose commit is overdue.
 	Seats []int `json:"seats,omitempty"`
 	// Kernels have been asked again and again to acknowledge its messages. Its other work goes on.
@@ -23,7 +27,7 @@ type Wait struct {
 func (l *leader) commitOverdue() bool { return l.windows.flyingFor() > overdue }
 
 func (l *leader) wait() (w Wait) {
-	w.Memory, w.Pool = l.cramped, l.progress.hints.Crowded
+	w.Memory, w.Pool, w.Queued = l.cramped, l.progress.hints.Crowded, l.progress.hints.Queued
 	w.Date, w.Majority = l.waiting && l.n.date.unknown, l.waiting || len(l.inbox.quarantine) > 0
 	for _, b := range l.tracker.backups {
 		if l.commitOverdue() && b.match < l.windows.last.Index {

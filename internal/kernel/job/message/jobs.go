@@ -115,12 +115,28 @@ type ListJobs struct {
 type Jobs struct {
 	Kernel int
 	List   []Job
+	// Waiters are the jobs, of any anchor, that it keeps waiting.
+	Waiters []Waiter
 	// Silent says that it did not answer.
 	Silent bool
 }
 
+// A Waiter is a job in a queue. The first has Place 1.
+type Waiter struct {
+	Job   JobID
+	For   string
+	Place int
+}
+
+// What a job may wait for.
+const (
+	ForCores  = "cores"
+	ForMemory = "memory"
+)
+
 // The states of a Job.
 const (
+	Queued  = "queued"
 	Running = "running"
 	// Blocked is running, with no client and no room for more output.
 	Blocked  = "blocked"
@@ -136,8 +152,12 @@ type Job struct {
 	Attached bool `json:"attached"`
 	Kernel   int  `json:"kernel"`
 	// Seconds is how long it has run.
-	Seconds float64  `json:"seconds"`
-	Output  int64    `json:"output_bytes"`
-	Dir     string   `json:"dir"`
-	Args    []string `json:"args"`
+	Seconds  float64  `json:"seconds"`
+	Output   int64    `json:"output_bytes"`
+	Dir      string   `json:"dir"`
+	Args     []string `json:"args"`
+	Priority int      `json:"priority"`
+	// WaitsFor and Place are those of its Waiter, if it is Queued.
+	WaitsFor string `json:"waits_for,omitempty"`
+	Place    int    `json:"place,omitempty"`
 }

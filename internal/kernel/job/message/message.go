@@ -72,6 +72,8 @@ type Start struct {
 	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
 	Memory uint64
 	PIDs   int
+	// Priority puts the job before those with a lower one, in the queues for cores and memory.
+	Priority int
 	// Carried is a tree that holds one program from the host, or zero. That program runs if Args[0]
 	// has a slash and leads into none of the job's folders, or has none and is not on the PATH.
 	Carried image.Hash
