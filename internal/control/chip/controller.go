@@ -69,6 +69,7 @@ func newController(c *Chip, process string, first bool, memory Bytes, say func(s
 func (s *controller) run(ctx context.Context, first bool) {
 	s.announceSoon()
 	go s.keepPools(ctx, first)
+	go s.chip.standSentry(ctx, s.missesHosts)
 	for _, duty := range []func(context.Context){s.announce, s.recall, s.feelAll, s.examine, s.makeChanges} {
 		go duty(ctx)
 	}

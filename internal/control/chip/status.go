@@ -121,10 +121,21 @@ const (
 func (c *Chip) status(ctx context.Context, d depth) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
+	s := c.statusOfKernels(ctx, d)
+	s.Hosts, s.Supervisor, s.FolderServer = <-hosts, c.supervisor().pid(), c.FolderServer()
+	c.keepFromFalling(s.Kernels)
+	for _, k := range s.Kernels {
+		s.Counters = s.Counters.Plus(k.Counters)
+	}
+	return s
+}
+
+// statusOfKernels asks only the instances. So a supervisor may call it, which would lose its own lock by looking at that.
+func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 	all, own := c.query(ctx, c.All(), d), c.Kernels()
-	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability, Supervisor: c.supervisor().pid(), FolderServer: c.FolderServer()}
+	s := Status{Instances: all[:own:own], Keepers: all[own:], Durability: c.Durability}
 	s.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
-	s.Clocks, s.BrokenLinks, s.Hosts = clocksOf(all), c.brokenLinks(all), <-hosts
+	s.Clocks, s.BrokenLinks = clocksOf(all), c.brokenLinks(all)
 	layout := c.Layout()
 	if s.Seats = len(layout.Seats(0)); layout.Hosts >= replica.LeastHosts {
 		s.Failures, s.Bears = layout.Promises(), layout.Bears()
@@ -154,10 +165,6 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 		s.Queued.ForMemory += newest[id].Wait.Queued.ForMemory
 	}
 	s.Blocked = blocked(s.Kernels)
-	c.keepFromFalling(s.Kernels)
-	for _, k := range s.Kernels {
-		s.Counters = s.Counters.Plus(k.Counters)
-	}
 	return s
 }
 

@@ -118,6 +118,9 @@ func supervise(state string, flags []string) error {
 		// Without it they are only slower.
 		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
 	}()
+	if len(s.chip.Hosts) == 0 && !temporary {
+		go s.chip.standSentry(context.Background(), s.chip.missesBackups)
+	}
 	s.chip.noteRoom()
 	s.version = -1
 	s.follow()

@@ -231,6 +231,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if err := s.mountHome(root); err != nil {
 		return err
 	}
+	s.avoidSharedTemporary()
 	if err := s.placeFolders(root); err != nil {
 		return err
 	}

@@ -64,6 +64,7 @@ func attach(ctx context.Context, c *chip.Chip, via *int, choices []int) (link, e
 		}
 		return attachTo(ctx, c, *via, via)
 	}
+	choices = unblocked(c, choices)
 	for patience := firstTry; ; patience, choices = min(2*patience, time.Minute), c.KernelIDs() {
 		try, cancel := context.WithTimeout(ctx, patience)
 		l, err := attachTo(try, c, choices[rand.IntN(len(choices))], nil)

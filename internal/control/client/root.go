@@ -55,7 +55,7 @@ func (s *session) makeRoot(tree *image.Tree) (err error) {
 			s.start.Var, points = to, append(points, to+"/tmp")
 		}
 	}
-	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir+m.Volume == "" })
+	ownHome := slices.ContainsFunc(s.start.Mounts, func(m message.Mount) bool { return m.Dir+m.Volume == "" && m.Guest != ownTemporary })
 	if to, ok := leadsTo(b, "root"); ok && (ownHome || s.start.WritableRoot) {
 		b.MakeDirectories(to)
 		points = slices.DeleteFunc(points, func(point string) bool { return point == "root" })

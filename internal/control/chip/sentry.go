@@ -1,0 +1,67 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"slices"
+	"time"
+
+	"rookery/internal/storage/hostfile"
+)
+
+// A new job should keep clear of the kernels that are blocked, and cannot afford to ask which they are. So a sentry on each
+// host keeps a list of them in the state folder. It is only advice, and is absent while all is well.
+
+const blockedName = "blocked.json"
+
+// BlockedKernels lists those that have lately been seen to stand still while most others ran.
+func (c *Chip) BlockedKernels() (ids []int) {
+	if text, err := os.ReadFile(c.path(blockedName)); err == nil {
+		_ = json.Unmarshal(text, &ids)
+	}
+	return ids
+}
+
+// standSentry keeps that list until ctx is done. It asks the chip only while it suspects something.
+func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
+	_ = os.Remove(c.path(blockedName))
+	var seen, listed []int
+	for pause := time.Second; sleep(ctx, pause); {
+		began, before := time.Now(), seen
+		if seen = nil; suspects() {
+			seen = c.statusOfKernels(ctx, glance).Holdup(nil).Kernels
+		}
+		pause = max(time.Second, 4*time.Since(began))
+		lasting := common(before, seen)
+		if 2*len(lasting) >= c.Kernels() {
+			lasting = nil
+		}
+		if slices.Equal(lasting, listed) {
+			continue
+		}
+		if listed = lasting; len(listed) == 0 {
+			_ = os.Remove(c.path(blockedName))
+		} else if text, err := json.Marshal(listed); err == nil {
+			_ = hostfile.Write(c.path(blockedName), text)
+		}
+	}
+}
+
+// missesBackups reports whether a chip on one machine has an instance with backups that does not run, or may be cut off.
+// Otherwise every kernel has its quorum.
+func (c *Chip) missesBackups() bool {
+	layout := c.Layout()
+	return c.hasCuts(context.Background()) || slices.ContainsFunc(c.local(), func(id int) bool {
+		if layout.Keepers() > 0 && !layout.IsKeeper(id) {
+			return false
+		}
+		pid := c.process(id).pid()
+		return pid == 0 || isPaused(pid)
+	})
+}
+
+// missesHosts reports whether more than one is out, which it takes to block a kernel.
+func (s *controller) missesHosts() bool {
+	return len(slices.DeleteFunc(s.chip.Layout().Members(), func(host int) bool { return s.peer(host).isHeard() })) > 1
+}
