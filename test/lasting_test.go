@@ -24,7 +24,8 @@ type listedJob struct {
 	Status   *int
 	Attached bool
 	Kernel   int
-	Output   int `json:"output_bytes"`
+	Output   int    `json:"output_bytes"`
+	WaitsFor string `json:"waits_for"`
 	Args     []string
 }
 

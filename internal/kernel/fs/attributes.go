@@ -151,6 +151,7 @@ type fetchAttributes struct {
 	Size   int
 
 	polls     node.Round
+	lull      node.Lull
 	collected bool
 	stores    node.Ask
 	census    *census
@@ -172,7 +173,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	if in.directory != nil && !r.collected {
-		if err := in.collect(t, r.File, &r.polls); err != nil {
+		if err := in.collect(t, r.File, &r.polls); err != nil && r.File.isTop() && in.hasLostShard(t, &r.lull) {
+			return &grantAttributes{Attributes: in.uncounted(n)}, nil
+		} else if err != nil {
 			return nil, err
 		}
 		r.collected = true

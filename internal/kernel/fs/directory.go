@@ -2,6 +2,7 @@ package fs
 
 import (
 	"cmp"
+	"slices"
 
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -57,6 +58,21 @@ func (in *inode) collect(t *node.Task, dir Ref, round *node.Round) error {
 		return nil
 	}
 	return round.AskAll(t, changing, poll)
+}
+
+// hasLostShard reports whether collect waits for a kernel that is blocked. It has t woken when the result may differ.
+func (in *inode) hasLostShard(t *node.Task, lull *node.Lull) bool {
+	waited := lull.Length(t)
+	return waited >= node.LongPatience ||
+		waited > 0 && slices.ContainsFunc(in.directory.changing, func(id node.ID) bool { return t.Silence(id) >= node.LongPatience })
+}
+
+// uncounted is what can be said of /tmp or another top without all its shards, since every compiler looks at it: that it may just
+// have changed, and that its subdirectories are not counted, which is what one link means on Linux.
+func (in *inode) uncounted(n *node.Node) Attributes {
+	a := in.Attributes
+	a.Links, a.Mtime, a.Ctime = 1, n.Date(), n.Date()
+	return a
 }
 
 type pollShard struct {

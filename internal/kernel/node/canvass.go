@@ -8,9 +8,6 @@ import (
 
 func init() { codec.Register((*canvass)(nil), Replies{}) }
 
-// comebackTime is how long a kernel that is known to be silent is waited for all the same. It may just have come back.
-const comebackTime = 2 * Second
-
 // Replies are what came of a Canvass.
 type Replies struct {
 	// Answers are by kernel, and nil for those that are Silent.
@@ -59,8 +56,8 @@ func (c *canvass) Serve(t *Task) (any, error) {
 	}
 	if least < c.patience {
 		return nil, ErrWait
-	} else if len(c.awaited) > 0 && n.Now() < c.began+comebackTime {
-		return nil, t.WakeAt(c.began + comebackTime)
+	} else if len(c.awaited) > 0 && n.Now() < c.began+c.patience { // one that has long been silent may just have come back
+		return nil, t.WakeAt(c.began + c.patience)
 	}
 	replies := Replies{make([]any, n.Kernels()), c.awaited}
 	for id, q := range c.questions {

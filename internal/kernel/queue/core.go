@@ -17,7 +17,7 @@ func init() { codec.Register((*computation)(nil)) }
 
 const (
 	// trialSlices is how long a job computes on a kernel before it makes a claim there. Most commands end sooner.
-	trialSlices = 16
+	trialSlices = 8
 	// A computation is looked at after firstLook, and then ever more seldom. It is over once it has not wanted the core for lull.
 	firstLook, rarestLook = 50 * node.Millisecond, node.Second
 	lull                  = 10 * node.Millisecond
