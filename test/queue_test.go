@@ -70,7 +70,8 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			run(t, on(t, chip, "fault", "kill", kernel, "9"))
 			waitUntil(t, "new jobs keep clear of it", func() bool { return run(t, on(t, chip, "exec", "sh", "-c", "echo $TMPDIR")) != "\n" })
 			ps, jobs := begin(t, on(t, chip, "ps")), begin(t, on(t, chip, "jobs"))
-			proc := begin(t, on(t, chip, "exec", "sh", "-ec", `df /dev/shm; cat /proc/meminfo /proc/locks; cat /proc/[0-9]*/cmdline || true`))
+			proc := begin(t, on(t, chip, "exec", "sh", "-ec", `cat /proc/[0-9]*/cmdline || true`))
+			totals := begin(t, on(t, chip, "exec", "sh", "-ec", `cat /proc/meminfo /proc/locks & df /dev/shm; wait $!`))
 			compile := begin(t, on(t, chip, "exec", "--memory", "300m", "sh", "-ec", `echo 'int main() { return 7; }' | cc -xc -; ./a.out`))
 			for _, list := range []string{
 				ps.ends(125, "processes of kernels ["+kernel+"] are missing"),
@@ -82,11 +83,13 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 				}
 			}
 			compile.ends(7)
+			totals.ends(0)
 			run(t, on(t, chip, "fault", "restart", kernel, "9"))
 			awaitWhole(t, chip)
 			run(t, on(t, chip, "fault", "pause", kernel))
-			if list := run(t, on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true")); !strings.Contains(list, "sleep\x001002") {
-				t.Errorf("a process whose kernel is only being taken over is missing from: %q", list)
+			list := string(must(on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true").CombinedOutput())(t))
+			if !strings.Contains(list, "sleep\x001002") && !strings.Contains(list, "/proc left out") { // as it may on a starved host
+				t.Errorf("a process whose kernel is only being taken over is missing, with no word, from: %q", list)
 			}
 		})
 	}

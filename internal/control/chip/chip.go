@@ -116,6 +116,8 @@ type Chip struct {
 	Here     int      `json:"here,omitempty"`
 	Key      []byte   `json:"key,omitempty"`
 	Founders []string `json:"founders,omitempty"`
+	// FounderCores is how many cores each founder had.
+	FounderCores []int `json:"founder_cores,omitempty"`
 	// Weights has the founders' sizes, if they differed.
 	Weights replica.Weights `json:"weights,omitempty"`
 	// KeyFile is where this machine has the key, which no job may read.

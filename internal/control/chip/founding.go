@@ -48,6 +48,8 @@ type greeting struct {
 	// Weights are the chip's first. They come from the Cores of each founder.
 	Weights replica.Weights
 	Cores   int
+	// FounderCores has those of all.
+	FounderCores []int
 }
 
 const greetingTimeout = 3 * time.Second
@@ -86,6 +88,7 @@ func newRecord(all []greeting) (record greeting) {
 		sizes[host] = members.Vitals{Cores: g.Cores}
 		record.Description, record.Founders = all[0].Description, append(record.Founders, g.Process)
 		record.HostMemory = append(record.HostMemory, g.HostMemory...)
+		record.FounderCores = append(record.FounderCores, g.Cores)
 		record.JobBase = max(record.JobBase, g.JobBase)
 		if record.ImageName == "" {
 			record.ImageName, record.Image = g.ImageName, g.Image

@@ -54,6 +54,7 @@ func (c *Chip) kernelConfig() node.Config {
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
 		config.HostCores = max(c.HostCores, fewestCores)
 	}
+	config.PoolCores = c.FounderCores
 	config.Cores = make([]node.Core, c.Kernels())
 	for id := range config.Cores {
 		core := c.Core(id)

@@ -34,7 +34,7 @@ func (o *rpcServer) greeting() greeting {
 	if c.Founders == nil {
 		booted = c.Instances().Clock().UnixNano()
 	}
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, booted, c.Filed, c.Instances().Moves, c.mayBeMixed(), c.JobBase, c.Weights, c.HostCores}
+	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, booted, c.Filed, c.Instances().Moves, c.mayBeMixed(), c.JobBase, c.Weights, c.HostCores, c.FounderCores}
 }
 
 // isFor reports whether the host is in a chip, or is waiting to be taken into it.

@@ -68,7 +68,12 @@ func (l *Line) Unlock(t *node.Task) {
 	if i < 0 {
 		return
 	}
-	l.queue = slices.Delete(l.queue, i, i+1)
+	const long = 16 // a short queue keeps its array
+	if i == 0 && len(l.queue) > long {
+		l.queue[0], l.queue = nil, l.queue[1:]
+	} else {
+		l.queue = slices.Delete(l.queue, i, i+1)
+	}
 	if i == 0 {
 		l.recall = nil
 		if len(l.queue) > 0 {

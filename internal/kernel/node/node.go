@@ -35,6 +35,8 @@ type Config struct {
 	ManyHosts bool
 	// HostCores, unless it is 0, is about how many kernels can compute at once.
 	HostCores int
+	// PoolCores has instead, on many hosts, the cores of each that the chip began with.
+	PoolCores []int
 	// Booted is when the chip was made, as Now would have shown it. BootID tells the chip from any other.
 	Booted int64
 	BootID [16]byte

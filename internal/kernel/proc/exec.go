@@ -261,7 +261,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	root := &Root{PID: k.newPID(), Job: t.Node.NewName()}
 	a.Group, a.Session = root.PID, root.PID
 	_ = e.describe(a)
-	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: []PID{root.PID}}
+	k.roots[root.PID], k.groups[root.PID] = root, &group{session: root.PID, roots: map[PID]bool{root.PID: true}}
 	p := k.newProcess(root.PID, root.Job, a)
 	p.Space, p.Files, p.rooted = e.loaded.space, program.Files, true
 	p.directories.cwd = cwd

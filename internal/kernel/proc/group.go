@@ -22,11 +22,13 @@ func init() {
 // was forked just before its parent got it.
 type group struct {
 	session PID
-	roots   []PID
+	roots   map[PID]bool
 	// line keeps the roots as they are during a walk. A parent that ends or leaves must wait for that, and
 	// so is still there to be walked through.
 	line coherence.Line
 }
+
+func (g *group) sortedRoots() []PID { return slices.Sorted(maps.Keys(g.roots)) }
 
 // enrol changes a group's roots. With a Session, it is a request to join, and may Create the group.
 type enrol struct {
@@ -40,7 +42,7 @@ func (r enrol) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	g := k.groups[r.Group]
 	if g == nil && r.Create {
-		g = &group{session: r.Session}
+		g = &group{session: r.Session, roots: map[PID]bool{}}
 		k.groups[r.Group] = g
 	}
 	if g == nil {
@@ -53,9 +55,10 @@ func (r enrol) Serve(t *node.Task) (any, error) {
 	if r.Session != 0 && r.Session != g.session {
 		return nil, abi.EPERM
 	}
-	g.roots = append(remove(g.roots, r.Remove), r.Add...)
-	slices.Sort(g.roots)
-	g.roots = slices.Compact(g.roots)
+	delete(g.roots, r.Remove)
+	for _, pid := range r.Add {
+		g.roots[pid] = true
+	}
 	return nil, nil
 }
 
@@ -139,7 +142,7 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 	}
 	if r.round.Len() == 0 {
 		name := t.Node.NewName()
-		for _, pid := range g.roots {
+		for _, pid := range g.sortedRoots() {
 			r.round.Ask(t, t.Node.ID, &walk{PID: pid, Group: r.Group, Name: name, Info: r.Info, By: r.By})
 		}
 	}
@@ -147,9 +150,9 @@ func (r *signalGroup) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	// A root that ended just as it was listed is dropped here.
-	for i := r.round.Len() - 1; i >= 0; i-- {
+	for i, pid := range g.sortedRoots() {
 		if _, err := r.round.Answer(i); err != nil && err != abi.EPERM {
-			g.roots = slices.Delete(g.roots, i, i+1)
+			delete(g.roots, pid)
 		}
 	}
 	k.unlockGroup(t, r.Group)

@@ -31,7 +31,7 @@ type askOrphaned struct {
 
 func (r *askOrphaned) Serve(t *node.Task) (any, error) {
 	if g := Of(t.Node).groups[r.Group]; g != nil && r.round.Len() == 0 {
-		for _, pid := range g.roots {
+		for _, pid := range g.sortedRoots() {
 			r.round.Ask(t, t.Node.ID, &askTie{PID: pid, Group: r.Group})
 		}
 	}
@@ -115,7 +115,7 @@ type hangUpOrphaned struct {
 
 func (r *hangUpOrphaned) Serve(t *node.Task) (any, error) {
 	here := t.Node.ID
-	if g := Of(t.Node).groups[r.Group]; !r.stopped.Begun() && (g == nil || g.session != r.Session || slices.Equal(g.roots, []PID{r.Ended})) {
+	if g := Of(t.Node).groups[r.Group]; !r.stopped.Begun() && (g == nil || g.session != r.Session || len(g.roots) == 1 && g.roots[r.Ended]) {
 		return nil, nil
 	}
 	due, err := node.Do[bool](t, &r.stopped, here, &signalGroup{Group: r.Group})

@@ -16,12 +16,13 @@ func init() {
 
 // child is a parent's record of a child, so that wait needs to ask nobody.
 type child struct {
-	group  PID
-	uid    uint32
-	ended  bool
-	status abi.WaitStatus // if the parent's reports list it
-	cost   Cost
-	peak   uint64
+	group    PID
+	uid      uint32
+	ended    bool
+	reported bool           // ever
+	status   abi.WaitStatus // if the parent's reports list it
+	cost     Cost
+	peak     uint64
 }
 
 // report tells a parent that a child has ended, stopped or continued.
@@ -73,8 +74,8 @@ func (r report) Serve(t *node.Task) (any, error) {
 	if ended && t.From != k.node.ID {
 		k.noteVacated(t.From, r)
 	}
-	if !slices.Contains(p.reports, r.Child) {
-		p.reports = append(p.reports, r.Child)
+	if !c.reported || !slices.Contains(p.reports, r.Child) {
+		p.reports, c.reported = append(p.reports, r.Child), true
 	}
 	action := p.attributes.Action(abi.SIGCHLD)
 	if ended && (action.Handler == abi.SIG_IGN || action.Flags&abi.SA_NOCLDWAIT != 0) {

@@ -94,9 +94,11 @@ func (c *computation) Serve(t *node.Task) (any, error) {
 
 // coresOf is how many computations the host of a dispatcher should have at once.
 func coresOf(n *node.Node) int {
-	cores := n.Config.HostCores
-	if cores == 0 {
-		cores = len(n.Pool())
+	cores, first := n.Config.HostCores, n.Config.PoolCores
+	if pool := n.PoolOf(n.ID); pool < len(first) {
+		cores = first[pool]
+	} else if len(first) > 0 { // a host that has come later is taken for as large as any
+		cores = slices.Max(first)
 	}
 	return max(cores, fewestCores)
 }
