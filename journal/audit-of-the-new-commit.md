@@ -24,7 +24,7 @@ None lost data in silence. In the fourth, the job that had made the file ended w
 | The same, in 3 of 535 rounds after that | `new-files` | The server died between an unlock and its answer, so the lock counted as lost | It does not, once the host has all that was written under it |
 
 **One is left.** In 1 of 873 rounds a job was still told that the host had changed a file under its lock, though every count was right. The cause was not traced. It may be an unlock whose
-earlier Results died with the server too. [It was](who-won.md).
+earlier Results died with the server too. [That is now fixed, and another has been found](who-won.md).
 
 The first, the second and the last were each reproduced in a test before they were fixed. The third's cause was inferred from the times of the copies, and then played in a test.
 The first may have become likelier with the rollback, which gives up input that nothing has shown, such as the news of a sync.
