@@ -34,6 +34,30 @@ func TestPromisesOnHosts(t *testing.T) {
 	}
 }
 
+func TestTwoOfFiveHostsAreLostWithTheirDisks(t *testing.T) {
+	t.Parallel()
+	c := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(5, "failures = 2\nlost_after = '3s'\n"+equalCores(10))
+	const each = "for k in 0 1 2 3 4 5 6 7 8 9; do taskset -c $k sh -c "
+	s := begin(t, on(t, c.hosts[0], "exec", "sh", "-c", each+`"echo $k >/tmp/$k"; done; echo ready
+		while read round; do echo $round $(`+each+`"cat /tmp/$k"; done); done`))
+	s.await("ready")
+	for round, lost := range [][]int{{1, 3}, {2, 4}} {
+		c.await(0, "5 seats, and the chip bears the loss of two", "status")
+		run(t, on(t, c.hosts[0], "up"))
+		for _, host := range lost {
+			c.running[host].kill()
+		}
+		s.enter(fmt.Sprintln("round", round))
+		s.await(fmt.Sprint("round ", round, " 0 1 2 3 4 5 6 7 8 9"))
+		c.await(0, "(?s)absent.*absent.*3 seats, and the chip bears the loss of one host at a time: failures = 2 takes 5", "status")
+		for _, host := range lost[:2*(1-round)] {
+			eventually(func() bool { return len(processesNaming(c.hosts[host].State)) == 0 })
+			must(0, os.RemoveAll(filepath.Dir(c.hosts[host].State)))(t)
+			c.start(host)
+		}
+	}
+}
+
 func TestCheckSwapsAHostThoughEachKernelHasOne(t *testing.T) {
 	t.Parallel()
 	report, explained := verdict(t, rookery(t), "--kernels", "5", "--hosts", "5", "--faults", "swap-host",

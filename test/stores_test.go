@@ -24,7 +24,8 @@ type cluster struct {
 	hosts     []*rig.Chip
 	running   []*session
 	addresses []string
-	oneStore  bool // all share that of the first
+	oneStore  bool     // all share that of the first
+	flags     []string // for every host
 }
 
 // newCluster returns when the chip is ready. It has the bare image.
@@ -61,7 +62,7 @@ func (c *cluster) store(host int) string {
 }
 
 func (c *cluster) start(host int, flags ...string) *session {
-	flags = append([]string{"--name", fmt.Sprint("h", host)}, flags...)
+	flags = slices.Concat([]string{"--name", fmt.Sprint("h", host)}, c.flags, flags)
 	if !slices.Contains(flags, "--chip") {
 		flags = append(flags, "--chip", c.root+"/chip.toml")
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ func salvageCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 Each job that the chip still held gets a folder under --into, named by its id, with all that was in its /job.
+The chip's own files and volumes go to chip.archive there, for "rookery up --from".
 The files may be behind what the job had confirmed, and behind each other. Those that are lost are listed, and
 the exit status is then 1. The chip's own state is not changed.
 
@@ -42,26 +44,40 @@ On many hosts it reads the disks of all on which "rookery host" runs, and of any
 		done := showProgress("replaying what is left of the kernels' logs")
 		r, err := salvage.Run(ctx, c, others, *into)
 		done()
-		status := min(len(r.Troubles), 1)
-		for _, j := range r.Jobs {
-			printText(os.Stdout, "job %d (%s: %s): %d files in %s\n", j.ID, j.State, strings.Join(j.Args, " "), j.Files, j.Folder)
-			for _, lost := range j.Lost {
-				printText(os.Stdout, "  lost: %s\n", lost)
-				status = 1
-			}
-		}
-		for _, text := range slices.Concat(r.Notes, r.Troubles) {
-			say("%s", text)
-		}
-		if len(r.Jobs) > 0 {
-			say("these files may be behind what the jobs had confirmed, and some may be half written: check them before you use them")
-		} else if err == nil {
+		whole := reportSalvage(os.Stdout, r)
+		if len(r.Jobs) == 0 && err == nil {
 			say("no job was found")
 		}
-		if err != nil {
+		if err != nil || whole {
 			return err
 		}
-		return exitStatus(status)
+		return exitStatus(1)
 	}
 	return cmd
+}
+
+// reportSalvage lists what was saved and lost, and reports whether nothing is known to be missing.
+func reportSalvage(w io.Writer, r salvage.Result) (whole bool) {
+	whole = len(r.Troubles) == 0
+	list := func(losses []string) {
+		for _, lost := range losses {
+			printText(w, "  lost: %s\n", lost)
+			whole = false
+		}
+	}
+	for _, j := range r.Jobs {
+		printText(w, "job %d (%s: %s): %d files in %s\n", j.ID, j.State, strings.Join(j.Args, " "), j.Files, j.Folder)
+		list(j.Lost)
+	}
+	if r.Files > 0 || len(r.Lost) > 0 {
+		printText(w, "the chip's own: %d files in %s\n", r.Files, r.Archive)
+		list(r.Lost)
+	}
+	for _, text := range slices.Concat(r.Notes, r.Troubles) {
+		say("%s", text)
+	}
+	if len(r.Jobs) > 0 || r.Files > 0 {
+		say("these files may be behind what the jobs had confirmed, and some may be half written: check them before you use them")
+	}
+	return whole
 }

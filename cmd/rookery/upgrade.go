@@ -71,9 +71,12 @@ func sayLine(text string) {
 func showSteps() (step func(what string), done func()) {
 	endLast := func() {}
 	return func(what string) {
-		endLast()
-		endLast = showProgress(what)
-	}, func() { endLast() }
+			endLast()
+			endLast = showProgress(what)
+		}, func() {
+			endLast()
+			endLast = func() {}
+		}
 }
 
 func exportCommand() *cobra.Command {
@@ -152,6 +155,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 	}
 	opts, err := contents.Options()
 	d := &opts.Description
+	d.Failures = 0 // it was for hosts, which the archive does not have
 	switch {
 	case f.file != "":
 		*d = asked

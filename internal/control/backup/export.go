@@ -201,28 +201,33 @@ func (e *Exporter) endProcesses(ctx context.Context, jobs []message.Job) error {
 
 func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
 	c := s.Chip()
-	description := c.Description
-	description.Hosts = nil
-	text, err := json.Marshal(description)
-	if err != nil {
-		return nil, err
-	}
 	volumes, err := s.Volumes(ctx)
 	if err != nil {
 		return nil, err
-	}
-	var features []string
-	if len(volumes) > 0 {
-		features = append(features, archive.FeatureVolumes)
 	}
 	unused := make([]message.JobID, c.Kernels())
 	err = parallel.Each(len(unused), 64, func(kernel int) (err error) {
 		unused[kernel], err = s.UnusedJobID(ctx, kernel)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return NewHeader(c, volumes, c.JobBase+uint64(slices.Max(unused)))
+}
+
+// NewHeader begins the archive of a chip.
+func NewHeader(c *chip.Chip, volumes []*archive.Volume, lastJob uint64) (*archive.Header, error) {
+	description := c.Description
+	description.Hosts = nil
+	text, err := json.Marshal(description)
+	var features []string
+	if len(volumes) > 0 {
+		features = append(features, archive.FeatureVolumes)
+	}
 	return &archive.Header{
 		WrittenBy: release.Version(), Chip: text, ImageName: []byte(c.ImageName), ImageHash: c.Image[:],
-		LastJobId: c.JobBase + uint64(slices.Max(unused)), Volumes: volumes, RequiredFeatures: features,
+		LastJobId: lastJob, Volumes: volumes, RequiredFeatures: features,
 	}, err
 }
 

@@ -157,8 +157,9 @@ func departures(kind replica.ChangeKind, hosts []int) (changes []replica.Change)
 // endOfPlan returns Finish or Cancel, or no change if it is too soon for either.
 func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overdue bool) replica.Change {
 	layout, finish := r.Layout(), replica.Change{Kind: replica.Finish}
-	next := layout.Apply(finish).Members()
-	needed := slices.Concat(layout.Members(), next)
+	planned := layout.Apply(finish)
+	next := planned.Members()
+	needed := slices.DeleteFunc(slices.Concat(layout.Members(), next), func(host int) bool { return s.Misses(host) && !planned.HasSeatsOn(host) })
 	if overdue || slices.ContainsFunc(needed, func(host int) bool { return !s.peer(host).isHeard() }) {
 		return replica.Change{Kind: replica.Cancel}
 	}

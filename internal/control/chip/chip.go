@@ -10,6 +10,7 @@
 //	files/             second copies of the jobs' folders, unless other hosts have them (store.Spare)
 //	folders/           says where the folders are that this host serves (folder_server.go)
 //	down               is there while the chip is meant to be stopped
+//	given-up/          the states of the chips that have been given up here
 //	image-whole        has the time at which the store last had all of the image
 //	rookery.bin        the program that made the chip, which a later release runs to upgrade it (version.go)
 //	room               has how much of the store's disk was free when the supervisor began
@@ -31,6 +32,7 @@
 //	vote.json          this host's vote on the next
 //	trees/             names the images and job folders that this host holds for the chip
 //	stocked            says whether it has them all (stock.go)
+//	succession.json    is there once a chip has been given up, and unfilled until the next has its files (succession.go)
 //	replaced           is there once another process has been found in this host's place
 //
 // The rest belongs to package instance. Instances and the supervisor are the calling program
@@ -131,6 +133,8 @@ type Chip struct {
 	entryAddress string
 	entryProcess string
 	flags        string
+	// entryUnfilled is what that host said of IsUnfilled. fills says that this is the handle by which the chip is filled.
+	entryUnfilled, fills bool
 
 	// anyHistory has calls made without the decrees, so that no host refuses them. It is for fetching files, which are known by their hashes.
 	anyHistory bool
@@ -384,6 +388,9 @@ func (c *Chip) KernelIDs() []int { return c.All()[:c.Kernels()] }
 
 // CheckUsable fails unless this program can give the chip work.
 func (c *Chip) CheckUsable() error {
+	if c.IsUnfilled() && !c.fills {
+		return errors.New("`rookery give-up` has yet to fill this chip with the last one's files: wait for it or, if it was interrupted, run it again")
+	}
 	if c.IsOutside() {
 		return c.Store.CheckPrivate()
 	}

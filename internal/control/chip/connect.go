@@ -49,7 +49,7 @@ func Connect(ctx context.Context, addresses, keyFile string) (*Chip, error) {
 	}
 	c.Description, c.Founders, c.ImageName, c.Image, c.entry = g.Description, g.Founders, g.ImageName, g.Image, g.Here
 	c.Moves, c.HostMemory, c.Booted = g.Moves, g.HostMemory, g.Booted // kernels that are replayed here need the configuration that they ran with
-	c.JobBase, c.Weights = g.JobBase, g.Weights
+	c.JobBase, c.Weights, c.entryUnfilled = g.JobBase, g.Weights, g.Unfilled
 	if c.Store, err = store.Default(); err != nil {
 		return nil, err
 	}

@@ -58,6 +58,9 @@ func (c *Chip) CheckInstances(ids ...int) error {
 // Kill ends instances with SIGKILL. They stay down until Restart.
 func (c *Chip) Kill(ids ...int) error { return c.everywhere(context.Background(), kill, ids) }
 
+// Stop ends instances cleanly. They stay down until Restart.
+func (c *Chip) Stop(ids ...int) error { return c.everywhere(context.Background(), stopCleanly, ids) }
+
 // Wipe kills instances and empties their disks. They stay down until Restart.
 func (c *Chip) Wipe(ids ...int) error { return c.everywhere(context.Background(), wipe, ids) }
 
@@ -101,6 +104,19 @@ func (c *Chip) killHere(ctx context.Context, ids []int) error {
 		}
 	}
 	return stop(ctx, c.processes(ids), syscall.SIGKILL)
+}
+
+// stopHere is killHere for instances that may first write what they hold only in memory.
+func (c *Chip) stopHere(ctx context.Context, ids []int) error {
+	for _, id := range ids {
+		if err := c.process(id).hold(); err != nil {
+			return err
+		}
+	}
+	graceful, cancel := context.WithTimeout(ctx, processTimeout/2)
+	defer cancel()
+	_ = stop(graceful, c.processes(ids), syscall.SIGTERM) // those that are left are killed
+	return c.killHere(ctx, ids)
 }
 
 func (c *Chip) wipeHere(ctx context.Context, ids []int) error {

@@ -45,6 +45,9 @@ type greeting struct {
 	Mixed bool
 	// JobBase is the chip's, or before there are Founders the one that this host was given.
 	JobBase uint64
+	// Succession is the last that the host had recorded when it started. Unfilled is its IsUnfilled.
+	Succession Succession `json:",omitzero"`
+	Unfilled   bool
 	// Weights are the chip's first. They come from the Cores of each founder.
 	Weights replica.Weights
 	Cores   int
@@ -70,7 +73,9 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 		if founded := slices.DeleteFunc(slices.Clone(heard), func(g greeting) bool { return g.Founders == nil }); len(founded) > 0 {
 			record, _ = mostAgreed(founded)
 		} else if len(silent) == 0 && c.Here == 0 {
-			record, err = newRecord(heard), c.checkSpread()
+			if record = newRecord(heard); !c.IsUnfilled() { // a successor must make do with the hosts that are left
+				err = c.checkSpread()
+			}
 		} else if len(silent) > 0 {
 			waiting("waiting for " + strings.Join(silent, "; "))
 		}
@@ -112,9 +117,15 @@ func (o *rpcServer) greetAll(ctx context.Context) (heard []greeting, silent []st
 		} else if host != c.Here {
 			answer, errs[host] = c.ask(ctx, host, rpc{Verb: greet})
 		}
+		if o.succession.ends(answer.Greeting.Founders) {
+			answer, errs[host] = outcome{}, fmt.Errorf("host %s, which still runs the chip that was given up", c.Hosts[host].Name)
+		}
 		heard[host] = answer.Greeting
 		return nil
 	})
+	if i := slices.IndexFunc(heard, func(g greeting) bool { return g.Succession.ends(c.Founders) }); i >= 0 {
+		return nil, nil, cmp.Or(c.heed(heard[i]), errTakenDown)
+	}
 	backed := false // by another host, of the chip that this one is in or asks for
 	strangers := 0
 	for host, g := range heard {

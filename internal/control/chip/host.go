@@ -40,11 +40,18 @@ type Share struct {
 // killed, so are its instances.
 func (s Share) Serve(ctx context.Context, state string) error {
 	defer s.Listener.Close()
+	succession, err := readSuccession(state)
+	if err == nil {
+		s, err = s.succeed(state, succession)
+	}
+	if err != nil {
+		return err
+	}
 	c, err := s.open(state)
 	if err != nil {
 		return err
 	}
-	o := &rpcServer{process: rand.Text()}
+	o := &rpcServer{process: rand.Text(), succession: succession}
 	o.chip.Store(c)
 	// The RPC server stays open while the instances stop, so that they can still reach each other.
 	open, closeRPCServer := context.WithCancel(context.WithoutCancel(ctx))
@@ -71,7 +78,9 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		}
 		return beginAgain()
 	} else if err == errTakenDown {
-		o.busy.Lock() // for good
+		if o.busy.Lock(); o.chip.Load().isGivenUp() { // the lock is for good
+			return beginAgain()
+		}
 		return nil
 	} else if err != nil {
 		return unlessStopped(ctx, err)
@@ -80,6 +89,11 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	err = s.watch(ctx, c, o.controller.Load(), slices.Contains(c.Founders, o.process))
 	stopErr := c.downHere(context.WithoutCancel(ctx))
 	o.busy.Lock() // for good
+	if c.isGivenUp() && stopErr == nil {
+		closeRPCServer()
+		c.Close()
+		return beginAgain()
+	}
 	if theirs, is := err.(outvoted); is && stopErr == nil {
 		closeRPCServer() // which ends the controller
 		c.Close()
@@ -199,6 +213,8 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
+		} else if err == nil && c.IsUnfilled() && !slices.ContainsFunc(c.greetings(ctx, c.others(c.Here)), func(g greeting) bool { return g.Unfilled }) {
+			err = remove(c.path(unfilledFile)) // it has come too late to be told
 		}
 	}
 	if err != nil {
@@ -257,6 +273,7 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.keepUnmixed(ctx, s.Say)
+	go c.heedSuccessions(ctx, st)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
 		err := c.Ready(ctx)

@@ -285,9 +285,10 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	err = until(ctx, func() bool {
 		c.catchUp(ctx)
 		r := c.membership()
-		widens := member && countWanted(r) >= replica.HostsForTwo && r.Layout().Allows(replica.Change{Kind: replica.PlanWiden})
+		// Where a member is yet to leave, the seats may not settle before another host has come.
+		settled := slices.ContainsFunc(r.Layout().Members(), func(host int) bool { return !r.Wish(host).Wanted }) || r.Layout().IsSettled()
 		// A plan that was made for the opposite wish may still be finished.
-		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && !widens || r.Wish(host).Wanted != member || c.isDown()
+		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && settled || r.Wish(host).Wanted != member || c.isDown()
 	})
 	if errors.Is(err, ErrAnotherChip) {
 		return err

@@ -31,6 +31,8 @@ type History struct {
 	// Kernels has nil for those that are lost.
 	Kernels  []*node.Node
 	Outvoted bool
+	// Entries counts those of all their logs.
+	Entries uint64
 	// Troubles are for the user: kernels that are lost or could not be replayed to the end.
 	Troubles []string
 }
@@ -133,6 +135,7 @@ func historyOf(replayed replica.History) History {
 			lost = append(lost, id)
 			continue
 		}
+		h.Entries += remnant.Entries
 		if h.Kernels[id] = remnant.Machine.(*kernel.Kernel).Node(); remnant.Trouble != nil {
 			why, _, _ := strings.Cut(remnant.Trouble.Error(), "\n")
 			h.Troubles = append(h.Troubles, fmt.Sprintf("kernel %d was not replayed to the end of its log: %s", id, why))

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
 
@@ -38,33 +39,38 @@ type rpc struct {
 	// Identity is that of the caller's chip, and Request is for the host's acceptor.
 	Identity string
 	Request  members.Request `json:",omitzero"`
+	// Succession is for giveUp.
+	Succession *Succession `json:",omitempty"`
 }
 
 type verb string
 
 const (
-	greet      verb = "greet"
-	send       verb = "send" // is answered with the files, and no outcome
-	pull       verb = "pull"
-	bring      verb = "bring" // is pull, with no promise to keep them
-	lacks      verb = "lacks"
-	putBack    verb = "put back"
-	receive    verb = "receive" // is followed by the files
-	secure     verb = "secure"
-	checkImage verb = "check image"
-	disks      verb = "disks" // is answered with an archive, and no outcome
-	look       verb = "look"
-	kill       verb = "kill"
-	wipe       verb = "wipe"
-	restart    verb = "restart"
-	pause      verb = "pause"
-	resume     verb = "resume"
-	down       verb = "down"
-	listTrees  verb = "list trees"
-	stock      verb = "stock"
-	stamps     verb = "stamps"
-	keepStamps verb = "keep stamps"
-	dropStamps verb = "drop stamps"
+	greet       verb = "greet"
+	send        verb = "send" // is answered with the files, and no outcome
+	pull        verb = "pull"
+	bring       verb = "bring" // is pull, with no promise to keep them
+	lacks       verb = "lacks"
+	putBack     verb = "put back"
+	receive     verb = "receive" // is followed by the files
+	secure      verb = "secure"
+	checkImage  verb = "check image"
+	disks       verb = "disks" // is answered with an archive, and no outcome
+	look        verb = "look"
+	kill        verb = "kill"
+	stopCleanly verb = "stop"
+	wipe        verb = "wipe"
+	restart     verb = "restart"
+	pause       verb = "pause"
+	resume      verb = "resume"
+	down        verb = "down"
+	giveUp      verb = "give up"
+	filled      verb = "filled"
+	listTrees   verb = "list trees"
+	stock       verb = "stock"
+	stamps      verb = "stamps"
+	keepStamps  verb = "keep stamps"
+	dropStamps  verb = "drop stamps"
 	// These are for the controller, so even this host's own must go to its RPC server.
 	decide      verb = "decide"
 	feel        verb = "feel"
@@ -164,6 +170,10 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
 		o.Unstocked, o.Mixed = c.unstocked(), c.whyMixed()
 		return o, nil
+	case giveUp:
+		return o, c.recordSuccession(*e.Succession)
+	case filled:
+		return o, errors.Join(remove(c.path(unfilledFile)), hostfile.SyncDir(c.State))
 	case resume:
 		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
 	case down:
@@ -180,6 +190,8 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 		switch e.Verb {
 		case kill:
 			return c.killHere(ctx, e.IDs)
+		case stopCleanly:
+			return c.stopHere(ctx, e.IDs)
 		case wipe:
 			return c.wipeHere(ctx, e.IDs)
 		case restart:

@@ -22,7 +22,9 @@ type rpcServer struct {
 	// sought is the identity of the chip that the host has found, while it is not yet enrolled in that.
 	sought  atomic.Pointer[string]
 	process string
-	busy    sync.RWMutex // read-locked by an RPC that must be answered before the host ends
+	// succession is the last that the folder had recorded when this server began.
+	succession Succession
+	busy       sync.RWMutex // read-locked by an RPC that must be answered before the host ends
 }
 
 // Chip implements instance.RPCServer.
@@ -34,7 +36,11 @@ func (o *rpcServer) greeting() greeting {
 	if c.Founders == nil {
 		booted = c.Instances().Clock().UnixNano()
 	}
-	return greeting{o.process, c.Here, c.Description, c.Founders, c.ImageName, c.Image, c.membership().Decrees(), c.HostMemory, booted, c.Filed, c.Instances().Moves, c.mayBeMixed(), c.JobBase, c.Weights, c.HostCores, c.FounderCores}
+	return greeting{
+		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
+		Decrees: c.membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.mayBeMixed(),
+		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
+	}
 }
 
 // isFor reports whether the host is in a chip, or is waiting to be taken into it.
@@ -52,7 +58,7 @@ func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) {
 	var answer outcome
 	decoder := json.NewDecoder(conn)
 	err := decoder.Decode(&e)
-	if e.Verb == down {
+	if e.Verb == down || e.Verb == giveUp {
 		o.busy.RLock()
 		defer o.busy.RUnlock()
 	}

@@ -1,4 +1,4 @@
-// Package salvage copies out the jobs' files from what is left of a chip that cannot start.
+// Package salvage copies out the jobs' files, and the chip's own, from what is left of a chip that cannot start.
 //
 // Invariant: a file is written whole, as its kernels had it, or is named as lost. None is given with a gap in it.
 package salvage
@@ -45,6 +45,11 @@ type Result struct {
 	Jobs []Job
 	// Troubles say that something may be missing, or that the user must choose. Notes do not.
 	Troubles, Notes []string
+	// Archive has the chip's own Files, but for those that are Lost. No job of the chip has had a greater id than LastJobID.
+	Archive   string
+	Files     int
+	Lost      []string
+	LastJobID uint64
 }
 
 // Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing. Those of any other
@@ -57,8 +62,8 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (r Res
 	if err := os.MkdirAll(into, 0o700); err != nil {
 		return r, err
 	}
-	if names, err := os.ReadDir(into); err != nil || len(names) > 0 {
-		return r, errors.Join(err, fmt.Errorf("%s is not an empty folder: give --into a new one", into))
+	if err := CheckFolder(into); err != nil {
+		return r, err
 	}
 	scratch := filepath.Join(into, ".disks")
 	defer os.RemoveAll(scratch)
@@ -80,8 +85,21 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (r Res
 		if err := r.copyJobs(ctx, h.Kernels, remains.Disk, folder); err != nil {
 			return r, err
 		}
+		if count == 1 {
+			if err := r.archiveChip(ctx, c, h, remains.Disk, into); err != nil {
+				return r, err
+			}
+		}
 	}
 	return r, nil
+}
+
+// CheckFolder fails unless Run could write to it.
+func CheckFolder(into string) error {
+	if names, err := os.ReadDir(into); err != nil && !errors.Is(err, os.ErrNotExist) || len(names) > 0 {
+		return errors.Join(err, fmt.Errorf("%s is not an empty folder: give --into a new one", into))
+	}
+	return nil
 }
 
 func (r *Result) tellOfAnother(h chip.History, folder string) {

@@ -29,7 +29,7 @@ import (
 // This one refuses it until the mark is gone. Every later step can be repeated.
 const (
 	descriptionName = "chip.json"
-	previousName    = "previous"
+	previousName    = chip.PreviousFolder
 
 	lockName    = "lock"
 	wasUpName   = "was-up"
@@ -252,10 +252,7 @@ func (f *folder) moveAll(from, to string) error {
 func chipNames(dir string) (names []string, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		switch name := e.Name(); {
-		case name == descriptionName, name == chip.UpgradeFolder, name == previousName, name == "lost+found":
-		case name == "key", filepath.Ext(name) == ".key", filepath.Ext(name) == ".toml":
-		default:
+		if name := e.Name(); name != descriptionName && chip.IsChips(name) {
 			names = append(names, name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,8 +25,12 @@ func (b *breaker) members() []int { return b.chip.Layout().Members() }
 
 func (b *breaker) otherHost() int { return pick(b.random, b.members()[1:]...) }
 
-func (b *breaker) instancesOn(host int) []int {
-	ids, err := instancesOf(b.chip, b.chip.Layout(), []string{hostName(host)})
+func (b *breaker) instancesOn(hosts ...int) []int {
+	var names []string
+	for _, host := range hosts {
+		names = append(names, hostName(host))
+	}
+	ids, err := instancesOf(b.chip, b.chip.Layout(), names)
 	b.try(err)
 	return ids
 }
@@ -40,11 +45,13 @@ func (b *breaker) until(since time.Duration, what string, done func() bool) {
 	b.say("  after %.1f s, %s", (b.now() - since).Seconds(), what)
 }
 
-// awaitMember waits until a host is a member or is none, and every log has all its copies.
-func (b *breaker) awaitMember(since time.Duration, host int, member bool) {
+// awaitMembers waits until some hosts are members or are none, no more seats are to move, and every log has all its copies.
+func (b *breaker) awaitMembers(since time.Duration, member bool, hosts ...int) {
 	what := map[bool]string{true: " is a member", false: " is no member"}[member]
-	b.until(since, hostName(host)+what, func() bool { return b.chip.Layout().IsMember(host) == member })
-	b.until(since, "the chip is whole", func() bool { return b.chip.Status(b.ctx).Ready() })
+	for _, host := range hosts {
+		b.until(since, hostName(host)+what, func() bool { return b.chip.Layout().IsMember(host) == member })
+	}
+	b.until(since, "the chip is whole", func() bool { return b.chip.Layout().IsSettled() && b.chip.Status(b.ctx).Ready() })
 }
 
 // awaitChange returns at some moment soon after the hosts have left a version.
@@ -83,59 +90,87 @@ func (b *breaker) harass() {
 	_ = b.chip.Restart(id) // it may have just moved, or be on a host that is lost
 }
 
-// loseHosts kills one host after another, until three are left. Then they come back, some with empty disks.
+// otherHosts picks as many as the chip can lose at once.
+func (b *breaker) otherHosts() []int {
+	hosts := []int{b.otherHost()}
+	if b.chip.Layout().Bears() > 1 {
+		hosts = append(hosts, pick(b.random, slices.DeleteFunc(b.members()[1:], func(host int) bool { return host == hosts[0] })...))
+	}
+	return hosts
+}
+
+// describeHosts is "host h1", or "hosts h1 and h2".
+func describeHosts(hosts []int) string {
+	if len(hosts) == 1 {
+		return "host " + hostName(hosts[0])
+	}
+	return fmt.Sprintf("hosts %s and %s", hostName(hosts[0]), hostName(hosts[1]))
+}
+
+// loseHosts kills hosts, as many at once as the chip can bear, until three are left. Then they come back, some with empty disks.
 func (b *breaker) loseHosts() {
 	var lost []int
 	for len(b.members()) > replica.LeastHosts {
-		host := b.otherHost()
-		f, spared := Fault{Kind: "lose-hosts", What: "lose host " + hostName(host)}, b.apartFrom(b.instancesOn(host)...)
+		hosts := b.otherHosts()
+		f, spared := Fault{Kind: "lose-hosts", What: "lose " + describeHosts(hosts)}, b.apartFrom(b.instancesOn(hosts...)...)
 		b.amidWithdrawals()
 		began := b.now()
-		b.rack.kill(host)
-		if b.random.IntN(2) == 0 {
-			f.What += ", with its disk"
-			b.try(b.rack.wipe(host))
+		var killing sync.WaitGroup
+		for _, host := range hosts {
+			killing.Go(func() { b.rack.kill(host) })
+		}
+		killing.Wait()
+		for _, host := range hosts {
+			if b.random.IntN(1+len(hosts)) < len(hosts) {
+				f.What += ", with the disk of " + hostName(host)
+				b.try(b.rack.wipe(host))
+			}
 		}
 		b.hold(f, 0, spared)
-		b.awaitMember(began, host, false)
+		b.awaitMembers(began, false, hosts...)
 		b.recover()
-		lost = append(lost, host)
+		lost = append(lost, hosts...)
 	}
 	began := b.now()
 	for _, host := range lost {
 		b.try(b.rack.start(host))
 	}
 	b.harass()
-	for _, host := range lost {
-		b.awaitMember(began, host, true)
-	}
+	b.awaitMembers(began, true, lost...)
 }
 
-// lateHost freezes a host, or breaks all its links, until it has been removed. It then goes on as if it had not.
+// lateHost freezes as many hosts as the chip can lose, or breaks all their links, until they have been removed. They then go on as if they had not.
 func (b *breaker) lateHost() {
-	host := b.otherHost()
-	ids := b.instancesOn(host)
-	f := Fault{Kind: "late-host", What: "cut off host " + hostName(host)}
+	hosts := b.otherHosts()
+	ids := b.instancesOn(hosts...)
+	f := Fault{Kind: "late-host", What: "cut off " + describeHosts(hosts)}
 	var frozen []int
 	if b.random.IntN(2) == 0 {
-		f.What, frozen = "freeze host "+hostName(host), b.processesOn(host)
+		f.What = "freeze " + describeHosts(hosts)
+		for _, host := range hosts {
+			frozen = append(frozen, b.processesOn(host)...)
+		}
 	}
 	defer func() { signalAll(frozen, syscall.SIGCONT) }()
 	b.amidWithdrawals()
 	signalAll(frozen, syscall.SIGSTOP)
 	for _, other := range b.members() {
-		if frozen == nil && other != host {
-			b.try(b.chip.CutLink(hostName(host), hostName(other), false))
+		for _, host := range hosts {
+			if frozen == nil && !slices.Contains(hosts, other) {
+				b.try(b.chip.CutLink(hostName(host), hostName(other), false))
+			}
 		}
 	}
 	began := b.now()
 	b.hold(f, 0, b.apartFrom(ids...))
-	b.until(began, hostName(host)+" is no member", func() bool { return !b.chip.Layout().IsMember(host) })
+	for _, host := range hosts {
+		b.until(began, hostName(host)+" is no member", func() bool { return !b.chip.Layout().IsMember(host) })
+	}
 	b.rest(0, 1+3000>>b.random.IntN(8))
 	signalAll(frozen, syscall.SIGCONT)
 	frozen = nil
 	b.try(b.chip.Heal())
-	b.awaitMember(b.now(), host, true)
+	b.awaitMembers(b.now(), true, hosts...)
 }
 
 // swapHost drains a host, and adds a new one.
@@ -144,7 +179,7 @@ func (b *breaker) swapHost() {
 	b.patiently("to let a host go", func(ctx context.Context) error { return b.chip.RemoveHost(ctx, hostName(old)) })
 	b.say("drain host %s", hostName(old))
 	b.harass()
-	b.awaitMember(f.Start, old, false)
+	b.awaitMembers(f.Start, false, old)
 	b.rack.kill(old)
 	b.try(b.rack.wipe(old))
 
@@ -162,7 +197,7 @@ func (b *breaker) swapHost() {
 	})
 	b.say("add host %s", h.Name)
 	b.harass()
-	b.awaitMember(began, added, true)
+	b.awaitMembers(began, true, added)
 	b.hold(f, 0, b.witnesses)
 }
 
@@ -198,7 +233,7 @@ func (b *breaker) oldHost() {
 		}
 		b.try(b.rack.start(host))
 		b.hold(f, 0, nil)
-		b.awaitMember(began, moved, member)
+		b.awaitMembers(began, member, moved)
 		if host != moved {
 			b.awaitSettled(host)
 		}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,6 +18,9 @@ type Remains []*node.Node
 // List returns what is in a directory, and whether all its shards were there, and its folder's index if it needs that.
 func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 	anchor, entries := r[dir.Volume.Anchor], map[string]Entry{}
+	if dir.Volume.Kind == Shared {
+		anchor = r.any()
+	}
 	if anchor == nil {
 		return nil, nil, false
 	} else if dir.Volume.Kind == Live {
@@ -29,15 +33,16 @@ func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 		}
 	}
 	first := r.shard(dir.Inode.Home, dir.Ref)
-	for _, home := range shardHomes(anchor, dir.Ref, first != nil && first.spread) {
+	for _, home := range shardHomes(anchor, dir.Ref, first != nil && first.spread || dir.isTop() || r[dir.Inode.Home] == nil) {
 		sh := r.shard(home, dir.Ref)
 		if sh == nil {
-			whole = whole && first == nil && dir.inBase() // which has no shard until it is wanted
+			whole = whole && (first == nil && dir.inBase() || dir.isTop() && r[home] != nil) // which have no shard until it is wanted
 			continue
 		}
 		for sl := range sh.differences {
 			entries[sl.name] = sl.entry
 		}
+		whole = r.addLentNames(sh, home, entries) && whole
 	}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if e := entries[name]; e.exists() && name != ".." {
@@ -45,6 +50,65 @@ func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 		}
 	}
 	return names, files, whole
+}
+
+// addLentNames lays what the borrowers know over a shard's entries, and reports whether all of them were there.
+func (r Remains) addLentNames(sh *shard, home node.ID, entries map[string]Entry) (whole bool) {
+	whole = true
+	var borrowers node.Set
+	for _, l := range sh.loans {
+		borrowers.Add(l.borrower)
+	}
+	for _, id := range borrowers {
+		if r[id] == nil {
+			whole = false
+			continue
+		}
+		s, from := part.Of(r[id]), lender{sh.dir.Inode, home}
+		if b := s.borrowed[from]; b != nil && b.Name != "" {
+			entries[b.Name] = b.Entry
+		}
+		for _, b := range s.prefixes[from] {
+			maps.Copy(entries, b.Prefix.Now)
+		}
+	}
+	return whole
+}
+
+// any returns a kernel that is not lost, if there is one.
+func (r Remains) any() *node.Node { return cmp.Or(r...) }
+
+// Tops returns the directories that all jobs share, by their paths.
+func (r Remains) Tops() map[string]Node {
+	n := r.any()
+	if n == nil {
+		return nil
+	}
+	return map[string]Node{"/tmp": top(n, tmp), "/var/tmp": top(n, varTmp), "/dev/shm": top(n, devShm), "/root": top(n, rootHome)}
+}
+
+// A LeftVolume is a named volume of a chip that has stopped. It has no Top if no job has ever had it.
+type LeftVolume struct {
+	Name  string
+	Quota int64
+	Top   *Node
+}
+
+// Volumes lists the named ones in order, unless the registrar is lost.
+func (r Remains) Volumes() (all []LeftVolume, known bool) {
+	if r.any() == nil || r[Registrar(r.any())] == nil {
+		return nil, false
+	}
+	s := volumePart.Of(r[Registrar(r.any())])
+	for _, name := range slices.Sorted(maps.Keys(s.numbers)) {
+		named := s.volumes[s.numbers[name]]
+		left := LeftVolume{Name: name, Quota: named.quota}
+		if named.volume.Top != 0 {
+			left.Top = new(directory(named.volume.root()))
+		}
+		all = append(all, left)
+	}
+	return all, true
 }
 
 func (r Remains) lacksIndex(f Node) bool {
@@ -91,13 +155,15 @@ func (r Remains) Xattrs(f Node) []Xattr {
 // Attributes returns a file's, unless its home is lost or has never heard of it.
 func (r Remains) Attributes(f Node) (Attributes, bool) {
 	n := r[f.Inode.Home]
-	if n == nil {
-		return Attributes{}, false
+	if n != nil {
+		if in := part.Of(n).inodes.Look(f.Inode); in != nil {
+			return in.Attributes, true
+		}
 	}
-	if in := part.Of(n).inodes.Look(f.Inode); in != nil {
-		return in.Attributes, true
+	if f.isTop() {
+		return Attributes{Mode: abi.S_IFDIR | tops[f.node()].mode}, true
 	}
-	if f.inBase() && (f.Type != abi.S_IFDIR || !r.lacksIndex(f)) { // what the job has put in a directory can be had without them
+	if n != nil && f.inBase() && (f.Type != abi.S_IFDIR || !r.lacksIndex(f)) { // what the job has put in a directory can be had without them
 		return treeAttributes(part.Of(n).tree(n, f.Volume), f.Ref), true
 	}
 	return Attributes{}, false

@@ -98,6 +98,11 @@ func (l Layout) Version() int {
 // Planning reports whether seats are vacant, and wait for Finish or Cancel.
 func (l Layout) Planning() bool { return l.placement != nil && l.placement.planned != nil }
 
+// IsSettled reports whether no seat is to move unless a host comes, goes or changes.
+func (l Layout) IsSettled() bool {
+	return !l.Planning() && !l.Allows(Change{Kind: PlanWiden}) && !l.Allows(Change{Kind: PlanLevel})
+}
+
 // IsMember reports whether a host has instances.
 func (l Layout) IsMember(host int) bool {
 	return host >= 0 && host < l.everHosts() && (l.placement == nil || l.placement.members[host])
@@ -111,6 +116,16 @@ func (l Layout) Members() (hosts []int) {
 		}
 	}
 	return hosts
+}
+
+// HasSeatsOn reports whether a host keeps any log.
+func (l Layout) HasSeatsOn(host int) bool {
+	for kernel := range l.Kernels {
+		if slices.ContainsFunc(l.Seats(kernel), func(id int) bool { return l.HostOf(id) == host }) {
+			return true
+		}
+	}
+	return false
 }
 
 // Exists is false for the keepers of a host that is no member.

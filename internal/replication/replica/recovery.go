@@ -283,4 +283,4 @@ func refusal(kernel int, seats []int, reports []*report, best wire.Position) str
 		"confirmed may be missing; %s", kernel, len(bad), len(seats), strings.Join(bad, ", "), refusalAdvice)
 }
 
-const refusalAdvice = "put a good disk back and restart its instance, or save what is left with `rookery salvage` and start a new chip"
+const refusalAdvice = "put a good disk back and restart its instance, or save what is left with `rookery salvage`, or go on with it by `rookery give-up`"

@@ -28,6 +28,8 @@ type Copy struct {
 type Remnant struct {
 	// Machine is nil if nothing is left.
 	Machine machine.Machine
+	// Entries is how long its log had grown.
+	Entries uint64
 	// Trouble says why it is lost, or is known to be behind.
 	Trouble error
 }
@@ -81,7 +83,7 @@ func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
 	_ = parallel.Each(len(logs), atOnce, func(kernel int) error {
 		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, logs[kernel])
 		if l := leaders[kernel]; l != nil {
-			remnants[kernel].Machine = l.engine.machine
+			remnants[kernel].Machine, remnants[kernel].Entries = l.engine.machine, l.g.store.Log.LastIndex()
 		}
 		return nil
 	})

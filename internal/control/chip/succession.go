@@ -1,0 +1,217 @@
+package chip
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"rookery/internal/parallel"
+	"rookery/internal/storage/hostfile"
+)
+
+// A chip that has lost kernels is given up as a whole, since the others hold pages, names and grants of theirs. The hosts that are left
+// set its files aside and found a new one in the same folders, which package giveup then fills.
+//
+// Invariant: a host that has recorded a Succession runs no instance of the chips that it ends, ever again. It tells whoever greets it, and
+// a host of such a chip greets those that it does not hear. So a disk that comes back is shut out, even if others come back with it.
+
+// A Succession is the end of a chip, and the plan for the next.
+type Succession struct {
+	// Ends has the chip's Name, after those of any that it succeeded.
+	Ends []string
+	Next Options
+}
+
+const (
+	successionFile = "succession.json"
+	// unfilledFile is there from when a host records a Succession until the next chip has all that was saved of the last.
+	unfilledFile = "unfilled"
+	// PreviousFolder has the chip that an upgrade has replaced.
+	PreviousFolder = "previous"
+	// GivenUpFolder has the state of each chip that was given up, under its Name.
+	GivenUpFolder = "given-up"
+)
+
+// Name tells the chip from any other.
+func (c *Chip) Name() string {
+	if len(c.Founders) > 0 {
+		return c.Founders[0]
+	}
+	return c.Birth
+}
+
+func (s Succession) ends(founders []string) bool {
+	return len(founders) > 0 && slices.Contains(s.Ends, founders[0])
+}
+
+// readSuccession returns the last that a state folder has recorded, or the zero one.
+func readSuccession(state string) (s Succession, _ error) {
+	text, err := os.ReadFile(filepath.Join(state, successionFile))
+	if err == nil {
+		err = hostfile.UnmarshalSummed(text, &s)
+	}
+	if err != nil && !isGone(filepath.Join(state, successionFile)) {
+		return s, fmt.Errorf("reading %s in %s: %w", successionFile, state, err)
+	}
+	return s, nil
+}
+
+func (c *Chip) isGivenUp() bool {
+	s, _ := readSuccession(c.State) // the next start of the host fails for that
+	return s.ends(c.Founders)
+}
+
+// PlanSuccession describes a chip like this one on some of its hosts, whose jobs have greater ids than lastJob.
+func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
+	s, err := readSuccession(c.State)
+	s.Ends = append(s.Ends, c.Name())
+	s.Next = Options{Description: c.Description, Image: c.ImageName, Tree: c.Image, Store: c.Store, HostMemory: c.memoryHere(), LastJobID: lastJob}
+	s.Next.Description.Hosts = nil
+	for _, host := range hosts {
+		s.Next.Description.Hosts = append(s.Next.Description.Hosts, c.AllHosts()[host])
+	}
+	return s, err
+}
+
+// GiveUp ends a chip on hosts, and returns the next once that is ready. Only that handle can give it work until Filled.
+func (c *Chip) GiveUp(ctx context.Context, s Succession) (next *Chip, _ error) {
+	heirs := s.Next.Description.Hosts
+	_ = parallel.Each(len(heirs), len(heirs), func(i int) error { // one that misses it learns of it from the others
+		if host := placeOf(c.AllHosts(), heirs[i].Name); host != c.Here {
+			_, _ = c.askRPCServer(ctx, host, rpc{Verb: giveUp, Succession: &s})
+		}
+		return nil
+	})
+	if c.CheckSame() == nil {
+		if _, err := c.askRPCServer(ctx, c.Here, rpc{Verb: giveUp, Succession: &s}); err != nil && !c.isGivenUp() {
+			return nil, err
+		}
+	}
+	err := until(ctx, func() bool {
+		next, _ = Open(c.State)
+		return next != nil && !s.ends(next.Founders) && next.running()
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the hosts have yet to found the new chip, which needs them all: %w", err)
+	}
+	next.fills = true
+	return next, next.Ready(ctx)
+}
+
+// recordSuccession has this host stop. Share.Serve then goes on with succeed.
+func (c *Chip) recordSuccession(s Succession) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return c.exclusively(func() error {
+		if err := hostfile.Write(c.path(unfilledFile), nil); err != nil {
+			return err
+		}
+		if err := hostfile.Write(c.path(successionFile), hostfile.WithSum(text)); err != nil {
+			return err
+		}
+		return c.markDown()
+	})
+}
+
+// heedSuccessions greets the members that are not heard, now and then until ctx is done, in case they have given this chip up.
+func (c *Chip) heedSuccessions(ctx context.Context, st *controller) {
+	const greetEvery = 2 * time.Second
+	for sleep(ctx, greetEvery) {
+		unheard := slices.DeleteFunc(c.others(c.Here), func(host int) bool { return st != nil && st.peer(host).isHeard() })
+		asking, cancel := context.WithTimeout(ctx, greetingTimeout)
+		_ = parallel.Each(len(unheard), max(1, len(unheard)), func(i int) error {
+			o, _ := c.askRPCServer(asking, unheard[i], rpc{Verb: greet})
+			return c.heed(o.Greeting) // it is tried again
+		})
+		cancel()
+	}
+}
+
+// heed records the Succession of a greeting, if that ends this chip.
+func (c *Chip) heed(g greeting) error {
+	if !g.Succession.ends(c.Founders) {
+		return nil
+	}
+	return c.recordSuccession(g.Succession)
+}
+
+// succeed returns the share that a folder is to serve, which differs if its chip has been given up and the next is yet to be founded.
+func (s Share) succeed(state string, last Succession) (Share, error) {
+	name := s.Description.Hosts[s.Here].Name
+	here := placeOf(last.Next.Description.Hosts, name)
+	c, err := Open(state)
+	switch {
+	case err == nil && last.ends(c.Founders) && here < 0:
+		return s, fmt.Errorf("the chip in %s has been given up, and its other hosts have gone on without this one: `rookery salvage` can still read it. "+
+			"To join them, start with an empty folder, and run `rookery hosts add %s ADDRESS`", c.State, name)
+	case err == nil && last.ends(c.Founders):
+		if err := c.SetStateAside(); err != nil {
+			return s, err
+		}
+	case !errors.Is(err, ErrNoChip) || here < 0 || !exists(filepath.Join(state, unfilledFile)):
+		return s, nil
+	}
+	s.Say("the chip has been given up, and this host helps to found the next")
+	if c != nil {
+		s.Store, s.HostMemory = c.Store, c.memoryHere()
+	}
+	last.Next.Store, last.Next.HostMemory = s.Store, s.HostMemory
+	s.Options, s.Here, s.Prepare = last.Next, here, nil
+	return s, nil
+}
+
+// IsChips reports whether a name in a state folder is the chip's own. Users keep chip files and keys there too.
+func IsChips(name string) bool {
+	return !slices.Contains([]string{UpgradeFolder, PreviousFolder, GivenUpFolder, successionFile, unfilledFile, "lost+found", "key"}, name) &&
+		!strings.HasSuffix(name, ".key") && !strings.HasSuffix(name, ".toml")
+}
+
+// SetStateAside moves a chip that has stopped into the GivenUpFolder. If it is cut short, it can be done again.
+func (c *Chip) SetStateAside() error {
+	aside := filepath.Join(c.State, GivenUpFolder, c.Name())
+	entries, err := os.ReadDir(c.State)
+	if err := errors.Join(err, os.MkdirAll(aside, 0o700), hostfile.SyncDir(filepath.Dir(aside))); err != nil {
+		return err
+	}
+	for _, describes := range []bool{false, true} {
+		for _, e := range entries {
+			if name := e.Name(); IsChips(name) && isDescriptionName(name) == describes {
+				if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return fmt.Errorf("setting the old chip aside: %w", err)
+				}
+			}
+		}
+		if err := errors.Join(hostfile.SyncDir(aside), hostfile.SyncDir(c.State)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsUnfilled reports whether the chip succeeds one that was given up, and has yet to get what was saved of that.
+func (c *Chip) IsUnfilled() bool {
+	return c.entryUnfilled || len(c.Hosts) > 0 && !c.IsOutside() && exists(c.path(unfilledFile))
+}
+
+// IsFilledAnywhere reports whether Filled has reached some host.
+func (c *Chip) IsFilledAnywhere(ctx context.Context) bool {
+	return slices.ContainsFunc(c.greetings(ctx, c.Layout().Members()), func(g greeting) bool { return g.Succession.Ends != nil && !g.Unfilled })
+}
+
+// Filled lets every client use the chip.
+func (c *Chip) Filled(ctx context.Context) error {
+	hosts := c.Layout().Members()
+	return parallel.Each(len(hosts), len(hosts), func(i int) error {
+		_, err := c.ask(ctx, hosts[i], rpc{Verb: filled})
+		return err
+	})
+}

@@ -1,0 +1,190 @@
+// Package giveup replaces a chip that has lost kernels for good with one that works, and has all that could be saved.
+//
+// Invariant: until what has been saved is on the disk, the chip is only stopped. Its own disks are set aside, and never removed.
+package giveup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/control/backup"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/salvage"
+	"rookery/internal/control/upgrade"
+	"rookery/internal/storage/hostfile"
+)
+
+// Options are those of Run.
+type Options struct {
+	// Into and Others are as for salvage.Run.
+	Into   string
+	Others []string
+	// Confirm is told what is lost, before anything is changed. Its error ends the run.
+	Confirm func(losses string) error
+	// Saved is told what has been salvaged, before the chip is replaced.
+	Saved func(salvage.Result) error
+	// Step is told of each thing that takes time.
+	Step func(string)
+}
+
+// unfinishedName is in the folder Into, with the chip.Succession, from when all is saved until the next chip has it.
+const unfinishedName = "unfinished.json"
+
+// Run gives up a chip. On hosts it also goes on from where an earlier Run with the same folder was interrupted.
+func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
+	if o.Into, err = hostfile.Abs(o.Into); err != nil {
+		return err
+	}
+	if inside, _ := filepath.Rel(c.State, o.Into); filepath.IsLocal(inside) {
+		return fmt.Errorf("%s is in the state folder, which is to be replaced: give --into another", o.Into)
+	}
+	var s chip.Succession
+	unfinished := filepath.Join(o.Into, unfinishedName)
+	if text, errRead := os.ReadFile(unfinished); errRead == nil {
+		err = json.Unmarshal(text, &s)
+	} else {
+		s, err = o.stopAndSave(ctx, c)
+	}
+	if err != nil {
+		return err
+	}
+	contents, err := backup.Open(filepath.Join(o.Into, salvage.ArchiveName))
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	if len(c.Hosts) == 0 {
+		err = o.replaceAlone(ctx, c, s, contents)
+	} else if err = o.replaceOnHosts(ctx, c, s, contents); err != nil {
+		err = fmt.Errorf("%w; what was saved is in %s, and the same command goes on from there", err, o.Into)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(unfinished)
+}
+
+// stopAndSave leaves the chip running if it fails.
+func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Succession, err error) {
+	if c.IsUnfilled() {
+		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
+	}
+	losses, err := findLosses(ctx, c)
+	if err == nil {
+		err = salvage.CheckFolder(o.Into)
+	}
+	if err == nil {
+		err = o.Confirm(losses.String())
+	}
+	if err != nil {
+		return s, err
+	}
+	defer func() {
+		if err != nil {
+			_ = c.Restart(losses.Instances...) // the first error is the one to tell
+		}
+	}()
+	o.Step("replaying what is left of the kernels' logs")
+	if err := c.Stop(losses.Instances...); err != nil { // so that nothing is confirmed which the salvage lacks
+		return s, err
+	}
+	saved, err := salvage.Run(ctx, c, o.Others, o.Into)
+	if err == nil {
+		err = o.Saved(saved)
+	}
+	if err == nil {
+		s, err = c.PlanSuccession(losses.Survivors, saved.LastJobID)
+	}
+	if err != nil {
+		return s, err
+	}
+	return s, o.record(s)
+}
+
+// findLosses fails if there are none.
+func findLosses(ctx context.Context, c *chip.Chip) (chip.Losses, error) {
+	if err := c.CheckUsable(); err != nil && !errors.Is(err, chip.ErrDown) {
+		return chip.Losses{}, err
+	}
+	var refusal error
+	if len(c.Hosts) == 0 {
+		refusal = c.Up(ctx) // which lifts what is only a fault
+	}
+	if err := c.CheckImageIsWhole(); err != nil { // which the next chip needs too
+		return chip.Losses{}, err
+	}
+	losses, err := c.FindLosses(ctx)
+	losses.Refusal = refusal
+	if err == nil && len(losses.Kernels) == 0 {
+		err = fmt.Errorf("no kernel is lost, so there is nothing to give up: see `rookery status %s`", c.Flags())
+	}
+	return losses, errors.Join(err, context.Cause(ctx))
+}
+
+func (o Options) record(s chip.Succession) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(o.Into)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := unix.Syncfs(int(dir.Fd())); err != nil {
+		return fmt.Errorf("syncing %s: %w", o.Into, err)
+	}
+	return hostfile.Write(filepath.Join(o.Into, unfinishedName), text)
+}
+
+func (o Options) replaceAlone(ctx context.Context, c *chip.Chip, s chip.Succession, contents *backup.File) error {
+	if !slices.Contains(s.Ends, c.Name()) {
+		return o.errOtherChip()
+	}
+	if err := c.Down(ctx); err != nil {
+		return err
+	}
+	if err := c.SetStateAside(); err != nil {
+		return err
+	}
+	if err := upgrade.Restore(ctx, c.State, contents, s.Next, o.Step); err != nil {
+		return fmt.Errorf("%w; go on with `rookery up --state %s --from %s`", err, c.State, filepath.Join(o.Into, salvage.ArchiveName))
+	}
+	return nil
+}
+
+func (o Options) replaceOnHosts(ctx context.Context, c *chip.Chip, s chip.Succession, contents *backup.File) error {
+	if !slices.Contains(s.Ends, c.Name()) {
+		again, err := c.PlanSuccession(c.Layout().Members(), s.Next.LastJobID)
+		switch {
+		case err != nil:
+			return err
+		case !slices.Contains(again.Ends, s.Ends[len(s.Ends)-1]):
+			return o.errOtherChip()
+		case c.IsFilledAnywhere(ctx): // so clients may have used it
+			return c.Filled(ctx)
+		}
+		s = again // it may have a part of the files, and has nothing else
+	}
+	o.Step("founding the new chip")
+	next, err := c.GiveUp(ctx, s)
+	if err != nil {
+		return err
+	}
+	o.Step("filling the new chip")
+	if err := contents.ImportInto(ctx, next); err != nil {
+		return err
+	}
+	return next.Filled(ctx)
+}
+
+func (o Options) errOtherChip() error {
+	return fmt.Errorf("%s has what was saved of another chip: give --into a new folder", o.Into)
+}

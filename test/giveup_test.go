@@ -1,0 +1,79 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rookery/internal/harness/rig"
+	"rookery/internal/replication/replica"
+)
+
+// hoard makes files of every kind on several kernels. Those of the loop are under names that their kernel has been lent.
+const hoard = pinned + `cd /tmp; pinned 1 sh -ec 'mkdir -m 750 d; echo one >d/one; ln d/one d-one; ln -s d/one link; mkfifo fifo; chown 7:8 d/one
+	truncate -s 1G sparse; echo end >>sparse; seq 200000 >/root/numbers; echo kept >/ws/kept'
+	pinned 2 sh -c 'for i in $(seq 100); do echo $i >d/many-$i; done'; pinned 6 sh -c 'echo six >d/six'`
+
+const lookAtHoard = `cd /tmp; stat -c '%n %F %a %u:%g %h %Y' d d/one d-one link fifo sparse; cat link /ws/kept d/many-* /root/numbers | cksum; tail -c 4 sparse`
+
+func withVolume(t *testing.T, chip *rig.Chip, script string) string {
+	t.Helper()
+	return run(t, on(t, chip, "exec", "--volume", "ws:/ws", "sh", "-ec", script))
+}
+
+func TestGivingUpAKernelKeepsTheOtherFiles(t *testing.T) {
+	t.Parallel()
+	chip, into := up(t, 9), t.TempDir()
+	withVolume(t, chip, hoard)
+	before := withVolume(t, chip, lookAtHoard)
+	withVolume(t, chip, pinned+`pinned 2 sh -c 'for i in $(seq 100); do echo $i >/tmp/d/lent-$i; done'`)
+	begin(t, on(t, chip, "give-up", "--into", into, "--yes")).ends(125, "no kernel is lost")
+	run(t, on(t, chip, "down"))
+	for _, id := range (replica.Layout{Kernels: 9}).Seats(6) {
+		must(0, os.RemoveAll(filepath.Join(chip.State, "instances", fmt.Sprint(id))))(t)
+	}
+	begin(t, on(t, chip, "give-up", "--into", into)).ends(125, "nothing has been changed")
+	report := begin(t, on(t, chip, "give-up", "--into", into, "--yes")).ends(0, "nothing can be read of kernels 6", "the new chip is ready")
+	if !strings.Contains(report, "lost: /tmp/d/six: it was on kernel 6") {
+		t.Errorf("the report is %q", report)
+	}
+	expect(t, "the files", withVolume(t, chip, lookAtHoard+"; test ! -e d/six; cat d/lent-* | wc -l"), before+"100\n")
+}
+
+func TestHostsGiveUpAChipAndShutItsDisksOut(t *testing.T) {
+	t.Parallel()
+	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(5, equalCores(10)), t.TempDir()
+	onChip := func(host int, script string) string { return run(t, on(t, c.hosts[host], "exec", "sh", "-c", script)) }
+	giveUp := func(status int, said ...string) string {
+		return begin(t, on(t, c.hosts[2], "give-up", "--into", into, "--yes")).ends(status, said...)
+	}
+	onChip(0, "for k in 0 1 2 3 4 5; do taskset -c $k sh -c \"echo $k >/tmp/$k\"; done")
+	leaveJob(t, c.hosts[2], "sh", "-c", "echo result >a")
+	waiting := begin(t, on(t, c.hosts[3], "exec", "sh", "-c", "echo ready; read x"))
+	waiting.await("ready")
+	for _, host := range []int{0, 1, 4} {
+		c.stop(host)
+	}
+	giveUp(125, "a majority of the 5 hosts must answer")
+	c.start(4).awaitSaid("runs")
+
+	if report := giveUp(0, "hosts h0, h1 do not answer", "the new chip is ready"); strings.Count(report, "job ") != 2 {
+		t.Errorf("the report is %q", report)
+	}
+	waiting.ends(125)
+	expect(t, "the job's file", onHost(t, into, "cat */a"), "result\n")
+	expect(t, "the chip's files", onChip(4, "cat /tmp/?"), "0\n1\n2\n3\n4\n5\n")
+
+	old := []*session{c.start(0), c.start(1)}
+	for _, host := range old {
+		host.ends(125, "has been given up")
+	}
+	must(0, os.RemoveAll(c.hosts[0].State))(t)
+	c.start(0).awaitSaid("rookery hosts add")
+	run(t, on(t, c.hosts[2], "hosts", "add", "h0", c.addresses[0]))
+	c.stop(3)
+	c.start(3).awaitSaid("ready")
+	expect(t, "the files, from the host that is back", onChip(0, "cat /tmp/5"), "5\n")
+}
