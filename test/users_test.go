@@ -86,6 +86,16 @@ func TestGDBReadsACoreFile(t *testing.T) {
 	}
 }
 
+func TestSanitizersFindRacesAndLeaks(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	onHost(t, ".", "cp testdata/careless.c "+dir)
+	said := run(t, runInImage(t, "--dir", dir, "sh", "-ec", "for s in thread leak; do gcc -g -fsanitize=$s careless.c; ./a.out 2>&1 || echo status $?; done"))
+	if !regexp.MustCompile(`(?s)data race.*careless.c.*status 66.*Direct leak of 1048576 byte.*status 23`).MatchString(said) {
+		t.Errorf("the sanitizers said:\n%s", said)
+	}
+}
+
 func TestAddressSanitizerWithThreads(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -188,7 +188,7 @@ CASE(remap_moves_into_what_another_cpu_mapped) {
 /* The address is where two arenas meet. */
 CASE(remap_moves_to_and_from_a_round_address) {
     leave_memory_behind();
-    char *p = memset(private_memory(5 * PAGE), 7, 5 * PAGE), *q = (char *)(3L << 36) - 2 * PAGE;
+    char *p = memset(private_memory(5 * PAGE), 7, 5 * PAGE), *q = (char *)(5L << 36) - 2 * PAGE;
     p[3 * PAGE] = 8;
     CHECK_EQ(mremap(p, 5 * PAGE, 4 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, q), q);
     CHECK_EQ(READ_RAISES(p + 4 * PAGE), SIGSEGV);
@@ -471,7 +471,7 @@ CASE(mremap_finds_room_for_any_size) {
 }
 
 CASE(mremap_grows_in_place_across_an_arenas_end) {
-    char *edge = (char *)(3L << 36), *p = edge - 2 * PAGE;
+    char *edge = (char *)(5L << 36), *p = edge - 2 * PAGE;
     OK(mmap(p, 2 * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0));
     p[0] = 1, p[PAGE] = 2;
     on_cpu(1);

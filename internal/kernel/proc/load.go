@@ -18,8 +18,9 @@ import (
 
 const (
 	// MovableBase is where a position-independent program goes. Nothing is random, so that the same
-	// program looks the same to the translator each time.
-	MovableBase = 0x5_5555_4000
+	// program looks the same to the translator each time. ThreadSanitizer accepts one in the first 8 GiB, or where Linux puts it.
+	// But there it would leave no gap for the 128 GiB that some versions of AddressSanitizer map.
+	MovableBase = 0x1_1555_4000
 	// scriptLine and scriptDepth bound #! scripts, as Linux does.
 	scriptLine  = 256
 	scriptDepth = 4

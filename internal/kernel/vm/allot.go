@@ -42,8 +42,8 @@ func (r *allotArenas) Serve(t *node.Task) (any, error) {
 }
 
 func (s *Space) newArenas(size uint64, home node.ID) (_ arenaGrant, found bool) {
-	if grant, found := s.roomInSv39(size, home); found {
-		return grant, true
+	if start := s.roomInSv39(size); start != 0 {
+		return arenaGrant{Instead: start}, true
 	}
 	first, found := s.freeArenas(size)
 	grant := arenaGrant{Space: s.name, First: first, Count: arenasFor(size), Home: home}

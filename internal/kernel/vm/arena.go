@@ -11,20 +11,21 @@ import (
 
 func init() { codec.Register(fetchMapping{}, mappingGrant{}) }
 
-// The layout of an address space. A program starts with everything in arena 0.
+// The layout of an address space. A program starts with everything in arena 0, which is as large as Linux's addresses under
+// Sv39, and has the stack and the libraries where those have them. Runtimes tell the layout by that.
 const (
 	arenaShift = 36
 	arenaSize  = 1 << arenaShift
 	// Bottom and Top bound the addresses that can be mapped.
 	Bottom = 0x1000
 	Top    = 1 << 47
-	// firstTop is the end of what is used of arena 0. AddressSanitizer wants the rest for its shadow.
-	firstTop = 0xd_0000_0000
+	// firstTop is the end of arena 0.
+	firstTop = 1 << 38
 	// StackTop is the end of the first thread's stack, which may grow by up to MaxStack.
 	StackTop = firstTop - 1<<20
 	MaxStack = 1 << 30
-	// mmap chooses addresses in arena 0 from here down.
-	mmapTop = firstTop - 2*MaxStack
+	// mmap chooses addresses in arena 0 from mmapTop down to mmapFloor.
+	mmapTop, mmapFloor = firstTop - 2*MaxStack, 1 << 36
 	// In the others it begins up to 60 times arenaOffset below the end, so an empty one has a gap for up to largestGap.
 	arenaOffset = 48 << 20
 	largestGap  = arenaSize - 61*arenaOffset
@@ -52,10 +53,19 @@ type arena struct {
 
 func (a *arena) home() node.ID    { return a.pages.id.home }
 func (a *arena) node() *node.Node { return a.pages.memory.node }
-func (a *arena) end() uint64      { return (a.number + 1) << arenaShift }
+func (a *arena) end() uint64      { return endOfArena(a.number) }
+
+func arenaNumber(addr uint64) uint64 {
+	if addr < firstTop {
+		return 0
+	}
+	return addr >> arenaShift
+}
+
+func endOfArena(number uint64) uint64 { return max(firstTop, (number+1)<<arenaShift) }
 
 // arenaEnd returns the end of the arena that holds addr.
-func arenaEnd(addr uint64) uint64 { return (addr>>arenaShift + 1) << arenaShift }
+func arenaEnd(addr uint64) uint64 { return endOfArena(arenaNumber(addr)) }
 
 // search returns the place of the first mapping that ends after addr.
 func (a *arena) search(addr uint64) int {
@@ -223,7 +233,7 @@ func (a *arena) gap(size uint64) uint64 {
 	// Arenas start at different offsets, so that their first pages do not meet in the TLB.
 	floor, end := max(a.number<<arenaShift, Bottom), a.end()-(5+a.number%56)*arenaOffset
 	if a.number == 0 {
-		end = mmapTop
+		floor, end = mmapFloor, mmapTop
 	}
 	for i := min(a.search(end), len(a.mappings)-1); i >= 0; i-- {
 		m := a.mappings[i]

@@ -13,7 +13,7 @@ func init() { codec.Register(listMappings{}, []Listed(nil)) }
 // a reference of its own. The range must lie in one arena.
 func (s *Space) Map(m Mapping) {
 	n := s.memory.node
-	a := s.learnArena(m.Start>>arenaShift, n.ID)
+	a := s.learnArena(arenaNumber(m.Start), n.ID)
 	(&edit{Action: Replace}).apply(a, m.retain(n))
 }
 
@@ -29,7 +29,7 @@ func (s *Space) Fill(addr uint64, data []byte) {
 
 // OneArena reports whether a range can be given to Map.
 func OneArena(start, end uint64) bool {
-	return Bottom <= start && start < end && end <= Top && start>>arenaShift == (end-1)>>arenaShift
+	return Bottom <= start && start < end && end <= Top && arenaNumber(start) == arenaNumber(end-1)
 }
 
 // Size is how many bytes are mapped, as far as this kernel knows.

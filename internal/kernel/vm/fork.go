@@ -86,7 +86,7 @@ func (f *Fork) copyMappings(t *node.Task, s *Space) error {
 		}
 		f.taking = afar > s.memory.Unused()
 		for _, m := range f.listed(i).Mappings {
-			f.child.learnArena(m.Mapping.Start>>arenaShift, t.Node.ID).insert(m.arrive(t.Node))
+			f.child.learnArena(arenaNumber(m.Mapping.Start), t.Node.ID).insert(m.arrive(t.Node))
 		}
 	}
 	return nil
@@ -111,7 +111,7 @@ func (f *Fork) copyPages(t *node.Task, s *Space) error {
 			}
 			if frame := o.pages.get(index).frame; frame != nil {
 				o.flush(span{index, index + 1})
-				f.child.learnArena(index<<pageShift>>arenaShift, t.Node.ID).pages.share(index, frame)
+				f.child.learnArena(arenaNumber(index<<pageShift), t.Node.ID).pages.share(index, frame)
 			}
 		}
 	}

@@ -34,10 +34,10 @@ func (p *parcel) packPages(a *arena, pages span) {
 func (p *parcel) unpack(s *Space) {
 	n := s.memory.node
 	for _, m := range p.Mappings {
-		s.learnArena(m.Mapping.Start>>arenaShift, n.ID).insert(m.arrive(n))
+		s.learnArena(arenaNumber(m.Mapping.Start), n.ID).insert(m.arrive(n))
 	}
 	for _, moved := range p.Pages {
-		s.learnArena(moved.index<<pageShift>>arenaShift, n.ID).unpackPage(moved)
+		s.learnArena(arenaNumber(moved.index<<pageShift), n.ID).unpackPage(moved)
 	}
 	for _, run := range p.Touched {
 		for ; run.First < run.End; run.First = arenaEnd(run.First<<pageShift) >> pageShift {

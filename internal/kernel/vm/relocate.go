@@ -59,7 +59,7 @@ func (r *relocate) Serve(t *node.Task) (any, error) {
 // exchanges returns a step for each arena of a range. The caller's kernel becomes the home of any that is new.
 func exchanges(t *node.Task, s *Space, step exchangeStep, start, end uint64) (list []*exchange) {
 	for ; start < end; start = arenaEnd(start) {
-		a := s.learnArena(start>>arenaShift, t.From)
+		a := s.learnArena(arenaNumber(start), t.From)
 		list = append(list, &exchange{Arena: a.pages.id, Step: step, Start: start, End: min(end, a.end())})
 	}
 	return list

@@ -22,7 +22,7 @@ func (r Remap) Do(t *node.Task, ask *node.Ask, s *Space) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.Start+r.Size <= a.end() && (r.To == 0 || r.To>>arenaShift == a.number && r.To+r.NewSize <= a.end()) {
+	if r.Start+r.Size <= a.end() && (r.To == 0 || arenaNumber(r.To) == a.number && r.To+r.NewSize <= a.end()) {
 		if to, err := node.Do[uint64](t, ask, a.home(), &remap{Arena: a.pages.id, Remap: r}); err != (errNoRoom{}) {
 			return to, err
 		}

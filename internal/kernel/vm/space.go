@@ -232,10 +232,10 @@ func (s *Space) searchArena(number uint64) (int, bool) {
 
 // arenaAt returns the arena of an address, or nil if this kernel knows of none.
 func (s *Space) arenaAt(addr uint64) *arena {
-	if a := s.lastArena; a != nil && a.number == addr>>arenaShift {
+	if a := s.lastArena; a != nil && a.number == arenaNumber(addr) {
 		return a
 	}
-	if i, found := s.searchArena(addr >> arenaShift); found {
+	if i, found := s.searchArena(arenaNumber(addr)); found {
 		s.lastArena = s.arenas[i]
 		return s.lastArena
 	}
@@ -262,9 +262,9 @@ func (s *Space) reach(t *node.Task, addr uint64, allot bool) (*arena, error) {
 	case a != nil:
 		return a, nil
 	case !s.atRoot():
-		return nil, t.Fetch(s.name.Home, findArena{s.name, addr >> arenaShift, allot})
+		return nil, t.Fetch(s.name.Home, findArena{s.name, arenaNumber(addr), allot})
 	case allot:
-		return s.learnArena(addr>>arenaShift, s.name.Home), nil
+		return s.learnArena(arenaNumber(addr), s.name.Home), nil
 	}
 	return nil, abi.EFAULT
 }
