@@ -163,3 +163,13 @@ func AppendDirent(b []byte, inode, next uint64, mode uint32, name string) []byte
 	b = append(append(b, byte(mode>>12)), name...)
 	return append(b, make([]byte, end-len(b))...)
 }
+
+// How openat2 may resolve a path.
+const (
+	RESOLVE_NO_XDEV = 1 << iota
+	RESOLVE_NO_MAGICLINKS
+	RESOLVE_NO_SYMLINKS
+	RESOLVE_BENEATH
+	RESOLVE_IN_ROOT
+	RESOLVE_CACHED
+)

@@ -128,6 +128,7 @@ const (
 // most kinds lay it out.
 type SigInfo struct {
 	Signal Signal
+	Errno  uint16 // only from a seccomp filter
 	Code   int32
 	PID    int32  // or a timer's id, or the low half of an address
 	UID    int32  // or a timer's overruns, or the high half
@@ -146,6 +147,7 @@ func FaultInfo(signal Signal, code int32, addr uint64) SigInfo {
 func (s SigInfo) Bytes() []byte {
 	b := make([]byte, SigInfoSize)
 	b[0] = byte(s.Signal)
+	binary.LittleEndian.PutUint16(b[4:], s.Errno)
 	binary.LittleEndian.PutUint32(b[8:], uint32(s.Code))
 	binary.LittleEndian.PutUint32(b[16:], uint32(s.PID))
 	binary.LittleEndian.PutUint32(b[20:], uint32(s.UID))
@@ -156,5 +158,5 @@ func (s SigInfo) Bytes() []byte {
 // ParseSigInfo is the reverse of Bytes.
 func ParseSigInfo(b []byte) SigInfo {
 	word := func(at int) int32 { return int32(binary.LittleEndian.Uint32(b[at:])) }
-	return SigInfo{Signal(b[0]), word(8), word(16), word(20), binary.LittleEndian.Uint64(b[24:])}
+	return SigInfo{Signal(b[0]), uint16(word(4)), word(8), word(16), word(20), binary.LittleEndian.Uint64(b[24:])}
 }

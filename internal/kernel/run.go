@@ -51,6 +51,7 @@ func (k *Kernel) runThreads(target uint64, onlyUrgent bool) {
 			k.table.Current = k.table.Queue.Next()
 			k.table.Current.Registers.Reservation = 0
 			k.table.Current.SetDiscount(k.node.DiscountFor(proc.Slice))
+			k.table.Current.BeginTurn()
 			k.sched.BeginTurn(k.table.Current)
 		case t.Calling:
 			k.enter(t, riscv.Trap{Cause: riscv.Ecall})
@@ -91,6 +92,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		executed, trap = n.Core.RunWithVectors(t.Process.Space.View(), &t.Registers, t.Vectors, budget)
 	}
 	countInstructions(n, t, executed)
+	t.Rseq.Exposed = trap.Cause != riscv.Ecall
 	k.surcharge.charge(t, executed, trap.Cause != riscv.Budget || n.Ticks >= due)
 	if trap.Cause == riscv.Fault && t.Observer == 0 && !k.turn.watching {
 		elided, lacked := t.Mem.Elide(&t.Registers, trap)

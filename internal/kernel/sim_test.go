@@ -54,7 +54,7 @@ func compile(t testing.TB, source string, flags ...string) *program {
 }
 
 func (p *program) config(kernels, leastMoves int) node.Config {
-	config := node.Config{Image: p.image, LeastMoves: leastMoves}
+	config := node.Config{UserCounters: true, Image: p.image, LeastMoves: leastMoves}
 	for range kernels {
 		config.Cores = append(config.Cores, node.Core{Type: "test", Hertz: 1e9, Memory: 1 << 30})
 	}

@@ -136,17 +136,21 @@ func (k *Kernel) resume(t *proc.Thread, yielded bool) {
 	k.settle()
 }
 
-// csrTime is the counter that shows the clock. The others show ticks.
-const csrTime = 0xc01
-
 // timeBase is the nanoseconds in a unit of the time counter, which runs at 1 GHz.
 const timeBase = 1
 
 func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
-	value := t.Ticks
+	var value uint64 // Zihpm's counters count no event
 	rd, csr := why.Counter()
-	if csr == csrTime {
+	switch {
+	case csr == riscv.CSRTime:
 		value = uint64(k.node.Show(node.Uptime) / timeBase)
+	case !k.node.Config.UserCounters:
+		t.Registers.PC -= 4
+		t.Force(abi.FaultInfo(abi.SIGILL, abi.ILL_ILLOPC, t.Registers.PC))
+		return
+	case csr == riscv.CSRCycle || csr == riscv.CSRInstret:
+		value = t.Ticks
 	}
 	if rd != 0 {
 		t.Registers.X[rd] = value
@@ -402,5 +406,7 @@ func (tr *trap) leave(t *proc.Thread) error {
 		return err
 	}
 	t.Attention = false
-	return nil
+	err := t.ResumeSequence()
+	t.Attention = t.Attention || err != nil
+	return err
 }

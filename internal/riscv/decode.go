@@ -31,7 +31,7 @@ var (
 	fpLoads   = [8]Op{1: FLH, 2: FLW, 3: FLD}
 	fpStores  = [8]Op{1: FSH, 2: FSW, 3: FSD}
 	immOps    = [8]Op{0: ADDI, 2: SLTI, 3: SLTIU, 4: XORI, 6: ORI, 7: ANDI}
-	blockOps  = [...]Op{0: CBOFLUSH, 1: CBOFLUSH, 2: CBOFLUSH, 4: CBOZERO} // by the immediate
+	blockOps  = [...]Op{1: CBOFLUSH, 2: CBOFLUSH, 4: CBOZERO} // by the immediate. Linux forbids 0, cbo.inval
 	csrOps    = [8]Op{1: CSRRW, 2: CSRRS, 3: CSRRC, 5: CSRRWI, 6: CSRRSI, 7: CSRRCI}
 )
 

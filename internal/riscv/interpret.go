@@ -238,6 +238,7 @@ func (c *Core) executeCSR(r *Registers, in Inst) Trap {
 		} else if c.extensions&Zihpm == 0 {
 			return MissingTrap(Zihpm)
 		}
+		return CounterTrap(in.Rd, uint16(in.Imm))
 	}
 	old := r.FCSR >> shift & mask
 	r.FCSR = r.FCSR&^(mask<<shift) | uint32(updateCSR(r, in, uint64(old)))&mask<<shift

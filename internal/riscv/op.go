@@ -204,7 +204,7 @@ const (
 	CZEXTW
 
 	WRS
-	CBOFLUSH // also cbo.clean and cbo.inval
+	CBOFLUSH // also cbo.clean
 	CBOZERO
 
 	FLI // Rs1 is the constant's index

@@ -23,6 +23,9 @@ type Description struct {
 	// behaves when its cores differ in speed. Its effect was not measured, and it has no journal entry of its own;
 	// journal/modelled-time.md has the model.
 	Pace bool `toml:"pace" json:"pace"`
+	// UserCounters lets guests read cycle, instret and Zihpm's counters, which gives a program its own exact count of instructions.
+	// It is off because Linux forbids them, so that such a program would crash there. Turn it on to measure. See journal/ptrace.md.
+	UserCounters bool `toml:"user_counters,omitempty" json:"user_counters,omitempty"`
 	// Durability is empty if the command is to choose.
 	Durability instance.Durability `toml:"durability,omitempty" json:"durability"`
 	// LeastMoves makes the balancer move at least so many running threads a second, if it finds them. It
@@ -121,7 +124,8 @@ func sameNames(a, b []Host) bool {
 }
 
 func (d Description) sameButForHosts(other Description) bool {
-	return d.Pace == other.Pace && d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
+	return d.Pace == other.Pace && d.UserCounters == other.UserCounters &&
+		d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
 }
 

@@ -44,7 +44,7 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 const fewestCores = 8
 
 func (c *Chip) kernelConfig() node.Config {
-	config := node.Config{Image: c.Image, Pace: c.Pace, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1, JobBase: c.JobBase}
+	config := node.Config{Image: c.Image, Pace: c.Pace, UserCounters: c.UserCounters, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1, JobBase: c.JobBase}
 	identity := c.Birth
 	if len(c.Founders) > 0 {
 		identity = c.Founders[0]

@@ -27,7 +27,7 @@ func (e *Event) Opens() bool {
 	switch e.Name() {
 	case "ioctl":
 		return uint32(e.Args[1]) == abi.TIOCGPTPEER
-	case "openat", "socket", "accept", "accept4", "eventfd2", "timerfd_create", "inotify_init1", "signalfd4":
+	case "openat", "openat2", "socket", "accept", "accept4", "eventfd2", "timerfd_create", "inotify_init1", "signalfd4":
 		return true
 	}
 	return false
@@ -84,5 +84,5 @@ set_robust_list:xl rseq:xlxx futex:xddtxx prlimit64:ddxx getrusage:dx times:x pr
 riscv_hwprobe:xllxx sched_yield: sched_getaffinity:dlx sched_setaffinity:dlx getcpu:xx
 kill:dS tkill:dS tgkill:ddS rt_sigaction:Sxx rt_sigprocmask:dxx rt_sigreturn: rt_sigsuspend:x rt_sigtimedwait:xxt sigaltstack:xx
 clock_gettime:dx clock_getres:dx gettimeofday:xx nanosleep:tx clock_nanosleep:dxtx setitimer:dxx
-ptrace:ddxx process_vm_readv:dxdxdx process_vm_writev:dxdxdx
+openat2:asxl seccomp:dxx mbind:xldxlx set_mempolicy:dxl get_mempolicy:xxlxx ptrace:ddxx process_vm_readv:dxdxdx process_vm_writev:dxdxdx
 cap_derive:dx cap_revoke:d cap_rights:d`

@@ -41,10 +41,11 @@ type Guardian interface {
 // As on Linux, each name is looked up atomically and the path as a whole is not. A walk never goes
 // back, so changes to what it has passed cannot starve it.
 type Path struct {
-	caller Caller
-	dirfd  int
-	whole  string
-	flags  int
+	caller   Caller
+	dirfd    int
+	whole    string
+	flags    int
+	confined *confinement // or nil
 
 	stage stage
 	dir   Ref
@@ -126,12 +127,13 @@ func RefusedPath(refusal abi.Errno) Path { return Path{refusal: refusal} }
 func (p *Path) start(t *node.Task) error {
 	from := directory(p.caller.Cwd)
 	p.since = t.Node.Date()
+	absolute := strings.HasPrefix(p.whole, "/") && !p.confined.has(abi.RESOLVE_IN_ROOT)
 	switch {
 	case p.refusal != 0:
 		return p.refusal
 	case p.whole == "" && p.flags&abi.AT_EMPTY_PATH == 0:
 		return abi.ENOENT
-	case p.dirfd == abi.AT_FDCWD || strings.HasPrefix(p.whole, "/"):
+	case p.dirfd == abi.AT_FDCWD || absolute:
 	case p.caller.Files == nil:
 		return abi.EBADF
 	default:
@@ -148,16 +150,18 @@ func (p *Path) start(t *node.Task) error {
 		}
 	}
 	switch {
-	case !strings.HasPrefix(p.whole, "/") && from.Volume.checkIndex(t.Node) != nil:
+	case !absolute && from.Volume.checkIndex(t.Node) != nil:
 		return abi.EIO
 	case p.whole == "":
 		p.found, p.stage = from, atEnd
 	case from.Type != abi.S_IFDIR:
 		return abi.ENOTDIR
-	case p.whole[0] != '/' && !p.caller.admits(&from.Volume):
+	case !absolute && !p.caller.admits(&from.Volume):
 		return abi.EACCES
 	default:
-		p.dir = from.Ref
+		if p.dir = from.Ref; p.confined != nil {
+			p.confined.begin(p)
+		}
 		return p.enter(t.Node, p.whole)
 	}
 	return nil
@@ -173,6 +177,7 @@ func (p *Path) guard(c caps.Cap) error {
 
 // enter goes on along a path that is not empty, from dir or from the root.
 func (p *Path) enter(n *node.Node, path string) error {
+	from := p.dir
 	switch root := p.caller.Root; {
 	case path[0] != '/':
 	case root == nil:
@@ -183,7 +188,9 @@ func (p *Path) enter(n *node.Node, path string) error {
 		p.dir = *root
 	}
 	p.rest = path
-	p.next()
+	if p.next(); p.confined != nil && path[0] == '/' {
+		return p.confined.toRoot(p, from)
+	}
 	return nil
 }
 
@@ -227,7 +234,7 @@ func (p *Path) parent(t *node.Task) error {
 		case p.stage == atName && !p.searched:
 			err = p.maySearch(t)
 		case p.stage == atName && !p.atLast():
-			if !p.skim(t.Node) {
+			if p.confined != nil || !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
 		default:
@@ -287,6 +294,11 @@ func (p *Path) pass(t *node.Task, follow bool, w want) error {
 
 // arrive takes in what the name stood for.
 func (p *Path) arrive(found Node, follow bool) error {
+	if p.confined != nil && found.Type != 0 {
+		if err := p.confined.pass(p, found, follow); err != nil {
+			return err
+		}
+	}
 	switch p.found = found; {
 	case found.Type == 0:
 		return abi.ENOENT
@@ -378,7 +390,10 @@ func (p *Path) stale(err error) bool {
 		return false
 	}
 	seen := p.seen()
-	*p = Path{caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
+	if p.confined != nil {
+		p.confined.trail = nil
+	}
+	*p = Path{confined: p.confined, caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
 	if seen != nil {
 		p.progress().seen = seen
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Image image.Hash
 	// Pace makes slower cores get through fewer instructions.
 	Pace bool
+	// UserCounters lets guests read the counters other than that of time.
+	UserCounters bool
 	// LeastMoves is how many running threads the balancer moves each second, at least, chip-wide.
 	LeastMoves int
 	// ManyHosts says that kernels are on different machines, where moving memory costs far more.

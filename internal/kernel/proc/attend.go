@@ -111,6 +111,9 @@ func (t *Thread) act() error {
 		return err
 	}
 	action := attributes.Action(info.Signal)
+	if action.Handler > abi.SIG_IGN && t.abortSequence() != nil {
+		return node.ErrWait
+	}
 	forced := isFault(info)
 	if forced && (t.Mask.Has(info.Signal) || action.Handler == abi.SIG_IGN) {
 		action.Handler = abi.SIG_DFL

@@ -324,6 +324,9 @@ func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	child := p.addThread(parent.inherit(c.tid))
 	child.UndoList = c.chooseUndoList(parent)
 	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
+	if c.Flags&abi.CLONE_VM == 0 {
+		child.Rseq = parent.Rseq
+	}
 	if c.Stack != 0 {
 		r.X[abi.RegSP] = c.Stack
 	}

@@ -194,7 +194,7 @@ func (e *Exec) commit(t *Thread) {
 	t.Mem.Grower = t
 	t.Registers, t.AltStack, t.ClearTID, t.Name, t.Needs = e.loaded.registers, abi.SignalStack{}, 0, "", 0
 	t.Vectors, t.Gauge.Surcharge, t.Gauge.Work = nil, 0, 0
-	t.VectorControl = t.VectorControl.afterExec()
+	t.VectorControl, t.Rseq = t.VectorControl.afterExec(), Rseq{}
 	t.Profiler.exec(e.loaded.exe)
 	t.Stride.exec(e.loaded.exe, t.Ticks)
 	t.Newborn, t.Attention, t.Plans = true, true, Plans{Arrived: t.Ticks, Reviewed: t.Ticks}

@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/seccomp"
 )
 
 func init() { codec.Register(Tune{}, Tuned{}, (*tuneWithinLimit)(nil)) }
@@ -23,6 +24,9 @@ type Settings struct {
 	TimerSlack, FirstSlack uint64
 	NoNewPrivileges        bool
 	VectorControl          VectorControl
+	// MemoryPolicy is the mode of set_mempolicy, which is only remembered.
+	MemoryPolicy uint16
+	Filters      *seccomp.Filters
 	// Credentials are changed by Become.
 	Credentials *cred.Credentials
 }

@@ -16,8 +16,8 @@ var (
 	unblockable = abi.SIGKILL.Set() | abi.SIGSTOP.Set()
 	stoppers    = abi.SIGSTOP.Set() | abi.SIGTSTP.Set() | abi.SIGTTIN.Set() | abi.SIGTTOU.Set()
 	harmless    = abi.SIGCHLD.Set() | abi.SIGCONT.Set() | abi.SIGURG.Set() | abi.SIGWINCH.Set()
-	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set()
-	dumping     = synchronous | abi.SIGQUIT.Set() | abi.SIGABRT.Set() | abi.SIGXCPU.Set() | abi.SIGXFSZ.Set() | abi.SIGSYS.Set()
+	synchronous = abi.SIGSEGV.Set() | abi.SIGBUS.Set() | abi.SIGILL.Set() | abi.SIGTRAP.Set() | abi.SIGFPE.Set() | abi.SIGSYS.Set()
+	dumping     = synchronous | abi.SIGQUIT.Set() | abi.SIGABRT.Set() | abi.SIGXCPU.Set() | abi.SIGXFSZ.Set()
 	// notFatalAtOnce end no process as they are sent, whatever their action.
 	notFatalAtOnce = harmless | stoppers | dumping
 	// forWholeProcess act at the home, whichever thread they are sent to.

@@ -34,10 +34,11 @@ type Table struct {
 	// InLockstep is how many would want it, but wait for their job's next round.
 	InLockstep int
 
-	node      *node.Node
-	processes map[PID]*Process
-	threads   map[PID]*Thread
-	accounts  map[node.Name]*Account // by job
+	node       *node.Node
+	lastOnCore PID
+	processes  map[PID]*Process
+	threads    map[PID]*Thread
+	accounts   map[node.Name]*Account // by job
 	// went says where each process or thread went when it last left this kernel. Every pointer leads
 	// forward in time, behind the hand-off itself, so following them always ends where it is now.
 	went map[traveller]pointer

@@ -46,6 +46,7 @@ type Context struct {
 	// Profiler is nil unless that client wants a profile, and Stride unless it wants lockstep.
 	Profiler *Profiler
 	Stride   *Stride
+	Rseq     Rseq
 	// Trace is nil unless it has a tracer.
 	Trace *Trace
 	// Calling says that it is in a system call that has done nothing yet, and must begin again.

@@ -177,26 +177,6 @@ func (t *Thread) loseTracer() {
 	t.detach()
 }
 
-// An Admission is what comes before a system call of a thread that is Supervised.
-type Admission struct{ begun bool }
-
-// Supervised reports whether the thread's system calls need an Admission.
-func (c *Context) Supervised() bool { return c.Trace != nil }
-
-// Step reports whether the call that is then in the registers is to be made. If not, they have its result. It may return ErrWait.
-func (a *Admission) Step(t *Thread, firstArgument uint64) (bool, error) {
-	if !a.begun {
-		a.begun = true
-		t.stopForCall(abi.PTRACE_SYSCALL_INFO_ENTRY)
-	}
-	if err := t.awaitTracer(); err != nil {
-		return false, err
-	}
-	x := &t.Registers.X
-	skipped := int64(x[abi.RegA7]) == -1 && x[abi.RegA0] != firstArgument // with no result from the tracer, it gets ENOSYS
-	return !skipped && !t.doomed() && !t.signals.set.Has(abi.SIGKILL), nil
-}
-
 // LeaveCall follows Return.
 func (t *Thread) LeaveCall() {
 	if t.Trace != nil && t.exit == nil {

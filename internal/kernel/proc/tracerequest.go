@@ -183,7 +183,6 @@ func (t *Thread) exchangeRegisters(set uint64, input []byte) (b []byte, _ error)
 
 // describeCall returns as much of a struct ptrace_syscall_info as the stop fills.
 func (t *Thread) describeCall(s *traceStop) []byte {
-	const mostErrno = 4095
 	x := t.shownRegisters()
 	b := words(uint64(s.call)|abi.AUDIT_ARCH_RISCV64<<32, x[0], x[abi.RegSP])
 	switch result := x[abi.RegA0]; {

@@ -140,6 +140,8 @@ func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (stri
 	fmt.Fprintf(&b, "SigIgn:\t%016x\nSigCgt:\t%016x\n", ignored, caught)
 	fmt.Fprintf(&b, "CapInh:\t%016x\nCapPrm:\t%016x\nCapEff:\t%016x\n", c.Inheritable, c.Permitted, c.Effective)
 	fmt.Fprintf(&b, "CapBnd:\t%016x\nCapAmb:\t%016x\nNoNewPrivs:\t%d\n", c.Bounding, c.Ambient, oneIf(thread.Settings.NoNewPrivileges))
+	mode, filters := thread.Settings.Filters.Mode()
+	fmt.Fprintf(&b, "Seccomp:\t%d\nSeccomp_filters:\t%d\n", mode, filters)
 	fmt.Fprintf(&b, "Cpus_allowed:\t%s\nCpus_allowed_list:\t%s\n", cpuMask(thread.Affinity, t.Node.Kernels()), cpuList(thread.Affinity))
 	b.WriteString("Mems_allowed:\t1\nMems_allowed_list:\t0\n")
 	fmt.Fprintf(&b, "voluntary_ctxt_switches:\t%d\nnonvoluntary_ctxt_switches:\t%d\n", thread.Time.Sleeps, thread.Time.Preemptions)

@@ -3,6 +3,7 @@ package syscalls
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -29,6 +30,7 @@ type Call struct {
 	Changed bool
 	// Yielded is set by a handler that gives up the rest of the thread's slice.
 	Yielded bool
+	resolve uint8 // the flags with which openat2 confines its walk
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
 	// Sequel is set by a handler that has also run the instructions which follow the call.
@@ -80,6 +82,11 @@ func (c *Call) Step() (uint64, error) {
 		c.Node.Counters.UnknownCalls++
 		c.Thread.Process.Account.Counters.UnknownCalls++
 		return 0, abi.ENOSYS
+	}
+	if restate := table[c.Number].Restate; restate != nil {
+		if err := restate(c); err != nil {
+			return 0, err
+		}
 	}
 	row := table[c.Number]
 	run := row.Run
@@ -206,6 +213,24 @@ func (c *Call) Load(addr uint64, v any) error {
 		return err
 	}
 	_, err := binary.Decode(b, binary.LittleEndian, v)
+	return err
+}
+
+// loadExtensible is Load for a struct that grows with Linux. The caller's may be as short as least, or longer than v if the rest is zeros.
+func (c *Call) loadExtensible(addr, size, least uint64, v any) error {
+	if size > vm.PageSize {
+		return abi.E2BIG
+	} else if size < least {
+		return abi.EINVAL
+	}
+	b := make([]byte, max(int(size), binary.Size(v)))
+	if err := c.Mem.Read(addr, b[:size]); err != nil {
+		return err
+	}
+	known, err := binary.Decode(b, binary.LittleEndian, v)
+	if slices.ContainsFunc(b[known:], func(b byte) bool { return b != 0 }) {
+		return abi.E2BIG
+	}
 	return err
 }
 

@@ -1,14 +1,10 @@
 package syscalls
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/vm"
 )
 
 func init() {
@@ -55,20 +51,9 @@ func sysClone3(c *Call) (uint64, error) {
 func (s *cloning) load(c *Call) error {
 	const firstSize = 64
 	var args struct{ Flags, PidFD, ChildTID, ParentTID, Signal, Stack, StackSize, TLS, IDs, IDCount, Cgroup uint64 }
-	size, known := c.Args[1], binary.Size(args)
-	if size > vm.PageSize {
-		return abi.E2BIG
-	} else if size < firstSize {
-		return abi.EINVAL
-	}
-	b := make([]byte, max(int(size), known))
-	if err := c.Mem.Read(c.Args[0], b[:size]); err != nil {
+	switch err := c.loadExtensible(c.Args[0], c.Args[1], firstSize, &args); {
+	case err != nil:
 		return err
-	}
-	_, _ = binary.Decode(b, binary.LittleEndian, &args)
-	switch {
-	case slices.ContainsFunc(b[known:], func(b byte) bool { return b != 0 }):
-		return abi.E2BIG
 	case args.Flags&(abi.CSIGNAL|abi.CLONE_DETACHED) != 0, args.Signal > uint64(abi.MaxSignal), args.IDs|args.IDCount != 0,
 		args.Flags&(abi.CLONE_THREAD|abi.CLONE_PARENT) != 0 && args.Signal != 0, (args.Stack == 0) != (args.StackSize == 0):
 		return abi.EINVAL

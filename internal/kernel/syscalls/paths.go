@@ -67,6 +67,7 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 		caller.Credentials = caller.Credentials.ForAccess()
 	}
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
+	p.Confine(c.resolve)
 	return nil
 }
 

@@ -14,7 +14,7 @@ func init() {
 	declare(
 		Syscall{Name: "sysinfo", Run: sysSysinfo, Gap: "a kernel that is silent for three seconds counts as it last did"},
 		Syscall{Name: "getrandom", Run: sysGetrandom, Gap: "whoever can read the chip's logs can work the bytes out"},
-		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
+		Syscall{Name: "prctl", Run: sysPrctl, Gap: "only names, DUMPABLE, NO_NEW_PRIVS, SECCOMP, PTRACER, CHILD_SUBREAPER, capabilities and securebits, the timers' slack and the parent's death signal"},
 		Syscall{Name: "personality", Run: sysPersonality, Gap: "addresses are never random; no MMAP_PAGE_ZERO"},
 		Syscall{Name: "prlimit64", Run: func(c *Call) (uint64, error) {
 			return limit(c, c.pid(0), c.Int(1), c.Args[2], c.Args[3])
@@ -130,6 +130,11 @@ func sysPrctl(c *Call) (uint64, error) {
 		if c.Args[1] <= 1 {
 			return c.Edit(&c.Ask, setDumpable(c.Args[1] == 1))
 		}
+	case abi.PR_GET_SECCOMP:
+		mode, _ := c.Thread.Filters.Mode()
+		return uint64(mode), nil
+	case abi.PR_SET_SECCOMP:
+		return setSeccompMode(c, c.Args[1])
 	case abi.PR_SET_PTRACER: // any process of the job may attach already
 		return 0, nil
 	case abi.PR_OFFER_DESCRIPTORS:

@@ -17,6 +17,8 @@ type handler func(c *Call) (uint64, error)
 type Syscall struct {
 	Name string
 	Run  handler
+	// Restate, if it is set, first turns the call into the older one that it extends. It may return ErrWait.
+	Restate func(c *Call) error
 	// Changes says that success is a state change, as docs/interface.md counts them. A call that is
 	// one only at times sets Call.Changed instead.
 	Changes bool

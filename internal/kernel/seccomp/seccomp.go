@@ -1,0 +1,126 @@
+// Package seccomp checks and runs the filters that a thread has put on its system calls.
+package seccomp
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"golang.org/x/net/bpf"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+)
+
+// Linux's limits on the instructions of one filter, and of all that a thread has, where each filter counts for some more.
+const (
+	MostInstructions     = 4096
+	mostInAll, perFilter = 32768, 4
+)
+
+// dataSize is that of struct seccomp_data.
+const dataSize = 64
+
+// Filters are a thread's, the oldest first, or nil if it has none. They are never changed in place.
+type Filters struct {
+	// Strict allows only the calls of SECCOMP_MODE_STRICT.
+	Strict bool
+	list   []*filter
+}
+
+type filter struct {
+	name    node.Name
+	program []bpf.RawInstruction
+	machine *bpf.VM `codec:"-"`
+}
+
+// Mode is as PR_GET_SECCOMP gives it, and is followed by the number of filters.
+func (f *Filters) Mode() (mode, count int) {
+	switch {
+	case f == nil:
+		return 0, 0
+	case f.Strict:
+		return abi.SECCOMP_MODE_STRICT, 0
+	}
+	return abi.SECCOMP_MODE_FILTER, len(f.list)
+}
+
+// With returns f with one more filter.
+func (f *Filters) With(n *node.Node, program []bpf.RawInstruction) (*Filters, error) {
+	machine, err := compile(program)
+	if err != nil {
+		return nil, abi.EINVAL
+	}
+	next := &Filters{list: []*filter{{n.NewName(), program, machine}}}
+	if f != nil {
+		next.list = slices.Concat(f.list, next.list)
+	}
+	if next.Length() > mostInAll {
+		return nil, abi.ENOMEM
+	}
+	return next, nil
+}
+
+// Length bounds the instructions that Judge runs.
+func (f *Filters) Length() (length int) {
+	for _, each := range f.list {
+		length += len(each.program) + perFilter
+	}
+	return length
+}
+
+// Extends reports whether f has all that older has.
+func (f *Filters) Extends(older *Filters) bool {
+	if older == nil {
+		return true
+	}
+	last := len(older.list) - 1
+	return !older.Strict && f != nil && last < len(f.list) && f.list[last].name == older.list[last].name
+}
+
+// compile admits only the instructions that Linux admits in a filter.
+func compile(raw []bpf.RawInstruction) (*bpf.VM, error) {
+	program := make([]bpf.Instruction, len(raw))
+	for i := range raw {
+		program[i] = raw[i].Disassemble()
+		valid := true
+		switch in := program[i].(type) {
+		case bpf.LoadAbsolute:
+			valid = in.Size == 4 && in.Off%4 == 0 && in.Off < dataSize
+		case bpf.LoadExtension:
+			valid, program[i] = in.Num == bpf.ExtLen, bpf.LoadConstant{Dst: bpf.Register(raw[i].Op & 1), Val: dataSize}
+		case bpf.NegateA: // which the library does not run
+			program[i] = bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: math.MaxUint32}
+		case bpf.ALUOpConstant:
+			valid = in.Op != bpf.ALUOpMod && (in.Val < 32 || in.Op != bpf.ALUOpShiftLeft && in.Op != bpf.ALUOpShiftRight)
+		case bpf.ALUOpX:
+			valid = in.Op != bpf.ALUOpMod
+		case bpf.RawInstruction, bpf.LoadIndirect, bpf.LoadMemShift:
+			valid = false
+		}
+		if !valid {
+			return nil, abi.EINVAL
+		}
+	}
+	return bpf.NewVM(program)
+}
+
+// Judge returns the gravest action that any filter asks for, with its data.
+func (f *Filters) Judge(number, pc uint64, args [6]uint64) (action uint32, data uint16) {
+	input := make([]byte, 0, dataSize)
+	for _, field := range append([]uint64{number&math.MaxUint32 | abi.AUDIT_ARCH_RISCV64<<32, pc}, args[:]...) {
+		// The library loads words as from a packet.
+		input = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(input, uint32(field)), uint32(field>>32))
+	}
+	action = abi.SECCOMP_RET_ALLOW
+	for _, each := range slices.Backward(f.list) {
+		if each.machine == nil {
+			each.machine, _ = compile(each.program) // it has passed before
+		}
+		verdict, _ := each.machine.Run(input) // a failure gives 0, which kills
+		if asked := uint32(verdict) &^ math.MaxUint16; int32(asked) < int32(action) {
+			action, data = asked, uint16(verdict)
+		}
+	}
+	return action, data
+}
