@@ -21,6 +21,7 @@ func (r *rig) remap(on node.ID, remap Remap) *nodetest.Call {
 
 func TestAMappingOfAboutAnArenaIsPlaced(t *testing.T) {
 	r := newRig(t, 2)
+	r.place(0, mmapTop-mmapFloor) // all of the first arena, which is larger
 	for _, size := range []uint64{arenaSize, arenaSize - 136<<20, arenaSize - 3<<30} {
 		r.place(0, size)
 		r.place(1, size)
