@@ -3,8 +3,10 @@ package test
 import (
 	"bufio"
 	"io"
+	"net"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"rookery/internal/harness/need"
@@ -31,6 +33,37 @@ func TestGDB(t *testing.T) {
 	})
 	t.Run("leaves it running", func(t *testing.T) {
 		debug(t, []string{program}, 14, `Breakpoint 1, visit`, "break visit", "continue", "detach")
+	})
+}
+
+func TestGDBFollowsAndAttaches(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	onHost(t, dir, `printf %s '__thread int own = 42; int main(int n, char **v) { close(-1); write(1, "up\n", 3); return n > 1 ? read(0, &n, 1) + own : 5; }' | `+
+		crossCompiler+` -include unistd.h -g -x c - -o tool`)
+	t.Run("children and exec", func(t *testing.T) {
+		for _, script := range []string{"./tool; exit 3", "(./tool); exit 3"} { // vfork and fork
+			debugCommand(t, on(t, chip, "exec", "--dir", dir, "--gdb", "0", "sh", "-c", script), 3,
+				`(?s)executing new program: \S*/tool.*\$1 = 42.*\$2 = 9.*Start Addr.*\[stack\].*exited with code 05`,
+				"set follow-fork-mode child", "catch exec", "continue", "tbreak main", "continue", "tbreak write", "continue",
+				"print own", "print (int)errno", "info proc mappings", "continue")
+		}
+	})
+	t.Run("a running process", func(t *testing.T) {
+		job := begin(t, on(t, chip, "exec", "--dir", dir, "sh", "-c", `taskset 4 sh -c 'echo $$; exec ./tool waits'; exit`))
+		job.await("up\n")
+		pid := strings.Fields(job.stdout.String())[0]
+		lost := begin(t, on(t, chip, "gdb", pid))
+		lost.awaitSaid("'\n")
+		begin(t, on(t, chip, "gdb", pid)).ends(125, "has a debugger already")
+		conn := must(net.Dial("tcp", loopback.FindString(lost.stderr.String())))(t)
+		must(io.WriteString(conn, "+$?#3f"))(t)
+		must(conn.Read(make([]byte, 1)))(t)
+		conn.Close()
+		lost.ends(0)
+		debugCommand(t, on(t, chip, "gdb", pid), 0, `(?s)in main \(n=2.*\$1 = 42.*detached`, "backtrace", "print own", "set var own = 6")
+		job.enter("\n")
+		job.ends(7)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -16,7 +15,6 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/debug"
-	"rookery/internal/observe/gdb"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
 )
@@ -208,12 +206,12 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		return err
 	}
 	if f.gdb >= 0 {
-		listener, err := gdb.Listen(f.gdb, sync.OnceFunc(func() { say("--gdb: refused a connection that is not yours, or not gdb's, and still waiting") }))
+		listener, err := listenForGDB("gdb", f.gdb)
 		if err != nil {
-			return fmt.Errorf("--gdb: %w; give another port, or 0 for any", err)
+			return err
 		}
 		job.Debugger = listener
-		say("waiting for: gdb-multiarch -ex 'target remote %s'", listener.Addr())
+		inviteGDB(listener)
 	}
 	restore := lendStreams(&job, !f.insight.showsCalls())
 	result, err := client.Run(ctx, c, job)

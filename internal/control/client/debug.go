@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
-	"io"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"rookery/internal/abi"
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/observe/gdb"
@@ -24,13 +25,21 @@ type debugger struct {
 	awaited atomic.Bool   // gdb has yet to connect
 }
 
-// startDebugger serves the first gdb that connects.
-func (s *session) startDebugger(ctx context.Context) *debugger {
-	listener := s.job.Debugger
-	d := &debugger{answers: make(chan debug.Answer, 1), halted: make(chan debug.Halted, 1), exited: make(chan message.Exited, 1), over: make(chan struct{})}
+// mostHalts is more than can wait for the stub, which takes them in between its requests.
+const mostHalts = 4096
+
+func newDebugger() *debugger {
+	d := &debugger{answers: make(chan debug.Answer, 1), halted: make(chan debug.Halted, mostHalts), exited: make(chan message.Exited, 1), over: make(chan struct{})}
 	d.awaited.Store(true)
-	ask := func(r debug.Request) debug.Answer {
-		s.link.send(ctx, r)
+	return d
+}
+
+// serve serves the first gdb that connects. It gives the target its Ask and Halted.
+func (d *debugger) serve(ctx context.Context, listener net.Listener, send func(context.Context, any), target gdb.Target) {
+	defer close(d.over)
+	target.Halted = d.halted
+	target.Ask = func(r debug.Request) debug.Answer {
+		send(ctx, r)
 		select {
 		case answer := <-d.answers:
 			return answer
@@ -40,39 +49,65 @@ func (s *session) startDebugger(ctx context.Context) *debugger {
 		}
 		return debug.Answer{Failed: true}
 	}
-	go func() {
-		defer close(d.over)
-		conn, err := listener.Accept()
-		if listener.Close(); err != nil {
-			return
-		}
-		defer conn.Close()
-		d.awaited.Store(false)
-		gdb.Serve(conn, gdb.Target{
-			Ask: ask, Halted: d.halted, Exited: d.exited,
-			ReadFile: func(name string) debug.Reader { return s.readForDebugger(name, ask) },
-			Kill:     func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
-		})
-	}()
+	conn, err := listener.Accept()
+	if listener.Close(); err != nil {
+		return
+	}
+	defer conn.Close()
+	d.awaited.Store(false)
+	gdb.Serve(conn, target)
+}
+
+func (s *session) startDebugger(ctx context.Context) *debugger {
+	d := newDebugger()
+	go d.serve(ctx, s.job.Debugger, s.link.send, gdb.Target{
+		Exited: d.exited, ReadFile: s.readForDebugger,
+		Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
+	})
 	return d
 }
 
-// readForDebugger asks the chip for a file that has not come from the host, which it has only if the process has mapped it.
-func (s *session) readForDebugger(name string, ask func(debug.Request) debug.Answer) debug.Reader {
+func (s *session) readForDebugger(name string) debug.Reader {
 	if strings.HasPrefix(name, "/host/") || s.readInJob(name) != nil {
 		return s.readProgram(name)
 	}
-	read := func(buf []byte, offset int64) (int, error) {
-		answer := ask(debug.Request{Op: debug.ReadMapped, Data: []byte(name), Addr: uint64(offset), Size: uint64(len(buf))})
-		if answer.Failed {
-			return 0, io.EOF
+	return nil
+}
+
+// Debug halts a running process, calls attached, and serves the first gdb that connects until that leaves. It closes the listener.
+func Debug(ctx context.Context, c *chip.Chip, pid int32, listener net.Listener, attached func()) error {
+	defer listener.Close()
+	l, err := askAny(ctx, c, debug.Request{Op: debug.Attach, PID: pid})
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	for d, begun := newDebugger(), false; ; {
+		m, err := l.receive(serving)
+		if serving.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return err
 		}
-		return copy(buf, answer.Data), nil
+		switch answer, isAnswer := m.(debug.Answer); {
+		case isAnswer && begun:
+			offer(d.answers, answer)
+		case answer.Failed:
+			return fmt.Errorf("process %d is not running, or has a debugger already: see `rookery ps`", pid)
+		case isAnswer:
+			begun = true
+			attached()
+			go func() {
+				defer stop()
+				d.serve(serving, listener, l.send, gdb.Target{})
+			}()
+		}
+		if news, ok := m.(debug.Halted); ok {
+			offer(d.halted, news)
+		}
 	}
-	if _, err := read(make([]byte, 1), 0); err != nil {
-		return nil
-	}
-	return read
 }
 
 // finish gives gdb a moment to hear how the process ended.

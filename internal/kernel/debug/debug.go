@@ -1,5 +1,5 @@
-// Package debug is what a debugger's client and a job's anchor say to each other, about the job's first
-// process. The client sends one Request at a time, and gets one Answer to each.
+// Package debug is what a debugger's client and a kernel say to each other.
+// The client sends one Request at a time, and gets one Answer to each.
 package debug
 
 import (
@@ -9,23 +9,27 @@ import (
 
 func init() { codec.Register(Request{}, Answer{}, Halted{}) }
 
-// Op is what a Request asks for. All but Halt need the process to be halted.
+// Op is what a Request asks for. Those after Pause need the process to be halted.
 type Op uint8
 
 // The operations.
 const (
-	Halt           Op = iota
-	Resume            // all threads, or with TID only that one
-	Detach            // and resume
-	ListThreads       //
-	ReadAux           // the auxiliary vector, with the program's path
-	ReadRegisters     // of TID: x0 to x31, pc, f0 to f31 and fcsr, as 64-bit words
-	WriteRegisters    // the same
-	ReadMemory        // up to Size bytes at Addr
-	WriteMemory       // even if it is code
-	SetCovers         // before a new one is written
-	SetSignal         // of TID, before it is resumed
-	ReadMapped        // up to Size bytes at the offset Addr of the file that it has mapped, whose path is Data
+	Attach Op = iota // and halt
+	Halt
+	Kill
+	Pause          // halt, with no Halted
+	Resume         // all threads, or with TID only that one
+	Detach         // and resume
+	ListThreads    //
+	ReadAux        // the auxiliary vector, with the program's path
+	ReadRegisters  // of TID: x0 to x31, pc, f0 to f31 and fcsr, as 64-bit words
+	WriteRegisters // the same
+	ReadMemory     // up to Size bytes at Addr
+	WriteMemory    // even if it is code
+	SetCovers      // before a new one is written
+	SetSignal      // of TID, before it is resumed
+	ReadProc       // the file of /proc/PID whose name is Data
+	ReadMapped     // up to Size bytes at the offset Addr of the file that it has mapped, whose path is Data
 )
 
 // RegistersSize is the length of the Data that holds a thread's registers. If any core has vectors there follow the words
@@ -41,7 +45,7 @@ func VectorSize(data []byte) int { return max(0, len(data)-RegistersSize-8*len(V
 // Request is from the client.
 type Request struct {
 	Op         Op
-	TID        int32
+	PID, TID   int32
 	Addr, Size uint64
 	Data       []byte
 	// Signal is the one that the thread is to take when it goes on, or 0. Reported is the one that it was said to have
@@ -52,6 +56,8 @@ type Request struct {
 	Covers []riscv.Cover
 	// Watchpoints apply from a Resume until the next halt.
 	Watchpoints []riscv.Watchpoint
+	// Follows, in a Resume, has the process halt at each fork and exec. Otherwise those leave the debugger behind.
+	Follows bool
 }
 
 // Answer is to a Request.
@@ -66,9 +72,26 @@ type Answer struct {
 
 // Halted says that the process has halted, and for what.
 type Halted struct {
-	TID int32
+	PID, TID int32
+	Event    Event
 	// Signal is 0 if the only thread that was resumed has ended. TID is then any other.
 	Signal int
 	// Watched is set if the thread is about to touch that address, which has a watchpoint.
 	Watched *uint64
+	Child   int32  // that was forked, and has halted too
+	Path    string // of the new program
+	Code    int    // with which it has ended, unless by Signal
 }
+
+// Event is the kind of a Halted.
+type Event uint8
+
+// The events.
+const (
+	Signalled Event = iota
+	Forked
+	Vforked
+	VforkDone
+	Execed
+	Ended
+)

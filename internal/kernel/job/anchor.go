@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/codec"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
@@ -90,6 +91,7 @@ func Receive(n *node.Node, in machine.Input) {
 		return
 	} else if in.Detached {
 		proc.RemoveObserver(n, in.From)
+		proc.RemoveDebugger(n, in.From)
 		importsPart.Of(n).detach(n, in.From)
 		if c != nil {
 			c.detach(n)
@@ -117,7 +119,15 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		return
 	}
 	switch m := m.(type) {
+	case debug.Request:
+		if m.Op == debug.Attach {
+			proc.AddDebugger(n, from)
+		}
+		n.Spawn(&debugging{client: from, request: m})
 	case message.Start:
+		if m.Debug {
+			proc.AddDebugger(n, from)
+		}
 		s.start(n, from, m)
 	case message.Attach:
 		s.attach(n, from, m)

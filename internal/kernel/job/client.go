@@ -77,7 +77,7 @@ func (c *client) leave(n *node.Node) {
 	delete(part.Of(n).clients, c.peer)
 	c.job.streams.part()
 	if c.job.start.Debug && c.peer == c.job.starter {
-		n.Spawn(&release{job: c.job})
+		proc.RemoveDebugger(n, c.peer)
 	}
 	c.job.changed.WakeAll()
 }
@@ -219,7 +219,7 @@ func (c *client) receive(n *node.Node, m any) {
 		}
 	case debug.Request:
 		if j.root != nil {
-			n.Spawn(&debugging{client: c.peer, request: &proc.Debug{PID: j.root.PID, Request: m}})
+			n.Spawn(&debugging{client: c.peer, request: m})
 		}
 	case message.Stop:
 		j.timeOut(n)

@@ -3,22 +3,27 @@ package job
 import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
 )
 
-func init() { codec.Register((*debugging)(nil), (*release)(nil)) }
+func init() { codec.Register((*debugging)(nil)) }
 
-// debugging takes a debugger's request to the job's first process, and the answer back.
+// ProcessText reads a text in /proc/PID, and may return ErrWait. Package procfs, which rests on this one, sets it.
+var ProcessText func(t *node.Task, q *fs.Query, pid proc.PID, name string) ([]byte, error)
+
+// debugging takes a debugger's request to its process, and the answer back.
 type debugging struct {
 	client  machine.Peer
-	request *proc.Debug
-	ask     node.Ask
+	request debug.Request
+	process node.Ask
+	query   fs.Query
 }
 
 func (d *debugging) Serve(t *node.Task) (any, error) {
-	answer, err := node.Do[debug.Answer](t, &d.ask, t.Node.ID, d.request)
+	answer, err := d.ask(t)
 	if err == node.ErrWait {
 		return nil, err
 	}
@@ -27,19 +32,10 @@ func (d *debugging) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// release lets the first process run on once its debugger's attachment has ended, or it might stay halted for ever.
-type release struct {
-	job *job
-	ask node.Ask
-}
-
-func (r *release) Serve(t *node.Task) (any, error) {
-	switch j := r.job; {
-	case j.stage == launching:
-		return nil, j.changed.Wait(t)
-	case j.root == nil:
-		return nil, nil
-	default:
-		return nil, r.ask.Do(t, t.Node.ID, &proc.Debug{PID: j.root.PID, Request: debug.Request{Op: debug.Detach}})
+func (d *debugging) ask(t *node.Task) (debug.Answer, error) {
+	if r := d.request; r.Op == debug.ReadProc {
+		text, err := ProcessText(t, &d.query, r.PID, string(r.Data))
+		return debug.Answer{Data: text}, err
 	}
+	return node.Do[debug.Answer](t, &d.process, t.Node.ID, &proc.Debug{Client: d.client, At: t.Node.ID, Request: d.request})
 }

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
@@ -202,6 +203,7 @@ func (c *Clone) Step(t *Thread) (PID, error) {
 		if c.traced != nil && c.traced.showRelease(t, c.tid) != nil {
 			return 0, node.ErrWait
 		}
+		t.Process.haltForEvent(debug.Halted{TID: t.TID, Event: debug.VforkDone})
 		t.Credit = max(t.Credit, afterVfork)
 	}
 	return c.tid, nil
@@ -301,6 +303,9 @@ func (c *Clone) process(t *Thread) error {
 	}
 	p.undoLists = []undoList{{name: c.chooseUndoList(t), threads: 1, shared: c.Flags&abi.CLONE_SYSVSEM != 0}}
 	p.publishTimed()
+	if parent.groupState.Follows {
+		t.followFork(p)
+	}
 	c.start(t, p)
 	if parent.groupState.Dying { // whatever killed it has not seen the child. Linux would have failed the fork
 		p.signal(abi.SigInfo{Signal: abi.SIGKILL})

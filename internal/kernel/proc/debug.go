@@ -7,18 +7,22 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
 )
 
-func init() { codec.Register(halt{}, tellDebugger{}, (*Debug)(nil), (*debugThread)(nil)) }
+func init() { codec.Register(halt{}, (*Debug)(nil), (*debugThread)(nil)) }
 
 // tracing is the part of a process's group state that belongs to a debugger. So it reaches every kernel that the
-// process's threads are on, and moves with the process. It ends at exec, and a child does not inherit it.
+// process's threads are on, and moves with the process.
 type tracing struct {
-	Debugger machine.Peer // attached to the job's anchor, or 0
+	Debugger machine.Peer // or 0
+	At       node.ID      // whose client that is
+	// Follows says that all this outlasts exec, and that children inherit it.
+	Follows bool
 	// Halted holds every thread but Only.
 	Halted bool
 	Only   PID
@@ -136,9 +140,9 @@ func (h halt) Serve(t *node.Task) (any, error) {
 
 func (p *Process) halt(why debug.Halted) {
 	if m := p.groupState; m.Debugger != 0 && (!m.Halted || m.Only != 0) {
-		m.tracing = tracing{Debugger: m.Debugger, Halted: true}
-		p.setGroupState(m)
-		p.table.node.Tell(p.Job.Home, tellDebugger{m.Debugger, why})
+		why.PID = p.PID
+		p.pause()
+		m.tell(p.table.node, why)
 	}
 }
 
@@ -149,21 +153,16 @@ func (p *Process) haltIfNoneRuns() {
 	}
 }
 
-type tellDebugger struct {
-	Debugger machine.Peer
-	Halted   debug.Halted
-}
-
-func (t tellDebugger) Deliver(n *node.Node, _ node.ID) { n.TellClient(t.Debugger, t.Halted) }
-
 // Debug serves a debugger's request, from any kernel. It answers with a debug.Answer.
 type Debug struct {
-	PID PID
+	Client machine.Peer
+	At     node.ID
 	debug.Request
 
 	thread node.Ask
 	memory *vm.Intrusion
 	file   *vm.FileIntrusion
+	path   *fs.Path // of that file, until it has been walked
 }
 
 // Serve implements node.Request.
@@ -172,26 +171,42 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 		data, err := d.memory.Step()
 		return debug.Answer{Data: data}, err
 	}
+	if d.path != nil {
+		stat, err := d.path.Stat(t)
+		if err == node.ErrWait {
+			return nil, err
+		}
+		d.path, d.file.Device, d.file.Inode = nil, stat.Dev, stat.Ino
+	}
 	if d.file != nil {
 		data, err := d.file.Step()
 		return debug.Answer{Data: data}, err
 	}
 	if d.Op == debug.ReadRegisters || d.Op == debug.WriteRegisters || d.Op == debug.SetSignal {
-		return node.Do[debug.Answer](t, &d.thread, t.Node.ID, &debugThread{PID: d.PID, Request: d.Request})
+		return node.Do[debug.Answer](t, &d.thread, t.Node.ID, &debugThread{Request: d.Request})
 	}
 	p, err := Of(t.Node).find(t, d.PID)
 	if err != nil {
 		return nil, err
 	}
 	m := p.groupState
-	if m.Debugger == 0 || m.Dying {
+	if d.Op == debug.Attach && m.Debugger == 0 && m.Traced <= 0 && !m.Dying {
+		p.groupState.tracing = tracing{Debugger: d.Client, At: d.At}
+		p.halt(debug.Halted{TID: p.tids[0], Signal: int(abi.SIGTRAP)})
+		return debug.Answer{}, nil
+	}
+	if m.Debugger != d.Client || m.At != d.At || p.Dying() || d.Op == debug.Attach {
 		return nil, abi.ESRCH
 	}
 	switch d.Op {
 	case debug.Halt:
 		p.halt(debug.Halted{TID: cmp.Or(m.Only, p.tids[0]), Signal: int(abi.SIGINT)})
+	case debug.Kill:
+		p.terminate(abi.StatusKilled(abi.SIGKILL))
+	case debug.Pause:
+		p.pause()
 	case debug.Resume:
-		m.Halted, m.Only = d.TID != 0, d.TID
+		m.Halted, m.Only, m.Follows = d.TID != 0, d.TID, d.Follows
 		if m.Watchpoints = nil; len(d.Watchpoints) > 0 {
 			m.Watchpoints = new(d.Watchpoints)
 		}
@@ -207,6 +222,7 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.ReadAux:
 		return debug.Answer{Data: p.attributes.Command.Aux, Path: p.attributes.Exe}, nil
 	case debug.ReadMapped:
+		d.path = new(fs.NewPath(fs.Caller{Context: p.attributes.FS, PID: p.PID, TID: p.PID}, abi.AT_FDCWD, string(d.Data), 0))
 		d.file = vm.IntrudeOnFile(p.Space, t, string(d.Data), d.Addr, d.Size)
 		return d.Serve(t)
 	default:
@@ -218,7 +234,6 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 
 // debugThread serves a request about one thread, wherever that is.
 type debugThread struct {
-	PID PID
 	debug.Request
 
 	deadline int64
@@ -242,7 +257,7 @@ func (r *debugThread) Serve(task *node.Task) (any, error) {
 	case r.Op == debug.SetSignal:
 		return debug.Answer{}, t.setSignal(abi.Signal(r.Signal), abi.Signal(r.Reported))
 	case !t.Calling && !t.inCall():
-	case now < r.deadline: // the call's result would overwrite what is written, or be lost if what is read were put back
+	case now < r.deadline && !t.awaitsVfork(): // the call's result would overwrite what is written, or be lost if what is read were put back
 		return nil, task.WakeAt(now + node.Millisecond)
 	case r.Op == debug.WriteRegisters:
 		return nil, abi.EBUSY

@@ -125,7 +125,9 @@ func (e *Exec) endOthers(t *Thread) error {
 		}
 		e.alone = true
 		m := p.groupState
-		m.Dying, m.Survivor, m.tracing = true, t.TID, tracing{}
+		if m.Dying, m.Survivor = true, t.TID; !m.Follows {
+			m.tracing = tracing{}
+		}
 		p.setGroupState(m)
 	}
 	if len(p.tids) > 1 {
@@ -202,8 +204,9 @@ func (e *Exec) commit(t *Thread) {
 		t.Plans.Trial = TrialDue
 	}
 	if m := p.groupState; !p.Dying() {
-		m.Dying, m.Survivor, m.tracing, m.Covers = false, 0, tracing{}, nil
+		m.Dying, m.Survivor, m.Covers = false, 0, nil
 		p.setGroupState(m)
+		p.haltForEvent(debug.Halted{TID: t.TID, Event: debug.Execed, Path: e.loaded.exe})
 	}
 	p.releaseVfork()
 	if e.loaded.tooLarge { // Linux finds that out only when the old program has gone
@@ -277,7 +280,9 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p.undoList(first.UndoList).threads++
 	thread := p.addThread(first)
 	k.Queue.Yield(thread)
-	p.groupState.Debugger = program.Debugger
-	p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
+	if program.Debugger != 0 {
+		p.groupState.tracing = tracing{Debugger: program.Debugger, At: k.node.ID}
+		p.halt(debug.Halted{TID: root.PID, Signal: int(abi.SIGTRAP)})
+	}
 	return root, nil
 }

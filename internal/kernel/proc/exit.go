@@ -7,6 +7,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/ipc/terminal"
@@ -46,6 +47,9 @@ func (r terminate) Deliver(n *node.Node, _ node.ID) {
 
 func (p *Process) terminate(status abi.WaitStatus) {
 	m := p.groupState
+	if p.Debugged() {
+		p.lastDebugger = new(m.tracing)
+	}
 	if !p.Dying() {
 		p.status, m = status, groupState{Dying: true, Status: status, SharesMemory: !p.Space.Sole()}
 	}
@@ -227,6 +231,9 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if p.children[pid].ended {
 			k.node.Post(k.maker(pid), &reap{PID: pid, By: p.PID})
 		}
+	}
+	if d := p.lastDebugger; d != nil {
+		d.tell(k.node, debug.Halted{PID: p.PID, Event: debug.Ended, Code: int(p.status >> 8), Signal: int(p.status & 0x7f)})
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)

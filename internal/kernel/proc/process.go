@@ -53,6 +53,8 @@ type Process struct {
 	continuation *continuation // of the last stop
 	// sharesFS, unless it is 0, is common to the processes that CLONE_FS has given one working directory. They have one memory, and so one home.
 	sharesFS PID
+	// lastDebugger is the one that it had when it began to die, if any.
+	lastDebugger *tracing
 	// anchors counts the requests in progress that need the process to stay at this home.
 	anchors int
 	// joining is the group that a setpgid is moving it to, or 0.

@@ -9,6 +9,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -377,4 +378,15 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 		return fs.Link{Dir: *d.Attributes.FS.Root}, nil
 	}
 	return fs.Link{}, nil
+}
+
+func init() { job.ProcessText = readForDebugger }
+
+func readForDebugger(t *node.Task, q *fs.Query, pid proc.PID, name string) ([]byte, error) {
+	for k := firstText; int(k) < len(kinds) && pid > 0; k++ {
+		if kinds[k].name == name && kinds[k].text != nil {
+			return processes{}.Read(t, q, processFile{pid: pid, kind: k}.serial())
+		}
+	}
+	return nil, abi.ENOENT
 }

@@ -95,12 +95,14 @@ func (in *Intrusion) protect(change *Change) (err error) {
 
 // A FileIntrusion is a debugger's read of a file that a space has mapped, at its root. It may be of any part of the file.
 type FileIntrusion struct {
-	accessor *Accessor
-	path     string
-	offset   int64
-	size     int
-	listing  node.Round
-	addr     uint64 // of a mapping, once one is found
+	// Device and Inode, if they are set, are those of the file to which the path leads. It may have been mapped by another.
+	Device, Inode uint64
+	accessor      *Accessor
+	path          string
+	offset        int64
+	size          int
+	listing       node.Round
+	addr          uint64 // of a mapping, once one is found
 }
 
 // IntrudeOnFile prepares to read up to size bytes.
@@ -130,7 +132,7 @@ func (in *FileIntrusion) read() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(all, func(m Mapping) bool { return m.Source != nil && m.Source.Path == in.path && m.Prot != 0 })
+		i := slices.IndexFunc(all, func(m Mapping) bool { return m.Source != nil && in.wants(m.Source) && m.Prot != 0 })
 		if i < 0 {
 			return nil, abi.ENOENT
 		}
@@ -139,10 +141,14 @@ func (in *FileIntrusion) read() ([]byte, error) {
 	source, _, err := x.SourceAt(in.addr)
 	if err != nil {
 		return nil, err
-	} else if source.Path != in.path {
+	} else if !in.wants(source) {
 		return nil, abi.ENOENT
 	}
 	data := make([]byte, in.size)
 	n, err := source.Peek(x.task, data, in.offset)
 	return data[:n], err
+}
+
+func (in *FileIntrusion) wants(s *Source) bool {
+	return s.Path == in.path || in.Inode != 0 && s.Device == in.Device && s.Inode == in.Inode
 }

@@ -70,7 +70,7 @@ func (s *stub) tell(cover riscv.Cover) bool {
 	if cover.Original != riscv.CompressedBreak {
 		list = append(list, cover)
 	}
-	if s.target.Ask(debug.Request{Op: debug.SetCovers, Covers: list}).Failed {
+	if s.ask(debug.Request{Op: debug.SetCovers, Covers: list}).Failed {
 		return false
 	}
 	s.told = list
@@ -78,7 +78,7 @@ func (s *stub) tell(cover riscv.Cover) bool {
 }
 
 func (s *stub) halfwordAt(addr uint64) (uint16, bool) {
-	a := s.target.Ask(debug.Request{Op: debug.ReadMemory, Addr: addr, Size: 2})
+	a := s.ask(debug.Request{Op: debug.ReadMemory, Addr: addr, Size: 2})
 	if a.Failed || addr%2 != 0 || len(a.Data) != 2 {
 		return 0, false
 	}
@@ -86,11 +86,11 @@ func (s *stub) halfwordAt(addr uint64) (uint16, bool) {
 }
 
 func (s *stub) writeHalfword(addr uint64, value uint16) string {
-	return done(s.target.Ask(debug.Request{Op: debug.WriteMemory, Addr: addr, Data: binary.LittleEndian.AppendUint16(nil, value)}))
+	return done(s.ask(debug.Request{Op: debug.WriteMemory, Addr: addr, Data: binary.LittleEndian.AppendUint16(nil, value)}))
 }
 
 func (s *stub) readMemory(addr, size uint64) debug.Answer {
-	a := s.target.Ask(debug.Request{Op: debug.ReadMemory, Addr: addr, Size: size})
+	a := s.ask(debug.Request{Op: debug.ReadMemory, Addr: addr, Size: size})
 	for _, cover := range s.planted {
 		for i := range uint64(2) {
 			if at := cover.Addr + i - addr; at < uint64(len(a.Data)) {

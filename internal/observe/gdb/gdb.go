@@ -1,4 +1,4 @@
-// Package gdb speaks gdb's remote protocol for the first process of a job. Its threads are found
+// Package gdb speaks gdb's remote protocol for a process, and the children that gdb follows. Threads are found
 // wherever they are, so a migration is invisible but for the kernel that "info threads" shows.
 package gdb
 
@@ -12,7 +12,6 @@ import (
 
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/job/message"
-	"rookery/internal/riscv"
 )
 
 // Target is a process that starts halted.
@@ -20,63 +19,82 @@ type Target struct {
 	// Ask returns a failure if the job is over.
 	Ask    func(debug.Request) debug.Answer
 	Halted <-chan debug.Halted
+	// The rest is nil unless the process was started for gdb, as the first of a job.
 	Exited <-chan message.Exited
 	Kill   func()
-	// ReadFile returns a reader of a file as the job was given it, or nil.
+	// ReadFile returns a reader of a file as the job was given it, or nil if that has not come from the host.
 	ReadFile func(path string) debug.Reader
 }
 
 type stub struct {
-	target      Target
-	halted      debug.Halted
-	thread      int32 // whose registers are meant
-	files       []debug.Reader
-	watchpoints []riscv.Watchpoint
-	breakpoints
-	// reported has the signal that each thread was said to have halted for, until that thread is resumed.
-	reported map[int32]int
+	target    Target
+	first     int32
+	processes map[int32]*process
+	pending   []debug.Halted
+	halted    debug.Halted // what gdb was last told
+	// The process and its thread are those whose memory and registers are meant.
+	*process
+	thread int32
+	files  []debug.Reader
+	// These say what gdb understands.
+	multiprocess, follows bool
+	indexOffset           uint64 // see indexSymbol
+}
+
+// ask is about the chosen process, unless r names another.
+func (s *stub) ask(r debug.Request) debug.Answer {
+	r.PID = cmp.Or(r.PID, s.pid)
+	return s.target.Ask(r)
 }
 
 const failure = "E01"
 
 // Serve talks to one gdb, until it leaves or the process ends. If gdb just goes, the process runs on.
 func Serve(conn io.ReadWriter, target Target) {
-	s := &stub{target: target, reported: map[int32]int{}}
+	s := &stub{target: target, processes: map[int32]*process{}}
 	packets, done := make(chan string), make(chan struct{})
 	defer close(done)
 	go readPackets(conn, packets, done)
+	tell := func(stop string) {
+		if stop != "" {
+			writePacket(conn, stop)
+		}
+	}
 	var requests <-chan string // nothing is read until the process is there
 	for {
 		select {
-		case s.halted = <-target.Halted:
-			if s.thread = s.halted.TID; s.halted.Signal == 0 {
-				writePacket(conn, "N") // no thread that was resumed is left
+		case news := <-target.Halted:
+			if requests == nil {
+				s.halted, s.first, requests = news, news.PID, packets
+				s.add(s.first, new(breakpoints))
+				s.choose(0, 0)
 				continue
 			}
-			if s.reported[s.halted.TID] = s.halted.Signal; requests != nil {
-				writePacket(conn, s.why())
-			}
-			requests = packets
+			s.hear(news)
+			tell(s.nextStop())
 		case exit := <-target.Exited:
-			if exit.Signal != 0 {
-				writePacket(conn, fmt.Sprintf("X%02x", signalNumber(exit.Signal)))
-			} else {
-				writePacket(conn, fmt.Sprintf("W%02x", exit.Code))
+			s.hearAll()
+			if stop := s.nextStop(); stop != "" {
+				tell(stop)
+			} else if requests == nil || s.processes[s.first] != nil {
+				tell(s.end(s.first, exit.Code, exit.Signal))
 			}
 			return
 		case packet, open := <-requests:
-			switch {
-			case !open || packet == "D":
-				target.Ask(debug.Request{Op: debug.Detach})
-				writePacket(conn, "OK")
+			switch verb, rest, _ := strings.Cut(packet, ";"); {
+			case !open:
+				s.dropAll(debug.Detach)
 				return
 			case packet == "k":
-				target.Kill()
+				s.dropAll(debug.Kill)
 				return
 			case packet == interrupt:
-				target.Ask(debug.Request{Op: debug.Halt})
-			case strings.HasPrefix(packet, "vCont;"):
-				s.resume(packet)
+				s.interrupt()
+			case verb == "vCont":
+				tell(s.resume(strings.Split(rest, ";")))
+			case verb == "D" || verb == "vKill":
+				s.drop(cmp.Or(int32(number(rest)), s.pid), map[string]debug.Op{"D": debug.Detach, "vKill": debug.Kill}[verb])
+				tell("OK")
 			default:
 				writePacket(conn, s.answer(packet))
 			}
@@ -84,34 +102,19 @@ func Serve(conn io.ReadWriter, target Target) {
 	}
 }
 
-func (s *stub) why() string {
-	return fmt.Sprintf("T%02x%sthread:%x;", signalNumber(s.halted.Signal), s.watched(), s.halted.TID)
+func (s *stub) dropAll(op debug.Op) {
+	for pid := range s.processes {
+		s.drop(pid, op)
+	}
+	s.hearAll()
 }
 
-// resume does the actions of a vCont. gdb resumes one thread alone to take it past a breakpoint.
-func (s *stub) resume(packet string) {
-	r, actions := debug.Request{Op: debug.Resume, Watchpoints: s.watchpoints}, strings.Split(packet, ";")[1:]
-	for _, action := range actions {
-		verb, thread, _ := strings.Cut(action, ":")
-		tid := int32(number(thread))
-		if signal, given := strings.CutPrefix(verb, "C"); given {
-			s.setSignal(cmp.Or(tid, s.halted.TID), signalOf(int(number(signal))))
-		}
-		if len(actions) == 1 {
-			r.TID = tid
+func (s *stub) interrupt() {
+	for _, pid := range s.known() {
+		if s.processes[pid].running && !s.ask(debug.Request{Op: debug.Halt, PID: pid}).Failed {
+			return
 		}
 	}
-	for tid := range s.reported {
-		if r.TID == 0 || r.TID == tid {
-			s.setSignal(tid, 0)
-		}
-	}
-	s.target.Ask(r)
-}
-
-func (s *stub) setSignal(tid int32, signal int) {
-	s.target.Ask(debug.Request{Op: debug.SetSignal, TID: tid, Signal: signal, Reported: s.reported[tid]})
-	delete(s.reported, tid)
 }
 
 // number reads hexadecimal. Anything else, such as the -1 that means all threads, is 0.
@@ -130,16 +133,17 @@ func (s *stub) answer(packet string) string {
 		return s.why()
 	case 'H':
 		if tid, found := strings.CutPrefix(rest, "g"); found {
-			s.thread = cmp.Or(int32(number(tid)), s.halted.TID)
+			return s.choose(parseThread(tid))
 		}
 		return "OK"
 	case 'T':
-		return done(s.target.Ask(debug.Request{Op: debug.ReadRegisters, TID: int32(number(rest))}))
+		pid, tid := parseThread(rest)
+		return done(s.ask(debug.Request{Op: debug.ReadRegisters, PID: pid, TID: tid}))
 	case 'g':
-		return bytesOf(s.target.Ask(debug.Request{Op: debug.ReadRegisters, TID: s.thread}))
+		return bytesOf(s.ask(debug.Request{Op: debug.ReadRegisters, TID: s.thread}))
 	case 'G':
 		data, _ := hex.DecodeString(rest)
-		return done(s.target.Ask(debug.Request{Op: debug.WriteRegisters, TID: s.thread, Data: data}))
+		return done(s.ask(debug.Request{Op: debug.WriteRegisters, TID: s.thread, Data: data}))
 	case 'm':
 		addr, size, _ := strings.Cut(rest, ",")
 		return bytesOf(s.readMemory(number(addr), number(size)))
@@ -179,7 +183,7 @@ func (s *stub) writeMemory(request string) string {
 	}
 	for addr := number(start); len(data) > 0; {
 		size := min(uint64(len(data)), page-addr%page)
-		if s.target.Ask(debug.Request{Op: debug.WriteMemory, Addr: addr, Data: data[:size]}).Failed {
+		if s.ask(debug.Request{Op: debug.WriteMemory, Addr: addr, Data: data[:size]}).Failed {
 			return failure
 		}
 		addr, data = addr+size, data[size:]
@@ -191,13 +195,23 @@ func (s *stub) query(packet string) string {
 	name, rest, _ := strings.Cut(packet, ":")
 	switch name {
 	case "qSupported":
-		return fmt.Sprintf("PacketSize=%x;qXfer:features:read+;qXfer:auxv:read+;qXfer:exec-file:read+;qXfer:threads:read+;no-resumed+", longestPacket)
+		s.multiprocess = strings.Contains(rest, "multiprocess+")
+		s.follows = s.multiprocess && strings.Contains(rest, "vfork-events+") && strings.Contains(rest, "exec-events+")
+		return fmt.Sprintf("PacketSize=%x;qXfer:features:read+;qXfer:auxv:read+;qXfer:exec-file:read+;qXfer:threads:read+;no-resumed+;"+
+			"multiprocess+;fork-events+;vfork-events+;exec-events+", longestPacket)
 	case "vCont?":
 		return "vCont;c;C"
 	case "qC":
-		return fmt.Sprintf("QC%x", s.halted.TID)
+		return "QC" + s.threadName(s.halted.PID, s.halted.TID)
 	case "qAttached":
+		if s.target.Exited == nil {
+			return "1"
+		}
 		return "0"
+	case "qSymbol":
+		return s.symbol(rest)
+	case "qGetTLSAddr":
+		return s.threadLocal(rest)
 	case "vFile":
 		return s.file(rest)
 	case "qXfer":
@@ -210,16 +224,18 @@ func (s *stub) query(packet string) string {
 func (s *stub) object(name string) []byte {
 	switch name {
 	case "features":
-		return description(debug.VectorSize(s.target.Ask(debug.Request{Op: debug.ReadRegisters, TID: s.thread}).Data))
+		return description(debug.VectorSize(s.ask(debug.Request{Op: debug.ReadRegisters, TID: s.thread}).Data))
 	case "auxv":
-		return s.target.Ask(debug.Request{Op: debug.ReadAux}).Data
+		return s.ask(debug.Request{Op: debug.ReadAux}).Data
 	case "exec-file":
-		return []byte(s.target.Ask(debug.Request{Op: debug.ReadAux}).Path)
+		return []byte(s.ask(debug.Request{Op: debug.ReadAux}).Path)
 	}
 	list := []byte("<threads>")
-	for _, tid := range s.target.Ask(debug.Request{Op: debug.ListThreads}).Threads {
-		if a := s.target.Ask(debug.Request{Op: debug.ReadRegisters, TID: tid}); !a.Failed {
-			list = fmt.Appendf(list, `<thread id="%x" core="%d">on kernel %d</thread>`, tid, a.Kernel, a.Kernel)
+	for _, pid := range s.known() {
+		for _, tid := range s.ask(debug.Request{Op: debug.ListThreads, PID: pid}).Threads {
+			if a := s.ask(debug.Request{Op: debug.ReadRegisters, PID: pid, TID: tid}); !a.Failed {
+				list = fmt.Appendf(list, `<thread id="%s" core="%d">on kernel %[2]d</thread>`, s.threadName(pid, tid), a.Kernel)
+			}
 		}
 	}
 	return append(list, "</threads>"...)
