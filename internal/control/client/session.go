@@ -70,6 +70,7 @@ type session struct {
 	owed      int      // credit for those changes
 	lastWords []string // the notes of Done
 	copied    func()   // ends the sign of progress
+	admitted  func()   // likewise, while the job waits for memory
 	debugger  *debugger
 	end       *message.Exited // as the kernel has told it
 	result    Result
@@ -195,6 +196,7 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer s.dropLayer()
+	defer s.showQueued(false)
 	s.startStreams(ctx, greeting)
 	if s.inputFile != nil {
 		defer s.inputFile.locks.close()
@@ -374,6 +376,8 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.measureInput(ctx)
 	case message.InspectOutput:
 		s.inspectOutput(ctx, m)
+	case message.AwaitsMemory:
+		s.showQueued(bool(m))
 	case message.Signalled:
 		if s.undelivered--; s.undelivered == 0 {
 			s.ending = 0
@@ -410,6 +414,15 @@ func (s *session) handle(ctx context.Context, m any) error {
 		return fmt.Errorf("the kernel sent an unexpected %T", m)
 	}
 	return nil
+}
+
+func (s *session) showQueued(waits bool) {
+	if s.admitted != nil {
+		s.admitted()
+	}
+	if s.admitted = nil; waits {
+		s.admitted = s.job.Waiting("waiting for other jobs to give up memory")
+	}
 }
 
 // finish takes the job's last word.

@@ -62,6 +62,17 @@ func (l *Line) Lock(t *node.Task) error {
 	return nil
 }
 
+// LockOnce is Lock for a request that remembers whether it has joined the queue, which may then be of any length.
+func (l *Line) LockOnce(t *node.Task, joined *bool) error {
+	if !*joined {
+		*joined, l.queue = true, append(l.queue, t)
+	}
+	if l.queue[0] != t {
+		return node.ErrWait
+	}
+	return nil
+}
+
 // Unlock ends t's turn, or gives up its place in the queue. Without either it does nothing.
 func (l *Line) Unlock(t *node.Task) {
 	i := slices.Index(l.queue, t)

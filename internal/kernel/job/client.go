@@ -24,6 +24,7 @@ type client struct {
 	// stranger says that it did not start the job, and is here for the first time.
 	stranger bool
 
+	toldQueued        bool
 	greeted, toldExit bool
 	sending           sending
 	gate              *inputGate // or nil
@@ -126,6 +127,7 @@ func (c *client) step(t *node.Task) error {
 		}
 	}
 	if !c.toldExit {
+		c.tellOfQueue(t)
 		if tr := j.streams.transcript; j.stage <= draining || j.unsettled && !c.request.Peek || tr.behind(message.Stdout) || tr.behind(message.Stderr) {
 			return node.ErrWait
 		}
@@ -162,6 +164,18 @@ func (c *client) step(t *node.Task) error {
 		j.discard(n, 0)
 	}
 	return nil
+}
+
+// tellOfQueue tells the client when its job begins to wait for memory, and when it ceases to.
+func (c *client) tellOfQueue(t *node.Task) {
+	r := c.job.reservation
+	if r == nil {
+		return
+	}
+	if _ = r.Changed.Wait(t); r.Waits() != c.toldQueued {
+		c.toldQueued = r.Waits()
+		t.Node.TellClient(c.peer, message.AwaitsMemory(c.toldQueued))
+	}
 }
 
 func (c *client) greet(n *node.Node) {

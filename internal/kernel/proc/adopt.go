@@ -128,7 +128,7 @@ type becomeSibling struct {
 
 func (s *becomeSibling) step(t *node.Task, p *Process, pid PID) error {
 	group := s.group
-	if s.listing.Do(t, p.table.maker(group), enrol{Group: group, Add: []PID{pid}}) == node.ErrWait {
+	if s.listing.Do(t, p.table.maker(group), &enrol{Group: group, Add: []PID{pid}}) == node.ErrWait {
 		return node.ErrWait
 	}
 	err := s.handOver.step(t, p, true, func() []orphan { return []orphan{{PID: pid, Parent: Init, Group: group, Listed: true, Sibling: true}} })

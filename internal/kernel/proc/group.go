@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	codec.Register(enrol{}, (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, markRemains{}, groupSession{}, (*FindSession)(nil))
+	codec.Register((*enrol)(nil), (*signalGroup)(nil), (*walk)(nil), (*SetGroup)(nil), markRooted{}, markRemains{}, groupSession{}, (*FindSession)(nil))
 }
 
 // A group is a process group, at the kernel that made its number.
@@ -36,9 +36,11 @@ type enrol struct {
 	Create         bool
 	Add            []PID
 	Remove         PID
+
+	inLine bool
 }
 
-func (r enrol) Serve(t *node.Task) (any, error) {
+func (r *enrol) Serve(t *node.Task) (any, error) {
 	k := Of(t.Node)
 	g := k.groups[r.Group]
 	if g == nil && r.Create {
@@ -48,7 +50,7 @@ func (r enrol) Serve(t *node.Task) (any, error) {
 	if g == nil {
 		return nil, abi.EPERM
 	}
-	if err := g.line.Lock(t); err != nil {
+	if err := g.line.LockOnce(t, &r.inLine); err != nil {
 		return nil, err
 	}
 	defer k.unlockGroup(t, r.Group)
@@ -82,7 +84,7 @@ func (p *Process) livingIn(id PID) []PID {
 // leaveGroup lists heirs among a group's roots, in the process's place. It may return ErrWait.
 // A root that ends stays one until it is reaped, so that its group can still be signalled and joined.
 func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID, heirs []PID) error {
-	r, stays := enrol{Group: id, Add: heirs}, id == p.attributes.Group
+	r, stays := &enrol{Group: id, Add: heirs}, id == p.attributes.Group
 	if !stays {
 		r.Remove = p.PID
 	}
@@ -96,7 +98,9 @@ func (p *Process) leaveGroup(t *node.Task, ask *node.Ask, id PID, heirs []PID) e
 }
 
 // unlist takes a process that has ended off a group's roots.
-func (k *Table) unlist(pid, group PID) { k.node.Post(k.maker(group), enrol{Group: group, Remove: pid}) }
+func (k *Table) unlist(pid, group PID) {
+	k.node.Post(k.maker(group), &enrol{Group: group, Remove: pid})
+}
 
 // noteListed follows a listing that another has made, who could not know whether the process was still in the group.
 func (p *Process) noteListed(group PID) {
@@ -312,7 +316,7 @@ func (r *SetGroup) moveZombie(t *node.Task) error {
 		return nil
 	}
 	if !r.moved {
-		join := enrol{Group: r.Group, Session: r.CallerSession, Create: r.Group == r.PID, Add: []PID{r.PID}}
+		join := &enrol{Group: r.Group, Session: r.CallerSession, Create: r.Group == r.PID, Add: []PID{r.PID}}
 		if err := r.joining.Do(t, k.maker(r.Group), join); err != nil {
 			return err
 		}
@@ -349,7 +353,7 @@ func (r *SetGroup) move(t *node.Task, p *Process) error {
 		session = p.PID
 	}
 	if !r.moved {
-		join := enrol{Group: r.Group, Session: session, Create: r.Group == p.PID, Add: []PID{p.PID}}
+		join := &enrol{Group: r.Group, Session: session, Create: r.Group == p.PID, Add: []PID{p.PID}}
 		if err := r.joining.Do(t, k.maker(r.Group), join); err != nil {
 			return err
 		}

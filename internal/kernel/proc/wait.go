@@ -122,7 +122,7 @@ func (r *reap) Serve(t *node.Task) (any, error) {
 }
 
 func (r *reap) leave(t *node.Task, group PID) error {
-	if r.leaving.Do(t, Of(t.Node).maker(group), enrol{Group: group, Remove: r.PID}) == node.ErrWait {
+	if r.leaving.Do(t, Of(t.Node).maker(group), &enrol{Group: group, Remove: r.PID}) == node.ErrWait {
 		return node.ErrWait
 	}
 	return nil

@@ -29,6 +29,9 @@ const (
 
 // A Reservation is the task that has a job's claim on memory, at its anchor.
 type Reservation struct {
+	// Changed is woken when Waits may give another answer.
+	Changed node.Queue
+
 	root     *proc.Root
 	wants    uint64
 	claimant *claimant
@@ -69,6 +72,7 @@ func (r *Reservation) Serve(t *node.Task) (any, error) {
 		r.claimant = newClaimant(t, claim{Rank: proc.Of(n).RankOf(r.root.Job), Wants: r.wants, Standing: waiting})
 	}
 	c := r.claimant
+	r.Changed.WakeAll()
 	if r.over {
 		c.withdraw()
 		r.root.Allow(n, r.wants)

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{})
+	codec.Register(Attach{}, Launching{}, Attached{}, Collected{}, Kill{}, Killed{}, ListJobs{}, Jobs{}, AwaitsMemory(false))
 }
 
 // What a kernel keeps for clients that are not there. At a bound the writer waits, or the new job is refused.
@@ -127,6 +127,9 @@ type Waiter struct {
 	For   string
 	Place int
 }
+
+// AwaitsMemory tells a client whether its job is now queued for that.
+type AwaitsMemory bool
 
 // What a job may wait for.
 const (
