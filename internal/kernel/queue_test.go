@@ -46,6 +46,9 @@ func TestQueue(t *testing.T) {
 			var ends []func() error
 			for _, job := range c.jobs {
 				finish, err := startJob(chip, "ok\n", job)
+				if err == nil {
+					err = chip.RunFor(100 * time.Millisecond) // or the next could overtake it
+				}
 				if err != nil {
 					return err
 				}
