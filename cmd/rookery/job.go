@@ -45,17 +45,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		started := showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))
-		c, err := chip.Temporary(opts)
-		started()
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		ctx, abort := context.WithCancelCause(cmd.Context())
-		defer abort(nil)
-		go func() { abort(c.WatchWith(ctx, lookout(c, nil))) }()
-		return jobFlags.run(ctx, c, args)
+		return jobFlags.runAlone(cmd.Context(), opts, args)
 	}
 	return cmd
 }
@@ -85,9 +75,7 @@ func execCommand() *cobra.Command {
 		if cmd.Flags().Changed("via") {
 			jobFlags.job.Via = via
 		}
-		ctx, stop := watch(cmd.Context(), c, jobFlags.job.Via)
-		defer stop()
-		return jobFlags.run(ctx, c, args)
+		return jobFlags.runOn(cmd.Context(), c, args)
 	}
 	return cmd
 }
@@ -185,6 +173,9 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 				signal.Notify(signals, sig)
 			}
 		}
+		if job.Emulated != nil {
+			signal.Notify(signals, otherSignals...)
+		}
 		signal.Notify(continued, syscall.SIGCONT)
 		if terminal && allowTerminal {
 			takeBack = lendTerminal(job)
@@ -193,11 +184,33 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 	return func() { takeBack() }
 }
 
+// runAlone runs the job on a chip of its own.
+func (f *jobFlags) runAlone(ctx context.Context, opts chip.Options, args []string) error {
+	started := showProgress(fmt.Sprintf("starting %d kernels", opts.Description.Kernels()))
+	c, err := chip.Temporary(opts)
+	started()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	go func() { abort(c.WatchWith(ctx, lookout(c, nil))) }()
+	return f.run(ctx, c, args)
+}
+
+// runOn runs the job on a chip that is up.
+func (f *jobFlags) runOn(ctx context.Context, c *chip.Chip, args []string) error {
+	ctx, stop := watch(ctx, c, f.job.Via)
+	defer stop()
+	return f.run(ctx, c, args)
+}
+
 // run runs the job with this process's streams and signals.
 func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	job := f.job
 	job.OwnStore = store.Default
-	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", !job.Sweep, true
+	job.Args, job.Stats, job.Lasting, job.NoteUnkept = args, f.stats != "", !job.Sweep, job.Emulated == nil
 	statsFile, err := createOutput(c, &job, "stats", f.stats)
 	if err != nil {
 		return err
@@ -233,6 +246,9 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 	stats := func(w io.Writer) error { return printStats(w, result) }
 	if err := errors.Join(f.insight.endCalls(), writeOutput(statsFile, stats), f.insight.write(args, result)); err != nil {
 		return err
+	}
+	if job.Emulated != nil && result.Signal != 0 && result.Status == 128+result.Signal {
+		return fatalSignal(result.Signal)
 	}
 	return exitStatus(result.Status)
 }

@@ -28,7 +28,7 @@ func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)
 
 func main() {
 	chip.Main()
-	err := rootCommand().Execute()
+	err := execute()
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		os.Exit(int(status))
 	}
@@ -36,6 +36,14 @@ func main() {
 		say("%v", advised(err))
 		os.Exit(message.Failure)
 	}
+}
+
+// execute runs the command. A harness starts the emulator for each test, so that does not wait for the others to be made.
+func execute() error {
+	if args, is := emulatorArguments(os.Args); is {
+		return emulate(args)
+	}
+	return rootCommand().Execute()
 }
 
 func rootCommand() *cobra.Command {

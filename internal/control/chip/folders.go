@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"rookery/internal/codec"
@@ -200,3 +202,13 @@ func (c *Chip) folderAccount() foldermsg.Account {
 
 // FolderGateway is the kernel that is home to the files of this user's folders.
 func (c *Chip) FolderGateway() int { return c.folderAccount().Gateway(c.Kernels()) }
+
+// RootAccount is the one that has this process's root as a sparse folder. Each root has its own, and so has each set of mounts.
+func (c *Chip) RootAccount() foldermsg.Account {
+	var root syscall.Stat_t
+	_ = syscall.Stat("/", &root)                  // or else it cannot be served either
+	mounts, _ := os.Readlink("/proc/self/ns/mnt") // likewise
+	which := foldermsg.Account(crc32.ChecksumIEEE(fmt.Append(nil, mounts, root.Dev, root.Ino))) + 1
+	own, kernels := c.folderAccount(), foldermsg.Account(c.Kernels())
+	return (own/kernels/2+which)*kernels + own%kernels
+}

@@ -59,7 +59,7 @@ func machineOf(name string) (machine elf.Machine, ok bool) {
 func (s *session) refuse(m message.Refused) {
 	program := s.start.Args[0]
 	s.result.Status, s.pathTaken = m.Status, m.PathTaken
-	if !m.Absent || s.start.Carried != (image.Hash{}) || s.isInFolder(program) {
+	if !m.Absent || s.start.Emulated != nil || s.start.Carried != (image.Hash{}) || s.isInFolder(program) {
 		s.note("%s", m.Reason)
 		return
 	}

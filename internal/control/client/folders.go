@@ -73,7 +73,11 @@ func (s *session) shareFolders(ctx context.Context) error {
 	limits := s.limits()
 	return parallel.Each(len(s.folders), atOnce, func(i int) error {
 		f := s.folders[i]
-		shared, err := s.chip.ShareFolder(ctx, f.top, folder.Offer{Folder: f.mount.Live, Limits: limits}, s.reports.Add)
+		offer := folder.Offer{Folder: f.mount.Live, Limits: limits}
+		if s.start.Emulated != nil {
+			offer.Sparse = s.chip.RootAccount()
+		}
+		shared, err := s.chip.ShareFolder(ctx, f.top, offer, s.reports.Add)
 		if err == folder.ErrNotServed {
 			return s.missingError(f)
 		} else if err != nil {

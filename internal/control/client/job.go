@@ -46,6 +46,8 @@ type Job struct {
 	OwnStore func() (store.Store, error)
 	// Cwd is absolute, or relative to /job. With neither it nor Dir, it is this process's own if a mount has that.
 	Cwd string
+	// Emulated, if set, gives the job this process's files, working directory and user in the place of all those, and just Env for its environment.
+	Emulated *message.Emulated
 	// Via is the one instance to talk to, and the kernel to start on.
 	Via *int
 	// Anchor, without Via, is the kernel to start on, wherever that runs.
@@ -122,6 +124,8 @@ type Result struct {
 	ID message.JobID
 	// Status is the guest's exit status, 128 plus a signal, or one of package message's.
 	Status int
+	// Signal is the one that the first process died of, or 0.
+	Signal int
 	// Notes are for the user: why the program could not start, or which files were kept twice.
 	Notes []string
 	// Counters are the job's own; but messages, page transfers, commits and take-overs are those of
@@ -160,7 +164,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	if t := s.job.Terminal; t != nil {
 		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
-		if t.Kind != "" && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
+		if t.Kind != "" && job.Emulated == nil && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
 			s.start.Env = append(slices.DeleteFunc(s.start.Env, hasKey("TERM")), "TERM="+t.Kind)
 		}
 	}
@@ -220,6 +224,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	}
 	if err := s.chip.CheckImageIsWhole(); err != nil {
 		return err
+	}
+	if job.Emulated != nil {
+		return s.prepareEmulated(ctx)
 	}
 	root, err := s.disk.OpenTree(s.chip.Image)
 	if err != nil {

@@ -457,7 +457,7 @@ func (s *session) exit(m message.Exited) {
 	if m.Signal == int(syscall.SIGKILL) && s.killedFor != 0 {
 		m.Signal = int(s.killedFor)
 	}
-	if s.exited, s.result.Status = true, m.Status(); s.debugger != nil {
+	if s.exited, s.result.Status, s.result.Signal = true, m.Status(), m.Signal; s.debugger != nil {
 		offer(s.debugger.exited, m)
 	}
 	if s.overdue = m.TimedOut && !s.stranger; m.TimedOut {

@@ -20,7 +20,7 @@ import (
 // the gateway, and so are the files that came from the host. A regular file that a guest makes is homed where it is made.
 //
 // This file has the gateway's state, and mounts. folder_server.go has the conversation with a server, and folder_journal.go the
-// changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go and folder_ahead.go, brought
+// changes that go to it. folder_records.go says what the gateway knows of each file. Names are fetched in folder_list.go, folder_sparse.go and folder_ahead.go, brought
 // up to date in folder_merge.go, written through in folder_names.go and put away in folder_evict.go. At a file's home, folder_edit.go
 // notes what guests change, folder_flush.go writes that behind, and folder_fetch.go takes the host's version in.
 // folder_sync.go orders all that against input and output, folder_locks.go has the locks,
@@ -89,6 +89,7 @@ type folder struct {
 	listers     map[node.Name]*lister
 	fetchers    map[node.Name]*fetcher
 	walk        treeWalk
+	favourites  []hostName // see favour
 	// held counts the kernels that have each file open. holders are on their way to say so, and tracing counts the tracers.
 	held    map[node.Name]int
 	holders []*holder
@@ -304,7 +305,7 @@ type folderLink struct {
 
 // tellIfDangling follows a name that was not found. The user is told if a link of the host's has led there, out of the job's folders.
 func (p *Path) tellIfDangling(n *node.Node) {
-	if p.more == nil || p.more.folderLink == nil || p.dir.Volume.Kind == Live {
+	if p.more == nil || p.more.folderLink == nil || p.dir.Volume.Kind == Live || p.caller.Mounts.isHosts() {
 		return
 	}
 	if l := p.more.folderLink; len(p.rest) >= l.rest {

@@ -311,7 +311,7 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 			break
 		}
 		for ; len(r.left) > 0 && r.round.Len() < atOnce; r.left = r.left[1:] {
-			r.round.Ask(t, n.ID, &lister{folder: f, dir: r.left[0], all: true})
+			r.round.Ask(t, n.ID, g.relister(f, r.left[0]))
 		}
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {

@@ -25,6 +25,9 @@ func (w *treeWalk) underWay(n *node.Node) bool {
 
 // noteWait follows the start of a lister that a job waits for.
 func (g *gateway) noteWait(n *node.Node, f *folder, dir Ref) {
+	if f.name.Sparse { // it has the host's /proc, and whatever else is mounted there
+		return
+	}
 	w := &f.walk
 	if n.Now() > w.last+scanGap {
 		w.waits = 0

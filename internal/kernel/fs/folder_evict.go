@@ -171,9 +171,10 @@ func (e *eviction) Serve(t *node.Task) (any, error) {
 			packed.entries = append(packed.entries, packedEntry{foldermsg.Entry{Name: l.Name, Stat: hostStat(g.files.Look(name), in)}, l.Position})
 			g.putName(n, hostName{e.dir, l.Name}, Entry{})
 			g.release(n, name)
+			delete(g.files.Get(e.dir).directory.vouched, l.Name)
 		}
 	}
-	if len(packed.entries) > 0 {
+	if len(packed.entries) > 0 && g.files.Look(e.dir).directory.listed {
 		slices.SortFunc(packed.entries, func(a, b packedEntry) int { return a.compare(b.Name) })
 		dir := g.files.Get(e.dir)
 		dir.directory.listed, dir.directory.evicted, dir.directory.looks = false, true, nil
@@ -215,7 +216,7 @@ func (g *gateway) isQuiet(n *node.Node, name node.Name) bool {
 		return !g.folder(c.Folder).reachable() || g.folder(c.Folder).absence.catchingUp > 0
 	}
 	d := dir.directory
-	return d.listed && len(d.pending)+len(d.doubts)+len(sh.claimed) == 0 && sh.phase == inUse && dir.seen.ID != foldermsg.FileID{} &&
+	return (d.listed || d.vouched != nil && !d.evicted) && len(d.pending)+len(d.doubts)+len(sh.claimed) == 0 && sh.phase == inUse && dir.seen.ID != foldermsg.FileID{} &&
 		!slices.ContainsFunc(d.checks, isAway)
 }
 

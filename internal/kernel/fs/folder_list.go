@@ -1,7 +1,6 @@
 package fs
 
 import (
-	"maps"
 	"slices"
 
 	"rookery/internal/abi"
@@ -25,6 +24,10 @@ type hostDirectory struct {
 	// unreadable says that the host has refused the last listing of all its names.
 	unreadable bool
 	checks     checkList
+	// vouched has, in a sparse folder, the names that the server reports on, each with the last mount before its last look.
+	// wanted are those that it is to be asked about, in order.
+	vouched map[string]uint32
+	wanted  []string
 	// doubts are the names that the host must be asked about, each since a time of the gateway's clock.
 	doubts  map[string]uint64
 	pending map[string]pendingName
@@ -77,6 +80,12 @@ func (l checkList) expire(folder uint32) {
 	if i := l.index(folder); i >= 0 {
 		l[i].Mount = 0
 	}
+}
+
+// distrust is for a directory that a folder's server does not report on any more.
+func (d *hostDirectory) distrust(folder uint32) {
+	d.checks.expire(folder)
+	d.vouched, d.wanted = nil, nil
 }
 
 func (g *gateway) noteListed(f *folder, name node.Name, mount uint32) {
@@ -232,7 +241,7 @@ func (l *lister) Serve(t *node.Task) (any, error) {
 	if dir := g.files.Look(l.dir); err == nil && dir != nil && (len(dir.directory.doubts) > 0 || l.again) {
 		g.list(t.Node, l.folder, l.dir, l.again)
 	} else if err != nil && err != errAbsent && g.isDirectory(l.dir) { // the server does not watch it
-		g.files.Get(l.dir).directory.checks.expire(l.folder.number)
+		g.files.Get(l.dir).directory.distrust(l.folder.number)
 		postRecalls(t.Node, l.dir)
 	}
 	g.changed.WakeAll()
@@ -279,12 +288,12 @@ func (l *lister) ask(t *node.Task, g *gateway) error {
 		return g.changed.Wait(t)
 	case m.Dir == foldermsg.FileID{}:
 		return errAbsent
-	case !d.listed && g.packed.Look(dir.key()) == nil && (l.all || !d.unreadable), l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
+	case !d.listed && g.packed.Look(dir.key()) == nil && (l.all || !d.unreadable && !l.folder.name.Sparse), l.all && len(d.doubts) > 0, len(d.doubts) > foldermsg.MostEntries:
 		m.Whole = true
-	case !l.all && len(d.doubts) == 0:
+	case !l.all && len(d.doubts)+len(d.wanted) == 0:
 		return nil
 	case !l.all:
-		m.Names = slices.Sorted(maps.Keys(d.doubts))
+		m.Names = d.namesToAsk()
 	}
 	l.byName = len(m.Names) > 0
 	l.question = g.ask(t.Node, l.folder, l.dir, func(number uint64) any {
@@ -305,7 +314,7 @@ func (sh *shard) grantCurrent(t *node.Task, dir *Ref, sl *slot, g *grantNames) b
 		}
 		return true
 	}
-	if sl.name == ".." && file != nil && !file.directory.frozen {
+	if g.VouchedUpTo = gatewayPart.Of(t.Node).vouchedUpTo(t.Node, dir, sl.name); g.VouchedUpTo != 0 || sl.name == ".." && file != nil && !file.directory.frozen {
 		sh.grantSingly(t, sl)
 		g.Name = sl.name
 	}

@@ -101,7 +101,7 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 		m.begun = true
 		if m.applied = m.listing.Errno != 0; m.applied {
 			m.freeze.add(t, m.dir)
-			g.files.Get(m.dir).directory.checks.expire(f.number)
+			g.files.Get(m.dir).directory.distrust(f.number)
 		} else {
 			m.freezeAffected(t, g, f)
 		}
@@ -120,6 +120,8 @@ func (m *listingMerge) step(t *node.Task, g *gateway, f *folder) error {
 	if q := m.question; q != nil && g.isDirectory(m.dir) && len(q.message.(foldermsg.List).Names) == 0 {
 		g.noteListed(f, m.dir, q.lastMount)
 		g.files.Get(m.dir).directory.unreadable = false
+	} else if q != nil && g.isDirectory(m.dir) && f.name.Sparse {
+		g.files.Get(m.dir).directory.vouch(q.message.(foldermsg.List).Names, q.lastMount)
 	}
 	tellWatchers(t.Node, m.events)
 	return nil
@@ -140,12 +142,12 @@ func (m *listingMerge) findDirectory(n *node.Node, g *gateway, f *folder) bool {
 		m.dir = known.name
 	}
 	if g.isDirectory(m.dir) {
-		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted || d.unreadable {
+		if d := g.files.Look(m.dir).directory; m.question != nil || d.listed || d.evicted || d.unreadable || f.name.Sparse {
 			g.unpack(n, f, m.dir)
 			return true
 		}
 	}
-	if m.question == nil && m.listing.Errno == 0 {
+	if m.question == nil && m.listing.Errno == 0 && !f.name.Sparse {
 		g.packListing(f, key, m.listing)
 	}
 	return false

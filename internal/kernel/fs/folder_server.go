@@ -153,6 +153,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		if err := r.refreshSubject(t, g, f, m.Question, m.Errno, &m.Top); err != nil {
 			return err
 		}
+		g.vouchChecked(f, f.question(m.Question))
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Written:
 		if file := g.files.Look(fileOf(m.File)); file != nil && len(file.names) == 0 && !g.unanswered(file.lastChange) {

@@ -51,6 +51,9 @@ func SyncFolders(t *node.Task, round *node.Round, volumes []Volume, depth Depth)
 
 // WritableFolders lists the live folders that a process can change.
 func (c *Context) WritableFolders() (volumes []Volume) {
+	if c.Mounts.isHosts() {
+		volumes = append(volumes, c.Mounts.Root.Volume)
+	}
 	for _, m := range c.Mounts.all() {
 		if v := m.Top.Volume; v.Kind == Live && !v.ReadOnly {
 			volumes = append(volumes, v)
@@ -239,7 +242,7 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 }
 
 func (g *gateway) askCheck(n *node.Node, f *folder) *question {
-	return g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number} })
+	return g.ask(n, f, f.top, func(number uint64) any { return foldermsg.Check{Question: number, Names: g.favouriteNames(f)} })
 }
 
 // A hostCheck is a Check. It flushes first, since the host's version of a file is overlooked while the chip has changes to it.

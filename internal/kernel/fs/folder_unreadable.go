@@ -19,6 +19,9 @@ func (w *listWait) stepFor(t *node.Task, at place) error {
 		return nil
 	}
 	g := gatewayPart.Of(t.Node)
+	if f := g.folder(at.Dir.Volume.Number); f != nil && f.name.Sparse {
+		return w.stepSparse(t, f, at)
+	}
 	if file := g.files.Look(at.Dir.Inode); file == nil || !file.directory.unreadable {
 		err := w.step(t, at.Dir, false)
 		if err != abi.EACCES {
@@ -30,10 +33,8 @@ func (w *listWait) stepFor(t *node.Task, at place) error {
 		return w.step(t, at.Dir, false)
 	}
 	d, name := file.directory, at.hostName()
-	if l := w.lister; l != nil && l.done && l.dir == name.Dir {
-		if w.lister = nil; l.err != nil && l.err != errAbsent && l.err != errBusy && l.byName {
-			return l.err
-		}
+	if err := w.refusalByName(name.Dir); err != nil {
+		return err
 	}
 	d.unreadable = true
 	f.users.Add(t.From)
@@ -51,6 +52,16 @@ func (w *listWait) stepFor(t *node.Task, at place) error {
 	}
 	w.lister = g.list(t.Node, f, name.Dir, false)
 	return g.changed.Wait(t)
+}
+
+// refusalByName returns, once, the error with which the host has answered the List by name that was waited for.
+func (w *listWait) refusalByName(dir node.Name) error {
+	if l := w.lister; l != nil && l.done && l.dir == dir {
+		if w.lister = nil; l.err != errAbsent && l.err != errBusy && l.byName {
+			return l.err
+		}
+	}
+	return nil
 }
 
 // patchesUnread reports whether an edit changes a file in place whose bytes the chip cannot have. It then only goes to the host, by itself.

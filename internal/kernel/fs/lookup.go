@@ -164,6 +164,8 @@ type grantNames struct {
 	Attributes  *grantAttributes
 	// Listed says for which mounts of a live folder the grants hold.
 	Listed listedFor
+	// VouchedUpTo does so for a single name of a sparse folder.
+	VouchedUpTo uint32
 
 	// These are for a scan, and for grantNeighbours.
 	OtherClasses    []grantNames

@@ -93,7 +93,7 @@ func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 	}
 	up := directory(Ref{})
 	switch v := dir.Volume; {
-	case dir.isRoot():
+	case table.isRoot(dir):
 		up.Ref = dir
 	case dir.isTop():
 		switch up.Target = tops[dir.node()].name; dir.node() {
@@ -149,7 +149,7 @@ func (c *Context) List() (list []Mounted) {
 	add("/proc", Volume{Kind: Proc})
 	add("/sys", Volume{Kind: Sys})
 	for _, path := range []string{"/tmp", "/var/tmp", "/dev/shm", "/root"} {
-		if path != "/root" || !root.writable() {
+		if path == "/dev/shm" || root.Kind != Live && (path != "/root" || !root.writable()) {
 			add(path, Volume{Kind: Shared})
 		}
 	}

@@ -37,7 +37,7 @@ func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
 	if !m.begun {
 		m.begun, m.at = true, dir
 	}
-	for !m.at.isRoot() && (m.Root == nil || m.at != *m.Root) {
+	for !m.Mounts.isRoot(m.at) && (m.Root == nil || m.at != *m.Root) {
 		if !m.finder.ask.Begun() && m.at.Volume.checkIndex(t.Node) != nil {
 			return "", abi.EIO
 		}
@@ -67,7 +67,7 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 	first := len(names) - 1
 	names[first] = name
 	mountPath, inMount := "", 0
-	for !dir.isRoot() && first > 1 {
+	for !table.isRoot(dir) && first > 1 {
 		if path := table.pathOf(dir); path != "" {
 			mountPath, inMount = path, first
 		}
@@ -78,10 +78,10 @@ func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) str
 		first--
 		dir, names[first] = up.Ref, up.Target
 	}
-	if first--; !dir.isRoot() && mountPath != "" {
+	if first--; !table.isRoot(dir) && mountPath != "" {
 		first = inMount - 1
 		names[first] = mountPath
-	} else if !dir.isRoot() {
+	} else if !table.isRoot(dir) {
 		names[first] = "..."
 	}
 	return strings.Join(names[first:], "/")

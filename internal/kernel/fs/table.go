@@ -20,6 +20,7 @@ type Mounts struct {
 	Root   Ref
 	List   []Mount
 	stakes []stake
+	host   *hostRoot // nil unless Root is the host's (hostroot.go)
 }
 
 // A Mount puts the directory Top at a name in another.
@@ -53,6 +54,9 @@ func (m *Mounts) at(dir Ref, name string) Node {
 
 // covers is asked at every name of every walk, so for a plain job it is one comparison.
 func (m *Mounts) covers(dir Ref, name string) bool { return m != nil && m.at(dir, name).Type != 0 }
+
+// isRoot reports whether a directory is "/" to this job, or to some other.
+func (m *Mounts) isRoot(dir Ref) bool { return dir.isRoot() || m != nil && dir == m.Root }
 
 // above returns the ".." of a directory, if that is mounted.
 func (m *Mounts) above(top Ref) (Node, bool) {

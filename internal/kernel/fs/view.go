@@ -15,9 +15,10 @@ type view struct {
 	classes uint64
 	// differences has, for a granted class, the names that are not as in the base.
 	differences map[uint8]map[string]Entry
-	names       map[string]Entry // granted singly
-	spread      bool             // a hint, which never becomes wrong
-	checks      checkList        // of a live folder's directory
+	names       map[string]Entry        // granted singly
+	spread      bool                    // a hint, which never becomes wrong
+	checks      checkList               // of a live folder's directory
+	vouched     map[string]vouchedEntry // granted singly in a sparse folder
 }
 
 // view finds or makes the view of a directory, to which so much is about to be added.
@@ -46,7 +47,7 @@ const (
 func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 	if sh := s.shards.Look(dir.Inode); sh != nil && (!sh.spread || s.route(n, dir, name) == n.ID) {
 		switch sl := sh.slots.byName.Look(name); {
-		case dir.Volume.Kind == Live && name != ".." && !isCurrent(n, &dir),
+		case dir.Volume.Kind == Live && name != ".." && !isUsable(n, &dir, name),
 			dir.Volume.Kind == Live && name == ".." && isOrphan(n, dir),
 			sh.phase != inUse || sl != nil && sl.line.Busy() || sh.lentWith(n, name) != nil:
 			return Entry{}, unknown
@@ -60,7 +61,13 @@ func (s *state) peek(n *node.Node, dir Ref, name string) (Entry, knowledge) {
 		return b.entry(name), known
 	}
 	v := s.views[dir.Inode]
-	if v == nil || dir.Volume.Kind == Live && name != ".." && !v.checks.covers(&dir.Volume) {
+	if v == nil {
+		return Entry{}, unknown
+	}
+	if dir.Volume.Kind == Live && name != ".." && !v.checks.covers(&dir.Volume) {
+		if e, granted := v.vouched[name]; granted && e.upTo >= dir.Volume.Mount {
+			return e.entry, known
+		}
 		return Entry{}, unknown
 	}
 	if class := classOf(name); v.classes&(1<<class) != 0 {
@@ -98,7 +105,12 @@ func (g *grantNames) Install(n *node.Node) {
 		}
 		v.differences[g.Class] = g.Differences
 	}
-	if g.Name != "" {
+	if g.VouchedUpTo != 0 {
+		if v.vouched == nil {
+			v.vouched = map[string]vouchedEntry{}
+		}
+		v.vouched[g.Name] = vouchedEntry{g.Entry, g.VouchedUpTo}
+	} else if g.Name != "" {
 		if v.names == nil {
 			v.names = map[string]Entry{}
 		}
@@ -112,6 +124,7 @@ func (s *state) forgetName(dir node.Name, name string) {
 		v.classes &^= 1 << class
 		delete(v.differences, class)
 		delete(v.names, name)
+		delete(v.vouched, name)
 	}
 }
 

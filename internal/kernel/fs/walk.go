@@ -89,6 +89,7 @@ type progress struct {
 	holding     Holding
 	seen        *place // see NameTurn.Forgo
 	folderLink  *folderLink
+	detour      *detour
 	followed    bool // open is set
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves
@@ -158,6 +159,8 @@ func (p *Path) start(t *node.Task) error {
 		return abi.ENOTDIR
 	case !absolute && !p.caller.admits(&from.Volume):
 		return abi.EACCES
+	case p.whole[0] == '/' && p.caller.HasHostRoot():
+		return p.enterHostRoot(t)
 	default:
 		if p.dir = from.Ref; p.confined != nil {
 			p.confined.begin(p)

@@ -14,6 +14,7 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
+	"rookery/internal/kernel/sysctl"
 	"rookery/internal/storage/image"
 )
 
@@ -24,6 +25,7 @@ const carriedDir = "/host/"
 type launch struct {
 	claim     node.Ask
 	claimed   bool
+	release   node.Ask
 	folder    node.Round
 	openedFor string // the mount point of the last named volume
 	mounting  fs.Mounting
@@ -64,7 +66,7 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 	if err := l.program.Files.CloseAll(t); err != nil {
 		return nil, nil, err
 	}
-	return nil, cmp.Or(l.refusal, notFound(j.start.Args[0])), nil
+	return nil, cmp.Or(l.refusal, notFound(programOf(&j.start))), nil
 }
 
 func (l *launch) prepare(t *node.Task, j *job) error {
@@ -91,6 +93,11 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if err := l.mountFolders(t, j, account.credentials.Owner()); err != nil {
 		return err
 	}
+	if e := start.Emulated; e != nil && e.Release != "" {
+		if err := sysctl.Release.Set(t, &l.release, j.view.Job.Name(), e.Release[:min(len(e.Release), abi.HOST_NAME_MAX)]); err != nil {
+			return err
+		}
+	}
 	cwd := start.Cwd
 	if !path.IsAbs(cwd) {
 		cwd = "/job/" + cwd
@@ -98,6 +105,8 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	view, err := l.chdir.Step(t, j.view, account.credentials, cwd)
 	if err == node.ErrWait {
 		return err
+	} else if err != nil && start.Emulated != nil {
+		return fmt.Errorf("the working folder %s cannot be entered (%w); /dev, /proc and /sys are the chip's, and Rookery's own folders are hidden", cwd, err)
 	} else if err != nil {
 		return fmt.Errorf("--cwd %s cannot be entered (%w); give a folder of the chip's, from / or from /job", start.Cwd, err)
 	}
@@ -116,6 +125,9 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	l.program = proc.Program{Argv: start.Args, Env: account.environment(start.Env), FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
 	l.program.Credentials = account.credentials
 	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
+	if e := start.Emulated; e != nil {
+		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored
+	}
 	if start.Observe {
 		l.program.Observer, l.program.Profiled, l.program.Lockstep = j.starter, start.Profile, start.Lockstep
 	}
@@ -136,9 +148,19 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	return nil
 }
 
+func programOf(start *message.Start) string {
+	if start.Emulated != nil {
+		return start.Emulated.Program
+	}
+	return start.Args[0]
+}
+
 // candidates lists where the program may be, in order.
 func candidates(start *message.Start, carried bool) (paths []string) {
-	name := start.Args[0]
+	name := programOf(start)
+	if start.Emulated != nil && !strings.Contains(name, "/") {
+		paths = append(paths, name)
+	}
 	if name != "" && !strings.Contains(name, "/") {
 		for _, pair := range start.Env {
 			if dirs, found := strings.CutPrefix(pair, "PATH="); found {

@@ -127,6 +127,10 @@ func (l *lingering) judge(n *node.Node, j *job, now *proc.Census, before proc.Pr
 		j.stop(n, stopGrace)
 		return
 	}
+	if j.start.Emulated != nil && l.cutBy == 0 { // an emulator's status is its program's
+		j.notes.add("the program has ended, and the processes that it left running are killed")
+		return
+	}
 	if j.streams.isOpen() {
 		j.notes.add("the job has ended, but a process that it left running still holds its output: what that writes from now on is dropped")
 	} else if !now.Writing {

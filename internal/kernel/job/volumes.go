@@ -37,6 +37,11 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 			if err != nil {
 				return err
 			}
+			if e := j.start.Emulated; e != nil {
+				j.view = fs.MountHostRoot(t.Node, j.view, live, e.Sysroot)
+				j.mounted = append(j.mounted, *j.view.Root)
+				continue
+			}
 			volume = func() fs.Volume { return live }
 		} else if m.Volume != "" {
 			named, err := l.openVolume(t, j, m, owner)

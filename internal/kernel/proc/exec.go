@@ -140,6 +140,7 @@ func (e *Exec) endOthers(t *Thread) error {
 func (e *Exec) describe(a *Attributes) error {
 	l := &e.loader
 	a.Exe, a.ExeFile, a.ExeAt, a.Command = e.loaded.exe, e.loaded.exeFile, e.loaded.exeAt, new(l.Command)
+	a.FS = a.FS.Running(a.ExeFile)
 	a.Execs++
 	a.Name = ShortName(l.execfn[strings.LastIndexByte(l.execfn, '/')+1:])
 	a.NewMarks, a.Barriers, a.MayGrow, a.StackGrows = 0, 0, e.loaded.stackGrows, e.loaded.stackGrows
@@ -221,6 +222,9 @@ type Program struct {
 	Argv, Env   []string
 	FS          fs.Context
 	Credentials *cred.Credentials
+	// Limits replace those that a job begins with, as far as the chip allows, and Ignored are the signals that it begins by ignoring.
+	Limits  map[int]abi.Rlimit
+	Ignored []abi.Signal
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -233,6 +237,23 @@ type Program struct {
 	Debugger machine.Peer
 	// ToldOfCrashes is the client to tell of those of all its descendants too, or 0.
 	ToldOfCrashes machine.Peer
+}
+
+// inherit gives a job's first process what its client's would have passed on.
+func (a *Attributes) inherit(program *Program) {
+	for resource, most := range a.Limits {
+		if limit, given := program.Limits[resource]; given {
+			a.Limits[resource] = abi.Rlimit{Cur: min(limit.Cur, most.Max), Max: min(limit.Max, most.Max)}
+		}
+	}
+	for _, signal := range program.Ignored {
+		if signal >= 1 && signal <= abi.MaxSignal && signal != abi.SIGKILL && signal != abi.SIGSTOP {
+			if a.Actions == nil {
+				a.Actions = new([abi.MaxSignal]abi.SigAction)
+			}
+			a.Actions[signal-1].Handler = abi.SIG_IGN
+		}
+	}
 }
 
 // Spawn starts the first process of a job on this kernel, as the leader of a new session.
@@ -248,6 +269,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	}
 	e, k := s.exec, Of(t.Node)
 	a := &Attributes{FS: program.FS, Parent: Init, Terminal: program.Terminal, ToldOfCrashes: program.ToldOfCrashes, Limits: firstLimits()}
+	a.inherit(&program)
 	cwd, err := s.cwd.Directory(t, a.FS.Cwd)
 	if err == node.ErrWait { // a job may start in a directory that is gone, and will find nothing there
 		return nil, err

@@ -108,7 +108,11 @@ func (l *loader) open(t *node.Task, a *Attributes, files *caps.Table, into **exe
 		return nil
 	}
 	l.opening.PID, l.opening.By, l.opening.Guardian, l.opening.Interpreter = l.pid, l.by, l.guardian, into == &l.helper
-	program, err := l.opening.Step(t, a.FS, files, l.dirfd, l.path, l.flags)
+	view := a.FS.ToRun(t.Node, l.path)
+	if l.opening.Interpreter {
+		view = a.FS.Running(l.program.File)
+	}
+	program, err := l.opening.Step(t, view, files, l.dirfd, l.path, l.flags)
 	if err != nil {
 		return err
 	}
@@ -132,6 +136,11 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 			if err := l.followScript(t.Node, head); err != nil {
 				return nil, err
 			}
+		} else if len(head) >= 20 && le.Uint16(head[18:]) != elfRISCV && l.program.File.Volume.Kind == fs.Live {
+			if tool := a.FS.ImageTool(t.Node, l.path); tool != "" {
+				l.close(t.Node, &l.program)
+				l.path, elf = tool, false
+			}
 		}
 	}
 	main, err := l.program.parse(t)
@@ -141,7 +150,10 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 	var helper *elfLayout
 	if main.interpreter != "" {
 		l.path = main.interpreter
-		if err = l.open(t, a, files, &l.helper); err == abi.ENOENT {
+		if err = l.open(t, a, files, &l.helper); err == abi.ENOENT && a.FS.HasHostRoot() {
+			return nil, &LoadError{Errno: abi.ENOENT, Reason: fmt.Sprintf("%s needs the loader %s: "+
+				"give the sysroot that has it with -L or QEMU_LD_PREFIX, or link it with -static", l.execfn, l.path)}
+		} else if err == abi.ENOENT {
 			return nil, &LoadError{Errno: abi.ENOENT, Reason: fmt.Sprintf("%s needs the loader %s, which the image lacks; "+
 				"link it with -static, or give an --image that has it", l.execfn, l.path)}
 		} else if err != nil {

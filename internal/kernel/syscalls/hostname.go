@@ -41,7 +41,7 @@ func sysUname(c *Call) (uint64, error) {
 		return 0, err
 	}
 	var fields [6][abi.HOST_NAME_MAX + 1]byte
-	release := abi.KernelRelease
+	release := values.Texts[sysctl.Release]
 	if c.Thread.Personality&abi.UNAME26 != 0 {
 		release = abi.OldKernelRelease
 	}

@@ -28,6 +28,8 @@ const (
 	Hostname Text = iota
 	Domainname
 	CorePattern
+	// Release is set only as a job is launched.
+	Release
 	texts
 )
 
@@ -59,7 +61,7 @@ type Values struct {
 }
 
 var defaults = Values{
-	Texts: [...]string{Hostname: abi.Hostname, Domainname: abi.DomainName, CorePattern: "core"},
+	Texts: [...]string{Hostname: abi.Hostname, Domainname: abi.DomainName, CorePattern: "core", Release: abi.KernelRelease},
 	Numbers: [...]uint64{
 		MsgMax: abi.MSGMAX, MsgMnb: abi.MSGMNB, MsgMni: abi.MSGMNI, SemMni: abi.SEMMNI, ShmMax: abi.SHMMAX, ShmMni: abi.SHMMNI,
 		MsgNextID: NoNextID, SemNextID: NoNextID, ShmNextID: NoNextID,

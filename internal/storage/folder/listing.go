@@ -21,6 +21,8 @@ type directory struct {
 	sorted []string
 	// whole says that told has every name, and not just some that were asked for.
 	whole bool
+	// asked has those that were, in a sparse folder, present or not.
+	asked map[string]bool
 	// linked has the names of its files that have other names, through which they can change with no event here.
 	linked map[string]bool
 	// subdirs has the names of its directories. Their times change with no event here.
@@ -115,6 +117,11 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 	defer dir.close()
 	d := s.track(dir, m.Path)
 	s.inUse[d.id], s.linking[d] = d, true
+	if err := s.noteAsked(ctx, d, m.Names); err != nil {
+		return err
+	} else if len(m.Names) == 0 {
+		m.Names = nil
+	}
 	listing, err := s.compare(d, dir, scope{names: m.Names, all: m.Whole || len(m.Names) > 0, rereadUpTo: anySize})
 	if err != nil {
 		d.whole = d.whole && err != unix.EACCES // from now on the chip asks for single names
@@ -140,7 +147,7 @@ func (s *server) openKnown(path string, id foldermsg.FileID) (file, error) {
 
 // A scope says how much of a directory to look at.
 type scope struct {
-	names []string // none for all
+	names []string // nil for all
 	// all has names reported even if they have not changed.
 	all bool
 	// rereadUpTo is the size up to which a file is read again if it could have changed and kept its times.
@@ -156,7 +163,7 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 	if err != nil {
 		return l, err
 	}
-	names, everyName := slices.Clone(sc.names), len(sc.names) == 0
+	names, everyName := slices.Clone(sc.names), sc.names == nil
 	if everyName {
 		sc.all = sc.all || !d.whole // a whole listing has the names that were told singly too
 		l.Whole = sc.all

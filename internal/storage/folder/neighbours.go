@@ -32,7 +32,7 @@ type neighbourhood struct {
 func (s *server) fetchNeighbours(ctx context.Context, wanted event, walks bool) error {
 	s.fetches++
 	d := s.dirs[wanted.dir]
-	if d == nil || s.fetches <= plainFetches {
+	if d == nil || s.fetches <= plainFetches || s.folder.Sparse {
 		return nil
 	}
 	room := neighbourhood{min(4*s.fetches, mostNeighbours), neighbourhoodSize}

@@ -46,6 +46,8 @@ func (s *server) lookAt(looks []look) (listings []foldermsg.Listing) {
 			switch {
 			case err == unix.ESTALE && pass == 0:
 				missed = append(missed, l)
+			case err != nil && s.folder.Sparse:
+				listings = append(listings, s.giveUp(l.dir))
 			case err != nil:
 				if err != unix.ESTALE && !l.dir.lost {
 					listings = append(listings, foldermsg.Listing{Dir: l.dir.id, Errno: errnoOf(err)})
@@ -66,7 +68,9 @@ func (s *server) differences(l look) (_ foldermsg.Listing, changed bool, _ error
 		return foldermsg.Listing{}, false, err
 	}
 	defer dir.close()
-	if !l.dir.whole { // the user may have no right to read it
+	if !l.dir.whole && s.folder.Sparse {
+		l.names, l.dir.lost = l.dir.knownAmong(l.names), false
+	} else if !l.dir.whole { // the user may have no right to read it
 		l.names = slices.AppendSeq(l.names, maps.Keys(l.dir.told))
 		if len(l.names) == 0 {
 			return foldermsg.Listing{}, false, nil
@@ -165,12 +169,13 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	return looks
 }
 
-// reportUnwatched looks at what can change with no event.
-func (s *server) reportUnwatched(ctx context.Context) error {
-	var looks []look
-	for _, d := range s.inUse {
+// reportUnwatched looks at what can change with no event, after some other looks.
+func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
+	for _, d := range s.reliedOn() {
 		if !d.covered || d.lost {
 			looks = append(looks, look{dir: d})
+		} else if s.inUse[d.id] == nil {
+			continue
 		} else if names := s.unwatchedSubdirs(d); names != nil {
 			looks = append(looks, look{d, scope{names: names}})
 		}
@@ -207,7 +212,7 @@ func (s *server) reportUnwatched(ctx context.Context) error {
 
 func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 	for name := range d.subdirs {
-		if s.inUse[d.told[name].id] == nil {
+		if s.reliedOn()[d.told[name].id] == nil {
 			names = append(names, name)
 		}
 	}
@@ -216,7 +221,7 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
-	if err := s.reportUnwatched(ctx); err != nil {
+	if err := s.reportUnwatched(ctx, s.looksAt(m.Names)...); err != nil {
 		return err
 	}
 	answer, err := s.describeTop()

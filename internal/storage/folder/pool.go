@@ -73,6 +73,8 @@ type Offer struct {
 	// Folder is the name by which the job knows it, or zero for a new job.
 	Folder foldermsg.Folder
 	Limits Limits
+	// Sparse, for a new job, is the account that has the folder as a sparse one, or 0.
+	Sparse foldermsg.Account
 }
 
 // A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
@@ -137,7 +139,7 @@ func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Rep
 		}
 	}
 	if o.Folder == (foldermsg.Folder{}) {
-		o.Folder = foldermsg.Folder{Account: p.config.Account, Top: top.id}
+		o.Folder = foldermsg.Folder{Account: cmp.Or(o.Sparse, p.config.Account), Top: top.id, Sparse: o.Sparse != 0}
 	}
 	known.keepNumber(&top, o.Folder.Top)
 	share := &Share{Folder: o.Folder, limits: o.Limits, report: report, ready: make(chan struct{})}
@@ -245,6 +247,7 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *se
 		wake: make(chan struct{}, 1), ended: make(chan struct{}), guard: newGuard(p.config.Own), copies: map[foldermsg.FileID]fileCopy{},
 		locks: map[foldermsg.Handle]*lockedFile{},
 	}
+	s.config.Ahead = s.config.Ahead && !folder.Sparse
 	p.servers[folder] = s
 	go func() {
 		err := s.run(ctx)

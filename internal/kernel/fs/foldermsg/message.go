@@ -30,6 +30,8 @@ type FileID struct {
 type Folder struct {
 	Account Account
 	Top     FileID
+	// Sparse says that its names are asked for one by one. Such a folder is the only one of its Account.
+	Sparse bool
 }
 
 // A Version tells one state of a file from another. Kernels only compare it. The zero Version is none that the host has had.
@@ -249,7 +251,17 @@ type KeptFile struct {
 }
 
 // Check asks for all that the host has changed until now.
-type Check struct{ Question uint64 }
+type Check struct {
+	Question uint64
+	// Names, in a Sparse folder, are looked at again whatever their watches say.
+	Names []Name
+}
+
+// A Name is an entry of a directory.
+type Name struct {
+	Dir  FileID
+	Name string
+}
 
 // Checked follows the Listings that a Check has led to.
 type Checked struct {

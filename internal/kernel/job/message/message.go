@@ -59,6 +59,8 @@ type Start struct {
 	// sent back if the job's status is 0, for the client to keep under that name.
 	WritableRoot bool
 	SaveImage    string
+	// Emulated is nil for an ordinary job.
+	Emulated *Emulated
 	// Nonce is random, and tells this client from any other that the chip has given the same numbers.
 	Nonce uint64
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.

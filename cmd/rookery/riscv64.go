@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"unsafe"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/control/chip"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/store"
+)
+
+func init() { commands = append(commands, riscv64Command) }
+
+const emulatorName = "riscv64"
+
+func riscv64Command() *cobra.Command {
+	return &cobra.Command{
+		Use:                emulatorName + " [qemu's flags] PROGRAM [ARG...]",
+		Short:              "Run a program as qemu-riscv64 does, with your own paths and environment",
+		Long:               emulatorHelp(),
+		DisableFlagParsing: true,
+		RunE:               func(_ *cobra.Command, args []string) error { return emulate(args) },
+	}
+}
+
+// emulatorArguments recognises `rookery riscv64`, and a link with a name like rookery-riscv64 or qemu-riscv64-static.
+func emulatorArguments(argv []string) (args []string, is bool) {
+	if len(argv) > 0 && strings.HasSuffix(strings.TrimSuffix(filepath.Base(argv[0]), "-static"), "-"+emulatorName) {
+		return argv[1:], true
+	} else if len(argv) > 1 && argv[1] == emulatorName {
+		return argv[2:], true
+	}
+	return nil, false
+}
+
+// emulate is the whole of that command.
+func emulate(args []string) error {
+	q, err := parseQemuFlags(args, os.Environ())
+	if err = errors.Join(err, checkEnvironment()); err != nil {
+		return err
+	}
+	if q.answer != "" {
+		_, err := fmt.Println(q.answer)
+		return err
+	}
+	f := jobFlags{gdb: q.gdb}
+	f.job.Sweep, f.job.Env = true, q.env
+	if f.job.Emulated, err = q.emulated(); err != nil {
+		return err
+	}
+	if q.strace {
+		f.insight.filter, f.insight.straceFile = "all", q.logFile
+	}
+	if dir := os.Getenv(stateVariable); dir == "" {
+		err = f.runAlone(context.Background(), emulatorChip(), q.argv)
+	} else if c, failure := chip.Open(dir); failure != nil {
+		return fmt.Errorf("$%s: %w", stateVariable, failure)
+	} else {
+		err = f.runOn(context.Background(), c, q.argv)
+	}
+	if sig, died := errors.AsType[fatalSignal](err); died {
+		return sig.raise()
+	}
+	return err
+}
+
+// emulatorChip is the chip for one program: the least that survives a fault, with the image "debian" if the store has one.
+func emulatorChip() chip.Options {
+	const kernels, image = 3, "debian"
+	opts := chip.Options{Description: chip.Corvid(1)}
+	opts.Description.Cores[0].Count = kernels
+	if s, err := store.Default(); err == nil {
+		if _, err := s.Named(image); err == nil {
+			opts.Image = image
+		}
+	}
+	return opts
+}
+
+// emulated describes what the program inherits from this process.
+func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
+	e := &message.Emulated{Program: q.program, Release: q.release, Limits: map[int]abi.Rlimit{}}
+	if q.sysroot != "" {
+		if e.Sysroot, err = filepath.Abs(q.sysroot); err != nil {
+			return nil, err
+		}
+		e.Sysroot = strings.TrimSuffix(e.Sysroot, "/")
+	}
+	// Go has raised the limit on descriptors already. Those on memory and processes would count other things on a chip.
+	for _, resource := range []int{abi.RLIMIT_CPU, abi.RLIMIT_FSIZE, abi.RLIMIT_STACK, abi.RLIMIT_CORE} {
+		var limit unix.Rlimit
+		if err := unix.Getrlimit(resource, &limit); err != nil {
+			return nil, err
+		}
+		if resource == abi.RLIMIT_STACK && q.stack != 0 {
+			limit = unix.Rlimit{Cur: q.stack, Max: max(q.stack, limit.Max)}
+		}
+		e.Limits[resource] = abi.Rlimit(limit)
+	}
+	for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT} { // Go keeps no record of the others
+		if signal.Ignored(sig) {
+			e.Ignored = append(e.Ignored, abi.Signal(sig))
+		}
+	}
+	return e, nil
+}
+
+// otherSignals are those that the emulator passes on, beside what every client does.
+var otherSignals = []os.Signal{syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR}
+
+// A fatalSignal is the one that an emulated program has died of.
+type fatalSignal syscall.Signal
+
+func (s fatalSignal) Error() string { return syscall.Signal(s).String() }
+
+// raise has this process die of it too, with no core of its own. It returns only in the first process of a container, which cannot.
+// Package signal cannot give a signal its default action back.
+func (s fatalSignal) raise() error {
+	const sigsetSize = 8
+	var byDefault [4]uint64 // a struct sigaction
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(s), uintptr(unsafe.Pointer(&byDefault)), 0, sigsetSize, 0, 0)
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, new(unix.Sigset_t), nil)
+	_ = unix.Tgkill(os.Getpid(), unix.Gettid(), syscall.Signal(s))
+	return exitStatus(128 + int(s))
+}

@@ -1,0 +1,168 @@
+package fs
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
+)
+
+// A job that stands in for qemu-user has the host's root for its own, with the chip's /dev, /proc and /sys. The host's programs and
+// libraries are of no use to it, so an absolute path may lead to one of two other places:
+//
+//   - A program of the host's finds a file in its sysroot first, as under qemu's -L.
+//   - A program of the image finds the image's files first, under /usr and its like. So does whoever starts one.
+//
+// A directory is the host's if the host has it, so that what is made there, or found from there, is the host's too.
+
+// A hostRoot is the part of a table that says so.
+type hostRoot struct {
+	sysroot string
+	// ofImage says that the process runs a program of the image.
+	ofImage bool
+}
+
+// MountHostRoot gives a job a live folder for its root. sysroot is an absolute path in that, or empty.
+func MountHostRoot(n *node.Node, ctx Context, folder Volume, sysroot string) Context {
+	root := folder.root()
+	table := &Mounts{Root: root, host: &hostRoot{sysroot: sysroot}}
+	for _, name := range []string{"dev", "proc", "sys"} {
+		if mount, exists := part.Of(n).mounted(n, &ctx, Ref{}, name); exists {
+			table.List = append(table.List, Mount{Dir: root, Name: name, Top: mount.Ref})
+		}
+	}
+	ctx.Mounts, ctx.Root = table, &root
+	return ctx
+}
+
+func (m *Mounts) isHosts() bool { return m != nil && m.host != nil }
+
+// HasHostRoot reports whether "/" is the host's.
+func (c *Context) HasHostRoot() bool { return c.Mounts.isHosts() && *c.Root == c.Mounts.Root }
+
+func (c Context) with(host *hostRoot) Context {
+	c.Mounts = new(*c.Mounts)
+	c.Mounts.host = host
+	return c
+}
+
+// ToRun returns the view in which to look for a program.
+func (c Context) ToRun(n *node.Node, program string) Context {
+	if !c.HasHostRoot() {
+		return c
+	}
+	_, ofImage := imageSystemFile(n, program, true)
+	return c.with(&hostRoot{c.Mounts.host.sysroot, ofImage == image.Regular})
+}
+
+// Running returns the view of a process that runs a program.
+func (c Context) Running(program Node) Context {
+	if !c.HasHostRoot() {
+		return c
+	}
+	return c.with(&hostRoot{c.Mounts.host.sysroot, program.Type != 0 && program.Volume.Kind == Image})
+}
+
+// ImageTool returns the path of the image's program that stands in for one which is installed on the host, or "".
+func (c *Context) ImageTool(n *node.Node, program string) string {
+	dir, name := path.Split(program)
+	if !c.HasHostRoot() || !slices.Contains(toolDirectories, dir) {
+		return ""
+	}
+	for _, dir := range toolDirectories {
+		if _, kind := imageSystemFile(n, dir+name, true); kind == image.Regular && dir+name != program {
+			return dir + name
+		}
+	}
+	return ""
+}
+
+var (
+	systemDirectories = []string{"bin", "lib", "lib64", "sbin", "usr"}
+	toolDirectories   = []string{"/usr/bin/", "/usr/sbin/", "/bin/", "/sbin/", "/usr/local/bin/", "/usr/local/sbin/"}
+)
+
+// imageSystemFile returns the real path and the type of what the image has at a path in its systemDirectories, if anything.
+func imageSystemFile(n *node.Node, name string, follow bool) (real string, kind image.Mode) {
+	if first, _, _ := strings.Cut(trimSlashes(name), "/"); !path.IsAbs(name) || !slices.Contains(systemDirectories, first) {
+		return "", 0
+	}
+	tree, last := part.Of(n).tree(n, Volume{}), ""
+	if dir, base := path.Split(name); !follow && isEntryName(base) {
+		name, last = dir, base
+	}
+	at, found := tree.Reach(name)
+	if found && last != "" {
+		if found = tree.Mode(at).Type() == image.Dir; found {
+			at, found = tree.Lookup(at, last)
+		}
+	}
+	if !found || strings.HasSuffix(name+last, "/") && tree.Mode(at).Type() != image.Dir {
+		return "", 0
+	}
+	return "/" + tree.Path(at), tree.Mode(at).Type()
+}
+
+// A detour is the search for the place that an absolute path leads to.
+type detour struct {
+	inSysroot, onHost Path
+	// sysrootHas is the type of what is there, once probed is set.
+	sysrootHas uint32
+	probed     bool
+}
+
+// enterHostRoot is enter for the whole of an absolute path.
+func (p *Path) enterHostRoot(t *node.Task) (err error) {
+	host, flags := p.caller.Mounts.host, p.flags&abi.AT_SYMLINK_NOFOLLOW
+	real, inImage := imageSystemFile(t.Node, p.whole, flags == 0)
+	first, _, _ := strings.Cut(trimSlashes(p.whole), "/")
+	hasSysroot := host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.caller.Root, first)
+	if inImage == 0 && !hasSysroot {
+		return p.enter(t.Node, p.whole)
+	}
+	if p.progress().detour == nil {
+		plain := p.caller
+		plain.Context = plain.with(nil)
+		p.more.detour = &detour{inSysroot: NewPath(plain, p.dirfd, host.sysroot+p.whole, flags), onHost: NewPath(plain, p.dirfd, p.whole, flags)}
+	}
+	d := p.more.detour
+	if hasSysroot && !d.probed {
+		if d.sysrootHas, err = d.inSysroot.probe(t); err != nil {
+			return err
+		}
+		d.probed = true
+	}
+	var hostHas uint32
+	if isFile := func(kind uint32) bool { return kind != 0 && kind != abi.S_IFDIR }; inImage == 0 && d.sysrootHas == 0 {
+		hostHas = foreign // it is the only place left
+	} else if !isFile(d.sysrootHas) && !(host.ofImage && isFile(uint32(inImage))) {
+		if hostHas, err = d.onHost.probe(t); err != nil {
+			return err
+		}
+	}
+	dir, _ := path.Split(p.whole)
+	switch p.more.detour = nil; {
+	case hostHas != 0:
+	case d.sysrootHas != 0:
+		return p.enter(t.Node, host.sysroot+p.whole)
+	case host.ofImage || slices.Contains(toolDirectories, dir): // no other program is given the image's libraries
+		p.dir, p.rest = Ref{}, real
+		p.next()
+		return nil
+	}
+	return p.enter(t.Node, p.whole)
+}
+
+// probe returns the type of what a path leads to, or 0. Its only error is ErrWait.
+func (p *Path) probe(t *node.Task) (uint32, error) {
+	switch err := p.find(t, wantName); err {
+	case nil:
+		return p.found.Type, nil
+	case node.ErrWait:
+		return 0, err
+	}
+	return 0, nil
+}

@@ -1,0 +1,157 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"rookery/internal/harness/need"
+	"rookery/internal/harness/rig"
+)
+
+const crossSysroot = "/usr/riscv64-linux-gnu"
+
+// buildEmulated makes a folder with the link rookery-riscv64, and testdata/emulated.c as the programs static and dynamic.
+var buildEmulated = sync.OnceValues(func() (string, error) {
+	dir := filepath.Join(scratch, "emulated")
+	_, err := rig.Output(exec.Command("sh", "-ec", `mkdir "$0"; ln -s ../rookery "$0/rookery-riscv64"; "$1" -O -c -o "$0/o" testdata/emulated.c
+		"$1" -static -o "$0/static" "$0/o"; "$1" -o "$0/dynamic" "$0/o"`, dir, crossCompiler))
+	return dir, err
+})
+
+// emulatorScript is a script that runs in a new folder. $Q is an emulator, and $P the folder of buildEmulated. chip may be nil.
+func emulatorScript(t *testing.T, chip *rig.Chip, emulator, script string) *exec.Cmd {
+	t.Helper()
+	rookery(t)
+	need.Programs(t, crossCompiler)
+	programs := must(buildEmulated())(t)
+	cmd := exec.CommandContext(within(t, 1), "bash", "-c", script)
+	cmd.Dir = t.TempDir()
+	cmd.Env = append(cmd.Environ(), "PATH="+programs+":"+os.Getenv("PATH"), "Q="+emulator, "P="+programs, "SYSROOT="+crossSysroot, "ROOKERY_STATE=")
+	if chip != nil {
+		cmd.Env = append(cmd.Env, "ROOKERY_STATE="+chip.State)
+	}
+	return cmd
+}
+
+// emulate returns all that such a script prints, with DIR for its folder.
+func emulate(t *testing.T, chip *rig.Chip, emulator, script string) string {
+	t.Helper()
+	cmd := emulatorScript(t, chip, emulator, "exec 2>&1\n"+script)
+	return strings.ReplaceAll(run(t, cmd), cmd.Dir, "DIR")
+}
+
+func asUnderQemu(t *testing.T, chip *rig.Chip, script string) {
+	t.Helper()
+	need.Programs(t, "qemu-riscv64")
+	if got, want := emulate(t, chip, "rookery-riscv64", script), emulate(t, nil, "qemu-riscv64", script); got != want || want == "" {
+		t.Errorf("%s\nprinted\n%s\nand under qemu-user\n%s", script, got, want)
+	}
+}
+
+var emulatorScripts = map[string]string{
+	"paths": `mkdir a; cp $P/static .; echo one >a/f; ln -s $PWD/a link; umask 027
+		$Q static argv0 ids cwd cat link/f real /proc/self/exe write new two mode new mkdir $PWD/d rename new d/moved list d cd ../../../../.. cwd
+		cat d/moved; cd link; $Q ../static cwd cat f cat nothing exit 3; echo $?`,
+	"environment": `A=1 B=2 QEMU_SET_ENV=C=3,D=4 QEMU_UNSET_ENV=B $Q -E D=5=6 -U C -0 other $P/static argv0 env A env B env C env D
+		env -u HOME $Q -r 5.99 -- $P/static env HOME release`,
+	"sysroot": `mkdir -p root/$PWD; ln -s $SYSROOT/lib root; echo root >root/$PWD/both; echo host | tee both >only
+		$Q -L root $P/dynamic cat $PWD/both cat both cat $PWD/only; QEMU_LD_PREFIX=$SYSROOT/ $Q $P/dynamic cwd
+		$Q $SYSROOT/lib/ld-linux-riscv64-lp64d.so.1 --library-path $SYSROOT/lib $P/dynamic cwd`,
+	"coverage": `echo 'int main() { return 0; }' >c.c; riscv64-linux-gnu-gcc --coverage -frandom-seed=1 c.c -o c
+		for i in 1 2 3 4; do (cd /; $Q -L $SYSROOT $OLDPWD/c) & done; wait; riscv64-linux-gnu-gcov -t c.c | grep main`,
+	"changes between tests": `mkdir a b; echo one >a/f; t() { $Q $P/static cat a/f cat a/g; }
+		t; t; t; ln a/f b/f; echo two >b/f; t; echo three >a/g; t; mv a c; t; mv b a; t; rm -r a; echo four >c/g; ln -s c a; t; rm c/f; t`,
+	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
+}
+
+func TestTheEmulatorDoesAsQemu(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	for name, script := range emulatorScripts {
+		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, script) })
+	}
+	t.Run("with no chip", func(t *testing.T) { asUnderQemu(t, nil, "export ROOKERY_HOME=$PWD/store\n"+emulatorScripts["sysroot"]) })
+	t.Run("random changes", func(t *testing.T) { asUnderQemu(t, chip, randomChanges(1, 150)) })
+	t.Run("32 at once", func(t *testing.T) {
+		asUnderQemu(t, chip, `for i in {1..32}; do (echo $i >in$i; $Q $P/static cat in$i write out$i $i >log$i) & done; wait; cat log* out*`)
+	})
+}
+
+// randomChanges is a script in which the host and the emulator take turns with a few names.
+func randomChanges(seed uint64, steps int) string {
+	random := rand.New(rand.NewPCG(seed, 0))
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	var script strings.Builder
+	for i := range steps {
+		step := pick("$Q $P/static cat X mode Y "+pick("write X N", "mkdir X", "rename X Y", "remove X", "list X", "list .")+" cat Y mode X",
+			"{ "+pick("echo N >X", "mkdir -p X", "mv -T X Y", "rm -r X", "chmod go-r X")+"; } 2>/dev/null")
+		path := func() string { return pick("a", "b", "a/a", "a/b", "b/a", "a/a/a") }
+		fmt.Fprintln(&script, strings.NewReplacer("X", path(), "Y", path(), "N", fmt.Sprint(i)).Replace(step))
+	}
+	return script.String() + "grep -r . | sort"
+}
+
+func TestTheEmulatorsToolsAndEnds(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for script, want := range map[string]string{
+		`$Q -L $SYSROOT $P/dynamic system 'uname -m >f; ls; $P/dynamic cat f'`: "f\nriscv64\n0\n",
+		`$Q -s 32M $P/static stack; ulimit -s 4096; $Q $P/static stack`:        "33554432\n4194304\n",
+		`cp /bin/true .; $Q ./true; echo $?`:                                   "build it for riscv64\n126\n",
+		`$Q $P/dynamic; echo $?`:                                               "with -L or QEMU_LD_PREFIX, or link it with -static\n127\n",
+		`$Q -plugin x.so $P/static; echo $?`:                                   "see `rookery riscv64 -h`\n125\n",
+		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                            "ENOENT\n",
+		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:      "exit_group(7)\n",
+		`echo secret >f; $Q $P/static cat f; $P/../rookery exec cat $PWD/f; :`: "No such file or directory\n",
+	} {
+		if got := emulate(t, chip, "rookery-riscv64", script); !strings.HasSuffix(got, want) {
+			t.Errorf("%s\nprinted %q, and not %q", script, got, want)
+		}
+	}
+	for _, sig := range []syscall.Signal{syscall.SIGABRT, syscall.SIGSEGV, syscall.SIGKILL, syscall.SIGPIPE, syscall.SIGPROF, 40} {
+		cmd := emulatorScript(t, chip, "rookery-riscv64", fmt.Sprintf("exec $Q $P/static raise %d", sig))
+		if err := cmd.Run(); cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() != sig {
+			t.Errorf("its program raised %v, and the emulator ended with %v", sig, err)
+		}
+	}
+	killOnceItPrints(t, emulatorScript(t, chip, "rookery-riscv64", "exec $Q $P/static spin"))
+	awaitNoJobs(t, chip)
+}
+
+func TestTheEmulatorThroughFaults(t *testing.T) {
+	t.Parallel()
+	chip := upWith(t, rookery(t), "--kernels", "3")
+	for name, fault := range map[string]func(){
+		"a killed server": func() { must(0, syscall.Kill(status(t, chip).FolderServer, syscall.SIGKILL))(t) },
+		"a killed kernel": func() { run(t, on(t, chip, "fault", "kill", "0")) },
+	} {
+		cmd := emulatorScript(t, chip, "rookery-riscv64", "echo old >f; $Q $P/static cat f cat g write h one wait write i two wait cat f cat g; cat h i")
+		in, out := must(cmd.StdinPipe())(t), bufio.NewReader(must(cmd.StdoutPipe())(t))
+		must(0, cmd.Start())(t)
+		var got string
+		for _, act := range []func(){fault, func() {
+			for _, file := range []string{"f", "g"} {
+				must(0, os.WriteFile(filepath.Join(cmd.Dir, file), []byte("new\n"), 0o666))(t)
+			}
+		}} {
+			for line := ""; line != "waiting\n"; got += line {
+				line = must(out.ReadString('\n'))(t)
+			}
+			act()
+			must(io.WriteString(in, "\n"))(t)
+		}
+		got += string(must(io.ReadAll(out))(t))
+		if err, want := cmd.Wait(), "old\nENOENT\nwaiting\nwaiting\nnew\nnew\none\ntwo\n"; err != nil || got != want {
+			t.Errorf("after %s it printed %q, and not %q: %v", name, got, want, err)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+// Does what its arguments say, one word after another, for the tests of `rookery riscv64`.
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+static int tell(int result) {
+    if (result < 0) puts(strerrorname_np(errno));
+    return result;
+}
+
+static void copy(int from) {
+    char buffer[4096];
+    for (int n; from >= 0 && (n = tell(read(from, buffer, sizeof buffer))) > 0;) fwrite(buffer, 1, n, stdout);
+}
+
+int main(int argc, char **argv) {
+    setvbuf(stdout, NULL, _IONBF, 0);
+    for (char **next = argv + 1, *word; (word = *next++);) {
+#define IS(name) (strcmp(word, name) == 0)
+        struct stat st;
+        struct rlimit limit;
+        struct utsname names;
+        struct dirent **entries;
+        if (IS("argv0")) puts(argv[0]);
+        else if (IS("cwd")) puts(getcwd(NULL, 0));
+        else if (IS("ids")) printf("%d %d\n", getuid(), getgid());
+        else if (IS("env")) puts(getenv(*next++) ?: "unset");
+        else if (IS("real")) puts(realpath(*next++, NULL) ?: strerrorname_np(errno));
+        else if (IS("cat")) copy(tell(open(*next++, O_RDONLY)));
+        else if (IS("read")) copy(atoi(*next++));
+        else if (IS("print")) tell(dprintf(atoi(next[0]), "%s\n", next[1])), next += 2;
+        else if (IS("write")) dprintf(tell(creat(next[0], 0666)), "%s\n", next[1]), next += 2;
+        else if (IS("rename")) tell(rename(next[0], next[1])), next += 2;
+        else if (IS("mkdir")) tell(mkdir(*next++, 0777));
+        else if (IS("remove")) tell(remove(*next++));
+        else if (IS("cd")) tell(chdir(*next++));
+        else if (IS("mode")) tell(stat(*next++, &st)) ?: printf("%o\n", st.st_mode);
+        else if (IS("stack")) getrlimit(RLIMIT_STACK, &limit) ?: printf("%ld\n", (long)limit.rlim_cur);
+        else if (IS("release")) uname(&names) ?: puts(names.release);
+        else if (IS("system")) printf("%d\n", system(*next++));
+        else if (IS("raise")) raise(atoi(*next++));
+        else if (IS("exit")) exit(atoi(*next++));
+        else if (IS("wait")) puts("waiting"), getchar();
+        else if (IS("list"))
+            for (int i = 0, n = tell(scandir(*next++, &entries, NULL, alphasort)); i < n; i++) puts(entries[i]->d_name);
+        else if (IS("spin"))
+            for (puts("spinning");;) {}
+        else return 99;
+    }
+}
