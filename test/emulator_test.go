@@ -127,6 +127,36 @@ func TestTheEmulatorsToolsAndEnds(t *testing.T) {
 	awaitNoJobs(t, chip)
 }
 
+func TestAJobsCPUAndAChipsQuirks(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, crossCompiler)
+	dir := t.TempDir()
+	program, file := dir+"/quirks", dir+"/chip.toml"
+	must(0, os.WriteFile(file, []byte(`cores = [{type = "a", count = 3, isa = "rv64gcv", vlen = 512, agnostic = "ones", vl = "half"}]`), 0o644))(t)
+	run(t, exec.Command(crossCompiler, "-O2", "-Wall", "-Werror", "-march=rv64gcv_zbb", "-static", "-o", program, "testdata/quirks.c"))
+	usual, quirky := upWith(t, rookery(t), "--kernels", "3"), upWith(t, rookery(t), "--chip", file)
+	var all sync.WaitGroup // so that jobs with different CPUs take turns on each core
+	for _, c := range []struct {
+		chip      *rig.Chip
+		cpu, want string
+	}{
+		{usual, "", "v 1 1, vlen 128, vl 4, tail 7, masked 7, zbb 0"},
+		{usual, "rv64", "v 0 0, zbb 0"},
+		{usual, "rv64,v=true,vlen=256,elen=64,vext_spec=v1.0,rvv_ta_all_1s=true", "v 1 1, vlen 256, vl 8, tail -1, masked 7, zbb 0"},
+		{usual, "max,vlen=1024,rvv_ma_all_1s=on,rvv_vl_half_avl=on,zbb=off", "v 1 1, vlen 1024, vl 17, tail 7, masked -1, 132"},
+		{quirky, "", "v 1 1, vlen 512, vl 9, tail -1, masked -1, 132"},
+		{quirky, "rva23u64", "v 1 1, vlen 128, vl 4, tail 7, masked 7, zbb 0"},
+	} {
+		cmd := emulatorScript(t, c.chip, "rookery-riscv64", fmt.Sprintf("ulimit -c 0; QEMU_CPU=%s $Q %s; echo $?", c.cpu, program))
+		all.Go(func() {
+			if got, err := cmd.Output(); err != nil || string(got) != c.want+"\n" {
+				t.Errorf("with -cpu %q it printed %q, and not %q: %v", c.cpu, got, c.want, err)
+			}
+		})
+	}
+	all.Wait()
+}
+
 func TestTheEmulatorThroughFaults(t *testing.T) {
 	t.Parallel()
 	chip := upWith(t, rookery(t), "--kernels", "3")

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/riscv"
 )
 
 // qemuFlags is what the flags and variables of qemu-user ask for.
@@ -21,6 +24,7 @@ type qemuFlags struct {
 	release          string
 	stack            uint64
 	gdb              int
+	cpu              riscv.Extensions
 	strace           bool
 	// answer, if it is set, is to be printed, and nothing run.
 	answer string
@@ -35,6 +39,7 @@ type qemuFlag struct {
 func qemuFlagTable() []qemuFlag {
 	return []qemuFlag{
 		{"L", "SYSROOT", "QEMU_LD_PREFIX", "look there first for the loader, libraries and other files", func(q *qemuFlags, v string) error { q.sysroot = v; return nil }},
+		{"cpu", "MODEL,...", "QEMU_CPU", "such as rv64,v=true,vlen=256,rvv_ta_all_1s=true; see -cpu help", (*qemuFlags).setCPU},
 		{"E", "KEY=VALUE,...", "QEMU_SET_ENV", "add to the program's environment", (*qemuFlags).setEnv},
 		{"U", "KEY,...", "QEMU_UNSET_ENV", "take from it", (*qemuFlags).unsetEnv},
 		{"0", "NAME", "QEMU_ARGV0", "the program's argv[0]", func(q *qemuFlags, v string) error { q.argv0 = &v; return nil }},
@@ -129,6 +134,17 @@ func parseQemuFlags(args, env []string) (*qemuFlags, error) {
 func isPairOf(key string) func(pair string) bool {
 	key += "="
 	return func(pair string) bool { return strings.HasPrefix(pair, key) }
+}
+
+func (q *qemuFlags) setCPU(text string) (err error) {
+	switch text {
+	case "help", "?":
+		q.answer = chip.CPUHelp()
+	case "":
+	default:
+		q.cpu, err = chip.ParseCPU(text)
+	}
+	return err
 }
 
 func (q *qemuFlags) setEnv(pairs string) error {

@@ -79,6 +79,7 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		due = n.Ticks + pinTicks - min(t.Mem.PinnedFor, pinTicks) // even if its slice is over
 	}
 	due = min(due, k.memory.NextReview(), k.sched.NextLook())
+	n.Core.Impersonate(t.CPU)
 	n.Core.SetWatchpoints(t.Process.Watchpoints())
 	n.Core.SetLapsedCovers(t.Process.LapsedCovers())
 	var executed uint64

@@ -124,7 +124,7 @@ func (s *space) addText(text *Text) bool {
 	// A mapping may have grown since a part of it became a text.
 	s.dropTexts(func(t *mappedText) bool { return t.Start < text.End && text.Start < t.End })
 	text = new(*text)
-	text.VLEN, text.Counts = s.core.extensions.VLEN(), s.counts
+	text.VLEN, text.Quirks, text.Counts = s.core.extensions.VLEN(), s.core.extensions.Quirks(), s.counts
 	for variant := range maxVariants {
 		plain := s.core.engine.File(text, variant, false)
 		slot := plain.Slot()

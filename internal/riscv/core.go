@@ -5,7 +5,11 @@
 // has been translated, and whether the interpreter or the translator ran.
 package riscv
 
-import "rookery/internal/storage/image"
+import (
+	"rookery/internal/storage/image"
+
+	"rookery/internal/riscv/vector"
+)
 
 // The size of a page.
 const (
@@ -76,6 +80,8 @@ type Text struct {
 	Start, End uint64
 	// VLEN is set by the core, to the length of vectors that a translation is for. 0 stands for the least.
 	VLEN int
+	// Quirks are set likewise.
+	Quirks vector.Quirks
 	// Counts is set by the core too, for a translation that counts blocks.
 	Counts bool
 	// Keeper is set by Engine.Keep. Content and its translations last only while it is reachable.

@@ -15,8 +15,8 @@ type Engine interface {
 	Keep(pages []*[PageSize]byte) *Text
 	// NewWindow returns an empty window that reaches an address, or nil if there is none to be had.
 	NewWindow(highest uint64) Window
-	// NewArena returns room for the private translations of one core, for one length of vectors.
-	NewArena(vlen int) Arena
+	// NewArena returns room for the private translations of one core, for the length and the quirks of some vectors.
+	NewArena(vectors Extensions) Arena
 	// Enter runs generated code until it exits.
 	Enter(state *State, code uintptr)
 }

@@ -3,6 +3,8 @@ package riscv
 import (
 	"math/bits"
 	"strings"
+
+	"rookery/internal/riscv/vector"
 )
 
 // Extensions is a set of optional extensions.
@@ -50,6 +52,11 @@ const (
 	vlen128
 	// VectorLengths are all four.
 	VectorLengths = 15 * vlen128
+
+	// A core's vector.Quirks follow.
+	firstQuirk = 16 * vlen128
+	// vectorKind is all that a translation of vector instructions depends on.
+	vectorKind = VectorLengths | 7*firstQuirk
 )
 
 // ExtensionNames are in the order of their bits.
@@ -69,6 +76,15 @@ func (e Extensions) WithVLEN(vlen int) Extensions {
 
 // VLEN returns the bits in a vector register, or 0 if the set has no length.
 func (e Extensions) VLEN() int { return int(e&VectorLengths/vlen128) * MinVLEN }
+
+// WithQuirks returns e with those too.
+func (e Extensions) WithQuirks(q vector.Quirks) Extensions { return e | firstQuirk*Extensions(q) }
+
+// Quirks returns those of the set.
+func (e Extensions) Quirks() vector.Quirks { return vector.Quirks(e & vectorKind / firstQuirk) }
+
+// translated returns the part of e for which code is translated. A core without vectors shares the translations for the shortest.
+func (e Extensions) translated() Extensions { return e & vectorKind &^ vlen128 }
 
 // Complete adds what follows from the named extensions of a core.
 func (e Extensions) Complete() Extensions {

@@ -6,16 +6,17 @@ package riscv
 // Invariant: no TLB or window lets the guest store to a frame that has a translation. So the first store comes to
 // Modify, in the interpreter, and the translation is gone before the next instruction.
 type privateCode struct {
-	arena      Arena
-	generation uint64 // counts arenas: code from an earlier one is gone
+	arenas     map[Extensions]Arena // by what they are translated for
+	generation uint64               // counts arenas: code from an earlier one is gone
 	constant   map[constantPage]*codePage
 }
 
 // A constantPage is a page without a Frame, at one address.
 type constantPage struct {
-	number uint64
-	bytes  *[PageSize]byte
-	counts bool
+	number  uint64
+	bytes   *[PageSize]byte
+	counts  bool
+	vectors Extensions
 }
 
 // A codePage is one page of code at one address.
@@ -25,7 +26,8 @@ type codePage struct {
 	heat       int64     // instructions interpreted since the last translation
 	entries    Halfwords // where the guest has come in
 	code       Code
-	counts     bool // the code counts blocks
+	counts     bool       // the code counts blocks
+	vectors    Extensions // that it is translated for
 	generation uint64
 }
 
@@ -64,7 +66,7 @@ func (c *Core) codePage(at *fetchedPage, counts bool) (p *codePage) {
 func (c *Core) framePage(at *fetchedPage, counts bool) *codePage {
 	f, aliases := at.frame, 0
 	for p := f.code; p != nil; p = p.next {
-		if p.number == at.number && p.counts == counts {
+		if p.number == at.number && p.counts == counts && p.vectors == c.extensions.translated() {
 			return p
 		}
 		aliases++
@@ -72,18 +74,18 @@ func (c *Core) framePage(at *fetchedPage, counts bool) *codePage {
 	if aliases == maxAliases {
 		c.forgetCode(f)
 	}
-	f.code = &codePage{fetchedPage: *at, counts: counts, next: f.code}
+	f.code = &codePage{fetchedPage: *at, counts: counts, vectors: c.extensions.translated(), next: f.code}
 	return f.code
 }
 
 func (c *Core) constantPage(at *fetchedPage, counts bool) *codePage {
-	key := constantPage{at.number, at.bytes, counts}
+	key := constantPage{at.number, at.bytes, counts, c.extensions.translated()}
 	p := c.constant[key]
 	if p == nil {
 		if c.constant == nil || len(c.constant) == maxConstantPages {
 			c.constant = map[constantPage]*codePage{}
 		}
-		p = &codePage{fetchedPage: *at, counts: counts}
+		p = &codePage{fetchedPage: *at, counts: counts, vectors: c.extensions.translated()}
 		c.constant[key] = p
 	}
 	return p
@@ -120,10 +122,13 @@ func (f *Frame) holds(p *codePage) bool {
 }
 
 func (c *Core) translate(p *codePage) {
-	if c.arena == nil {
-		c.arena = c.engine.NewArena(c.extensions.VLEN())
+	if c.arenas == nil {
+		c.arenas = map[Extensions]Arena{}
 	}
-	code := c.arena.Translate(p.bytes, p.number<<PageShift, &p.entries, p.counts)
+	if c.arenas[p.vectors] == nil {
+		c.arenas[p.vectors] = c.engine.NewArena(p.vectors)
+	}
+	code := c.arenas[p.vectors].Translate(p.bytes, p.number<<PageShift, &p.entries, p.counts)
 	if code == nil {
 		c.dropPrivateCode()
 	}
@@ -177,9 +182,11 @@ func (c *Core) forgetPrivateEntries() {
 }
 
 func (c *Core) dropPrivateCode() {
-	if c.arena != nil {
+	if c.arenas != nil {
 		c.forgetPrivateEntries()
-		c.arena.Close()
+	}
+	for _, arena := range c.arenas {
+		arena.Close()
 	}
 	c.privateCode = privateCode{generation: c.generation + 1}
 }

@@ -1,13 +1,15 @@
 package riscv
 
 import (
+	"cmp"
 	"math"
 	"unsafe"
 )
 
 // A Core runs the threads of one kernel. It is not safe for concurrent use.
 type Core struct {
-	extensions  Extensions
+	own         Extensions
+	extensions  Extensions // that it shows the thread which runs
 	engine      Engine
 	frames      framePool
 	spaces      []*space
@@ -30,8 +32,11 @@ type Core struct {
 
 // NewCore returns a core with these extensions. Without an engine it only interprets.
 func NewCore(extensions Extensions, engine Engine) *Core {
-	return &Core{extensions: extensions.Complete(), engine: engine, frames: framePool{wantsFile: engine != nil}}
+	return &Core{own: extensions.Complete(), extensions: extensions.Complete(), engine: engine, frames: framePool{wantsFile: engine != nil}}
 }
+
+// Impersonate has the core act from now on as one with other extensions, which must be Complete. 0 stands for its own.
+func (c *Core) Impersonate(e Extensions) { c.extensions = cmp.Or(e, c.own) }
 
 // Close frees all frames and caches.
 func (c *Core) Close() {
@@ -94,6 +99,9 @@ func (c *Core) prepare(v *View, r *Registers) *space {
 		s.keepTextsOf(v.memory)
 		s.forgetPages()
 	}
+	if s.state.Extensions != c.extensions {
+		s.changeExtensions(c.extensions)
+	}
 	if c.memo == nil {
 		c.memo = new(DecodeMemo)
 	}
@@ -102,6 +110,15 @@ func (c *Core) prepare(v *View, r *Registers) *space {
 	r.X[0] = 0
 	r.PC &^= 1 // as a return from the kernel does on hardware
 	return s
+}
+
+// changeExtensions is for a space that was last used by a thread with others.
+func (s *space) changeExtensions(to Extensions) {
+	if s.state.Extensions.translated() != to.translated() {
+		s.dropTexts(func(*mappedText) bool { return true })
+		s.forgetEntries()
+	}
+	s.state.Extensions, s.stall.resume = to, 0
 }
 
 // interpretAll is Run without generated code.

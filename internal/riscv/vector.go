@@ -18,6 +18,7 @@ func (c *Core) RunWithVectors(v *View, r *Registers, vectors *vector.Registers, 
 	}
 	s := v.space
 	s.state.Vector.Load(vectors)
+	s.state.Vector.Quirks = c.extensions.Quirks()
 	s.state.describeVectors()
 	executed, trap = c.Run(v, r, budget)
 	s.state.Vector.Unload(vectors)
@@ -200,6 +201,25 @@ func (c *Core) executeOnElements(s *space, r *Registers, in Inst) Trap {
 	if v.needs&^c.extensions != 0 {
 		return MissingTrap(V | v.needs)
 	}
+	if u.Quirks == 0 || v.Fills(u.Quirks) == 0 {
+		return s.doVector(v, r, in, env)
+	}
+	filling := u.BeginFilling()
+	if v.Op == vector.SlideUp && v.FromX {
+		filling.Spare(r.X[in.Rs1])
+	} else if v.Op == vector.SlideUp {
+		filling.Spare(uint64(v.Immediate))
+	}
+	trap := s.doVector(v, r, in, env)
+	if trap.Cause == noTrap || u.Start != 0 {
+		u.Fill(&v.Inst, &v.operands, &filling)
+	}
+	return trap
+}
+
+// doVector does an instruction that is legal, and that the core has.
+func (s *space) doVector(v *preparedVector, r *Registers, in Inst, env softfloat.Env) Trap {
+	u := &s.state.Vector
 	if in.Op == VLOAD || in.Op == VSTORE {
 		trap := s.accessVector(&v.Inst, &v.operands, r.X[in.Rs1], r.X[in.Rs2])
 		if trap.Cause == noTrap {
@@ -234,6 +254,9 @@ func configure(u *vector.Unit, r *Registers, in Inst) {
 		wanted = ^uint64(0)
 	default:
 		wanted = u.Length
+	}
+	if t.Valid() {
+		wanted = u.Quirks.Length(wanted, uint64(t.Elements(u.Size)))
 	}
 	u.Configure(t, wanted, u.Size)
 	r.X[in.Rd] = u.Length

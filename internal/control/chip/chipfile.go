@@ -89,8 +89,16 @@ func Parse(text string) (d Description, err error) {
 		if given.Cores[i].VLEN == nil {
 			c.VLEN = c.ISA.leastVLEN()
 		}
+		c.Agnostic, c.VL = unlessDefault(c.Agnostic, "undisturbed"), unlessDefault(c.VL, "full")
 	}
 	return d, cmp.Or(d.check(), d.checkFile())
+}
+
+func unlessDefault(word, byDefault string) string {
+	if word = strings.ToLower(strings.TrimSpace(word)); word == byDefault {
+		return ""
+	}
+	return word
 }
 
 // checkFile has the rules that bind a chip file, and not the stored description of a chip that an earlier release made.

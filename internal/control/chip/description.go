@@ -53,8 +53,11 @@ type CoreType struct {
 	Clock Hertz  `toml:"clock" json:"clock"`
 	ISA   ISA    `toml:"isa" json:"isa"`
 	// VLEN is the bits in a vector register, or 0 if the ISA has none.
-	VLEN   int   `toml:"vlen" json:"vlen,omitempty"`
-	Memory Bytes `toml:"memory" json:"memory"`
+	VLEN int `toml:"vlen" json:"vlen,omitempty"`
+	// Agnostic is "ones" and VL is "half" for the vector.Quirks, and otherwise they are empty.
+	Agnostic string `toml:"agnostic,omitempty" json:"agnostic,omitempty"`
+	VL       string `toml:"vl,omitempty" json:"vl,omitempty"`
+	Memory   Bytes  `toml:"memory" json:"memory"`
 }
 
 // Host is a machine that runs a share of the instances.
@@ -173,7 +176,7 @@ func (d Description) check() error {
 		case c.Memory < leastMemory:
 			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
 		}
-		if err := c.checkVLEN(); err != nil {
+		if err := cmp.Or(c.checkVLEN(), c.checkQuirks(d.Cores)); err != nil {
 			return err
 		}
 	}

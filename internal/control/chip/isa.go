@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/vector"
 )
 
 // ISA is what a core has beyond RV64GC. It is written as for gcc's -march, like "rv64gc_zba_zbb".
@@ -54,7 +55,28 @@ func (isa ISA) String() string {
 func (isa ISA) leastVLEN() int { return riscv.Extensions(isa).Complete().VLEN() }
 
 func (c CoreType) extensions() riscv.Extensions {
-	return riscv.Extensions(c.ISA).WithVLEN(c.VLEN).Complete()
+	has := riscv.Extensions(c.ISA).WithVLEN(c.VLEN)
+	if c.Agnostic != "" {
+		has = has.WithQuirks(vector.TailOnes | vector.MaskedOnes)
+	}
+	if c.VL != "" {
+		has = has.WithQuirks(vector.HalfLength)
+	}
+	return has.Complete()
+}
+
+func (c CoreType) checkQuirks(all []CoreType) error {
+	switch {
+	case c.Agnostic != "" && c.Agnostic != "ones":
+		return fmt.Errorf(`agnostic is %q for %q cores, and must be "undisturbed" or "ones"`, c.Agnostic, c.Type)
+	case c.VL != "" && c.VL != "half":
+		return fmt.Errorf(`vl is %q for %q cores, and must be "full" or "half"`, c.VL, c.Type)
+	case c.Agnostic+c.VL != "" && c.VLEN == 0:
+		return fmt.Errorf(`%q cores have agnostic or vl, but their isa has no vectors: add "v", or begin it with rva23u64`, c.Type)
+	case slices.ContainsFunc(all, func(other CoreType) bool { return other.VLEN == c.VLEN && (other.VL == "") != (c.VL == "") }):
+		return fmt.Errorf("all cores with a vlen of %d must have the same vl, since a thread may move between them in the middle of a loop", c.VLEN)
+	}
+	return nil
 }
 
 func (c CoreType) checkVLEN() error {

@@ -59,6 +59,20 @@ type Core struct {
 	Nominal uint64
 }
 
+// SeenWith returns the chip as a thread sees it for which every core has some extensions, unless those are 0.
+func (c *Config) SeenWith(cpu riscv.Extensions) *Config {
+	if cpu == 0 {
+		return c
+	}
+	seen := *c
+	seen.Cores = nil
+	for _, core := range c.Cores {
+		core.Extensions = cpu
+		seen.Cores = append(seen.Cores, core)
+	}
+	return &seen
+}
+
 // Common returns the extensions that every core of a set has. A nil set is all cores.
 func (c *Config) Common(set Set) riscv.Extensions {
 	common := ^riscv.Extensions(0)

@@ -30,7 +30,7 @@ func (t *Thread) beginCrashReport(info abi.SigInfo, a *Attributes) {
 	}
 	t.crashReport = &crashReport{client: a.ToldOfCrashes, crash: crash}
 	if t.crashReport.crash.Illegal = isFault(info) && info.Signal == abi.SIGILL; t.crashReport.crash.Illegal {
-		t.crashReport.crash.Has = t.Task.Node.Self().Extensions
+		t.crashReport.crash.Has = t.Task.Node.Config.SeenWith(t.CPU).Cores[t.Task.Node.ID].Extensions
 	}
 	t.Process.Terminate(abi.StatusKilled(info.Signal))
 }

@@ -15,6 +15,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register((*LoadError)(nil)) }
@@ -63,7 +64,7 @@ func (e *Exec) step(t *Thread) (err error) {
 	p := t.Process
 	if e.loaded == nil {
 		e.loader.pid, e.loader.by, e.loader.noNewPrivileges = p.PID, t.Credentials, t.NoNewPrivileges || t.Trace != nil && !t.Trace.privileged
-		e.loader.guardian, e.loader.vectorsOff = t, t.VectorControl.afterExec().Off
+		e.loader.guardian, e.loader.vectorsOff, e.loader.cpu = t, t.VectorControl.afterExec().Off, t.CPU
 		if e.loaded, err = e.loader.step(t.Task, p.attributes, p.Files); err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -225,6 +226,8 @@ type Program struct {
 	// Limits replace those that a job begins with, as far as the chip allows, and Ignored are the signals that it begins by ignoring.
 	Limits  map[int]abi.Rlimit
 	Ignored []abi.Signal
+	// CPU is as in Settings.
+	CPU riscv.Extensions
 	// Files becomes the process's, if it starts.
 	Files *caps.Table
 	// Terminal is its controlling terminal, if it has one.
@@ -274,7 +277,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	if err == node.ErrWait { // a job may start in a directory that is gone, and will find nothing there
 		return nil, err
 	}
-	e.loader.pid, e.loader.by = fs.Unborn, program.Credentials
+	e.loader.pid, e.loader.by, e.loader.cpu = fs.Unborn, program.Credentials, program.CPU
 	if e.loaded, err = e.loader.step(t, a, program.Files); err == node.ErrWait {
 		return nil, err
 	} else if err != nil {
@@ -292,7 +295,7 @@ func (s *Spawn) Step(t *node.Task, program Program) (*Root, error) {
 	p.directories.cwd = cwd
 	root.ledger = p.openLedger(program.Quota)
 	first := Context{TID: root.PID, Settings: firstSettings, Observer: program.Observer, Registers: e.loaded.registers, UndoList: k.node.NewName()}
-	first.Credentials = a.Credentials
+	first.Credentials, first.CPU = a.Credentials, program.CPU
 	if program.Lockstep {
 		first.Stride = new(Stride)
 	}

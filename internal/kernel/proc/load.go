@@ -32,8 +32,9 @@ const (
 // loader opens a program, and the interpreters that it names, and builds an address space for it.
 // It changes nothing else, so an exec that fails does no harm.
 type loader struct {
-	vectorsOff      bool // the new program may not use vectors
-	pid             PID  // whom /proc/self means
+	vectorsOff      bool             // the new program may not use vectors
+	cpu             riscv.Extensions // as in Settings
+	pid             PID              // whom /proc/self means
 	by              *cred.Credentials
 	noNewPrivileges bool
 	guardian        fs.Guardian // nil for a job's first program
@@ -233,7 +234,7 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 		abi.AT_PAGESZ, vm.PageSize, abi.AT_BASE, helperBias, abi.AT_FLAGS, 0, abi.AT_ENTRY, main.entry + bias,
 		abi.AT_UID, uint64(real.UID), abi.AT_EUID, uint64(acting.UID), abi.AT_GID, uint64(real.GID), abi.AT_EGID, uint64(acting.GID),
 		abi.AT_SECURE, secure, abi.AT_CLKTCK, abi.ClockTicks,
-	}, hardwareAux(n, l.vectorsOff)...))
+	}, hardwareAux(n.Config.SeenWith(l.cpu), l.vectorsOff)...))
 	filled, allowed := vm.RoundUp(uint64(len(stack))), StackSize(a.Limits[abi.RLIMIT_STACK].Cur)
 	size, marks := max(filled, min(filled+leastStack, allowed)), vm.GrowsDown
 	if result.stackGrows = a.Limits[abi.RLIMIT_AS].Cur != abi.RLIM_INFINITY; !result.stackGrows {

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/seccomp"
+	"rookery/internal/riscv"
 )
 
 func init() { codec.Register(Tune{}, Tuned{}, (*tuneWithinLimit)(nil)) }
@@ -27,6 +28,8 @@ type Settings struct {
 	// MemoryPolicy is the mode of set_mempolicy, which is only remembered.
 	MemoryPolicy uint16
 	Filters      *seccomp.Filters
+	// CPU, unless it is 0, has the extensions that every core shows the thread, in the place of its own.
+	CPU riscv.Extensions
 	// Credentials are changed by Become.
 	Credentials *cred.Credentials
 }
@@ -156,4 +159,12 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 		thread.IOPriority = *r.IOPriority
 	}
 	return Tuned{thread.Settings, thread.RobustList, thread.Process.PID}, nil
+}
+
+// CPUOf returns the CPU of a thread that is on this kernel, or 0.
+func (k *Table) CPUOf(tid PID) riscv.Extensions {
+	if t := k.threads[tid]; t != nil {
+		return t.CPU
+	}
+	return 0
 }

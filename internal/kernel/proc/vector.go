@@ -16,7 +16,7 @@ import (
 // Compiled code keeps their length in its frames and loop counters, and libraries keep it in globals. So the first thread to
 // get some fixes the length for its whole process, at that of its core.
 //
-// Invariant: a thread with Vectors has its process's length among its Needs, so it runs on no core of another.
+// Invariant: a thread with Vectors has its process's length among its Needs, so it runs on no core of another. One with a CPU of its own needs nothing of a core.
 
 func init() { codec.Register(fixLength{}) }
 
@@ -26,6 +26,9 @@ type LengthChoice struct{ ask node.Ask }
 // Step returns the length as a need, or ErrWait. It is 0 if none is fixed yet, and this core cannot run the instruction.
 func (c *LengthChoice) Step(t *Thread, needs riscv.Extensions) (riscv.Extensions, error) {
 	n := t.Task.Node
+	if t.CPU != 0 {
+		return t.CPU & riscv.VectorLengths, nil
+	}
 	if !c.ask.Begun() {
 		a, err := t.Process.Attributes(t.Task)
 		if err != nil {
@@ -54,7 +57,9 @@ func (f fixLength) Apply(a *Attributes) (uint64, error) {
 // vectors, it now has its registers. If not it moves, and comes here again.
 func (t *Thread) Need(needs riscv.Extensions) {
 	n := t.Task.Node
-	t.Needs, t.Attention = t.Needs|needs, true
+	if t.Attention = true; t.CPU == 0 {
+		t.Needs |= needs
+	}
 	if needs.VLEN() != 0 && t.Vectors == nil && t.MayRunOn(n, n.ID) {
 		t.Vectors = vector.NewRegisters(needs.VLEN() / 8)
 	}
@@ -63,7 +68,7 @@ func (t *Thread) Need(needs riscv.Extensions) {
 // Bound returns those of the thread's Needs that its registers depend on, and that it therefore cannot be done with.
 func (c *Context) Bound() riscv.Extensions {
 	bound := c.Needs & riscv.VectorLengths
-	if c.Registers.IgnoredBits != 0 {
+	if c.Registers.IgnoredBits != 0 && c.CPU == 0 {
 		bound |= riscv.Supm
 	}
 	return bound
@@ -71,12 +76,12 @@ func (c *Context) Bound() riscv.Extensions {
 
 // hardwareAux returns the entries of the auxiliary vector that describe the cores. As on Linux, a program is told of what
 // every core has, whatever its affinity, since that can change.
-func hardwareAux(n *node.Node, vectorsOff bool) []uint64 {
+func hardwareAux(chip *node.Config, vectorsOff bool) []uint64 {
 	letters := uint64(1<<('I'-'A') | 1<<('M'-'A') | 1<<0 | 1<<('F'-'A') | 1<<('D'-'A') | 1<<('C'-'A'))
 	signalFrame := frameSize
-	if longest := n.Config.LongestVector(); longest != 0 {
+	if longest := chip.LongestVector(); longest != 0 {
 		signalFrame += vectorFrameSize(longest)
-		if n.Config.Common(nil)&riscv.V != 0 && !vectorsOff {
+		if chip.Common(nil)&riscv.V != 0 && !vectorsOff {
 			letters |= 1 << ('V' - 'A')
 		}
 	}

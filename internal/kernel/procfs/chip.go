@@ -16,7 +16,7 @@ import (
 // The files that describe the chip.
 
 var chipFiles = []fixedFile{
-	{"cpuinfo", text(cpuinfo)},
+	{"cpuinfo", cpuinfo},
 	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs")},
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery) " + abi.KernelVersion)},
 	{"devices", constant("Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n136 pts\n\nBlock devices:")},

@@ -7,7 +7,9 @@ import (
 	"strconv"
 	"strings"
 
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
 	"rookery/internal/riscv"
 )
 
@@ -164,20 +166,21 @@ func capacity(n *node.Node, cpu int) string {
 // cpuinfo has, as Linux's does, what all cores share in "isa" and each core's own extensions in "hart isa".
 // The three ids are 0, which RISC-V defines as "not implemented". riscv_hwprobe gives the same.
 // All cores have one "uarch", or else lscpu would number those of each type from 0, and scripts would count too few.
-func cpuinfo(n *node.Node, _ int) string {
+func cpuinfo(t *node.Task, q *fs.Query, _ int) (string, error) {
 	const block = "processor\t: %d\nhart\t\t: %[1]d\nisa\t\t: %s\nmmu\t\t: sv48\nuarch\t\t: rookery,core\n" +
 		"mvendorid\t: 0x0\nmarchid\t\t: 0x0\nmimpid\t\t: 0x0\nhart isa\t: %s\ncore type\t: %s\ncpu MHz\t\t: %d\n"
-	shortest := slices.MinFunc(n.Config.Cores, func(a, b node.Core) int { return cmp.Compare(a.Extensions.VLEN(), b.Extensions.VLEN()) })
-	common := isaString(n.Config.Common(nil).WithVLEN(shortest.Extensions.VLEN()))
+	chip := t.Node.Config.SeenWith(proc.Of(t.Node).CPUOf(q.PID))
+	shortest := slices.MinFunc(chip.Cores, func(a, b node.Core) int { return cmp.Compare(a.Extensions.VLEN(), b.Extensions.VLEN()) })
+	common := isaString(chip.Common(nil).WithVLEN(shortest.Extensions.VLEN()))
 	var blocks []string
 	var own string
-	for id, core := range n.Config.Cores {
-		if id == 0 || core.Extensions != n.Config.Cores[id-1].Extensions {
+	for id, core := range chip.Cores {
+		if id == 0 || core.Extensions != chip.Cores[id-1].Extensions {
 			own = isaString(core.Extensions)
 		}
 		blocks = append(blocks, fmt.Sprintf(block, id, common, own, core.Type, core.Hertz/1e6))
 	}
-	return strings.Join(blocks, "\n")
+	return strings.Join(blocks, "\n") + "\n", nil
 }
 
 // isaString names the extensions in RISC-V's canonical order, with those that every core has and the subsets of V.

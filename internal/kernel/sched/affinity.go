@@ -41,6 +41,9 @@ func checkAffinity(t *proc.Thread, affinity node.Set) error {
 
 // CanRequire reports whether a thread may run on a core that has these extensions, and can hold its registers.
 func CanRequire(t *proc.Thread, needs riscv.Extensions) bool {
+	if t.CPU != 0 {
+		return needs&^t.CPU == 0
+	}
 	return Possible(t.Task.Node, proc.Context{Affinity: t.Affinity, Needs: t.Bound() | needs})
 }
 

@@ -69,10 +69,11 @@ func sysHwprobe(c *Call) (_ uint64, err error) {
 	if err := c.Load(addr, pairs); err != nil {
 		return 0, err
 	}
-	common := c.Node.Config.Common(s.cores)
+	chip := c.Node.Config.SeenWith(c.Thread.CPU)
+	common := chip.Common(s.cores)
 	for i, wanted := range pairs {
 		if flags == whichCPUs {
-			s.cores = slices.DeleteFunc(s.cores, func(id node.ID) bool { return !satisfies(c.Node.Config.Cores[id].Extensions, wanted) })
+			s.cores = slices.DeleteFunc(s.cores, func(id node.ID) bool { return !satisfies(chip.Cores[id].Extensions, wanted) })
 		}
 		if answer := probe(wanted[0], common); flags != whichCPUs || answer[0] < 0 {
 			pairs[i] = answer

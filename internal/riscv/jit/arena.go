@@ -26,22 +26,23 @@ func arenasMayGrow() bool {
 // An arena is one core's private code. Only that core runs it, and never while it translates, so part of
 // it can be made writable for a moment.
 type arena struct {
-	memory     []byte
-	used       int
-	vectorSize int
-	room       []byte
-	emitters   [1]emitter
+	memory   []byte
+	used     int
+	vectors  riscv.Extensions
+	room     []byte
+	emitters [1]emitter
 }
 
 // NewArena implements riscv.Engine.
-func (*engine) NewArena(vlen int) riscv.Arena {
+func (*engine) NewArena(vectors riscv.Extensions) riscv.Arena {
 	memory, _ := mapAnonymous(arenaSize, executable) // without it the arena is always full
-	return &arena{memory: memory, vectorSize: vectorSize(vlen), room: make([]byte, imageBound(riscv.PageSize))}
+	return &arena{memory: memory, vectors: vectors, room: make([]byte, imageBound(riscv.PageSize))}
 }
 
 // Translate implements riscv.Arena.
 func (a *arena) Translate(page *[riscv.PageSize]byte, addr uint64, entries *riscv.Halfwords, counts bool) riscv.Code {
-	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, vectorSize: a.vectorSize, counts: counts}
+	src := &source{text: page[:], slot: riscv.NoSlot, start: addr, sections: []span{{0, riscv.PageSize}}, entries: entries, counts: counts}
+	src.vectorSize, src.quirks = vectorSize(a.vectors.VLEN()), a.vectors.Quirks()
 	draft, err := translate(src, a.room, a.emitters[:])
 	if err != nil {
 		return untranslated

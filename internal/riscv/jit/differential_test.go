@@ -91,7 +91,7 @@ func newMachine(engine riscv.Engine, extensions riscv.Extensions, how int, at ui
 			m.frames = append(m.frames, f)
 		}
 	} else if text := m.MapText(at, code); engine != nil {
-		text.VLEN = extensions.VLEN()
+		text.VLEN, text.Quirks = extensions.VLEN(), extensions.Quirks()
 		if rig, ok := engine.(*countingEngine); ok {
 			text.Counts = rig.profiles
 		}
@@ -164,6 +164,9 @@ func compare(t *testing.T, engine *countingEngine, seed uint64, windowed bool) {
 	extensions := [...]riscv.Extensions{rt.Everything, rt.Everything &^ riscv.Extensions(r.Uint32()&r.Uint32())}[r.IntN(2)]
 	if extensions &^= riscv.V; vlen != 0 {
 		extensions = (extensions | riscv.V).WithVLEN(vlen)
+	}
+	if vlen != 0 && seed%5 == 0 {
+		extensions = extensions.WithQuirks(vector.Quirks(seed / 5 % 8))
 	}
 	samples := map[sample]int64{}
 	for range r.IntN(2) * r.IntN(2000) {

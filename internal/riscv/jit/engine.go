@@ -39,13 +39,13 @@ var refused = func() *file {
 
 // A fileKey is all that a shared translation depends on, but for the translator itself.
 type fileKey struct {
-	File         disk.Hash
-	Offset, Size uint64
-	Start        uint64 // 0 for code that runs at any address
-	Variant      int64
-	Direct       bool
-	Counts       bool
-	VectorSize   int64
+	File               disk.Hash
+	Offset, Size       uint64
+	Start              uint64 // 0 for code that runs at any address
+	Variant            int64
+	Direct             bool
+	Counts             bool
+	VectorSize, Quirks int32
 }
 
 // New returns an engine that shares its translations with other processes through files in cacheDir,
@@ -107,7 +107,7 @@ func (s swaps) apply(state *riscv.State) {
 // File implements riscv.Engine.
 func (e *engine) File(text *riscv.Text, variant int, direct bool) riscv.File {
 	key := fileKey{File: text.File, Offset: text.Offset, Size: text.End - text.Start, Variant: int64(variant), Direct: direct, Counts: text.Counts}
-	key.VectorSize = int64(vectorSize(text.VLEN))
+	key.VectorSize, key.Quirks = int32(vectorSize(text.VLEN)), int32(text.Quirks)
 	fixed := linkedToAnAddress(text.Content)
 	if fixed {
 		key.Start = text.Start

@@ -44,6 +44,14 @@ func TestAgreesWithQemu10(t *testing.T) {
 			compareWithQemu(t, qemu, newExam(rand.New(rand.NewPCG(seed, 5)), [...]int{128, 256, 128, 512, 128, 256, 128, 1024}[seed%8]))
 		})
 	}
+	for seed := range seeds.Each(2) {
+		t.Run(fmt.Sprint("quirks ", seed), func(t *testing.T) {
+			t.Parallel()
+			x := newExam(rand.New(rand.NewPCG(seed, 6)), 128<<(seed%4))
+			x.quirks = vector.TailOnes | vector.MaskedOnes | vector.HalfLength
+			compareWithQemu(t, qemu, x)
+		})
+	}
 }
 
 // An exam is a program of questions, which it goes through many times with other operands. A question sets all registers that
@@ -53,6 +61,7 @@ type exam struct {
 	*rand.Rand
 	rt.Program
 	vlen      int
+	quirks    vector.Quirks
 	pools     []byte
 	questions []question
 }
@@ -310,7 +319,7 @@ type candidate struct {
 }
 
 func (x *exam) candidate(engine riscv.Engine, memory []byte) *candidate {
-	m := &machine{Space: rt.NewSpace(riscv.NewCore(rt.Everything.WithVLEN(x.vlen), engine)), vectors: vector.NewRegisters(x.vlen / 8)}
+	m := &machine{Space: rt.NewSpace(riscv.NewCore(rt.Everything.WithVLEN(x.vlen).WithQuirks(x.quirks), engine)), vectors: vector.NewRegisters(x.vlen / 8)}
 	m.Load(poolsAt, x.pools, riscv.Read)
 	m.frames, m.registers.PC = m.Load(sandboxAt, memory, riscv.Read|riscv.Write), examAt+rt.HeadersSize
 	if text := m.MapText(examAt, x.Pages()); engine != nil {
@@ -344,7 +353,11 @@ func compareWithQemu(t *testing.T, qemu string, x *exam) {
 	if err := os.WriteFile(path, rt.Executable(examAt, x.Pages(), rt.Data{At: poolsAt, Bytes: x.pools}, rt.Data{At: sandboxAt, Bytes: want}), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	cmd := exec.CommandContext(t.Context(), qemu, "-cpu", rig.QemuCPU(x.vlen), path)
+	cpu := rig.QemuCPU(x.vlen)
+	if x.quirks != 0 {
+		cpu += ",rvv_ta_all_1s=true,rvv_ma_all_1s=true,rvv_vl_half_avl=true"
+	}
+	cmd := exec.CommandContext(t.Context(), qemu, "-cpu", cpu, path)
 	cmd.Stderr = t.Output()
 	output, _ := cmd.StdoutPipe() // fails only when set twice
 	if err := cmd.Start(); err != nil {

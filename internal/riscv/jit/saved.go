@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/vector"
 	"rookery/internal/storage/hostfile"
 	disk "rookery/internal/storage/image"
 )
@@ -144,7 +145,7 @@ func (p *Profile) Translate(cacheDir string, content []byte) {
 		return
 	}
 	key := p.header.Key
-	text := &riscv.Text{File: key.File, Content: content, Offset: key.Offset, Start: key.Start, End: key.Start + key.Size, VLEN: int(key.VectorSize * 8)}
+	text := &riscv.Text{File: key.File, Content: content, Offset: key.Offset, Start: key.Start, End: key.Start + key.Size, VLEN: int(key.VectorSize * 8), Quirks: vector.Quirks(key.Quirks)}
 	f := e.File(text, int(key.Variant), key.Direct).(*file)
 	if generation := int(p.header.Generation); f.Generation() < generation {
 		f.obtain(generation, func() map[sample]int64 { return p.samples })

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/riscv"
+	"rookery/internal/riscv/vector"
 )
 
 // A source is the guest code of one unit.
@@ -17,6 +18,7 @@ type source struct {
 	counts bool   // jumps count blocks
 	// vectorSize is the bytes in a vector register.
 	vectorSize int
+	quirks     vector.Quirks
 	// sections are the parts of text that are worth scanning, in order. Like entries they are only a
 	// hint: what has no label is interpreted.
 	sections []span
@@ -59,7 +61,7 @@ func linkedToAnAddress(content []byte) bool {
 func textSource(t *riscv.Text, slot int, direct bool) *source {
 	text := t.Content[min(t.Offset, uint64(len(t.Content))):]
 	size := min(uint64(len(text)), t.End-t.Start, maxText-riscv.PageSize) &^ 1
-	s := &source{text: text[:size], slot: slot, start: t.Start, direct: direct, counts: t.Counts, vectorSize: vectorSize(t.VLEN)}
+	s := &source{text: text[:size], slot: slot, start: t.Start, direct: direct, counts: t.Counts, vectorSize: vectorSize(t.VLEN), quirks: t.Quirks}
 	end := uint64(0)
 	for _, h := range sectionHeaders(t.Content) {
 		start := h.Off - t.Offset

@@ -128,12 +128,23 @@ func (e *emitter) tryVector(n *node) bool {
 	if v.Has(vector.Float) {
 		v.requireFloats()
 	}
-	if !v.onElements() {
+	if !v.requireNothingToFill() || !v.onElements() {
 		return false
 	}
 	// This comes after every exit, since the interpreter counts an instruction that it is left.
 	e.immediate(add, wide, vectorWorkField, int32(v.Cost(t, e.vectorSize)))
 	return true
+}
+
+// requireNothingToFill leaves the instruction to the interpreter when the core's quirks may have it fill elements. It reports false if that is always.
+func (v *vectorEmitter) requireNothingToFill() bool {
+	fills := v.Fills(v.quirks)
+	if fills == vector.TailOnes && !v.AlwaysHasTail(&v.groups) {
+		v.immediate(cmp, wide, vectorLengthField, int32(v.elements))
+		v.exit(notEqual, v.n)
+		return true
+	}
+	return fills == 0
 }
 
 // onElements is tryVector, once the type is known to fit.
@@ -187,8 +198,9 @@ func (e *emitter) configure(n *node) bool {
 		if n.Op == riscv.VSETVLI {
 			length = uint64(elements)
 		}
-		if k.full = n.Rs1 == 0 && length >= uint64(elements); n.Rs1 == 0 {
-			e.setFixedLength(n, min(int(length), elements), elements)
+		length = e.quirks.Length(length, uint64(elements))
+		if k.full = n.Rs1 == 0 && length == uint64(elements); n.Rs1 == 0 {
+			e.setFixedLength(n, int(length), elements)
 		} else {
 			e.setLength(n, elements)
 		}
@@ -216,8 +228,15 @@ func (e *emitter) setFixedLength(n *node, length, elements int) {
 func (e *emitter) setLength(n *node, elements int) {
 	const keepLowBits = 0xf5 | x0F38 | wide
 	e.constant(rax, int64(elements))
-	e.op(cmp.from()|wide, rax, e.guest[n.Rs1])
-	e.op(cmov+opcode(above)|wide, rax, e.guest[n.Rs1])
+	wanted := e.guest[n.Rs1]
+	if e.quirks&vector.HalfLength != 0 { // the interpreter halves what is between VLMAX and twice that
+		e.move(rcx, wanted)
+		e.immediate(sub, wide, direct(rcx), int32(elements+1))
+		e.immediate(cmp, wide, direct(rcx), int32(elements-1))
+		e.exit(below, n)
+	}
+	e.op(cmp.from()|wide, rax, wanted)
+	e.op(cmov+opcode(above)|wide, rax, wanted)
 	e.op(store|wide, rax, vectorLengthField)
 	e.write(n.Rd, rax)
 	for first := int32(0); first < int32(elements); first += 64 {

@@ -1,7 +1,7 @@
 // Package vector is the V extension, with Zvbb and Zvfh: its registers, its encodings, and all of its
 // instructions that compute. Those that use memory are done by package riscv.
 //
-// Elements in the tail, and those that a mask leaves out, are always left undisturbed, which "agnostic" allows.
+// Elements in the tail, and those that a mask leaves out, are left undisturbed, which "agnostic" allows, unless the core has Quirks.
 // Unordered sums and stores are done in the order of their elements. So a program has one result everywhere.
 package vector
 
@@ -101,8 +101,9 @@ type Unit struct {
 	// vectors, and so a little past the last.
 	File [32*MaxSize + 64]byte
 	Control
-	Size int // of a register, or 0 if the thread has none
-	Work uint64
+	Size   int // of a register, or 0 if the thread has none
+	Work   uint64
+	Quirks Quirks
 }
 
 // Load copies a thread's registers in.

@@ -1,6 +1,9 @@
 package message
 
-import "rookery/internal/abi"
+import (
+	"rookery/internal/abi"
+	"rookery/internal/riscv"
+)
 
 // An Emulated job is started as qemu-user would start its program. Its only Mount is the host's root, at "/".
 type Emulated struct {
@@ -8,6 +11,8 @@ type Emulated struct {
 	Program string
 	// Sysroot is the host's absolute path at which the host's programs look for files first, or empty.
 	Sysroot string
+	// CPU, unless it is 0, has the extensions that every core has for this job.
+	CPU riscv.Extensions
 	// Release, unless it is empty, is what uname gives for the kernel's.
 	Release string
 	// Limits replace those that a job begins with, by resource.
