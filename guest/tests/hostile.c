@@ -97,7 +97,7 @@ static long hostile_argument(char *memory) {
 /* Calls that would end the fuzzer at once, or reach out of it, as they rightly do. */
 static int is_spared(long call) {
     static const long spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
-                                  SYS_clone, SYS_rt_sigreturn, SYS_setpgid, SYS_prlimit64, SYS_sched_setaffinity};
+                                  SYS_clone, SYS_rt_sigreturn, SYS_setpgid, SYS_prlimit64, SYS_sched_setaffinity, SYS_ptrace, SYS_process_vm_writev};
     for (int n = 0; n < COUNT(spared); n++)
         if (call == spared[n]) return 1;
     return 0;

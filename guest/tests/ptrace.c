@@ -252,6 +252,33 @@ CASE(a_process_shares_descriptors_and_directory) {
     }
 }
 
+CASE(pending_signals_are_peeked_at) {
+    pid_t child = TRACEE(0, block(SIGUSR1), block(SIGUSR2), block(SIGRTMIN); raise(SIGUSR1), raise(SIGRTMIN), kill(getpid(), SIGUSR2), raise(SIGSTOP));
+    TRACE(CONT, child, 0);
+    STOPS(child, SIGSTOP);
+    siginfo_t got[3];
+    CHECK_EQ(ptrace(PTRACE_PEEKSIGINFO, child, &(struct __ptrace_peeksiginfo_args){1, 0, 3}, got), 1);
+    CHECK_EQ(got->si_signo, SIGRTMIN);
+    CHECK_EQ(ptrace(PTRACE_PEEKSIGINFO, child, &(struct __ptrace_peeksiginfo_args){0, PTRACE_PEEKSIGINFO_SHARED, 3}, got), 1);
+    CHECK_EQ(got->si_signo, SIGUSR2);
+    TRACE(CONT, child, 0);
+    EXITS(child, 0);
+}
+
+CHIP_CASE(bad_requests_leave_a_tracee_stopped) {
+    pid_t child = TRACEE(0, pause());
+    struct iovec *set = private_memory(4 * PAGE);
+    const long values[] = {0, 1, 2, 8, 0x901, -1, LONG_MIN, 1L << 47, (long)set};
+    for (long request = PTRACE_PEEKTEXT; request < 0x4220; request = request == PTRACE_POKEUSER ? PTRACE_SETOPTIONS : request + 1)
+        for (int i = 0; i < COUNT(values) * COUNT(values); i++) {
+            *set = (struct iovec){set + 1, values[(i + request) % COUNT(values)]};
+            syscall(SYS_ptrace, request, child, values[i % COUNT(values)], values[i / COUNT(values)]);
+        }
+    CHECK(status_has(child, "t (tracing stop)"));
+    TRACE(KILL, child, 0);
+    DIES(child, SIGKILL);
+}
+
 #ifdef __riscv
 CHIP_CASE(registers_change_a_call) {
     enum { A0 = 10, A7 = 17 };

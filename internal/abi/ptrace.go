@@ -21,10 +21,18 @@ const (
 	PTRACE_SEIZE            = 0x4206
 	PTRACE_INTERRUPT        = 0x4207
 	PTRACE_LISTEN           = 0x4208
+	PTRACE_PEEKSIGINFO      = 0x4209
 	PTRACE_GETSIGMASK       = 0x420a
 	PTRACE_SETSIGMASK       = 0x420b
 	PTRACE_GET_SYSCALL_INFO = 0x420e
 )
+
+// PeekSigInfo is struct ptrace_peeksiginfo_args.
+type PeekSigInfo struct {
+	Offset uint64
+	Shared uint32 // 1 for the signals of the process, and 0 for those of the thread
+	Count  int32
+}
 
 // TraceEvent is what a tracee stops for, other than a signal or a system call.
 type TraceEvent uint8

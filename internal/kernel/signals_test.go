@@ -43,6 +43,13 @@ func TestOrphanedGroups(t *testing.T) {
 	})
 }
 
+func TestFiltersAndSequencesOutlastKernels(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/confine.c")
+	names := []string{"filters_are_obeyed_everywhere", "a_filter_reaches_all_threads_or_none", "a_sequence_is_aborted", "openat2_confines_a_walk"}
+	eachSeed(t, len(names), func(seed uint64) error { return communicate(guest, names[int(seed)%len(names)], seed, 1+3*int(seed)) })
+}
+
 // TestTracing has a tracer's requests race its tracees' news and moves, and the loss of kernels.
 func TestTracing(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,7 @@ import (
 	"rookery/internal/riscv/vector"
 )
 
-func init() { codec.Register((*Ptrace)(nil), TraceRequest{}) }
+func init() { codec.Register((*Ptrace)(nil), TraceRequest{}, peekSignals{}) }
 
 // A TraceRequest is what a tracer asks of a thread that it has attached. Its answer is bytes, laid out as the guest wants them.
 type TraceRequest struct {
@@ -20,6 +20,7 @@ type TraceRequest struct {
 	Request, Addr, Data uint64
 	// Input has what the request takes from the tracer's memory.
 	Input []byte
+	Peek  abi.PeekSigInfo
 }
 
 // Ptrace serves a TraceRequest, from the tracer's home.
@@ -52,6 +53,11 @@ func (r *TraceRequest) route(p *Process) (node.ID, node.Request, error) {
 	switch r.Request {
 	case abi.PTRACE_PEEKTEXT, abi.PTRACE_PEEKDATA, abi.PTRACE_POKETEXT, abi.PTRACE_POKEDATA:
 		return c.at, &AccessMemory{PID: c.pid, Job: p.Job, By: r.By, Addr: r.Addr, Size: traceWord, Data: r.Input}, nil
+	case abi.PTRACE_PEEKSIGINFO:
+		if r.Peek.Shared != 0 {
+			return c.at, peekSignals{c.pid, r.Peek}, nil
+		}
+		return c.at, *r, nil
 	case abi.PTRACE_LISTEN:
 		if abi.TraceEvent(c.news.Status>>16) != abi.PTRACE_EVENT_STOP {
 			return 0, nil, abi.EIO
@@ -116,6 +122,8 @@ func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) ([]byte, error) {
 			s.info = abi.ParseSigInfo(r.Input)
 		}
 		return s.info.Bytes(), nil
+	case abi.PTRACE_PEEKSIGINFO:
+		return t.signals.peek(r.Peek), nil
 	case abi.PTRACE_GETSIGMASK:
 		if t.savedMask != nil {
 			return words(uint64(*t.savedMask)), nil
@@ -132,6 +140,27 @@ func (r *TraceRequest) serveStopped(t *Thread, s *traceStop) ([]byte, error) {
 		return nil, abi.EIO
 	}
 	return nil, nil
+}
+
+type peekSignals struct {
+	PID  PID
+	Peek abi.PeekSigInfo
+}
+
+func (r peekSignals) Serve(t *node.Task) (any, error) {
+	p, err := Of(t.Node).find(t, r.PID)
+	if err != nil {
+		return nil, err
+	}
+	return p.signals.peek(r.Peek), nil
+}
+
+func (q *signalQueue) peek(r abi.PeekSigInfo) (b []byte) {
+	rest := q.infos[min(r.Offset, uint64(len(q.infos))):]
+	for _, info := range rest[:min(int(r.Count), len(rest))] {
+		b = append(b, info.Bytes()...)
+	}
+	return b
 }
 
 func words(values ...uint64) []byte {

@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"rookery/internal/abi"
@@ -10,7 +11,7 @@ import (
 
 func init() {
 	declare(
-		Syscall{Name: "ptrace", Run: sysPtrace, Gap: "only within a job; any thread of the tracer may act for it; no PEEKSIGINFO"},
+		Syscall{Name: "ptrace", Run: sysPtrace, Gap: "only within a job; any thread of the tracer may act for it"},
 		Syscall{Name: "process_vm_readv", Run: func(c *Call) (uint64, error) { return copyingOf(c).step(c, false) }, Gap: "only within a job"},
 		Syscall{Name: "process_vm_writev", Run: func(c *Call) (uint64, error) { return copyingOf(c).step(c, true) }, Gap: "only within a job"},
 	)
@@ -51,6 +52,9 @@ func sysPtrace(c *Call) (uint64, error) {
 		}
 	case abi.PTRACE_GETEVENTMSG, abi.PTRACE_GETSIGINFO, abi.PTRACE_GETSIGMASK:
 		c.Mem.Write(r.Data, output)
+	case abi.PTRACE_PEEKSIGINFO:
+		c.Mem.Write(r.Data, output)
+		return uint64(len(output) / abi.SigInfoSize), nil
 	case abi.PTRACE_GET_SYSCALL_INFO:
 		c.Mem.Write(r.Data, output[:min(uint64(len(output)), r.Addr)])
 		return uint64(len(output)), nil
@@ -78,6 +82,10 @@ func loadTraceInput(c *Call, r *proc.TraceRequest, set *registerSet) error {
 	switch r.Request {
 	case abi.PTRACE_POKETEXT, abi.PTRACE_POKEDATA:
 		r.Input = binary.LittleEndian.AppendUint64(nil, r.Data)
+	case abi.PTRACE_PEEKSIGINFO:
+		if err := c.Load(r.Addr, &r.Peek); err != nil || r.Peek.Shared > 1 || r.Peek.Count < 0 {
+			return cmp.Or[error](err, abi.EINVAL)
+		}
 	case abi.PTRACE_SETSIGINFO:
 		r.Input = make([]byte, abi.SigInfoSize)
 		return c.Mem.Read(r.Data, r.Input)
