@@ -154,7 +154,7 @@ HELPER(tell_pid_and_wait) {
 HELPER(memory_is_closed) {
     char path[64];
     sprintf(path, "/proc/%d/mem", atoi(argv[1]));
-    CHECK_ERR(pread(OK(open(path, O_RDONLY)), path, 1, (long)&initialised), EACCES);
+    CHECK_ERR(open(path, O_RDONLY), EACCES);
     return 0;
 }
 
