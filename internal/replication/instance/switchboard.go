@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -29,7 +30,7 @@ type switchboard struct {
 
 	// Only the loop uses these.
 	byFD    map[int]*jack
-	pending []*jack // to be read or written at a later time
+	pending []*jack // with something to deliver or write at a later time
 	in, out []byte  // scratch
 }
 
@@ -41,7 +42,7 @@ type jack struct {
 	// take is given each parcel that comes, which is valid only during the call. It reports whether that made sense.
 	take   func(parcel) bool
 	outlet atomic.Pointer[outlet]
-	// delay, if set, is how long what has come is left unread, for a fault.
+	// delay, if set, is how long what has come is held back, for a fault.
 	delay func() time.Duration
 	// ended is closed when the connection has failed, or been closed.
 	ended chan struct{}
@@ -53,8 +54,15 @@ type jack struct {
 	// Only the loop uses these.
 	watched, over, blocked bool
 	begun                  []byte // the start of a parcel
-	readAt, writeAt        int64  // or zero
+	delayed                []delayedBytes
+	writeAt                int64 // or zero
 	wroteAt                int64
+}
+
+// delayedBytes have come, and are held back until they are due.
+type delayedBytes struct {
+	due  int64
+	data []byte
 }
 
 const (
@@ -164,10 +172,7 @@ func (b *switchboard) watch(j *jack) {
 
 // rewatch asks for the events that j now waits for.
 func (b *switchboard) rewatch(j *jack) {
-	var events uint32
-	if j.readAt == 0 {
-		events = unix.EPOLLIN
-	}
+	events := uint32(unix.EPOLLIN)
 	if j.blocked {
 		events |= unix.EPOLLOUT
 	}
@@ -186,16 +191,13 @@ func (b *switchboard) attend(j *jack, events uint32) {
 	if events&unix.EPOLLOUT != 0 {
 		b.write(j)
 	}
-	if events == unix.EPOLLIN && j.delay != nil && j.delay() > 0 {
-		b.postpone(j, &j.readAt, now()+int64(j.delay()))
-		b.rewatch(j)
-	} else if events != unix.EPOLLOUT {
+	if events != unix.EPOLLOUT {
 		b.read(j)
 	}
 }
 
-func (b *switchboard) postpone(j *jack, at *int64, until int64) {
-	if *at = until; !slices.Contains(b.pending, j) {
+func (b *switchboard) postpone(j *jack) {
+	if !slices.Contains(b.pending, j) {
 		b.pending = append(b.pending, j)
 	}
 }
@@ -204,28 +206,43 @@ func (b *switchboard) postpone(j *jack, at *int64, until int64) {
 func (b *switchboard) attendPending() int64 {
 	next, t := machine.Never, now()
 	b.pending = slices.DeleteFunc(b.pending, func(j *jack) bool {
-		if j.readAt != 0 && j.readAt <= t {
-			j.readAt = 0
-			b.rewatch(j)
-			b.read(j)
-		}
+		b.deliverDelayed(j, t)
 		if j.writeAt != 0 && j.writeAt <= t {
 			j.writeAt = 0
 			b.flag(j)
 		}
-		next = min(next, cmp.Or(j.readAt, next), cmp.Or(j.writeAt, next))
-		return j.readAt == 0 && j.writeAt == 0
+		if next = min(next, cmp.Or(j.writeAt, next)); len(j.delayed) > 0 {
+			next = min(next, j.delayed[0].due)
+		}
+		return len(j.delayed) == 0 && j.writeAt == 0
 	})
 	return next
+}
+
+func (b *switchboard) deliverDelayed(j *jack, until int64) {
+	for ; len(j.delayed) > 0 && j.delayed[0].due <= until; j.delayed = j.delayed[1:] {
+		if !j.over && !j.deliver(j.delayed[0].data) {
+			b.end(j, errNonsense)
+		}
+	}
+}
+
+// receive delivers bytes, at once or after the jack's delay.
+func (b *switchboard) receive(j *jack, data []byte) {
+	if j.delay != nil && len(data) > 0 && (len(j.delayed) > 0 || j.delay() > 0) {
+		j.delayed = append(j.delayed, delayedBytes{now() + int64(j.delay()), bytes.Clone(data)})
+		b.postpone(j)
+	} else if !j.deliver(data) {
+		b.end(j, errNonsense)
+	}
 }
 
 func (b *switchboard) read(j *jack) {
 	j.wire.setDrained(false)
 	for reads := 1; !j.over; reads++ {
 		count, err := j.conn.Read(b.in)
-		if !j.deliver(b.in[:count]) {
-			b.end(j, errNonsense)
-		} else if err != nil && !errors.Is(err, errWouldWait) {
+		if b.receive(j, b.in[:count]); err != nil && !errors.Is(err, errWouldWait) {
+			b.deliverDelayed(j, machine.Never)
 			b.end(j, err)
 		}
 		if err != nil {
@@ -264,7 +281,8 @@ func (b *switchboard) write(j *jack) {
 	}
 	all, err := j.wire.send()
 	if o, t := j.outlet.Load(), now(); all && o != nil && t < j.wroteAt+leisureGap && o.atLeisure() {
-		b.postpone(j, &j.writeAt, (j.wroteAt+leisureGap+leisureTick-1)/leisureTick*leisureTick)
+		j.writeAt = (j.wroteAt + leisureGap + leisureTick - 1) / leisureTick * leisureTick
+		b.postpone(j)
 	} else if all && o != nil {
 		j.writeAt = 0
 		if b.out = o.take(j, emptied(b.out)); len(b.out) > 0 {
