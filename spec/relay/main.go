@@ -31,6 +31,11 @@ var variants = map[string]string{
 	"one-relay":       "a path has one relay, however many seats there are",
 	"learner-reports": "a flush counts the report of a seat that has not been made a voter",
 	"report-unfed":    "a seat reports to a flush what Raft has been fed",
+
+	"fan-counts-leader": "a receiver counts the leader's disk",
+	"fan-counts-twice":  "a receiver counts two copies from one seat",
+	"fan-any-term":      "a receiver counts copies of other terms",
+	"fan-any-index":     "a receiver counts copies with earlier stamps",
 }
 
 const (
@@ -41,9 +46,9 @@ const (
 
 // A model is the bounds and the variant of one search.
 type model struct {
-	variant           string
-	seats, log, terms uint8
-	restart, flush    bool
+	variant              string
+	seats, log, terms    uint8
+	restart, flush, fans bool
 }
 
 // A membership says which ids of the last seat vote.
@@ -116,8 +121,8 @@ type term struct {
 	log        log
 	// written has, for each index, the ids that wrote the entry while they were in this term.
 	written [maxLog + 1]idSet
-	// released is the last index whose mail has left.
-	released uint8
+	// released is the last index whose mail has left, and fanned the last whose mail was taken from a fan.
+	released, fanned uint8
 }
 
 type flush struct {
@@ -131,6 +136,7 @@ type state struct {
 	terms            [maxTerm + 1]term
 	restarted, wiped bool
 	flush            flush
+	tally            tally
 }
 
 func main() { search.Main(check) }
@@ -144,6 +150,7 @@ func check(args []string) search.Result {
 	search.BoundFlag(flags, &m.terms, "terms", 2, maxTerm, "terms")
 	flags.BoolVar(&m.restart, "restart", false, "the last seat may restart")
 	flags.BoolVar(&m.flush, "flush", false, "a flush may ask the seats where their logs end")
+	flags.BoolVar(&m.fans, "fan", false, "mail may go through backups side by side")
 	_ = flags.Parse(args) // it exits on an error
 	return (&search.Model[state]{Next: m.next, Settle: m.violation}).Check()
 }
@@ -186,5 +193,5 @@ func (m *model) violation(s *state) string {
 	if f := &s.flush; f.reported.size() > m.seats/2 && f.target.before(f.owed) {
 		return "a flush misses an entry that was committed before it began"
 	}
-	return ""
+	return m.fanViolation(s)
 }

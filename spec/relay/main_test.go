@@ -10,11 +10,13 @@ import (
 var larger = flag.Bool("larger", false, "also check the larger bounds, which take minutes")
 
 func TestDesignHolds(t *testing.T) {
-	searchtest.Commands(t, check, searchtest.Holds, "-terms 3", "-log 3 -restart", "-restart -flush", "-seats 5 -log 1 -flush")
+	searchtest.Commands(t, check, searchtest.Holds, "-terms 3", "-log 3 -restart", "-restart -flush", "-seats 5 -log 1 -flush",
+		"-fan", "-fan -restart", "-fan -seats 5 -log 1")
 	if *larger {
 		searchtest.Commands(t, check, searchtest.Holds,
 			"-log 3 -restart -flush", "-log 4 -restart", "-terms 3 -restart", "-terms 3 -flush", "-terms 3 -log 3",
-			"-seats 4 -restart", "-seats 5", "-seats 5 -log 1 -restart -flush")
+			"-seats 4 -restart", "-seats 5", "-seats 5 -log 1 -restart -flush",
+			"-fan -log 3 -restart", "-fan -terms 3", "-fan -seats 5 -log 1 -restart")
 	}
 }
 
@@ -25,5 +27,6 @@ func TestWrongVariantsFail(t *testing.T) {
 		"-restart":        {"any-id", "drop-old-log", "learner-relays", "half-joint"},
 		"-seats 5 -log 1": {"one-relay"},
 		"-restart -flush": {"learner-reports", "report-unfed"},
+		"-fan":            {"fan-counts-leader", "fan-counts-twice", "fan-any-term", "fan-any-index"},
 	})
 }

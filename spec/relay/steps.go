@@ -27,6 +27,9 @@ func (m *model) next(x *stepper) {
 			}
 		}
 	}
+	if m.fans {
+		m.fan(x)
+	}
 	if m.restart && !x.From.restarted {
 		last := m.seats - 1
 		x.Try(search.Step{Format: "seat %d restarts", A: last}, func(s *state) {
