@@ -369,11 +369,11 @@ func (j *Journal) Tidy(tight bool) (oldFile string) {
 		total += s.Size
 	}
 	// Logs that are each begun anew in turn leave as much garbage as they hold, and that goes by itself.
-	most := 3 * j.Live()
+	most := 3*j.Live() + 2*j.SegmentSize
 	if tight {
 		most /= 2
 	}
-	if total > most+2*j.SegmentSize && oldest.first < j.Last().number {
+	if total > most && oldest.first < j.Last().number {
 		return oldest.name
 	}
 	return ""
