@@ -28,6 +28,8 @@ type Options struct {
 	Kernels int
 	Seed    uint64
 	Factory machine.Factory
+	// Shadows, if set, makes the shadow copies in place of Factory.
+	Shadows machine.Factory
 	// Name tells its disks from another chip's.
 	Name string
 	// AfterStep is called after every event, and an error from it ends the run.

@@ -122,7 +122,11 @@ func (h *history) delivery(from, to machine.Peer, number uint64, payload []byte)
 }
 
 func (h *history) newMachine(s *shadow) machine.Machine {
-	return h.chip.opts.Factory(int(s.id), func(to machine.Peer, payload []byte) {
+	factory := h.chip.opts.Factory
+	if h.chip.opts.Shadows != nil {
+		factory = h.chip.opts.Shadows
+	}
+	return factory(int(s.id), func(to machine.Peer, payload []byte) {
 		s.sent[to]++
 		h.message(s.id, to, s.sent[to], payload)
 	})

@@ -75,7 +75,7 @@ func TestKeepersStandByWarm(t *testing.T) {
 	const kernels = 8
 	for seed := range seeds.Each(10) {
 		var copies []*copyOfKernel
-		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+		s := begin(t, sim.Options{Kernels: kernels, Seed: seed, Shadows: toy.Factory(kernels, false), Factory: func(id int, send machine.Send) machine.Machine {
 			c := &copyOfKernel{Machine: toy.Factory(kernels, false)(id, send)}
 			if id == 0 {
 				copies = append(copies, c)
@@ -112,7 +112,7 @@ func TestAnAilingLeaderIsOustedWarm(t *testing.T) {
 	const kernels = 9
 	for seed := range seeds.Each(5) {
 		var copies []*copyOfKernel
-		s := begin(t, sim.Options{Kernels: kernels, Hosts: 3, Seed: seed, Factory: func(id int, send machine.Send) machine.Machine {
+		s := begin(t, sim.Options{Kernels: kernels, Hosts: 3, Seed: seed, Shadows: toy.Factory(kernels, false), Factory: func(id int, send machine.Send) machine.Machine {
 			c := &copyOfKernel{Machine: toy.Factory(kernels, false)(id, send)}
 			if id == 0 {
 				copies = append(copies, c)
