@@ -38,7 +38,7 @@ func (in *Inst) Fills(q Quirks) Quirks {
 
 // AlwaysHasTail reports whether its result may leave a part of its registers over, even if vl is VLMAX.
 func (in *Inst) AlwaysHasTail(o *Operands) bool {
-	return o.D.fraction || in.D == Mask || in.D == First || in.D == WideFirst || in.Op == Compress
+	return o.D.fraction || in.D == Mask || in.D == First || in.D == WideFirst || in.Op == Compress || in.Op == UntilFault
 }
 
 // A Filling is what an instruction must remember in order to fill its agnostic elements, since it may overwrite its mask.
