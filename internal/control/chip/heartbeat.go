@@ -243,6 +243,8 @@ func (s *controller) examine(ctx context.Context) {
 		pace.Store(int64(pacer.Add(took)))
 		return nil
 	})
+	var busy atomic.Bool
+	go s.chip.watchLoad(ctx, &busy)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
 		for _, host := range s.chip.others(s.chip.Here) {
@@ -253,6 +255,9 @@ func (s *controller) examine(ctx context.Context) {
 		usual, complaints := s.judgeNetworks()
 		own := members.Vitals{Disk: disk.reading(), Processor: processor.reading(), Unqueued: time.Duration(unqueued.Load()),
 			Network: usual, Room: room.Load(), Reserve: reserve, Cores: runtime.GOMAXPROCS(0), Pace: time.Duration(pace.Load())}
+		if busy.Load() {
+			own.Backlog = max(0, own.Processor-own.Unqueued)
+		}
 		if took := store.reading(); took >= diskHangs {
 			own.Disk = max(own.Disk, took)
 		}
@@ -296,7 +301,7 @@ func (s *controller) judgeNetworks() (usual time.Duration, complaints map[int]st
 	usual, complaints = members.Median(trips), map[int]string{}
 	for _, host := range others {
 		reach := &s.peers[host].reach
-		if complaint := reach.Judge(now, usual); complaint != "" {
+		if complaint := reach.Judge(now, max(usual, s.peers[host].Vitals.Backlog)); complaint != "" {
 			complaints[host] = complaint
 		} else if reach.IsSuspect() {
 			s.alertUntil = now.Add(2 * heartbeatEvery)

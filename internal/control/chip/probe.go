@@ -2,12 +2,13 @@ package chip
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
@@ -44,12 +45,50 @@ func (p *probe) reading() time.Duration {
 }
 
 // compute is 10 ms of work on a fast processor. A third of it would often fit into the turn that Linux gives to any thread that wakes.
+// Like a guest's, it is sums and loads, for which no processor has special instructions.
 func compute() {
-	const steps = 150_000
-	var sum [sha256.Size]byte
+	const steps = 2_500_000
+	var table [1 << 9]uint64
+	sum := computed.Load()
 	for range steps {
-		sum = sha256.Sum256(sum[:])
+		slot := &table[sum>>55]
+		sum = (sum^*slot)*0x9e3779b97f4a7c15 + 1
+		*slot += sum >> 32
 	}
+	computed.Store(sum)
+}
+
+// computed keeps the compiler from leaving that work out.
+var computed atomic.Uint64
+
+// watchLoad keeps busy set while this host's instances get a fair part of its cores. Whatever else runs there, it is then not so many
+// times slower that it should have no kernels.
+func (c *Chip) watchLoad(ctx context.Context, busy *atomic.Bool) {
+	const fairPart = 4
+	var before map[int]time.Duration // by pid
+	for since := time.Now(); sleep(ctx, heartbeatEvery); since = time.Now() {
+		var used time.Duration
+		now := map[int]time.Duration{}
+		for _, id := range c.local() {
+			pid := c.process(id).pid()
+			now[pid] = processorTime(pid)
+			if earlier, known := before[pid]; known {
+				used += max(0, now[pid]-earlier)
+			}
+		}
+		busy.Store(used*fairPart >= time.Since(since)*time.Duration(runtime.GOMAXPROCS(0)))
+		before = now
+	}
+}
+
+// processorTime is what a process has used, or zero if there is none.
+func processorTime(pid int) time.Duration {
+	const schedulerClock = 2 // as in clock_getcpuclockid(3)
+	var used unix.Timespec
+	if pid == 0 || unix.ClockGettime(int32(^pid<<3|schedulerClock), &used) != nil {
+		return 0
+	}
+	return time.Duration(used.Nano())
 }
 
 // timeOutsideRunQueue is how long a task takes, less what it waits for a core.

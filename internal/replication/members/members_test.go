@@ -356,6 +356,51 @@ func TestAThrottledHostAilsAmongBusyOnes(t *testing.T) {
 	}
 }
 
+func TestAHostDoesNotAilForTheWorkThatTheChipGivesIt(t *testing.T) {
+	const ms = time.Millisecond
+	idle := Vitals{Processor: 10 * ms, Unqueued: 10 * ms, Disk: ms}
+	for own, ails := range map[Vitals]bool{
+		{Processor: 200 * ms, Unqueued: 10 * ms, Disk: ms}:                           true,
+		{Processor: 200 * ms, Unqueued: 10 * ms, Backlog: 190 * ms, Disk: 300 * ms}:  false,
+		{Processor: 200 * ms, Unqueued: 10 * ms, Backlog: 190 * ms, Disk: 2000 * ms}: true,
+		{Processor: 400 * ms, Unqueued: 210 * ms, Backlog: 190 * ms, Disk: 300 * ms}: true,
+	} {
+		var h Health
+		for at := time.Duration(0); at <= slowLasts; at += slowLasts / 3 {
+			h.Judge(time.Unix(0, 0).Add(at), own, []Vitals{idle, idle})
+		}
+		if (h.Ailment != "") != ails {
+			t.Errorf("with %+v its ailment is %q", own, h.Ailment)
+		}
+	}
+}
+
+func TestHostsAreWeighedByCoresAndSpeed(t *testing.T) {
+	for _, c := range []struct {
+		cores         [3]int
+		paces         [3]time.Duration
+		inForce, want replica.Weights
+	}{
+		{[3]int{8, 8, 8}, [3]time.Duration{}, "", ""},
+		{[3]int{8, 8, 0}, [3]time.Duration{}, "", ""},
+		{[3]int{8, 8, 4}, [3]time.Duration{}, "", "800 800 400"},
+		{[3]int{8, 8, 4}, [3]time.Duration{100, 110, 95}, "800 800 400", ""},
+		{[3]int{8, 8, 8}, [3]time.Duration{100, 100, 125}, "", ""},
+		{[3]int{8, 8, 8}, [3]time.Duration{100, 100, 160}, "", "800 800 500"},
+		{[3]int{8, 8, 8}, [3]time.Duration{100, 100, 125}, "800 800 500", ""},
+		{[3]int{8, 8, 8}, [3]time.Duration{100, 100, 110}, "800 800 600", "800 800 800"},
+		{[3]int{8, 8, 16}, [3]time.Duration{100, 200, 0}, "800 400", "800 400 1600"},
+	} {
+		vitals := map[int]Vitals{}
+		for host := range 3 {
+			vitals[host] = Vitals{Cores: c.cores[host], Pace: c.paces[host]}
+		}
+		if got := Weigh(vitals, c.inForce); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
 func TestAHostAilsOnlyIfItAloneIsNearlyFull(t *testing.T) {
 	const reserve = 64 << 20
 	with := func(room int64) Vitals { return Vitals{Room: room, Reserve: reserve} }

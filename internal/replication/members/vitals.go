@@ -16,6 +16,9 @@ type Vitals struct {
 	// Unqueued is the last sum's time, less its waits for a core. Where all hosts are busy those waits would hide one that is
 	// throttled, or stopped again and again.
 	Unqueued time.Duration `json:"unqueued"`
+	// Backlog is those waits, if it is the chip's own work that fills the cores. They then show only that the host has more to do than
+	// others, as while it stands in for one. To give up its kernels would pass that on, with interest.
+	Backlog time.Duration `json:"backlog,omitempty"`
 	// Cores is how many the host has for the chip. Pace is the usual Unqueued of the last minute, or zero if it has not run so long.
 	Cores int           `json:"cores"`
 	Pace  time.Duration `json:"pace"`
@@ -109,19 +112,22 @@ func (v Vitals) complaint(others []Vitals, times time.Duration) string {
 	if lack := v.lackOfRoom(others, times); lack != "" {
 		return lack
 	}
+	v.Processor -= v.Backlog
 	for _, part := range []struct {
 		name string
 		of   func(Vitals) time.Duration
+		// least is what the median one counts as at least, since this host's own task waits for a core again and again.
+		least time.Duration
 	}{
-		{"processor", func(v Vitals) time.Duration { return v.Processor }}, // first, since it makes the others slow too
-		{"processor", func(v Vitals) time.Duration { return v.Unqueued }},
-		{"disk", func(v Vitals) time.Duration { return v.Disk }},
+		{"processor", func(v Vitals) time.Duration { return v.Processor }, 0}, // first, since it makes the others slow too
+		{"processor", func(v Vitals) time.Duration { return v.Unqueued }, 0},
+		{"disk", func(v Vitals) time.Duration { return v.Disk }, v.Backlog},
 	} {
 		all := []time.Duration{part.of(v)}
 		for _, other := range others {
 			all = append(all, part.of(other))
 		}
-		if own, usual := part.of(v), Median(all); isSlow(own, usual, times) {
+		if own, usual := part.of(v), Median(all); isSlow(own, max(usual, part.least), times) {
 			return fmt.Sprintf("its %s is slow, and takes %v where the median host takes %v", part.name,
 				own.Round(time.Millisecond), usual.Round(10*time.Microsecond))
 		}
