@@ -73,6 +73,12 @@ func (a *Admission) filter(t *Thread) bool {
 	return false
 }
 
+// SetFilters replaces the thread's, which count against its kernel's memory.
+func (t *Thread) SetFilters(f *seccomp.Filters) {
+	t.Process.table.filterBytes += f.Weight() - t.Filters.Weight()
+	t.Filters = f
+}
+
 // SpreadFilters gives all of a process's threads the same filters, from its home. It answers with a thread whose own those
 // do not extend, or 0. It goes round until none has changed, since threads that have not had their turn may make others.
 type SpreadFilters struct {
@@ -124,7 +130,8 @@ func (r imposeFilters) Serve(task *node.Task) (any, error) {
 	case !r.Filters.Extends(t.Filters):
 		return nil, abi.EPERM
 	case r.Checked:
-		t.Filters, t.NoNewPrivileges = r.Filters, t.NoNewPrivileges || r.NoNewPrivileges
+		t.SetFilters(r.Filters)
+		t.NoNewPrivileges = t.NoNewPrivileges || r.NoNewPrivileges
 	}
 	return true, nil
 }

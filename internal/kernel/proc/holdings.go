@@ -48,7 +48,7 @@ const (
 
 // Overhead is about what the table takes of the host's memory.
 func (k *Table) Overhead() uint64 {
-	return uint64(len(k.threads)+len(k.zombies))*threadOverhead + k.commandBytes
+	return uint64(len(k.threads)+len(k.zombies))*threadOverhead + k.commandBytes + k.filterBytes
 }
 
 // holdCommand and dropCommand count the commands of the processes that are homed here, each once. A command may take
@@ -98,6 +98,9 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 			bytes := p.Space.Proportional() + p.Space.SharedWeight(files) + costs.Of(p.Files)
 			if costs != nil && p.atHome() && p.attributes.Command != nil && p.attributes.Command.holders == 1 {
 				bytes += p.attributes.Command.cost()
+			}
+			for _, t := range p.threads {
+				bytes += t.Filters.Weight()
 			}
 			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes, Badness(k.node, bytes, p.groupState.OOMAdjust)}})
 		}

@@ -69,6 +69,8 @@ type Table struct {
 	freeingUntil int64
 	// commandBytes is what the commands of the processes that are homed here take (holdings.go).
 	commandBytes uint64
+	// filterBytes is the same for the seccomp filters of the threads that are here, as if none were shared.
+	filterBytes uint64
 
 	// The rest is about the pids that this kernel made.
 

@@ -213,6 +213,7 @@ func (p *Process) addThread(c Context) *Thread {
 	t.dropStops(p.groupState.Continues)
 	p.threads = append(p.threads, t)
 	k.threads[t.TID] = t
+	k.filterBytes += t.Filters.Weight()
 	delete(k.went, traveller{t.TID, true})
 	if p.Account.doomed {
 		p.Terminate(abi.StatusKilled(abi.SIGKILL))
@@ -230,6 +231,7 @@ func (t *Thread) remove() {
 	p.Account.ThreadLeft.WakeAll()
 	p.threads = remove(p.threads, t)
 	delete(p.table.threads, t.TID)
+	p.table.filterBytes -= t.Filters.Weight()
 	p.pokeTakers()
 }
 

@@ -69,6 +69,15 @@ func (f *Filters) Length() (length int) {
 	return length
 }
 
+// Weight is about how many bytes they take, with their compiled form.
+func (f *Filters) Weight() uint64 {
+	const perInstruction = 32
+	if f == nil {
+		return 0
+	}
+	return uint64(f.Length()) * perInstruction
+}
+
 // Extends reports whether f has all that older has.
 func (f *Filters) Extends(older *Filters) bool {
 	if older == nil {

@@ -31,7 +31,7 @@ func setSeccompMode(c *Call, mode uint64) (uint64, error) {
 	} else if mode != abi.SECCOMP_MODE_STRICT || c.Thread.Filters != nil {
 		return 0, abi.EINVAL
 	}
-	c.Thread.Filters = &seccomp.Filters{Strict: true}
+	c.Thread.SetFilters(&seccomp.Filters{Strict: true})
 	return 0, nil
 }
 
@@ -61,7 +61,7 @@ func addFilter(c *Call, flags int) (_ uint64, err error) {
 		}
 	}
 	if flags&abi.SECCOMP_FILTER_FLAG_TSYNC == 0 {
-		t.Filters = r.Filters
+		t.SetFilters(r.Filters)
 		return 0, nil
 	}
 	refuser, err := node.Do[proc.PID](c.Task, &c.Ask, t.Process.Home, r)
