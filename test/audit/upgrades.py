@@ -1,5 +1,6 @@
 """The last acts of a scene that carry its chip to another version, or through an archive. They record and do not judge."""
-import asyncio, os, random, shutil, signal
+import asyncio, os, random, re, shutil, signal
+from pathlib import Path
 from errands import Finale, finish, texts, token
 from record import digest, save
 from rig import ROOKERY, lose_power, now, send, slay
@@ -80,11 +81,18 @@ class Upgrades(Finale):
         self.rig.binary = new
         return dict(status=status, said=said[-600:])
 
+    def _lacked_room(self, ends):
+        """An upgrade may be refused if the chip before last is still kept, on a disk that has no room for two more copies of the chip."""
+        def is_short(host):
+            chip = sum(path.stat().st_blocks * 512 for path in Path(host.state).glob("*/**/*") if "previous" not in path.parts and path.is_file())
+            return os.path.exists(f"{host.state}/previous") and shutil.disk_usage(host.state).free < 2 * chip
+        return all(end["status"] != 0 for end in ends) and any(re.search("no space left|is full", end["said"]) for end in ends) and any(map(is_short, self.rig.hosts))
+
     async def upgrades(self):
         """The chip goes to and fro between two versions. Each upgrade but the first is interrupted, and run again. The power may fail as soon as one has returned."""
         for agent in list(self.load.agents):
             await agent.finish()
-        deadline, length = now() + self.rig.scene["seconds_of_upgrades"], None
+        deadline, length = now() + float(os.environ.get("SECONDS_OF_UPGRADES") or self.rig.scene["seconds_of_upgrades"]), None
         while now() < deadline:
             right, tries = await self._fill(), []
             for host in self.rig.hosts:
@@ -98,6 +106,13 @@ class Upgrades(Finale):
                     tries[-1]["old"] = await self._go_on_with(old, right)
             began = now()
             ends = await self._upgrade()
+            if self._lacked_room(ends):
+                self.rig.binary = old
+                if not await self._read("refused upgrade", right, last=ends):
+                    return
+                for host in self.rig.hosts:
+                    shutil.rmtree(f"{host.state}/previous")
+                continue
             length = ((length or now() - began) + now() - began) / 2
             if random.random() < 0.5:
                 self._lose_power(self.rig.hosts)

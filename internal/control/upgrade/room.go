@@ -31,7 +31,7 @@ func whileThereIsRoom(ctx context.Context, dir string) (context.Context, context
 				looks = 0
 			}
 		}
-		cancel(fmt.Errorf("the disk of %s is full: it needs room for another copy of the chip, and for its archive", dir))
+		cancel(fmt.Errorf("the disk of %s is full: it needs room for another copy of the chip, and for its archive: %w", dir, unix.ENOSPC))
 	}()
 	return ctx, cancel
 }

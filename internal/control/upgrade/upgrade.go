@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/release"
@@ -159,6 +161,9 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	stands := fmt.Sprintf("resume it with `%s %s --state %s`", h.old.path, resume, h.dir)
 	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
 		stands = "it is up"
+	}
+	if errors.Is(cause, unix.ENOSPC) && exists(h.path(previousName)) {
+		stands += fmt.Sprintf(". Removing %s, the chip before that, would make room", h.path(previousName))
 	}
 	return errors.Join(fmt.Errorf("%w; the old chip stands: %s", cause, stands), h.discardWork())
 }

@@ -324,3 +324,30 @@ func TestManyTriesOfARollbackMakeOneHistory(t *testing.T) {
 		b.goesOn()
 	}
 }
+
+// The only two disks that have a confirmed job end in zeros. With the gate their last record is the note that follows a sync, so few
+// zeros hide nothing, and more reach the job. However many there are, the job is kept or the chip is refused.
+func TestZeroedTailsLoseNoJobInSilence(t *testing.T) {
+	t.Parallel()
+	kept, refused := 0, 0
+	for zeros := 1; zeros < 160; zeros += 3 {
+		s := begin(t, sim.Options{Kernels: 3, Gated: true, MayHalt: true, Seed: uint64(zeros)})
+		s.Cut(2)
+		s.call(s.attach(0, 0), toy.Job{Cargo: bytes.Repeat([]byte("confirmed"), 20)})
+		s.each(s.Kill)
+		s.zeroTailBy(0, zeros)
+		s.zeroTailBy(1, zeros)
+		s.Heal()
+		s.each(s.Restart)
+		s.must(s.RunUntil(func() bool { return s.Whole() || strings.Contains(s.Status(0).Reason, "2 of its 3 disks are bad") }))
+		if s.Whole() {
+			s.expectCount(s.attach(0, 0), 2)
+			kept++
+		} else {
+			refused++
+		}
+	}
+	if t.Logf("%d kept, %d refused", kept, refused); refused == 0 {
+		t.Error("the zeros never reached the job")
+	}
+}

@@ -67,14 +67,16 @@ func TestZeroedTailsOnTwoDisksAreRefused(t *testing.T) {
 }
 
 // zeroTail zeros the end of the last record of kernel 0's log on a disk. The blanks after it stay.
-func (s *script) zeroTail(id int) {
+func (s *script) zeroTail(id int) { s.zeroTailBy(id, 12) }
+
+func (s *script) zeroTailBy(id, zeros int) {
 	const blank = "not yet written\n"
 	s.Damage(id, "k0.log.", func(data []byte) []byte {
 		end := len(data)
 		for data[end-1] == blank[(end-1)%len(blank)] {
 			end--
 		}
-		clear(data[end-12 : end])
+		clear(data[end-zeros : end])
 		return data
 	})
 }
