@@ -1,6 +1,5 @@
 """The last acts of a scene that carry its chip to another version, or through an archive. They record and do not judge."""
-import asyncio, os, random, re, shutil, signal
-from pathlib import Path
+import asyncio, os, random, shutil, signal
 from errands import Finale, finish, texts, token
 from record import digest, save
 from rig import ROOKERY, lose_power, now, send, slay
@@ -82,11 +81,8 @@ class Upgrades(Finale):
         return dict(status=status, said=said[-600:])
 
     def _lacked_room(self, ends):
-        """An upgrade may be refused if the chip before last is still kept, on a disk that has no room for two more copies of the chip."""
-        def is_short(host):
-            chip = sum(path.stat().st_blocks * 512 for path in Path(host.state).glob("*/**/*") if "previous" not in path.parts and path.is_file())
-            return os.path.exists(f"{host.state}/previous") and shutil.disk_usage(host.state).free < 2 * chip
-        return all(end["status"] != 0 for end in ends) and any(re.search("no space left|is full", end["said"]) for end in ends) and any(map(is_short, self.rig.hosts))
+        """Each round adds files. An upgrade may be refused for room only while the chip before last is kept, which its message must name."""
+        return all(end["status"] != 0 for end in ends) and any("/previous, the chip before that, would make room" in end["said"] for end in ends)
 
     async def upgrades(self):
         """The chip goes to and fro between two versions. Each upgrade but the first is interrupted, and run again. The power may fail as soon as one has returned."""

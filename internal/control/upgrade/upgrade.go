@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/release"
@@ -162,7 +163,7 @@ func (h *host) giveUp(ctx context.Context, cause error) error {
 	if h.old.isRunning() || h.wasUp() && h.old.run(ctx, nil, "up") == nil {
 		stands = "it is up"
 	}
-	if errors.Is(cause, unix.ENOSPC) && exists(h.path(previousName)) {
+	if lacksRoom := errors.Is(cause, unix.ENOSPC) || errors.Is(cause, abi.ENOSPC); lacksRoom && exists(h.path(previousName)) {
 		stands += fmt.Sprintf(". Removing %s, the chip before that, would make room", h.path(previousName))
 	}
 	return errors.Join(fmt.Errorf("%w; the old chip stands: %s", cause, stands), h.discardWork())
