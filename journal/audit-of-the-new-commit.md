@@ -39,6 +39,9 @@ Each test that had changed since a0a14b66 was read against its old version.
   - `TestAnInstanceThatFailsAsItCatchesUpKeepsOneChain` waits for a moment that did not come.
   - In `TestRollCallsStayFew` an overloaded instance sends 119 frames a second, for a bound of 100.
 
+  Traced later: with 1 to 157 zeros at the end of both disks, the job was kept 8 times and the chip refused 45 (`TestZeroedTailsLoseNoJobInSilence`). The instance that catches up puts its
+  checkpoint off and never fails. The roll calls are nearly as few as before, and 21 frames a second are the rounds of flushes, of which there are at most ten a second.
+
   `TestScriptsWithTheGate` now runs 48 of the quicker scripts in both modes.
 - Three tests of the replay now date their Results after the script that plays the loss of power. That is right, since a real one moves no ctime, and the scenes below check it with real ones.
 - `TestPruneSparesAMovedChipOfAnEarlierBuild` went with its code, which was for stores from before the first release.
@@ -82,6 +85,10 @@ Each test that had changed since a0a14b66 was read against its old version.
 took 524 MB of the scene's 1.5 GB. The audit then read the old chip with the new binary, so its verdicts of lost files show nothing, and nor was the old chip shown to be whole.
 The second, with the scene's own settings on a quiet machine, had the same verdicts, but its history was removed unread. Two more, side by side and one with disks of 6 GB, passed with fewer rounds.
 So a full disk is the likely cause of the second, and is not proved. The scene should bound its rounds, and `upgrade` could remove an earlier `previous` when it is short of room.
+
+**That was traced later.** A run of 300 s met the same refusal in its 13th round. The message now names `previous` as what would make room, and the scene then reads the chip with the old
+binary, removes `previous` and goes on. `upgrade` does not remove it itself, since it may be the user's only way back. In a run of 200 s three upgrades were refused so, and the old chip had every
+file and job each time. That run then failed, rightly refused, when the chip alone left no room for its copy: the scene's disk bounds its rounds.
 
 In `hosts-crash`, after all were killed and one host was wiped, the kernels ran again after 16 s, but the chip was whole only after 82. No bound is promised, and the cause was not found.
 
