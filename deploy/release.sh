@@ -14,6 +14,7 @@ name=rookery-$version-linux-$(go env GOARCH)
 top=$work/$name
 
 install -D -m 755 -t "$top/bin" "$work/rookery"
+ln -s rookery "$top/bin/rookery-riscv64"
 install -D -m 644 -t "$top/include" guest/rookery.h
 install -D -m 644 -t "$top/share/doc/rookery" README.md CHANGELOG.md LICENSE
 install -D -m 644 -t "$top/share/doc/rookery/docs" docs/*.*

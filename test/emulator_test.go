@@ -19,10 +19,11 @@ import (
 
 const crossSysroot = "/usr/riscv64-linux-gnu"
 
-// buildEmulated makes a folder with the link rookery-riscv64, and testdata/emulated.c as the programs static and dynamic.
+// buildEmulated makes a folder with the links rookery and rookery-riscv64, and testdata/emulated.c as the programs static and dynamic.
 var buildEmulated = sync.OnceValues(func() (string, error) {
 	dir := filepath.Join(scratch, "emulated")
-	_, err := rig.Output(exec.Command("sh", "-ec", `mkdir "$0"; ln -s ../rookery "$0/rookery-riscv64"; "$1" -O -c -o "$0/o" testdata/emulated.c
+	_, err := rig.Output(exec.Command("sh", "-ec", `mkdir "$0"; ln -s ../rookery "$0"; ln -s rookery "$0/rookery-riscv64"
+		 "$1" -O -c -o "$0/o" testdata/emulated.c
 		"$1" -static -o "$0/static" "$0/o"; "$1" -o "$0/dynamic" "$0/o"`, dir, crossCompiler))
 	return dir, err
 })
@@ -111,7 +112,7 @@ func TestTheEmulatorsToolsAndEnds(t *testing.T) {
 		`$Q -plugin x.so $P/static; echo $?`:                                   "see `rookery riscv64 -h`\n125\n",
 		`$Q $P/static cat $ROOKERY_STATE/chip.json`:                            "ENOENT\n",
 		`$Q -strace -D log $P/static exit 7; grep -o 'exit_group(7)' log`:      "exit_group(7)\n",
-		`echo secret >f; $Q $P/static cat f; $P/../rookery exec cat $PWD/f; :`: "No such file or directory\n",
+		`echo secret >f; $Q $P/static cat f; rookery exec cat $PWD/f; :`:       "No such file or directory\n",
 	} {
 		if got := emulate(t, chip, "rookery-riscv64", script); !strings.HasSuffix(got, want) {
 			t.Errorf("%s\nprinted %q, and not %q", script, got, want)

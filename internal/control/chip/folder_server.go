@@ -91,7 +91,7 @@ func serveFolders(state string, flags []string) error {
 	if slices.Contains(flags, lockerFlag) {
 		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)
 	}
-	pool := folder.NewPool(config)
+	pool, limits := folder.NewPool(config), &recentLimits{chip: c}
 	records, _ := os.ReadDir(c.path("folders")) // without them, the folders are out of reach until `attach`
 	for _, record := range records {
 		go c.resumeFolder(pool, filepath.Join(c.path("folders"), record.Name()))
@@ -104,7 +104,7 @@ func serveFolders(state string, flags []string) error {
 				time.Sleep(time.Second)
 				continue
 			}
-			go serveFolderClient(pool, conn)
+			go serveFolderClient(pool, limits, conn)
 		}
 	}()
 	isDisowned := c.folderServer().watchClaim()
@@ -136,7 +136,7 @@ func (c *Chip) listenForFolders() (*net.UnixListener, error) {
 	})
 }
 
-func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
+func serveFolderClient(pool *folder.Pool, limits *recentLimits, conn *net.UnixConn) {
 	defer conn.Close()
 	dir, err := receiveDescriptor(conn)
 	if err != nil {
@@ -159,6 +159,9 @@ func serveFolderClient(pool *folder.Pool, conn *net.UnixConn) {
 		size, _ := conn.Read(make([]byte, 1)) // an error is an end too
 		finished = size > 0
 	}()
+	if request.Offer.Sparse != 0 {
+		request.Offer.Limits.Add(limits.get())
+	}
 	reports := folder.NewReports()
 	share, err := pool.Share(ctx, dir, request.Offer, reports.Add)
 	dir.Close()
@@ -205,6 +208,9 @@ func (c *Chip) folderRecordPath(f foldermsg.Folder) string {
 }
 
 func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
+	if o.Folder.Sparse { // each of its jobs has a client, which offers it again
+		return
+	}
 	var text bytes.Buffer
 	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
 	if old, _ := os.ReadFile(c.folderRecordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {

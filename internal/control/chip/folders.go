@@ -30,6 +30,7 @@ type SharedFolder struct {
 }
 
 // ShareFolder has an open directory served to the chip. The arguments are those of folder.Pool.Share, and dir must stay open until Close.
+// The offer of a sparse folder need not have the FolderLimits, which cost a short job too much: its server adds them.
 //
 // On a host of a chip that stays up, that host's folder server does it, and goes on without this process for as long as a
 // job has the folder. Anywhere else this process does it, and so it does if that server has other rights than it has itself.
@@ -45,6 +46,9 @@ func (c *Chip) ShareFolder(ctx context.Context, dir *os.File, o folder.Offer, re
 
 // shareItself has this process serve a folder.
 func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, report func(folder.Report)) (SharedFolder, error) {
+	if o.Sparse != 0 {
+		o.Limits.Add(c.FolderLimits())
+	}
 	pool, _ := ownPools.LoadOrStore(c.State, folder.NewPool(c.FolderConfig(!c.IsTemporary())))
 	share, err := pool.(*folder.Pool).Share(ctx, dir, o, report)
 	if err != nil {

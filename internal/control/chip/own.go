@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/store"
@@ -33,6 +35,23 @@ func (c *Chip) FolderLimits() (limits folder.Limits) {
 		limits.Hide(c.KeyFile)
 	}
 	return limits
+}
+
+// recentLimits are FolderLimits that are at most a second old, and no older than any chip of the store.
+type recentLimits struct {
+	chip   *Chip
+	mu     sync.Mutex
+	found  time.Time
+	limits folder.Limits
+}
+
+func (r *recentLimits) get() folder.Limits {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := time.Now(); now.Sub(r.found) > time.Second || r.chip.Store.UsersChangedSince(r.found) {
+		r.found, r.limits = now, r.chip.FolderLimits()
+	}
+	return r.limits
 }
 
 // CheckNotOwn fails for a real path that is, or is inside, a state folder or a part of a store.

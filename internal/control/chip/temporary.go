@@ -53,6 +53,7 @@ func removeState(state string) error {
 		c, err := readDescription(state, "chip.json")
 		if err == nil { // or else the chip never ran a job
 			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with the next prune
+			c.Store.Release(c.path("uses-store"))
 		}
 		return os.RemoveAll(state)
 	}

@@ -222,11 +222,11 @@ func (s *session) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if job.Emulated != nil { // which seldom needs the image
+		return s.prepareEmulated(ctx)
+	}
 	if err := s.chip.CheckImageIsWhole(); err != nil {
 		return err
-	}
-	if job.Emulated != nil {
-		return s.prepareEmulated(ctx)
 	}
 	root, err := s.disk.OpenTree(s.chip.Image)
 	if err != nil {

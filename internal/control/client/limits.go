@@ -23,7 +23,10 @@ func (s *session) limits() folder.Limits {
 	if _, err := s.chip.Store.Named(s.chip.ImageName); err != nil && s.chip.ImageName != "" && s.chip.IsTemporary() {
 		paths = append(paths, s.chip.ImageName) // it is a folder, and the next run takes it in again
 	}
-	limits := s.chip.FolderLimits()
+	var limits folder.Limits
+	if s.start.Emulated == nil { // see chip.ShareFolder
+		limits = s.chip.FolderLimits()
+	}
 	for _, path := range paths {
 		limits.Fix(path)
 	}

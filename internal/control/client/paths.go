@@ -3,6 +3,7 @@ package client
 import (
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -17,6 +18,10 @@ import (
 
 // realPath follows the links in a path of the job's. It returns "" for a loop.
 func (s *session) realPath(name string) string {
+	if s.start.Emulated != nil { // whose paths are the host's
+		real, _ := filepath.EvalSymlinks(s.absolute(name))
+		return real
+	}
 	root, err := s.disk.OpenTree(s.chip.Image)
 	if err != nil { // then the job does not start
 		root = image.Empty()

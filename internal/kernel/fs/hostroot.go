@@ -73,7 +73,7 @@ func (c *Context) ImageTool(n *node.Node, program string) string {
 		return ""
 	}
 	for _, dir := range toolDirectories {
-		if _, kind := imageSystemFile(n, dir+name, true); kind == image.Regular && dir+name != program {
+		if _, kind := imageSystemFile(n, dir+name, true); kind == image.Regular {
 			return dir + name
 		}
 	}

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -138,7 +139,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 				return nil, err
 			}
 		} else if len(head) >= 20 && le.Uint16(head[18:]) != elfRISCV && l.program.File.Volume.Kind == fs.Live {
-			if tool := a.FS.ImageTool(t.Node, l.path); tool != "" {
+			if tool := cmp.Or(a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path)); tool != "" {
 				l.close(t.Node, &l.program)
 				l.path, elf = tool, false
 			}

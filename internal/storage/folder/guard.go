@@ -51,6 +51,11 @@ type Limits struct {
 	Private []dirID
 }
 
+// Add adds others.
+func (l *Limits) Add(more Limits) {
+	*l = Limits{slices.Concat(l.Hidden, more.Hidden), slices.Concat(l.Fixed, more.Fixed), slices.Concat(l.Private, more.Private)}
+}
+
 // Hide hides what a path leads to, and protects the way to it.
 func (l *Limits) Hide(path string) {
 	real, way, err := hostfile.Resolve(path)

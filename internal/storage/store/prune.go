@@ -61,6 +61,15 @@ func (s Store) NeededBy(path string, trees ...image.Hash) error {
 	return s.KeepFor(path, trees...)
 }
 
+// Release undoes a NeededBy that had a witness, just before the file is removed for good. What it leaves goes with the next Prune.
+func (s Store) Release(path string) {
+	var st unix.Stat_t
+	if unix.Stat(path, &st) == nil && s.witness(path, &st) {
+		_ = os.Remove(s.path("users", fmt.Sprint(witnessPrefix, st.Ino)))
+		_ = os.Remove(s.path("users", image.Sum([]byte(path)).String()))
+	}
+}
+
 // witness reports whether the file at path has one. The name alone proves nothing: in a store that has been copied or restored, it is a copy's.
 func (s Store) witness(path string, of *unix.Stat_t) bool {
 	name := s.path("users", fmt.Sprint(witnessPrefix, of.Ino))

@@ -175,9 +175,14 @@ func (s Store) Probe() error {
 }
 
 // ChangedSince reports whether a file may have come or gone since then.
-func (s Store) ChangedSince(when time.Time) bool {
+func (s Store) ChangedSince(when time.Time) bool { return s.partChangedSince("objects", when) }
+
+// UsersChangedSince does so for Users.
+func (s Store) UsersChangedSince(when time.Time) bool { return s.partChangedSince("users", when) }
+
+func (s Store) partChangedSince(part string, when time.Time) bool {
 	var st unix.Stat_t
-	return unix.Stat(s.path("objects"), &st) != nil || !stampOf(&st).settled(when)
+	return unix.Stat(s.path(part), &st) != nil || !stampOf(&st).settled(when)
 }
 
 // CheckPrivate is Open's check, for a store that was opened by an earlier command. One that has gone passes.

@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.20)
+project(check C)
+enable_testing()
+add_executable(check check.c)
+add_test(NAME check COMMAND check)

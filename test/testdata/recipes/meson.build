@@ -1,0 +1,2 @@
+project('check', 'c')
+test('check', executable('check', 'check.c'))
