@@ -42,7 +42,7 @@ Locks that are made by `link`, `rename` or `symlink` give each rival its own fil
 | limit | verdict |
 |---|---|
 | SQLite in WAL mode on both sides, and order between two folders | Races, which line 5 of the contract allows, as NFS does |
-| Stores through an older mapping on overlayfs and FUSE | Still silent, and against line 3. Linux gives no event for them, so it would take a look at every fetched file before each input. Not built |
+| Stores through an older mapping on overlayfs and FUSE | Linux gives no event for them. So on overlayfs every fetched file of a directory in use is looked at before each input, and each second. That was not timed. FUSE dates a store only when it is written back |
 | An open file with no name, after its server is lost | Still silent. No path leads a new server to it, though the descriptor could be kept as locks are. Not built |
 | The others | Costs, or they come with a message |
 

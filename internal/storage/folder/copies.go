@@ -221,5 +221,8 @@ func (s *server) noteCopies(readings []*reading) {
 		} else if on := s.systems.of(r.status); !on.local || on.layered { // Linux does not tell of all their mappings
 			s.noteUse(r.name)
 		}
+		if s.systems.of(r.status).layered {
+			s.noteLayered(r.name)
+		}
 	}
 }

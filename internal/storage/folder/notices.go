@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -169,6 +170,35 @@ func (s *server) silentFiles(most int, rereadUpTo int64) (looks []look) {
 	return looks
 }
 
+// mappable returns a look at the fetched files in use that are on overlayfs. Nothing there tells of a mapping that is older than
+// the watch, but a store through it moves the file's times (see judge).
+func (s *server) mappable() (looks []look) {
+	s.sweptAt = time.Now()
+	for d, names := range s.layered {
+		if s.dirs[d.id] != d {
+			delete(s.layered, d)
+			continue
+		}
+		if s.inUse[d.id] == nil {
+			continue
+		}
+		maps.DeleteFunc(names, func(name string, _ bool) bool { return s.copies[d.told[name].id].content == image.Hash{} })
+		if len(names) > 0 {
+			looks = append(looks, look{d, scope{names: slices.Collect(maps.Keys(names))}})
+		}
+	}
+	return looks
+}
+
+func (s *server) noteLayered(name event) {
+	if d := s.dirs[name.dir]; d != nil {
+		if s.layered[d] == nil {
+			s.layered[d] = map[string]bool{}
+		}
+		s.layered[d][name.name] = true
+	}
+}
+
 // reportUnwatched looks at what can change with no event, after some other looks.
 func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
 	for _, d := range s.reliedOn() {
@@ -221,7 +251,7 @@ func (s *server) unwatchedSubdirs(d *directory) (names []string) {
 
 // check answers a Check.
 func (s *server) check(ctx context.Context, m foldermsg.Check) error {
-	if err := s.reportUnwatched(ctx, s.looksAt(m.Names)...); err != nil {
+	if err := s.reportUnwatched(ctx, append(s.looksAt(m.Names), s.mappable()...)...); err != nil {
 		return err
 	}
 	answer, err := s.describeTop()

@@ -96,6 +96,9 @@ type session struct {
 	// unlinked has the versions in which the chip has left files by removing one of their names. It may know the others by another Handle.
 	unlinked map[foldermsg.FileID]foldermsg.Version
 	suspects []conflict // see judgeSuspects
+	// layered has the names of the files that were fetched from overlayfs, which were last looked at at sweptAt.
+	layered map[*directory]map[string]bool
+	sweptAt time.Time
 	// diverged says that the chip has changes which the host has refused.
 	diverged bool
 
@@ -138,7 +141,7 @@ func (s *server) run(ctx context.Context) error {
 		}
 		s.session = &session{
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
-			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{},
+			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			mounts: newMountTable(), paths: map[foldermsg.FileID]int{},
 			unlinked:  map[foldermsg.FileID]foldermsg.Version{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
@@ -282,6 +285,9 @@ func (s *server) poll(ctx context.Context) error {
 	}
 	if err := s.reportEvents(ctx); err != nil { // first, since they come in the host's order
 		return err
+	}
+	if time.Since(s.sweptAt) > time.Second {
+		return s.reportUnwatched(ctx, s.mappable()...)
 	}
 	return s.reportUnwatched(ctx)
 }
