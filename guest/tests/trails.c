@@ -22,3 +22,16 @@ CASE(links_outlast_thousands_of_changes_to_the_names_of_one_file) {
     is_called(moving, "4200");
     is_called(removed, "c (deleted)");
 }
+
+CASE(a_file_in_a_long_removed_directory_has_its_last_name_or_none) {
+    char link[32], path[PATH_MAX];
+    on_cpu(0);
+    OK(mkdir("d", 0755));
+    int fd = OK(creat("d/first", 0644));
+    OK(rename("d/first", "d/last")), OK(unlink("d/last")), OK(rmdir("d"));
+    is_called(fd, "last (deleted)");
+    for (int i = 0; i < 4200; i++) OK(mkdir("d", 0755)), OK(rmdir("d"));
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path) < 0) CHECK_EQ(errno, ENOMEM);
+    else is_called(fd, "last (deleted)");
+}

@@ -42,6 +42,7 @@ func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
 			return "", abi.EIO
 		}
 		up, removed, err := m.finder.lookupEvenIfRemoved(t, &Caller{Context: Context{Mounts: m.Mounts}}, m.at, "..", wantName)
+		m.removed = m.removed || removed
 		switch {
 		case err != nil:
 			return "", err
@@ -50,7 +51,7 @@ func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
 		case len(up.Target)+len(m.path)+1 >= abi.PATH_MAX:
 			return "", abi.ENAMETOOLONG
 		}
-		m.at, m.path, m.removed = up.Ref, "/"+up.Target+m.path, m.removed || removed
+		m.at, m.path = up.Ref, "/"+up.Target+m.path
 	}
 	if m.path == "" {
 		return "/", nil

@@ -165,6 +165,9 @@ func (r askLastParent) Serve(t *node.Task) (any, error) {
 	if parent := rememberedParent(t.Node, r.Dir.Inode); parent.exists() {
 		return parent, nil
 	}
+	if r.Dir.Volume.Kind != Live && len(nameHistoryPart.Of(t.Node).directories) == mostRemembered {
+		return nil, abi.ENOMEM // it has been forgotten, and the path that it was opened by may not be its last
+	}
 	return nil, abi.ENOENT
 }
 
