@@ -2,6 +2,7 @@ package chip
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -70,6 +71,7 @@ func (s *controller) makeChanges(ctx context.Context) {
 		wait, votedAt = planEvery, time.Now()
 		switch change.Kind {
 		case replica.Cancel:
+			s.say(fmt.Sprintf("a move of seats was given up, since a host fell silent or it took over %v; it is tried again after as long", planLasts))
 			planAt, planLasts = time.Now().Add(planLasts), min(2*planLasts, longestPlan)
 		case replica.Finish:
 			planLasts = shortestPlan

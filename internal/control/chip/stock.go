@@ -95,20 +95,31 @@ func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
 		o, err := c.ask(asking, host, rpc{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
 		cancel()
 		apart = apart || err == nil && store.AreApart(o.Store, c.Store.Identity())
-		for _, tree := range o.Trees {
-			if _, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) }); found {
-				continue
-			}
-			// What nobody has cannot be waited for, and the rest of its tree must still be kept.
-			missed := c.pullTree(ctx, tree, host)
-			if missed == nil || errors.Is(missed, errNoCopy) {
-				missed = c.holdTrees([]image.Hash{tree})
-			}
-			err = cmp.Or(err, missed)
+		lacking := slices.DeleteFunc(o.Trees, func(tree image.Hash) bool {
+			_, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) })
+			return found
+		})
+		for some := range slices.Chunk(lacking, treesAtOnce) {
+			err = cmp.Or(err, c.stockTrees(ctx, some, host))
 		}
 		failures = errors.Join(failures, err)
 	}
 	return apart, failures
+}
+
+// treesAtOnce share their calls and syncs. A live folder makes a tree whenever a job reads something new, so a chip soon has thousands.
+const treesAtOnce = 512
+
+// stockTrees fetches trees and holds them. If any fails, it gets the others without it.
+func (c *Chip) stockTrees(ctx context.Context, trees []image.Hash, from int) error {
+	switch err := c.bringTrees(ctx, trees, from); {
+	case err != nil && len(trees) > 1 && ctx.Err() == nil:
+		half := len(trees) / 2
+		return cmp.Or(c.stockTrees(ctx, trees[:half], from), c.stockTrees(ctx, trees[half:], from))
+	case err != nil && !errors.Is(err, errNoCopy) || ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
+	}
+	return c.holdTrees(trees) // what nobody has cannot be waited for, and the rest of its tree must still be kept
 }
 
 // isLeavingHung takes the host's own word. One that is only silent may have what nobody else has, and is waited for until it is lost.
