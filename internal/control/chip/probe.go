@@ -61,7 +61,7 @@ func compute() {
 // computed keeps the compiler from leaving that work out.
 var computed atomic.Uint64
 
-// watchLoad keeps busy set while this host's instances get a fair part of its cores. Whatever else runs there, it is then not so many
+// watchLoad keeps busy set while the chip's processes get a fair part of this host's cores. Whatever else runs there, it is then not so many
 // times slower that it should have no kernels.
 func (c *Chip) watchLoad(ctx context.Context, busy *atomic.Bool) {
 	const fairPart = 4
@@ -69,8 +69,11 @@ func (c *Chip) watchLoad(ctx context.Context, busy *atomic.Bool) {
 	for since := time.Now(); sleep(ctx, heartbeatEvery); since = time.Now() {
 		var used time.Duration
 		now := map[int]time.Duration{}
+		pids := []int{os.Getpid(), c.FolderServer()}
 		for _, id := range c.local() {
-			pid := c.process(id).pid()
+			pids = append(pids, c.process(id).pid())
+		}
+		for _, pid := range pids {
 			now[pid] = processorTime(pid)
 			if earlier, known := before[pid]; known {
 				used += max(0, now[pid]-earlier)
@@ -91,20 +94,36 @@ func processorTime(pid int) time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// timeOutsideRunQueue is how long a task takes, less what it waits for a core.
+// timeOutsideRunQueue is how long a task takes, less what it waits for a core. Go may also have it wait for one of its own
+// processors, which Linux takes for sleep, while the threads that have those run or wait for cores themselves.
 func timeOutsideRunQueue(task func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	began, before := time.Now(), runQueueTime()
+	allBefore := allThreadsRunnable()
+	began, before := time.Now(), threadTimesIn("/proc/thread-self")
 	task()
-	queued := runQueueTime() - before
-	return time.Since(began) - queued
+	after, took := threadTimesIn("/proc/thread-self"), time.Since(began)
+	ran, queued := after.ran-before.ran, after.queued-before.queued
+	others := max(0, allThreadsRunnable()-allBefore-ran-queued)
+	return max(min(ran, took), took-queued-others/time.Duration(runtime.GOMAXPROCS(0)))
 }
 
-// runQueueTime is how long this thread has waited for a core, or zero if Linux does not count that.
-func runQueueTime() (queued time.Duration) {
-	var ran time.Duration
-	text, _ := os.ReadFile("/proc/thread-self/schedstat")
-	_, _ = fmt.Sscan(string(text), &ran, &queued)
-	return queued
+// threadTimes is how long a thread has run, and waited for a core. Both are zero if Linux does not count that.
+type threadTimes struct{ ran, queued time.Duration }
+
+func threadTimesIn(dir string) (t threadTimes) {
+	text, _ := os.ReadFile(dir + "/schedstat")
+	_, _ = fmt.Sscan(string(text), &t.ran, &t.queued)
+	return t
+}
+
+// allThreadsRunnable sums both times over this process.
+func allThreadsRunnable() (sum time.Duration) {
+	const threads = "/proc/self/task/"
+	entries, _ := os.ReadDir(threads)
+	for _, e := range entries {
+		t := threadTimesIn(threads + e.Name())
+		sum += t.ran + t.queued
+	}
+	return sum
 }
