@@ -1,6 +1,7 @@
 /* Clocks, sleeps and timers. They may be late, and must never be early. */
 #include "check.h"
 
+#include <sys/timex.h>
 #include <sys/resource.h>
 #include <sys/time.h>
 #include <sys/times.h>
@@ -322,4 +323,13 @@ CASE(long_calls_use_system_time) {
     OK(getrusage(RUSAGE_CHILDREN, &used));
     CHECK(microseconds(used.ru_stime) > 0);
     DIES(CHILD(1, read_until_the_timer(elsewhere, 4000)), SIGPROF);
+}
+
+CASE(adjtimex_reads_the_clock) {
+    struct timex state = {0};
+    time_t before = time(NULL);
+    OK(adjtimex(&state));
+    CHECK(before <= state.time.tv_sec && state.time.tv_sec <= time(NULL) + 1 && state.tick > 0);
+    CHECK_ERR(clock_adjtime(CLOCK_MONOTONIC, &state), EOPNOTSUPP);
+    CHECK_ERR(clock_settime(CLOCK_MONOTONIC, &(struct timespec){0}), EINVAL);
 }

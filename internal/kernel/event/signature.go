@@ -83,6 +83,6 @@ getpid: getppid: gettid: getuid: geteuid: getgid: getegid: getpgid:d setpgid:dd 
 set_robust_list:xl rseq:xlxx futex:xddtxx prlimit64:ddxx getrusage:dx times:x prctl:dxxxx uname:x sysinfo:x getrandom:xlx
 riscv_hwprobe:xllxx sched_yield: sched_getaffinity:dlx sched_setaffinity:dlx getcpu:xx
 kill:dS tkill:dS tgkill:ddS rt_sigaction:Sxx rt_sigprocmask:dxx rt_sigreturn: rt_sigsuspend:x rt_sigtimedwait:xxt sigaltstack:xx
-clock_gettime:dx clock_getres:dx gettimeofday:xx nanosleep:tx clock_nanosleep:dxtx setitimer:dxx
+clock_gettime:dx clock_getres:dx gettimeofday:xx adjtimex:x clock_adjtime:dx nanosleep:tx clock_nanosleep:dxtx setitimer:dxx
 openat2:asxl seccomp:dxx mbind:xldxlx set_mempolicy:dxl get_mempolicy:xxlxx ptrace:ddxx process_vm_readv:dxdxdx process_vm_writev:dxdxdx
 cap_derive:dx cap_revoke:d cap_rights:d`

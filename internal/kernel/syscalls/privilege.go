@@ -17,7 +17,7 @@ func init() {
 		Syscall{Name: "capset", Run: sysCapset},
 		Syscall{Name: "chroot", Run: sysChroot, Gap: "/dev, /proc and /tmp cannot be mounted in the new root"},
 	)
-	for _, name := range []string{"clock_settime", "settimeofday", "mount", "umount2", "reboot"} {
+	for _, name := range []string{"settimeofday", "mount", "umount2", "reboot"} {
 		declare(Syscall{Name: name, Run: func(*Call) (uint64, error) { return 0, abi.EPERM }, Gap: fixedMachine})
 	}
 }

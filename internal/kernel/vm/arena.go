@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -49,6 +50,7 @@ type arena struct {
 
 	last   *Mapping `codec:"-"` // what find last found
 	newest *Mapping `codec:"-"` // what QuickMap last made, to which nothing outside the arena refers
+	packed uint64   `codec:"-"` // if not 0, gap has found nothing free above it
 }
 
 func (a *arena) home() node.ID    { return a.pages.id.home }
@@ -176,7 +178,7 @@ func (a *arena) unmap(start, end uint64, after *Aftermath) {
 		}
 	}
 	a.untouch(spanOf(start, end))
-	a.mappings, a.last = slices.Delete(a.mappings, first, last), nil
+	a.mappings, a.last, a.packed = slices.Delete(a.mappings, first, last), nil, 0
 }
 
 // protect changes the protection of a range, of which no other kernel has a copy any more.
@@ -235,8 +237,13 @@ func (a *arena) gap(size uint64) uint64 {
 	if a.number == 0 {
 		floor, end = mmapFloor, mmapTop
 	}
+	end = cmp.Or(a.packed, end)
+	a.packed = end
 	for i := min(a.search(end), len(a.mappings)-1); i >= 0; i-- {
 		m := a.mappings[i]
+		if m.End >= a.packed {
+			a.packed = min(a.packed, m.Start)
+		}
 		if start := placeBetween(m.End, end, size); start != 0 {
 			return start
 		}

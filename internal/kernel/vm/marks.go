@@ -82,7 +82,7 @@ func (s *Space) heedMarks() {
 			if m.Marks &^= Locked | OnFault; m.Marks&DontFork != 0 {
 				a.countCode(m, -1)
 				m.release(a.node(), nil)
-				a.mappings, a.last = slices.Delete(a.mappings, i, i+1), nil
+				a.mappings, a.last, a.packed = slices.Delete(a.mappings, i, i+1), nil, 0
 			}
 		}
 	}

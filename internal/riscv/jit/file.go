@@ -107,7 +107,10 @@ const (
 
 // Interpreted implements riscv.File.
 func (f *file) Interpreted(instructions int64) {
-	threshold := int64(10_000 + (f.text.End-f.text.Start)/256)
+	// A byte costs about as much to translate as twenty instructions do to interpret, and a test that is linked statically runs once
+	// and uses few of its bytes. A huge text is a compiler's, and will be wanted.
+	size := int64(f.text.End - f.text.Start)
+	threshold := 10_000 + min(2*size, 500_000)
 	after := f.heat.Add(instructions) - threshold
 	before := after - instructions
 	switch {
