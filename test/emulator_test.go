@@ -71,6 +71,8 @@ var emulatorScripts = map[string]string{
 		for i in 1 2 3 4; do (cd /; $Q -L $SYSROOT $OLDPWD/c) & done; wait; riscv64-linux-gnu-gcov -t c.c | grep main`,
 	"changes between tests": `mkdir a b; echo one >a/f; t() { $Q $P/static cat a/f cat a/g; }
 		t; t; t; ln a/f b/f; echo two >b/f; t; echo three >a/g; t; mv a c; t; mv b a; t; rm -r a; echo four >c/g; ln -s c a; t; rm c/f; t`,
+	"descriptors": `printf 'a\nb\n' >in; exec 3<in 4>out 5>&4 6>&1 7>/dev/null; read -u 3
+		for i in 1 2; do $Q $P/static read 3 print 4 four print 5 five print 6 six print 7 seven print 3 no; echo $i >&4; done; cat out`,
 	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/store"
 )
@@ -91,7 +92,7 @@ func emulatorChip() chip.Options {
 
 // emulated describes what the program inherits from this process.
 func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
-	e := &message.Emulated{Program: q.program, CPU: q.cpu, Release: q.release, Limits: map[int]abi.Rlimit{}}
+	e := &message.Emulated{Program: q.program, CPU: q.cpu, Release: q.release, Limits: map[int]abi.Rlimit{}, Descriptors: client.Inherited()}
 	if q.sysroot != "" {
 		if e.Sysroot, err = filepath.Abs(q.sysroot); err != nil {
 			return nil, err

@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
+	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -25,4 +28,65 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Mounts = []message.Mount{{Guest: "/", Dir: "/"}}
 	s.openFolders()
 	return s.shareFolders(ctx)
+}
+
+// Inherited describes the descriptors above 2 that this process was started with, as far as a job can have them: files and
+// directories that have a name, /dev/null, and copies of the streams.
+func Inherited() (all []message.Descriptor) {
+	entries, _ := os.ReadDir("/proc/self/fd") // or else none is passed on
+	var numbers []int
+	for _, e := range entries {
+		fd, _ := strconv.Atoi(e.Name())
+		if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0); err == nil && flags&unix.FD_CLOEXEC == 0 {
+			numbers = append(numbers, fd)
+		}
+	}
+	slices.Sort(numbers)
+	type description struct {
+		device, inode uint64
+		flags         int
+		offset        int64
+	}
+	first := map[description]int{}
+	for _, fd := range numbers {
+		var open, named unix.Stat_t
+		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+		if err != nil || unix.Fstat(fd, &open) != nil {
+			continue
+		}
+		offset, _ := unix.Seek(fd, 0, io.SeekCurrent)
+		this := description{open.Dev, open.Ino, flags, max(offset, 0)}
+		if of, seen := first[this]; seen && fd > 2 && isSameDescription(of, fd) {
+			all = append(all, message.Descriptor{Number: fd, Of: of})
+			continue
+		}
+		if first[this] = fd; fd <= 2 {
+			continue
+		}
+		path, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+		kind := open.Mode & unix.S_IFMT
+		if (kind == unix.S_IFREG || kind == unix.S_IFDIR || path == os.DevNull) && unix.Stat(path, &named) == nil && named.Ino == open.Ino {
+			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & (unix.O_ACCMODE | unix.O_APPEND | unix.O_PATH)), Offset: this.offset})
+		}
+	}
+	return all
+}
+
+// isSameDescription is for two descriptors that look alike. It says yes where Linux will not tell.
+func isSameDescription(a, b int) bool {
+	const compareFiles = 0
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(os.Getpid()), uintptr(os.Getpid()), compareFiles, uintptr(a), uintptr(b), 0)
+	return errno != 0 || order == 0
+}
+
+// moveInherited leaves the descriptors that the job was given where it has.
+func (s *session) moveInherited(offsets map[int]int64) {
+	if s.job.Emulated == nil {
+		return
+	}
+	for _, d := range s.job.Emulated.Descriptors {
+		if offset, moved := offsets[d.Number]; moved {
+			_, _ = unix.Seek(d.Number, offset, io.SeekStart) // not every file has an offset
+		}
+	}
 }

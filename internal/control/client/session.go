@@ -428,6 +428,7 @@ func (s *session) showQueued(waits bool) {
 // finish takes the job's last word.
 func (s *session) finish(ctx context.Context, m message.Done) error {
 	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
+	s.moveInherited(m.Offsets)
 	if len(m.Problems) > 0 {
 		s.result.Status = message.Failure
 	}

@@ -158,7 +158,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Mounts: fs.MountNumbers(j.folders),
+		Problems: c.problems, Mounts: fs.MountNumbers(j.folders), Offsets: j.inherited.offsets,
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)

@@ -46,14 +46,15 @@ type job struct {
 	discarded               bool
 	collected               bool // by the starter
 
-	view    fs.Context
-	volumes []fs.Volume // the named ones that it has opened
-	mounted []fs.Ref    // the top of each of start.Mounts
-	folders []fs.Volume // those that are live
-	streams *streams
-	launch  launch
-	root    *proc.Root       // or else
-	refusal *message.Refused // why there is none
+	view      fs.Context
+	volumes   []fs.Volume // the named ones that it has opened
+	mounted   []fs.Ref    // the top of each of start.Mounts
+	folders   []fs.Volume // those that are live
+	streams   *streams
+	inherited inheritance
+	launch    launch
+	root      *proc.Root       // or else
+	refusal   *message.Refused // why there is none
 
 	reservation *queue.Reservation // if its memory is limited
 
@@ -193,6 +194,9 @@ func (j *job) drain(t *node.Task) error {
 		return node.ErrWait
 	}
 	if err := j.streams.lastRead(t); err != nil {
+		return err
+	}
+	if err := j.inherited.end(t); err != nil {
 		return err
 	}
 	j.exitTime = t.Node.Now()

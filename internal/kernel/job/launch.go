@@ -48,6 +48,11 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 			return nil, &message.Refused{Status: message.Failure, Reason: err.Error(), PathTaken: err == errPathTaken}, nil
 		}
 	}
+	if e := j.start.Emulated; e != nil {
+		if err := j.inherited.give(t, e.Descriptors, &l.program); err != nil {
+			return nil, nil, err
+		}
+	}
 	for len(l.untried) > 0 {
 		p := l.program
 		if p.Path = l.untried[0]; strings.HasPrefix(p.Path, carriedDir) {
@@ -62,6 +67,9 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 			terminal.Assign(t.Node, p.Terminal, root.PID)
 		}
 		return root, nil, err
+	}
+	if err := j.inherited.end(t); err != nil {
+		return nil, nil, err
 	}
 	if err := l.program.Files.CloseAll(t); err != nil {
 		return nil, nil, err

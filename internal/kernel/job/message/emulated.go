@@ -19,4 +19,16 @@ type Emulated struct {
 	Limits map[int]abi.Rlimit
 	// Ignored are the signals that the first process begins by ignoring.
 	Ignored []abi.Signal
+	// Descriptors are those that it begins with, beside its streams.
+	Descriptors []Descriptor
+}
+
+// A Descriptor is one that the client has inherited.
+type Descriptor struct {
+	Number int
+	// Path is opened again, with Flags and at Offset. If it is empty, the descriptor is a copy of the lower one Of.
+	Path   string
+	Flags  uint32
+	Offset int64
+	Of     int
 }

@@ -230,6 +230,8 @@ type Done struct {
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
+	// Offsets are where it has left those of Emulated.Descriptors that it has moved, by their numbers.
+	Offsets map[int]int64
 	// Mounts are for foldermsg.GetUses.
 	Mounts []uint32
 }
