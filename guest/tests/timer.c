@@ -333,3 +333,12 @@ CASE(adjtimex_reads_the_clock) {
     CHECK_ERR(clock_adjtime(CLOCK_MONOTONIC, &state), EOPNOTSUPP);
     CHECK_ERR(clock_settime(CLOCK_MONOTONIC, &(struct timespec){0}), EINVAL);
 }
+
+CASE(an_interval_is_read_back) {
+    struct itimerval huge = {{1L << 33, 0}, {100, 0}}, off = {{10, 0}, {0, 0}}, old;
+    OK(setitimer(ITIMER_VIRTUAL, &huge, NULL));
+    OK(setitimer(ITIMER_VIRTUAL, &off, &old));
+    CHECK(old.it_interval.tv_sec == 1L << 33);
+    OK(getitimer(ITIMER_VIRTUAL, &old));
+    CHECK(old.it_interval.tv_sec == 10);
+}

@@ -1,5 +1,7 @@
 package abi
 
+import "math"
+
 // Timespec is struct timespec.
 type Timespec struct{ Sec, Nsec int64 }
 
@@ -27,6 +29,14 @@ func (t Timespec) Valid() bool { return t.Sec >= 0 && t.Nsec >= 0 && t.Nsec < 1e
 func (t Timespec) Nanoseconds() int64 {
 	if t.Sec >= longest/1_000_000_000 {
 		return longest
+	}
+	return t.Sec*1e9 + t.Nsec
+}
+
+// Period is Nanoseconds for a length that is read back, and so saturates only where Linux's does.
+func (t Timespec) Period() int64 {
+	if t.Sec >= math.MaxInt64/1_000_000_000 {
+		return math.MaxInt64
 	}
 	return t.Sec*1e9 + t.Nsec
 }

@@ -98,7 +98,7 @@ func (timer *Timer) advance(now int64) abi.SigInfo {
 		return info
 	}
 	missed := (now - timer.due) / timer.interval
-	timer.due += (missed + 1) * timer.interval
+	timer.due += (missed + 1) * min(timer.interval, 1<<61)
 	if info.Code == abi.SI_TIMER {
 		info.UID = int32(min(missed, math.MaxInt32))
 	}
@@ -271,10 +271,10 @@ func (r *SetTimer) apply(timer *Timer, now int64) TimerState {
 		old.Left = max(timer.due-now, node.Microsecond)
 	}
 	if r.To != nil {
-		if timer.due, timer.interval = r.To.Left, r.To.Interval; timer.due == 0 {
-			timer.interval = 0
-		} else if !r.Absolute {
+		if timer.due, timer.interval = r.To.Left, r.To.Interval; timer.due != 0 && !r.Absolute {
 			timer.due += now
+		} else if timer.due == 0 && timer.ID >= IntervalTimer(abi.ITIMER_REAL) { // as on Linux, setitimer's other two keep it
+			timer.interval = 0
 		}
 	}
 	return old

@@ -258,7 +258,7 @@ func (c *Call) setTimer(id int, times *[2]abi.Timespec, absolute bool) (proc.Tim
 		if !times[0].Valid() || !times[1].Valid() {
 			return proc.TimerState{}, abi.EINVAL
 		}
-		r.To = &proc.TimerState{Interval: times[0].Nanoseconds(), Left: times[1].Nanoseconds()}
+		r.To = &proc.TimerState{Interval: times[0].Period(), Left: times[1].Nanoseconds()}
 	}
 	return node.Do[proc.TimerState](c.Task, &c.Ask, c.Thread.Process.Home, r)
 }
