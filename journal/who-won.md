@@ -43,10 +43,12 @@ Locks that are made by `link`, `rename` or `symlink` give each rival its own fil
 |---|---|
 | SQLite in WAL mode on both sides, and order between two folders | Races, which line 5 of the contract allows, as NFS does |
 | Stores through an older mapping on overlayfs and FUSE | Linux gives no event for them. So on overlayfs every fetched file of a directory in use is looked at before each input, and each second. That was not timed. FUSE dates a store only when it is written back |
-| An open file with no name, after its server is lost | Still silent. No path leads a new server to it, though the descriptor could be kept as locks are. Not built |
+| Stores through an older mapping on overlayfs and FUSE | Still silent, and against line 3. Linux gives no event for them, so it would take a look at every fetched file before each input. Not built |
+| An open file with no name, after its server is lost | Now 125, if a refused lease has shown that the host has it open too. To fail every such job would fail those with a private temporary file. Keeping the descriptor as locks are kept would serve only `folder_server`, and was not built |
 | The others | Costs, or they come with a message |
 
 ## The audit afterwards
 `new-files` ran once on 1b1787b0, with seed 770108, four errands and only `kill-servers`: 27 faults and 22,163 calls. **P36 was broken in 1 of 247 rounds,** by another false conflict:
-"the job went on to read the old version". The likely cause is that `noteRead` counts an open as a read, although a lock that follows waits for the new server and so brings the new bytes.
-That comes from reading the code. It has no test and no fix yet. To forgive each open that a lock follows would hide a read between the two, so the reads themselves must be noted.
+"the job went on to read the old version". `noteRead` counted an open as a read, although a lock that follows waits for the new server and so brings the new bytes.
+To forgive each open that a lock follows would hide a read between the two. So the first read or mapping after an open is noted instead. To note every read would fail `tail -f` at each death of a server.
+The open's lookup would have given a second false conflict, so a later lock or read of the same file now counts as looking again.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"testing"
 )
 
@@ -30,4 +31,29 @@ func TestAJobGoesOnWithWhatTheHostMovesOrRemoves(t *testing.T) {
 		}
 	}
 	onAllMachines(t, subtests(tests))
+}
+
+// No path leads the next server to a removed file. That matters only if the host has it open too.
+func TestARemovedFileThatIsSharedDoesNotOutlastItsServerInSilence(t *testing.T) {
+	onLastingMachines(t, func(t *testing.T, m *machine) {
+		const closed = -1
+		for _, flags := range []int{os.O_RDONLY, os.O_WRONLY, closed} {
+			dir := folderWith(t, "echo 1 >a")
+			if flags != closed {
+				defer must(os.OpenFile(dir+"/a", flags, 0))(t).Close()
+			}
+			sh := m.shell(t, "--dir", dir)
+			sh.enter("exec 4>>a 5<a\n")
+			sh.do(":")
+			sh.do("rm a; sync .")
+			sh.do(":")
+			m.killServer(sh)
+			expect(t, "the file", sh.do("echo 2 >&4; cat <&5"), "1\n2\n")
+			if flags == closed {
+				sh.exits(0)
+			} else {
+				sh.exits(125, "both had a file open")
+			}
+		}
+	})
 }

@@ -13,9 +13,10 @@ import (
 )
 
 // While a folder has no server, jobs go on from what the chip has. That may be out of date, and what they make of it would pass for
-// newer than the host's change. So each kernel notes when it last opened each file for reading, and when a server is back,
+// newer than the host's change. So each kernel notes the first read or mapping that follows each open, and when a server is back,
 // a file that was read after the host had changed it is a conflict. So is one that was locked, or was read under a lock that
 // went with the server. So is a name that was looked up or listed, unless the job looks again once the server is back, as one does that waits for a file.
+// To lock or read the new version of a file counts as looking again.
 
 func init() { codec.Register(takeReads{}, reads{}, (*catchUp)(nil), (*relock)(nil)) }
 
@@ -55,6 +56,8 @@ type suspect struct {
 	at   hostName
 	look mountRead
 	path string
+	// rewritten is its file, if the host has only changed the bytes of that.
+	rewritten node.Name
 }
 
 // missedBy reports whether a read has missed a change of the host's for want of a server, and not in a race.
@@ -138,19 +141,36 @@ type mountRead struct {
 	Date  int64
 }
 
-// A readKey is of a name in a directory, which is "." for a listing. With no Name it is of the bytes of the file Dir.
+// A readKey is of a name in a directory, which is "." for a listing. With one of the Names below it is of the file Dir.
 type readKey struct {
 	at    hostName
 	mount uint32
 }
+
+const ofBytes, ofOpen = "", "/"
 
 // readLog has the reads that no gateway has been told of, by gateway.
 type readLog struct{ dates map[node.ID]map[readKey]int64 }
 
 var readLogPart = node.NewPart(func(*node.Node) *readLog { return &readLog{map[node.ID]map[readKey]int64{}} })
 
-// noteRead follows an open for reading, and noteLook a lookup or a listing, in any volume.
-func noteRead(n *node.Node, file *Ref) { noteLook(n, file, "") }
+// noteRead follows a use of a file's bytes, noteOpen an open, and noteLook a lookup or a listing, in any volume.
+func noteRead(n *node.Node, file *Ref) { noteLook(n, file, ofBytes) }
+
+func noteOpen(n *node.Node, file *Ref) { noteLook(n, file, ofOpen) }
+
+// noteFirstRead follows a read or a mapping. The open itself does not count, since a lock that comes between brings the host's bytes.
+func (f *regular) noteFirstRead(n *node.Node, err error) {
+	if !f.unread || err != nil {
+		return
+	}
+	f.unread = false
+	if v := &f.opened.Volume; f.moved { // this kernel may not be among the folder's users
+		n.Tell(v.Anchor, reads{[]hostName{{f.opened.Inode, ofBytes}}, []mountRead{{v.Mount, n.Date()}}})
+	} else {
+		noteRead(n, &f.opened.Ref)
+	}
+}
 
 func noteLook(n *node.Node, file *Ref, name string) {
 	v := &file.Volume
@@ -193,8 +213,11 @@ func (r reads) Install(n *node.Node) {
 		at := r.Names[i]
 		switch file := g.files.Get(at.Dir); {
 		case file == nil || g.mounts[read.Mount] == nil:
-		case at.Name == "":
+		case at.Name == ofBytes:
 			file.reads = g.withRead(file.reads, read)
+			g.acquit(at.Dir, read)
+		case at.Name == ofOpen:
+			file.opens = g.withRead(file.opens, read)
 		case file.directory.looks == nil:
 			file.directory.looks = map[string][]mountRead{at.Name: {read}}
 		default:
@@ -226,12 +249,19 @@ func gatherReads(t *node.Task, f *folder, round *node.Round) error {
 }
 
 // blameIfUsed is told of each file that the host has changed or replaced, and when it did.
-func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64) {
+func (g *gateway) blameIfUsed(f *folder, name node.Name, changedAt int64, replaced bool) {
 	if f.absence.catchingUp == 0 {
 		return
 	}
+	first := len(f.absence.suspects)
 	for _, at := range g.files.Look(name).names {
 		g.suspect(f, at, at, changedAt)
+	}
+	for i := first; i < len(f.absence.suspects) && !replaced; i++ {
+		f.absence.suspects[i].rewritten = name
+	}
+	for _, taken := range f.absence.lockers[name] { // the call has yet to return
+		g.acquit(name, taken)
 	}
 	g.blameIfLocked(f, name)
 	for _, read := range g.files.Look(name).reads {
@@ -256,8 +286,17 @@ func (g *gateway) suspect(f *folder, changed, shownBy hostName, changedAt int64)
 	for _, look := range g.files.Look(shownBy.Dir).directory.looks[shownBy.Name] {
 		if f.absence.catchingUp > 0 && f.absence.missedBy(look, changedAt) {
 			below, _ := g.pathTo(f, changed) // its old path will do while it is moving
-			f.absence.suspects = append(f.absence.suspects, suspect{shownBy, look, path.Join(f.path, below)})
+			f.absence.suspects = append(f.absence.suspects, suspect{at: shownBy, look: look, path: path.Join(f.path, below)})
 		}
+	}
+}
+
+// acquit drops the suspects whose job has since locked or read their file.
+func (g *gateway) acquit(file node.Name, use mountRead) {
+	for _, f := range g.folders {
+		f.absence.suspects = slices.DeleteFunc(f.absence.suspects, func(s suspect) bool {
+			return s.rewritten == file && s.look.Mount == use.Mount && s.look.Date < use.Date
+		})
 	}
 }
 

@@ -210,7 +210,7 @@ func (r refreshed) Install(n *node.Node) {
 	}
 	rewritten = rewritten && file.mode&abi.S_IFMT == abi.S_IFREG
 	if rewritten && was != (foldermsg.Version{}) {
-		g.blameIfUsed(f, r.Inode, r.Stat.Ctime)
+		g.blameIfUsed(f, r.Inode, r.Stat.Ctime, false)
 	}
 	if rewritten {
 		tellWatchers(n, file.events(r.Inode, abi.IN_MODIFY, abi.IN_CLOSE_WRITE))

@@ -294,7 +294,7 @@ func (m *listingMerge) change(n *node.Node, g *gateway, f *folder, at hostName, 
 	}
 	old := part.Of(n).shards.Look(at.Dir).entry(at.Name)
 	if old.exists() {
-		g.blameIfUsed(f, old.Inode, changedAt)
+		g.blameIfUsed(f, old.Inode, changedAt, true)
 	} else {
 		g.suspect(f, at, at, changedAt)
 	}

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -39,10 +40,20 @@ func isUnfetched(n *node.Node, name node.Name) bool {
 	return in != nil && in.Unfetched
 }
 
-// releaseRemoved follows the loss of a server, and so of its descriptors.
+// releaseRemoved follows the loss of a server, and so of its descriptors. No path leads the next to a file with no name.
 func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
 	for _, name := range slices.SortedFunc(maps.Keys(f.held), compareInodes) {
-		if file := g.files.Look(name); file != nil && file.removed && !file.released && !isUnfetched(n, name) {
+		file := g.files.Look(name)
+		if file == nil || file.released {
+			continue
+		}
+		if file.openOnHost && len(file.names) == 0 {
+			for _, open := range file.opens {
+				g.report(open.Mount, fmt.Sprintf("the job and a program on the host both had a file open that was removed from %q, and the folder's server was lost: "+
+					"neither has seen what the other wrote there since", f.path), "")
+			}
+		}
+		if file.removed && !isUnfetched(n, name) {
 			g.release(n, name)
 		}
 	}

@@ -56,7 +56,10 @@ type hostFile struct {
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.
 	moving int32
 	news   newsOrder
-	reads  []mountRead
+	// reads and opens have the last of each mount.
+	reads, opens []mountRead
+	// openOnHost is as in the last Written.
+	openOnHost bool
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
 	written    bool // it is among some folder's written files

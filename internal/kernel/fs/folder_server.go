@@ -156,6 +156,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		g.vouchChecked(f, f.question(m.Question))
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Written:
+		if file := g.files.Get(fileOf(m.File)); file != nil {
+			file.openOnHost = m.OpenOnHost
+		}
 		if file := g.files.Look(fileOf(m.File)); file != nil && len(file.names) == 0 && !g.unanswered(file.lastChange) {
 			g.takeWritten(n, f, fileOf(m.File), m.Version)
 		} else if file != nil && len(file.names) == 0 {

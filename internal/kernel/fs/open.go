@@ -31,6 +31,7 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 		if created {
 			file := p.newRegular()
 			file.created = true
+			noteOpen(t.Node, &p.found.Ref)
 			return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 		}
 		if ticket, err := p.openSafely(t, flags); !p.stale(err) {
@@ -230,10 +231,12 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 			return caps.Ticket{}, err
 		}
 	}
-	if wanted(flags).needsBytes() {
-		noteRead(n, &p.found.Ref)
+	file := p.newRegular()
+	if noteOpen(n, &p.found.Ref); p.found.Volume.Kind == Live && wanted(flags).needsBytes() {
+		file.unread = true
+		noteLook(n, &p.dir, p.name) // O_CREAT has not
 	}
-	return p.ticket(n, p.newRegular().begin(n, kind), flags), nil
+	return p.ticket(n, file.begin(n, kind), flags), nil
 }
 
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.

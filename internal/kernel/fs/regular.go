@@ -24,6 +24,7 @@ type regular struct {
 	moved   bool
 	holder  node.ID
 	created bool         // by the open
+	unread  bool         // see noteFirstRead
 	access  access       // which is counted where the hold is
 	name    *node.Name   // nil until it is mapped or leased (readers.go)
 	flush   *node.Ask    // see closeLive
@@ -44,12 +45,14 @@ func unnamed(file Ref) *regular {
 }
 
 func (f *regular) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
-	return part.Of(t.Node).read(t, c, f.opened.Node, size)
+	data, err := part.Of(t.Node).read(t, c, f.opened.Node, size)
+	f.noteFirstRead(t.Node, err)
+	return data, err
 }
 
 // Peek implements caps.Peeker, for a few bytes of a file that is homed here.
 func (f *regular) Peek(n *node.Node, offset int64, size int) ([]byte, bool) {
-	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() {
+	if f.opened.Inode.Home != n.ID || !f.opened.Volume.writable() || f.unread {
 		return nil, false
 	}
 	in := part.Of(n).inodes.Look(f.opened.Inode)
@@ -163,7 +166,8 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 
 // Map shows immutable content if the file cannot change, or is a library: that needs no grants, and its code is translated
 // once for all kernels. Any other mapping must follow later writes and truncates.
-func (f *regular) Map(t *node.Task, c *caps.Call) (vm.Source, error) {
+func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
+	defer func() { f.noteFirstRead(t.Node, err) }()
 	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).acquire(t, &c.Ask, f.opened.Node, wantFetched)
 		if err == nil && !t.Node.CanRead(a.Content) {

@@ -54,22 +54,45 @@ func (s *server) findOpened(t foldermsg.Target) (file, event, error) {
 	return f, name, err
 }
 
-// reportNameless tells of writes to the held files that have no name in the folder.
+// reportNameless tells of the writes and the users of the held files that have no name in the folder.
 func (s *server) reportNameless(ctx context.Context) error {
 	for handle, held := range s.handles.open {
 		if !held.regular {
 			continue
 		}
 		st, err := s.systems.stat(held.fd, "")
-		if err != nil || sameWrites(st.version, held.version) {
+		if err != nil || st.version == held.version && st.links > 0 && !held.nameless {
 			continue
 		}
-		if held.version = st.version; st.links > 0 && s.presentPath(file{held.fd, st}) != "" {
+		was, f := *held, file{held.fd, st}
+		held.version, held.nameless = st.version, st.links == 0 || s.presentPath(f) == ""
+		held.openOnHost = held.nameless && s.isOpenOnHost(handle, f, was.openOnHost)
+		if held.openOnHost == was.openOnHost && (!held.nameless || sameWrites(st.version, was.version)) {
 			continue
 		}
-		if err := s.send(ctx, foldermsg.Written{File: handle, Version: s.versionOf(st)}); err != nil {
+		if err := s.send(ctx, foldermsg.Written{File: handle, Version: s.versionOf(st), OpenOnHost: held.openOnHost}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isOpenOnHost reports whether another program has a file open. Where the server's own use of it hides that, the earlier answer stands.
+func (s *server) isOpenOnHost(handle foldermsg.Handle, f file, earlier bool) bool {
+	if f.links == 0 {
+		s.dirty.remove(f.status)
+	}
+	switch l := s.locks[handle]; {
+	case l != nil && l.writable:
+		return earlier || l.shared
+	case l != nil || s.dirty.files[f.inode()] != nil || s.syncStarted > s.synced:
+		return earlier || hasOtherWriter(f)
+	}
+	r, err := f.reopen(unix.O_RDONLY | unix.O_NONBLOCK)
+	if err != nil {
+		return earlier
+	}
+	defer r.Close()
+	_, err = unix.FcntlInt(r.Fd(), unix.F_SETLEASE, unix.F_WRLCK) // which Linux gives only to a file's sole user
+	return err == unix.EAGAIN && s.systems.of(f.status).local
 }

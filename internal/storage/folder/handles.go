@@ -33,8 +33,9 @@ type heldFile struct {
 	fd              int
 	id              foldermsg.FileID
 	regular, mapped bool
-	// version is the last that reportNameless has found.
-	version foldermsg.Version
+	// These are as reportNameless has last found it.
+	version              foldermsg.Version
+	nameless, openOnHost bool
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {

@@ -196,10 +196,12 @@ type Located struct {
 	Version Version
 }
 
-// Written comes unasked, when a file that is held and has no name in the folder may have other bytes.
+// Written comes unasked, when a file that is held and has no name in the folder may have other bytes, or other users.
 type Written struct {
 	File    Handle
 	Version Version
+	// OpenOnHost says that a program of the host's has it open too.
+	OpenOnHost bool
 }
 
 // Probe asks whether the host is running a program that a guest is about to write.
