@@ -58,6 +58,7 @@ func execCommand() *cobra.Command {
 	}
 	cmd.Long = cmd.Short + "." + jobHelp + "\nIf this command is lost the job goes on: see `rookery jobs` and `rookery attach`, or give --rm."
 	state, jobFlags := addStateFlag(cmd), addJobFlags(cmd)
+	jobFlags.state = state
 	// Detaching frees the terminal, and gains no speed. It is off because only a client brings back the output and the status.
 	// Turn it on for a long job that `attach` will collect. See journal/lasting-jobs.md.
 	cmd.Flags().BoolVar(&jobFlags.job.Detach, "detach", false, "print the job's id and return once it has started")
@@ -107,6 +108,8 @@ type jobFlags struct {
 	stats   string
 	gdb     int
 	insight insightFlags
+	network networkFlags
+	state   *stateFlag // of exec
 }
 
 func addJobFlags(cmd *cobra.Command) *jobFlags {
@@ -134,6 +137,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.IntVar(&f.gdb, "gdb", -1, "wait for your own gdb on this loopback `PORT`, or on any that is free for 0")
 	flags.Lookup("gdb").DefValue = "0" // so that the help shows no default
 	f.insight.add(cmd)
+	f.network.add(cmd)
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if len(args) == 0 {
@@ -226,6 +230,11 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		job.Debugger = listener
 		inviteGDB(listener)
 	}
+	if job.Network, err = f.network.open(); err != nil {
+		return err
+	} else if job.Network != nil {
+		defer job.Network.Close()
+	}
 	restore := lendStreams(&job, !f.insight.showsCalls())
 	result, err := client.Run(ctx, c, job)
 	restore()
@@ -233,6 +242,11 @@ func (f *jobFlags) run(ctx context.Context, c *chip.Chip, args []string) error {
 		say("%s", note)
 	}
 	if job.Detach && result.ID != 0 {
+		if job.Network != nil {
+			if failure := leaveGateway(f.state, result.ID, job.Network); failure != nil {
+				err = errors.Join(err, fmt.Errorf("job %d has started, but has no network until `rookery attach`: %w", result.ID, failure))
+			}
+		}
 		if _, failure := fmt.Println(result.ID); failure != nil {
 			err = errors.Join(err, fmt.Errorf("job %d has started, but its id could not be written: %w", result.ID, failure))
 		}

@@ -63,6 +63,7 @@ const (
 const (
 	IP_TOS              = 1
 	IP_TTL              = 2
+	IP_RECVERR          = 11
 	IP_RECVTTL          = 12
 	IP_RECVTOS          = 13
 	TCP_NODELAY         = 1
@@ -74,6 +75,7 @@ const (
 	TCP_QUICKACK        = 12
 	TCP_USER_TIMEOUT    = 18
 	IPV6_UNICAST_HOPS   = 16
+	IPV6_RECVERR        = 25
 	IPV6_V6ONLY         = 26
 	IPV6_RECVHOPLIMIT   = 51
 	IPV6_HOPLIMIT       = 52

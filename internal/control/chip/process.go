@@ -129,7 +129,7 @@ type launch struct {
 
 // start returns the pid of a child, which the caller must reap.
 func (l launch) start() (int, error) {
-	keepInheritedFiles()
+	KeepInheritedFiles()
 	output, err := os.OpenFile(l.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return 0, err
@@ -157,9 +157,9 @@ func (l launch) start() (int, error) {
 	return pid, nil
 }
 
-// keepInheritedFiles keeps the descriptors that this process was started with from its children. They
+// KeepInheritedFiles keeps the descriptors that this process was started with from its children. They
 // would be shared by all instances, and a caller that reads one would never see it end.
-var keepInheritedFiles = sync.OnceFunc(func() {
+var KeepInheritedFiles = sync.OnceFunc(func() {
 	entries, _ := os.ReadDir("/proc/self/fd")
 	for _, e := range entries {
 		if fd, _ := strconv.Atoi(e.Name()); fd > 2 {

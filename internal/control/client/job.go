@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/gateway"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
@@ -48,6 +49,8 @@ type Job struct {
 	Cwd string
 	// Emulated, if set, gives the job this process's files, working directory and user in the place of all those, and just Env for its environment.
 	Emulated *message.Emulated
+	// Network, if set, opens the job's network. The client serves it, unless it detaches: see ServeNetwork.
+	Network *gateway.Gateway
 	// Via is the one instance to talk to, and the kernel to start on.
 	Via *int
 	// Anchor, without Via, is the kernel to start on, wherever that runs.
@@ -215,6 +218,9 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
 	s.start.Priority = job.Priority
+	if job.Network != nil {
+		s.start.Network = &job.Network.Rules
+	}
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {

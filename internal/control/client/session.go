@@ -72,6 +72,7 @@ type session struct {
 	copied    func()   // ends the sign of progress
 	admitted  func()   // likewise, while the job waits for memory
 	debugger  *debugger
+	network   *network        // or nil
 	end       *message.Exited // as the kernel has told it
 	result    Result
 
@@ -201,7 +202,9 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 	if s.inputFile != nil {
 		defer s.inputFile.locks.close()
 	}
+	defer s.finishNetwork()
 	if greeting != nil {
+		s.startNetwork(ctx)
 		s.takeTerminal()
 		s.skip(*greeting)
 		s.goOn(ctx, *greeting)
@@ -357,6 +360,7 @@ func (s *session) handle(ctx context.Context, m any) error {
 		if s.greeted, s.latest, s.result.ID = true, s.link.Load().Peer(), s.id; s.job.Detach {
 			return errOver
 		}
+		s.startNetwork(ctx)
 		s.takeTerminal()
 		if s.skip(m); s.resuming {
 			s.goOn(ctx, m)

@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
 )
@@ -194,6 +195,8 @@ type Context struct {
 	// Root is set with Mounts, and by chroot, and is never changed in place.
 	Root  *Ref
 	Umask uint32
+	// Network is the job's, if that is open. Like the rest, it is inherited.
+	Network *netmsg.Rules
 }
 
 // Top is the directory that appears as /job.

@@ -32,9 +32,12 @@ func Spare(n *node.Node) error {
 
 // Plentiful reports whether so little is in Buffers that one may take more than its usual bound, and nobody be refused for that.
 // That is up to a sixteenth of the kernel's memory, as with Linux's tcp_mem.
-func Plentiful(n *node.Node) bool {
+func Plentiful(n *node.Node) bool { return PlentifulWith(n, 0) }
+
+// PlentifulWith is Plentiful once so many more bytes have come.
+func PlentifulWith(n *node.Node, more int) bool {
 	limit := n.Self().MostBuffered()
-	return limit == 0 || part.Of(n).buffered < limit/4
+	return limit == 0 || part.Of(n).buffered+uint64(more) < limit/4
 }
 
 // Buffered is the bytes in all Buffers.

@@ -8,6 +8,8 @@ import (
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -92,6 +94,7 @@ func Receive(n *node.Node, in machine.Input) {
 	} else if in.Detached {
 		proc.RemoveObserver(n, in.From)
 		proc.RemoveDebugger(n, in.From)
+		socket.RemoveGateway(n, in.From)
 		importsPart.Of(n).detach(n, in.From)
 		if c != nil {
 			c.detach(n)
@@ -129,6 +132,10 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 			proc.AddDebugger(n, from)
 		}
 		s.start(n, from, m)
+	case netmsg.Offer:
+		socket.AddGateway(n, from, m)
+	case netmsg.Packet:
+		socket.FromGateway(n, from, m)
 	case message.Attach:
 		s.attach(n, from, m)
 	case message.Kill:

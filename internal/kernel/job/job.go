@@ -13,6 +13,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -92,6 +93,9 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
 		id: message.JobID(n.Config.JobBase) + message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
 		view: newView(n, &start, owner), streams: newStreams(n, start.Lasting, owner),
 	}
+	if start.Network != nil {
+		j.view.Network = socket.OpenNetwork(n, uint64(j.id), *start.Network)
+	}
 	sysctl.Begin(n, j.view.Job.Name())
 	return j
 }
@@ -108,12 +112,19 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			fs.Unstake(t.Node, j.view)
 			j.closeVolumes(t.Node)
 			j.reservation.Release()
+			j.closeNetwork(t.Node)
 		}
 		j.stage = next
 		j.changed.WakeAll()
 	}
 	j.forget(t.Node)
 	return nil, nil
+}
+
+func (j *job) closeNetwork(n *node.Node) {
+	if names := socket.CloseNetwork(n, uint64(j.id)); len(names) > 0 && j.exited.Status() != 0 {
+		j.notes.add("the job looked up names that no --allow-net gives: %q", names)
+	}
 }
 
 // step returns the next stage, or ErrWait.
@@ -127,6 +138,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 		} else if err == nil {
 			part.Of(n).named[j.root.Job] = j
 			j.enqueue(n)
+			socket.OrderNetwork(n, uint64(j.id), j.folders)
 		}
 		return running, err
 	case running:
@@ -246,6 +258,7 @@ func (j *job) forget(n *node.Node) {
 	for _, v := range j.folders {
 		fs.UnmountFolder(n, v)
 	}
+	socket.OrderNetwork(n, uint64(j.id), nil)
 	sysctl.End(n, j.view.Job.Name())
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {

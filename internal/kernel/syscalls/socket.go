@@ -5,6 +5,7 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/node"
 )
 
@@ -33,7 +34,15 @@ func sysSocket(c *Call) (uint64, error) {
 		return 0, abi.EINVAL
 	}
 	return installNew(c, uint32(c.Args[1]), func() (caps.Ticket, error) {
-		return socket.New(c.Node, c.Thread.Process.PID, c.Thread.Credentials, c.Int(0), c.Int(1), c.Int(2))
+		var network *netmsg.Rules
+		if c.Int(0) != abi.AF_UNIX {
+			a, err := c.Attributes()
+			if err != nil {
+				return caps.Ticket{}, err
+			}
+			network = a.FS.Network
+		}
+		return socket.New(c.Node, c.Thread.Process.PID, c.Thread.Credentials, network, c.Int(0), c.Int(1), c.Int(2))
 	})
 }
 

@@ -110,7 +110,7 @@ func (s *socket) destination(to Address) (Address, error) {
 		return to, nil
 	case to.Family != s.family && (to.Family != abi.AF_INET || s.kind != abi.SOCK_DGRAM):
 		return to, abi.EAFNOSUPPORT
-	case !to.ip.local(), to.ip.is4() && s.only6(), to.ip == broadcast4 && !s.datagram():
+	case !to.ip.local() && s.routeTo(to) < 0, to.ip.is4() && s.only6(), to.ip == broadcast4 && !s.datagram():
 		return to, abi.ENETUNREACH
 	case to.ip == broadcast4 && !s.options.on(broadcast):
 		return to, abi.EACCES

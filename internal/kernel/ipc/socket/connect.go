@@ -163,7 +163,7 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		if err = op.call(t, s, nonblocking); err == node.ErrWait {
 			return nil, err
 		}
-		if s.retrying {
+		if s.unreported {
 			return nil, op.follow(t, s, nonblocking, abi.EINPROGRESS)
 		}
 		op.called, op.outcome = true, err
@@ -269,6 +269,10 @@ func (op *Connect) aim(t *node.Task, s *socket) error {
 func (op *Connect) call(t *node.Task, s *socket, nonblocking bool) error {
 	if err := op.binder.ensure(t, s); err != nil {
 		return err
+	}
+	if rule := s.routeTo(op.To); rule >= 0 {
+		s.dial(t.Node, op.To, rule)
+		return nil
 	}
 	listener, err := s.find(t, &op.find, op.To)
 	if err != nil {

@@ -5,6 +5,8 @@
 // end is made there, and waits in the listener's queue as a caps.Ticket. So a connection is as simple
 // as a pipe, and needs no credits, acknowledgements or half-closed handshake between kernels.
 //
+// A job may also have TCP connections that leave the chip: see uplink.go.
+//
 // A datagram goes to the home of the socket that receives it.
 //
 // A name (a port, an abstract name, or a socket node in the file tree) has a home of its own,

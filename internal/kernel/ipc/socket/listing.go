@@ -105,7 +105,7 @@ func (r listSockets) Serve(t *node.Task) (any, error) {
 	}
 	answer := listing{abroad: sortedNames(state.abroad)}
 	for _, name := range names {
-		if s := state.sockets[name]; s != nil {
+		if s := state.sockets[name]; s != nil && !s.outside {
 			answer.sockets = append(answer.sockets, s.listed(t.Node))
 		}
 	}

@@ -58,6 +58,9 @@ func (r *netlinkReply) answerRoute(t *node.Task, round *node.Round) error {
 		r.multipart = true
 		if family != abi.AF_INET6 {
 			r.add(newAddress, loopbackAddress(abi.AF_INET, 8, loopback4[12:]))
+			if r.networked { // for AI_ADDRCONFIG, glibc wants some other address than that
+				r.add(newAddress, loopbackAddress(abi.AF_INET, 8, []byte{127, 0, 0, 2}))
+			}
 		}
 		if family != abi.AF_INET {
 			r.add(newAddress, loopbackAddress(abi.AF_INET6, 128, loopback6[:]))

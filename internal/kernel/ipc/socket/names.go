@@ -156,11 +156,12 @@ func (r unbindKey) Serve(t *node.Task) (any, error) {
 
 // find goes to a key's home, and on from there to the socket that is bound to it. Its answer is found.
 type find struct {
-	key    key
-	kind   int
-	ip     ip
-	sender node.Name
-	from   Address // of a UDP datagram
+	key     key
+	kind    int
+	ip      ip
+	sender  node.Name
+	from    Address    // of a UDP datagram
+	network *node.Name // unless it is nil, only sockets of that count
 
 	listed     bool
 	candidates []node.Name // that are still to be tried
@@ -197,7 +198,7 @@ func (f *find) Serve(t *node.Task) (any, error) {
 			return nil, t.Forward(name.Home)
 		}
 		s := state.sockets[name]
-		if s == nil {
+		if s == nil || f.network != nil && (s.network == nil || s.network.Name != *f.network) {
 			continue
 		}
 		this := found{s.name, s.own, s.listening, s.identity, s.options.clone()}

@@ -44,6 +44,7 @@ type netlinkReply struct {
 	request   []byte
 	port      uint16
 	multipart bool
+	networked bool // the asker's job has a network
 	datagrams [][]byte
 }
 
@@ -91,7 +92,7 @@ func (s *socket) answer(t *node.Task, round *node.Round, request []byte) error {
 	if round.Len() == 0 && s.room() <= 0 {
 		return abi.ENOBUFS
 	}
-	r := &netlinkReply{request: request, port: s.own.port}
+	r := &netlinkReply{request: request, port: s.own.port, networked: s.network != nil}
 	r.multipart = r.isDump()
 	serve := r.answerRoute
 	if s.netlinkProtocol == abi.NETLINK_SOCK_DIAG {

@@ -51,6 +51,8 @@ var defaults = map[Option][]byte{
 	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
 	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
+	{abi.IPPROTO_IP, abi.IP_RECVERR}:            word(0),
+	{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}:        word(0),
 	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),
 	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        word(75),
@@ -63,7 +65,7 @@ var defaults = map[Option][]byte{
 // flags are the options that are on or off, and so read back as 1 or 0.
 var flags = []Option{
 	reuseAddress, reusePort, passCredentials, only6, urgentInline, broadcast, tcpCork, noDelay, linger,
-	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass,
+	ipv4.wantHops, ipv4.wantClass, ipv6.wantHops, ipv6.wantClass, {abi.IPPROTO_IP, abi.IP_RECVERR}, {abi.IPPROTO_IPV6, abi.IPV6_RECVERR},
 	{abi.SOL_SOCKET, abi.SO_DEBUG}, {abi.SOL_SOCKET, abi.SO_DONTROUTE}, {abi.SOL_SOCKET, abi.SO_KEEPALIVE}, {abi.IPPROTO_TCP, abi.TCP_QUICKACK},
 }
 

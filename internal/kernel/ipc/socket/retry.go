@@ -36,20 +36,32 @@ func (r *retry) Serve(t *node.Task) (any, error) {
 		}
 		return nil, s.activity.Wait(t, false)
 	}
-	s.retrying, s.connecting, s.abandoned = false, false, false
-	if _, err := r.knock.Answer(0); err != nil {
+	_, err := r.knock.Answer(0)
+	if err != nil {
 		s.dropServer(t.Node, r.server)
-		switch err {
-		case abi.EAGAIN:
-			s.failToConnect(abi.ETIMEDOUT)
-		case abi.EINTR:
-			s.failure = abi.ECONNRESET
-		default:
-			s.failToConnect(abi.ECONNREFUSED)
-		}
+	}
+	switch err {
+	case nil:
+		s.endRetry(0)
+	case abi.EAGAIN:
+		s.endRetry(abi.ETIMEDOUT)
+	case abi.EINTR:
+		s.endRetry(abi.EINTR)
+	default:
+		s.endRetry(abi.ECONNREFUSED)
+	}
+	return nil, nil
+}
+
+// endRetry takes 0 for a socket that has connected, and EINTR for one that has been abandoned.
+func (s *socket) endRetry(failure abi.Errno) {
+	s.retrying, s.connecting, s.abandoned = false, false, false
+	if failure == abi.EINTR {
+		s.failure = abi.ECONNRESET
+	} else if failure != 0 {
+		s.failToConnect(failure)
 	}
 	s.activity.Changed()
-	return nil, nil
 }
 
 // failToConnect leaves a socket shut until a connect has reported the outcome.

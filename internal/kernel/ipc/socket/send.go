@@ -44,7 +44,7 @@ type Send struct {
 	receiver      node.Name
 	binder        binder
 	find, deliver node.Ask
-	survey        node.Round // for the answer to a request of netlink
+	survey        node.Round // for the answer to a request of netlink, or to a query of DNS
 }
 
 // Apply implements caps.Operation.
@@ -230,7 +230,12 @@ func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 			return err
 		}
 	}
-	err := op.route(t, s)
+	var err error
+	if s.network != nil && op.to.port == dnsPort {
+		err = op.resolve(t, s)
+	} else {
+		err = op.route(t, s)
+	}
 	if err == abi.ECONNREFUSED && !s.unix() { // UDP hears of it later, and only if it is connected
 		if s.connected {
 			s.failure = abi.ECONNREFUSED

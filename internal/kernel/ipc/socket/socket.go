@@ -12,7 +12,9 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
 )
 
 func init() { codec.Register((*socket)(nil), Address{}, Name{}, (*Shutdown)(nil), outlet{}) }
@@ -26,16 +28,24 @@ type state struct {
 	traffic   Traffic    // that these sockets have received
 	queued    int        // descriptors in the inboxes of these sockets
 	collector *collector // while there may be some
+
+	uplinks  map[node.Name]*uplink
+	promised int       // bytes that their gateways may still send
+	routers  []*router // of the jobs that are anchored here
+	served   map[machine.Peer]*router
 }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{sockets: map[node.Name]*socket{}, names: map[key][]binding{}, abroad: map[node.Name]bool{}}
+	return &state{
+		sockets: map[node.Name]*socket{}, names: map[key][]binding{}, abroad: map[node.Name]bool{},
+		uplinks: map[node.Name]*uplink{}, served: map[machine.Peer]*router{},
+	}
 })
 
 // Leftovers is zero on a kernel that is home to no socket and no name.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued
+	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued + len(s.uplinks) + s.promised + len(s.routers) + len(s.served)
 }
 
 const socketDevice = 0x8
@@ -51,6 +61,8 @@ type socket struct {
 	activity        ipc.Activity
 	async           asyncEdges
 	locks           fs.StreamLocks
+	network         *netmsg.Rules // of the job that made it, or nil
+	outside         bool          // it is the far end of an uplink
 
 	own      Address
 	bound    bool // it is bound to own
@@ -92,8 +104,8 @@ type socket struct {
 	closing             caps.Closing
 }
 
-// New makes a socket on n. kind may have O_NONBLOCK added.
-func New(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol int) (caps.Ticket, error) {
+// New makes a socket on n. kind may have O_NONBLOCK added. network is that of the caller's job, or nil.
+func New(n *node.Node, pid int32, by *cred.Credentials, network *netmsg.Rules, family, kind, protocol int) (caps.Ticket, error) {
 	if family == abi.AF_NETLINK && kind&abi.SOCK_TYPE_MASK == abi.SOCK_RAW {
 		kind += abi.SOCK_DGRAM - abi.SOCK_RAW
 	}
@@ -101,7 +113,7 @@ func New(n *node.Node, pid int32, by *cred.Credentials, family, kind, protocol i
 		return caps.Ticket{}, err
 	}
 	s := newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK)
-	if s.netlink() {
+	if s.network = network; s.netlink() {
 		s.netlinkProtocol = protocol
 	}
 	ticket := s.root(n, uint32(kind))

@@ -22,6 +22,7 @@ package message
 import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/ipc/socket/netmsg"
 	"rookery/internal/machine"
 	"rookery/internal/storage/image"
 )
@@ -61,6 +62,8 @@ type Start struct {
 	SaveImage    string
 	// Emulated is nil for an ordinary job.
 	Emulated *Emulated
+	// Network is nil for a job that reaches nothing outside the chip.
+	Network *netmsg.Rules
 	// Nonce is random, and tells this client from any other that the chip has given the same numbers.
 	Nonce uint64
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
