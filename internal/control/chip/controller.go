@@ -38,8 +38,8 @@ type controller struct {
 	shunned []int
 	// cannotKeep is why the store has failed to take the jobs' files, for as long as it does.
 	cannotKeep error
-	// alertUntil is how long heartbeats are felt at secondLook.
-	alertUntil time.Time
+	// alertUntil is how long heartbeats are felt at secondLook, and watchUntil how long those of all hosts are at each beat.
+	alertUntil, watchUntil time.Time
 }
 
 func (c *Chip) voteFile() string { return c.path("vote.json") }

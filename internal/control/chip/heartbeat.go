@@ -18,6 +18,7 @@ import (
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/storage/image"
 )
 
 const (
@@ -52,6 +53,11 @@ type heartbeat struct {
 	Complaints map[int]string `json:",omitempty"`
 	// Stocked says that it has the image and the jobs' files, and can start instances.
 	Stocked bool
+	// Trees is the sum of the trees that it had noted when it last looked, and Store the identity of its store.
+	Trees image.Hash
+	Store string
+	// Uneasy says that it finds something amiss: see rota.go.
+	Uneasy bool `json:",omitempty"`
 	// Marked says that its decrees are known to go on from the present disks: see history.go.
 	Marked bool
 	// Memory is what it has for the chip.
@@ -79,6 +85,9 @@ type peer struct {
 	rival hearing
 	// estranged says that it refused the last call, for decrees that have parted ways.
 	estranged bool
+	// resting says that it has answered, and is not asked again until turn has a token.
+	resting bool
+	turn    chan struct{}
 }
 
 func (p peer) silence() time.Duration { return time.Duration(p.missed) * heartbeatEvery }
@@ -103,14 +112,16 @@ func (s *controller) update(change func()) {
 	change()
 }
 
-// heartbeat is for one who knows so many decrees.
-func (s *controller) heartbeat(known int) heartbeat {
+// heartbeat is for one who knows so many decrees, and wants to know how some hosts are heard.
+func (s *controller) heartbeat(known int, of ...int) heartbeat {
 	p, r := s.peer(s.chip.Here).heartbeat, s.chip.membership()
 	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
 	p.History, p.Asked = r.History(), map[int]int{}
 	s.update(func() {
-		for host, other := range s.peers {
-			p.Hears[host], p.Asked[host] = other.heard, other.asked
+		for _, host := range of {
+			if other := s.peers[host]; other != nil {
+				p.Hears[host], p.Asked[host] = other.heard, other.asked
+			}
 		}
 	})
 	if known < p.Known {
@@ -119,10 +130,20 @@ func (s *controller) heartbeat(known int) heartbeat {
 	return p
 }
 
+// fullHeartbeat tells how all hosts are heard. Whoever asks may soon ask again, to see which of them still are.
+func (s *controller) fullHeartbeat(known int) heartbeat {
+	var hosts []int
+	s.update(func() {
+		hosts = slices.Collect(maps.Keys(s.peers))
+		s.watchAll()
+	})
+	return s.heartbeat(known, hosts...)
+}
+
 // answerHeartbeats answers each number with a heartbeat.
 func (s *controller) answerHeartbeats(conn net.Conn, caller int) {
 	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
-	for known := s.chip.membership().Len(); out.Encode(s.heartbeat(known)) == nil && in.Decode(&known) == nil; {
+	for known := s.chip.membership().Len(); out.Encode(s.heartbeat(known, caller)) == nil && in.Decode(&known) == nil; {
 		s.update(func() {
 			if p := s.peers[caller]; p != nil {
 				p.asked++
@@ -133,30 +154,16 @@ func (s *controller) answerHeartbeats(conn net.Conn, caller int) {
 
 // feelAll beats the time, and has every host felt from when it gets a place.
 func (s *controller) feelAll(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, heartbeatEvery) {
-		known := s.chip.membership().Len()
-		for host := range s.chip.membership().Hosts() {
-			s.update(func() {
-				p := s.peers[host]
-				if p == nil {
-					p = new(peer)
-					s.peers[host] = p
-					if host != s.chip.Here {
-						go s.feel(ctx, host, p)
-					}
+	for number, ok := 0, true; ok; number, ok = number+1, sleep(ctx, heartbeatEvery) {
+		r := s.chip.membership()
+		s.update(func() {
+			for host := len(s.peers); host < r.Hosts(); host++ {
+				if s.peers[host] = (&peer{turn: make(chan struct{}, 1)}); host != s.chip.Here {
+					go s.feel(ctx, host, s.peers[host])
 				}
-				if host != s.chip.Here {
-					p.missed++
-				}
-				p.steady++
-				if p.behind++; p.Known >= known {
-					p.behind = 0
-				}
-				if !p.isHeard() {
-					p.steady = 0
-				}
-			})
-		}
+			}
+			s.beat(r, number)
+		})
 	}
 }
 
@@ -169,7 +176,7 @@ func (s *controller) feel(ctx context.Context, host int, p *peer) {
 			s.update(func() { p.estranged = false })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(heartbeatPatience)) // it fails only if the read will
-			for gap, err := heartbeatEvery, in.Decode(new(heartbeat)); err == nil && s.chip.addressOf(host) == address; sleep(ctx, gap) {
+			for soon, ok := false, in.Decode(new(heartbeat)) == nil; ok && s.chip.addressOf(host) == address; ok = s.awaitTurn(ctx, p, soon) {
 				var told heartbeat
 				asked := time.Now()
 				s.update(func() { p.reach.Ask(asked) })
@@ -181,7 +188,9 @@ func (s *controller) feel(ctx context.Context, host int, p *peer) {
 					if told.Ailment != p.Ailment || !maps.Equal(told.Complaints, p.Complaints) {
 						s.announceSoon()
 					}
-					p.heartbeat, p.missed, gap = told, 0, heartbeatEvery
+					if p.heartbeat, p.missed, p.resting = told, 0, true; told.Uneasy {
+						s.watchAll()
+					}
 					if told.Process != p.heard.Process {
 						p.heard = hearing{Process: told.Process}
 					}
@@ -189,9 +198,7 @@ func (s *controller) feel(ctx context.Context, host int, p *peer) {
 					if mine := told.Hears[s.chip.Here]; mine.Process != p.rival.Process {
 						p.rival = mine
 					}
-					if doubtful := p.reach.Answered(time.Since(asked)); doubtful || time.Now().Before(s.alertUntil) {
-						gap = secondLook
-					}
+					soon = p.reach.Answered(time.Since(asked)) || time.Now().Before(s.alertUntil)
 				})
 				if told.Decrees != nil {
 					go s.acceptor.Learn(told.Decrees) // if that fails, the next heartbeat has them too
@@ -237,6 +244,7 @@ func (s *controller) examine(ctx context.Context) {
 		return instance.ProbeDisk(s.chip.Instances())
 	})
 	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
+	processor.mayRest = func() bool { return 4*processor.reading() < 5*time.Duration(pace.Load()) && !s.watches() }
 	go processor.repeat(ctx, heartbeatEvery, func() error {
 		took := timeOutsideRunQueue(compute)
 		unqueued.Store(int64(took))

@@ -15,12 +15,20 @@ import (
 type probe struct {
 	took, began atomic.Int64 // the latter since the start, or zero
 	failure     atomic.Pointer[error]
+	// mayRest, if set, reports that the task is hardly worth its cost now. It is then left out up to mostRests times in a row.
+	mayRest func() bool
 }
+
+const mostRests = 3
 
 var started = time.Now()
 
 func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error) {
-	for sleep(ctx, gap) {
+	for rests := 0; sleep(ctx, gap); {
+		if rests++; rests <= mostRests && p.mayRest != nil && p.mayRest() {
+			continue
+		}
+		rests = 0
 		began := time.Since(started)
 		p.began.Store(int64(began))
 		p.failure.Store(new(task()))

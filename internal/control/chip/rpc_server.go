@@ -91,7 +91,7 @@ func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) {
 		err = errors.New("it belongs to another chip")
 	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
-		answer.Heartbeat = s.heartbeat(e.Known)
+		answer.Heartbeat = s.fullHeartbeat(e.Known)
 	case e.Verb == keepFeeling && s != nil:
 		s.answerHeartbeats(conn, e.From)
 		return

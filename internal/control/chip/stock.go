@@ -64,6 +64,15 @@ func sumOfTrees(trees []image.Hash) image.Hash {
 	return image.Sum(all)
 }
 
+// sumOfNotes is zero if they cannot be read.
+func (c *Chip) sumOfNotes() image.Hash {
+	trees, err := c.readNotes()
+	if err != nil {
+		return image.Hash{}
+	}
+	return sumOfTrees(trees)
+}
+
 // stockedFile has the version of the Layout for which the host is stocked, or else why it is not.
 func (c *Chip) stockedFile() string { return c.path("stocked") }
 
@@ -86,7 +95,27 @@ func (c *Chip) unstocked() string {
 // stock fetches the trees that the other members have and this host lacks. It fails if one could not be reached.
 // apart says that one of them has another store.
 func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
+	return c.stockFrom(ctx, c.others(c.Here))
+}
+
+// restock is stock for a host that is stocked. It makes no call to those whose heartbeats show the same trees.
+func (s *controller) restock(ctx context.Context) (apart bool, failures error) {
+	c := s.chip
+	sum, identity := c.sumOfNotes(), c.Store.Identity()
+	var unlike []int
 	for _, host := range c.others(c.Here) {
+		if p := s.peer(host); sum != (image.Hash{}) && p.isHeard() && p.Trees == sum {
+			apart = apart || store.AreApart(p.Store, identity)
+		} else {
+			unlike = append(unlike, host)
+		}
+	}
+	theyAre, failures := c.stockFrom(ctx, unlike)
+	return apart || theyAre, failures
+}
+
+func (c *Chip) stockFrom(ctx context.Context, hosts []int) (apart bool, failures error) {
+	for _, host := range hosts {
 		if c.isLeavingHung(ctx, host) {
 			continue
 		}
@@ -275,7 +304,11 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		version, began := c.Layout().Version(), time.Now()
 		err := v.refill(ctx, func() { stocked = -1; write("") })
 		rest := max(routine, min(restShare*time.Since(began), time.Minute))
-		apart, missed := c.stock(ctx)
+		stock := c.stock
+		if st != nil && stocked == version {
+			stock = st.restock
+		}
+		apart, missed := stock(ctx)
 		if err = errors.Join(err, missed, st.checkMarked()); err == nil && !apart {
 			err = v.keepSpares()
 		}
@@ -313,6 +346,8 @@ func (s *controller) noteStock(stocked bool, err error) {
 	if s == nil {
 		return
 	}
+	sum, identity := s.chip.sumOfNotes(), s.chip.Store.Identity()
+	s.update(func() { s.own.Trees, s.own.Store = sum, identity })
 	if !errors.Is(err, store.ErrCannotKeep) {
 		err = nil
 	}

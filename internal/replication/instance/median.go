@@ -183,7 +183,7 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 				if first {
 					x.tellDate()
 				}
-				if !pause(ctx, every) {
+				if t := time.Now(); !pause(ctx, every-t.Sub(t.Truncate(every))) { // all readings share a wake-up
 					break
 				}
 			}
