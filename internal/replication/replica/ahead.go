@@ -12,7 +12,7 @@ import (
 // A leader runs its own window as soon as it has proposed it, and has several in flight (C1). spec/windows has the model.
 //
 // Invariant: what the engine has made is stamped with the last entry that it had been given. Until that is known to be committed,
-// mail leaves only along a path (relay.go), and nothing else leaves at all. No input is acknowledged before its commit, and the
+// mail leaves only through relays (relay.go), and nothing else leaves at all. No input is acknowledged before its commit, and the
 // engine is dropped with the term. So from outside it is as if each window had run only once it was committed.
 
 const (
@@ -172,7 +172,7 @@ func (p *post) noteCommit(at wire.Position) {
 	}
 }
 
-// relay sends along a path what it can of a link's early mail, and notes that the rest waits for a commit.
+// relay sends through relays what it can of a link's early mail, and notes that the rest waits for a commit.
 func (p *post) relay(c *link, t *tracker, manner channel.Flags) {
 	most := mostRelayed
 	if p.n.cfg.FarApart {
@@ -183,13 +183,13 @@ func (p *post) relay(c *link, t *tracker, manner channel.Flags) {
 		last++
 	}
 	if p.n.now >= c.directUntil && c.PendingUpTo(last) {
-		if path := t.path(c.madeAt, c.Route.Instance); len(path) > 0 {
+		if relays := t.relays(c.madeAt, c.Route.Instance); len(relays) > 0 {
 			for b := &p.n.batchOut; c.PendingUpTo(last); {
 				*b = p.next(c, last, manner)
 				p.address(c, b)
 				b.Stamp = wire.Position{Term: p.term, Index: c.madeAt}
 				// A relay that is woken reads its mail too, so all of a hurried window may as well keep to one lane.
-				t.sendAlong(path, c, b, p.urge(c, b), p.leisure && !p.hurried)
+				t.sendThrough(relays, c, b, p.urge(c, b), p.leisure && !p.hurried)
 			}
 		}
 	}

@@ -157,11 +157,11 @@ func (g *group) appendOwn(e *pb.Entry) {
 	g.store.AppendLater(entries)
 	g.unfed.add(entries)
 	cfg.Breakpoint.atEntries(Proposed, g.kernel, entries)
-	if cfg.Mode.SavesBySync() { // the syncs overlap
-		t.shipToEager(shortly)
-		cfg.Host.Flush()
-	}
 	if !t.sparesDisk() {
+		if cfg.Mode.SavesBySync() { // the syncs overlap
+			t.shipToEager(shortly)
+			cfg.Host.Flush()
+		}
 		g.store.Flush()
 	}
 	t.scheduleChores()

@@ -162,12 +162,15 @@ func (l *leader) step() {
 // ship sends the eager backups what no mail has taken along, and asks for their answer if anything waits for it.
 func (l *leader) ship() {
 	h := l.haste()
-	if l.n.cfg.Mode.SavesBySync() && l.inFlight() {
+	spared := l.g.store.Written() < l.g.store.Log.LastIndex() && l.tracker.keepersSync()
+	if l.n.cfg.Mode.SavesBySync() && l.inFlight() && !spared {
 		h = max(h, shortly)
 	}
 	if h != lazily {
 		l.windows.asked()
 		l.tracker.expectCommit(l.windows.pace.roundTrip)
+	} else if spared && l.inFlight() { // the keepers answer at their second tick
+		l.tracker.expectCommit(l.windows.pace.roundTrip + ackTick)
 	}
 	if l.ahead.awaited > l.fed && l.n.cfg.Mode.Flushes() { // a flush will want it on every seat
 		l.tracker.shipToFit(h)

@@ -89,6 +89,7 @@ type Node struct {
 	detours  detours
 	gate     *commit.Gate
 	routes   map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
+	tallies  []commit.Tally        // by kernel, once mail has come through a fan
 	started  []*Engine
 	ailing   []int // hosts
 	// touched names the files that are being read back because another program has written to them.
@@ -242,7 +243,7 @@ func (n *Node) receive(from int, frame []byte) {
 	case frameRelayed:
 		r := &n.relayedIn
 		if r.batch = &n.batchIn; wire.Decode(body, r) && n.cfg.Layout.Exists(r.from) {
-			n.onBatch(r.from, kernel, r.batch)
+			n.onRelayed(kernel, r)
 		}
 	case frameToClient:
 		handle(body, func(b *channel.Batch) { n.relayToClient(from, kernel, b) })

@@ -10,8 +10,8 @@ import (
 	"rookery/internal/replication/wire"
 )
 
-// Mail that rests on a window which the leader does not know to be committed goes along a path (package commit). To its channel that
-// is one more way of transmitting, and what it loses is repeated.
+// Mail that rests on a window which the leader does not know to be committed goes along a path, or through a fan (package commit).
+// To its channel that is one more way of transmitting, and what it loses is repeated.
 
 const (
 	// mostRelayed is the longest message that is worth sending twice, and mostRelayedFar the same between hosts.
@@ -48,22 +48,35 @@ func (p *parcel) Code(c *wire.Coder) {
 // relayed is a batch that its sender's instance has not sent itself.
 type relayed struct {
 	from  int // that instance
+	copy  commit.Copy
 	batch *channel.Batch
 }
 
 func (r *relayed) Code(c *wire.Coder) {
 	wire.Number(c, &r.from)
+	r.copy.Code(c)
 	r.batch.Code(c)
 }
 
-// sendAlong sends a batch along a path, behind the entries that its relays lack. leisure says that nobody is in a hurry for those.
-func (t *tracker) sendAlong(path commit.Path, c *link, b *channel.Batch, lane Lane, leisure bool) {
+// sendThrough sends a batch through what tracker.relays has given. leisure says that nobody is in a hurry for its entry.
+func (t *tracker) sendThrough(relays []uint64, c *link, b *channel.Batch, lane Lane, leisure bool) {
+	if !t.keepersSync() {
+		t.sendAlong(relays, commit.Copy{}, c, b, lane, leisure)
+		return
+	}
+	for i, id := range relays {
+		t.sendAlong(relays[i:i+1], commit.Copy{Seat: uint8(seatOf(id)), Of: uint8(len(relays))}, c, b, lane, leisure)
+	}
+}
+
+// sendAlong sends a batch along a path, behind the entries that its relays lack.
+func (t *tracker) sendAlong(path commit.Path, copy commit.Copy, c *link, b *channel.Batch, lane Lane, leisure bool) {
 	n := t.n
 	for _, id := range path {
 		t.ship(t.backup(seatOf(id)), lazily, leisure)
 	}
 	p := &n.parcelOut
-	n.relayedOut = relayed{n.cfg.ID, b}
+	n.relayedOut = relayed{n.cfg.ID, copy, b}
 	*p = parcel{
 		stamp: b.Stamp, path: path, instance: c.Route.Instance, receiver: int(c.Peer), lane: lane,
 		frame: appendFrame(wire.Reuse(p.frame), frameRelayed, n.address(int(c.Peer)), &n.relayedOut),
@@ -123,6 +136,20 @@ func (g *group) passOn(p parcel) {
 	}
 }
 
+// onRelayed takes a batch from the end of a path, or the copy that completes a quorum.
+func (n *Node) onRelayed(kernel int, r *relayed) {
+	if b := r.batch; r.copy != (commit.Copy{}) {
+		if n.tallies == nil {
+			n.tallies = make([]commit.Tally, n.cfg.Layout.Kernels)
+		}
+		if b.Peer >= machine.Peer(len(n.tallies)) || !n.tallies[b.Peer].Count(r.copy, b.Stamp) {
+			return
+		}
+		n.noteRelayed(kernel, b)
+	}
+	n.onBatch(r.from, kernel, r.batch)
+}
+
 // bitOf stands for an instance in a small set, which may confuse it with others.
 func bitOf(instance int) uint64 { return 1 << (instance % 64) }
 
@@ -144,14 +171,21 @@ func (g *group) notePassed(receiver int, frame []byte) {
 	if kind, _, body, _ := splitFrame(frame, n.address(n.cfg.Layout.Kernels)); kind != frameRelayed || !wire.Decode(body, &r) {
 		return
 	}
-	if o := n.cfg.Observer; o != nil {
-		for i, payload := range r.batch.Messages {
-			o.Relayed(g.kernel, machine.Peer(receiver), r.batch.First+uint64(i), payload)
-		}
+	if r.copy == (commit.Copy{}) {
+		n.noteRelayed(receiver, r.batch)
 	}
 	if n.cfg.Breakpoint != nil {
 		n.commitJournal()
 		n.cfg.Breakpoint.atSent(n.cfg.Host, g.kernel, machine.Peer(receiver), r.batch.Messages)
+	}
+}
+
+// noteRelayed tells a test of messages that must now be committed.
+func (n *Node) noteRelayed(receiver int, b *channel.Batch) {
+	if o := n.cfg.Observer; o != nil {
+		for i, payload := range b.Messages {
+			o.Relayed(int(b.Peer), machine.Peer(receiver), b.First+uint64(i), payload)
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type shipping struct {
 	// dueAt is when it must have answered what it has been shipped, or zero. It is late from then until it does.
 	dueAt, lateAt int64
 	late          bool
+	// overdue takes the place of late for a keeper that syncs: it is given no mail, and still all entries.
+	overdue bool
 	// relays says that mail has gone through it since it last lapsed.
 	relays bool
 	// unfed says that Raft has not heard of its last acknowledgement.
@@ -42,14 +44,14 @@ func (t *tracker) isFit(b *backup) bool {
 func (t *tracker) quorum(saved uint64) commit.Quorum {
 	t.views = t.views[:0]
 	for _, b := range t.backups {
-		t.views = append(t.views, commit.Backup{ID: b.id, Votes: t.g.members.votes(b.id), Match: b.match, Fit: t.isFit(b), Eager: b.eager})
+		t.views = append(t.views, commit.Backup{ID: b.id, Votes: t.g.members.votes(b.id), Match: b.match, Fit: t.isFit(b) && !b.overdue, Eager: b.eager})
 	}
 	return commit.Quorum{Saved: saved, Backups: t.views}
 }
 
-// path returns the relays for mail to an instance, if there are any. It is good until the next call.
-func (t *tracker) path(stamp uint64, instance int) commit.Path {
-	if t.isChanging() || t.keepersSync() {
+// relays returns those for mail to an instance, if there are any: a fan where keepers sync, and otherwise a path. It is good until the next call.
+func (t *tracker) relays(stamp uint64, instance int) []uint64 {
+	if t.isChanging() {
 		return nil
 	}
 	var last uint64
@@ -57,7 +59,11 @@ func (t *tracker) path(stamp uint64, instance int) commit.Path {
 		last = t.backup(seat).id
 	}
 	// A keeper that leads may have yet to write its journal, but no frame leaves before it has.
-	t.route = t.quorum(t.g.store.Log.LastIndex()).AppendPath(t.route[:0], stamp, last)
+	if q := t.quorum(t.g.store.Log.LastIndex()); t.keepersSync() {
+		t.route = q.AppendFan(t.route[:0])
+	} else {
+		t.route = q.AppendPath(t.route[:0], stamp, last)
+	}
 	for _, id := range t.route {
 		t.backup(seatOf(id)).relays = true
 	}
@@ -96,7 +102,13 @@ func (t *tracker) laneTo(b *backup, leisure bool) Lane {
 	return t.n.atLeisure(Urgent, leisure)
 }
 
-func (t *tracker) nextDue() int64 { return t.n.now + min(t.n.stretch(lapse), lapse+mostLapse) }
+func (t *tracker) nextDue() int64 {
+	due := t.n.now + min(t.n.stretch(lapse), lapse+mostLapse)
+	if t.keepersSync() {
+		due += syncHedge
+	}
+	return due
+}
 
 func (t *tracker) shipToEager(h haste) {
 	for _, b := range t.backups {
@@ -142,7 +154,7 @@ func (t *tracker) matched(b *backup, index uint64) {
 	if index <= b.match && index < b.sent {
 		return
 	}
-	b.match, b.sent, b.late = max(b.match, index), max(b.sent, index), false
+	b.match, b.sent, b.late, b.overdue = max(b.match, index), max(b.sent, index), false, false
 	if b.match == b.sent {
 		b.dueAt = 0
 	} else if b.dueAt != 0 {
@@ -177,6 +189,10 @@ func (t *tracker) committed(index uint64) {
 	if t.hurryAt = never; t.expected > index {
 		t.expected = index
 	}
+	if t.keepersSync() {
+		t.chooseKeepers(index)
+		return
+	}
 	wanted := commit.Relays(t.g.size())
 	for _, b := range t.backups {
 		if b.eager = b.eager && t.isFit(b); b.eager {
@@ -184,10 +200,38 @@ func (t *tracker) committed(index uint64) {
 		}
 	}
 	for _, b := range t.backups {
-		if !b.eager && (wanted > 0 && b.match >= index || t.keepersSync()) && t.isFit(b) {
+		if !b.eager && wanted > 0 && b.match >= index && t.isFit(b) {
 			b.eager, wanted = true, wanted-1
 		}
 	}
+}
+
+// chooseKeepers leaves as many eager as are a quorum without the leader. While too few of those keep up, all are eager.
+func (t *tracker) chooseKeepers(committed uint64) {
+	wanted := commit.Relays(t.g.size()) + 1
+	enough := t.keepingUp(committed) >= wanted
+	for _, b := range t.backups {
+		if !enough {
+			b.eager = t.isFit(b)
+		} else if b.eager = wanted > 0 && t.keepsUp(b, committed); b.eager {
+			wanted--
+		}
+	}
+}
+
+// keepsUp reports whether an eager keeper is worth waiting for.
+func (t *tracker) keepsUp(b *backup, committed uint64) bool {
+	answers := !b.tardy && t.n.now-b.heard <= syncHedge
+	return b.eager && t.isFit(b) && (b.match >= committed || !b.overdue && (b.match+mostBehind >= committed || answers))
+}
+
+func (t *tracker) keepingUp(committed uint64) (count int) {
+	for _, b := range t.backups {
+		if t.keepsUp(b, committed) {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *tracker) hasEagerQuorum() bool {
@@ -216,8 +260,8 @@ func (t *tracker) preferFirstSeats() {
 // findLate gives up on the backups that owe an answer for too long.
 func (t *tracker) findLate() {
 	for _, b := range t.backups {
-		if b.dueAt != 0 && !t.keepersSync() && t.n.reached(b.dueAt) {
-			b.dueAt, b.lateAt, b.late = 0, t.n.now, true
+		if b.dueAt != 0 && t.n.reached(b.dueAt) {
+			b.dueAt, b.lateAt, b.late, b.overdue = 0, t.n.now, !t.keepersSync(), t.keepersSync()
 			t.lapse(b, b.match)
 		}
 	}

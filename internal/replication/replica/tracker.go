@@ -84,7 +84,7 @@ type tracker struct {
 	lapsedAfter uint64
 	shipsToFit  bool            // during that call
 	views       []commit.Backup // scratch
-	route       commit.Path     // scratch
+	route       []uint64        // scratch
 	// sparing says that only the successors need the checkpoint, and logged counts this term's bytes of log: see successor.go.
 	sparing         bool
 	logged, yieldAt int64
@@ -177,13 +177,7 @@ func (t *tracker) sparesDisk() bool {
 	if !t.keepersSync() {
 		return false
 	}
-	committed, keepingUp := t.onDisks(), 0
-	for _, b := range t.backups {
-		if t.isFit(b) && (b.match+mostBehind >= committed || !b.tardy && t.n.now-b.heard <= syncHedge) {
-			keepingUp++
-		}
-	}
-	return !t.rush && t.g.commit >= t.changing && keepingUp > commit.Relays(t.g.size()) && !t.g.hasSeatlessVoters()
+	return !t.rush && t.g.commit >= t.changing && t.keepingUp(t.onDisks()) > commit.Relays(t.g.size()) && !t.g.hasSeatlessVoters()
 }
 
 func (t *tracker) ails(b *backup) bool { return t.n.ails(t.g.seats[b.seat]) }

@@ -37,7 +37,9 @@ func TestAHopTakesTheFewestCrossings(t *testing.T) {
 		{sim.Options{Kernels: 8, Unsynced: true, FarApart: true}, 2},
 		{sim.Options{Kernels: 8, Unsynced: true}, 2},
 		{sim.Options{Kernels: 8, Gated: true}, 2},
-		{sim.Options{Kernels: 8}, 3}, // the leader's disk is spared, so it hears both keepers first
+		{sim.Options{Kernels: 8}, 2},
+		{sim.Options{Kernels: 12, Hosts: 4, FarApart: true}, 2},
+		{sim.Options{Kernels: 10, Hosts: 5, Failures: 2, FarApart: true}, 2},
 		{sim.Options{Kernels: 2, Unsynced: true}, 1},
 		{sim.Options{Kernels: 3, Gated: true}, 1},
 		{sim.Options{Kernels: 3}, 1},

@@ -91,6 +91,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.TrustBootID}},
 	{"one relay where a quorum needs more", "TestAMinorityCommitsNoMail", "has two histories|history is lost|diverged",
 		failpoints{failpoint.OneRelay}},
+	{"a fan that is a quorum only with the leader's disk", "TestMailThatTooFewKeepersHaveSynced", "has two histories|history is lost|diverged",
+		failpoints{failpoint.NarrowFan}},
 	{"voting without the entries that Raft has not been fed", "TestChaosOnPaths", "has two histories|history is lost|diverged",
 		failpoints{failpoint.VoteUnfed}},
 	{"appending for a leader after voting for the next", "TestALeaderReturnsAtEachStepOfAnElection", "has two histories",

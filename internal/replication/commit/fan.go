@@ -1,0 +1,65 @@
+package commit
+
+import (
+	"rookery/internal/failpoint"
+	"rookery/internal/replication/wire"
+)
+
+// A leader that spares its disk needs a quorum of backups, and a path through them all would be longer than waiting for their answers.
+// So it sends a copy of the mail through each, side by side, and the receiver counts them. spec/relay has the model, and
+// journal/hop-between-hosts.md the rules.
+
+// A Fan is the Raft ids of backups that are a quorum without their leader.
+type Fan []uint64
+
+// AppendFan appends a fan (N1), or nothing if there is none.
+func (q Quorum) AppendFan(fan Fan) Fan {
+	start, wanted := len(fan), q.relays()+1
+	if failpoint.On(failpoint.NarrowFan) {
+		wanted--
+	}
+	for _, b := range q.Backups {
+		if wanted > 0 && b.Votes && b.Fit && b.Eager {
+			fan, wanted = append(fan, b.ID), wanted-1
+		}
+	}
+	if wanted > 0 {
+		return fan[:start]
+	}
+	return fan
+}
+
+// mostSeats is as many as a Raft id can name.
+const mostSeats = 8
+
+// A Copy says how mail has come through a fan: by which seat, of how many. It is zero for mail that has come along a path.
+type Copy struct{ Seat, Of uint8 }
+
+func (c *Copy) Code(w *wire.Coder) {
+	wire.Number(w, &c.Seat)
+	wire.Number(w, &c.Of)
+}
+
+// A Tally is how far each seat of another kernel is known to have saved the log of one term.
+type Tally struct {
+	term  uint64
+	saved [mostSeats]uint64
+}
+
+// Count takes a copy of mail, and reports whether its stamp is now known to be committed (N3). If not, a later copy will bring the same mail.
+func (t *Tally) Count(c Copy, stamp wire.Position) bool {
+	if stamp.Term < t.term || c.Seat >= mostSeats {
+		return false
+	}
+	if stamp.Term > t.term {
+		*t = Tally{term: stamp.Term}
+	}
+	t.saved[c.Seat] = max(t.saved[c.Seat], stamp.Index)
+	var count uint8
+	for _, saved := range t.saved {
+		if saved >= stamp.Index {
+			count++
+		}
+	}
+	return count >= c.Of
+}

@@ -1,0 +1,86 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"rookery/internal/harness/seeds"
+	"rookery/internal/machine/toy"
+	"rookery/internal/replication/sim"
+)
+
+// fanning is a chip whose mail goes through fans: of two keepers for an even seed, and of three for an odd one.
+func fanning(seed uint64) sim.Options {
+	return sim.Options{Kernels: 10, Hosts: 5, Failures: 1 + int(seed%2), FarApart: true, Seed: seed}
+}
+
+// All but one keeper of the fan sync an entry and pass its mail on. Their disks are then lost, and so is the leader's power.
+func TestMailThatTooFewKeepersHaveSynced(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds.Each(6) {
+		opts := fanning(seed)
+		s, client := crossed(t, opts)
+		s.call(client, toy.Job{})
+		keepers := s.Layout().Seats(0)[1:]
+		for _, deaf := range keepers[opts.Failures:] {
+			s.CutLink(0, deaf)
+		}
+		client.Send(toy.Job{Hops: 2}.Encode())
+		s.must(s.RunFor(30 * crossing)) // the leader does not yet turn to its own disk
+		s.LosePower(0)
+		for _, id := range keepers[:opts.Failures] {
+			s.Wipe(id)
+		}
+		s.Heal()
+		s.each(s.Restart)
+		if count := s.answer(client); count != 3 {
+			t.Fatalf("seed %d: the kernel counts %d jobs of 3", seed, count)
+		}
+		s.call(client, toy.Job{Hops: 100})
+		s.Close()
+	}
+}
+
+// Mail of which a copy is lost is repeated, long before its receiver would be poked.
+func TestMailGoesRoundALostKeeperOfAFan(t *testing.T) {
+	t.Parallel()
+	const most = 200 * time.Millisecond
+	for seed := range seeds.Each(8) {
+		s, client := crossed(t, fanning(seed))
+		[]func(int){s.Pause, s.Kill}[seed/2%2](s.Layout().Seats(0)[1+seed/4%2])
+		for range 5 {
+			if took := s.timeOf(client, toy.Job{Hops: 1}); took > 2*most {
+				t.Errorf("seed %d: there and back took %v", seed, took)
+			}
+		}
+		s.Close()
+	}
+}
+
+// As TestALossAtEachStepOfRunningAhead, where the loss of a process is the loss of all that it has not synced.
+func TestALossAtEachStepOfAFan(t *testing.T) {
+	t.Parallel()
+	losePower := func(s *script, id int) {
+		s.LosePower(id)
+		s.After(time.Second, func() { s.Restart(id) })
+	}
+	for seed := range uint64(2) {
+		for events, answered := 0, false; !answered; events++ {
+			for _, lose := range []func(*script, int){losePower, (*script).cutThenWipe} {
+				s, client := crossed(t, fanning(seed))
+				client.OnMessage = func([]byte) { answered = true }
+				client.Send(toy.Job{Hops: 1}.Encode())
+				if victim, acted := s.lastToAct(events); acted && !answered {
+					client.OnMessage = nil
+					lose(s, victim)
+					if count := s.answer(client); count != 2 {
+						t.Fatalf("seed %d: after a loss of %d at event %d the kernel counts %d jobs of 2", seed, victim, events, count)
+					}
+					s.must(s.RunFor(2 * time.Second))
+					s.must(s.RunUntil(s.Whole))
+				}
+				s.Close()
+			}
+		}
+	}
+}
