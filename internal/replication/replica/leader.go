@@ -169,8 +169,8 @@ func (l *leader) ship() {
 	if h != lazily {
 		l.windows.asked()
 		l.tracker.expectCommit(l.windows.pace.roundTrip)
-	} else if spared && l.inFlight() { // the keepers answer at their second tick
-		l.tracker.expectCommit(l.windows.pace.roundTrip + ackTick)
+	} else if spared && l.inFlight() { // their lazy answers may take a lapse
+		l.tracker.expectCommit(l.windows.pace.roundTrip + lapse/2)
 	}
 	if l.ahead.awaited > l.fed && l.n.cfg.Mode.Flushes() { // a flush will want it on every seat
 		l.tracker.shipToFit(h)

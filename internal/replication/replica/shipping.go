@@ -221,8 +221,7 @@ func (t *tracker) chooseKeepers(committed uint64) {
 
 // keepsUp reports whether an eager keeper is worth waiting for.
 func (t *tracker) keepsUp(b *backup, committed uint64) bool {
-	answers := !b.tardy && t.n.now-b.heard <= syncHedge
-	return b.eager && t.isFit(b) && (b.match >= committed || !b.overdue && (b.match+mostBehind >= committed || answers))
+	return b.eager && t.isFit(b) && (b.match >= committed || !b.overdue && (b.match+mostBehind >= committed || !b.tardy))
 }
 
 func (t *tracker) keepingUp(committed uint64) (count int) {
