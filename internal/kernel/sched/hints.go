@@ -16,8 +16,6 @@ const (
 	alarmPeriod              = 250 * node.Millisecond
 	// A thread that has gone without rest for patience has no time to spare.
 	patience = 100 * node.Millisecond
-	// Between hosts a few calls in a row take that long, and to hurry costs packets, which slow all others.
-	farPatience = 2 * patience
 	// One that is farBehind its deadline has been hurried in vain.
 	farBehind = 2 * patience
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
@@ -46,12 +44,7 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 }
 
 // Pressed reports whether a thread has no time to spare: it computes, or has fallen behind its timers.
-func (s *Scheduler) Pressed(t *proc.Thread) bool {
-	if s.node.Config.ManyHosts {
-		return s.node.Now() >= t.Rested+farPatience
-	}
-	return s.node.Now() >= t.Rested+patience
-}
+func (s *Scheduler) Pressed(t *proc.Thread) bool { return s.node.Now() >= t.Rested+patience }
 
 // MissedDeadline notes that a thread has asked to sleep until a time that passed so long ago. It is no more behind than that.
 func (s *Scheduler) MissedDeadline(t *proc.Thread, by int64) {

@@ -51,6 +51,8 @@ type Config struct {
 	LogRoom int64
 	// AbsentAfter, if it is not 0, is how long a recovery waits for a seat that it can do without. Only speed depends on it.
 	AbsentAfter time.Duration
+	// KernelsPerCore is about how many of the host's kernels share each of its cores. Only speed depends on it.
+	KernelsPerCore int
 	// Crowd, if set, says how many threads want each of the host's cores now.
 	Crowd func() int
 	// Busy, if set, says for what part of the time since it was last called the host's cores were in use.

@@ -18,8 +18,9 @@ const (
 	crowdedLateness       = millisecond
 	// A hurried kernel's slack grows likewise, from none to hurriedSlack.
 	hurriedSlack = 2 * millisecond
-	// Between hosts a call takes milliseconds whatever the slack, so there it stays at farSlack, and a hurried kernel has none.
-	farSlack = 3 * millisecond
+	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
+	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
+	farSlack, slackPerKernel = 3 * millisecond, 1500 * microsecond
 	// busyPeriod is how often Config.Busy is asked.
 	busyPeriod = second
 	// hurryTime is how long after an urgent batch the mail that it has overtaken may come.
@@ -86,7 +87,7 @@ func (s *slack) length() int64 {
 	case s.n.now < s.hurriedUntil:
 		return s.hurried()
 	case s.n.cfg.Layout.Hosts > 1:
-		return farSlack
+		return min(max(farSlack, int64(s.n.cfg.KernelsPerCore)*slackPerKernel), s.usual())
 	}
 	return s.usual()
 }
