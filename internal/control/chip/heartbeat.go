@@ -244,15 +244,15 @@ func (s *controller) examine(ctx context.Context) {
 		return instance.ProbeDisk(s.chip.Instances())
 	})
 	go store.repeat(ctx, storeEvery, s.chip.Store.Probe) // its failures are for keepStocked to find
-	processor.mayRest = func() bool { return 4*processor.reading() < 5*time.Duration(pace.Load()) && !s.watches() }
+	var busy atomic.Bool
+	go s.chip.watchLoad(ctx, &busy)
+	processor.mayRest = func() bool { return !busy.Load() && processor.reading() < 2*time.Duration(pace.Load()) && !s.watches() }
 	go processor.repeat(ctx, heartbeatEvery, func() error {
 		took := timeOutsideRunQueue(compute)
 		unqueued.Store(int64(took))
 		pace.Store(int64(pacer.Add(took)))
 		return nil
 	})
-	var busy atomic.Bool
-	go s.chip.watchLoad(ctx, &busy)
 	for was := ""; sleep(ctx, judgeEvery); {
 		var others []members.Vitals
 		for _, host := range s.chip.others(s.chip.Here) {

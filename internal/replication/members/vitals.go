@@ -19,7 +19,7 @@ type Vitals struct {
 	// Backlog is those waits, if it is the chip's own work that fills the cores. They then show only that the host has more to do than
 	// others, as while it stands in for one. To give up its kernels would pass that on, with interest.
 	Backlog time.Duration `json:"backlog,omitempty"`
-	// Cores is how many the host has for the chip. Pace is the usual Unqueued of the last minute, or zero if it has not run so long.
+	// Cores is how many the host has for the chip. Pace is the usual Unqueued of the last minute, or longer if it is idle. It is zero in the first.
 	Cores int           `json:"cores"`
 	Pace  time.Duration `json:"pace"`
 	// Full says that the write found no room, and Broken how else it failed.
