@@ -56,7 +56,33 @@ An eighth of the day on 64 kernels, R = 1 ms. The machine's noise is about a ten
 **Syncs stay on the keeper's loop.** They are already in groups, and were 4% of the day's CPU. What arrives during a sync must wait for the next either way, and a thread of their own would add two wake-ups to 0.2 ms. Not built.
 Frames were [already batched by pair of hosts](trunks.md).
 
-@WORKDAY@
+## The day beside builds
+The fans did nothing for `workday`, which fell seconds behind with a third of the cores idle. Two rules for many hosts were at fault. A thread was hurried only when it was 200 ms behind, which is just when it counts as hurried in vain,
+so hosts held their compilers back (we read that in the code, and did not count turns). And a slack of 3 ms, chosen for two kernels a core, made twice the windows of one host.
+
+| an eighth of `workday`, 64 kernels on 4 hosts of two cores, R = 1 ms | windows a second | jobs an hour | p99 of a create, ms |
+|---|--:|--:|--:|
+| *one host of 8 cores* | 6,300 | 24,300 | 115 |
+| before | 12,100 | 8,200 | 1,782 |
+| fans | 12,000 | 7,900 | 1,668 |
+| and one host's slack | 6,300 | 12,200 | 263 |
+| **and its patience of 100 ms** | 6,800 | 16,900 | 141 |
+| one host's slack, also for hurried kernels | 6,300 | 15,300 | 235 |
+| the same, with no restraint and no bound loops | 6,300 | 15,200 | 583 |
+| the same, with those and 100 ms | 6,900 | none ended | 3,823 |
+
+The bold row was built, but the slack grows only with the kernels that share a core, so 16 hosts of 8 cores keep the 3 ms that real ones had chosen.
+
+**That table is noisy, and its worst rows may be the disk's.** The code that was built then fell behind too, with a p99 of 6.8 s, and of 11.8 s with R = 3 ms. Other work had by then made a sync take 1.6 ms on average and 37 at the 99th percentile. So these have their state in memory:
+
+| syncs are free | jobs an hour | p99 of a create, ms |
+|---|--:|--:|
+| fans | 11,000 | 1,121 |
+| as built | 13,800 | 165 |
+| as built, R = 3 ms | none ended in 25 s | 619 |
+
+So the day holds while a call takes well under the 14 ms that its busiest threads have, and **a disk that stalls for tens of milliseconds still makes it fall behind**, where one host would only delay its output.
+With R = 3 ms, and on the disk, the old code had a p99 of 4.5 s and ended no build either.
 
 ## Live folders
 Processes that each make and write 100 files in a live folder, R = 1 ms, in files a second:
@@ -73,19 +99,22 @@ Those share 8 cores, so they say nothing of scaling.
 | cores for each host | 4 | 8 | 16 | 32 |
 |---|--:|--:|--:|--:|
 | before | 0.061 | 0.056 | 0.073 | 0.089 |
-@IDLE@
+| now, in a chip's first minute | 0.038 | 0.044 | 0.052 | 0.048 |
+| now, after that | 0.022 | 0.023 | 0.024 | 0.032 |
+
+The last two rows ran on busy cores, and the sum that times the processor had been replaced in between.
 
 Three things grew. Each host asked every other for a heartbeat twice a second, each heartbeat listed all hosts, and every 3 s each made a TLS connection to every other to compare trees.
 Now a heartbeat tells only of its caller and has the sum of the trees, and while all is well a host asks four others at each beat. These were not timed apart. Half of the whole was a constant, the sum that times the processor.
-Once its usual time is known, which takes a minute, it runs every 2 s for as long as it takes that time and all is well.
+Once its usual time is known, which takes a minute, it runs every 2 s for as long as the host is idle and all is well.
 
-The price: on more than five hosts the news of a silent or ailing host takes a few beats to reach all, a slow processor is noticed up to 1.5 s later, and a tree that a host has missed some seconds later. Take-overs rest on none of these.
-Each host still reads every other's clock once a second, up to 50 readings, since that is what finds a broken link.
+The price: on more than five hosts the news of a silent or ailing host takes a few beats to reach all, an idle host's slow processor is noticed up to 1.5 s later, and a tree that a host has missed some seconds later. Take-overs rest on none of these.
+Each host still reads every other's clock once a second, up to 50 readings, since that is what finds a broken link. That is most of the growth that is left, by one profile.
 
 ## What went wrong
 - `TestAnAilingLeaderIsOustedWarm` failed once the timing changed, and with the old hop on other seeds. It counted the simulator's own shadow as a standby.
 - `TestASavedHeapIsNotKilledWhileItIsCopied` failed for want of 44 KB. A journal on a tight disk kept two segments of garbage, for which a guest could be killed. It now keeps one.
-- With `--least-moves` and no day, a build sent 14 to 26 times the messages and took up to twice as long, since the forced moves fall on compilers. `workday --at-once` times its "build alone" so, which flatters the ratio.
+- With `--least-moves` and no day, a build sent 14 to 26 times the messages and took up to twice as long, and a lone `configure` five times. The forced moves then fall on them. `workday --at-once` times its "build alone" so, which flatters the ratio.
 
 ## For real hosts
 Do 16 hosts of 8 cores finish 3.7 times the builds of 4, through one user's gateway? And does the whole day hold beside them where a round trip takes 2 to 4 ms, and a packet costs a hundred times what it does on a loopback?
