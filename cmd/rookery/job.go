@@ -67,7 +67,14 @@ func execCommand() *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("detach", needsClient)
 	}
 	cmd.Flags().Var(priority{&jobFlags.job.Priority}, "priority", "get cores and memory before jobs of a lower `LEVEL`: low, normal, high, or a number, where those are -10, 0 and 10")
+	cmd.Flags().StringVar(&jobFlags.job.Name, "name", "", "call the job `NAME`, which other commands then take for its id")
+	in := cmd.Flags().String("in", "", "run among the files of the running `JOB`, with its environment and user, and end with it")
+	otherImage := cmd.Flags().String("image", "", "use the image `NAME`, or a folder, in place of the chip's")
+	must(cmd.RegisterFlagCompletionFunc("image", completeImages))
 	via := cmd.Flags().Int("via", 0, "talk to instance `N` alone, and start the program on its kernel")
+	for _, own := range []string{"image", "dir", "mount", "volume", "writable-root", "save-image", "via"} {
+		cmd.MarkFlagsMutuallyExclusive("in", own)
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := state.open()
 		if err != nil {
@@ -75,6 +82,20 @@ func execCommand() *cobra.Command {
 		}
 		if cmd.Flags().Changed("via") {
 			jobFlags.job.Via = via
+		}
+		if *in != "" {
+			if jobFlags.job.In, err = client.FindJob(cmd.Context(), c, *in); err != nil {
+				return err
+			} else if jobFlags.job.In == 0 {
+				return errors.New("there is no job 0: see `rookery jobs`")
+			}
+		}
+		if *otherImage != "" {
+			done := showProgress("taking the image in")
+			jobFlags.job.Image, err = c.TakeImage(*otherImage)
+			if done(); err != nil {
+				return fmt.Errorf("--image: %w", err)
+			}
 		}
 		return jobFlags.runOn(cmd.Context(), c, args)
 	}

@@ -18,6 +18,7 @@ import (
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/observe/insight"
+	"rookery/internal/parallel"
 	"rookery/internal/storage/store"
 )
 
@@ -61,7 +62,7 @@ It is listed until a client has had its output and status, or "rookery kill --di
 
 func printJobs(w io.Writer, jobs []message.Job) error {
 	table := newTable(w)
-	fmt.Fprintln(table, "ID\tSTATE\tSTATUS\tCLIENT\tTIME\tOUTPUT\tPRIORITY\tWAITS FOR\tDIR\tCOMMAND")
+	fmt.Fprintln(table, "ID\tSTATE\tSTATUS\tCLIENT\tTIME\tOUTPUT\tPRIORITY\tWAITS FOR\tNAME\tOWNER\tDIR\tCOMMAND")
 	for _, j := range jobs {
 		status, attached := "-", "none"
 		if j.Status != nil {
@@ -74,35 +75,27 @@ func printJobs(w io.Writer, jobs []message.Job) error {
 		if j.Place > 0 {
 			wait += fmt.Sprintf(":%d", j.Place)
 		}
-		printText(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%d\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
-			insight.Grouped(uint64(j.Output)), j.Priority, wait, cmp.Or(j.Dir, "-"), strings.Join(j.Args, " "))
+		printText(table, "%d\t%s\t%s\t%s\t%.0fs\t%s\t%d\t%s\t%s\t%s\t%s\t%s\n", j.ID, j.State, status, attached, j.Seconds,
+			insight.Grouped(uint64(j.Output)), j.Priority, wait, cmp.Or(j.Name, "-"), cmp.Or(j.Owner, "-"), cmp.Or(j.Dir, "-"), strings.Join(j.Args, " "))
 	}
 	return table.Flush()
 }
 
-// onJob makes cmd one that acts on the job whose id is its argument.
+// onJob makes cmd one that acts on the job whose id or name is its argument.
 func onJob(cmd *cobra.Command, act func(context.Context, *chip.Chip, message.JobID) error) *cobra.Command {
-	state := addStateFlag(cmd)
 	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 64)
-		if err != nil {
-			return fmt.Errorf("%q is not the id of a job: see `rookery jobs`", args[0])
-		}
-		c, err := state.open()
+	return onChip(cmd, func(ctx context.Context, c *chip.Chip, args []string) error {
+		id, err := client.FindJob(ctx, c, args[0])
 		if err != nil {
 			return err
 		}
-		ctx, stop := watch(cmd.Context(), c, nil)
-		defer stop()
-		return act(ctx, c, message.JobID(id))
-	}
-	return cmd
+		return act(ctx, c, id)
+	})
 }
 
 func attachCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "attach --state DIR ID",
+		Use:   "attach --state DIR JOB",
 		Short: "Get a job back: its output from the start, and its status",
 	}
 	cmd.Long = cmd.Short + `.
@@ -131,7 +124,7 @@ A client that the job had is told to leave.`
 
 func killCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "kill --state DIR ID",
+		Use:   "kill --state DIR JOB... | --all",
 		Short: "End a job",
 	}
 	cmd.Long = cmd.Short + `: by SIGTERM, and a second later by SIGKILL for all of its processes.
@@ -141,11 +134,31 @@ its folders stays changed.`
 	// This frees what the chip keeps for the job; how much was not measured. It is off because the results are then lost. Turn it on
 	// for a job that nobody will collect. See journal/lasting-jobs.md.
 	discard := cmd.Flags().Bool("discard", false, "drop the job's output and status too, also if it has finished")
-	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
-		already, err := client.Kill(ctx, c, id, *discard)
-		if already && !*discard {
-			say("job %d had finished already: `rookery attach` gets its results, and --discard drops them", id)
+	// Off, since it ends work that was not named. Turn it on to empty a chip. It gains no speed. See journal/views.md.
+	all := cmd.Flags().Bool("all", false, "end every job, or with a user's key every job of that user's")
+	return onChip(cmd, func(ctx context.Context, c *chip.Chip, args []string) error {
+		if *all == (len(args) > 0) {
+			return errors.New("give either the ids or names of jobs, or --all")
+		} else if *all {
+			return client.KillAll(ctx, c, *discard)
 		}
-		return err
+		failures := make([]error, len(args))
+		_ = parallel.Each(len(args), client.KillsAtOnce, func(i int) error {
+			failures[i] = killJob(ctx, c, args[i], *discard)
+			return nil
+		})
+		return errors.Join(failures...)
 	})
+}
+
+func killJob(ctx context.Context, c *chip.Chip, given string, discard bool) error {
+	id, err := client.FindJob(ctx, c, given)
+	if err != nil {
+		return err
+	}
+	already, err := client.Kill(ctx, c, id, discard)
+	if already && !discard {
+		say("job %d had finished already: `rookery attach` gets its results, and --discard drops them", id)
+	}
+	return err
 }

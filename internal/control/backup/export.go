@@ -113,6 +113,7 @@ func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*arch
 
 func (e *Exporter) readJob(ctx context.Context, j message.Job, sink archive.Sink) error {
 	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*j.Status), Seconds: j.Seconds, OutputBytes: j.Output}
+	listing.Name, listing.Owner = j.Name, j.Owner
 	if err := sink.Put(listing); err != nil {
 		return err
 	}

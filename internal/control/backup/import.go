@@ -78,6 +78,7 @@ func importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Rea
 	defer l.Close()
 	l.send(ctx, message.Import{Job: message.Job{
 		ID: id, State: message.Finished, Status: new(int(j.Status)), Seconds: j.Seconds, Output: j.OutputBytes, Dir: string(j.Dir), Args: asStrings(j.Args),
+		Name: j.Name, Owner: j.Owner,
 	}})
 	parts := bufio.NewWriterSize(partWriter{ctx, l}, message.PartSize)
 	w, err := archive.NewWriter(parts, r.Header)
@@ -159,9 +160,10 @@ func (w partWriter) Write(data []byte) (int, error) {
 
 // A partReader reads an imported job from its anchor.
 type partReader struct {
-	ctx  context.Context
-	link link
-	job  message.JobID
+	ctx   context.Context
+	link  link
+	job   message.JobID
+	peeks bool
 
 	count, asked, received int // parts
 	unread                 []byte
@@ -174,7 +176,7 @@ func (r *partReader) Read(into []byte) (int, error) {
 			return 0, io.EOF
 		}
 		for ; r.asked < min(max(r.count, 1), r.received+partsAhead); r.asked++ {
-			r.link.send(r.ctx, message.GetPart{Job: r.job, Index: r.asked})
+			r.link.send(r.ctx, message.GetPart{Job: r.job, Index: r.asked, Peek: r.peeks})
 		}
 		part, err := expect[message.Part](r.ctx, r.link)
 		if err != nil {

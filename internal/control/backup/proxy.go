@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
@@ -23,15 +24,6 @@ func withProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*arc
 
 // withNthProxy is for one of several that run at once. They get different kernels, where they can.
 func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*archive.Volume, n int, use func(*chipfiles.Proxy) error) error {
-	dir, err := os.MkdirTemp(s.Chip().Store.Scratch(), "")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	program := filepath.Join(dir, "rookery-files")
-	if err := os.WriteFile(program, utilities.SyscallProxy(), 0o700); err != nil {
-		return err
-	}
 	// A kernel that holds too many finished jobs refuses new ones.
 	held := make([]int, s.Chip().Kernels())
 	for _, j := range jobs {
@@ -51,11 +43,27 @@ func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*
 	for _, v := range volumes {
 		names, mounts = append(names, v.Name), append(mounts, client.VolumeMount{Name: v.Name, Guest: archive.VolumesDir + v.Name})
 	}
+	return runProxy(s.Chip(), names, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+		return s.Exec(ctx, program, kernel, mounts, stdin, stdout)
+	})
+}
+
+// runProxy has exec run the proxy's program, which has some volumes, for as long as use takes.
+func runProxy(c *chip.Chip, names []string, use func(*chipfiles.Proxy) error, exec func(program string, stdin io.Reader, stdout io.Writer) error) error {
+	dir, err := os.MkdirTemp(c.Store.Scratch(), "")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	program := filepath.Join(dir, "rookery-files")
+	if err := os.WriteFile(program, utilities.SyscallProxy(), 0o700); err != nil {
+		return err
+	}
 	stdin, requests := io.Pipe()
 	answers, stdout := io.Pipe()
 	exited := make(chan error, 1)
 	go func() {
-		err := s.Exec(ctx, program, kernel, mounts, stdin, stdout)
+		err := exec(program, stdin, stdout)
 		ended := fmt.Errorf("the program that reaches the chip's files has ended: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 		stdin.CloseWithError(ended)
 		stdout.CloseWithError(ended)

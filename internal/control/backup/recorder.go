@@ -30,6 +30,8 @@ type Volume struct {
 	Guest, Host, SaveImage string
 	// Taken is the folder as it was on the host. Shown is the tree that the job saw, which may have other times.
 	Taken, Shown image.Hash
+	// Image is that of a root, unless it is the chip's.
+	Image image.Hash
 }
 
 // A Change says what is now at a path in a volume. Its fields are those of message.Change.
@@ -106,7 +108,7 @@ func (r *JobRecorder) Exited(timedOut, succeeded bool) (err error) {
 func (r *JobRecorder) putFolder(v Volume) error {
 	f := &archive.Folder{GuestPath: []byte(v.Guest), HostPath: []byte(v.Host), SaveImage: []byte(v.SaveImage)}
 	if v.SaveImage != "" {
-		f.ImageHash = r.Chip.Image[:]
+		f.ImageHash = new(cmp.Or(v.Image, r.Chip.Image))[:]
 	}
 	return r.Sink.Put(f)
 }
@@ -205,7 +207,7 @@ func (r *JobRecorder) beginVolume(v *Volume) (err error) {
 
 // beginImage adds the directories that the job found above its mount points, and so may rely on.
 func (r *JobRecorder) beginImage(root *image.Tree) error {
-	base, err := r.disk.OpenTree(r.Chip.Image)
+	base, err := r.disk.OpenTree(cmp.Or(r.volume.Image, r.Chip.Image))
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,11 @@ func (s *thisRelease) Kill(ctx context.Context, id message.JobID) error {
 }
 
 func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
-	result, err := client.Run(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Volumes: volumes, Stdin: stdin, Stdout: stdout})
+	return runToSuccess(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Volumes: volumes, Stdin: stdin, Stdout: stdout})
+}
+
+func runToSuccess(ctx context.Context, c *chip.Chip, job client.Job) error {
+	result, err := client.Run(ctx, c, job)
 	if err == nil && result.Status != 0 {
 		err = fmt.Errorf("status %d: %s", result.Status, strings.Join(result.Notes, "; "))
 	}
@@ -144,7 +148,7 @@ func describeJob(m message.Attached) JobFacts {
 	facts := JobFacts{
 		Timeout: time.Duration(start.Timeout), InputFailure: m.InputFailure,
 		DroppedStdout: m.Output[message.Stdout], DroppedStderr: m.Output[message.Stderr],
-		Volumes: []Volume{{Guest: "/", SaveImage: start.SaveImage, Shown: start.Root}},
+		Volumes: []Volume{{Guest: "/", SaveImage: start.SaveImage, Shown: start.Root, Image: start.Image}},
 	}
 	for _, mount := range start.Mounts {
 		facts.Volumes = append(facts.Volumes, Volume{Guest: mount.Guest, Host: mount.Dir})

@@ -274,6 +274,25 @@ func (c *Chip) checkUnplanted() error {
 	})
 }
 
+// TakeImage puts what the argument of --image stands for in the user's store into the chip's, on this machine.
+func (c *Chip) TakeImage(nameOrDir string) (image.Hash, error) {
+	own, err := store.Default()
+	if err != nil {
+		return image.Hash{}, err
+	}
+	h, err := own.Resolve(nameOrDir)
+	if err != nil && nameOrDir == c.ImageName {
+		return c.Image, nil
+	} else if err != nil || own == c.Store {
+		return h, err
+	}
+	files, err := own.Files(h)
+	if err != nil {
+		return h, err
+	}
+	return h, own.CopyTo(c.Store, files)
+}
+
 // CheckImage fails if the argument of --image stands for another image than the chip's, in the user's store.
 func (c *Chip) CheckImage(nameOrDir string) error {
 	own, err := store.Default()

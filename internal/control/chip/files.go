@@ -317,7 +317,7 @@ func (c *Chip) CheckImageIsWhole() error {
 		return err
 	}
 	whole := c.Store.IsWhole(c.Image)
-	if !whole && len(c.Hosts) > 1 && !errors.Is(c.BringImage(context.Background()), errNoCopy) {
+	if !whole && len(c.Hosts) > 1 && !errors.Is(c.BringImage(context.Background(), c.Image), errNoCopy) {
 		return nil
 	}
 	if !whole && !c.Store.Remake(c.ImageName, c.Image) {
@@ -337,7 +337,7 @@ func (c *Chip) remakeImage() {
 	}
 }
 
-// BringImage makes sure that this machine's store has all of the chip's image.
-func (c *Chip) BringImage(ctx context.Context) error {
-	return c.pullTree(ctx, c.Image, max(c.Here, c.entry))
+// BringImage makes sure that this machine's store has all of the chip's image, or of a job's.
+func (c *Chip) BringImage(ctx context.Context, tree image.Hash) error {
+	return c.pullTree(ctx, tree, max(c.Here, c.entry))
 }

@@ -25,7 +25,10 @@ func (f *file) is(kind uint32) bool { return f.Mode&abi.S_IFMT == kind }
 // the number of round trips depends on the depth of the tree and not on its directories.
 func (p *Proxy) list() ([]*file, error) {
 	shared, err := p.rootIsShared()
-	var all, level []*file
+	if err != nil {
+		return nil, err
+	}
+	var level []*file
 	for _, top := range archive.Tops {
 		if shared || top != "/root" {
 			level = append(level, &file{path: top})
@@ -34,6 +37,11 @@ func (p *Proxy) list() ([]*file, error) {
 	for _, name := range p.volumes {
 		level = append(level, &file{path: archive.VolumesDir + name})
 	}
+	return p.listBelow(level)
+}
+
+// listBelow is list for some paths, and all that is in them.
+func (p *Proxy) listBelow(level []*file) (all []*file, err error) {
 	for len(level) > 0 && err == nil {
 		for _, f := range level {
 			p.lstat(f.path, &f.stat)

@@ -25,6 +25,7 @@ const (
 	sysLlistxattr       = 12
 	sysMknodat          = 33
 	sysMkdirat          = 34
+	sysUnlinkat         = 35
 	sysSymlinkat        = 36
 	sysLinkat           = 37
 	sysFtruncate        = 46
@@ -42,6 +43,7 @@ const (
 	sysUtimensat        = 88
 	sysSchedSetaffinity = 122
 	sysKill             = 129
+	sysRenameat2        = 276
 )
 
 const (
@@ -62,6 +64,8 @@ type Proxy struct {
 	stdin   io.Writer
 	stdout  io.Reader
 	volumes []string
+	// mayNotOwn says that it may not be root, and so cannot keep the access times of what it reads.
+	mayNotOwn bool
 
 	data       []byte // that the queued calls point to
 	calls      []utilities.ProxyCall
@@ -234,13 +238,16 @@ func (p *Proxy) enter(file string) (name string) {
 
 // open queues the opening of a file, which must get the descriptor fd.
 func (p *Proxy) open(file string, flags, fd int) {
+	if !p.mayNotOwn {
+		flags |= abi.O_NOATIME
+	}
 	name := p.enter(file)
 	p.call(expect("opening", file, func(got int64, _ []byte) error {
 		if got != int64(fd) {
 			return fmt.Errorf("opening %s gave descriptor %d, and the lowest free one is %d", file, got, fd)
 		}
 		return nil
-	}), sysOpenat, abi.AT_FDCWD, name, flags|abi.O_NOFOLLOW|abi.O_NOATIME|abi.O_NONBLOCK, 0o600)
+	}), sysOpenat, abi.AT_FDCWD, name, flags|abi.O_NOFOLLOW|abi.O_NONBLOCK, 0o600)
 }
 
 func (p *Proxy) close(file string, fd int) { p.call(expect("closing", file, nil), sysClose, fd) }

@@ -110,11 +110,15 @@ func (w *Writer) create(e *archive.Entry) {
 }
 
 func (w *Writer) write(d *archive.Data) {
-	file, offset := string(w.open.Path), d.Offset
 	w.bytesHere += len(d.Bytes)
-	for piece := range slices.Chunk(d.Bytes, maxTransfer) {
+	w.proxy.writeAt(string(w.open.Path), d.Offset, d.Bytes)
+}
+
+// writeAt queues a write to the file that is open as firstFD.
+func (p *Proxy) writeAt(file string, offset int64, data []byte) {
+	for piece := range slices.Chunk(data, maxTransfer) {
 		size := int64(len(piece))
-		w.proxy.call(expect("writing", file, func(written int64, _ []byte) error {
+		p.call(expect("writing", file, func(written int64, _ []byte) error {
 			if written < size {
 				return fmt.Errorf("writing %s: %w", file, abi.ENOSPC)
 			}
@@ -146,6 +150,10 @@ func (w *Writer) setAttributes(e *archive.Entry) {
 	if e.Type() != abi.S_IFLNK {
 		p.call(set, sysFchmodat, abi.AT_FDCWD, name, e.Mode&^abi.S_IFMT)
 	}
-	times, _ := binary.Append(nil, le, [2]abi.Timespec{abi.NewTimespec(e.Atime), abi.NewTimespec(e.Mtime)}) // they have a fixed size
+	p.setTimes(set, name, e.Atime, e.Mtime)
+}
+
+func (p *Proxy) setTimes(set handler, name string, atime, mtime int64) {
+	times, _ := binary.Append(nil, le, [2]abi.Timespec{abi.NewTimespec(atime), abi.NewTimespec(mtime)}) // they have a fixed size
 	p.call(set, sysUtimensat, abi.AT_FDCWD, name, times, abi.AT_SYMLINK_NOFOLLOW)
 }

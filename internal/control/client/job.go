@@ -18,6 +18,7 @@ import (
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
 
@@ -27,6 +28,12 @@ type Job struct {
 	Args []string
 	// User is who it runs as: see message.Start.
 	User string
+	// Name, In and Copies are as in message.Start. A job that is In another has no folder, volume or root of its own.
+	Name   string
+	In     message.JobID
+	Copies bool
+	// Image, unless it is zero, is a tree of the chip's store that takes the place of the chip's image.
+	Image image.Hash
 	// Env holds KEY=VALUE pairs, which add to or replace PATH, HOME and those of the image.
 	Env []string
 	// Dir is the host's folder that the job works in, and to which /job is a link. Without it /job starts empty, and is lost.
@@ -217,7 +224,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	s.start.Memory, s.start.PIDs = uint64(job.Memory), int(min(job.PIDs, math.MaxInt32))
 	s.start.User, s.start.Crashes, s.start.Unkept = job.User, job.Crashed != nil, job.NoteUnkept
 	s.start.Profile, s.start.Lockstep, s.start.Sweep = job.Profile, job.Lockstep, job.Sweep
-	s.start.Priority = job.Priority
+	s.start.Priority, s.start.Name = job.Priority, job.Name
 	if job.Network != nil {
 		s.start.Network = &job.Network.Rules
 	}
@@ -228,13 +235,21 @@ func (s *session) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if job.Name != "" {
+		if err := message.CheckJobName(job.Name); err != nil {
+			return err
+		}
+	}
+	if job.In != 0 || job.Copies {
+		return s.prepareVisit(ctx)
+	}
 	if job.Emulated != nil { // which seldom needs the image
 		return s.prepareEmulated(ctx)
 	}
 	if err := s.chip.CheckImageIsWhole(); err != nil {
 		return err
 	}
-	root, err := s.disk.OpenTree(s.chip.Image)
+	root, err := s.disk.OpenTree(s.image())
 	if err != nil {
 		return err
 	}
@@ -290,6 +305,10 @@ func environment(start *message.Start, pairs []string) ([]string, error) {
 	if start.User == "" {
 		env = append(env, "HOME=/root")
 	}
+	return overlay(env, pairs)
+}
+
+func overlay(env, pairs []string) ([]string, error) {
 	for _, pair := range pairs {
 		key, _, ok := strings.Cut(pair, "=")
 		if !ok || key == "" {

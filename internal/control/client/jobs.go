@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"rookery/internal/control/chip"
 	"rookery/internal/kernel/job/message"
+	"rookery/internal/parallel"
 )
 
 // Jobs lists the jobs that run or wait to be collected, in the order of their ids. If ctx ends before every kernel
@@ -59,4 +61,20 @@ func Kill(ctx context.Context, c *chip.Chip, id message.JobID, discard bool) (al
 		l.Close()
 	}
 	return answer.Already, err
+}
+
+// KillsAtOnce is how many jobs are ended side by side, since each may take a second.
+const KillsAtOnce = 64
+
+// KillAll is Kill for every job that the caller may end. Those of a kernel that is silent are left, and the error says so.
+func KillAll(ctx context.Context, c *chip.Chip, discard bool) error {
+	jobs, unlisted := ListJobs(ctx, c, message.ListJobs{Partial: true})
+	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return j.State == message.Finished && !discard })
+	return errors.Join(unlisted, parallel.Each(len(jobs), KillsAtOnce, func(i int) error {
+		l, _, err := question[message.Killed](ctx, c, jobs[i].ID, message.Kill{Job: jobs[i].ID, Discard: discard, IfThere: true})
+		if err == nil {
+			l.Close()
+		}
+		return err
+	}))
 }

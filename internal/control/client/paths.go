@@ -22,7 +22,7 @@ func (s *session) realPath(name string) string {
 		real, _ := filepath.EvalSymlinks(s.absolute(name))
 		return real
 	}
-	root, err := s.disk.OpenTree(s.chip.Image)
+	root, err := s.disk.OpenTree(s.image())
 	if err != nil { // then the job does not start
 		root = image.Empty()
 	}

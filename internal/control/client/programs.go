@@ -33,7 +33,7 @@ func (s *session) readInJob(name string) debug.Reader {
 		name = real
 	}
 	for _, above := range []string{"", "usr/", "usr/bin/"} {
-		if read := s.readInTree(s.chip.Image, above+name); read != nil {
+		if read := s.readInTree(s.image(), above+name); read != nil {
 			return read
 		}
 	}

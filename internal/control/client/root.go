@@ -15,12 +15,17 @@ import (
 	"rookery/internal/storage/store"
 )
 
+// image is the job's.
+func (s *session) image() image.Hash { return cmp.Or(s.start.Image, s.job.Image, s.chip.Image) }
+
 // secureRoot gives the job a root of its own, if it needs one, and returns when that is safe on the chip.
 func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
-	if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
+	if s.image() != s.chip.Image {
+		s.start.Image = s.image()
+	} else if len(s.start.Mounts) == 0 && !s.start.WritableRoot && !isLink(tree, "var") {
 		return nil
 	}
-	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.chip.Image, s.start.WritableRoot, s.start.Carried != image.Hash{}, s.start.JobPath)
+	inputs := fmt.Appendf(nil, "%s %v %v %v %q", s.chip.Build, s.image(), s.start.WritableRoot, s.start.Carried != image.Hash{}, s.start.JobPath)
 	for _, m := range s.start.Mounts {
 		inputs = fmt.Appendf(inputs, " %q %v", m.Guest, m.Dir+m.Volume == "")
 	}
@@ -32,7 +37,7 @@ func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	if err := s.makeRoot(tree); err != nil {
 		return err
 	}
-	if err := s.chip.Secure(ctx, s.start.Root); err != nil {
+	if err := s.chip.Secure(ctx, s.start.Root, s.start.Image); err != nil {
 		return err
 	}
 	s.chip.NoteSecuredRoot(key, chip.JobRoot{Tree: s.start.Root, Var: s.start.Var})
@@ -141,7 +146,7 @@ func (s *session) waysToMounts() (edits []store.Edit, _ error) {
 	if len(s.start.Mounts) == 0 {
 		return nil, nil
 	}
-	tree, err := s.disk.OpenTree(s.chip.Image)
+	tree, err := s.disk.OpenTree(s.image())
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +174,7 @@ func (s *session) saveImage(ctx context.Context) error {
 		s.note("the image %s was not saved, since the job's input was cut short", s.start.SaveImage)
 		return nil
 	}
-	if err := s.chip.BringImage(ctx); err != nil {
+	if err := s.chip.BringImage(ctx, s.image()); err != nil {
 		return fmt.Errorf("fetching the chip's image: %w", err)
 	}
 	edits, err := s.waysToMounts()
@@ -182,7 +187,7 @@ func (s *session) saveImage(ctx context.Context) error {
 		}
 		edits = append(edits, s.layer.edits...)
 	}
-	return SaveImage(s.chip, s.job, s.start.SaveImage, s.chip.Image, edits)
+	return SaveImage(s.chip, s.job, s.start.SaveImage, s.image(), edits)
 }
 
 // SaveImage keeps what some edits make of a tree of the chip's store, under a name in the job's own store.

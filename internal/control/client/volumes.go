@@ -73,15 +73,6 @@ func RemoveVolume(ctx context.Context, c *chip.Chip, name string) error {
 }
 
 func askAboutVolumes(ctx context.Context, c *chip.Chip, request any) ([]message.Volume, error) {
-	l, err := askAny(ctx, c, request)
-	if err != nil {
-		return nil, err
-	}
-	defer l.Close()
-	answer, err := l.receive(ctx)
-	if refused, is := answer.(message.Refused); is {
-		return nil, errors.New(refused.Reason)
-	}
-	volumes, _ := answer.(message.Volumes)
+	volumes, err := askOnce[message.Volumes](ctx, c, request)
 	return volumes.List, err
 }

@@ -111,6 +111,17 @@ func MountRoot(n *node.Node, ctx Context, base image.Hash, varPath string, writa
 	return ctx
 }
 
+// WithCarried returns a view that has another tree at /host.
+func WithCarried(n *node.Node, ctx Context, carried image.Hash) Context {
+	if ctx.Carried = carried; ctx.Mounts != nil {
+		host, _ := part.Of(n).mounted(n, &ctx, Ref{}, "host")
+		table := *ctx.Mounts
+		table.List = append([]Mount{{Dir: table.Root, Name: "host", Top: host.Ref}}, table.List...)
+		ctx.Mounts = &table
+	}
+	return ctx
+}
+
 // A Mounting adds a folder to a job's table. It makes the directories that the mount point lacks, where they can be made.
 // Its zero value is ready, and so it is after each answer.
 type Mounting struct {

@@ -20,10 +20,11 @@ import (
 
 // state is this package's part of a kernel.
 type state struct {
-	jobs    []*job // oldest first
-	clients map[machine.Peer]*client
-	named   map[node.Name]*job // those that have started
-	doubts  doubts
+	jobs      []*job // oldest first
+	clients   map[machine.Peer]*client
+	followers map[machine.Peer]*follower
+	named     map[node.Name]*job // those that have started
+	doubts    doubts
 
 	output      int64 // the size of all transcripts
 	outputFreed node.Queue
@@ -53,7 +54,7 @@ func (d *doubts) add(id message.JobID) {
 func (d *doubts) cover(id message.JobID) bool { return id <= d.upTo || slices.Contains(d.latest, id) }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{clients: map[machine.Peer]*client{}, named: map[node.Name]*job{}}
+	return &state{clients: map[machine.Peer]*client{}, followers: map[machine.Peer]*follower{}, named: map[node.Name]*job{}}
 })
 
 func init() { codec.Register(report{}) }
@@ -87,7 +88,7 @@ func Receive(n *node.Node, in machine.Input) {
 	n.Ticks++
 	defer n.Drain()
 	s := part.Of(n)
-	c := s.clients[in.From]
+	c, f := s.clients[in.From], s.followers[in.From]
 	if in.Detached && fs.IsFolderServer(n, in.From, nil) {
 		fs.ReceiveFromServer(n, in.From, nil)
 		return
@@ -98,6 +99,8 @@ func Receive(n *node.Node, in machine.Input) {
 		importsPart.Of(n).detach(n, in.From)
 		if c != nil {
 			c.detach(n)
+		} else if f != nil {
+			f.detach()
 		}
 		return
 	}
@@ -107,6 +110,8 @@ func Receive(n *node.Node, in machine.Input) {
 		refuse(n, in.From, "kernel %d cannot read what the client sent: %v", n.ID, err)
 	case m == any(event.Receipt{}):
 		proc.TakeReceipt(n, in.From)
+	case f != nil:
+		f.receive(m)
 	case c != nil:
 		c.admit(n, m)
 	case m != nil && fs.IsFolderServer(n, in.From, m):
@@ -141,9 +146,19 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 	case message.Kill:
 		if j := s.find(m.Job); j != nil && (m.Nonce == 0 || m.Nonce == j.nonce) {
 			j.kill(n, from, m.Discard)
+		} else if m.IfThere {
+			n.TellClient(from, message.Killed{Already: true})
 		} else {
 			n.TellClient(from, unknown(m.Job))
 		}
+	case message.ReadLog:
+		if j := s.find(m.Job); j != nil {
+			j.follow(n, from, m)
+		} else {
+			n.TellClient(from, unknown(m.Job))
+		}
+	case message.FindJob:
+		n.Spawn(&naming{client: from, name: m.Name})
 	case message.List:
 		n.Spawn(&listing{client: from, wantsSample: m.Sample, patience: patienceOf(m.Partial)})
 	case message.ListJobs:
@@ -206,10 +221,18 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 		refuse(n, from, "the store has just lost the index of one of the job's folders, so it was not started: run it again")
 		return
 	}
+	var outer *job
+	if start.In != 0 || start.Copies {
+		var err error
+		if outer, err = s.enter(&start); err != nil {
+			refuse(n, from, "%v", err)
+			return
+		}
+	}
 	if start.Observe {
 		proc.AddObserver(n, from)
 	}
-	j := newJob(n, from, start)
+	j := newJob(n, from, start, outer)
 	s.jobs = append(s.jobs, j)
 	n.Spawn(j)
 	j.attach(n, from, message.Attach{InOrder: start.OpenedTwice, Nonce: start.Nonce, Input: start.Input})

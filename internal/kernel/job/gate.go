@@ -151,7 +151,11 @@ type settling struct {
 
 func (s *settling) Serve(t *node.Task) (any, error) {
 	j := s.job
-	report, err := fs.SyncFolders(t, &s.round, j.folders, fs.Final)
+	depth := fs.Final
+	if j.outer != nil { // the last report is for the outer job
+		depth = fs.Durable
+	}
+	report, err := fs.SyncFolders(t, &s.round, j.folders, depth)
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +163,7 @@ func (s *settling) Serve(t *node.Task) (any, error) {
 		j.notes.add("%s", note)
 	}
 	j.problems, j.unsettled = report.Problems, false
+	j.leave()
 	j.changed.WakeAll()
 	return nil, nil
 }

@@ -49,6 +49,9 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 	case message.EndImport:
 		if j := s.begunBy(from); j != nil {
 			j.whole, j.client = true, 0
+			if name := j.listing.Name; name != "" {
+				n.Post(hashedHome(n, name), &claimName{Name: name, Job: j.listing.ID})
+			}
 			n.TellClient(from, message.Imported{})
 		}
 	case message.GetPart:
@@ -72,10 +75,12 @@ func (s *imports) sendPart(n *node.Node, to machine.Peer, m message.GetPart) {
 	switch j := s.find(m.Job); {
 	case j == nil || m.Index < 0 || m.Index >= j.parts.Len():
 		n.TellClient(to, unknown(m.Job))
-	case m.Index > 0 && j.client != to:
+	case m.Index > 0 && j.client != to && !m.Peek:
 		refuse(n, to, "another client has attached to job %d, and gets its results", m.Job)
 	default:
-		j.client = to
+		if !m.Peek {
+			j.client = to
+		}
 		n.TellClient(to, message.Part{Bytes: j.parts.Look(uint64(m.Index)).bytes, Count: j.parts.Len()})
 	}
 }
@@ -112,6 +117,7 @@ func (s *imports) begunBy(client machine.Peer) *importedJob {
 
 func (s *imports) drop(n *node.Node, j *importedJob) {
 	vm.Of(n).Keep(-j.size)
+	giveUpName(n, j.listing.Name, j.listing.ID)
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *importedJob) bool { return other == j })
 }
 

@@ -57,6 +57,9 @@ type job struct {
 	root      *proc.Root       // or else
 	refusal   *message.Refused // why there is none
 
+	outer    *job // whose files it has, or nil: see visit.go
+	visitors []*job
+
 	reservation *queue.Reservation // if its memory is limited
 
 	startTime, exitTime int64
@@ -86,17 +89,23 @@ const (
 	over
 )
 
-func newJob(n *node.Node, starter machine.Peer, start message.Start) *job {
-	account, _ := accountOf(n, start.User) // the launch reports an error
+func newJob(n *node.Node, starter machine.Peer, start message.Start, outer *job) *job {
+	account, _ := accountOf(n, &start) // the launch reports an error
 	owner := account.credentials.Owner()
 	j := &job{
 		id: message.JobID(n.Config.JobBase) + message.JobOf(starter, int(n.ID), n.Kernels()), start: start, starter: starter, startTime: n.Now(),
-		view: newView(n, &start, owner), streams: newStreams(n, start.Lasting, owner),
+		streams: newStreams(n, start.Lasting, owner),
+	}
+	j.streams.transcript.kept = start.Lasting || start.Sweep && start.Emulated == nil
+	if outer != nil {
+		j.visit(n, outer)
+	} else {
+		j.view = newView(n, &start, owner)
+		sysctl.Begin(n, j.view.Job.Name())
 	}
 	if start.Network != nil {
 		j.view.Network = socket.OpenNetwork(n, uint64(j.id), *start.Network)
 	}
-	sysctl.Begin(n, j.view.Job.Name())
 	return j
 }
 
@@ -109,7 +118,11 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			return nil, j.changed.Wait(t)
 		}
 		if j.stage <= draining && next > draining {
-			fs.Unstake(t.Node, j.view)
+			if j.outer == nil {
+				fs.Unstake(t.Node, j.view)
+			} else if !j.unsettled {
+				j.leave()
+			}
 			j.closeVolumes(t.Node)
 			j.reservation.Release()
 			j.closeNetwork(t.Node)
@@ -148,7 +161,7 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 	case counting:
 		return finished, j.count(t)
 	}
-	if err := j.standstill.step(t, j); err != nil || !j.discarded || j.serving > 0 {
+	if err := j.standstill.step(t, j); err != nil || !j.discarded || j.serving > 0 || len(j.visitors) > 0 {
 		return finished, node.ErrWait
 	}
 	return over, nil
@@ -205,6 +218,9 @@ func (j *job) drain(t *node.Task) error {
 	if j.sweep(t.Node); j.isBeingStopped() { // the wait may have ended so too
 		return node.ErrWait
 	}
+	if err := j.endVisits(t); err != nil {
+		return err
+	}
 	if err := j.streams.lastRead(t); err != nil {
 		return err
 	}
@@ -250,16 +266,14 @@ func (j *job) forget(n *node.Node) {
 	}
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
-	fs.ReleaseJob(n, j.view)
-	j.releasePath(n)
+	giveUpName(n, j.start.Name, j.id)
 	if j.hasStragglers {
 		watchStragglers(n, j.root.Job, j.folders)
 	}
-	for _, v := range j.folders {
-		fs.UnmountFolder(n, v)
+	if j.outer == nil {
+		j.releaseView(n)
 	}
 	socket.OrderNetwork(n, uint64(j.id), nil)
-	sysctl.End(n, j.view.Job.Name())
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {
 		delete(s.named, j.root.Job)
@@ -267,6 +281,15 @@ func (j *job) forget(n *node.Node) {
 	if j.outlived && !j.hasStragglers {
 		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
+}
+
+func (j *job) releaseView(n *node.Node) {
+	fs.ReleaseJob(n, j.view)
+	j.releasePath(n)
+	for _, v := range j.folders {
+		fs.UnmountFolder(n, v)
+	}
+	sysctl.End(n, j.view.Job.Name())
 }
 
 // notes are things to tell the user.

@@ -23,6 +23,7 @@ const carriedDir = "/host/"
 
 // launch starts a job's first process.
 type launch struct {
+	name      node.Ask
 	claim     node.Ask
 	claimed   bool
 	release   node.Ask
@@ -91,8 +92,14 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 	if most := proc.MostArguments(proc.DefaultStack); size > most {
 		return fmt.Errorf("the arguments and environment take %d bytes, and %d is the most", size, most)
 	}
-	account, err := accountOf(t.Node, start.User)
+	account, err := accountOf(t.Node, start)
 	if err != nil {
+		return err
+	}
+	if err := l.claimName(t, j); err != nil {
+		return err
+	}
+	if err := l.catchUp(t, j); err != nil {
 		return err
 	}
 	if err := l.claimPath(t, j); err != nil {

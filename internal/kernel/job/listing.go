@@ -100,6 +100,7 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	tr, until := j.streams.transcript, n.Now()
 	d := message.Job{
 		ID: j.id, State: message.Running, Attached: j.client != nil, Kernel: int(n.ID), Dir: j.start.Dir,
+		Name: j.start.Name, Owner: j.start.Owner, In: j.start.In,
 		Priority: j.start.Priority, Output: tr.written(), Args: proc.Abridge(j.start.Args, room),
 	}
 	switch {

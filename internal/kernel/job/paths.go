@@ -29,7 +29,7 @@ type pathClaim struct {
 
 var pathClaimsPart = node.NewPart(func(*node.Node) *pathClaims { return &pathClaims{map[string]*pathClaim{}} })
 
-func pathHome(n *node.Node, path string) node.ID {
+func hashedHome(n *node.Node, path string) node.ID {
 	return node.ID(crc32.ChecksumIEEE([]byte(path)) % uint32(n.Kernels()))
 }
 
@@ -74,7 +74,7 @@ func (l *launch) claimPath(t *node.Task, j *job) error {
 	if !j.start.ClaimsPath || i < 0 || l.claimed {
 		return nil
 	}
-	granted, err := node.Do[bool](t, &l.claim, pathHome(t.Node, j.start.JobPath), claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id})
+	granted, err := node.Do[bool](t, &l.claim, hashedHome(t.Node, j.start.JobPath), claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id})
 	if err == nil && !granted {
 		return errPathTaken
 	}
@@ -84,6 +84,6 @@ func (l *launch) claimPath(t *node.Task, j *job) error {
 
 func (j *job) releasePath(n *node.Node) {
 	if j.start.ClaimsPath {
-		n.Post(pathHome(n, j.start.JobPath), releasePath{j.start.JobPath, j.id})
+		n.Post(hashedHome(n, j.start.JobPath), releasePath{j.start.JobPath, j.id})
 	}
 }

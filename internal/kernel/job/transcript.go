@@ -24,14 +24,19 @@ var outputStreams = [...]message.Stream{message.Stdout, message.Stderr}
 //
 // Invariant: a byte is dropped only after a client has said that it has written it out, and only to make room.
 // With a client, credit bounds what it has not confirmed. With none, the writer waits when there is no room.
-// A job that ends with its client needs none of this, and keeps nothing that has been sent.
+// A job that ends with its client needs none of this, and counts what has been sent as written.
 type transcript struct {
 	lasting bool
-	logs    [message.Streams]*streamLog
-	size    int64  // of the chunks, with their cost
-	chunks  uint64 // how many have been begun
-	reader  *reader
-	gate    *outputGate
+	// kept says that what has been sent stays while there is room. grown wakes the followers (logs.go).
+	kept      bool
+	followers int
+	grown     node.Queue
+
+	logs   [message.Streams]*streamLog
+	size   int64  // of the chunks, with their cost
+	chunks uint64 // how many have been begun
+	reader *reader
+	gate   *outputGate
 }
 
 // A streamLog is one stream's part of a transcript: the chunks from first up to next.
@@ -94,7 +99,7 @@ type cursor struct {
 }
 
 func newTranscript(lasting bool) *transcript {
-	return &transcript{lasting: lasting, logs: [message.Streams]*streamLog{message.Stdout: {}, message.Stderr: {}}}
+	return &transcript{lasting: lasting, kept: lasting, logs: [message.Streams]*streamLog{message.Stdout: {}, message.Stderr: {}}}
 }
 
 // open gives the transcript a reader, and returns where that begins. Nothing is sent yet.
@@ -189,6 +194,7 @@ func (tr *transcript) write(n *node.Node, stream message.Stream, edit message.Ed
 		}
 	}
 	tr.gate.wake(n)
+	tr.grown.WakeAll()
 	tr.send(n)
 	tr.trim(n, stream)
 }
@@ -257,7 +263,7 @@ func (tr *transcript) trim(n *node.Node, grown message.Stream) {
 		if tr.reader != nil {
 			needed = min(needed, tr.reader.cursors[stream].offset)
 		}
-		for log.first < log.next && (!tr.lasting || tr.size > tr.limit(n)) {
+		for log.first < log.next && (!tr.kept && tr.followers == 0 || tr.size > tr.limit(n)) {
 			c := log.chunks.Look(log.first)
 			if c.end() > needed {
 				break
@@ -269,8 +275,11 @@ func (tr *transcript) trim(n *node.Node, grown message.Stream) {
 	}
 }
 
-// release gives the transcript's room to other jobs.
+// release gives the transcript's room to other jobs, unless a follower is still to do that.
 func (tr *transcript) release(n *node.Node) {
+	if tr.followers > 0 {
+		return
+	}
 	tr.grow(n, -int(tr.size))
 	*tr = *newTranscript(false)
 	part.Of(n).outputFreed.WakeAll()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
 )
@@ -87,11 +88,12 @@ func rows(table string, fields int) (all [][]string) {
 const maxAccountFile = 16 << 20
 
 // accountOf returns root's, with no home, for a job that names no user.
-func accountOf(n *node.Node, user string) (account, error) {
+func accountOf(n *node.Node, start *message.Start) (account, error) {
+	user := start.User
 	if user == "" {
 		return account{}, nil
 	}
-	tree := n.Disk.Tree(n.Config.Image)
+	tree := n.Disk.Tree(cmp.Or(start.Image, n.Config.Image))
 	var texts [2]string
 	for i, name := range []string{"passwd", "group"} {
 		if file, found := tree.Reach("etc/" + name); found && tree.Content(file) != (image.Hash{}) {

@@ -104,7 +104,7 @@ func (x OutputEdit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutputEdit_Kind.Descriptor instead.
 func (OutputEdit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11, 0}
+	return file_archive_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Change_Op int32
@@ -183,7 +183,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{14, 0}
+	return file_archive_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Records come in this order:
@@ -466,7 +466,9 @@ type Header struct {
 	// No job of the chip ever had a greater id.
 	LastJobId uint64 `protobuf:"varint,6,opt,name=last_job_id,json=lastJobId,proto3" json:"last_job_id,omitempty"`
 	// In the order of their names. With any, the feature "named-volumes" is required.
-	Volumes       []*Volume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes []*Volume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// In the order of their names.
+	Users         []*User `protobuf:"bytes,8,rep,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,67 @@ func (x *Header) GetVolumes() []*Volume {
 	return nil
 }
 
+func (x *Header) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+// A User has a key that the chip accepts, if the chip's own key has signed it.
+type User struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Ed25519.
+	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *User) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *User) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 // Volume is a named tree. Its files are among the chip's own, below /volumes/NAME.
 type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -562,7 +625,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +637,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[2]
+	mi := &file_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +650,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{2}
+	return file_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Volume) GetName() string {
@@ -633,7 +696,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +708,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +721,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetPath() []byte {
@@ -756,7 +819,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +831,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +844,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -816,7 +879,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +891,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +904,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Version) GetMode() uint32 {
@@ -905,7 +968,7 @@ type FileId struct {
 
 func (x *FileId) Reset() {
 	*x = FileId{}
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +980,7 @@ func (x *FileId) String() string {
 func (*FileId) ProtoMessage() {}
 
 func (x *FileId) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[6]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +993,7 @@ func (x *FileId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileId.ProtoReflect.Descriptor instead.
 func (*FileId) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{6}
+	return file_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileId) GetDevice() uint64 {
@@ -965,7 +1028,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1040,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[7]
+	mi := &file_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1053,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{7}
+	return file_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Data) GetOffset() int64 {
@@ -1009,20 +1072,23 @@ func (x *Data) GetBytes() []byte {
 
 // Job begins a finished job that nobody has collected. It has what `rookery jobs` shows.
 type Job struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Args          [][]byte               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
-	Dir           []byte                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`
-	Status        int32                  `protobuf:"varint,4,opt,name=status,proto3" json:"status,omitempty"`
-	Seconds       float64                `protobuf:"fixed64,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	OutputBytes   int64                  `protobuf:"varint,6,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Args        [][]byte               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
+	Dir         []byte                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`
+	Status      int32                  `protobuf:"varint,4,opt,name=status,proto3" json:"status,omitempty"`
+	Seconds     float64                `protobuf:"fixed64,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	OutputBytes int64                  `protobuf:"varint,6,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	Name        string                 `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// The name of a user. It is empty for the administrator.
+	Owner         string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1100,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[8]
+	mi := &file_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1113,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{8}
+	return file_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1092,6 +1158,20 @@ func (x *Job) GetOutputBytes() int64 {
 	return 0
 }
 
+func (x *Job) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Job) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 // Output is the next bytes that the job wrote.
 type Output struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1183,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1195,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[9]
+	mi := &file_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1208,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{9}
+	return file_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Output) GetStderr() bool {
@@ -1160,7 +1240,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1252,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1265,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutputFile) GetStderr() bool {
@@ -1237,7 +1317,7 @@ type OutputEdit struct {
 
 func (x *OutputEdit) Reset() {
 	*x = OutputEdit{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1329,7 @@ func (x *OutputEdit) String() string {
 func (*OutputEdit) ProtoMessage() {}
 
 func (x *OutputEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1342,7 @@ func (x *OutputEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputEdit.ProtoReflect.Descriptor instead.
 func (*OutputEdit) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11}
+	return file_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutputEdit) GetStderr() bool {
@@ -1319,7 +1399,7 @@ type Folder struct {
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1411,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1424,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{12}
+	return file_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Folder) GetGuestPath() []byte {
@@ -1398,7 +1478,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1490,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1503,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{13}
+	return file_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Journal) GetId() uint64 {
@@ -1479,7 +1559,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1571,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1584,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{14}
+	return file_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetOp() Change_Op {
@@ -1628,7 +1708,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1720,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1733,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{15}
+	return file_archive_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Target) GetPath() []byte {
@@ -1698,7 +1778,7 @@ type Whole struct {
 
 func (x *Whole) Reset() {
 	*x = Whole{}
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1790,7 @@ func (x *Whole) String() string {
 func (*Whole) ProtoMessage() {}
 
 func (x *Whole) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1803,7 @@ func (x *Whole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whole.ProtoReflect.Descriptor instead.
 func (*Whole) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{16}
+	return file_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Whole) GetPath() []byte {
@@ -1779,7 +1859,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1871,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1884,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{17}
+	return file_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Use) GetPath() []byte {
@@ -1855,7 +1935,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1947,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1960,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{18}
+	return file_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetNotes() [][]byte {
@@ -1908,7 +1988,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_archive_proto_msgTypes[19]
+	mi := &file_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2000,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[19]
+	mi := &file_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2013,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{19}
+	return file_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *End) GetSha256() []byte {
@@ -1965,7 +2045,7 @@ const file_archive_proto_rawDesc = "" +
 	"outputEdit\x12.\n" +
 	"\x05whole\x18\f \x01(\v2\x16.rookery.archive.WholeH\x00R\x05whole\x12(\n" +
 	"\x03use\x18\r \x01(\v2\x14.rookery.archive.UseH\x00R\x03useB\x06\n" +
-	"\x04kind\"\xf9\x01\n" +
+	"\x04kind\"\xa6\x02\n" +
 	"\x06Header\x12+\n" +
 	"\x11required_features\x18\x01 \x03(\tR\x10requiredFeatures\x12\x1d\n" +
 	"\n" +
@@ -1976,7 +2056,12 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"image_hash\x18\x05 \x01(\fR\timageHash\x12\x1e\n" +
 	"\vlast_job_id\x18\x06 \x01(\x04R\tlastJobId\x121\n" +
-	"\avolumes\x18\a \x03(\v2\x17.rookery.archive.VolumeR\avolumes\"2\n" +
+	"\avolumes\x18\a \x03(\v2\x17.rookery.archive.VolumeR\avolumes\x12+\n" +
+	"\x05users\x18\b \x03(\v2\x15.rookery.archive.UserR\x05users\"9\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"2\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05quota\x18\x02 \x01(\x03R\x05quota\"\xb5\x02\n" +
@@ -2011,14 +2096,16 @@ const file_archive_proto_rawDesc = "" +
 	"\x05birth\x18\x03 \x01(\x12R\x05birth\"4\n" +
 	"\x04Data\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\x90\x01\n" +
+	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"\xba\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\fR\x04args\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\fR\x03dir\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\x05R\x06status\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\x01R\aseconds\x12!\n" +
-	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\"6\n" +
+	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"6\n" +
 	"\x06Output\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"~\n" +
@@ -2141,63 +2228,65 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_archive_proto_goTypes = []any{
 	(OutputEdit_Kind)(0), // 0: rookery.archive.OutputEdit.Kind
 	(Change_Op)(0),       // 1: rookery.archive.Change.Op
 	(*Record)(nil),       // 2: rookery.archive.Record
 	(*Header)(nil),       // 3: rookery.archive.Header
-	(*Volume)(nil),       // 4: rookery.archive.Volume
-	(*Entry)(nil),        // 5: rookery.archive.Entry
-	(*Xattr)(nil),        // 6: rookery.archive.Xattr
-	(*Version)(nil),      // 7: rookery.archive.Version
-	(*FileId)(nil),       // 8: rookery.archive.FileId
-	(*Data)(nil),         // 9: rookery.archive.Data
-	(*Job)(nil),          // 10: rookery.archive.Job
-	(*Output)(nil),       // 11: rookery.archive.Output
-	(*OutputFile)(nil),   // 12: rookery.archive.OutputFile
-	(*OutputEdit)(nil),   // 13: rookery.archive.OutputEdit
-	(*Folder)(nil),       // 14: rookery.archive.Folder
-	(*Journal)(nil),      // 15: rookery.archive.Journal
-	(*Change)(nil),       // 16: rookery.archive.Change
-	(*Target)(nil),       // 17: rookery.archive.Target
-	(*Whole)(nil),        // 18: rookery.archive.Whole
-	(*Use)(nil),          // 19: rookery.archive.Use
-	(*Outcome)(nil),      // 20: rookery.archive.Outcome
-	(*End)(nil),          // 21: rookery.archive.End
+	(*User)(nil),         // 4: rookery.archive.User
+	(*Volume)(nil),       // 5: rookery.archive.Volume
+	(*Entry)(nil),        // 6: rookery.archive.Entry
+	(*Xattr)(nil),        // 7: rookery.archive.Xattr
+	(*Version)(nil),      // 8: rookery.archive.Version
+	(*FileId)(nil),       // 9: rookery.archive.FileId
+	(*Data)(nil),         // 10: rookery.archive.Data
+	(*Job)(nil),          // 11: rookery.archive.Job
+	(*Output)(nil),       // 12: rookery.archive.Output
+	(*OutputFile)(nil),   // 13: rookery.archive.OutputFile
+	(*OutputEdit)(nil),   // 14: rookery.archive.OutputEdit
+	(*Folder)(nil),       // 15: rookery.archive.Folder
+	(*Journal)(nil),      // 16: rookery.archive.Journal
+	(*Change)(nil),       // 17: rookery.archive.Change
+	(*Target)(nil),       // 18: rookery.archive.Target
+	(*Whole)(nil),        // 19: rookery.archive.Whole
+	(*Use)(nil),          // 20: rookery.archive.Use
+	(*Outcome)(nil),      // 21: rookery.archive.Outcome
+	(*End)(nil),          // 22: rookery.archive.End
 }
 var file_archive_proto_depIdxs = []int32{
 	3,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
-	5,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
-	9,  // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
-	10, // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
-	11, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
-	14, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
-	20, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
-	21, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
-	16, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
-	12, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
-	13, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
-	18, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
-	19, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
-	4,  // 13: rookery.archive.Header.volumes:type_name -> rookery.archive.Volume
-	6,  // 14: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
-	7,  // 15: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
-	8,  // 16: rookery.archive.Version.id:type_name -> rookery.archive.FileId
-	0,  // 17: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
-	15, // 18: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
-	8,  // 19: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
-	1,  // 20: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
-	17, // 21: rookery.archive.Change.file:type_name -> rookery.archive.Target
-	17, // 22: rookery.archive.Change.to:type_name -> rookery.archive.Target
-	6,  // 23: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
-	7,  // 24: rookery.archive.Target.seen:type_name -> rookery.archive.Version
-	7,  // 25: rookery.archive.Use.seen:type_name -> rookery.archive.Version
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
+	10, // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
+	11, // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
+	12, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
+	15, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
+	21, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
+	22, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
+	17, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
+	13, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
+	14, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
+	19, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
+	20, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
+	5,  // 13: rookery.archive.Header.volumes:type_name -> rookery.archive.Volume
+	4,  // 14: rookery.archive.Header.users:type_name -> rookery.archive.User
+	7,  // 15: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
+	8,  // 16: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
+	9,  // 17: rookery.archive.Version.id:type_name -> rookery.archive.FileId
+	0,  // 18: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
+	16, // 19: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
+	9,  // 20: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
+	1,  // 21: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
+	18, // 22: rookery.archive.Change.file:type_name -> rookery.archive.Target
+	18, // 23: rookery.archive.Change.to:type_name -> rookery.archive.Target
+	7,  // 24: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
+	8,  // 25: rookery.archive.Target.seen:type_name -> rookery.archive.Version
+	8,  // 26: rookery.archive.Use.seen:type_name -> rookery.archive.Version
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -2226,7 +2315,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

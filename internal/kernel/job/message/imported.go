@@ -34,6 +34,8 @@ type Imported struct{}
 type GetPart struct {
 	Job   JobID
 	Index int
+	// Peek leaves the job's client as it is.
+	Peek bool
 }
 
 // Part answers GetPart. Count is how many parts the job has.

@@ -95,6 +95,8 @@ type Collected struct{}
 type Kill struct {
 	Job     JobID
 	Discard bool
+	// IfThere has a job that has been forgotten count as one that had ended before.
+	IfThere bool
 	// Nonce, if not zero, spares a job whose latest client has another.
 	Nonce uint64
 }
@@ -149,6 +151,10 @@ const (
 // Job is one line of `rookery jobs`.
 type Job struct {
 	ID    JobID  `json:"id"`
+	Name  string `json:"name,omitempty"`
+	Owner string `json:"owner,omitempty"`
+	// In is the job whose files it has.
+	In    JobID  `json:"in,omitempty"`
 	State string `json:"state"`
 	// Status is what `attach` will exit with, once the job has finished.
 	Status   *int `json:"status"`

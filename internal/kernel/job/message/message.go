@@ -38,6 +38,16 @@ type Start struct {
 	Args, Env []string
 	// User is USER or USER:GROUP, each a name in the image or a number. It owns the job's folders. Empty is root.
 	User string
+	// Name, unless it is empty, stands for the job's id until it has been collected.
+	Name string
+	// Owner is the user whose key has started it, or empty for the administrator. The kernel sets it.
+	Owner string
+	// In, unless it is 0, is a job of the same anchor whose files, environment and user this one has, and with which it ends.
+	// Copies says that it only runs Carried to copy files, which it may do until that job is collected.
+	In     JobID
+	Copies bool
+	// Image, unless it is zero, takes the place of the chip's. It needs Root.
+	Image image.Hash
 	// Umask is the first process's. If it is nil, that is 022.
 	Umask *uint32
 	// Cwd is absolute, or relative to /job.
@@ -118,7 +128,7 @@ type Start struct {
 
 // Trees lists those that kernels read. Some may be zero.
 func (s *Start) Trees() []image.Hash {
-	trees := []image.Hash{s.Folder, s.Carried, s.Root}
+	trees := []image.Hash{s.Folder, s.Carried, s.Root, s.Image}
 	for _, m := range s.Mounts {
 		trees = append(trees, m.Folder)
 	}

@@ -33,9 +33,11 @@ type Volume struct {
 }
 
 // CheckVolumeName fails for what cannot name a volume.
-func CheckVolumeName(name string) error {
+func CheckVolumeName(name string) error { return checkName(name, "volume") }
+
+func checkName(name, what string) error {
 	if valid, _ := regexp.MatchString(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`, name); !valid {
-		return fmt.Errorf("%q cannot name a volume: use up to 128 letters, digits, dots, dashes and underscores, and begin with a letter or a digit", name)
+		return fmt.Errorf("%q cannot name a %s: use up to 128 letters, digits, dots, dashes and underscores, and begin with a letter or a digit", name, what)
 	}
 	return nil
 }

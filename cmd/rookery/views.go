@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"rookery/internal/abi"
+	"rookery/internal/control/backup"
+	"rookery/internal/control/chip"
+	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/job/message"
+)
+
+func init() { commands = append(commands, logsCommand, copyCommand) }
+
+func logsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "logs --state DIR [-f] JOB",
+		Short:   "Show a job's output, and leave the job and its client alone",
+		Example: "  rookery logs --state chip -f nightly",
+	}
+	log := client.Log{Stdout: os.Stdout, Stderr: os.Stderr, Missed: func(stream message.Stream, bytes int64) {
+		say("%d bytes of the job's %s are left out here: its client has had them, and the chip keeps at most %d MiB",
+			bytes, [...]string{message.Stdout: "stdout", message.Stderr: "stderr"}[stream], message.MostOutput>>20)
+	}}
+	// Off, as in Docker, because the command then lasts as long as the job. It gains no speed. See journal/views.md.
+	cmd.Flags().BoolVarP(&log.Follow, "follow", "f", false, "go on until the job has ended")
+	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {
+		if log.Job = id; backup.IsImported(c, id) {
+			return backup.CopyLog(ctx, c, log)
+		}
+		return log.Copy(ctx, c)
+	})
+}
+
+func copyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cp --state DIR JOB:PATH PATH | PATH JOB:PATH",
+		Short: "Copy a file or a folder out of a job, or into one",
+		Args:  cobra.ExactArgs(2),
+		Example: `  rookery cp --state chip nightly:/tmp/build/config.log .
+  rookery cp --state chip patches/. nightly:/work/patches`,
+	}
+	cmd.Long = cmd.Short + `.
+
+It goes into the second PATH if that is a folder, and gets that name otherwise. A first PATH that ends in /. stands for its contents.
+A job's PATH is from /job unless it begins with a slash. Write ./ before a name of the host's that has a colon.`
+	return onChip(cmd, func(ctx context.Context, c *chip.Chip, args []string) error {
+		fromJob, from := splitJobPath(args[0])
+		toJob, to := splitJobPath(args[1])
+		switch {
+		case (fromJob == "") == (toJob == ""):
+			return errors.New("one of the two paths must be a job's, as JOB:PATH, and the other the host's")
+		case from == "" || to == "" || from == "-" || to == "-":
+			return errors.New("give a file or a folder of the host's; for a stream, use `rookery exec --in JOB tar`")
+		}
+		id, err := client.FindJob(ctx, c, fromJob+toJob)
+		if err != nil {
+			return err
+		}
+		defer showProgress("copying " + from)()
+		err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
+			if fromJob != "" {
+				return p.CopyOut(from, to)
+			}
+			return p.CopyIn(from, to)
+		})
+		if errno, is := errors.AsType[abi.Errno](err); is {
+			return fmt.Errorf("%w (%v)", err, syscall.Errno(errno))
+		}
+		return err
+	})
+}
+
+// splitJobPath reads JOB:PATH, and makes that PATH absolute. Anything else is the host's, and has no job.
+func splitJobPath(text string) (job, file string) {
+	job, file, found := strings.Cut(text, ":")
+	switch {
+	case !found || job == "" || strings.Contains(job, "/"):
+		return "", text
+	case !path.IsAbs(file):
+		return job, "/job/" + file
+	}
+	return job, file
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/control/chip"
+	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/client"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/archive"
+)
+
+// WithJobFiles runs the system call proxy among the files of a job, as its user, for as long as use takes.
+func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, use func(*chipfiles.Proxy) error) error {
+	return runProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+		return runToSuccess(ctx, c, client.Job{Args: []string{program}, In: id, Copies: true, Cwd: "/", Stdin: stdin, Stdout: stdout})
+	})
+}
+
+// CopyLog is log.Copy for a job that IsImported.
+func CopyLog(ctx context.Context, c *chip.Chip, log client.Log) error {
+	l, err := dial(ctx, c, log.Job.Anchor(c.Kernels()))
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	_, err = readImported(&partReader{ctx: ctx, link: l, job: log.Job, peeks: true}, logSink(log))
+	return err
+}
+
+type logSink client.Log
+
+func (s logSink) Put(record proto.Message) (err error) {
+	writers := [message.Streams]io.Writer{message.Stdout: s.Stdout, message.Stderr: s.Stderr}
+	switch r := record.(type) {
+	case *archive.Output:
+		_, err = writers[streamOf(r.Stderr)].Write(r.Bytes)
+	case *archive.OutputEdit:
+		if (message.Edit{Kind: editKinds[r.Kind]}).Writes() {
+			_, err = writers[streamOf(r.Stderr)].Write(r.Bytes)
+		}
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package job
+
+import (
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+func init() { codec.Register((*follower)(nil)) }
+
+// A follower is the Request that answers a ReadLog. It confirms nothing, and no writer waits for it: one that is too slow misses
+// what the transcript drops. The transcript outlasts its job until the last follower has ended.
+type follower struct {
+	job     *job
+	peer    machine.Peer
+	follows bool
+	cursors [message.Streams]cursor
+	until   [message.Streams]int64
+	credit  int
+	gone    bool
+	// round brings the job's last changes to the host, before the follower says that it has ended.
+	round node.Round
+}
+
+func (j *job) follow(n *node.Node, peer machine.Peer, m message.ReadLog) {
+	f, tr := &follower{job: j, peer: peer, follows: m.Follow, credit: message.Window}, j.streams.transcript
+	for _, stream := range outputStreams {
+		f.cursors[stream].offset, f.until[stream] = m.From[stream], tr.logs[stream].end
+	}
+	tr.followers++
+	part.Of(n).followers[peer] = f
+	n.Spawn(f)
+}
+
+func (f *follower) receive(m any) {
+	if credit, ok := m.(message.Credit); ok {
+		f.credit = min(f.credit+max(0, min(credit.Bytes, message.Window)), message.Window)
+		f.job.streams.transcript.grown.WakeAll()
+	}
+}
+
+func (f *follower) detach() {
+	f.gone = true
+	f.job.streams.transcript.grown.WakeAll()
+}
+
+// Serve implements node.Request.
+func (f *follower) Serve(t *node.Task) (any, error) {
+	n, tr := t.Node, f.job.streams.transcript
+	if err := f.step(t); err != nil {
+		_ = tr.grown.Wait(t)
+		return nil, f.job.changed.Wait(t)
+	}
+	if !f.gone {
+		n.TellClient(f.peer, message.LogEnded{Length: f.until})
+	}
+	delete(part.Of(n).followers, f.peer)
+	if tr.followers--; f.job.stage == over {
+		tr.release(n)
+	}
+	return nil, nil
+}
+
+func (f *follower) step(t *node.Task) error {
+	switch j := f.job; {
+	case f.gone || f.round.Len() > 0:
+		return f.round.Wait()
+	case !f.send(t.Node), f.follows && j.stage <= draining:
+		return node.ErrWait
+	case f.follows && j.unsettled && !j.discarded:
+		_, err := fs.SyncFolders(t, &f.round, j.folders, fs.Durable)
+		return err
+	}
+	return nil
+}
+
+// send gives what there is credit for, oldest first, and reports whether that was all.
+func (f *follower) send(n *node.Node) bool {
+	for tr := f.job.streams.transcript; ; {
+		var oldest *chunk
+		var which message.Stream
+		for _, stream := range outputStreams {
+			log, at := tr.logs[stream], &f.cursors[stream]
+			if at.offset = max(at.offset, log.start); f.follows {
+				f.until[stream] = log.end
+			}
+			if at.offset >= f.until[stream] {
+				continue
+			}
+			if c := log.seek(at); oldest == nil || c.order < oldest.order {
+				oldest, which = c, stream
+			}
+		}
+		if oldest == nil || f.credit <= 0 {
+			return oldest == nil
+		}
+		at := &f.cursors[which]
+		data := oldest.bytes[at.offset-oldest.offset : min(oldest.end(), f.until[which])-oldest.offset]
+		n.TellClient(f.peer, message.Data{Stream: which, Offset: at.offset, Bytes: data, Edit: oldest.edit})
+		at.offset, f.credit = at.offset+int64(len(data)), f.credit-len(data)
+	}
+}

@@ -1,0 +1,82 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/storage/image"
+)
+
+// A visitor is a job that has the files of another, its outer job, at the same anchor. It has its own streams, status and limits.
+//
+// Invariant: a job is not forgotten while a visitor may use its files.
+
+// enter returns the job that a Start is to visit, and fills in what the visitor inherits.
+func (s *state) enter(start *message.Start) (*job, error) {
+	outer := s.find(start.In)
+	switch {
+	case outer == nil:
+		return nil, errors.New(unknown(start.In).Reason)
+	case outer.stage == launching:
+		return nil, fmt.Errorf("job %d has not started yet", outer.id)
+	case !start.Copies && (outer.stage > draining || outer.stopping != nil || outer.lingering.over), outer.outer != nil && outer.stage > draining:
+		return nil, fmt.Errorf("job %d has ended", outer.id)
+	case outer.start.Emulated != nil:
+		return nil, fmt.Errorf("job %d has only its host's files: use them there", outer.id)
+	}
+	start.User, start.Cwd, start.Image = cmp.Or(start.User, outer.start.User), cmp.Or(start.Cwd, outer.start.Cwd), outer.start.Image
+	inherited := slices.DeleteFunc(slices.Clone(outer.start.Env), func(pair string) bool {
+		key, _, _ := strings.Cut(pair, "=")
+		return slices.ContainsFunc(start.Env, func(own string) bool { return strings.HasPrefix(own, key+"=") })
+	})
+	start.Env, start.Dir = append(inherited, start.Env...), outer.start.Dir
+	start.Mounts, start.SaveImage, start.ClaimsPath, start.Unkept = nil, "", false, false
+	return cmp.Or(outer.outer, outer), nil
+}
+
+// visit gives a new job the files of an outer one.
+func (j *job) visit(n *node.Node, outer *job) {
+	j.outer, j.view, j.folders = outer, outer.view, outer.folders
+	if j.start.Carried != (image.Hash{}) {
+		j.view = fs.WithCarried(n, j.view, j.start.Carried)
+	}
+	outer.visitors = append(outer.visitors, j)
+}
+
+// catchUp is mountFolders for a visitor.
+func (l *launch) catchUp(t *node.Task, j *job) error {
+	if j.outer == nil {
+		return nil
+	}
+	if j.stopping != nil { // it may be waiting for a server
+		l.folder.Interrupt(t)
+	}
+	return fs.CheckFolders(t, &l.folder, j.folders)
+}
+
+// leave is for a visitor that has no more use for the files. It may be called again.
+func (j *job) leave() {
+	if j.outer != nil {
+		j.outer.visitors = slices.DeleteFunc(j.outer.visitors, func(other *job) bool { return other == j })
+		j.outer.changed.WakeAll()
+	}
+}
+
+// endVisits returns nil once the visitors of a job that ends have no process left. A copy may go on.
+func (j *job) endVisits(t *node.Task) (err error) {
+	for _, v := range j.visitors {
+		if v.start.Copies {
+			continue
+		}
+		if v.stop(t.Node, stopGrace); v.isBeingStopped() {
+			err = v.changed.Wait(t)
+		}
+	}
+	return err
+}

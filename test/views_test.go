@@ -1,0 +1,116 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+func TestLogsLeaveAJobAndItsClientAlone(t *testing.T) {
+	t.Parallel()
+	chip := up(t, 3)
+	for _, flags := range [][]string{{"--name", "build"}, {"--name", "build", "--rm"}} {
+		owner := begin(t, on(t, chip, "exec", append(flags, "sh", "-c", "echo one; echo two >&2; read x; seq 300000; exit 3")...))
+		owner.awaitSaid("two")
+		expect(t, "the log so far", begin(t, on(t, chip, "logs", "build")).ends(0, "two"), "one\n")
+		begin(t, on(t, chip, "exec", "--name", "build", "true")).ends(125, "is called build")
+		readers := []*session{begin(t, on(t, chip, "logs", "-f", "build")), begin(t, on(t, chip, "logs", "-f", "build")), begin(t, on(t, chip, "logs", "-f", "build"))}
+		for _, reader := range readers {
+			reader.await("one")
+		}
+		readers[0].kill()
+		run(t, on(t, chip, "fault", "kill", "0"))
+		owner.enter("go\n")
+		want := "one\n" + onHost(t, "/", "seq 300000")
+		expect(t, "the client's output", owner.ends(3), want)
+		for _, reader := range readers[1:] {
+			expect(t, "a reader's output", reader.ends(0, "two"), want)
+		}
+		run(t, on(t, chip, "fault", "restart", "0"))
+		awaitWhole(t, chip)
+	}
+	begin(t, on(t, chip, "logs", "nosuch")).ends(125, "not the id or the name")
+	begin(t, on(t, chip, "exec", "--name", "12", "true")).ends(125, "looks like an id")
+}
+
+func TestEnteringAJob(t *testing.T) {
+	t.Parallel()
+	chip, dir := up(t, 3), t.TempDir()
+	outer := begin(t, on(t, chip, "exec", "--name", "outer", "--dir", dir, "--writable-root", "--volume", "v:/v", "-e", "A=1", "-e", "B=2",
+		"sh", "-c", "echo root >/etc/mine; echo volume >/v/mine; echo up; read x; cat /etc/theirs"))
+	outer.await("up")
+	onHost(t, dir, "echo host >fresh")
+	expect(t, "what a visitor sees", begin(t, on(t, chip, "exec", "--in", "outer", "-e", "B=3",
+		"sh", "-c", "cat /etc/mine /v/mine fresh; echo $A$B; echo seen | tee made >/etc/theirs; exit 4")).ends(4), "root\nvolume\nhost\n13\n")
+	expect(t, "what it has made", onHost(t, dir, "cat made"), "seen\n")
+	visitor := begin(t, on(t, chip, "exec", "--in", "outer", "sh", "-c", "echo in; exec sleep 1000"))
+	visitor.await("in")
+	outer.enter("go\n")
+	expect(t, "the outer job", outer.ends(0), "up\nseen\n")
+	visitor.ends(143)
+
+	submit(t, chip, "--name", "a", "--user", "nobody", "sleep", "1000")
+	submit(t, chip, "--name", "b", "sleep", "1000")
+	expect(t, "a visitor's user", run(t, on(t, chip, "exec", "--in", "a", "id", "-un")), "nobody\n")
+	run(t, on(t, chip, "kill", "--all"))
+	begin(t, on(t, chip, "exec", "--in", "a", "true")).ends(125, "has ended")
+	begin(t, on(t, chip, "attach", "b")).ends(143)
+	run(t, on(t, chip, "kill", "--all", "--discard"))
+	awaitNoJobs(t, chip)
+}
+
+func TestCopyingIntoAndOutOfAJob(t *testing.T) {
+	t.Parallel()
+	chip, here := up(t, 3), t.TempDir()
+	cp := func(from, to string) *exec.Cmd {
+		cmd := on(t, chip, "cp", from, to)
+		cmd.Dir = here
+		return cmd
+	}
+	onHost(t, here, `mkdir -p live out tree/sub/empty; cd tree; head -c 3M /dev/urandom >sub/large; echo x >'a b'; chmod 751 'a b'; : >none
+		ln -s /nowhere link; touch -d 2001-01-01 none; echo kept >../live/own`)
+	submit(t, chip, "--name", "j", "--dir", here+"/live", "sleep", "1000")
+	const describe = `find . -printf '%p %y %m %l\n' | sort; stat -c %Y none; cat 'a b' sub/large | sha256sum`
+	for range 2 { // the second goes over the first
+		run(t, cp("tree", "j:/tmp"))
+		run(t, cp("j:/tmp/tree", "out"))
+		expect(t, "the tree that came back", onHost(t, here+"/out/tree", describe), onHost(t, here+"/tree", describe))
+	}
+	run(t, cp("tree/sub/.", "j:"))
+	run(t, cp("tree/a b", "j:renamed"))
+	run(t, cp("j:own", "live/own"))
+	run(t, cp("live/own", "j:own"))
+	begin(t, cp("tree/none", "j:/etc/new")).ends(125, "/etc/new")
+	begin(t, cp("tree", "j:own")).ends(125, "own")
+	begin(t, cp("j:missing", "out")).ends(125, "missing")
+	begin(t, cp("j:own", "absent/")).ends(125, "there is no folder")
+	begin(t, cp("tree", "out")).ends(125, "JOB:PATH")
+	expect(t, "the job's folder", onHost(t, here+"/live", "ls -A; cat own renamed"), "empty\nlarge\nown\nrenamed\nkept\nx\n")
+
+	submit(t, chip, "--name", "done", "sh", "-c", "echo result >r")
+	run(t, on(t, chip, "logs", "-f", "done"))
+	run(t, cp("done:/job", "results"))
+	expect(t, "a finished job's file", onHost(t, here, "cat results/r"), "result\n")
+}
+
+func TestAnotherImageOnManyHosts(t *testing.T) {
+	t.Parallel()
+	hosts, running, addresses, key := startHostsOf(t, equalCores(3))
+	laptop, other := rookery(t).With("ROOKERY_HOME", t.TempDir()), smallImage(t)
+	outside := func(command string, args ...string) *exec.Cmd {
+		return laptop.Command(within(t, 1), append([]string{command, "--connect", addresses[1], "--key", key}, args...)...)
+	}
+	onHost(t, other, "mkdir -p etc; echo other >etc/which; echo ann:x:7:7::/home/ann:/bin/sh >etc/passwd; chmod -R a+rX .")
+	run(t, outside("exec", "--image", other, "--save-image", "third", "sh", "-c", "echo third >>/etc/which"))
+	job := begin(t, outside("exec", "--image", "third", "--name", "j", "--user", "ann", "sh", "-c", "echo $HOME; read x; for k in 0 1 2; do taskset -c $k cat /etc/which; done"))
+	job.await("/home/ann")
+	running[0].kill()
+	expect(t, "a visitor's image", run(t, on(t, hosts[2], "exec", "--in", "j", "cat", "/etc/which")), "other\nthird\n")
+	expect(t, "the log", run(t, on(t, hosts[2], "logs", "j")), "/home/ann\n")
+	run(t, outside("cp", "j:/etc/which", other+"/copy"))
+	expect(t, "the copy", string(must(os.ReadFile(other+"/copy"))(t)), "other\nthird\n")
+	job.enter("go\n")
+	expect(t, "the job", job.ends(0), "/home/ann\n"+strings.Repeat("other\nthird\n", 3))
+	begin(t, on(t, hosts[2], "exec", "cat", "/etc/which")).ends(1)
+}
