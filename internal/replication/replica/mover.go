@@ -120,6 +120,9 @@ func (m *mover) setMember(host int, is bool) {
 }
 
 func (m *mover) remove(host int) {
+	if m.MustNarrow() { // which only an earlier release has decreed: an upgrade reads its decrees, to learn the members
+		m.narrow(host)
+	}
 	m.setMember(host, false)
 	for kernel := range m.Kernels {
 		if m.HostOf(kernel) == host {

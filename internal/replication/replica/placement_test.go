@@ -133,3 +133,14 @@ func checkChange(t *testing.T, old, l Layout) {
 		t.Errorf("%d kernels are spread as %v", l.Kernels, load)
 	}
 }
+
+func TestTheChangesOfAReleaseThatHadOnlyThreeSeatsGiveItsMembers(t *testing.T) {
+	l := Layout{Kernels: 32, Hosts: 8}
+	for host := range 5 {
+		l = l.Apply(Change{Kind: Lose, Host: host})
+	}
+	l = l.Apply(Change{Kind: PlanAdd, Host: 8}).Apply(Change{Kind: Finish})
+	if got := l.Members(); !slices.Equal(got, []int{5, 6, 7, 8}) {
+		t.Errorf("the members are %v", got)
+	}
+}
