@@ -35,7 +35,7 @@ type generator struct {
 
 func generate(r *rand.Rand, vectors bool) (code []byte, starts []int, loops []sample) {
 	g := generator{Rand: r, vectors: vectors, Program: make(rt.Program, firstCode)}
-	kinds := []func(){g.arithmetic, g.anything, g.float, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump, g.call}
+	kinds := []func(){g.arithmetic, g.anything, g.float, g.formula, g.access, g.constant, g.shifts, g.pointer, g.index, g.loop, g.jump, g.call}
 	if vectors {
 		kinds = append(kinds, g.vector, g.vector, g.vector)
 	}
@@ -79,6 +79,32 @@ func (g *generator) full(first, last riscv.Op, rs1 uint8) uint32 {
 
 func (g *generator) arithmetic() { g.Add(g.full(riscv.ADDI, riscv.REMUW, g.register())) }
 func (g *generator) float()      { g.Add(g.full(riscv.FMADD, riscv.FMVFX, g.register())) }
+
+// formula writes floating-point arithmetic on a few registers, so that each result feeds or replaces others. Most is of one width.
+func (g *generator) formula() {
+	const fused, other, dynamic = 0x43, 0x53, 7 << 12
+	const squareRoot, convert, injectSign = 0x0b, 0x08, 0x04
+	few := [...]uint32{8 + g.Uint32N(8), 8 + g.Uint32N(8), g.Uint32N(16), g.Uint32N(32), g.Uint32N(32)}
+	f, usualWidth := func() uint32 { return few[g.IntN(len(few))] }, g.Uint32N(2)
+	for range g.IntN(10) {
+		width := usualWidth ^ g.Uint32N(16)/15
+		word := width<<25 | f()<<15 | dynamic | f()<<7
+		switch kind := g.IntN(16); {
+		case kind < 7:
+			g.Add(word | g.Uint32N(4)<<27 | f()<<20 | other)
+		case kind < 11:
+			g.Add(word | f()<<27 | f()<<20 | g.Uint32N(4)<<2 | fused)
+		case kind == 11:
+			g.Add(word | squareRoot<<27 | other)
+		case kind == 12:
+			g.Add(word | convert<<27 | (width^1)<<20 | other)
+		case kind == 13:
+			g.Add(word&^dynamic | injectSign<<27 | word>>15&31<<20 | g.Uint32N(3)<<12 | other)
+		default:
+			g.arithmetic()
+		}
+	}
+}
 
 func (g *generator) anything() {
 	switch g.IntN(4) {
