@@ -38,3 +38,26 @@ guard of a host path loosened, tininess before rounding, a sticky bit dropped. S
   (1+ε)(1-ε+ε²) = 1+ε³, and catch it.
 - Ignoring the low word in a shift of 64 or more changes no result. Only a product has a low word; the other addend then has
   none, and what is left of the product's high word already acts as a sticky bit.
+
+## Results stay in the host's registers, and NaNs are tested late
+Each `fadd.d` was six instructions: a copy, the sum, a test, a branch, a store to the State and a copy. Each load and store went through an integer register, and each single's box was tested at every use.
+
+| option | verdict |
+|---|---|
+| Test all results late, as the prototype did | Not exact. The host raises no flag for infinity times zero plus a quiet NaN, and RISC-V does |
+| Treat a run of arithmetic as a transaction, and leave all of it to the interpreter after a NaN | Exact, but a run would end at every integer instruction, which cannot be done twice. Not built |
+| Let NaNs stay untested across loads | A fault would show the host's NaN, and the interpreter's replay would differ. Not built |
+| **Mend plain results in place before the next access, jump or exit; test fused ones at once** | Chosen. One comparison tests two results, and all that were computed into them |
+
+Eight registers are now written to the State only on leaving generated code, loads and stores use the vector registers, and a box is tested once in a region. These were not timed apart.
+Four small C loops at `-O2`, written for this measurement, on one kernel of a busy Xeon. Seconds, the median of three, with about 0.1 s of start-up. Native code is scalar, with fused instructions.
+
+| | native | before | after | times native |
+|---|--:|--:|--:|--:|
+| Mandelbrot set | 0.94 | 1.35 | 1.07 | 1.1 |
+| product of matrices | 0.83 | 2.93 | 2.50 | 3.0 |
+| stencil of singles | 0.66 | 4.26 | 2.55 | 3.9 |
+| `sin`, `exp` and `log` | 0.35 | 1.40 | 1.05 | 3.0 |
+
+The aim was 3, so the stencil misses it. We take the rest to be the tests of addresses against the window, the count of instructions, and a test before each access, which makes most runs short.
+**A wrong guess:** that no integer instruction has an exit. Divisions do, and the comparison with the interpreter found that at once.

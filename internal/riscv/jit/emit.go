@@ -63,6 +63,7 @@ type knowledge struct {
 	pending    int32 // instructions that have been done but not yet counted off leftReg
 	extensions riscv.Extensions
 	nearest    bool // FCSR rounds to nearest
+	floats     floatKnowledge
 	vector     vectorKnowledge
 }
 
@@ -149,6 +150,7 @@ func (e *emitter) emitRegion(nodes []node, pending int32) bool {
 			i++
 		}
 	}
+	e.testResults()
 	if last := &nodes[len(nodes)-1]; last.ends() && !last.followed {
 		e.known.pending = 0
 		return last.isCall()
@@ -159,6 +161,7 @@ func (e *emitter) emitRegion(nodes []node, pending int32) bool {
 // emitTwice writes the nodes from start until no group is unfinished, and then their slow copy. It
 // returns the index of the next node.
 func (e *emitter) emitTwice(nodes []node, start int) (end int) {
+	e.testResults()
 	before := e.known
 	e.retries = e.retries[:0]
 	for i, last := start, start; i <= last; i++ {
@@ -201,6 +204,9 @@ func (e *emitter) countAllBut(pending int32) {
 }
 
 func (e *emitter) emitNode(n *node, index int) {
+	if e.known.floats.untested != 0 && !n.keepsUntested() {
+		e.testResults()
+	}
 	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}

@@ -9,7 +9,7 @@ import (
 
 // The host's scalar arithmetic is IEEE 754, and like RISC-V's it detects tininess after rounding. So
 // when both round to nearest they differ only in NaNs and in conversions that are out of range. Those
-// go to the interpreter, which raises again any flag that the host has raised on the way.
+// go to the interpreter, which raises again any flag that the host has raised on the way. But see emit_arithmetic.go.
 
 // Opcodes for a VEX prefix. Most take the prefix of a width too.
 const (
@@ -22,6 +22,7 @@ const (
 	compareQuietly = 0x2e | x0F
 	squareRoot     = 0x51 | x0F
 	andVectors     = 0x54 | x0F
+	andNotVectors  = 0x55 | x0F
 	orVectors      = 0x56 | x0F
 	xorVectors     = 0x57 | x0F
 	floatAdd       = 0x58 | x0F
@@ -71,6 +72,7 @@ func hostCanRound(in riscv.Inst) bool {
 
 func (e *emitter) requireNearest(n *node) {
 	if !e.known.nearest {
+		e.testResults()
 		e.testByte(fcsrField, roundingMask)
 		e.exit(notEqual, n)
 		e.known.nearest = true
@@ -93,101 +95,102 @@ func (e *emitter) float(n *node) {
 	case riscv.FMIN, riscv.FMAX:
 		e.minOrMax(n, w)
 	case riscv.FLE, riscv.FLT, riscv.FEQ:
-		e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
+		e.loadFloat(xmm0, e.floatOperand(n, n.Rs1))
 		e.vex(compareToMask|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
 		e.byte(byte(riscv.FEQ - op)) // quiet for equality, and signalling for the others
 		e.vex(fromVector, xmm0, 0, direct(rcx))
 		e.immediate(and, 0, direct(rcx), 1)
 		e.write(n.Rd, rcx)
 	case riscv.FMVXF:
-		if n.Wide() {
-			e.move(rcx, floatReg(n.Rs1))
-		} else {
-			e.op(movsxd, rcx, floatReg(n.Rs1))
+		if e.vex(fromVector|w.integer, e.inVector(mirror(n.Rs1), xmm0), 0, direct(rcx)); !n.Wide() {
+			e.op(movsxd, rcx, direct(rcx))
 		}
 		e.write(n.Rd, rcx)
 	case riscv.FMVFX:
 		e.move(rcx, e.guest[n.Rs1])
 		e.writeFloatBits(n.Rd, n.Wide())
+	case riscv.FMADD, riscv.FMSUB, riscv.FNMSUB, riscv.FNMADD:
+		e.fused(n, w)
 	default:
 		e.arithmetic(n, w)
-		e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm0))
-		e.exit(unordered, n)
-		e.writeFloat(n)
 	}
 }
 
 // floatOperand returns a register that n reads, having checked that a single is boxed.
 func (e *emitter) floatOperand(n *node, f uint8) operand {
-	if n.Wide() == (n.Op == riscv.FCVTFF) {
-		e.immediate(cmp, 0, floatReg(f).plus(4), -1)
-		e.exit(notEqual, n)
+	m := mirror(f)
+	if n.Wide() != (n.Op == riscv.FCVTFF) || e.known.floats.boxed.has(f) {
+		return m
 	}
-	return mirror(f)
+	if e.testResults(); m.memory {
+		e.immediate(cmp, 0, m.plus(4), -1)
+		e.exit(notEqual, n)
+	} else {
+		e.vex(testVectors, m.base, 0, direct(boxMask))
+		e.exit(notBelow, n)
+	}
+	e.known.floats.boxed |= floatsOf(f)
+	return m
 }
 
-func (e *emitter) loadFloat(to reg, scalar opcode, from operand) {
+// loadFloat copies a whole register, with the box of a single.
+func (e *emitter) loadFloat(to reg, from operand) {
 	if from.memory {
-		e.vex(floatLoad|scalar, to, 0, from)
-	} else {
+		e.vex(floatLoad|pF2, to, 0, from)
+	} else if from.base != to {
 		e.vex(moveVector, to, 0, from)
 	}
 }
 
-// floatBits is floatOperand for the host's integer instructions.
-func (e *emitter) floatBits(n *node, f uint8) operand {
-	e.floatOperand(n, f)
+// inVector returns a host register that holds a value: its own, or else scratch.
+func (e *emitter) inVector(value operand, scratch reg) reg {
+	if !value.memory {
+		return value.base
+	}
+	e.loadFloat(scratch, value)
+	return scratch
+}
+
+// floatInState returns a register's place in the State, which is up to date for now.
+func (e *emitter) floatInState(f uint8) operand {
+	if isResidentFloat(f) {
+		e.vex(floatStore|pF2, mirror(f).base, 0, floatReg(f))
+	}
 	return floatReg(f)
 }
 
-// writeFloat sets n's result from xmm0.
-func (e *emitter) writeFloat(n *node) {
-	e.vex(floatStore|widthOf(n.Wide()).scalar, xmm0, 0, floatReg(n.Rd))
-	e.box(n.Rd, n.Wide())
-	if m := mirror(n.Rd); !m.memory && n.Wide() {
-		e.vex(moveVector, m.base, 0, direct(xmm0))
-	} else if !m.memory {
-		e.vex(orVectors, m.base, xmm0, direct(boxMask))
+// floatTarget returns the host register in which to compute a value for f.
+func (e *emitter) floatTarget(f uint8) reg {
+	if m := mirror(f); !m.memory {
+		return m.base
 	}
+	return xmm0
+}
+
+// commitFloat sets a register from its floatTarget, where a single is boxed.
+func (e *emitter) commitFloat(f uint8, isDouble bool) {
+	if !isResidentFloat(f) {
+		e.vex(floatStore|pF2, e.floatTarget(f), 0, floatReg(f))
+	}
+	e.known.floats.forget(f, isDouble)
+}
+
+// writeFloat sets n's result from xmm0.
+func (e *emitter) writeFloat(n *node) { e.writeFloatFrom(xmm0, n.Rd, n.Wide()) }
+
+func (e *emitter) writeFloatFrom(from reg, f uint8, isDouble bool) {
+	if isDouble {
+		e.loadFloat(e.floatTarget(f), direct(from))
+	} else {
+		e.vex(orVectors, e.floatTarget(f), from, direct(boxMask))
+	}
+	e.commitFloat(f, isDouble)
 }
 
 // writeFloatBits sets a floating-point register from rcx.
 func (e *emitter) writeFloatBits(f uint8, isDouble bool) {
-	e.op(store|widthOf(isDouble).integer, rcx, floatReg(f))
-	e.box(f, isDouble)
-	if m := mirror(f); !m.memory {
-		if e.vex(toVector|wide, m.base, 0, direct(rcx)); !isDouble {
-			e.vex(orVectors, m.base, m.base, direct(boxMask))
-		}
-	}
-}
-
-func (e *emitter) box(f uint8, isDouble bool) {
-	if !isDouble {
-		e.op(movImm, 0, floatReg(f).plus(4))
-		e.int32(-1)
-	}
-}
-
-// arithmetic leaves its result in xmm0.
-func (e *emitter) arithmetic(n *node, w width) {
-	a := e.floatOperand(n, n.Rs1)
-	if n.Op == riscv.FCVTFF {
-		from := widthOf(!n.Wide()).scalar
-		e.loadFloat(xmm0, from, a)
-		e.vex(otherWidth|from, xmm0, xmm0, direct(xmm0))
-		return
-	}
-	e.loadFloat(xmm0, w.scalar, a)
-	switch n.Op {
-	case riscv.FSQRT:
-		e.vex(squareRoot|w.scalar, xmm0, xmm0, direct(xmm0))
-	case riscv.FADD, riscv.FSUB, riscv.FMUL, riscv.FDIV:
-		e.vex([...]opcode{floatAdd, floatSubtract, floatMultiply, floatDivide}[n.Op-riscv.FADD]|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
-	default:
-		e.loadFloat(xmm1, w.scalar, e.floatOperand(n, n.Rs2))
-		e.vex(fusedFirst+2*opcode(n.Op-riscv.FMADD)|w.integer, xmm0, xmm1, e.floatOperand(n, n.Rs3()))
-	}
+	e.vex(toVector|wide, e.floatTarget(f), 0, direct(rcx))
+	e.writeFloatFrom(e.floatTarget(f), f, isDouble)
 }
 
 func (e *emitter) toInteger(n *node, w width) {
@@ -195,9 +198,9 @@ func (e *emitter) toInteger(n *node, w width) {
 	size, convert := wide, truncate
 	switch mode := n.Rounding(); {
 	case n.Op == riscv.FCVTWU:
-		e.exitUnlessBelow(n, floatReg(n.Rs1), 1<<32)
+		e.exitUnlessBelow(n, e.floatInState(n.Rs1), 1<<32)
 	case n.Op == riscv.FCVTLU:
-		e.exitUnlessBelow(n, floatReg(n.Rs1), 1<<63)
+		e.exitUnlessBelow(n, e.floatInState(n.Rs1), 1<<63)
 	case softfloat.Down <= mode && mode <= softfloat.NearestAway:
 		// What is out of range for 64 bits is whole already, so this raises no flag too many.
 		e.makeWhole(a, w, mode)
@@ -224,7 +227,7 @@ func (e *emitter) makeWhole(a operand, w width, mode uint8) {
 		e.vex(roundSingle+w.integer/wide, to, xmm1, direct(xmm1))
 		e.byte(how)
 	}
-	e.loadFloat(xmm1, w.scalar, a)
+	e.loadFloat(xmm1, a)
 	if mode != softfloat.NearestAway {
 		round(xmm0, down+mode-softfloat.Down)
 		return
@@ -276,21 +279,27 @@ func (e *emitter) exitUnlessExact(n *node) {
 }
 
 func (e *emitter) injectSign(n *node, w width) {
-	a, b := e.floatBits(n, n.Rs1), e.floatBits(n, n.Rs2)
-	e.op(load|w.integer, rcx, b)
-	if n.Op != riscv.FSGNJ || n.Rs1 != n.Rs2 {
-		// Make the top bit say whether the sign changes.
-		if n.Op != riscv.FSGNJX {
-			e.op(xor.from()|w.integer, rcx, a)
-		}
-		if n.Op == riscv.FSGNJN {
-			e.op(unary|w.integer, not, direct(rcx))
-		}
-		e.shift(shr, w.integer, direct(rcx), 63) // the host takes 31 for a single
-		e.shift(shl, w.integer, direct(rcx), 63)
-		e.op(xor.from()|w.integer, rcx, a)
+	a, b, to := e.floatOperand(n, n.Rs1), e.floatOperand(n, n.Rs2), e.floatTarget(n.Rd)
+	if n.Op == riscv.FSGNJ && n.Rs1 == n.Rs2 {
+		e.loadFloat(to, a)
+		e.commitFloat(n.Rd, n.Wide())
+		return
 	}
-	e.writeFloatBits(n.Rd, n.Wide())
+	// Make the sign of xmm0 say whether that of a changes.
+	change := e.inVector(b, xmm0)
+	if n.Op != riscv.FSGNJX {
+		e.vex(xorVectors, xmm0, change, direct(e.inVector(a, xmm1)))
+		change = xmm0
+	}
+	e.constant(rcx, int64((softfloat.Single + softfloat.Format(w.integer/wide)).Sign()))
+	e.vex(toVector|wide, xmm1, 0, direct(rcx))
+	if n.Op == riscv.FSGNJN {
+		e.vex(andNotVectors, xmm0, change, direct(xmm1))
+	} else {
+		e.vex(andVectors, xmm0, change, direct(xmm1))
+	}
+	e.vex(xorVectors, to, xmm0, direct(e.inVector(a, xmm1)))
+	e.commitFloat(n.Rd, n.Wide())
 }
 
 func (e *emitter) minOrMax(n *node, w width) {
@@ -298,8 +307,8 @@ func (e *emitter) minOrMax(n *node, w width) {
 	if n.Op == riscv.FMAX || n.Op == riscv.FMAXM {
 		choose, zeros = floatMax, andVectors
 	}
-	e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
-	e.loadFloat(xmm1, w.scalar, e.floatOperand(n, n.Rs2))
+	e.loadFloat(xmm0, e.floatOperand(n, n.Rs1))
+	e.loadFloat(xmm1, e.floatOperand(n, n.Rs2))
 	e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm1))
 	e.exit(unordered, n)
 	differ := e.skip(notEqual)

@@ -33,14 +33,14 @@ func (e *emitter) half(outer *node) {
 	}
 	switch single := widthOf(false); {
 	case n.Op == riscv.FMVXF:
-		e.op(movsx16, rcx, floatReg(n.Rs1))
+		e.op(movsx16, rcx, e.floatInState(n.Rs1))
 		e.write(n.Rd, rcx)
 	case n.Op == riscv.FMVFX:
 		e.move(rcx, e.guest[n.Rs1])
 		e.writeHalfBits(n.Rd)
 	case n.Op == riscv.FSGNJ:
 		e.requireHalf(&n, n.Rs1)
-		e.move(rcx, floatReg(n.Rs1))
+		e.move(rcx, e.floatInState(n.Rs1))
 		e.writeHalfBits(n.Rd)
 	case n.Op == riscv.FCVTFF:
 		e.convertHalf(&n)
@@ -68,14 +68,14 @@ func (e *emitter) half(outer *node) {
 
 // requireHalf leaves n to the interpreter unless a register holds a boxed half.
 func (e *emitter) requireHalf(n *node, f uint8) {
-	e.immediate(cmp, wide, floatReg(f), -1<<16)
+	e.immediate(cmp, wide, e.floatInState(f), -1<<16)
 	e.exit(below, n)
 }
 
 // loadHalf leaves a half as a single, with zeros beside it.
 func (e *emitter) loadHalf(n *node, to reg, f uint8) {
 	e.requireHalf(n, f)
-	e.op(movzx16, rcx, floatReg(f))
+	e.op(movzx16, rcx, e.floatInState(f))
 	e.vex(toVector, to, 0, direct(rcx))
 	e.vex(fromHalves, to, 0, direct(to))
 }
@@ -125,12 +125,12 @@ func (e *emitter) convertHalf(n *node) {
 	const fromSingle, fromDouble = 0, 1
 	switch n.Rs2 {
 	case fromSingle:
-		e.immediate(cmp, 0, floatReg(n.Rs1).plus(4), -1)
+		e.immediate(cmp, 0, e.floatInState(n.Rs1).plus(4), -1)
 		e.exit(notEqual, n)
-		e.vex(toVector, xmm0, 0, floatReg(n.Rs1))
+		e.vex(toVector, xmm0, 0, e.floatInState(n.Rs1))
 		e.writeHalf(n)
 	case fromDouble:
-		e.move(rcx, floatReg(n.Rs1))
+		e.move(rcx, e.floatInState(n.Rs1))
 		e.writeHalfFromDouble(n)
 	default:
 		e.loadHalf(n, xmm0, n.Rs1)

@@ -144,9 +144,9 @@ func (e *emitter) compareTag(tags, base operand, low, last int32) {
 
 var transfers = [...]opcode{
 	riscv.LB: movsx8, riscv.LH: movsx16, riscv.LW: movsxd, riscv.LD: load | wide,
-	riscv.LBU: movzx8, riscv.LHU: movzx16, riscv.LWU: load, riscv.FLW: load, riscv.FLD: load | wide,
+	riscv.LBU: movzx8, riscv.LHU: movzx16, riscv.LWU: load, riscv.FLW: floatLoad | pF3, riscv.FLD: floatLoad | pF2,
 	riscv.SB: store8, riscv.SH: store | p66, riscv.SW: store, riscv.SD: store | wide,
-	riscv.FSW: store, riscv.FSD: store | wide,
+	riscv.FSW: floatStore | pF3, riscv.FSD: floatStore | pF2,
 }
 
 // transfer moves the data of a load or store, without changing rax.
@@ -154,14 +154,13 @@ func (e *emitter) transfer(n *node, memory operand) {
 	op := transfers[n.Op]
 	switch {
 	case n.Op == riscv.FLW || n.Op == riscv.FLD:
-		e.op(op, rcx, memory)
-		e.writeFloatBits(n.Rd, n.Op == riscv.FLD)
+		e.vex(op, e.floatTarget(n.Rd), 0, memory)
+		e.writeFloatFrom(e.floatTarget(n.Rd), n.Rd, n.Op == riscv.FLD)
 	case n.Op.IsLoad():
 		e.op(op, e.target(n.Rd), memory)
 		e.write(n.Rd, e.target(n.Rd))
 	case n.Op == riscv.FSW || n.Op == riscv.FSD:
-		e.op(op&wide|load, rcx, floatReg(n.Rs2))
-		e.op(op, rcx, memory)
+		e.vex(op, e.inVector(mirror(n.Rs2), xmm0), 0, memory)
 	case n.Rs2 == 0:
 		e.constant(rcx, 0)
 		e.op(op, rcx, memory)

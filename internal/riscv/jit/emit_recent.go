@@ -92,7 +92,7 @@ func (e *emitter) zeroBlock(n *node) {
 func (e *emitter) accessHalf(n *node) {
 	if n.Op == riscv.FSH {
 		e.hostAddress(n, writeTags, e.guest[n.Rs1], n.Imm, 2)
-		e.op(load, rcx, floatReg(n.Rs2))
+		e.op(load, rcx, e.floatInState(n.Rs2))
 		e.op(store|p66, rcx, at(rax, n.Imm))
 		return
 	}
@@ -112,7 +112,7 @@ func (e *emitter) zfa(n *node) {
 		e.minOrMax(n, w) // they differ only for NaNs
 	case riscv.FLEQ, riscv.FLTQ:
 		const lessOrEqualQuietly = 0x12 // and the one before for less
-		e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
+		e.loadFloat(xmm0, e.floatOperand(n, n.Rs1))
 		e.vex(compareToMask|w.scalar, xmm0, xmm0, e.floatOperand(n, n.Rs2))
 		e.byte(lessOrEqualQuietly - byte(n.Op-riscv.FLEQ))
 		e.vex(fromVector, xmm0, 0, direct(rcx))
@@ -127,7 +127,7 @@ func (e *emitter) zfa(n *node) {
 		if n.Op == riscv.FROUND {
 			how |= withoutInexact
 		}
-		e.loadFloat(xmm0, w.scalar, e.floatOperand(n, n.Rs1))
+		e.loadFloat(xmm0, e.floatOperand(n, n.Rs1))
 		e.vex(roundSingle+w.integer/wide, xmm0, xmm0, direct(xmm0))
 		e.byte(how)
 		e.vex(compareQuietly|w.compare, xmm0, 0, direct(xmm0))

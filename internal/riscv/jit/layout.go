@@ -38,13 +38,18 @@ var usual = func() (places places) {
 }()
 
 // mirrored lists the floating-point registers that compilers use first. Each has a mirror in a host register,
-// from firstMirror on, which spares a chain of operations the wait for memory. The State always has them too.
+// from firstMirror on. The State gets the first residentFloats when generated code is left. It always has the others too,
+// since vector instructions borrow their mirrors.
 var mirrored = [...]uint8{15, 14, 13, 12, 11, 10, 0, 1, 2, 3, 8, 9, 18}
 
 const (
 	firstMirror reg = 2
 	boxMask     reg = 15 // holds the upper half of a boxed single
+
+	residentFloats = firstBorrowed - firstMirror
 )
+
+func isResidentFloat(f uint8) bool { return slices.Contains(mirrored[:residentFloats], f) }
 
 // mirror returns the quickest place to read a floating-point register from.
 func mirror(f uint8) operand {

@@ -241,6 +241,9 @@ func (a *assembler) leave() {
 	for _, r := range resident {
 		a.op(store|wide, r.host, home(r.guest))
 	}
+	for _, f := range mirrored[:residentFloats] {
+		a.vex(floatStore|pF2, mirror(f).base, 0, floatReg(f))
+	}
 	a.op(store|wide, rsp, topField)
 	a.move(rsp, hostStackField)
 	a.readHostFlags()

@@ -295,7 +295,7 @@ func (v *vectorEmitter) loadScalar() {
 	case v.FromImmediate:
 		v.constant(rax, int64(v.Immediate))
 	case v.FromF:
-		v.move(rax, floatReg(v.Vs1))
+		v.move(rax, v.floatInState(v.Vs1))
 	default:
 		v.move(rax, v.guest[v.Vs1])
 	}

@@ -24,7 +24,7 @@ func (v *vectorEmitter) requireFloats() {
 	if w := v.groups.B.Width; v.FromF && w == vector.W16 {
 		v.requireHalf(v.n, v.Vs1)
 	} else if v.FromF && w == vector.W32 {
-		v.immediate(cmp, 0, floatReg(v.Vs1).plus(4), -1)
+		v.immediate(cmp, 0, v.floatInState(v.Vs1).plus(4), -1)
 		v.exit(notEqual, v.n)
 	}
 }

@@ -195,6 +195,9 @@ func (a *assembler) op(op opcode, r reg, rm operand) {
 func (a *assembler) vex(op opcode, r, v reg, rm operand) {
 	escape, rxb := byte(op>>escapeShift&3), extensions(r, rm)
 	last := byte(^v&15)<<3 | byte(op>>prefixShift&3)
+	if rm.inWindow {
+		a.code = append(a.code, 0x65)
+	}
 	if escape == 1 && rxb == 0 && op&wide == 0 {
 		a.code = append(a.code, 0xc5, 0x80|last)
 	} else {
