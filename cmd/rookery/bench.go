@@ -80,7 +80,7 @@ toolchains, modelled-cargo and tree use images of their own, which these make:
 			o.Rate = bench.BurstyRate
 		}
 		if connects := state.address != "" || state.key != ""; connects || state.dir != "" {
-			c, err := state.open()
+			c, err := state.openAsAdministrator()
 			if err != nil {
 				return err
 			}

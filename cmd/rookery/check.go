@@ -107,7 +107,7 @@ func chooseChip(o *check.Options, state *stateFlag, f *chipFlags) (err error) {
 	case errDiary == nil && diary.Size() > check.MaxDiary:
 		err = fmt.Errorf("--diary: %w", hostfile.TooLargeError{Limit: check.MaxDiary})
 	case state.isSet():
-		o.Running, err = state.open()
+		o.Running, err = state.openAsAdministrator()
 	case o.Diary != "":
 		err = errors.New("--diary is for a running chip: give that with --state")
 	default:

@@ -25,7 +25,7 @@ func faultCommand() *cobra.Command {
 		sub := &cobra.Command{
 			Use: use, Short: short, Args: args, ValidArgsFunction: cobra.NoFileCompletions,
 			RunE: func(_ *cobra.Command, args []string) error {
-				c, err := state.open()
+				c, err := state.openAsAdministrator()
 				if err != nil {
 					return err
 				}

@@ -168,7 +168,7 @@ func addStateFlagAs(cmd *cobra.Command, usage string) *stateFlag {
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&f.dir, "state", "", usage)
 	flags.StringVar(&f.address, "connect", "", "in place of --state, the `ADDRESS` of any of the chip's hosts, or several with commas")
-	flags.StringVar(&f.key, "key", "", "with --connect, the `FILE` that has the chip's key")
+	flags.StringVar(&f.key, "key", "", "with --connect, the `FILE` that has the chip's key, or a user's")
 	must(cmd.MarkPersistentFlagDirname("state"))
 	return f
 }

@@ -41,7 +41,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 	cmd.Flags().StringVar(&opts.Into, "into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
 	cmd.RunE = func(cmd *cobra.Command, others []string) error {
-		c, err := state.open()
+		c, err := state.openAsAdministrator()
 		switch {
 		case err != nil:
 			return err

@@ -30,6 +30,9 @@ func hostsCommand() *cobra.Command {
 				if len(c.Hosts) == 0 {
 					return fmt.Errorf("the chip in %s is on this machine alone: see docs/hosts.md", c.State)
 				}
+				if err := checkAdministrator(c); err != nil && sub.Name() != "list" {
+					return err
+				}
 				ctx, stop := interruptible(sub)
 				defer stop()
 				return do(ctx, c, args)

@@ -23,7 +23,7 @@ is 1 if a kernel fails again.`,
 	}
 	state := addStateFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := state.open()
+		c, err := state.openAsAdministrator()
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ On many hosts it reads the disks of all on which "rookery host" runs, and of any
 	state, into := addStateFlag(cmd), cmd.Flags().String("into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
 	cmd.RunE = func(cmd *cobra.Command, others []string) error {
-		c, err := state.open()
+		c, err := state.openAsAdministrator()
 		if err != nil {
 			return err
 		}

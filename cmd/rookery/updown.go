@@ -85,7 +85,7 @@ func downCommand() *cobra.Command {
 	}
 	state := addStateFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := state.open()
+		c, err := state.openAsAdministrator()
 		if err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ If something on the chip changes a file while it is read, the archive is written
 		if args[0] == "-" && term.IsTerminal(int(os.Stdout.Fd())) {
 			return errors.New("stdout is a terminal: give a FILE, or redirect it")
 		}
-		c, err := state.open()
+		c, err := state.openAsAdministrator()
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ type Source interface {
 	// Jobs lists the chip's jobs in the order of their ids.
 	Jobs(ctx context.Context) ([]message.Job, error)
 	Volumes(ctx context.Context) ([]*archive.Volume, error)
+	Users(ctx context.Context) ([]message.User, error)
 	Processes(ctx context.Context) ([]message.Process, error)
 	// Kill ends a job, and keeps its results.
 	Kill(ctx context.Context, id message.JobID) error
@@ -206,6 +207,10 @@ func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
 	if err != nil {
 		return nil, err
 	}
+	users, err := s.Users(ctx)
+	if err != nil {
+		return nil, err
+	}
 	unused := make([]message.JobID, c.Kernels())
 	err = parallel.Each(len(unused), 64, func(kernel int) (err error) {
 		unused[kernel], err = s.UnusedJobID(ctx, kernel)
@@ -214,11 +219,11 @@ func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewHeader(c, volumes, c.JobBase+uint64(slices.Max(unused)))
+	return NewHeader(c, volumes, users, c.JobBase+uint64(slices.Max(unused)))
 }
 
 // NewHeader begins the archive of a chip.
-func NewHeader(c *chip.Chip, volumes []*archive.Volume, lastJob uint64) (*archive.Header, error) {
+func NewHeader(c *chip.Chip, volumes []*archive.Volume, users []message.User, lastJob uint64) (*archive.Header, error) {
 	description := c.Description
 	description.Hosts = nil
 	text, err := json.Marshal(description)
@@ -226,9 +231,13 @@ func NewHeader(c *chip.Chip, volumes []*archive.Volume, lastJob uint64) (*archiv
 	if len(volumes) > 0 {
 		features = append(features, archive.FeatureVolumes)
 	}
+	var keys []*archive.User
+	for _, u := range users {
+		keys = append(keys, &archive.User{Name: u.Name, PublicKey: u.PublicKey[:]})
+	}
 	return &archive.Header{
 		WrittenBy: release.Version(), Chip: text, ImageName: []byte(c.ImageName), ImageHash: c.Image[:],
-		LastJobId: lastJob, Volumes: volumes, RequiredFeatures: features,
+		LastJobId: lastJob, Volumes: volumes, Users: keys, RequiredFeatures: features,
 	}, err
 }
 

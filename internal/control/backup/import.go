@@ -43,6 +43,13 @@ func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
 			return err
 		}
 	}
+	for _, u := range f.header.Users {
+		user := message.User{Name: u.Name}
+		copy(user.PublicKey[:], u.PublicKey)
+		if err := client.AddUser(ctx, c, user); err != nil {
+			return err
+		}
+	}
 	if err := f.compare(ctx, c); err != nil {
 		return fmt.Errorf("checking the new chip against the archive: %w", err)
 	}

@@ -39,6 +39,10 @@ func (s *thisRelease) Volumes(ctx context.Context) (volumes []*archive.Volume, _
 	return volumes, err
 }
 
+func (s *thisRelease) Users(ctx context.Context) ([]message.User, error) {
+	return client.Users(ctx, s.chip)
+}
+
 func (s *thisRelease) Processes(ctx context.Context) ([]message.Process, error) {
 	return client.Processes(ctx, s.chip)
 }

@@ -27,7 +27,11 @@ func LoadKey(path string) ([]byte, error) {
 			return nil, fmt.Errorf("making the chip's key: %w", err)
 		}
 	}
-	return readKey(path)
+	key, err := readKey(path)
+	if user := instance.UserOf(key).Name; user != "" {
+		return nil, fmt.Errorf("%s is the key of the user %s, and a host needs the chip's own", path, user)
+	}
+	return key, err
 }
 
 func readKey(path string) ([]byte, error) {
@@ -36,7 +40,7 @@ func readKey(path string) ([]byte, error) {
 	}
 	const maxKeyFile = 1 << 20
 	key, err := hostfile.ReadFileWithin(path, maxKeyFile)
-	if err == nil && len(key) != len(instance.NewKey()) {
+	if err == nil && len(key) != len(instance.NewKey()) && instance.UserOf(key).Name == "" {
 		err = fmt.Errorf("%s is not a chip's key: copy one from another host, or remove it to have one made", path)
 	}
 	return key, err

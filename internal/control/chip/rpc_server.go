@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +25,7 @@ type rpcServer struct {
 	process string
 	// succession is the last that the folder had recorded when this server began.
 	succession Succession
+	passes     passes
 	busy       sync.RWMutex // read-locked by an RPC that must be answered before the host ends
 }
 
@@ -53,7 +55,9 @@ func (o *rpcServer) isFor(identity string) bool {
 }
 
 // Answer implements instance.RPCServer.
-func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) {
+func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, false) }
+
+func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
 	var e rpc
 	var answer outcome
 	decoder := json.NewDecoder(conn)
@@ -64,6 +68,8 @@ func (o *rpcServer) Answer(ctx context.Context, conn net.Conn) {
 	}
 	switch c, s := o.chip.Load(), o.controller.Load(); {
 	case err != nil:
+	case toUser && !slices.Contains(forUsers, e.Verb):
+		err = instance.ErrNotAdministrator
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
 	case e.Verb == send:

@@ -95,7 +95,7 @@ func Debug(ctx context.Context, c *chip.Chip, pid int32, listener net.Listener, 
 		case isAnswer && begun:
 			offer(d.answers, answer)
 		case answer.Failed:
-			return fmt.Errorf("process %d is not running, or has a debugger already: see `rookery ps`", pid)
+			return fmt.Errorf("process %d is not running, or has a debugger already, or is another user's: see `rookery ps`", pid)
 		case isAnswer:
 			begun = true
 			attached()

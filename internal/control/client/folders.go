@@ -126,6 +126,11 @@ func (s *session) adoptFolders(ctx context.Context, start message.Start) error {
 		return nil
 	}
 	s.start = start
+	if s.chip.User() != "" {
+		for i, m := range s.start.Mounts {
+			s.start.Mounts[i].Live.Account = m.Offered
+		}
+	}
 	if err := s.redirectFolders(); err != nil {
 		return err
 	}

@@ -69,7 +69,10 @@ const KillsAtOnce = 64
 // KillAll is Kill for every job that the caller may end. Those of a kernel that is silent are left, and the error says so.
 func KillAll(ctx context.Context, c *chip.Chip, discard bool) error {
 	jobs, unlisted := ListJobs(ctx, c, message.ListJobs{Partial: true})
-	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return j.State == message.Finished && !discard })
+	user := c.User()
+	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool {
+		return j.State == message.Finished && !discard || user != "" && j.Owner != user
+	})
 	return errors.Join(unlisted, parallel.Each(len(jobs), KillsAtOnce, func(i int) error {
 		l, _, err := question[message.Killed](ctx, c, jobs[i].ID, message.Kill{Job: jobs[i].ID, Discard: discard, IfThere: true})
 		if err == nil {

@@ -17,6 +17,8 @@ import (
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/store"
@@ -42,7 +44,13 @@ func (r *Result) archiveChip(ctx context.Context, c *chip.Chip, h chip.History, 
 	for _, j := range r.Jobs {
 		r.LastJobID = max(r.LastJobID, uint64(j.ID))
 	}
-	header, err := backup.NewHeader(c, volumes, r.LastJobID)
+	var users message.Users
+	for _, n := range h.Kernels {
+		if n != nil && job.Users(n).Version > users.Version {
+			users = job.Users(n)
+		}
+	}
+	header, err := backup.NewHeader(c, volumes, users.List, r.LastJobID)
 	if err != nil {
 		return err
 	}

@@ -172,6 +172,7 @@ func (o *oldChip) Kill(ctx context.Context, id message.JobID) error {
 
 // Volumes came after the first release.
 func (o *oldChip) Volumes(context.Context) ([]*archive.Volume, error) { return nil, nil }
+func (o *oldChip) Users(context.Context) ([]message.User, error)      { return nil, nil }
 
 func (o *oldChip) Exec(ctx context.Context, program string, kernel int, _ []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
 	// Package exec would wait for the end of stdin even if the command had died.

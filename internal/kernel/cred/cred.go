@@ -22,6 +22,9 @@ type Credentials struct {
 	Groups                                               []uint32
 	Effective, Permitted, Inheritable, Bounding, Ambient Set
 	Securebits                                           uint32
+	// Tenant stands for the user of the chip whose job this is, and never changes. Unless it is 0, no capability gives
+	// any right over the threads of another.
+	Tenant uint64
 }
 
 // IDs are the four that a thread has of a user, or of a group. FS is the one for files.
@@ -66,7 +69,7 @@ func (c *Credentials) Get() Credentials {
 
 func (c Credentials) freeze() *Credentials {
 	if c.User == root.User && c.Group == root.Group && len(c.Groups) == 0 &&
-		c.Effective&c.Permitted&c.Bounding == All && c.Inheritable|c.Ambient == 0 && c.Securebits == 0 {
+		c.Effective&c.Permitted&c.Bounding == All && c.Inheritable|c.Ambient == 0 && c.Securebits == 0 && c.Tenant == 0 {
 		return nil
 	}
 	return &c

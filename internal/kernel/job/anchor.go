@@ -88,24 +88,18 @@ func Receive(n *node.Node, in machine.Input) {
 	n.Ticks++
 	defer n.Drain()
 	s := part.Of(n)
-	c, f := s.clients[in.From], s.followers[in.From]
-	if in.Detached && fs.IsFolderServer(n, in.From, nil) {
-		fs.ReceiveFromServer(n, in.From, nil)
-		return
-	} else if in.Detached {
-		proc.RemoveObserver(n, in.From)
-		proc.RemoveDebugger(n, in.From)
-		socket.RemoveGateway(n, in.From)
-		importsPart.Of(n).detach(n, in.From)
-		if c != nil {
-			c.detach(n)
-		} else if f != nil {
-			f.detach()
-		}
+	if in.Detached {
+		s.detach(n, in.From)
 		return
 	}
 	n.Charge(len(in.Payload))
-	switch m, err := codec.Decode(in.Payload); {
+	m, err := codec.Decode(in.Payload)
+	if envelope, is := m.(message.FromUser); is && err == nil {
+		if m = s.unwrap(n, in.From, envelope); m == nil {
+			return
+		}
+	}
+	switch c, f := s.clients[in.From], s.followers[in.From]; {
 	case err != nil:
 		refuse(n, in.From, "kernel %d cannot read what the client sent: %v", n.ID, err)
 	case m == any(event.Receipt{}):
@@ -121,6 +115,25 @@ func Receive(n *node.Node, in machine.Input) {
 	}
 }
 
+// detach is for an attachment that has ended, or whose key has been revoked.
+func (s *state) detach(n *node.Node, peer machine.Peer) {
+	delete(usersPart.Of(n).attached, peer)
+	if fs.IsFolderServer(n, peer, nil) {
+		fs.ReceiveFromServer(n, peer, nil)
+		return
+	}
+	c, f := s.clients[peer], s.followers[peer]
+	proc.RemoveObserver(n, peer)
+	proc.RemoveDebugger(n, peer)
+	socket.RemoveGateway(n, peer)
+	importsPart.Of(n).detach(n, peer)
+	if c != nil {
+		c.detach(n)
+	} else if f != nil {
+		f.detach()
+	}
+}
+
 // open takes the first message of a conversation. Any other is from a client that has just lost its job.
 func (s *state) open(n *node.Node, from machine.Peer, m any) {
 	if handled := importsPart.Of(n).receive(n, from, m); handled {
@@ -131,7 +144,7 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		if m.Op == debug.Attach {
 			proc.AddDebugger(n, from)
 		}
-		n.Spawn(&debugging{client: from, request: m})
+		n.Spawn(newDebugging(n, from, m))
 	case message.Start:
 		if m.Debug {
 			proc.AddDebugger(n, from)
@@ -171,6 +184,14 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		n.Spawn(&volumeCommand{client: from, request: &fs.SetQuota{Name: m.Name, Quota: m.Quota}})
 	case message.RemoveVolume:
 		n.Spawn(&volumeCommand{client: from, name: m.Name, request: fs.RemoveVolume(m)})
+	case message.HoldKey:
+		n.TellClient(from, m)
+	case message.ListUsers:
+		n.TellClient(from, Users(n))
+	case message.AddUser:
+		n.Spawn(&userCommand{client: from, user: m.User, adds: true})
+	case message.RevokeUser:
+		n.Spawn(&userCommand{client: from, user: message.User{Name: m.Name}})
 	case message.Regroup:
 		regroup(n, from, m)
 	}

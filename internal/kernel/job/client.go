@@ -233,7 +233,7 @@ func (c *client) receive(n *node.Node, m any) {
 		}
 	case debug.Request:
 		if j.root != nil {
-			n.Spawn(&debugging{client: c.peer, request: m})
+			n.Spawn(newDebugging(n, c.peer, m))
 		}
 	case message.Stop:
 		j.timeOut(n)

@@ -4,6 +4,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
@@ -18,8 +19,14 @@ var ProcessText func(t *node.Task, q *fs.Query, pid proc.PID, name string) ([]by
 type debugging struct {
 	client  machine.Peer
 	request debug.Request
+	tenant  uint64
+	check   node.Ask
 	process node.Ask
 	query   fs.Query
+}
+
+func newDebugging(n *node.Node, client machine.Peer, request debug.Request) *debugging {
+	return &debugging{client: client, request: request, tenant: message.Tenant(userOf(n, client))}
 }
 
 func (d *debugging) Serve(t *node.Task) (any, error) {
@@ -33,6 +40,11 @@ func (d *debugging) Serve(t *node.Task) (any, error) {
 }
 
 func (d *debugging) ask(t *node.Task) (debug.Answer, error) {
+	if d.tenant != 0 {
+		if err := d.check.Do(t, t.Node.ID, proc.CheckTenant{PID: d.request.PID, Tenant: d.tenant}); err != nil {
+			return debug.Answer{}, err
+		}
+	}
 	if r := d.request; r.Op == debug.ReadProc {
 		text, err := ProcessText(t, &d.query, r.PID, string(r.Data))
 		return debug.Answer{Data: text}, err

@@ -138,7 +138,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
 	}
 	l.program = proc.Program{Argv: start.Args, Env: account.environment(start.Env), FS: view, Files: caps.NewTable(t.Node), Terminal: tty}
-	l.program.Credentials = account.credentials
+	l.program.Credentials = account.credentials.OfTenant(message.Tenant(start.Owner))
 	l.program.Quota = proc.Quota{Memory: start.Memory, Threads: start.PIDs}
 	if e := start.Emulated; e != nil {
 		l.program.Env, l.program.Limits, l.program.Ignored = start.Env, e.Limits, e.Ignored

@@ -143,7 +143,7 @@ func ownersSignal(n *node.Node, a *caps.Async, code, band int32) (node.ID, node.
 
 func signalFor(n *node.Node, a *caps.Async, info abi.SigInfo) (node.ID, node.Request) {
 	var by *Sender
-	if a.By.Acting().UID != 0 {
+	if a.By.Acting().UID != 0 || a.By.HasTenant() {
 		by = &Sender{Credentials: a.By}
 	}
 	switch owner, id := a.Owner, a.Owner.ID; {

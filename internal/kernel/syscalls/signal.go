@@ -218,7 +218,7 @@ var signallingOf = stateOf[signalling]()
 
 // sender describes the caller to the target of a signal. It may have to wait.
 func (c *Call) sender() (*proc.Sender, error) {
-	if c.Thread.Capable(abi.CAP_KILL) || c.Ask.Begun() {
+	if c.Thread.Capable(abi.CAP_KILL) && !c.Thread.Credentials.HasTenant() || c.Ask.Begun() {
 		return nil, nil
 	}
 	a, err := c.Attributes()

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"net"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -260,6 +261,7 @@ func ServeHost(ctx context.Context, rpcServer RPCServer, listener net.Listener) 
 	if err != nil {
 		return err
 	}
+	config = alsoForUsers(config)
 	if tcp, ok := listener.(*net.TCPListener); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(avoidPacing) // for those that it accepts
@@ -334,6 +336,19 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 		}
 	}
 	var near net.Conn
+	var caller net.Conn = far
+	answerRPC := rpcServer.Answer
+	if user := userIn(far.ConnectionState().PeerCertificates[0]); user.Name != "" {
+		lasts, end := context.WithCancel(ctx)
+		defer end()
+		pass, err := admitUser(lasts, rpcServer, user, req)
+		if err != nil {
+			_ = writeJSON(far, reply{strings.TrimPrefix(err.Error(), ErrRefused.Error()+": "), errors.Is(err, ErrRefused)})
+			return
+		}
+		defer context.AfterFunc(pass.Good, func() { plain.Close() })()
+		caller, answerRPC = newUserTunnel(far, pass), rpcServer.(UserServer).AnswerUser
+	}
 	switch id := req.Instance; {
 	case req.Build != c.Build:
 		_ = writeJSON(far, reply{fmt.Sprintf("it runs %s and this is %s; use one binary everywhere, or builds of one source: "+
@@ -344,8 +359,9 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 	case req.Identity == c.Identity && !req.History.Agrees(c.Membership().History()):
 		err = members.ErrOtherHistory
 	case req.RPCServer:
-		defer rpcServer.Answer(ctx, far)
+		defer answerRPC(ctx, far)
 	case req.Relay != nil && *req.Relay >= 0 && *req.Relay < len(c.Hosts):
+		caller = far // which must show its key to that host too
 		near, err = c.dialVia(ctx, direct, *req.Relay, req.Patience, req.Client)
 	case req.Clock:
 		defer c.serveClock(far)
@@ -373,10 +389,10 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 	}
 	_ = writeJSON(far, answer) // if it fails, so will the tunnel
 	if _ = far.SetDeadline(time.Time{}); near != nil && req.Tunnel != "" {
-		joinNamedClient(ctx, req.Tunnel, near, far)
+		joinNamedClient(ctx, req.Tunnel, near, caller)
 	} else if near != nil && req.Client {
-		joinClient(ctx, near, far)
+		joinClient(ctx, near, caller)
 	} else if near != nil {
-		join(near, far)
+		join(near, caller)
 	}
 }

@@ -21,24 +21,26 @@ func NewKey() []byte {
 var tlsConfigs sync.Map // by key
 
 // TLSConfig serves both ends. Each proves that it has the chip's one private key, so no authority,
-// host name or date comes into it.
+// host name or date comes into it. A user's key (users.go) serves only a caller.
 func TLSConfig(key []byte) (*tls.Config, error) {
 	if config, ok := tlsConfigs.Load(string(key)); ok {
 		return config.(*tls.Config), nil
 	}
-	if len(key) != ed25519.SeedSize {
-		return nil, fmt.Errorf("%w: a chip on several hosts needs its key, of %d bytes", ErrRefused, ed25519.SeedSize)
+	own, err := chipCertificate(key)
+	if UserOf(key).Name != "" {
+		own, err = tls.X509KeyPair(key, key)
 	}
-	private := ed25519.NewKeyFromSeed(key)
-	public := private.Public().(ed25519.PublicKey)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	if err != nil {
 		return nil, err
 	}
+	chip, err := x509.ParseCertificate(own.Certificate[len(own.Certificate)-1])
+	if err != nil {
+		return nil, err
+	}
+	public, _ := chip.PublicKey.(ed25519.PublicKey)
 	config := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		Certificates: []tls.Certificate{own},
 		ClientAuth:   tls.RequireAnyClientCert, SessionTicketsDisabled: true,
 		InsecureSkipVerify: true, // in favour of VerifyConnection
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -50,6 +52,16 @@ func TLSConfig(key []byte) (*tls.Config, error) {
 	}
 	tlsConfigs.Store(string(key), config)
 	return config, nil
+}
+
+func chipCertificate(key []byte) (tls.Certificate, error) {
+	if len(key) != ed25519.SeedSize {
+		return tls.Certificate{}, fmt.Errorf("%w: a chip on several hosts needs its key, of %d bytes", ErrRefused, ed25519.SeedSize)
+	}
+	private := ed25519.NewKeyFromSeed(key)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}, err
 }
 
 var errWrongKey = errors.New("the two ends have different keys; copy the chip's key from one of its hosts")

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"math"
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/channel"
@@ -151,4 +152,17 @@ func (c *Client) transmit(instance int, b channel.Batch) {
 	c.buf = appendFrame(c.buf, frameBatch, c.kernel, &b)
 	c.send(instance, c.buf)
 	c.buf = wire.Reuse(c.buf)
+}
+
+// MarkMessages returns a Client's frame with each message replaced by what mark makes of it. ok is false for any other frame.
+func MarkMessages(frame []byte, mark func([]byte) []byte) (marked []byte, ok bool) {
+	kind, kernel, body, ok := splitFrame(frame, math.MaxInt32)
+	var b channel.Batch
+	if !ok || kind != frameBatch || !wire.Decode(body, &b) || b.Token == 0 {
+		return nil, false
+	}
+	for i, message := range b.Messages {
+		b.Messages[i] = mark(message)
+	}
+	return appendFrame(nil, kind, kernel, &b), true
 }

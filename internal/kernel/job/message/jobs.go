@@ -165,7 +165,7 @@ type Job struct {
 	Output   int64    `json:"output_bytes"`
 	Dir      string   `json:"dir"`
 	Args     []string `json:"args"`
-	Priority int      `json:"priority"`
+	Priority int      `json:"priority,omitempty"`
 	// WaitsFor and Place are those of its Waiter, if it is Queued.
 	WaitsFor string `json:"waits_for,omitempty"`
 	Place    int    `json:"place,omitempty"`

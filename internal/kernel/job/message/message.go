@@ -142,6 +142,8 @@ type Mount struct {
 	// Live, unless it is zero, is the host's folder that appears there, and Dir its path. Its server must attach (package foldermsg).
 	Live foldermsg.Folder
 	Dir  string
+	// Offered is the Account of Live as a user has named it. The kernel sets it, and gives Live one that is only that user's.
+	Offered foldermsg.Account
 	// Volume, unless it is empty, is the name of the chip's volume that appears there.
 	Volume string
 	// Folder is the tree that any other starts as. Its changes go nowhere.

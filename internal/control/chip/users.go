@@ -1,0 +1,140 @@
+package chip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/replication/instance"
+)
+
+// The kernels keep the list of users. A host holds an attachment for each key that is in use there, on which a kernel tells it of
+// the key's revocation. So it keeps nothing that could be stale after a restart, and does nothing while no user calls.
+
+// User is the name in the key by which the chip is reached. It is empty for the administrator.
+func (c *Chip) User() string { return instance.UserOf(c.Key).Name }
+
+// forUsers are the RPCs that a job's client and `status` need.
+var forUsers = []verb{greet, look, feel, checkImage, lacks, receive, secure, send}
+
+const (
+	// passLinger is how long a key stays held after its last connection, so that the next command need not wait for a kernel.
+	passLinger = 30 * time.Second
+	// keyPatience is how long one kernel is given to say whether a key is good.
+	keyPatience = 3 * time.Second
+)
+
+// passes has the keys that a host holds.
+type passes struct {
+	mu   sync.Mutex
+	held map[instance.User]*heldKey
+}
+
+type heldKey struct {
+	good    context.Context
+	end     context.CancelCauseFunc
+	checked chan struct{} // is closed once a kernel has accepted it
+	uses    int
+}
+
+// AnswerUser implements instance.UserServer.
+func (o *rpcServer) AnswerUser(ctx context.Context, conn net.Conn) { o.answer(ctx, conn, true) }
+
+// Admit implements instance.UserServer.
+func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pass, error) {
+	c := o.chip.Load()
+	if c.Founders == nil {
+		return instance.Pass{}, errors.New("it is still waiting for the chip's other hosts")
+	}
+	key := o.passes.use(ctx, c, user)
+	select {
+	case <-key.checked:
+	case <-key.good.Done():
+	case <-time.After(2 * keyPatience):
+		return instance.Pass{}, errors.New("no kernel answers there, so it cannot tell whether this user's key is still good")
+	}
+	return instance.Pass{Good: key.good, Mark: func(m []byte) []byte { return markAs(user, m) }}, context.Cause(key.good)
+}
+
+func markAs(user instance.User, m []byte) []byte {
+	return codec.Append(nil, message.FromUser{User: message.User(user), Message: m})
+}
+
+// use has a key held until a while after ctx is done.
+func (p *passes) use(ctx context.Context, c *Chip, user instance.User) *heldKey {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	key := p.held[user]
+	if key == nil || key.good.Err() != nil {
+		key = &heldKey{checked: make(chan struct{})}
+		key.good, key.end = context.WithCancelCause(context.Background())
+		if p.held == nil {
+			p.held = map[instance.User]*heldKey{}
+		}
+		p.held[user] = key
+		go key.hold(c, user)
+	}
+	key.uses++
+	context.AfterFunc(ctx, func() { time.AfterFunc(passLinger, func() { p.release(user, key) }) })
+	return key
+}
+
+func (p *passes) release(user instance.User, key *heldKey) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if key.uses--; key.uses > 0 {
+		return
+	}
+	if key.end(nil); p.held[user] == key {
+		delete(p.held, user)
+	}
+}
+
+// hold goes from one kernel to another, since one that is blocked would say nothing of a revocation.
+func (k *heldKey) hold(c *Chip, user instance.User) {
+	accept := sync.OnceFunc(func() { close(k.checked) })
+	for patience := keyPatience; k.good.Err() == nil; patience = min(2*patience, passLinger) {
+		kernels, blocked := c.KernelIDs(), c.BlockedKernels()
+		if len(blocked) < len(kernels) {
+			kernels = slices.DeleteFunc(kernels, func(id int) bool { return slices.Contains(blocked, id) })
+		}
+		turn, cancel := context.WithTimeout(k.good, patience)
+		if err := c.holdKey(turn, kernels[rand.IntN(len(kernels))], user, accept); errors.As(err, new(revoked)) {
+			k.end(fmt.Errorf("%w: %w", instance.ErrRefused, err))
+		}
+		<-turn.Done()
+		cancel()
+	}
+}
+
+// revoked is a kernel's refusal of a key.
+type revoked string
+
+func (r revoked) Error() string { return string(r) }
+
+func (c *Chip) holdKey(ctx context.Context, kernel int, user instance.User, accept func()) error {
+	a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
+	if err != nil {
+		return err
+	}
+	defer func() { go a.Close() }() // which may wait
+	for err = a.Send(ctx, markAs(user, codec.Append(nil, message.HoldKey{}))); err == nil; {
+		var m any
+		m, err = node.ReadAsClient(func() ([]byte, error) { return a.Recv(ctx) })
+		switch m := m.(type) {
+		case message.HoldKey:
+			accept()
+		case message.Refused:
+			return revoked(m.Reason)
+		}
+	}
+	return err
+}
