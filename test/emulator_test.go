@@ -89,6 +89,12 @@ func TestTheEmulatorDoesAsQemu(t *testing.T) {
 	})
 }
 
+func TestTheEmulatorOnSeveralHosts(t *testing.T) {
+	t.Parallel()
+	first, _ := threeHostsWithTheImage(t)
+	asUnderQemu(t, first, emulatorScripts["sysroot"]+"\n"+emulatorScripts["changes between tests"])
+}
+
 // randomChanges is a script in which the host and the emulator take turns with a few names.
 func randomChanges(seed uint64, steps int) string {
 	random := rand.New(rand.NewPCG(seed, 0))

@@ -541,3 +541,13 @@ CASE(protect_changes_what_lies_before_a_hole) {
         *(volatile char *)(p + PAGE) = 9;
     }
 }
+
+CASE(a_protection_grows_down_the_stack) {
+    char here, *page = (char *)((unsigned long)&here & -4096UL);
+    OK(mprotect(page, 4096, PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN));
+    FILE *maps = fopen("/proc/self/maps", "r");
+    unsigned long start, end, below = (unsigned long)page - 8192;
+    char rights[5] = "";
+    while (fscanf(maps, "%lx-%lx %4s%*[^\n]", &start, &end, rights) == 3 && end <= below) {}
+    CHECK(start <= below && rights[2] == 'x');
+}

@@ -1,6 +1,8 @@
 package syscalls
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
@@ -201,7 +203,7 @@ func changeRange(c *Call, change vm.Change, outside abi.Errno) (uint64, error) {
 	}
 	s := rangeOf(c)
 	if s.change.End == 0 {
-		change.Start, change.End = c.Args[0], end
+		change.Start, change.End = cmp.Or(change.Start, c.Args[0]), end
 		var err error
 		if change.Action == vm.Protect && change.Prot&riscv.Write != 0 {
 			err = s.limits.admitWriting(c, change.Start, change.End)
@@ -228,7 +230,14 @@ func sysMprotect(c *Call) (uint64, error) {
 	if c.Args[2]&^(abi.PROT_READ|abi.PROT_WRITE|abi.PROT_EXEC|abi.PROT_SEM|abi.PROT_GROWSDOWN) != 0 {
 		return 0, abi.EINVAL
 	}
-	result, err := changeRange(c, vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: protection(c.Thread, c.Args[2])}}, abi.ENOMEM)
+	change := vm.Change{Action: vm.Protect, Mapping: vm.Mapping{Prot: protection(c.Thread, c.Args[2])}}
+	if c.Args[2]&abi.PROT_GROWSDOWN != 0 && c.Args[1] != 0 && rangeOf(c).change.End == 0 {
+		var err error
+		if change.Start, err = c.Mem.Space.MappingStart(c.Task, c.Args[0]); err == node.ErrWait {
+			return 0, err
+		}
+	}
+	result, err := changeRange(c, change, abi.ENOMEM)
 	if err == nil {
 		noteProtected(c.Thread, &c.Args)
 	}

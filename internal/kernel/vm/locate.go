@@ -189,6 +189,15 @@ func (s *Space) mapping(t *node.Task, addr uint64, access riscv.Access) (*arena,
 	return a, nil, t.Fetch(a.home(), fetchMapping{a.pages.id, RoundDown(addr), access, a.wantsOffer(access)})
 }
 
+// MappingStart returns where the mapping that has an address begins.
+func (s *Space) MappingStart(t *node.Task, addr uint64) (uint64, error) {
+	_, m, err := s.mapping(t, addr, 0)
+	if err != nil {
+		return 0, err
+	}
+	return m.Start, nil
+}
+
 // locate does whatever it takes for Resolve to succeed, and returns the page: its bytes, and its frame
 // if the access is a write.
 func (x *Accessor) locate(addr uint64, access riscv.Access) (bytes *[PageSize]byte, f *frame, err error) {
