@@ -27,7 +27,7 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 	var asked []foldermsg.Fetch
 	for _, q := range questions {
 		r := s.beginFetch(q)
-		if r.err == nil && !r.reused && r.size() > largeFile {
+		if r.err == nil && !r.reused && (r.size() > largeFile || s.folder.Sparse) {
 			s.beginLargeFetch(ctx, largeFetch{q, r})
 		} else {
 			readings, asked = append(readings, r), append(asked, q)
@@ -77,7 +77,8 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 	return s.send(ctx, answer)
 }
 
-// largeFile is the size beyond which a file is copied while the server goes on with other jobs' work.
+// largeFile is the size beyond which a file is copied while the server goes on with other jobs' work. So is any file of a
+// sparse folder, whose many jobs each wait for one.
 const largeFile = 16 << 20
 
 type largeFetch struct {

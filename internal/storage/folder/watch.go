@@ -174,6 +174,9 @@ func (w *watcher) readLocked() {
 			w.noteLocked(watch, mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00")))
 			rest = rest[end:]
 		}
+		if n+unix.SizeofInotifyEvent+unix.NAME_MAX+1 <= len(w.buf) { // that emptied the queue, and a busy host would never let it stay so
+			return
+		}
 	}
 }
 

@@ -27,7 +27,7 @@
 //	Written, Kept        ->    only unasked
 //	                     <-    Idle, when the last job has let go of the folder
 //
-// The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file, may come late.
+// The server takes messages one at a time, and answers in their order. Only Synced, and the Fetched of a large file or in a Sparse folder, may come late.
 // The gateway acts on
 // what it hears in order too, so a Listing or a Fetched must show the host after every Change whose Result went before it.
 // Questions that were not answered are asked again of the next server. A client has Serving or Standby before it
