@@ -85,3 +85,13 @@ func TestVolumesGoThroughAnArchive(t *testing.T) {
 	expect(t, "the files", inVolume(t, copied, list), inVolume(t, chip, list))
 	expectVolumes(t, copied, message.Volume{Name: "empty"}, message.Volume{Name: "v", Used: 145 * 4096, Quota: 64 << 10})
 }
+
+func TestAVolumeIsLargerThanMemory(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	chip := upWith(t, rookery(t), "--image", imageName, "--kernels", "3", "--host-memory", "180MiB")
+	sum := inVolume(t, chip, "head -c 1M /dev/urandom >seed; cat $(yes seed | head -n 200) | tee large | cksum", "--via", "0")
+	run(t, on(t, chip, "fault", "wipe", "0"))
+	run(t, on(t, chip, "fault", "restart", "0"))
+	expect(t, "the file's sum", inVolume(t, chip, "cksum <large", "--via", "1"), sum)
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // A kernel that is short of memory borrows allowance (vm/allowance.go) from the others of its pool. Nothing is ever paid
-// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages, and send
+// back: a lender that is short borrows in its turn. When none has any to lend, all drop their copies of pages, store their files, and send
 // back those of other pools. If that is not enough, calls are refused if files are to blame, and otherwise the largest process of the largest job is killed.
 //
 // Invariant: nothing is refused or killed until every kernel of the pool has answered, and no call is refused on
@@ -56,7 +56,7 @@ func (k *Kernel) reviewMemory() {
 }
 
 func countOverhead(n *node.Node) {
-	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n))
+	vm.Of(n).SetOverhead(proc.Of(n).Overhead() + fs.Overhead(n) + caps.Overhead(n) + ipc.Buffered(n) + vm.Of(n).StoredOverhead())
 }
 
 // victim is the process that holds most of this kernel's memory, unless that is dying already.
@@ -282,6 +282,7 @@ func (r *makeRoom) Serve(t *node.Task) (any, error) {
 	}
 	countOverhead(n)
 	m.DropCopies()
+	stored := m.StoreFiles(r.ask.Bytes)
 	relieved := t.From == n.ID && !m.Short()
 	if relieved {
 		m.Borrowed(0) // those who wait go on, before the copies come back
@@ -289,7 +290,7 @@ func (r *makeRoom) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	l := r.ask.answer(t)
-	l.Bytes, l.Freeing = l.Bytes+r.exile.Lent, l.Freeing || relieved
+	l.Bytes, l.Freeing = l.Bytes+r.exile.Lent, l.Freeing || relieved || stored
 	return l, nil
 }
 
@@ -335,7 +336,7 @@ func explainFailure(t *proc.Thread, what string, err error) {
 			"each file is kept there several times", what, t.Process.PID, err))
 		return
 	}
-	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds files too, so %s of process %d failed with %v; %s",
+	job.Report(n, t.Process.Job, fmt.Sprintf("the chip ran out of its %d MiB of memory, which holds /dev/shm and the records of all files too, so %s of process %d failed with %v; %s",
 		n.PoolSize()>>20, what, t.Process.PID, err, remedy(n)))
 }
 

@@ -22,6 +22,7 @@ import (
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/riscv"
+	"rookery/internal/storage/chunkfile"
 	"rookery/internal/storage/image"
 )
 
@@ -65,7 +66,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 	k := &Kernel{noQuickPaths: host.NoQuickPaths, vouch: host.Vouch}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	core.SetOverflow(host.Overflow)
-	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Core: core, Send: func(to machine.Peer, payload []byte) {
+	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Chunks: chunkfile.Memory{}, Core: core, Send: func(to machine.Peer, payload []byte) {
 		k.sent = true
 		send(to, payload)
 	}}))
@@ -106,7 +107,8 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	}
 	k.sched.BeginWindow()
 	disk := machine.DiskHasRoom
-	if last := len(inputs) - 1; last >= 0 && inputs[last].Disk != machine.DiskHasRoom {
+	if last := len(inputs) - 1; last >= 0 && inputs[last].IsOfDisk() {
+		k.memory.NoteRoom(inputs[last].Room)
 		disk, inputs = inputs[last].Disk, inputs[:last]
 	}
 	k.memory.NoteDisk(disk)
@@ -145,6 +147,7 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Rewritten, h.InRoot = k.memory.RewrittenInFiles(), ipc.Lasting(k.node)
 	h.Size = max(h.Files, h.Size-h.InRoot) // that is both charged and kept
 	h.Crowded, h.Queued = k.memory.Crowded(), k.queue.Length()
+	h.InChunks = int64(k.memory.StoredBytes())
 	return h
 }
 
@@ -225,6 +228,9 @@ func (k *Kernel) CheckWith(check machine.Check) { k.node.Check = check }
 
 // Finds implements machine.Reader.
 func (k *Kernel) Finds(file [32]byte) bool { return k.node.Disk.CanGive(file) }
+
+// KeepChunksIn implements machine.Chunker.
+func (k *Kernel) KeepChunksIn(chunks machine.ChunkStore) { k.node.Chunks = chunks }
 
 // Shed implements machine.Shedder.
 func (k *Kernel) Shed(archive machine.Archive) {

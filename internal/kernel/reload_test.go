@@ -11,14 +11,16 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 	"rookery/internal/replication/sim"
+	"rookery/internal/storage/chunkfile"
 )
 
 // A reloader is a kernel that goes through a checkpoint just after each entry, which is where real ones are taken. The
 // simulator compares it with a copy that seldom does, so whatever is used but not saved shows at once.
 type reloader struct {
 	machine.Machine
-	fresh func() machine.Machine
-	left  int // reloads, after which a long guest goes on at the usual speed
+	fresh  func() machine.Machine
+	chunks machine.ChunkStore
+	left   int // reloads, after which a long guest goes on at the usual speed
 }
 
 type wholeCheckpoint struct {
@@ -32,6 +34,11 @@ func (w *wholeCheckpoint) Keep(uint64)                 { panic("a whole checkpoi
 
 func (r *reloader) Save(w machine.Saver, _ bool) { r.Machine.Save(w, true) }
 
+func (r *reloader) KeepChunksIn(chunks machine.ChunkStore) {
+	r.chunks = chunks
+	r.Machine.(machine.Chunker).KeepChunksIn(chunks)
+}
+
 func (r *reloader) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	r.Machine.Apply(now, set, seed, inputs)
 	if r.left--; r.left < 0 {
@@ -41,6 +48,7 @@ func (r *reloader) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	r.Machine.Save(saved, true)
 	r.Machine.Close()
 	r.Machine = r.fresh()
+	r.KeepChunksIn(r.chunks)
 	if err := r.Machine.Load(saved.root, func(key uint64) []byte { return saved.blocks[key] }); err != nil {
 		panic(err)
 	}
@@ -53,7 +61,9 @@ func (p *program) reloadingChip(config node.Config, seed uint64) *sim.Chip {
 	return sim.New(sim.Options{Kernels: len(copies), Seed: seed, Unsynced: true, Factory: func(id int, send machine.Send) machine.Machine {
 		fresh := func() machine.Machine { return kernel.New(config, id, kernel.Host{Disk: &p.disk}, send) }
 		if copies[id]++; copies[id] == 1 {
-			return &reloader{fresh(), fresh, mostReloads}
+			r := &reloader{Machine: fresh(), fresh: fresh, left: mostReloads}
+			r.KeepChunksIn(chunkfile.Memory{})
+			return r
 		}
 		return fresh()
 	}})

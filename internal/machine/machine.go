@@ -28,7 +28,12 @@ type Input struct {
 	Detached bool
 	// Disk, unless it is DiskHasRoom, is all that the input says, and it is the last. It holds for this window, and only a machine that has Hints.Files is told.
 	Disk Disk
+	// Room, unless it is 0, goes with Disk. It is about how many more bytes of files the host can keep, and holds until another is told.
+	Room uint64
 }
+
+// IsOfDisk reports whether the input is news of the disk.
+func (in *Input) IsOfDisk() bool { return in.Disk != DiskHasRoom || in.Room != 0 }
 
 // Disk says whether the host can keep more of a machine's files.
 type Disk uint8
@@ -194,6 +199,8 @@ type Hints struct {
 	Files, Lasting, Rewritten int64
 	// InRoot is how much of Files is written anew by every checkpoint, which therefore cannot count on it to compress.
 	InRoot int64
+	// InChunks is the bytes of the pages that are in chunks, and so no part of the Size.
+	InChunks int64
 }
 
 // Queued counts the jobs that wait for their turn.

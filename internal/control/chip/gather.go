@@ -13,6 +13,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"rookery/internal/replication/snapshot"
+	"rookery/internal/replication/wal"
 )
 
 // gather copies those files of a host's instances whose names have a prefix, into a folder that then looks like its state.
@@ -35,7 +38,7 @@ func (c *Chip) packDisks(w io.Writer, prefix string) error {
 	aside, _ := fs.Glob(os.DirFS(c.State), "instances/*/"+asideName+"*/"+prefix+"*")
 	rescued, _ := fs.Glob(os.DirFS(c.State), "rescue/*/"+prefix+"*")
 	names = slices.Concat(names, aside, rescued)
-	isChain := func(name string) bool { return strings.Contains(path.Base(name), ".chain.") }
+	isChain := func(name string) bool { return wal.IsChain(path.Base(name)) || snapshot.IsChunk(path.Base(name)) }
 	for _, chains := range []bool{false, true} {
 		for _, name := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isChain(name) != chains }) {
 			data, _ := os.ReadFile(c.path(name)) // as much as there is before any error

@@ -149,6 +149,8 @@ type fetchAttributes struct {
 	Want   want
 	Offset int64
 	Size   int
+	// Stretch asks that those bytes be part of the grant.
+	Stretch bool
 
 	polls     node.Round
 	lull      node.Lull
@@ -212,6 +214,9 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	g := in.grant(t, r.File, r.Want)
+	if r.Stretch && !in.Mapped && len(data) > 0 {
+		g.StretchEnd, in.streamed = r.Offset+int64(len(data)), min(in.streamed+uint32(len(data)), timesStreamed*mostCopied)
+	}
 	if g.Data = data; r.Want == wantTimes && in.live != nil && t.From != n.ID {
 		g.Neighbours = s.neighboursOf(t, r.File)
 	}
@@ -221,7 +226,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 // grant answers with the attributes, and lists the asker as their holder unless they will not last.
 func (in *inode) grant(t *node.Task, r Ref, w want) *grantAttributes {
 	g := &grantAttributes{Attributes: in.Attributes}
-	g.Attributes.Written = in.mayBeWritten(t.Node, r.Inode)
+	g.Attributes.Written, g.Attributes.Streamed = in.mayBeWritten(t.Node, r.Inode), in.streams()
 	if in.pagesLag() {
 		g.Attributes.Size = min(in.Size, in.object.Size())
 	}
@@ -266,6 +271,7 @@ type grantAttributes struct {
 	Attributes Attributes
 	Content    []byte      // all of a small file, as part of the grant
 	Data       []byte      // what was to be read, unless there is Content
+	StretchEnd int64       // if not 0, Data is part of the grant, and ends there
 	Neighbours *grantNames // see grantNeighbours
 }
 
@@ -284,6 +290,9 @@ func (g *grantAttributes) Install(n *node.Node) {
 		}
 	}
 	s.attributes[g.Inode] = g.Attributes
+	if g.StretchEnd != 0 {
+		s.installStretch(g.Inode, g.Data, g.StretchEnd)
+	}
 	if g.Content == nil {
 		return
 	}

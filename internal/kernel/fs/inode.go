@@ -31,6 +31,8 @@ type Attributes struct {
 	Storing bool
 	// WasProgram says that it has had a right to execute. Written, in a grant, says that it may be open for writing (busy.go).
 	WasProgram, Written bool
+	// Streamed, in a grant, says that it is read by stretches (stretch.go).
+	Streamed bool
 	// Extended says that it has extended attributes (xattr.go).
 	Extended bool
 	// Unfetched says that its bytes are only on the host, whatever Object has. Denied, Foreign and ReadOnly are as in a foldermsg.Stat.
@@ -101,7 +103,9 @@ type inode struct {
 	kept     bool
 	hidden   bool // of the base, and its names do not all differ yet: see exposeName
 	modified bool
-	linkable bool // though it has no link, since it has never had a name
+	storable bool   // its pages may go to the disk
+	streamed uint32 // the bytes of its stretches so far
+	linkable bool   // though it has no link, since it has never had a name
 }
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.
@@ -116,7 +120,7 @@ func (s *state) inode(n *node.Node, r Ref) (*inode, error) {
 		if err := r.Volume.checkIndex(n); err != nil {
 			return nil, err
 		}
-		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r), kept: true}
+		in = &inode{Attributes: treeAttributes(s.tree(n, r.Volume), r), kept: true, storable: true}
 		if in.hidden = in.Mode&abi.S_IFMT != abi.S_IFDIR; !in.hidden {
 			in.directory = &directoryState{subdirs: int32(in.Links - 2)}
 		}
@@ -141,8 +145,9 @@ func newInode(n *node.Node, mode uint32) *inode {
 	return in
 }
 
-// makeInode makes a file that is homed here, with the one link that it is about to be given. It may return ErrWait first.
-func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner) (Ref, *inode, error) {
+// makeInode makes a file that is homed here, with the one link that it is about to be given in dir. It may return ErrWait first.
+func (s *state) makeInode(t *node.Task, dir Ref, mode uint32, owner cred.Owner) (Ref, *inode, error) {
+	v := dir.Volume
 	if err := AwaitInode(t); err != nil {
 		return Ref{}, nil, err
 	}
@@ -153,6 +158,11 @@ func (s *state) makeInode(t *node.Task, v Volume, mode uint32, owner cred.Owner)
 	}
 	vm.Of(t.Node).AddOverhead(inodeOverhead)
 	r, in := Ref{v, t.Node.NewName()}, newInode(t.Node, mode)
+	if dir.isInShm() {
+		r.Inode.Serial |= shmBit
+	} else {
+		in.storable = v.Kind == Shared || v.Kind == Job
+	}
 	if v.isNamed() {
 		in.volume = v.Number
 		in.charge(t.Node, quotaWeight(0))
@@ -169,6 +179,9 @@ func (in *inode) pages(n *node.Node) *vm.Object {
 	if in.object == nil {
 		in.object = vm.NewObject(n, in.Content, in.Size)
 		in.Object, in.Content = in.object.ID(), image.Hash{}
+		if in.storable {
+			in.object.MayStore()
+		}
 	}
 	return in.object
 }

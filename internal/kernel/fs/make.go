@@ -138,7 +138,7 @@ func (p *Path) makeFile(t *node.Task, file NewFile) error {
 	if file.Mode&abi.S_IFMT != abi.S_IFLNK {
 		file.Mode &^= p.caller.Umask
 	}
-	made, in, err := s.makeInode(t, p.dir.Volume, file.Mode, p.caller.Credentials.Owner())
+	made, in, err := s.makeInode(t, p.dir, file.Mode, p.caller.Credentials.Owner())
 	if err != nil {
 		return err
 	}

@@ -292,7 +292,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 		return caps.Ticket{}, err
 	}
 	s := part.Of(t.Node)
-	file, in, err := s.makeUnnamed(t, dir.Volume, mode&0o7777&^p.caller.Umask, p.caller.Credentials.Owner())
+	file, in, err := s.makeUnnamed(t, dir, mode&0o7777&^p.caller.Umask, p.caller.Credentials.Owner())
 	if err != nil {
 		return caps.Ticket{}, err
 	}
@@ -307,8 +307,8 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 // standIn begins the Name of a file that O_TMPFILE has made, as it can no true name. The rest is what Linux calls the file.
 const standIn = "/"
 
-func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32, owner cred.Owner) (*regular, *inode, error) {
-	made, in, err := s.makeInode(t, v, abi.S_IFREG|permissions, owner)
+func (s *state) makeUnnamed(t *node.Task, dir Ref, permissions uint32, owner cred.Owner) (*regular, *inode, error) {
+	made, in, err := s.makeInode(t, dir, abi.S_IFREG|permissions, owner)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -318,7 +318,7 @@ func (s *state) makeUnnamed(t *node.Task, v Volume, permissions uint32, owner cr
 
 // NewMemoryFile is memfd_create.
 func NewMemoryFile(t *node.Task, name string, sealable bool, owner cred.Owner) (caps.Ticket, error) {
-	file, in, err := part.Of(t.Node).makeUnnamed(t, Volume{Kind: Anonymous}, 0o777, owner)
+	file, in, err := part.Of(t.Node).makeUnnamed(t, Ref{Volume: Volume{Kind: Anonymous}}, 0o777, owner)
 	if err != nil {
 		return caps.Ticket{}, err
 	}

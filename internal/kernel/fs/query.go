@@ -145,7 +145,7 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 			return abi.Statfs{}, err
 		}
 	case v.writable():
-		if err := addUsage(t, &p.progress().round, &st); err != nil {
+		if err := addUsage(t, &p.progress().round, !p.found.isInShm(), &st); err != nil {
 			return abi.Statfs{}, err
 		}
 	}

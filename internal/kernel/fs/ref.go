@@ -101,6 +101,13 @@ const (
 	topBit  = 1 << 62 // with the place in tops
 )
 
+// shmBit is set in the serial number of what is made in /dev/shm, whose files stay in memory.
+const shmBit = 1 << 61
+
+func (r Ref) isInShm() bool {
+	return r.Volume.Kind == Shared && (r.Inode.Serial&shmBit != 0 || r.Inode.Serial == topBit|devShm)
+}
+
 func (v Volume) baseInode(at image.Node) node.Name {
 	if v.Kind == Image {
 		return node.Name{Serial: uint64(at)}
@@ -131,7 +138,7 @@ func (r Ref) number() uint64 {
 	case r.inBase() || r.isTop():
 		return uint64(uint32(serial)) + 2
 	default:
-		return 1<<48 + serial<<16 | uint64(r.Inode.Home)
+		return 1<<48 + serial&^shmBit<<16 | uint64(r.Inode.Home)
 	}
 }
 

@@ -76,6 +76,7 @@ func (f *regular) Trace(n *node.Node, into *footprint.Footprint) {
 //
 // Invariant: all the bytes are taken in one step, so no write falls between them.
 func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, error) {
+	wanted, streams := size, false
 	if !c.Ask.Begun() {
 		if err := file.Volume.checkIndex(t.Node); err != nil {
 			return nil, err
@@ -83,7 +84,12 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
-		if a, ok := s.peekAttributes(t.Node, file); ok && !a.Unfetched && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
+		if a, ok := s.peekAttributes(t.Node, file); ok && a.Streamed {
+			if data, found := s.readStretch(file.Inode, &a, c.Offset, size); found {
+				return data, nil
+			}
+			wanted, streams = s.nextStretch(file.Inode, c.Offset, size), true
+		} else if ok && !a.Unfetched && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
 			err := awaitCopies(t, c, &a, size)
 			if err == nil {
 				return s.readHere(t, &a, s.inodes.Look(file.Inode), c.Offset, size)
@@ -92,14 +98,14 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 			}
 		}
 	}
-	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Want: wantContent, Offset: c.Offset, Size: size})
+	g, err := s.askGrant(t, &c.Ask, &fetchAttributes{File: file.Ref, Want: wantContent, Offset: c.Offset, Size: wanted, Stretch: streams})
 	if err != nil {
 		return nil, err
 	}
 	if g.Content != nil {
 		return window(g.Content, c.Offset, size), nil
 	}
-	return g.Data, nil
+	return window(g.Data, 0, size), nil
 }
 
 // awaitCopies returns nil if this kernel is the file's home, or has every page of a read. It fetches them in order. If one

@@ -37,6 +37,7 @@ type state struct {
 	ownerships   map[node.Name]cred.File // see ownership.go
 	contents     map[node.Name][]byte
 	contentBytes int
+	stretches    map[node.Name]stretch
 	// asking counts the requests under way whose answers may be grants.
 	asking   int
 	askingIn map[node.Name]int // the lookups among them, by directory
@@ -70,7 +71,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 		prefixes: map[lender][]*borrowed{}, volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
-		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{},
+		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{}, stretches: map[node.Name]stretch{},
 	}
 })
 
@@ -111,5 +112,9 @@ func Leftovers(n *node.Node) int {
 	return left
 }
 
-// capacity is how many inodes a kernel will be home to, and how many names.
-func capacity(n *node.Node) int { return int(n.Self().Memory / 2048) }
+// capacity is how many inodes a kernel will be home to, and how many names. Of a large pool, one kernel's files may take most.
+func capacity(n *node.Node) int {
+	const large = 1 << 30
+	pool := n.Self().Share * uint64(n.Kernels())
+	return int(max(n.Self().Memory, (pool-min(pool, large))/4*3) / inodeOverhead)
+}

@@ -12,6 +12,7 @@ func init() { codec.Register(measure{}, usage{}) }
 // usage is what the writable volumes take of one kernel. They all share its memory, with each other and with processes.
 type usage struct {
 	Used, Spare        uint64 // bytes
+	Stored, Room       uint64 // bytes in chunks, and how many more the disk can take
 	Inodes, MostInodes uint64
 	DiskIsFull         bool
 }
@@ -20,28 +21,32 @@ type measure struct{}
 
 func (measure) Serve(t *node.Task) (any, error) {
 	n, m := t.Node, vm.Of(t.Node)
-	return usage{m.FileBytes(), m.Unused(), uint64(part.Of(n).inodes.Len()), uint64(capacity(n)), m.DiskIsFull()}, nil
+	return usage{m.FileBytes(), m.Unused(), m.StoredBytes(), m.Room(), uint64(part.Of(n).inodes.Len()), uint64(capacity(n)), m.DiskIsFull()}, nil
 }
 
 // addUsage fills in the counts of a writable volume. Any kernel may hold its files, so all are asked.
-func addUsage(t *node.Task, round *node.Round, st *abi.Statfs) error {
+func addUsage(t *node.Task, round *node.Round, isStorable bool, st *abi.Statfs) error {
 	replies, err := node.Canvass(t, round, measure{}, node.BriefPatience)
 	if err != nil {
 		return err
 	}
-	var used uint64
+	var used, stored, room uint64
 	diskIsFull := false
 	for i, answer := range replies.Answers {
 		u, _ := answer.(usage) // a kernel that is silent has nothing available
 		st.Blocks += t.Node.ShareOf(node.ID(i)) / abi.BlockSize
 		used += (u.Used + abi.BlockSize - 1) / abi.BlockSize
 		st.Available += u.Spare / abi.BlockSize
+		if isStorable && u.Stored > 0 {
+			stored, room = stored+u.Stored/abi.BlockSize, max(room, u.Room/abi.BlockSize)
+		}
 		diskIsFull = diskIsFull || u.DiskIsFull
 		st.Files += u.MostInodes
 		st.FreeFiles += u.MostInodes - min(u.Inodes, u.MostInodes)
 	}
 	st.Free = st.Blocks - min(used, st.Blocks)
 	st.Available = min(st.Available, st.Free)
+	st.Blocks, st.Free, st.Available = st.Blocks+stored+room, st.Free+room, st.Available+room
 	if diskIsFull {
 		st.Available = 0
 	}

@@ -30,6 +30,7 @@ func (s *state) forgetAttributes(name node.Name) bool {
 	delete(s.attributes, name)
 	s.contentBytes -= len(s.contents[name])
 	delete(s.contents, name)
+	delete(s.stretches, name)
 	u, open := s.uses[name]
 	if open {
 		s.uses[name] = use{u.opens, true}
@@ -125,12 +126,16 @@ func (s *state) letGo(n *node.Node, r Ref) {
 	case r.Inode.Home == n.ID:
 		if in := s.inodes.Get(r.Inode); in != nil {
 			in.opens--
+			if in.opens == 0 && in.object != nil {
+				in.object.Closed()
+			}
 			s.reap(n, r.Inode, in)
 		}
 	case u.opens > 1:
 		s.uses[r.Inode] = use{u.opens - 1, u.pinned}
 	default:
 		delete(s.uses, r.Inode)
+		delete(s.stretches, r.Inode)
 		if u.pinned {
 			n.Tell(r.Inode.Home, pin{r.Inode, false})
 		}

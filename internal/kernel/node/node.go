@@ -39,6 +39,8 @@ type Config struct {
 	HostCores int
 	// PoolCores has instead, on many hosts, the cores of each that the chip began with.
 	PoolCores []int
+	// WarmFiles, unless it is 0, is how many bytes of files a kernel keeps in memory before it stores them. Only tests set it.
+	WarmFiles uint64
 	// Booted is when the chip was made, as Now would have shown it. BootID tells the chip from any other.
 	Booted int64
 	BootID [16]byte
@@ -98,6 +100,8 @@ type Host struct {
 	Disk   image.Disk
 	Core   *riscv.Core
 	Send   machine.Send
+	// Chunks takes the cold pages of files.
+	Chunks machine.ChunkStore
 	// Check, if not nil, is for CanRead.
 	Check machine.Check
 	// Stamp, if not nil, is told of each stamp call. Nothing comes back: see package stamp.

@@ -79,7 +79,7 @@ static long write_files(long most) {
     long count = 0;
     for (; count < most; count++) {
         for (int i = 0; i < COUNT(block); i += PAGE / 8) block[i] = count + i;
-        sprintf(name, "/tmp/%ld", count);
+        sprintf(name, "/dev/shm/%ld", count);
         int fd = open(name, O_WRONLY | O_CREAT, 0600);
         long done = 0;
         for (long n; fd >= 0 && done < MIB && (n = write(fd, (char *)block + done, MIB - done)) > 0;) done += n;
@@ -89,13 +89,13 @@ static long write_files(long most) {
     }
     EXITS(CHILD(sched_getcpu(), memset(block, 1, 16 * PAGE)), 0);
     for (long n = 0; n < count; n++) {
-        sprintf(name, "/tmp/%ld", n);
+        sprintf(name, "/dev/shm/%ld", n);
         int fd = OK(open(name, O_RDONLY));
         CHECK_EQ(read(fd, block, MIB), MIB);
         for (int i = 0; i < COUNT(block); i += PAGE / 8) CHECK_EQ(block[i], n + i);
         close(fd), OK(unlink(name));
     }
-    sprintf(name, "/tmp/%ld", count), unlink(name);
+    sprintf(name, "/dev/shm/%ld", count), unlink(name);
     return count;
 }
 
@@ -111,7 +111,7 @@ static void reserved(long mib) {
     static char block[16 * PAGE];
     struct stat st;
     on_cpu(1);
-    int kept = OK(open("/tmp/kept", O_WRONLY | O_CREAT, 0600)), rest = OK(open("/tmp/rest", O_WRONLY | O_CREAT, 0600));
+    int kept = OK(open("/dev/shm/kept", O_WRONLY | O_CREAT, 0600)), rest = OK(open("/dev/shm/rest", O_WRONLY | O_CREAT, 0600));
     OK(fallocate(kept, 0, 0, mib / 2 * MIB)), OK(fallocate(kept, FALLOC_FL_KEEP_SIZE, 0, mib * MIB));
     struct statfs volume;
     OK(fstatfs(rest, &volume));
@@ -122,13 +122,13 @@ static void reserved(long mib) {
     CHECK(errno == ENOSPC && lseek(rest, 0, SEEK_CUR) >= mib * MIB);
     on_cpu(2);
     for (long at = 0; at < mib * MIB; at += sizeof block) CHECK_EQ(write(kept, memset(block, 1, sizeof block), sizeof block), sizeof block);
-    OK(unlink("/tmp/kept")), OK(unlink("/tmp/rest"));
+    OK(unlink("/dev/shm/kept")), OK(unlink("/dev/shm/rest"));
 }
 
 /* Each CPU has a folder of its own, which saves messages. */
 static char *inode_name(long n) {
     static char name[48];
-    sprintf(name, n < 0 ? "/tmp/cpu%d" : "/tmp/cpu%d/%ld", sched_getcpu(), n);
+    sprintf(name, n < 0 ? "/dev/shm/cpu%d" : "/dev/shm/cpu%d/%ld", sched_getcpu(), n);
     return name;
 }
 
@@ -147,14 +147,14 @@ static void remove_inodes(int cpu, long count) {
 /* What one CPU frees of a full chip, another can have at once. */
 static void freed(long) {
     on_cpu(1), OK(mkdir(inode_name(-1), 0700)), on_cpu(0);
-    int fd = OK(open("/tmp/large", O_WRONLY | O_CREAT, 0600));
+    int fd = OK(open("/dev/shm/large", O_WRONLY | O_CREAT, 0600));
     static char block[16 * PAGE];
     while (write(fd, memset(block, 1, sizeof block), sizeof block) > 0) {}
     on_cpu(1);
     long count = make_inodes();
     OK(ftruncate(fd, 0));
-    OK(mkdir("/tmp/next", 0700));
-    remove_inodes(1, count), OK(rmdir("/tmp/next")), OK(unlink("/tmp/large"));
+    OK(mkdir("/dev/shm/next", 0700));
+    remove_inodes(1, count), OK(rmdir("/dev/shm/next")), OK(unlink("/dev/shm/large"));
 }
 
 /* Empty files on every CPU leave room for a process to grow. */
@@ -169,7 +169,7 @@ static void inodes(long mib) {
 /* A file that fits the chip once can be read on every CPU, again and again. */
 static void copies(long mib) {
     static long block[16 * PAGE / 8];
-    int fd = OK(open("/tmp/large", O_RDWR | O_CREAT, 0600));
+    int fd = OK(open("/dev/shm/large", O_RDWR | O_CREAT, 0600));
     long blocks = mib * MIB / sizeof block;
     for (long n = 0; n < blocks; n++) {
         for (int i = 0; i < COUNT(block); i += PAGE / 8) block[i] = n + i + 1;
@@ -180,13 +180,13 @@ static void copies(long mib) {
         long *file = OK(mmap(NULL, mib * MIB, PROT_READ, MAP_SHARED, fd, 0));
         for (long i = 0; i < mib * MIB / 8; i += PAGE / 8) CHECK_EQ(file[i], i / COUNT(block) + i % COUNT(block) + 1);
     }
-    close(fd), OK(unlink("/tmp/large"));
+    close(fd), OK(unlink("/dev/shm/large"));
 }
 
 /* Writes a file and leaves it alone. For each line of input it checks the file, and changes it, by a mapping or by calls. */
 static void leave_alone(long mib) {
     on_cpu(0);
-    int fd = OK(open("/tmp/alone", O_RDWR | O_CREAT, 0600));
+    int fd = OK(open("/dev/shm/alone", O_RDWR | O_CREAT, 0600));
     for (long round = 0;; round++) {
         long *file = round % 2 ? OK(mmap(NULL, mib * MIB, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)) : NULL;
         for (long at = 0, word; at < mib * MIB; at += PAGE) {
@@ -252,7 +252,7 @@ static void compute(long millions) {
 static void killed_writer(long mib) {
     static char block[4 * PAGE];
     for (int small = 0; small < 2; small++) {
-        int fd = OK(open("/tmp", O_TMPFILE | O_WRONLY | O_APPEND, 0600)), go[2];
+        int fd = OK(open("/dev/shm", O_TMPFILE | O_WRONLY | O_APPEND, 0600)), go[2];
         OK(pipe(go));
         pid_t large = CHILD(0, fill(mib); OK(write(go[1], "", 1)); for (;;) OK(write(fd, block, small ? 1 : sizeof block)));
         pid_t other = CHILD(0, OK(read(go[0], block, 1)); while (small) OK(write(fd, block, sizeof block)));
@@ -273,7 +273,7 @@ static void signalled(long) {
 static void mapped(long) {
     for (int segment = 0; segment < 2; segment++) {
         long part = 16 * MIB;
-        int id = OK(segment ? shmget(IPC_PRIVATE, cpus * part, 0600) : open("/tmp", O_TMPFILE | O_RDWR, 0600));
+        int id = OK(segment ? shmget(IPC_PRIVATE, cpus * part, 0600) : open("/dev/shm", O_TMPFILE | O_RDWR, 0600));
         if (!segment) OK(ftruncate(id, cpus * part));
         for (int cpu = 0; cpu < cpus; cpu++)
             DIES(CHILD(cpu, char *all = OK(segment ? shmat(id, NULL, 0) : mmap(NULL, cpus * part, PROT_WRITE, MAP_SHARED, id, 0));
@@ -384,7 +384,7 @@ static void cycle(long mib) { OK(munmap(fill(mib), mib * MIB)); }
 static int file_on(int cpu, long mib) {
     static char block[4 * PAGE] = {1};
     on_cpu(cpu);
-    int fd = OK(open("/tmp", O_TMPFILE | O_RDWR, 0600));
+    int fd = OK(open("/dev/shm", O_TMPFILE | O_RDWR, 0600));
     for (long at = 0; at < mib * MIB; at += sizeof block) CHECK_EQ(write(fd, block, sizeof block), sizeof block);
     return fd;
 }

@@ -175,7 +175,7 @@ func (r acquire) grant(t *node.Task, o *Object, p *page) (pageGrant, error) {
 	listed := p.line.Holders().Has(t.From)
 	owns := listed && p.line.exclusive()
 	if grant.Held = owns || listed && r.Keeps; !grant.Held {
-		if grant.Data, grant.Forked = p.frame.data(), p.copiesOnWrite(); p.frame == nil && r.Page.Index < o.basePages {
+		if grant.Data, grant.Forked = p.frame.data(), p.copiesOnWrite(); p.frame == nil && o.hasBeneath(r.Page.Index) {
 			grant.Data = slices.Clone(significant(o.beneath(r.Page.Index)))
 		}
 	}

@@ -29,6 +29,10 @@ func (a *Allocation) Step(t *node.Task, o *Object, start, end uint64) error {
 	if most := max(n.PoolSize(), o.memory.Allowance()); end-start > most {
 		return abi.ENOSPC
 	}
+	if o.tier != inMemory {
+		o.reserved = true
+		o.moveTo(resident)
+	}
 	for pages.First+a.done < pages.End {
 		if n.Now() < a.pause {
 			return t.WakeAt(a.pause)
@@ -54,7 +58,7 @@ func (a *Allocation) fill(t *node.Task, o *Object, piece span) error {
 		return err
 	}
 	for index := piece.First; index < piece.End; index++ {
-		if o.pages.get(index).frame != nil {
+		if o.pages.get(index).frame != nil || o.extents.has(index) {
 			continue
 		}
 		o.own(index, o.beneath(index))
@@ -73,11 +77,25 @@ func (o *Object) gatherWithRoom(t *node.Task, s span) error {
 		}
 	}
 	if lacking > 0 {
-		if err := o.memory.AwaitRoom(t, lacking*PageSize); err != nil {
+		await := o.memory.AwaitRoom
+		if o.hasAllOf(s) { // to write over what is stored is a rewrite
+			await = o.memory.awaitMemory
+		}
+		if err := await(t, lacking*PageSize); err != nil {
 			return err
 		}
 	}
 	return o.gather(t, s, owned)
+}
+
+// hasAllOf reports whether each page of s is filled or stored.
+func (o *Object) hasAllOf(s span) bool {
+	for index := s.First; index < s.End; index++ {
+		if p := o.pages.get(index); !p.filled() && !o.extents.has(index) {
+			return false
+		}
+	}
+	return true
 }
 
 // freeUnwritten empties the pages of s that nobody has changed or been granted.

@@ -130,6 +130,10 @@ func (m *Memory) AwaitRoom(t *node.Task, bytes uint64) error {
 	if err := m.awaitDisk(t, bytes); err != nil {
 		return err
 	}
+	return m.awaitMemory(t, bytes)
+}
+
+func (m *Memory) awaitMemory(t *node.Task, bytes uint64) error {
 	switch a := &m.allowance; {
 	case m.hasRoomForFiles(bytes):
 		return nil

@@ -82,7 +82,7 @@ func (m *Memory) wrap(key pageKey) passedPage {
 	o := m.object(key.Object)
 	p := o.pages.get(key.Index)
 	passed := passedPage{Page: key, OwnerEpoch: p.ownerEpoch, StoredAt: o.storedAt, Forked: p.copiesOnWrite()}
-	if p.frame != nil || key.Index < o.basePages {
+	if p.frame != nil || o.hasBeneath(key.Index) {
 		passed.fill(o.bytes(key.Index))
 	}
 	return passed

@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -51,7 +52,13 @@ func (m *Memory) KeptMuch() bool {
 	return m.kept-m.keptBefore >= mostEachWindow
 }
 
-func (m *Memory) onDisk() uint64 { return m.FileBytes() + uint64(m.kept) }
+func (m *Memory) onDisk() uint64 { return m.FileBytes() + m.StoredBytes() + uint64(m.kept) }
+
+// NoteRoom takes a machine.Input.Room.
+func (m *Memory) NoteRoom(bytes uint64) { m.room = cmp.Or(bytes, m.room) }
+
+// Room is about how many more bytes of files the disk can take, or 0 if that has not been told.
+func (m *Memory) Room() uint64 { return m.room }
 
 // DiskIsShort reports that writes wait for room there, or are refused.
 func (m *Memory) DiskIsShort() bool { return m.disk != machine.DiskHasRoom }

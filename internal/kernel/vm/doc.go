@@ -11,6 +11,7 @@
 //   - Records: object.go, table.go and frame.go for pages, and directory.go for their states at the home;
 //     space.go, arena.go, mapping.go and source.go for
 //     address spaces; file.go for a file's pages at its home, allocate.go for fallocate, dirty.go for the times of stores to them, and seal.go for who could store.
+//   - Pages on the disk: store.go, extents.go and cooling.go.
 //   - An access: locate.go finds the page, accessor.go waits for it, and copy.go serves system calls.
 //   - A change: change.go at the caller and edit.go at the home, remap.go and relocate.go, allot.go for new arenas, heap.go, and cut.go for
 //     truncates. Each first takes its range back from those who hold any of it, with reclaim.go.

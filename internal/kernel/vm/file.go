@@ -77,6 +77,11 @@ func (o *Object) Touched() (bytes uint64) {
 // beneath is what an empty page of a file holds. Away from the home it is always zeros, because a
 // grant brings the base content with it.
 func (o *Object) beneath(index uint64) *[PageSize]byte {
+	if o.extents.has(index) {
+		bytes := new([PageSize]byte)
+		o.readStored(index, bytes)
+		return bytes
+	}
 	if index < o.basePages {
 		if o.mappedBase == nil {
 			o.mappedBase = o.memory.node.Disk.Map(o.base)
@@ -85,6 +90,9 @@ func (o *Object) beneath(index uint64) *[PageSize]byte {
 	}
 	return &zeros
 }
+
+// hasBeneath reports whether that is anything but a hole.
+func (o *Object) hasBeneath(index uint64) bool { return index < o.basePages || o.extents.has(index) }
 
 // pageOf returns a page of an immutable file.
 func pageOf(content []byte, index uint64) *[PageSize]byte {
@@ -107,7 +115,11 @@ func (o *Object) ReadAt(t *node.Task, buf []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	for rest := buf; len(rest) > 0; {
-		n := copy(rest, o.bytes(at >> pageShift)[at%PageSize:])
+		n, index := PageSize, at>>pageShift
+		inPlace := o.HasStored() && at%PageSize == 0 && len(rest) >= PageSize && o.pages.get(index).frame == nil
+		if !inPlace || !o.readStored(index, (*[PageSize]byte)(rest)) {
+			n = copy(rest, o.bytes(index)[at%PageSize:])
+		}
 		rest, at = rest[n:], at+uint64(n)
 	}
 	return len(buf), nil
@@ -127,6 +139,9 @@ func (o *Object) WriteAt(t *node.Task, data []byte, offset int64) error {
 		return err
 	}
 	o.put(data, at)
+	if o.tier != inMemory {
+		o.warm(0)
+	}
 	return nil
 }
 
@@ -154,6 +169,7 @@ func (o *Object) Zero(t *node.Task, start, end uint64) error {
 	for at := start; at < end; at = RoundDown(at) + PageSize {
 		if whole.has(at >> pageShift) {
 			o.drop(whole)
+			o.unstore(whole)
 			at = (whole.End - 1) << pageShift
 		} else if o.bytes(at>>pageShift) != &zeros {
 			clear(o.writable(at >> pageShift)[at%PageSize : min(end-RoundDown(at), PageSize)])
@@ -211,6 +227,7 @@ func (o *Object) Truncate(t *node.Task, size int64, others node.Set, also node.R
 		clear(o.writable(last)[within:])
 	}
 	o.drop(doomed)
+	o.unstore(doomed)
 	o.cuts, o.copiers = o.cuts.with(doomed.First), nil
 	o.flush(everything)
 	o.size, o.basePages = size, min(o.basePages, last)
@@ -270,7 +287,10 @@ func (o *Object) Destroy() {
 }
 
 func (o *Object) free() {
+	o.dequeue()
+	o.tier = inMemory
 	o.blankOut(everything)
+	o.unstore(everything)
 	o.pages.end()
 	o.line.Abandon()
 	o.memory.forgetFile(o.id)

@@ -10,19 +10,24 @@ import (
 
 func init() { codec.Register(countEmpty{}, emptyPages{}) }
 
-// NextData returns the first offset, from this one on, that is in a page which is filled or which shows the base. It
+// NextData returns the first offset, from this one on, that is in a page which is filled or stored, or which shows the base. It
 // is for a file at its home, and returns the size if there is none.
 func (o *Object) NextData(offset int64) int64 {
 	first := uint64(offset) >> pageShift
 	if first < o.basePages {
 		return offset
 	}
-	for index, p := range o.pages.each(span{first, everything.End}) {
+	next := RoundUp(uint64(o.size)) >> pageShift
+	if i := o.extents.search(first); i < len(o.extents) {
+		next = o.extents[i].First
+	}
+	for index, p := range o.pages.each(span{first, max(first, next)}) {
 		if p.filled() {
-			return min(max(int64(index<<pageShift), offset), o.size)
+			next = index
+			break
 		}
 	}
-	return o.size
+	return min(max(int64(next<<pageShift), offset), o.size)
 }
 
 // NextHole is NextData for a page that is neither.
@@ -31,11 +36,14 @@ func (o *Object) NextHole(offset int64) int64 { return o.NextHoleBefore(offset, 
 // NextHoleBefore is NextHole, and returns end if there is none before that.
 func (o *Object) NextHoleBefore(offset, end int64) int64 {
 	next := max(uint64(offset)>>pageShift, o.basePages)
-	for index, p := range o.pages.each(span{next, max(next, RoundUp(uint64(end))>>pageShift)}) {
-		if index != next || !p.filled() {
+	for stored := o.extents[o.extents.search(next):]; next<<pageShift < uint64(end); {
+		if len(stored) > 0 && stored[0].First <= next {
+			next, stored = stored[0].span().End, stored[1:]
+		} else if p := o.pages.get(next); p.filled() {
+			next++
+		} else {
 			break
 		}
-		next++
 	}
 	return min(max(int64(next<<pageShift), offset), end)
 }
@@ -65,8 +73,8 @@ func (p *page) filled() bool { return p.frame != nil || p.line != nil && p.mode 
 func (o *Object) Holes() int64 { return o.holesBeside(int64(o.frames)) }
 
 func (o *Object) holesBeside(filled int64) int64 {
-	holes := int64(RoundUp(uint64(o.size))>>pageShift) - int64(o.basePages) - filled
-	if o.basePages > 0 { // which may have been counted twice
+	holes := int64(RoundUp(uint64(o.size))>>pageShift) - int64(o.basePages+o.storedPages) - filled
+	if o.basePages+o.storedPages > 0 { // which may have been counted twice
 		return max(0, holes)
 	}
 	return holes

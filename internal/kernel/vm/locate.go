@@ -110,6 +110,9 @@ func (s *Space) resolveSource(m *Mapping, addr uint64, access riscv.Access) (ris
 	if !o.ready(p, access == riscv.Write) || access == riscv.Write && o.seesStore(p, m) {
 		return riscv.Page{}, false
 	}
+	if p.frame == nil && o.extents.has(key.Index) {
+		return riscv.Page{}, false
+	}
 	s.memory.view(s, key.Object)
 	var found riscv.Page
 	if p.frame == nil {
@@ -292,6 +295,9 @@ func (x *Accessor) locateSource(m *Mapping, addr uint64, write bool) (*[PageSize
 	p, err := x.need(o, key, write, m.sourcePages())
 	if err != nil {
 		return nil, nil, err
+	}
+	if o.tier != inMemory {
+		o.fault(m, key.Index)
 	}
 	if !write {
 		return o.bytes(key.Index), nil, nil

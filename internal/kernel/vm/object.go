@@ -70,6 +70,17 @@ type Object struct {
 	size      int64
 	base      image.Hash
 	basePages uint64
+	// extents have the storedPages, which lie over that (store.go).
+	extents     extents
+	storedPages uint64
+	// The pages before cursor have been stored since the file got its ticket, which is 0 while it is in no queue (cooling.go).
+	cursor uint64
+	ticket uint32
+	// fragments is its part of stored.fragments.
+	fragments uint32
+	tier      tier
+	// reserved says that fallocate has given it frames.
+	reserved bool
 	// overdue is as in SetOverdue.
 	overdue node.Request
 }
@@ -126,6 +137,9 @@ func (o *Object) setFrame(p *page, f *frame) {
 	}
 	if o.id.isFile() {
 		o.memory.fileFrames += o.frames - before
+		if o.tier != inMemory {
+			o.warm(o.frames - before)
+		}
 	}
 }
 

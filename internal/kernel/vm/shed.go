@@ -6,6 +6,7 @@ import (
 	"rookery/internal/failpoint"
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
+	"rookery/internal/storage/chunkfile"
 )
 
 // The last checkpoint has every page of every file that has not changed since. So a page that nobody has used for a
@@ -59,6 +60,7 @@ func (m *Memory) Shed(archive machine.Archive) {
 
 // ShedUnused sweeps, if that is due.
 func (m *Memory) ShedUnused() {
+	m.stored.builder = chunkfile.Builder{}
 	due := m.node.Now() >= m.sweptAt+sweepEvery || len(m.resident) >= m.leftBySweep+sweepGrowth
 	if shedsAtOnce {
 		m.ShedAll()

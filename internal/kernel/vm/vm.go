@@ -45,9 +45,13 @@ type Memory struct {
 	// expected is the bytes that are kept for processes on their way here.
 	expected  uint64
 	allowance allowance
-	holds     holds
-	streams   streams
-	asks      pendingAsks
+	stored    stored
+	cooling   cooling
+	// room is the last machine.Input.Room.
+	room    uint64
+	holds   holds
+	streams streams
+	asks    pendingAsks
 	// merged has the frames that processes may share when they come here, by a hash (merge.go).
 	merged map[uint64]*frame
 	// halfCome has the consignments of which either the thread or the pages have come.

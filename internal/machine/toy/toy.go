@@ -81,6 +81,7 @@ type state struct {
 	Sent, Received        map[int]uint64
 	Sleeping, Ready       []task
 	Pages                 int
+	Chunks                []machine.Chunk
 	Counters              machine.Counters
 }
 
@@ -93,6 +94,7 @@ type Machine struct {
 	pages       [][]byte
 	dirty       []bool
 	unsaved     int64
+	store       machine.ChunkStore // or nil: see chunks.go
 }
 
 // Factory makes the kernels of a chip. With burn set, a tick takes real time, about a nanosecond.
@@ -168,6 +170,9 @@ func (m *Machine) Run(target uint64) {
 			m.Ready = append(m.Ready, first)
 		} else {
 			m.touch(first.Job.Pages)
+			if m.store != nil {
+				m.churnChunks()
+			}
 			m.depart(first)
 		}
 	}

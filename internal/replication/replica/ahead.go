@@ -79,7 +79,7 @@ func (a *ahead) run(e *Engine, w *proposal) {
 				a.awaited = w.Index // so is its acknowledgement, and most likely an answer
 			}
 		case inputDisk:
-			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
+			inputs = append(inputs, in.ofDisk())
 		}
 	}
 	a.last, w.given = w.Index, inputs

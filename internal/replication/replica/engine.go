@@ -37,6 +37,7 @@ type Engine struct {
 	machine  machine.Machine
 	from     snapshot.Checkpoint // to load first, from the archive
 	archive  *snapshot.Archive   // of the last checkpoint, or nil
+	chunks   *snapshot.Hold
 	window   wire.Position
 	start    uint64 // Ticks just after the window's Apply
 	length   uint64
@@ -103,6 +104,7 @@ type progress struct {
 	spent, worked int64
 	rate          float64 // ticks a nanosecond
 	unsaved       int64
+	chunks        snapshot.ChunkChange
 	counters      machine.Counters
 	failure       error
 }
@@ -137,8 +139,8 @@ const (
 	Spent
 )
 
-func newEngine(cfg *Config, kernel int, from snapshot.Checkpoint, file diskio.File, logged []verdict) *Engine {
-	e := &Engine{kernel: kernel, cfg: cfg, from: from, inherited: from.Index, reads: newReads(from.Index, logged)}
+func newEngine(cfg *Config, kernel int, from snapshot.Checkpoint, file diskio.File, chunks *snapshot.Hold, logged []verdict) *Engine {
+	e := &Engine{kernel: kernel, cfg: cfg, from: from, chunks: chunks, inherited: from.Index, reads: newReads(from.Index, logged)}
 	if file != nil {
 		e.archive = snapshot.NewArchive(file)
 	}
@@ -202,7 +204,7 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	defer func() {
 		if p := recover(); p != nil {
 			e.now.failure = fmt.Errorf("panic: %v\n\n%s", p, debug.Stack())
-			if err, ok := p.(error); ok && (errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err)) {
+			if err, ok := p.(error); ok && (errors.Is(err, diskio.ErrDamaged) || errors.Is(err, snapshot.ErrChunkDamaged) || diskio.IsError(err)) {
 				e.now.failure = err
 			}
 			e.outputs = nil
@@ -303,6 +305,9 @@ func (e *Engine) load() {
 	if r, ok := e.machine.(machine.Reader); ok {
 		r.CheckWith(e.canRead)
 	}
+	if c, ok := e.machine.(machine.Chunker); ok {
+		c.KeepChunksIn(e.chunks)
+	}
 	if e.archive != nil {
 		if e.length, e.now.failure = e.from.Load(e.archive, e.machine); e.now.failure != nil {
 			return
@@ -344,7 +349,7 @@ func (e *Engine) apply(j job) {
 }
 
 func (e *Engine) save(chain *snapshot.Writer, w *Window) {
-	chain.Save(e.machine, wire.Position{Term: w.Term, Index: w.Index}, w.weight, w.Length)
+	chain.Save(e.machine, e.chunks, wire.Position{Term: w.Term, Index: w.Index}, w.weight, w.Length)
 	if chain.Err != nil {
 		return
 	}
@@ -416,7 +421,7 @@ func (e *Engine) account(began int64) int64 {
 func (e *Engine) inspect() {
 	m := e.machine
 	e.now.ran, e.now.idle, e.now.timer = m.Ticks()-e.start, m.Idle(), m.NextTimer()
-	e.now.hints = m.Hints()
+	e.now.hints, e.now.chunks = m.Hints(), e.chunks.Change
 	e.now.unsaved, e.now.counters, e.now.clock = m.Unsaved(), m.Counters(), m.Clock()
 }
 
@@ -436,6 +441,7 @@ func (e *Engine) release() {
 	m := e.machine
 	e.archive.Close()
 	e.ordered.Close()
+	e.chunks.Release()
 	e.machine, e.archive, e.ordered = nil, nil, nil
 	if m != nil {
 		m.Close()

@@ -39,10 +39,11 @@ type group struct {
 	// mustHold, unless zero, is the index that a newcomer's log must reach before it votes.
 	mustHold uint64
 
-	lead    *leader // set exactly while Raft says that this seat leads
-	standby standby
-	watch   watch
-	fetch   fetch
+	lead      *leader // set exactly while Raft says that this seat leads
+	standby   standby
+	watch     watch
+	fetch     fetch
+	chunkWork chunkWork
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
 	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.
@@ -314,6 +315,12 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		if g.lead != nil {
 			handle(body, func(c *chunk) { g.lead.onPull(seat, c) })
 		}
+	case framePullPart:
+		handle(body, func(p *chunkPart) { g.onPullPart(seat, p) })
+	case framePart:
+		handle(body, func(p *chunkPart) { g.onPart(seat, p) })
+	case frameSuspect:
+		handle(body, func(p *chunkPart) { g.store.Chunks().Suspect(p.chunk) })
 	case frameRotten:
 		if g.lead != nil {
 			handle(body, func(h *held) { g.lead.onRotten(seat, h) })
@@ -391,6 +398,7 @@ func (g *group) step() {
 		g.stepStandby()
 		g.stepOusting()
 	}
+	g.stepChunks()
 	g.stepRot()
 	g.stepJoin()
 	g.drain()

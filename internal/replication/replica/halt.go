@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wal"
 )
 
@@ -45,6 +46,14 @@ func Replay(cfg Config, kernel int) (err error) {
 		return fmt.Errorf("%w: %s* is %s", ErrBadBundle, cfg.Disk.Path(s.Prefix), s.Doubt)
 	}
 	s.Log = log
+	names, err := cfg.Disk.List()
+	diskio.Must(err)
+	for _, name := range names { // the seat keeps the chunks of a large checkpoint for as long as the kernel halts
+		var of int
+		if _, err := fmt.Sscanf(name, "k%d", &of); err == nil && of == kernel && wal.IsChain(name) {
+			s.Chunks().Spares = append(s.Chunks().Spares, snapshot.OpenChunks(cfg.Disk, prefixOf(name), nil, nil))
+		}
+	}
 	l, err := replayStore(cfg, kernel, s, wholeLog)
 	if l != nil {
 		l.engine.release()

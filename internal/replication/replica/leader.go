@@ -216,6 +216,10 @@ func (l *leader) startEngine() {
 // loadEngine starts from the checkpoint. The leader reads the ledger, and the engine the rest.
 func (l *leader) loadEngine() error {
 	base := l.g.store.Log.Base
+	chunks, err := l.g.store.ChunksOf(base)
+	if err != nil {
+		return err
+	}
 	var file diskio.File
 	if base.Chain != 0 {
 		file = l.g.store.OpenChain(base.Chain)
@@ -230,7 +234,7 @@ func (l *leader) loadEngine() error {
 	if len(verdicts) > 0 {
 		l.saver.readAt = l.n.now
 	}
-	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, verdicts)
+	l.engine = newEngine(&l.n.cfg, l.g.kernel, base, file, l.g.store.Chunks().Hold(chunks), verdicts)
 	return nil
 }
 
@@ -313,7 +317,7 @@ func (l *leader) take(w *Window, inputs []machine.Input) []machine.Input {
 			}
 		case inputLoss, inputFind: // the engine knows of it already
 		case inputDisk:
-			inputs = append(inputs, machine.Input{Disk: machine.Disk(in.number)})
+			inputs = append(inputs, in.ofDisk())
 		default:
 			if l.post.take(in, w.Index) {
 				inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
@@ -343,7 +347,8 @@ func (l *leader) collect() {
 		if l.g.shyFor = 0; !l.saver.room.short() {
 			l.g.retreat = retreat{}
 		}
-		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed()) // a seat that is spared has a longer log
+		owesChunks := l.tracker.owe(l.saver.chain.Change)
+		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed() && !owesChunks) // a seat that is spared has a longer log
 	}
 	clear(outputs)
 	l.spare = outputs
@@ -352,6 +357,8 @@ func (l *leader) collect() {
 		l.g.giveUpChain()
 		l.g.leave()
 		l.n.again = true
+	case errors.Is(err, snapshot.ErrChunkDamaged):
+		l.giveUpForChunk(err)
 	case errors.Is(err, diskio.ErrDamaged) || diskio.IsError(err):
 		l.g.discard(err)
 	case l.fed < l.ahead.last: // it may have failed in a window that will be no part of history
@@ -445,7 +452,7 @@ func (l *leader) propose() {
 			l.saver.readAt = l.n.now
 		}
 		l.unlogged.tell(w)
-		w.inputs = l.saver.tell(w.inputs)
+		w.inputs = l.saver.tell(w.inputs, &l.progress)
 		early = !l.saver.next && !l.unlogged.checkpoint && len(l.post.staked)+len(l.post.stakedStrays) == 0 && l.post.mayRun(w.inputs)
 		room := l.progress.ticksIn(ahead)
 		if early {

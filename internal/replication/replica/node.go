@@ -49,11 +49,14 @@ const (
 	frameRelayed     // relayed
 	frameUnreachable // unreachable
 	framePassOver    // passOver
-	frameRotten      // held
-	frameStarved     // starvation
-	frameAskRoom     // askRoom
-	frameTellRoom    // tellRoom
-	frameFlush       // commit.FlushFrame
+	framePullPart    // chunkPart, as are the next two
+	framePart
+	frameSuspect
+	frameRotten   // held
+	frameStarved  // starvation
+	frameAskRoom  // askRoom
+	frameTellRoom // tellRoom
+	frameFlush    // commit.FlushFrame
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {

@@ -167,7 +167,7 @@ type Seating struct {
 func (n *Node) seating() Seating {
 	s := Seating{Version: n.cfg.Layout.Version()}
 	for _, g := range n.groups {
-		if g.store.Doubt == "" && !g.store.HasRotted() && !n.journal.Spoilt() {
+		if g.store.Doubt == "" && !g.store.HasRotted() && g.chunkTrouble() == "" && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
 		}
 		if g.lead != nil && g.lead.tracker.covers() {

@@ -58,7 +58,7 @@ func (v *saver) claimRoom(p *progress, queued int64, t *tracker) {
 func (v *saver) claim(p *progress) Claim {
 	seats := v.room.seats
 	c := Claim{
-		Files: seats * (v.savedFiles(p) + 2*v.unproven(p)),
+		Files: seats*(v.savedFiles(p)+2*v.unproven(p)+v.chunkSurcharge(p)) + (seats-1)*p.chunks.Added,
 		Owed:  v.owed, Spare: max(v.awaited, min(v.live, p.hints.Size)), Wanted: v.lacks,
 	}
 	if v.room.isLong(v.entered) {
@@ -73,6 +73,16 @@ func (v *saver) claim(p *progress) Claim {
 	return c
 }
 
+// chunkSurcharge has chunks count for at least a part of their pages' size, however well those compress. An endless stream of zeros must end.
+// It also keeps some room in which stored pages can be written over.
+func (v *saver) chunkSurcharge(p *progress) int64 {
+	const part, forRewrites = 8, 96 << 20
+	return max(0, p.hints.InChunks/part-v.chunkBytes(p)) + min(v.chunkBytes(p), forRewrites)
+}
+
+// chunkBytes is at most what the machine's chunks take of each seat's disk.
+func (v *saver) chunkBytes(p *progress) int64 { return v.store.Log.Base.ChunkBytes + p.chunks.Added }
+
 // beside is what a checkpoint must fit beside: the host's other claims, and what this kernel's own backups lack of the last.
 func (v *saver) beside() Claim { return v.room.others.Join(Claim{Owed: v.owed}) }
 
@@ -84,9 +94,9 @@ func (t *tracker) owedHere() (bytes, awaited int64) {
 		switch {
 		case layout.HostOf(t.g.seats[b.seat]) != layout.HostOf(t.n.cfg.ID):
 		case b.lost || b.checkpoint == 0:
-			bytes, awaited = bytes+size, size
+			bytes, awaited = bytes+size+b.chunksOwed, size
 		case b.checkpoint < t.g.store.Log.Base.Index:
-			bytes, awaited = bytes+max(0, size-b.chainSize), size
+			bytes, awaited = bytes+max(0, size-b.chainSize)+b.chunksOwed, size
 		}
 	}
 	return bytes, awaited
@@ -146,7 +156,7 @@ func (v *saver) reservation(p *progress, whole bool) reservation {
 		o.bytes = p.unsaved + v.queued
 		o.growth = o.bytes
 	}
-	o.pays, o.wanted = o.growth <= v.entered/2, v.wanted
+	o.pays, o.wanted = o.growth <= v.entered/2+p.chunks.Freed, v.wanted
 	o.lastResort = v.overrunAt > v.orderedAt && v.n.now > v.overrunAt+roomWatch/2
 	return o
 }
@@ -230,12 +240,12 @@ func (v *saver) overrun() bool {
 }
 
 // tell adds what the machine should know of the disk to a window's inputs.
-func (v *saver) tell(inputs []input) []input {
+func (v *saver) tell(inputs []input, p *progress) []input {
 	overrun := v.overrun()
 	if overrun {
 		v.overrunAt, v.overrunSize = v.n.now, v.refusedSize
 	}
-	return v.room.tell(inputs, overrun, v.next)
+	return v.room.tell(inputs, overrun, v.next, p.hints.InChunks > 0)
 }
 
 // brake follows a window that has so many bytes of mail. It slows a log that is about to fill the disk, but stops it only at the last, since

@@ -86,6 +86,8 @@ type room struct {
 	famine  famine
 	// told is what the last window said of growth, and writes what the next is to add: see swelling.go.
 	told, writes machine.Disk
+	// toldMiB is the last machine.Input.Room.
+	toldMiB int64
 }
 
 func newRoom(g *group) room {
@@ -262,18 +264,37 @@ func (r *room) patience(lack int64) int64 {
 }
 
 // tell adds the verdict to a window's inputs.
-func (r *room) tell(inputs []input, overrun, saves bool) []input {
+func (r *room) tell(inputs []input, overrun, saves, withRoom bool) []input {
 	r.told = r.verdict()
 	if overrun {
 		r.told = machine.DiskIsOverrun
 	}
 	disk := r.told + r.writes
-	if disk == machine.DiskHasRoom {
+	var news uint64
+	if withRoom {
+		news = r.newsOfRoom()
+	}
+	if disk == machine.DiskHasRoom && news == 0 {
 		return inputs
 	} else if saves && r.writes == machine.DiskSlowsWrites {
 		disk += machine.DiskSaves
 	}
-	return append(slices.Clip(inputs), input{kind: inputDisk, number: uint64(disk)})
+	return append(slices.Clip(inputs), input{kind: inputDisk, number: news<<8 | uint64(disk)})
+}
+
+func (in *input) ofDisk() machine.Input {
+	return machine.Input{Disk: machine.Disk(in.number), Room: in.number >> 8 << 20}
+}
+
+// newsOfRoom returns how many MiB more of files would fit, or 0 if the machine has been told much the same.
+func (r *room) newsOfRoom() uint64 {
+	const part = 64
+	mib := max(1, (r.free-r.free/unclaimedPart-r.n.cfg.LogSpace)/r.seats>>20)
+	if r.host == nil || max(mib-r.toldMiB, r.toldMiB-mib) <= mib/part {
+		return 0
+	}
+	r.toldMiB = mib
+	return uint64(mib)
 }
 
 // hasNews reports that an idle machine should be told, so that it drops what it can.

@@ -78,7 +78,21 @@ func Salvage(cfg Config, copies []Copy, atOnce int) iter.Seq[History] {
 	}
 }
 
+// shareChunks lets each of a kernel's logs read the chunks of all. It lists their disks, which other kernels' logs are on too.
+func shareChunks(stores []leftLog) {
+	defer diskio.Catch(new(error)) // a replay will meet that again
+	for _, s := range stores {
+		s.Chunks().Spares = nil
+		for _, other := range stores {
+			s.Chunks().Spares = append(s.Chunks().Spares, other.Chunks())
+		}
+	}
+}
+
 func reviveAll(cfg Config, logs leftLogs, atOnce int) []Remnant {
+	for _, stores := range logs {
+		shareChunks(stores)
+	}
 	leaders, remnants := make([]*leader, len(logs)), make([]Remnant, len(logs))
 	_ = parallel.Each(len(logs), atOnce, func(kernel int) error {
 		leaders[kernel], remnants[kernel].Trouble = revive(cfg, kernel, logs[kernel])

@@ -161,7 +161,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	if v.logged > 2*cfg.MaxLog+longest || v.room.cramps(v.entered) { // whatever it costs. A backup that cannot keep up stops taking entries
 		return v.fits(p)
 	}
-	free := v.wanted || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
+	free := v.wanted || v.chunksAreDue(p) || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
 	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.pastItsPeak(p) && !v.couldDropGarbage(p) && !v.couldForgetReads(p) {
 		return false
 	}
@@ -204,7 +204,7 @@ func (v *saver) finish(p *progress) {
 	}
 	v.heaps = v.chain.Heaps
 	v.blocks, v.live, v.size = v.chain.Count, v.chain.Live, max(v.size, p.hints.Size)
-	v.syncing = v.n.syncChain(v.store, v.chain.Tip.Chain)
+	v.syncing = v.n.syncChain(v.store, v.chain.Tip.Chain, v.chain.Chunks)
 }
 
 // headStart is what logged begins at. Kernels that are alike would otherwise all stand still at once.

@@ -75,6 +75,9 @@ func (n *Node) LookForFiles(bytes int64) {
 	names, err := n.realDisk().List()
 	diskio.Must(err)
 	slices.Sort(names)
+	for _, g := range n.groups {
+		g.lookForChunks(names)
+	}
 	for _, h := range n.holdings() {
 		if _, found := slices.BinarySearch(names, h.name); !found {
 			n.mend(&h, "is gone")
@@ -104,7 +107,7 @@ func (n *Node) scrubTouched(name string) {
 // with the bytes that it has read.
 func (n *Node) Scrub(done func(bytes int64)) {
 	n.LookForFiles(0)
-	n.scrub(n.holdings(), 0, done)
+	n.scrubChunks(func(bytes int64) { n.scrub(n.holdings(), bytes, done) })
 }
 
 func (n *Node) scrub(rest []holding, bytes int64, done func(int64)) {

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"rookery/internal/machine"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/snapshot"
 	"rookery/internal/replication/wal"
@@ -124,6 +125,7 @@ func (l *leader) onHeld(seat int, h *held) {
 	}
 	if b.checkpoint >= l.g.store.Log.Base.Index {
 		b.arrears, b.chainSize = arrears{}, l.g.store.Log.Base.Size
+		b.chunksOwed, b.deniedSince = 0, 0
 	}
 	if base := l.g.store.Log.Base; h.damaged != 0 && h.damaged == base.Chain && !l.savesUnaided() {
 		l.g.logf("the checkpoint here is damaged, and will be taken again")
@@ -165,6 +167,9 @@ type fetch struct {
 	sum      uint32
 	syncing  *chainSync // of all up to size
 	pulledAt int64
+	// chunks are those of listed, which is the last checkpoint whose chain has come whole (chunks.go).
+	listed snapshot.Checkpoint
+	chunks []machine.Chunk
 	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
 	asked, gapAt int64
 	// There is room for all up to reserved. If that is less than is on offer, more is asked for at RetryAt.
@@ -258,7 +263,11 @@ func (g *group) reserveFetch() {
 	var err error
 	f.occupied, err = f.file.Size()
 	diskio.Must(err)
-	if f.room.reserve(max(0, size-f.occupied)+g.store.Log.BytesAfter(f.offer.checkpoint.Position), f.pulledAt) {
+	bytes := max(0, size-f.occupied) + g.store.Log.BytesAfter(f.offer.checkpoint.Position)
+	if missing := g.store.Chunks().MissingBytes(); missing > 0 && f.listed == f.offer.checkpoint {
+		bytes += missing + g.n.cfg.LogSpace/2 // unlike a chain, they take the place of nothing
+	}
+	if f.room.reserve(bytes, f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
 		f.retryAt = f.room.retryAt()
@@ -338,9 +347,12 @@ func (g *group) stepFetch() {
 		g.tendClaim()
 		return
 	}
+	if !g.hasChunksOnOffer() {
+		return
+	}
 	k := o.checkpoint
 	if g.fetch.syncing == nil {
-		g.fetch.syncing = g.n.syncChain(s, k.Chain)
+		g.fetch.syncing = g.n.syncChain(s, k.Chain, g.fetch.chunks)
 	}
 	if !g.fetch.syncing.isDone() {
 		return

@@ -67,6 +67,9 @@ func (n *Node) Status() Status {
 		if u := g.store.Unread; u != nil && s.Reason == "" {
 			s.Reason = u.Err.Error()
 		}
+		if trouble := g.chunkTrouble(); trouble != "" && s.State != Refused {
+			s.State, s.Reason = CatchingUp, trouble
+		}
 		if g.lead != nil {
 			s.Kernels = append(s.Kernels, g.lead.status())
 		}

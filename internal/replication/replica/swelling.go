@@ -53,7 +53,7 @@ func (v *saver) outswells(p *progress) bool {
 func (v *saver) judgeWrites(p *progress) {
 	const burst = 256 << 20 // what files can grow by before a window tells them not to
 	r, seats := &v.room, v.room.seats
-	past, files := r.pastMargin(), v.savedFiles(p)+v.unproven(p)
+	past, files := r.pastMargin(), v.savedFiles(p)+v.unproven(p)+v.chunkBytes(p)
 	if past <= 0 || v.atMargin == 0 {
 		v.atMargin = files
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rookery/internal/failpoint"
+	"rookery/internal/machine"
 	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wal"
 )
@@ -14,14 +15,14 @@ type chainSync struct{ done bool }
 
 func (c *chainSync) isDone() bool { return c != nil && c.done }
 
-// syncChain makes a chain and its name durable, if the store syncs at all.
-func (n *Node) syncChain(s *wal.Store, chain uint64) *chainSync {
+// syncChain makes a chain, the chunks of its last checkpoint and their names durable, if the store syncs at all.
+func (n *Node) syncChain(s *wal.Store, chain uint64, list []machine.Chunk) *chainSync {
 	c := &chainSync{done: !s.Syncs() || failpoint.On(failpoint.SkipCheckpointSync)}
 	if c.done {
 		return c
 	}
-	file, disk := s.OpenChain(chain), n.realDisk()
-	n.cfg.Host.Background(func() error { return errors.Join(file.Sync(), file.Close(), disk.Sync()) }, func(err error) {
+	file, disk, chunks := s.OpenChain(chain), n.realDisk(), s.Chunks()
+	n.cfg.Host.Background(func() error { return errors.Join(chunks.Sync(list...), file.Sync(), file.Close(), disk.Sync()) }, func(err error) {
 		if n.groups == nil {
 			return
 		}

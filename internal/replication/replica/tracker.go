@@ -44,12 +44,15 @@ type backup struct {
 
 	checkpoint uint64 // the index of the one that it has
 	chainSize  int64  // when it last had the newest
-	hunger     hunger
-	lodging    lodging
-	damaged    uint64 // the last chain that it could not copy
-	pulledAt   int64
-	arrears    arrears
-	passedOver bool // it has been told that it is spared, and has had no offer since
+	// chunksOwed is about how many bytes of chunks it has yet to pull, and at least 1 while its chunks are not the checkpoint's.
+	// deniedSince is when it first asked for one that is damaged here, or zero.
+	chunksOwed, deniedSince int64
+	hunger                  hunger
+	lodging                 lodging
+	damaged                 uint64 // the last chain that it could not copy
+	pulledAt                int64
+	arrears                 arrears
+	passedOver              bool // it has been told that it is spared, and has had no offer since
 	// noted is the index of the last quiet note that it was sent, and lastMatch its match at the
 	// last chores.
 	noted, lastMatch uint64

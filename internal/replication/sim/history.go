@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/chunkfile"
 )
 
 // history checks that each kernel has one past: whoever applies a window gets to the state that the
@@ -36,7 +37,8 @@ type shadow struct {
 	start, length  uint64
 	sent, received map[machine.Peer]uint64
 	blocks         map[uint64][]byte // of its last checkpoint
-	steps          []step            // all, if there are Options.Blackouts
+	chunks         chunkfile.Memory
+	steps          []step // all, if there are Options.Blackouts
 }
 
 // mark is where a window left a machine.
@@ -50,7 +52,7 @@ func (h *history) init(c *Chip) {
 }
 
 func newShadow(id machine.Peer) *shadow {
-	return &shadow{id: id, windows: map[uint64]mark{}, sent: map[machine.Peer]uint64{}, received: map[machine.Peer]uint64{}}
+	return &shadow{id: id, chunks: chunkfile.Memory{}, windows: map[uint64]mark{}, sent: map[machine.Peer]uint64{}, received: map[machine.Peer]uint64{}}
 }
 
 func (h *history) close() {
@@ -126,10 +128,14 @@ func (h *history) newMachine(s *shadow) machine.Machine {
 	if h.chip.opts.Shadows != nil {
 		factory = h.chip.opts.Shadows
 	}
-	return factory(int(s.id), func(to machine.Peer, payload []byte) {
+	m := factory(int(s.id), func(to machine.Peer, payload []byte) {
 		s.sent[to]++
 		h.message(s.id, to, s.sent[to], payload)
 	})
+	if c, ok := m.(machine.Chunker); ok {
+		c.KeepChunksIn(s.chunks)
+	}
+	return m
 }
 
 // follow brings the shadow to the start of a window that nobody has applied before.
@@ -152,7 +158,7 @@ func (h *history) follow(s *shadow, w *replica.Window, inputs []machine.Input) {
 		h.maybeReload(s)
 	}
 	for _, in := range inputs {
-		if !in.Detached && in.Disk == machine.DiskHasRoom {
+		if !in.Detached && !in.IsOfDisk() {
 			s.received[in.From]++
 			h.delivery(in.From, s.id, s.received[in.From], in.Payload)
 		}

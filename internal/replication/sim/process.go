@@ -296,3 +296,11 @@ func (m *timedMachine) ShedAll() {
 		s.ShedAll()
 	}
 }
+
+var _ machine.Chunker = (*timedMachine)(nil)
+
+func (m *timedMachine) KeepChunksIn(s machine.ChunkStore) {
+	if c, ok := m.Machine.(machine.Chunker); ok {
+		c.KeepChunksIn(s)
+	}
+}

@@ -26,6 +26,8 @@ type Checkpoint struct {
 	Manifest, Ledger, Size int64
 	Sum                    uint32
 	Weight                 uint64 // the memory that the machine held: see replica/memory.go
+	// ChunkBytes is the size of the chunks that it names. If there are any, their list lies from ChunkList up to Manifest.
+	ChunkBytes, ChunkList int64
 }
 
 func (k *Checkpoint) Code(c *wire.Coder) {
@@ -36,6 +38,8 @@ func (k *Checkpoint) Code(c *wire.Coder) {
 	wire.Number(c, &k.Size)
 	wire.Number(c, &k.Sum)
 	c.Uint(&k.Weight)
+	wire.Number(c, &k.ChunkBytes)
+	wire.Number(c, &k.ChunkList)
 }
 
 // A chain is read and sent ChunkSize bytes at a time.
@@ -134,8 +138,11 @@ type Writer struct {
 	Live    int64 // bytes that the last checkpoint needs
 	Count   int64 // and blocks
 	// Heaps is how many of those bytes the machine has said are no files. While it is saved, heap has their blocks.
-	Heaps   int64
-	heap    []*written
+	Heaps int64
+	heap  []*written
+	// Chunks are those that the last checkpoint names, and Change is how they differ from those of the one before.
+	Chunks  []machine.Chunk
+	Change  ChunkChange
 	packing packing
 	// Writes is odd while one is under way. The leader may look at it at any time.
 	Writes atomic.Uint64
@@ -155,7 +162,7 @@ func (w *Writer) write(data []byte) {
 func (w *Writer) Finish(v wire.Coded) { w.write(wire.AppendRecord(nil, v)) }
 
 // Save writes the machine's part of a checkpoint, just after it has applied the window at a position. The weight and the length are that window's.
-func (w *Writer) Save(m machine.Machine, window wire.Position, weight, length uint64) {
+func (w *Writer) Save(m machine.Machine, hold *Hold, window wire.Position, weight, length uint64) {
 	w.Tip.Position, w.Tip.Weight = window, weight
 	w.next, w.Live = manifest{length: length, blocks: make([]extent, 0, w.Count+w.Count/4)}, 0
 	w.saveBlocks(m)
@@ -164,11 +171,24 @@ func (w *Writer) Save(m machine.Machine, window wire.Position, weight, length ui
 		w.Heaps += b.size
 	}
 	w.heap = w.heap[:0]
+	w.saveChunks(hold)
 	w.Tip.Manifest = w.Tip.Size
 	w.Finish(&w.next)
 	w.Tip.Ledger = w.Tip.Size
-	w.Live += w.Tip.Ledger - w.Tip.Manifest
+	w.Live += w.Tip.Ledger - w.Tip.ChunkList
 	w.next, w.Count = manifest{}, int64(len(w.next.blocks))
+}
+
+func (w *Writer) saveChunks(hold *Hold) {
+	w.Change, w.Tip.ChunkBytes, w.Tip.ChunkList = hold.Change, 0, w.Tip.Size
+	list, err := hold.save()
+	w.Chunks, w.Err = list, cmp.Or(w.Err, err)
+	for _, c := range list {
+		w.Tip.ChunkBytes += int64(c.Size)
+	}
+	if len(list) > 0 {
+		w.Finish((*chunkList)(&list))
+	}
 }
 
 // Root is part of machine.Saver, as are Put and Keep.

@@ -51,7 +51,7 @@ func TestACheckpointOfManyPiecesHasEveryBlockAndIsAlwaysTheSame(t *testing.T) {
 					random.Read(m.data[i][:random.Uint64()%256])
 				}
 			}
-			w.Save(m, wire.Position{}, 0, 0)
+			w.Save(m, new(Hold), wire.Position{}, 0, 0)
 			var saved manifest
 			if err := ReadPart(w.File, w.Tip.Manifest, w.Tip.Ledger, &saved); err != nil || w.Tip.Verify(w.File) != nil || len(saved.blocks) != blocks {
 				t.Fatalf("round %d: %d blocks of %d: %v", round, len(saved.blocks), blocks, err)

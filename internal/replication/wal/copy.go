@@ -2,10 +2,14 @@ package wal
 
 import (
 	"io"
+	"math"
 	"strings"
 
 	"rookery/internal/replication/diskio"
 )
+
+// mostChunksCopied bounds those of a copy. One that has more reads the original's.
+const mostChunksCopied = 256 << 20
 
 // Fill makes s a copy of another store, with a report.
 func (s *Store) Fill(from *Store, report string) (err error) {
@@ -20,9 +24,18 @@ func (s *Store) Fill(from *Store, report string) (err error) {
 		defer chain.Close()
 		s.copyIn(s.ChainName(base.Chain), io.NewSectionReader(chain, 0, base.Size))
 	}
+	if base.ChunkBytes <= mostChunksCopied {
+		chunks, _ := from.ChunksOf(base) // a replay says what it lacks
+		for _, c := range chunks {
+			if data := make([]byte, c.Size); from.Chunks().ReadAt(c, data, 0) == nil {
+				diskio.Must(s.Chunks().Put(c, data))
+			}
+		}
+	}
 	s.Log = s.create(from.Log.Rebased(base))
 	defer s.Log.File.Close()
 	s.Sweep()
+	s.Chunks().RemoveGarbage(s.Disk, math.MaxInt)
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 	"rookery/internal/replication/wire"
 )
 
-// Store is what one seat has on disk: files named "k3.log.GENERATION" and "k3.chain.ID".
+// Store is what one seat has on disk: files named "k3.log.GENERATION", "k3.chain.ID" and "k3.chunk.NAME".
 //
 // A log file is only appended to. To drop entries, a new generation is written whole and the old one
 // is then removed. Terms, votes and members are not stored, because a process that restarts never
@@ -37,6 +37,9 @@ type Store struct {
 	Unread *Unread
 	// Rotten is a chain that has been found damaged: see replica/scrub.go.
 	Rotten uint64
+	// chunks is nil until it is first wanted. It has been told of the checkpoints in namedBases.
+	chunks     *snapshot.Chunks
+	namedBases [2]snapshot.Checkpoint
 	// unwritten counts the entries at the end of log that a leader has put off writing.
 	unwritten int
 	// On a keeper, the entries after settled are not on the disk until the journal has made more than so many commits.
@@ -253,6 +256,7 @@ func (s *Store) replace(l *Log, later bool) {
 	s.wrote()
 	diskio.Must(previous.File.Close())
 	s.CheckLength()
+	s.Chunks().SetWanted(nil)
 	s.sweep(later)
 }
 
@@ -305,6 +309,7 @@ func (s *Store) Sweep() { s.sweep(false) }
 
 // sweep may leave to later those that must wait for a sync.
 func (s *Store) sweep(later bool) {
+	s.nameChunks()
 	needed := append([]string{s.Log.Name, s.ChainName(s.Log.Base.Chain), s.ChainName(s.Growing)}, s.Kept...)
 	if s.Old != nil {
 		needed = append(needed, s.Old.Name, s.ChainName(s.Old.Base.Chain))
@@ -336,6 +341,7 @@ func (s *Store) sweep(later bool) {
 			diskio.Must(s.Disk.Sync())
 		}
 	}
+	s.sweepChunks()
 }
 
 // syncAll makes the log and its checkpoint durable, whatever the mode.
@@ -351,6 +357,8 @@ func (s *Store) syncCheckpoint(l *Log) {
 		f := s.OpenChain(l.Base.Chain)
 		defer f.Close()
 		diskio.Must(f.Sync())
+		chunks, _ := l.Base.ReadChunks(f) // a chain that has rotted is of no use anyway
+		diskio.Must(s.Chunks().Sync(chunks...))
 	}
 }
 

@@ -1,0 +1,192 @@
+package vm
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// Pages are stored (store.go) oldest file first, once a kernel's files have more than a few megabytes in frames. So a build's short-lived
+// files never are. Files that are mapped or run would only fault their pages in again, and wait until the pool is dry.
+
+func init() { codec.Register(cool{}) }
+
+// A tier says when a file's pages are stored.
+type tier uint8
+
+const (
+	// inMemory: never. That is for arenas, for copies away from the home, and for files that are no more than shared memory.
+	inMemory tier = iota
+	// written: as soon as newer ones push them out.
+	written
+	// mapped: only for want of memory, until the file is closed.
+	mapped
+	// resident: only for want of memory. It has been run, and probably will be again, or fallocate has given it frames.
+	resident
+)
+
+const mostWarm = 32 << 20
+
+// cooling has the files that have frames which could be stored.
+type cooling struct {
+	written, mapped coolingQueue
+	lastTicket      uint32
+	running         bool
+	programThawedAt int64
+}
+
+// A coolingQueue has the oldest first. An entry is stale unless its file still has its ticket.
+type coolingQueue struct {
+	entries       []coolingEntry
+	files, frames int // of the entries that are not
+}
+
+type coolingEntry struct {
+	Serial uint64
+	Ticket uint32
+}
+
+// warmPages is how many frames written files may keep.
+func (m *Memory) warmPages() int {
+	return int(min(cmp.Or(m.node.Config.WarmFiles, mostWarm), m.node.Self().FirstAllowance()/4) / PageSize)
+}
+
+func chunkSizeFor(warm int) int { return min(mostInChunk, max(1, warm/2)) }
+
+func (c *cooling) isOverdue(warm int) bool { return c.written.frames > warm }
+
+// MayStore lets a file's pages go to the disk. It is for the home, before any is written.
+func (o *Object) MayStore() { o.tier = written }
+
+// Closed says that the file is no longer open at its home, and so is not mapped there.
+func (o *Object) Closed() {
+	if o.tier == mapped {
+		o.touch()
+		o.moveTo(written)
+	}
+}
+
+func (o *Object) queue() *coolingQueue {
+	if o.tier == written {
+		return &o.memory.cooling.written
+	}
+	return &o.memory.cooling.mapped
+}
+
+// moveTo is for a file that may be stored.
+func (o *Object) moveTo(t tier) {
+	if o.tier != t {
+		o.dequeue()
+		o.tier = t
+		o.warm(0)
+	}
+}
+
+// warm follows each change in the number of the file's frames, and each write.
+func (o *Object) warm(more int) {
+	m, q := o.memory, o.queue()
+	c := &m.cooling
+	if o.ticket != 0 {
+		q.frames += more
+	} else if more >= 0 && o.frames > 0 {
+		if len(q.entries) > 2*q.files+64 {
+			q.entries = slices.DeleteFunc(q.entries, func(e coolingEntry) bool { return m.fileOf(e) == nil })
+		}
+		c.lastTicket = max(1, c.lastTicket+1)
+		o.ticket, o.cursor = c.lastTicket, 0
+		q.entries, q.files, q.frames = append(q.entries, coolingEntry{o.id.name.Serial, o.ticket}), q.files+1, q.frames+o.frames
+	}
+	if more >= 0 && !c.running && c.isOverdue(m.warmPages()) && !m.DiskIsShort() {
+		c.running = true
+		m.node.Spawn(cool{})
+	}
+}
+
+func (o *Object) dequeue() {
+	if q := o.queue(); o.ticket != 0 {
+		o.ticket, q.files, q.frames = 0, q.files-1, q.frames-o.frames
+		if q.files == 0 {
+			q.entries = q.entries[:0]
+		}
+	}
+}
+
+// fileOf returns nil for a stale entry.
+func (m *Memory) fileOf(e coolingEntry) *Object {
+	if o := m.files.Look(m.ownFile(e.Serial)); o != nil && o.ticket == e.Ticket {
+		return o
+	}
+	return nil
+}
+
+// storeOldest frees up to a chunk's worth of frames, and returns how many.
+func (m *Memory) storeOldest(q *coolingQueue) int {
+	b := m.beginChunk(chunkSizeFor(m.warmPages()))
+	var again []*Object
+	for len(q.entries) > 0 && !b.isFull() {
+		o := m.fileOf(q.entries[0])
+		if o == nil {
+			q.entries = q.entries[1:]
+			continue
+		}
+		o.touch()
+		if resumed := o.cursor > 0; b.take(o) {
+			o.dequeue()
+			if resumed { // it may have been written behind the cursor
+				again = append(again, o)
+			}
+		}
+	}
+	b.finish(m)
+	for _, o := range again {
+		o.warm(0)
+	}
+	return b.freed
+}
+
+// cool stores what written files may not keep.
+type cool struct{}
+
+func (cool) Serve(t *node.Task) (any, error) {
+	m := Of(t.Node)
+	for m.cooling.isOverdue(m.warmPages()) {
+		m.storeOldest(&m.cooling.written)
+	}
+	m.cooling.running = false
+	return nil, nil
+}
+
+// StoreFiles is for a pool that is dry. It frees about so many bytes if it can, and reports whether it has freed any.
+func (m *Memory) StoreFiles(bytes uint64) bool {
+	// A thread that has faulted must get to use its pages. Mapped files keep a few, and a program has a moment to run.
+	const leastMapped, programGrace = 256, node.Second
+	c, freed := &m.cooling, 0
+	for !m.DiskIsFull() && uint64(freed)*PageSize < bytes {
+		if c.written.files > 0 {
+			freed += m.storeOldest(&c.written)
+		} else if c.mapped.frames > leastMapped && m.node.Now() >= c.programThawedAt+programGrace {
+			freed += m.storeOldest(&c.mapped)
+		} else {
+			break
+		}
+	}
+	return freed > 0
+}
+
+// fault comes before a mapping uses a page of a file that may be stored, at its home.
+func (o *Object) fault(through *Mapping, index uint64) {
+	around, tier := alignedAround(index, fileReadAhead), mapped
+	if through.isProgram() { // the core wants all of it
+		around, tier = through.sourcePages(), resident
+	}
+	o.moveTo(max(o.tier, tier))
+	if o.pages.get(index).frame != nil || !o.extents.has(index) {
+		return
+	}
+	o.thaw(around)
+	if tier == resident {
+		o.memory.cooling.programThawedAt = o.memory.node.Now()
+	}
+}
