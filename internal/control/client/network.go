@@ -13,13 +13,13 @@ import (
 
 // ServeNetwork is the gateway of a job that has no client, until that ends.
 func ServeNetwork(ctx context.Context, c *chip.Chip, id message.JobID, g *gateway.Gateway) error {
-	return serveNetwork(ctx, c, netmsg.Offer{Job: uint64(id), Stays: true}, g)
+	return serveNetwork(ctx, c, nil, netmsg.Offer{Job: uint64(id), Stays: true}, g)
 }
 
-func serveNetwork(ctx context.Context, c *chip.Chip, offer netmsg.Offer, g *gateway.Gateway) error {
+func serveNetwork(ctx context.Context, c *chip.Chip, via *int, offer netmsg.Offer, g *gateway.Gateway) error {
 	anchor := message.JobID(offer.Job).Anchor(c.Kernels())
 	return g.Serve(ctx, offer, anchor, func(ctx context.Context) (*instance.Attachment, error) {
-		l, err := attachTo(ctx, c, anchor, nil)
+		l, err := attachTo(ctx, c, anchor, via)
 		return l.Attachment, err
 	})
 }
@@ -43,7 +43,7 @@ func (s *session) startNetwork(ctx context.Context) {
 	s.network = &network{stop: stop, over: make(chan struct{})}
 	go func() {
 		defer close(s.network.over)
-		if err := serveNetwork(ctx, s.chip, netmsg.Offer{Job: uint64(s.id)}, s.job.Network); ctx.Err() == nil {
+		if err := serveNetwork(ctx, s.chip, s.job.Via, netmsg.Offer{Job: uint64(s.id)}, s.job.Network); ctx.Err() == nil {
 			s.network.err = err
 		}
 	}()

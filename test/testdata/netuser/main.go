@@ -106,7 +106,7 @@ var modes = map[string]func(){
 	// flood ADDRESS reads nothing, and writes until it is held up. It prints how much, and then what ends the wait.
 	"flood": func() {
 		conn, block, total := dial(), make([]byte, 1<<20), 0
-		for count := 1; count > 0 && total < 1<<28; total += count {
+		for count := 0; total == 0 || count > 0 && total < 1<<28; total += count {
 			must(0, conn.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
 			count, _ = conn.Write(block)
 		}

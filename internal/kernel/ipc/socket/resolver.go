@@ -38,7 +38,7 @@ func (op *Send) resolve(t *node.Task, s *socket) error {
 		if err := op.route(t, s); err != abi.ECONNREFUSED {
 			return err
 		}
-		if op.survey.Len() == 0 {
+		if op.survey.Len() == 0 && q.Type == dnsmessage.TypeA {
 			op.survey.Ask(t, s.network.Name.Home, noteUnknown{s.network.Name, name})
 		}
 		if err := op.survey.Wait(); err != nil {

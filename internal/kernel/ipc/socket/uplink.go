@@ -17,7 +17,7 @@ import (
 func init() { codec.Register((*uplink)(nil), inbound{}, windUp{}) }
 
 // The credit that a gateway is given begins at firstWindow, and grows by what the guest reads. It is leastWindow while memory is short.
-const leastWindow, firstWindow, mostWindow = 8 << 10, 128 << 10, 4 << 20
+const leastWindow, firstWindow, mostWindow = 16 << 10, 32 << 10, 4 << 20
 
 type uplink struct {
 	name, network node.Name
