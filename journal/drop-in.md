@@ -1,0 +1,61 @@
+# A drop-in for qemu-riscv64
+
+## The problem
+A harness starts an emulator once for each test, and expects its own paths and environment. `exec` gave neither, and every job listed each directory on its way, so a test in a large directory paid for all of it.
+
+## The job's root
+| option | verdict |
+|---|---|
+| The image, with a mount for each of the host's top directories | Not built. A rename from /tmp to /home would fail where the host's succeeds, and each mount is a server |
+| The host's root, as one live folder | Chosen |
+
+An absolute path is tried in the sysroot first, or in the image for a program of the image. qemu does that for directories too. Here the host's directory wins, or `mkdir -p /usr/src/x`, which goes down by `chdir`, would end in the image.
+The first version replaced a host's tool by the path given to `execve`. glibc's `tst-fexecve` and `tst-spawn-chdir` showed that the real path must count too.
+
+## Names
+| option | verdict |
+|---|---|
+| List each directory for each job, as other folders do | Costs the size of /tmp and of the test's directory |
+| Ask for every name at each use, as in an unreadable directory | About 40 round trips for a dynamic program, by count; not timed |
+| Ask once, and rely on inotify | Misses a write through a hard link |
+| Rely on it for absent names, links and watched directories, and look at files again for each job | Chosen. The 16 files that several jobs have used go with the job's first `Check` |
+
+The folder has an account of its own, so no directory is ever both listed and sparse for two folders. spec/folders has no model of this yet.
+
+## Speed
+Tests a second on 8 cores, with the default chip of `up`. Each is one run of 60 to 400 empty programs. The other cores and the disk were very busy.
+
+| one program, again and again | static, 1 at a time | static, 8 | dynamic, 1 | dynamic, 8 |
+|---|--:|--:|--:|--:|
+| qemu-user 7.2 | 66 | 525 | 40 | 322 |
+| qemu-user 10 | 77 | 599 | 43 | 346 |
+| first version | 28 | 162 | | |
+| the server finds the store's other chips, and the image is not checked | 49 | 247 | 42 | 257 |
+| and the client does not open the image's index | 70 | 347 | 64 | 310 |
+
+About 9 ms of the client's 12 are Go's start and the packages' initialisers.
+
+| each a new file among 60,000, beside a growing log | static, 1 | static, 8 | dynamic, 1 | dynamic, 8 | host's load |
+|---|--:|--:|--:|--:|--:|
+| qemu-user 10, two runs | 63, 70 | 398, 531 | 35, 38 | 233, 292 | 70, 250 |
+| as above | 34 | 68 | 49 | 232 | 75 |
+| and a text is translated only after twice its size in instructions, or half a million | 20 | 69 | 27 | 159 | 70 |
+| and files are fetched side by side | 9 | 56 | 24 | 112 | 250 |
+| the same, with a store that no other chip uses | 33 | 91 | 36 | 119 | 300 |
+
+The later threshold cut the chip's time for a static test from 76 ms to 21, but not the wait. The load hides whether fetching side by side gains anything.
+**New static programs are far from half of qemu-user's rate.** The guess that syncs were the cause was wrong, or not all of it: on tmpfs, eight at a time made 125.
+In a profile, a fifth of the chip's time is the copy into the store and the spare, which is made under one lock, and an eighth is SHA-256 of the same bytes three times. All jobs start on the two big cores.
+
+## A job's CPU
+A job could have been sent to cores that have its extensions, but then `-cpu` would need a chip of its own. Translations test extensions at run time already, so a core takes on a thread's set for each run. Only the vector length and quirks select another translation.
+An instruction that fills agnostic elements is left to the interpreter, and one with a full `vl` and nothing to fill stays translated. Its speed was not measured.
+With all three quirks on, random instructions agree with qemu-user 10 bit for bit, once `vmv.s.x` is left unfilled as there. The translator first missed the tail of a fault-only-first load that stops early.
+
+## The suites
+GCC's tests were compiled by Debian's cross compiler, dynamically, with no `dg-options`; the nine that fail do so under both.
+glibc's were built by its own makefiles in dirent, io, libio, malloc, misc, nptl, posix, rt, setjmp, signal, stdio-common, stdlib, string and time. A `test-wrapper` recorded each command, and both emulators ran that with a limit of 45 s.
+Tests that are scripts, those that resolve names, `tst-eintr1`, and malloc's repeats with other tunables were left out. The first run lacked libgcc_s, so what failed under both, or only here, was run again, and three were run once more after their fixes.
+
+They found `adjtimex` missing, the wrong error from `clock_settime`, an interval timer's period not read back, `PROT_GROWSDOWN` ignored, and a search for room that took 9 s for 65,536 mappings.
+Tracing the folder server into a watched directory found that it read events for as long as more came.
