@@ -42,6 +42,7 @@ About 9 ms of the client's 12 are Go's start and the packages' initialisers.
 | and a text is translated only after twice its size in instructions, or half a million | 20 | 69 | 27 | 159 | 70 |
 | and files are fetched side by side | 9 | 56 | 24 | 112 | 250 |
 | the same, with a store that no other chip uses | 33 | 91 | 36 | 119 | 300 |
+| and fetches take turns before the spare's lock, which is polled every 33 ms; qemu-user made 64, 268, 36 and 163 in this run | 11 | 111 | 36 | 129 | 225 |
 
 The later threshold cut the chip's time for a static test from 76 ms to 21, but not the wait. The load hides whether fetching side by side gains anything.
 **New static programs are far from half of qemu-user's rate.** The guess that syncs were the cause was wrong, or not all of it: on tmpfs, eight at a time made 125.

@@ -139,6 +139,9 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	return c.chip.Secure(ctx, trees...)
 }
 
+// spareTurn keeps this process's fetches from meeting at the spare's own lock, which is tried only every 33 ms.
+var spareTurn sync.Mutex
+
 func (c contents) secureOnOneHost(files []image.Entry) error {
 	hashes := make([]image.Hash, len(files))
 	for i, f := range files {
@@ -146,7 +149,9 @@ func (c contents) secureOnOneHost(files []image.Entry) error {
 	}
 	synced := make(chan error, 1)
 	go func() { synced <- c.Sync() }()
+	spareTurn.Lock()
 	err := c.chip.spare().KeepUsed(c.Store, hashes)
+	spareTurn.Unlock()
 	return errors.Join(err, <-synced)
 }
 
