@@ -73,6 +73,7 @@ var emulatorScripts = map[string]string{
 		t; t; t; ln a/f b/f; echo two >b/f; t; echo three >a/g; t; mv a c; t; mv b a; t; rm -r a; echo four >c/g; ln -s c a; t; rm c/f; t`,
 	"descriptors": `printf 'a\nb\n' >in; exec 3<in 4>out 5>&4 6>&1 7>/dev/null; read -u 3
 		for i in 1 2; do $Q $P/static read 3 print 4 four print 5 five print 6 six print 7 seven print 3 no; echo $i >&4; done; cat out`,
+	"signals": `exec 2>/dev/null; mkfifo up; $Q $P/static spin >up & read <up; kill -WINCH $!; kill -ALRM $!; wait $!; echo $?`,
 	"streams": `echo in | $Q $P/static read 0 print 2 error 2>err; $Q $P/static read 0 <err`,
 }
 

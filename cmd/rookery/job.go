@@ -199,7 +199,7 @@ func lendStreams(job *client.Job, allowTerminal bool) (restore func()) {
 			}
 		}
 		if job.Emulated != nil {
-			signal.Notify(signals, otherSignals...)
+			signal.Notify(signals, otherSignals()...)
 		}
 		signal.Notify(continued, syscall.SIGCONT)
 		if terminal && allowTerminal {

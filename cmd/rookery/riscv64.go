@@ -119,7 +119,14 @@ func (q *qemuFlags) emulated() (_ *message.Emulated, err error) {
 }
 
 // otherSignals are those that the emulator passes on, beside what every client does.
-var otherSignals = []os.Signal{syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR}
+func otherSignals() []os.Signal {
+	const firstRealTime = 35 // that Go lets a program catch
+	all := []os.Signal{syscall.SIGABRT, syscall.SIGALRM, syscall.SIGVTALRM, syscall.SIGXCPU, syscall.SIGPWR, syscall.SIGWINCH}
+	for sig := syscall.Signal(firstRealTime); sig <= syscall.Signal(abi.MaxSignal); sig++ {
+		all = append(all, sig)
+	}
+	return all
+}
 
 // A fatalSignal is the one that an emulated program has died of.
 type fatalSignal syscall.Signal

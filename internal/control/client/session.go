@@ -489,7 +489,7 @@ func (s *session) pass(ctx context.Context, sig syscall.Signal) {
 	if asksToEnd(sig) {
 		ending = sig
 	}
-	s.signal(ctx, message.Signal{Number: int(sig), Group: sig != syscall.SIGTERM && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2}, ending)
+	s.signal(ctx, message.Signal{Number: int(sig), Group: sig == syscall.SIGCONT || ending != 0 && sig != syscall.SIGTERM}, ending)
 }
 
 // signal sends a signal, which may be one by which the user wants the job over. Asking again does not put that off.
