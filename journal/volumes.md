@@ -27,3 +27,5 @@ After those reads, the writer's instance had had 449 MB resident, with a `--host
 With `--host-memory 12GiB`, 2 million files of about 30 bytes took 72 s to make and 39 s to read back. They took 731 MiB of disk, and the instances' peaks summed to 6.3 GiB.
 
 A file of 500 MiB read back right after each of these: its leader killed during the write, that disk wiped, three chunks damaged, a loss of power, and `export` with `up --from`, which took 29 s.
+
+On three hosts, 200 MiB read back right after its host was stopped, and again after that seat was emptied and refilled and another host stopped. Each read, from another kernel, took 14 s with the take-over.
