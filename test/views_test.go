@@ -1,10 +1,13 @@
 package test
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+
+	control "rookery/internal/control/chip"
 )
 
 func TestLogsLeaveAJobAndItsClientAlone(t *testing.T) {
@@ -113,4 +116,28 @@ func TestAnotherImageOnManyHosts(t *testing.T) {
 	job.enter("go\n")
 	expect(t, "the job", job.ends(0), "/home/ann\n"+strings.Repeat("other\nthird\n", 3))
 	begin(t, on(t, hosts[2], "exec", "cat", "/etc/which")).ends(1)
+}
+
+func TestStatusSaysThatAChipIsFull(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	chip := upWith(t, rookery(t), "--kernels", "3", "--image", imageName, "--host-memory", "256MiB", "--durability", "crash")
+	look := func() (s control.Status) {
+		must(0, json.Unmarshal([]byte(run(t, on(t, chip, "status", "--json"))), &s))(t)
+		return s
+	}
+	submit(t, chip, "true")
+	submit(t, chip, "sleep", "1000")
+	waitUntil(t, "status counts the jobs", func() bool { return look().Jobs == control.JobCounts{Unfinished: 1, Finished: 1} })
+	if u := look().Usage[0]; u.MemoryFull || u.Memory < 128<<20 || u.Memory > 160<<20 || u.DiskFree == 0 {
+		t.Errorf("an empty chip has %+v", u)
+	}
+	begin(t, on(t, chip, "exec", "sh", "-c", "yes >/tmp/fill")).ends(1, "No space")
+	waitUntil(t, "status warns", func() bool { return strings.Contains(run(t, on(t, chip, "status")), "% full") })
+	if u := look().Usage[0]; !u.MemoryFull || u.MemoryFiles < u.Memory/2 {
+		t.Errorf("a full chip has %+v", u)
+	}
+	run(t, on(t, chip, "exec", "rm", "/tmp/fill"))
+	run(t, on(t, chip, "kill", "--all", "--discard"))
+	waitUntil(t, "it has room again", func() bool { s := look(); return !s.Usage[0].MemoryFull && s.Jobs == control.JobCounts{} })
 }

@@ -29,7 +29,7 @@ func TestWeb(t *testing.T) {
 			t.Errorf("%s %s: %s: %.300s", method, path, response.Status, body)
 		}
 	}
-	for _, path := range []string{"", "status", "metrics", "processes", "debug/pprof/goroutine?instance=0", "?token=wrong"} {
+	for _, path := range []string{"", "status", "metrics", "jobs", "processes", "debug/pprof/goroutine?instance=0", "?token=wrong"} {
 		ask("GET", path, "", 401, "token")
 	}
 	ask("POST", "fault/kill?instances=1", "", 401, "token")
@@ -40,6 +40,9 @@ func TestWeb(t *testing.T) {
 	ask("GET", "?"+query, "", 200, "<title>Rookery")
 	ask("GET", "processes?"+query, "", 200, `\u003cimg`)
 	ask("GET", "processes?"+query, "", 200, `"wait4":1`)
+	ask("GET", "jobs?"+query, "", 200, `"state":"running"`)
+	ask("GET", "metrics?"+query, "", 200, "rookery_jobs{state=\"unfinished\"} 1\n")
+	ask("GET", "metrics?"+query, "", 200, "rookery_memory_full{host=\"\"} 0\n")
 	const gzip = "\x1f\x8b"
 	ask("GET", "debug/pprof/profile?instance=2&seconds=1&"+query, "", 200, gzip)
 	ask("GET", "debug/pprof/goroutine?instance=2&"+query, "", 200, gzip)

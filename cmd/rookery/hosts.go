@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/progress"
+	"rookery/internal/replication/instance"
 )
 
 func init() { commands = append(commands, hostsCommand) }
@@ -55,7 +58,7 @@ func hostsCommand() *cobra.Command {
 			return err
 		}
 		say("draining host %s, which needs every other instance to be up", args[0])
-		return c.AwaitHost(ctx, args[0], false)
+		return awaitHost(ctx, c, args[0], false)
 	})
 	return cmd
 }
@@ -74,7 +77,26 @@ func addHost(ctx context.Context, c *chip.Chip, args []string) error {
 		return nil
 	}
 	say("taking host %s in, which needs every instance to be up", args[0])
-	return c.AwaitHost(ctx, args[0], true)
+	return awaitHost(ctx, c, args[0], true)
+}
+
+// awaitHost shows on a terminal how far the instances have got with the change.
+func awaitHost(ctx context.Context, c *chip.Chip, name string, member bool) error {
+	defer showProgress("moving logs")()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for ; inForeground(os.Stderr) && ctx.Err() == nil; time.Sleep(time.Second) {
+			all, up := c.Status(ctx).All(), 0
+			for _, inst := range all {
+				if inst.State == instance.Up {
+					up++
+				}
+			}
+			progress.Say("%d of %d instances have caught up", up, len(all))
+		}
+	}()
+	return c.AwaitHost(ctx, name, member)
 }
 
 func printHosts(w io.Writer, hosts []chip.HostStatus) error {

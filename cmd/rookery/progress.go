@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"rookery/internal/progress"
 )
 
 // showProgress keeps a line up to date on a terminal, once the work has taken long enough to need it. It leaves
@@ -14,6 +16,7 @@ func showProgress(what string) (done func()) {
 	if !inForeground(os.Stderr) {
 		return func() {}
 	}
+	progress.Say("")
 	stop := make(chan struct{})
 	go func() {
 		began := time.Now()
@@ -26,7 +29,9 @@ func showProgress(what string) (done func()) {
 				stop <- struct{}{}
 				return
 			case <-time.After(500 * time.Millisecond):
-				printText(os.Stderr, "\x1b7rookery: %s (%.0f s)\x1b[K\x1b8", what, time.Since(began).Seconds())
+				text := strings.TrimSuffix(what+": "+progress.Report(), ": ")
+				// It is cut off at the edge, and does not wrap.
+				printText(os.Stderr, "\x1b7\x1b[?7lrookery: %s (%.0f s)\x1b[K\x1b[?7h\x1b8", text, time.Since(began).Seconds())
 			}
 		}
 	}()

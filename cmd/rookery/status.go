@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +45,7 @@ func statusCommand() *cobra.Command {
 func printStatus(w io.Writer, s chip.Status) error {
 	table := newTable(w)
 	fmt.Fprintln(table, "N\tCORE\tKERNEL\tRUNS ON\tINSTRUCTIONS\tINSTANCE\tPID")
-	var reasons []string
+	reasons := slices.Clone(s.Warnings)
 	for _, b := range s.Blocked {
 		reasons = append(reasons, b.Text)
 	}
@@ -93,6 +94,8 @@ func printStatus(w io.Writer, s chip.Status) error {
 	reasons = slices.Concat(reasons, describeSeats(s), describeClocks(s), describeTakeovers(s))
 	fmt.Fprintln(table)
 	printCounters(table, s.Counters)
+	fmt.Fprintln(table)
+	printUsage(table, s)
 	if len(reasons) > 0 {
 		fmt.Fprintln(table)
 	}
@@ -100,6 +103,22 @@ func printStatus(w io.Writer, s chip.Status) error {
 		printText(table, "%v\n", errors.New(reason)) // it may have an instance's last lines
 	}
 	return table.Flush()
+}
+
+func printUsage(table io.Writer, s chip.Status) {
+	fmt.Fprintln(table, "HOST\tMEMORY\tUSED\tBY FILES\tDISK\tFREE")
+	for _, h := range s.Usage {
+		printText(table, "%s", cmp.Or(h.Host, "-"))
+		for _, bytes := range []uint64{h.Memory, h.MemoryUsed, h.MemoryFiles, h.Disk, h.DiskFree} {
+			if h.Memory+h.Disk == 0 { // it has not answered
+				fmt.Fprint(table, "\t-")
+			} else {
+				fmt.Fprint(table, "\t", roughSize(int64(bytes)))
+			}
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintf(table, "\njobs: %d running or queued, %d to be collected\n", s.Jobs.Unfinished, s.Jobs.Finished)
 }
 
 // describeSeats says nothing of a chip that is meant to bear one loss, and does.

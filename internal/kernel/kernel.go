@@ -148,6 +148,8 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Size = max(h.Files, h.Size-h.InRoot) // that is both charged and kept
 	h.Crowded, h.Queued = k.memory.Crowded(), k.queue.Length()
 	h.InChunks = int64(k.memory.StoredBytes())
+	h.Usage = machine.Usage{Memory: k.memory.Charged(), Files: k.memory.FileBytes(), Share: k.node.ShareOf(k.node.ID), DiskFull: k.memory.DiskIsFull()}
+	h.Usage.Jobs, h.Usage.Finished = job.Count(k.node)
 	return h
 }
 

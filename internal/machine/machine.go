@@ -188,8 +188,9 @@ type Hints struct {
 	Paced bool
 	// Crowded says that some of its work waits for memory that a fault has taken away. It is only shown.
 	Crowded bool
-	// Queued is only shown too.
+	// Queued and Usage are only shown too.
 	Queued Queued
+	Usage  Usage
 	// Party is the same for machines whose long computations are for the same users. A host shares its cores among the parties.
 	Party uint64
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
@@ -201,6 +202,16 @@ type Hints struct {
 	InRoot int64
 	// InChunks is the bytes of the pages that are in chunks, and so no part of the Size.
 	InChunks int64
+}
+
+// Usage is what a machine's guests have.
+type Usage struct {
+	// Memory is in use, and Files is part of it. Share is what the machine puts into its pool. All are bytes.
+	Memory, Files, Share uint64
+	// Finished counts those of the Jobs that have ended.
+	Jobs, Finished int
+	// DiskFull says that writes are refused for want of it.
+	DiskFull bool
 }
 
 // Queued counts the jobs that wait for their turn.

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
@@ -18,6 +20,7 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/parallel"
+	"rookery/internal/progress"
 	"rookery/internal/release"
 	"rookery/internal/storage/archive"
 )
@@ -95,6 +98,7 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 
 // read gives a sink the chip's files with those of its volumes, and some finished jobs.
 func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*archive.Volume, sink archive.Sink) (changed []string, _ error) {
+	sink = countingSink{sink, progress.Count("the chip has given", 0)}
 	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
 		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
 			return withNthProxy(ctx, e.Source, jobs, volumes, number, use)
@@ -104,12 +108,26 @@ func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*arch
 	if err != nil {
 		return nil, err
 	}
-	for _, j := range jobs {
+	for i, j := range jobs {
+		progress.Say("job %d of %d", i+1, len(jobs))
 		if err := e.readJob(ctx, j, sink); err != nil {
 			return nil, fmt.Errorf("reading job %d: %w", j.ID, err)
 		}
 	}
 	return changed, nil
+}
+
+// A countingSink counts the bytes of files.
+type countingSink struct {
+	archive.Sink
+	counter *progress.Counter
+}
+
+func (s countingSink) Put(record proto.Message) error {
+	if data, isData := record.(*archive.Data); isData {
+		_, _ = s.counter.Write(data.Bytes) // which cannot fail
+	}
+	return s.Sink.Put(record)
 }
 
 func (e *Exporter) readJob(ctx context.Context, j message.Job, sink archive.Sink) error {

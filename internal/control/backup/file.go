@@ -12,6 +12,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
+	"rookery/internal/progress"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -72,7 +73,7 @@ func Open(path string) (_ *File, err error) {
 		}
 		from = io.TeeReader(given, f.file)
 	}
-	r, err := archive.NewReader(from)
+	r, err := archive.NewReader(io.TeeReader(from, progress.CountFile(f.file)))
 	if err == nil {
 		f.header = r.Header
 		err = r.CopyTo(&f.inventory)
@@ -101,7 +102,7 @@ func (f *File) reader() (*archive.Reader, error) {
 	if _, err := f.file.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	return archive.NewReader(f.file)
+	return archive.NewReader(io.TeeReader(f.file, progress.CountFile(f.file)))
 }
 
 // Options describes a chip like the one that was exported, but with no image.

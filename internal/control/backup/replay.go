@@ -37,15 +37,15 @@ type replay struct {
 	synced  chan struct{}
 
 	mu       sync.Mutex // the server's goroutine uses the rest too
-	progress progress
+	progress replayProgress
 	notes    []string
 	// unanswered has the File and To of each change that has no Result yet.
 	unanswered map[uint64][2]foldermsg.Target
 }
 
-// progress is what a kernel would remember of a folder's journal. With the server's ledger, it lets a client go on where one
+// replayProgress is what a kernel would remember of a folder's journal. With the server's ledger, it lets a client go on where one
 // that was killed has stopped. It also keeps jobs that shared a folder from making its changes twice.
-type progress struct {
+type replayProgress struct {
 	Journal, Term, Sent, Synced uint64
 	Problems                    []string
 	Partial                     map[foldermsg.Handle]partialFile

@@ -84,6 +84,7 @@ type outcome struct {
 	Greeting    greeting
 	Instances   []sighting
 	Faults      instance.Faults
+	Disk        DiskUsage `json:",omitzero"`
 	Lacking     []image.Hash
 	Store       string         `json:",omitempty"` // its Identity
 	Waits       []stamp.Wait   `json:",omitempty"`
@@ -168,7 +169,7 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
-		o.Unstocked, o.Mixed = c.unstocked(), c.whyMixed()
+		o.Unstocked, o.Mixed, o.Disk = c.unstocked(), c.whyMixed(), c.diskUsage()
 		return o, nil
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)

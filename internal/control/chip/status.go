@@ -53,6 +53,10 @@ type Status struct {
 	Clocks      Clocks          `json:"clocks"`
 	// Queued counts the jobs that wait for cores or memory, once for each host on which they do.
 	Queued machine.Queued `json:"queued"`
+	Jobs   JobCounts      `json:"jobs"`
+	Usage  []HostUsage    `json:"usage"`
+	// Warnings say what is full.
+	Warnings []string `json:"warnings"`
 	// Durability is the one in force, which may be more than was asked for.
 	Durability instance.Durability `json:"durability"`
 	// Supervisor is its pid, or 0.
@@ -88,6 +92,7 @@ type InstanceStatus struct {
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
 
+	disk         DiskUsage
 	awaited      string
 	lostFile     bool
 	leads        []instance.KernelStatus
@@ -164,6 +169,7 @@ func (c *Chip) statusOfKernels(ctx context.Context, d depth) Status {
 		s.Queued.ForCores += newest[id].Wait.Queued.ForCores
 		s.Queued.ForMemory += newest[id].Wait.Queued.ForMemory
 	}
+	c.addUsage(&s, newest)
 	s.Blocked = blocked(s.Kernels)
 	return s
 }
@@ -205,7 +211,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 				*s = o.Instances[i].InstanceStatus
 				s.leads, s.clockAhead = o.Instances[i].Leads, o.Instances[i].ClockAhead
 				s.detours, s.hostDetours, s.awaited = o.Instances[i].Detours, o.Detours, o.Instances[i].Awaited
-				s.lostFile = o.Instances[i].LostFile
+				s.lostFile, s.disk = o.Instances[i].LostFile, o.Disk
 				s.seating, s.waitsForRoom = o.Instances[i].Seating, o.Instances[i].WaitsForRoom
 			}
 			if s.State == instance.Up && s.seating.Version < version {

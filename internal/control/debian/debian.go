@@ -9,6 +9,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -18,6 +19,7 @@ import (
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/client"
+	"rookery/internal/progress"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -50,7 +52,7 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 		return nil, err
 	}
 	defer os.RemoveAll(debs)
-	done := opts.Waiting("fetching and unpacking Debian")
+	done := opts.Waiting("step 1 of 3, fetching and unpacking Debian")
 	laidOut, err := fetch(ctx, opts, debs)
 	if err == nil {
 		err = recompressAll(ctx, debs)
@@ -58,7 +60,7 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 	if done(); err != nil {
 		return nil, fmt.Errorf("fetching Debian: %w", err)
 	}
-	done = opts.Waiting("installing its packages, on a chip")
+	done = opts.Waiting("step 2 of 3, installing its packages, on a chip")
 	notes, err = runOnChip(ctx, opts.Store, laidOut, kernels, client.Job{
 		Args: []string{"sh", "-c", installScript}, SaveImage: opts.Name,
 		Mounts: []client.Mount{{Host: debs, Guest: "/tmp/debs", ReadOnly: true}}, Cwd: "/tmp/debs",
@@ -66,7 +68,7 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 	if done(); err != nil {
 		return nil, fmt.Errorf("installing Debian's packages: %w", err)
 	}
-	defer opts.Waiting("profiling and translating its compilers")()
+	defer opts.Waiting("step 3 of 3, profiling and translating its compilers")()
 	if err := train(ctx, opts); err != nil {
 		return notes, fmt.Errorf("the image is made, but profiling its compilers failed: %w", err)
 	}
@@ -76,6 +78,15 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 // chatter is the lines of mmdebstrap's that only tell of progress.
 var chatter = regexp.MustCompile(`(?m)^I: .*\n`)
 
+// lastLine makes the latest line that is written to it the report of progress.
+type lastLine struct{}
+
+func (lastLine) Write(text []byte) (int, error) {
+	lines := bytes.TrimSpace(text)
+	progress.Say("%.60s", bytes.TrimPrefix(lines[bytes.LastIndexByte(lines, '\n')+1:], []byte("I: ")))
+	return len(text), nil
+}
+
 // fetch returns a tree with the files of all the packages, and leaves those in the folder debs.
 func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
 	cmd := exec.CommandContext(ctx, "mmdebstrap", "--mode=chrootless", "--variant=extract", "--format=tar", "--architectures=riscv64",
@@ -84,7 +95,7 @@ func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
 	cmd.Env = append(os.Environ(), "DEBS="+debs)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it cleans up
 	var log bytes.Buffer
-	cmd.Stderr = &log
+	cmd.Stderr = io.MultiWriter(&log, lastLine{})
 	return opts.Store.Compose(func(d *store.Draft) error {
 		if err := store.ReadOutput(cmd, d.AddTar); err != nil {
 			return fmt.Errorf("%w\n%s", err, bytes.TrimSpace(chatter.ReplaceAll(log.Bytes(), nil)))

@@ -21,6 +21,7 @@ import (
 // state is this package's part of a kernel.
 type state struct {
 	jobs      []*job // oldest first
+	ended     int    // of those
 	clients   map[machine.Peer]*client
 	followers map[machine.Peer]*follower
 	named     map[node.Name]*job // those that have started

@@ -123,6 +123,7 @@ func (j *job) Serve(t *node.Task) (any, error) {
 			} else if !j.unsettled {
 				j.leave()
 			}
+			part.Of(t.Node).ended++
 			j.closeVolumes(t.Node)
 			j.reservation.Release()
 			j.closeNetwork(t.Node)
@@ -274,6 +275,7 @@ func (j *job) forget(n *node.Node) {
 		j.releaseView(n)
 	}
 	socket.OrderNetwork(n, uint64(j.id), nil)
+	s.ended--
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {
 		delete(s.named, j.root.Job)

@@ -115,3 +115,15 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	d.Seconds = float64(until-j.startTime) / float64(node.Second)
 	return d
 }
+
+// Count returns how many jobs a kernel anchors, and how many of those have ended. It changes nothing.
+func Count(n *node.Node) (all, ended int) {
+	if importsPart.Exists(n) {
+		ended = len(importsPart.Of(n).jobs)
+	}
+	if !part.Exists(n) {
+		return ended, ended
+	}
+	s := part.Of(n)
+	return len(s.jobs) + ended, s.ended + ended
+}

@@ -27,3 +27,6 @@ func (p Part[T]) Of(n *Node) *T {
 	}
 	return n.parts[p.index].(*T)
 }
+
+// Exists reports whether Of would change nothing.
+func (p Part[T]) Exists(n *Node) bool { return n.parts != nil && n.parts[p.index] != nil }

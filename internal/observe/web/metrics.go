@@ -2,6 +2,7 @@ package web
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -13,7 +14,6 @@ import (
 // is being taken over, when the status has only the last that were seen.
 func writeMetrics(w http.ResponseWriter, s chip.Status) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
-	escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 	counter := func(name, help string, value func(chip.Counters) uint64) {
 		fmt.Fprintf(w, "# HELP rookery_%s_total %s\n# TYPE rookery_%[1]s_total counter\n", name, help)
 		for _, k := range s.Kernels {
@@ -33,17 +33,52 @@ func writeMetrics(w http.ResponseWriter, s chip.Status) {
 	counter("takeovers", "Times that a backup took over.", func(c chip.Counters) uint64 { return c.Takeovers })
 
 	gauge := func(name, help, label string, count int, is func(id int) bool) {
-		fmt.Fprintf(w, "# HELP rookery_%s %s\n# TYPE rookery_%[1]s gauge\n", name, help)
+		beginGauge(w, name, help)
 		for id := range count {
-			value := 0
-			if is(id) {
-				value = 1
-			}
-			fmt.Fprintf(w, "rookery_%s{%s=\"%d\"} %d\n", name, label, id, value)
+			fmt.Fprintf(w, "rookery_%s{%s=\"%d\"} %d\n", name, label, id, oneIf(is(id)))
 		}
 	}
 	gauge("kernel_running", "Whether the kernel runs, on any instance.", "kernel", len(s.Kernels), func(id int) bool { return s.Kernels[id].State == instance.Running })
 	// Prometheus has its own label called instance.
 	all := s.All()
 	gauge("instance_up", "Whether all the instance's replicas vote.", "id", all[len(all)-1].ID+1, func(id int) bool { return s.Instance(id).State == instance.Up })
+	writeUsage(w, s)
+}
+
+var escape = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func beginGauge(w io.Writer, name, help string) {
+	fmt.Fprintf(w, "# HELP rookery_%s %s\n# TYPE rookery_%[1]s gauge\n", name, help)
+}
+
+func oneIf(holds bool) uint64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+// writeUsage leaves out a host that has not answered.
+func writeUsage(w io.Writer, s chip.Status) {
+	byHost := func(name, help string, value func(chip.HostUsage) uint64) {
+		beginGauge(w, name, help)
+		for _, h := range s.Usage {
+			if h.Memory+h.Disk > 0 {
+				fmt.Fprintf(w, "rookery_%s{host=\"%s\"} %d\n", name, escape.Replace(h.Host), value(h))
+			}
+		}
+	}
+	byHost("memory_bytes", "Memory that guests may use.", func(h chip.HostUsage) uint64 { return h.Memory })
+	byHost("memory_used_bytes", "Memory that they use.", func(h chip.HostUsage) uint64 { return h.MemoryUsed })
+	byHost("memory_files_bytes", "The part of that which holds files.", func(h chip.HostUsage) uint64 { return h.MemoryFiles })
+	byHost("memory_full", "Whether over 70% is used.", func(h chip.HostUsage) uint64 { return oneIf(h.MemoryFull) })
+	byHost("disk_bytes", "Size of the disk that has the state folder.", func(h chip.HostUsage) uint64 { return h.Disk })
+	byHost("disk_free_bytes", "What is free on it.", func(h chip.HostUsage) uint64 { return h.DiskFree })
+	byHost("disk_full", "Whether it is too full for more files.", func(h chip.HostUsage) uint64 { return oneIf(h.DiskFull) })
+	beginGauge(w, "jobs", "Jobs that run or are queued, and those that wait to be collected.")
+	fmt.Fprintf(w, "rookery_jobs{state=\"unfinished\"} %d\nrookery_jobs{state=\"finished\"} %d\n", s.Jobs.Unfinished, s.Jobs.Finished)
+	beginGauge(w, "queued_jobs", "Jobs that wait, once for each host on which they do.")
+	fmt.Fprintf(w, "rookery_queued_jobs{resource=\"cores\"} %d\nrookery_queued_jobs{resource=\"memory\"} %d\n", s.Queued.ForCores, s.Queued.ForMemory)
+	beginGauge(w, "warnings", "How many things are full.")
+	fmt.Fprintln(w, "rookery_warnings", len(s.Warnings))
 }

@@ -111,18 +111,40 @@ function tally(list) {
   return [...counts].map(([state, n]) => `${n} ${state}`).join(", ");
 }
 
+function drawUsage({ usage, jobs, queued }) {
+  const size = bytes => bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(0)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+  $("usage").replaceChildren();
+  for (const h of usage) {
+    const sizes = [h.memory_bytes, h.memory_used_bytes, h.memory_files_bytes, h.disk_bytes, h.disk_free_bytes];
+    addRow($("usage"), [h.host ?? "this", ...sizes.map(size)]).className = h.memory_full || h.disk_full ? "trouble" : "";
+  }
+  $("counts").textContent = `${jobs.unfinished} running or queued (${queued.for_cores} for cores, ${queued.for_memory} for memory) · ${jobs.finished} to be collected`;
+}
+
+async function updateJobs() {
+  if (!$("follow").checked) return;
+  const list = await ask("jobs");
+  $("jobs").replaceChildren();
+  for (const j of list ?? []) {
+    const state = j.waits_for ? `${j.state} for ${j.waits_for}` : j.status === null ? j.state : `${j.state}: ${j.status}`, command = j.args?.join(" ") ?? "";
+    addRow($("jobs"), [j.id, j.name ?? "", j.owner ?? "", state, j.seconds.toFixed(0), command]).title = command;
+  }
+}
+
 function draw() {
   if (!latest) return;
-  const { kernels, instances, keepers, counters } = latest;
+  const { kernels, instances, keepers, counters, warnings } = latest;
   $("health").textContent = `kernels: ${tally(kernels)} · instances: ${tally(instances)} ·${keepers.length ? ` keepers: ${tally(keepers)} ·` : ""} take-overs: ${counters.takeovers}`;
-  $("health").className = kernels.every(k => k.state === "running") && [...instances, ...keepers].every(i => i.state === "up") ? "" : "trouble";
+  $("health").className = !warnings.length && kernels.every(k => k.state === "running") && [...instances, ...keepers].every(i => i.state === "up") ? "" : "trouble";
   $("blocked").replaceChildren();
+  for (const text of warnings) add($("blocked"), "li", text);
   for (const { text } of latest.blocked) add($("blocked"), "li", text);
   for (const { between, a, b, via } of latest.broken_links) {
     add($("blocked"), "li", `the link between ${between} ${a} and ${b} is broken: traffic goes round by ${via}`);
   }
   rates.forEach(drawRate);
   drawCores(latest);
+  drawUsage(latest);
   const ids = [...chosen].sort((a, b) => a - b);
   $("chosen").textContent = !ids.length ? "Click cores to choose their instances. Shift-click takes a range." :
     ids.length > 12 ? `${ids.length} instances, from ${ids[0]} to ${ids.at(-1)}` : "Instances " + ids.join(", ");
@@ -131,6 +153,7 @@ function draw() {
 
 function begin(kernels) {
   makeCells(kernels);
+  every(2000, updateJobs, () => $("jobs").replaceChildren());
   every(2000, updateProcesses, error => { $("total").textContent = "Not every kernel answers: " + error.message; });
 }
 

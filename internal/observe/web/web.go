@@ -29,6 +29,7 @@ const (
 	statusLasts   = 500 * time.Millisecond
 	listTimeout   = 30 * time.Second
 	mostProcesses = 200
+	mostJobs      = 50
 )
 
 // Server is an http.Handler for one chip.
@@ -56,6 +57,7 @@ func New(c *chip.Chip) *Server {
 	s.mux.HandleFunc("GET /{$}", s.page)
 	s.mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) { reply(w, s.status(), nil) })
 	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { writeMetrics(w, s.status().Status) })
+	s.mux.HandleFunc("GET /jobs", s.jobs)
 	s.mux.HandleFunc("GET /processes", s.processes)
 	s.mux.HandleFunc("GET /debug/pprof/{name}", s.profile)
 	s.mux.HandleFunc("POST /fault/{kind}", s.fault)
@@ -110,6 +112,17 @@ func (s *Server) processes(w http.ResponseWriter, r *http.Request) {
 		return cmp.Or(strings.Compare(a.State, b.State), cmp.Compare(b.CPU, a.CPU))
 	})
 	reply(w, map[string]any{"total": len(list), "list": list[:min(len(list), mostProcesses)], "sample": newSample(seen, s.disk)}, err)
+}
+
+// jobs answers with those that run, then those that are queued, and then the rest.
+func (s *Server) jobs(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), listTimeout)
+	defer cancel()
+	list, err := client.Jobs(ctx, s.chip)
+	slices.SortStableFunc(list, func(a, b message.Job) int {
+		return cmp.Or(strings.Compare(b.State, a.State), cmp.Compare(a.Place, b.Place))
+	})
+	reply(w, list[:min(len(list), mostJobs)], err)
 }
 
 func (s *Server) fault(w http.ResponseWriter, r *http.Request) {

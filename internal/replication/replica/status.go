@@ -45,8 +45,9 @@ type KernelStatus struct {
 	// LastTakeover says who suspected whom, and on what evidence.
 	LastTakeover string `json:"last_takeover,omitempty"`
 	// Lead is how far its clock is ahead of the date.
-	Lead time.Duration `json:"lead,omitempty"`
-	Wait Wait          `json:"wait,omitzero"`
+	Lead  time.Duration `json:"lead,omitempty"`
+	Wait  Wait          `json:"wait,omitzero"`
+	Usage machine.Usage `json:"usage,omitzero"`
 }
 
 // Status describes the Node as of its last Step.
@@ -82,6 +83,7 @@ func (l *leader) status() KernelStatus {
 		ID: l.g.kernel, State: Running, Epoch: wire.EpochOf(l.term), Term: uint64(uint32(l.term)),
 		Counters: l.progress.counters, Commits: l.commits, Takeovers: l.takeovers, LastTakeover: l.lastReason, Lead: l.n.leadOf(l.progress.clock),
 	}
+	s.Usage = l.progress.hints.Usage
 	switch s.Wait = l.wait(); {
 	case l.halted != "":
 		s.State, s.Reason = Halted, l.halted

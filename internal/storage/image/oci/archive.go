@@ -15,6 +15,7 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
+	"rookery/internal/progress"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -31,7 +32,7 @@ func Import(ctx context.Context, s store.Store, name string) (h image.Hash, err 
 	if info, statErr := f.Stat(); statErr == nil && info.IsDir() {
 		h, err = importFolder(ctx, s, name)
 	} else {
-		h, err = s.Compose(func(d *store.Draft) error { return importArchive(ctx, d, f) })
+		h, err = s.Compose(func(d *store.Draft) error { return importArchive(ctx, d, io.TeeReader(f, progress.CountFile(f))) })
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return h, fmt.Errorf("importing %s: %w", name, err)

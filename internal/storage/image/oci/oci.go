@@ -16,6 +16,7 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"rookery/internal/progress"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -75,14 +76,14 @@ func (c container) unpack(ctx context.Context, d *store.Draft) error {
 		return strings.IndexByte(pair, '=') < 1 || strings.Contains(pair, "\x00")
 	})}
 	for i, open := range c.layers {
-		if err := addLayer(ctx, d, open, sums[i]); err != nil {
+		if err := addLayer(ctx, d, open, sums[i], progress.Count(fmt.Sprintf("layer %d of %d,", i+1, len(sums)), 0)); err != nil {
 			return fmt.Errorf("layer %d of %d (%.19s) is damaged, unsafe or too large: %w", i+1, len(sums), sums[i], err)
 		}
 	}
 	return d.NameMachine()
 }
 
-func addLayer(ctx context.Context, d *store.Draft, open layerOpener, want v1.Hash) error {
+func addLayer(ctx context.Context, d *store.Draft, open layerOpener, want v1.Hash, counter *progress.Counter) error {
 	sum, err := v1.Hasher(want.Algorithm)
 	if err != nil {
 		return err
@@ -93,7 +94,7 @@ func addLayer(ctx context.Context, d *store.Draft, open layerOpener, want v1.Has
 	}
 	defer blob.Close()
 	defer context.AfterFunc(ctx, func() { blob.Close() })()
-	if err := store.Decompress(blob, func(r io.Reader) error { return d.AddLayer(io.TeeReader(r, sum)) }); err != nil {
+	if err := store.Decompress(io.TeeReader(blob, counter), func(r io.Reader) error { return d.AddLayer(io.TeeReader(r, sum)) }); err != nil {
 		return err
 	}
 	if fmt.Sprintf("%x", sum.Sum(nil)) != want.Hex {

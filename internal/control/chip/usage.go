@@ -1,0 +1,92 @@
+package chip
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/replication/instance"
+)
+
+// HostUsage is what one host has for the chip, in bytes. Its memory is what guests may use, of the kernels that have a leader.
+type HostUsage struct {
+	// Host is empty for a chip on one machine.
+	Host        string `json:"host,omitempty"`
+	Memory      uint64 `json:"memory_bytes"`
+	MemoryUsed  uint64 `json:"memory_used_bytes"`
+	MemoryFiles uint64 `json:"memory_files_bytes"`
+	MemoryFull  bool   `json:"memory_full"`
+	DiskUsage
+}
+
+// DiskUsage describes the disk of a state folder. It is zero if the host has not answered.
+type DiskUsage struct {
+	Disk     uint64 `json:"disk_bytes"`
+	DiskFree uint64 `json:"disk_free_bytes"`
+	DiskFull bool   `json:"disk_full"`
+}
+
+// JobCounts counts the jobs that have not ended, queued or not, and those that wait to be collected.
+type JobCounts struct {
+	Unfinished int `json:"unfinished"`
+	Finished   int `json:"finished"`
+}
+
+func (c *Chip) diskUsage() DiskUsage {
+	var st unix.Statfs_t
+	if unix.Statfs(c.State, &st) != nil || st.Blocks == 0 {
+		return DiskUsage{}
+	}
+	free := st.Bavail * uint64(st.Bsize)
+	const plenty = 1 << 30 // which spares the listing of every instance's folder
+	return DiskUsage{st.Blocks * uint64(st.Bsize), free, free < plenty && free < uint64(instance.Reserve(c.Instances()))}
+}
+
+// addUsage fills in what the kernels and the hosts have told of their room.
+func (c *Chip) addUsage(s *Status, kernels []instance.KernelStatus) {
+	layout, hosts := c.Layout(), map[int]*HostUsage{}
+	for _, inst := range s.All() {
+		host := layout.HostOf(inst.ID)
+		if hosts[host] == nil {
+			hosts[host] = &HostUsage{Host: inst.Host, DiskUsage: inst.disk}
+		}
+		hosts[host].DiskFull = hosts[host].DiskFull || inst.waitsForRoom
+	}
+	var refusing []int
+	for id, k := range kernels {
+		u := k.Usage
+		s.Jobs.Unfinished, s.Jobs.Finished = s.Jobs.Unfinished+u.Jobs-u.Finished, s.Jobs.Finished+u.Finished
+		if u.Finished >= message.MostFinished {
+			refusing = append(refusing, id)
+		}
+		if h := hosts[layout.HostOf(max(s.Kernels[id].Instance, 0))]; h != nil {
+			h.Memory, h.MemoryUsed, h.MemoryFiles, h.DiskFull = h.Memory+u.Share, h.MemoryUsed+u.Memory, h.MemoryFiles+u.Files, h.DiskFull || u.DiskFull
+		}
+	}
+	s.Warnings = []string{}
+	for _, host := range slices.Sorted(maps.Keys(hosts)) {
+		h := hosts[host]
+		h.MemoryFull = h.MemoryUsed > h.Memory/10*7 // with what lenders keep, writes can fail from three quarters on
+		s.Usage, s.Warnings = append(s.Usage, *h), append(s.Warnings, h.warnings()...)
+	}
+	if len(refusing) > 0 {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("kernels %s are full of finished jobs, and refuse new ones: use `rookery attach` or `rookery kill --discard`", spans(refusing)))
+	}
+}
+
+func (h HostUsage) warnings() (lines []string) {
+	whose := "the chip's"
+	if h.Host != "" {
+		whose = fmt.Sprintf("host %s's", h.Host)
+	}
+	if h.MemoryFull {
+		lines = append(lines, fmt.Sprintf("%s memory is %d%% full, so writes may fail and processes be killed: remove files, as from /tmp, or end jobs", whose, 100*h.MemoryUsed/max(h.Memory, 1)))
+	}
+	if h.DiskFull {
+		lines = append(lines, fmt.Sprintf("%s disk is too full for more files, with %d MiB free: make room on it", whose, h.DiskFree>>20))
+	}
+	return lines
+}
