@@ -3,7 +3,6 @@ package chip
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -107,18 +106,13 @@ func (k *heldKey) hold(c *Chip, user instance.User) {
 			kernels = slices.DeleteFunc(kernels, func(id int) bool { return slices.Contains(blocked, id) })
 		}
 		turn, cancel := context.WithTimeout(k.good, patience)
-		if err := c.holdKey(turn, kernels[rand.IntN(len(kernels))], user, accept); errors.As(err, new(revoked)) {
-			k.end(fmt.Errorf("%w: %w", instance.ErrRefused, err))
+		if err := c.holdKey(turn, kernels[rand.IntN(len(kernels))], user, accept); errors.Is(err, instance.ErrRevoked) {
+			k.end(err)
 		}
 		<-turn.Done()
 		cancel()
 	}
 }
-
-// revoked is a kernel's refusal of a key.
-type revoked string
-
-func (r revoked) Error() string { return string(r) }
 
 func (c *Chip) holdKey(ctx context.Context, kernel int, user instance.User, accept func()) error {
 	a, err := instance.Attach(ctx, c.Instances(), kernel, instance.AnyInstance)
@@ -129,11 +123,11 @@ func (c *Chip) holdKey(ctx context.Context, kernel int, user instance.User, acce
 	for err = a.Send(ctx, markAs(user, codec.Append(nil, message.HoldKey{}))); err == nil; {
 		var m any
 		m, err = node.ReadAsClient(func() ([]byte, error) { return a.Recv(ctx) })
-		switch m := m.(type) {
+		switch m.(type) {
 		case message.HoldKey:
 			accept()
 		case message.Refused:
-			return revoked(m.Reason)
+			return instance.ErrRevoked
 		}
 	}
 	return err

@@ -257,7 +257,7 @@ func (a *Attachment) noteDial(instance int, err error) {
 		return
 	}
 	a.refusals[instance] = err
-	if !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
+	if errors.Is(err, ErrRevoked) || !slices.ContainsFunc(a.client.Seats(), func(seat int) bool { return a.refusals[seat] == nil }) {
 		a.refusal = err
 	}
 }

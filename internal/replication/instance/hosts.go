@@ -151,6 +151,8 @@ func (c Chip) callVia(ctx context.Context, via, host int, req request) (net.Conn
 		err = readJSON(conn, &answer)
 	}
 	switch {
+	case answer.Refused && strings.HasSuffix(ErrRevoked.Error(), ": "+answer.Error):
+		err = ErrRevoked
 	case answer.Refused:
 		err = fmt.Errorf("%w: %s", ErrRefused, answer.Error)
 	case answer.Error == errNotJoined.Error():

@@ -30,7 +30,7 @@ type User struct {
 
 // A UserServer is an RPCServer that knows the chip's users.
 type UserServer interface {
-	// Admit fails with ErrRefused if the user's key has been revoked. The Pass is for a connection that ends with ctx.
+	// Admit may fail with ErrRevoked. The Pass is for a connection that ends with ctx.
 	Admit(ctx context.Context, user User) (Pass, error)
 	// AnswerUser is Answer for a user.
 	AnswerUser(context.Context, net.Conn)
@@ -46,6 +46,9 @@ type Pass struct {
 
 // ErrNotAdministrator is why a user is refused what needs the chip's own key.
 var ErrNotAdministrator = errors.New("only the chip's administrator can do that, with the chip's own key")
+
+// ErrRevoked is the one refusal that a single host can give for the whole chip.
+var ErrRevoked = fmt.Errorf("%w: this user's key has been revoked: ask the chip's administrator for another", ErrRefused)
 
 // NewUserKey makes a key that the chip's has signed.
 func NewUserKey(chipKey []byte, name string) (key []byte, _ User, _ error) {
@@ -99,6 +102,9 @@ func (r request) isForClients() bool {
 }
 
 func admitUser(ctx context.Context, rpcServer RPCServer, user User, req request) (Pass, error) {
+	if own := rpcServer.Chip().Identity; req.Identity != "" && own != "" && req.Identity != own {
+		return Pass{}, fmt.Errorf("%w: it belongs to another chip", ErrRefused)
+	}
 	if server, knowsUsers := rpcServer.(UserServer); knowsUsers && req.isForClients() {
 		return server.Admit(ctx, user)
 	}
