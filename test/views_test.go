@@ -72,9 +72,9 @@ func TestCopyingIntoAndOutOfAJob(t *testing.T) {
 		return cmd
 	}
 	onHost(t, here, `mkdir -p live out tree/sub/empty; cd tree; head -c 3M /dev/urandom >sub/large; echo x >'a b'; chmod 751 'a b'; : >none
-		ln -s /nowhere link; touch -d 2001-01-01 none; echo kept >../live/own`)
+		ln -s /nowhere link; touch -d 2001-01-01 none sub/empty; chmod 555 sub/empty; echo kept >../live/own`)
 	submit(t, chip, "--name", "j", "--dir", here+"/live", "sleep", "1000")
-	const describe = `find . -printf '%p %y %m %l\n' | sort; stat -c %Y none; cat 'a b' sub/large | sha256sum`
+	const describe = `find . -printf '%p %y %m %l\n' | sort; stat -c %Y none sub/empty; cat 'a b' sub/large | sha256sum`
 	for range 2 { // the second goes over the first
 		run(t, cp("tree", "j:/tmp"))
 		run(t, cp("j:/tmp/tree", "out"))
@@ -90,6 +90,18 @@ func TestCopyingIntoAndOutOfAJob(t *testing.T) {
 	begin(t, cp("j:own", "absent/")).ends(125, "there is no folder")
 	begin(t, cp("tree", "out")).ends(125, "JOB:PATH")
 	expect(t, "the job's folder", onHost(t, here+"/live", "ls -A; cat own renamed"), "empty\nlarge\nown\nrenamed\nkept\nx\n")
+
+	onHost(t, here, "echo old | tee target >live/target; ln -s target link; ln -s target live/link")
+	run(t, cp("j:own", "link"))
+	run(t, cp("tree/a b", "j:link"))
+	expect(t, "what links lead to", onHost(t, here, "test -L link -a -L live/link; cat target live/target"), "kept\nx\n")
+	onHost(t, here, "mkfifo fifo")
+	piped := begin(t, cp("j:own", "fifo"))
+	expect(t, "what a FIFO gets", onHost(t, here, "cat fifo")+piped.ends(0)+onHost(t, here, "test -p fifo"), "kept\n")
+	run(t, on(t, chip, "exec", "mkfifo", "/tmp/fifo"))
+	begin(t, cp("target", "j:/tmp/fifo")).ends(125, "not replaced")
+	run(t, cp("j:/proc/version", "version"))
+	expect(t, "a file of /proc", onHost(t, here, "cat version"), run(t, on(t, chip, "exec", "cat", "/proc/version")))
 
 	submit(t, chip, "--name", "done", "sh", "-c", "echo result >r")
 	run(t, on(t, chip, "logs", "-f", "done"))

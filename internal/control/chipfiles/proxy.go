@@ -36,6 +36,7 @@ const (
 	sysClose            = 57
 	sysGetdents         = 61
 	sysLseek            = 62
+	sysRead             = 63
 	sysPread            = 67
 	sysPwrite           = 68
 	sysReadlinkat       = 78
