@@ -144,12 +144,12 @@ func TestStatusSaysThatAChipIsFull(t *testing.T) {
 	if u := look().Usage[0]; u.MemoryFull || u.Memory < 128<<20 || u.Memory > 160<<20 || u.DiskFree == 0 {
 		t.Errorf("an empty chip has %+v", u)
 	}
-	begin(t, on(t, chip, "exec", "sh", "-c", "yes >/tmp/fill")).ends(1, "No space")
+	begin(t, on(t, chip, "exec", "sh", "-c", "yes | head -c 200M >/dev/shm/fill")).ends(1, "No space")
 	waitUntil(t, "status warns", func() bool { return strings.Contains(run(t, on(t, chip, "status")), "% full") })
 	if u := look().Usage[0]; !u.MemoryFull || u.MemoryFiles < u.Memory/2 {
 		t.Errorf("a full chip has %+v", u)
 	}
-	run(t, on(t, chip, "exec", "rm", "/tmp/fill"))
+	run(t, on(t, chip, "exec", "rm", "/dev/shm/fill"))
 	run(t, on(t, chip, "kill", "--all", "--discard"))
 	waitUntil(t, "it has room again", func() bool { s := look(); return !s.Usage[0].MemoryFull && s.Jobs == control.JobCounts{} })
 }

@@ -83,10 +83,10 @@ func (h HostUsage) warnings() (lines []string) {
 		whose = fmt.Sprintf("host %s's", h.Host)
 	}
 	if h.MemoryFull {
-		lines = append(lines, fmt.Sprintf("%s memory is %d%% full, so writes may fail and processes be killed: remove files, as from /tmp, or end jobs", whose, 100*h.MemoryUsed/max(h.Memory, 1)))
+		lines = append(lines, fmt.Sprintf("%s memory is %d%% full, so writes may fail and processes be killed: end jobs, or remove files, as from /dev/shm", whose, 100*h.MemoryUsed/max(h.Memory, 1)))
 	}
 	if h.DiskFull {
-		lines = append(lines, fmt.Sprintf("%s disk is too full for more files, with %d MiB free: make room on it", whose, h.DiskFree>>20))
+		lines = append(lines, fmt.Sprintf("%s disk is too full for more files, with %d MiB free: see `rookery df`", whose, h.DiskFree>>20))
 	}
 	return lines
 }

@@ -73,12 +73,13 @@ func (p *Proxy) copyToStream(from, to string) error {
 
 func (p *Proxy) readToEnd(file string, to io.Writer) error {
 	p.open(file, abi.O_RDONLY, firstFD)
-	for more := true; more && p.failure == nil; _ = p.flush() {
+	for more := true; more && p.failure == nil; {
 		p.call(expect("reading", file, func(_ int64, data []byte) error {
 			_, err := to.Write(data)
 			more = len(data) > 0
 			return err
 		}), sysRead, firstFD, countedOutput(maxTransfer), maxTransfer)
+		_ = p.flush() // which keeps its error
 	}
 	p.close(file, firstFD)
 	return p.flush()
