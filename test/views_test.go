@@ -150,6 +150,7 @@ func TestStatusSaysThatAChipIsFull(t *testing.T) {
 		t.Errorf("a full chip has %+v", u)
 	}
 	run(t, on(t, chip, "exec", "rm", "/dev/shm/fill"))
+	begin(t, on(t, chip, "logs", "-f", submit(t, chip, "yes"))).awaitSaid("waits for `rookery attach`")
 	run(t, on(t, chip, "kill", "--all", "--discard"))
 	waitUntil(t, "it has room again", func() bool { s := look(); return !s.Usage[0].MemoryFull && s.Jobs == control.JobCounts{} })
 }

@@ -98,7 +98,7 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 
 // read gives a sink the chip's files with those of its volumes, and some finished jobs.
 func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*archive.Volume, sink archive.Sink) (changed []string, _ error) {
-	sink = countingSink{sink, progress.Count("the chip has given", 0)}
+	sink = countingSink{sink, progress.Count("fetched", 0)}
 	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
 		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
 			return withNthProxy(ctx, e.Source, jobs, volumes, number, use)

@@ -44,6 +44,8 @@ type Log struct {
 	Stdout, Stderr io.Writer
 	// Missed is told of bytes of a stream that the chip no longer has.
 	Missed func(stream message.Stream, bytes int64)
+	// Blocked is called if the job comes to wait for a client.
+	Blocked func()
 }
 
 // Copy outlasts any loss of touch with the chip.
@@ -71,6 +73,8 @@ func (log *Log) copyFrom(ctx context.Context, l link) error {
 		switch m := m.(type) {
 		case message.Refused:
 			return errors.New(m.Reason)
+		case message.LogBlocked:
+			log.Blocked()
 		case message.LogEnded:
 			log.skipTo(message.Stdout, m.Length[message.Stdout])
 			log.skipTo(message.Stderr, m.Length[message.Stderr])

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"rookery/internal/control/chip"
 )
 
 // A fleet is the hosts of one chip, each with a store of its own.
@@ -63,6 +65,17 @@ func TestManyHosts(t *testing.T) {
 		old.guest("populate")
 		talker := old.detach(guest(t), "talk")
 		old.do("hosts", "remove", "h0") // so the members are not those that founded it
+		asAnn := func(s site, name string, args ...string) string {
+			c, err := chip.Open(old.state)
+			check(t, err)
+			return start(t, s.bare(append([]string{name, "--connect", c.Hosts[2].Address, "--key", f.file + ".ann"}, args...)...)).ends(0)
+		}
+		hasUsers := len(flags) == 0 // only the first release needs any
+		if hasUsers {
+			old.do("user", "add", "ann", f.file+".ann")
+			asAnn(old, "exec", "--detach", "--name", "hers", "echo", "kept")
+			asAnn(old, "logs", "-f", "hers")
+		}
 		want := old.contents()
 
 		upgrades := []*process{f.sites[3].start("upgrade", flags...).says("waiting for `rookery upgrade` on h1")}
@@ -74,6 +87,9 @@ func TestManyHosts(t *testing.T) {
 		f.serve(thisVersion(t), 1, 2, 3)
 		same(t, "the chip", f.sites[2].contents(), want)
 		same(t, "the output", f.sites[3].start("attach", talker).ends(7), talk)
+		if hasUsers {
+			same(t, "a user's job", asAnn(f.sites[2], "attach", "hers"), "kept\n")
+		}
 		if id := f.sites[3].detach("echo", "new"); number(t, id) <= number(t, talker) || f.sites[2].do("attach", id) != "new\n" {
 			t.Errorf("the new job %s is not told from the old ones", id)
 		}

@@ -109,11 +109,15 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 		d.State, d.Status, until = message.Finished, &status, j.exitTime
 	case j.reservation.Waits():
 		d.State, d.WaitsFor = message.Queued, message.ForMemory
-	case j.client == nil && tr.room(n, message.Stdout) < j.streams.leastRoom():
+	case j.isBlocked(n):
 		d.State = message.Blocked
 	}
 	d.Seconds = float64(until-j.startTime) / float64(node.Second)
 	return d
+}
+
+func (j *job) isBlocked(n *node.Node) bool {
+	return j.client == nil && j.streams.transcript.room(n, message.Stdout) < j.streams.leastRoom()
 }
 
 // Count returns how many jobs a kernel anchors, and how many of those have ended. It changes nothing.

@@ -19,7 +19,8 @@ type follower struct {
 	cursors [message.Streams]cursor
 	until   [message.Streams]int64
 	credit  int
-	gone    bool
+
+	gone, toldBlocked bool
 	// round brings the job's last changes to the host, before the follower says that it has ended.
 	round node.Round
 }
@@ -67,7 +68,13 @@ func (f *follower) step(t *node.Task) error {
 	switch j := f.job; {
 	case f.gone || f.round.Len() > 0:
 		return f.round.Wait()
-	case !f.send(t.Node), f.follows && j.stage <= draining:
+	case !f.send(t.Node):
+		return node.ErrWait
+	case f.follows && j.stage <= draining:
+		if j.isBlocked(t.Node) && !f.toldBlocked {
+			f.toldBlocked = true
+			t.Node.TellClient(f.peer, message.LogBlocked{})
+		}
 		return node.ErrWait
 	case f.follows && j.unsettled && !j.discarded:
 		_, err := fs.SyncFolders(t, &f.round, j.folders, fs.Durable)

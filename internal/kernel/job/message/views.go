@@ -13,7 +13,7 @@ import (
 //	Credit  <->  Data, with its Offset in the stream
 //	         <-  LogEnded, or Refused
 
-func init() { codec.Register(ReadLog{}, LogEnded{}, FindJob{}, JobID(0)) }
+func init() { codec.Register(ReadLog{}, LogBlocked{}, LogEnded{}, FindJob{}, JobID(0)) }
 
 // ReadLog asks for what is kept of a job's output, within a Window of credit.
 type ReadLog struct {
@@ -22,6 +22,9 @@ type ReadLog struct {
 	// Follow goes on until the job has ended.
 	Follow bool
 }
+
+// LogBlocked tells a reader who follows, and has had everything, that the job has become Blocked.
+type LogBlocked struct{}
 
 // LogEnded says how long the streams were.
 type LogEnded struct{ Length [Streams]int64 }
