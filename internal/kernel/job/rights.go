@@ -67,6 +67,8 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 	case message.HoldKey, message.FindJob, message.List, message.ListJobs, message.ListVolumes, message.ListUsers, event.Receipt, netmsg.Packet,
 		debug.Request: // see debugging
 		return m, nil
+	case message.Data, message.End, message.Credit, message.Size, message.Signal, message.Stop: // of a client that has lost its job, and may ask again
+		return nil, nil
 	case foldermsg.GetBacklog, foldermsg.ListBacklogs, foldermsg.GetPart, foldermsg.GetUses: // which name any folder
 		return nil, errNotAdministrator
 	}
