@@ -43,7 +43,6 @@ Locks that are made by `link`, `rename` or `symlink` give each rival its own fil
 |---|---|
 | SQLite in WAL mode on both sides, and order between two folders | Races, which line 5 of the contract allows, as NFS does |
 | Stores through an older mapping on overlayfs and FUSE | Linux gives no event for them. So on overlayfs every fetched file of a directory in use is looked at before each input, and each second. That was not timed. FUSE dates a store only when it is written back |
-| Stores through an older mapping on overlayfs and FUSE | Still silent, and against line 3. Linux gives no event for them, so it would take a look at every fetched file before each input. Not built |
 | An open file with no name, after its server is lost | Now 125, if a refused lease has shown that the host has it open too. To fail every such job would fail those with a private temporary file. Keeping the descriptor as locks are kept would serve only `folder_server`, and was not built |
 | The others | Costs, or they come with a message |
 
