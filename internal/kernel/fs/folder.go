@@ -82,6 +82,9 @@ type folder struct {
 	watched bool
 	silent  int
 	journal journal
+	// sendTimer is set while something waits to be sent, and delayed is the size of that.
+	sendTimer *sendTimer
+	delayed   int
 
 	// directories are those that have been listed for it, and packed the listings that it has a share in.
 	directories []node.Name
@@ -175,6 +178,7 @@ func (g *gateway) tidy(n *node.Node, f *folder) {
 		}
 	case j.synced < j.last:
 		f.askSync(n, j.last)
+		g.send(n, f)
 	case !f.toldIdle || f.toldInUse != (len(f.held) > 0):
 		f.toldIdle, f.toldInUse = true, len(f.held) > 0
 		g.dropWrittenPages(n, f)

@@ -470,6 +470,7 @@ func (r *recordFlush) record(n *node.Node, g *gateway, f *folder) bool {
 	if err != nil {
 		return false
 	}
+	before := f.journal.bytes
 	for _, m := range r.Changes {
 		if m.File = target; m.Sets&foldermsg.SetsMode != 0 {
 			file.mode = m.Mode
@@ -480,7 +481,7 @@ func (r *recordFlush) record(n *node.Node, g *gateway, f *folder) bool {
 		file.written, f.written = true, g.appendKnown(f.written, name)
 	}
 	g.afterChanges(n, f, name, file)
-	g.send(n, f)
+	g.sendSoon(n, f, f.journal.bytes-before)
 	return true
 }
 

@@ -27,6 +27,8 @@ type journal struct {
 	// synced <= heard <= sent <= last, of the present server. answered and everSent are the greatest that heard and sent have been.
 	synced, heard, sent, last uint64
 	answered, everSent        uint64
+	// due is the last that is to be sent as soon as it can be. Any later ones wait for the sendTimer.
+	due uint64
 
 	syncWanted, syncSent uint64
 	// bytes is the size of all that are kept, and inFlight of those between heard and sent.

@@ -242,7 +242,7 @@ func (g *gateway) detach(n *node.Node, f *folder, peer machine.Peer) {
 func (g *gateway) beginTerm(n *node.Node, f *folder) {
 	j := &f.journal
 	same := j.term - min(j.term, j.mixedThrough)
-	j.term, f.toldIdle = j.term+1, false
+	j.term, f.toldIdle, f.sendTimer = j.term+1, false, nil
 	n.TellClient(f.servers[0], foldermsg.Serving{Journal: j.name, Term: j.term, SameLedgers: same, Synced: j.synced, Sent: j.everSent, Date: n.Date()})
 	g.pump(n)
 }
@@ -298,7 +298,11 @@ func (g *gateway) ask(n *node.Node, f *folder, subject node.Name, build func(num
 	g.clock++
 	q := &question{number: g.clock, message: build(g.clock), subject: subject, after: f.journal.last, lastMount: g.lastNumber}
 	f.questions = append(f.questions, q)
-	g.send(n, f)
+	if m, holds := q.message.(foldermsg.Hold); holds && !m.Relocked {
+		g.sendSoon(n, f, 0)
+	} else {
+		g.send(n, f)
+	}
 	return q
 }
 
@@ -333,7 +337,9 @@ func (f *folder) answer(number uint64, errno abi.Errno, answer any) {
 // pump sends all that can be sent. One folder's changes may have waited for another's.
 func (g *gateway) pump(n *node.Node) {
 	for _, f := range g.folders {
-		g.send(n, f)
+		if f.sendTimer == nil || f.journal.sent < f.journal.due {
+			g.send(n, f)
+		}
 	}
 	g.changed.WakeAll()
 }
@@ -345,10 +351,10 @@ const mostInFlight = 8 << 20
 // send passes on a folder's changes and questions, in the order in which they were made.
 func (g *gateway) send(n *node.Node, f *folder) {
 	j := &f.journal
-	if len(f.servers) == 0 {
+	if f.sendTimer, f.delayed = nil, 0; len(f.servers) == 0 {
 		return
 	}
-	for {
+	for j.due = j.last; ; {
 		for _, q := range f.questions {
 			if !q.sent && q.after <= j.sent {
 				q.sent = true

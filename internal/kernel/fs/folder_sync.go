@@ -128,6 +128,9 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	if !r.gathered {
 		r.gathered, r.holders = true, slices.Clone(f.holders)
 	}
+	if f.sendTimer != nil && (j.sent < max(r.through, f.resent) || slices.ContainsFunc(r.holders, (*holder).isDue)) {
+		g.send(t.Node, f)
+	}
 	if r.Depth == Visible && slices.ContainsFunc(r.holders, (*holder).isDue) {
 		return nil, g.changed.Wait(t)
 	}
