@@ -87,10 +87,12 @@ func (s *server) findByPath(path string) (file, event, error) {
 func (a *attempt) checkMode(f file) error {
 	if f.isDir() {
 		return a.guard.checkMode(f.status, a.Mode)
+	} else if a.Mode&^f.mode&0o022 == 0 {
+		return nil
 	}
 	p, err := a.locate(a.File.Path)
 	defer p.close()
-	if err != nil || p.found.id != f.id || a.Mode&^f.mode&0o022 == 0 {
+	if err != nil || p.found.id != f.id {
 		return nil
 	}
 	return a.guard.checkChange(p.dir, p.name, p.found)

@@ -55,7 +55,10 @@ func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 		result = a.result
 	}
 	s.applied, result.Mirrored = c.Number, c.Awaited && s.isMirrored(c)
-	return s.send(ctx, result)
+	if s.sendLater(result); !c.Awaited && result.Problem == "" {
+		return nil
+	}
+	return s.sendKept(ctx)
 }
 
 // recall is for a change that an earlier server has made. The chip is about to learn its Result, after which the host may have

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path"
 
 	"golang.org/x/sys/unix"
 
@@ -18,10 +17,8 @@ import (
 // A file that the host writes meanwhile is given as a reader on the host would find it, under the version that it had before.
 // That version is then out of date, so a Listing follows.
 func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
-	for _, q := range questions { // first, since no answer may be older than a listing that comes before it
-		if err := s.fetchNeighbours(ctx, event{cmp.Or(q.File.Dir, s.folder.Top), path.Base(q.File.Path)}, q.Walks); err != nil {
-			return err
-		}
+	if err := s.fetchNeighbours(ctx, questions); err != nil { // first, since no answer may be older than a listing that comes before it
+		return err
 	}
 	var readings []*reading
 	var asked []foldermsg.Fetch

@@ -13,7 +13,7 @@ import (
 )
 
 // hold keeps descriptors of the files that guests have open. One that cannot be had is only found by its path.
-func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
+func (s *server) hold(m foldermsg.Hold) {
 	if m.Relocked {
 		s.dropLocks(isInherited)
 	}
@@ -27,7 +27,7 @@ func (s *server) hold(ctx context.Context, m foldermsg.Hold) error {
 			f.close()
 		}
 	}
-	return s.send(ctx, foldermsg.Held{Question: m.Question})
+	s.sendLater(foldermsg.Held{Question: m.Question})
 }
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) {

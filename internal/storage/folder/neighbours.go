@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -27,22 +28,29 @@ type neighbourhood struct {
 	bytes int64
 }
 
-// fetchNeighbours gives the chip the bytes of a file, if that is small, and of those whose names follow it. For a job that walks
-// the tree, it goes on in and beneath the directories that were listed last.
-func (s *server) fetchNeighbours(ctx context.Context, wanted event, walks bool) error {
-	s.fetches++
-	d := s.dirs[wanted.dir]
-	if d == nil || s.fetches <= plainFetches || s.folder.Sparse {
+// fetchNeighbours gives the chip the bytes of some files, if those are small, and of those whose names follow them, with one wait for the disk.
+// For a job that walks the tree, it goes on in and beneath the directories that were listed last.
+func (s *server) fetchNeighbours(ctx context.Context, questions []foldermsg.Fetch) error {
+	if s.fetches += len(questions); s.fetches <= plainFetches || s.folder.Sparse {
 		return nil
 	}
-	room := neighbourhood{min(4*s.fetches, mostNeighbours), neighbourhoodSize}
+	var room neighbourhood
 	var looks []look
 	add := func(d *directory, first string) {
+		if slices.ContainsFunc(looks, func(l look) bool { return l.dir == d }) {
+			return
+		}
 		if names := s.unfetchedFrom(d, first, &room); len(names) > 0 {
 			looks = append(looks, look{d, scope{names: names, all: true}})
 		}
 	}
-	add(d, wanted.name)
+	walks := false
+	for _, q := range questions {
+		if d := s.dirs[cmp.Or(q.File.Dir, s.folder.Top)]; d != nil {
+			room, walks = neighbourhood{min(4*s.fetches, mostNeighbours), neighbourhoodSize}, walks || q.Walks
+			add(d, path.Base(q.File.Path))
+		}
+	}
 	var listings []foldermsg.Listing
 	for walks && len(s.listed) > 0 && room.files > 0 && room.bytes > 0 {
 		next := s.listed[len(s.listed)-1]
@@ -54,9 +62,7 @@ func (s *server) fetchNeighbours(ctx context.Context, wanted event, walks bool) 
 			}
 			listings, room.files = append(listings, listing), room.files-1
 		}
-		if next != d {
-			add(next, "")
-		}
+		add(next, "")
 		for _, name := range slices.Sorted(maps.Keys(next.subdirs)) {
 			if id := next.told[name].id; s.dirs[id] == nil {
 				s.noteListed(&directory{id: id, path: path.Join(next.path, name)})

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +76,7 @@ type server struct {
 // A session is the state of a server that lasts for one Link.
 type session struct {
 	link          Link
+	kept          keptAnswers
 	offered       time.Time // when Serve was sent
 	serving, idle bool
 	stoodBy       <-chan time.Time // or nil
@@ -242,7 +244,9 @@ func (s *server) converse(ctx context.Context) error {
 		}
 		select {
 		case next := <-arrivals:
-			err = s.handleAll(ctx, next, arrivals)
+			if err = s.handleAll(ctx, next, arrivals); err == nil && len(arrivals) == 0 {
+				err = s.sendKept(ctx)
+			}
 		case <-s.wake:
 			err = s.takeShares(ctx)
 		case <-events:
@@ -294,6 +298,11 @@ func (s *server) poll(ctx context.Context) error {
 
 // handleAll handles one message. If that is a Fetch, those that wait behind it are answered with it.
 func (s *server) handleAll(ctx context.Context, next arrival, arrivals <-chan arrival) error {
+	if !s.kept.mayKeepThrough(next.message) {
+		if err := s.sendKept(ctx); err != nil {
+			return cmp.Or(next.err, err)
+		}
+	}
 	if s.isUnrecorded(next.message) {
 		var err error
 		next, err = s.replayAll(ctx, next, arrivals)
@@ -373,7 +382,8 @@ func (s *server) serve(ctx context.Context, request any) error {
 	case foldermsg.Lock:
 		return s.lock(ctx, m)
 	case foldermsg.Hold:
-		return s.hold(ctx, m)
+		s.hold(m)
+		return nil
 	case foldermsg.Probe:
 		return s.probe(ctx, m)
 	case foldermsg.Locate:
@@ -519,8 +529,6 @@ func (s *server) setClock(date int64, asked time.Time) {
 		}
 	}
 }
-
-func (s *server) send(ctx context.Context, message any) error { return s.link.Send(ctx, message) }
 
 // hostPath names a file of the folder for the user, wherever the folder is by now.
 func (s *server) hostPath(name string) string {
