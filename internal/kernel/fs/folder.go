@@ -351,5 +351,5 @@ func (o noteOwner) Deliver(n *node.Node, _ node.ID) {
 // folderLeftovers is zero on a kernel once no folder is served or mounted.
 func folderLeftovers(n *node.Node) int {
 	g, w := gatewayPart.Of(n), writerPart.Of(n)
-	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + len(openFilesPart.Of(n).counts)
+	return len(g.folders) + len(g.mounts) + g.files.Len() + g.inodes.Len() + g.packed.Len() + len(g.inbox) + len(w.dirty) + len(w.enrolments) + w.naming + len(openFilesPart.Of(n).counts)
 }

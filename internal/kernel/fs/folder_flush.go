@@ -33,6 +33,8 @@ type writer struct {
 	dirtyIn    map[folderKey]int
 	enrolments map[folderKey]enrolment
 	hasTimer   bool
+	// naming counts the requests for new files' names that have not been answered.
+	naming int
 }
 
 var writerPart = node.NewPart(func(*node.Node) *writer {

@@ -258,6 +258,26 @@ func (r *addName) writeThrough(t *node.Task) error {
 	return r.host.step(t)
 }
 
+// grantOld grants a name that an open with O_CREAT has found, since a script opens its log so for each line.
+func (r *addName) grantOld(t *node.Task) *grantNames {
+	if r.OpenFlags&(abi.O_CREAT|abi.O_EXCL) != abi.O_CREAT || t.From == t.Node.ID {
+		return nil
+	}
+	sh, sl := r.claim.shard, r.claim.slot
+	g := &grantNames{Dir: r.At.Dir.Inode, Entry: sl.entry}
+	if !sh.grantCurrent(t, &r.At.Dir, sl, g) {
+		return g
+	}
+	if sh.grant(t, sl, g, true); g.Classes&(1<<sl.class) == 0 {
+		sh.grantSingly(t, sl)
+		g.Name = sl.name
+	}
+	return g
+}
+
+// awaitsNoGrant reports whether this kernel is sure that no grant of a live folder's name is on its way to it.
+func awaitsNoGrant(n *node.Node) bool { return part.Of(n).asking == 0 && writerPart.Of(n).naming == 0 }
+
 // fromIfLive is the From of a link's addName.
 func (m *move) fromIfLive() *place {
 	if m.From.Dir.Volume.Kind != Live {

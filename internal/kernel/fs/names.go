@@ -68,11 +68,15 @@ type added struct {
 	Home     node.ID
 	Loan     *borrowed
 	Enrolled *enrol
+	Grant    *grantNames // of the Old name
 }
 
 func (a added) Install(n *node.Node) {
 	if a.Enrolled != nil {
 		a.Enrolled.Install(n)
+	}
+	if a.Grant != nil {
+		a.Grant.Install(n)
 	}
 	if a.Loan != nil {
 		part.Of(n).borrow(n, a.Home, a.Loan)
@@ -93,7 +97,7 @@ func (r *addName) step(t *node.Task) (added, error) {
 		return added{}, err
 	}
 	if c.slot.entry.exists() {
-		return added{Old: c.slot.entry}, nil
+		return added{Old: c.slot.entry, Grant: r.grantOld(t)}, nil
 	}
 	if c.class == nil {
 		if part.Of(t.Node).names >= capacity(t.Node) {
@@ -140,6 +144,10 @@ type removeName struct {
 }
 
 func (r *removeName) Serve(t *node.Task) (any, error) {
+	if r.At.Dropped && r.At.Dir.Volume.Kind == Live { // now, since a later lookup may be granted the name while this waits for the host
+		part.Of(t.Node).noteDropped(t, r.At)
+		r.At.Dropped = false
+	}
 	old, err := r.step(t)
 	return old, r.claim.release(t, err)
 }

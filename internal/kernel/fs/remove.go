@@ -58,8 +58,10 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		if err := m.backoff.wait(t); err != nil {
 			return err
 		}
-		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name,
-			func(at place) node.Request { return &removeName{At: at, IsDir: isDir, Only: only} })
+		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name, func(at place) node.Request {
+			at.Dropped = at.Dropped || at.Dir.Volume.Kind == Live && awaitsNoGrant(t.Node)
+			return &removeName{At: at, IsDir: isDir, Only: only}
+		})
 		switch err {
 		case nil:
 			return dropLink(t, &m.second, p.dir.Volume.node(old), at)

@@ -101,9 +101,13 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
 				add.OpenFlags, add.Mode, add.Mtime, add.Enrol = file.OpenFlags, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
+				writerPart.Of(t.Node).naming++
 			}
 			return add
 		})
+		if err != node.ErrWait && p.dir.Volume.Kind == Live {
+			writerPart.Of(t.Node).naming--
+		}
 		if err != nil || answer.Group == nil {
 			return answer.Old, err
 		}
