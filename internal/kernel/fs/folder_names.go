@@ -258,8 +258,8 @@ func (r *addName) writeThrough(t *node.Task) error {
 	return r.host.step(t)
 }
 
-// grantOld grants a name that an open with O_CREAT has found, since a script opens its log so for each line.
-func (r *addName) grantOld(t *node.Task) *grantNames {
+// grantOpened grants the name that an open with O_CREAT has made or found. A script opens its log so for each line, and looks at what it has made.
+func (r *addName) grantOpened(t *node.Task) *grantNames {
 	if r.OpenFlags&(abi.O_CREAT|abi.O_EXCL) != abi.O_CREAT || t.From == t.Node.ID {
 		return nil
 	}

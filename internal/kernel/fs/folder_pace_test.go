@@ -44,7 +44,7 @@ func TestAScriptAsksTheGatewayOnceForEachLineAndEachRemoval(t *testing.T) {
 			}
 			fromGateway = 0
 		}
-		for range 4 { // the first three make the name, are granted it, and enrol
+		for range 3 { // the first makes the name, and the second enrols
 			fromGateway = 0
 			c.write(2, "/a/log", abi.O_APPEND, "line")
 		}

@@ -53,6 +53,9 @@ func (r *addName) Serve(t *node.Task) (any, error) {
 		r.enrolled = true
 	}
 	answer, err := r.step(t)
+	if err == nil && answer.Group == nil {
+		answer.Grant = r.grantOpened(t)
+	}
 	if r.claim.release(t, err) == errBusy && r.host != nil && r.From == nil {
 		r.host = nil
 		return r.Serve(t)
@@ -68,7 +71,7 @@ type added struct {
 	Home     node.ID
 	Loan     *borrowed
 	Enrolled *enrol
-	Grant    *grantNames // of the Old name
+	Grant    *grantNames // in a live folder
 }
 
 func (a added) Install(n *node.Node) {
@@ -97,7 +100,7 @@ func (r *addName) step(t *node.Task) (added, error) {
 		return added{}, err
 	}
 	if c.slot.entry.exists() {
-		return added{Old: c.slot.entry, Grant: r.grantOld(t)}, nil
+		return added{Old: c.slot.entry}, nil
 	}
 	if c.class == nil {
 		if part.Of(t.Node).names >= capacity(t.Node) {

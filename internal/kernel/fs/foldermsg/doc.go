@@ -67,7 +67,7 @@
 // not as the change presumes: a name stands for another file than its Target has, or for none, or its directory is another.
 // The gateway then lists those names and tries again. Versions do not matter to an awaited change.
 //
-// Changes of bytes and attributes are written behind, and so are all changes while there is no server. Those have
+// Changes of bytes and attributes are written behind, up to 25 ms late, and so are all changes while there is no server. Those have
 // happened on the chip, and cannot fail:
 //
 //   - If one would overwrite, cut, remove or replace another file or version than its Target has, the server first keeps the host's
