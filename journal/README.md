@@ -54,6 +54,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [members.md](members.md): hosts that are lost, added and drained, seats that move in two steps, and hosts that ail.
 - [wrong-clocks.md](wrong-clocks.md): a median of the hosts, leads that decay, and a history of each folder.
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
+- [two-failures.md](two-failures.md): five seats, cells, giving kernels up, and hosts' shares.
+- [hop-between-hosts.md](hop-between-hosts.md): mail through several keepers side by side, an idle host's cost, and 16 real hosts.
 
 ## The core
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
@@ -110,6 +112,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [cpu-time-and-stops.md](cpu-time-and-stops.md): CPU time, stops and sleep across kernels, and a hand-off that finds its room gone.
 - [describing-the-machine.md](describing-the-machine.md): /proc, /sys and netlink, held against Linux and its tools.
 - [clock-within-a-window.md](clock-within-a-window.md): why the clock runs by CPU time, and what a fast host does to that.
+- [volumes.md](volumes.md): files larger than memory, as chunks that belong to a kernel's seats.
+- [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
+- [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
@@ -135,6 +140,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [moving-the-tree.md](moving-the-tree.md): the packages grouped by the architecture, and private words given the field's names.
 - [the-manual.md](the-manual.md): cutting the users' pages, and the details that left them.
 - [smaller-rules.md](smaller-rules.md): rules and reasons that left the pages on the design.
+- [who-won.md](who-won.md): locks and names at a folder server's death, and what no rule can tell.
+- [drop-in.md](drop-in.md): the host's root as a sparse folder, a job's CPU, and the cost of starting a test.
+- [a-network.md](a-network.md): the gateway as a client, names by stand-in addresses, and resets on its loss.
+- [views.md](views.md): looking into running jobs, and several users.
 
 ## Knowing that it works
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.

@@ -118,3 +118,20 @@ Each host still reads every other's clock once a second, up to 50 readings, sinc
 
 ## For real hosts
 Do 16 hosts of 8 cores finish 3.7 times the builds of 4, through one user's gateway? And does the whole day hold beside them where a round trip takes 2 to 4 ms, and a packet costs a hundred times what it does on a loopback?
+
+**No, twice.** One run each of 78d91ed8, on virtual machines of 8 AMD EPYC cores that were at least 2 ms apart, with 16 kernels a host. Every output was right, and there was no take-over.
+
+| | thousand jobs an hour |
+|---|--:|
+| `build --at-once 3` for 80 s on 4 hosts, `failures = 1`; four such chips | 92, 102, 105, 105 |
+| `--at-once 12` on 16 hosts, `failures = 1` | 220 |
+| the same with five seats | 226 |
+| the same, with 5,000 forced moves a second | 144 |
+| the same beside the day, for 100 s | no build ended |
+
+So 16 hosts give 2.2 times the builds of 4. The last figure, of older code with `crash` and snapshots of folders, was 3.5. The batches go in waves: for 15 to 20 s every host is about 90% busy, and then for 25 s it is 70 to 90% idle.
+All twelve jobs were anchored at the one kernel that is home to the user's folders, and its instance was twice as busy as any other. We take the idle part to be 48 runs of `configure` that wait for it.
+Since that hides the cost of seats, the third row does not show that five are free.
+
+The day was 94% made, with a p99 of 42 s for its worst call (19 s on older code with `crash`). Half of the threads ended under 50 ms behind and a tenth over 20 s, while three hosts that were sampled were a fifth idle.
+That fits the busiest threads being bound by a round trip for each create.
