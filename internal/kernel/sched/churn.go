@@ -55,8 +55,8 @@ func (askInvitation) Serve(t *node.Task) (any, error) {
 
 func (i invitation) Install(n *node.Node) { Of(n).churn.room = i }
 
-// Churn moves a thread that is running, if one is due. A kernel that has had nothing to move catches up on at
-// most a second's worth.
+// Churn moves a thread that is running, if one is due. A kernel that has had nothing to move catches up on its
+// arrears.
 func (s *Scheduler) Churn(t *proc.Thread) {
 	n, c := s.node, &s.churn
 	if n.Config.LeastMoves == 0 {
@@ -89,7 +89,16 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 		t.Plans.Reservation, t.Plans.Reserved, t.Plans.Room = c.room.Name, c.room.Given, size
 		t.Plans.Joined, t.Attention = false, true
 	}
-	c.due = max(c.due, now-node.Second) + gap
+	c.due = max(c.due, now-s.mostArrears()) + gap
+}
+
+// mostArrears is for how long a time missed moves are made up. Where many threads have deadlines, a second's worth at once would make
+// all of them late. That is so on every kernel at the same moment, when work begins on a chip that was idle.
+func (s *Scheduler) mostArrears() int64 {
+	if s.node.Sleepers() >= manySleepers {
+		return 2 * churnGrace
+	}
+	return node.Second
 }
 
 // leavesLooseEnds reports whether moving a thread now would probably cost more messages later. One that has just waited
