@@ -19,6 +19,8 @@ type Notice interface {
 type Report struct {
 	Load int
 	Time int64
+	// Warm: see Node.WarmUntil.
+	Warm bool
 }
 
 // LoadOf returns what is known of a kernel's load.
@@ -34,7 +36,7 @@ func (n *Node) NoteLoad(id ID, load int) {
 	if n.loads == nil {
 		n.loads = make([]Report, n.Kernels())
 	}
-	n.loads[id] = Report{load, n.Now()}
+	n.loads[id].Load, n.loads[id].Time = load, n.Now()
 }
 
 type kind uint8
@@ -150,7 +152,11 @@ func (n *Node) encode(h header, body, about any) []byte {
 	b := append(n.buffer[:0], first)
 	b = binary.LittleEndian.AppendUint64(b, uint64(n.Now()))
 	b = binary.AppendVarint(b, n.calendar.ahead)
-	b = binary.AppendUvarint(b, uint64(n.Load))
+	load := uint64(n.Load) << 1
+	if n.Now() < n.WarmUntil {
+		load |= 1
+	}
+	b = binary.AppendUvarint(b, load)
 	b = binary.AppendUvarint(b, uint64(h.question.Home))
 	b = binary.AppendUvarint(b, h.question.Serial)
 	if body != nil {
@@ -211,6 +217,7 @@ func (n *Node) receive(from ID, b []byte) {
 	h, sender, date, b := parse(b)
 	n.learnTime(sender.Time, date)
 	n.NoteLoad(from, sender.Load)
+	n.loads[from].Warm = sender.Warm
 	var body any
 	if len(b) > 0 {
 		var err error
@@ -234,7 +241,8 @@ func parse(b []byte) (h header, sender Report, date int64, body []byte) {
 		b = b[size:]
 		return v
 	}
-	sender.Load = int(next())
+	load := next()
+	sender.Load, sender.Warm = int(load>>1), load&1 != 0
 	h.question = Name{ID(next()), next()}
 	return h, sender, sender.Time + ahead, b
 }

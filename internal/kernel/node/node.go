@@ -125,6 +125,8 @@ type Node struct {
 	Counters    machine.Counters
 	// Load is how many threads want this core. It rides on every message.
 	Load int
+	// WarmUntil is how long messages also say that a large program has lately run here, so that the next would start cheaply.
+	WarmUntil int64
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).
 	Watching bool
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.

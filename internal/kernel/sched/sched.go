@@ -65,6 +65,7 @@ func (s *Scheduler) BeginWindow() {
 	s.keepPace(now)
 	s.speed.beginWindow(s.node, now, s.table.Current != nil)
 	s.hints.beginWindow(s.node, now)
+	s.noteWarmth(now)
 }
 
 // EndWindowInputs is called for each entry, after its messages, which may be what a spinner waits for.

@@ -138,7 +138,7 @@ func (r *seek) suits(load int) bool {
 }
 
 // choose returns the most promising kernel that a search has not seen: the least loaded, then the
-// fastest, then one known to be so, which is also likely to have warm caches.
+// fastest, then a warm one (warmth.go), then one whose load is known.
 func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 	if id, found := s.takeVacated(r); found {
 		return id, true
@@ -167,6 +167,8 @@ func (s *Scheduler) choose(r *seek) (best node.ID, found bool) {
 		}
 		if r.Join {
 			rank[2] = 1 - rank[2] // a kernel that a thread's kernel has heard from probably has a sibling of it
+		} else if n.LoadOf(id).Warm && len(r.Seen) <= warmHops {
+			rank[2] = -1
 		}
 		if len(r.Seen) <= choosyHops {
 			rank[1] = -int64(n.Config.Cores[id].Hertz)
