@@ -21,7 +21,8 @@ const (
 	onCore, mostBound = 128, 127
 )
 
-// bind gives each turn a core if all cores are wanted, and otherwise frees them all. A turn keeps the core that it has.
+// bind gives each turn a core if all cores are wanted, and otherwise frees them all. A turn keeps the core that it has,
+// or else gets its loop's if that is free.
 func (a *arbiter) bind(wanted bool) {
 	// With fewer turns than the cores that we may use, we cannot know which are best.
 	wanted = wanted && a.cores == runtime.NumCPU() && a.cores <= mostBound
@@ -36,10 +37,17 @@ func (a *arbiter) bind(wanted bool) {
 	}
 	for _, r := range a.running {
 		if wanted && r.core == anyCore {
-			r.core = slices.Index(a.holders[1:], nil) + 1 // or anyCore, if none is free
+			if r.core = r.wants.home; r.core == anyCore || r.core > a.cores || a.holders[r.core] != nil {
+				r.core = slices.Index(a.holders[1:], nil) + 1 // or anyCore, if none is free
+			}
 			a.holders[r.core] = r
 		}
 	}
+}
+
+// loopsAreBound reports that the host is full, however few the turns are.
+func (a *arbiter) loopsAreBound() bool {
+	return slices.ContainsFunc(a.running, func(r *claimant) bool { return r.wants.home != anyCore })
 }
 
 // word is what one who has a turn is told.

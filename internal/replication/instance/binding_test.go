@@ -53,3 +53,16 @@ func TestAThreadFollowsItsBinding(t *testing.T) {
 		t.Errorf("it may use %d cores during its turn and %d after, of %d", during, after, runtime.NumCPU())
 	}
 }
+
+func TestATurnGetsTheCoreOfItsLoopIfThatIsFree(t *testing.T) {
+	a := &arbiter{cores: runtime.NumCPU()}
+	if a.cores < 2 || a.cores > mostBound {
+		t.Skip("this host has no two cores to bind")
+	}
+	wants := claimIn(claim{party: 1, home: a.cores}.bytes())
+	a.running = []*claimant{{wants: wants}, {wants: wants}}
+	a.bind(a.loopsAreBound())
+	if first, second := a.running[0].core, a.running[1].core; first != a.cores || second != 1 {
+		t.Errorf("two turns whose loops are on core %d have the cores %d and %d", a.cores, first, second)
+	}
+}

@@ -13,10 +13,15 @@ import (
 //
 // A paced instance gives way to the keepers. It takes privilege to raise a priority, so it lowers its own, for good. And while the
 // host is full, it keeps its loop on one core, so that each core has as many as the next.
+//
+// A long computation stops for each of its kernel's windows. If the loop then queued on another core, the turn's would stand idle.
+// So a loop that is bound goes with its turn (journal/filling-the-cores.md).
 
 const (
 	// mannersMemory is how long an instance goes on as if it were paced, or the host full, so that it changes its threads seldom.
 	mannersMemory = int64(2 * time.Second)
+	// A loop stays with a turn that it has given up for turnMemory, since most computations stop only for a round trip.
+	turnMemory = int64(20 * time.Millisecond)
 	// A host is full from fullHost of its cores' time on.
 	fullHost = 0.7
 	// With fewer than leastLoopsOnCore for each core, to deal them out is too coarse.
@@ -27,6 +32,18 @@ const (
 type manners struct {
 	paced, crowded lasting
 	isNicer        bool
+	// The loop has been dealt to the core home, and is bound to core. Both are anyCore unless it is crowded.
+	home, core int
+	// claimedAt is when it last wanted a turn.
+	claimedAt int64
+}
+
+// coreBeside is where the loop belongs, if its kernel's last turn was on a core.
+func (m *manners) coreBeside(turn int, now int64) int {
+	if m.home != anyCore && turn != anyCore && now < m.claimedAt+turnMemory {
+		return turn
+	}
+	return m.home
 }
 
 // lasting is a condition that holds until mannersMemory after it was last seen.
@@ -61,10 +78,15 @@ func (s *server) keepManners() {
 		m.isNicer = true
 	}
 	if m.crowded.update(paced && s.node.HostBusy() >= fullHost, s.poller.woke) {
-		core := anyCore
-		if m.crowded.holds {
-			core = coreOfLoop(chip.Layout(), s.cfg.ID, runtime.NumCPU())
+		if m.home = anyCore; m.crowded.holds {
+			m.home = coreOfLoop(chip.Layout(), s.cfg.ID, runtime.NumCPU())
 		}
+	}
+	if s.turn.wants.party != 0 {
+		m.claimedAt = s.poller.woke
+	}
+	if core := m.coreBeside(int(s.binding.core.Load()), s.poller.woke); core != m.core {
+		m.core = core
 		eachOwnThread(func(tid int) { bindThread(tid, core) })
 	}
 }

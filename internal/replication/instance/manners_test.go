@@ -43,3 +43,16 @@ func TestAGuestsThreadLeavesTheCoreOfItsLoop(t *testing.T) {
 		t.Errorf("a thread has %d cores when it is bound, and then %d of %d", bound, freed, runtime.NumCPU())
 	}
 }
+
+func TestABoundLoopGoesWithItsTurn(t *testing.T) {
+	for _, c := range []struct {
+		home, turn int
+		since      int64
+		want       int
+	}{{1, 2, 0, 2}, {1, 2, turnMemory - 1, 2}, {1, 2, turnMemory, 1}, {1, anyCore, 0, 1}, {anyCore, 2, 0, anyCore}} {
+		m := manners{home: c.home}
+		if got := m.coreBeside(c.turn, c.since); got != c.want {
+			t.Errorf("%+v: the loop is on core %d", c, got)
+		}
+	}
+}

@@ -199,6 +199,7 @@ func (s *server) awaitTurn() int64 {
 			hints := e.Hints()
 			wants = claimFor(hints.Party)
 			wants.bulkySince, wants.behind, wants.fresh = hints.BulkySince, hints.Behind, hints.Fresh
+			wants.home = s.manners.home
 		case !idle:
 			wants = s.turn.wants
 			wants.replays = 0

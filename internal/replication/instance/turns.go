@@ -58,9 +58,11 @@ type claim struct {
 	bulkySince    int64
 	replays       int
 	behind, fresh bool
+	// home is the core to which its loop has been dealt (manners.go), or anyCore.
+	home int
 }
 
-const claimSize = 19
+const claimSize = 20
 
 var wantsNone claim
 
@@ -76,11 +78,12 @@ func (c claim) bytes() (b [claimSize]byte) {
 	if c.fresh {
 		b[18] = 1
 	}
+	b[19] = byte(min(c.home, mostBound))
 	return b
 }
 
 func claimIn(b [claimSize]byte) claim {
-	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0, b[18] != 0}
+	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0, b[18] != 0, int(b[19])}
 }
 
 // It is told one byte: one of these, or a core (binding.go).
@@ -177,7 +180,7 @@ func (a *arbiter) update(c *claimant, wants claim) {
 		next := a.takeNext()
 		a.running, next.left, next.since = append(a.running, next), length, now
 	}
-	a.bind(len(a.waiting) > 0 && turns == a.cores)
+	a.bind(len(a.waiting) > 0 && turns == a.cores || a.loopsAreBound())
 	soonest := longestTurn
 	for _, r := range a.running {
 		r.tell(r.word(), now)
