@@ -38,7 +38,7 @@ func (e Error) Error() string { return e.Err.Error() }
 func (e Error) Unwrap() error { return e.Err }
 
 // IsError reports whether err is a call on the disk that failed.
-func IsError(err error) bool { return errors.As(err, new(Error)) }
+func IsError(err error) bool { return err != nil && errors.As(err, new(Error)) }
 
 // Must panics with an Error if a call on the disk has failed.
 func Must(err error) {
