@@ -42,6 +42,47 @@ func TestGivingUpAKernelKeepsTheOtherFiles(t *testing.T) {
 	expect(t, "the files", withVolume(t, chip, lookAtHoard+"; test ! -e d/six; cat d/lent-* | wc -l"), before+"100\n")
 }
 
+// The command is killed as soon as it has made a path: while it salvages, while it fills the new chip, and before it starts that.
+func TestKilledGiveUpGoesOn(t *testing.T) {
+	t.Parallel()
+	chip, into := up(t, 3), t.TempDir()
+	before := withVolume(t, chip, "head -c 8M /dev/urandom >/ws/f; cksum /ws/f")
+	run(t, on(t, chip, "down"))
+	for _, id := range []string{"1", "2"} {
+		must(0, os.RemoveAll(filepath.Join(chip.State, "instances", id)))(t)
+	}
+	has := func(pattern ...string) bool { return len(must(filepath.Glob(filepath.Join(pattern...)))(t)) > 0 }
+	giveUp := func() *session { return begin(t, on(t, chip, "give-up", "--into", into, "--yes")) }
+	replaced := func() bool { return has(chip.State, "given-up/*/chip.json") && has(chip.State, "chip.json") }
+	finished := func() bool { return replaced() && !has(into, "unfinished.json") } // on a busy host a kill may come too late
+	for _, reached := range []func() bool{
+		func() bool { return has(into, "*") },
+		func() bool { return has(chip.State, "upgrade") },
+		replaced,
+	} {
+		if finished() {
+			break
+		}
+		killed := giveUp()
+		waitUntil(t, "the command has come so far", func() bool { return reached() || finished() })
+		killed.kill()
+		if !has(chip.State, "chip*.json") {
+			begin(t, on(t, chip, "status")).ends(125, "`rookery give-up` has not finished")
+		}
+	}
+	if !finished() {
+		giveUp().ends(0, "the new chip is ready")
+	}
+	expect(t, "the file", withVolume(t, chip, "cksum /ws/f"), before)
+}
+
+func TestNoEmptyChipSucceedsOneGivenUp(t *testing.T) {
+	t.Parallel()
+	state := t.TempDir()
+	must(0, os.Mkdir(filepath.Join(state, "given-up"), 0o700))(t)
+	begin(t, rookery(t).Command(within(t, 1), "up", "--state", state)).ends(125, "`rookery give-up` has not finished")
+}
+
 func TestHostsGiveUpAChipAndShutItsDisksOut(t *testing.T) {
 	t.Parallel()
 	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(5, equalCores(10)), t.TempDir()

@@ -23,6 +23,8 @@ func init() { commands = append(commands, giveUpCommand) }
 
 const giveUpMeans = "To give them up ends every job, and shuts the missing disks out for good. What can be saved goes to a new chip, and may lack the last changes"
 
+const givenUp = "the new chip is ready, and the old one is in %s"
+
 func giveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "give-up --state DIR --into DIR [STATE...]",
@@ -41,6 +43,17 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 	cmd.Flags().StringVar(&opts.Into, "into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
 	cmd.RunE = func(cmd *cobra.Command, others []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		if giveup.HasSetAside(state.dir, opts.Into) {
+			step, done := showSteps()
+			opts.Step = step
+			err := giveup.Finish(ctx, state.dir, opts)
+			if done(); err == nil {
+				say(givenUp, filepath.Join(state.dir, chip.GivenUpFolder))
+			}
+			return err
+		}
 		c, err := state.openAsAdministrator()
 		switch {
 		case err != nil:
@@ -50,8 +63,6 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 		case opts.Into == "":
 			return errors.New("where should the jobs' files go? Give a new folder with --into DIR")
 		}
-		ctx, stop := interruptible(cmd)
-		defer stop()
 		step, done := showSteps()
 		opts.Others, opts.Step = others, step
 		opts.Confirm = func(losses string) error {
@@ -71,7 +82,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 		}
 		err = giveup.Run(ctx, c, opts)
 		if done(); err == nil {
-			say("the new chip is ready, and the old one is in %s", filepath.Join(c.State, chip.GivenUpFolder))
+			say(givenUp, filepath.Join(c.State, chip.GivenUpFolder))
 		}
 		return err
 	}

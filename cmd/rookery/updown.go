@@ -58,7 +58,7 @@ func bringUp(ctx context.Context, state *stateFlag, flags *chipFlags) error {
 		}
 	}
 	c, err := state.open()
-	if errors.Is(err, chip.ErrNoChip) {
+	if errors.Is(err, chip.ErrNoChip) && !errors.Is(err, chip.ErrNoSuccessor) {
 		opts, err := flags.options()
 		if err != nil {
 			return err

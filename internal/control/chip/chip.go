@@ -145,6 +145,9 @@ type Chip struct {
 // ErrNoChip says that a folder holds no chip.
 var ErrNoChip = errors.New("there is no chip")
 
+// ErrNoSuccessor is the ErrNoChip of a folder whose chip was given up. An empty chip there would pass for the one that has its files.
+var ErrNoSuccessor = fmt.Errorf("%w", ErrNoChip)
+
 // Open returns the chip in a state folder, whether it is running or not. It refuses a folder that another user could change.
 func Open(state string) (*Chip, error) {
 	state, err := hostfile.Abs(state)
@@ -164,6 +167,9 @@ func Open(state string) (*Chip, error) {
 	switch c, err = readDescription(state, descriptionCopy); {
 	case err == nil:
 		return c, nil
+	case errors.Is(damage, fs.ErrNotExist) && exists(filepath.Join(state, GivenUpFolder)):
+		return nil, fmt.Errorf("%w in %s, since `rookery give-up` has not finished: run it again with the same --into, or move %s away to start an empty one",
+			ErrNoSuccessor, state, filepath.Join(state, GivenUpFolder))
 	case errors.Is(damage, fs.ErrNotExist):
 		return nil, noChip
 	case errors.As(damage, new(*fs.PathError)):

@@ -37,7 +37,7 @@ type Options struct {
 // unfinishedName is in the folder Into, with the chip.Succession, from when all is saved until the next chip has it.
 const unfinishedName = "unfinished.json"
 
-// Run gives up a chip. On hosts it also goes on from where an earlier Run with the same folder was interrupted.
+// Run gives up a chip. It goes on from where an earlier Run with the same folder was interrupted, unless that HasSetAside the chip.
 func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if o.Into, err = hostfile.Abs(o.Into); err != nil {
 		return err
@@ -45,11 +45,8 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if inside, _ := filepath.Rel(c.State, o.Into); filepath.IsLocal(inside) {
 		return fmt.Errorf("%s is in the state folder, which is to be replaced: give --into another", o.Into)
 	}
-	var s chip.Succession
-	unfinished := filepath.Join(o.Into, unfinishedName)
-	if text, errRead := os.ReadFile(unfinished); errRead == nil {
-		err = json.Unmarshal(text, &s)
-	} else {
+	s, err := readUnfinished(o.Into)
+	if errors.Is(err, os.ErrNotExist) {
 		s, err = o.stopAndSave(ctx, c)
 	}
 	if err != nil {
@@ -68,7 +65,7 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	return os.Remove(unfinished)
+	return os.Remove(filepath.Join(o.Into, unfinishedName))
 }
 
 // stopAndSave leaves the chip running if it fails.
@@ -77,11 +74,14 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
 	}
 	losses, err := findLosses(ctx, c)
-	if err == nil {
+	if err == nil && !isFolder(filepath.Join(o.Into, attemptsName)) {
 		err = salvage.CheckFolder(o.Into)
 	}
 	if err == nil {
 		err = o.Confirm(losses.String())
+	}
+	if err == nil {
+		err = beginAttempt(o.Into)
 	}
 	if err != nil {
 		return s, err
@@ -95,7 +95,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	if err := c.Stop(losses.Instances...); err != nil { // so that nothing is confirmed which the salvage lacks
 		return s, err
 	}
-	saved, err := salvage.Run(ctx, c, o.Others, o.Into)
+	saved, err := salvage.CopyOut(ctx, c, o.Others, o.Into)
 	if err == nil {
 		err = o.Saved(saved)
 	}
@@ -105,7 +105,11 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	if err != nil {
 		return s, err
 	}
-	return s, o.record(s)
+	if err := o.record(s); err != nil {
+		return s, err
+	}
+	_ = os.Remove(filepath.Join(o.Into, attemptsName)) // which stays if there were any
+	return s, nil
 }
 
 // findLosses fails if there are none.

@@ -65,6 +65,11 @@ func Run(ctx context.Context, c *chip.Chip, others []string, into string) (r Res
 	if err := CheckFolder(into); err != nil {
 		return r, err
 	}
+	return CopyOut(ctx, c, others, into)
+}
+
+// CopyOut is Run for a folder that the caller has made, and gives by its absolute path.
+func CopyOut(ctx context.Context, c *chip.Chip, others []string, into string) (r Result, _ error) {
 	scratch := filepath.Join(into, ".disks")
 	defer os.RemoveAll(scratch)
 	remains, err := c.Remains(ctx, others, scratch)
