@@ -43,9 +43,7 @@ func TestUsersOwnTheirJobs(t *testing.T) {
 	begin(t, bob("gdb", pid)).ends(125, "another user's")
 	begin(t, bob("exec", "sh", "-c", "kill -9 -1; kill -9 "+pid)).ends(1, "not permitted")
 	run(t, bob("kill", "--all"))
-	if shown := run(t, bob("status")); strings.Contains(shown, "unreachable") {
-		t.Errorf("a user's status is:\n%s", shown)
-	}
+	waitUntil(t, "every host gives a user its status", func() bool { return !strings.Contains(run(t, bob("status")), "unreachable") })
 
 	// The hosts refuse too, where the command line does not ask them.
 	c := must(control.Connect(within(t, 1), addresses[2], keys+"/bob"))(t)
