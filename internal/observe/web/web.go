@@ -9,6 +9,7 @@ import (
 	"crypto/subtle"
 	"embed"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -118,7 +119,10 @@ func (s *Server) processes(w http.ResponseWriter, r *http.Request) {
 func (s *Server) jobs(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), listTimeout)
 	defer cancel()
-	list, err := client.Jobs(ctx, s.chip)
+	list, err := client.ListJobs(ctx, s.chip, message.ListJobs{Partial: true})
+	if errors.Is(err, client.ErrPartial) { // the page names the kernels that are blocked
+		err = nil
+	}
 	slices.SortStableFunc(list, func(a, b message.Job) int {
 		return cmp.Or(strings.Compare(b.State, a.State), cmp.Compare(a.Place, b.Place))
 	})
