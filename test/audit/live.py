@@ -1,9 +1,9 @@
-"""Clients that share a folder or a stream with a running job. Like those of errands.py, they record and do not judge."""
-import asyncio, os, random, shutil
+"""Clients that share a folder, a stream, a connection or the queue with a running job. Like those of errands.py, they record and do not judge."""
+import asyncio, contextlib, os, random, shutil
 from asyncio.subprocess import PIPE
 from errands import Errands, finish, texts, token
 from record import digest, save
-from rig import numbers
+from rig import HUB, numbers
 
 
 class LiveErrands(Errands):
@@ -91,6 +91,34 @@ class LiveErrands(Errands):
             out.seek(0)
             self.history.end(id, status=client.returncode, said=said.decode()[-800:], file=digest(out.read()), rest=digest(rest))
         shutil.rmtree(top)
+
+    async def tunnel(self):
+        """A job prints lines that no second try would repeat, sends each to a server that echoes it, and prints the echo. Its gateway dies with its client."""
+        heard, count = [], 60
+
+        async def echo(reader, writer):
+            heard.append(lines := [])
+            with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+                while (line := await reader.readline()).endswith(b"\n"):
+                    lines.append(line.decode().strip()), writer.write(line)
+
+        server = await asyncio.start_server(echo, HUB, 0)
+        port = server.sockets[0].getsockname()[1]
+        text = (f"echo started; exec bash -ec 'exec 3<>/dev/tcp/{HUB}/{port}; for i in $(seq {count}); do "
+                "line=$i:$(date +%N); echo $line; echo $line >&3; read back <&3; echo $back; done'")
+        save(folder := f"{self.rig.root}/job{next(numbers)}", {})
+        kill = random.choice([None, None, (b"started", random.uniform(0, 2))])
+        id, seen = await self.load.job("tunnel", self.anywhere(), folder, text, kill=kill, flags=["--allow-net", f"{HUB}:{port}"])
+        server.close()
+        lines = seen.pop("out").decode().split()[1:]
+        self.history.end(id, **dict(seen, err=seen["err"].decode()[-800:]), wrote=lines[::2], echoes=lines[1::2], heard=heard, lines=count)
+        shutil.rmtree(folder, ignore_errors=True)
+
+    async def queued(self):
+        """More jobs than have room compute at once, with all priorities."""
+        text = 'echo started; i=0; while [ $((i += 1)) -lt 20000 ]; do :; done; echo $i'
+        flags = lambda: ["--memory", random.choice(["100m", "1g", "2g"]), "--priority", random.choice(["low", "normal", "high"])]
+        await asyncio.gather(*(self.load.short("queued", text, flags=flags(), kill=random.choice([None, None, (b"started", 0)])) for _ in range(8)))
 
 
 def change_something(top):

@@ -5,7 +5,9 @@ from record import digest, save
 from rig import ROOKERY, lose_power, now, send, slay
 
 # It leaves out the files of the tickers, which run until the first upgrade ends them.
-LISTING = r"cd /; find root tmp/audit ! -name 'tick*' -printf '%p %y %m %U %l %T@\n' -type f -printf '%p %n\n'; find root tmp/audit ! -name 'tick*' -type f -exec cksum {} +"
+LISTING = (r"cd /; find root v tmp/audit ! -name 'tick*' -printf '%p %y %m %U %l %T@\n' -type f -printf '%p %n\n'; "
+           "find root v tmp/audit ! -name 'tick*' -type f -exec cksum {} +; df --output=size,used v")
+VOLUME = ["--volume", "kept:/v"]
 
 
 class Upgrades(Finale):
@@ -13,6 +15,10 @@ class Upgrades(Finale):
         """Adds files and uncollected jobs, and returns what must then be found on the chip."""
         host, name, jobs = self.rig.hosts[0], token(), {}
         await self._must(host, "exec", "--", "sh", "-ec", f"mkdir /root/{name}; cd /root/{name}; head -c 3M /dev/urandom >a; ln a b; ln -s a c; chmod 640 a; chown 7 a; seq 200 | split -l1")
+        size = self.rig.scene.get("volume_mib", 1) << 20
+        await self._must(host, "volume", "create", "kept", "--quota", f"{random.randint(100, 999)}MiB")
+        await self._must(host, "exec", *VOLUME, "--", "sh", "-ec", f"cd /v; [ -e large ] || head -c {size} /dev/urandom >large; ln large {name}; "
+                         f"dd if=/dev/urandom of=large bs=5000 count=9 seek={random.randrange(size // 4500)} conv=notrunc")
         for status in (0, 3):
             job = await self._must(host, "exec", "--detach", "--", "sh", "-c", f"echo {name}; seq 20000; exit {status}")
             output = name + "\n" + "".join(f"{n}\n" for n in range(1, 20001))
@@ -24,7 +30,7 @@ class Upgrades(Finale):
         job = await self._must(self.rig.machines[-1], "exec", "--detach", "--dir", folder, "--", "sh", "-c", text)
         jobs[job.strip()] = [0, digest(b"")]
         await self._must(host, "exec", "--", "sh", "-c", f"touch /tmp/{name}; until [ -e /tmp/{name}.done ]; do sleep 0.1; done")
-        return dict(files=await self._must(host, "exec", "--", "sh", "-c", LISTING), jobs=jobs, folder=folder)
+        return dict(files=await self._must(host, "exec", *VOLUME, "--", "sh", "-c", LISTING), jobs=jobs, folder=folder)
 
     async def _must(self, host, *command):
         status, out, said = await host.ask(*command)
@@ -37,7 +43,7 @@ class Upgrades(Finale):
         id, host, jobs = self.history.begin(op, **tags), self.rig.hosts[0], {}
         await self.rig.up()
         whole = await self.rig.whole()
-        _, files, said = await host.ask("exec", "--", "sh", "-c", LISTING)
+        _, files, said = await host.ask("exec", *VOLUME, "--", "sh", "-c", LISTING)
         for job in right["jobs"]:
             status, out, complaint = await self.rig.machines[-1].ask("attach", job)
             said += complaint
