@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/machine"
 )
 
 // A seat may have far more chunks than a look or a scrub can go through. So each goes on from where the last has left off.
+// But a seat that has been scrubbed passes for a good disk. So a scrub also reads all that it has not read since the start, and all that have been touched.
 const (
 	chunksEachLook      = 256
 	chunkBytesEachScrub = 512 << 20 // for all of a Node's seats together
@@ -14,7 +16,7 @@ const (
 
 // lookForChunks is given the names of the disk, in order.
 func (g *group) lookForChunks(names []string) {
-	chunks, touched := g.store.Chunks(), g.n.cfg.Touched
+	chunks := g.store.Chunks()
 	named := chunks.Named()
 	first, _ := slices.BinarySearch(names, g.store.Prefix+"chunk.")
 	end, _ := slices.BinarySearch(names, g.store.Prefix+"chunk/")
@@ -25,14 +27,18 @@ func (g *group) lookForChunks(names []string) {
 	for range count {
 		g.chunkWork.looked++
 		c := named[g.chunkWork.looked%len(named)]
-		name := chunks.Name(c)
-		if _, found := slices.BinarySearch(names, name); chunks.Has(c) && (!found || touched != nil && touched(name, int64(c.Size))) {
+		if _, found := slices.BinarySearch(names, chunks.Name(c)); chunks.Has(c) && (!found || g.isChunkTouched(c)) {
 			chunks.Suspect(c)
 		}
 	}
 	if chunks.HasChores() {
 		g.stepAt = 0
 	}
+}
+
+func (g *group) isChunkTouched(c machine.Chunk) bool {
+	touched := g.n.cfg.Touched
+	return touched != nil && touched(g.store.Chunks().Name(c), int64(c.Size))
 }
 
 // scrubChunks reads some back in the background, and then calls done with their bytes.
@@ -43,19 +49,20 @@ func (n *Node) scrubChunks(done func(bytes int64)) {
 		return
 	}
 	var bytes int64
-	due := make([][]machine.Chunk, len(groups))
+	named, due := make([][]machine.Chunk, len(groups)), make([]map[machine.Chunk]bool, len(groups))
 	for i, g := range groups {
-		named, most := g.store.Chunks().Named(), bytes+chunkBytesEachScrub/int64(len(groups))
-		for len(due[i]) < len(named) && bytes < most {
+		named[i], due[i] = g.store.Chunks().Named(), map[machine.Chunk]bool{}
+		most := bytes + cmp.Or(n.cfg.ChunkScrub, chunkBytesEachScrub)/int64(len(groups))
+		for left := len(named[i]); left > 0 && bytes < most; left-- {
 			g.chunkWork.scrubbed++
-			c := named[g.chunkWork.scrubbed%len(named)]
-			due[i], bytes = append(due[i], c), bytes+int64(c.Size)
+			c := named[i][g.chunkWork.scrubbed%len(named[i])]
+			due[i][c], bytes = true, bytes+int64(c.Size)
 		}
 	}
 	n.cfg.Host.Background(func() error {
 		for i, g := range groups {
-			for _, c := range due[i] {
-				if chunks := g.store.Chunks(); chunks.Has(c) {
+			for _, c := range named[i] {
+				if chunks := g.store.Chunks(); chunks.Has(c) && (g.isChunkTouched(c) || due[i][c] || chunks.IsOnTrust(c)) {
 					chunks.Check(c)
 				}
 			}

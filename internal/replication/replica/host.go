@@ -62,6 +62,8 @@ type Config struct {
 	Date func() (ahead, set int64, known bool)
 	// Touched, if set, reports whether another program seems to have changed the first size bytes of a file since this was last asked: see scrub.go.
 	Touched func(name string, size int64) bool
+	// ChunkScrub, if it is not 0, is how many bytes of chunks a scrub reads back in turn: see chunkscrub.go.
+	ChunkScrub int64
 	// Room, if set, keeps the machines from filling the disk, of which LogSpace is kept free for the host's logs: see room.go.
 	Room     Room
 	LogSpace int64

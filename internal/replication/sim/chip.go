@@ -69,6 +69,8 @@ type Options struct {
 	Crowd int
 	// MaxLog is the bytes of log after which a checkpoint is due. The default is a megabyte.
 	MaxLog int64
+	// ChunkScrub is replica.Config's.
+	ChunkScrub int64
 	// LogRoom and AbsentAfter are replica.Config's.
 	LogRoom     int64
 	AbsentAfter time.Duration

@@ -120,3 +120,28 @@ func TestTheOnlyCopyOfAChunkRots(t *testing.T) {
 	s.settleChunks()
 	s.call(client, toy.Job{})
 }
+
+// Each disk in turn is damaged while its instance is dead. It has more chunks than a scrub reads in turn.
+func TestTheFirstScrubReadsEveryChunk(t *testing.T) {
+	t.Parallel()
+	s := begin(t, sim.Options{Kernels: 3, Factory: toy.ChunkingFactory(3), ChunkScrub: 1})
+	client := s.attach(0, sim.AnyInstance)
+	s.makeChunks(client, 3)
+	s.settleChunks()
+	for _, name := range s.chunkFiles(0) {
+		right := s.Files(0)[name]
+		s.each(func(id int) {
+			s.Kill(id)
+			s.Damage(id, name, flipFirstBit)
+			s.Restart(id)
+			s.must(s.RunUntil(s.Whole))
+			scrubbed := false
+			s.Scrub(id, func() { scrubbed = true })
+			s.must(s.RunUntil(func() bool { return scrubbed && s.Whole() }))
+			if s.Files(id)[name] != right {
+				t.Fatalf("instance %d is up and has been scrubbed, but its %s is damaged", id, name)
+			}
+		})
+	}
+	s.call(client, toy.Job{})
+}

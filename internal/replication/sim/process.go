@@ -54,7 +54,7 @@ func (c *Chip) start(in *instance, first bool, arrived int) {
 		Layout: c.hosts[in.host].layout, ID: in.id, Chip: c.opts.Name, First: first, Arrived: arrived, Factory: p.newMachine, Host: p, Disk: in.disk,
 		Mode: c.mode(), Boot: in.boot(),
 		Rand:      rand.New(rand.NewPCG(c.rand.Uint64(), 2)),
-		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, LogRoom: c.opts.LogRoom, Observer: &c.history,
+		MaxReplay: 300 * time.Millisecond, MaxLog: c.opts.MaxLog, ChunkScrub: c.opts.ChunkScrub, LogRoom: c.opts.LogRoom, Observer: &c.history,
 		FarApart: c.opts.FarApart, AbsentAfter: c.opts.AbsentAfter,
 		Crowd: func() int { return c.opts.Crowd },
 		Date:  func() (int64, int64, bool) { return int64(in.skew), int64(in.skew), true },

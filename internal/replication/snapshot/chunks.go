@@ -47,6 +47,8 @@ type chunkState struct {
 	kept bool
 	// unchecked says that there is a file which is not known to be whole, or not to be.
 	whole, synced, unchecked bool
+	// onTrust says that it was taken for whole at the start, and has not been read back since.
+	onTrust bool
 }
 
 // OpenChunks finds the files of a seat, among the names of its disk. It takes only those of its log's checkpoint for whole.
@@ -62,7 +64,7 @@ func OpenChunks(disk diskio.Disk, seat string, names []string, trusted []machine
 	}
 	for _, c := range trusted {
 		if f := s.files[c]; f != nil {
-			f.whole, f.unchecked = true, false
+			f.whole, f.unchecked, f.onTrust = true, false, true
 		}
 	}
 	return s
@@ -222,6 +224,12 @@ func (s *Chunks) IsUnchecked(c machine.Chunk) (unchecked bool) {
 	return unchecked
 }
 
+// IsOnTrust reports whether nothing has looked for damage that a chunk took before these were opened.
+func (s *Chunks) IsOnTrust(c machine.Chunk) (onTrust bool) {
+	s.change(c, func(f *chunkState) { onTrust = f.onTrust })
+	return onTrust
+}
+
 // Damaged returns some chunk that a log names and that is not known to be whole. Each turn gives another.
 func (s *Chunks) Damaged(turn int) (machine.Chunk, bool) { return s.pick(&s.damaged, turn) }
 
@@ -290,7 +298,7 @@ func (s *Chunks) Check(c machine.Chunk) bool {
 	if !whole {
 		s.Suspect(c)
 	}
-	s.change(c, func(f *chunkState) { f.whole, f.unchecked = f.whole || whole, false })
+	s.change(c, func(f *chunkState) { f.whole, f.unchecked, f.onTrust = f.whole || whole, false, false })
 	return whole
 }
 
