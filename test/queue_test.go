@@ -84,8 +84,13 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			}
 			compile.ends(7)
 			totals.ends(0)
+			changedAt := func() string { return run(t, on(t, chip, "exec", "date", "-r", "/dev/shm", "+%s%N")) }
+			meanwhile := changedAt()
 			run(t, on(t, chip, "fault", "restart", kernel, "9"))
 			awaitWhole(t, chip)
+			if later := changedAt(); later < meanwhile {
+				t.Errorf("the time of /dev/shm went back from %s to %s", meanwhile, later)
+			}
 			run(t, on(t, chip, "fault", "pause", kernel))
 			list := string(must(on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true").CombinedOutput())(t))
 			if !strings.Contains(list, "sleep\x001002") && !strings.Contains(list, "/proc left out") { // as it may on a starved host
