@@ -73,3 +73,13 @@ The benchmarks themselves, with defaults and every output compared with qemu-use
 
 **The roofline.** There a batch alone takes 245 s of CPU on a new chip, and the day 19 cores. The other 13 could give 64,000 jobs an hour, of which these runs reach 67 and 87%, for 49 and 64.
 What is still idle is a batch's first second and last four, which are links and tests. Four times qemu-user takes a cheaper day, and a change costs what it did.
+
+## Binding loops sooner
+The day alone keeps the host about 60% busy, so its loops were bound for three seconds and then freed. They are now bound from 50% on. These are `day` for 20 s, in turn, on a machine that was speeding up.
+
+| bound from | µs a change | p99, ms | moves a second, flat out |
+|---|---|---|---|
+| 70% | 11.3, 9.7, 9.4 | 2,375, 835, 741 | 4,737, 4,745, 4,788 |
+| 50% | 9.7, 9.2, 9.1 | 949, 651, 461 | 5,777, 4,481, 4,540 |
+
+Each pair favours it, but the drift would too. A host that other programs keep half busy was not tried. The worst kind's p99 is still far above that of all calls, and we have not found why.

@@ -23,7 +23,7 @@ const (
 	// A loop stays with a turn that it has given up for turnMemory, since most computations stop only for a round trip.
 	turnMemory = int64(20 * time.Millisecond)
 	// A host is full from fullHost of its cores' time on.
-	fullHost = 0.7
+	fullHost = 0.5
 	// With fewer than leastLoopsOnCore for each core, to deal them out is too coarse.
 	leastLoopsOnCore = 4
 )
