@@ -11,6 +11,6 @@ import "embed"
 // TestSourceIsComplete fails if they miss a file.
 //
 //go:embed go.mod go.sum
-//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go
+//go:embed internal/*/[a-z]*.go internal/*/*/[a-z]*.go internal/*/*/*/[a-z]*.go internal/*/*/*/*/[a-z]*.go
 //go:embed internal/*/[a-z]*.s internal/*/*/[a-z]*.s internal/*/*/*/[a-z]*.s
 var Source embed.FS
