@@ -13,7 +13,7 @@ import (
 //
 // Invariant: each process that gets a debugger tells that kernel so. So it is let go when the debugger has gone, even if that was earlier.
 
-func init() { codec.Register(tellDebugger{}) }
+func init() { codec.Register(tellDebugger{}, (*lastNews)(nil)) }
 
 type debuggers struct{ processes map[machine.Peer][]PID }
 
@@ -55,6 +55,14 @@ func (t tellDebugger) Deliver(n *node.Node, _ node.ID) {
 	} else {
 		RemoveDebugger(n, t.Debugger)
 	}
+}
+
+// lastNews is a tellDebugger for which a process that ends waits.
+type lastNews struct{ News tellDebugger }
+
+func (l *lastNews) Serve(t *node.Task) (any, error) {
+	l.News.Deliver(t.Node, t.Node.ID)
+	return nil, nil
 }
 
 // haltForEvent is for a process whose debugger follows forks and execs. It is told even if the process has halted already.

@@ -150,6 +150,7 @@ type threadEnded struct {
 	orphans  *handOver // if it has children
 	signals  node.Round
 	groups   node.Round
+	lastNews node.Ask
 }
 
 func (r *threadEnded) Serve(t *node.Task) (any, error) {
@@ -209,6 +210,12 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := r.endTracing(t, p); err != nil {
 		return err
 	}
+	if d := p.lastDebugger; d != nil { // its parent may end the job as soon as it hears, and that news must not come first
+		news := debug.Halted{PID: p.PID, Event: debug.Ended, Code: int(p.status >> 8), Signal: int(p.status & 0x7f)}
+		if err := r.lastNews.Do(t, d.At, &lastNews{tellDebugger{d.Debugger, news}}); err != nil {
+			return err
+		}
+	}
 	if p.anchors > 0 {
 		return p.changed.Wait(t)
 	}
@@ -231,9 +238,6 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 		if p.children[pid].ended {
 			k.node.Post(k.maker(pid), &reap{PID: pid, By: p.PID})
 		}
-	}
-	if d := p.lastDebugger; d != nil {
-		d.tell(k.node, debug.Halted{PID: p.PID, Event: debug.Ended, Code: int(p.status >> 8), Signal: int(p.status & 0x7f)})
 	}
 	p.line.Abandon()
 	delete(k.processes, p.PID)
