@@ -45,7 +45,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.Ping:
 		return
 	case foldermsg.AskDate:
-		n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts)})
+		n.TellClient(peer, foldermsg.Date{Now: n.Date()})
 		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)
