@@ -40,12 +40,6 @@ func (t *Thread) Interactive() bool {
 	return t.Ticks-t.Plans.Woke < Slice || t.Attention || t.Mem.Pinning()
 }
 
-// FreshTicks is how long a compiler takes to get through a probe of a configure script.
-const FreshTicks = 100 << 20
-
-// Fresh reports whether a thread has run for less than that.
-func (t *Thread) Fresh() bool { return t.Ticks < FreshTicks }
-
 // Interactive reports whether any such thread is urgent, or among the next few of its job.
 func (q *RunQueue) Interactive() bool {
 	const few = 4

@@ -39,10 +39,7 @@ func EndSlice(t *proc.Thread) {
 	if a.Slices++; a.Slices == trialSlices {
 		t.Task.Node.Spawn(&computation{job: t.Process.Job, account: a, pause: firstLook})
 	}
-	// Between hosts a script of brief programs mostly waits for round trips. Parked, it would make those after the others had ended, on idle hosts.
-	if !t.Fresh() || !t.Task.Node.Config.ManyHosts {
-		t.GiveWayIfQueued()
-	}
+	t.GiveWayIfQueued()
 }
 
 // A computation is the task that has a job's claim on this kernel's core.

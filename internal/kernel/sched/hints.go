@@ -20,6 +20,8 @@ const (
 	farBehind = 2 * patience
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
 	bulkyBytes, bulkyTicks = 64 << 20, 500e9
+	// A thread is fresh for freshTicks, in which a compiler gets through a probe of a configure script.
+	freshTicks = 100 << 20
 )
 
 // hints is what the Hints are worked out from.
@@ -84,7 +86,7 @@ func (s *Scheduler) Hints() machine.Hints {
 	h.Behind = h.Paced && s.node.Now() < s.hints.behindUntil
 	if !h.Urgent {
 		h.Party, h.BulkySince = s.table.Queue.Party(s.table.Current), s.bulkySince()
-		h.Fresh = s.table.Current != nil && s.table.Current.Fresh()
+		h.Fresh = s.table.Current != nil && s.table.Current.Ticks < freshTicks
 	}
 	return h
 }

@@ -1,16 +1,13 @@
 package sched
 
-import (
-	"rookery/internal/kernel/node"
-	"rookery/internal/kernel/proc"
-)
+import "rookery/internal/kernel/node"
 
 // The first compiler on a kernel costs the host far more than the next: its program and translation are mapped, and its memory is
 // faulted in, and then kept. So of two kernels that are equally idle and fast, a new process prefers one that is warm. On a quiet chip
 // those are the ones that have been heard from, but beside other work every kernel hears from every other.
 
 const (
-	// A kernel is warm for warmTime after a process of warmBytes has run there for proc.FreshTicks.
+	// A kernel is warm for warmTime after a process of warmBytes has run there for freshTicks.
 	warmTime  = 120 * node.Second
 	warmBytes = 8 << 20
 	// After warmHops a search no longer prefers them. They are the likeliest to have been taken since they last spoke.
@@ -18,7 +15,7 @@ const (
 )
 
 func (s *Scheduler) noteWarmth(now int64) {
-	if t := s.table.Current; t != nil && t.Ticks-t.Plans.Arrived >= proc.FreshTicks && t.Process.Space.Resident() >= warmBytes {
+	if t := s.table.Current; t != nil && t.Ticks-t.Plans.Arrived >= freshTicks && t.Process.Space.Resident() >= warmBytes {
 		s.node.WarmUntil = now + warmTime
 	}
 }
