@@ -5,7 +5,7 @@ On real hosts of 8 cores, 2 ms apart, `bench build` made 101,000 jobs an hour on
 The twelve jobs went in waves of about 60 s: 15 to 20 s with all hosts busy, in which three jobs ran and nine were queued, and then 25 to 30 s with the hosts 70 to 90% idle.
 All were anchored at the one gateway, whose instance averaged 0.49 of a core, against 0.25 for the next. So we guessed that their 48 `configure` scripts queued on that kernel.
 
-**That guess was not confirmed, and the gateway is still one kernel.** Two smaller changes stay. Neither has been measured on real hosts.
+**That guess was not confirmed, and the gateway is still one kernel.** Three changes were built here, and none stays. None was measured on real hosts.
 
 ## What the gateway does
 All figures below are from `test/hosts/rack`. The script is zlib's `configure`, of 2.05 billion instructions.
@@ -34,11 +34,18 @@ In the last column each of 8 jobs has two scripts and ten long computations, so 
 | a log's name is kept, and brief programs are not parked | 7.2 | 12.0, 13.6 | 17.2, 17.7 |
 | and anchors spread | 7.0 | 11.5, 10.3 | 18.2, 17.7 |
 
-**A log's name is kept.** An open with `O_CREAT` asks to make a name of which it knows nothing, and the refusal grants nothing. Now an append that finds its name taken has it looked up in the background.
-The first column is this change alone: the script's kernel sends 606 messages and not 684.
+**A log's name is kept.** An open with `O_CREAT` asks to make a name of which it knows nothing, and the refusal grants nothing. We had an append that finds its name taken look it up in the background.
+The first column is this change alone: the script's kernel sent 606 messages and not 684. It was dropped for `addName.grantOpened`, which came at the same time and saves the same trips.
 
-**Brief programs are not parked.** The queue counts a job's slices on a kernel over all its processes, so it parked the probes of a queued job. Their round trips then came after the others' computing, and not beside it, which would explain the waves.
-On several hosts a thread now runs its first 100 million instructions out of turn. It was timed only together with the first change. The price is that a job made only of such programs does not queue there. We did not measure 200 of those.
+**Brief programs are not parked: built, and taken out.** The queue counts a job's slices on a kernel over all its processes, so it parked the probes of a queued job. Their round trips then came after the others' computing, and not beside it, which would explain the waves.
+So on several hosts a thread ran its first 100 million instructions out of turn. The price is that a job made only of such programs does not queue there. By itself, with `grantOpened` in both rows:
+
+| | 8 jobs that also compute | the same, on a new chip | 4 jobs that compute, and 1.5 s later 4 of two scripts | 64 jobs of 20 brief programs |
+|---|---|---|---|---|
+| parked | 19.2, 19.2 | 21.2 | 17.6, 21.2 | 7.8, 8.3 |
+| not parked | 21.1, 20.4 | 22.9 | 17.7, 16.9 | 7.6, 7.5 |
+
+That shows no gain. But 8 cores are seldom idle here, as 128 were, so it is the first thing to try on real hosts. The code is in the commit "Park no brief program on several hosts".
 
 **Anchors spread: built, and taken out.** From the third job on, a job started on any of the fastest kernels. The server learnt the gateway's number of mounts with the date, at no extra round trip.
 The gateway sent 15% fewer messages. But an earlier pair of runs with this change alone (32 kernels, 2 ms, `power`) had 11.1 and 14.2 s against 9.9 and 9.5 in the middle column, so no gain shows through the noise.
