@@ -40,6 +40,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [the-rollback.md](the-rollback.md): what a chip on one host does after a loss of power.
 - [outside-the-commit.md](outside-the-commit.md): the rest of a change's cost: moves, allocation, and the layout of records.
 - [day-beside-builds.md](day-beside-builds.md): why the day collapsed at full size: keepers' priority, loops that are bound to cores, and compilers that give way.
+- [filling-the-cores.md](filling-the-cores.md): loops that go with their turns, and warm kernels first; why more slack, clear cores and gangs lost.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -56,6 +57,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [monotonic-time.md](monotonic-time.md): two logged times, and a history that follows its folder.
 - [two-failures.md](two-failures.md): five seats, cells, giving kernels up, and hosts' shares.
 - [hop-between-hosts.md](hop-between-hosts.md): mail through several keepers side by side, an idle host's cost, and 16 real hosts.
+- [one-gateway.md](one-gateway.md): why 16 hosts give so few more builds than 4, three changes that did not help, and a design.
 
 ## The core
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
@@ -144,6 +146,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [drop-in.md](drop-in.md): the host's root as a sparse folder, a job's CPU, and the cost of starting a test.
 - [a-network.md](a-network.md): the gateway as a client, names by stand-in addresses, and resets on its loss.
 - [views.md](views.md): looking into running jobs, and several users.
+- [round-trips-to-folders.md](round-trips-to-folders.md): what a script pays in a live folder, and why `tar x` stays slow.
 
 ## Knowing that it works
 - [bugs/](bugs/README.md): each bug that has been found since a93e484, with its cause, its fix and its test.

@@ -130,7 +130,7 @@ Do 16 hosts of 8 cores finish 3.7 times the builds of 4, through one user's gate
 | the same beside the day, for 100 s | no build ended |
 
 So 16 hosts give 2.2 times the builds of 4. The last figure, of older code with `crash` and snapshots of folders, was 3.5. The batches go in waves: for 15 to 20 s every host is about 90% busy, and then for 25 s it is 70 to 90% idle.
-All twelve jobs were anchored at the one kernel that is home to the user's folders, and its instance was twice as busy as any other. We take the idle part to be 48 runs of `configure` that wait for it.
+All twelve jobs were anchored at the one kernel that is home to the user's folders, and its instance was twice as busy as any other. We take the idle part to be 48 runs of `configure` that wait for it, but [a smaller rig](one-gateway.md) did not bear that out.
 Since that hides the cost of seats, the third row does not show that five are free.
 
 The day was 94% made, with a p99 of 42 s for its worst call (19 s on older code with `crash`). Half of the threads ended under 50 ms behind and a tenth over 20 s, while three hosts that were sampled were a fifth idle.
