@@ -33,6 +33,7 @@ type Accessor struct {
 	inOrder       bool          // this step has asked for a page, keeping only the pins before it
 	awaited       pageKey
 	awaitedFrom   int64
+	history       history
 	retry         retry
 	remoteAtomics remoteAtomics
 	elisions      elisions
@@ -85,6 +86,14 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		m.unpin(pinned)
 		return true
 	})
+	var next history
+	habitual := false
+	if p.is(pageLost) {
+		next, habitual = x.history.habit(regained{page: key, write: write})
+	}
+	if habitual {
+		bounds = span{} // to read ahead would take pages that have never been of use
+	}
 	if p.is(pageMigratory) && !write && !p.is(pageCentral) {
 		write = true
 		o.pages.at(key.Index).set(pageGuessed)
@@ -104,6 +113,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	if err := m.fetch(x.task, key, write, bounds, near); err != node.ErrWait {
 		return p, ErrBeyondEnd
 	}
+	m.repeat(next)
 	x.inOrder = true
 	return p, node.ErrWait
 }
@@ -129,6 +139,7 @@ func (x *Accessor) use(o *Object, key pageKey, p page, write bool) {
 		return
 	}
 	o.pages.at(key.Index).clear(pageUnproven)
+	x.history.note(key, p, write, n.Ticks)
 	// A page that came to be written still counts as written. But a file's home owns even those that may only be read.
 	write = write || p.is(pageUnproven) && o.modeOf(p) == owned && !(key.Object.isFile() && o.atHome())
 	x.Recent.add(key, write)

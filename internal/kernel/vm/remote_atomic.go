@@ -167,6 +167,7 @@ func (x *Accessor) RunRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Tr
 		r.X[o.rd] = value
 	}
 	x.remoteAtomics.tick = x.task.Node.Ticks
+	x.history.note(pageKey{a.pages.id, fault.Addr >> pageShift}, a.pages.pages.get(fault.Addr>>pageShift), true, x.task.Node.Ticks)
 	return true, nil
 }
 
