@@ -82,6 +82,11 @@ func TestThreadsAreSpreadOnlyWhileItPays(t *testing.T) {
 	runOnThreeKernels(t, "testdata/sharers.c")
 }
 
+func TestThreadsGainNothingBySpinning(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/spinners_in_turn.c")
+}
+
 func TestEntangledThreadsHaveNoTrial(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/entangled.c")

@@ -19,16 +19,45 @@ const (
 	spinnerTicks = 16 * proc.Slice
 	// After leastPolls calls in a tight loop that have found nothing ready, each further one yields.
 	leastPolls = 4
+	// A thread that spins with the core to itself would pass for one that gains by having left. So it is looked at
+	// firstLoneLook after it has waited to read a page, and then every loneLookGap for as long as it spins.
+	firstLoneLook, loneLookGap = 16 << 10, 128 << 10
 )
 
 // A lookout has the kernel's ticks at which the present turn began, and at which its thread is next looked at.
-type lookout struct{ began, next uint64 }
+type lookout struct {
+	began, next uint64
+	// last is when it was last looked at, and spun says that it was then spinning alone.
+	last uint64
+	spun bool
+}
 
 // BeginTurn is called when a thread gets the core.
 func (s *Scheduler) BeginTurn(t *proc.Thread) {
-	if s.lookout.next = 0; t.Ticks < t.Plans.Spin.Until {
-		s.lookout = lookout{s.node.Ticks, s.node.Ticks + soonestLook<<t.Plans.Spin.Doublings}
+	now, spun := s.node.Ticks, s.lookout.spun
+	if s.lookout = (lookout{began: now, last: now}); t.Ticks < t.Plans.Spin.Until {
+		s.lookout.next = now + soonestLook<<t.Plans.Spin.Doublings
+	} else if (spun || t.Mem.Pinning() && !t.Mem.Waits.ToWrite) && s.isAloneOnTrial(t) {
+		s.lookout.next = now + firstLoneLook
 	}
+}
+
+func (s *Scheduler) isAloneOnTrial(t *proc.Thread) bool {
+	return s.table.Queue.Len() == 0 && t.Process.Space.Spans() && len(t.Affinity) != 1 && t.Observer == 0 && t.Stride == nil
+}
+
+// discountSpin takes what a thread has spun since the last look out of its process's score.
+func (s *Scheduler) discountSpin(t *proc.Thread) {
+	l, score, now := &s.lookout, &t.Process.Score, s.node.Ticks
+	if now < l.began+firstLoneLook {
+		l.next = l.began + firstLoneLook
+		return
+	}
+	if l.next, l.spun = 0, riscv.Spin(t.Registers, t.Process.Space.Look) != 0; l.spun {
+		score.Ticks -= min(score.Ticks, now-l.last)
+		l.next = now + loneLookGap
+	}
+	l.last = now
 }
 
 // NextLook is the kernel's tick at which GivesWay is due.
@@ -41,6 +70,10 @@ func (s *Scheduler) NextLook() uint64 {
 
 // GivesWay looks at the thread on the core, and reports whether it spins while others want the core.
 func (s *Scheduler) GivesWay(t *proc.Thread) bool {
+	if s.isAloneOnTrial(t) {
+		s.discountSpin(t)
+		return false
+	}
 	if l := &s.lookout; l.next != 0 {
 		l.next = s.node.Ticks + max((s.node.Ticks-l.began)/lookPart, soonestLook)
 	}
