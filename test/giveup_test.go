@@ -76,6 +76,20 @@ func TestKilledGiveUpGoesOn(t *testing.T) {
 	expect(t, "the file", withVolume(t, chip, "cksum /ws/f"), before)
 }
 
+// A give-up that is killed while it salvages leaves the instances stopped, and a part of the files.
+func TestHostsGoOnGivingUp(t *testing.T) {
+	t.Parallel()
+	c, into := (&cluster{t: t, flags: []string{"--image", smallImage(t)}}).found(5, equalCores(5)), t.TempDir()
+	run(t, on(t, c.hosts[2], "exec", "sh", "-c", "echo kept >/tmp/f"))
+	run(t, on(t, c.hosts[2], "fault", "kill", "0-4"))
+	c.stop(0)
+	c.stop(1)
+	onHost(t, into, "mkdir earlier-give-ups; echo part >chip.archive")
+	begin(t, on(t, c.hosts[2], "give-up", "--into", into, "--yes")).ends(0, "the new chip is ready")
+	expect(t, "the file", run(t, on(t, c.hosts[3], "exec", "cat", "/tmp/f")), "kept\n")
+	expect(t, "the earlier part", onHost(t, into, "cat earlier-give-ups/1/chip.archive"), "part\n")
+}
+
 func TestNoEmptyChipSucceedsOneGivenUp(t *testing.T) {
 	t.Parallel()
 	state := t.TempDir()

@@ -23,8 +23,9 @@ type Losses struct {
 	Refusal error
 }
 
-// FindLosses fails if too few hosts answer to speak for the chip.
-func (c *Chip) FindLosses(ctx context.Context) (l Losses, _ error) {
+// FindLosses fails if too few hosts answer to speak for the chip. Instances that are down count as sound if their hosts run,
+// unless they have been stopped by an earlier attempt to give the chip up.
+func (c *Chip) FindLosses(ctx context.Context, stopped bool) (l Losses, _ error) {
 	s, layout := c.Inspect(ctx), c.Layout()
 	for host, h := range s.Hosts {
 		if h.State == Unreachable {
@@ -55,7 +56,7 @@ func (c *Chip) FindLosses(ctx context.Context) (l Losses, _ error) {
 		for _, id := range seats {
 			inst := find(all, id)
 			comesBack := len(c.Hosts) > 0 && slices.Contains([]string{Down, Paused, Silent}, inst.State) // since its host runs
-			if comesBack || slices.Contains(inst.seating.Sound, kernel) {
+			if comesBack && !(stopped && inst.State == Down) || slices.Contains(inst.seating.Sound, kernel) {
 				sound++
 			}
 		}

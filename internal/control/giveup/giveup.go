@@ -73,8 +73,9 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	if c.IsUnfilled() {
 		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
 	}
-	losses, err := findLosses(ctx, c)
-	if err == nil && !isFolder(filepath.Join(o.Into, attemptsName)) {
+	again := isFolder(filepath.Join(o.Into, attemptsName))
+	losses, err := findLosses(ctx, c, again)
+	if err == nil && !again {
 		err = salvage.CheckFolder(o.Into)
 	}
 	if err == nil {
@@ -113,7 +114,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 }
 
 // findLosses fails if there are none.
-func findLosses(ctx context.Context, c *chip.Chip) (chip.Losses, error) {
+func findLosses(ctx context.Context, c *chip.Chip, again bool) (chip.Losses, error) {
 	if err := c.CheckUsable(); err != nil && !errors.Is(err, chip.ErrDown) {
 		return chip.Losses{}, err
 	}
@@ -124,7 +125,7 @@ func findLosses(ctx context.Context, c *chip.Chip) (chip.Losses, error) {
 	if err := c.CheckImageIsWhole(); err != nil { // which the next chip needs too
 		return chip.Losses{}, err
 	}
-	losses, err := c.FindLosses(ctx)
+	losses, err := c.FindLosses(ctx, again)
 	losses.Refusal = refusal
 	if err == nil && len(losses.Kernels) == 0 {
 		err = fmt.Errorf("no kernel is lost, so there is nothing to give up: see `rookery status %s`", c.Flags())
