@@ -96,6 +96,8 @@ type syncFolder struct {
 	Depth  Depth
 	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
 	File node.Name
+	// Visiting is as in SyncVisited.
+	Visiting bool
 
 	folder    *folder
 	gathering gathering
@@ -124,6 +126,9 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 			return nil, err
 		}
 		r.through = j.last
+	}
+	if r.Visiting && f.isDeserted() {
+		return nil, nil
 	}
 	if !r.gathered {
 		r.gathered, r.holders = true, slices.Clone(f.holders)
@@ -225,6 +230,8 @@ type checkFolder struct {
 	Folder uint32
 	// Mount, unless it is 0, is the one on whose behalf a server is waited for.
 	Mount uint32
+	// Visiting makes it answer with deserted, if the folder is.
+	Visiting bool
 
 	folder *folder
 	check  hostCheck
@@ -235,6 +242,9 @@ func (r *checkFolder) Serve(t *node.Task) (any, error) {
 		return nil, abi.ENOENT
 	}
 	checked, err := r.check.step(t, r.folder)
+	if err == errAbsent && r.Visiting && r.folder.isDeserted() {
+		return deserted{}, nil
+	}
 	if g := gatewayPart.Of(t.Node); err == errAbsent && g.mounts[r.Mount] != nil && !r.folder.journal.isStuck(t) {
 		r.check = hostCheck{gathering: r.check.gathering}
 		return nil, g.awaitServer(t, r.folder)

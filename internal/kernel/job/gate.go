@@ -15,6 +15,28 @@ import (
 
 func init() { codec.Register((*outputGate)(nil), (*inputGate)(nil), (*settling)(nil)) }
 
+// checkFolders returns nil once the chip has the host's changes, or else ErrWait.
+func (j *job) checkFolders(t *node.Task, round *node.Round) error {
+	if j.outer == nil {
+		return fs.CheckFolders(t, round, j.folders)
+	}
+	current, err := fs.CheckVisited(t, round, j.folders)
+	const note = "the job's folders are out of reach until `rookery attach`, so this had only what the chip has of them"
+	if err == nil && !current && !slices.Contains(j.notes, note) {
+		j.notes.add(note)
+	}
+	return err
+}
+
+// showFolders returns nil once the host has the job's changes, or else ErrWait.
+func (j *job) showFolders(t *node.Task, round *node.Round) error {
+	if j.outer != nil {
+		return fs.SyncVisited(t, round, j.folders)
+	}
+	_, err := fs.SyncFolders(t, round, j.folders, fs.Visible)
+	return err
+}
+
 // An outputGate holds a transcript back from its reader. All its methods take nil for the gate of a job that needs none.
 type outputGate struct {
 	job *job
@@ -57,7 +79,7 @@ func (g *outputGate) shut(n *node.Node) {
 func (g *outputGate) Serve(t *node.Task) (any, error) {
 	for tr := g.job.streams.transcript; ; g.round = (node.Round{}) {
 		if g.round.Len() == 0 && g.check != nil {
-			if err := fs.CheckFolders(t, g.check, g.job.folders); err != nil {
+			if err := g.job.checkFolders(t, g.check); err != nil {
 				return nil, err
 			}
 			g.check = nil
@@ -70,7 +92,7 @@ func (g *outputGate) Serve(t *node.Task) (any, error) {
 				return nil, nil
 			}
 		}
-		if _, err := fs.SyncFolders(t, &g.round, g.job.folders, fs.Visible); err != nil {
+		if err := g.job.showFolders(t, &g.round); err != nil {
 			return nil, err
 		}
 		g.open = g.opening
@@ -110,7 +132,7 @@ func (g *inputGate) Serve(t *node.Task) (any, error) {
 		if g.round.Len() == 0 {
 			g.checking = len(g.held)
 		}
-		if err := fs.CheckFolders(t, &g.round, g.client.job.folders); err != nil {
+		if err := g.client.job.checkFolders(t, &g.round); err != nil {
 			return nil, err
 		}
 		g.release(t.Node, min(g.checking, len(g.held)))

@@ -57,7 +57,7 @@ func (l *launch) catchUp(t *node.Task, j *job) error {
 	if j.stopping != nil { // it may be waiting for a server
 		l.folder.Interrupt(t)
 	}
-	return fs.CheckFolders(t, &l.folder, j.folders)
+	return j.checkFolders(t, &l.folder)
 }
 
 // leave is for a visitor that has no more use for the files. It may be called again.
