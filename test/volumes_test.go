@@ -91,10 +91,10 @@ func TestAVolumeIsLargerThanMemory(t *testing.T) {
 	t.Parallel()
 	debian(t)
 	chip := upWith(t, rookery(t), "--image", imageName, "--kernels", "3", "--host-memory", "180MiB")
-	sum := inVolume(t, chip, "head -c 1M /dev/urandom >seed; cat $(yes seed | head -n 200) >large; cksum <large", "--via", "0")
+	sum := inVolume(t, chip, "head -c 1M /dev/urandom >seed; cat $(yes seed | head -n 200) | tee large | cksum", "--via", "0")
 	run(t, on(t, chip, "fault", "wipe", "0"))
 	run(t, on(t, chip, "fault", "restart", "0"))
-	expect(t, "the file's sum", inVolume(t, chip, "cksum <large", "--via", "0"), sum)
+	expect(t, "the file's sum", inVolume(t, chip, "cksum <large", "--via", "1"), sum)
 	if usage := run(t, on(t, chip, "df")); !strings.Contains(usage, chip.State) || !strings.Contains(usage, "201.0 MiB") {
 		t.Errorf("df says:\n%s", usage)
 	}

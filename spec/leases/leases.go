@@ -136,6 +136,8 @@ func settle(s *state) (fault string) {
 		return "both have won the name, and nobody is told"
 	case s.moved && s.call == open:
 		return "an open has taken the name from the host's file"
+	case s.marked && s.step == done:
+		return "a mark is left"
 	case s.problem && !both:
 		return "there is a conflict with nobody"
 	}

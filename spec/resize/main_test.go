@@ -8,7 +8,7 @@ import (
 
 // These bounds take seconds. ../README.md has larger ones.
 func TestDesignHolds(t *testing.T) {
-	searchtest.Commands(t, check, searchtest.Holds, "-log 3 -versions 2", "-wide -log 1 -versions 2 -wipes 1")
+	searchtest.Commands(t, check, searchtest.Holds, "-log 3 -versions 2", "-wide -log 2 -versions 2 -wipes 1")
 }
 
 func TestWrongVariantsFail(t *testing.T) {
