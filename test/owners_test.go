@@ -42,6 +42,9 @@ func TestUsersOwnTheirJobs(t *testing.T) {
 	}
 	begin(t, bob("gdb", pid)).ends(125, "another user's")
 	begin(t, bob("exec", "sh", "-c", "kill -9 -1; kill -9 "+pid)).ends(1, "not permitted")
+	tuner := compile(t, crossCompiler, "testdata/tuner.c")
+	expect(t, "what another user may change", run(t, bob("exec", tuner, pid)), "")
+	expect(t, "what the owner may", run(t, ann("exec", tuner, pid)), "nice group policy io affinity limit oom ")
 	run(t, bob("kill", "--all"))
 	waitUntil(t, "every host gives a user its status", func() bool { return !strings.Contains(run(t, bob("status")), "unreachable") })
 

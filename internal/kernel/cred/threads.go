@@ -14,15 +14,15 @@ func (c *Credentials) OfTenant(tenant uint64) *Credentials {
 // HasTenant reports whether the thread is kept from those of some other jobs.
 func (c *Credentials) HasTenant() bool { return c != nil && c.Tenant != 0 }
 
-// reaches reports whether any of the other rules can apply.
-func (c *Credentials) reaches(target *Credentials) bool {
+// Reaches reports whether any of the other rules can apply.
+func (c *Credentials) Reaches(target *Credentials) bool {
 	return !c.HasTenant() || target != nil && c.Tenant == target.Tenant
 }
 
 // MaySignal is the rule of kill(2), but for SIGCONT within a session.
 func (c *Credentials) MaySignal(target *Credentials) bool {
-	if !c.reaches(target) || c.Capable(abi.CAP_KILL) {
-		return c.reaches(target)
+	if !c.Reaches(target) || c.Capable(abi.CAP_KILL) {
+		return c.Reaches(target)
 	}
 	t := target.Get().User
 	return c.User.Real == t.Real || c.User.Real == t.Saved || c.User.Effective == t.Real || c.User.Effective == t.Saved
@@ -30,8 +30,8 @@ func (c *Credentials) MaySignal(target *Credentials) bool {
 
 // MayTune reports whether the thread may change how the target is scheduled.
 func (c *Credentials) MayTune(target *Credentials) bool {
-	if !c.reaches(target) || c.Capable(abi.CAP_SYS_NICE) {
-		return c.reaches(target)
+	if !c.Reaches(target) || c.Capable(abi.CAP_SYS_NICE) {
+		return c.Reaches(target)
 	}
 	t := target.Get()
 	return (c.User.Effective == t.User.Real || c.User.Effective == t.User.Effective) && t.Permitted&^c.Permitted == 0
@@ -39,12 +39,12 @@ func (c *Credentials) MayTune(target *Credentials) bool {
 
 // MayLimit reports whether the thread may read and set the limits of another process.
 func (c *Credentials) MayLimit(target *Credentials) bool {
-	return c.reaches(target) && (c.Capable(abi.CAP_SYS_RESOURCE) || target.isOnly(c.Real()))
+	return c.Reaches(target) && (c.Capable(abi.CAP_SYS_RESOURCE) || target.isOnly(c.Real()))
 }
 
 // MayInspect reports whether the thread may look into another process, as a debugger would.
 func (c *Credentials) MayInspect(target *Credentials, dumpable bool) bool {
-	if !c.reaches(target) {
+	if !c.Reaches(target) {
 		return false
 	}
 	return c.Capable(abi.CAP_SYS_PTRACE) || dumpable && target.isOnly(c.Owner()) && target.Get().Permitted&^c.Effective == 0

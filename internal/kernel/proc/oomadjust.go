@@ -30,6 +30,8 @@ func (r AdjustOOM) Serve(t *node.Task) (any, error) {
 	switch {
 	case p.Dying():
 		return nil, abi.ESRCH
+	case !r.By.Reaches(p.attributes.Credentials):
+		return nil, abi.EACCES
 	case r.By.Capable(abi.CAP_SYS_RESOURCE):
 		next.LeastOOMAdjust = r.Value
 	case r.Value < next.LeastOOMAdjust:

@@ -109,13 +109,14 @@ func (r *tuneWithinLimit) Serve(t *node.Task) (any, error) {
 // permit refuses a change to another user's thread, and one that would give a thread more of the core than it may have.
 func (r *Tune) permit(s *Settings) error {
 	const niceBase = 20
-	if r.By.Capable(abi.CAP_SYS_NICE) || !r.changes() {
+	if !r.changes() {
 		return nil
 	}
 	beyondLimit := func(nice int8) bool { return uint64(niceBase-int(nice)) > r.niceLimit }
 	switch idle := s.Policy&^abi.SCHED_RESET_ON_FORK == abi.SCHED_IDLE; {
 	case !r.By.MayTune(s.Credentials):
 		return abi.EPERM
+	case r.By.Capable(abi.CAP_SYS_NICE):
 	case r.Nice != nil && *r.Nice < s.Nice && beyondLimit(*r.Nice):
 		return abi.EACCES
 	case r.Policy == nil:
