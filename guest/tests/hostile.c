@@ -97,7 +97,7 @@ static long hostile_argument(char *memory) {
 /* Calls that would end the fuzzer at once, or reach out of it, as they rightly do. */
 static int is_spared(long call) {
     static const long spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
-                                  SYS_clone, SYS_rt_sigreturn, SYS_setpgid, SYS_prlimit64, SYS_sched_setaffinity, SYS_ptrace, SYS_process_vm_writev};
+                                  SYS_clone, SYS_rt_sigreturn, SYS_setpgid, SYS_prlimit64, SYS_sched_setaffinity};
     for (int n = 0; n < COUNT(spared); n++)
         if (call == spared[n]) return 1;
     return 0;
@@ -118,6 +118,8 @@ static void fuzz(unsigned seed) {
         long call = random() % 20 ? random() % 295 : random() % 2 ? 4096 + random() % 3 : 424 + random() % 30;
         for (int n = 0; n < 6; n++) a[n] = hostile_argument((char *)memory);
         if (round % 100 == 0) on_cpu(seed + round / 100);
+        if (call == SYS_process_vm_writev) a[0] = getpid();
+        if (call == SYS_ptrace) a[0] = a[0] ?: -1, a[1] = getpid(); /* PTRACE_TRACEME would stop it for good */
         if (!is_spared(call)) syscall(call, a[0], a[1], a[2], a[3], a[4], a[5]);
     }
 }
