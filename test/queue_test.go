@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"rookery/internal/harness/rig"
+	"rookery/internal/kernel/node"
 )
 
 func submit(t *testing.T, chip *rig.Chip, args ...string) (id string) {
@@ -91,10 +93,19 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			if later := changedAt(); later < meanwhile {
 				t.Errorf("the time of /dev/shm went back from %s to %s", meanwhile, later)
 			}
+			commands := func() string {
+				return string(must(on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true").CombinedOutput())(t))
+			}
+			var heard time.Time
+			waitUntil(t, "the kernel is listed again", func() bool {
+				heard = time.Now()
+				return strings.Contains(commands(), "sleep\x001002")
+			})
 			run(t, on(t, chip, "fault", "pause", kernel))
-			list := string(must(on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true").CombinedOutput())(t))
-			if !strings.Contains(list, "sleep\x001002") && !strings.Contains(list, "/proc left out") { // as it may on a starved host
-				t.Errorf("a process whose kernel is only being taken over is missing, with no word, from: %q", list)
+			list := commands()
+			starved := time.Since(heard) >= time.Duration(node.LongPatience) && strings.Contains(list, "/proc left out")
+			if !strings.Contains(list, "sleep\x001002") && !starved {
+				t.Errorf("a process whose kernel is only being taken over is missing, too soon or with no word, from: %q", list)
 			}
 		})
 	}
