@@ -7,10 +7,16 @@ import (
 )
 
 func TestChangesMoveAMinorityAndKeepTheLoadEven(t *testing.T) {
+	for failures := range 2 {
+		checkRandomChanges(t, failures)
+	}
+}
+
+func checkRandomChanges(t *testing.T, failures int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, kernels := range []int{4, 5, 6, 7, 8, 9, 15, 64, 256} {
 		for hosts := LeastHosts; hosts <= min(kernels, 16); hosts++ {
-			l := Layout{Kernels: kernels, Hosts: hosts, Failures: 1}
+			l := Layout{Kernels: kernels, Hosts: hosts, Failures: failures}
 			for range 60 {
 				change := Change{Kind: []ChangeKind{Lose, PlanAdd, PlanRemove}[random.IntN(3)], Host: random.IntN(hosts + 3)}
 				if level := (Change{Kind: PlanLevel}); l.Allows(level) {
