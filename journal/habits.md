@@ -31,12 +31,21 @@ With rushes of 4, a queue of short items under a mutex sent 50,000 messages for 
 the home made that 34,000. The planted bug that does a remote atomic twice then hangs its test, in place of giving the wrong tickets that are expected of it.
 
 ## Spinning passed for computing
-With rushes of 4, a stencil of 1000 x 1000 once stayed spread and took 2.97 s, where a gathered one took 0.70. Two fifths of its instructions were spins, which the score
+With rushes of 4, a stencil of 1000 x 1000 once stayed spread, on cores that other work may have shared, and took 2.97 s, where a gathered one took 0.70. Two fifths of its instructions were spins, which the score
 of a trial counted as work. Fewer faults make such a trial look better still. So a thread that is alone on its kernel is now looked at after it has waited to read a page, and its spinning is left out (`sched/spin.go`).
-With both changes that were kept, that stencil for 200 steps took 1.90 and 1.36 s, for 1.26 and 1.68 with neither. All four were gathered, so the gain of this one is shown only by its test.
+It was not timed by itself. In the simulator, three threads that take turns and spin between them are gathered within a second with it, and only later without.
+
+## Both together
+Unpinned, in turn.
+
+| seconds | before | after |
+|---|---|---|
+| stencil, 2000 x 2000, 60 steps | 2.99, 2.62 | 2.29, 2.33 |
+| stencil, 1000 x 1000, 200 steps, which is gathered | 1.01, 1.17 | 0.99, 0.99 |
+| matrix product | 1.59, 1.80 | 1.79, 1.73 |
+| `gofmt` on Go's package `ssa`, which sends 39 messages either way | 6.3, 6.4, 4.8 | 4.9, 6.6, 6.6 |
 
 ## What is left
-- In a busier minute every stencil failed its first trial, with and without these changes, and the matrix product took 6.3 s for 2.0.
 - A queue of items of 0.3 ms takes 4.6 s, against qemu-user's 0.85. It stays spread, though one kernel would need about 3.
 - Every page of an edge passes through the grid's home, which also computes.
 - Futex queues still stay at their page's home, and a wake does not carry the page. That costs a round trip at each barrier.
