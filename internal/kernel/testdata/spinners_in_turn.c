@@ -1,5 +1,5 @@
 /* Threads that work alone are spread. When they begin to take turns, and spin between those, all keep their cores busy and
- * nothing is gained, so they are gathered. It fails by never getting that far. */
+ * nothing is gained, so they are gathered within a second of the simulator's clock. */
 #include "../../../guest/base.h"
 
 enum { THREADS = 3 };
@@ -25,6 +25,9 @@ int main(void) {
     for (long n = 0; n < THREADS; n++) start_thread(work, n);
     while (kernels_used() < THREADS) sleep_ms(10);
     turns.on = 1;
-    while (kernels_used() > 1) sleep_ms(10);
+    for (int naps = 0; kernels_used() > 1; naps++) {
+        CHECK(naps < 100);
+        sleep_ms(10);
+    }
     puts("ok");
 }
