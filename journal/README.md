@@ -117,6 +117,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [volumes.md](volumes.md): files larger than memory, as chunks that belong to a kernel's seats.
 - [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
+- [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.

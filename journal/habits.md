@@ -50,3 +50,5 @@ Unpinned, in turn.
 - Every page of an edge passes through the grid's home, which also computes.
 - Futex queues still stay at their page's home, and a wake does not carry the page. That costs a round trip at each barrier.
 - No linker or compiler was timed with these changes.
+
+[experiments/habits](experiments/habits) has the programs, and the patch for atomic operations.
