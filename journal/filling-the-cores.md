@@ -83,3 +83,8 @@ The day alone keeps the host about 60% busy, so its loops were bound for three s
 | 50% | 9.7, 9.2, 9.1 | 949, 651, 461 | 5,777, 4,481, 4,540 |
 
 Each pair favours it, but the drift would too. A host that other programs keep half busy was not tried. The worst kind's p99 is still far above that of all calls, and we have not found why.
+
+## On the final code
+On 32 quiet Xeon cores, `workday` made 88, 87, 100 thousand jobs an hour at 59c03166, in turn with 76, 85 at 4ca1f916, which had not been timed on that machine before.
+So most of the step from the EPYC's multiples to the Xeon's is the machine. Host memory rose by about 1 GiB, and the day has 3% fewer moves.
+On shared EPYC cores `build` took 15% more CPU than d59d5dab's, where it had been level. On the Xeon, six commits from 4ca1f916 to 59c03166 took 226, 209, 209, 225, 206 and 221 s, so no cause was found.
