@@ -60,3 +60,7 @@ Tests that are scripts, those that resolve names, `tst-eintr1`, and malloc's rep
 
 They found `adjtimex` missing, the wrong error from `clock_settime`, an interval timer's period not read back, `PROT_GROWSDOWN` ignored, and a search for room that took 9 s for 65,536 mappings.
 Tracing the folder server into a watched directory found that it read events for as long as more came.
+
+Two were run again later, each with a small stand-in for glibc's test driver.
+- `tst-execveat` copies the host's shell and runs the copy. A copy is now compared with the host's shells, and with the tools that have its name or that of its first argument. Giving the image's shell to whoever reads /bin/sh was not built: the copy would have needed the image's libraries.
+- `tst-thread-affinity-pthread2` spins for 5 to 6 s by the clock, and allows itself 8. Its timeout did not come back, and nothing was changed for it. It took 5.9 s at a load of 30. On 8 cores beside 32 busy loops it took 6.3, 6.0 and 6.0 s, and 6.4 s under qemu-user 7.2.

@@ -247,6 +247,19 @@ CASE(proc_has_limits_and_resident_pages) {
 
 static volatile long marks[2 * PAGE];
 
+static long word_in_core(const char *name, long at) {
+    int fd = OK(open(name, O_RDONLY));
+    Elf64_Ehdr header;
+    Elf64_Phdr segment;
+    long mark = 0;
+    CHECK(read(fd, &header, sizeof header) == sizeof header && header.e_type == ET_CORE);
+    for (int i = 0; i < header.e_phnum; i++) {
+        CHECK_EQ(read(fd, &segment, sizeof segment), sizeof segment);
+        if (at - segment.p_vaddr < segment.p_filesz) OK(pread(fd, &mark, sizeof mark, segment.p_offset + at - segment.p_vaddr));
+    }
+    return mark;
+}
+
 CHIP_CASE(core_file_has_the_memory_of_every_cpu) {
     char name[32];
     siginfo_t info;
@@ -269,16 +282,19 @@ CHIP_CASE(core_file_has_the_memory_of_every_cpu) {
     struct inotify_event *event = malloc(PAGE);
     OK(read(watcher, event, PAGE));
     CHECK_STR(event->name, name);
-    int fd = OK(open(name, O_RDONLY));
-    Elf64_Ehdr header;
-    Elf64_Phdr segment;
-    long mark = 0, at = (long)&marks[PAGE];
-    CHECK(read(fd, &header, sizeof header) == sizeof header && header.e_type == ET_CORE);
-    for (int i = 0; i < header.e_phnum; i++) {
-        CHECK_EQ(read(fd, &segment, sizeof segment), sizeof segment);
-        if (at - segment.p_vaddr < segment.p_filesz) OK(pread(fd, &mark, sizeof mark, segment.p_offset + at - segment.p_vaddr));
-    }
-    CHECK_EQ(mark, 12345);
+    CHECK_EQ(word_in_core(name, (long)&marks[PAGE]), 12345);
+}
+
+/* Linux does the same, but its core_pattern is not a test's to set. */
+CHIP_CASE(core_file_goes_by_advice_and_not_by_protection) {
+    char *p = private_memory(3 * PAGE);
+    for (int i = 0; i < 3; i++) p[i * PAGE] = 1 + i;
+    OK(madvise(p, 2 * PAGE, MADV_DONTDUMP));
+    OK(madvise(p + PAGE, PAGE, MADV_DODUMP));
+    OK(mprotect(p + 2 * PAGE, PAGE, PROT_NONE));
+    OK(set("/proc/sys/kernel/core_pattern", "core"));
+    DIES(CHILD(1, OK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY})); abort()), SIGABRT);
+    for (int i = 0; i < 3; i++) CHECK_EQ(word_in_core("core", (long)p + i * PAGE), i ? 1 + i : 0);
 }
 
 CHIP_CASE(nice_thread_gets_less_of_its_core) {

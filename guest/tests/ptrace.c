@@ -89,6 +89,42 @@ CASE(signals_are_dropped_changed_or_passed) {
     DIES(child, SIGSEGV);
 }
 
+CASE(forbidden_pages_are_read_and_written) {
+    int fd = OK(open("file", O_RDWR | O_CREAT, 0600));
+    long got = 3, *written = private_memory(PAGE), *shared = shared_memory(PAGE);
+    OK(write(fd, &got, 8));
+    *written = 1, *shared = 4;
+    long *pages[] = {mmap(0, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), written, private_memory(PAGE),
+                     mmap(0, 2 * PAGE, PROT_NONE, MAP_PRIVATE, fd, 0), shared};
+    OK(mprotect(written, PAGE, PROT_NONE));
+    OK(mprotect(shared, PAGE, PROT_NONE));
+    OK(mprotect(pages[2], PAGE, PROT_WRITE));
+    pid_t child = TRACEE(0, on_cpu(2); *pages[2] = 2; raise(SIGSTOP);
+        for (int i = 0; i < 4; i++) {
+            if (i != 2) CHECK_ERR(write(fd, pages[i], 8), EFAULT);
+            OK(mprotect(pages[i], PAGE, PROT_READ));
+            CHECK(pages[i][0] == 10 + i && pages[i][1] == i);
+        });
+    TRACE(CONT, child, 0);
+    STOPS(child, SIGSTOP);
+    char path[32];
+    sprintf(path, "/proc/%d/mem", child);
+    int mem = OK(open(path, O_RDWR));
+    for (int i = 0; i < COUNT(pages); i++) {
+        struct iovec here = {&got, 8}, there = {pages[i], 8};
+        CHECK_EQ(ptrace(PTRACE_PEEKDATA, child, pages[i], 0L), i);
+        CHECK_EQ(pread(mem, &got, 8, (long)pages[i]), 8);
+        CHECK_EQ(got, i);
+        CHECK_ERR(process_vm_readv(child, &here, 1, &there, 1, 0), EFAULT);
+        CHECK_EQ(ptrace(PTRACE_POKEDATA, child, pages[i], 10L + i), pages[i] == shared ? -1 : 0);
+        CHECK_EQ(pwrite(mem, &got, 8, (long)(pages[i] + 1)), pages[i] == shared ? -1 : 8);
+    }
+    CHECK_ERR(ptrace(PTRACE_PEEKDATA, child, (char *)pages[3] + PAGE, 0L), EIO);
+    TRACE(DETACH, child, 0);
+    EXITS(child, 0);
+    CHECK(pread(fd, &got, 8, 0) == 8 && got == 3);
+}
+
 CASE(memory_is_read_and_written) {
     volatile long *guarded = private_memory(2 * PAGE);
     *guarded = 5;

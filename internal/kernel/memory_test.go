@@ -54,3 +54,10 @@ func auditCase(guest *program, name string, kernels int, seed uint64) error {
 	}
 	return nil
 }
+
+func TestMemoryPolicies(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/numa.c")
+	names := []string{"a_policy_follows_its_range", "shared_memory_has_one_policy_for_all"}
+	eachSeed(t, 6, func(seed uint64) error { return communicate(guest, names[seed%2], seed, int(seed/2)) })
+}

@@ -63,3 +63,11 @@ func TestTracing(t *testing.T) {
 		return communicate(guest, names[int(seed)%len(names)], seed, int(seed)+int(seed)/len(names))
 	})
 }
+
+func TestTracersReachForbiddenPages(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/ptrace.c")
+	eachSeed(t, 3, func(seed uint64) error {
+		return communicate(guest, "forbidden_pages_are_read_and_written", seed, int(seed))
+	})
+}

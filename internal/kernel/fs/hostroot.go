@@ -80,6 +80,18 @@ func (c *Context) ImageTool(n *node.Node, program string) string {
 	return ""
 }
 
+// HostTools returns the paths at which the host may have programs of these names, for which the image has stand-ins.
+func (c *Context) HostTools(n *node.Node, names []string) (paths []string) {
+	for _, dir := range toolDirectories {
+		for _, name := range names {
+			if c.ImageTool(n, dir+name) != "" && !slices.Contains(paths, dir+name) {
+				paths = append(paths, dir+name)
+			}
+		}
+	}
+	return paths
+}
+
 var (
 	systemDirectories = []string{"bin", "lib", "lib64", "sbin", "usr"}
 	toolDirectories   = []string{"/usr/bin/", "/usr/sbin/", "/bin/", "/sbin/", "/usr/local/bin/", "/usr/local/sbin/"}

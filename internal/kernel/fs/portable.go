@@ -17,6 +17,7 @@ type luggage struct {
 	file       regular
 	attributes *Attributes // of a memory file, whose inode moves too
 	data       []byte
+	bindings   vm.Bindings
 }
 
 // Pack implements caps.Portable. A file of an immutable tree can be read anywhere. So can one
@@ -50,7 +51,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 	attributes.Number = attributes.stat(r).Ino
 	packed := &luggage{file: *f, attributes: &attributes}
 	if in.object != nil {
-		packed.data = make([]byte, in.Size)
+		packed.data, packed.bindings = make([]byte, in.Size), in.object.Bindings()
 		if _, err := in.object.ReadAt(n.NewTask(), packed.data, 0); err != nil {
 			panic("an object that is whole had to wait")
 		}
@@ -83,6 +84,7 @@ func (l *luggage) Unpack(n *node.Node) caps.File {
 		in := &inode{Attributes: *l.attributes, opens: 1}
 		if in.hasObject() {
 			in.object = vm.NewObjectOf(n, l.data)
+			in.object.SetBindings(l.bindings)
 			in.Object = in.object.ID()
 		}
 		file.opened.Inode = n.NewName()

@@ -94,7 +94,7 @@ func (c *coreDump) write(t *Thread) error {
 		if err != nil {
 			return err
 		}
-		c.left = slices.DeleteFunc(mappings, func(m vm.Listed) bool { return m.Prot&riscv.Read == 0 || m.Blank() || !m.Own() })
+		c.left = slices.DeleteFunc(mappings, func(m vm.Listed) bool { return m.Marks&vm.DontDump != 0 || m.Blank() || !m.Own() })
 		c.left = c.left[:min(len(c.left), mostDumped)]
 		c.data = c.header(t)
 	}
@@ -170,7 +170,7 @@ func (c *coreDump) gather(t *Thread) (err error) {
 	}
 	if c.offset += int64(pages) * vm.PageSize; pages == 0 {
 		page := make([]byte, vm.PageSize)
-		if t.Mem.Read(m.Start, page) == node.ErrWait { // what cannot be read is zeros
+		if t.Mem.ReadFor(m.Start, page, vm.ForcedRead) == node.ErrWait { // what cannot be read is zeros
 			return node.ErrWait
 		}
 		t.Mem.Unpin()
@@ -227,7 +227,10 @@ func (c *coreDump) header(t *Thread) []byte {
 	first := vm.RoundUp(segments[0].Off + segments[0].Filesz)
 	offset := first
 	for _, m := range c.left {
-		flags, size := elf.PF_R, m.End-m.Start
+		flags, size := elf.ProgFlag(0), m.End-m.Start
+		if m.Prot&riscv.Read != 0 {
+			flags |= elf.PF_R
+		}
 		if m.Prot&riscv.Write != 0 {
 			flags |= elf.PF_W
 		}

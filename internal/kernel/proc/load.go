@@ -2,7 +2,6 @@ package proc
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -50,6 +49,7 @@ type loader struct {
 	opening         fs.OpenProgram
 	program, helper *executable // the helper is the dynamic linker
 	scripts         int
+	search          *toolSearch // while this is set, the helper is a tool of the host's
 }
 
 // loaded is a program that is ready to start.
@@ -139,7 +139,9 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 				return nil, err
 			}
 		} else if len(head) >= 20 && le.Uint16(head[18:]) != elfRISCV && l.program.File.Volume.Kind == fs.Live {
-			if tool := cmp.Or(a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path)); tool != "" {
+			if tool, err := l.standIn(t, a, files); err != nil {
+				return nil, err
+			} else if tool != "" {
 				l.close(t.Node, &l.program)
 				l.path, elf = tool, false
 			}

@@ -22,7 +22,7 @@ type AccessMemory struct {
 	Data       []byte
 	// By must be allowed to inspect the process, which may have gained privileges since /proc/PID/mem was opened.
 	By *cred.Credentials
-	// Gently says that a write heeds the memory's protection.
+	// Gently says that it heeds the memory's protection.
 	Gently bool
 
 	lookup  lookup

@@ -6,6 +6,7 @@ import (
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/seccomp"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/riscv"
 )
 
@@ -25,8 +26,8 @@ type Settings struct {
 	TimerSlack, FirstSlack uint64
 	NoNewPrivileges        bool
 	VectorControl          VectorControl
-	// MemoryPolicy is the mode of set_mempolicy, which is only remembered.
-	MemoryPolicy uint16
+	// MemoryPolicy is that of set_mempolicy, which is only remembered.
+	MemoryPolicy *vm.Policy
 	Filters      *seccomp.Filters
 	// CPU, unless it is 0, has the extensions that every core shows the thread, in the place of its own.
 	CPU riscv.Extensions

@@ -22,7 +22,7 @@ func unlessGone(err error) error {
 
 // readStrings reads some of the strings that a program was started with. If it has just been replaced or has ended, they are as they began.
 func readStrings(t *node.Task, q *fs.Query, d *proc.Description, start, end uint64, original []string) ([]byte, error) {
-	request := &proc.AccessMemory{PID: d.PID, Job: d.Job, Execs: d.Attributes.Execs, Addr: start, Size: end - start}
+	request := &proc.AccessMemory{PID: d.PID, Job: d.Job, Execs: d.Attributes.Execs, Addr: start, Size: end - start, Gently: true}
 	text, err := node.Do[[]byte](t, &q.Asks[1], t.Node.ID, request)
 	if err != nil && err != node.ErrWait {
 		return []byte(terminated(original)), nil

@@ -120,7 +120,7 @@ func vmFlags(m *vm.Listed) string {
 	}{
 		{"rd", m.Prot&riscv.Read != 0}, {"wr", m.Prot&riscv.Write != 0}, {"ex", m.Prot&riscv.Execute != 0}, {"sh", m.Shared},
 		{"gd", m.Marks&vm.GrowsDown != 0 || m.End == vm.StackTop}, {"lo", m.Marks&vm.Locked != 0}, {"lf", m.Marks&vm.OnFault != 0},
-		{"dc", m.Marks&vm.DontFork != 0}, {"wf", m.Marks&vm.WipeOnFork != 0},
+		{"dc", m.Marks&vm.DontFork != 0}, {"wf", m.Marks&vm.WipeOnFork != 0}, {"dd", m.Marks&vm.DontDump != 0}, {"nh", m.Marks&vm.Sparse != 0},
 	} {
 		if flag.set {
 			text += flag.name + " "

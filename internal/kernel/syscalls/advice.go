@@ -60,8 +60,11 @@ func sysMadvise(c *Call) (uint64, error) {
 		change = marking(vm.Sparse, 0)
 	case abi.MADV_HUGEPAGE:
 		change = marking(0, vm.Sparse)
-	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED,
-		abi.MADV_DONTDUMP, abi.MADV_DODUMP:
+	case abi.MADV_DONTDUMP:
+		change = marking(vm.DontDump, 0)
+	case abi.MADV_DODUMP:
+		change = marking(0, vm.DontDump)
+	case abi.MADV_NORMAL, abi.MADV_RANDOM, abi.MADV_SEQUENTIAL, abi.MADV_WILLNEED:
 	default:
 		return 0, abi.EINVAL
 	}

@@ -18,6 +18,7 @@ const (
 	Probe          // change nothing; ENOMEM if there is a hole
 	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole
 	Mark           // change the marks; ENOMEM if there is a hole
+	Bind           // change the policy of what is mapped
 	Shorten        // unmap what the first thread has not touched of its stack, and let the rest grow down
 	Replace        // map, over whatever is there
 	Fill           // map; EEXIST if anything is there
@@ -69,7 +70,7 @@ func (c *Change) apply(t *node.Task, s *Space, action Action) error {
 		a, err := s.reach(t, start, action >= Replace)
 		if err == nil {
 			err = c.send(t, a, action, start, end)
-		} else if err == abi.EFAULT && action == Unmap {
+		} else if err == abi.EFAULT && (action == Unmap || action == Bind) {
 			err = nil
 		} else if err == abi.EFAULT {
 			err = abi.ENOMEM

@@ -20,9 +20,9 @@ type edit struct {
 	Ended []loan
 	travelling
 
-	holed    bool // a Protect has been cut short at a hole
-	cleaning node.Round
-	after    Aftermath
+	holed   bool       // a Protect has been cut short at a hole
+	ofFiles node.Round // asks the homes of the files that are mapped
+	after   Aftermath
 }
 
 // Serve takes its turn, checks, recalls, and only then applies. The turn keeps new grants out meanwhile.
@@ -136,8 +136,10 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	switch e.Action {
 	case Probe, Mark:
 		return nil
+	case Bind:
+		return a.bindShared(t, &e.ofFiles, e.Mapping)
 	case Sync:
-		return a.sync(t, &e.cleaning, e.Mapping.Start, e.Mapping.End)
+		return a.sync(t, &e.ofFiles, e.Mapping.Start, e.Mapping.End)
 	case Discard:
 		recall.Mappings = false
 	case Shorten:
@@ -177,6 +179,8 @@ func (e *edit) apply(a *arena, m *Mapping) {
 	case Probe, Sync:
 	case Mark:
 		a.mark(m.Start, m.End, m.Marks, e.Terms.Clear)
+	case Bind:
+		a.bind(m)
 	case Protect:
 		a.protect(m.Start, m.End, m.Prot)
 	case Discard:

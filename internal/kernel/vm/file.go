@@ -293,6 +293,7 @@ func (o *Object) free() {
 	o.unstore(everything)
 	o.pages.end()
 	o.line.Abandon()
+	o.SetBindings(nil)
 	o.memory.forgetFile(o.id)
 	o.former.AddAll(o.copiers)
 	for _, id := range o.former {

@@ -9,9 +9,9 @@ import (
 )
 
 // An Intrusion is a debugger's read or write, at the root of a space. It stays
-// within one page. A write to private memory is made whatever its protection, as a breakpoint needs.
+// within one page. A read, and a write to private memory, are made whatever the protection, as a breakpoint needs.
 type Intrusion struct {
-	// Gently makes a write heed the protection after all.
+	// Gently makes it heed the protection after all.
 	Gently   bool
 	accessor *Accessor
 	addr     uint64
@@ -20,6 +20,17 @@ type Intrusion struct {
 	// The page is opened for a write, written, and closed again.
 	opening, closing *Change
 	opened, written  bool
+}
+
+// The core can read a page that has any protection but none. A gentleRead needs PROT_READ itself, and a ForcedRead nothing.
+const (
+	gentleRead = riscv.Read | 1<<6
+	ForcedRead = riscv.Read | 1<<7
+)
+
+// yieldsTo reports whether an access overrides the protection. None gets what mprotect could not give.
+func (m *Mapping) yieldsTo(access riscv.Access) bool {
+	return access == ForcedRead && (m.Source == nil || !m.Source.denies(m.Shared, riscv.Read))
 }
 
 // Intrude prepares to write data at addr or, if there is none, to read up to size bytes.
@@ -36,10 +47,13 @@ func Intrude(s *Space, t *node.Task, addr, size uint64, data []byte) *Intrusion 
 func (in *Intrusion) Step() ([]byte, error) {
 	x := in.accessor
 	var err error
-	if in.write {
+	switch {
+	case in.write:
 		err = in.store()
-	} else {
-		err = x.Read(in.addr, in.data)
+	case in.Gently:
+		err = x.ReadFor(in.addr, in.data, gentleRead)
+	default:
+		err = x.ReadFor(in.addr, in.data, ForcedRead)
 	}
 	if err == node.ErrWait {
 		x.Waiting()

@@ -148,7 +148,7 @@ func (m *Mapping) sourcePage(addr uint64) pageKey {
 
 // permit checks a mapping's protection and capability, and that its pages have outlived no truncate. With a nil t it only looks.
 func (s *Space) permit(t *node.Task, m *Mapping, access riscv.Access) error {
-	if m.Prot&access == 0 && (access != riscv.Read || m.Prot == 0) {
+	if m.Prot&access == 0 && (access != riscv.Read || m.Prot == 0) && !m.yieldsTo(access) {
 		return ErrForbidden
 	}
 	var err error

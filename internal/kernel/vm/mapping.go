@@ -13,11 +13,6 @@ type Mapping struct {
 	Prot       riscv.Access
 	Shared     bool
 	Marks      Marks
-	// Source is nil for zeros, and is never changed. At the arena's home, each mapping holds one
-	// reference to its Right. A granted copy holds none.
-	Source *Source
-	Offset uint64
-
 	// written says that a private mapping has been writable, so its pages may differ from the source.
 	// Until then no kernel needs a grant of them, and code can be translated once for all.
 	written bool
@@ -25,6 +20,13 @@ type Mapping struct {
 	lent bool
 	// entered says that a mapping of code has been touched (touched.go).
 	entered bool
+
+	// Source is nil for zeros, and is never changed. At the arena's home, each mapping holds one
+	// reference to its Right. A granted copy holds none.
+	Source *Source
+	Offset uint64
+	Policy *Policy
+
 	// trimmed counts the truncates of the source that its pages have been cut down to (cut.go).
 	trimmed uint64
 	holders node.Set
@@ -51,7 +53,7 @@ func (m *Mapping) part(start, end uint64) *Mapping {
 // continues reports whether m and the mapping before it could be one.
 func (m *Mapping) continues(before *Mapping) bool {
 	return before.End == m.Start && before.Prot == m.Prot && before.written == m.written && before.Marks == m.Marks &&
-		before.Source == nil && m.Source == nil && !before.lent && !m.lent && slices.Equal(before.holders, m.holders)
+		before.Source == nil && m.Source == nil && !before.lent && !m.lent && slices.Equal(before.holders, m.holders) && before.Policy.equals(m.Policy)
 }
 
 // travelling is a mapping with a reference that can go in a message.

@@ -21,6 +21,7 @@ const (
 	WipeOnFork                   // a child has it empty
 	OnFault                      // it is Locked only as its pages are touched
 	Sparse                       // no page gets a frame ahead of its own first store
+	DontDump                     // a core file does not have it
 )
 
 // Terms are the details of a Change that few calls need.
@@ -31,6 +32,8 @@ type Terms struct {
 	IfLocked abi.Errno
 	// Anonymous makes it EINVAL if a part of the range is shared, or shows a file.
 	Anonymous bool
+	// Vacant makes it EEXIST if any part of the range is mapped.
+	Vacant bool
 	// PastHoles has all that is mapped changed, before a hole makes it ENOMEM.
 	PastHoles bool
 
@@ -46,6 +49,8 @@ func (terms Terms) check(m *Mapping) error {
 	switch {
 	case terms.IfLocked != 0 && m.Marks&Locked != 0:
 		return terms.IfLocked
+	case terms.Vacant:
+		return abi.EEXIST
 	case terms.Anonymous && !m.anonymous():
 		return abi.EINVAL
 	}

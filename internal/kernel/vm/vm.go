@@ -59,6 +59,8 @@ type Memory struct {
 	// sought has the files that are about to be sealed, and whether a mapping that forbids it has been here (seal.go).
 	sought map[ObjectID]bool
 	making map[ObjectID]*makings
+	// bindings are the NUMA policies of the files that are homed here (policy.go).
+	bindings map[ObjectID]Bindings
 
 	// viewers are the spaces whose TLBs may show a file's pages.
 	viewers    map[ObjectID][]*Space `codec:"-"`
@@ -83,7 +85,7 @@ var part = node.NewPart(func(n *node.Node) *Memory {
 	return &Memory{
 		node: n, allowance: firstAllowance(n.Self()), spaces: map[node.Name]*Space{}, sought: map[ObjectID]bool{},
 		futexes: map[FutexKey][]*sleeper{}, halfCome: map[node.Name]*node.Queue{}, merged: map[uint64]*frame{},
-		making: map[ObjectID]*makings{},
+		making: map[ObjectID]*makings{}, bindings: map[ObjectID]Bindings{},
 	}
 })
 

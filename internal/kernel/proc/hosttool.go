@@ -1,0 +1,73 @@
+package proc
+
+import (
+	"bytes"
+	"cmp"
+	"path"
+
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/node"
+)
+
+// A toolSearch looks for the host's tool of which a program is a copy.
+type toolSearch struct {
+	candidates []string
+	compared   uint64 // the bytes that the first has in common with it
+}
+
+// standIn returns the path of the image's program that runs in the place of one which was built for the host, or "".
+// Its only error is ErrWait.
+//
+// A tool is known by its path. A copy that a guest starts is known by its bytes. To compare it with every tool would
+// fetch them all, so it must be a shell, or have the tool's name for its own or for its first argument.
+func (l *loader) standIn(t *node.Task, a *Attributes, files *caps.Table) (string, error) {
+	tool := cmp.Or(a.FS.ImageTool(t.Node, l.path), a.FS.ImageTool(t.Node, l.program.Source.Path))
+	if tool != "" || l.guardian == nil {
+		return tool, nil
+	}
+	if l.search == nil {
+		names := []string{path.Base(l.program.Source.Path), "sh", "bash"}
+		if len(l.Argv) > 0 {
+			names = append(names, path.Base(l.Argv[0]))
+		}
+		l.search = &toolSearch{candidates: a.FS.HostTools(t.Node, names)}
+	}
+	defer func(own string) { l.path = own }(l.path)
+	for s := l.search; tool == "" && len(s.candidates) > 0; s.candidates, s.compared = s.candidates[1:], 0 {
+		l.path = s.candidates[0]
+		same, err := false, l.open(t, a, files, &l.helper)
+		if err == nil {
+			same, err = s.compare(t, l.program, l.helper)
+		}
+		if err == node.ErrWait {
+			return "", err
+		} else if same {
+			tool = a.FS.ImageTool(t.Node, l.path)
+		}
+		l.close(t.Node, &l.helper)
+		l.opening = fs.OpenProgram{}
+	}
+	l.search = nil
+	return tool, nil
+}
+
+// compare reports whether a program, of which only the head has been read, has the same bytes as a tool.
+func (s *toolSearch) compare(t *node.Task, program, tool *executable) (bool, error) {
+	const stride = 64 << 10
+	if program.Size != tool.Size {
+		return false, nil
+	}
+	for ; s.compared < uint64(tool.Size); s.compared += stride {
+		size := min(stride, uint64(tool.Size)-s.compared)
+		own, err := program.read(t, s.compared, size)
+		if err != nil {
+			return false, err
+		}
+		if other, err := tool.read(t, s.compared, size); err != nil || !bytes.Equal(own, other) {
+			return false, err
+		}
+		program.pieces, tool.pieces = program.pieces[:1], nil
+	}
+	return true, nil
+}
