@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 )
 
 func init() { commands = append(commands, faultCommand) }
@@ -61,7 +62,7 @@ func faultCommand() *cobra.Command {
 		return c.CutLink(args[0], args[1], oneWay)
 	}).Flags().BoolVar(&oneWay, "one-way", false, "drop only what A sends to B")
 	add("delay DURATION", "Hold every message between instances for so long", cobra.ExactArgs(1), func(c *chip.Chip, args []string) error {
-		d, err := chip.ParseDuration(args[0])
+		d, err := config.ParseDuration(args[0])
 		if err != nil {
 			return fmt.Errorf("%q is not a delay: write it like 5ms", args[0])
 		}
@@ -92,7 +93,7 @@ func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, [
 		if err != nil {
 			return err
 		}
-		d, err := chip.ParseDuration(args[1])
+		d, err := config.ParseDuration(args[1])
 		if err != nil {
 			return fmt.Errorf("%q is not a delay: write it like 400ms", args[1])
 		}
@@ -101,7 +102,7 @@ func slowing(slow func(*chip.Chip, int, time.Duration) error) func(*chip.Chip, [
 }
 
 func skew(c *chip.Chip, args []string) error {
-	d, err := chip.ParseDuration(args[1])
+	d, err := config.ParseDuration(args[1])
 	if err != nil || args[0] != "ahead" && args[0] != "behind" {
 		return fmt.Errorf("%q is not a skew: write it like `ahead 10m` or `behind 60s`", args[0]+" "+args[1])
 	}

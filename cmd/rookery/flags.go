@@ -13,6 +13,7 @@ import (
 
 	"rookery/chips"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/store"
@@ -28,7 +29,7 @@ type chipFlags struct {
 	image      string
 	durability string
 	leastMoves int
-	hostMemory chip.Bytes
+	hostMemory config.Bytes
 }
 
 func addChipFlags(cmd *cobra.Command) *chipFlags { return addChipFlagsWith(cmd, defaultKernels) }
@@ -68,23 +69,23 @@ func (f *chipFlags) options() (opts chip.Options, err error) {
 	return opts, nil
 }
 
-func warnIfFragile(d chip.Description) {
+func warnIfFragile(d config.Description) {
 	if !d.Replicated() {
 		say("with fewer than three kernels there is no fault tolerance")
 	}
 }
 
-func (f *chipFlags) description() (d chip.Description, err error) {
+func (f *chipFlags) description() (d config.Description, err error) {
 	switch {
 	case f.file != "" && f.cmd.Flags().Changed("kernels"):
 		return d, errors.New("give either --kernels or --chip, and not both")
 	case f.file != "":
-		d, err = chip.Load(f.file)
+		d, err = config.Load(f.file)
 	default:
-		d = chip.Corvid(f.kernels)
+		d = config.Corvid(f.kernels)
 	}
 	if err == nil && f.durability != "" {
-		d.Durability, err = chip.ParseDurability(f.durability)
+		d.Durability, err = config.ParseDurability(f.durability)
 	}
 	if f.cmd.Flags().Changed("least-moves") {
 		d.LeastMoves = f.leastMoves
@@ -113,7 +114,7 @@ func (f *chipFlags) agreeWith(c *chip.Chip) error {
 	case f.hostMemory != 0 && !slices.Contains(c.HostMemory, f.hostMemory):
 		return fmt.Errorf("the chip in %s was made with a --host-memory of %v", c.State, c.HostMemory[0])
 	case f.image != "":
-		return c.CheckImage(f.image)
+		return c.Files().CheckImage(f.image)
 	}
 	return nil
 }

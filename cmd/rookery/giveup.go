@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/giveup"
 	"rookery/internal/control/salvage"
 )
@@ -50,7 +50,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 			opts.Step = step
 			err := giveup.Finish(ctx, state.dir, opts)
 			if done(); err == nil {
-				say(givenUp, filepath.Join(state.dir, chip.GivenUpFolder))
+				say(givenUp, filepath.Join(state.dir, statedir.GivenUpFolder))
 			}
 			return err
 		}
@@ -82,7 +82,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 		}
 		err = giveup.Run(ctx, c, opts)
 		if done(); err == nil {
-			say(givenUp, filepath.Join(c.State, chip.GivenUpFolder))
+			say(givenUp, filepath.Join(c.State, statedir.GivenUpFolder))
 		}
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -80,7 +81,7 @@ func placeShare(ctx context.Context, share *chip.Share, state, chipFile, name st
 	}
 	machine, _ := os.Hostname()
 	name = cmp.Or(name, os.Getenv("SLURMD_NODENAME"), machine)
-	if share.Here = slices.IndexFunc(hosts, func(h chip.Host) bool { return h.Name == name }); share.Here < 0 {
+	if share.Here = slices.IndexFunc(hosts, func(h config.Host) bool { return h.Name == name }); share.Here < 0 {
 		return "", "", fmt.Errorf("%s has no host called %q: say which this is with --name", chipFile, name)
 	}
 	if share.Listener, err = chip.Listen(hosts[share.Here].Address); err != nil {

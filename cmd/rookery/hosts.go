@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/progress"
 	"rookery/internal/replication/instance"
 )
@@ -64,7 +65,7 @@ func hostsCommand() *cobra.Command {
 }
 
 func addHost(ctx context.Context, c *chip.Chip, args []string) error {
-	host := chip.Host{Name: args[0], Address: args[1]}
+	host := config.Host{Name: args[0], Address: args[1]}
 	if err := host.Check(); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (f *insightFlags) begin(c *chip.Chip, job *client.Job) (err error) {
 		f.model = insight.NewModel(c.Description, job.Args[0], timeline)
 	}
 	if f.profileFile != "" || f.report != "" {
-		disk := c.Disk()
+		disk := c.Files().Disk()
 		f.profile = insight.NewProfile(func(h image.Hash) []byte {
 			content, _ := disk.Read(h) // without it there are only no names
 			return content

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/storage/hostfile"
@@ -92,7 +93,7 @@ func execCommand() *cobra.Command {
 		}
 		if *otherImage != "" {
 			done := showProgress("taking the image in")
-			jobFlags.job.Image, err = c.TakeImage(*otherImage)
+			jobFlags.job.Image, err = c.Files().TakeImage(*otherImage)
 			if done(); err != nil {
 				return fmt.Errorf("--image: %w", err)
 			}
@@ -106,7 +107,7 @@ func execCommand() *cobra.Command {
 func watch(ctx context.Context, c *chip.Chip, via *int) (_ context.Context, stop func()) {
 	ctx, abort := context.WithCancelCause(ctx)
 	go func() { // the job may never need the part that is in trouble
-		if err := c.WatchWith(ctx, lookout(c, via)); errors.Is(err, chip.ErrNoChip) {
+		if err := c.WatchWith(ctx, lookout(c, via)); errors.Is(err, statedir.ErrNoChip) {
 			abort(err)
 		} else if err != nil {
 			say("warning: %v", err)

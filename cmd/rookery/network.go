@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/process"
 	"rookery/internal/control/client"
 	"rookery/internal/control/gateway"
 	"rookery/internal/kernel/job/message"
@@ -98,7 +99,7 @@ func leaveGateway(state *stateFlag, id message.JobID, g *gateway.Gateway) error 
 		defer file.Close()
 		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
 	}
-	chip.KeepInheritedFiles()
+	process.KeepInheritedFiles()
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return err

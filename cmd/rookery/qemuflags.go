@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/riscv"
 )
 
@@ -139,10 +139,10 @@ func isPairOf(key string) func(pair string) bool {
 func (q *qemuFlags) setCPU(text string) (err error) {
 	switch text {
 	case "help", "?":
-		q.answer = chip.CPUHelp()
+		q.answer = config.CPUHelp()
 	case "":
 	default:
-		q.cpu, err = chip.ParseCPU(text)
+		q.cpu, err = config.ParseCPU(text)
 	}
 	return err
 }

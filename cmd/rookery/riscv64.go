@@ -17,6 +17,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/store"
@@ -80,7 +81,7 @@ func emulate(args []string) error {
 // emulatorChip is the chip for one program: the least that survives a fault, with the image "debian" if the store has one.
 func emulatorChip() chip.Options {
 	const kernels, image = 3, "debian"
-	opts := chip.Options{Description: chip.Corvid(1)}
+	opts := chip.Options{Description: config.Corvid(1)}
 	opts.Description.Cores[0].Count = kernels
 	if s, err := store.Default(); err == nil {
 		if _, err := s.Named(image); err == nil {

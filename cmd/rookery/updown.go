@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/upgrade"
 )
 
@@ -58,7 +59,7 @@ func bringUp(ctx context.Context, state *stateFlag, flags *chipFlags) error {
 		}
 	}
 	c, err := state.open()
-	if errors.Is(err, chip.ErrNoChip) && !errors.Is(err, chip.ErrNoSuccessor) {
+	if errors.Is(err, statedir.ErrNoChip) && !errors.Is(err, statedir.ErrNoSuccessor) {
 		opts, err := flags.options()
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/upgrade"
 	"rookery/internal/storage/store"
 )
@@ -47,7 +48,7 @@ For a chip on many hosts, run it on every host at the same time, and then start 
 		if opts.State == "" {
 			return errors.New("which chip? Give its folder with --state DIR")
 		}
-		if ofNode := filepath.Join(opts.State, os.Getenv("SLURMD_NODENAME")); chip.UnderSlurm() && chip.IsState(ofNode) {
+		if ofNode := filepath.Join(opts.State, os.Getenv("SLURMD_NODENAME")); chip.UnderSlurm() && statedir.IsState(ofNode) {
 			opts.State = ofNode
 		}
 		ctx, stop := interruptible(cmd)
@@ -186,7 +187,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 func restore(ctx context.Context, state *stateFlag, flags *chipFlags, path string) error {
 	if _, err := state.open(); err == nil {
 		return errors.New("there is a chip already: leave --from out to resume it, or give --state a new folder")
-	} else if !errors.Is(err, chip.ErrNoChip) {
+	} else if !errors.Is(err, statedir.ErrNoChip) {
 		return err
 	}
 	contents, opts, err := flags.openArchive(path)

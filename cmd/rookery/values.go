@@ -12,20 +12,20 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 )
 
 // These rules hold for the flags of every command, so that a flag means the same wherever it appears.
 var (
 	// ranges has the least and the most of whole numbers. One that is not listed only cannot be negative.
 	ranges = map[string][2]uint64{
-		"kernels":     {1, chip.MaxKernels},
-		"least-moves": {0, chip.MaxLeastMoves},
+		"kernels":     {1, config.MaxKernels},
+		"least-moves": {0, config.MaxLeastMoves},
 		"pids":        {1, math.MaxInt32},
 		"gdb":         {0, math.MaxUint16},
 		"port":        {0, math.MaxUint16},
-		"hosts":       {1, chip.MaxKernels},
-		"at-once":     {1, chip.MaxKernels},
+		"hosts":       {1, config.MaxKernels},
+		"at-once":     {1, config.MaxKernels},
 		"wide":        {1, math.MaxInt32},
 	}
 	// mayBeInstant lists the lengths of time that may be zero. So may a limit that is none by default, as for timeout(1).
@@ -123,7 +123,7 @@ func readDuration(flag *pflag.Flag, text string) (string, error) {
 	if bareNumber.MatchString(text) {
 		text += "s"
 	}
-	d, err := chip.ParseDuration(text)
+	d, err := config.ParseDuration(text)
 	if err == nil && d == 0 && flag.DefValue != "0" && !slices.Contains(mayBeInstant, flag.Name) {
 		err = errors.New("it must be above 0: leave the flag out for its default")
 	}
@@ -131,7 +131,7 @@ func readDuration(flag *pflag.Flag, text string) (string, error) {
 }
 
 // size is a flag for an amount of memory. A bare number is of bytes, as it is for docker and systemd.
-type size struct{ *chip.Bytes }
+type size struct{ *config.Bytes }
 
 func (size) Type() string { return "size" }
 
@@ -143,7 +143,7 @@ func (s size) String() string {
 }
 
 func (s size) Set(text string) error {
-	const least chip.Bytes = 64 << 10 // no program starts in less
+	const least config.Bytes = 64 << 10 // no program starts in less
 	if bareNumber.MatchString(text) {
 		text += "B"
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 )
@@ -47,7 +48,7 @@ func volumeCreateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Long = cmd.Short + `. A job's --volume also makes one that is missing, with no quota.`
-	var most chip.Bytes
+	var most config.Bytes
 	cmd.Flags().Var(quota{size{&most}}, "quota", "let its files take at most `SIZE`, such as 20GiB, or \"none\"")
 	return onChip(cmd, func(ctx context.Context, c *chip.Chip, args []string) error {
 		if !cmd.Flags().Changed("quota") {

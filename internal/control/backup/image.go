@@ -83,7 +83,7 @@ func (s *imageSaver) closeFile() error {
 }
 
 func (s *imageSaver) commit() error {
-	err := errors.Join(s.closeFile(), s.chip.BringImage(s.ctx, s.base))
+	err := errors.Join(s.closeFile(), s.chip.Files().BringImage(s.ctx, s.base))
 	if err == nil {
 		err = client.SaveImage(s.chip, s.job, s.name, s.base, s.edits)
 	}

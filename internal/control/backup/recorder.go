@@ -71,7 +71,7 @@ type JobRecorder struct {
 
 // Begin comes first.
 func (r *JobRecorder) Begin(facts JobFacts) {
-	r.facts, r.disk, r.removals = facts, r.Chip.Disk(), map[*Volume][]*archive.Entry{}
+	r.facts, r.disk, r.removals = facts, r.Chip.Files().Disk(), map[*Volume][]*archive.Entry{}
 	const leftOut = "the first %d bytes of the job's %s are left out: an earlier client has written them"
 	if facts.DroppedStdout > 0 {
 		r.note(leftOut, facts.DroppedStdout, "stdout")

@@ -9,6 +9,7 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 const (
@@ -26,11 +27,11 @@ const (
 
 // makeChanges proposes what is due, whenever it is this controller's turn.
 func (s *controller) makeChanges(ctx context.Context) {
-	proposer := members.Proposer{Ask: s.chip.askAcceptor}
+	proposer := members.Proposer{Ask: s.chip.peers().askAcceptor}
 	var seen *members.Membership
 	var seenAt, votedAt, planAt time.Time
 	planLasts := shortestPlan
-	for wait := markEvery; sleep(ctx, wait); {
+	for pause := markEvery; wait.Sleep(ctx, pause); {
 		r, vote, _ := s.acceptor.State()
 		if seen != nil && r.Layout().Weights() != seen.Layout().Weights() {
 			s.weighedAt = time.Now()
@@ -43,15 +44,15 @@ func (s *controller) makeChanges(ctx context.Context) {
 		}
 		var change replica.Change
 		var mark string
-		if wait = censusEvery; s.checkMarked() != nil {
-			wait = markEvery
+		if pause = censusEvery; s.checkMarked() != nil {
+			pause = markEvery
 		}
 		switch {
-		case s.chip.isDown() || !s.presides(r):
+		case s.chip.processes().IsDown() || !s.presides(r):
 		case s.needsMark(r):
 			mark = s.process
 		case r.Layout().Planning():
-			change, wait = s.endOfPlan(ctx, r, time.Since(seenAt) > planLasts), planEvery
+			change, pause = s.endOfPlan(ctx, r, time.Since(seenAt) > planLasts), planEvery
 		default:
 			change = s.due(ctx, r, time.Now().After(planAt))
 		}
@@ -61,14 +62,14 @@ func (s *controller) makeChanges(ctx context.Context) {
 		}
 		next, err := proposer.Propose(ctx, r, members.Decree{Change: change, Mark: mark})
 		if err != nil {
-			wait = censusEvery
+			pause = censusEvery
 			if mark != "" {
-				wait = markEvery
+				pause = markEvery
 			}
 			continue
 		}
-		s.chip.proclaim(ctx, next)
-		wait, votedAt = planEvery, time.Now()
+		s.chip.peers().proclaim(ctx, next)
+		pause, votedAt = planEvery, time.Now()
 		switch change.Kind {
 		case replica.Cancel:
 			s.say(fmt.Sprintf("a move of seats was given up, since a host fell silent or it took over %v; it is tried again after as long", planLasts))
@@ -173,7 +174,7 @@ func (s *controller) endOfPlan(ctx context.Context, r *members.Membership, overd
 
 func (s *controller) heartbeatOf(host int) heartbeat {
 	if host == s.chip.Here {
-		return s.heartbeat(s.chip.membership().Len())
+		return s.heartbeat(s.chip.Membership().Len())
 	}
 	return s.peer(host).heartbeat
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -30,8 +32,8 @@ func TestFilesFromOutsideWaitForTheHosts(t *testing.T) {
 			calls <- struct{}{}
 		}
 	}()
-	c := &Chip{Here: instance.Outside, Key: make([]byte, 32), State: t.TempDir()}
-	c.Cores, c.Hosts = []CoreType{{Count: 1}}, []Host{{"a", listener.Addr().String()}}
+	c := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: make([]byte, 32), State: t.TempDir()}}
+	c.Cores, c.Hosts = []config.CoreType{{Count: 1}}, []config.Host{{Name: "a", Address: listener.Addr().String()}}
 	if c.Store, err = store.Open(t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +42,7 @@ func TestFilesFromOutsideWaitForTheHosts(t *testing.T) {
 		t.Fatal(err)
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- c.Secure(ctx, tree) }()
+	go func() { ended <- c.Files().Secure(ctx, tree) }()
 	for range 2 {
 		select {
 		case <-calls:
@@ -65,10 +67,10 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	if caller(2, givenUp, loss).otherHistory(ctx) != nil {
+	if caller(2, givenUp, loss).peers().otherHistory(ctx) != nil {
 		t.Error("half of the hosts were believed")
 	}
-	if caller(4, restored, loss).otherHistory(ctx) != nil {
+	if caller(4, restored, loss).peers().otherHistory(ctx) != nil {
 		t.Error("hosts that are only behind passed for another history")
 	}
 	if caller(4, givenUp).hasOtherHosts(members.Found(replica.Layout{Kernels: 4, Hosts: 4}).With([]members.Decree{restored})) {
@@ -78,7 +80,7 @@ func TestACommandOutsideLearnsOfARestore(t *testing.T) {
 	go func() { ended <- client.AwaitAnother(ctx) }()
 	go func() { ended <- page.FollowHosts(ctx) }()
 	for range 2 {
-		if err := <-ended; !errors.Is(err, ErrAnotherChip) {
+		if err := <-ended; !errors.Is(err, statedir.ErrAnotherChip) {
 			t.Errorf("a command went on with the history that was given up: %v", err)
 		}
 	}
@@ -90,7 +92,7 @@ func TestACommandTeachesNoHostADecree(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	restored := *c
-	restored.State, restored.Hosts = t.TempDir(), slices.Concat([]Host{{"a", l.Addr().String()}}, c.Hosts[1:])
+	restored.State, restored.Hosts = t.TempDir(), slices.Concat([]config.Host{{Name: "a", Address: l.Addr().String()}}, c.Hosts[1:])
 	s, err := newController(&restored, "restored", false, 0, func(string) {})
 	check(t, err)
 	o := new(rpcServer)
@@ -105,7 +107,7 @@ func TestACommandTeachesNoHostADecree(t *testing.T) {
 	if err := caller.RemoveHost(ctx, "d"); !errors.Is(err, members.ErrNoMajority) {
 		t.Errorf("it says: %v", err)
 	}
-	if restored.membership().Len() > 0 {
+	if restored.Membership().Len() > 0 {
 		t.Error("a host has taken a decree of the history that was given up")
 	}
 }
@@ -119,7 +121,7 @@ func TestAWaitForAHostEndsAtARestore(t *testing.T) {
 	caller.Instances().Knowing([]members.Decree{{Wish: members.Wish{Host: 3, Name: "d"}}})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	if err := caller.AwaitHost(ctx, "d", false); !errors.Is(err, ErrAnotherChip) {
+	if err := caller.AwaitHost(ctx, "d", false); !errors.Is(err, statedir.ErrAnotherChip) {
 		t.Errorf("it says: %v", err)
 	}
 }

@@ -11,11 +11,14 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // A controller is the part of `rookery host` that keeps the membership. Each feels the others' heartbeats (heartbeat.go) and votes. The first
@@ -42,10 +45,10 @@ type controller struct {
 	alertUntil, watchUntil time.Time
 }
 
-func (c *Chip) voteFile() string { return c.path("vote.json") }
+func (c *Chip) voteFile() string { return c.Path("vote.json") }
 
 // newController reads the host's vote. first says that the host has had no earlier process. memory counts unless it is a founder.
-func newController(c *Chip, process string, first bool, memory Bytes, say func(string)) (*controller, error) {
+func newController(c *Chip, process string, first bool, memory config.Bytes, say func(string)) (*controller, error) {
 	s := &controller{chip: c, process: process, say: say, changed: make(chan struct{}, 1), peers: map[int]*peer{}}
 	s.own.Memory, s.own.Marked = memory, first
 	if c.Here < len(c.HostMemory) {
@@ -58,10 +61,10 @@ func newController(c *Chip, process string, first bool, memory Bytes, say func(s
 		err = s.SaveVote(*vote)
 	case errors.Is(err, fs.ErrNotExist) || err == nil && hostfile.UnmarshalSummed(text, vote) != nil:
 		vote, err = nil, nil
-	case vote.Number == c.membership().Len():
+	case vote.Number == c.Membership().Len():
 		s.shun(*vote)
 	}
-	s.acceptor = members.NewAcceptor(c.Here, s, c.membership(), vote, first)
+	s.acceptor = members.NewAcceptor(c.Here, s, c.Membership(), vote, first)
 	return s, err
 }
 
@@ -77,7 +80,7 @@ func (s *controller) run(ctx context.Context, first bool) {
 
 // SaveMembership is part of members.Storage, as are SaveVote and Misses.
 func (s *controller) SaveMembership(r *members.Membership) error {
-	old := s.chip.membership()
+	old := s.chip.Membership()
 	if err := instance.SaveMembership(s.chip.Instances(), r.Decrees()); err != nil {
 		return err
 	}
@@ -87,11 +90,11 @@ func (s *controller) SaveMembership(r *members.Membership) error {
 		for host := range next.Hosts() {
 			switch was, is := old.Layout().IsMember(host), next.Layout().IsMember(host); {
 			case d.Change.Kind == replica.Lose && was && !is:
-				s.say(fmt.Sprintf("host %s was not heard from, and its instances have moved; it will be taken in again if it comes back", s.chip.hostName(host)))
+				s.say(fmt.Sprintf("host %s was not heard from, and its instances have moved; it will be taken in again if it comes back", s.chip.HostName(host)))
 			case was && !is:
-				s.say(fmt.Sprintf("host %s has been drained", s.chip.hostName(host)))
+				s.say(fmt.Sprintf("host %s has been drained", s.chip.HostName(host)))
 			case !was && is:
-				s.say(fmt.Sprintf("host %s has joined", s.chip.hostName(host)))
+				s.say(fmt.Sprintf("host %s has joined", s.chip.HostName(host)))
 			}
 		}
 		if was, is := len(old.Layout().Seats(0)), len(next.Layout().Seats(0)); was != is {
@@ -178,7 +181,7 @@ func (s *controller) announce(ctx context.Context) {
 		}
 		advice, chip := s.advice(), s.saveAdvice()
 		if chip.Membership().Len() != decrees || !slices.Equal(advice.Ailing, told.Ailing) || !slices.Equal(advice.Shunned, told.Shunned) {
-			_, _ = s.chip.supervisor().signal(lookAgain) // it looks by itself too
+			_, _ = s.chip.SupervisorProcess().Signal(supervisor.LookAgain) // it looks by itself too
 			go instance.Announce(chip)
 			told, decrees = advice, chip.Membership().Len()
 		}
@@ -187,7 +190,7 @@ func (s *controller) announce(ctx context.Context) {
 
 // recall gets the host its vote back, whenever it has none.
 func (s *controller) recall(ctx context.Context) {
-	for sleep(ctx, heartbeatEvery) {
+	for wait.Sleep(ctx, heartbeatEvery) {
 		r, _, votes := s.acceptor.State()
 		if votes {
 			continue
@@ -196,7 +199,7 @@ func (s *controller) recall(ctx context.Context) {
 		answers, hosts, claim := map[int]members.Answer{}, r.Layout().Members(), s.acceptor.Claim()
 		asking, cancel := context.WithTimeout(ctx, members.AskTime)
 		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
-			if answer, err := s.chip.askAcceptor(asking, hosts[i], claim); err == nil {
+			if answer, err := s.chip.peers().askAcceptor(asking, hosts[i], claim); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[hosts[i]] = answer
@@ -205,15 +208,5 @@ func (s *controller) recall(ctx context.Context) {
 		})
 		cancel()
 		_ = s.acceptor.Recall(answers) // it is tried again
-	}
-}
-
-// sleep reports false if ctx is done first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -129,7 +129,7 @@ func (c *Chip) era() uint64 {
 	if len(c.Hosts) < replica.LeastHosts {
 		name = c.entryProcess
 	}
-	for _, d := range c.membership().Decrees() {
+	for _, d := range c.Membership().Decrees() {
 		name = cmp.Or(d.Mark, name)
 	}
 	return uint64(crc32.ChecksumIEEE([]byte(name)))

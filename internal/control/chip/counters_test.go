@@ -7,13 +7,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 )
 
 func TestCountsDoNotFallAmongManyStatuses(t *testing.T) {
-	c := &Chip{State: t.TempDir()}
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir()}}
 	show := func(commits uint64) uint64 {
 		kernels := []KernelStatus{{Counters: Counters{Commits: commits}}}
 		c.keepFromFalling(kernels)
@@ -34,8 +36,8 @@ func TestCountsDoNotFallAmongManyStatuses(t *testing.T) {
 }
 
 func TestCountsOutsideStartAfreshAfterARestore(t *testing.T) {
-	c := &Chip{State: t.TempDir(), Here: instance.Outside, Founders: []string{"founder"}}
-	c.Cores, c.Hosts = []CoreType{{Count: 3}}, make([]Host, 3)
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir(), Here: instance.Outside, Founders: []string{"founder"}}}
+	c.Cores, c.Hosts = []config.CoreType{{Count: 3}}, make([]config.Host, 3)
 	show := func(state string, commits, want uint64) {
 		t.Helper()
 		kernels := []KernelStatus{{}, {State: state, Counters: Counters{Commits: commits}}}

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
+	"rookery/internal/wait"
 )
 
 // A host that joins a running chip has a chip file that names itself and at least one member, in any order. So it
@@ -19,10 +22,10 @@ import (
 var errEnrolled = errors.New("the host has been enrolled")
 
 // readdressed gives hosts the addresses that the chip file has for them, which may have changed.
-func readdressed(hosts, file []Host) []Host {
+func readdressed(hosts, file []config.Host) []config.Host {
 	hosts = slices.Clone(hosts)
 	for i, h := range hosts {
-		if place := placeOf(file, h.Name); place >= 0 {
+		if place := statedir.PlaceOf(file, h.Name); place >= 0 {
 			hosts[i] = file[place]
 		}
 	}
@@ -31,13 +34,13 @@ func readdressed(hosts, file []Host) []Host {
 
 // noteMoves is readdressed for the hosts whose addresses are in decrees. The chip file wins only where it has been changed,
 // and to an address that is new: one that is merely out of date must not undo a `hosts add`.
-func (c *Chip) noteMoves(file []Host) {
-	r, all := c.membership(), c.AllHosts()
+func (c *Chip) noteMoves(file []config.Host) {
+	r, all := c.Membership(), c.AllHosts()
 	filed, moves := map[string]string{}, map[int]instance.Move{}
 	maps.Copy(filed, c.Filed)
 	maps.Copy(moves, c.Moves)
 	for _, h := range file {
-		host := placeOf(all, h.Name)
+		host := statedir.PlaceOf(all, h.Name)
 		wished := func(d members.Decree) bool { return d.Wish.Host == host && d.Wish.Address == h.Address }
 		switch {
 		case host < 0 || h.Address == filed[h.Name]:
@@ -62,29 +65,29 @@ func (c *Chip) publishAddresses(moves map[int]instance.Move) error {
 
 // followMoves is for a host that has been away. It cannot tell whether a decree that it learns is later than its chip file, or old news.
 // The others can: where one of them has a move that still holds, to the address that the file has here too, it is the file that wins.
-func (c *Chip) followMoves(ctx context.Context, file []Host) {
+func (c *Chip) followMoves(ctx context.Context, file []config.Host) {
 	const askEvery = time.Second
-	for settled := 0; sleep(ctx, askEvery); { // for so many decrees
-		if r := c.membership(); r.Len() != settled && c.learnMoves(ctx, r, file) {
+	for settled := 0; wait.Sleep(ctx, askEvery); { // for so many decrees
+		if r := c.Membership(); r.Len() != settled && c.learnMoves(ctx, r, file) {
 			settled = r.Len()
 		}
 	}
 }
 
 // learnMoves reports whether there is no more to learn until the next decree.
-func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []Host) bool {
+func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []config.Host) bool {
 	all := c.AllHosts()
-	overruled := slices.DeleteFunc(slices.Clone(file), func(h Host) bool { return placeOf(all, h.Name) < 0 || slices.Contains(all, h) })
+	overruled := slices.DeleteFunc(slices.Clone(file), func(h config.Host) bool { return statedir.PlaceOf(all, h.Name) < 0 || slices.Contains(all, h) })
 	if len(overruled) == 0 {
 		return true
 	}
-	others := c.others(c.Here)
-	heard, moves := c.greetings(ctx, others), map[int]instance.Move{}
+	others := c.Others(c.Here)
+	heard, moves := c.peers().greetings(ctx, others), map[int]instance.Move{}
 	maps.Copy(moves, c.Instances().Moves)
 	learnt := false
 	for _, g := range heard {
 		for _, h := range overruled {
-			host := placeOf(all, h.Name)
+			host := statedir.PlaceOf(all, h.Name)
 			if move := g.Moves[host]; move.Address == h.Address && members.Agree(g.Decrees, r.Decrees()) && move.Holds(r.With(g.Decrees), host) {
 				moves[host], learnt = move, true
 			}
@@ -100,12 +103,12 @@ func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.FounderCores = record.FounderCores
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
-	if len(record.Decrees) > c.membership().Len() {
+	if len(record.Decrees) > c.Membership().Len() {
 		if err := instance.SaveMembership(c.Instances(), record.Decrees); err != nil {
 			return false, err
 		}
 	}
-	c.Here = placeOf(c.AllHosts(), name)
+	c.Here = statedir.PlaceOf(c.AllHosts(), name)
 	c.noteMoves(file)
 	return c.Here >= 0, nil
 }
@@ -124,6 +127,6 @@ func (o *rpcServer) enrol(ctx context.Context, waiting func(string)) (Chip, erro
 			return c, err
 		}
 		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
-		sleep(ctx, heartbeatEvery)
+		wait.Sleep(ctx, heartbeatEvery)
 	}
 }

@@ -21,8 +21,11 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// silenceLimit is how long a host may send nothing in the middle of a file, or of an RPC. Only tests change it.
-var silenceLimit = 15 * time.Second
+// Files keeps enough copies of a chip's images and job folders, and fetches what this host's store lacks.
+type Files struct {
+	rpcClient
+	temporary bool // Chip.IsTemporary
+}
 
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
 const cutLimit = 2 * time.Minute
@@ -30,57 +33,55 @@ const cutLimit = 2 * time.Minute
 // Secure returns when trees that have been put in this host's store are as safe as a log entry that names them will be:
 // synced if the durability asks for it, and in a second place unless the chip is temporary. That is other hosts' stores,
 // or else the state folder.
-func (c *Chip) Secure(ctx context.Context, trees ...image.Hash) error {
+func (f Files) Secure(ctx context.Context, trees ...image.Hash) error {
 	if trees = slices.DeleteFunc(trees, func(h image.Hash) bool { return h == image.Hash{} }); len(trees) == 0 {
 		return nil
 	}
-	if c.IsOutside() {
-		return outlastCut(ctx, func() error { return c.push(ctx, trees) })
+	if f.IsOutside() {
+		return outlastCut(ctx, func() error { return f.push(ctx, trees) })
 	}
-	return outlastCut(ctx, func() error { return c.secureHere(ctx, trees) })
+	return outlastCut(ctx, func() error { return f.secureHere(ctx, trees) })
 }
 
 // secureHere is one try at Secure, on a host.
-func (c *Chip) secureHere(ctx context.Context, trees []image.Hash) error {
-	if c.Durability == instance.Power {
-		if err := c.Store.Sync(); err != nil {
+func (f Files) secureHere(ctx context.Context, trees []image.Hash) error {
+	if f.Durability == instance.Power {
+		if err := f.Store.Sync(); err != nil {
 			return err
 		}
 	}
-	if c.IsTemporary() {
+	if f.temporary {
 		return nil
 	}
-	apart, err := c.secureElsewhere(ctx, trees)
+	apart, err := f.secureElsewhere(ctx, trees)
 	if err == nil {
-		err = c.claimStore(trees...)
+		err = f.ClaimStore(trees...)
 	}
 	if apart || err != nil {
 		return err
 	}
-	return c.spare().Keep(c.Store, trees, c.Image)
+	return f.Spare().Keep(f.Store, trees, f.Image)
 }
 
 // secureElsewhere has other hosts hold trees, if there are any. Whatever one host has noted, all must fetch (stock.go). So
 // none notes a tree until enough have shown that they have room: that of a job which is refused would burden them for good.
-func (c *Chip) secureElsewhere(ctx context.Context, trees []image.Hash) (apart bool, err error) {
-	if len(c.Hosts) < 2 {
+func (f Files) secureElsewhere(ctx context.Context, trees []image.Hash) (apart bool, err error) {
+	if len(f.Hosts) < 2 {
 		return false, nil
 	}
-	if c.copiesWanted() > 2 { // or else the first that has room is enough
-		if _, err := c.spread(ctx, bring, trees); err != nil {
+	if f.copiesWanted() > 2 { // or else the first that has room is enough
+		if _, err := f.spread(ctx, bring, trees); err != nil {
 			return false, err
 		}
 	}
-	if apart, err = c.spread(ctx, pull, trees); err != nil {
+	if apart, err = f.spread(ctx, pull, trees); err != nil {
 		return false, err
 	}
-	return apart, c.noteTrees(trees)
+	return apart, f.NoteTrees(trees)
 }
 
 // copiesWanted is enough for the failures that the chip bears, and half of all hosts: any majority that could go on without this host then has a copy.
-func (c *Chip) copiesWanted() int { return max(c.Layout().Copies(), (len(c.Layout().Members())+1)/2) }
-
-func (c *Chip) spare() store.Spare { return store.Spare(c.path("files")) }
+func (f Files) copiesWanted() int { return max(f.Layout().Copies(), (len(f.Layout().Members())+1)/2) }
 
 // outlastCut tries again while hosts cannot be reached. They may come back, and until then nothing could be started anyway.
 func outlastCut(ctx context.Context, try func() error) error {
@@ -94,19 +95,19 @@ func outlastCut(ctx context.Context, try func() error) error {
 
 // spread offers trees to all other members. It fails unless there are the copies that are wanted.
 // apart says that one is in another store than this host's.
-func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bool, err error) {
+func (f Files) spread(ctx context.Context, v verb, trees []image.Hash) (apart bool, err error) {
 	type result struct {
 		store string
 		err   error
 	}
-	members, own := c.Layout().Members(), c.Store.Identity()
-	wanted := c.copiesWanted()
-	others := slices.DeleteFunc(slices.Clone(members), func(host int) bool { return host == c.Here })
+	members, own := f.Layout().Members(), f.Store.Identity()
+	wanted := f.copiesWanted()
+	others := slices.DeleteFunc(slices.Clone(members), func(host int) bool { return host == f.Here })
 	wanted -= len(members) - len(others)
 	results := make(chan result, len(others))
 	for _, host := range others {
 		go func() {
-			o, err := c.ask(ctx, host, rpc{Verb: v, Hashes: trees, From: c.Here})
+			o, err := f.askRPCServer(ctx, host, rpc{Verb: v, Hashes: trees, From: f.Here})
 			results <- result{o.Store, err}
 		}()
 	}
@@ -134,81 +135,63 @@ func (c *Chip) spread(ctx context.Context, v verb, trees []image.Hash) (apart bo
 	return apart, nil
 }
 
-// others lists the other members from first on and round, and first itself even if it is none.
-func (c *Chip) others(first int) (hosts []int) {
-	r := c.membership()
-	for i := range r.Hosts() {
-		if host := (first + i) % r.Hosts(); host != c.Here && (host == first || r.Layout().IsMember(host)) {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
-}
-
 // pullTrees brings trees, and holds them.
-func (c *Chip) pullTrees(ctx context.Context, trees []image.Hash, from int) error {
-	if err := c.bringTrees(ctx, trees, from); err != nil {
+func (f Files) pullTrees(ctx context.Context, trees []image.Hash, from int) error {
+	if err := f.bringTrees(ctx, trees, from); err != nil {
 		return err
 	}
-	return c.holdTrees(trees)
+	return f.holdTrees(trees)
 }
 
 // bringTrees brings trees, with all their files, into this host's store.
-func (c *Chip) bringTrees(ctx context.Context, trees []image.Hash, from int) error {
-	var into store.Receiver = c.ForFolders()
-	if slices.Contains(trees, c.Image) {
-		into = c.Store
+func (f Files) bringTrees(ctx context.Context, trees []image.Hash, from int) error {
+	var into store.Receiver = f.ForFolders()
+	if slices.Contains(trees, f.Image) {
+		into = f.Store
 	}
-	if err := c.pullFiles(ctx, into, trees, c.others(from)); err != nil {
+	if err := f.pullFiles(ctx, into, trees, f.Others(from)); err != nil {
 		return err
 	}
-	files, err := c.Store.Files(trees...)
+	files, err := f.Store.Files(trees...)
 	if err != nil {
 		return err
 	}
-	return c.pullFiles(ctx, into, files, c.others(from))
+	return f.pullFiles(ctx, into, files, f.Others(from))
 }
 
 // holdTrees answers for trees that have come into the store.
-func (c *Chip) holdTrees(trees []image.Hash) error {
-	if err := errors.Join(c.Store.Sync(), c.claimStore(trees...)); err != nil {
+func (f Files) holdTrees(trees []image.Hash) error {
+	if err := errors.Join(f.Store.Sync(), f.ClaimStore(trees...)); err != nil {
 		return err
 	}
-	return c.noteTrees(trees)
+	return f.NoteTrees(trees)
 }
 
 // ForFolders is the store, for the folders of jobs. It leaves the logs as much as they may have set aside: a quarter of the room
 // that the disk had when this host's instances were started. Guests leave that free too, so they do not bar a small folder.
-func (c *Chip) ForFolders() store.ForFolders {
+func (f Files) ForFolders() store.ForFolders {
 	const mostReserved = 128 << 20
-	if c.IsOutside() || c.IsTemporary() { // there are no logs here, or there is no later job
-		return store.ForFolders{Store: c.Store}
+	if f.IsOutside() || f.temporary { // there are no logs here, or there is no later job
+		return store.ForFolders{Store: f.Store}
 	}
 	var disk unix.Statfs_t
-	_ = unix.Statfs(string(c.Store), &disk) // or else nothing is reserved
+	_ = unix.Statfs(string(f.Store), &disk) // or else nothing is reserved
 	had := disk.Blocks * uint64(disk.Bsize)
-	text, _ := os.ReadFile(c.roomFile())
+	text, _ := os.ReadFile(f.RoomFile())
 	if noted, err := strconv.ParseUint(string(text), 10, 64); err == nil {
 		had = min(had, noted)
 	}
-	return store.ForFolders{Store: c.Store, Reserved: min(had/4, mostReserved)}
+	return store.ForFolders{Store: f.Store, Reserved: min(had/4, mostReserved)}
 }
 
-func (c *Chip) roomFile() string { return c.path("room") }
-
-// noteRoom is for ForFolders, which otherwise takes the whole disk to have been free.
-func (c *Chip) noteRoom() {
-	_ = os.WriteFile(c.roomFile(), strconv.AppendUint(nil, c.Store.Room(), 10), 0o600)
-}
-
-func (c *Chip) pullTree(ctx context.Context, tree image.Hash, from int) error {
-	return c.bringTrees(ctx, []image.Hash{tree}, from)
+func (f Files) pullTree(ctx context.Context, tree image.Hash, from int) error {
+	return f.bringTrees(ctx, []image.Hash{tree}, from)
 }
 
 // pullFiles looks among the spares, and then asks one host after another, for what is still missing.
-func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image.Hash, hosts []int) (failures error) {
+func (f Files) pullFiles(ctx context.Context, into store.Receiver, files []image.Hash, hosts []int) (failures error) {
 	files = into.Lacking(files)
-	if err := c.spare().Restore(into, files); errors.Is(err, store.ErrCannotKeep) {
+	if err := f.Spare().Restore(into, files); errors.Is(err, store.ErrCannotKeep) {
 		return err
 	} else if errors.Is(err, store.ErrUnreadable) { // then there may be a copy
 		failures = err
@@ -218,7 +201,7 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 			break
 		}
 		var received error
-		err := c.call(ctx, host, rpc{Verb: send, Hashes: files}, func(conn net.Conn) error {
+		err := f.call(ctx, host, rpc{Verb: send, Hashes: files}, func(conn net.Conn) error {
 			received = into.Receive(impatient{conn}, files)
 			return received
 		})
@@ -234,36 +217,28 @@ func (c *Chip) pullFiles(ctx context.Context, into store.Receiver, files []image
 }
 
 // sendFiles answers pullFiles.
-func (c *Chip) sendFiles(w io.Writer, files []image.Hash) error {
+func (f Files) sendFiles(w io.Writer, files []image.Hash) error {
 	// The caller sees what is missing, and takes that for lost.
-	if err := c.spare().Restore(c.Store, c.Store.Lacking(files)); errors.Is(err, store.ErrUnreadable) {
+	if err := f.Spare().Restore(f.Store, f.Store.Lacking(files)); errors.Is(err, store.ErrUnreadable) {
 		return err
 	}
-	return c.Store.Send(w, files)
+	return f.Store.Send(w, files)
 }
 
 var errNoCopy = errors.New("there is no other copy of file")
 
-// impatient gives up on a host that has stopped sending.
-type impatient struct{ net.Conn }
-
-func (r impatient) Read(b []byte) (int, error) {
-	_ = r.SetReadDeadline(time.Now().Add(silenceLimit)) // if it fails, so does the read
-	return r.Conn.Read(b)
-}
-
 // Disk returns a new view of the chip's files, which finds another copy of any that this host's store lacks.
-func (c *Chip) Disk() *store.Disk { return c.diskOf(noInstance) }
+func (f Files) Disk() *store.Disk { return f.diskOf(noInstance) }
 
-func (c *Chip) diskOf(id int) *store.Disk {
-	disk := c.Store.Disk()
-	if c.Fleeting {
-		disk.Private = c.Store.Private(c.State)
+func (f Files) diskOf(id int) *store.Disk {
+	disk := f.Store.Disk()
+	if f.Fleeting {
+		disk.Private = f.Store.Private(f.State)
 	}
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
-		err := c.fetch(h, into)
+		err := f.fetch(h, into)
 		if errors.Is(err, errNoCopy) || errors.Is(err, store.ErrUnreadable) {
-			return c.fetchFromInstances(h, into, id)
+			return f.fetchFromInstances(h, into, id)
 		}
 		return err
 	}
@@ -271,10 +246,10 @@ func (c *Chip) diskOf(id int) *store.Disk {
 }
 
 // sources lists the hosts that may have a file: the members, and after them those that were lost and may come back.
-func (c *Chip) sources() []int {
-	r, hosts := c.membership(), c.others(max(c.Here, c.entry))
+func (f Files) sources() []int {
+	r, hosts := f.Membership(), f.Others(max(f.Here, f.Entry))
 	for host := range r.Hosts() {
-		if host != c.Here && r.Concerns(host) && !slices.Contains(hosts, host) {
+		if host != f.Here && r.Concerns(host) && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -283,11 +258,11 @@ func (c *Chip) sources() []int {
 
 // fetch brings in a file that a kernel wants now. It waits for as long as a host that may have it
 // cannot be reached, since a kernel has no way to do without.
-func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
+func (f Files) fetch(h image.Hash, into store.Receiver) error {
 	defer instance.Await("")
 	for {
-		here := c.Store.CopyTo(into, []image.Hash{h}) // it may have been unreadable only for a moment
-		err := c.pullFiles(context.Background(), into, []image.Hash{h}, c.sources())
+		here := f.Store.CopyTo(into, []image.Hash{h}) // it may have been unreadable only for a moment
+		err := f.pullFiles(context.Background(), into, []image.Hash{h}, f.sources())
 		if !isUnreachable(err) {
 			return err
 		}
@@ -298,46 +273,28 @@ func (c *Chip) fetch(h image.Hash, into store.Receiver) error {
 	}
 }
 
-// imageReceipt has the time at which the store last had all of the image.
-func (c *Chip) imageReceipt() string { return c.path("image-whole") }
-
-// CheckImageIsWhole fails if the store has lost any of the image and cannot make it again, since a kernel would halt for that. Where
-// there are other hosts, it fails only if they all say that they have lost it too.
-func (c *Chip) CheckImageIsWhole() error {
-	if c.IsOutside() {
-		return c.askAboutImage()
-	} else if c.IsTemporary() {
-		return nil
-	}
-	receipt, began := c.imageReceipt(), time.Now()
-	if info, err := os.Stat(receipt); err == nil && info.ModTime().Before(began) && !c.Store.ChangedSince(info.ModTime()) {
-		return nil
-	}
-	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
+// push is Secure from outside. It sends one host the files that it lacks, and has that one secure them.
+func (f Files) push(ctx context.Context, trees []image.Hash) error {
+	files, err := f.Store.Files(trees...)
+	if err != nil {
 		return err
 	}
-	whole := c.Store.IsWhole(c.Image)
-	if !whole && len(c.Hosts) > 1 && !errors.Is(c.BringImage(context.Background(), c.Image), errNoCopy) {
-		return nil
-	}
-	if !whole && !c.Store.Remake(c.ImageName, c.Image) {
-		return fmt.Errorf("the store %s has lost all or part of the chip's image %q: restore the store, or import the same image again", c.Store, c.ImageName)
-	}
-	if touch(receipt) != nil || os.Chtimes(receipt, began, began) != nil {
-		os.Remove(receipt) // it only saves time
-	}
-	return nil
+	return f.onAnyHost(func(host int) error {
+		o, err := f.askRPCServer(ctx, host, rpc{Verb: lacks, Hashes: files})
+		if err == nil && len(o.Lacking) > 0 {
+			_, err = f.askWith(ctx, host, rpc{Verb: receive, Hashes: o.Lacking}, func(conn net.Conn) error { return f.Store.Send(conn, o.Lacking) })
+		}
+		if err == nil {
+			_, err = f.askRPCServer(ctx, host, rpc{Verb: secure, Hashes: trees})
+		}
+		return err
+	})
 }
 
-// remakeImage is for a replay, which would otherwise stop for want of an image that `up` would have made again.
-// If that cannot be done, the replay finds the files elsewhere, or says which it lacks.
-func (c *Chip) remakeImage() {
-	if _, err := store.Open(string(c.Store)); err == nil && !c.IsOutside() && !c.Store.IsWhole(c.Image) {
-		c.Store.Remake(c.ImageName, c.Image)
+// receiveFiles keeps the files that follow an RPC, and the end of its line.
+func (f Files) receiveFiles(rest io.Reader, files []image.Hash) error {
+	if _, err := io.CopyN(io.Discard, rest, 1); err != nil {
+		return err
 	}
-}
-
-// BringImage makes sure that this machine's store has all of the chip's image, or of a job's.
-func (c *Chip) BringImage(ctx context.Context, tree image.Hash) error {
-	return c.pullTree(ctx, tree, max(c.Here, c.entry))
+	return f.ForFolders().Receive(rest, files)
 }

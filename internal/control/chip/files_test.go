@@ -12,6 +12,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
@@ -32,19 +35,20 @@ var hangUps atomic.Int32
 
 // RPC servers makes a chip of so many hosts, with no instances. The RPC servers of the first few are open, and the others hang up.
 func rpcServers(t *testing.T, count, open int, changes ...func(*Chip)) (chips []*Chip) {
-	var hosts []Host
+	var hosts []config.Host
 	var listeners []net.Listener
 	for i := range count {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		t.Cleanup(func() { l.Close() })
-		hosts, listeners = append(hosts, Host{string(rune('a' + i)), l.Addr().String()}), append(listeners, l)
+		hosts, listeners = append(hosts, config.Host{Name: string(rune('a' + i)), Address: l.Addr().String()}), append(listeners, l)
 	}
 	for i, l := range listeners {
 		s, err := store.Open(t.TempDir())
 		check(t, err)
-		c := &Chip{State: t.TempDir(), Here: i, Key: make([]byte, 32), Founders: []string{"founder"}, Store: s, owner: new(owner)}
-		c.Cores, c.Hosts = []CoreType{{Type: "a", Count: count, Memory: 1 << 30, Clock: 1e9}}, hosts
+		c := &Chip{Dir: statedir.Dir{State: t.TempDir(), Here: i, Key: make([]byte, 32), Founders: []string{"founder"}, Store: s}}
+		c.owner = new(supervisor.Owner)
+		c.Cores, c.Hosts = []config.CoreType{{Type: "a", Count: count, Memory: 1 << 30, Clock: 1e9}}, hosts
 		for _, change := range changes {
 			change(c)
 		}
@@ -70,7 +74,7 @@ func TestAFolderIsNotSecuredOnAMinority(t *testing.T) {
 		c := rpcServers(t, 5, open)[0]
 		tree, err := c.Store.TakeInImage(t.TempDir())
 		check(t, err)
-		if err := c.secureHere(t.Context(), []image.Hash{tree}); (err == nil) != secured {
+		if err := c.Files().secureHere(t.Context(), []image.Hash{tree}); (err == nil) != secured {
 			t.Errorf("with %d hosts of 5: %v", open, err)
 		}
 	}
@@ -84,7 +88,7 @@ func TestAKernelAsksHostsThatWereLost(t *testing.T) {
 	if slices.Contains(chips[0].Layout().Members(), 3) {
 		t.Fatal("the host is a member")
 	}
-	_, err = chips[0].Disk().Read(h)
+	_, err = chips[0].Files().Disk().Read(h)
 	check(t, err)
 }
 
@@ -97,8 +101,8 @@ func TestHostsThatShareAStoreKeepASpare(t *testing.T) {
 	})
 	tree, err := chips[0].Store.TakeInImage(t.TempDir())
 	check(t, err)
-	check(t, chips[0].Secure(context.Background(), tree))
-	if !store.Store(chips[0].spare()).Has(tree) {
+	check(t, chips[0].Files().Secure(context.Background(), tree))
+	if !store.Store(chips[0].Spare()).Has(tree) {
 		t.Error("there is no second copy")
 	}
 }
@@ -125,7 +129,7 @@ func TestPruneKeepsAFolderThatOnlyStoresHave(t *testing.T) {
 		check(t, os.Mkdir(c.State, 0o700))
 	})
 	tree := noise(t, chips[0], 1)
-	check(t, chips[0].Secure(t.Context(), tree))
+	check(t, chips[0].Files().Secure(t.Context(), tree))
 	for i, c := range chips {
 		check(t, os.Rename(c.State, c.State+".moved"))
 		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
@@ -148,11 +152,11 @@ func TestAFolderThatIsRefusedBurdensNobody(t *testing.T) {
 			}
 		})
 		tree := noise(t, chips[0], 10)
-		if chips[0].secureHere(t.Context(), []image.Hash{tree}) == nil {
+		if chips[0].Files().secureHere(t.Context(), []image.Hash{tree}) == nil {
 			t.Fatal("it was secured")
 		}
 		for i, c := range chips {
-			if len(c.notedTrees()) > 0 {
+			if len(c.NotedTrees()) > 0 {
 				t.Errorf("host %d of %d would have the others fetch it", i, count)
 			}
 		}
@@ -175,7 +179,7 @@ func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
 		}
 	})
 	taken := 0
-	for chips[0].secureHere(t.Context(), []image.Hash{noise(t, chips[0], 1)}) == nil {
+	for chips[0].Files().secureHere(t.Context(), []image.Hash{noise(t, chips[0], 1)}) == nil {
 		taken++
 	}
 	if err := os.WriteFile(disk+"/log", make([]byte, 3<<20), 0o600); err != nil || taken < 8 {
@@ -184,14 +188,14 @@ func TestFoldersThatEachFitLeaveRoomForTheLogs(t *testing.T) {
 }
 
 func TestASilentHostIsNotAskedForEachFile(t *testing.T) {
-	chips := rpcServers(t, 3, 2, func(c *Chip) { c.entry = 2 })
+	chips := rpcServers(t, 3, 2, func(c *Chip) { c.Entry = 2 })
 	silent.Clear()
 	before := hangUps.Load()
 	const files = 20
 	for i := range files {
 		h, err := chips[1].Store.Put(fmt.Append(nil, i))
 		check(t, err)
-		check(t, chips[0].fetch(h, chips[0].Store))
+		check(t, chips[0].Files().fetch(h, chips[0].Store))
 	}
 	if calls := hangUps.Load() - before; calls > files*3/4 {
 		t.Errorf("it was called %d times", calls)
@@ -217,7 +221,7 @@ func TestAHostResumesBesideOneStranger(t *testing.T) {
 func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
 	chips := rpcServers(t, 2, 2)
 	tree := noise(t, chips[0], 1)
-	check(t, chips[0].Secure(t.Context(), tree))
+	check(t, chips[0].Files().Secure(t.Context(), tree))
 	for i, c := range chips {
 		check(t, os.RemoveAll(c.State))
 		if _, err := c.Store.Prune(); err != nil || !c.Store.IsWhole(tree) {
@@ -229,18 +233,18 @@ func TestPruneKeepsTheFoldersOfHostsThatSeemRemoved(t *testing.T) {
 func TestHostsRefuseAJobOnlyIfNoneHasAllOfTheImage(t *testing.T) {
 	chips := rpcServers(t, 3, 3, func(c *Chip) { c.ImageName = "named" })
 	tree := noise(t, chips[0], 1)
-	check(t, chips[0].Secure(t.Context(), tree))
+	check(t, chips[0].Files().Secure(t.Context(), tree))
 	files, err := chips[0].Store.Contents(tree)
 	check(t, err)
 	lose := func(c *Chip) { _ = os.Remove(fmt.Sprint(c.Store, "/objects/", files[0])) } // one may have been late
 	client := *chips[0]
 	client.Image = tree
 	lose(chips[0])
-	check(t, client.CheckImageIsWhole())
+	check(t, client.Files().CheckImageIsWhole())
 	for _, c := range chips {
 		lose(c)
 	}
-	if client.CheckImageIsWhole() == nil {
+	if client.Files().CheckImageIsWhole() == nil {
 		t.Error("it passes for whole")
 	}
 }
@@ -256,7 +260,7 @@ func outsider(t *testing.T, host *Chip) *Chip {
 
 func TestALostImageIsKnownFromOutside(t *testing.T) {
 	chips := rpcServers(t, 3, 3, func(c *Chip) { c.ImageName, c.Image = "named", image.Sum([]byte("lost")) })
-	if err := outsider(t, chips[0]).CheckImageIsWhole(); err == nil || !strings.Contains(err.Error(), "has lost") {
+	if err := outsider(t, chips[0]).Files().CheckImageIsWhole(); err == nil || !strings.Contains(err.Error(), "has lost") {
 		t.Errorf("it says: %v", err)
 	}
 }
@@ -270,7 +274,7 @@ func TestAFolderFromOutsideThatIsTooLargeIsRefused(t *testing.T) {
 	check(t, err)
 	caller := outsider(t, rpcServers(t, 2, 2, func(c *Chip) { c.Store = small })[0])
 	// It is more than the sockets hold. A host that is unreachable would be tried for minutes.
-	if err := caller.push(t.Context(), []image.Hash{noise(t, caller, 40)}); err == nil || isUnreachable(err) || !strings.Contains(err.Error(), "is full") {
+	if err := caller.Files().push(t.Context(), []image.Hash{noise(t, caller, 40)}); err == nil || isUnreachable(err) || !strings.Contains(err.Error(), "is full") {
 		t.Errorf("it says: %v", err)
 	}
 }

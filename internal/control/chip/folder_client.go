@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/storage/folder"
+	"rookery/internal/wait"
 )
 
 // errOtherAccount says that the folder server has other rights than this process.
@@ -21,7 +22,9 @@ var errOtherAccount = errors.New("the folder server is another user's")
 // errHostLost says that no folder server is going to answer, although the chip may go on.
 var errHostLost = errors.New("this host has stopped")
 
-func (c *Chip) hasLostOwnHost() bool { return len(c.Hosts) > 1 && !c.IsOutside() && !c.running() }
+func (c *Chip) hasLostOwnHost() bool {
+	return len(c.Hosts) > 1 && !c.IsOutside() && !c.processes().Running()
+}
 
 // A handover is a client's connection to the folder server (folder_server.go), for one folder.
 type handover struct {
@@ -92,9 +95,9 @@ func (h *handover) connect(ctx context.Context) error {
 	var reply folderReply
 	var failure error
 	since, lost := time.Now(), false
-	err := until(ctx, func() bool {
+	err := wait.Until(ctx, func() bool {
 		reply, failure = h.offerOnce(ctx)
-		if failure != nil && !h.chip.running() {
+		if failure != nil && !h.chip.processes().Running() {
 			since = time.Now()
 		}
 		lost = failure != nil && h.chip.hasLostOwnHost()
@@ -106,7 +109,7 @@ func (h *handover) connect(ctx context.Context) error {
 	case lost:
 		return errHostLost
 	case failure != nil:
-		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.chip.folderServer().lastWords())
+		return fmt.Errorf("the chip's folder server does not answer (%w): %s", failure, h.chip.FolderProcess().LastWords())
 	case reply.OtherAccount:
 		err = errOtherAccount
 	case reply.NotServed:

@@ -18,10 +18,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/process"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // Each host of a chip that stays up has one folder server, a process that its supervisor keeps running. A client hands it
@@ -37,8 +39,8 @@ const (
 	folderSocket = "folders.socket" // in processes/
 	// folderLinger is how long the chip's cache of a folder stays warm after its last job.
 	folderLinger = 10 * time.Minute
-	// lockerFlag says that the server has been given the sockets of a folder.Locker, from lockerFD on.
-	lockerFlag, lockerFD = "--locker", 3
+	// lockerFD is the first of the sockets of a folder.Locker, if the server has been given them.
+	lockerFD = 3
 )
 
 type folderRequest struct {
@@ -60,10 +62,8 @@ type folderRecord struct {
 	Top   folder.Top
 }
 
-func (c *Chip) folderServer() process { return process(c.path("processes/folders")) }
-
 // FolderServer returns the pid of this host's folder server, or 0.
-func (c *Chip) FolderServer() int { return c.folderServer().pid() }
+func (c *Chip) FolderServer() int { return c.FolderProcess().PID() }
 
 // serveFolders is the life of a folder server.
 func serveFolders(state string, flags []string) error {
@@ -76,10 +76,10 @@ func serveFolders(state string, flags []string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.folderServer().claim(); err != nil || c.isDown() {
+	if err := c.FolderProcess().Claim(); err != nil || c.processes().IsDown() {
 		return err
 	}
-	if err := c.checkBuild(); err != nil {
+	if err := c.CheckBuild(); err != nil {
 		return err
 	}
 	listener, err := c.listenForFolders()
@@ -88,13 +88,13 @@ func serveFolders(state string, flags []string) error {
 	}
 	config := c.FolderConfig(len(c.Hosts) > 1)
 	config.Linger, config.Began, config.Ended = folderLinger, c.recordFolder, c.forgetFolder
-	if slices.Contains(flags, lockerFlag) {
+	if slices.Contains(flags, process.LockerFlag) {
 		config.Locker = folder.OpenLocker(lockerFD, lockerFD+1)
 	}
 	pool, limits := folder.NewPool(config), &recentLimits{chip: c}
-	records, _ := os.ReadDir(c.path("folders")) // without them, the folders are out of reach until `attach`
+	records, _ := os.ReadDir(c.Path("folders")) // without them, the folders are out of reach until `attach`
 	for _, record := range records {
-		go c.resumeFolder(pool, filepath.Join(c.path("folders"), record.Name()))
+		go c.resumeFolder(pool, filepath.Join(c.Path("folders"), record.Name()))
 	}
 	go func() {
 		for {
@@ -107,9 +107,9 @@ func serveFolders(state string, flags []string) error {
 			go serveFolderClient(pool, limits, conn)
 		}
 	}()
-	isDisowned := c.folderServer().watchClaim()
-	for wanted := true; wanted && sleep(ctx, time.Second); {
-		wanted = !isDisowned() && !c.isDown() && !isGone(c.path("processes/"+folderSocket))
+	isDisowned := c.FolderProcess().WatchClaim()
+	for wanted := true; wanted && wait.Sleep(ctx, time.Second); {
+		wanted = !isDisowned() && !c.processes().IsDown() && !hostfile.IsGone(c.Path("processes/"+folderSocket))
 	}
 	// The chip keeps each change until it has been synced. So this only tidies up, and a disk that hangs must not hold it up.
 	time.AfterFunc(2*time.Second, func() { os.Exit(0) })
@@ -119,7 +119,7 @@ func serveFolders(state string, flags []string) error {
 
 // atFolderSocket gives the socket's address, by way of a descriptor, since an address may have only 108 bytes.
 func atFolderSocket[T any](c *Chip, use func(*net.UnixAddr) (T, error)) (none T, _ error) {
-	dir, err := os.Open(c.path("processes"))
+	dir, err := os.Open(c.Path("processes"))
 	if err != nil {
 		return none, err
 	}
@@ -204,7 +204,7 @@ func receiveDescriptor(conn *net.UnixConn) (*os.File, error) {
 }
 
 func (c *Chip) folderRecordPath(f foldermsg.Folder) string {
-	return c.path(fmt.Sprintf("folders/%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
+	return c.Path(fmt.Sprintf("folders/%x-%x-%x-%x", f.Account, f.Top.Device, f.Top.Inode, f.Top.Birth))
 }
 
 func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
@@ -214,7 +214,7 @@ func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
 	var text bytes.Buffer
 	err := gob.NewEncoder(&text).Encode(folderRecord{o, top})
 	if old, _ := os.ReadFile(c.folderRecordPath(o.Folder)); err == nil && !bytes.Equal(old, text.Bytes()) {
-		_ = os.Mkdir(c.path("folders"), 0o700) // if it is missing still, the write says so
+		_ = os.Mkdir(c.Path("folders"), 0o700) // if it is missing still, the write says so
 		if c.Durability == instance.Power {
 			err = errors.Join(hostfile.Write(c.folderRecordPath(o.Folder), text.Bytes()), hostfile.SyncDir(c.State))
 		} else {

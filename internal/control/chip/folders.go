@@ -110,7 +110,7 @@ func (c *Chip) JobFiles() store.ForFolders {
 	if c.Fleeting {
 		return store.ForFolders{Store: c.Store.Private(c.State), Unsynced: true}
 	}
-	return c.ForFolders()
+	return c.Files().ForFolders()
 }
 
 // contents implements folder.Contents.
@@ -133,10 +133,10 @@ func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	}
 	if c.chip.hasLostOwnHost() {
 		outside := *c.chip
-		outside.Here, outside.entry = instance.Outside, c.chip.Here
-		return outside.Secure(ctx, trees...)
+		outside.Here, outside.Entry = instance.Outside, c.chip.Here
+		return outside.Files().Secure(ctx, trees...)
 	}
-	return c.chip.Secure(ctx, trees...)
+	return c.chip.Files().Secure(ctx, trees...)
 }
 
 // spareTurn keeps this process's fetches from meeting at the spare's own lock, which is tried only every 33 ms.
@@ -150,7 +150,7 @@ func (c contents) secureOnOneHost(files []image.Entry) error {
 	synced := make(chan error, 1)
 	go func() { synced <- c.Sync() }()
 	spareTurn.Lock()
-	err := c.chip.spare().KeepUsed(c.Store, hashes)
+	err := c.chip.Spare().KeepUsed(c.Store, hashes)
 	spareTurn.Unlock()
 	return errors.Join(err, <-synced)
 }

@@ -9,11 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/image"
+	"rookery/internal/wait"
 )
 
 // A host with an empty folder cannot tell whether the chip is new or the host is a replacement. Its
@@ -29,14 +31,14 @@ import (
 type greeting struct {
 	Process     string
 	Here        int
-	Description Description
+	Description config.Description
 	// The image is the chip's, or before there are Founders the one that this host was given.
 	Founders  []string
 	ImageName string
 	Image     image.Hash
 	Decrees   []members.Decree
 	// HostMemory is that of each of the Founders, or before there are any that of this host.
-	HostMemory []Bytes
+	HostMemory []config.Bytes
 	// Booted is the chip's, or before there are Founders the time by this host's clock.
 	Booted int64
 	Filed  map[string]string
@@ -60,10 +62,10 @@ const greetingTimeout = 3 * time.Second
 // found waits until there is a record, and returns a greeting that has it.
 func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record greeting, err error) {
 	c := o.chip.Load()
-	stopped := until(ctx, func() bool {
+	stopped := wait.Until(ctx, func() bool {
 		var heard []greeting
 		var silent []string
-		if c.isDown() {
+		if c.processes().IsDown() {
 			err = errTakenDown
 			return true
 		}
@@ -74,7 +76,7 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 			record, _ = mostAgreed(founded)
 		} else if len(silent) == 0 && c.Here == 0 {
 			if record = newRecord(heard); !c.IsUnfilled() { // a successor must make do with the hosts that are left
-				err = c.checkSpread()
+				err = c.CheckSpread()
 			}
 		} else if len(silent) > 0 {
 			waiting("waiting for " + strings.Join(silent, "; "))
@@ -107,7 +109,7 @@ func newRecord(all []greeting) (record greeting) {
 // with which this one could never make a chip.
 func (o *rpcServer) greetAll(ctx context.Context) (heard []greeting, silent []string, err error) {
 	c := o.chip.Load()
-	heard, errs, r := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts)), c.membership()
+	heard, errs, r := make([]greeting, len(c.Hosts)), make([]error, len(c.Hosts)), c.Membership()
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	_ = parallel.Each(len(c.Hosts), len(c.Hosts), func(host int) error {
@@ -158,7 +160,7 @@ func (c *Chip) quarrel(name string, g greeting, err error) error {
 	case errors.Is(err, instance.ErrRefused):
 		return err
 	case err != nil:
-	case !g.Description.sameButForHosts(c.Description) || g.Founders == nil && !sameNames(g.Description.Hosts, c.Hosts):
+	case !g.Description.SameButForHosts(c.Description) || g.Founders == nil && !config.SameNames(g.Description.Hosts, c.Hosts):
 		return fmt.Errorf("host %s describes another chip: give every host the same chip file and flags", name)
 	case g.Founders != nil && c.Founders != nil && !slices.Equal(g.Founders, c.Founders):
 		return fmt.Errorf("%s holds another chip than host %s runs: use an empty folder to join that one", c.State, name)

@@ -19,11 +19,11 @@ import (
 )
 
 // gather copies those files of a host's instances whose names have a prefix, into a folder that then looks like its state.
-// The host may be this one, and its instances may be running. The files that it has set aside (starts.go) look like
+// The host may be this one, and its instances may be running. The files that it has set aside (mixture.go) look like
 // other states, in asidesIn that folder.
 func (c *Chip) gather(ctx context.Context, host int, prefix, into string) error {
 	if host != c.Here {
-		return c.call(ctx, host, rpc{Verb: disks, Prefix: prefix}, func(conn net.Conn) error { return unpackDisks(impatient{conn}, into) })
+		return c.peers().call(ctx, host, rpc{Verb: disks, Prefix: prefix}, func(conn net.Conn) error { return unpackDisks(impatient{conn}, into) })
 	}
 	r, w := io.Pipe()
 	defer r.Close()
@@ -41,7 +41,7 @@ func (c *Chip) packDisks(w io.Writer, prefix string) error {
 	isChain := func(name string) bool { return wal.IsChain(path.Base(name)) || snapshot.IsChunk(path.Base(name)) }
 	for _, chains := range []bool{false, true} {
 		for _, name := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isChain(name) != chains }) {
-			data, _ := os.ReadFile(c.path(name)) // as much as there is before any error
+			data, _ := os.ReadFile(c.Path(name)) // as much as there is before any error
 			if len(data) == 0 {
 				continue
 			}

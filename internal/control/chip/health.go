@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"slices"
 	"time"
 
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
-	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // Watch asks so many instances a second how they are, in turn, so that it costs a large chip little.
@@ -23,8 +22,8 @@ var errTakenDown = errors.New("the chip was taken down before it was ready")
 // never be. It waits for as long as a fault lasts.
 func (c *Chip) Ready(ctx context.Context) (err error) {
 	waiting := c.All() // spares those that are up from being asked again and again
-	stopped := until(ctx, func() bool {
-		if c.isDown() {
+	stopped := wait.Until(ctx, func() bool {
+		if c.processes().IsDown() {
 			err = errTakenDown
 			return true
 		}
@@ -59,10 +58,10 @@ func (c *Chip) WatchWith(ctx context.Context, lookout *Lookout) error {
 }
 
 func (c *Chip) watch(ctx context.Context, which func() []int, lookout *Lookout) error {
-	for sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, time.Second) {
 		// All watchers look at the same instances in any one second, and only the first need do so if it finds nothing amiss.
 		second := time.Now().Truncate(time.Second)
-		if note, err := os.Stat(c.path(allWellName)); err == nil && note.ModTime().Equal(second) && lookout.isAtEase() {
+		if note, err := os.Stat(c.Path(allWellName)); err == nil && note.ModTime().Equal(second) && lookout.isAtEase() {
 			continue
 		}
 		groups := slices.Collect(slices.Chunk(which(), watchedEachSecond))
@@ -90,8 +89,8 @@ const allWellName = "all-well"
 
 // noteAllWell may fail, which only leaves the others to look for themselves.
 func (c *Chip) noteAllWell(second time.Time) {
-	if !c.IsOutside() && !c.IsTemporary() && os.WriteFile(c.path(allWellName), nil, 0o600) == nil {
-		_ = os.Chtimes(c.path(allWellName), second, second)
+	if !c.IsOutside() && !c.IsTemporary() && os.WriteFile(c.Path(allWellName), nil, 0o600) == nil {
+		_ = os.Chtimes(c.Path(allWellName), second, second)
 	}
 }
 
@@ -116,34 +115,5 @@ func (c *Chip) diagnose(instances []InstanceStatus) error {
 			}
 		}
 	}
-	return c.trouble()
-}
-
-// troubleLasts is how long a report stands. The supervisor repeats one that is still true.
-const troubleLasts = 2 * lastBackoff
-
-// reportTrouble is how the supervisor tells of an instance that never lives to answer for itself.
-func (c *Chip) reportTrouble(what string) {
-	if err := hostfile.Write(c.path("processes/trouble"), []byte(what)); err != nil {
-		log.Print(err)
-	}
-}
-
-func (c *Chip) clearTrouble() error { return remove(c.path("processes/trouble")) }
-
-func (c *Chip) trouble() error {
-	if c.IsOutside() {
-		return nil
-	}
-	if info, err := os.Stat(c.path("processes/trouble")); err == nil && time.Since(info.ModTime()) < troubleLasts {
-		what, _ := os.ReadFile(c.path("processes/trouble"))
-		return errors.New(string(what))
-	}
-	switch {
-	case c.isDescribed():
-		return checkDisk(c.State)
-	case len(c.Hosts) > 1:
-		return fmt.Errorf("this host's state in %s has been removed; the chip goes on if the other hosts can carry it", c.State)
-	}
-	return fmt.Errorf("%w in %s any more: its state has been removed", ErrNoChip, c.State)
+	return c.processes().Trouble()
 }

@@ -14,11 +14,13 @@ import (
 	"syscall"
 	"time"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
+	"rookery/internal/wait"
 )
 
 const (
@@ -61,7 +63,7 @@ type heartbeat struct {
 	// Marked says that its decrees are known to go on from the present disks: see history.go.
 	Marked bool
 	// Memory is what it has for the chip.
-	Memory Bytes
+	Memory config.Bytes
 	// Memo is the name of its supervisor's memos.
 	Memo replica.MemoName
 }
@@ -114,8 +116,8 @@ func (s *controller) update(change func()) {
 
 // heartbeat is for one who knows so many decrees, and wants to know how some hosts are heard.
 func (s *controller) heartbeat(known int, of ...int) heartbeat {
-	p, r := s.peer(s.chip.Here).heartbeat, s.chip.membership()
-	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.memo.Load())
+	p, r := s.peer(s.chip.Here).heartbeat, s.chip.Membership()
+	p.Process, p.Known, p.Hears, p.Memo = s.process, r.Len(), map[int]hearing{}, replica.MemoName(s.chip.owner.Memo.Load())
 	p.History, p.Asked = r.History(), map[int]int{}
 	s.update(func() {
 		for _, host := range of {
@@ -143,7 +145,7 @@ func (s *controller) fullHeartbeat(known int) heartbeat {
 // answerHeartbeats answers each number with a heartbeat.
 func (s *controller) answerHeartbeats(conn net.Conn, caller int) {
 	in, out := json.NewDecoder(conn), json.NewEncoder(conn)
-	for known := s.chip.membership().Len(); out.Encode(s.heartbeat(known, caller)) == nil && in.Decode(&known) == nil; {
+	for known := s.chip.Membership().Len(); out.Encode(s.heartbeat(known, caller)) == nil && in.Decode(&known) == nil; {
 		s.update(func() {
 			if p := s.peers[caller]; p != nil {
 				p.asked++
@@ -154,8 +156,8 @@ func (s *controller) answerHeartbeats(conn net.Conn, caller int) {
 
 // feelAll beats the time, and has every host felt from when it gets a place.
 func (s *controller) feelAll(ctx context.Context) {
-	for number, ok := 0, true; ok; number, ok = number+1, sleep(ctx, heartbeatEvery) {
-		r := s.chip.membership()
+	for number, ok := 0, true; ok; number, ok = number+1, wait.Sleep(ctx, heartbeatEvery) {
+		r := s.chip.Membership()
 		s.update(func() {
 			for host := len(s.peers); host < r.Hosts(); host++ {
 				if s.peers[host] = (&peer{turn: make(chan struct{}, 1)}); host != s.chip.Here {
@@ -171,17 +173,17 @@ func (s *controller) feelAll(ctx context.Context) {
 func (s *controller) feel(ctx context.Context, host int, p *peer) {
 	const seldom = 10 * time.Second
 	for ctx.Err() == nil {
-		address := s.chip.addressOf(host)
-		err := s.chip.call(ctx, host, rpc{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
+		address := s.chip.AddressOf(host)
+		err := s.chip.peers().call(ctx, host, rpc{Verb: keepFeeling, From: s.chip.Here}, func(conn net.Conn) error {
 			s.update(func() { p.estranged = false })
 			in, out := json.NewDecoder(conn), json.NewEncoder(conn)
 			_ = conn.SetDeadline(time.Now().Add(heartbeatPatience)) // it fails only if the read will
-			for soon, ok := false, in.Decode(new(heartbeat)) == nil; ok && s.chip.addressOf(host) == address; ok = s.awaitTurn(ctx, p, soon) {
+			for soon, ok := false, in.Decode(new(heartbeat)) == nil; ok && s.chip.AddressOf(host) == address; ok = s.awaitTurn(ctx, p, soon) {
 				var told heartbeat
 				asked := time.Now()
 				s.update(func() { p.reach.Ask(asked) })
 				_ = conn.SetDeadline(asked.Add(heartbeatPatience))
-				if out.Encode(s.chip.membership().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.membership().History()) {
+				if out.Encode(s.chip.Membership().Len()) != nil || in.Decode(&told) != nil || !told.History.Agrees(s.chip.Membership().History()) {
 					break
 				}
 				s.update(func() {
@@ -211,7 +213,7 @@ func (s *controller) feel(ctx context.Context, host int, p *peer) {
 			s.say(err.Error())
 		}
 		s.update(func() { p.estranged = estranged })
-		for waited := time.Duration(0); sleep(ctx, heartbeatEvery) && waited < seldom && !s.chip.membership().Concerns(host); {
+		for waited := time.Duration(0); wait.Sleep(ctx, heartbeatEvery) && waited < seldom && !s.chip.Membership().Concerns(host); {
 			waited += heartbeatEvery
 		}
 	}
@@ -221,7 +223,7 @@ func (s *controller) feel(ctx context.Context, host int, p *peer) {
 // earlier one in this folder, which has ended. The two would take each other's seats without end.
 func (s *controller) isReplaced() bool {
 	const heartbeats = 3 // more than can have been on their way
-	others, count := s.chip.others(s.chip.Here), 0
+	others, count := s.chip.Others(s.chip.Here), 0
 	for _, host := range others {
 		p := s.peer(host)
 		if now := p.Hears[s.chip.Here]; p.isHeard() && now.Process != s.process && now.Heartbeats >= p.rival.Heartbeats+heartbeats {
@@ -253,9 +255,9 @@ func (s *controller) examine(ctx context.Context) {
 		pace.Store(int64(pacer.Add(took)))
 		return nil
 	})
-	for was := ""; sleep(ctx, judgeEvery); {
+	for was := ""; wait.Sleep(ctx, judgeEvery); {
 		var others []members.Vitals
-		for _, host := range s.chip.others(s.chip.Here) {
+		for _, host := range s.chip.Others(s.chip.Here) {
 			if p := s.peer(host); p.isHeard() && p.Vitals.Processor > 0 {
 				others = append(others, p.Vitals)
 			}
@@ -298,7 +300,7 @@ func diskTrouble(err error) (full bool, broken string) {
 
 // judgeNetworks returns the median round trip to the other members, and the complaints of those to which it is far longer.
 func (s *controller) judgeNetworks() (usual time.Duration, complaints map[int]string) {
-	others, now := s.chip.others(s.chip.Here), time.Now()
+	others, now := s.chip.Others(s.chip.Here), time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	others = slices.DeleteFunc(others, func(host int) bool { return s.peers[host] == nil || s.peers[host].reach.Trip(now) == 0 })

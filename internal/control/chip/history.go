@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/storage/hostfile"
@@ -24,7 +23,7 @@ func (s *controller) checkMarked() error {
 	if s == nil {
 		return nil
 	}
-	r := s.chip.membership()
+	r := s.chip.Membership()
 	if r.IsMarkedBy(s.process) || slices.ContainsFunc(r.Layout().Members(), func(host int) bool {
 		p := s.peer(host)
 		return p.Marked && p.Known <= r.Len() || r.IsMarkedBy(p.Process)
@@ -43,19 +42,6 @@ func (s *controller) needsMark(r *members.Membership) bool {
 		p := s.peer(host)
 		return p.Marked && p.isHeard()
 	})
-}
-
-// greetings returns those of some hosts, as far as they answer and are of this chip.
-func (c *Chip) greetings(ctx context.Context, hosts []int) []greeting {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
-	defer cancel()
-	heard := make([]greeting, len(hosts))
-	_ = parallel.Each(len(hosts), max(1, len(hosts)), func(i int) error {
-		o, _ := c.askRPCServer(ctx, hosts[i], rpc{Verb: greet})
-		heard[i] = o.Greeting
-		return nil
-	})
-	return slices.DeleteFunc(heard, func(g greeting) bool { return g.Founders == nil || !slices.Equal(g.Founders, c.Founders) })
 }
 
 // mostAgreed returns the greeting whose decrees agree with those of the most, and how many they are. Of equals it takes the one that has most decrees.
@@ -85,13 +71,13 @@ func (outvoted) Error() string { return "this host is of a history that was give
 
 // checkHistory returns an outvoted, or nil.
 func (s *controller) checkHistory(ctx context.Context) error {
-	r := s.chip.membership()
+	r := s.chip.Membership()
 	most := len(r.Layout().Members())/2 + 1
 	estranged := slices.DeleteFunc(r.Layout().Members(), func(host int) bool { return !s.peer(host).estranged })
 	if len(estranged) < most {
 		return nil
 	}
-	heard := slices.DeleteFunc(s.chip.greetings(ctx, estranged), func(g greeting) bool { return members.Agree(g.Decrees, r.Decrees()) })
+	heard := slices.DeleteFunc(s.chip.peers().greetings(ctx, estranged), func(g greeting) bool { return members.Agree(g.Decrees, r.Decrees()) })
 	if theirs, backers := mostAgreed(heard); backers >= most {
 		return outvoted(theirs.Decrees)
 	}
@@ -101,11 +87,11 @@ func (s *controller) checkHistory(ctx context.Context) error {
 // giveWay has a host that has stopped take the others' decrees. Its instances' disks are then for wal/lineage.go to judge. But if
 // it has seen seats move that have not moved for the others, nobody can, and it leaves all as it is.
 func (c *Chip) giveWay(theirs outvoted) error {
-	if !c.membership().IsCoveredBy(theirs) {
+	if !c.Membership().IsCoveredBy(theirs) {
 		return fmt.Errorf("the chip has been put back to a backup, and %s is of the history that was given up, so this host stops: "+
-			"to have it join, start it with an empty folder, and run `rookery hosts add %s ADDRESS` if it is no member", c.State, c.hostName(c.Here))
+			"to have it join, start it with an empty folder, and run `rookery hosts add %s ADDRESS` if it is no member", c.State, c.HostName(c.Here))
 	}
-	if err := errors.Join(remove(c.voteFile()), hostfile.SyncDir(c.State)); err != nil {
+	if err := errors.Join(hostfile.Remove(c.voteFile()), hostfile.SyncDir(c.State)); err != nil {
 		return err
 	}
 	return instance.SaveMembership(c.Instances(), theirs)

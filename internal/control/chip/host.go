@@ -11,10 +11,17 @@ import (
 	"slices"
 	"sync"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/limits"
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
+	"rookery/internal/wait"
 )
 
 // Share describes one machine's share of a chip whose description names hosts.
@@ -73,7 +80,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	}
 	if c, err = s.join(ctx, open, o); err == errEnrolled {
 		closeRPCServer()
-		if <-closed; o.chip.Load().isDown() { // a new beginning would remove the mark
+		if <-closed; o.chip.Load().processes().IsDown() { // a new beginning would remove the mark
 			return nil
 		}
 		return beginAgain()
@@ -87,7 +94,7 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	}
 	defer c.Close()
 	err = s.watch(ctx, c, o.controller.Load(), slices.Contains(c.Founders, o.process))
-	stopErr := c.downHere(context.WithoutCancel(ctx))
+	stopErr := c.processes().Down(context.WithoutCancel(ctx))
 	o.busy.Lock() // for good
 	if c.isGivenUp() && stopErr == nil {
 		closeRPCServer()
@@ -116,63 +123,63 @@ func unlessStopped(ctx context.Context, err error) error {
 // open claims the folder, and returns the chip that it holds or that is to be made.
 func (s Share) open(state string) (c *Chip, err error) {
 	c, err = Open(state)
-	isNew := errors.Is(err, ErrNoChip)
+	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
 			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
 		}
 	} else if err == nil {
-		err = errors.Join(cmp.Or(c.checkBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), checkLimits(c.Description))
+		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
 	}
 	if err != nil {
 		return nil, err
 	}
-	if exists(c.replacedFile()) {
+	if hostfile.Exists(c.replacedFile()) {
 		return nil, c.replacedError()
 	}
 	c.KeyFile = s.KeyFile
 	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
-	if err := c.makePrivate(); err != nil {
+	if err := c.MakePrivate(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(c.path("processes"), 0o700); err != nil {
+	if err := os.MkdirAll(c.Path("processes"), 0o700); err != nil {
 		return nil, err
 	}
-	if err := c.rpcServer().claim(); err != nil {
+	if err := c.HostProcess().Claim(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
 	if isNew {
 		// New looks for the claim and writes its chip under this lock. So it has either seen the claim, or has finished.
-		err = c.exclusively(c.checkStillEmpty)
+		err = c.Exclusively(c.checkStillEmpty)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := remove(c.path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
+	if err := hostfile.Remove(c.Path("down")); err != nil { // now, so that a `down` which comes while this host waits is not lost
 		return nil, err
 	}
-	if err := remove(c.stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
+	if err := hostfile.Remove(c.Files().stockedFile()); err != nil { // it may have missed jobs, or lost files, since then
 		return nil, err
 	}
 	if _, err := store.Open(string(c.Store)); err != nil { // which makes one that has gone
 		return nil, err
 	}
 	if c.Founders == nil { // the folder may have waited to join another chip
-		return c, errors.Join(instance.ForgetMembership(c.Instances()), remove(c.voteFile()), instance.ForgetUnborn(c.State))
+		return c, errors.Join(instance.ForgetMembership(c.Instances()), hostfile.Remove(c.voteFile()), instance.ForgetUnborn(c.State))
 	}
 	c.Moves = c.Instances().Moves // it may have learnt some since it last started
 	c.noteMoves(s.Description.Hosts)
 	if err := c.publishAddresses(c.Moves); err != nil {
 		return nil, err
 	}
-	if r := c.membership(); r.Len() > 0 {
+	if r := c.Membership(); r.Len() > 0 {
 		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
 }
 
 func (c *Chip) checkStillEmpty() error {
-	if c.isDescribed() {
+	if c.IsDescribed() {
 		return fmt.Errorf("`rookery up` has just made another chip in %s: take that down and remove it, and give `up` only once this host has said that it waits", c.State)
 	}
 	return nil
@@ -183,7 +190,7 @@ func (s Share) agreesWith(c *Chip) error {
 	if d.Durability == "" {
 		d.Durability = c.Durability
 	}
-	if !d.sameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.hostName(c.Here) {
+	if !d.SameButForHosts(c.Description) || d.Hosts[s.Here].Name != c.HostName(c.Here) {
 		return fmt.Errorf("%s holds another chip, or another host's share: give the same chip file and name as before, or an empty folder", c.State)
 	}
 	if s.HostMemory != 0 && c.Here < len(c.HostMemory) && s.HostMemory < c.ownMemory() {
@@ -212,53 +219,53 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 			err = instance.BeginMembership(c.Instances())
 		}
 		if slices.Contains(c.Founders, o.process) {
-			flags, err = append(flags, firstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
-		} else if err == nil && c.IsUnfilled() && !slices.ContainsFunc(c.greetings(ctx, c.others(c.Here)), func(g greeting) bool { return g.Unfilled }) {
-			err = remove(c.path(unfilledFile)) // it has come too late to be told
+			flags, err = append(flags, process.FirstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
+		} else if err == nil && c.IsUnfilled() && !slices.ContainsFunc(c.peers().greetings(ctx, c.Others(c.Here)), func(g greeting) bool { return g.Unfilled }) {
+			err = hostfile.Remove(c.Path(statedir.UnfilledFile)) // it has come too late to be told
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.create(), c.publishAddresses(c.Moves), c.liftHolds(), remove(c.path("faults.json"))); err != nil {
+	if err := errors.Join(c.create(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
 		return nil, err
 	}
-	c.countStart()
-	if opened := o.chip.Load(); c.Here != opened.Here || !sameNames(c.Hosts, opened.Hosts) {
+	c.CountStart()
+	if opened := o.chip.Load(); c.Here != opened.Here || !config.SameNames(c.Hosts, opened.Hosts) {
 		return nil, errEnrolled
 	}
 	var st *controller
 	if len(c.Hosts) >= replica.LeastHosts {
-		if st, err = newController(&c, o.process, slices.Contains(flags, firstFlag), cmp.Or(s.HostMemory, hostMemory()), s.Say); err != nil {
+		if st, err = newController(&c, o.process, slices.Contains(flags, process.FirstFlag), cmp.Or(s.HostMemory, limits.HostMemory()), s.Say); err != nil {
 			return nil, err
 		}
 	}
-	if c.owner, err = newOwner(c.State, tiedFlag, flags...); err != nil {
+	if c.owner, err = supervisor.NewOwner(c.State, process.TiedFlag, flags...); err != nil {
 		return nil, err
 	}
 	o.controller.Store(st)
 	o.chip.Store(&c)
 	if st != nil {
-		st.run(open, slices.Contains(flags, firstFlag))
+		st.run(open, slices.Contains(flags, process.FirstFlag))
 		go c.followMoves(open, s.Description.Hosts)
 	}
 	remake := sync.OnceFunc(func() { c.Store.Remake(c.ImageName, c.Image) }) // hosts that share a store lose the image together
-	err = until(ctx, func() bool {
-		err := c.pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])
+	err = wait.Until(ctx, func() bool {
+		err := c.Files().pullTrees(ctx, []image.Hash{c.Image}, c.Layout().Members()[0])
 		if err != nil {
 			remake()
 			waiting(fmt.Sprintf("waiting for the image %q: %v", c.ImageName, err))
 		}
-		return err == nil || c.isDown()
+		return err == nil || c.processes().IsDown()
 	})
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.owner.proceed()
+	c.owner.Proceed()
 	// This is no reason to refuse: a service gives the same flags for ever, and of the hosts' images only the first counts.
 	if s.Image != "" {
-		if err := c.CheckImage(s.Image); err != nil {
+		if err := c.Files().CheckImage(s.Image); err != nil {
 			s.Say(fmt.Sprintf("%v, so --image %s is passed over: a chip keeps its image for good", err, s.Image))
 		}
 	}
@@ -275,7 +282,7 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 	go c.keepUnmixed(ctx, s.Say)
 	go c.heedSuccessions(ctx, st)
 	go func() {
-		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.hostName(c.Here), len(c.local()), len(c.All())))
+		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.HostName(c.Here), len(c.Local()), len(c.All())))
 		err := c.Ready(ctx)
 		if err == nil && s.Prepare != nil {
 			err = s.Prepare(ctx, c, founded)
@@ -283,27 +290,27 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 		if err == nil {
 			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)
-			err = c.watch(ctx, c.local, nil)
+			err = c.watch(ctx, c.Local, nil)
 		}
 		if unlessStopped(ctx, err) != nil && err != errTakenDown {
 			s.Say(err.Error())
 		}
 	}()
-	_ = until(ctx, func() bool { // both ends are good ones
+	_ = wait.Until(ctx, func() bool { // both ends are good ones
 		if st != nil && st.isReplaced() {
-			err = errors.Join(c.replacedError(), touch(c.replacedFile()))
+			err = errors.Join(c.replacedError(), hostfile.Touch(c.replacedFile()))
 		} else if st != nil {
 			err = st.checkHistory(ctx)
 		}
-		return err != nil || c.isDown() || !c.isDescribed()
+		return err != nil || c.processes().IsDown() || !c.IsDescribed()
 	})
 	return err
 }
 
 // replacedFile keeps a host from starting. A service starts it again and again, and it would stall its successor's kernels each time.
-func (c *Chip) replacedFile() string { return c.path("replaced") }
+func (c *Chip) replacedFile() string { return c.Path("replaced") }
 
 func (c *Chip) replacedError() error {
 	return fmt.Errorf("the other hosts know another process as host %s, so this one stops: if it is the right one, "+
-		"stop the other, remove %s, start this one, and run `rookery hosts add %[1]s ADDRESS`", c.hostName(c.Here), c.replacedFile())
+		"stop the other, remove %s, start this one, and run `rookery hosts add %[1]s ADDRESS`", c.HostName(c.Here), c.replacedFile())
 }

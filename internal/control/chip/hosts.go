@@ -10,10 +10,13 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // Description.Hosts are those that founded the chip. The membership says what has become of them, and who has come since.
@@ -34,7 +37,7 @@ const (
 
 // HostStatus is what `rookery hosts list` prints of one host.
 type HostStatus struct {
-	Host
+	config.Host
 	Member bool   `json:"member"`
 	State  string `json:"state"`
 	Reason string `json:"reason,omitempty"`
@@ -44,52 +47,15 @@ type HostStatus struct {
 	Vitals members.Vitals `json:"vitals,omitzero"`
 }
 
-// Layout says which instances there are now, and where.
-func (c *Chip) Layout() replica.Layout { return c.Instances().Layout() }
-
-func (c *Chip) membership() *members.Membership { return c.Instances().Membership() }
-
-// AllHosts lists the hosts by their places, members or not.
-func (c *Chip) AllHosts() []Host {
-	chip := c.Instances()
-	hosts := make([]Host, len(chip.Hosts))
-	copy(hosts, c.Hosts)
-	for i := range hosts {
-		hosts[i] = Host{cmp.Or(chip.Membership().Wish(i).Name, hosts[i].Name), chip.Hosts[i]}
-	}
-	return hosts
-}
-
-func (c *Chip) addressOf(host int) string { return c.AllHosts()[host].Address }
-
-func (c *Chip) hostName(host int) string {
-	if all := c.AllHosts(); host < len(all) {
-		return all[host].Name
-	}
-	return fmt.Sprint("number ", host)
-}
-
-// HostNamed returns a host's place among the hosts.
-func (c *Chip) HostNamed(name string) (int, error) {
-	if host := placeOf(c.AllHosts(), name); host >= 0 {
-		return host, nil
-	}
-	return 0, fmt.Errorf("this chip has no host %q", name)
-}
-
-func placeOf(hosts []Host, name string) int {
-	return slices.IndexFunc(hosts, func(h Host) bool { return h.Name == name })
-}
-
 // HostList asks every host at once how it is.
 func (c *Chip) HostList(ctx context.Context) []HostStatus { return askAfresh(ctx, c, c.feelHosts) }
 
 // askAfresh asks a second time if the first has brought decrees. A machine outside has its own from one host, which may be
 // cut off and know nothing of its removal.
 func askAfresh[T any](ctx context.Context, c *Chip, ask func(context.Context) T) T {
-	known := c.membership().Len()
+	known := c.Membership().Len()
 	answer := ask(ctx)
-	if c.IsOutside() && c.membership().Len() > known && ctx.Err() == nil {
+	if c.IsOutside() && c.Membership().Len() > known && ctx.Err() == nil {
 		return ask(ctx)
 	}
 	return answer
@@ -98,7 +64,7 @@ func askAfresh[T any](ctx context.Context, c *Chip, ask func(context.Context) T)
 func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	r := c.membership()
+	r := c.Membership()
 	hosts, layout := c.AllHosts(), r.Layout()
 	list := make([]HostStatus, r.Hosts())
 	heartbeats := make([]*heartbeat, len(list))
@@ -113,7 +79,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 		if !r.Concerns(host) {
 			return nil
 		}
-		o, err := c.askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
+		o, err := c.peers().askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
 		if c.IsOutside() {
 			c.Instances().Knowing(o.Heartbeat.Decrees)
 		}
@@ -147,7 +113,7 @@ func (c *Chip) feelHosts(ctx context.Context) []HostStatus {
 
 // AddHost asks for a host to be made a member as soon as it runs, or gives one that is known a new address. It reports
 // whether the host runs already.
-func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
+func (c *Chip) AddHost(ctx context.Context, h config.Host) (runs bool, err error) {
 	if _, _, err := net.SplitHostPort(h.Address); err != nil || h.Name == "" {
 		return false, fmt.Errorf("a host needs a name and an address like HOST:PORT, and has %q and %q", h.Name, h.Address)
 	}
@@ -155,9 +121,9 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	if other := c.nameIn(before); other != "" && other != h.Name {
 		return false, fmt.Errorf("it is host %s that answers at %s: each host needs an address of its own", other, h.Address)
 	}
-	host, err := c.wish(ctx, func(r *members.Membership, hosts []Host) (members.Wish, error) {
-		host := placeOf(hosts, h.Name)
-		taken := slices.IndexFunc(hosts, func(other Host) bool { return other.Address == h.Address })
+	host, err := c.wish(ctx, func(r *members.Membership, hosts []config.Host) (members.Wish, error) {
+		host := statedir.PlaceOf(hosts, h.Name)
+		taken := slices.IndexFunc(hosts, func(other config.Host) bool { return other.Address == h.Address })
 		switch {
 		case taken >= 0 && taken != host && r.Concerns(taken):
 			return members.Wish{}, fmt.Errorf("host %s has the address %s: remove that one first", hosts[taken].Name, h.Address)
@@ -175,7 +141,7 @@ func (c *Chip) AddHost(ctx context.Context, h Host) (runs bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	if _, err = c.askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, instance.ErrRefused) {
+	if _, err = c.peers().askRPCServer(ctx, host, rpc{Verb: greet}); errors.Is(err, instance.ErrRefused) {
 		return false, err
 	}
 	// One that was waiting to be added closes its port for a moment as soon as it learns of that.
@@ -191,8 +157,8 @@ func (c *Chip) whoAnswers(ctx context.Context, address string) string {
 func (c *Chip) greetAt(ctx context.Context, address string) (_ greeting, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	caller := &Chip{Here: instance.Outside, Key: c.Key, Build: c.Build}
-	caller.Hosts = []Host{{address, address}}
+	caller := &Chip{Dir: statedir.Dir{Here: instance.Outside, Key: c.Key, Build: c.Build}}
+	caller.Hosts = []config.Host{{Name: address, Address: address}}
 	o, err := caller.ask(ctx, 0, rpc{Verb: greet})
 	if err != nil {
 		return greeting{}, false
@@ -205,7 +171,7 @@ func (c *Chip) nameIn(g greeting) string {
 	if c.Founders == nil || !slices.Equal(g.Founders, c.Founders) {
 		return ""
 	}
-	return c.hostName(g.Here)
+	return c.HostName(g.Here)
 }
 
 // RemoveHost asks for a host to be drained, and not to be taken in again.
@@ -213,8 +179,8 @@ func (c *Chip) RemoveHost(ctx context.Context, name string) error {
 	if _, err := c.HostNamed(name); err != nil {
 		return err
 	}
-	_, err := c.wish(ctx, func(r *members.Membership, hosts []Host) (members.Wish, error) {
-		host := placeOf(hosts, name)
+	_, err := c.wish(ctx, func(r *members.Membership, hosts []config.Host) (members.Wish, error) {
+		host := statedir.PlaceOf(hosts, name)
 		if host < 0 {
 			return members.Wish{}, fmt.Errorf("the chip has been put back to a backup that has no host %q", name)
 		}
@@ -239,7 +205,7 @@ func countWanted(r *members.Membership) (count int) {
 }
 
 // wish has a wish decreed, which is made anew for each membership that it might follow. It returns the host that it is for.
-func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []Host) (members.Wish, error)) (host int, err error) {
+func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []config.Host) (members.Wish, error)) (host int, err error) {
 	const patience, longestPause = 30 * time.Second, 500 * time.Millisecond
 	if len(c.Hosts) < replica.LeastHosts {
 		return 0, fmt.Errorf("only a chip that began on %d hosts or more can change them: see docs/hosts.md", replica.LeastHosts)
@@ -251,11 +217,11 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []Ho
 	defer cancel()
 	// The chip may be put back to a backup between two tries, and its hosts must not then learn from here what was given up.
 	proposer := members.Proposer{Ask: func(ctx context.Context, host int, req members.Request) (members.Answer, error) {
-		o, err := c.askRPCServer(ctx, host, rpc{Verb: decide, Request: req, Known: len(req.Decrees)})
+		o, err := c.peers().askRPCServer(ctx, host, rpc{Verb: decide, Request: req, Known: len(req.Decrees)})
 		return o.Answer, err
 	}}
 	for err = members.ErrNoMajority; ctx.Err() == nil; time.Sleep(rand.N(longestPause)) {
-		r := c.membership()
+		r := c.Membership()
 		w, refusal := makeWish(r, c.AllHosts()[:r.Hosts()])
 		if refusal != nil {
 			return 0, refusal
@@ -264,7 +230,7 @@ func (c *Chip) wish(ctx context.Context, makeWish func(*members.Membership, []Ho
 		if next, err = proposer.Propose(ctx, r, members.Decree{Wish: w}); err != nil {
 			continue
 		}
-		c.proclaim(ctx, next)
+		c.peers().proclaim(ctx, next)
 		if next.Decrees()[r.Len()].Wish == w {
 			return w.Host, nil
 		}
@@ -282,77 +248,24 @@ func (c *Chip) AwaitHost(ctx context.Context, name string, member bool) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go func() { abort(c.AwaitAnother(ctx)) }()
-	err = until(ctx, func() bool {
-		c.catchUp(ctx)
-		r := c.membership()
+	err = wait.Until(ctx, func() bool {
+		c.peers().catchUp(ctx)
+		r := c.Membership()
 		// Where a member is yet to leave, the seats may not settle before another host has come.
 		settled := slices.ContainsFunc(r.Layout().Members(), func(host int) bool { return !r.Wish(host).Wanted }) || r.Layout().IsSettled()
 		// A plan that was made for the opposite wish may still be finished.
-		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && settled || r.Wish(host).Wanted != member || c.isDown()
+		return r.Layout().IsMember(host) == member && !r.Layout().Planning() && settled || r.Wish(host).Wanted != member || c.processes().IsDown()
 	})
-	if errors.Is(err, ErrAnotherChip) {
+	if errors.Is(err, statedir.ErrAnotherChip) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("the chip goes on with it by itself (see `rookery hosts list %s`): %w", c.Flags(), err)
 	}
-	if c.membership().Wish(host).Wanted == member {
+	if c.Membership().Wish(host).Wanted == member {
 		err = c.Ready(ctx)
 	}
-	if c.membership().Wish(host).Wanted != member {
+	if c.Membership().Wish(host).Wanted != member {
 		return fmt.Errorf("somebody has asked for the opposite for host %s meanwhile: see `rookery hosts list %s`", name, c.Flags())
 	}
 	return err
-}
-
-// askAcceptor is a members.Ask.
-func (c *Chip) askAcceptor(ctx context.Context, host int, req members.Request) (members.Answer, error) {
-	o, err := c.askRPCServer(ctx, host, rpc{Verb: decide, Request: req})
-	return o.Answer, err
-}
-
-// proclaim tells all hosts of new decrees at once, since two that differ in them do not work together. It waits only for
-// this one or, from outside, for any. One that misses them finds them in a heartbeat.
-func (c *Chip) proclaim(ctx context.Context, r *members.Membership) {
-	tell := func(host int) error {
-		ctx, cancel := context.WithTimeout(ctx, members.AskTime)
-		defer cancel()
-		_, err := c.askAcceptor(ctx, host, members.Request{Decrees: r.Decrees()})
-		return err
-	}
-	if c.IsOutside() {
-		c.Instances().Knowing(r.Decrees())
-		defer c.onAnyHost(tell)
-	} else {
-		defer tell(c.Here)
-	}
-	for host := range r.Hosts() {
-		if host != c.Here {
-			go tell(host)
-		}
-	}
-}
-
-// SlowDisk adds so much to each sync on a host.
-func (c *Chip) SlowDisk(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowDisks, host, d) })
-}
-
-// SlowNetwork adds so much to each round trip between a host and another.
-func (c *Chip) SlowNetwork(host int, d time.Duration) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { setDelay(&f.SlowNetworks, host, d) })
-}
-
-func setDelay(delays *map[int]time.Duration, host int, d time.Duration) {
-	if *delays == nil {
-		*delays = map[int]time.Duration{}
-	}
-	(*delays)[host] = d
-	if d == 0 {
-		delete(*delays, host)
-	}
-}
-
-// FillDisk has every write of a host's instances fail for want of room.
-func (c *Chip) FillDisk(host int) error {
-	return c.changeNetwork(nil, func(f *instance.Faults) { f.FullDisks = append(f.FullDisks, host) })
 }

@@ -12,10 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/hostfile/disktest"
+	"rookery/internal/wait"
 )
 
 func damage(t *testing.T, path, old, new string) {
@@ -31,12 +35,12 @@ func TestADamagedMembershipIsNotBelieved(t *testing.T) {
 	c := rpcServers(t, 4, 0)[0]
 	chip := c.Instances()
 	check(t, instance.SaveMembership(chip, []members.Decree{{Change: replica.Change{Kind: replica.Lose, Host: 3}}}))
-	damage(t, c.path("members.json"), `"host":3`, `"host":2`)
+	damage(t, c.Path("members.json"), `"host":3`, `"host":2`)
 	if members := c.Layout().Members(); !slices.Equal(members, []int{0, 1, 2}) {
 		t.Errorf("the members are %v", members)
 	}
 	check(t, instance.CheckMembership(chip))
-	damage(t, c.path("members.copy.json"), `"host":3`, `"host":2`)
+	damage(t, c.Path("members.copy.json"), `"host":3`, `"host":2`)
 	if instance.CheckMembership(chip) == nil {
 		t.Error("a host would start with no good copy")
 	}
@@ -44,17 +48,17 @@ func TestADamagedMembershipIsNotBelieved(t *testing.T) {
 
 // As New does, the test has found no host in the folder, and writes its chip while it holds the lock.
 func TestAHostKeepsOutOfAChipThatIsBeingMade(t *testing.T) {
-	opts := Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}
+	opts := Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}
 	c, err := plan(t.TempDir(), opts, instance.Crash)
 	check(t, err)
-	opts.Description.Hosts = []Host{{Name: "a", Address: "127.0.0.1:1"}}
+	opts.Description.Hosts = []config.Host{{Name: "a", Address: "127.0.0.1:1"}}
 	opened := make(chan error, 1)
-	check(t, c.exclusively(func() error {
+	check(t, c.Exclusively(func() error {
 		go func() {
 			_, err := Share{Options: opts}.open(c.State)
 			opened <- err
 		}()
-		check(t, until(t.Context(), func() bool { return len(opened) > 0 || exists(c.path("processes/host.lock")) }))
+		check(t, wait.Until(t.Context(), func() bool { return len(opened) > 0 || hostfile.Exists(c.Path("processes/host.lock")) }))
 		return c.create()
 	}))
 	if err := <-opened; err == nil || !strings.Contains(err.Error(), "another chip") {
@@ -63,36 +67,36 @@ func TestAHostKeepsOutOfAChipThatIsBeingMade(t *testing.T) {
 }
 
 func TestADamagedDescriptionIsRefused(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
 	check(t, err)
 	check(t, c.create())
 	_, err = Open(c.State)
 	check(t, err)
-	for _, name := range []string{"chip.json", descriptionCopy} {
-		damage(t, c.path(name), `"count": 3`, `"count": 7`)
+	for _, name := range []string{"chip.json", statedir.DescriptionCopy} {
+		damage(t, c.Path(name), `"count": 3`, `"count": 7`)
 		if again, err := Open(c.State); err != nil || again.Kernels() != 3 {
 			t.Fatalf("with a damaged %s the chip is not what it was: %v", name, err)
 		}
-		check(t, c.syncDescription())
+		check(t, c.SyncDescription())
 	}
-	damage(t, c.path("chip.json"), `"count": 3`, `"count": 7`)
-	damage(t, c.path(descriptionCopy), `"count": 3`, `"count": 7`)
+	damage(t, c.Path("chip.json"), `"count": 3`, `"count": 7`)
+	damage(t, c.Path(statedir.DescriptionCopy), `"count": 3`, `"count": 7`)
 	if _, err := Open(c.State); err == nil {
 		t.Error("it is believed")
 	}
 }
 
 func TestALostDescriptionIsMadeAnew(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Crash)
 	check(t, err)
 	check(t, c.create())
-	for _, name := range []string{"chip.json", descriptionCopy} {
-		check(t, remove(c.path(name)))
+	for _, name := range []string{"chip.json", statedir.DescriptionCopy} {
+		check(t, hostfile.Remove(c.Path(name)))
 		again, err := Open(c.State)
-		if err != nil || again.Birth != c.Birth || !IsState(c.State) {
+		if err != nil || again.Birth != c.Birth || !statedir.IsState(c.State) {
 			t.Fatalf("without %s the chip is not what it was: %v", name, err)
 		}
-		check(t, again.syncDescription())
+		check(t, again.SyncDescription())
 	}
 }
 
@@ -105,7 +109,7 @@ func TestAHostAnswersForNoOther(t *testing.T) {
 	if _, err := caller.ask(t.Context(), 2, rpc{Verb: listTrees}); err == nil {
 		t.Error("host b answers for c")
 	}
-	if _, err := c.AddHost(t.Context(), Host{"c", "localhost:" + port}); err == nil || !strings.Contains(err.Error(), "host b") {
+	if _, err := c.AddHost(t.Context(), config.Host{Name: "c", Address: "localhost:" + port}); err == nil || !strings.Contains(err.Error(), "host b") {
 		t.Errorf("giving c the address of b: %v", err)
 	}
 }
@@ -119,8 +123,8 @@ func TestAChipFileMovesAHostThatWasAdded(t *testing.T) {
 	}
 	start := func(filed, want string) {
 		t.Helper()
-		if c.noteMoves([]Host{{"d", filed}}); c.addressOf(3) != want {
-			t.Errorf("with %s in the file, it is at %s", filed, c.addressOf(3))
+		if c.noteMoves([]config.Host{{Name: "d", Address: filed}}); c.AddressOf(3) != want {
+			t.Errorf("with %s in the file, it is at %s", filed, c.AddressOf(3))
 		}
 	}
 	add("one:1")
@@ -159,7 +163,7 @@ func TestAnRPCEndsWhenItsHostFreezes(t *testing.T) {
 	frozen.State = t.TempDir()
 	go instance.ServeHost(t.Context(), silentRPCServer{frozen.Instances()}, listener)
 	caller := *chips[0]
-	caller.Hosts = []Host{caller.Hosts[0], {"b", listener.Addr().String()}}
+	caller.Hosts = []config.Host{caller.Hosts[0], {Name: "b", Address: listener.Addr().String()}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if _, err := caller.ask(ctx, 1, rpc{Verb: listTrees}); !isUnreachable(err) || ctx.Err() != nil {
@@ -174,8 +178,8 @@ func (silentRPCServer) Answer(ctx context.Context, _ net.Conn) { <-ctx.Done() }
 
 func TestAnRPCServerShowsLifeDuringAnRPC(t *testing.T) {
 	chips := rpcServers(t, 2, 2)
-	check(t, chips[1].exclusively(func() error { // which a kill waits for
-		return chips[0].call(t.Context(), 1, rpc{Verb: kill}, func(conn net.Conn) error {
+	check(t, chips[1].Exclusively(func() error { // which a kill waits for
+		return chips[0].peers().call(t.Context(), 1, rpc{Verb: kill}, func(conn net.Conn) error {
 			_, err := impatient{conn}.Read(make([]byte, 1))
 			return err
 		})
@@ -183,10 +187,10 @@ func TestAnRPCServerShowsLifeDuringAnRPC(t *testing.T) {
 }
 
 func TestReadyEndsWhenTheChipIsTakenDown(t *testing.T) {
-	c := &Chip{State: t.TempDir()}
-	c.Cores = []CoreType{{Count: 3}}
-	check(t, touch(c.path("chip.json")))
-	check(t, touch(c.path("down")))
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir()}}
+	c.Cores = []config.CoreType{{Count: 3}}
+	check(t, hostfile.Touch(c.Path("chip.json")))
+	check(t, hostfile.Touch(c.Path("down")))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	if err := c.Ready(ctx); err == nil || ctx.Err() != nil {
@@ -203,15 +207,15 @@ func TestDownStopsItsRelayLast(t *testing.T) {
 		caller.Hosts[host].Address = fmt.Sprintf("127.0.0.%d:1", host)
 	}
 	ended := make(chan error, 1)
-	check(t, chips[3].exclusively(func() error { // which holds that host up
+	check(t, chips[3].Exclusively(func() error { // which holds that host up
 		go func() { ended <- caller.Down(t.Context()) }()
-		err := until(t.Context(), func() bool { return chips[1].isDown() && chips[2].isDown() })
-		if chips[0].isDown() {
+		err := wait.Until(t.Context(), func() bool { return chips[1].processes().IsDown() && chips[2].processes().IsDown() })
+		if chips[0].processes().IsDown() {
 			t.Error("the relay has gone first")
 		}
 		return err
 	}))
-	if check(t, <-ended); !chips[0].isDown() || !chips[3].isDown() {
+	if check(t, <-ended); !chips[0].processes().IsDown() || !chips[3].processes().IsDown() {
 		t.Error("a host is left")
 	}
 }
@@ -230,7 +234,7 @@ func TestDownGoesThroughAHostThatIsNoMember(t *testing.T) {
 	}
 	check(t, caller.Down(t.Context()))
 	for host, c := range chips {
-		if !c.isDown() {
+		if !c.processes().IsDown() {
 			t.Errorf("host %d is left", host)
 		}
 	}
@@ -243,10 +247,10 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 	}
 	chips := rpcServers(t, 3, 3, func(c *Chip) {
 		c.State = fmt.Sprint(disk, "/", c.Here)
-		check(t, os.MkdirAll(c.path("processes"), 0o700))
+		check(t, os.MkdirAll(c.Path("processes"), 0o700))
 	})
 	for host, c := range chips { // an RPC server writes before it first answers
-		_, err := c.askRPCServer(t.Context(), host, rpc{Verb: greet})
+		_, err := c.peers().askRPCServer(t.Context(), host, rpc{Verb: greet})
 		check(t, err)
 	}
 	check(t, syscall.Mount("", disk, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
@@ -254,7 +258,7 @@ func TestDownEndsHostsWhoseDisksCannotBeWritten(t *testing.T) {
 	command.owner = nil
 	check(t, command.Down(t.Context()))
 	for host, c := range chips {
-		if !c.isDown() {
+		if !c.processes().IsDown() {
 			t.Errorf("host %d goes on", host)
 		}
 	}
@@ -280,7 +284,7 @@ func TestDownFindsAHostThatWasGivenAWrongAddress(t *testing.T) {
 	for _, c := range chips {
 		check(t, instance.SaveMembership(c.Instances(), []members.Decree{{Wish: members.Wish{Host: 1, Name: "b", Address: "127.0.0.1:3", Wanted: true}}}))
 	}
-	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+	if check(t, chips[0].Down(t.Context())); !chips[1].processes().IsDown() {
 		t.Error("it goes on")
 	}
 }
@@ -295,9 +299,9 @@ func TestDownFindsAHostWhoseWrongAddressIsGoneRound(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	check(t, until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
+	check(t, wait.Until(ctx, func() bool { _, found := chips[0].Instances().Detours(ctx)[1]; return found }))
 	check(t, instance.SaveMembership(chips[2].Instances(), wrong))
-	if check(t, chips[0].Down(t.Context())); !chips[1].isDown() {
+	if check(t, chips[0].Down(t.Context())); !chips[1].processes().IsDown() {
 		t.Error("it goes on")
 	}
 }
@@ -317,7 +321,7 @@ func TestNoDecreesAreTakenFromAnotherChip(t *testing.T) {
 	}
 	silent.Clear()
 	caller := outsider(t, chips[1])
-	if caller.catchUp(t.Context()); !slices.Equal(caller.Layout().Members(), []int{0, 1, 2}) {
+	if caller.peers().catchUp(t.Context()); !slices.Equal(caller.Layout().Members(), []int{0, 1, 2}) {
 		t.Errorf("the members are %v", caller.Layout().Members())
 	}
 }

@@ -13,7 +13,7 @@ import (
 // LoadKey reads a chip's secret from a file, and makes one if there is none. Hosts that share the file
 // system may all do that at once.
 func LoadKey(path string) ([]byte, error) {
-	if !exists(path) {
+	if !hostfile.Exists(path) {
 		draft, err := os.CreateTemp(filepath.Dir(path), ".key")
 		if err != nil {
 			return nil, fmt.Errorf("making the chip's key: %w; name a file for it with --key", err)

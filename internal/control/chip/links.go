@@ -63,7 +63,7 @@ func (c *Chip) brokenLinks(all []InstanceStatus) []BrokenLink {
 		for _, host := range slices.Sorted(maps.Keys(inst.hostDetours)) {
 			if e := ends(layout.HostOf(inst.ID), host); !ofHosts[e] {
 				ofHosts[e] = true
-				list = append(list, BrokenLink{"hosts", c.hostName(e[0]), c.hostName(e[1]), c.hostName(inst.hostDetours[host])})
+				list = append(list, BrokenLink{"hosts", c.HostName(e[0]), c.HostName(e[1]), c.HostName(inst.hostDetours[host])})
 			}
 		}
 	}

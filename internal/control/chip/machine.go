@@ -18,9 +18,9 @@ import (
 // interpreter took about 110 times as long as native code, and the translator about 2. See journal/translator.md.
 const EngineVariable = "ROOKERY_ENGINE"
 
-// factory makes the chip's kernels. Those of one process share its disk and its translator.
+// factoryOn makes the chip's kernels. Those of one process share its disk and its translator.
 func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
-	config := c.kernelConfig()
+	cfg := c.kernelConfig()
 	host.Disk = disk
 	host.Vouch = func() {
 		disk.Vouch()
@@ -34,7 +34,7 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {
-		k := kernel.New(config, id, host, send)
+		k := kernel.New(cfg, id, host, send)
 		k.Node().Stamp = recorder
 		return k
 	}
@@ -44,26 +44,26 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 const fewestCores = 8
 
 func (c *Chip) kernelConfig() node.Config {
-	config := node.Config{Image: c.Image, Pace: c.Pace, UserCounters: c.UserCounters, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1, JobBase: c.JobBase}
+	cfg := node.Config{Image: c.Image, Pace: c.Pace, UserCounters: c.UserCounters, LeastMoves: c.LeastMoves, ManyHosts: len(c.Hosts) > 1, JobBase: c.JobBase}
 	identity := c.Birth
 	if len(c.Founders) > 0 {
 		identity = c.Founders[0]
 	}
 	hash := image.Sum([]byte("boot " + identity))
-	config.Booted, config.BootID = c.Booted, [16]byte(hash[:])
+	cfg.Booted, cfg.BootID = c.Booted, [16]byte(hash[:])
 	if len(c.Hosts) == 0 { // hosts may differ, and come and go
-		config.HostCores = max(c.HostCores, fewestCores)
+		cfg.HostCores = max(c.HostCores, fewestCores)
 	}
-	config.PoolCores = c.FounderCores
-	config.Cores = make([]node.Core, c.Kernels())
-	for id := range config.Cores {
+	cfg.PoolCores = c.FounderCores
+	cfg.Cores = make([]node.Core, c.Kernels())
+	for id := range cfg.Cores {
 		core := c.Core(id)
-		config.Cores[id] = node.Core{
-			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.extensions(), Memory: uint64(core.Memory),
+		cfg.Cores[id] = node.Core{
+			Type: core.Type, Hertz: uint64(core.Clock), Extensions: core.Extensions(), Memory: uint64(core.Memory),
 		}
 	}
 	if c.HostMemory != nil {
-		c.shareMemory(config.Cores)
+		c.shareMemory(cfg.Cores)
 	}
-	return config
+	return cfg
 }

@@ -3,6 +3,8 @@ package chip
 import (
 	"fmt"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/limits"
 	"rookery/internal/kernel/node"
 )
 
@@ -15,20 +17,14 @@ const (
 	// translations, and the kernels of an instance that is being stood in for.
 	guestSixteenths = 10
 	// leastShare is the least that a kernel can start with.
-	leastShare = leastMemory
+	leastShare = config.LeastMemory
 )
 
-// hostMemory is all that this host has, or its control group.
-func hostMemory() Bytes {
-	total := min(numberAfter("/proc/meminfo", "MemTotal:"), unlimited>>10) << 10
-	return Bytes(min(total, cgroupLimit("memory", "memory.limit_in_bytes", "memory.max")))
-}
-
 // ownMemory is what this host has for the chip, if it is in a founder's place.
-func (c *Chip) ownMemory() Bytes { return min(c.HostMemory[c.Here], c.OwnMemory) }
+func (c *Chip) ownMemory() config.Bytes { return min(c.HostMemory[c.Here], c.OwnMemory) }
 
 // memoryHere is what this host has for the chip, or 0 if that is not known.
-func (c *Chip) memoryHere() Bytes {
+func (c *Chip) memoryHere() config.Bytes {
 	if c.OwnMemory != 0 || len(c.HostMemory) == 0 {
 		return c.OwnMemory
 	}
@@ -36,29 +32,29 @@ func (c *Chip) memoryHere() Bytes {
 }
 
 // memoryForTranslations is what each instance may keep of those that the store cannot take, or 0 if that is not known.
-func (c *Chip) memoryForTranslations() Bytes {
+func (c *Chip) memoryForTranslations() config.Bytes {
 	const part = 8
 	hosts := max(1, len(c.HostMemory))
-	return c.memoryHere() / part / Bytes((c.Layout().Instances()+hosts-1)/hosts)
+	return c.memoryHere() / part / config.Bytes((c.Layout().Instances()+hosts-1)/hosts)
 }
 
 // guestMemory is what guests may use of one of so many hosts, and how many kernels at most share that.
-func (d Description) guestMemory(host Bytes, hosts int) (_ Bytes, kernels int) {
+func guestMemory(d config.Description, host config.Bytes, hosts int) (_ config.Bytes, kernels int) {
 	instances := (d.Layout().Instances() + hosts - 1) / hosts
 	return forGuests(host, instances), (d.Kernels() + hosts - 1) / hosts
 }
 
-func forGuests(host Bytes, instances int) Bytes {
-	return (host - min(host, Bytes(instances*memoryEach))) / 16 * guestSixteenths
+func forGuests(host config.Bytes, instances int) config.Bytes {
+	return (host - min(host, config.Bytes(instances*limits.MemoryEach))) / 16 * guestSixteenths
 }
 
 // shareOf is what a core with so much memory puts into a pool, whose cores together have wanted.
-func shareOf(core uint64, guests Bytes, wanted float64) uint64 {
+func shareOf(core uint64, guests config.Bytes, wanted float64) uint64 {
 	return max(uint64(float64(core)*min(1, float64(guests)/wanted)), uint64(leastShare))
 }
 
-func (d Description) checkHostMemory(host Bytes) error {
-	if guests, kernels := d.guestMemory(host, max(1, len(d.Hosts))); guests < Bytes(kernels)*leastShare {
+func checkHostMemory(d config.Description, host config.Bytes) error {
+	if guests, kernels := guestMemory(d, host, max(1, len(d.Hosts))); guests < config.Bytes(kernels)*leastShare {
 		return fmt.Errorf("%d MiB of the host's memory leave nothing for the guests of %d kernels: raise --host-memory, or use fewer kernels",
 			host>>20, kernels)
 	}
@@ -69,7 +65,7 @@ func (d Description) checkHostMemory(host Bytes) error {
 // proportion if the host has too little.
 func (c *Chip) shareMemory(cores []node.Core) {
 	founded := c.Description
-	founded.Hosts = make([]Host, len(c.HostMemory)) // as they were: the list grows, and shares must not change
+	founded.Hosts = make([]config.Host, len(c.HostMemory)) // as they were: the list grows, and shares must not change
 	if len(c.Hosts) == 0 {
 		founded.Hosts = nil
 	}
@@ -80,7 +76,7 @@ func (c *Chip) shareMemory(cores []node.Core) {
 	}
 	for id := range cores {
 		core := &cores[id]
-		guests, _ := founded.guestMemory(c.HostMemory[core.Pool], len(c.HostMemory))
+		guests, _ := guestMemory(founded, c.HostMemory[core.Pool], len(c.HostMemory))
 		core.Share = shareOf(core.Memory, guests, wanted[core.Pool])
 		if core.Share < core.Memory {
 			// Memory still bounds the kernel's tables, and those cost the host a few times what they are counted as.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/storage/folder"
 	"rookery/internal/storage/store"
 )
@@ -15,14 +16,14 @@ import (
 // ownFolders implements folder.OwnFolders.
 type ownFolders struct{}
 
-func (ownFolders) IsOwn(dir string) bool               { return IsState(dir) || store.IsStore(dir) }
+func (ownFolders) IsOwn(dir string) bool               { return statedir.IsState(dir) || store.IsStore(dir) }
 func (ownFolders) ForgedByName(dir, name string) bool  { return store.MakesStore(dir, name) }
-func (ownFolders) IsTrustedName(name string) bool      { return isDescriptionName(name) }
-func (ownFolders) ForgedByFile(name, file string) bool { return MakesState(name, file) }
+func (ownFolders) IsTrustedName(name string) bool      { return statedir.IsDescriptionName(name) }
+func (ownFolders) ForgedByFile(name, file string) bool { return statedir.MakesState(name, file) }
 
 // trustedFolders lists the chip's state, and those parts of its store and of that store's other chips that it can find.
 func (c *Chip) trustedFolders() []string {
-	others := slices.DeleteFunc(c.Store.Users(), func(dir string) bool { return !IsState(dir) })
+	others := slices.DeleteFunc(c.Store.Users(), func(dir string) bool { return !statedir.IsState(dir) })
 	return slices.Concat([]string{c.State}, c.Store.Parts(), others)
 }
 
@@ -65,7 +66,7 @@ func (c *Chip) CheckNotOwn(real string) error {
 	for dir, below := real, ""; ; dir, below = filepath.Dir(dir), filepath.Base(dir) {
 		info, _ := os.Stat(dir) // nil is the same file as no other
 		isTrusted := slices.ContainsFunc(trusted, func(other os.FileInfo) bool { return os.SameFile(info, other) })
-		if isTrusted || IsState(dir) || store.IsStore(dir) && (below == "" || store.IsPart(below)) {
+		if isTrusted || statedir.IsState(dir) || store.IsStore(dir) && (below == "" || store.IsPart(below)) {
 			return fmt.Errorf("a job cannot be given %s to write, since %s is Rookery's own: use a folder outside it", real, dir)
 		}
 		if dir == "/" {

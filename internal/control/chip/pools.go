@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"rookery/internal/codec"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // The pools of memory follow the kernels, when the hosts change and while one is out and others stand in for it. The presiding
@@ -29,8 +31,8 @@ func (s *controller) keepPools(ctx context.Context, first bool) {
 	if first {
 		told = founded
 	}
-	for sleep(ctx, poolsEvery) {
-		r := s.chip.membership()
+	for wait.Sleep(ctx, poolsEvery) {
+		r := s.chip.Membership()
 		layout := r.Layout()
 		heard := slices.DeleteFunc(layout.Members(), func(host int) bool { return !s.peer(host).isHeard() })
 		if !s.presides(r) || 2*len(heard) <= len(layout.Members()) {
@@ -44,7 +46,7 @@ func (s *controller) keepPools(ctx context.Context, first bool) {
 		standingIn = len(away) > 0
 		pools, known := founded, true
 		if standingIn || layout.Version() > 0 || slices.ContainsFunc(heard, s.hasShrunk) {
-			pools, known = s.chip.poolsOn(layout, away, func(host int) Bytes { return s.peer(host).Memory })
+			pools, known = s.chip.poolsOn(layout, away, func(host int) config.Bytes { return s.peer(host).Memory })
 		}
 		if !known || pools.Equal(told) && (told.Equal(founded) || time.Since(toldAt) < poolsAgain) {
 			continue
@@ -86,7 +88,7 @@ func (c *Chip) firstPools() (pools message.Regroup) {
 }
 
 // poolsOn reports false if the memory of some host is not known yet.
-func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(host int) Bytes) (pools message.Regroup, known bool) {
+func (c *Chip) poolsOn(layout replica.Layout, away map[int]int, memoryOf func(host int) config.Bytes) (pools message.Regroup, known bool) {
 	wanted, instances := map[int]float64{}, map[int]int{}
 	for id := range layout.Instances() {
 		host, moved := away[id]

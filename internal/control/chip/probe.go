@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/wait"
 )
 
 // A probe times a task again and again. One that is still under way counts for as long as it has taken so far.
@@ -24,7 +26,7 @@ const mostRests = 3
 var started = time.Now()
 
 func (p *probe) repeat(ctx context.Context, gap time.Duration, task func() error) {
-	for rests := 0; sleep(ctx, gap); {
+	for rests := 0; wait.Sleep(ctx, gap); {
 		if rests++; rests <= mostRests && p.mayRest != nil && p.mayRest() {
 			continue
 		}
@@ -74,12 +76,12 @@ var computed atomic.Uint64
 func (c *Chip) watchLoad(ctx context.Context, busy *atomic.Bool) {
 	const fairPart = 4
 	var before map[int]time.Duration // by pid
-	for since := time.Now(); sleep(ctx, heartbeatEvery); since = time.Now() {
+	for since := time.Now(); wait.Sleep(ctx, heartbeatEvery); since = time.Now() {
 		var used time.Duration
 		now := map[int]time.Duration{}
 		pids := []int{os.Getpid(), c.FolderServer()}
-		for _, id := range c.local() {
-			pids = append(pids, c.process(id).pid())
+		for _, id := range c.Local() {
+			pids = append(pids, c.Process(id).PID())
 		}
 		for _, pid := range pids {
 			now[pid] = processorTime(pid)

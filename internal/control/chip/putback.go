@@ -14,6 +14,7 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
+	"rookery/internal/wait"
 )
 
 // An instance still has each file that it has read (store/putback.go). So it puts back whatever of those the store loses: when
@@ -25,23 +26,23 @@ import (
 const noInstance = -1
 
 // fetchFromInstances is for a file that no store has. It fails with store.ErrNotYet while an instance may still bring it back.
-func (c *Chip) fetchFromInstances(h image.Hash, into store.Receiver, asker int) error {
+func (f Files) fetchFromInstances(h image.Hash, into store.Receiver, asker int) error {
 	instance.Await(fmt.Sprintf("file %v, which the store has lost and an instance may still have", h))
 	defer instance.Await("")
-	doubt := c.askInstancesFor(h, slices.DeleteFunc(c.local(), func(id int) bool { return id == asker }))
-	if !c.Store.Has(h) {
-		hosts := c.sources()
+	doubt := f.askInstancesFor(h, slices.DeleteFunc(f.Local(), func(id int) bool { return id == asker }))
+	if !f.Store.Has(h) {
+		hosts := f.sources()
 		doubts := make([]error, len(hosts))
 		_ = parallel.Each(len(hosts), len(hosts), func(i int) error {
-			_, doubts[i] = c.ask(context.Background(), hosts[i], rpc{Verb: putBack, Hashes: []image.Hash{h}})
+			_, doubts[i] = f.askRPCServer(context.Background(), hosts[i], rpc{Verb: putBack, Hashes: []image.Hash{h}})
 			return nil
 		})
 		doubt = errors.Join(doubt, errors.Join(doubts...))
 	}
-	if c.Store.Has(h) {
-		return c.Store.CopyTo(into, []image.Hash{h})
+	if f.Store.Has(h) {
+		return f.Store.CopyTo(into, []image.Hash{h})
 	}
-	err := c.fetch(h, into)
+	err := f.fetch(h, into)
 	if errors.Is(err, errNoCopy) && doubt != nil {
 		return fmt.Errorf("%w: %w", store.ErrNotYet, doubt)
 	}
@@ -49,39 +50,39 @@ func (c *Chip) fetchFromInstances(h image.Hash, into store.Receiver, asker int) 
 }
 
 // askInstancesFor has some of this host's instances put a file back. If it fails, one that has not done so may yet.
-func (c *Chip) askInstancesFor(h image.Hash, ids []int) error {
+func (f Files) askInstancesFor(h image.Hash, ids []int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 	defer cancel()
 	const atOnce = 8 // each may write a copy of its own
 	doubts := make([]error, len(ids))
 	_ = parallel.Each(len(ids), atOnce, func(i int) error {
-		if doubts[i] = instance.AskToPutBack(ctx, c.Instances(), ids[i], h); c.Store.Has(h) {
+		if doubts[i] = instance.AskToPutBack(ctx, f.Instances(), ids[i], h); f.Store.Has(h) {
 			cancel()
 		}
 		return ctx.Err()
 	})
-	if c.Store.Has(h) {
+	if f.Store.Has(h) {
 		return nil
 	}
 	return cmp.Or(cmp.Or(doubts...), ctx.Err())
 }
 
 // keepStored is an instance's watch over the files that it has read.
-func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
+func (f Files) keepStored(ctx context.Context, disk *store.Disk) {
 	const (
 		lookEvery = 2500 * time.Millisecond
 		// restShare keeps hundreds of instances that have read much from taking much of the host's time.
 		restShare = 1000
 	)
 	// No call can fail for want of the image's index, so a kernel would halt. Hence it is read before any kernel wants it.
-	disk.Hold(c.Image)
+	disk.Hold(f.Image)
 	var whole time.Time // when the store last had them all
 	var lost []image.Hash
-	for rest := lookEvery; sleep(ctx, rest); {
-		if rest = lookEvery; !c.Store.ChangedSince(whole) {
+	for rest := lookEvery; wait.Sleep(ctx, rest); {
+		if rest = lookEvery; !f.Store.ChangedSince(whole) {
 			continue
 		}
-		if c.putBack(disk, lost...) != nil { // only now, since whoever was emptying the store would have stumbled over them
+		if f.putBack(disk, lost...) != nil { // only now, since whoever was emptying the store would have stumbled over them
 			rest = time.Minute
 		}
 		began := time.Now()
@@ -93,20 +94,20 @@ func (c *Chip) keepStored(ctx context.Context, disk *store.Disk) {
 
 // keepSpares gives each file that an instance has read a second copy in the state folder, within seconds. A replay cannot do without
 // those files, and the store has only one copy of the image's. It returns when ctx is done and it has tried once more.
-func (c *Chip) keepSpares(ctx context.Context, disk *store.Disk) {
+func (f Files) keepSpares(ctx context.Context, disk *store.Disk) {
 	// All are gone through again now and then, since spares that nobody has wanted for long make way for others.
 	const lookEvery, renewEvery = 2500 * time.Millisecond, 10 * time.Minute
 	kept, renewed := 0, time.Now()
-	for running := !c.Fleeting; running; {
-		running = sleep(ctx, lookEvery)
+	for running := !f.Fleeting; running; {
+		running = wait.Sleep(ctx, lookEvery)
 		if time.Since(renewed) > renewEvery {
 			kept, renewed = 0, time.Now()
 		}
 		used := disk.Used()
-		if kept == len(used) || !c.needsSpares() {
+		if kept == len(used) || !f.needsSpares() {
 			continue
 		}
-		err := c.spare().KeepUsed(c.Store, used[kept:])
+		err := f.Spare().KeepUsed(f.Store, used[kept:])
 		if err != nil {
 			log.Print(err)
 		}
@@ -115,16 +116,16 @@ func (c *Chip) keepSpares(ctx context.Context, disk *store.Disk) {
 }
 
 // needsSpares reports that no host is known to have another store. Hosts that share one have spares of their jobs' files already.
-func (c *Chip) needsSpares() bool {
-	_, err := os.Stat(string(c.spare()))
-	return len(c.Hosts) < 2 || err == nil
+func (f Files) needsSpares() bool {
+	_, err := os.Stat(string(f.Spare()))
+	return len(f.Hosts) < 2 || err == nil
 }
 
-func (c *Chip) putBack(disk *store.Disk, files ...image.Hash) error {
+func (f Files) putBack(disk *store.Disk, files ...image.Hash) error {
 	if len(files) == 0 {
 		return nil
 	}
-	err := disk.PutBack(c.ForFolders().Reserved, files...)
+	err := disk.PutBack(f.ForFolders().Reserved, files...)
 	if err != nil {
 		log.Print(err)
 	}

@@ -7,14 +7,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/replication/instance"
 )
 
 func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
-	c, err := plan(t.TempDir(), Options{Description: Description{Cores: []CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Power)
+	c, err := plan(t.TempDir(), Options{Description: config.Description{Cores: []config.CoreType{{Type: "a", Count: 3, Memory: 1 << 30, Clock: 1e9}}}, Store: rpcServers(t, 1, 0)[0].Store}, instance.Power)
 	check(t, err)
 	check(t, c.create())
-	lock, err := os.Create(string(c.process(1)) + ".lock")
+	lock, err := os.Create(string(c.Process(1)) + ".lock")
 	check(t, err)
 	defer lock.Close()
 	// Linux names no holder for this kind of lock either.
@@ -29,7 +30,7 @@ func TestAChipInAnotherContainerIsLeftAlone(t *testing.T) {
 	refuses("wipe", c.Wipe(1))
 	refuses("resume", c.Resume(1))
 	refuses("exec", c.CheckUsable())
-	if c.isDown() || c.process(1).held() || c.lookAt(t.Context(), 1, glance).State == Down {
+	if c.processes().IsDown() || c.Process(1).Held() || c.lookAt(t.Context(), 1, glance).State == Down {
 		t.Error("it is marked, or shown as down")
 	}
 }

@@ -40,10 +40,10 @@ type History struct {
 // Remains reads the disks of this host, of every other that answers, and of any in other state folders. It changes none
 // of them, and works on copies in the folder scratch.
 func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r Remains, err error) {
-	if err := c.checkBuild(); err != nil {
+	if err := c.CheckBuild(); err != nil {
 		return r, err
 	}
-	sources := c.sources() // before any decree is learned: a host that has been removed since may have the only copy of a file
+	sources := c.Files().sources() // before any decree is learned: a host that has been removed since may have the only copy of a file
 	var others []*Chip
 	for _, folder := range folders {
 		other, err := Open(folder)
@@ -54,7 +54,7 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 			return r, fmt.Errorf("%s is not the state of another host of this chip", folder)
 		}
 		others = append(others, other)
-		c.Instances().Knowing(other.membership().Decrees()) // it may have joined since this host last ran
+		c.Instances().Knowing(other.Membership().Decrees()) // it may have joined since this host last ran
 	}
 	var copies []string
 	next := func() string {
@@ -68,12 +68,12 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 		}
 	}
 	r.Troubles = c.gatherRunning(ctx, others, next)
-	if !c.IsOutside() && c.membership().Len() == 0 && instance.CheckMembership(c.Instances()) != nil {
+	if !c.IsOutside() && c.Membership().Len() == 0 && instance.CheckMembership(c.Instances()) != nil {
 		r.Troubles = append(r.Troubles, fmt.Sprintf("%s is missing or damaged, so any host that has joined the chip may have been left out; "+
-			"run `rookery host` on another, or name a copy of its state folder", c.path("members.json")))
+			"run `rookery host` on another, or name a copy of its state folder", c.Path("members.json")))
 	}
 	for _, other := range others {
-		if other.Here >= c.membership().Hosts() {
+		if other.Here >= c.Membership().Hosts() {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("left out %s, whose host is of another history than %s: one of them is from before a restore", other.State, c.State))
 		} else if err := other.gather(ctx, other.Here, "", next()); err != nil {
 			return r, err
@@ -83,10 +83,10 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 	for _, dir := range copies {
 		aside = append(aside, asidesIn(dir)...)
 	}
-	c.remakeImage()
+	c.Files().remakeImage()
 	r.Disk = c.Store.Disk()
 	r.Disk.GivesUp = true // a file that stays unreadable must not keep all others from being saved
-	sources = append(sources, slices.DeleteFunc(c.sources(), func(host int) bool { return slices.Contains(sources, host) })...)
+	sources = append(sources, slices.DeleteFunc(c.Files().sources(), func(host int) bool { return slices.Contains(sources, host) })...)
 	caller := *c
 	caller.anyHistory = true
 	r.Disk.Fetch = func(h image.Hash, into store.Receiver) error { return caller.fetchOnce(ctx, h, into, others, sources) }
@@ -101,14 +101,14 @@ func (c *Chip) Remains(ctx context.Context, folders []string, scratch string) (r
 // This host's membership may be old or lost, so it goes on to the hosts that those have heard of.
 func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() string) (troubles []string) {
 	var failures []error // by host
-	for len(failures) < c.membership().Hosts() {
+	for len(failures) < c.Membership().Hosts() {
 		var heard []greeting
-		for host, known := len(failures), c.membership().Hosts(); host < known; host++ {
+		for host, known := len(failures), c.Membership().Hosts(); host < known; host++ {
 			failures = append(failures, nil)
 			if host == c.Here || slices.ContainsFunc(named, func(other *Chip) bool { return other.Here == host }) {
 				continue
 			}
-			o, err := c.askRPCServer(ctx, host, rpc{Verb: greet})
+			o, err := c.peers().askRPCServer(ctx, host, rpc{Verb: greet})
 			if err == nil {
 				err = c.gather(ctx, host, "", next())
 			}
@@ -120,7 +120,7 @@ func (c *Chip) gatherRunning(ctx context.Context, named []*Chip, next func() str
 		c.Instances().Knowing(best.Decrees) // only now, since a host of another history would refuse one who has them
 	}
 	for host, err := range failures {
-		if err != nil && c.membership().Concerns(host) {
+		if err != nil && c.Membership().Concerns(host) {
 			troubles = append(troubles, fmt.Sprintf("left out the disks of %v; run `rookery host` there, or name a copy of its state folder", err))
 		}
 	}
@@ -152,7 +152,7 @@ func (c *Chip) fetchOnce(ctx context.Context, h image.Hash, into store.Receiver,
 	files := []image.Hash{h}
 	for _, other := range others { // pullFiles says what is still amiss
 		_ = other.Store.CopyTo(into, files)
-		_ = other.spare().Restore(into, files)
+		_ = other.Spare().Restore(into, files)
 	}
-	return c.pullFiles(ctx, into, files, hosts)
+	return c.Files().pullFiles(ctx, into, files, hosts)
 }

@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"sync/atomic"
 
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/kernel"
 	"rookery/internal/release"
 	"rookery/internal/replication/instance"
@@ -16,9 +15,6 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// bundlePrefix starts the names of the files that a halted kernel leaves in its instance's folder.
-const bundlePrefix = "halted."
-
 // A Bundle is the checkpoint and log of a kernel that halted.
 type Bundle struct {
 	Instance, Kernel int
@@ -26,10 +22,9 @@ type Bundle struct {
 }
 
 func bundles(state string) (list []Bundle) {
-	reports, _ := fs.Glob(os.DirFS(state), "instances/*/"+bundlePrefix+"k*.txt")
-	for _, name := range reports {
+	for _, name := range statedir.HaltReports(state) {
 		b := Bundle{state: state}
-		if _, err := fmt.Sscanf(name, "instances/%d/"+bundlePrefix+"k%d", &b.Instance, &b.Kernel); err == nil {
+		if _, err := fmt.Sscanf(name, "instances/%d/"+statedir.BundlePrefix+"k%d", &b.Instance, &b.Kernel); err == nil {
 			list = append(list, b)
 		}
 	}
@@ -43,7 +38,7 @@ func (c *Chip) Bundles() []Bundle { return bundles(c.State) }
 func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, missed error) {
 	for _, host := range c.Layout().Members() {
 		if host != c.Here {
-			missed = errors.Join(missed, c.gather(ctx, host, bundlePrefix, into))
+			missed = errors.Join(missed, c.gather(ctx, host, statedir.BundlePrefix, into))
 		}
 	}
 	return append(c.Bundles(), bundles(into)...), missed
@@ -52,13 +47,13 @@ func (c *Chip) AllBundles(ctx context.Context, into string) (all []Bundle, misse
 // Replay executes a bundle in this process. The failure is the panic or divergence that it meets, and err says why it could not be done.
 // Unlike a kernel, it does not wait for a file that only a host which is away, or an instance which is paused, may have.
 func (c *Chip) Replay(b Bundle) (failure, err error) {
-	c.remakeImage()
-	chip, disk := c.Instances(), c.Disk()
+	c.Files().remakeImage()
+	chip, disk := c.Instances(), c.Files().Disk()
 	chip.State, disk.GivesUp = b.state, true
 	var away atomic.Pointer[error]
 	fetch := disk.Fetch
 	disk.Fetch = func(h image.Hash, into store.Receiver) error {
-		err := c.fetchOnce(context.Background(), h, into, nil, c.sources())
+		err := c.fetchOnce(context.Background(), h, into, nil, c.Files().sources())
 		if err != nil && !isUnreachable(err) {
 			err = fetch(h, into) // which asks the instances too
 		}

@@ -5,16 +5,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 )
 
 // startRescuer is instance.Config's StartRescuer.
 func (c *Chip) startRescuer(id int, conn *os.File) (kill func(), err error) {
-	pid, err := launch{args: []string{rescuerCommand, c.State}, stdin: conn, output: c.process(id).log()}.start()
+	pid, err := process.Launch{Args: []string{process.RescuerCommand, c.State}, Stdin: conn, Output: c.Process(id).Log()}.Start()
 	return func() {
 		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
-		go reap(pid)                     // which takes as long as a sync hangs
+		go process.Reap(pid)             // which takes as long as a sync hangs
 	}, err
 }
 
@@ -26,6 +28,6 @@ func serveRescues(state string) error {
 	}
 	chip := c.Instances()
 	return instance.ServeRescues(chip, os.Stdin, func(id int) replica.Memo {
-		return copyMemo(id, chip.Layout(), c.process(id), c.supervisor())
+		return supervisor.CopyMemo(id, chip.Layout(), c.Process(id), c.SupervisorProcess())
 	})
 }

@@ -17,7 +17,7 @@ type JobRoot struct {
 // Making a root and securing it takes time in proportion to the image. So each is noted, in roots/, under a key
 // that stands for all that it was made from. Losing a note only costs that time again.
 
-func (c *Chip) rootNote(key image.Hash) string { return c.path("roots/" + key.String()) }
+func (c *Chip) rootNote(key image.Hash) string { return c.Path("roots/" + key.String()) }
 
 // SecuredRoot returns the root that was noted under a key, if this machine's store still has it.
 func (c *Chip) SecuredRoot(key image.Hash) (root JobRoot, found bool) {

@@ -3,15 +3,15 @@ package chip
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"rookery/internal/control/chip/statedir"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/harness/stamp"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
@@ -115,44 +115,37 @@ type sighting struct {
 	LostFile     bool
 }
 
-// unreachableError is the failure of an RPC that may not have been done.
-type unreachableError struct{ error }
-
-func (e unreachableError) Unwrap() error { return e.error }
-
-func isUnreachable(err error) bool { return errors.As(err, new(unreachableError)) }
-
 // carryOut does an RPC on this host.
 func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	switch e.Verb {
 	case pull:
-		return outcome{Store: c.Store.Identity()}, c.pullTrees(ctx, e.Hashes, e.From)
+		return outcome{Store: c.Store.Identity()}, c.Files().pullTrees(ctx, e.Hashes, e.From)
 	case bring:
-		return o, c.bringTrees(ctx, e.Hashes, e.From)
+		return o, c.Files().bringTrees(ctx, e.Hashes, e.From)
 	case lacks:
 		o.Lacking = c.Store.Lacking(e.Hashes)
 		return o, nil
 	case putBack:
 		for _, h := range e.Hashes {
-			err = errors.Join(err, c.askInstancesFor(h, c.local()))
+			err = errors.Join(err, c.Files().askInstancesFor(h, c.Local()))
 		}
 		return o, err
 	case secure:
-		if err := c.bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
+		if err := c.Files().bringTrees(ctx, e.Hashes, c.Here); err != nil { // which shows that they are whole
 			return o, err
 		}
 		if err := c.Store.Sync(); err != nil {
 			return o, err
 		}
-		return o, c.secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
+		return o, c.Files().secureHere(ctx, e.Hashes) // once: if this host is cut off, the caller has others to ask
 	case checkImage:
-		if err := c.CheckImageIsWhole(); err != nil {
+		if err := c.Files().CheckImageIsWhole(); err != nil {
 			o.ImageLost = err.Error()
 		}
 		return o, nil
 	case listTrees:
-		trees, err := c.readNotes()
-		if !slices.Contains(e.Hashes, sumOfTrees(trees)) {
+		trees, err := c.ReadNotes()
+		if !slices.Contains(e.Hashes, statedir.SumOfTrees(trees)) {
 			o.Trees = trees
 		}
 		o.Store = c.Store.Identity()
@@ -165,40 +158,40 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	case dropStamps:
 		return o, os.RemoveAll(c.ownStampsPath())
 	case stock:
-		return o, c.stockUp(ctx)
+		return o, c.Files().stockUp(ctx)
 	case look:
 		o.Faults, _ = c.faults(ctx) // instances cannot apply what cannot be read
 		o.Instances, o.Detours = c.lookHere(ctx, e.IDs, e.Depth), c.Instances().Detours(ctx)
-		o.Unstocked, o.Mixed, o.Disk = c.unstocked(), c.whyMixed(), c.diskUsage()
+		o.Unstocked, o.Mixed, o.Disk = c.Files().unstocked(), c.whyMixed(), c.diskUsage()
 		return o, nil
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)
 	case filled:
-		return o, errors.Join(remove(c.path(unfilledFile)), hostfile.SyncDir(c.State))
+		return o, errors.Join(hostfile.Remove(c.Path(statedir.UnfilledFile)), hostfile.SyncDir(c.State))
 	case resume:
-		return o, cmp.Or(c.checkInReach(), c.resumeHere(e.IDs))
+		return o, cmp.Or(c.processes().CheckInReach(), c.processes().Resume(e.IDs))
 	case down:
-		err = c.downHere(ctx)
-		o.Decrees = c.membership().Decrees() // which may have brought in a host that the caller does not know
+		err = c.processes().Down(ctx)
+		o.Decrees = c.Membership().Decrees() // which may have brought in a host that the caller does not know
 		return o, err
 	}
-	if err := c.checkInReach(); err != nil {
+	if err := c.processes().CheckInReach(); err != nil {
 		return o, err
 	}
-	return o, c.exclusively(func() error {
-		ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	return o, c.Exclusively(func() error {
+		ctx, cancel := context.WithTimeout(ctx, supervisor.ProcessTimeout)
 		defer cancel()
 		switch e.Verb {
 		case kill:
-			return c.killHere(ctx, e.IDs)
+			return c.processes().Kill(ctx, e.IDs)
 		case stopCleanly:
-			return c.stopHere(ctx, e.IDs)
+			return c.processes().Stop(ctx, e.IDs)
 		case wipe:
-			return c.wipeHere(ctx, e.IDs)
+			return c.processes().Wipe(ctx, e.IDs)
 		case restart:
 			return c.restartHere(ctx, e.IDs)
 		case pause:
-			return c.pauseHere(ctx, e.IDs)
+			return c.processes().Pause(ctx, e.IDs)
 		}
 		return fmt.Errorf("no RPC is called %q", e.Verb)
 	})
@@ -209,75 +202,7 @@ func (c *Chip) ask(ctx context.Context, host int, e rpc) (o outcome, err error) 
 	if host == c.Here {
 		return c.carryOut(ctx, e)
 	}
-	return c.askRPCServer(ctx, host, e)
-}
-
-func (c *Chip) askRPCServer(ctx context.Context, host int, e rpc) (o outcome, err error) {
-	return c.askWith(ctx, host, e, func(net.Conn) error { return nil })
-}
-
-// askWith has an RPC done on another host, and writes what is to follow it. The host may refuse before it has read all that.
-func (c *Chip) askWith(ctx context.Context, host int, e rpc, write func(net.Conn) error) (o outcome, err error) {
-	err = c.call(ctx, host, e, func(conn net.Conn) error {
-		failed := make(chan error, 1)
-		go func() { // it ends with the connection
-			if err := write(conn); err != nil {
-				failed <- err
-				conn.Close()
-			}
-		}()
-		err := json.NewDecoder(impatient{conn}).Decode(&o)
-		if err != nil && len(failed) > 0 {
-			return <-failed
-		}
-		return err
-	})
-	if err == nil && o.Error != "" {
-		err = fmt.Errorf("host %s: %s", c.hostName(host), o.Error)
-		if o.Unreachable {
-			err = unreachableError{err}
-		}
-	}
-	return o, err
-}
-
-// call sends an RPC to another host, and has the answer read.
-func (c *Chip) call(ctx context.Context, host int, e rpc, read func(net.Conn) error) error {
-	chip := c.Instances()
-	e.Identity = chip.Identity
-	var history members.History
-	if e.Verb != greet && !c.IsOutside() && !c.anyHistory {
-		history = chip.Membership().History()
-	}
-	conn, err := instance.CallRPCServer(ctx, chip, host, history)
-	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if err = json.NewEncoder(conn).Encode(e); err == nil {
-			err = read(conn)
-		}
-	}
-	silent.Store(host, err != nil)
-	if err != nil {
-		return unreachableError{fmt.Errorf("host %s: %w", c.hostName(host), err)}
-	}
-	return nil
-}
-
-// silent says of each host whether this process's last call to it failed.
-var silent sync.Map
-
-// answeringFirst puts those hosts last, for a caller whom any will do. A frozen one takes many seconds to fail, each time.
-func answeringFirst(hosts []int) []int {
-	var first, last []int
-	for _, host := range hosts {
-		if failed, _ := silent.Load(host); failed == true {
-			last = append(last, host)
-		} else {
-			first = append(first, host)
-		}
-	}
-	return append(first, last...)
+	return c.peers().askRPCServer(ctx, host, e)
 }
 
 // byHost calls do for each host that has any of the instances, all at once.
@@ -308,15 +233,4 @@ func (c *Chip) everywhere(ctx context.Context, v verb, ids []int) error {
 		_, err := c.ask(ctx, host, rpc{Verb: v, IDs: ids})
 		return err
 	})
-}
-
-// local lists the instances of this host.
-func (c *Chip) local() (ids []int) {
-	layout := c.Layout()
-	for id := range layout.Instances() {
-		if layout.Exists(id) && layout.HostOf(id) == c.Here {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

@@ -14,9 +14,10 @@ import (
 	"time"
 
 	"rookery/internal/replication/instance"
+	"rookery/internal/wait"
 )
 
-// RPC server answers the RPCs of other hosts.
+// HostProcess answers the RPCs of other hosts.
 type rpcServer struct {
 	chip       atomic.Pointer[Chip]       // is replaced when the chip is founded
 	controller atomic.Pointer[controller] // is set then, on a chip that can change its hosts
@@ -40,7 +41,7 @@ func (o *rpcServer) greeting() greeting {
 	}
 	return greeting{
 		Process: o.process, Here: c.Here, Description: c.Description, Founders: c.Founders, ImageName: c.ImageName, Image: c.Image,
-		Decrees: c.membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.mayBeMixed(),
+		Decrees: c.Membership().Decrees(), HostMemory: c.HostMemory, Booted: booted, Filed: c.Filed, Moves: c.Instances().Moves, Mixed: c.MayBeMixed(),
 		JobBase: c.JobBase, Succession: o.succession, Unfilled: c.IsUnfilled(), Weights: c.Weights, Cores: c.HostCores, FounderCores: c.FounderCores,
 	}
 }
@@ -73,13 +74,13 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
 	case e.Verb == greet:
 		answer.Greeting = o.greeting()
 	case e.Verb == send:
-		if err := c.sendFiles(conn, e.Hashes); err != nil {
+		if err := c.Files().sendFiles(conn, e.Hashes); err != nil {
 			log.Printf("sending files to %s: %v", conn.RemoteAddr(), err)
 		}
 		return
 	case e.Verb == receive:
 		stop := showLife(conn, s)
-		err = c.receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
+		err = c.Files().receiveFiles(io.MultiReader(decoder.Buffered(), impatient{conn}), e.Hashes)
 		stop()
 		if err != nil { // to hang up on what is unread would reset the connection, and lose the answer
 			defer io.Copy(io.Discard, impatient{conn})
@@ -90,7 +91,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
 		}
 		return
 	case c.owner == nil && e.Verb == down && o.isFor(e.Identity):
-		err = c.exclusively(c.markDown) // it has no instances yet, and will start none
+		err = c.Exclusively(c.processes().MarkDown) // it has no instances yet, and will start none
 	case c.owner == nil:
 		err = errors.New("it has not joined the chip yet")
 	case e.Identity != c.Instances().Identity:
@@ -101,7 +102,7 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
 	case e.Verb == keepFeeling && s != nil:
 		s.answerHeartbeats(conn, e.From)
 		return
-	case e.Verb == decide && e.Known > c.membership().Len():
+	case e.Verb == decide && e.Known > c.Membership().Len():
 		err = errors.New("it has yet to learn of some decrees")
 	case e.Verb == decide && s != nil:
 		answer.Answer = s.acceptor.Answer(e.Request)
@@ -122,7 +123,7 @@ func showLife(w io.Writer, s *controller) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var showing sync.WaitGroup
 	showing.Go(func() {
-		for sleep(ctx, time.Second) {
+		for wait.Sleep(ctx, time.Second) {
 			if s == nil || s.peer(s.chip.Here).Vitals.Disk < cutLimit/2 {
 				_, _ = io.WriteString(w, " ") // the answer will fail too
 			}

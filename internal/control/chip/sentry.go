@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // A new job should keep clear of the kernels that are blocked, and cannot afford to ask which they are. So a sentry on each
@@ -17,7 +20,7 @@ const blockedName = "blocked.json"
 
 // BlockedKernels lists those that have lately been seen to stand still while most others ran.
 func (c *Chip) BlockedKernels() (ids []int) {
-	if text, err := os.ReadFile(c.path(blockedName)); err == nil {
+	if text, err := os.ReadFile(c.Path(blockedName)); err == nil {
 		_ = json.Unmarshal(text, &ids)
 	}
 	return ids
@@ -25,9 +28,9 @@ func (c *Chip) BlockedKernels() (ids []int) {
 
 // standSentry keeps that list until ctx is done. It asks the chip only while it suspects something.
 func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
-	_ = os.Remove(c.path(blockedName))
+	_ = os.Remove(c.Path(blockedName))
 	var seen, listed []int
-	for pause := time.Second; sleep(ctx, pause); {
+	for pause := time.Second; wait.Sleep(ctx, pause); {
 		began, before := time.Now(), seen
 		if seen = nil; suspects() {
 			seen = c.statusOfKernels(ctx, glance).Holdup(nil).Kernels
@@ -41,23 +44,29 @@ func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
 			continue
 		}
 		if listed = lasting; len(listed) == 0 {
-			_ = os.Remove(c.path(blockedName))
+			_ = os.Remove(c.Path(blockedName))
 		} else if text, err := json.Marshal(listed); err == nil {
-			_ = hostfile.Write(c.path(blockedName), text)
+			_ = hostfile.Write(c.Path(blockedName), text)
 		}
 	}
+}
+
+// standSentryAlone is for the supervisor of a chip on one machine.
+func standSentryAlone(d *statedir.Dir) {
+	c := &Chip{Dir: *d}
+	c.standSentry(context.Background(), c.missesBackups)
 }
 
 // missesBackups reports whether a chip on one machine has an instance with backups that does not run, or may be cut off.
 // Otherwise every kernel has its quorum.
 func (c *Chip) missesBackups() bool {
 	layout := c.Layout()
-	return c.hasCuts(context.Background()) || slices.ContainsFunc(c.local(), func(id int) bool {
+	return c.hasCuts(context.Background()) || slices.ContainsFunc(c.Local(), func(id int) bool {
 		if layout.Keepers() > 0 && !layout.IsKeeper(id) {
 			return false
 		}
-		pid := c.process(id).pid()
-		return pid == 0 || isPaused(pid)
+		pid := c.Process(id).PID()
+		return pid == 0 || process.IsPaused(pid)
 	})
 }
 

@@ -13,7 +13,10 @@ import (
 	"strconv"
 	"strings"
 
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // UnderSlurm reports whether this process is a task of an srun.
@@ -59,7 +62,7 @@ func (s *Share) FromSlurm(ctx context.Context, shared string) (state string, err
 	for _, other := range names {
 		var text []byte
 		polls := 0
-		err := until(ctx, func() bool {
+		err := wait.Until(ctx, func() bool {
 			if polls++; polls == 50 {
 				s.Say(fmt.Sprintf("waiting for node %s to write in %s, which every node must be able to see", other, board))
 			}
@@ -73,7 +76,7 @@ func (s *Share) FromSlurm(ctx context.Context, shared string) (state string, err
 		if why, refused := strings.CutPrefix(string(text), refusalPrefix); refused {
 			return "", fmt.Errorf("node %s cannot start: %s", other, why)
 		}
-		s.Description.Hosts = append(s.Description.Hosts, Host{other, string(text)})
+		s.Description.Hosts = append(s.Description.Hosts, config.Host{Name: other, Address: string(text)})
 	}
 	return state, nil
 }
@@ -90,18 +93,18 @@ func (s *Share) checkStep(state string, nodes []string) error {
 	}
 	var members []string
 	for _, host := range c.Layout().Members() {
-		members = append(members, c.hostName(host))
+		members = append(members, c.HostName(host))
 	}
-	isStranger := func(node string) bool { return placeOf(c.AllHosts(), node) < 0 }
+	isStranger := func(node string) bool { return statedir.PlaceOf(c.AllHosts(), node) < 0 }
 	isAbsent := func(member string) bool { return !slices.Contains(nodes, member) }
 	if slices.ContainsFunc(nodes, isStranger) || slices.ContainsFunc(members, isAbsent) {
 		return fmt.Errorf("%s holds a chip of other nodes than %s: resume it with --nodelist=%s, or give another folder for a new chip",
 			state, strings.Join(nodes, ","), strings.Join(members, ","))
 	}
-	if s.Image == "" || c.hostName(c.Here) != members[0] { // as when the chip was founded, only the first host's image counts
+	if s.Image == "" || c.HostName(c.Here) != members[0] { // as when the chip was founded, only the first host's image counts
 		return nil
 	}
-	if err := c.CheckImage(s.Image); err != nil {
+	if err := c.Files().CheckImage(s.Image); err != nil {
 		return fmt.Errorf("%w: give another folder for a chip with the image %s", err, s.Image)
 	}
 	return nil

@@ -57,7 +57,7 @@ func (s *Stamps) Waits(ctx context.Context) (waits []stamp.Wait, missing int, er
 
 // askAll gives take one outcome at a time, and counts the hosts that failed.
 func (s *Stamps) askAll(ctx context.Context, v verb, take func(outcome)) (failed int) {
-	s.chip.catchUp(ctx)
+	s.chip.peers().catchUp(ctx)
 	hosts := slices.Concat(s.began, s.chip.Layout().Members())
 	slices.Sort(hosts)
 	var mu sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/chip/process"
 	"rookery/internal/machine"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
@@ -127,7 +128,7 @@ func (c *Chip) status(ctx context.Context, d depth) Status {
 	hosts := make(chan []HostStatus, 1)
 	go func() { hosts <- c.feelHosts(ctx) }()
 	s := c.statusOfKernels(ctx, d)
-	s.Hosts, s.Supervisor, s.FolderServer = <-hosts, c.supervisor().pid(), c.FolderServer()
+	s.Hosts, s.Supervisor, s.FolderServer = <-hosts, c.SupervisorProcess().PID(), c.FolderServer()
 	c.keepFromFalling(s.Kernels)
 	for _, k := range s.Kernels {
 		s.Counters = s.Counters.Plus(k.Counters)
@@ -201,7 +202,7 @@ func (c *Chip) query(ctx context.Context, ids []int, d depth) []InstanceStatus {
 		ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 		defer cancel()
 		o, err := c.ask(ctx, host, rpc{Verb: look, IDs: share, Depth: d})
-		name := c.hostName(host)
+		name := c.HostName(host)
 		for i, id := range share {
 			place, _ := slices.BinarySearch(ids, id)
 			s := &list[place]
@@ -242,11 +243,11 @@ func (c *Chip) lookHere(ctx context.Context, ids []int, d depth) []sighting {
 }
 
 func (c *Chip) lookAt(ctx context.Context, id int, d depth) (s sighting) {
-	s.InstanceStatus = InstanceStatus{ID: id, PID: c.process(id).pid(), Dir: c.Instances().Dir(id)}
+	s.InstanceStatus = InstanceStatus{ID: id, PID: c.Process(id).PID(), Dir: c.Instances().Dir(id)}
 	switch {
-	case s.PID == 0 && !c.process(id).isElsewhere():
+	case s.PID == 0 && !c.Process(id).IsElsewhere():
 		s.State = Down
-	case isPaused(s.PID):
+	case process.IsPaused(s.PID):
 		s.State = Paused
 	default:
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)

@@ -3,22 +3,22 @@ package chip
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
+	"rookery/internal/wait"
 )
 
 // A job's files go to every host that answers at the time (files.go), which may be just half of them. So each host notes the
@@ -28,65 +28,20 @@ import (
 // last changed, it has heard from every other member, and got all that they had. So a host that is taken away while all
 // are up never has the only copy of a folder. One that is leaving with a disk that hangs counts as lost: it has no copy to give.
 
-func (c *Chip) noteTrees(trees []image.Hash) error {
-	err := os.MkdirAll(c.path("trees"), 0o700)
-	for _, tree := range trees {
-		err = errors.Join(err, touch(filepath.Join(c.path("trees"), hex.EncodeToString(tree[:]))))
-	}
-	return errors.Join(err, hostfile.SyncDir(c.path("trees")), hostfile.SyncDir(c.State))
-}
-
-// notedTrees is readNotes for one that comes back to what it has overlooked.
-func (c *Chip) notedTrees() []image.Hash {
-	trees, _ := c.readNotes()
-	return trees
-}
-
-// readNotes lists the trees in order.
-func (c *Chip) readNotes() (trees []image.Hash, _ error) {
-	entries, err := os.ReadDir(c.path("trees"))
-	if errors.Is(err, os.ErrNotExist) { // a host that has none has no such folder
-		return nil, nil
-	}
-	for _, e := range entries {
-		if b, err := hex.DecodeString(e.Name()); err == nil && len(b) == len(image.Hash{}) {
-			trees = append(trees, image.Hash(b))
-		}
-	}
-	return trees, err
-}
-
-func sumOfTrees(trees []image.Hash) image.Hash {
-	var all []byte
-	for _, tree := range trees {
-		all = append(all, tree[:]...)
-	}
-	return image.Sum(all)
-}
-
-// sumOfNotes is zero if they cannot be read.
-func (c *Chip) sumOfNotes() image.Hash {
-	trees, err := c.readNotes()
-	if err != nil {
-		return image.Hash{}
-	}
-	return sumOfTrees(trees)
-}
-
 // stockedFile has the version of the Layout for which the host is stocked, or else why it is not.
-func (c *Chip) stockedFile() string { return c.path("stocked") }
+func (f Files) stockedFile() string { return f.Path("stocked") }
 
 // unstocked is empty if this host is stocked, and otherwise says why it is not.
-func (c *Chip) unstocked() string {
-	if len(c.Hosts) < 2 {
+func (f Files) unstocked() string {
+	if len(f.Hosts) < 2 {
 		return ""
 	}
 	const fetching = "its host has yet to get all of the jobs' folders"
-	text, _ := os.ReadFile(c.stockedFile())
+	text, _ := os.ReadFile(f.stockedFile())
 	switch version, err := strconv.Atoi(string(text)); {
 	case err != nil && len(text) > 0:
 		return fetching + ": " + string(text)
-	case err != nil || version != c.Layout().Version() || !c.Store.Has(c.Image): // an emptied store shows at once
+	case err != nil || version != f.Layout().Version() || !f.Store.Has(f.Image): // an emptied store shows at once
 		return fetching
 	}
 	return ""
@@ -94,42 +49,42 @@ func (c *Chip) unstocked() string {
 
 // stock fetches the trees that the other members have and this host lacks. It fails if one could not be reached.
 // apart says that one of them has another store.
-func (c *Chip) stock(ctx context.Context) (apart bool, failures error) {
-	return c.stockFrom(ctx, c.others(c.Here))
+func (f Files) stock(ctx context.Context) (apart bool, failures error) {
+	return f.stockFrom(ctx, f.Others(f.Here))
 }
 
 // restock is stock for a host that is stocked. It makes no call to those whose heartbeats show the same trees.
 func (s *controller) restock(ctx context.Context) (apart bool, failures error) {
 	c := s.chip
-	sum, identity := c.sumOfNotes(), c.Store.Identity()
+	sum, identity := c.SumOfNotes(), c.Store.Identity()
 	var unlike []int
-	for _, host := range c.others(c.Here) {
+	for _, host := range c.Others(c.Here) {
 		if p := s.peer(host); sum != (image.Hash{}) && p.isHeard() && p.Trees == sum {
 			apart = apart || store.AreApart(p.Store, identity)
 		} else {
 			unlike = append(unlike, host)
 		}
 	}
-	theyAre, failures := c.stockFrom(ctx, unlike)
+	theyAre, failures := c.Files().stockFrom(ctx, unlike)
 	return apart || theyAre, failures
 }
 
-func (c *Chip) stockFrom(ctx context.Context, hosts []int) (apart bool, failures error) {
+func (f Files) stockFrom(ctx context.Context, hosts []int) (apart bool, failures error) {
 	for _, host := range hosts {
-		if c.isLeavingHung(ctx, host) {
+		if f.isLeavingHung(ctx, host) {
 			continue
 		}
-		have := c.notedTrees()
+		have := f.NotedTrees()
 		asking, cancel := context.WithTimeout(ctx, hostTimeout)
-		o, err := c.ask(asking, host, rpc{Verb: listTrees, Hashes: []image.Hash{sumOfTrees(have)}})
+		o, err := f.askRPCServer(asking, host, rpc{Verb: listTrees, Hashes: []image.Hash{statedir.SumOfTrees(have)}})
 		cancel()
-		apart = apart || err == nil && store.AreApart(o.Store, c.Store.Identity())
+		apart = apart || err == nil && store.AreApart(o.Store, f.Store.Identity())
 		lacking := slices.DeleteFunc(o.Trees, func(tree image.Hash) bool {
 			_, found := slices.BinarySearchFunc(have, tree, func(a, b image.Hash) int { return slices.Compare(a[:], b[:]) })
 			return found
 		})
 		for some := range slices.Chunk(lacking, treesAtOnce) {
-			err = cmp.Or(err, c.stockTrees(ctx, some, host))
+			err = cmp.Or(err, f.stockTrees(ctx, some, host))
 		}
 		failures = errors.Join(failures, err)
 	}
@@ -140,35 +95,35 @@ func (c *Chip) stockFrom(ctx context.Context, hosts []int) (apart bool, failures
 const treesAtOnce = 512
 
 // stockTrees fetches trees and holds them. If any fails, it gets the others without it.
-func (c *Chip) stockTrees(ctx context.Context, trees []image.Hash, from int) error {
-	switch err := c.bringTrees(ctx, trees, from); {
+func (f Files) stockTrees(ctx context.Context, trees []image.Hash, from int) error {
+	switch err := f.bringTrees(ctx, trees, from); {
 	case err != nil && len(trees) > 1 && ctx.Err() == nil:
 		half := len(trees) / 2
-		return cmp.Or(c.stockTrees(ctx, trees[:half], from), c.stockTrees(ctx, trees[half:], from))
+		return cmp.Or(f.stockTrees(ctx, trees[:half], from), f.stockTrees(ctx, trees[half:], from))
 	case err != nil && !errors.Is(err, errNoCopy) || ctx.Err() != nil:
 		return cmp.Or(err, ctx.Err())
 	}
-	return c.holdTrees(trees) // what nobody has cannot be waited for, and the rest of its tree must still be kept
+	return f.holdTrees(trees) // what nobody has cannot be waited for, and the rest of its tree must still be kept
 }
 
 // isLeavingHung takes the host's own word. One that is only silent may have what nobody else has, and is waited for until it is lost.
-func (c *Chip) isLeavingHung(ctx context.Context, host int) bool {
-	r := c.membership()
+func (f Files) isLeavingHung(ctx context.Context, host int) bool {
+	r := f.Membership()
 	if r.Wish(host).Wanted {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	o, err := c.askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
+	o, err := f.askRPCServer(ctx, host, rpc{Verb: feel, Known: r.Len()})
 	return err == nil && o.Heartbeat.Vitals.Disk >= diskHangs
 }
 
 // stockUp is stock, and fails too while the host is not stocked for another reason.
-func (c *Chip) stockUp(ctx context.Context) error {
-	if _, err := c.stock(ctx); err != nil {
+func (f Files) stockUp(ctx context.Context) error {
+	if _, err := f.stock(ctx); err != nil {
 		return err
 	}
-	if why := c.unstocked(); why != "" {
+	if why := f.unstocked(); why != "" {
 		return errors.New(why)
 	}
 	return nil
@@ -201,7 +156,7 @@ type inventory struct {
 // missing lists what the store lacks. It fails if there may be more.
 func (v *inventory) missing() ([]image.Hash, error) {
 	began, changed := time.Now(), v.chip.Store.ChangedSince(v.whole)
-	trees, doubt := v.chip.readNotes()
+	trees, doubt := v.chip.ReadNotes()
 	for _, tree := range trees {
 		if v.listed[tree] {
 			continue
@@ -238,13 +193,13 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 			alarm()
 		}
 		if news && !again {
-			sleep(ctx, cleanerTime)
+			wait.Sleep(ctx, cleanerTime)
 			missing, _ = v.missing() // the last look tells
 		}
 		if _, err := store.Open(string(c.Store)); err != nil { // it may have gone altogether
 			return fmt.Errorf("%w: %w", store.ErrCannotKeep, err)
 		}
-		err := c.pullFiles(ctx, c.Store, missing, c.others(c.Here))
+		err := c.Files().pullFiles(ctx, c.Store, missing, c.Others(c.Here))
 		if err != nil && !errors.Is(err, errNoCopy) {
 			return err
 		}
@@ -258,7 +213,7 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 		for _, h := range c.Store.Lacking(missing) {
 			v.lost[h] = true
 		}
-		if err := errors.Join(c.Store.Sync(), c.claimStore(c.notedTrees()...)); err != nil {
+		if err := errors.Join(c.Store.Sync(), c.ClaimStore(c.NotedTrees()...)); err != nil {
 			return err
 		}
 	}
@@ -267,11 +222,11 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 // keepSpares is for a host whose store all the others share. That is one copy, and the host that made a job's spares may be gone.
 func (v *inventory) keepSpares() error {
 	c := v.chip
-	trees := slices.DeleteFunc(c.notedTrees(), func(tree image.Hash) bool { return v.spared[tree] || len(v.lost) > 0 && !c.Store.IsWhole(tree) })
+	trees := slices.DeleteFunc(c.NotedTrees(), func(tree image.Hash) bool { return v.spared[tree] || len(v.lost) > 0 && !c.Store.IsWhole(tree) })
 	if len(trees) == 0 {
 		return nil
 	}
-	if err := c.spare().Keep(c.Store, trees, c.Image); err != nil {
+	if err := c.Spare().Keep(c.Store, trees, c.Image); err != nil {
 		return err
 	}
 	for _, tree := range trees {
@@ -296,7 +251,7 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		if text == written {
 			return
 		}
-		if written = text; replaceFile(c.stockedFile(), text) != nil {
+		if written = text; replaceFile(c.Files().stockedFile(), text) != nil {
 			written = ""
 		}
 	}
@@ -304,7 +259,7 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		version, began := c.Layout().Version(), time.Now()
 		err := v.refill(ctx, func() { stocked = -1; write("") })
 		rest := max(routine, min(restShare*time.Since(began), time.Minute))
-		stock := c.stock
+		stock := c.Files().stock
 		if st != nil && stocked == version {
 			stock = st.restock
 		}
@@ -327,7 +282,7 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		}
 		st.noteStock(stocked == version, err)
 		hadImage := c.Store.Has(c.Image)
-		for ended := time.Now(); time.Since(ended) < rest && c.Layout().Version() == version && c.Store.Has(c.Image) == hadImage && sleep(ctx, lookEvery); {
+		for ended := time.Now(); time.Since(ended) < rest && c.Layout().Version() == version && c.Store.Has(c.Image) == hadImage && wait.Sleep(ctx, lookEvery); {
 		}
 	}
 }
@@ -336,7 +291,7 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 func replaceFile(path, text string) error {
 	err := os.WriteFile(path+".new", []byte(text), 0o600)
 	if err != nil {
-		return errors.Join(err, remove(path))
+		return errors.Join(err, hostfile.Remove(path))
 	}
 	return os.Rename(path+".new", path)
 }
@@ -346,7 +301,7 @@ func (s *controller) noteStock(stocked bool, err error) {
 	if s == nil {
 		return
 	}
-	sum, identity := s.chip.sumOfNotes(), s.chip.Store.Identity()
+	sum, identity := s.chip.SumOfNotes(), s.chip.Store.Identity()
 	s.update(func() { s.own.Trees, s.own.Store = sum, identity })
 	if !errors.Is(err, store.ErrCannotKeep) {
 		err = nil

@@ -12,8 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // A chip that has lost kernels is given up as a whole, since the others hold pages, names and grants of theirs. The hosts that are left
@@ -29,16 +31,6 @@ type Succession struct {
 	Next Options
 }
 
-const (
-	successionFile = "succession.json"
-	// unfilledFile is there from when a host records a Succession until the next chip has all that was saved of the last.
-	unfilledFile = "unfilled"
-	// PreviousFolder has the chip that an upgrade has replaced.
-	PreviousFolder = "previous"
-	// GivenUpFolder has the state of each chip that was given up, under its Name.
-	GivenUpFolder = "given-up"
-)
-
 // Name tells the chip from any other.
 func (c *Chip) Name() string {
 	if len(c.Founders) > 0 {
@@ -53,12 +45,12 @@ func (s Succession) ends(founders []string) bool {
 
 // readSuccession returns the last that a state folder has recorded, or the zero one.
 func readSuccession(state string) (s Succession, _ error) {
-	text, err := os.ReadFile(filepath.Join(state, successionFile))
+	text, err := os.ReadFile(filepath.Join(state, statedir.SuccessionFile))
 	if err == nil {
 		err = hostfile.UnmarshalSummed(text, &s)
 	}
-	if err != nil && !isGone(filepath.Join(state, successionFile)) {
-		return s, fmt.Errorf("reading %s in %s: %w", successionFile, state, err)
+	if err != nil && !hostfile.IsGone(filepath.Join(state, statedir.SuccessionFile)) {
+		return s, fmt.Errorf("reading %s in %s: %w", statedir.SuccessionFile, state, err)
 	}
 	return s, nil
 }
@@ -84,19 +76,19 @@ func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
 func (c *Chip) GiveUp(ctx context.Context, s Succession) (next *Chip, _ error) {
 	heirs := s.Next.Description.Hosts
 	_ = parallel.Each(len(heirs), len(heirs), func(i int) error { // one that misses it learns of it from the others
-		if host := placeOf(c.AllHosts(), heirs[i].Name); host != c.Here {
-			_, _ = c.askRPCServer(ctx, host, rpc{Verb: giveUp, Succession: &s})
+		if host := statedir.PlaceOf(c.AllHosts(), heirs[i].Name); host != c.Here {
+			_, _ = c.peers().askRPCServer(ctx, host, rpc{Verb: giveUp, Succession: &s})
 		}
 		return nil
 	})
 	if c.CheckSame() == nil {
-		if _, err := c.askRPCServer(ctx, c.Here, rpc{Verb: giveUp, Succession: &s}); err != nil && !c.isGivenUp() {
+		if _, err := c.peers().askRPCServer(ctx, c.Here, rpc{Verb: giveUp, Succession: &s}); err != nil && !c.isGivenUp() {
 			return nil, err
 		}
 	}
-	err := until(ctx, func() bool {
+	err := wait.Until(ctx, func() bool {
 		next, _ = Open(c.State)
-		return next != nil && !s.ends(next.Founders) && next.running()
+		return next != nil && !s.ends(next.Founders) && next.processes().Running()
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the hosts have yet to found the new chip, which needs them all: %w", err)
@@ -111,25 +103,25 @@ func (c *Chip) recordSuccession(s Succession) error {
 	if err != nil {
 		return err
 	}
-	return c.exclusively(func() error {
-		if err := hostfile.Write(c.path(unfilledFile), nil); err != nil {
+	return c.Exclusively(func() error {
+		if err := hostfile.Write(c.Path(statedir.UnfilledFile), nil); err != nil {
 			return err
 		}
-		if err := hostfile.Write(c.path(successionFile), hostfile.WithSum(text)); err != nil {
+		if err := hostfile.Write(c.Path(statedir.SuccessionFile), hostfile.WithSum(text)); err != nil {
 			return err
 		}
-		return c.markDown()
+		return c.processes().MarkDown()
 	})
 }
 
 // heedSuccessions greets the members that are not heard, now and then until ctx is done, in case they have given this chip up.
 func (c *Chip) heedSuccessions(ctx context.Context, st *controller) {
 	const greetEvery = 2 * time.Second
-	for sleep(ctx, greetEvery) {
-		unheard := slices.DeleteFunc(c.others(c.Here), func(host int) bool { return st != nil && st.peer(host).isHeard() })
+	for wait.Sleep(ctx, greetEvery) {
+		unheard := slices.DeleteFunc(c.Others(c.Here), func(host int) bool { return st != nil && st.peer(host).isHeard() })
 		asking, cancel := context.WithTimeout(ctx, greetingTimeout)
 		_ = parallel.Each(len(unheard), max(1, len(unheard)), func(i int) error {
-			o, _ := c.askRPCServer(asking, unheard[i], rpc{Verb: greet})
+			o, _ := c.peers().askRPCServer(asking, unheard[i], rpc{Verb: greet})
 			return c.heed(o.Greeting) // it is tried again
 		})
 		cancel()
@@ -147,7 +139,7 @@ func (c *Chip) heed(g greeting) error {
 // succeed returns the share that a folder is to serve, which differs if its chip has been given up and the next is yet to be founded.
 func (s Share) succeed(state string, last Succession) (Share, error) {
 	name := s.Description.Hosts[s.Here].Name
-	here := placeOf(last.Next.Description.Hosts, name)
+	here := statedir.PlaceOf(last.Next.Description.Hosts, name)
 	c, err := Open(state)
 	switch {
 	case err == nil && last.ends(c.Founders) && here < 0:
@@ -157,7 +149,7 @@ func (s Share) succeed(state string, last Succession) (Share, error) {
 		if err := c.SetStateAside(); err != nil {
 			return s, err
 		}
-	case !errors.Is(err, ErrNoChip) || here < 0 || !exists(filepath.Join(state, unfilledFile)):
+	case !errors.Is(err, statedir.ErrNoChip) || here < 0 || !hostfile.Exists(filepath.Join(state, statedir.UnfilledFile)):
 		return s, nil
 	}
 	s.Say("the chip has been given up, and this host helps to found the next")
@@ -171,21 +163,21 @@ func (s Share) succeed(state string, last Succession) (Share, error) {
 
 // IsChips reports whether a name in a state folder is the chip's own. Users keep chip files and keys there too.
 func IsChips(name string) bool {
-	return !slices.Contains([]string{UpgradeFolder, PreviousFolder, GivenUpFolder, successionFile, unfilledFile, "lost+found", "key"}, name) &&
+	return !slices.Contains([]string{statedir.UpgradeFolder, statedir.PreviousFolder, statedir.GivenUpFolder, statedir.SuccessionFile, statedir.UnfilledFile, "lost+found", "key"}, name) &&
 		!strings.HasSuffix(name, ".key") && !strings.HasSuffix(name, ".toml")
 }
 
 // SetStateAside moves a chip that has stopped into the GivenUpFolder. If it is cut short, it can be done again.
 func (c *Chip) SetStateAside() error {
-	aside := filepath.Join(c.State, GivenUpFolder, c.Name())
+	aside := filepath.Join(c.State, statedir.GivenUpFolder, c.Name())
 	entries, err := os.ReadDir(c.State)
 	if err := errors.Join(err, os.MkdirAll(aside, 0o700), hostfile.SyncDir(filepath.Dir(aside))); err != nil {
 		return err
 	}
 	for _, describes := range []bool{false, true} {
 		for _, e := range entries {
-			if name := e.Name(); IsChips(name) && isDescriptionName(name) == describes {
-				if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if name := e.Name(); IsChips(name) && statedir.IsDescriptionName(name) == describes {
+				if err := os.Rename(c.Path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 					return fmt.Errorf("setting the old chip aside: %w", err)
 				}
 			}
@@ -199,12 +191,12 @@ func (c *Chip) SetStateAside() error {
 
 // IsUnfilled reports whether the chip succeeds one that was given up, and has yet to get what was saved of that.
 func (c *Chip) IsUnfilled() bool {
-	return c.entryUnfilled || len(c.Hosts) > 0 && !c.IsOutside() && exists(c.path(unfilledFile))
+	return c.entryUnfilled || len(c.Hosts) > 0 && !c.IsOutside() && hostfile.Exists(c.Path(statedir.UnfilledFile))
 }
 
 // IsFilledAnywhere reports whether Filled has reached some host.
 func (c *Chip) IsFilledAnywhere(ctx context.Context) bool {
-	return slices.ContainsFunc(c.greetings(ctx, c.Layout().Members()), func(g greeting) bool { return g.Succession.Ends != nil && !g.Unfilled })
+	return slices.ContainsFunc(c.peers().greetings(ctx, c.Layout().Members()), func(g greeting) bool { return g.Succession.Ends != nil && !g.Unfilled })
 }
 
 // Filled lets every client use the chip.

@@ -4,12 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/supervisor"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/hostfile"
 )
@@ -29,7 +28,7 @@ func Temporary(opts Options) (*Chip, error) {
 	}
 	c.Fleeting, c.OwnerServes = true, !opts.FolderServer
 	// The supervisor comes before the folder, so there is no moment at which nobody would remove it.
-	if c.owner, err = newOwner(c.State, temporaryFlag, firstFlag); err != nil {
+	if c.owner, err = supervisor.NewOwner(c.State, process.TemporaryFlag, process.FirstFlag); err != nil {
 		return nil, err
 	}
 	if err = os.Mkdir(c.State, 0o700); err == nil {
@@ -39,37 +38,21 @@ func Temporary(opts Options) (*Chip, error) {
 		c.Close()
 		return nil, fmt.Errorf("making the chip's state: %w; set TMPDIR to a folder with room", err)
 	}
-	c.owner.proceed()
+	c.owner.Proceed()
 	return c, nil
 }
 
 // IsTemporary reports whether the chip ends with this process.
-func (c *Chip) IsTemporary() bool { return c.owner != nil && c.owner.tie == temporaryFlag }
+func (c *Chip) IsTemporary() bool { return c.owner != nil && c.owner.IsTemporary() }
 
-// removeState removes a temporary chip's folder. If a kernel has halted, which is a bug of Rookery's,
-// it keeps just what `rookery replay` needs.
-func removeState(state string) error {
-	if len(bundles(state)) == 0 {
-		c, err := readDescription(state, "chip.json")
-		if err == nil { // or else the chip never ran a job
-			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with the next prune
-			c.Store.Release(c.path("uses-store"))
-		}
-		return os.RemoveAll(state)
+// Close kills the instances that this process owns, and returns when they are gone. A temporary chip's state
+// goes with them. It does nothing to a chip from New or Open.
+func (c *Chip) Close() {
+	if c.owner != nil {
+		c.owner.Close()
 	}
-	var all []string
-	err := filepath.WalkDir(state, func(path string, _ fs.DirEntry, err error) error {
-		if name := filepath.Base(path); name != "chip.json" && !strings.HasPrefix(name, bundlePrefix) {
-			all = append(all, path)
-		}
-		return err
-	})
-	for _, path := range slices.Backward(all) {
-		os.Remove(path) // which spares the folders that hold a bundle
-	}
-	return err
 }
 
 // IsFresh reports, once, that this process has just started the chip, and that its later instances
 // may still be starting.
-func (c *Chip) IsFresh() bool { return c.IsTemporary() && !c.owner.used.Swap(true) }
+func (c *Chip) IsFresh() bool { return c.IsTemporary() && c.owner.IsFresh() }

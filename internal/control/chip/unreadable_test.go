@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -27,9 +29,9 @@ func TestAHostIsNotStockedWithWhatAnotherCannotRead(t *testing.T) {
 	for _, what := range []string{"index", "notes"} {
 		chips := rpcServers(t, 2, 2)
 		tree := noise(t, chips[1], 1)
-		check(t, chips[1].noteTrees([]image.Hash{tree}))
-		obstruct(t, map[string]string{"index": string(chips[1].Store) + "/objects/" + tree.String(), "notes": chips[1].path("trees")}[what])
-		if _, err := chips[0].stock(t.Context()); err == nil {
+		check(t, chips[1].NoteTrees([]image.Hash{tree}))
+		obstruct(t, map[string]string{"index": string(chips[1].Store) + "/objects/" + tree.String(), "notes": chips[1].Path("trees")}[what])
+		if _, err := chips[0].Files().stock(t.Context()); err == nil {
 			t.Errorf("it is stocked, though the other could not read its %s", what)
 		}
 	}
@@ -45,57 +47,57 @@ func TestAStoreWhoseIdentityIsUnreadableIsNoSecondCopy(t *testing.T) {
 	check(t, errors.Join(os.Symlink(string(one)+"/objects", string(chips[1].Store)+"/objects"), os.Mkdir(string(chips[1].Store)+"/users", 0o700),
 		os.Mkdir(string(chips[1].Store)+"/identity", 0o700)))
 	tree := noise(t, chips[0], 1)
-	check(t, chips[0].Secure(t.Context(), tree))
-	if !store.Store(chips[0].spare()).Has(tree) {
+	check(t, chips[0].Files().Secure(t.Context(), tree))
+	if !store.Store(chips[0].Spare()).Has(tree) {
 		t.Error("there is no second copy")
 	}
 }
 
 // A supervisor kills the instances of a chip that is not described, and removes it if it is temporary.
 func TestAStateFolderThatCannotBeReadHasNotBeenRemoved(t *testing.T) {
-	c := &Chip{State: t.TempDir() + "/chip"}
-	if c.isDescribed() {
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir() + "/chip"}}
+	if c.IsDescribed() {
 		t.Error("it is described without a folder")
 	}
-	if obstruct(t, c.State); !c.isDescribed() {
+	if obstruct(t, c.State); !c.IsDescribed() {
 		t.Error("it is taken for removed")
 	}
 }
 
 func TestAProcessWhoseLockCannotBeOpenedHasNotStopped(t *testing.T) {
-	p := process(t.TempDir() + "/0")
-	check(t, stop(t.Context(), []process{p}, syscall.SIGTERM))
-	if obstruct(t, string(p)+".lock"); stop(t.Context(), []process{p}, syscall.SIGTERM) == nil {
+	p := process.Role(t.TempDir() + "/0")
+	check(t, process.Stop(t.Context(), []process.Role{p}, syscall.SIGTERM))
+	if obstruct(t, string(p)+".lock"); process.Stop(t.Context(), []process.Role{p}, syscall.SIGTERM) == nil {
 		t.Error("it is taken to have stopped")
 	}
 }
 
 // A count that began afresh would be behind its own old name, as after a backup has been copied over the folder.
 func TestATallyThatCannotBeReadIsNotBegunAfresh(t *testing.T) {
-	c := &Chip{State: t.TempDir()}
-	c.countStart()
-	c.countStart()
-	check(t, errors.Join(os.Chmod(c.path(startsTally), 0), os.Chmod(c.State, 0o300)))
+	c := &Chip{Dir: statedir.Dir{State: t.TempDir()}}
+	c.CountStart()
+	c.CountStart()
+	check(t, errors.Join(os.Chmod(c.Path(statedir.StartsTally), 0), os.Chmod(c.State, 0o300)))
 	counted := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good, since it gives up root's right to read anything
 		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
-		c.countStart()
+		c.CountStart()
 		counted <- err
 	}()
-	check(t, errors.Join(<-counted, os.Chmod(c.State, 0o700), os.Chmod(c.path(startsTally), 0o600)))
-	check(t, c.checkUnmixed())
+	check(t, errors.Join(<-counted, os.Chmod(c.State, 0o700), os.Chmod(c.Path(statedir.StartsTally), 0o600)))
+	check(t, c.CheckUnmixed())
 }
 
 // The start would also wipe out the trace, so that the later logs would win for good.
 func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
-	for _, name := range []string{startsTally, "counts", "counts/0", "counts/0/" + filesTally} {
-		c := &Chip{State: t.TempDir()}
+	for _, name := range []string{statedir.StartsTally, "counts", "counts/0", "counts/0/" + statedir.FilesTally} {
+		c := &Chip{Dir: statedir.Dir{State: t.TempDir()}}
 		check(t, c.awaitUnmixed(t.Context(), nil))
-		c.countStart()
-		c.fileCounter(0)()
-		check(t, errors.Join(c.awaitUnmixed(t.Context(), nil), os.RemoveAll(c.path(name))))
-		if obstruct(t, c.path(name)); !errors.Is(c.awaitUnmixed(t.Context(), nil), syscall.ELOOP) {
+		c.CountStart()
+		c.FileCounter(0)()
+		check(t, errors.Join(c.awaitUnmixed(t.Context(), nil), os.RemoveAll(c.Path(name))))
+		if obstruct(t, c.Path(name)); !errors.Is(c.awaitUnmixed(t.Context(), nil), syscall.ELOOP) {
 			t.Errorf("a host starts though it cannot read %s", name)
 		}
 	}
@@ -104,8 +106,8 @@ func TestNoStartIsMadeOnTalliesThatCannotBeRead(t *testing.T) {
 // An instance may have failed to read the membership, and is then heard by nobody.
 func TestInstancesAreToldAgainThoughNothingChanges(t *testing.T) {
 	c := rpcServers(t, 3, 0)[0]
-	check(t, os.MkdirAll(c.path("sockets"), 0o700))
-	dir, err := os.Open(c.path("sockets"))
+	check(t, os.MkdirAll(c.Path("sockets"), 0o700))
+	dir, err := os.Open(c.Path("sockets"))
 	check(t, err)
 	defer dir.Close()
 	instance0, err := net.ListenUnix("unix", &net.UnixAddr{Name: fmt.Sprintf("/proc/self/fd/%d/0", dir.Fd())}) // a path may be too long
@@ -123,7 +125,7 @@ func TestAHostThatCannotReadItsTalliesDoesNotVouchForItsFolder(t *testing.T) {
 	if !chips[0].mayBeTheOneMixture(t.Context()) {
 		t.Fatal("the other folder is not heard to be in order")
 	}
-	if obstruct(t, chips[1].path(startsTally)); chips[0].mayBeTheOneMixture(t.Context()) {
+	if obstruct(t, chips[1].Path(statedir.StartsTally)); chips[0].mayBeTheOneMixture(t.Context()) {
 		t.Error("a host with a mixture would set its logs aside")
 	}
 }

@@ -28,7 +28,7 @@ func (s *session) carry() (image.Hash, error) {
 	if err != nil {
 		return image.Hash{}, err
 	}
-	e, err := s.chip.ForFolders().PutFile(file)
+	e, err := s.chip.Files().ForFolders().PutFile(file)
 	if err != nil {
 		return image.Hash{}, fmt.Errorf("carrying %s in: %w", program, err)
 	}

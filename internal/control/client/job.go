@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/gateway"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
@@ -81,7 +82,7 @@ type Job struct {
 	// Timeout ends the job, with status 124.
 	Timeout time.Duration
 	// Memory and PIDs, unless they are 0, bound the memory and the threads of all its processes together.
-	Memory chip.Bytes
+	Memory config.Bytes
 	PIDs   uint
 	// Priority is as in message.Start.
 	Priority int
@@ -246,7 +247,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if job.Emulated != nil { // which seldom needs the image
 		return s.prepareEmulated(ctx)
 	}
-	if err := s.chip.CheckImageIsWhole(); err != nil {
+	if err := s.chip.Files().CheckImageIsWhole(); err != nil {
 		return err
 	}
 	root, err := s.disk.OpenTree(s.image())
@@ -267,7 +268,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	if err := s.chip.Secure(ctx, s.start.Trees()...); err != nil {
+	if err := s.chip.Files().Secure(ctx, s.start.Trees()...); err != nil {
 		return err
 	}
 	if err := s.secureRoot(ctx, root); err != nil {

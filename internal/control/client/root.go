@@ -37,7 +37,7 @@ func (s *session) secureRoot(ctx context.Context, tree *image.Tree) error {
 	if err := s.makeRoot(tree); err != nil {
 		return err
 	}
-	if err := s.chip.Secure(ctx, s.start.Root, s.start.Image); err != nil {
+	if err := s.chip.Files().Secure(ctx, s.start.Root, s.start.Image); err != nil {
 		return err
 	}
 	s.chip.NoteSecuredRoot(key, chip.JobRoot{Tree: s.start.Root, Var: s.start.Var})
@@ -174,7 +174,7 @@ func (s *session) saveImage(ctx context.Context) error {
 		s.note("the image %s was not saved, since the job's input was cut short", s.start.SaveImage)
 		return nil
 	}
-	if err := s.chip.BringImage(ctx, s.image()); err != nil {
+	if err := s.chip.Files().BringImage(ctx, s.image()); err != nil {
 		return fmt.Errorf("fetching the chip's image: %w", err)
 	}
 	edits, err := s.waysToMounts()

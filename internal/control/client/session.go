@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/event"
 	"rookery/internal/kernel/job/message"
@@ -107,7 +108,7 @@ func newSession(c *chip.Chip, job Job) (*session, error) {
 		job.Waiting = func(string) func() { return func() {} }
 	}
 	return &session{
-		chip: c, job: job, disk: c.Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
+		chip: c, job: job, disk: c.Files().Disk(), copied: func() {}, redialled: make(chan dialled), nonce: rand.Uint64() | 1<<63,
 		reports: folder.NewReports(), paired: job.OneOutput && openedTwice(job.Stdout, job.Stderr),
 	}, c.CheckUsable()
 }
@@ -325,7 +326,7 @@ func (s *session) close(ctx context.Context, err error) error {
 
 // withAdvice gives none where another chip may have taken this one's place: there the id is another job's.
 func (s *session) withAdvice(err error) error {
-	if advice := s.kept(); advice != "" && !errors.Is(err, chip.ErrNoChip) && !errors.Is(err, chip.ErrAnotherChip) && !errors.Is(err, instance.ErrRefused) {
+	if advice := s.kept(); advice != "" && !errors.Is(err, statedir.ErrNoChip) && !errors.Is(err, statedir.ErrAnotherChip) && !errors.Is(err, instance.ErrRefused) {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return err

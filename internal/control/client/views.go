@@ -112,5 +112,5 @@ func (s *session) prepareVisit(ctx context.Context) (err error) {
 	if s.start.Carried, err = s.carry(); err != nil {
 		return err
 	}
-	return s.chip.Secure(ctx, s.start.Carried)
+	return s.chip.Files().Secure(ctx, s.start.Carried)
 }

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
 	"rookery/internal/progress"
 	"rookery/internal/storage/image"
@@ -108,7 +109,7 @@ func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
 
 // runOnChip runs a job on a chip of its own, and returns what that has said.
 func runOnChip(ctx context.Context, s store.Store, tree image.Hash, kernels int, job client.Job) (notes []string, _ error) {
-	c, err := chip.Temporary(chip.Options{Description: chip.Corvid(kernels), Tree: tree, Store: s})
+	c, err := chip.Temporary(chip.Options{Description: config.Corvid(kernels), Tree: tree, Store: s})
 	if err != nil {
 		return nil, err
 	}

@@ -122,7 +122,7 @@ func findLosses(ctx context.Context, c *chip.Chip, again bool) (chip.Losses, err
 	if len(c.Hosts) == 0 {
 		refusal = c.Up(ctx) // which lifts what is only a fault
 	}
-	if err := c.CheckImageIsWhole(); err != nil { // which the next chip needs too
+	if err := c.Files().CheckImageIsWhole(); err != nil { // which the next chip needs too
 		return chip.Losses{}, err
 	}
 	losses, err := c.FindLosses(ctx, again)

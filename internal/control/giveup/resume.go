@@ -11,6 +11,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/salvage"
 	"rookery/internal/control/upgrade"
 	"rookery/internal/storage/hostfile"
@@ -68,7 +69,7 @@ func HasSetAside(state, into string) bool {
 	if c, err := chip.Open(state); err == nil && c.Name() == name {
 		return false
 	}
-	return isFolder(filepath.Join(state, chip.GivenUpFolder, name))
+	return isFolder(filepath.Join(state, statedir.GivenUpFolder, name))
 }
 
 // Finish takes the place of Run if that HasSetAside the chip.
@@ -83,7 +84,7 @@ func Finish(ctx context.Context, state string, o Options) error {
 	}
 	defer contents.Close()
 	next, err := chip.Open(state)
-	if errors.Is(err, chip.ErrNoChip) {
+	if errors.Is(err, statedir.ErrNoChip) {
 		err = upgrade.Restore(ctx, state, contents, s.Next, o.Step)
 	} else if err == nil {
 		err = next.Up(ctx)

@@ -9,7 +9,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"rookery/internal/control/backup"
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/upgrade/firstwire"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/job/message"
@@ -273,7 +273,7 @@ func (m *firstAttached) facts() backup.JobFacts {
 }
 
 // firstChipFile writes a chip file with only the keys that the first release knows. With no durability, a host keeps its own.
-func firstChipFile(d chip.Description, members []chip.Host) ([]byte, error) {
+func firstChipFile(d config.Description, members []config.Host) ([]byte, error) {
 	type table = map[string]any
 	var cores, hosts []table
 	for _, c := range d.Cores {

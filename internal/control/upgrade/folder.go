@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -29,7 +30,7 @@ import (
 // This one refuses it until the mark is gone. Every later step can be repeated.
 const (
 	descriptionName = "chip.json"
-	previousName    = chip.PreviousFolder
+	previousName    = statedir.PreviousFolder
 
 	lockName    = "lock"
 	wasUpName   = "was-up"
@@ -61,7 +62,7 @@ type folder struct {
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 func (f *folder) work(names ...string) string {
-	return filepath.Join(f.dir, chip.UpgradeFolder, filepath.Join(names...))
+	return filepath.Join(f.dir, statedir.UpgradeFolder, filepath.Join(names...))
 }
 
 func lockFolder(state string, step func(string)) (_ *folder, err error) {
@@ -117,7 +118,7 @@ func (f *folder) unlock() {
 func (f *folder) phase() phase {
 	c, err := chip.Open(f.dir)
 	switch {
-	case errors.Is(err, chip.ErrNoChip), err == nil && !exists(chip.SwitchMark(f.dir, c.Birth)):
+	case errors.Is(err, statedir.ErrNoChip), err == nil && !exists(statedir.SwitchMark(f.dir, c.Birth)):
 		return untouched
 	case err == nil && isSurelyThere(f.work(decidedName)):
 		return committed
@@ -179,7 +180,7 @@ func (f *folder) fence() error {
 		}
 	}
 	f.step("marking the switch")
-	if err := errors.Join(hostfile.Write(chip.SwitchMark(f.dir, staged.Birth), nil), hostfile.SyncDir(f.dir)); err != nil {
+	if err := errors.Join(hostfile.Write(statedir.SwitchMark(f.dir, staged.Birth), nil), hostfile.SyncDir(f.dir)); err != nil {
 		return err
 	}
 	f.step("replacing the description")
@@ -215,7 +216,7 @@ func (f *folder) moveIn() error {
 		return err
 	}
 	f.step("ending the switch")
-	return errors.Join(os.Remove(chip.SwitchMark(f.dir, c.Birth)), hostfile.SyncDir(f.work()))
+	return errors.Join(os.Remove(statedir.SwitchMark(f.dir, c.Birth)), hostfile.SyncDir(f.work()))
 }
 
 // moveOut ends with a rename, after which no name in the folder is the old chip's.

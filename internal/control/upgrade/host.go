@@ -14,6 +14,7 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
 )
@@ -80,7 +81,7 @@ func (h *host) perform(ctx context.Context, o order) error {
 func (h *host) manyHosts() bool { return len(h.old.chip.Hosts) > 0 }
 
 // members lists the hosts that the old chip has now, which are those of the new one.
-func (h *host) members() (members []chip.Host) {
+func (h *host) members() (members []config.Host) {
 	if !h.manyHosts() {
 		return nil
 	}

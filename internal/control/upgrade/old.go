@@ -18,6 +18,8 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
@@ -36,7 +38,7 @@ type oldChip struct {
 
 // findOldBinary checks that a binary, or else the one in the state folder, is the version that made a chip.
 func findOldBinary(ctx context.Context, c *chip.Chip, given string) (*oldChip, error) {
-	path := filepath.Join(c.State, chip.BinaryName)
+	path := filepath.Join(c.State, statedir.BinaryName)
 	if given != "" {
 		path = given
 	} else if !exists(path) {
@@ -115,7 +117,7 @@ func explained(ctx context.Context, cmd *exec.Cmd) error {
 }
 
 // hostArguments are those with which `host` resumes this share. The files that they name are written to dir.
-func (o *oldChip) hostArguments(dir string, members []chip.Host, place int) ([]string, error) {
+func (o *oldChip) hostArguments(dir string, members []config.Host, place int) ([]string, error) {
 	keyFile, chipFile := filepath.Join(dir, "copy.key"), filepath.Join(dir, "copy.toml")
 	if err := hostfile.Write(keyFile, o.chip.Key); err != nil {
 		return nil, err

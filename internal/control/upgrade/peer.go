@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/replication/instance"
 )
 
@@ -104,7 +105,7 @@ func deriveKey(chipKey []byte, purpose string) []byte {
 	return mac.Sum(nil)
 }
 
-func dial(ctx context.Context, to chip.Host, chipKey []byte, greeting hello) (*peer, error) {
+func dial(ctx context.Context, to config.Host, chipKey []byte, greeting hello) (*peer, error) {
 	config, err := instance.TLSConfig(deriveKey(chipKey, "team"))
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 
 	"rookery/chips"
 	"rookery/guest"
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/harness/rig"
 )
 
@@ -27,7 +27,7 @@ func (s *session) useRVA23() error {
 		return nil
 	}
 	kernels, _ := strconv.Atoi(s.Chip[at+1])
-	d, err := chip.Parse(chips.RVA23)
+	d, err := config.Parse(chips.RVA23)
 	if err != nil {
 		return err
 	}

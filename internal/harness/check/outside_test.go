@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/replication/replica"
 )
 
 func TestDiary(t *testing.T) {
-	c := &chip.Chip{Description: chip.Description{Cores: []chip.CoreType{{Count: 6}}, Hosts: []chip.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}}}}
+	c := &chip.Chip{Dir: statedir.Dir{Description: config.Description{Cores: []config.CoreType{{Count: 6}}, Hosts: []config.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}}}}}
 	witnesses := []*agent{{id: 0, Agent: Agent{Via: 0}}, {id: 1, Agent: Agent{Via: 4}}, {id: 2, Agent: Agent{Via: Anywhere}}}
 	read := func(text string) ([]Fault, error) { return readDiary(text, c, nil, time.Unix(100, 0), witnesses) }
 
@@ -32,7 +34,7 @@ func TestDiary(t *testing.T) {
 }
 
 func TestADiaryMeansTheInstancesThatAHostHadThen(t *testing.T) {
-	c := &chip.Chip{Description: chip.Description{Cores: []chip.CoreType{{Count: 4}}, Hosts: []chip.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}}}
+	c := &chip.Chip{Dir: statedir.Dir{Description: config.Description{Cores: []config.CoreType{{Count: 4}}, Hosts: []config.Host{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}}}}
 	layouts := []layoutAt{{0, c.Layout()}, {3 * time.Second, c.Layout().Apply(replica.Change{Kind: replica.Lose, Host: 1})}}
 	got, err := readDiary("101 cut b\n102 end\n104 cut b\n105 end\n", c, layouts, time.Unix(100, 0), nil)
 	if err != nil || !reflect.DeepEqual(got[0].Isolated, []int{1}) || got[1].Isolated != nil {

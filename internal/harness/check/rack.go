@@ -14,6 +14,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 )
 
 // lostAfter is how long the hosts of a rack wait for one that is silent, unless the chip file says.
@@ -30,7 +31,7 @@ type rack struct {
 func startRack(ctx context.Context, o Options, dir string) (*rack, *chip.Chip, error) {
 	r := &rack{binary: o.Binary, dir: dir, options: o.Chip}
 	if r.options.Description.LostAfter == 0 {
-		r.options.Description.LostAfter = chip.Duration(lostAfter)
+		r.options.Description.LostAfter = config.Duration(lostAfter)
 	}
 	var err error
 	for range o.Hosts {
@@ -66,7 +67,7 @@ func (r *rack) extend() error {
 	if err != nil {
 		return err
 	}
-	h := chip.Host{Name: hostName(len(d.Hosts)), Address: l.Addr().String()}
+	h := config.Host{Name: hostName(len(d.Hosts)), Address: l.Addr().String()}
 	d.Hosts, r.processes = append(d.Hosts, h), append(r.processes, nil)
 	text, err := toml.Marshal(d)
 	return errors.Join(err, l.Close(), os.WriteFile(r.file(), text, 0o600))

@@ -1,12 +1,12 @@
 package insight
 
 import (
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 )
 
 // kernelCycles is what the kernel spends on an event, and on the faults that came before it.
-func kernelCycles(costs chip.Costs, e *event.Event) uint64 {
+func kernelCycles(costs config.Costs, e *event.Event) uint64 {
 	cycles := int64(e.Faults) * costs.FaultCycles
 	if e.Kind == event.Call {
 		cycles += costs.CallCycles

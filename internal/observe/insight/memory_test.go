@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 )
 
@@ -14,7 +14,7 @@ func TestAnUnseenWaitIsUnsoundWhereItWouldMatter(t *testing.T) {
 	const thread, mapping, neither = "a thread", "a shared mapping", "no common memory"
 	for _, c := range []struct {
 		shares             string
-		slowClock          chip.Hertz
+		slowClock          config.Hertz
 		producer, consumer uint64 // instructions
 		part               int
 		sound              bool
@@ -53,7 +53,7 @@ func TestAnUnseenWaitIsUnsoundWhereItWouldMatter(t *testing.T) {
 		}
 		call(1, c.consumer, "exit_group", event.Event{})
 		call(2, 0, "exit", event.Event{})
-		m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 1, Clock: 1e9}, {Count: 1, Clock: c.slowClock}}}, "job", nil)
+		m := NewModel(config.Description{Cores: []config.CoreType{{Count: 1, Clock: 1e9}, {Count: 1, Clock: c.slowClock}}}, "job", nil)
 		m.setPart(c.part)
 		for one := range slices.Chunk(s.events, 1) {
 			m.Add(one)
@@ -77,7 +77,7 @@ func TestEqualThreadsOnEqualCoresAreSound(t *testing.T) {
 	call(1, 0, "clone", event.Event{Result: 2})
 	call(2, 1e9, "exit", event.Event{})
 	call(1, 1e9, "exit_group", event.Event{})
-	m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 2e9}, {Count: 2, Clock: 1e9}}}, "job", nil)
+	m := NewModel(config.Description{Cores: []config.CoreType{{Count: 2, Clock: 2e9}, {Count: 2, Clock: 1e9}}}, "job", nil)
 	m.Add(s.events)
 	if err := m.Finish(); err != nil || len(m.Unsound) > 0 {
 		t.Errorf("it takes %.1f ms, and is unsound for %v (%v)", m.WellPlaced/1e6, m.Unsound, err)
@@ -108,7 +108,7 @@ func checkRelay(t *testing.T, waited bool) {
 		call(2, 0, "read", event.Event{Result: 1, Waited: waited})
 		s.told += 100 // thread 1 runs for long after that
 		call(1, 1300, "exit_group", event.Event{})
-		m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}}}, "job", nil)
+		m := NewModel(config.Description{Cores: []config.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}}}, "job", nil)
 		m.Add(s.events)
 		if err := m.Finish(); err != nil || shares != (len(m.Unsound) > 0) {
 			t.Errorf("if they share memory (%v), it takes %.1f ms, and is unsound for %v (%v)", shares, m.WellPlaced/1e6, m.Unsound, err)
@@ -141,7 +141,7 @@ func TestNewsIsNotCrowdedOutByLaterNews(t *testing.T) {
 				call(listener, 0, "read", 3, event.Event{Result: 1, Waited: true})
 			}
 			call(1, 1300, "exit_group", 0, event.Event{})
-			m := NewModel(chip.Description{Cores: []chip.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}, {Count: 2, Clock: 1e9}}}, "job", nil)
+			m := NewModel(config.Description{Cores: []config.CoreType{{Count: 2, Clock: 1e9}, {Count: 1, Clock: 1e6}, {Count: 2, Clock: 1e9}}}, "job", nil)
 			m.Add(s.events)
 			if err := m.Finish(); err != nil || len(m.Unsound) == 0 {
 				t.Errorf("if thread %d hears %d times more, %.1f ms is called sound (%v)", listener, chatter, m.WellPlaced/1e6, err)

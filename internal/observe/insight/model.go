@@ -33,7 +33,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 )
 
@@ -53,7 +53,7 @@ type Model struct {
 	// Unsound says why the first may depend on the host, if it may.
 	Unsound []Doubt
 
-	chip   chip.Description
+	chip   config.Description
 	script *script
 	stage  *stage
 	usage  *usage
@@ -85,7 +85,7 @@ type half struct {
 }
 
 // NewModel begins a job whose first program has that name. It writes a timeline as it goes, unless that is nil.
-func NewModel(d chip.Description, program string, timeline io.Writer) *Model {
+func NewModel(d config.Description, program string, timeline io.Writer) *Model {
 	u := newUsage(d, timeline)
 	m := &Model{chip: d, script: newScript(program, d, u), stage: newStage(d, u), usage: u}
 	m.setPart(partEvents)

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"rookery/internal/abi"
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 )
 
-var eightCores = chip.Description{Costs: new(chip.Costs), Cores: []chip.CoreType{{Count: 8, Clock: 1e9}}}
+var eightCores = config.Description{Costs: new(config.Costs), Cores: []config.CoreType{{Count: 8, Clock: 1e9}}}
 
 // A story is a job's calls, in the order in which a host made them. Each thread is a process.
 type story struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 )
 
 // A part is the steps that have been written since the last was played. There is no barrier between parts: each thread goes
@@ -112,7 +112,7 @@ var playings = func() []playing {
 
 // A stage has what each of the playings keeps from one part to the next, apart from what is in the tallies.
 type stage struct {
-	chip  chip.Description
+	chip  config.Description
 	usage *usage
 	ends  []ending
 }
@@ -123,7 +123,7 @@ type ending struct {
 	cores []float64
 }
 
-func newStage(d chip.Description, u *usage) *stage {
+func newStage(d config.Description, u *usage) *stage {
 	return &stage{chip: d, usage: u, ends: make([]ending, len(playings))}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/debug"
 )
 
@@ -30,10 +31,10 @@ type Report struct {
 	Counters        chip.Counters `json:"counters"`
 	// Costs are those that the model used. KernelSeconds is the kernels' work, and PageSeconds an estimate of the waits for
 	// pages. Both are added up over all threads. They and SharedPages have threads where the model puts them.
-	Costs         *chip.Costs  `json:"costs,omitempty"`
-	KernelSeconds float64      `json:"kernel_seconds"`
-	PageSeconds   float64      `json:"page_wait_seconds"`
-	SharedPages   []SharedPage `json:"shared_pages"`
+	Costs         *config.Costs `json:"costs,omitempty"`
+	KernelSeconds float64       `json:"kernel_seconds"`
+	PageSeconds   float64       `json:"page_wait_seconds"`
+	SharedPages   []SharedPage  `json:"shared_pages"`
 	// ChipWide names those of the Counters that are the whole chip's while the job ran.
 	ChipWide []string `json:"chip_wide"`
 	// Unsound is empty, unless ModelledSeconds may depend on the host by more than a tenth.
@@ -57,11 +58,11 @@ type Report struct {
 
 // Use tells how much of some equal cores the job used. An instruction is a cycle.
 type Use struct {
-	Type         string     `json:"type"`
-	Clock        chip.Hertz `json:"clock"`
-	Count        int        `json:"count"`
-	Used         int        `json:"used"`
-	Instructions uint64     `json:"instructions"`
+	Type         string       `json:"type"`
+	Clock        config.Hertz `json:"clock"`
+	Count        int          `json:"count"`
+	Used         int          `json:"used"`
+	Instructions uint64       `json:"instructions"`
 	// Load is the share of the job's time for which they were busy.
 	Load float64 `json:"load"`
 }

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 )
 
@@ -15,7 +15,7 @@ import (
 type script struct {
 	program string
 	latency float64
-	costs   chip.Costs
+	costs   config.Costs
 	cores   int
 	usage   *usage
 	active  []*thread // that have steps to be played
@@ -114,7 +114,7 @@ type thread struct {
 	pollTime int64
 }
 
-func newScript(program string, d chip.Description, u *usage) *script {
+func newScript(program string, d config.Description, u *usage) *script {
 	return &script{program: program, latency: float64(d.MessageLatency()), costs: d.ModelCosts(), cores: d.Kernels(), usage: u, byTID: map[int32]*thread{}}
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 )
 
 // A span is a time for which a core ran a thread. Times are modelled nanoseconds from the job's start.
@@ -19,7 +19,7 @@ type span struct {
 // A timeline is written in a format that Perfetto opens: a track for each kernel that was used, and an arrow for each
 // migration. A nil one writes nothing.
 type timeline struct {
-	chip      chip.Description
+	chip      config.Description
 	out       *bufio.Writer
 	separator string
 	open      []span // the last of each core, which may still grow
@@ -52,7 +52,7 @@ type traceEvent struct {
 	Args     map[string]any `json:"args,omitempty"`
 }
 
-func newTimeline(d chip.Description, w io.Writer) *timeline {
+func newTimeline(d config.Description, w io.Writer) *timeline {
 	if w == nil {
 		return nil
 	}

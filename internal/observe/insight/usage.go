@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"rookery/internal/control/chip"
+	"rookery/internal/control/chip/config"
 	"rookery/internal/kernel/event"
 	"rookery/internal/storage/image"
 )
@@ -44,7 +44,7 @@ type wantedPage struct {
 	files     []MappedFile // when that was
 }
 
-func newUsage(d chip.Description, timeline io.Writer) *usage {
+func newUsage(d config.Description, timeline io.Writer) *usage {
 	return &usage{
 		busy: make([]float64, d.Kernels()), instructions: make([]uint64, d.Kernels()), timeline: newTimeline(d, timeline),
 		programs: map[string]*Program{}, calls: map[string]*Call{}, pages: map[pageKey]*wantedPage{},

@@ -1,16 +1,14 @@
-package chip
+package config
 
 import (
 	"encoding/json"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
 	"rookery/chips"
 	"rookery/internal/riscv"
-	"rookery/internal/storage/hostfile"
 )
 
 func TestCorvid(t *testing.T) {
@@ -23,7 +21,7 @@ func TestCorvid(t *testing.T) {
 		t.Errorf("core 63 is %+v, and core 64 is %+v", big, little)
 	}
 	for kernels, bigs := range map[int]int{1: 1, 2: 1, 7: 1, 8: 2, 1000: 250} {
-		if d := Corvid(kernels); d.check() != nil || d.Kernels() != kernels || len(d.Fastest()) != bigs {
+		if d := Corvid(kernels); d.Check() != nil || d.Kernels() != kernels || len(d.Fastest()) != bigs {
 			t.Errorf("%d kernels: %+v", kernels, d)
 		}
 	}
@@ -62,26 +60,8 @@ func TestBadChipFilesAreExplained(t *testing.T) {
 	}
 }
 
-func TestParseInstances(t *testing.T) {
-	c := &Chip{Description: Corvid(8)}
-	if ids, err := c.ParseInstances("5,0-2", "2", "7"); err != nil || !slices.Equal(ids, []int{0, 1, 2, 5, 7}) {
-		t.Errorf("got %v, %v", ids, err)
-	}
-	for _, text := range []string{"", "10", "0-99999999999", "3-1", "-1", "a", "1,"} {
-		if ids, err := c.ParseInstances(text); err == nil {
-			t.Errorf("%q gives %v", text, ids)
-		}
-	}
-}
-
-func TestBuildIsKnown(t *testing.T) {
-	if id := hostfile.Build(); len(id) < 20 || !strings.Contains(id, "/") { // a hash of the whole program has none
-		t.Errorf("this program's build id reads as %q", id)
-	}
-}
-
 func TestEveryShippedChipIsBuiltIn(t *testing.T) {
-	files, _ := filepath.Glob("../../../chips/*.toml")
+	files, _ := filepath.Glob("../../../../chips/*.toml")
 	if len(files) == 0 {
 		t.Fatal("no chip is shipped")
 	}

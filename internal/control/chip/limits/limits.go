@@ -1,4 +1,5 @@
-package chip
+// Package limits finds out whether this machine has enough files, threads, memory and disk for its share of a chip.
+package limits
 
 import (
 	"errors"
@@ -11,15 +12,28 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/replication/replica"
 )
+
+// Check fails, with the remedies, if this host cannot start its share of a chip.
+func Check(d config.Description) (err error) {
+	kernels, hosts := uint64(d.Kernels()), uint64(max(1, len(d.Hosts)))
+	for _, l := range hostLimits((uint64(d.Layout().Instances())+hosts-1)/hosts, hosts) {
+		if l.have < l.need {
+			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
+				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))
+		}
+	}
+	return err
+}
 
 // What one instance needs before any guest runs. Each may come to have a socket to and from every
 // other on its host.
 const (
 	threadsEach = 11
-	memoryEach  = 8 << 20
-	spareFiles  = 128
+	MemoryEach  = 8 << 20
+	SpareFiles  = 128
 	leastDisk   = 64 << 10
 )
 
@@ -32,34 +46,22 @@ type limit struct {
 	remedy     string // with %d for the need
 }
 
-// checkLimits fails, with the remedies, if this host cannot start its share of a chip.
-func checkLimits(d Description) (err error) {
-	kernels, hosts := uint64(d.Kernels()), uint64(max(1, len(d.Hosts)))
-	for _, l := range hostLimits((uint64(d.Layout().Instances())+hosts-1)/hosts, hosts) {
-		if l.have < l.need {
-			err = errors.Join(err, fmt.Errorf("%d kernels need %d %s, and there are only %d: %s, or use fewer kernels",
-				kernels, l.need, l.what, l.have, fmt.Sprintf(l.remedy, l.need)))
-		}
-	}
-	return err
-}
-
 // hostLimits is for one of so many hosts, which has so many instances here.
 func hostLimits(here, hosts uint64) []limit {
 	// A keeper needs most: a socket for each lane of each other instance, and files for the kernels that it keeps.
-	files := uint64(replica.Lanes)*(here-1) + here/3 + spareFiles
+	files := uint64(replica.Lanes)*(here-1) + here/3 + SpareFiles
 	if hosts > 1 { // `rookery host` has a socket for each lane of each instance, and a trunk each way for each of each host
 		files += uint64(replica.Lanes) * (here + 2*hosts)
 	}
-	threads, mebibytes := here*threadsEach, here*memoryEach>>20
+	threads, mebibytes := here*threadsEach, here*MemoryEach>>20
 	inUse := threadsInUse()
-	processes := rlimit(unix.RLIMIT_NPROC).Cur
+	processes := Rlimit(unix.RLIMIT_NPROC).Cur
 	if os.Getuid() == 0 {
 		processes = unlimited
 	}
 	return []limit{
 		// Go raises the soft limit by itself.
-		{"open files for each process", files, rlimit(unix.RLIMIT_NOFILE).Max,
+		{"open files for each process", files, Rlimit(unix.RLIMIT_NOFILE).Max,
 			"raise the hard limit with `ulimit -n %d`, as root or in /etc/security/limits.conf"},
 		{"processes and threads", threads, processes, "raise the limit above that with `ulimit -u %d`"},
 		{"process ids, with those in use", threads + inUse, readNumber("/proc/sys/kernel/pid_max"),
@@ -74,7 +76,7 @@ func hostLimits(here, hosts uint64) []limit {
 	}
 }
 
-func rlimit(resource int) unix.Rlimit {
+func Rlimit(resource int) unix.Rlimit {
 	var r unix.Rlimit
 	if unix.Getrlimit(resource, &r) != nil {
 		return unix.Rlimit{Cur: unlimited, Max: unlimited}
@@ -135,8 +137,8 @@ func leastOverGroups(memberships, root, controller, version1, version2 string) u
 	return least
 }
 
-// checkDisk names a full disk, on which neither instances nor the supervisor could say why they fail.
-func checkDisk(dir string) error {
+// CheckDisk names a full disk, on which neither instances nor the supervisor could say why they fail.
+func CheckDisk(dir string) error {
 	var fs unix.Statfs_t
 	if unix.Statfs(dir, &fs) != nil || fs.Blocks == 0 {
 		return nil
@@ -149,4 +151,10 @@ func checkDisk(dir string) error {
 		return fmt.Errorf("the disk that holds %s is full (no space left on device): make room, or keep the chip's state on another", dir)
 	}
 	return nil
+}
+
+// HostMemory is all that this host has, or its control group.
+func HostMemory() config.Bytes {
+	total := min(numberAfter("/proc/meminfo", "MemTotal:"), unlimited>>10) << 10
+	return config.Bytes(min(total, cgroupLimit("memory", "memory.limit_in_bytes", "memory.max")))
 }

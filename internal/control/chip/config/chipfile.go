@@ -1,4 +1,4 @@
-package chip
+package config
 
 import (
 	"cmp"
@@ -91,7 +91,7 @@ func Parse(text string) (d Description, err error) {
 		}
 		c.Agnostic, c.VL = unlessDefault(c.Agnostic, "undisturbed"), unlessDefault(c.VL, "full")
 	}
-	return d, cmp.Or(d.check(), d.checkFile())
+	return d, cmp.Or(d.Check(), d.checkFile())
 }
 
 func unlessDefault(word, byDefault string) string {

@@ -1,4 +1,5 @@
-package chip
+// Package config says what a chip is: its cores, costs and hosts. It reads and checks chip files, and the quantities in them.
+package config
 
 import (
 	"cmp"
@@ -67,7 +68,7 @@ type Host struct {
 }
 
 const (
-	leastMemory Bytes = 1 << 20
+	LeastMemory Bytes = 1 << 20
 	// MaxLeastMoves bounds Description.LeastMoves, far above what a chip can do.
 	MaxLeastMoves = 1_000_000
 )
@@ -119,14 +120,14 @@ func (d Description) Patience() time.Duration {
 
 // Same reports whether two descriptions are of one chip. The addresses of its hosts may differ.
 func (d Description) Same(other Description) bool {
-	return d.sameButForHosts(other) && sameNames(d.Hosts, other.Hosts)
+	return d.SameButForHosts(other) && SameNames(d.Hosts, other.Hosts)
 }
 
-func sameNames(a, b []Host) bool {
+func SameNames(a, b []Host) bool {
 	return slices.EqualFunc(a, b, func(a, b Host) bool { return a.Name == b.Name })
 }
 
-func (d Description) sameButForHosts(other Description) bool {
+func (d Description) SameButForHosts(other Description) bool {
 	return d.Pace == other.Pace && d.UserCounters == other.UserCounters &&
 		d.Durability == other.Durability && d.LeastMoves == other.LeastMoves && d.MessageLatency() == other.MessageLatency() &&
 		d.Failures == other.Failures && d.ModelCosts() == other.ModelCosts() && slices.Equal(d.Cores, other.Cores)
@@ -157,7 +158,7 @@ func (d Description) Fastest() (ids []int) {
 	return ids
 }
 
-func (d Description) check() error {
+func (d Description) Check() error {
 	if err := d.Durability.Check(); err != nil && d.Durability != "" {
 		return err
 	}
@@ -173,8 +174,8 @@ func (d Description) check() error {
 			return fmt.Errorf("[[cores]] table %d has no type", i+1)
 		case c.Count < 1 || c.Count > MaxKernels:
 			return fmt.Errorf("the count of %q cores is %d, and must be from 1 to %d", c.Type, c.Count, MaxKernels)
-		case c.Memory < leastMemory:
-			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, leastMemory)
+		case c.Memory < LeastMemory:
+			return fmt.Errorf("the memory of %q cores is %v, and must be at least %v", c.Type, c.Memory, LeastMemory)
 		}
 		if err := cmp.Or(c.checkVLEN(), c.checkQuirks(d.Cores)); err != nil {
 			return err
@@ -186,8 +187,8 @@ func (d Description) check() error {
 	return d.checkHosts()
 }
 
-// checkSpread refuses to found a chip that is meant to bear the loss of any host, and cannot.
-func (d Description) checkSpread() error {
+// CheckSpread refuses to found a chip that is meant to bear the loss of any host, and cannot.
+func (d Description) CheckSpread() error {
 	if hosts := len(d.Hosts); hosts >= replica.LeastHosts && 2*((d.Kernels()+hosts-1)/hosts) >= d.Kernels() {
 		return fmt.Errorf("of %d kernels on %d hosts, one host would have half, and no majority would survive its loss: use one kernel more or less, or another host",
 			d.Kernels(), hosts)
@@ -199,8 +200,8 @@ func (d Description) checkSpread() error {
 	return nil
 }
 
-// checkFailures refuses to make a chip that could never have the hosts for them. Its file need not name any, since Slurm may.
-func (d Description) checkFailures() error {
+// CheckFailures refuses to make a chip that could never have the hosts for them. Its file need not name any, since Slurm may.
+func (d Description) CheckFailures() error {
 	if d.Failures > 1 && len(d.Hosts) < replica.LeastHosts {
 		return fmt.Errorf("failures = %d takes %d hosts, and a chip that begins on fewer than %d can add none: see docs/hosts.md",
 			d.Failures, replica.HostsForTwo, replica.LeastHosts)
@@ -226,4 +227,9 @@ func (d Description) checkHosts() error {
 		}
 	}
 	return nil
+}
+
+// Layout says which instances a new chip has, and where if its hosts are alike.
+func (d Description) Layout() replica.Layout {
+	return replica.Layout{Kernels: d.Kernels(), Hosts: len(d.Hosts), Failures: d.Failures}
 }

@@ -1,4 +1,4 @@
-package chip
+package statedir
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/process"
 	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
 )
@@ -23,29 +24,29 @@ func SwitchMark(state, birth string) string {
 	return filepath.Join(state, UpgradeFolder, "switching-"+birth)
 }
 
-// checkBuild fails unless this program was built from the same source as the one that made the chip.
-func (c *Chip) checkBuild() error {
-	if exists(SwitchMark(c.State, c.Birth)) {
-		return fmt.Errorf("an upgrade of the chip in %s has not finished: run `rookery upgrade --state %[1]s` again", c.State)
+// CheckBuild fails unless this program was built from the same source as the one that made the chip.
+func (d *Dir) CheckBuild() error {
+	if hostfile.Exists(SwitchMark(d.State, d.Birth)) {
+		return fmt.Errorf("an upgrade of the chip in %s has not finished: run `rookery upgrade --state %[1]s` again", d.State)
 	}
-	if c.BinaryID != "" && c.BinaryID == hostfile.Build() || c.Build == release.Version() {
+	if d.BinaryID != "" && d.BinaryID == hostfile.Build() || d.Build == release.Version() {
 		return nil
 	}
-	upgrade, maker := "rookery upgrade --state "+c.State, c.path(BinaryName)
-	if !exists(maker) {
+	upgrade, maker := "rookery upgrade --state "+d.State, d.Path(BinaryName)
+	if !hostfile.Exists(maker) {
 		upgrade, maker = upgrade+" --old BINARY", "the BINARY that made it"
 	}
 	return fmt.Errorf("the chip in %s was made by another build, %s, and this is %s: carry its files and jobs over with `%s`, or go on using %s",
-		c.State, release.Describe(c.Build), release.Describe(release.Version()), upgrade, maker)
+		d.State, release.Describe(d.Build), release.Describe(release.Version()), upgrade, maker)
 }
 
-// keepBinary puts this program in the chip's state folder, unless it is there.
-func keepBinary(c *Chip) error {
-	kept := c.path(BinaryName)
-	if exists(kept) {
+// KeepBinary puts this program in the chip's state folder, unless it is there.
+func (d *Dir) KeepBinary() error {
+	kept := d.Path(BinaryName)
+	if hostfile.Exists(kept) {
 		return nil
 	}
-	program, err := os.Open(self)
+	program, err := os.Open(process.Self)
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func keepBinary(c *Chip) error {
 		return err
 	}
 	var disk unix.Statfs_t
-	if err := unix.Statfs(c.State, &disk); err != nil {
+	if err := unix.Statfs(d.State, &disk); err != nil {
 		return err
 	}
 	// On a small disk the room is worth more to the logs: the program can be built again from its source, and they cannot.
@@ -64,11 +65,11 @@ func keepBinary(c *Chip) error {
 		return nil
 	}
 	// Chips of one version share a copy where they can, which saves writing and syncing it for each.
-	for _, state := range c.Store.Users() {
+	for _, state := range d.Store.Users() {
 		other, err := Open(state)
-		if err == nil && other.Build == c.Build && os.Link(filepath.Join(state, BinaryName), kept) == nil {
-			if hostfile.SameContents(kept, self) {
-				return hostfile.SyncDir(c.State)
+		if err == nil && other.Build == d.Build && os.Link(filepath.Join(state, BinaryName), kept) == nil {
+			if hostfile.SameContents(kept, process.Self) {
+				return hostfile.SyncDir(d.State)
 			}
 			break
 		}

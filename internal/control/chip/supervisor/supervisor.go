@@ -1,4 +1,6 @@
-package chip
+// Package supervisor keeps one host's processes running. Main is the life of the process that does so, Processes is how
+// commands act on it and on its instances, and an Owner has them all end with the caller.
+package supervisor
 
 import (
 	"context"
@@ -16,15 +18,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/limits"
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/folder"
 )
 
-// lookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
+// LookAgain tells a supervisor that a hold has been lifted. Its default action is to do nothing, so
 // it is safe to send to one that is still starting.
-const lookAgain = syscall.SIGWINCH
+const LookAgain = syscall.SIGWINCH
 
 const (
 	// adoptedPoll is how often instances that are not the supervisor's children are looked at.
@@ -43,7 +48,7 @@ const (
 // Its only other duties are to have them take turns at the
 // host's cores, and to keep their memos and the folder server's locks. Nothing is lost with those, so another can take its place at any time.
 type supervisor struct {
-	chip      *Chip
+	chip      Processes
 	tied      bool // to an owner
 	version   int  // of the Layout
 	local     []int
@@ -68,15 +73,16 @@ type ward struct {
 	notBefore time.Time
 }
 
-// supervise is the life of a supervisor. One that is tied to an owner starts work on the first byte of
+// Main is the life of a supervisor. One that is tied to an owner starts work on the first byte of
 // its standard input. At the end of that input it kills the instances, and removes a temporary chip.
-func supervise(state string, flags []string) error {
-	temporary := slices.Contains(flags, temporaryFlag)
+// On a chip that stays up on one machine, it runs sentry beside its work.
+func Main(state string, flags []string, sentry func(*statedir.Dir)) error {
+	temporary := slices.Contains(flags, process.TemporaryFlag)
 	signal.Ignore(syscall.SIGHUP)
-	s := &supervisor{tied: temporary || slices.Contains(flags, tiedFlag), children: map[int]int{}}
+	s := &supervisor{tied: temporary || slices.Contains(flags, process.TiedFlag), children: map[int]int{}}
 	ownerGone := make(chan struct{})
 	if temporary {
-		defer removeState(state)
+		defer statedir.Remove(state)
 	}
 	if s.tied {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGTERM) // only the owner decides
@@ -90,17 +96,17 @@ func supervise(state string, flags []string) error {
 		}()
 	}
 	events := make(chan os.Signal, 1)
-	signal.Notify(events, syscall.SIGCHLD, lookAgain)
-	name, err := flagValue(memoFlag, flags)
+	signal.Notify(events, syscall.SIGCHLD, LookAgain)
+	name, err := process.FlagValue(process.MemoFlag, flags)
 	if err != nil {
 		return err
 	}
 	s.memos.name, s.memos.all = replica.MemoName(name), map[int]memo{}
-	if s.chip, err = Open(state); err != nil {
+	if s.chip.Dir, err = statedir.Open(state); err != nil {
 		return err
 	}
 	// That of an owner which has been killed may still be waiting for its instances to die.
-	for err = s.chip.supervisor().claim(); err == errTaken && s.tied; err = s.chip.supervisor().claim() {
+	for err = s.chip.SupervisorProcess().Claim(); err == process.ErrTaken && s.tied; err = s.chip.SupervisorProcess().Claim() {
 		select {
 		case <-ownerGone:
 			return nil
@@ -113,21 +119,21 @@ func supervise(state string, flags []string) error {
 	if err := instance.CheckMembership(s.chip.Instances()); err != nil {
 		return err
 	}
-	s.isDisowned = s.chip.supervisor().watchClaim()
+	s.isDisowned = s.chip.SupervisorProcess().WatchClaim()
 	go func() {
 		// Without it they are only slower.
 		log.Print(instance.ServeTurns(context.Background(), s.chip.Instances(), runtime.GOMAXPROCS(0)))
 	}()
 	if len(s.chip.Hosts) == 0 && !temporary {
-		go s.chip.standSentry(context.Background(), s.chip.missesBackups)
+		go sentry(s.chip.Dir)
 	}
-	s.chip.noteRoom()
+	s.chip.NoteRoom()
 	s.version = -1
 	s.follow()
 	widenFileTable(len(s.local))
 	for _, id := range s.local {
-		if s.wards[id].first = slices.Contains(flags, firstFlag); !s.wards[id].first && !s.tied {
-			s.memos.adopt(id, s.chip.process(id))
+		if s.wards[id].first = slices.Contains(flags, process.FirstFlag); !s.wards[id].first && !s.tied {
+			s.memos.adopt(id, s.chip.Process(id))
 		}
 	}
 	for {
@@ -166,7 +172,7 @@ func (s *supervisor) reapChildren() {
 			w.relapses = 0
 		}
 		if status.Exited() && status.ExitStatus() != 0 {
-			s.noteFailure(id, fmt.Sprintf("exited with status %d: %s", status.ExitStatus(), s.chip.process(id).lastWords()))
+			s.noteFailure(id, fmt.Sprintf("exited with status %d: %s", status.ExitStatus(), s.chip.Process(id).LastWords()))
 		}
 	}
 }
@@ -188,22 +194,22 @@ func (s *supervisor) noteFailure(id int, how string) {
 // nothing happens, and whether the supervisor's work is over.
 func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool) {
 	wait = time.Second
-	if !s.chip.isDescribed() || s.isDisowned() {
+	if !s.chip.IsDescribed() || s.isDisowned() {
 		log.Print("the state folder has been removed: killing the instances")
 		s.killChildren()
 		return 0, true
 	}
-	if s.chip.isDown() {
+	if s.chip.IsDown() {
 		return wait, len(s.children) == 0 && !s.tied
 	}
 	s.follow()
 	var due []int
 	for _, id := range s.local {
-		switch w, p := s.wards[id], s.chip.process(id); {
+		switch w, p := s.wards[id], s.chip.Process(id); {
 		case w.first:
 			due = append(due, id)
-		case w.pid != 0 || p.held():
-		case p.pid() != 0:
+		case w.pid != 0 || p.Held():
+		case p.PID() != 0:
 			wait = min(wait, adoptedPoll)
 		case time.Now().Before(w.notBefore):
 			wait = min(wait, time.Until(w.notBefore))
@@ -222,25 +228,25 @@ func (s *supervisor) tend(abort <-chan struct{}) (wait time.Duration, over bool)
 
 // tendFolderServer starts that if it should run and does not. It returns how soon to look again.
 func (s *supervisor) tendFolderServer() time.Duration {
-	w, p := &s.folders, s.chip.folderServer()
+	w, p := &s.folders, s.chip.FolderProcess()
 	if s.chip.OwnerServes || w.pid != 0 {
 		return lastBackoff
-	} else if p.pid() != 0 || time.Now().Before(w.notBefore) {
+	} else if p.PID() != 0 || time.Now().Before(w.notBefore) {
 		return adoptedPoll
 	}
 	if s.locker == nil {
 		s.locker, _ = folder.LockerSockets() // or else jobs' locks end with the server
 	}
-	l := launch{args: []string{foldersCommand, s.chip.State}, output: p.log(), locker: s.locker}
+	l := process.Launch{Args: []string{process.FoldersCommand, s.chip.State}, Output: p.Log(), Locker: s.locker}
 	if s.locker != nil {
-		l.args = append(l.args, lockerFlag)
+		l.Args = append(l.Args, process.LockerFlag)
 	}
 	if s.tied {
-		l.sys.Pdeathsig = syscall.SIGKILL
+		l.Sys.Pdeathsig = syscall.SIGKILL
 	}
 	var err error
 	w.started = time.Now()
-	w.pid, err = l.start()
+	w.pid, err = l.Start()
 	if err != nil {
 		log.Printf("the folder server could not be started: %v", err)
 	}
@@ -267,29 +273,29 @@ func (s *supervisor) startAll(ids []int, abort <-chan struct{}) {
 
 func (s *supervisor) start(id int) {
 	w := &s.wards[id]
-	l := launch{
-		args:   []string{instanceCommand, s.chip.State, strconv.Itoa(id)},
-		output: s.chip.process(id).log(),
-		env:    []string{"GOMAXPROCS=1"}, // until it chooses, or the runtime sets up for every core of the host
+	l := process.Launch{
+		Args:   []string{process.InstanceCommand, s.chip.State, strconv.Itoa(id)},
+		Output: s.chip.Process(id).Log(),
+		Env:    []string{"GOMAXPROCS=1"}, // until it chooses, or the runtime sets up for every core of the host
 	}
 	if w.first {
-		l.args = append(l.args, firstFlag)
+		l.Args = append(l.Args, process.FirstFlag)
 	}
 	if w.arrived > 0 {
-		l.args = append(l.args, arrivedFlag, strconv.Itoa(w.arrived))
+		l.Args = append(l.Args, process.ArrivedFlag, strconv.Itoa(w.arrived))
 	}
 	if w.relapses > 0 {
-		l.args = append(l.args, relapsesFlag, strconv.Itoa(w.relapses))
+		l.Args = append(l.Args, process.RelapsesFlag, strconv.Itoa(w.relapses))
 	}
 	if m := s.memos.of(id, s.chip.Instances().Layout()); m.file != nil {
-		l.memo, l.args = m.file, append(l.args, memoFlag, fmt.Sprint(m.name))
+		l.Memo, l.Args = m.file, append(l.Args, process.MemoFlag, fmt.Sprint(m.name))
 	}
 	if s.tied {
-		l.sys.Pdeathsig = syscall.SIGKILL
+		l.Sys.Pdeathsig = syscall.SIGKILL
 	}
 	w.started = time.Now()
 	var err error
-	if w.pid, err = l.start(); err != nil {
+	if w.pid, err = l.Start(); err != nil {
 		s.noteFailure(id, "could not be started: "+err.Error())
 		return
 	}
@@ -319,7 +325,7 @@ func (s *supervisor) follow() {
 		}
 		// The disks of a host that is no member are kept: they may be all that is left, if another is lost too.
 		if layout.Version() > 0 && layout.IsMember(chip.Here) {
-			if err := errors.Join(os.RemoveAll(chip.Dir(id)), s.chip.process(id).release()); err != nil {
+			if err := errors.Join(os.RemoveAll(chip.Dir(id)), s.chip.Process(id).Release()); err != nil {
 				log.Print(err)
 			}
 		}
@@ -330,14 +336,14 @@ func (s *supervisor) follow() {
 func (s *supervisor) killChildren() {
 	if s.folders.pid != 0 {
 		_ = unix.Kill(s.folders.pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
-		defer reap(s.folders.pid)
+		defer process.Reap(s.folders.pid)
 		s.folders.pid = 0
 	}
 	for pid := range s.children {
 		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
 	}
 	for pid := range s.children {
-		reap(pid)
+		process.Reap(pid)
 	}
 	clear(s.children)
 }
@@ -350,7 +356,7 @@ func (s *supervisor) killChildren() {
 func widenFileTable(instances int) {
 	const firstSize = 64
 	if sockets := uint64(instances) * uint64(replica.Lanes); sockets > firstSize/2 {
-		highest := min(2*sockets+spareFiles, rlimit(unix.RLIMIT_NOFILE).Cur) - 1
+		highest := min(2*sockets+limits.SpareFiles, limits.Rlimit(unix.RLIMIT_NOFILE).Cur) - 1
 		_, _ = unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(highest)) // without it they are only slower
 	}
 }

@@ -1,4 +1,4 @@
-package chip
+package supervisor
 
 import (
 	"fmt"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/control/chip/process"
 	"rookery/internal/replication/replica"
 )
 
@@ -41,7 +42,7 @@ const (
 
 // newMemoName is for a supervisor that is to be started with these flags.
 func newMemoName(flags []string) replica.MemoName {
-	if slices.Contains(flags, firstFlag) {
+	if slices.Contains(flags, process.FirstFlag) {
 		return replica.FirstMemo
 	}
 	return replica.NewMemoName(rand.Uint64())
@@ -62,14 +63,14 @@ func (m *memos) of(id int, l replica.Layout) memo {
 }
 
 // adopt takes over the memo of an instance, if that lives. It comes before any is started.
-func (m *memos) adopt(id int, p process) {
+func (m *memos) adopt(id int, p process.Role) {
 	if found := openMemo(id, p, strconv.Itoa(memoFD)); found.file != nil {
 		m.all[id] = found
 	}
 }
 
 // openMemo returns the memo of an instance, if a process has it under this descriptor.
-func openMemo(id int, p process, fd string) memo {
+func openMemo(id int, p process.Role, fd string) memo {
 	nameAt := func(path string) (name replica.MemoName) {
 		link, _ := os.Readlink(path)
 		var of int
@@ -78,7 +79,7 @@ func openMemo(id int, p process, fd string) memo {
 		}
 		return name
 	}
-	pid := p.pid()
+	pid := p.PID()
 	path := fmt.Sprintf("/proc/%d/fd/%s", pid, fd)
 	name := nameAt(path)
 	if name == 0 {
@@ -88,17 +89,17 @@ func openMemo(id int, p process, fd string) memo {
 	if err != nil {
 		return memo{}
 	}
-	if p.pid() != pid || nameAt(fmt.Sprint("/proc/self/fd/", file.Fd())) != name { // the pid may have been another's by then
+	if p.PID() != pid || nameAt(fmt.Sprint("/proc/self/fd/", file.Fd())) != name { // the pid may have been another's by then
 		file.Close()
 		return memo{}
 	}
 	return memo{name, file}
 }
 
-// copyMemo returns a copy of an instance's memo from the first of some processes that has it, or zero.
-func copyMemo(id int, l replica.Layout, holders ...process) replica.Memo {
+// CopyMemo returns a copy of an instance's memo from the first of some processes that has it, or zero.
+func CopyMemo(id int, l replica.Layout, holders ...process.Role) replica.Memo {
 	for _, p := range holders {
-		fds, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.pid())) // one that is dead has none
+		fds, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.PID())) // one that is dead has none
 		for _, fd := range fds {
 			if m := openMemo(id, p, fd.Name()); m.file != nil {
 				defer m.file.Close()
@@ -124,8 +125,8 @@ func newMemoFile(name replica.MemoName, id, size int) (*os.File, error) {
 	return os.NewFile(uintptr(fd), "memo"), nil
 }
 
-// mapMemo is for an instance that has been given a name, and so a file, or else zero. The file stays open.
-func mapMemo(name replica.MemoName, l replica.Layout) replica.Memo {
+// MapMemo is for an instance that has been given a name, and so a file, or else zero. The file stays open.
+func MapMemo(name replica.MemoName, l replica.Layout) replica.Memo {
 	if name == 0 {
 		return replica.Memo{}
 	}

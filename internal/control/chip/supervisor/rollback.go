@@ -1,4 +1,4 @@
-package chip
+package supervisor
 
 import (
 	"errors"
@@ -24,7 +24,7 @@ const rollbackEvery = 2 * time.Second
 // mayStart reports whether instances may be started. If the host may have lost power, it rolls the chip back first.
 func (s *supervisor) mayStart() bool {
 	r := &s.rollbacks
-	runs := func(id int) bool { return s.wards[id].first || s.wards[id].pid != 0 || s.chip.process(id).pid() != 0 }
+	runs := func(id int) bool { return s.wards[id].first || s.wards[id].pid != 0 || s.chip.Process(id).PID() != 0 }
 	if slices.ContainsFunc(s.local, runs) {
 		r.isWarm = true
 		return true

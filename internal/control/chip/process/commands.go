@@ -1,0 +1,30 @@
+package process
+
+import (
+	"slices"
+	"strconv"
+)
+
+// The hidden commands, and their flags. They skip the command line's parser, since a chip starts
+// a thousand of them.
+const (
+	InstanceCommand   = "_instance"   // STATE ID [--first] [--arrived VERSION] [--relapses N] [--memo NAME]
+	SupervisorCommand = "_supervisor" // STATE --memo NAME [--first] [--tied|--temporary]
+	FoldersCommand    = "_folders"    // STATE [--locker]
+	RescuerCommand    = "_rescuer"    // STATE
+	FirstFlag         = "--first"
+	ArrivedFlag       = "--arrived"
+	RelapsesFlag      = "--relapses"
+	MemoFlag          = "--memo"
+	LockerFlag        = "--locker"
+	TiedFlag          = "--tied"
+	TemporaryFlag     = "--temporary"
+)
+
+// FlagValue returns 0 if the flag is not there.
+func FlagValue(flag string, args []string) (int, error) {
+	if i := slices.Index(args, flag); i >= 0 && i+1 < len(args) {
+		return strconv.Atoi(args[i+1])
+	}
+	return 0, nil
+}

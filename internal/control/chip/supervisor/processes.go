@@ -1,0 +1,189 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"rookery/internal/control/chip/process"
+	"rookery/internal/control/chip/statedir"
+	"rookery/internal/parallel"
+	"rookery/internal/replication/instance"
+	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
+)
+
+// Processes are those of a chip on this host.
+type Processes struct {
+	*statedir.Dir
+	// Owner is nil unless they end with this process.
+	Owner *Owner
+}
+
+// StopGrace is how long an instance may take to sync its disk before it is killed.
+const StopGrace = 2 * time.Minute
+
+// IsDown reports that the chip is meant to be stopped.
+func (ps Processes) IsDown() bool {
+	return hostfile.Exists(ps.Path("down")) || ps.Owner != nil && ps.Owner.down.Load()
+}
+
+// Running reports that the chip is not down, and has an instance or a supervisor here.
+func (ps Processes) Running() bool {
+	if ps.IsDown() {
+		return false
+	}
+	for _, id := range ps.Local() {
+		if ps.Process(id).PID() != 0 {
+			return true
+		}
+	}
+	return ps.SupervisorProcess().PID() != 0
+}
+
+// CheckInReach fails if the chip runs where this process cannot signal it. It must then not be taken to have stopped.
+func (ps Processes) CheckInReach() error {
+	if ps.Owner == nil && slices.ContainsFunc(append(ps.ProcessesOf(ps.Local()), ps.SupervisorProcess()), process.Role.IsElsewhere) {
+		return fmt.Errorf("the chip in %s runs in another container, or on another machine: give this command there", ps.State)
+	}
+	return nil
+}
+
+// LiftHolds lets every instance of this host start, unless the chip is down.
+func (ps Processes) LiftHolds() error {
+	err := ps.clearTrouble()
+	for _, id := range ps.Local() {
+		err = errors.Join(err, ps.Process(id).Release())
+	}
+	return err
+}
+
+// WakeSupervisor has the supervisor look for work, and starts one if there is none.
+func (ps Processes) WakeSupervisor(ctx context.Context) error {
+	if pid, err := ps.SupervisorProcess().Signal(LookAgain); pid != 0 || ps.Owner != nil || len(ps.Hosts) > 0 {
+		return err
+	}
+	return ps.StartSupervisor(ctx)
+}
+
+// StartSupervisor starts one that has no Owner, and returns when that has taken up its role.
+func (ps Processes) StartSupervisor(ctx context.Context, flags ...string) error {
+	p := ps.SupervisorProcess()
+	pid, err := process.Launch{
+		Args: append([]string{process.SupervisorCommand, ps.State, process.MemoFlag, fmt.Sprint(newMemoName(flags))}, flags...), Output: p.Log(),
+		Sys: syscall.SysProcAttr{Setsid: true},
+	}.Start()
+	if err != nil {
+		return err
+	}
+	go process.Reap(pid)
+	if err := wait.Until(ctx, func() bool { return p.PID() != 0 || process.HasEnded(pid) }); err != nil || p.PID() != 0 {
+		return err
+	}
+	return fmt.Errorf("the supervisor did not start: %s", p.LastWords())
+}
+
+// MarkDown is called exclusively.
+func (ps Processes) MarkDown() error {
+	if !ps.IsDown() {
+		ps.CountStop()
+	}
+	return hostfile.Touch(ps.Path("down"))
+}
+
+// Down stops them all, and syncs what they have left unsynced.
+func (ps Processes) Down(ctx context.Context) error {
+	return ps.Exclusively(func() error {
+		if err := ps.CheckInReach(); err != nil {
+			return err
+		}
+		maybeCopied := ps.Owner == nil && ps.HostProcess().PID() == 0 && !ps.Running()
+		// A disk that is full or has failed may not take the mark. Then an owner remembers it, or else the supervisor goes first.
+		if unmarked := ps.MarkDown() != nil; unmarked && ps.Owner != nil {
+			ps.Owner.down.Store(true)
+		} else if unmarked {
+			if err := process.Stop(ctx, []process.Role{ps.SupervisorProcess()}, syscall.SIGKILL); err != nil {
+				return err
+			}
+		}
+		if err := process.Stop(ctx, []process.Role{ps.FolderProcess()}, syscall.SIGTERM); err != nil {
+			return err
+		}
+		graceful, cancel := context.WithTimeout(ctx, StopGrace)
+		defer cancel()
+		if process.Stop(graceful, ps.ProcessesOf(ps.Local()), syscall.SIGTERM) != nil {
+			if err := process.Stop(ctx, ps.ProcessesOf(ps.Local()), syscall.SIGKILL); err != nil {
+				return err
+			}
+		}
+		if ps.Owner == nil && len(ps.Hosts) == 0 { // or else it ends with its owner
+			// It ends by itself once it has reaped the instances.
+			if err := process.Stop(ctx, []process.Role{ps.SupervisorProcess()}, LookAgain); err != nil {
+				return err
+			}
+		}
+		if maybeCopied {
+			return errors.Join(ps.seal(), ps.SyncFolder())
+		}
+		return ps.seal()
+	})
+}
+
+// seal syncs what a stopped chip has left unsynced: the names in its store, and the disks of the instances that did not stop cleanly.
+// The logs of another build are left as they are.
+func (ps Processes) seal() error {
+	if ps.Durability == instance.Power || ps.Fleeting || ps.CheckBuild() != nil || !ps.IsDescribed() {
+		return nil
+	}
+	chip, ids := ps.Instances(), ps.Local()
+	failures := make([]error, len(ids))
+	_ = parallel.Each(len(ids), 16, func(i int) error {
+		if mark := ps.Process(ids[i]).SealMark(); !hostfile.Exists(mark) && hostfile.Exists(chip.Dir(ids[i])) {
+			if failures[i] = instance.Seal(chip, ids[i]); failures[i] == nil {
+				_ = hostfile.Touch(mark) // without it, the next `down` only does the same again
+			}
+		}
+		return nil
+	})
+	if err := ps.Store.Sync(); !errors.Is(err, fs.ErrNotExist) {
+		failures = append(failures, err)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("the chip has stopped, but may not outlive a reboot until `rookery down` has succeeded: %w", err)
+	}
+	return nil
+}
+
+// KeepSupervised is an instance's watch over what it depends on. It ends the process once the state folder has been removed,
+// since no command could find it any more. On a chip with no owner, it replaces a supervisor that has stayed away for a while.
+func (ps Processes) KeepSupervised(ctx context.Context, isDisowned func() bool) {
+	const lookEvery = 2500 * time.Millisecond
+	for missed := false; wait.Sleep(ctx, lookEvery); {
+		if isDisowned() {
+			log.Fatal("the state folder has been removed")
+		}
+		missing := len(ps.Hosts) == 0 && !ps.Fleeting && ps.SupervisorProcess().PID() == 0
+		if missing && missed {
+			if err := ps.Exclusively(func() error { return ps.replaceSupervisor(ctx) }); err != nil {
+				log.Print(err)
+			}
+		}
+		missed = missing
+	}
+}
+
+func (ps Processes) replaceSupervisor(ctx context.Context) error {
+	if ps.IsDown() || ctx.Err() != nil || !ps.IsDescribed() {
+		return nil
+	}
+	if os.Getenv("GOMAXPROCS") == "1" { // which the last one gave to this instance
+		os.Unsetenv("GOMAXPROCS")
+	}
+	return ps.WakeSupervisor(ctx)
+}
