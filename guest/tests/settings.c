@@ -184,3 +184,17 @@ CASE(nonsense_is_refused_with_linuxs_reason) {
     CHECK_ERR(chroot("missing"), ENOENT);
     CHECK_ERR(chroot(self), ENOTDIR);
 }
+
+/* Linux has had this since 6.12. */
+CHIP_CASE(a_slice_reads_back) {
+    struct { uint32_t size, policy; uint64_t flags; int nice, priority; uint64_t runtime, unused[2]; } attr = {sizeof attr, .nice = 19};
+    const long given[] = {5000000, 1, 1L << 40}, kept[] = {5000000, 100000, 100000000};
+    for (int i = 0; i < COUNT(given); i++) {
+        attr.runtime = given[i];
+        OK(syscall(SYS_sched_setattr, 0, &attr, 0));
+        EXITS(CHILD(1, OK(syscall(SYS_sched_getattr, 0, &attr, sizeof attr, 0)); CHECK_EQ(attr.runtime, kept[i])), 0);
+    }
+    attr.policy = SCHED_IDLE, attr.nice = 18;
+    OK(syscall(SYS_sched_setattr, 0, &attr, 0));
+    CHECK_EQ(nice(0), 19);
+}

@@ -1016,3 +1016,18 @@ CHIP_CASE(a_receive_of_no_bytes_passes_over_an_urgent_one_of_a_unix_socket) {
     CHECK_ERR(recv(pair[0], buffer, 1, MSG_OOB), EINVAL);
     CHECK_EQ(recv(pair[0], buffer, 2, 0), 1);
 }
+
+CASE(options_read_back_as_they_took_effect) {
+    const struct { int kind, level, name, given, kept; } options[] = {
+        {SOCK_STREAM, SOL_SOCKET, SO_RCVBUF, 1, 2304}, {SOCK_STREAM, SOL_SOCKET, SO_RCVBUF, 2048, 4096},
+        {SOCK_STREAM, IPPROTO_IP, IP_TOS, 0x117, 0x14}, {SOCK_DGRAM, IPPROTO_IP, IP_TOS, 0x117, 0x17},
+        {SOCK_STREAM, IPPROTO_TCP, TCP_MAXSEG, 7, -EINVAL},
+        {SOCK_DGRAM, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, -1, 1}, {SOCK_STREAM, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, 2, -ENOPROTOOPT},
+    };
+    for (typeof(*options) *o = options; o < options + COUNT(options); o++) {
+        int fd = OK(socket(o->level == IPPROTO_IPV6 ? AF_INET6 : AF_INET, o->kind, 0)), kept;
+        if (setsockopt(fd, o->level, o->name, &o->given, sizeof kept)) kept = -errno;
+        else OK(getsockopt(fd, o->level, o->name, &kept, &(socklen_t){sizeof kept}));
+        CHECK_EQ(kept, o->kept);
+    }
+}

@@ -17,6 +17,8 @@ type Settings struct {
 	// Nice and Policy set the length of its slices. Policy is never a real-time one, and may have SCHED_RESET_ON_FORK.
 	Nice   int8
 	Policy uint32
+	// Runtime is the slice that sched_setattr has asked for, or 0. It is only remembered.
+	Runtime uint32
 	// IOPriority is only remembered too, since nothing waits for a disk.
 	IOPriority uint16
 	// Personality is as the call of that name has it.
@@ -62,7 +64,7 @@ var firstSettings = Settings{Personality: abi.ADDR_NO_RANDOMIZE, TimerSlack: usu
 
 func (s Settings) forChild() Settings {
 	if s.Policy&abi.SCHED_RESET_ON_FORK != 0 {
-		s.Policy, s.Nice = s.Policy&^abi.SCHED_RESET_ON_FORK, max(s.Nice, 0)
+		s.Policy, s.Nice, s.Runtime = s.Policy&^abi.SCHED_RESET_ON_FORK, max(s.Nice, 0), 0
 	}
 	s.FirstSlack = s.TimerSlack
 	return s
@@ -73,6 +75,7 @@ type Tune struct {
 	TID        PID
 	Nice       *int8
 	Policy     *uint32
+	Runtime    *uint32
 	IOPriority *uint16
 	// Checked says that the caller needs the right to change the thread, even if it changes nothing.
 	Checked bool
@@ -156,6 +159,9 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	}
 	if r.Policy != nil {
 		thread.Policy = *r.Policy
+	}
+	if r.Runtime != nil {
+		thread.Runtime = *r.Runtime
 	}
 	if r.IOPriority != nil {
 		thread.IOPriority = *r.IOPriority

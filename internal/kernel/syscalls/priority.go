@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -59,13 +60,15 @@ type schedAttr struct {
 	Size, Policy   uint32
 	Flags          uint64
 	Nice, Priority int32
-	_              [32]byte
+	Runtime        uint64
+	_              [24]byte
 }
 
 const firstAttrSize = 48
 
 func sysSchedSetattr(c *Call) (_ uint64, err error) {
 	const resetOnFork = 1
+	const leastRuntime, mostRuntime = 100e3, 100e6 // nanoseconds
 	var attr schedAttr
 	if !c.Ask.Begun() {
 		b := make([]byte, binary.Size(attr))
@@ -89,6 +92,12 @@ func sysSchedSetattr(c *Call) (_ uint64, err error) {
 	var r proc.Tune
 	if *refusalOf(c) == 0 {
 		r.Policy, r.Nice = new(attr.Policy|abi.SCHED_RESET_ON_FORK*uint32(attr.Flags)), new(int8(max(leastNice, min(attr.Nice, mostNice))))
+		if r.Runtime = new(uint32); attr.Runtime != 0 {
+			*r.Runtime = uint32(max(leastRuntime, min(attr.Runtime, mostRuntime)))
+		}
+		if attr.Policy == abi.SCHED_IDLE {
+			r.Nice, r.Runtime = nil, nil
+		}
 	}
 	switch _, err := c.tune(r); {
 	case err == abi.EACCES:
@@ -111,6 +120,7 @@ func sysSchedGetattr(c *Call) (uint64, error) {
 	}
 	attr.Size, attr.Nice = min(size, uint32(binary.Size(attr))), int32(thread.Nice)
 	attr.Policy, attr.Flags = thread.Policy&^abi.SCHED_RESET_ON_FORK, truth(thread.Policy&abi.SCHED_RESET_ON_FORK != 0)
+	attr.Runtime = cmp.Or(uint64(thread.Runtime), uint64(proc.Slice))
 	b, _ := binary.Append(nil, binary.LittleEndian, attr)
 	c.Mem.Write(c.Args[1], b[:attr.Size])
 	return 0, nil

@@ -33,12 +33,19 @@ var (
 	tcpCork         = Option{abi.IPPROTO_TCP, abi.TCP_CORK}
 	noDelay         = Option{abi.IPPROTO_TCP, abi.TCP_NODELAY}
 	only6           = Option{abi.IPPROTO_IPV6, abi.IPV6_V6ONLY}
+	maxSegment      = Option{abi.IPPROTO_TCP, abi.TCP_MAXSEG}
+	multicastHops   = Option{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}
 )
 
 // bufferSize is Linux's default for SO_SNDBUF and SO_RCVBUF, and its limit before doubling.
 const bufferSize = 212992
 
-// defaults has every option that can be set. Those with no name above tune a network that is not
+// Linux's least SO_SNDBUF, SO_RCVBUF and TCP_MAXSEG.
+var leastBuffer = map[Option]int{sendBuffer: 4608, receiveBuffer: 2304}
+
+const leastSegment = 88
+
+// defaults has every option that can be set. Those after the gap tune a network that is not
 // there, and are only remembered.
 var defaults = map[Option][]byte{
 	reuseAddress: word(0), reusePort: word(0), passCredentials: word(0), only6: word(0), urgentInline: word(0), broadcast: word(0),
@@ -47,19 +54,19 @@ var defaults = map[Option][]byte{
 	ipv4.wantHops: word(0), ipv4.wantClass: word(0), ipv6.wantHops: word(0), ipv6.wantClass: word(0),
 	ipv4.hops: word(64), ipv4.class: word(0), ipv6.hops: word(64), ipv6.class: word(0),
 
-	{abi.SOL_SOCKET, abi.SO_DEBUG}:              word(0),
-	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:          word(0),
-	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:          word(0),
-	{abi.SOL_SOCKET, abi.SO_PRIORITY}:           word(0),
-	{abi.IPPROTO_IP, abi.IP_RECVERR}:            word(0),
-	{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}:        word(0),
-	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           word(536),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         word(7200),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        word(75),
-	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          word(9),
-	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:         word(1),
-	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     word(0),
-	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: word(1),
+	{abi.SOL_SOCKET, abi.SO_DEBUG}:          word(0),
+	{abi.SOL_SOCKET, abi.SO_DONTROUTE}:      word(0),
+	{abi.SOL_SOCKET, abi.SO_KEEPALIVE}:      word(0),
+	{abi.SOL_SOCKET, abi.SO_PRIORITY}:       word(0),
+	{abi.IPPROTO_IP, abi.IP_RECVERR}:        word(0),
+	{abi.IPPROTO_IPV6, abi.IPV6_RECVERR}:    word(0),
+	maxSegment:                              word(536),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:     word(7200),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:    word(75),
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:      word(9),
+	{abi.IPPROTO_TCP, abi.TCP_QUICKACK}:     word(1),
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}: word(0),
+	multicastHops:                           word(1),
 }
 
 // flags are the options that are on or off, and so read back as 1 or 0.
@@ -71,12 +78,12 @@ var flags = []Option{
 
 // ranges has the least and the greatest that Linux takes for some options.
 var ranges = map[Option][2]int32{
-	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:         {1, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:        {1, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:          {1, math.MaxInt8},
-	{abi.IPPROTO_TCP, abi.TCP_MAXSEG}:           {0, math.MaxInt16},
-	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}:     {0, math.MaxInt32},
-	{abi.IPPROTO_IPV6, abi.IPV6_MULTICAST_HOPS}: {-1, math.MaxUint8},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPIDLE}:     {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPINTVL}:    {1, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_KEEPCNT}:      {1, math.MaxInt8},
+	maxSegment:                              {0, math.MaxInt16},
+	{abi.IPPROTO_TCP, abi.TCP_USER_TIMEOUT}: {0, math.MaxInt32},
+	multicastHops:                           {-1, math.MaxUint8},
 }
 
 func word(v int) []byte { return le.AppendUint32(nil, uint32(v)) }
@@ -138,7 +145,7 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case size == 0:
+	case size == 0, op.Option == multicastHops && s.kind == abi.SOCK_STREAM:
 		return nil, abi.ENOPROTOOPT
 	case len(op.Value) < size, op.Option == only6 && s.bound:
 		return nil, abi.EINVAL
@@ -152,9 +159,19 @@ func (op *SetOption) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	switch op.Option {
 	case sendBuffer, receiveBuffer:
-		value = word(2 * max(min(int(le.Uint32(value)), bufferSize), 2304))
+		value = word(max(2*min(int(le.Uint32(value)), bufferSize), leastBuffer[op.Option]))
 		s.activity.Changed() // there may be room now
-	case ipv4.hops, ipv6.hops, ipv6.class:
+	case ipv4.class:
+		const congestionBits = 3 // are TCP's own
+		if s.kind == abi.SOCK_STREAM {
+			number &^= congestionBits
+		}
+		value = word(int(uint8(number)))
+	case maxSegment:
+		if number != 0 && number < leastSegment {
+			return nil, abi.EINVAL
+		}
+	case ipv4.hops, ipv6.hops, ipv6.class, multicastHops:
 		switch {
 		case number == -1:
 			value = defaults[op.Option]
