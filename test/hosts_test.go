@@ -148,3 +148,43 @@ func TestUpWaitsOnAHostThatWaitsForItsPeers(t *testing.T) {
 	first.ends(0)
 	second.ends(0)
 }
+
+func TestUpOnHostsLiftsWhatWouldKeepItWaiting(t *testing.T) {
+	t.Parallel()
+	hosts, running := hostsInOneChip(t, 3)
+	for _, fault := range [][]string{{"kill", "0"}, {"kill", "4"}, {"pause", "4"}, {"cut", "4"}} {
+		run(t, on(t, hosts[1], "fault", fault...))
+		run(t, on(t, hosts[0], "up"))
+		expect(t, fmt.Sprint("after ", fault), run(t, on(t, hosts[0], "exec", "--via", fault[1], "echo", "up")), "up\n")
+	}
+	run(t, on(t, hosts[0], "down"))
+	for _, host := range running {
+		host.ends(0)
+	}
+}
+
+func TestDownFreesThePortsOfHosts(t *testing.T) {
+	t.Parallel()
+	debian(t)
+	root := t.TempDir()
+	hosts, addresses := threeHosts(t, root, 3)
+	for _, host := range hosts {
+		host.Binary = rookery(t) // with the store that has the image
+	}
+	for _, caller := range hosts {
+		var running []*session
+		for i, host := range hosts {
+			running = append(running, begin(t, on(t, host, "host", "--chip", root+"/chip.toml", "--name", fmt.Sprint("h", i), "--image", imageName, "--durability", "crash")))
+		}
+		for _, host := range running {
+			host.awaitSaid("ready")
+		}
+		run(t, on(t, caller, "down"))
+		for _, address := range addresses {
+			if conn, err := net.Dial("tcp", address); err == nil { // a listener of the test's could linger in a child that it is starting
+				conn.Close()
+				t.Fatalf("a host still listens at %s", address)
+			}
+		}
+	}
+}

@@ -21,7 +21,7 @@ func upCommand() *cobra.Command {
 		Long: `Start a chip that outlives the command, and return when it is ready.
 
 If DIR already holds a chip, resume it with the processes that it was running, and lift every fault.
-If "rookery host" runs in DIR, only wait until its chip is ready.
+If "rookery host" runs in DIR, wait until its chip is ready, and lift every fault but slowness and skew.
 With --from, the new chip is like the one that was exported, but for what other flags say.`,
 		Args: cobra.NoArgs,
 	}

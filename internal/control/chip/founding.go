@@ -55,6 +55,8 @@ type greeting struct {
 	Cores   int
 	// FounderCores has those of all.
 	FounderCores []int
+	// Down says that it has been taken down, and is about to end.
+	Down bool
 }
 
 const greetingTimeout = 3 * time.Second

@@ -61,12 +61,16 @@ func (s Share) Serve(ctx context.Context, state string) error {
 	o := &rpcServer{process: rand.Text(), succession: succession}
 	o.chip.Store(c)
 	// The RPC server stays open while the instances stop, so that they can still reach each other.
-	open, closeRPCServer := context.WithCancel(context.WithoutCancel(ctx))
+	open, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	closeRPCServer := func() {
+		s.Listener.Close() // first, since `down` takes the port to be free once a call has failed
+		hangUp()
+	}
 	defer closeRPCServer()
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
-		if err := instance.ServeHost(open, o, s.Listener); err != nil {
+		if err := instance.ServeHost(open, o, s.Listener); err != nil && !errors.Is(err, net.ErrClosed) {
 			s.Say(err.Error())
 		}
 	}()
@@ -145,7 +149,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if err := os.MkdirAll(c.Path("processes"), 0o700); err != nil {
 		return nil, err
 	}
-	if err := c.HostProcess().Claim(); err != nil {
+	if err := c.claimFolder(); err != nil {
 		return nil, fmt.Errorf("another `rookery host` is using %s: give each host a folder of its own (%w)", c.State, err)
 	}
 	if isNew {
@@ -176,6 +180,17 @@ func (s Share) open(state string) (c *Chip, err error) {
 		_ = instance.SaveMembership(c.Instances(), r.Decrees()) // which mends a damaged copy. The good one serves without that
 	}
 	return c, nil
+}
+
+// claimFolder waits for a host that has been taken down, which frees its port a moment before it ends.
+func (c *Chip) claimFolder() (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), hostTimeout)
+	defer cancel()
+	_ = wait.Until(ctx, func() bool { // err says what failed
+		err = c.HostProcess().Claim()
+		return err != process.ErrTaken || !c.processes().IsDown()
+	})
+	return err
 }
 
 func (c *Chip) checkStillEmpty() error {

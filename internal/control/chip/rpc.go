@@ -63,6 +63,7 @@ const (
 	restart     verb = "restart"
 	pause       verb = "pause"
 	resume      verb = "resume"
+	revive      verb = "revive" // starts those that are held down, and wakes those that are paused
 	down        verb = "down"
 	giveUp      verb = "give up"
 	filled      verb = "filled"
@@ -190,6 +191,8 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 			return c.processes().Wipe(ctx, e.IDs)
 		case restart:
 			return c.restartHere(ctx, e.IDs)
+		case revive:
+			return c.processes().Revive(ctx)
 		case pause:
 			return c.processes().Pause(ctx, e.IDs)
 		}

@@ -83,7 +83,7 @@ func AwaitHost(ctx context.Context, state string) error {
 	return nil
 }
 
-// Up resumes a chip, lifts every fault, and returns when the chip is ready.
+// Up resumes a chip, lifts every fault, and returns when the chip is ready. Hosts are left slow or skewed.
 func (c *Chip) Up(ctx context.Context) error {
 	if err := cmp.Or(c.CheckBuild(), c.MakePrivate(), c.processes().CheckInReach()); err != nil {
 		return err
@@ -92,6 +92,7 @@ func (c *Chip) Up(ctx context.Context) error {
 		if err := c.CheckUsable(); err != nil {
 			return err
 		}
+		c.liftOutages(ctx)
 		return c.Ready(ctx)
 	}
 	if err := errors.Join(hostfile.Remove(c.Files().imageReceipt()), c.Files().CheckImageIsWhole()); err != nil { // the store may be a restored one
@@ -127,6 +128,15 @@ func (c *Chip) Up(ctx context.Context) error {
 	return c.readyOrDown(ctx)
 }
 
+// liftOutages lifts on every host those faults that can keep the chip from ever being ready.
+// A failure is left to Ready, which waits: a host that is away lifts its own when it starts, and a user may lift none.
+func (c *Chip) liftOutages(ctx context.Context) {
+	if f, _ := c.faults(ctx); len(f.Cuts)+len(f.Mute)+len(f.Links)+len(f.HostLinks)+len(f.FullDisks) > 0 {
+		_ = c.changeNetwork(nil, func(f *instance.Faults) { f.Cuts, f.Mute, f.Links, f.HostLinks, f.FullDisks = nil, nil, nil, nil, nil })
+	}
+	_ = c.everywhere(ctx, revive, c.All())
+}
+
 // readyOrDown leaves no processes of a chip that did not start.
 func (c *Chip) readyOrDown(ctx context.Context) error {
 	err := c.Ready(ctx)
@@ -137,10 +147,33 @@ func (c *Chip) readyOrDown(ctx context.Context) error {
 }
 
 // Down stops the chip's processes. Guests are not told, and carry on after Up.
-func (c *Chip) Down(ctx context.Context) error { return c.DownWith(ctx, func(string) {}) }
+// It does not wait for the hosts themselves to end, so one of them may call it.
+func (c *Chip) Down(ctx context.Context) error {
+	return c.takeDown(ctx, func(string) {}, func(context.Context, int) error { return nil })
+}
 
-// DownWith is Down, and tells of hosts that it takes to have stopped, and cannot know to have.
+// DownWith is Down, and returns when the hosts' ports are free. It tells of hosts that it takes to have stopped, and cannot know to have.
 func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
+	return c.takeDown(ctx, say, c.awaitPort)
+}
+
+// awaitPort returns when a host that has been taken down answers no more, or has been started again.
+func (c *Chip) awaitPort(ctx context.Context, host int) error {
+	waiting, cancel := context.WithTimeout(ctx, supervisor.StopGrace)
+	defer cancel()
+	if err := wait.Until(waiting, func() bool {
+		asking, cancel := context.WithTimeout(ctx, hostTimeout)
+		defer cancel()
+		o, _ := c.peers().askRPCServer(asking, host, rpc{Verb: greet})
+		return !o.Greeting.Down
+	}); err != nil {
+		return fmt.Errorf("host %s has stopped its instances, but still runs: %w", c.HostName(host), err)
+	}
+	return nil
+}
+
+// takeDown calls stopped for each host whose instances have, before it stops the relay that leads there.
+func (c *Chip) takeDown(ctx context.Context, say func(string), stopped func(ctx context.Context, host int) error) error {
 	if len(c.Hosts) == 0 {
 		return c.processes().Down(ctx)
 	}
@@ -171,6 +204,8 @@ func (c *Chip) DownWith(ctx context.Context, say func(string)) error {
 		o, err := ask(asking, host, rpc{Verb: down})
 		c.Instances().Knowing(o.Decrees)
 		switch refused := errors.Is(err, syscall.ECONNREFUSED); {
+		case err == nil:
+			errs[host] = stopped(ctx, host)
 		case refused && slices.Contains(hidden, host):
 			errs[host] = fmt.Errorf("host %s still runs, but takes no new connection, as behind a firewall: stop it there (%w)", c.HostName(host), err)
 		case member && !refused:

@@ -32,6 +32,7 @@ func (p Role) Claim() error {
 	}
 	err = unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	if err == unix.EAGAIN || err == unix.EACCES {
+		unix.Close(fd)
 		return ErrTaken
 	}
 	return err

@@ -74,6 +74,11 @@ func (ps Processes) Restart(ctx context.Context, ids []int) error {
 	return cmp.Or(ps.Trouble(), ps.CheckInstances(ids...))
 }
 
+// Revive lets the instances that are held down start, and wakes those that are paused.
+func (ps Processes) Revive(ctx context.Context) error {
+	return errors.Join(ps.LiftHolds(), ps.Resume(ps.Local()), ps.WakeSupervisor(ctx))
+}
+
 // Pause returns when instances are frozen with SIGSTOP.
 func (ps Processes) Pause(ctx context.Context, ids []int) error {
 	var err error
