@@ -10,6 +10,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/archive"
+	"rookery/internal/storage/image"
 )
 
 // A folderWriter is the Sink for a folder of the host. It passes Change records on as they are, and turns entries into changes.
@@ -17,8 +18,8 @@ import (
 // Invariant: the changes depend on the records alone, never on the host. So a second client numbers them as the first did.
 type folderWriter struct {
 	replay *replay
-	// draftName is that of a file until it is whole.
-	draftName string
+	// key tells its drafts from those of other jobs.
+	key string
 	// completes says that it takes Wholes, and whole is the one whose Data comes.
 	completes bool
 	whole     *archive.Whole
@@ -61,9 +62,10 @@ func (w *folderWriter) newHandle() foldermsg.Handle {
 	return w.lastHandle
 }
 
-// draft is an entry's new file, beside its place.
+// draft is an entry's new file, beside its place, until it is whole. Each has a name of its own, since it stays if the host refuses to move it.
 func (w *folderWriter) draft(e *archive.Entry) foldermsg.Target {
-	return foldermsg.Target{Path: path.Join(path.Dir(string(e.Path)), w.draftName), Handle: w.handles[string(e.Path)], Follows: true}
+	name := ".rookery-new-" + image.Sum(append([]byte(w.key), e.Path...)).String()[:12]
+	return foldermsg.Target{Path: path.Join(path.Dir(string(e.Path)), name), Handle: w.handles[string(e.Path)], Follows: true}
 }
 
 // seen is what the job found at an entry's place.

@@ -110,5 +110,5 @@ func (c *collector) openFolder(completes bool) (*folderWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &folderWriter{replay: r, completes: completes, draftName: ".rookery-new-" + key[:12], handles: map[string]foldermsg.Handle{}}, nil
+	return &folderWriter{replay: r, completes: completes, key: key, handles: map[string]foldermsg.Handle{}}, nil
 }

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/harness/need"
 )
 
 // newProject returns the folders that the guest's build expects.
@@ -119,6 +122,31 @@ func TestAJobOfTheFirstReleaseReachesItsFolders(t *testing.T) {
 	}
 	if got := describeFolder(t, many); strings.Count(got, "\n") != 3000 || !strings.Contains(got, "file-999 -rw-r--r-- 999\n") {
 		t.Errorf("after killed clients the folder has %d names:\n%.500s", strings.Count(got, "\n"), got)
+	}
+}
+
+// The first of several files in a directory cannot be put in place.
+func TestAFailedCallOnACarriedFileIsNoConflict(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "strace")
+	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
+		t.Skip("strace does not work here: ", err)
+	}
+	old := newChip(t, firstVersion(t))
+	dir, data := newProject(t)
+	builder := old.detach("--dir", dir, "--mount", data+":/data", guest(t), "build")
+	now := old.with(thisVersion(t))
+	now.do("upgrade", "--old", old.binary)
+
+	attach := now.with("strace").bare("-f", "-o", os.DevNull, "-P", "contested", "-e", "inject=%file:error=EIO", now.binary, "attach", "--state", now.state, builder)
+	said, err := attach.CombinedOutput()
+	if attach.ProcessState.ExitCode() != 125 || !strings.Contains(string(said), "contested could not be made (input/output error)") {
+		t.Errorf("attach ends with %v: %s", err, said)
+	}
+	got := describeFolder(t, dir)
+	if draft, _, _ := strings.Cut(got, "\n"); !strings.HasPrefix(draft, ".rookery-new-") || !strings.HasSuffix(draft, " the job's") ||
+		!strings.Contains(got, "\ncontested -rw-r--r-- given\nedited -rw-r--r-- the job's\n") || strings.Contains(got, ".rookery-host") {
+		t.Errorf("the folder has:\n%s", got)
 	}
 }
 
