@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -94,6 +97,39 @@ func TestAGuestNeverReadsRotInAFileThatIsInUse(t *testing.T) {
 // A lease there overlooks a mapping whose descriptor has been closed.
 func TestAGuestNeverReadsAStoreThroughAnOlderMappingOnOverlayfs(t *testing.T) {
 	t.Parallel()
+	s, line, page := rereadOnOverlay(t)
+	copy(page, "wrong")
+	s.enter("\n")
+	s.stdin.Close()
+	expect(t, "the output", s.ends(0), line+line)
+}
+
+// Whether the guest has read the store cannot be known. So it is replayed with a new file, which the writer does not have.
+func TestAGuestNeverReadsAStoreThatIsUndoneOnOverlayfs(t *testing.T) {
+	t.Parallel()
+	const reads = 50
+	s, line, page := rereadOnOverlay(t)
+	var done atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer done.Store(true)
+	writer.Go(func() {
+		for ; !done.Load(); time.Sleep(10 * time.Microsecond) { // so that most checks find the file right
+			for i := range 2000 {
+				copy(page, [...]string{"wrong", "right"}[i%2])
+			}
+		}
+	})
+	for i := 2; i <= reads; i++ {
+		s.enter("\n")
+		s.await(strings.Repeat(line, i))
+	}
+	s.stdin.Close()
+	expect(t, "the output", s.ends(0), strings.Repeat(line, reads))
+}
+
+// rereadOnOverlay starts a guest that has printed a line of a mapped file once. It returns a writable mapping of that line.
+func rereadOnOverlay(t *testing.T) (s *session, line string, page []byte) {
 	need.Root(t, "to mount an overlay")
 	program, dir := compile(t, crossCompiler, "testdata/rereader.c"), t.TempDir()
 	onHost(t, dir, "mkdir lower upper work merged")
@@ -106,17 +142,14 @@ func TestAGuestNeverReadsAStoreThroughAnOlderMappingOnOverlayfs(t *testing.T) {
 	must(0, os.WriteFile(root+"/source", []byte(content), 0o644))(t)
 	chip := upWith(t, rookery(t).With(store.HomeVariable, home), "--kernels", "1", "--image", root)
 	file := must(os.OpenFile(objectIn(home, content), os.O_RDWR, 0))(t)
-	page := must(syscall.Mmap(int(file.Fd()), 0, len(line), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))(t)
-	defer func() { must(0, syscall.Munmap(page))(t) }()
+	page = must(syscall.Mmap(int(file.Fd()), 0, len(line), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))(t)
+	t.Cleanup(func() { must(0, syscall.Munmap(page))(t) })
 	copy(page, "right") // so that the next store would need no fault
 	file.Close()
-	s := begin(t, on(t, chip, "exec", program, "mapped", "/source"))
+	s = begin(t, on(t, chip, "exec", program, "mapped", "/source"))
 	s.await(line)
 	if !eventually(func() bool { return isThere(objectIn(chip.State+"/files", content)) }) {
 		t.Fatal("the file gets no second copy")
 	}
-	copy(page, "wrong")
-	s.enter("\n")
-	s.stdin.Close()
-	expect(t, "the output", s.ends(0), line+line)
+	return s, line, page
 }

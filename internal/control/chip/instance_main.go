@@ -67,6 +67,9 @@ func serve(state string, args []string) error {
 	}
 	disk := c.Files().diskOf(id)
 	disk.Guard()
+	if cfg.Memory != 0 {
+		hostfile.LimitReadBack(cfg.Memory / 4) // guests may have five eighths
+	}
 	jit.VouchForTextsWith(disk.VouchFor)
 	cfg.PutBack = func(file [32]byte) bool { return errors.Is(c.Files().putBack(disk, file), store.ErrCannotKeep) }
 	disk.WaitsForLost, cfg.LostFile = true, disk.Lost

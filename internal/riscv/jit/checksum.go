@@ -32,8 +32,12 @@ func (e cacheEntry) watch(file *os.File, m image) *hostfile.Watch {
 	}
 	w := &hostfile.Watch{Mapping: m, Damaged: func() {
 		// The process is started again, and its kernels are replayed from their logs.
-		log.Fatalf("%s has been damaged on the disk, and its code cannot be trusted any more", e)
+		log.Fatalf("%s has been damaged or changed on the disk, and its code cannot be trusted any more", e)
 	}}
+	w.Retire = func(int) { // if this fails, the next store ends another process
+		os.Remove(e.unsynced())
+		os.Remove(string(e))
+	}
 	w.SetFile(int(file.Fd()))
 	if !w.StartIfSumIs(e.newChecksum().Sum32(), binary.BigEndian.Uint32(written[:])) {
 		return nil

@@ -35,6 +35,16 @@ func (s Sums) Match(part []byte, offset int) bool {
 	return crc32.Update(s[first], castagnoli, part) == s[end]
 }
 
+// MatchCopy is Match for any bytes that have been copied from a file's mapping, which may have changed since.
+// Only the rest of their first and last blocks is read from there.
+func (s Sums) MatchCopy(copied, mapping []byte, offset int) bool {
+	after := offset + len(copied)
+	first, end := offset/SumBlock, (after+SumBlock-1)/SumBlock
+	sum := crc32.Update(s[first], castagnoli, mapping[first*SumBlock:offset])
+	sum = crc32.Update(sum, castagnoli, copied)
+	return crc32.Update(sum, castagnoli, mapping[after:min(end*SumBlock, len(mapping))]) == s[end]
+}
+
 // UnlessItFaults runs a read of a mapped file. Linux answers that with SIGBUS where read(2) would fail, as for a bad sector.
 func UnlessItFaults(read func()) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))

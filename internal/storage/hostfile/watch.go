@@ -10,11 +10,11 @@ import (
 
 // A mapped file that has been checked can still change: Linux may evict a page, and later read it again from a disk on which it has
 // rotted. Linux tells nobody of that. But to evict a page it must take it out of every mapping. So a watched file is mapped a second
-// time, and that mapping, the canary, is read only to check the file. A page that is in the page cache and not in the canary has been
-// read from the disk since it was last checked. See journal/rot-beneath-mappings.md.
+// time, and that mapping, the canary, is read only to check the file. A page that is not in the canary has been evicted since it was
+// last checked. It is read back even if it is not cached, for it may have come, been used and gone again. See journal/rot-beneath-mappings.md.
 //
-// Invariant: once CheckWatched has returned, each cached page of a watched file that the process had read before the call is right,
-// or the file has been reported as damaged.
+// Invariant: once CheckWatched has returned, each page of a watched file that the process had read before the call is right, or the
+// file has been reported as damaged. Beyond LimitReadBack that holds only for pages that are still cached.
 
 // A Watch looks for rot beneath one mapped file.
 type Watch struct {
@@ -24,11 +24,16 @@ type Watch struct {
 	Sums Sums
 	// Damaged is called if Mapping may have shown other bytes. It must not use a Watch.
 	Damaged func()
+	// Retire, if it is set, is called first if the file of SetFile may have been stored to. It takes that file's name
+	// away, for the bytes may be right again, and the next process would then map it beside the same writer.
+	Retire func(fd int)
 	// InUse, if it is set, reports whether Mapping may still be read. If not, the Watch stops by itself sooner or later.
 	InUse func() bool
 
 	// canary is nil for a file that is checked by reading all of it.
 	canary []byte
+	// readsBack says that the file counts against LimitReadBack.
+	readsBack bool
 	// gaps has the spans that were only partly cached when they were last checked, by their offsets.
 	gaps map[int]pageSet
 	// unusedChecks counts the checks since the file was last in use.
@@ -45,6 +50,8 @@ const (
 	mostCanaries = 2048
 	// mostUnusedChecks is about how many checks of a file cost as much as to start watching it again.
 	mostUnusedChecks = 32
+	// mostReadBack bounds what one check reads from the disk, while kernels wait.
+	mostReadBack = 1 << 30
 )
 
 // watched is the state of all of this process's watches.
@@ -52,6 +59,8 @@ var watched = struct {
 	sync.Mutex
 	all      map[*Watch]struct{}
 	canaries int
+	// readBack is the size of the files that are read back, which is at most readBackLimit.
+	readBack, readBackLimit int64
 	// exposed are those of all whose files are.
 	exposed    map[*Watch]struct{}
 	anyExposed atomic.Bool
@@ -60,7 +69,15 @@ var watched = struct {
 	// faults and reads are the counts as they were before the last check.
 	faults atomic.Int64
 	reads  int64
-}{all: map[*Watch]struct{}{}, exposed: map[*Watch]struct{}{}}
+}{all: map[*Watch]struct{}{}, exposed: map[*Watch]struct{}{}, readBackLimit: mostReadBack}
+
+// LimitReadBack bounds the total size of the files whose evicted pages are read back. If those did not fit in the host's
+// memory, each check would read them all again.
+func LimitReadBack(bytes int64) {
+	watched.Lock()
+	defer watched.Unlock()
+	watched.readBackLimit = min(bytes, mostReadBack)
+}
 
 // Start checks the file and watches it from now on. If it is watched already, that costs nothing.
 func (w *Watch) Start() {
@@ -143,7 +160,7 @@ func (w *Watch) add() {
 		watched.crowd = max(mostCanaries/2, 2*len(watched.all))
 	}
 	watched.all[w] = struct{}{}
-	if w.exposure.hasMoved() || w.exposure.file.Load() != nil { // the caller reads the file next
+	if exposed, _ := w.lookForStores(); exposed { // the caller reads the file next
 		watched.exposed[w] = struct{}{}
 		watched.anyExposed.Store(true)
 	}
@@ -161,6 +178,10 @@ func (w *Watch) add() {
 func (w *Watch) remove() {
 	delete(watched.all, w)
 	delete(watched.exposed, w)
+	if w.readsBack {
+		w.readsBack = false
+		watched.readBack -= int64(len(w.Mapping))
+	}
 	if w.canary != nil {
 		_ = unix.MunmapPtr(unsafe.Pointer(&w.canary[0]), uintptr(len(w.canary))) // a failure only wastes address space
 		w.canary, w.gaps = nil, nil
@@ -185,6 +206,9 @@ func (w *Watch) check() {
 		w.compare(w.Mapping, 0)
 		return
 	}
+	if total := watched.readBack + int64(len(w.Mapping)); !w.readsBack && total <= watched.readBackLimit {
+		w.readsBack, watched.readBack = true, total
+	}
 	if isSurelyMapped(w.canary) {
 		return
 	}
@@ -207,11 +231,14 @@ func (w *Watch) spanAt(offset int) []byte {
 	return rest[:min(len(rest), size-int(addressOf(rest))%size)]
 }
 
-// checkSpan reads no page from the disk, or a file that is larger than the host's memory would be read again at each check.
+// checkSpan reads no page from the disk, unless the file is one that is read back.
 func (w *Watch) checkSpan(offset int) {
 	span := w.spanAt(offset)
 	checked, all := mappedPages(span)
-	if all {
+	if !all && w.readsBack {
+		w.compare(span, offset)
+	}
+	if all || w.readsBack {
 		delete(w.gaps, offset)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -18,11 +19,15 @@ type rottingFile struct {
 }
 
 func newRottingFile(t *testing.T, size int) *rottingFile {
+	return newRottingFileIn(t, t.TempDir(), size)
+}
+
+func newRottingFileIn(t *testing.T, dir string, size int) *rottingFile {
 	content := make([]byte, size)
 	rand.Read(content)
 	r := &rottingFile{t: t}
 	var err error
-	r.file, err = os.Create(filepath.Join(t.TempDir(), "file"))
+	r.file, err = os.Create(filepath.Join(dir, "file"))
 	r.must(err)
 	var system unix.Statfs_t
 	r.must(unix.Fstatfs(int(r.file.Fd()), &system))
@@ -82,6 +87,68 @@ func TestRotIsReportedOnceItHasBeenRead(t *testing.T) {
 					}
 				}
 				r.Stop()
+			}
+		}
+	}
+}
+
+func TestRotIsReportedThoughItWasEvictedAgain(t *testing.T) {
+	for _, size := range []int{100, leastCanary, 5<<20 + 17} {
+		for _, offset := range []int{0, size / 2, size - 1} {
+			r := newRottingFile(t, size)
+			r.Start()
+			right := r.Mapping[offset]
+			for _, flipped := range []byte{0, 1} {
+				r.evict(offset, flipped)
+				wrong := r.Mapping[offset] != right
+				r.evict(offset, 0)
+				CheckWatched()
+				if wrong != (flipped != 0) || r.damaged != wrong {
+					t.Fatalf("byte %d of %d, flipped by %d: it read wrong: %v; it is reported: %v", offset, size, flipped, wrong, r.damaged)
+				}
+			}
+			r.Stop()
+		}
+	}
+}
+
+func TestBeyondTheLimitOnlyCachedPagesAreChecked(t *testing.T) {
+	const size = 1 << 20
+	LimitReadBack(size)
+	defer LimitReadBack(mostReadBack)
+	first, second := newRottingFile(t, size), newRottingFile(t, size)
+	first.Start()
+	second.Start()
+	if !first.readsBack || second.readsBack {
+		t.Fatalf("there is room for one; read back: %v and %v", first.readsBack, second.readsBack)
+	}
+	right := second.Mapping[5]
+	second.evict(5, 1)
+	wrong := second.Mapping[5] != right
+	CheckWatched()
+	if !wrong || !second.damaged {
+		t.Errorf("it reads wrong: %v; it is reported: %v", wrong, second.damaged)
+	}
+	first.Stop()
+	second.damaged = false
+	second.evict(5, 0)
+	if second.Stop(); !second.damaged {
+		t.Error("it has not been given the room that the first has left")
+	}
+}
+
+func TestACopyIsJudgedByItsOwnBytes(t *testing.T) {
+	content := make([]byte, 3*SumBlock+17)
+	rand.Read(content)
+	sums, edges := SumsOf(7, content), []int{0, 1, SumBlock - 1, SumBlock, SumBlock + 1, 3 * SumBlock, len(content)}
+	for i, start := range edges {
+		for _, end := range edges[i+1:] {
+			for _, flipped := range []byte{0, 1} {
+				copied := slices.Clone(content[start:end])
+				copied[len(copied)-1] ^= flipped
+				if right := sums.MatchCopy(copied, content, start); right != (flipped == 0) {
+					t.Errorf("bytes %d to %d, flipped by %d, match: %v", start, end, flipped, right)
+				}
 			}
 		}
 	}

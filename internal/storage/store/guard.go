@@ -84,6 +84,7 @@ func (g *guard) keep(fd int, h image.Hash, watch *hostfile.Watch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.leases[fd], g.watches[h] = h, watch
+	watch.Retire = func(fd int) { g.store.renew(map[int]image.Hash{fd: h}) }
 	watch.SetFile(fd)
 	if isBroken(fd) { // its signal may have come too early
 		g.yieldAllLocked()

@@ -65,12 +65,10 @@ func (d *Disk) ReadAt(h image.Hash, to []byte, offset int64) int {
 	if f == nil {
 		return copy(to, data[start:end])
 	}
-	const block = hostfile.SumBlock
-	first, last := start/block*block, min((end+block-1)/block*block, len(data))
 	right := false
 	_ = hostfile.UnlessItFaults(func() { // what cannot be read is not right
 		copy(to, data[start:end])
-		right = start == end || f.watch.Sums.Match(data[first:last], first) // after the copy, since rot does not go away
+		right = start == end || f.watch.Sums.MatchCopy(to[:end-start], data, start)
 	})
 	if !right {
 		d.endForRot(h)
@@ -96,5 +94,5 @@ func (d *Disk) VouchFor(part []byte) {
 func (d *Disk) endForRot(h image.Hash) {
 	os.Remove(d.holder(h).receipt(h))
 	d.holder(h).removeIfDamaged(h)
-	log.Fatalf("%s has been damaged on the disk, and what was read of it cannot be trusted any more", d.holder(h).object(h))
+	log.Fatalf("%s has been damaged or changed on the disk, and what was read of it cannot be trusted any more", d.holder(h).object(h))
 }
