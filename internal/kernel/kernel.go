@@ -53,6 +53,8 @@ type Kernel struct {
 	vouch        func()
 	// sent says that a message has been sent since vouch was last called.
 	sent bool
+	// sealedAt is the tick at which the core's frames were last sealed.
+	sealedAt uint64
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
 	rootSize int
 	blocks   int // that it named
@@ -87,6 +89,15 @@ func (k *Kernel) vouchForReads() {
 	k.sent = false
 	if k.vouch != nil {
 		k.vouch()
+	}
+}
+
+// sealOverflow has the frames on a disk sealed when the kernel may pause, and now and then if it never does.
+func (k *Kernel) sealOverflow() {
+	const every = 1 << 27 // about a tenth of a second, for each seal empties the core's caches
+	if n := k.node; n.Core.HasUnsealed() && (k.Idle() || n.Ticks-k.sealedAt >= every) {
+		n.Core.Seal()
+		k.sealedAt = n.Ticks
 	}
 }
 
@@ -130,6 +141,7 @@ func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
 	k.reviewMemory()
 	k.makeWay(len(inputs) > 0)
 	n.Urgent = false // as a checkpoint, which is taken here, would leave it
+	k.sealOverflow()
 }
 
 // Ticks implements machine.Machine.
@@ -216,6 +228,7 @@ func (k *Kernel) Load(root []byte, block func(key uint64) []byte) error {
 	k.rootSize, k.queued = len(root), queued(n)
 	loading.Done(k.memory)
 	fs.Loaded(n)
+	k.sealOverflow()
 	return nil
 }
 

@@ -40,6 +40,7 @@ func (k *Kernel) run(target uint64, onlyUrgent bool) {
 		}
 	}()
 	k.runThreads(target, onlyUrgent)
+	k.sealOverflow()
 	returned = true
 }
 

@@ -80,7 +80,7 @@ func (l *Layout) Alloc(f *Frame, addr uint64, zero bool) {
 	if l.frames < fewFrames || !p.wantsFile {
 		l.frames++
 	} else if b := l.block(addr / blockSize); !b.taken.has(i) && p.mayTakeFrom(b, i) {
-		p.give(f, b.first+i, p.takeFrom(b, i) && zero)
+		p.give(f, b.first+i, p.takeFrom(b, i), zero)
 		return
 	}
 	p.alloc(f, zero)

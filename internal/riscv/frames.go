@@ -18,6 +18,7 @@ type Frame struct {
 	number   uint32    // in the pool
 	rewrites uint8     // how often a store has thrown its translation away
 	exposed  bool      // a window may let the guest store to it
+	sealed   bool      // see seal.go
 }
 
 // Alloc gives f a page, outside the Go heap. Without zero, the page holds anything, and the kernel must
@@ -26,12 +27,15 @@ func (c *Core) Alloc(f *Frame, zero bool) { c.frames.alloc(f, zero) }
 
 func (p *framePool) alloc(f *Frame, zero bool) {
 	number, used := p.take()
-	p.give(f, number, zero && used)
+	p.give(f, number, used, zero)
 }
 
-func (p *framePool) give(f *Frame, number int, wipe bool) {
+func (p *framePool) give(f *Frame, number int, used, zero bool) {
 	*f = Frame{Bytes: (*[PageSize]byte)(p.from(number)), number: uint32(number)}
-	if wipe {
+	if o := &p.overflow; o.has(number) {
+		used, o.unsealed = true, append(o.unsealed, f) // even its zeros may have rotted
+	}
+	if used && zero {
 		clear(f.Bytes[:])
 	}
 }
@@ -44,7 +48,7 @@ func (c *Core) Free(f *Frame) {
 	} else {
 		c.frames.used.add(int(f.number))
 	}
-	f.Bytes = nil
+	f.Bytes, f.sealed = nil, false
 }
 
 // Modify says that the kernel is about to write to f itself.

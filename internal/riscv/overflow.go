@@ -18,6 +18,8 @@ type Overflow interface {
 	Wanted(has, onDisk int64) bool
 	// Open returns the descriptor of an empty file that no other process has.
 	Open() (int, error)
+	// Damaged says that a frame has rotted in that file, and is about to be used.
+	Damaged()
 }
 
 // SetOverflow is for a core that has no frames yet.
@@ -27,7 +29,9 @@ func (c *Core) SetOverflow(o Overflow) { c.frames.overflow.to = o }
 type overflow struct {
 	to     Overflow // or nil
 	file   int      // unless blocks is nil
-	blocks map[int]bool
+	blocks map[int]*diskBlock
+	// unsealed has the frames that have been used since the last Seal.
+	unsealed []*Frame
 	// trimmed is the pool's, for the pages that are here. They are used first, so that the file grows no more than it must.
 	trimmed numberSet
 	// crowded is the last answer of Wanted, unless the disk has refused since. It holds for so many more pages.
@@ -35,7 +39,9 @@ type overflow struct {
 	holdsFor int
 }
 
-func (o *overflow) has(number int) bool { return len(o.blocks) > 0 && o.blocks[number/blockPages] }
+func (o *overflow) has(number int) bool {
+	return len(o.blocks) > 0 && o.blocks[number/blockPages] != nil
+}
 
 // isInFile reports whether a frame is in the file that windows show.
 func (p *framePool) isInFile(number int) bool { return number < p.inFile && !p.overflow.has(number) }
@@ -85,7 +91,7 @@ func (p *framePool) mayOverflow(first int) bool {
 		if err != nil {
 			return false
 		}
-		o.file, o.blocks = file, map[int]bool{}
+		o.file, o.blocks = file, map[int]*diskBlock{}
 	}
 	at := int64(first) * PageSize
 	if unix.Fallocate(o.file, 0, at, blockSize) != nil {
@@ -103,11 +109,16 @@ func (p *framePool) mayOverflow(first int) bool {
 		_ = unix.MunmapPtr(mapped, blockSize) // a failure only wastes address space
 		return false
 	}
-	o.blocks[first/blockPages] = true
+	b := &diskBlock{of: o, start: uintptr(unsafe.Pointer(&p.from(first)[0]))}
+	o.blocks[first/blockPages] = b
+	diskBlocks.Store(b.start, b)
 	return true
 }
 
 func (o *overflow) close() {
+	for _, b := range o.blocks {
+		diskBlocks.CompareAndDelete(b.start, b) // another core may have the address by now
+	}
 	if o.blocks != nil {
 		unix.Close(o.file)
 	}

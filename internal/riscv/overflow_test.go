@@ -11,9 +11,12 @@ import (
 )
 
 type testOverflow struct {
-	dir    string
-	wanted bool
+	dir     string
+	wanted  bool
+	damaged int
 }
+
+func (o *testOverflow) Damaged() { o.damaged++ }
 
 func (o *testOverflow) Wanted(_, _ int64) bool { return o.wanted }
 
@@ -56,6 +59,34 @@ func TestFramesThatOverflowAreZeroAndKeepTheirBytes(t *testing.T) {
 			t.Error("nothing has overflowed")
 		}
 		c.Close()
+	}
+}
+
+func TestRotInAFrameOnTheDiskIsReportedAtItsNextUse(t *testing.T) {
+	c, o := NewCore(0, nil), &testOverflow{dir: t.TempDir(), wanted: true}
+	defer c.Close()
+	c.SetOverflow(o)
+	var sound, rotten, fresh Frame
+	c.Alloc(&sound, true)
+	c.Alloc(&rotten, true)
+	for range 2 {
+		sound.Unseal()
+		sound.Bytes[9]++
+		c.Seal()
+	}
+	for _, number := range []uint32{rotten.number, rotten.number + 1} {
+		if _, err := unix.Pwrite(c.frames.overflow.file, []byte{1}, int64(number)*PageSize+77); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sound.Unseal(); o.damaged != 0 || sound.Bytes[9] != 2 {
+		t.Errorf("a sound frame has %d, and is reported %d times", sound.Bytes[9], o.damaged)
+	}
+	if rotten.Unseal(); o.damaged != 1 {
+		t.Errorf("a rotten frame is reported %d times", o.damaged)
+	}
+	if c.Alloc(&fresh, true); fresh.number != rotten.number+1 || *fresh.Bytes != [PageSize]byte{} {
+		t.Errorf("new frame %d has %d", fresh.number, fresh.Bytes[77])
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // A frame holds the bytes of a page on this kernel. One with several references is copied before it
 // is written.
 type frame struct {
-	// core has no Bytes while the frame is shed, so they are read through page.
+	// core has no Bytes while the frame is shed, and may be sealed, so they are read through page.
 	core riscv.Frame
 	// merged is set while the frame is in Memory.merged.
 	merged *merging
@@ -238,6 +238,7 @@ func (f *frame) Encode(e *codec.Encoder) {
 		s.memory.archive.Read(machine.Place{Key: f.key, Into: page})
 		s.Put(f.key, page)
 	default:
+		f.core.Verify()
 		s.Put(f.key, f.core.Bytes[:])
 	}
 	if f.saved = true; f.file == nil && s.heaps != nil {

@@ -27,14 +27,23 @@ var shedsAtOnce bool
 // ShedAtOnce is for tests. It has every checkpoint shed all that it can.
 func ShedAtOnce() { shedsAtOnce = true }
 
-// page returns the bytes of a frame that may be a file's.
+// page returns the bytes of a frame that may be a file's, or sealed.
 func (f *frame) page() *[PageSize]byte {
+	if f.file != nil || f.core.Sealed() {
+		f.use()
+	}
+	return f.core.Bytes
+}
+
+func (f *frame) use() {
+	if f.core.Sealed() {
+		f.core.Unseal()
+	}
 	if f.file != nil {
 		if f.recent = true; f.core.Bytes == nil {
 			f.file.memory.bringBack(f)
 		}
 	}
-	return f.core.Bytes
 }
 
 func (m *Memory) bringBack(f *frame) {

@@ -74,6 +74,13 @@ func (o *Overflow) most() int64 {
 	return min(max(mostHeld(o.cfg)-beside, o.cfg.Memory/16*11), besideHeaps)
 }
 
+// Damaged ends the process. It is started again, and its kernels are replayed from their logs.
+func (o *Overflow) Damaged() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	log.Fatalf("instance %d: guests' memory has been damaged on the disk of %s, and cannot be trusted any more", o.cfg.ID, o.dir)
+}
+
 // Open follows a Wanted that said yes. It makes a file that has no name, and so goes with the process.
 func (o *Overflow) Open() (int, error) {
 	o.mu.Lock()
