@@ -125,6 +125,43 @@ CASE(forbidden_pages_are_read_and_written) {
     CHECK(pread(fd, &got, 8, 0) == 8 && got == 3);
 }
 
+enum { POKES = 40 };
+static volatile long *poked, pokes_done;
+
+static void *poke_each_page(void *unused) {
+    on_cpu(0);
+    int mem = OK(open("/proc/self/mem", O_RDWR));
+    for (long i = 1; i <= POKES; i++) {
+        CHECK_EQ(pwrite(mem, &i, 8, (long)poked + (i - 1) / 2 * PAGE), 8);
+        __atomic_store_n(&pokes_done, i, __ATOMIC_SEQ_CST);
+    }
+    return NULL;
+}
+
+static void *try_rights(void *zero) {
+    on_cpu(2);
+    for (long done, turn = 0; (done = __atomic_load_n(&pokes_done, __ATOMIC_SEQ_CST)) < POKES; turn++) {
+        char *page = (char *)poked + done / 2 * PAGE;
+        CHECK_ERR(read((long)zero, page + 8, 8), EFAULT);
+        if (done < POKES / 2 || turn % 2) continue;
+        OK(mprotect(page, PAGE, PROT_READ | PROT_WRITE));
+        CHECK_EQ(read((long)zero, page + 8, 8), 8);
+        OK(mprotect(page, PAGE, PROT_READ));
+    }
+    return NULL;
+}
+
+/* Each page is poked twice: before it has ever been written, and after. */
+CASE(forced_writes_change_no_rights) {
+    int zero = OK(open("/dev/zero", O_RDONLY));
+    poked = mmap(0, POKES / 2 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    on_cpu(1);
+    pthread_t poker = start_thread(poke_each_page, 0);
+    join_thread(start_thread(try_rights, zero));
+    join_thread(poker);
+    for (int i = 0; i < POKES / 2; i++) CHECK_EQ(poked[i * PAGE / 8], 2 * i + 2);
+}
+
 CASE(memory_is_read_and_written) {
     volatile long *guarded = private_memory(2 * PAGE);
     *guarded = 5;

@@ -71,3 +71,11 @@ func TestTracersReachForbiddenPages(t *testing.T) {
 		return communicate(guest, "forbidden_pages_are_read_and_written", seed, int(seed))
 	})
 }
+
+func TestForcedWritesChangeNoRights(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/ptrace.c")
+	eachSeed(t, 4, func(seed uint64) error {
+		return communicate(guest, "forced_writes_change_no_rights", seed, int(seed))
+	})
+}

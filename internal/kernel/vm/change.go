@@ -12,17 +12,18 @@ type Action uint8
 
 // The actions.
 const (
-	Unmap   Action = iota
-	Protect        // as far as the first hole, which is ENOMEM
-	Discard        // make private pages empty again; ENOMEM if there is a hole
-	Probe          // change nothing; ENOMEM if there is a hole
-	Sync           // make the next store to each page of a file move its times; ENOMEM if there is a hole
-	Mark           // change the marks; ENOMEM if there is a hole
-	Bind           // change the policy of what is mapped
-	Shorten        // unmap what the first thread has not touched of its stack, and let the rest grow down
-	Replace        // map, over whatever is there
-	Fill           // map; EEXIST if anything is there
-	Place          // map wherever there is room, at Start if that is free
+	Unmap     Action = iota
+	Protect          // as far as the first hole, which is ENOMEM
+	Discard          // make private pages empty again; ENOMEM if there is a hole
+	Probe            // change nothing; ENOMEM if there is a hole
+	Sync             // make the next store to each page of a file move its times; ENOMEM if there is a hole
+	Mark             // change the marks; ENOMEM if there is a hole
+	Bind             // change the policy of what is mapped
+	Shorten          // unmap what the first thread has not touched of its stack, and let the rest grow down
+	privatize        // let private pages differ from their source, whatever their protection
+	Replace          // map, over whatever is there
+	Fill             // map; EEXIST if anything is there
+	Place            // map wherever there is room, at Start if that is free
 )
 
 // A Change alters the mappings of a range, one arena after another. Set its exported fields, with the

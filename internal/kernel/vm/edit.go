@@ -144,7 +144,7 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 		recall.Mappings = false
 	case Shorten:
 		recall.Pages = returnPages
-	case Protect:
+	case Protect, privatize:
 		recall.Pages, recall.Patient = leavePages, true
 	case Fill, Replace:
 		occupied = pages
@@ -183,6 +183,8 @@ func (e *edit) apply(a *arena, m *Mapping) {
 		a.bind(m)
 	case Protect:
 		a.protect(m.Start, m.End, m.Prot)
+	case privatize:
+		a.privatize(m.Start, m.End)
 	case Discard:
 		a.untouch(spanOf(m.Start, m.End))
 		a.pages.drop(spanOf(m.Start, m.End))

@@ -10,6 +10,7 @@ import (
 
 // An Intrusion is a debugger's read or write, at the root of a space. It stays
 // within one page. A read, and a write to private memory, are made whatever the protection, as a breakpoint needs.
+// The protection itself never changes.
 type Intrusion struct {
 	// Gently makes it heed the protection after all.
 	Gently   bool
@@ -17,20 +18,21 @@ type Intrusion struct {
 	addr     uint64
 	data     []byte
 	write    bool
-	// The page is opened for a write, written, and closed again.
-	opening, closing *Change
-	opened, written  bool
+	// privatizing is under way for a page that has never been writable.
+	privatizing *Change
 }
 
 // The core can read a page that has any protection but none. A gentleRead needs PROT_READ itself, and a ForcedRead nothing.
+// A forcedWrite needs PROT_WRITE only if the page is shared.
 const (
-	gentleRead = riscv.Read | 1<<6
-	ForcedRead = riscv.Read | 1<<7
+	gentleRead  = riscv.Read | 1<<6
+	ForcedRead  = riscv.Read | 1<<7
+	forcedWrite = riscv.Write | 1<<7
 )
 
 // yieldsTo reports whether an access overrides the protection. None gets what mprotect could not give.
 func (m *Mapping) yieldsTo(access riscv.Access) bool {
-	return access == ForcedRead && (m.Source == nil || !m.Source.denies(m.Shared, riscv.Read))
+	return access == forcedWrite && m.written || access == ForcedRead && (m.Source == nil || !m.Source.denies(m.Shared, riscv.Read))
 }
 
 // Intrude prepares to write data at addr or, if there is none, to read up to size bytes.
@@ -64,47 +66,46 @@ func (in *Intrusion) Step() ([]byte, error) {
 	return in.data, err
 }
 
+// store checks the mapping and writes in one step, so no change of the guest's can come between.
 func (in *Intrusion) store() error {
-	x, start := in.accessor, RoundDown(in.addr)
-	if in.opening == nil && !in.opened {
-		_, m, err := x.Space.mapping(x.task, in.addr, 0)
-		if err != nil {
-			return err
-		}
-		if (m.Shared || in.Gently) && m.Prot&riscv.Write == 0 || in.addr-start+uint64(len(in.data)) > PageSize {
-			return abi.EFAULT
-		}
-		if m.Prot&riscv.Write == 0 {
-			in.opening = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot | riscv.Write}}
-			in.closing = &Change{Action: Protect, Mapping: Mapping{Start: start, End: start + PageSize, Prot: m.Prot}}
-		}
+	x, start, access := in.accessor, RoundDown(in.addr), forcedWrite
+	if in.Gently {
+		access = riscv.Write
 	}
-	if !in.opened {
-		if err := in.protect(in.opening); err != nil {
-			return err
+	if in.addr-start+uint64(len(in.data)) > PageSize {
+		return abi.EFAULT
+	}
+	for {
+		if in.privatizing != nil {
+			if _, err := in.privatizing.Step(x.task, x.Space); err != nil {
+				return err
+			}
+			in.privatizing = nil
 		}
-		in.opened = true
-		x.Write(in.addr, in.data)
-	}
-	if !in.written {
-		err := x.Flush()
-		if err == node.ErrWait {
-			return err
+		_, f, err := x.locate(in.addr, access)
+		if err == nil {
+			copy(x.Space.memory.modify(f)[in.addr-start:], in.data)
+			return nil
 		}
-		in.written, x.failed = true, err != nil
+		if err != ErrForbidden || in.Gently || !x.Space.arenaAt(start).find(start).needsPrivatizing() {
+			return x.failure(in.addr, err)
+		}
+		in.privatizing = &Change{Action: privatize, Mapping: Mapping{Start: start, End: start + PageSize}}
 	}
-	if err := in.protect(in.closing); err != nil {
-		return err
-	}
-	return x.Flush()
 }
 
-// protect makes a change, unless the page needs none.
-func (in *Intrusion) protect(change *Change) (err error) {
-	if change != nil {
-		_, err = change.Step(in.accessor.task, in.accessor.Space)
+func (m *Mapping) needsPrivatizing() bool { return !m.Shared && !m.written }
+
+// privatize lets the private pages of a range differ from their source. No other kernel has a copy of its mappings any more.
+func (a *arena) privatize(start, end uint64) {
+	first, last := a.isolate(start, end)
+	for _, m := range a.mappings[first:last] {
+		a.countCode(m, -1)
+		m.written, m.holders = !m.Shared, nil
+		a.countCode(m, 1)
 	}
-	return err
+	a.join(last)
+	a.join(first)
 }
 
 // A FileIntrusion is a debugger's read of a file that a space has mapped, at its root. It may be of any part of the file.

@@ -224,7 +224,7 @@ func (x *Accessor) locateIn(a *arena, m *Mapping, addr uint64, access riscv.Acce
 	if err := x.Space.permit(x.task, m, access); err != nil {
 		return nil, nil, err
 	}
-	write := access == riscv.Write
+	write := access&riscv.Write != 0
 	if !m.written {
 		return x.touchSource(a, m, addr, write)
 	}
