@@ -1,9 +1,11 @@
 /* Descriptors and what they share: tables, offsets, flags, last close, and reads and writes of any shape. */
 #include "check.h"
 
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 
 static int new_file(const char *name, const char *text) {
@@ -416,4 +418,43 @@ CASE(a_far_thread_opens_the_lowest_descriptor) {
         pthread_barrier_wait(&turn);
     }
     join_thread(opener);
+}
+
+CASE(only_files_and_pipes_are_direct) {
+    int ends[2];
+    OK(pipe(ends));
+    int fds[] = {ends[0], new_file("file", ""), socket(AF_UNIX, SOCK_STREAM, 0), socket(AF_INET, SOCK_DGRAM, 0), memfd_create("m", 0),
+                 eventfd(0, 0), open(".", O_RDONLY), open("/dev/null", O_RDONLY), open("/proc/self/stat", O_RDONLY)};
+    on_cpu(1);
+    for (int i = 0; i < COUNT(fds); i++) {
+        if (i < 2) OK(fcntl(fds[i], F_SETFL, O_DIRECT | O_NONBLOCK));
+        else CHECK_ERR(fcntl(fds[i], F_SETFL, O_DIRECT | O_NONBLOCK), EINVAL);
+        CHECK_EQ(fcntl(fds[i], F_GETFL) & (O_DIRECT | O_NONBLOCK), i < 2 ? O_DIRECT | O_NONBLOCK : 0);
+    }
+    OK(open("file", O_RDONLY | O_DIRECT));
+    CHECK_ERR(open(".", O_RDONLY | O_DIRECT), EINVAL);
+    CHECK_ERR(open("/dev/null", O_RDONLY | O_DIRECT), EINVAL);
+    CHECK_ERR(open("/proc/self/stat", O_RDONLY | O_DIRECT), EINVAL);
+}
+
+static uint64_t hint_of(int fd) {
+    uint64_t hint = -1;
+    OK(fcntl(fd, F_GET_RW_HINT, &hint));
+    return hint;
+}
+
+CASE(write_hints_belong_to_the_inode) {
+    int ends[2], sock = OK(socket(AF_UNIX, SOCK_STREAM, 0)), memory = OK(memfd_create("m", 0)), file = new_file("file", "");
+    OK(pipe(ends));
+    int pairs[][2] = {{file, open("file", O_RDONLY)}, {ends[0], ends[1]}, {sock, sock}, {memory, memory}, {open(".", O_RDONLY), open(".", O_RDONLY)}};
+    for (int i = 0; i < COUNT(pairs); i++) {
+        CHECK_EQ(hint_of(pairs[i][1]), 0);
+        OK(fcntl(pairs[i][0], F_SET_RW_HINT, &(uint64_t){i + 1}));
+        CHECK_ERR(fcntl(pairs[i][0], F_SET_RW_HINT, &(uint64_t){6}), EINVAL);
+        on_cpu(i + 1);
+        CHECK_EQ(hint_of(pairs[i][1]), i + 1);
+    }
+    CHECK_ERR(fcntl(file, F_SET_RW_HINT, NULL), EFAULT);
+    CHECK_ERR(fcntl(file, F_GET_RW_HINT, NULL), EFAULT);
+    CHECK_ERR(fcntl(-1, F_SET_RW_HINT, NULL), EBADF);
 }

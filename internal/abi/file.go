@@ -73,9 +73,14 @@ const (
 	F_GETPIPE_SZ    = 1032
 	F_ADD_SEALS     = 1033
 	F_GET_SEALS     = 1034
+	F_GET_RW_HINT   = 1035
+	F_SET_RW_HINT   = 1036
 
 	FD_CLOEXEC = 1
 )
+
+// RWH_WRITE_LIFE_EXTREME is the greatest hint of F_SET_RW_HINT.
+const RWH_WRITE_LIFE_EXTREME = 5
 
 // Commands of ioctl that are not for one kind of file.
 const (

@@ -57,6 +57,8 @@ type Description struct {
 	Position coherence.Line
 	// Flags are the status flags. The access mode is in Cap.Rights, unless a File puts a narrower one here, and enforces that.
 	Flags uint32
+	// WriteHint is that of F_SET_RW_HINT, for a file with no inode that could keep it.
+	WriteHint uint8
 	// Async is nil until a guest has said something about signal-driven I/O.
 	Async *Async
 	// Since is for a Sided file, which notes there how things were at the open. A child begins with its parent's.

@@ -169,6 +169,8 @@ type Inspected struct {
 	Type uint32
 	// Stored says that it is a regular file or a directory, and not of /proc or the like.
 	Stored, Readable bool
+	// Direct says that it can have O_DIRECT, as pipes can too.
+	Direct bool
 }
 
 // Apply implements caps.Operation.
@@ -177,8 +179,9 @@ func (Inspect) Apply(_ *node.Task, d *caps.Description) (any, error) {
 	if h := handleOf(d); h != nil {
 		file.Type = h.opened.Type
 		file.Stored = (file.Type == abi.S_IFREG || file.Type == abi.S_IFDIR) && !h.opened.Volume.computed()
+		file.Direct = file.Stored && file.Type == abi.S_IFREG && h.opened.Volume.Kind != Anonymous
 	} else if _, distant := d.File().(caps.Distant); distant {
-		file.Type, file.Stored = abi.S_IFREG, true
+		file.Type, file.Stored, file.Direct = abi.S_IFREG, true, true
 	}
 	return file, nil
 }

@@ -100,12 +100,13 @@ type inode struct {
 
 	// kept is set on a file of a running job's base. It outlives its links, since it may have been
 	// opened from the base, which nobody is told of.
-	kept     bool
-	hidden   bool // of the base, and its names do not all differ yet: see exposeName
-	modified bool
-	storable bool   // its pages may go to the disk
-	streamed uint32 // the bytes of its stretches so far
-	linkable bool   // though it has no link, since it has never had a name
+	kept      bool
+	hidden    bool // of the base, and its names do not all differ yet: see exposeName
+	modified  bool
+	storable  bool   // its pages may go to the disk
+	streamed  uint32 // the bytes of its stretches so far
+	writeHint uint8
+	linkable  bool // though it has no link, since it has never had a name
 }
 
 // inode finds a file that is homed here. ESTALE says that it has ceased to exist since it was named.

@@ -267,6 +267,8 @@ func newLock(n *node.Node, d *caps.Description, pid int32, kind int16) lock {
 // A File that has them returns them from a method Locks, and is a caps.Locker by their Unlock.
 type StreamLocks struct {
 	name node.Name // zero until one is asked for
+	// writeHint is kept with them, since the same opens share it.
+	writeHint uint8
 }
 
 // Used reports whether a lock has ever been asked for.

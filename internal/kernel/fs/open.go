@@ -139,6 +139,8 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 		}
 	}
 	switch kind := p.found.Type; {
+	case flags&abi.O_DIRECT != 0 && (kind == abi.S_IFDIR || kind == abi.S_IFCHR || kind == abi.S_IFREG && p.found.Volume.computed()):
+		return caps.Ticket{}, abi.EINVAL
 	case p.via != caps.Cap{} && (p.via.Derived || !p.via.PathOnly):
 		return p.reopen(t, flags)
 	case kind == abi.S_IFREG && !p.found.Volume.computed():

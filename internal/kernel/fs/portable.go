@@ -65,7 +65,7 @@ func (f *regular) MayLeave(n *node.Node) bool {
 	s, r := part.Of(n), f.opened.Ref
 	in := s.inodes.Look(r.Inode)
 	return in != nil && !n.Watching && f.access == onlyReads && in.opens == 1 && !in.Extended && len(in.users) == 0 && in.line.Unused() &&
-		s.locks[r] == nil && in.Size <= largestLuggage && (in.object == nil || in.object.Whole())
+		s.locks[r] == nil && in.writeHint == 0 && in.Size <= largestLuggage && (in.object == nil || in.object.Whole())
 }
 
 // Leave implements caps.Roamer.

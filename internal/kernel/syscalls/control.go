@@ -34,7 +34,7 @@ func declareCommands(table map[uint32]handler, run handler, commands []uint32) {
 
 func init() {
 	declare(
-		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no write lease on a file that came with the job or the image: EAGAIN"},
+		Syscall{Name: "fcntl", Run: sysFcntl, Gap: "no write lease on a file that came with the job or the image: EAGAIN; opens of a device, or of a file of the image, do not share a write hint"},
 		Syscall{Name: "ioctl", Run: sysIoctl, Gap: "only the commands of descriptors and terminals, and those that describe the loopback interface"},
 	)
 	declareFcntl(fcntlSameFile, abi.F_DUPFD_QUERY)
@@ -47,6 +47,8 @@ func init() {
 	declareFcntl(func(c *Call) (uint64, error) { return setMark(c, c.Args[2]&abi.FD_CLOEXEC != 0) }, abi.F_SETFD)
 	declareFcntl(fcntlGetFlags, abi.F_GETFL)
 	declareFcntl(func(c *Call) (uint64, error) { return setFlags(c, uint32(c.Args[2]), ^uint32(0)) }, abi.F_SETFL)
+	declareFcntl(fcntlGetHint, abi.F_GET_RW_HINT)
+	declareFcntl(fcntlSetHint, abi.F_SET_RW_HINT)
 	declareIoctl(ioctlMark, abi.FIOCLEX, abi.FIONCLEX)
 	declareIoctl(ioctlFlag(abi.O_NONBLOCK), abi.FIONBIO)
 	declareIoctl(ioctlFlag(abi.O_ASYNC), abi.FIOASYNC)
@@ -112,7 +114,7 @@ func fcntlGetFlags(c *Call) (uint64, error) {
 	return uint64(status.Flags), err
 }
 
-var settingFlags = stateOf[[2]node.Ask]()
+var settingFlags = stateOf[[4]node.Ask]()
 
 // maySetNoAtime refuses O_NOATIME to all but the file's owner, unless it is set already.
 func maySetNoAtime(c *Call) error {
@@ -127,9 +129,28 @@ func maySetNoAtime(c *Call) error {
 	return err
 }
 
+// maySetDirect refuses O_DIRECT to all but pipes and the regular files of a file system.
+func maySetDirect(c *Call) error {
+	asks := settingFlags(c)
+	file, err := caps.Do[fs.Inspected](c.Task, &asks[2], c.Files(), c.Int(0), fs.Inspect{})
+	if err != nil || file.Direct {
+		return err
+	}
+	stat, err := caps.Do[abi.Stat](c.Task, &asks[3], c.Files(), c.Int(0), new(caps.Stat))
+	if err == nil && stat.Mode&abi.S_IFMT != abi.S_IFIFO {
+		return abi.EINVAL
+	}
+	return err
+}
+
 func setFlags(c *Call, flags, mask uint32) (_ uint64, err error) {
 	if flags&mask&abi.O_NOATIME != 0 {
 		if err := maySetNoAtime(c); err != nil {
+			return 0, err
+		}
+	}
+	if flags&mask&abi.O_DIRECT != 0 {
+		if err := maySetDirect(c); err != nil {
 			return 0, err
 		}
 	}
@@ -138,6 +159,31 @@ func setFlags(c *Call, flags, mask uint32) (_ uint64, err error) {
 	} else {
 		_, err = apply[any](c, op)
 	}
+	return 0, err
+}
+
+func fcntlGetHint(c *Call) (uint64, error) {
+	hint, err := apply[uint8](c, new(fs.WriteHint))
+	if err == nil {
+		c.Store(c.Args[2], uint64(hint))
+	}
+	return 0, err
+}
+
+func fcntlSetHint(c *Call) (uint64, error) {
+	var hint uint64
+	if !c.Ask.Begun() {
+		if err := c.requireOwner(&settingFlags(c)[0], abi.CAP_FOWNER); err != nil {
+			return 0, err
+		} else if err := c.requireOpen(c.Int(0)); err != nil {
+			return 0, err
+		} else if err := c.Load(c.Args[2], &hint); err != nil {
+			return 0, err
+		} else if hint > abi.RWH_WRITE_LIFE_EXTREME {
+			return 0, abi.EINVAL
+		}
+	}
+	_, err := apply[uint8](c, &fs.WriteHint{HintChange: fs.HintChange{Set: true, To: uint8(hint)}})
 	return 0, err
 }
 
