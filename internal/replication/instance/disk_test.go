@@ -108,6 +108,14 @@ func TestAnothersWriteShowsThoughItKeepsTheDate(t *testing.T) {
 	}
 }
 
+// A look may pass over a chunk that is gone, so a scrub must not.
+func TestARemovedFileIsTouched(t *testing.T) {
+	d, _ := writtenLog(t)
+	if err := os.Remove(d.Path("log")); err != nil || !d.touched("log", 5) {
+		t.Error("it passes for untouched", err)
+	}
+}
+
 // Or else cp -u would keep a copy that was taken just before.
 func TestAFileIsNotDatedBeforeItsWrite(t *testing.T) {
 	d, began := writtenLog(t)

@@ -21,7 +21,7 @@ const clockTick = int64(10 * time.Millisecond)
 type touches struct {
 	// shows says that the file system dates files by this host's clock.
 	shows bool
-	// opened is when the disk was. The files that were there then have been read whole since.
+	// opened is when the disk was. The files that were there then are read whole before they count.
 	opened int64
 
 	mu    sync.Mutex
@@ -92,5 +92,5 @@ func (d *disk) touched(name string, size int64) bool {
 	if err == nil && w.underWay == 0 && w.isAnothers(&st) {
 		found, w.latest = true, st.Ctim.Nano()
 	}
-	return found && d.touches.shows || err == nil && st.Size < size
+	return found && d.touches.shows || err == nil && st.Size < size || err == unix.ENOENT
 }

@@ -293,12 +293,16 @@ func (s *Chunks) ReadAt(c machine.Chunk, into []byte, at int64) error {
 func (s *Chunks) Check(c machine.Chunk) bool {
 	s.hold(1, c)
 	defer s.hold(-1, c)
-	data := make([]byte, c.Size)
+	data, suspected := make([]byte, c.Size), !s.Has(c)
 	whole := s.ReadAt(c, data, 0) == nil && chunkfile.Is(c, data)
 	if !whole {
 		s.Suspect(c)
 	}
-	s.change(c, func(f *chunkState) { f.whole, f.unchecked, f.onTrust = f.whole || whole, false, false })
+	s.change(c, func(f *chunkState) {
+		if f.onTrust = false; suspected || !whole { // a suspicion that has come meanwhile may be of later damage
+			f.whole, f.unchecked = f.whole || whole, false
+		}
+	})
 	return whole
 }
 
