@@ -144,6 +144,9 @@ func (a *agent) Write(p []byte) (int, error) {
 }
 
 func (a *agent) receive(reply wire.Reply) {
+	if a.run.ctx.Err() != nil { // the checker is killing the agents, so a call on another may rightly have found it gone
+		return
+	}
 	var x *exchange
 	select {
 	case x = <-a.waiting:
