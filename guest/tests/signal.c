@@ -437,6 +437,35 @@ CASE(first_thread_can_be_signalled_until_it_is_reaped) {
     CHECK_ERR(tgkill(child, child, 0), ESRCH);
 }
 
+static int first_thread_has_ended(pid_t pid) {
+    char path[32], state = 0;
+    snprintf(path, sizeof path, "/proc/%d/stat", pid);
+    FILE *stat = fopen(path, "r");
+    CHECK(stat && fscanf(stat, "%*d %*s %c", &state) == 1);
+    fclose(stat);
+    return state == 'Z';
+}
+
+static void tune(pid_t pid) {
+    cpu_set_t cpus;
+    OK(sched_getaffinity(pid, sizeof cpus, &cpus));
+    OK(sched_setaffinity(pid, sizeof cpus, &cpus));
+    OK(sched_getscheduler(pid));
+}
+
+CASE(first_thread_can_be_tuned_until_it_is_reaped) {
+    on_cpu(0);
+    pid_t child = CHILD(1, start_thread(pause_on, 2); syscall(SYS_exit, 0));
+    AWAIT(first_thread_has_ended(child));
+    tune(child);
+    OK(kill(child, SIGKILL));
+    OK(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT));
+    on_cpu(3);
+    tune(child);
+    CHECK_EQ(waitpid(child, NULL, 0), child);
+    CHECK_ERR(sched_getaffinity(child, sizeof(cpu_set_t), &(cpu_set_t){0}), ESRCH);
+}
+
 CASE(id_of_a_thread_names_its_process) {
     signal(SIGUSR1, note_taker);
     signal(SIGUSR2, note_taker);

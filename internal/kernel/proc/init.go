@@ -19,8 +19,8 @@ func (k *Table) Affinity(t *node.Task, tid PID) (node.Set, error) {
 	if tid == Init {
 		return nil, nil
 	}
-	thread, err := k.FindThread(t, tid)
-	if err != nil {
+	thread, err := k.FindThreadOrZombie(t, tid)
+	if thread == nil {
 		return nil, err
 	}
 	return thread.Affinity, nil

@@ -143,12 +143,14 @@ func (r Tune) Serve(t *node.Task) (any, error) {
 	if r.TID == Init && r.changes() {
 		return nil, abi.EPERM
 	}
-	if k.zombies[r.TID] != nil || r.TID == Init {
+	if r.TID == Init {
 		return Tuned{Settings: firstSettings}, nil
 	}
-	thread, err := k.FindThread(t, r.TID)
+	thread, err := k.FindThreadOrZombie(t, r.TID)
 	if err != nil {
 		return nil, err
+	} else if thread == nil {
+		return Tuned{Settings: firstSettings}, nil
 	}
 	if err := r.permit(&thread.Settings); err != nil {
 		return nil, err

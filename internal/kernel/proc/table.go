@@ -185,6 +185,16 @@ func (k *Table) FindThread(t *node.Task, tid PID) (*Thread, error) {
 	return nil, abi.ESRCH
 }
 
+// FindThreadOrZombie is FindThread, but returns nil and no error for a first thread that has ended. As on Linux, its id
+// stands until its process is reaped.
+func (k *Table) FindThreadOrZombie(t *node.Task, tid PID) (*Thread, error) {
+	thread, err := k.FindThread(t, tid)
+	if err == abi.ESRCH && (k.processes[tid] != nil || k.zombies[tid] != nil) {
+		return nil, nil
+	}
+	return thread, err
+}
+
 // forgetAll removes the pointers to something that has ended.
 func (k *Table) forgetAll(who traveller, life node.Name, visited node.Set, free bool) {
 	if free {

@@ -91,13 +91,13 @@ func (r *SetAffinity) Serve(task *node.Task) (any, error) {
 		return nil, abi.EPERM
 	}
 	if r.thread == nil {
-		t, err := proc.Of(n).FindThread(task, r.TID)
-		if err == nil && !r.By.MayTune(t.Credentials) {
-			err = abi.EPERM
-		} else if err == nil {
-			err = checkAffinity(t, r.Affinity)
+		t, err := proc.Of(n).FindThreadOrZombie(task, r.TID)
+		if t == nil {
+			return nil, err
+		} else if !r.By.MayTune(t.Credentials) {
+			return nil, abi.EPERM
 		}
-		if err != nil {
+		if err := checkAffinity(t, r.Affinity); err != nil {
 			return nil, err
 		}
 		t.Affinity, t.Attention = r.Affinity, true
