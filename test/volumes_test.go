@@ -44,6 +44,9 @@ func TestAVolumeOutlivesItsJobs(t *testing.T) {
 	for flag, complaint := range map[string]string{"v": "NAME:PATH", "./v:/v": "--mount", "v:/": "--image", "v:/v:z": "no option", "a b:/v": "cannot name"} {
 		begin(t, on(t, chip, "exec", "--volume", flag, "true")).ends(125, complaint)
 	}
+	for _, flags := range [][]string{{"v:/etc/passwd/v"}, {"v:/v", "--volume", "w:/v"}, {"v:/v:ro", "--volume", "w:/v/new"}} {
+		begin(t, on(t, chip, "exec", slices.Concat([]string{"--volume"}, flags, []string{"true"})...)).ends(125, "--volume: ")
+	}
 
 	holder := begin(t, on(t, chip, "exec", "--volume", "v:/v:ro", "flock", "/v/g", "sh", "-c", "echo ready; read x"))
 	holder.await("ready")
@@ -54,6 +57,30 @@ func TestAVolumeOutlivesItsJobs(t *testing.T) {
 	volumeCommand(t, chip, "remove", "v").ends(0)
 	volumeCommand(t, chip, "remove", "v").ends(125, "no volume")
 	expect(t, "a new volume of that name", inVolume(t, chip, "ls -A; touch mine", "--user", "1000"), "")
+}
+
+func TestADaemonKeepsItsVolume(t *testing.T) {
+	t.Parallel()
+	const daemon = `echo kept >/v/f; rm -f /tmp/out; mkfifo /tmp/out
+		taskset -c 3 setsid sh -c 'cat /v/f >/tmp/out; exec sleep infinity' </dev/null >/dev/null 2>&1 & echo $!`
+	chip := up(t, 4)
+	expectKept := func(pid string) {
+		t.Helper()
+		pid = strings.TrimSpace(pid)
+		volumeCommand(t, chip, "remove", "v").ends(125, "process "+pid+", which job ")
+		expect(t, "what the daemon reads", run(t, on(t, chip, "exec", "cat", "/tmp/out")), "kept\n")
+		run(t, on(t, chip, "exec", "sh", "-c", "while kill "+pid+"; do :; done 2>/dev/null"))
+		volumeCommand(t, chip, "remove", "v").ends(0)
+	}
+	expectKept(inVolume(t, chip, daemon, "--via", "0"))
+	expectKept(inVolume(t, chip, daemon, "--via", "2")) // the registrar
+
+	outer := begin(t, on(t, chip, "exec", "--name", "outer", "--volume", "v:/v", "sh", "-c", "echo ready; read x"))
+	outer.await("ready")
+	pid := run(t, on(t, chip, "exec", "--in", "outer", "sh", "-c", daemon))
+	outer.enter("\n")
+	outer.ends(0)
+	expectKept(pid)
 }
 
 func TestAQuotaBoundsAllKernelsTogether(t *testing.T) {

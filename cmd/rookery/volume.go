@@ -110,7 +110,7 @@ func roughSize(bytes int64) string {
 
 func volumeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "remove --state DIR NAME...", Aliases: []string{"rm"}, Short: "Remove volumes that no job is using, with all their files",
+		Use: "remove --state DIR NAME...", Aliases: []string{"rm"}, Short: "Remove volumes that nothing is using, with all their files",
 		Args: cobra.MinimumNArgs(1),
 	}
 	return onChip(cmd, func(ctx context.Context, c *chip.Chip, names []string) (err error) {

@@ -96,7 +96,7 @@ func (s *session) placeFolders(root *image.Tree) error {
 			continue
 		}
 		if slices.ContainsFunc(s.start.Mounts, func(other message.Mount) bool { return other.Guest == m.Guest && other.Dir+other.Volume != "" }) {
-			return fmt.Errorf("--mount: two folders cannot both be %s", given)
+			return fmt.Errorf("%s: two folders cannot both be %s", m.Flag(), given)
 		}
 		s.start.Mounts = append(s.start.Mounts, m)
 	}

@@ -15,7 +15,7 @@ import (
 // One kernel, the registrar, knows the names, is home to the top directories, and gives out the quotas (quota.go).
 
 func init() {
-	codec.Register(OpenVolume{}, closeVolume{}, (*SetQuota)(nil), RemoveVolume{}, (*ListVolumes)(nil), (*measureVolume)(nil),
+	codec.Register(OpenVolume{}, closeVolume{}, keepVolume{}, (*SetQuota)(nil), RemoveVolume{}, (*ListVolumes)(nil), (*measureVolume)(nil),
 		Volume{}, VolumeUsage{}, VolumeList{})
 }
 
@@ -27,6 +27,7 @@ type namedVolume struct {
 	// volume has no Top until the first job mounts it.
 	volume Volume
 	jobs   int
+	kept   int   // see KeepVolume
 	quota  int64 // or 0
 	// credits has at least what each kernel with an account may use. line orders their changes.
 	credits map[node.ID]int64
@@ -89,6 +90,20 @@ type closeVolume struct{ Number uint32 }
 
 func (r closeVolume) Deliver(n *node.Node, _ node.ID) { volumePart.Of(n).volumes[r.Number].jobs-- }
 
+// KeepVolume counts more users of a volume that are no jobs of its own, or fewer. It is told on the channel of CloseVolume.
+func KeepVolume(n *node.Node, v Volume, more int) { n.Tell(v.Anchor, keepVolume{v.Number, more}) }
+
+type keepVolume struct {
+	Number uint32
+	More   int
+}
+
+func (r keepVolume) Deliver(n *node.Node, _ node.ID) {
+	if named := volumePart.Of(n).volumes[r.Number]; named != nil { // a job can be visited after its volume has gone
+		named.kept += r.More
+	}
+}
+
 // SetQuota makes a volume if there is none, and bounds it unless Quota is 0.
 type SetQuota struct {
 	Name  string
@@ -109,7 +124,7 @@ func (r *SetQuota) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// RemoveVolume frees a volume's name at once, and its files soon. It fails with ENOENT, or with EBUSY while a job has it.
+// RemoveVolume frees a volume's name at once, and its files soon. It fails with ENOENT, or with EBUSY while it is open or kept.
 type RemoveVolume struct{ Name string }
 
 // Serve implements node.Request.
@@ -120,7 +135,7 @@ func (r RemoveVolume) Serve(t *node.Task) (any, error) {
 	switch {
 	case named == nil:
 		return nil, abi.ENOENT
-	case named.jobs > 0:
+	case named.jobs > 0 || named.kept > 0:
 		return nil, abi.EBUSY
 	}
 	delete(s.numbers, r.Name)

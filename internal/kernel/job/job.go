@@ -48,9 +48,9 @@ type job struct {
 	collected               bool // by the starter
 
 	view      fs.Context
-	volumes   []fs.Volume // the named ones that it has opened
-	mounted   []fs.Ref    // the top of each of start.Mounts
-	folders   []fs.Volume // those that are live
+	volumes   []openedVolume // the named ones
+	mounted   []fs.Ref       // the top of each of start.Mounts
+	folders   []fs.Volume    // those that are live
 	streams   *streams
 	inherited inheritance
 	launch    launch
@@ -240,11 +240,12 @@ func (j *job) drain(t *node.Task) error {
 // count closes the job's accounts. Only a job whose counters are wanted waits for that,
 // since it needs every kernel that the job has been on.
 func (j *job) count(t *node.Task) error {
+	keep := j.outlived || j.hasStragglers || j.mayLeaveVolumeUsers()
 	if !j.start.Count {
-		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: j.outlived || j.hasStragglers})
+		t.Node.Spawn(&proc.Tally{Job: j.root.Job, Keep: keep})
 		return nil
 	}
-	j.tally.Job, j.tally.Keep = j.root.Job, j.outlived || j.hasStragglers
+	j.tally.Job, j.tally.Keep = j.root.Job, keep
 	_, err := j.tally.Serve(t)
 	return err
 }
@@ -268,8 +269,13 @@ func (j *job) forget(n *node.Node) {
 	j.streams.orphan(n)
 	j.streams.transcript.release(n)
 	giveUpName(n, j.start.Name, j.id)
-	if j.hasStragglers {
+	switch {
+	case j.hasStragglers:
 		watchStragglers(n, j.root.Job, j.folders)
+	case j.mayLeaveVolumeUsers():
+		watchStragglers(n, j.root.Job, nil)
+	case j.outlived:
+		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
 	if j.outer == nil {
 		j.releaseView(n)
@@ -279,9 +285,6 @@ func (j *job) forget(n *node.Node) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *job) bool { return other == j })
 	if j.root != nil {
 		delete(s.named, j.root.Job)
-	}
-	if j.outlived && !j.hasStragglers {
-		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
 }
 

@@ -35,12 +35,16 @@ type lookout struct {
 
 // look returns a census once it is complete, and the one before. If there was none, that has -1 threads.
 func (l *lookout) look(t *node.Task, j *job, hold bool) (now *proc.Census, before proc.Presence, _ error) {
+	return l.count(t, proc.Census{Job: j.root.Job, Hold: hold, Volumes: j.keptVolumes()})
+}
+
+// count is look, with the census to begin if one is due.
+func (l *lookout) count(t *node.Task, next proc.Census) (now *proc.Census, before proc.Presence, _ error) {
 	if l.census == nil {
 		if t.Node.Now() < l.next {
 			return nil, before, t.WakeAt(l.next)
 		}
-		l.census = &proc.Census{Job: j.root.Job, Hold: hold, Volumes: j.keptVolumes()}
-
+		l.census = &next
 	}
 	if err := l.census.Step(t); err != nil {
 		return nil, before, err

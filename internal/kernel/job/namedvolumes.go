@@ -10,7 +10,12 @@ import (
 	"rookery/internal/machine"
 )
 
-func init() { codec.Register((*volumeCommand)(nil), reachRegistrar{}) }
+func init() { codec.Register((*volumeCommand)(nil)) }
+
+type openedVolume struct {
+	name   string
+	volume fs.Volume
+}
 
 // openVolume returns a named volume, which the job keeps until closeVolumes.
 func (l *launch) openVolume(t *node.Task, j *job, m message.Mount, owner cred.Owner) (fs.Volume, error) {
@@ -21,17 +26,33 @@ func (l *launch) openVolume(t *node.Task, j *job, m message.Mount, owner cred.Ow
 	answer, _ := l.folder.Answer(0)
 	v := answer.(fs.Volume)
 	if l.openedFor != m.Guest {
-		l.openedFor, j.volumes = m.Guest, append(j.volumes, v)
+		l.openedFor, j.volumes = m.Guest, append(j.volumes, openedVolume{m.Volume, v})
 	}
 	return v, nil
 }
 
-func (j *job) closeVolumes(n *node.Node) {
-	for _, v := range j.volumes {
-		fs.CloseVolume(n, v)
+func keepVolumes(n *node.Node, volumes []openedVolume, more int) {
+	for _, v := range volumes {
+		fs.KeepVolume(n, v.volume, more)
 	}
-	j.volumes = nil
 }
+
+// closeVolumes leaves them to the processes that outlive the job. A visitor has kept them from its start.
+func (j *job) closeVolumes(n *node.Node) {
+	if j.outer == nil {
+		keepVolumes(n, j.volumes, 1)
+		for _, v := range j.volumes {
+			fs.CloseVolume(n, v.volume)
+		}
+	}
+	if j.mayLeaveVolumeUsers() {
+		j.watchLeftovers(n)
+	} else {
+		keepVolumes(n, j.volumes, -1)
+	}
+}
+
+func (j *job) mayLeaveVolumeUsers() bool { return len(j.volumes) > 0 && j.root != nil }
 
 // A volumeCommand has the registrar serve a client's request.
 type volumeCommand struct {
@@ -54,9 +75,12 @@ func (c *volumeCommand) Serve(t *node.Task) (any, error) {
 		return nil, err
 	case err == abi.EBUSY && c.flush.Len() == 0:
 		c.ask = node.Ask{}
-		return nil, c.flush.AskAll(t, n.Everyone(), reachRegistrar{})
+		for _, id := range n.Everyone() {
+			c.flush.Ask(t, id, &findVolumeUser{Volume: c.name})
+		}
+		return c.Serve(t)
 	case err == abi.EBUSY:
-		refuse(n, c.client, "a job is using the volume %q: let it finish, or end it with `rookery kill`", c.name)
+		c.refuseAsBusy(n)
 	case err != nil:
 		refuse(n, c.client, "there is no volume %q: see `rookery volume list`", c.name)
 	default:
@@ -69,12 +93,14 @@ func (c *volumeCommand) Serve(t *node.Task) (any, error) {
 	return nil, nil
 }
 
-// reachRegistrar is answered once the registrar has had all that a kernel has sent it.
-type reachRegistrar struct{}
-
-func (reachRegistrar) Serve(t *node.Task) (any, error) {
-	if registrar := fs.Registrar(t.Node); registrar != t.Node.ID {
-		return nil, t.Forward(registrar)
+func (c *volumeCommand) refuseAsBusy(n *node.Node) {
+	for i := range c.flush.Len() {
+		answer, _ := c.flush.Answer(i)
+		if user, found := answer.(volumeUser); found {
+			refuse(n, c.client, "process %d, which job %d has left running, is using the volume %q: let it finish, or end it with `rookery exec -- kill %[1]d`",
+				user.PID, user.Job, c.name)
+			return
+		}
 	}
-	return nil, nil
+	refuse(n, c.client, "a job is using the volume %q: let it finish, or end it with `rookery kill`", c.name)
 }

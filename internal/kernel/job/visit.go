@@ -43,6 +43,8 @@ func (s *state) enter(start *message.Start) (*job, error) {
 // visit gives a new job the files of an outer one.
 func (j *job) visit(n *node.Node, outer *job) {
 	j.outer, j.view, j.folders = outer, outer.view, outer.folders
+	j.volumes = slices.Clone(outer.volumes)
+	keepVolumes(n, j.volumes, 1)
 	if j.start.Carried != (image.Hash{}) {
 		j.view = fs.WithCarried(n, j.view, j.start.Carried)
 	}

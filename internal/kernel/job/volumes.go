@@ -56,11 +56,11 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 		case node.ErrWait:
 			return err
 		case abi.EROFS:
-			return fmt.Errorf("--mount: there is no folder %s to mount on, and it is in one that is read-only: make it there first", m.Guest)
+			return fmt.Errorf("%s: there is no folder %s to mount on, and it is in one that is read-only: make it there first", m.Flag(), m.Guest)
 		case abi.ENOTDIR:
-			return fmt.Errorf("--mount: nothing can be mounted at %s, since that or something above it is not a directory", m.Guest)
+			return fmt.Errorf("%s: nothing can be mounted at %s, since that or something above it is not a directory", m.Flag(), m.Guest)
 		default:
-			return fmt.Errorf("--mount: nothing can be mounted at %s (%w): give another place", m.Guest, err)
+			return fmt.Errorf("%s: nothing can be mounted at %s (%w): give another place", m.Flag(), m.Guest, err)
 		}
 	}
 	if len(j.folders) > 0 {

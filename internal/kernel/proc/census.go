@@ -42,6 +42,8 @@ type Census struct {
 	Presence
 	// Soonest is how long it is until a time for which one of the sleepers waits, or a timer is set; or machine.Never.
 	Soonest int64
+	// Least is the lowest of their PIDs.
+	Least PID
 	// Groups has the process groups of those that it found, some more than once.
 	Groups []PID
 	// Written has, under a hold, the inodes of the volumes' files that are open for writing, and may have others.
@@ -53,7 +55,7 @@ type Census struct {
 // Step returns ErrWait or nil.
 func (c *Census) Step(t *node.Task) error {
 	if !c.tour.begun() {
-		c.Soonest = machine.Never
+		c.Soonest, c.Least = machine.Never, MaxPID
 	}
 	visit := func() node.Request { return &headcount{Job: c.Job, Volumes: c.Volumes, Hold: c.Hold} }
 	return c.tour.step(t, visit, func(answer any) node.Set {
@@ -61,7 +63,7 @@ func (c *Census) Step(t *node.Task) error {
 		c.Presence = Presence{
 			c.Threads + h.Threads, c.Busy + h.Busy, c.Left + h.Left, c.Came + h.Came, c.Instructions + h.Instructions, c.Writing || h.Writing,
 		}
-		c.Soonest = min(c.Soonest, h.Soonest)
+		c.Soonest, c.Least = min(c.Soonest, h.Soonest), min(c.Least, h.Least)
 		c.Groups, c.Written = append(c.Groups, h.Groups...), append(c.Written, h.Written...)
 		return h.Sent
 	})
@@ -71,6 +73,7 @@ func (c *Census) Step(t *node.Task) error {
 type heads struct {
 	Presence
 	Soonest int64
+	Least   PID
 	Groups  []PID
 	Written []node.Name
 	Sent    node.Set
@@ -105,7 +108,7 @@ func (r *headcount) Serve(t *node.Task) (any, error) {
 
 func (r *headcount) count(task *node.Task) {
 	n, k := task.Node, Of(task.Node)
-	r.found.Soonest = machine.Never
+	r.found.Soonest, r.found.Least = machine.Never, MaxPID
 	a := k.accounts[r.Job]
 	if a == nil { // the first thread to come here is still on its way
 		return
@@ -129,7 +132,7 @@ func (r *headcount) count(task *node.Task) {
 			r.found.Soonest = min(r.found.Soonest, p.alarm.UntilAlarm())
 		}
 		for _, t := range p.threads {
-			r.found.Threads++
+			r.found.Threads, r.found.Least = r.found.Threads+1, min(r.found.Least, p.PID)
 			t.Attention = t.Attention || r.Hold
 			switch {
 			case t.Calling || t.renaming():

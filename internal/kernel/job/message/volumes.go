@@ -18,7 +18,7 @@ type CreateVolume struct {
 	Quota int64
 }
 
-// RemoveVolume removes one with all its files. It is refused while a job has it.
+// RemoveVolume removes one with all its files. It is refused while a job has it, or a process that one has left.
 type RemoveVolume struct{ Name string }
 
 // Volumes answers those three. Only ListVolumes gets a List.
@@ -30,6 +30,14 @@ type Volume struct {
 	Used  int64  `json:"used_bytes"`
 	Quota int64  `json:"quota_bytes"`
 	Jobs  int    `json:"jobs"`
+}
+
+// Flag is the one by which users ask for such a mount.
+func (m Mount) Flag() string {
+	if m.Volume != "" {
+		return "--volume"
+	}
+	return "--mount"
 }
 
 // CheckVolumeName fails for what cannot name a volume.
