@@ -1,7 +1,7 @@
 # The audit of volumes and five seats
 
 A reader that had written none of the code checked what has changed since 4ca1f916: [volumes and chunks](volumes.md), the hop between hosts, five seats, the queue, the network, and the changes to folders.
-It then wrote the two fixes below, so those have had no second reader. Other work kept the machine's load between 50 and 280 on 32 cores.
+It then wrote the two fixes below, which [a second reader](tops-without-a-shard.md) has since mended and replaced. Other work kept the machine's load between 50 and 280 on 32 cores.
 The new promises are P46 to P50 of [the list](../test/audit/PROMISES.md).
 
 ## What it found

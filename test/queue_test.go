@@ -69,6 +69,7 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			submit(t, chip, "--via", "0", "sleep", "1001")
 			submit(t, chip, "--via", kernel, "sleep", "1002")
 			run(t, on(t, chip, "exec", "sh", "-c", "cd /dev/shm; touch $(seq 100)")) // on every shard
+			span := strings.Fields(run(t, on(t, chip, "exec", "sh", "-c", "cd /dev/shm; date +%s%N; mkdir $(seq 101 140); date +%s%N")))
 			run(t, on(t, chip, "fault", "kill", kernel, "9"))
 			waitUntil(t, "new jobs keep clear of it", func() bool { return run(t, on(t, chip, "exec", "sh", "-c", "echo $TMPDIR")) != "\n" })
 			ps, jobs := begin(t, on(t, chip, "ps")), begin(t, on(t, chip, "jobs"))
@@ -88,10 +89,14 @@ func TestBlockedKernelHoldsUpNoOthers(t *testing.T) {
 			totals.ends(0)
 			changedAt := func() string { return run(t, on(t, chip, "exec", "date", "-r", "/dev/shm", "+%s%N")) }
 			meanwhile := changedAt()
+			if at := strings.TrimSpace(meanwhile); at < span[0] || at > span[1] {
+				t.Errorf("/dev/shm was last changed within %s, and not at %s", span, at)
+			}
+			expect(t, "the links of /dev/shm", run(t, on(t, chip, "exec", "stat", "-c", "%h", "/dev/shm")), "42\n")
 			run(t, on(t, chip, "fault", "restart", kernel, "9"))
 			awaitWhole(t, chip)
-			if later := changedAt(); later < meanwhile {
-				t.Errorf("the time of /dev/shm went back from %s to %s", meanwhile, later)
+			if later := changedAt(); later != meanwhile {
+				t.Errorf("the time of /dev/shm went from %s to %s", meanwhile, later)
 			}
 			commands := func() string {
 				return string(must(on(t, chip, "exec", "--via", "0", "sh", "-c", "cat /proc/[0-9]*/cmdline || true").CombinedOutput())(t))

@@ -176,7 +176,7 @@ func (r *fetchAttributes) Serve(t *node.Task) (any, error) {
 	}
 	if in.directory != nil && !r.collected {
 		if err := in.collect(t, r.File, &r.polls); err != nil && r.File.isTop() && in.hasLostShard(t, &r.lull) {
-			return &grantAttributes{Attributes: in.touchUncounted(n)}, nil
+			return &grantAttributes{Attributes: in.Attributes}, nil // see publish.go
 		} else if err != nil {
 			return nil, err
 		}

@@ -67,17 +67,6 @@ func (in *inode) hasLostShard(t *node.Task, lull *node.Lull) bool {
 		waited > 0 && slices.ContainsFunc(in.directory.changing, func(id node.ID) bool { return t.Silence(id) >= node.LongPatience })
 }
 
-// touchUncounted is for a stat of /tmp or another top that must do without a shard, since every compiler looks at it. The time of
-// the last change is not known, so it makes one, which is later than any of the shard's. One link means, as on Linux, that
-// subdirectories are not counted. Nobody has a grant to recall while a shard is changing.
-func (in *inode) touchUncounted(n *node.Node) Attributes {
-	now := n.Date()
-	in.Mtime, in.Ctime, in.directory.stamped = now, now, now
-	a := in.Attributes
-	a.Links = 1
-	return a
-}
-
 type pollShard struct {
 	Dir node.Name
 

@@ -20,7 +20,15 @@ import (
 func init() { codec.Register((*linkFrom)(nil), (*findName)(nil), place{}) }
 
 // Link gives the file another name.
-func (p *Path) Link(t *node.Task, to *Path) error { return p.stopRelying(t.Node, p.addLink(t, to)) }
+func (p *Path) Link(t *node.Task, to *Path) error {
+	if !to.isPublishing() {
+		if err := p.stopRelying(t.Node, p.addLink(t, to)); err != nil {
+			return err
+		}
+		to.notePublishable(false)
+	}
+	return to.publish(t)
+}
 
 func (p *Path) addLink(t *node.Task, to *Path) error {
 	for {

@@ -61,7 +61,7 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 // knownToExist saves a request, and so is false once one has been made. It is also false once the call relies on
 // anything, since only add lets go of that.
 func (p *Path) knownToExist(n *node.Node) bool {
-	if p.ask.Begun() || p.finder.ask.Begun() || p.more != nil && p.more.reliesOn != nil {
+	if p.ask.Begun() || p.finder.ask.Begun() || p.more != nil && p.more.reliesOn != nil || p.isPublishing() {
 		return false
 	}
 	s := part.Of(n)
@@ -72,8 +72,14 @@ func (p *Path) knownToExist(n *node.Node) bool {
 // add makes a file and asks for the name, in that order, so that it takes one round trip. If the name
 // is taken it undoes the file, and returns what is there. With hold, the file is open from the start.
 func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
-	old, err := p.makeAndName(t, file, hold)
-	return old, p.stopRelying(t.Node, err)
+	if !p.isPublishing() {
+		old, err := p.makeAndName(t, file, hold)
+		if p.stopRelying(t.Node, err) != nil || old.exists() {
+			return old, err
+		}
+		p.notePublishable(file.Mode&abi.S_IFMT == abi.S_IFDIR)
+	}
+	return Entry{}, p.publish(t)
 }
 
 func (p *Path) makeAndName(t *node.Task, file NewFile, hold bool) (Entry, error) {

@@ -25,11 +25,21 @@ func (p *Path) by(thread int) *Path {
 	return p
 }
 
-// counting returns how many messages f has sent.
+// counting returns how many messages f has sent, beside those that publish a top. Of those it allows one way in each tick to four kernels.
 func (c *chip) counting(f func()) (messages int) {
-	c.Observe = func(nodetest.Message) { messages++ }
+	began, publishing := c.now, int64(0)
+	c.Observe = func(m nodetest.Message) {
+		if r, is := m.Body().(*publish); !is {
+			messages++
+		} else if publishing++; m.To == r.Dir.Inode.Home {
+			messages-- // its answer
+		}
+	}
 	f()
 	c.Settle()
+	if ticks := (c.now-began)/clockTick + 1; publishing > 4*2*ticks {
+		c.t.Errorf("%d ticks took %d messages to publish", ticks, publishing)
+	}
 	c.Observe = nil
 	return messages
 }

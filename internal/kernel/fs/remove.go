@@ -7,11 +7,15 @@ import (
 
 // Remove removes a name: a directory's, or any other file's.
 func (p *Path) Remove(t *node.Task, isDir bool) error {
-	for {
-		if err := p.stopRelying(t.Node, p.remove(t, isDir)); !p.stale(err) {
+	for !p.isPublishing() {
+		if err := p.stopRelying(t.Node, p.remove(t, isDir)); err == nil {
+			p.notePublishable(isDir)
+			break
+		} else if !p.stale(err) {
 			return err
 		}
 	}
+	return p.publish(t)
 }
 
 func (p *Path) remove(t *node.Task, isDir bool) error {

@@ -39,12 +39,18 @@ func (m *move) stamp(i int) stamp {
 
 // Rename moves the file to another name, with the flags of renameat2.
 func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
-	for {
-		if err := p.stopRelying(t.Node, p.rename(t, to, flags)); !p.stale(err) {
+	for !p.isPublishing() && !to.isPublishing() {
+		if err := p.stopRelying(t.Node, p.rename(t, to, flags)); err == nil {
+			ofDirectory := p.more != nil && p.more.renamed != nil && p.more.renamed.OfDirectory
+			p.notePublishable(ofDirectory)
+			to.notePublishable(ofDirectory)
+			break
+		} else if !p.stale(err) {
 			return err
 		}
 		*to = NewPath(to.caller, to.dirfd, to.whole, to.flags)
 	}
+	return cmp.Or(to.publish(t), p.publish(t)) // the old name has changed last
 }
 
 func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
@@ -138,8 +144,9 @@ func misplacesSlash(from, to, exchange bool, moved, old uint32) bool {
 
 // renamed has the files that a rename has given another name, and the one that it has left with one less.
 type renamed struct {
-	Moved    [2]node.Name
-	Replaced Entry
+	Moved       [2]node.Name
+	Replaced    Entry
+	OfDirectory bool
 }
 
 func (p *Path) changeNames(t *node.Task, what move) (renamed, error) {
@@ -246,13 +253,13 @@ func (r *moveFrom) step(t *node.Task) (renamed, error) {
 		return renamed{}, nil
 	case m.exchange():
 		c.set(t, old)
-		return renamed{Moved: [2]node.Name{moved.Inode, old.Inode}}, nil
+		return renamed{Moved: [2]node.Name{moved.Inode, old.Inode}, OfDirectory: moved.isDir() || old.isDir()}, nil
 	}
 	if m.changesParent() || m.To.Name == stem(m.From.Name) || !c.shard.hasShare(t.Node, m.To.Name) {
 		c.shard.noteOwn(t, moved)
 	}
 	c.set(t, Entry{})
-	return renamed{Moved: [2]node.Name{moved.Inode}, Replaced: old}, nil
+	return renamed{Moved: [2]node.Name{moved.Inode}, Replaced: old, OfDirectory: moved.isDir()}, nil
 }
 
 // claimFrom locks the old name, at its shard.
