@@ -3,10 +3,11 @@
 // The job opens the name for appends, makes it with O_EXCL, or removes it. Its call is awaited. The host makes the name
 // with O_EXCL, and then may write the file, or else removes the name. The server looks, and then acts, with the host free to come between.
 // It may die at any step. The job is then told that it has won, and the next server has the ledger, which says whether the change was begun.
-// What a server makes for O_EXCL has a mark, until the ledger has its id.
+// What a server makes for O_EXCL has a mark, until the ledger has its id. An unlink leaves a witness, which is a mark too.
+// A plain removal leaves none: it stands for rmdir and rename, and for an unlink on another mount than the ledger's.
 //
 // Properties:
-//   - Both win the name only if a server has died. The job then ends with a Problem, or with a Note if a removal had been begun.
+//   - Both win the name only if a server has died. The job then ends with a Problem, or with a Note if a plain removal had been begun.
 //   - No mark is left.
 //   - A file that the host has made keeps its name beside an open, since the two may be about to lock it.
 //   - There is no Problem unless both have won.
@@ -23,6 +24,7 @@ var variants = map[string]string{
 	"doubt-conflicts": "what is found after a change was begun is taken for the host's",
 	"doubt-counts":    "a Note is not enough for a removal that had been begun: this is the limit in docs/folders.md",
 	"no-mark":         "whatever is found after a change was begun is taken for the job's",
+	"no-witness":      "an unlink leaves no witness, and is judged as if it did",
 	"early-unmark":    "the mark is taken off before the ledger has the id",
 	"silent-create":   "an empty file of the host's will do for one that the job has made with O_EXCL",
 	"silent-remove":   "it is no conflict that what the job has removed has gone",
@@ -37,6 +39,7 @@ const (
 	none uint8 = iota
 	open
 	exclusive
+	unlink
 	remove
 )
 
@@ -64,7 +67,7 @@ func next(x *search.Stepper[state]) {
 	s := &x.From
 	if s.call == none {
 		for call := open; call <= remove; call++ {
-			x.Try(search.Step{Format: "the job awaits call %d", A: call}, func(t *state) { t.call, t.exists = call, call == remove })
+			x.Try(search.Step{Format: "the job awaits call %d", A: call}, func(t *state) { t.call, t.exists = call, call >= unlink })
 		}
 		return
 	}
@@ -74,12 +77,12 @@ func next(x *search.Stepper[state]) {
 	if s.step != done {
 		x.Try(search.Step{Format: "the server dies"}, func(t *state) {
 			t.assume()
-			t.died, t.inDoubt, t.step = true, t.inDoubt || t.step != sent && t.found == (t.call == remove), sent
+			t.died, t.inDoubt, t.step = true, t.inDoubt || t.step != sent && t.found == t.removes(), sent
 		})
 	}
 	if !s.hostDone {
 		x.Try(search.Step{Format: "the host tries for the name"}, func(t *state) {
-			t.hostDone, t.hostWon, t.exists = true, t.isFree(), t.call != remove
+			t.hostDone, t.hostWon, t.exists = true, t.isFree(), !t.removes()
 		})
 	} else if s.hostWon && s.exists && !s.written {
 		x.Try(search.Step{Format: "the host writes its file"}, func(t *state) { t.written = true })
@@ -105,7 +108,9 @@ func next(x *search.Stepper[state]) {
 func (s *state) assume() { s.assumed, s.jobWon = true, s.call != open }
 
 // isFree reports whether the name is still to be won.
-func (s *state) isFree() bool { return s.exists == (s.call == remove) }
+func (s *state) isFree() bool { return s.exists == s.removes() }
+
+func (s *state) removes() bool { return s.call >= unlink }
 
 func (s *state) act() {
 	s.step = acted
@@ -115,12 +120,12 @@ func (s *state) act() {
 			s.step = sent
 		}
 	case s.isFree():
-		s.exists, s.jobWon, s.marked = s.call != remove, s.call != open, s.call == exclusive
+		s.exists, s.jobWon, s.marked = !s.removes(), s.call != open, s.call == exclusive || s.call == unlink && variant != "no-witness"
 	case !s.assumed: // the call fails, or opens what is there
 	case s.marked, s.idKnown, s.inDoubt && variant == "no-mark":
 	case s.inDoubt && s.call == remove && variant != "doubt-conflicts":
 		s.note = true
-	case s.call == remove:
+	case s.removes():
 		s.problem = variant != "silent-remove"
 	case s.call == exclusive || variant == "open-contested":
 		s.problem, s.moved = s.written || variant != "silent-create", s.written

@@ -241,7 +241,10 @@ func lastRead(list []mountRead, mount uint32) int64 {
 
 type takeReads struct{}
 
-func (takeReads) Serve(t *node.Task) (any, error) { return readLogPart.Of(t.Node).take(t.From), nil }
+func (takeReads) Serve(t *node.Task) (any, error) {
+	TellOpenFiles(t.Node)
+	return readLogPart.Of(t.Node).take(t.From), nil
+}
 
 // gatherReads goes before a server comes or goes.
 func gatherReads(t *node.Task, f *folder, round *node.Round) error {
@@ -328,9 +331,10 @@ func (g *gateway) beginCatchingUp(n *node.Node, f *folder) {
 type catchUp struct {
 	folder *folder
 
-	begun bool
-	left  []node.Name
-	round node.Round
+	begun    bool
+	left     []node.Name
+	round    node.Round
+	rollCall rollCall
 }
 
 func (r *catchUp) Serve(t *node.Task) (any, error) {
@@ -352,6 +356,9 @@ func (r *catchUp) Serve(t *node.Task) (any, error) {
 		for ; len(r.left) > 0 && r.round.Len() < atOnce; r.left = r.left[1:] {
 			r.round.Ask(t, n.ID, g.relister(f, r.left[0]))
 		}
+	}
+	if err := r.rollCall.step(t, g, f); err != nil {
+		return nil, err
 	}
 	if f.absence.catchingUp--; f.absence.catchingUp == 0 && f.reachable() {
 		f.absence.lost = nil

@@ -220,7 +220,7 @@ func (r refreshed) Install(n *node.Node) {
 	if was != now || r.Stat.Content != (image.Hash{}) {
 		file.content = r.Stat.Content
 	}
-	file.seen.Version, file.mode = now, r.Stat.Mode
+	file.seen.Version, file.mode, file.sharing.behind = now, r.Stat.Mode, false
 	if r.Mapped || r.Bereft && f.held[r.Inode] == 0 { // the server may soon have no way to a file that it does not hold
 		g.fetch(n, f, r.Inode).forOpenFile = true
 	}

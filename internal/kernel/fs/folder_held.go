@@ -124,6 +124,7 @@ func (tell tellHeld) Deliver(n *node.Node, _ node.ID) {
 		if f.held[file]++; f.held[file] == 1 {
 			changed = append(changed, file)
 			gatewayPart.Of(n).traceIfLost(n, f, file)
+			gatewayPart.Of(n).severIfReleased(f, file)
 		}
 	}
 	for _, file := range tell.Closed {

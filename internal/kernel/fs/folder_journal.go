@@ -58,7 +58,7 @@ type change struct {
 	previous [2]changeRef
 	// needs are the changes of other folders that go before it.
 	needs []changeRef
-	// dispensable says that a guest had removed the file. The chip keeps that, so nothing is lost if the host cannot be given it.
+	// dispensable says that a guest had removed the file. The chip keeps that, so only a program that shares it can miss the change.
 	dispensable bool
 	// left has the File and To of its latest Result.
 	left [2]foldermsg.State
@@ -233,6 +233,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	if c.dispensable {
 		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File}
 		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
+			g.blameIfShared(f, c.files[0], mountRead{Mount: c.mount})
 			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
 		}
 	}
@@ -248,6 +249,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 		return
 	}
 	j.answered = result.Number
+	g.takeUsers(f, c, result)
 	j.changes.Get(result.Number).left = [...]foldermsg.State{result.File, result.To}
 	if len(j.awaiting) > 0 && j.awaiting[0].number == result.Number {
 		j.awaiting[0].done, j.awaiting[0].errno, j.awaiting[0].mirrored = true, result.Errno, result.Mirrored

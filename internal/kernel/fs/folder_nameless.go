@@ -3,8 +3,10 @@ package fs
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 )
@@ -12,6 +14,26 @@ import (
 // An open file of a live folder that has lost its last name is still shared with the host, through the descriptor that the server holds.
 //
 // Invariant: that sharing never costs a job the file. The host's version replaces the chip's only together with its bytes.
+//
+// The descriptor goes with its server. That is a Problem unless the file is known to be the chip's alone.
+
+// A sharing is what the gateway knows of the host's part in such a file.
+type sharing struct {
+	lastName hostName
+	// removal is the change by which a guest has last taken a name from it.
+	removal changeRef
+	users   foldermsg.Users
+	// behind says that the host has bytes in it which the chip has yet to fetch.
+	behind bool
+	// severed says that it was given up while it was open, before the Result of its removal had told its users.
+	severed bool
+}
+
+// mayBeShared gives the benefit of a doubt only to a temporary file: one that guests have both made and removed.
+func (file *hostFile) mayBeShared() bool {
+	s, temporary := file.sharing, file.removed && !file.isTheHosts()
+	return file.isRegular() && (s.behind || s.users == foldermsg.SomeUsers || s.users == foldermsg.UnknownUsers && !temporary)
+}
 
 // tellHostFiles goes before a name is removed or replaced. A file that a guest has just made is not told of, since it is most
 // likely a temporary one, of which the host need have no bytes.
@@ -32,7 +54,10 @@ func isGuestMade(n *node.Node, name node.Name) bool {
 // isShared reports whether a file is open, and either the host may have it open too or only the host has its bytes.
 // It then keeps its record after a guest has removed it.
 func (g *gateway) isShared(n *node.Node, name node.Name) bool {
-	return slices.ContainsFunc(g.folders, func(f *folder) bool { return f.held[name] > 0 && (f.reachable() || isUnfetched(n, name)) })
+	usedOnHost := g.files.Look(name).sharing.users == foldermsg.SomeUsers // then an open that has not been told of matters too
+	return slices.ContainsFunc(g.folders, func(f *folder) bool {
+		return f.held[name] > 0 && isUnfetched(n, name) || (f.held[name] > 0 || usedOnHost) && f.reachable()
+	})
 }
 
 func isUnfetched(n *node.Node, name node.Name) bool {
@@ -47,16 +72,110 @@ func (g *gateway) releaseRemoved(n *node.Node, f *folder) {
 		if file == nil || file.released {
 			continue
 		}
-		if file.openOnHost && len(file.names) == 0 {
-			for _, open := range file.opens {
-				g.report(open.Mount, fmt.Sprintf("the job and a program on the host both had a file open that was removed from %q, and the folder's server was lost: "+
-					"neither has seen what the other wrote there since", f.path), "")
-			}
+		if len(file.names) == 0 {
+			g.sever(f, name)
 		}
 		if file.removed && !isUnfetched(n, name) {
 			g.release(n, name)
 		}
 	}
+}
+
+// sever is for an open file with no name that no server holds.
+func (g *gateway) sever(f *folder, name node.Name) {
+	if file := g.files.Get(name); g.unanswered(file.sharing.removal) {
+		file.sharing.severed = true
+	} else {
+		g.blameIfShared(f, name, file.opens...)
+	}
+}
+
+// severIfReleased is for an open that is told of only after the file's removal.
+func (g *gateway) severIfReleased(f *folder, name node.Name) {
+	if file := g.files.Look(name); file != nil && file.released && g.unanswered(file.sharing.removal) {
+		g.sever(f, name)
+	}
+}
+
+// takeUsers is given the first Result of each change.
+func (g *gateway) takeUsers(f *folder, c *change, result *foldermsg.Result) {
+	name := c.files[0]
+	if c.message.Op == foldermsg.Rename {
+		name = c.files[1]
+	} else if c.message.Op != foldermsg.Remove {
+		return
+	}
+	if file := g.files.Get(name); file != nil && result.Errno == 0 {
+		if file.sharing.users = result.Users; file.sharing.severed && !g.unanswered(file.sharing.removal) {
+			g.blameIfShared(f, name, file.opens...)
+		}
+	}
+}
+
+// blameIfShared tells some jobs that they and the host no longer have one file.
+func (g *gateway) blameIfShared(f *folder, name node.Name, uses ...mountRead) {
+	file := g.files.Look(name)
+	if file == nil || !file.mayBeShared() {
+		return
+	}
+	at := file.sharing.lastName
+	if len(file.names) > 0 {
+		at = file.names[0]
+	}
+	below, err := g.pathTo(f, at)
+	if err == abi.ENOENT {
+		below = path.Join("...", at.Name)
+	}
+	for _, use := range uses {
+		g.report(use.Mount, fmt.Sprintf("the job and a program on the host may have both had a file open, %q, that lost its name and then the folder's server: "+
+			"neither has seen what the other wrote there since", path.Join(f.path, below)), "")
+	}
+}
+
+// A rollCall ends a catchUp. It finds the open files that have left the folder, and that the new server has no way to.
+type rollCall struct {
+	reads     node.Round
+	asked     bool
+	questions []*question
+}
+
+func (c *rollCall) step(t *node.Task, g *gateway, f *folder) error {
+	if !c.asked {
+		if err := gatherReads(t, f, &c.reads); err != nil {
+			return err
+		}
+		if f.tracing > 0 && f.reachable() {
+			return g.changed.Wait(t)
+		}
+		c.asked = true
+		open := slices.SortedFunc(maps.Keys(f.held), compareInodes)
+		f.hold(t.Node, open) // some have been found at other paths
+		for _, name := range open {
+			if g.hasLeft(name) {
+				c.questions = append(c.questions, g.ask(t.Node, f, name, func(number uint64) any {
+					return foldermsg.Locate{Question: number, File: handleFor(name)}
+				}))
+			}
+		}
+	}
+	for ; len(c.questions) > 0; c.questions = c.questions[1:] {
+		q := c.questions[0]
+		if err := q.wait(t); err == node.ErrWait {
+			return err
+		} else if err == abi.ESTALE && g.hasLeft(q.subject) {
+			g.sever(f, q.subject)
+		}
+	}
+	return nil
+}
+
+// hasLeft reports whether a regular file still has its record, but is in no folder.
+func (g *gateway) hasLeft(name node.Name) bool {
+	file := g.files.Look(name)
+	return file != nil && file.isRegular() && !file.released && file.moving == 0 && !slices.ContainsFunc(g.folders, func(f *folder) bool {
+		_, beneath := g.nameIn(f, file)
+		return beneath
+	})
 }
 
 // takeWritten fetches a file with no name, if the host has other bytes in it than the chip has seen.

@@ -231,10 +231,17 @@ func (c *nameChange) unlink(t *node.Task, g *gateway, name node.Name, at hostNam
 	if file.links -= min(1, file.links); file.directory != nil {
 		g.packed.Delete(file.key())
 	}
-	if nameless := g.dropName(name, at); nameless && (file.directory != nil || file.links == 0 && !g.isShared(t.Node, name)) {
+	nameless := g.dropName(name, at)
+	file.sharing.removal = changeRef{c.volume.Number, c.number}
+	switch file.removed = nameless && file.links == 0 && file.directory == nil; {
+	case nameless && file.directory != nil:
 		g.release(t.Node, name)
-	} else {
-		file.removed = nameless && file.links == 0
+	case file.removed && !g.isShared(t.Node, name):
+		if f := g.folder(c.volume.Number); f.held[name] > 0 {
+			g.sever(f, name)
+		}
+		g.release(t.Node, name)
+	default:
 		c.tellLinks(t, g, name)
 	}
 }

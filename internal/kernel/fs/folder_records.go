@@ -58,8 +58,7 @@ type hostFile struct {
 	news   newsOrder
 	// reads and opens have the last of each mount.
 	reads, opens []mountRead
-	// openOnHost is as in the last Written.
-	openOnHost bool
+	sharing      sharing
 	// overlooked says that the host has told of another version while the chip had changes on their way.
 	overlooked bool
 	written    bool // it is among some folder's written files
@@ -188,6 +187,9 @@ func (g *gateway) dropName(name node.Name, at hostName) bool {
 		return false
 	}
 	file.names = slices.DeleteFunc(file.names, func(had hostName) bool { return had == at })
+	if file.sharing.lastName = (hostName{}); len(file.names) == 0 {
+		file.sharing.lastName = hostName{at.Dir, strings.Clone(at.Name)}
+	}
 	return len(file.names) == 0
 }
 

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"slices"
 
 	"rookery/internal/abi"
@@ -157,7 +158,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Written:
 		if file := g.files.Get(fileOf(m.File)); file != nil {
-			file.openOnHost = m.OpenOnHost
+			file.sharing.users, file.sharing.behind = cmp.Or(m.Users, file.sharing.users), hasOtherBytes(file.seen.Version, m.Version)
 		}
 		if file := g.files.Look(fileOf(m.File)); file != nil && len(file.names) == 0 && !g.unanswered(file.lastChange) {
 			g.takeWritten(n, f, fileOf(m.File), m.Version)

@@ -20,6 +20,9 @@ func (a *attempt) changeBytes() error {
 	p, err := a.locate(a.File.Path)
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)
+	if !held && a.File.Path == "" { // its Hold may be yet to come
+		fd, held = a.handles.reported.get(a.expected(a.File).ID)
+	}
 	var f file
 	switch {
 	case held && (err == unix.ESTALE || err == unix.EACCES || err == nil && !a.isExpected(a.File, p.found)):

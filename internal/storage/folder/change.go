@@ -77,6 +77,7 @@ func (a *attempt) carryOut() error {
 	a.result.Number, a.intent.Number = a.Number, a.Number
 	if a.earlier != nil {
 		a.result.Problem, a.result.Resend = a.earlier.Problem, a.earlier.Resend
+		a.recallUsers()
 	}
 	if err := a.copyDoubted(); err != nil {
 		return err

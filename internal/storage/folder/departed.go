@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -66,33 +67,15 @@ func (s *server) reportNameless(ctx context.Context) error {
 		}
 		was, f := *held, file{held.fd, st}
 		held.version, held.nameless = st.version, st.links == 0 || s.presentPath(f) == ""
-		held.openOnHost = held.nameless && s.isOpenOnHost(handle, f, was.openOnHost)
-		if held.openOnHost == was.openOnHost && (!held.nameless || sameWrites(st.version, was.version)) {
+		if st.links == 0 && held.users != foldermsg.NoUsers {
+			held.users = cmp.Or(s.usersOf(handle, f, !was.nameless), held.users)
+		}
+		if held.users == was.users && (!held.nameless || sameWrites(st.version, was.version)) {
 			continue
 		}
-		if err := s.send(ctx, foldermsg.Written{File: handle, Version: s.versionOf(st), OpenOnHost: held.openOnHost}); err != nil {
+		if err := s.send(ctx, foldermsg.Written{File: handle, Version: s.versionOf(st), Users: held.users}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// isOpenOnHost reports whether another program has a file open. Where the server's own use of it hides that, the earlier answer stands.
-func (s *server) isOpenOnHost(handle foldermsg.Handle, f file, earlier bool) bool {
-	if f.links == 0 {
-		s.dirty.remove(f.status)
-	}
-	switch l := s.locks[handle]; {
-	case l != nil && l.writable:
-		return earlier || l.shared
-	case l != nil || s.dirty.files[f.inode()] != nil || s.syncStarted > s.synced:
-		return earlier || hasOtherWriter(f)
-	}
-	r, err := f.reopen(unix.O_RDONLY | unix.O_NONBLOCK)
-	if err != nil {
-		return earlier
-	}
-	defer r.Close()
-	_, err = unix.FcntlInt(r.Fd(), unix.F_SETLEASE, unix.F_WRLCK) // which Linux gives only to a file's sole user
-	return err == unix.EAGAIN && s.systems.of(f.status).local
 }

@@ -34,8 +34,9 @@ type heldFile struct {
 	id              foldermsg.FileID
 	regular, mapped bool
 	// These are as reportNameless has last found it.
-	version              foldermsg.Version
-	nameless, openOnHost bool
+	version  foldermsg.Version
+	nameless bool
+	users    foldermsg.Users
 }
 
 func (h *handles) get(handle foldermsg.Handle) (fd int, held bool) {

@@ -27,6 +27,7 @@ type ledger struct {
 	journal, term uint64
 	stem          string // of the files' paths
 	termFile, log *os.File
+	mount         uint64 // of those, or 0
 	// size is that of the log, and compactSize what that was when it was last written anew.
 	size, compactSize int
 	// failure is the first of a write. No change is made after that.
@@ -62,6 +63,11 @@ type intent struct {
 	Resend  bool   `json:",omitempty"`
 	// Marked says that a Create gives its file the mark. Found is then that file, from before the mark is taken off.
 	Marked bool `json:",omitempty"`
+	// Witness is as in witness.go. Winner is who has made the change, if its effect is there.
+	Witness testimony `json:",omitempty"`
+	Winner  winner    `json:",omitempty"`
+	// Users are those of the file that was about to lose its last name.
+	Users foldermsg.Users `json:",omitempty"`
 }
 
 // A record is one line of the log. A zero State in Left says that the file has gone.
@@ -156,7 +162,17 @@ func (l *ledger) takeOver(m foldermsg.Serving) error {
 		l.intent = nil
 	}
 	l.Boot, l.Term, l.Synced = self().boot, m.Term, min(l.Synced, m.Sent)
-	return l.compact()
+	if st, err := statAt(int(l.termFile.Fd()), ""); err == nil {
+		l.mount = st.mount
+	}
+	if err := l.hearWitness(); err != nil {
+		return err
+	}
+	if err := l.compact(); err != nil {
+		return err
+	}
+	l.dismissWitness()
+	return nil
 }
 
 // distrust forgets the changes that have not been synced.

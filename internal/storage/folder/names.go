@@ -243,7 +243,12 @@ func makeNode(dir int, name string, mode uint32, target string) error {
 }
 
 func (a *attempt) remove(p place) error {
-	replaced := a.earlier != nil && a.earlier.Found.ID != a.chipID(p.found) // since an earlier server removed it
+	if a.earlier != nil && a.earlier.Winner == hostWon {
+		if was, err := a.restoreDirectory(p); was {
+			return cmp.Or(err, error(unix.EISDIR))
+		}
+	}
+	replaced := a.wasWitnessed() || a.earlier != nil && a.earlier.Found.ID != a.chipID(p.found) // since an earlier server removed it
 	_, diverted := a.ledger.diverted[a.File.Handle]
 	if !p.found.exists() || replaced || diverted && !a.isExpected(a.File, p.found) {
 		a.checkWon(p, !diverted)
@@ -275,7 +280,17 @@ func (a *attempt) unlink(p place) error {
 	if p.found.isDir() {
 		flags = unix.AT_REMOVEDIR
 	}
-	return a.takeName(a.File, p, &a.result.File, func() error { return unix.Unlinkat(p.dir.fd, p.name, flags) })
+	if a.canWitness(p) {
+		a.intent.Witness = meansMade
+	}
+	return a.takeName(a.File, p, &a.result.File, func() error {
+		if a.intent.Witness == meansMade {
+			if removed, err := a.unlinkByWitness(p); removed || err != nil {
+				return err
+			}
+		}
+		return unix.Unlinkat(p.dir.fd, p.name, flags)
+	})
 }
 
 // takeName makes a call that takes a name from a file, if there is one. If the file has other names, it gives its new state.
@@ -286,6 +301,7 @@ func (a *attempt) takeName(t foldermsg.Target, p place, state *foldermsg.State, 
 		defer survivor.close()
 	}
 	a.letGo(t, p.found)
+	defer a.watchUsers(t, p)()
 	if err := a.record(); err != nil {
 		return err
 	}
@@ -329,6 +345,11 @@ func (a *attempt) link(from, to place) error {
 		a.result.File = a.arrived(a.File, to.found, false, to)
 		return nil
 	}
+	if a.wasWitnessed() { // and the host has taken the new name away since
+		a.result.File.ID = a.expected(a.File).ID
+		a.recall(a.Change)
+		return nil
+	}
 	if a.guard.own.IsTrustedName(from.name) || a.guard.own.IsTrustedName(to.name) { // it could be written under its other name
 		return errForged
 	}
@@ -341,10 +362,11 @@ func (a *attempt) link(from, to place) error {
 		}
 	}
 	wasTold := a.isTold(a.nameOf(from), from.found)
-	if err := a.record(); err != nil {
-		return err
+	linked, err := a.linkByWitness(from, to)
+	if !linked && err == nil {
+		err = retry(func() error { return unix.Linkat(from.dir.fd, from.name, to.dir.fd, to.name, 0) })
 	}
-	if err := retry(func() error { return unix.Linkat(from.dir.fd, from.name, to.dir.fd, to.name, 0) }); err != nil {
+	if err != nil {
 		return err
 	}
 	a.arrived(a.File, from.found, wasTold, from)

@@ -57,6 +57,8 @@ func (a *attempt) winnerOf(found status) winner {
 	switch {
 	case a.unmade || !a.inDoubt():
 		return hostWon
+	case a.earlier != nil && a.earlier.Winner != eitherWon:
+		return a.earlier.Winner
 	case a.earlier == nil || !a.earlier.Marked:
 		return eitherWon
 	case found.mode&mark != 0 || a.earlier.Found.ID == a.chipID(found):

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -105,12 +106,17 @@ func TestTheMakerOfANameIsKnownWhereverItsServerDies(t *testing.T) {
 func TestAChangeThatEitherMayHaveMadeIsNamed(t *testing.T) {
 	for name, change := range map[string]func(*gateway) *foldermsg.Change{
 		"a was removed": func(g *gateway) *foldermsg.Change { return g.removing("a") },
+		"d was removed": func(g *gateway) *foldermsg.Change { return g.removing("d") },
 		"a was moved":   func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Rename, "a", "b") },
 		"b was made":    func(g *gateway) *foldermsg.Change { return g.naming(foldermsg.Link, "a", "b") },
 		"s was made":    func(g *gateway) *foldermsg.Change { return g.creating("s", unix.S_IFLNK|0o777) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := serving(t, "echo 1 >a")
+			g := newGateway(t, "echo 1 >a; mkdir d")
+			if name == "a was removed" || name == "b was made" { // which have a witness on the ledger's mount
+				g.ledgers = inMemory(t)
+			}
+			g.serve()
 			c := staked(change(g), foldermsg.Contested)
 			g.succeed(c)
 			g.keepRecords(1)
@@ -121,9 +127,61 @@ func TestAChangeThatEitherMayHaveMadeIsNamed(t *testing.T) {
 	}
 }
 
+// inMemory is TempDir on a tmpfs.
+func inMemory(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "rookery-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+// As above. $w is the witness.
+func TestTheWinnerOfAnUnlinkOrALinkIsKnownWhereverItsServerDies(t *testing.T) {
+	for when, c := range map[string]struct {
+		records                int
+		script, problem, files string
+	}{
+		"unlink, before the call":               {1, "ln keep a", "", "keep:1"},
+		"unlink, before the call, with a rival": {1, ":", "a was removed both", "keep:1"},
+		"unlink, in the call":                   {1, "ln keep $w", "", "keep:1"},
+		"unlink, and the host links it again":   {1, "ln keep $w; ln keep a", "", "a:1 keep:1"},
+		"unlink, which has met a directory":     {1, "mkdir $w; echo 2 >$w/f", "a could not be removed", "a/f:2 keep:1"},
+		"unlink, before the witness goes":       {2, "ln keep $w", "", "keep:1"},
+		"unlink, before its result":             {2, ":", "", "keep:1"},
+		"link, before its record":               {0, "mv b $w", "", "a:1 b:1 keep:1"},
+		"link, before the call":                 {1, "mv b $w", "", "a:1 b:1 keep:1"},
+		"link, before the call, with a rival":   {1, "ln a $w", "b was made both", "a:1 b:1 keep:1"},
+		"link, in the call":                     {1, ":", "", "a:1 b:1 keep:1"},
+		"link, and the host removes it":         {1, "rm b", "", "a:1 keep:1"},
+	} {
+		t.Run(when, func(t *testing.T) {
+			g := newGateway(t, ":")
+			g.dir, g.ledgers = inMemory(t), inMemory(t)
+			g.host("echo 1 >a; ln a keep")
+			change := g.naming(foldermsg.Link, "a", "b")
+			if strings.HasPrefix(when, "unlink") {
+				change = g.removing("a")
+			}
+			change.File.Content = g.serve().fetch("a").Stat.Content
+			g.succeed(staked(change, foldermsg.Contested))
+			g.keepRecordsIn(inMemory(t), c.records)
+			witness := fmt.Sprintf("w=%s/%016x.witness; ", g.ledgers, 7)
+			g.host(witness + c.script)
+			if r := g.serve().change(change); r.Note != "" || (r.Problem == "") != (c.problem == "") || !strings.Contains(r.Problem, c.problem) {
+				t.Errorf("the result is %+v", r)
+			}
+			g.wantFiles(c.files)
+			g.host(witness + "test ! -e $w")
+		})
+	}
+}
+
 // keepRecords gives the next server a copy of the ledger, with only so many records after its head.
-func (g *gateway) keepRecords(count int) {
-	kept := g.TempDir()
+func (g *gateway) keepRecords(count int) { g.keepRecordsIn(g.TempDir(), count) }
+
+func (g *gateway) keepRecordsIn(kept string, count int) {
 	g.host(fmt.Sprintf("cp %s/* %s; sed -i %dq %[2]s/*.log", g.ledgers, kept, count+1))
 	g.ledgers = kept
 }

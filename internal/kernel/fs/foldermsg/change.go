@@ -143,6 +143,8 @@ type Result struct {
 	Resend bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
 	Mirrored bool
+	// Users are those of the file whose last name a Remove or a Rename has taken.
+	Users Users
 }
 
 // Undecided ends the Note for a change that a lost server or the host may have made.

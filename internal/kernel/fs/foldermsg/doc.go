@@ -93,6 +93,7 @@
 //   - A change that was begun is in doubt. If the targets are as they were found, it is made. If they are as it would
 //     have left them, or left them half way, it is finished. Otherwise it is made as in a conflict.
 //     What a Contested Create makes has the sticky bit until the ledger has its id, so it is never taken for the host's, nor that for it.
+//     On the ledger's mount, a Link or the Remove of a file is a rename from or to a private name, which shows whether it was made.
 //     Any other Contested change whose effect is there gives a Note, since the host may have made it.
 //   - The ledger is not synced with each change. If the machine has rebooted since it was written, or it is missing, every change
 //     after the last that was synced, up to Serving.Sent, is in doubt with no record of what was found. Each is made again

@@ -200,9 +200,20 @@ type Located struct {
 type Written struct {
 	File    Handle
 	Version Version
-	// OpenOnHost says that a program of the host's has it open too.
-	OpenOnHost bool
+	Users   Users
 }
+
+// Users says whether programs on the host use a file that has lost its last name.
+type Users uint8
+
+const (
+	// UnknownUsers is for a file of which none was found, though Linux cannot rule them out.
+	UnknownUsers Users = iota
+	// NoUsers is final, since no path leads to the file.
+	NoUsers
+	// SomeUsers may yet close it.
+	SomeUsers
+)
 
 // Probe asks whether the host is running a program that a guest is about to write.
 type Probe struct {
