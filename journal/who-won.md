@@ -38,12 +38,51 @@ The ledger, the chip and the folder are then the same, and the times can be too.
 and the call leaves nothing that could bear a mark. That holds for `rmdir`, `link`, `rename` and `symlink` too, if the host makes the very same change. So the command names the file, and keeps the job's status.
 Locks that are made by `link`, `rename` or `symlink` give each rival its own file, name or target, and those are told apart.
 
+### That proof was too wide
+It takes for granted that the server calls `unlink`. A rename to a private name also removes a name at once, and leaves something behind. The table above had turned down only a private name
+in the folder, where a consumer of a spool directory would take it for a ticket. Beside the ledger, no program meets it.
+
+| call | made as | the next server finds the private name |
+|---|---|---|
+| `unlink` | record, rename to the private name, record, unlink that | it was made |
+| `link` | link to the private name, record, rename from there with `RENAME_NOREPLACE` | it was not made |
+
+Both are built, and give 0 with no message, or 125. The price is a rename for each, one more record for an `unlink`, and that inotify reports a move where it reported a removal or a creation.
+`rename` also takes a directory that the host has swapped in since the look, which is then put back. A file at the private name would prevent that, but ext4 writes out a file that is renamed over another.
+
+The proof stands for the rest:
+- **`rename`** must take one name and give another in one step, and both are the job's to choose, so no call has room for a third. In two steps, with no fault at all, a reader finds the file under neither name, or a rival can take it under both.
+- **`rmdir`** must test that the directory is empty in the same step. A rename tests that only of the directory that it replaces, and then the name is still taken.
+- **Another mount** has no private place that a rename can reach, and on overlayfs a rename copies a lower file whole.
+
+`symlink` could be done as `link` is. It was not, since the link would get its group and label from the ledger's directory.
+
+## Removed files
+An open file with no name is shared through its server's descriptor. The loss of that was reported only if a poll had already seen a refused lease. That missed the first 40 ms, another user's file,
+NFS and FUSE, a removal with no server, and a reader of a file that the server had open for its locks. Now the rule is the other way round: it is reported unless the file is known to be private.
+
+| option | why, or why not |
+|---|---|
+| Keep the descriptors as locks are kept | It would keep the sharing itself, but only for `folder_server`, and not for a client, a lost host or `down`. The rule below is needed anyway. Not built |
+| Keep a hidden link, as NFS does | The host would count one link too many, and it cannot be made once the host has removed the file |
+| Have the next server open it by `/proc/PID/fd` | A program that wrote and closed meanwhile is missed |
+| **Ask Linux in the removal, and put the answer in the ledger and the Result** | Chosen. A file with no link and no other user can get none, but by `/proc`. So that answer is final |
+
+The server's own open files were what hid a reader. It now takes the lease on its lock's open file, and waits for a sync that has the file. Where there is no lease, it searches `/proc`.
+A refused lease also makes the chip keep sharing a file whose open it has not yet told of. Before, such a file was given up even with no fault.
+
+The price is a 125 that may be false: for another user's file or one on NFS, and for an open file that the host removes or replaces while there is no server, or just before one dies.
+There `echo more >>a; rm a` and `rm a` leave the same folder, and after the first the job would read stale bytes.
+
+What stays silent is a file that the job has made and removed, on which there is no lease to be had, and whose other user `/proc` does not show. To the server that looks just like a private temporary file,
+which must outlast a fault with status 0. There is no lease to trust on NFS and FUSE, on a file that its owner may not read, or under `flock` and `fcntl` locks at once.
+
 ## The manual's other limits
 | limit | verdict |
 |---|---|
 | SQLite in WAL mode on both sides, and order between two folders | Races, which line 5 of the contract allows, as NFS does |
 | Stores through an older mapping on overlayfs and FUSE | Linux gives no event for them. So on overlayfs every fetched file of a directory in use is looked at before each input, and each second. That was not timed. FUSE dates a store only when it is written back |
-| An open file with no name, after its server is lost | Now 125, if a refused lease has shown that the host has it open too. To fail every such job would fail those with a private temporary file. Keeping the descriptor as locks are kept would serve only `folder_server`, and was not built |
+| An open file with no name, after its server is lost | See [removed files](#removed-files) |
 | The others | Costs, or they come with a message |
 
 ## The audit afterwards

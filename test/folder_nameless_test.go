@@ -3,15 +3,17 @@ package test
 import (
 	"os/exec"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
-// holdOnHost has a process of the host's open a file by a redirection. When that is told to, it runs a script and ends.
-func holdOnHost(t *testing.T, dir, redirection, last string) (end func() string) {
-	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", "exec "+redirection+"; echo open; read x; "+last)))
+// holdOnHost has a process of the host's keep a file open, by a redirection.
+func holdOnHost(t *testing.T, dir, redirection string) (end func()) {
+	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", "exec "+redirection+"; echo open; read x")))
 	host.await("open")
-	return func() string {
+	return func() {
 		host.enter("\n")
-		return host.ends(0)
+		host.ends(0)
 	}
 }
 
@@ -28,7 +30,7 @@ func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 			sh.enter("exec 4<>a 5<a\n")
 			sh.do("echo 1 >&4")
 			if shared {
-				defer holdOnHost(t, dir, "3<a", ":")()
+				defer holdOnHost(t, dir, "3<a")()
 			}
 			sh.do(removal)
 			m.killServer(sh)
@@ -52,7 +54,7 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 		"by the job, and the host reads it": func(t *testing.T, _ *machine) {
 			dir := t.TempDir()
 			job := leave(t, dir, "rm a; echo 3 >&4")
-			defer holdOnHost(t, dir, "3<a", ":")()
+			defer holdOnHost(t, dir, "3<a")()
 			job.run()
 			job.collect(125, "both had a file open", dir+"/a")
 		},
@@ -80,4 +82,21 @@ func TestAnOpenFileIsRemovedWhileThereIsNoServer(t *testing.T) {
 		}
 	}
 	subtests(tests)(t, m)
+}
+
+// Linux gives the job's user no lease on root's file, and does not show it root's processes.
+func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
+	t.Parallel()
+	need.Root(t, "to be two users")
+	dir := folderWith(t, "cp "+compile(t, crossCompiler, "testdata/remover.c")+" "+rookery(t).Path+" .; chmod 755 ..; mkdir p; chown -R 4321 .; : >p/a; chmod 666 p/a")
+	defer holdOnHost(t, dir, "3<p/a")()
+	const script = `export ROOKERY_HOME=$PWD/store TMPDIR=$PWD HOME=$PWD
+		./rookery up --state chip --kernels 3 --durability crash
+		trap './rookery down --state chip' EXIT
+		{
+			while [ -e p/a ]; do sleep 0.01; done
+			kill -9 $(./rookery status --state chip --json | grep -o '"folder_server": *[0-9]*' | grep -om1 '[0-9]*$')
+		} | ./rookery exec --state chip --dir p ./remover`
+	cmd := exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)
+	begin(t, in(dir, cmd)).ends(125, "both had a file open", dir+"/p/a")
 }

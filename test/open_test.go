@@ -24,13 +24,16 @@ const (
 )
 
 // hostProgram finds the commands of a reproducer that a host may lack.
-var hostProgram = regexp.MustCompile(`(?m)^(python3|gcc)\b`)
+var hostProgram = regexp.MustCompile(`(?m)^(python3|gcc|strace)\b`)
 
 // needWhatItUses skips a reproducer that this host cannot run. Any other failure to set it up fails the test.
 func needWhatItUses(t *testing.T, script []byte) {
 	need.Programs(t, hostProgram.FindAllString(string(script), -1)...)
 	if bytes.Contains(script, []byte("unshare -Urm")) {
 		needMounts(t)
+	}
+	if bytes.Contains(script, []byte("\nstrace ")) {
+		need.Root(t, "to trace a process that is not its child")
 	}
 }
 
