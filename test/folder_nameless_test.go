@@ -21,25 +21,38 @@ func holdOnHost(t *testing.T, dir, redirection string) (end func()) {
 func TestTheUsersOfARemovedFileAreKnownAtOnce(t *testing.T) {
 	t.Parallel()
 	const lockRange = `perl -e 'open F, "+<&=4" or die; fcntl F, 37, $range = pack "s x30", 1 or die'` // F_OFD_SETLK, F_WRLCK
+	type story struct {
+		*shell
+		dir, removal string
+		shared       bool
+	}
+	var stories []story
 	m := localMachine(t)
 	for _, removal := range []string{"rm a", ": >b; mv b a", "flock 4; rm a", lockRange + "; rm a", "flock 4; " + lockRange + "; rm a"} {
 		for _, shared := range []bool{true, false} {
-			t.Log(removal, shared)
 			dir := t.TempDir()
-			sh := m.shell(t, "--dir", dir)
-			sh.enter("exec 4<>a 5<a\n")
-			sh.do("echo 1 >&4")
-			if shared {
+			s := story{m.shell(t, "--dir", dir), dir, removal, shared}
+			s.enter("exec 4<>a 5<a\n")
+			s.do("echo 1 >&4")
+			if stories = append(stories, s); shared {
 				defer holdOnHost(t, dir, "3<a")()
 			}
-			sh.do(removal)
-			m.killServer(sh)
-			expect(t, "the file", sh.do("echo 2 >&4; cat <&5"), "1\n2\n")
-			if shared {
-				sh.exits(125, "both had a file open", dir+"/a")
-			} else {
-				sh.exits(0)
-			}
+		}
+	}
+	for _, s := range stories {
+		s.send(s.removal)
+	}
+	for _, s := range stories {
+		s.done()
+	}
+	m.killServer(stories[0].shell)
+	for _, s := range stories {
+		t.Log(s.removal, s.shared)
+		expect(t, "the file", s.do("echo 2 >&4; cat <&5"), "1\n2\n")
+		if s.shared {
+			s.exits(125, "both had a file open", s.dir+"/a")
+		} else {
+			s.exits(0)
 		}
 	}
 }
