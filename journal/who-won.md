@@ -48,6 +48,7 @@ in the folder, where a consumer of a spool directory would take it for a ticket.
 | `link` | link to the private name, record, rename from there with `RENAME_NOREPLACE` | it was not made |
 
 Both are built, and give 0 with no message, or 125. The price is a rename for each, one more record for an `unlink`, and that inotify reports a move where it reported a removal or a creation.
+With the look for a removed file's users, below, a `run` of 3,000 unlinks went from 0.62 s to 0.82 s (medians of three, on ext4). The two were not timed apart.
 `rename` also takes a directory that the host has swapped in since the look, which is then put back. A file at the private name would prevent that, but ext4 writes out a file that is renamed over another.
 
 The proof stands for the rest:
