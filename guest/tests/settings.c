@@ -198,3 +198,17 @@ CHIP_CASE(a_slice_reads_back) {
     OK(syscall(SYS_sched_setattr, 0, &attr, 0));
     CHECK_EQ(nice(0), 19);
 }
+
+CASE(bad_deadlines_are_invalid_for_anybody) {
+    const uint64_t ms = 1000000, bad[][3] = {{3 * ms, ms, 3 * ms}, {ms, 3 * ms, 2 * ms}, {ms, 0, ms}, {1023, ms, ms}, {2000, 3000, 0}, {ms, ms, 5000 * ms}};
+    for (int i = 0; i < COUNT(bad); i++) {
+        struct { uint32_t size, policy; uint64_t flags; int nice, priority; uint64_t times[3]; } attr = {sizeof attr, SCHED_DEADLINE};
+        memcpy(attr.times, bad[i], sizeof attr.times);
+        CHECK_ERR(syscall(SYS_sched_setattr, 0, &attr, 0), EINVAL);
+    }
+}
+
+CASE(nobody_may_write_a_fixed_setting) {
+    OK(access("/proc/sys/kernel/ostype", R_OK));
+    CHECK_ERR(access("/proc/sys/kernel/ostype", W_OK), EACCES);
+}

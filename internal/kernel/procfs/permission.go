@@ -1,6 +1,8 @@
 package procfs
 
 import (
+	"strings"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
@@ -46,6 +48,8 @@ func (r *askOwner) Serve(t *node.Task) (any, error) {
 func (p processes) Permit(t *node.Task, q *fs.Query, file uint64, access uint32) error {
 	f, static := parse(file), cred.File{Mode: p.Attributes(file).Mode}
 	switch {
+	case f.pid == 0 && access&abi.W_OK != 0 && static.Mode&ownerWrites == 0 && p.isSetting(file): // not even root
+		return abi.EACCES
 	case q.Credentials == nil && (f.pid == q.PID || !kinds[f.kind].jobOnly), f.pid == 0 || access&^static.Mode == 0 && !kinds[f.kind].private:
 		return q.Credentials.Permit(static, access)
 	case f.pid == q.PID && (f.kind == descriptors || kinds[f.kind].write != nil && f.index != 0 && access&abi.X_OK == 0): // whoever owns them
@@ -69,6 +73,11 @@ func mayInspect(q *fs.Query, d *proc.Description) error {
 		return abi.EACCES
 	}
 	return nil
+}
+
+func (f fixed) isSetting(file uint64) bool {
+	found, _ := f.split(file)
+	return strings.HasPrefix(found.path, "sys/")
 }
 
 func (fixed) Owner(*node.Node, uint64) (node.ID, node.Request) { return 0, nil }

@@ -57,11 +57,18 @@ func sysIoprioSet(c *Call) (uint64, error) {
 
 // schedAttr is a struct sched_attr, of which the first version was shorter.
 type schedAttr struct {
-	Size, Policy   uint32
-	Flags          uint64
-	Nice, Priority int32
-	Runtime        uint64
-	_              [24]byte
+	Size, Policy              uint32
+	Flags                     uint64
+	Nice, Priority            int32
+	Runtime, Deadline, Period uint64
+	_                         [8]byte
+}
+
+// isValidDeadline reports whether Linux would go on to ask for the right to SCHED_DEADLINE.
+func (a *schedAttr) isValidDeadline() bool {
+	const leastRuntime, leastPeriod, mostPeriod = 1 << 10, 100e3, 1e3 << 22 // nanoseconds
+	period := cmp.Or(a.Period, a.Deadline)
+	return a.Priority == 0 && leastRuntime <= a.Runtime && a.Runtime <= a.Deadline && max(a.Deadline, leastPeriod) <= period && period <= mostPeriod
 }
 
 const firstAttrSize = 48
@@ -81,7 +88,7 @@ func sysSchedSetattr(c *Call) (_ uint64, err error) {
 		switch refusal := refusalOf(c); {
 		case attr.Size != 0 && attr.Size < firstAttrSize || attr.Size > vm.PageSize:
 			return 0, abi.E2BIG
-		case attr.Flags&^resetOnFork != 0:
+		case attr.Flags&^resetOnFork != 0, attr.Policy == abi.SCHED_DEADLINE && !attr.isValidDeadline():
 			*refusal = abi.EINVAL
 		case attr.Policy == abi.SCHED_DEADLINE:
 			*refusal = abi.EPERM
