@@ -254,6 +254,22 @@ CASE(a_process_on_the_move_is_attached) {
     EXITS(child, 0);
 }
 
+/* Whichever wins, the child is traced. */
+CASE(an_attach_races_traceme) {
+    for (int i = 0; i < 6; i++) {
+        struct timespec at;
+        OK(clock_gettime(CLOCK_MONOTONIC, &at));
+        at.tv_nsec += 5000000 << i;
+        at.tv_sec += at.tv_nsec / 1000000000, at.tv_nsec %= 1000000000;
+        pid_t child = CHILD(1, clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL); ptrace(PTRACE_TRACEME, 0, 0L, 0L); raise(SIGUSR1));
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL);
+        CHECK(ptrace(PTRACE_SEIZE, child, 0L, 0L) == 0 || errno == EPERM);
+        STOPS(child, SIGUSR1);
+        TRACE(CONT, child, 0);
+        EXITS(child, 0);
+    }
+}
+
 CASE(an_interrupted_call_goes_on) {
     int ends[2];
     OK(pipe(ends));

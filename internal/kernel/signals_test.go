@@ -79,3 +79,9 @@ func TestForcedWritesChangeNoRights(t *testing.T) {
 		return communicate(guest, "forced_writes_change_no_rights", seed, int(seed))
 	})
 }
+
+func TestFailedAttachKeepsATracee(t *testing.T) {
+	t.Parallel()
+	guest := compile(t, "../../guest/tests/ptrace.c")
+	eachSeed(t, 1, func(seed uint64) error { return communicate(guest, "an_attach_races_traceme", seed, int(seed)) })
+}

@@ -277,6 +277,7 @@ func (r releaseTracee) Serve(t *node.Task) (any, error) {
 // Attach is PTRACE_ATTACH or PTRACE_SEIZE, served at the tracer's home.
 type Attach struct {
 	Attachment
+	record *tracee
 	thread node.Ask
 }
 
@@ -297,9 +298,11 @@ func (r *Attach) Serve(t *node.Task) (any, error) {
 			return nil, abi.EPERM
 		}
 		p.addTracee(r.TID)
+		r.record = p.tracee(r.TID)
 	}
 	err := r.thread.Do(t, t.Node.ID, &attachThread{Attachment: r.Attachment})
-	if err != nil && err != node.ErrWait {
+	// PTRACE_TRACEME, a clone or an exec may have made the thread this tracer's meanwhile, with a record of its own.
+	if err != nil && err != node.ErrWait && p.tracee(r.TID) == r.record {
 		p.dropTracee(r.TID)
 	}
 	return nil, err
