@@ -24,6 +24,8 @@ type users struct {
 	message.Users
 	// attached has the attachments that are not the administrator's.
 	attached map[machine.Peer]message.User
+	// spreading counts, at the registrar, the commands that wait for some kernel.
+	spreading int
 }
 
 var usersPart = node.NewPart(func(*node.Node) *users { return &users{attached: map[machine.Peer]message.User{}} })
@@ -61,7 +63,8 @@ type changeUsers struct {
 	User message.User
 	Adds bool
 
-	round node.Round
+	unknown bool
+	round   node.Round
 }
 
 func (r *changeUsers) Serve(t *node.Task) (any, error) {
@@ -73,15 +76,21 @@ func (r *changeUsers) Serve(t *node.Task) (any, error) {
 			list = slices.Insert(list, at, r.User)
 		case r.Adds && list[at] != r.User:
 			return nil, abi.EEXIST
-		case !found:
+		case !found && u.spreading == 0:
 			return nil, abi.ENOENT
+		case !found: // a kernel may have yet to hear of an earlier revoke
+			r.unknown = true
 		case !r.Adds:
 			list = slices.Delete(list, at, at+1)
 		}
 		u.set(t.Node, message.Users{Version: u.Version + 1, List: list})
+		u.spreading++
 	}
 	if err := r.round.AskAll(t, t.Node.Everyone(), setUsers{u.Users}); err != nil {
 		return nil, err
+	}
+	if u.spreading--; r.unknown {
+		return nil, abi.ENOENT
 	}
 	return u.Users, nil
 }
