@@ -51,3 +51,29 @@ A reservation with no frames would save the host that memory until it is written
 **Wrong guesses.**
 - Giving `mincore` the holes of every file mended `mlock201` and broke `mincore04`, where another process locks them. Only memory with no name shows its holes.
 - `fallocate05` and `06` fill their volume. On a chip with no `--host-memory`, its checkpoints filled the host's disk first, until [writes were refused for that](one-memory.md#the-disk).
+
+## Beside qemu-user 10
+Release 20260930 with the commits up to bc0f1e31f, cross-compiled by GCC 12 with no optional library, at c1bdfa86. Each line of `runtest/syscalls`, and each of Open POSIX's tests of interfaces, ran once on a fresh chip of 4 kernels,
+and once under qemu-user 10 in the same Debian 13 tree. There it was an unprivileged user's, as root of new user, mount, PID, IPC, network and UTS namespaces, so it fails most tests that need a second user.
+The harness warns such a user that it cannot lower its OOM score, and we ignored that warning. Both saw the host's kernel configuration. A test that skips, or takes over 45 s, does not pass.
+Tests that set the clock, load modules, swap or use up a machine were left out. The host's load was 45 to 95 on 32 cores. [compatibility.md](../docs/compatibility.md) has the counts.
+
+| passes only under qemu-user | why |
+|---|---|
+| `link08`, `madvise01`, `mkdir03`, `mkdirat02`, `mount08`, `move_mount03`, `rmdir02`, `unlink10` | no `mount` |
+| `epoll_wait10` | the same, and epoll refuses `/proc/mounts` |
+| `unshare01`, `clock_nanosleep03`, `sysinfo03`, `timerfd04` | no mount or time namespaces |
+| `mmap12`, `pidfd_send_signal03`, `pipe15` | no `pagemap` or `ns_last_pid`, and no soft limit on pipes |
+| `name_to_handle_at03`, `ioctl_pidfd01` | they skip, for want of flags that are later than Linux 6.12 |
+| `memfd_create04`, `mmap` 13-1 | they skip, as with no huge pages, or with `noatime` |
+
+Three more failed in the first run.
+- `sched_setattr02`: a deadline with impossible times is `EINVAL` before it is `EPERM`.
+- `munmap04`: `access` told root that it could write a fixed file of `/proc/sys`, and `open` then refused.
+- `clock_gettime04` looked like a regression when it failed twice. On eight quiet cores it passed 12 times of 12, and it passed in the counted run.
+
+The 487 quick tests that pass and use a temporary directory were also run in a live folder. Six failed: four make a device, and `creat08` and `open10` give a directory the set-group-id bit, which is never set on the host.
+`inotify13` and `ioprio_set03` fail in the same words on the host's Linux, so they were left.
+
+**Forced writes.** A poke used to `mprotect` its page, write, and `mprotect` it back. Another thread could store in between, or have its own `mprotect` undone, and in the new test the poke itself failed with `EIO`.
+A lock around the three steps would have stopped only the other `mprotect`. Now an edit marks the page as one that may differ from its source, and leaves its protection alone. The write checks the mapping in its own step.
