@@ -329,9 +329,9 @@ CHIP_CASE(fcntl_tells_what_an_open_did) {
 
 CHIP_CASE(only_a_lone_thread_unshares) {
     OK(unshare(CLONE_FILES | CLONE_FS));
-    CHECK_ERR(unshare(CLONE_NEWNS), EPERM);
     start_thread(await_name, 1);
     CHECK_ERR(unshare(CLONE_FILES), EINVAL);
+    CHECK_ERR(unshare(CLONE_NEWNS), EINVAL);
     CHECK_ERR(close_range(100, 100, CLOSE_RANGE_UNSHARE), EINVAL);
 }
 

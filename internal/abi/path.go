@@ -106,11 +106,13 @@ type Statfs struct {
 
 // Types and flags of file systems.
 const (
-	EROFS_SUPER_MAGIC = 0xe0f5e1e2
-	TMPFS_MAGIC       = 0x01021994
-	PROC_SUPER_MAGIC  = 0x9fa0
-	SYSFS_MAGIC       = 0x62656572
-	PIPEFS_MAGIC      = 0x50495045
+	EROFS_SUPER_MAGIC  = 0xe0f5e1e2
+	TMPFS_MAGIC        = 0x01021994
+	PROC_SUPER_MAGIC   = 0x9fa0
+	SYSFS_MAGIC        = 0x62656572
+	NSFS_MAGIC         = 0x6e736673
+	DEVPTS_SUPER_MAGIC = 0x1cd1
+	PIPEFS_MAGIC       = 0x50495045
 
 	ST_RDONLY  = 1
 	ST_VALID   = 0x20

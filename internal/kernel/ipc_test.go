@@ -21,7 +21,7 @@ import (
 
 var subjects = flag.String("subjects", "pipe,socket,turns,roaming,flow,terminal,sysv,poll,owners,kinds", "the files of guest/tests to simulate")
 
-var caseName = regexp.MustCompile(`(?m)^(?:CHIP_|ROOT_)?CASE\((\w+)\)`)
+var caseName = regexp.MustCompile(`(?m)^(?:CHIP_|ROOT_|MOUNT_)?CASE\((\w+)\)`)
 
 // TestCommunication runs the guest tests of pipes, sockets, terminals, System V IPC, polling and owners with messages delayed
 // at random, threads on the move, and in every third run instances failing. So each kind of blocked call is saved,

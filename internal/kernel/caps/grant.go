@@ -113,7 +113,7 @@ func Map(t *node.Task, ask *node.Ask, table *Table, fd int, prot riscv.Access, s
 			return m.source, err
 		}
 	}
-	if op := (&mapping{write: shared && prot&riscv.Write != 0, call: Call{Shared: shared, Library: library}}); c.Roams {
+	if op := (&mapping{write: shared && prot&riscv.Write != 0, execute: prot&riscv.Execute != 0, call: Call{Shared: shared, Library: library}}); c.Roams {
 		m, err = node.Do[mapped](t, ask, t.Node.ID, &mapRoamer{cap: c, table: table, fd: fd, op: op})
 	} else {
 		m, err = DoCap[mapped](t, ask, c, op)
@@ -149,8 +149,8 @@ func (r *mapRoamer) Serve(t *node.Task) (any, error) {
 }
 
 type mapping struct {
-	write bool
-	call  Call
+	write, execute bool
+	call           Call
 }
 
 func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
@@ -172,6 +172,9 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 		source.Made(t.Node)
 		return nil, abi.EKEYREVOKED
 	case m.write && source.Denied&riscv.Write != 0:
+		return nil, abi.EPERM
+	case m.execute && source.Denied&riscv.Execute != 0:
+		source.Made(t.Node)
 		return nil, abi.EPERM
 	}
 	return d.mapThrough(t.From, source, t.Node.Watching), nil

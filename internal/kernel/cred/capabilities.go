@@ -13,7 +13,7 @@ import (
 func (c *Credentials) WithSets(effective, permitted, inheritable Set) (*Credentials, error) {
 	next := c.Get()
 	mayInherit := next.Bounding
-	if !c.Capable(abi.CAP_SETPCAP) {
+	if !c.CapableWithin(abi.CAP_SETPCAP) {
 		mayInherit &= next.Permitted
 	}
 	if permitted&^next.Permitted|effective&^permitted|inheritable&^(next.Inheritable|mayInherit) != 0 {
@@ -26,7 +26,7 @@ func (c *Credentials) WithSets(effective, permitted, inheritable Set) (*Credenti
 
 // WithoutBound is PR_CAPBSET_DROP.
 func (c *Credentials) WithoutBound(capability uint64) (*Credentials, error) {
-	if !c.Capable(abi.CAP_SETPCAP) {
+	if !c.CapableWithin(abi.CAP_SETPCAP) {
 		return c, abi.EPERM
 	} else if capability > abi.CAP_LAST_CAP {
 		return c, abi.EINVAL
@@ -54,7 +54,7 @@ const (
 
 // WithSecurebits is PR_SET_SECUREBITS.
 func (c *Credentials) WithSecurebits(bits uint64) (*Credentials, error) {
-	if bits&^(securebits|locks) != 0 || !c.Capable(abi.CAP_SETPCAP) {
+	if bits&^(securebits|locks) != 0 || !c.CapableWithin(abi.CAP_SETPCAP) {
 		return c, abi.EPERM
 	}
 	return c.withBits(uint32(bits))
@@ -105,14 +105,14 @@ func ParseGranted(value []byte) (g Granted, valid bool) {
 // Exec returns those with which a program starts, and whether it must distrust its environment (AT_SECURE).
 // It refuses a program that takes for granted a capability which it would not get.
 func (c *Credentials) Exec(program File, granted Granted, noNewPrivileges bool) (_ *Credentials, secure bool, _ error) {
-	if noNewPrivileges {
+	if noNewPrivileges || !c.Users().Knows(program.Owner) {
 		program.Mode = 0
 	}
 	if c == nil && program.Mode&(abi.S_ISUID|abi.S_ISGID) == 0 {
 		return nil, false, nil
 	}
 	old := c.Get()
-	next := old
+	next, root := old, c.Users().root()
 	if program.Mode&abi.S_ISUID != 0 {
 		next.User.Effective = program.UID
 	}
@@ -125,8 +125,8 @@ func (c *Credentials) Exec(program File, granted Granted, noNewPrivileges bool) 
 		return c, false, abi.EPERM
 	}
 	// A program that is both set-uid to root and has capabilities gives other users only those.
-	if old.Securebits&abi.SECBIT_NOROOT == 0 && (old.User.Real == 0 || next.User.Effective == 0 && !granted.Present) {
-		next.Permitted, effective = old.Bounding|old.Inheritable, effective || next.User.Effective == 0
+	if old.Securebits&abi.SECBIT_NOROOT == 0 && (old.User.Real == root || next.User.Effective == root && !granted.Present) {
+		next.Permitted, effective = old.Bounding|old.Inheritable, effective || next.User.Effective == root
 	}
 	setID := next.User.Effective != old.User.Real || next.Group.Effective != old.Group.Real
 	if noNewPrivileges && (setID || next.Permitted&^old.Permitted != 0) {
@@ -143,5 +143,5 @@ func (c *Credentials) Exec(program File, granted Granted, noNewPrivileges bool) 
 		next.Effective = next.Permitted
 	}
 	next.Securebits &^= abi.SECBIT_KEEP_CAPS
-	return next.freeze(), setID || old.User.Real != 0 && (effective || next.Permitted != next.Ambient), nil
+	return next.freeze(), setID || old.User.Real != root && (effective || next.Permitted != next.Ambient), nil
 }

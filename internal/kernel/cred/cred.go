@@ -25,6 +25,8 @@ type Credentials struct {
 	// Tenant stands for the user of the chip whose job this is, and never changes. Unless it is 0, no capability gives
 	// any right over the threads of another.
 	Tenant uint64
+	// Namespaces is nil while all are those in which the job began.
+	Namespaces *[NamespaceKinds]Namespace
 }
 
 // IDs are the four that a thread has of a user, or of a group. FS is the one for files.
@@ -69,14 +71,16 @@ func (c *Credentials) Get() Credentials {
 
 func (c Credentials) freeze() *Credentials {
 	if c.User == root.User && c.Group == root.Group && len(c.Groups) == 0 &&
-		c.Effective&c.Permitted&c.Bounding == All && c.Inheritable|c.Ambient == 0 && c.Securebits == 0 && c.Tenant == 0 {
+		c.Effective&c.Permitted&c.Bounding == All && c.Inheritable|c.Ambient == 0 && c.Securebits == 0 && c.Tenant == 0 && c.Namespaces == nil {
 		return nil
 	}
 	return &c
 }
 
-// Capable reports whether a capability is in the effective set.
-func (c *Credentials) Capable(capability int) bool { return c == nil || c.Effective.Has(capability) }
+// Capable reports whether the thread has a capability over the whole chip, as none does in a user namespace that a guest has made.
+func (c *Credentials) Capable(capability int) bool {
+	return c == nil || c.Effective.Has(capability) && c.Users() == nil
+}
 
 // Owner is who owns the files that the thread makes.
 func (c *Credentials) Owner() Owner {
@@ -120,7 +124,7 @@ func (c *Credentials) ForAccess() *Credentials {
 	next.User.FS, next.Group.FS = c.User.Real, c.Group.Real
 	switch {
 	case c.Securebits&abi.SECBIT_NO_SETUID_FIXUP != 0:
-	case c.User.Real == 0:
+	case c.User.Real == c.Users().root():
 		next.Effective = c.Permitted
 	default:
 		next.Effective = 0

@@ -29,8 +29,8 @@ func (c *Credentials) Permit(f File, access uint32) error {
 	reads := access == abi.R_OK || f.isDirectory() && access&abi.W_OK == 0
 	switch {
 	case access&^allowed == 0:
-	case reads && c.Capable(abi.CAP_DAC_READ_SEARCH):
-	case c.Capable(abi.CAP_DAC_OVERRIDE) && (f.isDirectory() || access&abi.X_OK == 0 || f.Mode&0o111 != 0):
+	case reads && c.capableOver(f.Owner, abi.CAP_DAC_READ_SEARCH):
+	case c.capableOver(f.Owner, abi.CAP_DAC_OVERRIDE) && (f.isDirectory() || access&abi.X_OK == 0 || f.Mode&0o111 != 0):
 	default:
 		return abi.EACCES
 	}
@@ -38,7 +38,9 @@ func (c *Credentials) Permit(f File, access uint32) error {
 }
 
 // Owns reports whether the thread may do what only a file's owner may.
-func (c *Credentials) Owns(f File) bool { return c.Capable(abi.CAP_FOWNER) || c.User.FS == f.UID }
+func (c *Credentials) Owns(f File) bool {
+	return c.CapableWithin(abi.CAP_FOWNER) && (c.Users() == nil || c.Users().inside(UserIDs, f.UID) != NoID) || c.User.FS == f.UID
+}
 
 // MayLink is Linux's rule under protected_hardlinks, which every distribution sets.
 func (c *Credentials) MayLink(f File) bool {
@@ -51,7 +53,7 @@ func (c *Credentials) BoundBySticky(dir File) bool { return dir.Mode&abi.S_ISVTX
 
 // MaySetGroupBit reports whether the thread may leave the set-group-id bit on a file of a group.
 func (c *Credentials) MaySetGroupBit(gid uint32) bool {
-	return c.Capable(abi.CAP_FSETID) || c.InGroup(gid)
+	return c.capableOver(Owner{c.Owner().UID, gid}, abi.CAP_FSETID) || c.InGroup(gid)
 }
 
 // Chmod returns the file with another mode.
@@ -76,7 +78,7 @@ func (c *Credentials) Chown(f File, to Owner) (File, error) {
 		next.Mode &^= abi.S_ISGID
 	}
 	mayKeep := c.Owner().UID == f.UID && next.UID == f.UID && (next.GID == f.GID || c.InGroup(next.GID))
-	if to != (Owner{NoID, NoID}) && !mayKeep && !c.Capable(abi.CAP_CHOWN) || next.Mode != f.Mode && !c.Owns(f) {
+	if to != (Owner{NoID, NoID}) && !mayKeep && !c.capableOver(f.Owner, abi.CAP_CHOWN) || next.Mode != f.Mode && !c.Owns(f) {
 		return f, abi.EPERM
 	}
 	return next, nil

@@ -86,7 +86,7 @@ func Choose(id, otherwise uint32) uint32 {
 // ChangeGroup returns the credentials that follow from a change of the group ids.
 func (c *Credentials) ChangeGroup(change IDChange) (_ *Credentials, err error) {
 	next := c.Get()
-	next.Group, err = change(next.Group, c.Capable(abi.CAP_SETGID))
+	next.Group, err = change(next.Group, c.CapableWithin(abi.CAP_SETGID))
 	return next.freeze(), err
 }
 
@@ -94,11 +94,11 @@ func (c *Credentials) ChangeGroup(change IDChange) (_ *Credentials, err error) {
 func (c *Credentials) ChangeUser(change IDChange) (_ *Credentials, err error) {
 	next := c.Get()
 	old := next.User
-	next.User, err = change(old, c.Capable(abi.CAP_SETUID))
+	next.User, err = change(old, c.CapableWithin(abi.CAP_SETUID))
 	if next.Securebits&abi.SECBIT_NO_SETUID_FIXUP != 0 {
 		return next.freeze(), err
 	}
-	if old.Has(0) && !next.User.Has(0) {
+	if root := c.Users().root(); old.Has(root) && !next.User.Has(root) {
 		next.Ambient = 0
 		if next.Securebits&abi.SECBIT_KEEP_CAPS == 0 {
 			next.Permitted, next.Effective = 0, 0
@@ -116,7 +116,7 @@ const forFiles Set = 1<<abi.CAP_CHOWN | 1<<abi.CAP_DAC_OVERRIDE | 1<<abi.CAP_DAC
 func (c *Credentials) ChangeFSUser(id uint32) *Credentials {
 	next := c.Get()
 	old := next.User
-	next.User, _ = SetFS(id)(old, c.Capable(abi.CAP_SETUID))
+	next.User, _ = SetFS(id)(old, c.CapableWithin(abi.CAP_SETUID))
 	if next.Securebits&abi.SECBIT_NO_SETUID_FIXUP == 0 {
 		next.follow(old.FS, next.User.FS, forFiles)
 	}
@@ -125,10 +125,10 @@ func (c *Credentials) ChangeFSUser(id uint32) *Credentials {
 
 // follow lowers some capabilities if an id has ceased to be root's, and raises them if it has become that.
 func (c *Credentials) follow(old, next uint32, which Set) {
-	switch {
-	case old == 0 && next != 0:
+	switch root := c.Users().root(); {
+	case old == root && next != root:
 		c.Effective &^= which
-	case old != 0 && next == 0:
+	case old != root && next == root:
 		c.Effective |= which & c.Permitted
 	}
 }

@@ -21,7 +21,7 @@ func (c *Credentials) Reaches(target *Credentials) bool {
 
 // MaySignal is the rule of kill(2), but for SIGCONT within a session.
 func (c *Credentials) MaySignal(target *Credentials) bool {
-	if !c.Reaches(target) || c.Capable(abi.CAP_KILL) {
+	if !c.Reaches(target) || c.CapableIn(target.Users(), abi.CAP_KILL) {
 		return c.Reaches(target)
 	}
 	t := target.Get().User
@@ -30,7 +30,7 @@ func (c *Credentials) MaySignal(target *Credentials) bool {
 
 // MayTune reports whether the thread may change how the target is scheduled.
 func (c *Credentials) MayTune(target *Credentials) bool {
-	if !c.Reaches(target) || c.Capable(abi.CAP_SYS_NICE) {
+	if !c.Reaches(target) || c.CapableIn(target.Users(), abi.CAP_SYS_NICE) {
 		return c.Reaches(target)
 	}
 	t := target.Get()
@@ -39,7 +39,7 @@ func (c *Credentials) MayTune(target *Credentials) bool {
 
 // MayLimit reports whether the thread may read and set the limits of another process.
 func (c *Credentials) MayLimit(target *Credentials) bool {
-	return c.Reaches(target) && (c.Capable(abi.CAP_SYS_RESOURCE) || target.isOnly(c.Real()))
+	return c.Reaches(target) && (c.CapableIn(target.Users(), abi.CAP_SYS_RESOURCE) || target.isOnly(c.Real()))
 }
 
 // MayInspect reports whether the thread may look into another process, as a debugger would.
@@ -47,7 +47,8 @@ func (c *Credentials) MayInspect(target *Credentials, dumpable bool) bool {
 	if !c.Reaches(target) {
 		return false
 	}
-	return c.Capable(abi.CAP_SYS_PTRACE) || dumpable && target.isOnly(c.Owner()) && target.Get().Permitted&^c.Effective == 0
+	return c.CapableIn(target.Users(), abi.CAP_SYS_PTRACE) ||
+		dumpable && c.Users().Is(target.Users()) && target.isOnly(c.Owner()) && target.Get().Permitted&^c.Effective == 0
 }
 
 // isOnly reports whether the thread cannot become anybody else without privilege.

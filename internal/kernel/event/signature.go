@@ -67,13 +67,14 @@ copy_file_range:dxdxlx splice:dxdxlx
 openat:asxo close:d close_range:ddx dup:d dup3:ddx fcntl:ddx ioctl:dxx flock:dd pipe2:px memfd_create:sx
 newfstatat:asxx fstat:dx statx:asxxx statfs:sx fstatfs:dx faccessat:aso faccessat2:asox readlinkat:asrl getdents64:dxl
 getcwd:rl chdir:s fchdir:d umask:o mkdirat:aso mknodat:asox unlinkat:asx symlinkat:sas linkat:asasx renameat2:asasx
+chroot:s mount:sssxs umount2:sx pivot_root:ss unshare:x setns:dx
 truncate:sl ftruncate:dl fallocate:dxll fchmod:do fchmodat:aso fchown:ddd fchownat:asddx utimensat:asxx fsync:d fdatasync:d sync:
 getxattr:ssxl lgetxattr:ssxl fgetxattr:dsxl listxattr:sxl llistxattr:sxl fadvise64:dlld
 ppoll:xdtx pselect6:dxxxtx epoll_create1:x epoll_ctl:dddx epoll_pwait:dxddx epoll_pwait2:dxdtx eventfd2:dx signalfd4:dxlx
 timerfd_create:dx timerfd_settime:dxxx
 socket:dxd socketpair:dxdp bind:dxd listen:dd accept:dxx accept4:dxxx connect:dxd shutdown:dd getsockname:dxx getpeername:dxx
 sendto:filxxd recvfrom:frlxxx sendmsg:fxx recvmsg:fxx setsockopt:dddxd getsockopt:dddxx
-setxattr:ssxlx lsetxattr:ssxlx fsetxattr:dsxlx removexattr:ss lremovexattr:ss fremovexattr:ds flistxattr:dxl chroot:s tee:ddlx vmsplice:dxdx
+setxattr:ssxlx lsetxattr:ssxlx fsetxattr:dsxlx removexattr:ss lremovexattr:ss fremovexattr:ds flistxattr:dxl tee:ddlx vmsplice:dxdx
 inotify_init1:x inotify_add_watch:dsx inotify_rm_watch:dd
 mq_open:sxox mq_unlink:s mq_timedsend:dildt mq_timedreceive:drlxt mq_notify:dx mq_getsetattr:dxx
 msgget:xo msgctl:ddx msgsnd:dxlo msgrcv:dxllo semget:xdo semctl:dddx semop:dxd semtimedop:dxdt shmget:xlo shmctl:ddx shmat:dxo shmdt:x

@@ -24,13 +24,15 @@ const scopes = abi.RESOLVE_BENEATH | abi.RESOLVE_IN_ROOT
 // begin follows the choice of the first directory.
 func (c *confinement) begin(p *Path) {
 	if c.has(abi.RESOLVE_IN_ROOT) {
-		p.caller.Root = new(p.dir)
+		if p.caller.Root = new(p.dir); p.mounts != nil {
+			p.mounts.root.station = p.mounts.dir
+		}
 	}
 }
 
 // toRoot follows a jump to the root.
 func (c *confinement) toRoot(p *Path, from Ref) error {
-	if c.trail = nil; c.has(abi.RESOLVE_BENEATH) || c.has(abi.RESOLVE_NO_XDEV) && p.links > 0 && from.Volume != p.dir.Volume {
+	if c.trail = nil; c.has(abi.RESOLVE_BENEATH) || c.has(abi.RESOLVE_NO_XDEV) && p.links > 0 && (from.Volume != p.dir.Volume || p.crossed()) {
 		return abi.EXDEV
 	}
 	return nil
@@ -42,10 +44,10 @@ func (c *confinement) pass(p *Path, found Node, follow bool) error {
 	switch magic, depth := link && found.Target == "", len(c.trail); {
 	case link && c.has(abi.RESOLVE_NO_SYMLINKS), magic && c.has(abi.RESOLVE_NO_MAGICLINKS):
 		return abi.ELOOP
-	case magic && c.has(scopes), c.has(abi.RESOLVE_NO_XDEV) && (found.Volume != p.dir.Volume || magic),
+	case magic && c.has(scopes), c.has(abi.RESOLVE_NO_XDEV) && (found.Volume != p.dir.Volume || p.crossed() || magic),
 		p.name == ".." && depth == 0 && c.has(abi.RESOLVE_BENEATH):
 		return abi.EXDEV
-	case !c.has(scopes) || found.Type != abi.S_IFDIR || found.Ref == p.dir:
+	case !c.has(scopes) || found.Type != abi.S_IFDIR || found.Ref == p.dir && !p.crossed():
 	case p.name != "..":
 		c.trail = append(c.trail, p.dir)
 	case depth == 0 || c.trail[depth-1] != found.Ref:

@@ -23,6 +23,8 @@ type Special struct {
 	PID    int32
 	Opener cred.Owner
 	Name   FIFOName
+	// Terminals is the device of the devpts in which a terminal is, or is to be.
+	Terminals uint64
 }
 
 // OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
@@ -76,7 +78,7 @@ var devFiles = [...]devFile{
 	{name: "random", mode: character, device: randomDevice},
 	{name: "urandom", mode: character, device: urandomDevice},
 	{name: "tty", mode: character, device: TTYDevice},
-	{name: "ptmx", mode: character, device: PtmxDevice},
+	ptmxFile: {name: "ptmx", mode: character, device: PtmxDevice},
 	{name: "fd", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd"},
 	{name: "stdin", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd/0"},
 	{name: "stdout", mode: abi.S_IFLNK | 0o777, target: "/proc/self/fd/1"},
@@ -85,6 +87,7 @@ var devFiles = [...]devFile{
 
 const (
 	ptsDirectory  = 1
+	ptmxFile      = 8
 	firstTerminal = uint64(len(devFiles))
 )
 
@@ -112,6 +115,8 @@ func (devices) Lookup(_ *node.Task, _ *Query, dir uint64, name string) (Entry, e
 		}
 	} else if name == ".." {
 		return Entry{Type: abi.S_IFDIR, Target: "pts"}, nil
+	} else if name == "ptmx" {
+		return devEntry(ptmxFile), nil
 	} else if number, err := strconv.ParseUint(name, 10, 32); err == nil {
 		return Entry{Inode: node.Name{Serial: firstTerminal + number}, Type: abi.S_IFCHR}, nil
 	}
@@ -157,19 +162,22 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if m.second.Begun() {
 		return node.Do[caps.Ticket](t, &m.second, n.ID, nil)
 	}
+	if (p.found.Type == abi.S_IFCHR || p.found.Type == abi.S_IFBLK) && p.restricted(abi.MS_NODEV) {
+		return caps.Ticket{}, abi.EACCES
+	}
 	a, err := s.attributesOf(t, &p.ask, p.found)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{a.stat(p.found.Ref), s.knownPath(n, p.caller.Mounts, p.dir, p.name), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}}
+	special := Special{a.stat(p.found.Ref), p.knownPath(n), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}, p.terminals()}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
 		return node.Do[caps.Ticket](t, &m.second, p.found.Inode.Home, OpenFIFO(special))
 	case p.found.Type != abi.S_IFCHR:
 	case a.Device == zerosDevice:
-		return caps.NewRoot(n, &zeroDevice{device{p.held(n), a.Device}}, flags, special.Path), nil
+		return p.ticket(n, &zeroDevice{device{p.held(n), a.Device}}, flags), nil
 	case slices.Contains([]uint64{nullDevice, fullDevice, randomDevice, urandomDevice}, a.Device):
-		return caps.NewRoot(n, &device{p.held(n), a.Device}, flags, special.Path), nil
+		return p.ticket(n, &device{p.held(n), a.Device}, flags), nil
 	case (a.Device == TTYDevice || a.Device == PtmxDevice || major == PtsMajor) && OpenTerminal != nil:
 		return node.Do[caps.Ticket](t, &m.second, n.ID, OpenTerminal(special))
 	}

@@ -3,7 +3,7 @@
 // The tree is made of volumes. The image is immutable, so a lookup there sends nothing. /tmp,
 // /var/tmp, /dev/shm and /root are one writable volume, and each job's /job is another, which starts
 // as an immutable tree, its base. /dev, /proc and /sys are computed by Providers. A folder of the host's
-// is a live volume, which caches what its server says: see folder.go.
+// is a live volume, which caches what its server says: see folder.go. Guests may mount more: see mount_table.go.
 //
 // # Names
 //

@@ -42,7 +42,7 @@ func (f *finder) lookup(t *node.Task, c *Caller, dir Ref, name string, w want) (
 	case v.computed():
 		e, err = providers[v.Kind].Lookup(t, f.begin(c), dir.Inode.Serial, name)
 		f.end(err)
-	case dir.Inode != madeUpVar.Inode:
+	case !dir.isMadeUp():
 		e = lookupTree(s.tree(n, v), dir, name)
 	}
 	return dir.Volume.node(e), err

@@ -1,6 +1,8 @@
 package fs
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
@@ -21,6 +23,7 @@ type opened struct {
 	Name string
 	// Since is as in a Sighting.
 	Since int64
+	Mount *MountName
 	// These are set only by identify.
 	Cap  caps.Cap
 	Path string
@@ -30,16 +33,20 @@ type opened struct {
 type handle struct {
 	caps.Inert
 	opened opened
+	// mountUsers count it, if it has a Mount (mount_use.go).
+	mountUsers *mountUsers
 }
 
 // pathOnly is what O_PATH opens, unless that is a regular file.
 type pathOnly struct{ handle }
 
+type treeFile interface{ base() *handle }
+
 func (h *handle) base() *handle { return h }
 
 // handleOf returns nil for a file that is not of the tree.
 func handleOf(d *caps.Description) *handle {
-	if file, ok := d.File().(interface{ base() *handle }); ok {
+	if file, ok := d.File().(treeFile); ok {
 		return file.base()
 	}
 	return nil
@@ -112,13 +119,22 @@ func (e *EditOpen) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, file.EditInode(t, e.Edit)
 	}
 	if h := handleOf(d); h != nil {
-		return edit[any](t, &e.ask, h.opened.Ref, e.Edit)
+		return e.applyTo(t, &h.opened)
 	} else if fifo := fifoOf(d); fifo != nil {
-		return edit[any](t, &e.ask, fifo.handle.opened.Ref, e.Edit)
+		return e.applyTo(t, &fifo.handle.opened)
 	} else if file, ok := d.File().(Unnamed); ok {
 		return nil, EditUnnamed(t, file.Inode(), e.Edit)
 	}
 	return nil, abi.EPERM
+}
+
+func (e *EditOpen) applyTo(t *node.Task, file *opened) (any, error) {
+	if !e.ask.Begun() && file.Volume.writable() {
+		if readOnly, err := file.restricted(t, abi.MS_RDONLY); readOnly || err != nil {
+			return nil, cmp.Or[error](err, abi.EROFS)
+		}
+	}
+	return edit[any](t, &e.ask, file.Ref, e.Edit)
 }
 
 func (e *EditOpen) refusal(d *caps.Description) error {
@@ -250,6 +266,7 @@ func (f *computed) forget(n *node.Node) {
 
 func (f *computed) Close(t *node.Task, c *caps.Call) error {
 	f.forget(t.Node)
+	f.leaveMount(t.Node)
 	return f.handle.Close(t, c)
 }
 

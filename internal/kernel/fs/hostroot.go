@@ -131,7 +131,7 @@ func (p *Path) enterHostRoot(t *node.Task) (err error) {
 	host, flags := p.caller.Mounts.host, p.flags&abi.AT_SYMLINK_NOFOLLOW
 	real, inImage := imageSystemFile(t.Node, p.whole, flags == 0)
 	first, _, _ := strings.Cut(trimSlashes(p.whole), "/")
-	hasSysroot := host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.caller.Root, first)
+	hasSysroot := host.sysroot != "" && !host.ofImage && !p.caller.Mounts.covers(*p.root(), first)
 	if inImage == 0 && !hasSysroot {
 		return p.enter(t.Node, p.whole)
 	}

@@ -80,6 +80,7 @@ func (s *state) newVolumeNumber() uint32 {
 // the job finds /job and the others removed, and keeps the files that were made there and that it has open.
 func ReleaseJob(n *node.Node, ctx Context) {
 	s := part.Of(n)
+	releaseMounts(n, &ctx)
 	s.release(n, ctx.Job)
 	if ctx.Mounts != nil {
 		s.release(n, ctx.Mounts.Root.Volume)

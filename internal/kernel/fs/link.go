@@ -83,7 +83,7 @@ func (p *Path) countLink(t *node.Task, to *Path) error {
 		var err error = abi.EXDEV
 		if p.progress().refused != nil {
 			err = p.more.refused
-		} else if p.found.Volume == to.dir.Volume {
+		} else if p.found.Volume == to.dir.Volume && p.sharesMount(to, true) {
 			err = p.rely(t, to, func() error { return p.mayLink(t, to) })
 		}
 		switch {

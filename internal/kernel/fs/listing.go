@@ -126,7 +126,7 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 			p.Names[i].Position = firstChild + uint64(i)
 		}
 		p.Names = p.Names[min(max(after, parentPosition)-parentPosition, uint64(len(p.Names))):]
-	case dir != madeUpVar:
+	case !dir.isMadeUp():
 		p.addTree(s.tree(n, dir.Volume), dir, after, func(name string, e Entry) Entry {
 			if _, hidden := s.mounted(n, &l.context, dir, name); hidden {
 				return Entry{}

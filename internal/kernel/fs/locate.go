@@ -78,14 +78,15 @@ type MappedName struct {
 }
 
 // Step returns no error but ErrWait.
-func (m *MappedName) Step(t *node.Task, source *vm.Source, mounts *Mounts) (string, error) {
+func (m *MappedName) Step(t *node.Task, source *vm.Source, c *Context) (string, error) {
 	open, mayMove := source.File.(opened)
 	if !mayMove {
 		return source.Path, nil
 	}
 	if m.open.Type == 0 {
 		open.Path = source.Path
-		m.open, m.namer.Mounts = open, mounts
+		m.open, m.namer.Mounts = open, c.Mounts
+		m.namer.useTable(t.Node, c, open.Mount, false)
 	}
 	path, err := m.open.presentPath(t, &m.locator, &m.namer)
 	if err == abi.ENOMEM {

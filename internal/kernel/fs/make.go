@@ -40,7 +40,7 @@ func (p *Path) vacancy(t *node.Task, isDir bool) error {
 	switch {
 	case p.namesNoEntry():
 		return abi.EEXIST
-	case p.dir.Volume.mayChange() && !p.tooLong() && (isDir || p.rest == ""):
+	case p.mayChangeNames() && !p.tooLong() && (isDir || p.rest == ""):
 		if p.knownToExist(t.Node) {
 			return abi.EEXIST
 		}

@@ -1,8 +1,6 @@
 package fs
 
 import (
-	"slices"
-
 	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/storage/image"
@@ -31,6 +29,11 @@ func top(n *node.Node, which int) Node {
 
 // madeUpVar is /var, in an image that has no such directory.
 var madeUpVar = Ref{Inode: node.Name{Serial: 1 << 32}}
+
+// isMadeUp is true of that, and of the directories beneath a job's mounts. No tree has them, and they are empty.
+func (r *Ref) isMadeUp() bool {
+	return r.Inode.Serial >= madeUpVar.Inode.Serial && r.Volume.Kind == Image
+}
 
 func (s *state) varDirectory(n *node.Node) Ref {
 	if e := lookupTree(s.tree(n, Volume{}), Ref{}, "var"); e.isDir() {
@@ -83,7 +86,7 @@ func (c *Context) admits(v *Volume) bool {
 	case Image:
 		return v.Base == image.Hash{} || v.Base == c.Carried || v.Number&rootNumber != 0 || c.Mounts.has(*v)
 	}
-	return !v.isNamed() || c.Mounts.has(*v)
+	return !v.isNamed() || c.Mounts.has(*v) || v.Device == uint64(c.firstNamespace())
 }
 
 // mountPoint returns the ".." of a directory that is mounted, and so has none of its own.
@@ -102,7 +105,7 @@ func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 		case devShm:
 			up.Volume.Kind = Dev
 		}
-	case dir == madeUpVar:
+	case dir.isMadeUp():
 		up.Target = "var"
 	case (v.Kind == Job || v.Kind == Live || v.isNamed()) && dir == v.root():
 		up.Target = "job"
@@ -117,49 +120,12 @@ func (s *state) mountPoint(n *node.Node, table *Mounts, dir Ref) (Node, bool) {
 }
 
 func (s *state) imageAttributes(n *node.Node, r Ref) Attributes {
-	if r == madeUpVar {
-		return Attributes{Mode: abi.S_IFDIR | 0o755, Links: 3, Size: abi.BlockSize}
+	if r.isMadeUp() {
+		return Attributes{Mode: abi.S_IFDIR | 0o755, Links: uint32(2 + count(r == madeUpVar)), Size: abi.BlockSize}
 	}
 	a := treeAttributes(s.tree(n, r.Volume), r)
 	if r == (Ref{}) {
 		a.Links = 1 // which tells find not to count on it
 	}
 	return a
-}
-
-// A Mounted is a line of /proc/PID/mountinfo.
-type Mounted struct {
-	Path, Type string
-	Device     uint64
-	Writable   bool
-}
-
-// List lists what a process has mounted, each after any that it is in.
-func (c *Context) List() (list []Mounted) {
-	add := func(path string, v Volume) {
-		types := [kinds]string{Image: "erofs", Shared: "tmpfs", Job: "tmpfs", Live: "hostfs", Dev: "devtmpfs", Proc: "proc", Sys: "sysfs"}
-		list = append(list, Mounted{path, types[v.Kind], v.device(), v.mayChange() || v.Kind == Proc})
-	}
-	var root Volume
-	if c.Mounts != nil {
-		root = c.Mounts.Root.Volume
-	}
-	add("/", root)
-	add("/dev", Volume{Kind: Dev})
-	add("/proc", Volume{Kind: Proc})
-	add("/sys", Volume{Kind: Sys})
-	for _, path := range []string{"/tmp", "/var/tmp", "/dev/shm", "/root"} {
-		if path == "/dev/shm" || root.Kind != Live && (path != "/root" || !root.writable()) {
-			add(path, Volume{Kind: Shared})
-		}
-	}
-	if c.Job.Kind == Job && (c.Mounts == nil || c.Mounts.has(c.Job)) {
-		add("/job", c.Job)
-	}
-	for _, m := range slices.Backward(c.Mounts.all()) {
-		if m.Path != "" {
-			add(m.Path, m.Top.Volume)
-		}
-	}
-	return list
 }

@@ -16,6 +16,7 @@ type Namer struct {
 	// Mounts are those of the job that asks.
 	Mounts *Mounts
 
+	table   *tableNamer // or nil
 	finder  finder
 	begun   bool
 	at      Ref
@@ -32,8 +33,20 @@ func (m *Namer) Step(t *node.Task, dir Ref) (string, error) {
 	return path, err
 }
 
+// Cwd is Step for a process's working directory.
+func (m *Namer) Cwd(t *node.Task, c *Context) (string, error) {
+	m.Root, m.Mounts = c.Root, c.Mounts
+	if m.useTable(t.Node, c, c.CwdMount, true); m.table != nil {
+		c = &m.table.context // as it was at the first step
+	}
+	return m.Step(t, c.Cwd)
+}
+
 // lastPath is Step, but gives the path that a removed directory had.
 func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
+	if m.table != nil {
+		return m.pathByTable(t, directorySite(dir))
+	}
 	if !m.begun {
 		m.begun, m.at = true, dir
 	}
@@ -60,7 +73,12 @@ func (m *Namer) lastPath(t *node.Task, dir Ref) (string, error) {
 }
 
 // Unreachable reports, after Step, that the directory is not under Root.
-func (m *Namer) Unreachable() bool { return m.Root != nil && m.at != *m.Root }
+func (m *Namer) Unreachable() bool {
+	if m.table != nil {
+		return !m.table.namer.reached
+	}
+	return m.Root != nil && m.at != *m.Root
+}
 
 // knownPath is the path of a name, as far up as this kernel knows it without asking.
 func (s *state) knownPath(n *node.Node, table *Mounts, dir Ref, name string) string {
@@ -115,7 +133,14 @@ func (o *opened) path(t *node.Task, namer *Namer) (string, error) {
 	case name == "" || strings.HasPrefix(name, standIn):
 		return o.Path, nil
 	}
-	path, err := namer.lastPath(t, dir)
+	var path string
+	var err error
+	if namer.table != nil && name != "" { // the file itself may be mounted
+		path, err = namer.pathByTable(t, site{Ref: o.Ref, At: Location{dir, name}})
+		name = ""
+	} else {
+		path, err = namer.lastPath(t, dir)
+	}
 	switch {
 	case err == abi.ENOENT && o.Path != "":
 		return o.Path + " (deleted)", nil

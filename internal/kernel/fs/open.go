@@ -2,6 +2,7 @@ package fs
 
 import (
 	"strconv"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -80,12 +81,12 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 		case err != nil:
 			return false, err
 		case old.Type == 0:
-			p.found, p.stage = Node{Ref: p.madeFile(), Type: abi.S_IFREG}, atEnd
+			p.found, p.stage = p.cross(Node{Ref: p.madeFile(), Type: abi.S_IFREG}), atEnd
 			return true, nil
 		case flags&abi.O_EXCL != 0:
 			return false, abi.EEXIST
 		}
-		if err := p.arrive(old, flags&abi.O_NOFOLLOW == 0); err != nil {
+		if err := p.arrive(p.cross(old), flags&abi.O_NOFOLLOW == 0); err != nil {
 			return false, err
 		}
 	}
@@ -94,7 +95,7 @@ func (p *Path) findOrCreate(t *node.Task, flags, mode uint32) (created bool, err
 // create makes an open regular file under the last name, or returns what is there.
 func (p *Path) create(t *node.Task, flags, mode uint32) (Node, error) {
 	seen := p.seen() != nil && *p.seen() == place{Dir: p.dir, Name: p.name}
-	if seen || !p.dir.Volume.mayChange() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
+	if seen || !p.mayChangeNames() || p.namesNoEntry() || p.tooLong() || p.knownToExist(t.Node) {
 		old, err := p.finder.lookup(t, &p.caller, p.dir, p.name, wantName)
 		if err == nil && old.Type == 0 && seen {
 			err = abi.ERESTARTNOINTR
@@ -153,6 +154,10 @@ func (p *Path) openFound(t *node.Task, flags uint32) (caps.Ticket, error) {
 		return caps.Ticket{}, abi.ELOOP
 	case kind == abi.S_IFREG && writes(flags) && providers[p.found.Volume.Kind].Attributes(p.found.Inode.Serial).Mode&0o200 == 0:
 		return caps.Ticket{}, abi.EACCES
+	case kind == abi.S_IFREG && writes(flags) && p.restricted(abi.MS_RDONLY):
+		return caps.Ticket{}, abi.EROFS
+	case p.found.Volume.Kind == Namespaces:
+		return OpenNamespace(t, &p.ask, namespaceAt(p.found.Ref), p.caller.Job.Name(), flags)
 	case kind == abi.S_IFREG:
 		return p.openComputed(t, flags)
 	}
@@ -173,11 +178,11 @@ func (p *Path) openComputed(t *node.Task, flags uint32) (caps.Ticket, error) {
 
 func (p *Path) opened() opened {
 	if p.more != nil {
-		if o := (opened{Node: p.found, Dir: p.more.programAt.Dir, Name: p.more.programAt.Name, Since: p.more.programAt.Since}); o.mayMove() {
+		if o := (opened{Node: p.found, Dir: p.more.programAt.Dir, Name: p.more.programAt.Name, Since: p.more.programAt.Since, Mount: p.foundMount()}); o.mayMove() {
 			return o
 		}
 	}
-	return opened{Node: p.found, Dir: p.dir, Name: p.name, Since: p.since}
+	return opened{Node: p.found, Dir: p.dir, Name: p.name, Since: p.since, Mount: p.foundMount()}
 }
 
 // held keeps what was found alive, as an open file does on Linux, until closeHeld. The open must succeed in this step.
@@ -198,13 +203,32 @@ func (p *Path) newRegular() *regular { return &regular{handle: handle{opened: p.
 
 // ticket makes the capability of a file that has been opened.
 func (p *Path) ticket(n *node.Node, file caps.File, flags uint32) caps.Ticket {
-	return caps.NewRoot(n, file, flags, part.Of(n).knownPath(n, p.caller.Mounts, p.dir, p.name))
+	if p.mounts != nil {
+		file.(treeFile).base().useMount(n, false, writes(flags) && p.found.Type == abi.S_IFREG)
+	}
+	return caps.NewRoot(n, file, flags, p.knownPath(n))
+}
+
+// knownPath is that of what was found.
+func (p *Path) knownPath(n *node.Node) string {
+	name := p.name
+	if number, isStandIn := strings.CutPrefix(name, standIn); isStandIn {
+		name = number + " (deleted)"
+	}
+	if p.mounts == nil {
+		return part.Of(n).knownPath(n, p.caller.Mounts, p.dir, name)
+	}
+	found := p.mounts.found
+	if name != p.name {
+		found.site = site{Ref: p.found.Ref, At: Location{p.dir, name}}
+	}
+	return found.knownPath(n, &p.mounts.root.station)
 }
 
 func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 	n, s := t.Node, part.Of(t.Node)
 	kind, truncates := accessOf(flags), flags&abi.O_TRUNC != 0
-	if !p.found.Volume.mayChange() && (writes(flags) || truncates) {
+	if !p.mayChangeFound() && (writes(flags) || truncates) {
 		return caps.Ticket{}, abi.EROFS
 	}
 	// Nobody knows who has a file of the base open, so its home hears of each writer in case it becomes a program.
@@ -244,7 +268,7 @@ func (p *Path) openRegular(t *node.Task, flags uint32) (caps.Ticket, error) {
 // reopen opens /proc/PID/fd/N, which derives from that capability and so can give no more than it has.
 // A root that O_PATH made is only a name for its file, and is opened as one.
 func (p *Path) reopen(t *node.Task, flags uint32) (caps.Ticket, error) {
-	if p.found.Volume.ReadOnly && p.found.Type == abi.S_IFREG && writes(flags) {
+	if (p.found.Volume.ReadOnly || p.restricted(abi.MS_RDONLY)) && p.found.Type == abi.S_IFREG && writes(flags) {
 		return caps.Ticket{}, abi.EROFS
 	}
 	rights := caps.AccessRights(flags) | caps.MayDerive
@@ -286,7 +310,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	if !dir.Volume.mayChange() {
+	if !p.mayChangeFound() {
 		return caps.Ticket{}, abi.EROFS
 	}
 	group, err := node.Do[inheritedGroup](t, &p.progress().second, dir.Inode.Home, askGroup{dir})
@@ -303,7 +327,7 @@ func (p *Path) openUnnamed(t *node.Task, flags, mode uint32) (caps.Ticket, error
 	name := "#" + strconv.FormatUint(file.opened.number(), 10)
 	p.found, p.dir, p.name = file.opened.Node, dir, standIn+name
 	file.opened = p.opened()
-	return caps.NewRoot(t.Node, file.begin(t.Node, accessOf(flags)), flags, s.knownPath(t.Node, p.caller.Mounts, dir, name+" (deleted)")), nil
+	return p.ticket(t.Node, file.begin(t.Node, accessOf(flags)), flags), nil
 }
 
 // standIn begins the Name of a file that O_TMPFILE has made, as it can no true name. The rest is what Linux calls the file.

@@ -130,7 +130,7 @@ func (p *Path) permit(t *node.Task, f Node, access uint32, w want) error {
 		err := providers[f.Volume.Kind].Permit(t, finder.begin(&p.caller), f.Inode.Serial, access)
 		finder.end(err)
 		return err
-	case access&abi.W_OK != 0 && stored && !f.Volume.mayChange():
+	case access&abi.W_OK != 0 && stored && (!f.Volume.mayChange() || p.stage == atEnd && p.restricted(abi.MS_RDONLY)):
 		return abi.EROFS
 	}
 	file, err := p.ownership(t, f, w)

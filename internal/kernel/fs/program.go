@@ -91,12 +91,13 @@ func (o *OpenProgram) open(t *node.Task) error {
 	switch {
 	case p.found.Type == abi.S_IFLNK:
 		return abi.ELOOP
-	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Rights.Has(caps.MayRead|caps.MayMap):
+	case p.found.Type != abi.S_IFREG, p.via.Derived && !p.via.Rights.Has(caps.MayRead|caps.MayMap), p.restricted(abi.MS_NOEXEC):
 		return abi.EACCES
 	}
 	if o.name == "" {
 		open := opened{Node: p.found, Dir: p.dir, Name: p.name, Path: p.whole}
 		p.progress().namer.Mounts = p.caller.Mounts
+		p.more.namer.useTable(t.Node, &p.caller.Context, p.foundMount(), false)
 		name, err := open.path(t, &p.more.namer)
 		if err == node.ErrWait {
 			return err
@@ -135,9 +136,12 @@ func (o *OpenProgram) open(t *node.Task) error {
 		}
 		source = file.keep(t.Node, source)
 	}
-	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Sighting{Location{opened.Dir, opened.Name}, opened.Since}, Ownership: a.ownership(), Granted: granted}
+	o.program = &Program{Source: source, Size: a.Size, File: p.found, At: Sighting{Location{opened.Dir, opened.Name}, opened.Since, opened.Mount}, Ownership: a.ownership(), Granted: granted}
 	if p.via.Derived {
-		o.program.File, o.program.At, o.program.Granted = Node{}, Sighting{}, cred.Granted{}
+		o.program.File, o.program.At = Node{}, Sighting{}
+	}
+	if p.via.Derived || p.restricted(abi.MS_NOSUID) {
+		o.program.Granted = cred.Granted{}
 		o.program.Ownership.Mode &^= abi.S_ISUID | abi.S_ISGID
 	}
 	return nil

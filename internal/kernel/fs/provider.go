@@ -64,10 +64,12 @@ type Link struct {
 	File Node
 	At   Sighting // where File was then
 	Cap  caps.Cap
-	Dir  Ref
+	// Dir is a working directory or a root, and Mount is its.
+	Dir   Ref
+	Mount *MountName
 }
 
-var providers = [kinds]Provider{Dev: devices{}}
+var providers = [kinds]Provider{Dev: devices{}, Namespaces: namespaces{}}
 
 // Provide mounts Proc or Sys. Call it only from init.
 func Provide(kind Kind, p Provider) { providers[kind] = p }

@@ -36,9 +36,12 @@ func (p *Path) Access(t *node.Task, mode uint32) error {
 		if err := p.find(t, [...]want{wantName, abi.X_OK: wantAttributes}[mode&abi.X_OK]); err != nil || mode == 0 {
 			return err
 		}
+		if mode&abi.X_OK != 0 && p.found.Type == abi.S_IFREG && p.restricted(abi.MS_NOEXEC) {
+			return abi.EACCES
+		}
 		asksMode := p.caller.Credentials != nil || mode&abi.X_OK != 0 && p.found.Type != abi.S_IFDIR
 		var err error
-		if asksMode || !p.found.Volume.mayChange() && mode&abi.W_OK != 0 {
+		if asksMode || !p.mayChangeFound() && mode&abi.W_OK != 0 {
 			err = p.checks().file.of(func() error { return p.permit(t, p.found, mode, wantAttributes) })
 		}
 		if err == nil && p.found.Volume.Kind == Live {
@@ -75,17 +78,19 @@ func (p *Path) Readlink(t *node.Task) (string, error) {
 		case err != nil:
 			return "", err
 		case link.At.Dir.Volume.writable() && p.caller.admits(&link.At.Dir.Volume):
-			m.open = opened{Node: link.File, Dir: link.At.Dir, Name: link.At.Name, Since: link.At.Since, Path: link.Path}
+			m.open = opened{Node: link.File, Dir: link.At.Dir, Name: link.At.Name, Since: link.At.Since, Mount: link.At.Mount, Path: link.Path}
 		case link.Path != "":
 			return link.Path, nil
 		case link.Cap == caps.Cap{}:
-			m.open = opened{Node: directory(link.Dir)}
+			m.open = opened{Node: directory(link.Dir), Mount: link.Mount}
+			m.namer.useTable(t.Node, &p.caller.Context, link.Mount, true)
 		default:
 			if m.open, err = p.identify(t, link.Cap, identify{ForName: true}); err != nil {
 				return "", err
 			}
 		}
 		m.followed = true
+		m.namer.useTable(t.Node, &p.caller.Context, m.open.Mount, false)
 	}
 	m.namer.Root, m.namer.Mounts = p.caller.Root, p.caller.Mounts
 	return m.open.presentPath(t, &m.locator, &m.namer)
@@ -126,7 +131,15 @@ func (p *Path) Statfs(t *node.Task) (abi.Statfs, error) {
 		Type: abi.TMPFS_MAGIC, BlockSize: abi.BlockSize, FragmentSize: abi.BlockSize, ID: v.device(),
 		NameLength: abi.NAME_MAX, Flags: abi.ST_VALID | abi.ST_NOATIME,
 	}
+	if p.mounts != nil {
+		flags := p.mounts.found.mount.inForce()
+		st.Flags |= int64(flags&^abi.MS_NOSYMFOLLOW) | int64(count(flags&abi.MS_NOSYMFOLLOW != 0))*abi.ST_NOSYMFOLLOW
+	}
 	switch {
+	case v.Kind == Namespaces:
+		st.Type = abi.NSFS_MAGIC
+	case v.Kind == Dev && v.Number != 0:
+		st.Type = abi.DEVPTS_SUPER_MAGIC
 	case p.found.Type == foreign:
 		st.Type = abi.PIPEFS_MAGIC
 	case v.Kind == Image:

@@ -25,6 +25,7 @@ const (
 	Dev
 	Proc
 	Sys
+	Namespaces // nsfs.go
 	kinds
 )
 
@@ -200,11 +201,17 @@ type Context struct {
 	Mounts *Mounts
 	Cwd    Ref
 	// Root is set with Mounts, and by chroot, and is never changed in place.
-	Root  *Ref
-	Umask uint32
+	Root *Ref
+	// CwdMount and RootMount are nil unless a guest has mounted or unshared (mount_table.go).
+	CwdMount, RootMount *MountName
+	Umask               uint32
 	// Network is the job's, if that is open. Like the rest, it is inherited.
 	Network *netmsg.Rules
 }
+
+// SetCwd and SetRoot leave the Hold to the caller.
+func (c *Context) SetCwd(e *Entered)  { c.Cwd, c.CwdMount = e.Dir, e.Mount }
+func (c *Context) SetRoot(e *Entered) { c.Root, c.RootMount = new(e.Dir), e.Mount }
 
 // Top is the directory that appears as /job.
 func (c *Context) Top() Ref { return c.Job.root() }

@@ -25,6 +25,7 @@ type regular struct {
 	holder  node.ID
 	created bool         // by the open
 	unread  bool         // see noteFirstRead
+	noExec  bool         // its mount was so when it was last mapped
 	access  access       // which is counted where the hold is
 	name    *node.Name   // nil until it is mapped or leased (readers.go)
 	flush   *node.Ask    // see closeLive
@@ -174,6 +175,13 @@ func (f *regular) Size(t *node.Task, c *caps.Call) (int64, error) {
 // once for all kernels. Any other mapping must follow later writes and truncates.
 func (f *regular) Map(t *node.Task, c *caps.Call) (_ vm.Source, err error) {
 	defer func() { f.noteFirstRead(t.Node, err) }()
+	if !c.Ask.Begun() {
+		noExec, err := f.opened.restricted(t, abi.MS_NOEXEC)
+		if err != nil {
+			return vm.Source{}, err
+		}
+		f.noExec = noExec
+	}
 	if c.State == nil && !c.MayStore {
 		a, err := part.Of(t.Node).acquire(t, &c.Ask, f.opened.Node, wantFetched)
 		if err == nil && !t.Node.CanRead(a.Content) {
@@ -203,11 +211,14 @@ func (f *regular) source(a *Attributes) vm.Source {
 	if a.Seals&writeSeals != 0 {
 		source.Denied = riscv.Write
 	}
+	if f.noExec {
+		source.Denied |= riscv.Execute
+	}
 	return source
 }
 
 func (f *regular) Close(t *node.Task, c *caps.Call) error {
-	if f.opened.Volume.Kind == Live && f.access == writing {
+	if f.leaveMount(t.Node); f.opened.Volume.Kind == Live && f.access == writing {
 		return f.closeLive(t, c)
 	}
 	return f.close(t, c)
@@ -235,6 +246,7 @@ func (f *regular) release(n *node.Node, drop dropHold) {
 
 // keep gives a Source of the file a Right that keeps it open, with one reference.
 func (f *regular) keep(n *node.Node, source vm.Source) vm.Source {
+	f.useMount(n, false, false)
 	ticket := caps.NewRoot(n, f, abi.O_RDWR, source.Path)
 	ticket.Redeem(n)
 	source.Right = ticket.Cap

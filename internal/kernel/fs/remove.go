@@ -25,7 +25,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if p.namesNoEntry() {
 		return refuseRemoval(p.name, isDir)
 	}
-	if p.dir.Volume.Kind == Image || p.dir.Volume.ReadOnly { // Linux asks a mount for leave to write before it looks for the name
+	if p.dir.Volume.Kind == Image || p.dir.Volume.ReadOnly || p.dir.Volume.writable() && p.inReadOnlyMount() { // Linux asks a mount for leave to write before it looks for the name
 		return abi.EROFS
 	}
 	if isDir && p.caller.Mounts.covers(p.dir, p.name) {
@@ -33,6 +33,11 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	}
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
+	}
+	if covered, err := p.isMountPoint(t); err != nil {
+		return err
+	} else if covered && isDir == (p.checks().removed.Type == abi.S_IFDIR) {
+		return abi.EBUSY
 	}
 	tellHostFiles(t.Node, p.dir.Volume)
 	var only node.Name

@@ -31,14 +31,20 @@ func (h *Holding) Directory(t *node.Task, dir Ref) (caps.Ticket, error) {
 }
 
 // Enter is Directory, with a reference as from a Holding.
-func (p *Path) Enter(t *node.Task) (Ref, caps.Ticket, error) {
+func (p *Path) Enter(t *node.Task) (Entered, error) {
 	for {
 		dir, err := p.Directory(t)
 		if err != nil {
-			return Ref{}, caps.Ticket{}, err
+			return Entered{}, err
 		}
-		if hold, err := p.progress().holding.Directory(t, dir); !p.stale(err) {
-			return dir, hold, p.tooLate(err)
+		entered := Entered{Dir: dir}
+		if p.mounts != nil {
+			entered, err = p.progress().holding.enter(t, &p.mounts.found)
+		} else {
+			entered.Hold, err = p.progress().holding.Directory(t, dir)
+		}
+		if !p.stale(err) {
+			return entered, p.tooLate(err)
 		}
 	}
 }

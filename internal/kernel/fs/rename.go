@@ -61,13 +61,13 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return err
 	}
 	switch {
-	case p.dir.Volume != to.dir.Volume:
+	case p.dir.Volume != to.dir.Volume || !p.sharesMount(to, false):
 		return abi.EXDEV
 	case p.namesNoEntry(), to.namesNoEntry() && flags&abi.RENAME_NOREPLACE == 0:
 		return abi.EBUSY
 	case to.namesNoEntry():
 		return abi.EEXIST
-	case !p.dir.Volume.mayChange():
+	case !p.mayChangeNames() || to.inReadOnlyMount():
 		return abi.EROFS
 	case p.caller.Mounts.covers(p.dir, p.name), p.caller.Mounts.covers(to.dir, to.name):
 		return p.renameMountPoint(t, to, flags)
@@ -77,6 +77,13 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 			return abi.ENOENT
 		}
 		return cmp.Or[error](err, abi.ENAMETOOLONG)
+	}
+	for _, side := range [...]*Path{p, to} {
+		if covered, err := side.isMountPoint(t); err != nil {
+			return err
+		} else if covered {
+			return p.renameMountPoint(t, to, flags)
+		}
 	}
 	tellHostFiles(t.Node, p.dir.Volume)
 	what := move{

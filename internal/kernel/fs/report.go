@@ -415,6 +415,7 @@ func (p *pathOnly) Close(t *node.Task, c *caps.Call) error { return p.closeHeld(
 
 // closeHeld is Close for a file that has held its inode, and has never left this kernel.
 func (h *handle) closeHeld(t *node.Task, c *caps.Call, mask uint32) error {
+	h.leaveMount(t.Node)
 	drop := dropHold{File: h.opened.Ref}
 	if !t.Node.Watching && c.State == nil {
 		drop.apply(t.Node)

@@ -49,6 +49,7 @@ type way struct {
 	links      int
 	path       *Path
 	round      node.Round
+	top        node.Name // the last of the tops that it has gone through
 }
 
 // stake returns ErrWait or nil. Whatever is wrong with the path is left to the lookup that follows.
@@ -64,6 +65,9 @@ func (w *way) stake(t *node.Task, ctx Context) error {
 		}
 		if err == node.ErrWait {
 			return err
+		}
+		if w.path.dir.isTop() {
+			w.top = w.path.dir.Inode
 		}
 		if w.path = nil; err != nil {
 			w.done, w.rest = w.done+"/"+name, rest

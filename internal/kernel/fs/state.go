@@ -5,6 +5,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/coherence"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
 	"rookery/internal/storage/image"
@@ -57,6 +58,9 @@ type state struct {
 	// volumeWriters adds up those writers for each volume of a job.
 	volumeWriters map[node.Name]int32
 	stakes        map[stake]int // by how many jobs
+	// changedFirsts are the first mount namespaces that have a table, and mountUsers count the files that are open here on any.
+	changedFirsts map[namespace.ID]bool
+	mountUsers    map[namespace.ID][]*mountUsers
 
 	buffer   []byte      `codec:"-"` // for what is read in one step
 	image    *image.Tree `codec:"-"`
@@ -72,6 +76,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 		prefixes: map[lender][]*borrowed{}, volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
 		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{}, stretches: map[node.Name]stretch{},
+		changedFirsts: map[namespace.ID]bool{}, mountUsers: map[namespace.ID][]*mountUsers{},
 	}
 })
 
@@ -104,7 +109,7 @@ func Leftovers(n *node.Node) int {
 	s := part.Of(n)
 	left := s.inodes.Len() + s.shards.Len() + s.names + s.cached + len(s.uses) + len(s.openOfBase) + len(s.locks) + len(s.jobs) + s.asking + len(s.askingIn)
 	left += len(s.lockWaits) + len(s.waitsAt) + len(s.accesses) + len(s.volumeWriters) + len(s.stakes) + len(s.longWrites) + len(s.reliances)
-	left += folderLeftovers(n)
+	left += folderLeftovers(n) + namespace.Leftovers(n) + len(s.changedFirsts) + len(s.mountUsers)
 	for which := range tops {
 		dir := top(n, which).Inode
 		left -= count(s.inodes.Get(dir) != nil) + count(s.shards.Get(dir) != nil)

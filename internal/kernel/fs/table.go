@@ -30,6 +30,8 @@ type Mount struct {
 	Top  Ref
 	// Path is where the job asked for it, and is empty for one that every job has.
 	Path string
+	// Under is the top that Dir is beneath, if that is in the shared volume.
+	Under node.Name
 }
 
 // FixedMountPoints are the directories that the tree of a job's own root must have, beside those of its folders.
@@ -137,14 +139,14 @@ func (m *Mounting) Step(t *node.Task, ctx Context, at string, volume func() Volu
 	if err == node.ErrWait {
 		return err
 	}
-	p := m.path
+	p, under := m.path, m.way.top
 	if *m = (Mounting{}); err != nil {
 		return err
 	}
 	if p.namesNoEntry() {
 		return abi.EINVAL
 	}
-	mount := Mount{p.dir, p.name, volume().root(), at}
+	mount := Mount{p.dir, p.name, volume().root(), at, under}
 	table := ctx.Mounts
 	// The latest of those at one name is found first.
 	table.List = slices.Insert(table.List, 0, mount)

@@ -28,6 +28,7 @@ type Location struct {
 type Sighting struct {
 	Location
 	Since int64
+	Mount *MountName
 }
 
 // A trailName is a Location in the file's own volume.

@@ -46,6 +46,8 @@ func (p *Path) mayEdit(t *node.Task, e Edit) error {
 		return abi.EISDIR
 	case resize && p.found.Type != abi.S_IFREG:
 		return abi.EINVAL
+	case p.found.Volume.writable() && p.restricted(abi.MS_RDONLY):
+		return abi.EROFS
 	case resize:
 		return p.require(t, abi.W_OK, wantAttributes)
 	}

@@ -52,11 +52,35 @@ func (v *Volume) isNamed() bool { return v.Kind == Shared && v.Number != 0 }
 func volumeCalled(n *node.Node, name string) *namedVolume {
 	s := volumePart.Of(n)
 	if s.numbers[name] == 0 {
-		number := part.Of(n).newVolumeNumber()
-		s.numbers[name] = number
-		s.volumes[number] = &namedVolume{volume: Volume{Kind: Shared, Anchor: n.ID, Number: number}, credits: map[node.ID]int64{}}
+		s.numbers[name] = newNamedVolume(n).volume.Number
 	}
 	return s.volumes[s.numbers[name]]
+}
+
+func newNamedVolume(n *node.Node) *namedVolume {
+	number := part.Of(n).newVolumeNumber()
+	named := &namedVolume{volume: Volume{Kind: Shared, Anchor: n.ID, Number: number}, credits: map[node.ID]int64{}}
+	volumePart.Of(n).volumes[number] = named
+	return named
+}
+
+func (v *namedVolume) makeTop(n *node.Node, name string, permissions uint32, owner cred.Owner) {
+	v.volume.Top = n.NewName().Serial
+	s, top, in := part.Of(n), v.volume.root(), newInode(n, abi.S_IFDIR|permissions)
+	in.setOwner(owner)
+	s.inodes.Set(top.Inode, in)
+	s.beginDirectory(n, top, in, parentEntry(top, name))
+}
+
+// discard forgets the volume at once, and frees its files soon.
+func (v *namedVolume) discard(n *node.Node) {
+	delete(volumePart.Of(n).volumes, v.volume.Number)
+	for _, id := range v.debtors() {
+		n.Tell(id, closeAccount{v.volume.Number})
+	}
+	if v.volume.Top != 0 {
+		n.Post(n.ID, discardDirectory{v.volume.root()})
+	}
 }
 
 // OpenVolume answers with a Volume, which cannot be removed until CloseVolume. The first to open one owns its top directory.
@@ -68,14 +92,9 @@ type OpenVolume struct {
 
 // Serve implements node.Request.
 func (r OpenVolume) Serve(t *node.Task) (any, error) {
-	n, s := t.Node, part.Of(t.Node)
-	named := volumeCalled(n, r.Name)
-	if v := &named.volume; v.Top == 0 {
-		v.Top = n.NewName().Serial
-		top, in := v.root(), newInode(n, abi.S_IFDIR|0o755)
-		in.setOwner(r.Owner)
-		s.inodes.Set(top.Inode, in)
-		s.beginDirectory(n, top, in, parentEntry(top, r.Name))
+	named := volumeCalled(t.Node, r.Name)
+	if named.volume.Top == 0 {
+		named.makeTop(t.Node, r.Name, 0o755, r.Owner)
 	}
 	named.jobs++
 	opened := named.volume
@@ -139,13 +158,7 @@ func (r RemoveVolume) Serve(t *node.Task) (any, error) {
 		return nil, abi.EBUSY
 	}
 	delete(s.numbers, r.Name)
-	delete(s.volumes, number)
-	for _, id := range named.debtors() {
-		n.Tell(id, closeAccount{number})
-	}
-	if named.volume.Top != 0 {
-		n.Post(n.ID, discardDirectory{named.volume.root()})
-	}
+	named.discard(n)
 	return nil, nil
 }
 

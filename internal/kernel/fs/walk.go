@@ -46,6 +46,7 @@ type Path struct {
 	whole    string
 	flags    int
 	confined *confinement // or nil
+	mounts   *mountWalk   // nil unless it goes by a table
 
 	stage stage
 	dir   Ref
@@ -111,6 +112,7 @@ const (
 	atStart stage = iota
 	atName        // name is next
 	atLink        // found is a symbolic link, to be followed
+	atMount       // found was not reached by a name, and its mount is to be settled
 	atEnd         // found is the answer
 )
 
@@ -127,15 +129,14 @@ func NewPath(caller Caller, dirfd int, path string, flags int) Path {
 func RefusedPath(refusal abi.Errno) Path { return Path{refusal: refusal} }
 
 func (p *Path) start(t *node.Task) error {
-	from := directory(p.caller.Cwd)
+	from, mount, entered := directory(p.caller.Cwd), p.caller.CwdMount, true
 	p.since = t.Node.Date()
-	absolute := strings.HasPrefix(p.whole, "/") && !p.confined.has(abi.RESOLVE_IN_ROOT)
 	switch {
 	case p.refusal != 0:
 		return p.refusal
 	case p.whole == "" && p.flags&abi.AT_EMPTY_PATH == 0:
 		return abi.ENOENT
-	case p.dirfd == abi.AT_FDCWD || absolute:
+	case p.dirfd == abi.AT_FDCWD || p.isAbsolute():
 	case p.caller.Files == nil:
 		return abi.EBADF
 	default:
@@ -147,20 +148,37 @@ func (p *Path) start(t *node.Task) error {
 			return err
 		}
 		p.finder.ask = node.Ask{}
-		if from = open.Node; p.whole == "" {
+		if from, mount, entered = open.Node, open.Mount, false; p.whole == "" {
 			p.via, p.dir, p.name, p.since = open.Cap, open.Dir, open.Name, open.Since
 		}
 	}
-	switch {
+	if p.needsTable(t.Node, mount) {
+		p.land(from, mount, entered, false)
+		return nil
+	}
+	return p.startFrom(t, &from)
+}
+
+func (p *Path) isAbsolute() bool {
+	return strings.HasPrefix(p.whole, "/") && !p.confined.has(abi.RESOLVE_IN_ROOT)
+}
+
+// needsTable reports whether the walk must go by one, from a file that was reached through a mount.
+func (p *Path) needsTable(n *node.Node, mount *MountName) bool {
+	return p.mounts != nil || mount != nil || p.caller.hasTable(n)
+}
+
+func (p *Path) startFrom(t *node.Task, from *Node) error {
+	switch absolute := p.isAbsolute(); {
 	case !absolute && from.Volume.checkIndex(t.Node) != nil:
 		return abi.EIO
 	case p.whole == "":
-		p.found, p.stage = from, atEnd
+		p.found, p.stage = *from, atEnd
 	case from.Type != abi.S_IFDIR:
 		return abi.ENOTDIR
 	case !absolute && !p.caller.admits(&from.Volume):
 		return abi.EACCES
-	case p.whole[0] == '/' && p.caller.HasHostRoot():
+	case p.whole[0] == '/' && p.caller.Mounts.isHosts() && *p.root() == p.caller.Mounts.Root:
 		return p.enterHostRoot(t)
 	default:
 		if p.dir = from.Ref; p.confined != nil {
@@ -179,10 +197,18 @@ func (p *Path) guard(c caps.Cap) error {
 	return p.caller.Guardian.Guard(c)
 }
 
+// root returns the caller's, or nil for the image's.
+func (p *Path) root() *Ref {
+	if p.mounts != nil {
+		return &p.mounts.root.Ref
+	}
+	return p.caller.Root
+}
+
 // enter goes on along a path that is not empty, from dir or from the root.
 func (p *Path) enter(n *node.Node, path string) error {
 	from := p.dir
-	switch root := p.caller.Root; {
+	switch root := p.root(); {
 	case path[0] != '/':
 	case root == nil:
 		p.dir = Ref{}
@@ -191,7 +217,9 @@ func (p *Path) enter(n *node.Node, path string) error {
 	default:
 		p.dir = *root
 	}
-	p.rest = path
+	if p.rest = path; p.mounts != nil && path[0] == '/' {
+		p.mounts.dir = p.mounts.root.station
+	}
 	if p.next(); p.confined != nil && path[0] == '/' {
 		return p.confined.toRoot(p, from)
 	}
@@ -235,10 +263,12 @@ func (p *Path) parent(t *node.Task) error {
 			err = p.start(t)
 		case p.stage == atLink:
 			err = p.follow(t)
+		case p.stage == atMount:
+			err = p.settle(t)
 		case p.stage == atName && !p.searched:
 			err = p.maySearch(t)
 		case p.stage == atName && !p.atLast():
-			if p.confined != nil || !p.skim(t.Node) {
+			if p.confined != nil || p.mounts != nil || !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
 		default:
@@ -280,7 +310,13 @@ func (p *Path) skim(n *node.Node) bool {
 
 // pass looks the next name up.
 func (p *Path) pass(t *node.Task, follow bool, w want) error {
-	found, _, err := p.finder.lookupEvenIfRemoved(t, &p.caller, p.dir, p.name, w)
+	var found Node
+	var err error
+	if p.mounts == nil {
+		found, _, err = p.finder.lookupEvenIfRemoved(t, &p.caller, p.dir, p.name, w)
+	} else {
+		found, err = p.lookupByTable(t, w)
+	}
 	if err == nil && found.Volume.Base != p.dir.Volume.Base {
 		err = found.Volume.checkIndex(t.Node)
 	}
@@ -307,7 +343,7 @@ func (p *Path) arrive(found Node, follow bool) error {
 	case found.Type == 0:
 		return abi.ENOENT
 	case found.Type == abi.S_IFLNK && follow:
-		if p.links++; p.links > maxSymlinks {
+		if p.links++; p.links > maxSymlinks || p.restricted(abi.MS_NOSYMFOLLOW) {
 			return abi.ELOOP
 		}
 		p.stage = atLink
@@ -316,7 +352,9 @@ func (p *Path) arrive(found Node, follow bool) error {
 	case p.atLast():
 		p.stage = atEnd
 	default:
-		p.dir = found.Ref
+		if p.dir = found.Ref; p.mounts != nil {
+			p.mounts.dir = p.mounts.found
+		}
 		p.next()
 	}
 	return nil
@@ -330,7 +368,7 @@ func (p *Path) follow(t *node.Task) error {
 	case link.File.Type != 0:
 		p.dir, p.name = Ref{}, trimSlashes(link.Path)
 		p.progress().programAt = link.At
-		return p.jump(t.Node, link.File)
+		return p.jump(t.Node, link.File, link.At.Mount, false)
 	case link.Path != "":
 		if p.found.Volume.Kind == Live {
 			p.progress().folderLink = &folderLink{p.found.Ref, len(p.rest)}
@@ -338,7 +376,7 @@ func (p *Path) follow(t *node.Task) error {
 		return p.enter(t.Node, link.Path+p.rest)
 	case link.Cap == caps.Cap{}:
 		p.name = "."
-		return p.jump(t.Node, directory(link.Dir))
+		return p.jump(t.Node, directory(link.Dir), link.Mount, true)
 	}
 	open, err := p.identify(t, link.Cap, identify{})
 	if err != nil {
@@ -348,11 +386,19 @@ func (p *Path) follow(t *node.Task) error {
 		return abi.EACCES
 	}
 	p.via, p.dir, p.name, p.since = link.Cap, open.Dir, open.Name, open.Since
-	return p.jump(t.Node, open.Node)
+	return p.jump(t.Node, open.Node, open.Mount, false)
 }
 
 // jump goes on from where a link of /proc has led.
-func (p *Path) jump(n *node.Node, to Node) error {
+func (p *Path) jump(n *node.Node, to Node, mount *MountName, entered bool) error {
+	if p.needsTable(n, mount) {
+		p.land(to, mount, entered, true)
+		return nil
+	}
+	return p.arriveByJump(n, to)
+}
+
+func (p *Path) arriveByJump(n *node.Node, to Node) error {
 	if !p.caller.admits(&to.Volume) {
 		return abi.EACCES
 	}

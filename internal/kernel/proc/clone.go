@@ -6,6 +6,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/debug"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
@@ -35,6 +36,8 @@ type Clone struct {
 	Flags                       uint64
 	Stack, TLS                  uint64
 	ParentTIDAddr, ChildTIDAddr uint64
+	// Passage, if it is set, is ready to take a new process into other namespaces.
+	Passage *Passage
 
 	tid   PID
 	made  bool
@@ -288,6 +291,9 @@ func (c *Clone) process(t *Thread) error {
 		p.sharesFS = parent.sharesFS
 	}
 	p.groupState.Covers, p.directories = parent.groupState.Covers, parent.directories.fork()
+	if c.Passage != nil {
+		c.Passage.apply(p, &attributes, func(parents caps.Ticket) { caps.Discard(t.Task.Node, []caps.Ticket{parents}) })
+	}
 	p.groupState.OOMAdjust, p.groupState.LeastOOMAdjust, p.forked = parent.groupState.OOMAdjust, parent.groupState.LeastOOMAdjust, true
 	p.setQuota(parent.quota)
 	if parent.children == nil {
@@ -327,7 +333,9 @@ func (k *Table) newProcess(pid PID, job node.Name, attributes *Attributes) *Proc
 // start makes the child's thread. It takes half of its parent's slice, so forking gains no time.
 func (c *Clone) start(parent *Thread, p *Process) *Thread {
 	child := p.addThread(parent.inherit(c.tid))
-	child.UndoList = c.chooseUndoList(parent)
+	if child.UndoList = c.chooseUndoList(parent); c.Passage != nil {
+		child.Credentials = c.Passage.credentials
+	}
 	r, tid := &child.Registers, le.AppendUint32(nil, uint32(c.tid))
 	if c.Flags&abi.CLONE_VM == 0 {
 		child.Rseq = parent.Rseq

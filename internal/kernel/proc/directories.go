@@ -12,9 +12,21 @@ import (
 func init() { codec.Register((*changeDirectory)(nil), (*SetUmask)(nil), umask(0)) }
 
 // directories keep alive the working directory and the root of a process's Attributes. Each is from an fs.Holding, and may be zero.
-type directories struct{ cwd, root caps.Ticket }
+type directories struct {
+	cwd, root  caps.Ticket
+	namespaces *namespaceHolds // nil if it has never left the job's first
+}
 
-func (d *directories) fork() directories { return directories{copyHold(&d.cwd), copyHold(&d.root)} }
+func (d *directories) fork() directories {
+	child := directories{cwd: copyHold(&d.cwd), root: copyHold(&d.root)}
+	if d.namespaces != nil {
+		child.namespaces = new(namespaceHolds)
+		for kind := range d.namespaces {
+			child.namespaces[kind] = copyHold(&d.namespaces[kind])
+		}
+	}
+	return child
+}
 
 func copyHold(hold *caps.Ticket) caps.Ticket {
 	if hold.Cap == (caps.Cap{}) {
@@ -23,11 +35,11 @@ func copyHold(hold *caps.Ticket) caps.Ticket {
 	return hold.Copy()
 }
 
-// replaceHold gives the old one up. Only a watcher can tell when that has had its effect, so only then is it left in closing.
-func replaceHold(n *node.Node, hold *caps.Ticket, next caps.Ticket, closing *caps.Closing) {
+// replaceHold gives the old one up. Only a watcher or an unmount can tell when that has had its effect, so only then is it left in closing.
+func replaceHold(n *node.Node, hold *caps.Ticket, next caps.Ticket, mount *fs.MountName, closing *caps.Closing) {
 	switch {
 	case hold.Cap == caps.Cap{}:
-	case n.Watching:
+	case n.Watching || mount != nil:
 		closing.Add(n, *hold)
 	default:
 		hold.Drop(n)
@@ -36,26 +48,30 @@ func replaceHold(n *node.Node, hold *caps.Ticket, next caps.Ticket, closing *cap
 }
 
 // release may return ErrWait.
-func (d *directories) release(t *node.Task, closing *caps.Closing) error {
-	replaceHold(t.Node, &d.cwd, caps.Ticket{}, closing)
-	replaceHold(t.Node, &d.root, caps.Ticket{}, closing)
+func (d *directories) release(t *node.Task, view *fs.Context, closing *caps.Closing) error {
+	replaceHold(t.Node, &d.cwd, caps.Ticket{}, view.CwdMount, closing)
+	replaceHold(t.Node, &d.root, caps.Ticket{}, view.RootMount, closing)
+	if d.namespaces != nil {
+		for kind := range d.namespaces {
+			replaceHold(t.Node, &d.namespaces[kind], caps.Ticket{}, nil, closing)
+		}
+	}
 	return closing.Wait(t)
 }
 
-// ChangeDirectory is chdir, or chroot, and uses up hold. It may return ErrWait.
-func (p *Process) ChangeDirectory(t *node.Task, ask *node.Ask, dir fs.Ref, hold caps.Ticket, isRoot bool) error {
+// ChangeDirectory is chdir, or chroot, and uses up the hold. It may return ErrWait.
+func (p *Process) ChangeDirectory(t *node.Task, ask *node.Ask, dir fs.Entered, isRoot bool) error {
 	var request node.Request
 	if !ask.Begun() {
-		request = &changeDirectory{PID: p.PID, Dir: dir, IsRoot: isRoot, Hold: hold}
+		request = &changeDirectory{PID: p.PID, Entered: dir, IsRoot: isRoot}
 	}
 	return ask.Do(t, p.Home, request)
 }
 
 type changeDirectory struct {
-	PID    PID
-	Dir    fs.Ref
+	PID PID
+	fs.Entered
 	IsRoot bool
-	Hold   caps.Ticket
 
 	passedOn bool
 	sharers  node.Round
@@ -68,14 +84,15 @@ func (r *changeDirectory) Serve(t *node.Task) (any, error) {
 	if !r.passedOn {
 		r.passedOn = true
 		for _, pid := range p.fsSharers() {
-			r.sharers.Ask(t, t.Node.ID, &changeDirectory{PID: pid, Dir: r.Dir, IsRoot: r.IsRoot, Hold: copyHold(&r.Hold), passedOn: true})
+			dir := fs.Entered{Dir: r.Dir, Mount: r.Mount, Hold: copyHold(&r.Hold)}
+			r.sharers.Ask(t, t.Node.ID, &changeDirectory{PID: pid, Entered: dir, IsRoot: r.IsRoot, passedOn: true})
 		}
 	}
 	if !r.done && (p == nil || len(p.tids) == 0) { // a sharer that has ended meanwhile
 		if p != nil {
 			p.line.Unlock(t)
 		}
-		replaceHold(t.Node, &r.Hold, caps.Ticket{}, &r.closing)
+		replaceHold(t.Node, &r.Hold, caps.Ticket{}, r.Mount, &r.closing)
 	} else if !r.done {
 		if err := p.edit(t, func(a *Attributes) error { return r.apply(p, a) }); err != nil {
 			return nil, err
@@ -85,13 +102,13 @@ func (r *changeDirectory) Serve(t *node.Task) (any, error) {
 }
 
 func (r *changeDirectory) apply(p *Process, a *Attributes) error {
-	hold := &p.directories.cwd
 	if r.done = true; r.IsRoot {
-		a.FS.Root, hold = new(r.Dir), &p.directories.root
+		replaceHold(p.table.node, &p.directories.root, r.Hold, a.FS.RootMount, &r.closing)
+		a.FS.SetRoot(&r.Entered)
 	} else {
-		a.FS.Cwd = r.Dir
+		replaceHold(p.table.node, &p.directories.cwd, r.Hold, a.FS.CwdMount, &r.closing)
+		a.FS.SetCwd(&r.Entered)
 	}
-	replaceHold(p.table.node, hold, r.Hold, &r.closing)
 	return nil
 }
 

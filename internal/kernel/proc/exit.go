@@ -204,7 +204,7 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := r.unmapped.Wait(t); err != nil {
 		return err
 	}
-	if err := p.directories.release(t, &r.holds); err != nil {
+	if err := p.directories.release(t, &p.attributes.FS, &r.holds); err != nil {
 		return err
 	}
 	if err := r.endTracing(t, p); err != nil {

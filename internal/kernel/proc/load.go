@@ -141,7 +141,7 @@ func (l *loader) load(t *node.Task, a *Attributes, files *caps.Table) (*loaded, 
 		} else if len(head) >= 20 && le.Uint16(head[18:]) != elfRISCV && l.program.File.Volume.Kind == fs.Live {
 			if tool, err := l.standIn(t, a, files); err != nil {
 				return nil, err
-			} else if tool != "" {
+			} else if tool != "" && tool != l.path { // after a pivot_root, the image is out of reach
 				l.close(t.Node, &l.program)
 				l.path, elf = tool, false
 			}
@@ -228,7 +228,8 @@ func (l *loader) build(n *node.Node, result *loaded, main, helper *elfLayout, a 
 	}
 	result.registers.PC &^= 1
 
-	real, acting, secure := result.credentials.Real(), result.credentials.Acting(), uint64(0)
+	users := result.credentials.Users()
+	real, acting, secure := users.ShowOwner(result.credentials.Real()), users.ShowOwner(result.credentials.Acting()), uint64(0)
 	if result.secure {
 		secure = 1
 	}

@@ -3,7 +3,6 @@ package procfs
 import (
 	"fmt"
 	"math"
-	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -17,7 +16,7 @@ import (
 
 var chipFiles = []fixedFile{
 	{"cpuinfo", cpuinfo},
-	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs")},
+	{"filesystems", constant("\terofs\nnodev\ttmpfs\nnodev\tdevtmpfs\nnodev\tproc\nnodev\tsysfs\nnodev\tdevpts")},
 	{"version", constant("Linux version " + abi.KernelRelease + " (Rookery) " + abi.KernelVersion)},
 	{"devices", constant("Character devices:\n  1 mem\n  5 /dev/tty\n  5 /dev/ptmx\n136 pts\n\nBlock devices:")},
 	{"tty/drivers", constant("/dev/tty             /dev/tty        5       0 system:/dev/tty\n" +
@@ -91,34 +90,3 @@ func uuidText(b [16]byte) string {
 	b[6], b[8] = b[6]&0x0f|0x40, b[8]&0x3f|0x80
 	return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:])
 }
-
-const (
-	mountsLine    = "%[4]s %[3]s %[4]s %[5]s 0 0\n"
-	mountinfoLine = "%[1]s %[2]s / %[3]s %[5]s - %[4]s %[4]s %[5]s\n"
-)
-
-// mounts gives format each one's number with its parent's, and its device, place, type and options.
-func mounts(format string) processText {
-	return described(func(d *proc.Description) (text string) {
-		list := d.Attributes.FS.List()
-		ids := make([]int32, len(list))
-		for i, m := range list {
-			id, parent := fs.MountID(m.Device), 0
-			for j, earlier := range list[:i] {
-				if earlier.Device == m.Device {
-					id++
-				}
-				if strings.HasPrefix(m.Path+"/", earlier.Path+"/") {
-					parent = j
-				}
-			}
-			ids[i] = id
-			major, minor := abi.SplitDevice(m.Device)
-			options := map[bool]string{true: "rw", false: "ro"}[m.Writable] + ",noatime"
-			text += fmt.Sprintf(format, fmt.Sprint(id, ids[parent]), fmt.Sprint(major, ":", minor), mountEscapes.Replace(m.Path), m.Type, options)
-		}
-		return text
-	})
-}
-
-var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)

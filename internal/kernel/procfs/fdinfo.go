@@ -25,6 +25,7 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(fs.ListWatches{}))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(new(caps.Stat)))
 		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(proc.NamedPID{}))
+		q.Round.Ask(t, e.Cap.Home, e.Cap.Request(fs.MountOf{}))
 	}
 	if err := q.Round.Wait(); err != nil {
 		return "", err
@@ -42,7 +43,9 @@ func fdinfo(t *node.Task, q *fs.Query, _ *proc.Description, f processFile) (stri
 	text := fmt.Sprintf("pos:\t%d\nflags:\t0%o\n", status.Offset, status.Flags)
 	answer, err = q.Round.Answer(2)
 	if stat, ok := answer.(abi.Stat); ok && err == nil {
-		text += fmt.Sprintf("mnt_id:\t%d\nino:\t%d\n", fs.MountID(stat.Dev), stat.Ino)
+		answer, _ = q.Round.Answer(4)
+		mount, _ := answer.(int32)
+		text += fmt.Sprintf("mnt_id:\t%d\nino:\t%d\n", cmp.Or(mount, fs.MountID(stat.Dev)), stat.Ino)
 	}
 	answer, _ = q.Round.Answer(3)
 	if named, ok := answer.(proc.Named); ok {

@@ -30,7 +30,7 @@ func listMappings(t *node.Task, q *fs.Query, d *proc.Description, describe func(
 		return "", err
 	}
 	found := stateOf[mappedPaths](q)
-	if err := found.step(t, mappings, d.Attributes.FS.Mounts); err != nil {
+	if err := found.step(t, mappings, &d.Attributes.FS); err != nil {
 		return "", err
 	}
 	var b strings.Builder
@@ -52,11 +52,11 @@ type mappedPaths struct {
 	next  fs.MappedName
 }
 
-func (f *mappedPaths) step(t *node.Task, mappings []vm.Listed, mounts *fs.Mounts) (err error) {
+func (f *mappedPaths) step(t *node.Task, mappings []vm.Listed, view *fs.Context) (err error) {
 	for i := len(f.paths); i < len(mappings); i++ {
 		var path string
 		if source := mappings[i].Source; source != nil {
-			if path, err = f.next.Step(t, source, mounts); err != nil {
+			if path, err = f.next.Step(t, source, view); err != nil {
 				return err
 			}
 		}

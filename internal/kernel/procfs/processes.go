@@ -8,6 +8,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job"
 	"rookery/internal/kernel/node"
@@ -21,7 +22,7 @@ type processes struct{ fixed }
 type processFile struct {
 	pid  proc.PID
 	kind kind
-	// index is the descriptor plus one in fd/N and fdinfo/N, and elsewhere the thread in task/TID. Else it is zero.
+	// index is the descriptor plus one in fd/N and fdinfo/N, the kind plus one in ns, and elsewhere the thread in task/TID. Else it is zero.
 	index int32
 }
 
@@ -57,6 +58,7 @@ const (
 	descriptors
 	descriptorFacts
 	threads
+	namespaces
 	cwd
 	exe
 	root
@@ -83,7 +85,8 @@ var kinds = [...]struct {
 }{
 	descriptors: {name: "fd", ownerOnly: true, jobOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true, jobOnly: true},
 	threads: {name: "task"}, cwd: {name: "cwd", jobOnly: true}, exe: {name: "exe"}, root: {name: "root", jobOnly: true},
-	childList: {name: "children", text: children},
+	namespaces: {name: "ns", jobOnly: true},
+	childList:  {name: "children", text: children},
 	{name: "comm", text: comm, write: nameThread},
 	{name: "io", text: transfers, private: true, ownerOnly: true},
 	{name: "personality", text: personality, private: true, ownerOnly: true},
@@ -103,6 +106,9 @@ var kinds = [...]struct {
 	{name: "limits", text: described(limits)},
 	{name: "smaps", text: smaps, private: true},
 	{name: "smaps_rollup", text: smapsRollup, private: true},
+	{name: "uid_map", text: idMap(cred.UserIDs), write: writeIDMap(cred.UserIDs)},
+	{name: "gid_map", text: idMap(cred.GroupIDs), write: writeIDMap(cred.GroupIDs)},
+	{name: "setgroups", text: ofUsers(setgroups), write: writeSetgroups},
 }
 
 // The links that depend on who looks have numbers of their own, with no pid.
@@ -136,7 +142,7 @@ func (f processFile) mode() uint32 {
 		return abi.S_IFLNK | [...]uint32{caps.MayRead: 0o500, caps.MayWrite: 0o300, readWrite: 0o700}[f.index>>rightsShift]
 	case f.kind >= firstText || f.kind == descriptorFacts && f.index != 0:
 		return fileMode &^ f.closedToOthers()
-	case f.kind >= cwd:
+	case f.kind >= cwd || f.kind == namespaces && f.index != 0:
 		return linkMode
 	}
 	return directoryMode &^ f.closedToOthers()
@@ -208,6 +214,12 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 		for k := range kind(len(kinds)) {
 			if kinds[k].name == name && f.has(k) {
 				return f.child(k).entry(), nil
+			}
+		}
+	case f.kind == namespaces:
+		for _, link := range f.namespaceLinks() {
+			if link.Name == name {
+				return link.Entry, nil
 			}
 		}
 	case !numeric:
@@ -304,6 +316,8 @@ func (p processes) List(t *node.Task, q *fs.Query, dir uint64) (names []fs.Liste
 			}
 		}
 		return append(names, fs.Listed{Name: "net", Entry: link(netLink, "")}), nil
+	case f.kind == namespaces:
+		return f.namespaceLinks(), nil
 	case f.kind == threads:
 		d, err := describe(t, q, f.pid)
 		for _, tid := range d.Threads {
@@ -368,14 +382,16 @@ func (processes) Link(t *node.Task, q *fs.Query, file uint64) (fs.Link, error) {
 		return fs.Link{}, err
 	case d.State == proc.Zombie || f.kind == exe && !hasProgram(&d):
 		return fs.Link{}, abi.ENOENT
+	case f.kind == namespaces:
+		return f.namespaceLink(&d.Attributes), nil
 	case f.kind == cwd:
-		return fs.Link{Dir: d.Attributes.FS.Cwd}, nil
+		return fs.Link{Dir: d.Attributes.FS.Cwd, Mount: d.Attributes.FS.CwdMount}, nil
 	case f.kind == exe:
 		return fs.Link{Path: d.Attributes.Exe, File: d.Attributes.ExeFile, At: d.Attributes.ExeAt}, nil
 	case d.Attributes.FS.Job != q.Job: // its root has another /job than the caller's
 		return fs.Link{}, abi.EACCES
 	case d.Attributes.FS.Root != nil:
-		return fs.Link{Dir: *d.Attributes.FS.Root}, nil
+		return fs.Link{Dir: *d.Attributes.FS.Root, Mount: d.Attributes.FS.RootMount}, nil
 	}
 	return fs.Link{}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc"
 	"rookery/internal/kernel/ipc/mqueue"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sysctl"
 )
@@ -27,9 +28,9 @@ type setting struct {
 }
 
 var settings = []setting{
-	textSetting("sys/kernel/core_pattern", sysctl.CorePattern, 127),
-	textSetting("sys/kernel/domainname", sysctl.Domainname, abi.HOST_NAME_MAX),
-	textSetting("sys/kernel/hostname", sysctl.Hostname, abi.HOST_NAME_MAX),
+	{"sys/kernel/core_pattern", readCorePattern, writeCorePattern},
+	nameSetting("sys/kernel/domainname", sysctl.Domainname),
+	nameSetting("sys/kernel/hostname", sysctl.Hostname),
 	numberSetting("sys/kernel/msgmax", sysctl.MsgMax, 0, mqueue.LargestMessage),
 	numberSetting("sys/kernel/msgmnb", sysctl.MsgMnb, 0, math.MaxInt32),
 	numberSetting("sys/kernel/msgmni", sysctl.MsgMni, 0, abi.IPCMNI),
@@ -63,16 +64,33 @@ func writerOf(path string) writer {
 
 func valuesOf(t *node.Task, q *fs.Query) *sysctl.Values { return sysctl.Of(t.Node, q.Job.Name()) }
 
-func textSetting(path string, which sysctl.Text, longest int) setting {
+// firstLine cuts what is written to a setting that is a string.
+func firstLine(text string, longest int) string {
+	return text[:min(strings.IndexAny(text+"\n", "\n\x00"), longest)]
+}
+
+func readCorePattern(t *node.Task, q *fs.Query, _ int) (string, error) {
+	return valuesOf(t, q).Texts[sysctl.CorePattern] + "\n", nil
+}
+
+func writeCorePattern(t *node.Task, q *fs.Query, text string) error {
+	const longest = 127
+	if strings.HasPrefix(text, "|") { // no program is started for a core
+		return abi.EINVAL
+	}
+	return sysctl.CorePattern.Set(t, &q.Asks[0], q.Job.Name(), firstLine(text, longest))
+}
+
+// nameSetting is one of the reader's UTS namespace.
+func nameSetting(path string, which sysctl.Text) setting {
 	return setting{
 		path,
-		func(t *node.Task, q *fs.Query, _ int) (string, error) { return valuesOf(t, q).Texts[which] + "\n", nil },
+		func(t *node.Task, q *fs.Query, _ int) (string, error) {
+			names, err := namespace.NamesOf(t, q.Job.Name(), q.Credentials)
+			return names[which] + "\n", err
+		},
 		func(t *node.Task, q *fs.Query, text string) error {
-			text = text[:strings.IndexAny(text+"\n", "\n\x00")]
-			if which == sysctl.CorePattern && strings.HasPrefix(text, "|") { // no program is started for a core
-				return abi.EINVAL
-			}
-			return which.Set(t, &q.Asks[0], q.Job.Name(), text[:min(len(text), longest)])
+			return namespace.SetName(t, &q.Asks[0], q.Job.Name(), q.Credentials, which, firstLine(text, abi.HOST_NAME_MAX))
 		},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/terminal"
 	"rookery/internal/kernel/node"
@@ -120,7 +121,8 @@ func status(t *node.Task, q *fs.Query, d *proc.Description, f processFile) (stri
 	a := &d.Attributes
 	fmt.Fprintf(&b, "Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", nameEscapes.Replace(thread.Name), a.FS.Umask, thread.State, stateNames[thread.State])
 	fmt.Fprintf(&b, "Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t%d\n", d.PID, thread.TID, a.Parent, thread.Tracer)
-	c := thread.Settings.Credentials.Get()
+	c, users := thread.Settings.Credentials.Get(), q.Credentials.Users()
+	c.User, c.Group, c.Groups = users.ShowIDs(cred.UserIDs, c.User), users.ShowIDs(cred.GroupIDs, c.Group), users.ShowGroups(c.Groups)
 	fmt.Fprintf(&b, "Uid:\t%d\t%d\t%d\t%d\n", c.User.Real, c.User.Effective, c.User.Saved, c.User.FS)
 	fmt.Fprintf(&b, "Gid:\t%d\t%d\t%d\t%d\n", c.Group.Real, c.Group.Effective, c.Group.Saved, c.Group.FS)
 	fmt.Fprintf(&b, "FDSize:\t%d\n", oneIf(hasProgram(d))<<bits.Len(uint(max(d.Descriptors, leastTable)-1)))

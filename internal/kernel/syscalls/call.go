@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -29,8 +30,9 @@ type Call struct {
 	// Changed is for a handler to set when this call, unlike some of its kind, is a state change.
 	Changed bool
 	// Yielded is set by a handler that gives up the rest of the thread's slice.
-	Yielded bool
-	resolve uint8 // the flags with which openat2 confines its walk
+	Yielded   bool
+	knowsMaps bool  // see learnMaps
+	resolve   uint8 // the flags with which openat2 confines its walk
 	// Ask is for the handler that makes one request and needs no other state.
 	Ask node.Ask
 	// Sequel is set by a handler that has also run the instructions which follow the call.
@@ -82,6 +84,11 @@ func (c *Call) Step() (uint64, error) {
 		c.Node.Counters.UnknownCalls++
 		c.Thread.Process.Account.Counters.UnknownCalls++
 		return 0, abi.ENOSYS
+	}
+	if c.users().Unfinished() {
+		if err := c.learnMaps(); err != nil {
+			return 0, err
+		}
 	}
 	if restate := table[c.Number].Restate; restate != nil {
 		if err := restate(c); err != nil {
@@ -180,6 +187,9 @@ func (c *Call) needHome() error {
 
 // Int is argument i as a C int.
 func (c *Call) Int(i int) int { return int(int32(c.Args[i])) }
+
+// users is the caller's user namespace, in which its arguments and results have their ids.
+func (c *Call) users() *cred.UserNamespace { return c.Thread.Credentials.Users() }
 
 // Files is the caller's descriptor table.
 func (c *Call) Files() *caps.Table { return c.Thread.Process.Files }

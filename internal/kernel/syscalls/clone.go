@@ -3,16 +3,16 @@ package syscalls
 import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	const gap = "no namespaces or chosen ids; processes share descriptors or a working directory only while they share memory, and never handlers"
+	const gap = onlySomeNamespaces + "; no chosen ids; processes share descriptors or a working directory only while they share memory, and never handlers"
 	declare(
 		Syscall{Name: "clone", Run: sysClone, Changes: true, Gap: gap},
 		Syscall{Name: "clone3", Run: sysClone3, Changes: true, Gap: gap},
-		Syscall{Name: "unshare", Run: sysUnshare, Gap: "only in a process with one thread; no namespaces: EPERM"},
 	)
 }
 
@@ -69,18 +69,39 @@ func (s *cloning) load(c *Call) error {
 func (s *cloning) step(c *Call) (uint64, error) {
 	const (
 		thread  = abi.CLONE_THREAD | abi.CLONE_VM | abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_SIGHAND
-		process = abi.CLONE_VM | abi.CLONE_VFORK | abi.CLONE_CLEAR_SIGHAND | abi.CLONE_PIDFD
+		process = abi.CLONE_VM | abi.CLONE_VFORK | abi.CLONE_CLEAR_SIGHAND | abi.CLONE_PIDFD | cred.NamespaceFlags
 		shared  = abi.CLONE_FS | abi.CLONE_FILES
 		extras  = abi.CSIGNAL | abi.CLONE_SYSVSEM | abi.CLONE_SETTLS | abi.CLONE_PARENT_SETTID | abi.CLONE_CHILD_SETTID |
 			abi.CLONE_CHILD_CLEARTID | abi.CLONE_DETACHED | abi.CLONE_PTRACE | abi.CLONE_UNTRACED | abi.CLONE_PARENT | abi.CLONE_IO
 	)
 	switch kind := s.Flags &^ extras; {
 	case kind == thread:
-	case kind&^(process|shared) != 0 || kind&shared != 0 && kind&abi.CLONE_VM == 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal):
+	case kind&^(process|shared) != 0 || kind&shared != 0 && kind&abi.CLONE_VM == 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal),
+		kind&abi.CLONE_FS != 0 && kind&(abi.CLONE_NEWNS|abi.CLONE_NEWUSER) != 0:
 		return 0, abi.EINVAL
 	case c.needHome() != nil:
 		return 0, ErrGoHome
+	case kind&cred.NamespaceFlags != 0:
+		return s.makeApart(c)
 	}
+	return s.make(c)
+}
+
+// makeApart is make for a child in new namespaces.
+func (s *cloning) makeApart(c *Call) (tid uint64, err error) {
+	if s.Passage == nil {
+		s.Passage = new(proc.Passage)
+	}
+	if err = s.Passage.Unshare(c.Thread, s.Flags); err == nil {
+		tid, err = s.make(c)
+	}
+	if err != node.ErrWait {
+		s.Passage.Abandon(c.Node)
+	}
+	return tid, err
+}
+
+func (s *cloning) make(c *Call) (uint64, error) {
 	if s.pidfd != nil && !s.pidfd.stored {
 		if err := s.pidfd.give(c, &s.Clone); err != nil {
 			return 0, err
@@ -132,26 +153,4 @@ func (p *childsPidfd) give(c *Call, clone *proc.Clone) error {
 		p.stored = true
 	}
 	return p.failure
-}
-
-// requireAlone refuses a thread that would stop sharing what its process's threads must.
-func (c *Call) requireAlone() error {
-	if err := c.needHome(); err != nil || c.Thread.Process.Solitary() && !c.Thread.Process.Shares() {
-		return err
-	}
-	return abi.EINVAL
-}
-
-// sysUnshare succeeds only where there is nothing to do.
-func sysUnshare(c *Call) (uint64, error) {
-	const namespaces, own = 0x7e020080, abi.CLONE_FS | abi.CLONE_FILES | abi.CLONE_THREAD | abi.CLONE_SIGHAND
-	switch flags := c.Args[0]; {
-	case flags&^(namespaces|own) != 0:
-		return 0, abi.EINVAL
-	case flags&namespaces != 0:
-		return 0, abi.EPERM
-	case flags != 0:
-		return 0, c.requireAlone()
-	}
-	return 0, nil
 }

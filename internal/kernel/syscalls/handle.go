@@ -1,9 +1,6 @@
 package syscalls
 
-import (
-	"rookery/internal/abi"
-	"rookery/internal/kernel/fs"
-)
+import "rookery/internal/abi"
 
 func init() {
 	declare(
@@ -49,7 +46,7 @@ func sysNameToHandle(c *Call) (uint64, error) {
 	} else if room > largestHandle {
 		return 0, abi.EINVAL
 	}
-	c.Store(c.Args[3], fs.MountID(s.stat.Dev))
+	c.Store(c.Args[3], s.path.MountID(s.stat))
 	if room < handle.Bytes {
 		c.Store(c.Args[2], []uint32{handle.Bytes, invalid})
 		return 0, abi.EOVERFLOW

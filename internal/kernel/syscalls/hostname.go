@@ -5,12 +5,14 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/failpoint"
+	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sysctl"
 )
 
 func init() {
-	const gap = "changes the name for the caller's job alone, and tells every kernel"
+	const gap = "each job begins in a UTS namespace of its own"
 	declare(
 		Syscall{Name: "uname", Run: sysUname},
 		Syscall{Name: "sethostname", Run: setMachineName(sysctl.Hostname), Gap: gap},
@@ -40,12 +42,18 @@ func sysUname(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	names := namespace.MachineNames(values.Texts[:])
+	if id := c.Thread.Credentials.Namespace(cred.UTSKind).ID; id != 0 {
+		if names, err = namespace.Value[namespace.MachineNames](c.Task, id); err != nil {
+			return 0, err
+		}
+	}
 	var fields [6][abi.HOST_NAME_MAX + 1]byte
 	release := values.Texts[sysctl.Release]
 	if c.Thread.Personality&abi.UNAME26 != 0 {
 		release = abi.OldKernelRelease
 	}
-	for i, text := range []string{"Linux", values.Texts[sysctl.Hostname], release, abi.KernelVersion, "riscv64", values.Texts[sysctl.Domainname]} {
+	for i, text := range []string{"Linux", names[sysctl.Hostname], release, abi.KernelVersion, "riscv64", names[sysctl.Domainname]} {
 		copy(fields[i][:], text)
 	}
 	c.Store(c.Args[0], &fields)
@@ -56,7 +64,7 @@ func setMachineName(which sysctl.Text) handler {
 	return func(c *Call) (uint64, error) {
 		if c.Ask.Begun() {
 			return 0, c.Ask.Do(c.Task, 0, nil)
-		} else if !c.Thread.Capable(abi.CAP_SYS_ADMIN) {
+		} else if !c.Thread.Credentials.Administers(cred.UTSKind) {
 			return 0, abi.EPERM
 		} else if uint32(c.Args[1]) > abi.HOST_NAME_MAX {
 			return 0, abi.EINVAL
@@ -70,6 +78,6 @@ func setMachineName(which sysctl.Text) handler {
 			return 0, err
 		}
 		name, _, _ := strings.Cut(string(b), "\x00")
-		return 0, which.Set(c.Task, &c.Ask, a.FS.Job.Name(), name)
+		return 0, namespace.SetName(c.Task, &c.Ask, a.FS.Job.Name(), c.Thread.Credentials, which, name)
 	}
 }

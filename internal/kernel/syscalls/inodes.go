@@ -17,8 +17,8 @@ func init() {
 		Syscall{Name: "fchmod", Run: func(c *Call) (uint64, error) { return editOpen(c, newMode(c, 1)) }, Changes: true, Gap: notOfTree},
 		Syscall{Name: "fchmodat", Run: func(c *Call) (uint64, error) { return editAt(c, 0, newMode(c, 2)) }, Changes: true},
 		Syscall{Name: "fchmodat2", Run: func(c *Call) (uint64, error) { return editAt(c, c.Int(3), newMode(c, 2)) }, Changes: true},
-		Syscall{Name: "fchown", Run: func(c *Call) (uint64, error) { return editOpen(c, newOwner(c, 1)) }, Changes: true, Gap: notOfTree},
-		Syscall{Name: "fchownat", Run: func(c *Call) (uint64, error) { return editAt(c, c.Int(4), newOwner(c, 2)) }, Changes: true},
+		Syscall{Name: "fchown", Run: changeOwner(1, editOpen), Changes: true, Gap: notOfTree},
+		Syscall{Name: "fchownat", Run: changeOwner(2, func(c *Call, e fs.Edit) (uint64, error) { return editAt(c, c.Int(4), e) }), Changes: true},
 		Syscall{Name: "utimensat", Run: sysUtimensat, Changes: true, Gap: notOfTree},
 		Syscall{Name: "truncate", Run: sysTruncate, Changes: true},
 		Syscall{Name: "ftruncate", Run: sysFtruncate, Changes: true},
@@ -43,8 +43,15 @@ func newMode(c *Call, i int) fs.Edit {
 	return fs.SetMode{Mode: uint32(c.Args[i]), By: c.Thread.Credentials}
 }
 
-func newOwner(c *Call, i int) fs.Edit {
-	return fs.SetOwner{Owner: cred.Owner{UID: uint32(c.Args[i]), GID: uint32(c.Args[i+1])}, By: c.Thread.Credentials}
+// changeOwner is a call whose argument i is the user, and the next the group.
+func changeOwner(i int, edit func(*Call, fs.Edit) (uint64, error)) handler {
+	return func(c *Call) (uint64, error) {
+		owner, err := c.users().TakeOwner(cred.Owner{UID: uint32(c.Args[i]), GID: uint32(c.Args[i+1])})
+		if err != nil {
+			return 0, err
+		}
+		return edit(c, fs.SetOwner{Owner: owner, By: c.Thread.Credentials})
+	}
 }
 
 // requireOwner is for what only the owner of the file in argument 0 may do, or a thread with a capability.

@@ -177,7 +177,7 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	if err != nil {
 		return stat, err
 	}
-	if c.walk != nil && stat.Nlink == 0 {
+	if c.users().ShowStat(&stat); c.walk != nil && stat.Nlink == 0 {
 		c.walk.nameless = new(stat)
 		return stat, c.checkWalk()
 	}
@@ -285,11 +285,11 @@ func chdir(c *Call, how target) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	dir, hold, err := p.Enter(c.Task)
+	dir, err := p.Enter(c.Task)
 	if err != nil {
 		return 0, err
 	}
-	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, hold, false)
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, false)
 }
 
 var naming = stateOf[fs.Namer]()
@@ -300,8 +300,7 @@ func sysGetcwd(c *Call) (uint64, error) {
 		return 0, err
 	}
 	namer := naming(c)
-	namer.Root, namer.Mounts = caller.Root, caller.Mounts
-	path, err := namer.Step(c.Task, caller.Cwd)
+	path, err := namer.Cwd(c.Task, &caller.Context)
 	if err != nil {
 		return 0, err
 	} else if namer.Unreachable() {

@@ -1,9 +1,8 @@
 package syscalls
 
 import (
-	"cmp"
-
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/machine"
@@ -189,7 +188,10 @@ func (s *reniceState) choose(c *Call, which int) (tids []proc.PID, err error) {
 	if err != nil {
 		return nil, err
 	}
-	uid := cmp.Or(uint32(who), c.Thread.Credentials.Real().UID)
+	uid := c.Thread.Credentials.Real().UID
+	if who != 0 {
+		uid, _ = c.users().Take(cred.UserIDs, uint32(who)) // nobody has an id that is not mapped
+	}
 	for _, d := range all.Found {
 		if who == 0 && d.PID == c.Thread.Process.PID {
 			who = d.Attributes.Group

@@ -15,9 +15,9 @@ func init() {
 	declare(
 		Syscall{Name: "capget", Run: sysCapget},
 		Syscall{Name: "capset", Run: sysCapset},
-		Syscall{Name: "chroot", Run: sysChroot, Gap: "/dev, /proc and /tmp cannot be mounted in the new root"},
+		Syscall{Name: "chroot", Run: sysChroot},
 	)
-	for _, name := range []string{"settimeofday", "mount", "umount2", "reboot"} {
+	for _, name := range []string{"settimeofday", "reboot"} {
 		declare(Syscall{Name: name, Run: func(*Call) (uint64, error) { return 0, abi.EPERM }, Gap: fixedMachine})
 	}
 }
@@ -31,14 +31,14 @@ func sysChroot(c *Call) (uint64, error) {
 	}
 	if _, err := p.Directory(c.Task); err != nil {
 		return 0, err
-	} else if !c.Thread.Capable(abi.CAP_SYS_CHROOT) {
+	} else if !c.Thread.Credentials.CapableWithin(abi.CAP_SYS_CHROOT) {
 		return 0, abi.EPERM
 	}
-	dir, hold, err := p.Enter(c.Task)
+	dir, err := p.Enter(c.Task)
 	if err != nil {
 		return 0, err
 	}
-	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, hold, true)
+	return 0, c.Thread.Process.ChangeDirectory(c.Task, &c.Ask, dir, true)
 }
 
 // capabilityData is the effective, permitted and inheritable sets: first their low words, then the high.

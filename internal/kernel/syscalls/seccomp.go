@@ -83,7 +83,7 @@ func loadFilter(c *Call) (*seccomp.Filters, error) {
 		return nil, err
 	case header.Length == 0 || header.Length > seccomp.MostInstructions:
 		return nil, abi.EINVAL
-	case !c.Thread.NoNewPrivileges && !c.Thread.Capable(abi.CAP_SYS_ADMIN):
+	case !c.Thread.NoNewPrivileges && !c.Thread.Credentials.CapableWithin(abi.CAP_SYS_ADMIN):
 		return nil, abi.EACCES
 	}
 	program := make([]bpf.RawInstruction, header.Length)

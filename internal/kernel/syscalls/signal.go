@@ -154,7 +154,7 @@ func sysSigtimedwait(c *Call) (_ uint64, err error) {
 		return 0, err
 	case info != nil:
 		if c.Args[1] != 0 {
-			c.Mem.Write(c.Args[1], info.Bytes())
+			c.Mem.Write(c.Args[1], c.users().ShowSignal(*info).Bytes())
 		}
 		return uint64(info.Signal), nil
 	case c.Node.Now() >= s.deadline:

@@ -288,6 +288,9 @@ func sysGetsockopt(c *Call) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if c.Int(1) == abi.SOL_SOCKET && c.Int(2) == abi.SO_PEERCRED {
+		value = socket.ParseIdentity(value).ShownIn(c.users()).Bytes()
+	}
 	room, err := c.storeSized(c.Args[3], c.Args[4], value)
 	if err == nil {
 		c.Store(c.Args[4], int32(min(room, len(value))))

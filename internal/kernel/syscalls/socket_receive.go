@@ -258,7 +258,7 @@ func (r *receiving) take(c *Call, flags uint32) error {
 func (r *receiving) trim(c *Call) {
 	r.trimmed = true
 	if r.last.Sender.PID != 0 {
-		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.Bytes())
+		r.addControl(abi.SOL_SOCKET, abi.SCM_CREDENTIALS, r.last.Sender.ShownIn(c.users()).Bytes())
 	}
 	for _, control := range r.last.Controls {
 		r.addControl(control.Kind.Level, control.Kind.Name, control.Body)

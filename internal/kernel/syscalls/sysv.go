@@ -2,6 +2,7 @@ package syscalls
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc/sysv"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/sysctl"
@@ -139,13 +140,17 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 		if err := c.Load(addr, whole); err != nil {
 			return 0, err
 		}
+		owner, _ := c.users().TakeOwner(cred.Owner{UID: perm.UID, GID: perm.GID}) // the home refuses NoID
+		perm.UID, perm.GID = owner.UID, owner.GID
 		r.Perm, r.Capacity, r.MostCapacity = *perm, given.Queue.Qbytes, values.Numbers[sysctl.MsgMnb]
 	}
 	status, err := askIPC[sysv.Status](c, r)
 	if c.Changed = command != abi.IPC_STAT; err != nil || c.Changed {
 		return 0, err
 	}
-	whole, _ := structOf(kind, &status)
+	whole, perm := structOf(kind, &status)
+	perm.UID, perm.GID = c.users().Show(cred.UserIDs, perm.UID), c.users().Show(cred.GroupIDs, perm.GID)
+	perm.CUID, perm.CGID = c.users().Show(cred.UserIDs, perm.CUID), c.users().Show(cred.GroupIDs, perm.CGID)
 	if c.Store(addr, whole); byIndex {
 		return uint64(status.ID), nil
 	}

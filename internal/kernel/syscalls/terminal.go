@@ -178,7 +178,7 @@ type openTerminal struct {
 
 func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	if o.Stat.Rdev == fs.PtmxDevice {
-		return terminal.NewMaster(t.Node, o.Flags, o.Opener.UID)
+		return terminal.NewMaster(t.Node, o.Flags, o.Opener.UID, o.Terminals)
 	}
 	opener, err := proc.Describe(t, &o.describe, o.PID)
 	if err != nil {
@@ -186,7 +186,7 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	}
 	a, none := opener.Attributes, node.Name{}
 	_, number := abi.SplitDevice(o.Stat.Rdev)
-	open := terminal.Open{Number: int(number), Flags: o.Flags, Session: a.Session}
+	open := terminal.Open{Number: int(number), Device: o.Terminals, Flags: o.Flags, Session: a.Session}
 	if o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && o.Stat.Rdev != fs.TTYDevice {
 		barred, err := o.takeover.barred(t, a.Terminal)
 		if err != nil {

@@ -14,17 +14,14 @@ func init() {
 			Syscall{Name: "get" + id, Run: func(c *Call) (uint64, error) { return uint64(whose.of(c).Real), nil }},
 			Syscall{Name: "gete" + id, Run: func(c *Call) (uint64, error) { return uint64(whose.of(c).Effective), nil }},
 			Syscall{Name: "getres" + id, Run: whose.getThree},
-			Syscall{Name: "set" + id, Run: func(c *Call) (uint64, error) { return whose.set(c, cred.SetID(c.id(0))) }},
-			Syscall{Name: "setre" + id, Run: func(c *Call) (uint64, error) { return whose.set(c, cred.SetTwo(c.id(0), c.id(1))) }},
-			Syscall{Name: "setres" + id, Run: func(c *Call) (uint64, error) { return whose.set(c, cred.SetThree(c.id(0), c.id(1), c.id(2))) }},
+			Syscall{Name: "set" + id, Run: whose.setter(1, func(ids []uint32) cred.IDChange { return cred.SetID(ids[0]) })},
+			Syscall{Name: "setre" + id, Run: whose.setter(2, func(ids []uint32) cred.IDChange { return cred.SetTwo(ids[0], ids[1]) })},
+			Syscall{Name: "setres" + id, Run: whose.setter(3, func(ids []uint32) cred.IDChange { return cred.SetThree(ids[0], ids[1], ids[2]) })},
 			Syscall{Name: "setfs" + id, Run: whose.setForFiles},
 		)
 	}
 	declare(Syscall{Name: "getgroups", Run: sysGetgroups}, Syscall{Name: "setgroups", Run: sysSetgroups})
 }
-
-// id is argument i as a uid_t or a gid_t.
-func (c *Call) id(i int) uint32 { return uint32(c.Args[i]) }
 
 // become ends a call that has worked out new credentials, or a refusal. Every step must work out the same.
 func (c *Call) become(next *cred.Credentials, err error) (uint64, error) {
@@ -34,15 +31,30 @@ func (c *Call) become(next *cred.Credentials, err error) (uint64, error) {
 	return 0, c.Thread.Become(&c.Ask, next)
 }
 
-type idKind bool
+type idKind cred.IDKind
 
-const userIDs, groupIDs idKind = false, true
+const userIDs, groupIDs = idKind(cred.UserIDs), idKind(cred.GroupIDs)
 
+// of returns the caller's, as its user namespace has them.
 func (kind idKind) of(c *Call) cred.IDs {
+	ids := c.Thread.Credentials.Get().User
 	if kind == groupIDs {
-		return c.Thread.Credentials.Get().Group
+		ids = c.Thread.Credentials.Get().Group
 	}
-	return c.Thread.Credentials.Get().User
+	return c.users().ShowIDs(cred.IDKind(kind), ids)
+}
+
+// setter is a call whose arguments are so many ids.
+func (kind idKind) setter(count int, change func(ids []uint32) cred.IDChange) handler {
+	return func(c *Call) (_ uint64, err error) {
+		ids := make([]uint32, count)
+		for i := range ids {
+			if ids[i], err = c.users().Take(cred.IDKind(kind), uint32(c.Args[i])); err != nil {
+				return 0, err
+			}
+		}
+		return kind.set(c, change(ids))
+	}
 }
 
 func (kind idKind) getThree(c *Call) (uint64, error) {
@@ -63,10 +75,11 @@ func (kind idKind) set(c *Call, change cred.IDChange) (uint64, error) {
 // setForFiles returns the old id, whether or not it refuses the new.
 func (kind idKind) setForFiles(c *Call) (_ uint64, err error) {
 	old := kind.of(c).FS
+	id, _ := c.users().Take(cred.IDKind(kind), uint32(c.Args[0]))
 	if kind == groupIDs {
-		_, err = kind.set(c, cred.SetFS(c.id(0)))
+		_, err = kind.set(c, cred.SetFS(id))
 	} else {
-		_, err = c.become(c.Thread.Credentials.ChangeFSUser(c.id(0)), nil)
+		_, err = c.become(c.Thread.Credentials.ChangeFSUser(id), nil)
 	}
 	return uint64(old), err
 }
@@ -76,7 +89,7 @@ func sysGetgroups(c *Call) (uint64, error) {
 	if room < 0 || room > 0 && room < len(groups) {
 		return 0, abi.EINVAL
 	} else if room > 0 && len(groups) > 0 {
-		c.Store(c.Args[1], groups)
+		c.Store(c.Args[1], c.users().ShowGroups(groups))
 	}
 	return uint64(len(groups)), nil
 }
@@ -87,7 +100,7 @@ func sysSetgroups(c *Call) (_ uint64, err error) {
 	next, count := newCredentials(c), uint32(c.Args[0])
 	switch {
 	case c.Ask.Begun():
-	case !c.Thread.Capable(abi.CAP_SETGID):
+	case !c.Thread.Credentials.MaySetGroups():
 		return 0, abi.EPERM
 	case count > abi.NGROUPS_MAX:
 		return 0, abi.EINVAL
@@ -95,6 +108,9 @@ func sysSetgroups(c *Call) (_ uint64, err error) {
 		groups := make([]uint32, count)
 		if count > 0 {
 			err = c.Load(c.Args[1], groups)
+		}
+		for i, id := range groups {
+			groups[i], _ = c.users().Take(cred.GroupIDs, id) // WithGroups refuses NoID
 		}
 		if err == nil {
 			*next, err = c.Thread.Credentials.WithGroups(groups)

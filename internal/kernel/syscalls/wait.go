@@ -91,7 +91,7 @@ func sysWaitid(c *Call) (uint64, error) {
 		if found.PID != 0 {
 			info = found.Info()
 		}
-		c.Mem.Write(c.Args[2], info.Bytes())
+		c.Mem.Write(c.Args[2], c.users().ShowSignal(info).Bytes())
 	}
 	return 0, err
 }

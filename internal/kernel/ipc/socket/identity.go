@@ -23,18 +23,30 @@ func Acting(pid int32, by *cred.Credentials) Identity { return Identity{pid, by.
 func Sending(pid int32, by *cred.Credentials) Identity { return Identity{pid, by.Real()} }
 
 // Claim reads the body of SCM_CREDENTIALS, and refuses what the sender is not and could not become.
-func Claim(body []byte, pid int32, by *cred.Credentials) (claim Identity, _ error) {
-	_, _ = binary.Decode(body, binary.LittleEndian, &claim)
+func Claim(body []byte, pid int32, by *cred.Credentials) (claim Identity, err error) {
+	claim = ParseIdentity(body)
+	claim.Owner, err = by.Users().TakeOwner(claim.Owner)
 	switch own := by.Get(); {
-	case len(body) != IdentitySize, claim.UID == cred.NoID, claim.GID == cred.NoID:
+	case err != nil, len(body) != IdentitySize, claim.UID == cred.NoID, claim.GID == cred.NoID:
 		return claim, abi.EINVAL
 	case claim.PID != pid && !by.Capable(abi.CAP_SYS_ADMIN),
-		!own.User.Has(claim.UID) && !by.Capable(abi.CAP_SETUID), !own.Group.Has(claim.GID) && !by.Capable(abi.CAP_SETGID):
+		!own.User.Has(claim.UID) && !by.CapableWithin(abi.CAP_SETUID), !own.Group.Has(claim.GID) && !by.CapableWithin(abi.CAP_SETGID):
 		return claim, abi.EPERM
 	case claim.PID <= 0:
 		return claim, abi.ESRCH
 	}
 	return claim, nil
+}
+
+// ParseIdentity is the reverse of Bytes.
+func ParseIdentity(b []byte) (id Identity) {
+	_, _ = binary.Decode(b, binary.LittleEndian, &id)
+	return id
+}
+
+// ShownIn returns it with the ids of a user namespace.
+func (id Identity) ShownIn(users *cred.UserNamespace) Identity {
+	return Identity{id.PID, users.ShowOwner(id.Owner)}
 }
 
 // Bytes lays it out for a guest.

@@ -124,13 +124,13 @@ func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
 	return caps.NewRoot(n, &slave{tty}, flags, "/dev/pts/"+strconv.Itoa(tty.number))
 }
 
-// NewMaster opens /dev/ptmx.
-func NewMaster(n *node.Node, flags, owner uint32) (caps.Ticket, error) {
+// NewMaster opens /dev/ptmx, for the devpts that has a device.
+func NewMaster(n *node.Node, flags, owner uint32, device uint64) (caps.Ticket, error) {
 	tty, err := newTerminal(n, owner)
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	tty.locked = true
+	tty.locked, tty.stat.Dev = true, device
 	return tty.openMaster(n, flags), nil
 }
 
@@ -193,6 +193,7 @@ type Open struct {
 	// Name is the session's terminal, for /dev/tty. If it is zero, Number counts.
 	Name    node.Name
 	Number  int
+	Device  uint64 // of the devpts that has the number
 	Flags   uint32
 	Session int32
 	// Adopt says that the caller leads a session that has no terminal, and wants one.
@@ -215,7 +216,7 @@ func (o Open) Serve(t *node.Task) (any, error) {
 		}
 		return nil, abi.ENXIO
 	}
-	if tty := s.numbered[o.Number]; tty != nil {
+	if tty := s.numbered[o.Number]; tty != nil && tty.stat.Dev == o.Device {
 		return o.open(t.Node, tty)
 	}
 	return nil, abi.ENOENT

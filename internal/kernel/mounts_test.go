@@ -1,0 +1,11 @@
+package kernel_test
+
+import "testing"
+
+// TestMounts is TestFiles for mounts and namespaces, none of which may outlive its job.
+func TestMounts(t *testing.T) {
+	t.Parallel()
+	for _, subject := range []string{"mounts", "namespaces"} {
+		eachCase(t, subject, 2, useFiles)
+	}
+}
