@@ -20,6 +20,14 @@ It costs three messages in 10 ms for each kernel that keeps changing names direc
 Folders below, such as the day's, pay nothing. A change of such a name now always needs the folder's home, as the first after each `stat` did before.
 No model in spec/ has it: a publication is a poll's answer that nobody asked for, on the same channel. `TestATopIsTrueWithoutAShard` compares both answers after random calls.
 
+| 16 kernels on 8 cores, three runs, directly in `/tmp` | before | after |
+|---|---|---|
+| 20 small compiles | 0.91 to 0.92 s | 0.80 to 0.96 s |
+| 60,000 files made and removed | 0.88 to 1.01 s | 0.97 to 1.32 s |
+| 3,000 directories made and removed | 1.25 to 1.29 s | 2.43 to 2.63 s |
+
+The guess that an allocation in each call was the second row's cost was wrong: with it that took 1.28 to 1.36 s.
+
 ## The second reading of the scrub of chunks
 The fix holds for what it was made for. Two holes were left, both found by reading and now closed:
 - A chunk that another program had removed counted as untouched. With over 256 chunks, and any chunk file that no log named yet, the look could pass over it too.

@@ -25,7 +25,7 @@ func (p *Path) Link(t *node.Task, to *Path) error {
 		if err := p.stopRelying(t.Node, p.addLink(t, to)); err != nil {
 			return err
 		}
-		to.notePublishable(false)
+		to.notePublishable(t.Node, false)
 	}
 	return to.publish(t)
 }

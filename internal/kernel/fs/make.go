@@ -77,7 +77,7 @@ func (p *Path) add(t *node.Task, file NewFile, hold bool) (Entry, error) {
 		if p.stopRelying(t.Node, err) != nil || old.exists() {
 			return old, err
 		}
-		p.notePublishable(file.Mode&abi.S_IFMT == abi.S_IFDIR)
+		p.notePublishable(t.Node, file.Mode&abi.S_IFMT == abi.S_IFDIR)
 	}
 	return Entry{}, p.publish(t)
 }

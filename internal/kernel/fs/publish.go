@@ -77,38 +77,31 @@ func (p *publisher) Serve(t *node.Task) (any, error) {
 	}
 }
 
-// A publication is what is left of a call once it has changed a name.
-type publication struct {
-	ofDirectory bool
-	done        bool
-	ask         node.Ask
-}
-
 // notePublishable is for a call that has changed the path's last name.
-func (p *Path) notePublishable(ofDirectory bool) {
-	if p.dir.isTop() && !p.isPublishing() {
-		p.progress().publication = &publication{ofDirectory: ofDirectory}
+func (p *Path) notePublishable(n *node.Node, ofDirectory bool) {
+	if !p.dir.isTop() {
+		return
 	}
-}
-
-func (p *Path) isPublishing() bool { return p.more != nil && p.more.publication != nil }
-
-// publish returns nil when the call may return, or else ErrWait.
-func (p *Path) publish(t *node.Task) error {
-	if !p.isPublishing() || p.more.publication.done {
-		return nil
-	}
-	n, own := t.Node, p.more.publication
 	later := allocate(&publishersPart.Of(n)[p.dir.node()])
-	if own.ask.Begun() || own.ofDirectory || n.Now() >= later.restEnds {
-		if err := askToPublish(t, &own.ask, Location{p.dir, p.name}); err != nil {
-			return err
-		}
-		later.restEnds = n.Now() + clockTick
+	if ofDirectory || n.Now() >= later.restEnds {
+		p.progress().publication = new(node.Ask)
 	} else if later.owed = (Location{p.dir, strings.Clone(p.name)}); !later.running {
 		later.running = true
 		n.Spawn(later)
 	}
-	own.done = true
-	return nil
+}
+
+// isPublishing reports that the call has nothing left to do but publish.
+func (p *Path) isPublishing() bool { return p.more != nil && p.more.publication != nil }
+
+// publish returns nil when the call may return, or else ErrWait.
+func (p *Path) publish(t *node.Task) error {
+	if !p.isPublishing() {
+		return nil
+	}
+	err := askToPublish(t, p.more.publication, Location{p.dir, p.name})
+	if err == nil {
+		publishersPart.Of(t.Node)[p.dir.node()].restEnds = t.Node.Now() + clockTick
+	}
+	return err
 }

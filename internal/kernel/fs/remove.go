@@ -9,7 +9,7 @@ import (
 func (p *Path) Remove(t *node.Task, isDir bool) error {
 	for !p.isPublishing() {
 		if err := p.stopRelying(t.Node, p.remove(t, isDir)); err == nil {
-			p.notePublishable(isDir)
+			p.notePublishable(t.Node, isDir)
 			break
 		} else if !p.stale(err) {
 			return err

@@ -42,15 +42,15 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 	for !p.isPublishing() && !to.isPublishing() {
 		if err := p.stopRelying(t.Node, p.rename(t, to, flags)); err == nil {
 			ofDirectory := p.more != nil && p.more.renamed != nil && p.more.renamed.OfDirectory
-			p.notePublishable(ofDirectory)
-			to.notePublishable(ofDirectory)
+			to.notePublishable(t.Node, ofDirectory)
+			p.notePublishable(t.Node, ofDirectory) // the old name has changed last
 			break
 		} else if !p.stale(err) {
 			return err
 		}
 		*to = NewPath(to.caller, to.dirfd, to.whole, to.flags)
 	}
-	return cmp.Or(to.publish(t), p.publish(t)) // the old name has changed last
+	return cmp.Or(to.publish(t), p.publish(t))
 }
 
 func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {

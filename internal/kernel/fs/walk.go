@@ -77,7 +77,7 @@ type progress struct {
 	removed     Entry    // under a loan
 	renamed     *renamed // once the names have changed
 	departure   *departure
-	publication *publication
+	publication *node.Ask
 	stamps      [2]node.Ask
 	linking     *linking
 	refused     error // a link, which only looks at the new name now
