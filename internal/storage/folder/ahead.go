@@ -135,6 +135,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 		dir.close()
 		err = s.copyIn(open)
 		for i, r := range open {
+			s.findGaps(r)
 			r.close()
 			if err == nil && r.err != nil && !isOutOfReach(r.err) {
 				err = fmt.Errorf("%s: %w", s.hostPath(path.Join(some[i].dir.path, some[i].Name)), r.err)
@@ -157,7 +158,7 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 			w.Stat.Mtime, w.Stat.Ctime = s.clock.toChip(r.version.Mtime), s.clock.toChip(r.version.Ctime)
 		}
 		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
-			s.giveContent(&w.Stat, r.entry)
+			r.giveContent(&w.Stat)
 			delete(w.dir.unfetched, w.Name)
 		}
 	}

@@ -136,9 +136,10 @@ func (s *server) restoreCopy(p place) {
 type reading struct {
 	file
 	entry             image.Entry
-	name              event // or zero
-	doubtful, written bool  // see judge
-	reused            bool  // from an earlier reading
+	gaps              []byte // see findGaps
+	name              event  // or zero
+	doubtful, written bool   // see judge
+	reused            bool   // from an earlier reading
 	err               error
 }
 

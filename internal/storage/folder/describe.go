@@ -1,12 +1,10 @@
 package folder
 
 import (
-	"errors"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -20,8 +18,7 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 		Foreign: st.uid != self().uid && !self().privileged,
 	}
 	if st.isRegular() {
-		const sector = 512
-		described.Holes = max(0, (st.size()+abi.BlockSize-1)/abi.BlockSize-(st.blocks*sector+abi.BlockSize-1)/abi.BlockSize)
+		described.Holes = st.holes()
 	}
 	if st.isSymlink() {
 		described.Target, err = readLink(dir, name)
@@ -39,32 +36,6 @@ func (s *server) describe(dir int, name string, st status) (_ foldermsg.Stat, er
 	}
 	described.Xattrs = image.MakeXattrs(values)
 	return described, err
-}
-
-// giveContent names a file's bytes. The gaps are found in their copy, since the file itself may have been written since.
-func (s *server) giveContent(st *foldermsg.Stat, e image.Entry) {
-	if st.Content, st.Size = e.Content, e.Size; st.Holes == 0 {
-		return
-	}
-	f, err := s.config.Contents.OpenCopy(e.Content)
-	if err != nil { // so all of it counts as data
-		return
-	}
-	defer f.Close()
-	var gaps []byte
-	for end, found := int64(0), 0; found < foldermsg.MostGaps; found++ {
-		start, err := f.Seek(end, unix.SEEK_HOLE)
-		if err != nil || start >= e.Size {
-			break
-		}
-		if end, err = f.Seek(start, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
-			end = e.Size
-		} else if err != nil {
-			break
-		}
-		gaps = foldermsg.AppendGap(gaps, start, end)
-	}
-	st.Gaps = foldermsg.Gaps(gaps)
 }
 
 // denied asks the host, since modes do not tell of ACLs, read-only mounts, or a file server that does not trust root.

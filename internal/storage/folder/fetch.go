@@ -65,7 +65,8 @@ func (s *server) answerFetch(ctx context.Context, q foldermsg.Fetch, r *reading)
 	answer, err := foldermsg.Fetched{Question: q.Question}, r.err
 	if err == nil {
 		answer.Stat, err = s.describe(r.fd, "", r.status)
-		s.giveContent(&answer.Stat, r.entry)
+		s.findGaps(r)
+		r.giveContent(&answer.Stat)
 	}
 	if err != nil && err != unix.ESTALE && err != unix.EACCES {
 		answer.Note = fmt.Sprintf("%s could not be read for the job: %v", s.hostPath(q.File.Path), err)
