@@ -99,6 +99,7 @@ func removeAbandonedLedgers(dir string) {
 		stem, isLog := strings.CutSuffix(filepath.Join(dir, e.Name()), ".log")
 		info, err := e.Info()
 		if isLog && err == nil && time.Since(info.ModTime()) > abandoned {
+			os.Remove(stem + ".witness") // a link that a server has left by dying in an unlink or a link
 			os.Remove(stem + ".term")
 			os.Remove(stem + ".log")
 		}
