@@ -78,6 +78,19 @@ There `echo more >>a; rm a` and `rm a` leave the same folder, and after the firs
 What stays silent is a file that the job has made and removed, on which there is no lease to be had, and whose other user `/proc` does not show. To the server that looks just like a private temporary file,
 which must outlast a fault with status 0. There is no lease to trust on NFS and FUSE, on a file that its owner may not read, or under `flock` and `fcntl` locks at once.
 
+### A removal by the host before the Hold
+A kernel tells of an open after up to 50 ms. If the host had removed the file by then, the Hold failed in silence, and the job never saw what a program of the host's went on to write.
+
+| option | why, or why not |
+|---|---|
+| Have each open wait for its Hold | Exact, but a round trip to the host for each cached header. Not built |
+| 125 for each Hold that fails | It fails a compiler beside an editor that saves by rename |
+| Drop `IN_EXCL_UNLINK` | The removed file's events come under the name of its successor |
+| **Keep a descriptor of what inotify shows open, then search `/proc`** | Chosen. Either gives the file itself, so nothing that was written is missed |
+| **125 if both fail and the name's first event was a write** | Chosen, for `echo more >>a; rm a`. An editor's first event is a rename |
+
+The manual has what is still missed.
+
 ## The manual's other limits
 | limit | verdict |
 |---|---|

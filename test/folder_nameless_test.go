@@ -113,3 +113,20 @@ func TestAnotherUsersRemovedFileDoesNotOutlastItsServerInSilence(t *testing.T) {
 	cmd := exec.CommandContext(within(t, 1), "setpriv", "--reuid", "4321", "--regid", "4321", "--clear-groups", "sh", "-ec", script)
 	begin(t, in(dir, cmd)).ends(125, "both had a file open", dir+"/p/a")
 }
+
+// No output tells the host of the job's open, so the server hears of that only after the removal.
+func TestTheHostRemovesAFileThatAJobHasJustOpened(t *testing.T) {
+	t.Parallel()
+	dir := folderWith(t, "echo 1 | tee a b")
+	host := begin(t, in(dir, exec.CommandContext(within(t, 1), "sh", "-ec", `exec 3<a; echo open
+		until [ -e opened ]; do :; done; rm a; echo new >c; mv c b
+		read x; echo 2 >>/dev/fd/3`)))
+	host.await("open")
+	sh := localMachine(t).shell(t, "--dir", dir)
+	sh.enter("exec 4<a 5<b; : >opened; while [ -e a ]; do :; done\n")
+	expect(t, "the file", sh.do("cat <&4"), "1\n")
+	host.enter("\n")
+	host.ends(0)
+	expect(t, "the removed file, and the replaced one", sh.do("cat <&4; cat <&5"), "2\n1\n")
+	sh.exits(0)
+}

@@ -159,6 +159,7 @@ type holder struct {
 	files  []node.Name
 
 	question *question
+	reads    node.Round
 	done     bool
 }
 
@@ -184,6 +185,14 @@ func (h *holder) Serve(t *node.Task) (any, error) {
 	}
 	if err := h.question.wait(t); err == node.ErrWait {
 		return nil, err
+	}
+	if held, _ := h.question.answer.(foldermsg.Held); len(held.Lost) > 0 {
+		if err := gatherReads(t, f, &h.reads); err == node.ErrWait {
+			return nil, err
+		}
+		for _, file := range held.Lost {
+			g.blameLost(f, fileOf(file))
+		}
 	}
 	h.done, f.holders = true, slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	g.changed.WakeAll()

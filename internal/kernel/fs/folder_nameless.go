@@ -118,6 +118,23 @@ func (g *gateway) blameIfShared(f *folder, name node.Name, uses ...mountRead) {
 	if file == nil || !file.mayBeShared() {
 		return
 	}
+	for _, use := range uses {
+		g.report(use.Mount, fmt.Sprintf("the job and a program on the host may have both had a file open, %q, that lost its name and then the folder's server: "+
+			"neither has seen what the other wrote there since", g.lastPath(f, file)), "")
+	}
+}
+
+// blameLost is for a file of Held.Lost.
+func (g *gateway) blameLost(f *folder, name node.Name) {
+	if file := g.files.Look(name); file != nil && !file.removed {
+		for _, open := range file.opens {
+			g.report(open.Mount, fmt.Sprintf("the host wrote to %q and took it away just as the job opened it: the job has not seen those bytes", g.lastPath(f, file)), "")
+		}
+	}
+}
+
+// lastPath names a file for the user, although it may have lost its name.
+func (g *gateway) lastPath(f *folder, file *hostFile) string {
 	at := file.sharing.lastName
 	if len(file.names) > 0 {
 		at = file.names[0]
@@ -126,10 +143,7 @@ func (g *gateway) blameIfShared(f *folder, name node.Name, uses ...mountRead) {
 	if err == abi.ENOENT {
 		below = path.Join("...", at.Name)
 	}
-	for _, use := range uses {
-		g.report(use.Mount, fmt.Sprintf("the job and a program on the host may have both had a file open, %q, that lost its name and then the folder's server: "+
-			"neither has seen what the other wrote there since", path.Join(f.path, below)), "")
-	}
+	return path.Join(f.path, below)
 }
 
 // A rollCall ends a catchUp. It finds the open files that have left the folder, and that the new server has no way to.

@@ -170,7 +170,7 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Kept:
 		g.takeKept(n, f, m.Files)
 	case foldermsg.Held:
-		f.answer(m.Question, 0, nil)
+		f.answer(m.Question, 0, m)
 	case foldermsg.Located:
 		f.answer(m.Question, m.Errno, m)
 	case foldermsg.Locked:

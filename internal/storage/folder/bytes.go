@@ -21,7 +21,7 @@ func (a *attempt) changeBytes() error {
 	defer p.close()
 	fd, held := a.handles.get(a.File.Handle)
 	if !held && a.File.Path == "" { // its Hold may be yet to come
-		fd, held = a.handles.reported.get(a.expected(a.File).ID)
+		fd, held = a.findDeparted(a.expected(a.File).ID)
 	}
 	var f file
 	switch {

@@ -23,9 +23,10 @@ type handles struct {
 	open map[foldermsg.Handle]*heldFile
 	// mapped counts those of open that guests have mapped.
 	mapped map[foldermsg.FileID]int
-	// reported are as in departed.go.
-	reported generations[foldermsg.FileID]
-	agedAt   time.Time
+	// These are as in departed.go.
+	departures departures
+	reported   generations[foldermsg.FileID]
+	agedAt     time.Time
 }
 
 // A heldFile is one that a guest has open.
@@ -52,6 +53,7 @@ func (h *handles) close() {
 	}
 	h.generations.close()
 	h.reported.close()
+	h.departures = departures{}
 }
 
 // generations has two of descriptors, and closes the older one when the newer is full.

@@ -20,14 +20,17 @@ func (s *server) hold(m foldermsg.Hold) {
 	for _, handle := range m.Closed {
 		s.handles.release(handle)
 	}
+	answer := foldermsg.Held{Question: m.Question}
 	for _, target := range m.Open {
 		f, _, err := s.findOpened(target)
 		if err == nil {
 			s.handles.hold(target.Handle, f, slices.Contains(m.Mapped, target.Handle))
 			f.close()
+		} else if s.handles.departures.isUnseen(s.expected(target).ID) {
+			answer.Lost = append(answer.Lost, target.Handle)
 		}
 	}
-	s.sendLater(foldermsg.Held{Question: m.Question})
+	s.sendLater(answer)
 }
 
 func (h *handles) hold(handle foldermsg.Handle, f file, mapped bool) {

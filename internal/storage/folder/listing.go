@@ -196,6 +196,7 @@ func (s *server) compare(d *directory, dir file, sc scope) (l foldermsg.Listing,
 		d.lost = false
 		for name := range d.told {
 			if _, there := slices.BinarySearch(names, name); !there {
+				s.handles.departures.note(d, name, false)
 				l.Gone = append(l.Gone, name)
 			}
 		}
@@ -217,6 +218,9 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		return e, false, unix.EINVAL
 	}
 	st, err := s.systems.stat(dir.fd, name)
+	if d.told[name].id != s.chipID(st) {
+		s.handles.departures.note(d, name, false)
+	}
 	if err != nil {
 		return e, false, err
 	}
@@ -232,11 +236,13 @@ func (s *server) compareName(d *directory, dir file, name string, sc scope) (e f
 		s.restoreCopy(place{dir: dir, name: name, found: st})
 	}
 	if !sc.all && d.told[name] == s.summarize(st) {
+		s.handles.departures.noteSeen(s.chipID(st))
 		return e, false, nil
 	}
 	if st.isRegular() && (d.whole || len(sc.names) > 0) && d.told[name] != s.summarize(st) && s.keepReported(place{dir: dir, name: name, found: st}) == unix.ESTALE {
 		return s.compareName(d, dir, name, sc)
 	}
+	s.handles.departures.noteSeen(s.chipID(st))
 	e.Name = name
 	e.Stat, err = s.describe(dir.fd, name, st)
 	if st.isRegular() && s.guard.checkChange(dir, name, st) != nil { // so that the job's open fails, and not a later write

@@ -90,7 +90,12 @@ func (s *server) reportEvents(ctx context.Context) error { return s.report(ctx, 
 // eventLooks takes the events until now, and returns where to look for them.
 func (s *server) eventLooks() []look {
 	s.noteMounts()
-	events, overflowed := s.watcher.take()
+	events, written, overflowed := s.watcher.take()
+	for e, is := range written {
+		if d := s.dirs[e.dir]; d != nil && is {
+			s.handles.departures.note(d, e.name, true)
+		}
+	}
 	var looks []look
 	if len(events) > 0 { // a change with no event may have come before them
 		const few = 32
@@ -237,6 +242,7 @@ func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
 	if err := s.ageReported(ctx); err != nil {
 		return err
 	}
+	s.keepOpened()
 	return s.reportNameless(ctx)
 }
 

@@ -75,11 +75,6 @@ func shownPath(f file) string {
 // isShownInProc reports whether another process that this one may inspect has a file open or mapped, at a path with some ending.
 // It goes by that first, since any other file may be on a mount that hangs.
 func isShownInProc(id foldermsg.FileID, ending string) bool {
-	isFile := func(link string) bool {
-		var st unix.Stat_t
-		target, _ := os.Readlink(link) // or else it has been closed
-		return strings.HasSuffix(target, ending) && unix.Stat(link, &st) == nil && st.Ino == id.Inode
-	}
 	number := []byte(" " + strconv.FormatUint(id.Inode, 10) + " ")
 	me, _ := filepath.EvalSymlinks("/proc/self")
 	processes, _ := filepath.Glob("/proc/[0-9]*")
@@ -93,8 +88,17 @@ func isShownInProc(id foldermsg.FileID, ending string) bool {
 				return true
 			}
 		}
-		links, _ := filepath.Glob(process + "/fd/*")
-		return slices.ContainsFunc(links, isFile)
+		return len(descriptorsIn(process, id, ending)) > 0
+	})
+}
+
+// descriptorsIn returns the links in /proc by which the processes that match a pattern have such a file open.
+func descriptorsIn(processes string, id foldermsg.FileID, ending string) []string {
+	links, _ := filepath.Glob(processes + "/fd/*")
+	return slices.DeleteFunc(links, func(link string) bool {
+		var st unix.Stat_t
+		target, _ := os.Readlink(link) // or else it has been closed
+		return !strings.HasSuffix(target, ending) || unix.Stat(link, &st) != nil || st.Ino != id.Inode
 	})
 }
 

@@ -32,7 +32,9 @@ type watcher struct {
 	pending map[event]int              // the rank of each one's latest occurrence
 	count   int                        // of all events so far
 	// opens counts how often each file is open, and so may be mapped. It is not exact, since Linux merges equal events.
-	opens      map[event]int
+	opens map[event]int
+	// written says of a pending name whether the file that had it at first was written there.
+	written    map[event]bool
 	overflowed bool
 	buf        []byte
 }
@@ -47,7 +49,7 @@ type event struct {
 const mostEvents = 1 << 16
 
 func newWatcher() *watcher {
-	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}}
+	w := &watcher{ready: make(chan struct{}, 1), dirs: map[int32]foldermsg.FileID{}, pending: map[event]int{}, opens: map[event]int{}, written: map[event]bool{}}
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w
@@ -147,7 +149,7 @@ func (w *watcher) openFiles(most int) []event {
 
 // take returns the events of all that has happened until now, each once, in the order of their latest occurrences.
 // overflowed says that some are missing.
-func (w *watcher) take() (events []event, overflowed bool) {
+func (w *watcher) take() (events []event, written map[event]bool, overflowed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.file != nil {
@@ -156,9 +158,10 @@ func (w *watcher) take() (events []event, overflowed bool) {
 	if len(w.pending) > 0 {
 		events = slices.SortedFunc(maps.Keys(w.pending), func(a, b event) int { return w.pending[a] - w.pending[b] })
 		w.pending = map[event]int{}
+		written, w.written = w.written, map[event]bool{}
 	}
 	overflowed, w.overflowed = w.overflowed, false
-	return events, overflowed
+	return events, written, overflowed
 }
 
 func (w *watcher) readLocked() {
@@ -202,6 +205,9 @@ func (w *watcher) noteLocked(watch int32, mask uint32, name string) {
 	}
 	if known && !w.overflowed && mask&(unix.IN_OPEN|unix.IN_CLOSE_NOWRITE) == 0 {
 		w.pending[e] = rank
+		if _, decided := w.written[e]; !decided && mask&(unix.IN_MODIFY|unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0 {
+			w.written[e] = mask&unix.IN_MODIFY != 0
+		}
 	}
 	if mask&unix.IN_IGNORED != 0 {
 		delete(w.dirs, watch)

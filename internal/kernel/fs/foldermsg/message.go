@@ -177,7 +177,11 @@ type Hold struct {
 }
 
 // Held answers Hold.
-type Held struct{ Question uint64 }
+type Held struct {
+	Question uint64
+	// Lost are those that the host has written and then taken away, before the server could see what it wrote.
+	Lost []Handle
+}
 
 // Locate asks what has become of a file that is held.
 type Locate struct {
