@@ -1,8 +1,13 @@
 package test
 
 import (
+	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
+
+	"rookery/internal/harness/need"
+	"rookery/internal/harness/seeds"
 )
 
 // mounting begins a script that mounts, in an image that has no mount(8).
@@ -43,4 +48,21 @@ func TestEmulatorMountsOnlyForItself(t *testing.T) {
 	t.Parallel()
 	program := compile(t, crossCompiler, "testdata/sandbox.c")
 	expect(t, "a sandbox", emulate(t, nil, "rookery-riscv64", "mkdir root data; echo text >data/file; $Q "+program+"; find root data"), "text\nroot\ndata\ndata/file\n")
+}
+
+func TestRandomMountsDoAsOnLinux(t *testing.T) {
+	t.Parallel()
+	need.Root(t)
+	const source = "testdata/random_mounts.c"
+	first, count := seeds.Span(1, 6)
+	args := []string{fmt.Sprint(first), fmt.Sprint(count)}
+	linux := exec.CommandContext(within(t, 1), compile(t, "gcc", source), args...)
+	linux.Dir = t.TempDir()
+	chip := rookery(t).Command(within(t, 1), append([]string{"run", "--kernels", "4", "--cwd", "/tmp", compile(t, crossCompiler, source)}, args...)...)
+	want, got := strings.Split(run(t, linux), "\n"), strings.Split(run(t, chip), "\n")
+	for i := range min(len(got), len(want)) { // each ends with an empty line
+		if got[i] != want[i] {
+			t.Fatalf("after\n%s\nthe chip printed %q, and Linux %q", strings.Join(want[max(0, i-40):i], "\n"), got[i], want[i])
+		}
+	}
 }

@@ -23,8 +23,8 @@ type MountCall struct {
 	beneath  []int32
 	examined int
 	ascent   ascent
-	// removed says whether the target has been, once that is known.
-	removed        *bool
+	// origin and finder are for requireInTree.
+	origin         rootNamer
 	finder         finder
 	system, change node.Ask
 }
@@ -102,19 +102,33 @@ func (m *MountCall) hold(t *node.Task, which int) error {
 	return err
 }
 
-// holdPoint is hold for the target, which must still have its name.
-func (m *MountCall) holdPoint(t *node.Task, on *station) error {
-	if m.removed == nil && on.IsDir {
-		_, removed, err := m.finder.parent(t, on.table, on.Ref)
-		if err == node.ErrWait {
-			return err
-		}
-		m.removed = &removed
-	}
-	if kind := m.paths[theTarget].found.Type; on.IsDir && *m.removed || kind == foreign || kind == abi.S_IFLNK && on.Volume.Kind == Proc {
-		return abi.ENOENT
+// holdPoint is hold for the target.
+func (m *MountCall) holdPoint(t *node.Task) error {
+	if err := m.requireInTree(t, theTarget); err != nil {
+		return err
 	}
 	return m.hold(t, theTarget)
+}
+
+// requireInTree refuses to mount on a file that has no name, or whose own mount has been taken away.
+func (m *MountCall) requireInTree(t *node.Task, which int) error {
+	p := m.paths[which]
+	return p.checks().file.of(func() (err error) {
+		on, removed := p.mounts.found, false
+		switch on.descend(); {
+		case p.found.Type == foreign, p.found.Type == abi.S_IFLNK && on.Volume.Kind == Proc, !on.table.isWithin(on.mount, on.table.Root):
+			return abi.ENOENT
+		case on.isMountRoot():
+			err = m.origin.step(t, &on)
+			removed = m.origin.removed
+		case on.IsDir:
+			_, removed, err = m.finder.parent(t, on.table, on.Ref)
+		}
+		if removed && err == nil {
+			return abi.ENOENT
+		}
+		return err
+	})
 }
 
 // Mount is mount.
@@ -139,12 +153,12 @@ func (m *MountCall) planNew(t *node.Task, on *station) (mountEdit, error) {
 	if err != nil {
 		return nil, err
 	}
-	return addMount{made, m.targetOf(on)}, m.holdPoint(t, on)
+	return addMount{made, m.targetOf(on)}, m.holdPoint(t)
 }
 
 func (m *MountCall) planRemount(t *node.Task, on *station) (mountEdit, error) {
 	e := remount{Mount: m.mountAt(on), Flags: m.Flags & restrictions, OfSystem: m.Flags&abi.MS_BIND == 0, By: m.Caller.Credentials}
-	if e.Mount == 0 {
+	if e.ReadOnly = m.Flags&abi.MS_RDONLY != 0; e.Mount == 0 {
 		return nil, abi.EINVAL
 	}
 	err := e.permit(on.mount)
@@ -173,14 +187,16 @@ func (m *MountCall) planMove(t *node.Task, on *station) (mountEdit, error) {
 	from, err := m.walkSource(t)
 	if err != nil {
 		return nil, err
+	} else if !from.isMountRoot() || m.targetOf(from).Mount == 0 || !from.table.isWithin(from.mount, from.table.Root) {
+		return nil, abi.EINVAL
 	}
-	return moveMount{m.mountAt(from), m.targetOf(on)}, m.holdPoint(t, on)
+	return moveMount{m.mountAt(from), m.targetOf(on)}, m.holdPoint(t)
 }
 
 func (m *MountCall) planBind(t *node.Task, on *station) (mountEdit, error) {
 	from, err := m.walkSource(t)
 	if err == nil {
-		err = m.holdPoint(t, on)
+		err = m.holdPoint(t)
 	}
 	switch source := m.paths[theSource]; {
 	case err != nil:
@@ -213,7 +229,10 @@ func (m *MountCall) planBind(t *node.Task, on *station) (mountEdit, error) {
 // Unmount is umount2.
 func (m *MountCall) Unmount(t *node.Task) error {
 	return m.run(t, count(m.Flags&abi.UMOUNT_NOFOLLOW != 0)*abi.AT_SYMLINK_NOFOLLOW, func(_ *node.Task, on *station) (mountEdit, error) {
-		on.descend()
+		if on.descend(); m.Flags&abi.MNT_DETACH == 0 && on.sameMount(&m.paths[theTarget].mounts.root.station) && !on.mount.Pinned {
+			// As on Linux, to unmount one's own root is to make it read-only.
+			return remount{Mount: m.mountAt(on), Flags: on.mount.Flags, OfSystem: true, ReadOnly: true, By: m.Caller.Credentials}, nil
+		}
 		return unmount{m.mountAt(on), m.Flags&abi.MNT_DETACH != 0}, nil
 	})
 }
@@ -221,11 +240,16 @@ func (m *MountCall) Unmount(t *node.Task) error {
 // PivotRoot is pivot_root, whose new root is the Target.
 func (m *MountCall) PivotRoot(t *node.Task) error {
 	return m.run(t, 0, func(t *node.Task, next *station) (mountEdit, error) {
+		if !next.IsDir {
+			return nil, abi.ENOTDIR
+		}
 		old, err := m.walk(t, theSource, 0)
 		if err != nil {
 			return nil, err
-		} else if !next.IsDir || !old.IsDir {
+		} else if !old.IsDir {
 			return nil, abi.ENOTDIR
+		} else if err := m.requireInTree(t, theSource); err != nil {
+			return nil, err
 		}
 		return pivotRoot{m.targetOf(&m.paths[theTarget].mounts.root.station), m.targetOf(next), m.targetOf(old)}, m.hold(t, theSource)
 	})

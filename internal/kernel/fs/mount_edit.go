@@ -118,13 +118,13 @@ func (e moveMount) apply(tb *mountTable) (none mountsInUse, _ error) {
 	return none, nil
 }
 
-// remount sets a mount's restrictions. With OfSystem it is also for those that share its file system.
+// remount sets a mount's restrictions. With OfSystem it also makes its file system ReadOnly or not, for all the mounts that share that.
 type remount struct {
-	Mount    int32
-	Flags    uint32
-	OfSystem bool
-	Options  string // or "", to keep them
-	By       *cred.Credentials
+	Mount              int32
+	Flags              uint32
+	OfSystem, ReadOnly bool
+	Options            string // or "", to keep them
+	By                 *cred.Credentials
 }
 
 func (e remount) apply(tb *mountTable) (forbidden mountsInUse, _ error) {
@@ -134,14 +134,13 @@ func (e remount) apply(tb *mountTable) (forbidden mountsInUse, _ error) {
 	} else if err := e.permit(m); err != nil {
 		return forbidden, err
 	}
-	readOnly := e.Flags&abi.MS_RDONLY != 0
 	for _, other := range tb.Mounts {
 		shares := e.OfSystem && other.System.First == m.System.First && other.Root.Volume == m.Root.Volume
-		if readOnly && (shares || other == m) && other.inForce()&abi.MS_RDONLY == 0 {
+		if e.ReadOnly && (shares || other == m) && other.inForce()&abi.MS_RDONLY == 0 {
 			forbidden.Written = append(forbidden.Written, other.ID)
 		}
 		if shares {
-			other.System.ReadOnly, other.System.Options = readOnly, cmp.Or(e.Options, other.System.Options)
+			other.System.ReadOnly, other.System.Options = e.ReadOnly, cmp.Or(e.Options, other.System.Options)
 		}
 	}
 	m.Flags = e.Flags

@@ -68,6 +68,7 @@ type tableNamer struct {
 	entered    bool
 	root, from settling
 	namer      stationNamer
+	origin     rootNamer
 }
 
 // useTable has the Namer go by a table if it must, for a process and a file that was reached through a mount.
@@ -85,8 +86,13 @@ func (m *Namer) pathByTable(t *node.Task, file site) (string, error) {
 	if err := by.from.step(t, &by.context, mark{by.mount, file, by.entered}); err != nil {
 		return "", err
 	}
+	if by.from.isMountRoot() {
+		if err := by.origin.step(t, &by.from.station); err != nil {
+			return "", err
+		}
+	}
 	path, err := by.namer.step(t, &by.from.station, &by.root.station)
-	m.removed = m.removed || by.namer.removed
+	m.removed = m.removed || by.namer.removed || by.origin.removed
 	return path, err
 }
 
@@ -101,12 +107,11 @@ type Mounted struct {
 
 // A MountLister lists the mounts that a process can reach. Its zero value is ready.
 type MountLister struct {
-	root        settling
-	next        int
-	point, from stationNamer
-	file        *opened // the root of the next, if that is no directory
-	locator     locator
-	list        []Mounted
+	root   settling
+	next   int
+	point  stationNamer
+	origin rootNamer
+	list   []Mounted
 }
 
 // Step has no error but ErrWait.
@@ -126,37 +131,54 @@ func (l *MountLister) Step(t *node.Task, c *Context) ([]Mounted, error) {
 		path, err := l.point.step(t, &station{tb, m, m.Root}, &l.root.station)
 		if err == node.ErrWait {
 			return nil, err
-		} else if err != nil || !l.point.reached || l.point.removed {
+		} else if err != nil || !l.point.reached || l.point.removed || !tb.isWithin(m, tb.Root) {
 			continue
 		}
-		root, err := l.rootOf(t, m)
-		if err == node.ErrWait {
+		if err := l.origin.step(t, &station{tb, m, m.Root}); err != nil {
 			return nil, err
 		}
-		l.list = append(l.list, m.line(root, path))
+		l.list = append(l.list, m.line(l.origin.path, path))
 	}
 	return l.list, nil
 }
 
-func (l *MountLister) rootOf(t *node.Task, m *mount) (string, error) {
+// A rootNamer finds where the root of a mount now is in its file system, once. Its zero value is ready.
+type rootNamer struct {
+	path    string
+	removed bool
+
+	file    *opened // if it is no directory
+	locator locator
+	namer   stationNamer
+}
+
+// step has no error but ErrWait.
+func (r *rootNamer) step(t *node.Task, at *station) error {
+	m := at.mount
 	if m.Root.Volume.Kind == Namespaces {
-		return namespaceText(m.Root.Ref), nil
+		r.path = namespaceText(m.Root.Ref)
 	}
-	whole := station{l.root.table, &mount{Root: site{Ref: m.Root.Volume.systemTop()}}, m.Root}
+	if r.path != "" {
+		return nil
+	}
+	whole := station{at.table, &mount{Root: site{Ref: m.Root.Volume.systemTop()}}, m.Root}
 	if !m.Root.IsDir {
-		if l.file == nil {
-			l.file = &opened{Node: Node{Ref: m.Root.Ref, Type: m.RootType}, Dir: m.Root.At.Dir, Name: m.Root.At.Name, Since: m.Since}
+		if r.file == nil {
+			r.file = &opened{Node: Node{Ref: m.Root.Ref, Type: m.RootType}, Dir: m.Root.At.Dir, Name: m.Root.At.Name, Since: m.Since}
 		}
-		if err := l.locator.step(t, l.file); err == node.ErrWait {
-			return "", err
+		if err := r.locator.step(t, r.file); err == node.ErrWait {
+			return err
 		}
-		whole.At = Location{l.file.Dir, l.file.Name}
+		whole.At = Location{r.file.Dir, r.file.Name}
 	}
-	path, err := l.from.step(t, &whole, &station{whole.table, whole.mount, whole.mount.Root})
-	if err != nil || l.from.removed || l.locator.lost {
-		path += "//deleted"
+	path, err := r.namer.step(t, &whole, &station{whole.table, whole.mount, whole.mount.Root})
+	if err == node.ErrWait {
+		return err
 	}
-	return path, err
+	if r.path, r.removed = path, err != nil || r.namer.removed || r.locator.lost; r.removed {
+		r.path += "//deleted"
+	}
+	return nil
 }
 
 func (m *mount) line(root, path string) Mounted {

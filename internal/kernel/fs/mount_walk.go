@@ -354,17 +354,18 @@ func (p *Path) sharesMount(to *Path, fromFound bool) bool {
 	return !slices.ContainsFunc(stations, func(s *station) bool { return !s.mount.Given })
 }
 
-// isMountPoint reports whether a guest has mounted something on the last name, in this namespace. It may return ErrWait.
-func (p *Path) isMountPoint(t *node.Task) (bool, error) {
+// isMountPoint reports whether a guest has mounted something on the last name, in this namespace. It looks among the
+// directories that are covered, among the other files, or both. It may return ErrWait.
+func (p *Path) isMountPoint(t *node.Task, directories, others bool) (bool, error) {
 	if p.mounts == nil {
 		return false, nil
 	}
-	tb := p.mounts.dir.table
-	for _, m := range tb.Mounts {
-		if m.Parent == 0 || m.Point.At.Name != p.name || m.Point.At.Dir != p.dir {
-			continue
-		} else if found, err := p.lookAtLast(t); err != nil || found.Type != 0 && found.Ref == m.Point.Ref {
-			return err == nil, err
+	for _, m := range p.mounts.dir.table.Mounts {
+		point := &m.Point
+		if point.IsDir && directories && point.Volume == p.dir.Volume || !point.IsDir && others && point.At == (Location{p.dir, p.name}) {
+			if found, err := p.lookAtLast(t); err != nil || found.Type != 0 && found.Ref == point.Ref {
+				return err == nil, err
+			}
 		}
 	}
 	return false, nil

@@ -34,9 +34,9 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 	if !p.dir.Volume.writable() || p.tooLong() || p.rest != "" && !isDir {
 		return p.refuseUnlink(t, isDir)
 	}
-	if covered, err := p.isMountPoint(t); err != nil {
+	if covered, err := p.isMountPoint(t, isDir, !isDir); err != nil {
 		return err
-	} else if covered && isDir == (p.checks().removed.Type == abi.S_IFDIR) {
+	} else if covered {
 		return abi.EBUSY
 	}
 	tellHostFiles(t.Node, p.dir.Volume)

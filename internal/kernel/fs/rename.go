@@ -79,7 +79,7 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 		return cmp.Or[error](err, abi.ENAMETOOLONG)
 	}
 	for _, side := range [...]*Path{p, to} {
-		if covered, err := side.isMountPoint(t); err != nil {
+		if covered, err := side.isMountPoint(t, true, true); err != nil {
 			return err
 		} else if covered {
 			return p.renameMountPoint(t, to, flags)

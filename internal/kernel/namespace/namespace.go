@@ -225,13 +225,12 @@ type keeper struct {
 	id ID
 }
 
-func (k *keeper) Close(t *node.Task, _ *caps.Call) error {
-	last := Look(t.Node, k.id).End
-	if last == nil {
-		last = end{k.id}
+func (k *keeper) Close(t *node.Task, c *caps.Call) error {
+	var last node.Request = end{k.id}
+	if r := Look(t.Node, k.id); r != nil && r.End != nil {
+		last = r.End
 	}
-	t.Node.Spawn(last)
-	return nil
+	return c.Ask.Do(t, t.Node.ID, last)
 }
 
 type end struct{ ID ID }
