@@ -52,7 +52,7 @@ func TestEmulatorMountsOnlyForItself(t *testing.T) {
 
 func TestRandomMountsDoAsOnLinux(t *testing.T) {
 	t.Parallel()
-	need.Root(t)
+	need.Root(t, "to mount")
 	const source = "testdata/random_mounts.c"
 	first, count := seeds.Span(1, 6)
 	args := []string{fmt.Sprint(first), fmt.Sprint(count)}

@@ -4,6 +4,8 @@
 
 #include <dirent.h>
 #include <linux/openat2.h>
+#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/inotify.h>
 #include <sys/sysmacros.h>
 
@@ -420,6 +422,53 @@ MOUNT_CASE(mount_is_seen_at_once_on_every_cpu) { mount_before_watchers(); }
 
 /* The reference would have to mount in the host's own namespace. */
 CHIP_CASE(job_mounts_in_its_first_namespace) { mount_before_watchers(); }
+
+static int events_of(int fd, int wanted, int timeout) {
+    struct pollfd file = {fd, wanted, 0};
+    OK(poll(&file, 1, timeout));
+    return file.revents;
+}
+
+static int watch(int epoll, int fd, int events) { return epoll_ctl(epoll, EPOLL_CTL_ADD, fd, &(struct epoll_event){.events = events}); }
+
+CASE(epoll_takes_the_files_of_the_machine_and_few_of_a_process) {
+    const char *taken[] = {"/proc/meminfo", "/proc/net/tcp", "/proc/sys/kernel/hostname", "/proc/mounts", "/proc/self/mountinfo"};
+    const char *refused[] = {"/proc", "/proc/sys/kernel", "/proc/self/status", "/proc/self/maps", "/proc/self/ns/mnt", "/sys/devices"};
+    int epoll = OK(epoll_create1(0)), online = OK(open("/sys/devices/system/cpu/online", O_RDONLY));
+    for (int i = 0; i < COUNT(taken); i++) OK(watch(epoll, OK(open(taken[i], O_RDONLY)), EPOLLIN));
+    for (int i = 0; i < COUNT(refused); i++) CHECK_ERR(watch(epoll, OK(open(refused[i], O_RDONLY)), EPOLLIN), EPERM);
+    OK(watch(epoll, online, EPOLLIN));
+    on_cpu(1);
+    CHECK_EQ(epoll_wait(epoll, (struct epoll_event[8]){{0}}, 8, 0), COUNT(taken) + 1);
+    OK(read(online, (char[64]){0}, 64));
+    CHECK_EQ(events_of(online, POLLIN | POLLOUT | POLLPRI, 0), POLLIN | POLLOUT);
+}
+
+static void poll_for_mounts(void) {
+    struct epoll_event event;
+    OK(mkdir("m", 0755));
+    on_cpu(2);
+    int fd = OK(open("/proc/self/mountinfo", O_RDONLY)), epoll = OK(epoll_create1(0));
+    OK(watch(epoll, OK(open("/proc/mounts", O_RDONLY)), EPOLLIN | EPOLLET));
+    CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 1);
+    CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 0);
+    CHECK_EQ(events_of(fd, POLLIN | POLLOUT | POLLPRI, 0), POLLIN);
+    pid_t mounter = CHILD(3, sleep_ms(10), TMPFS("m", 0, NULL));
+    on_cpu(4);
+    CHECK_EQ(events_of(fd, POLLPRI, -1), POLLPRI | POLLERR);
+    CHECK_EQ(events_of(fd, POLLPRI, 0), 0);
+    EXITS(mounter, 0);
+    CHECK_EQ(events_of(epoll, POLLIN, 0), POLLIN);
+    CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 1);
+    CHECK_EQ(epoll_wait(epoll, &event, 1, 0), 0);
+    OK(umount("m"));
+    CHECK_EQ(events_of(fd, 0, 0), POLLERR);
+    CHECK_EQ(events_of(OK(open("/proc/mounts", O_RDONLY)), POLLPRI, 0), 0);
+    CHECK(epoll_wait(epoll, &event, 1, 0) == 1 && event.events == (EPOLLIN | EPOLLERR));
+}
+
+MOUNT_CASE(poll_tells_of_each_change_once) { poll_for_mounts(); }
+CHIP_CASE(poll_tells_of_the_first_mount_of_a_job) { poll_for_mounts(); }
 
 MOUNT_CASE(mounts_that_race_all_take_effect) {
     pid_t racers[4];

@@ -163,9 +163,15 @@ type Fetcher interface {
 
 // A Relay is a Poller of whose readiness a part may be known only on other kernels.
 type Relay interface {
-	// Parts returns POLLIN or POLLOUT, and the parts that tell it in the file's place. It returns no event while the
+	// Parts returns some events, and the parts that tell them in the file's place. It returns no event while the
 	// file's own Poll tells all.
 	Parts(n *node.Node, w Waiter) (events uint32, parts []Part)
+}
+
+// A Herald is a Relay whose news is told only once.
+type Herald interface {
+	// Told says what a wait has ended with.
+	Told(Readiness)
 }
 
 // A Part is polled at its Home. Its Poller is a comparable value of a registered type.

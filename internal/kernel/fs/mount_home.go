@@ -113,6 +113,10 @@ func (r *changeMounts) change(t *node.Task, record *namespace.Record) error {
 	if err := record.Resize(n, len(next.Mounts)*mountBytes); err != nil && len(next.Mounts) > len(old.Mounts) {
 		return err
 	}
+	if r.Edit != (sweepMounts{}) {
+		next.Changes++
+		part.Of(n).mountWatchers.WakeAll()
+	}
 	record.Value, home.holds, r.Holds = next, append(home.holds, r.Holds...), nil
 	if home.holds.keepFor(n, next.Mounts); len(next.Mounts) == 0 {
 		home.end(n, record)

@@ -32,6 +32,8 @@ type mountTable struct {
 	Mounts       []*mount
 	Root, LastID int32
 	Pivots       pivots
+	// Changes counts the calls that have changed it.
+	Changes uint64
 	// Top is the directory that the job was given for its root, and Hidden are the names at which it was given the others.
 	Top    Ref
 	Hidden []Location

@@ -173,7 +173,11 @@ func (p *Path) openComputed(t *node.Task, flags uint32) (caps.Ticket, error) {
 		}
 		file.version = version
 	}
-	return p.ticket(t.Node, file, flags), nil
+	polled, err := p.polled(t, file)
+	if err != nil {
+		return caps.Ticket{}, err
+	}
+	return p.ticket(t.Node, polled, flags), nil
 }
 
 func (p *Path) opened() opened {

@@ -61,6 +61,8 @@ type state struct {
 	// changedFirsts are the first mount namespaces that have a table, and mountUsers count the files that are open here on any.
 	changedFirsts map[namespace.ID]bool
 	mountUsers    map[namespace.ID][]*mountUsers
+	// mountWatchers poll for a change of a mount namespace that is homed here.
+	mountWatchers node.Queue
 
 	buffer   []byte      `codec:"-"` // for what is read in one step
 	image    *image.Tree `codec:"-"`

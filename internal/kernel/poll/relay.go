@@ -76,5 +76,9 @@ func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool)
 			whole.Departures = part.Departures
 		}
 	}
-	return Found{Key: r.interest.Key, Readiness: whole}, r.interest.met(whole)
+	met := r.interest.met(whole)
+	if herald, is := d.File().(caps.Herald); is && met {
+		herald.Told(whole)
+	}
+	return Found{Key: r.interest.Key, Readiness: whole}, met
 }

@@ -176,3 +176,6 @@ func (f fixed) Write(t *node.Task, q *fs.Query, file uint64, text []byte) error 
 }
 
 func (fixed) Link(*node.Task, *fs.Query, uint64) (fs.Link, error) { return fs.Link{}, abi.EINVAL }
+
+// Polling implements fs.Polled.
+func (fixed) Polling(*node.Task, *fs.Query, uint64) (*fs.Polling, error) { return new(fs.Polling), nil }

@@ -98,6 +98,21 @@ func mounts(line func(m fs.Mounted) string) processText {
 	}
 }
 
+// Polling implements fs.Polled.
+func (p processes) Polling(t *node.Task, q *fs.Query, file uint64) (*fs.Polling, error) {
+	f := parse(file)
+	if f.pid == 0 {
+		return p.fixed.Polling(t, q, file)
+	} else if !kinds[f.kind].ofMounts {
+		return nil, nil
+	}
+	d, err := describe(t, q, f.pid)
+	if err != nil {
+		return nil, err
+	}
+	return fs.PollMounts(t, &d.Attributes.FS, d.Attributes.Credentials)
+}
+
 var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
 
 func mountinfoLine(m fs.Mounted) string {

@@ -81,7 +81,9 @@ var kinds = [...]struct {
 	// private says that only a debugger may read it, and ownerOnly that its mode lets in no other user.
 	// jobOnly keeps out other jobs, even their root.
 	private, ownerOnly, jobOnly bool
-	write                       func(t *node.Task, q *fs.Query, f processFile, text string) error
+	// ofMounts says that poll tells when it changes.
+	ofMounts bool
+	write    func(t *node.Task, q *fs.Query, f processFile, text string) error
 }{
 	descriptors: {name: "fd", ownerOnly: true, jobOnly: true}, descriptorFacts: {name: "fdinfo", text: fdinfo, private: true, jobOnly: true},
 	threads: {name: "task"}, cwd: {name: "cwd", jobOnly: true}, exe: {name: "exe"}, root: {name: "root", jobOnly: true},
@@ -99,8 +101,8 @@ var kinds = [...]struct {
 	{name: "oom_score", text: oomScore},
 	{name: "oom_score_adj", text: described(oomAdjust), write: setOOMAdjust},
 	{name: "maps", text: maps, private: true},
-	{name: "mountinfo", text: mounts(mountinfoLine)},
-	{name: "mounts", text: mounts(mountsLine)},
+	{name: "mountinfo", text: mounts(mountinfoLine), ofMounts: true},
+	{name: "mounts", text: mounts(mountsLine), ofMounts: true},
 	{name: "statm", text: statm},
 	{name: "auxv", text: described(auxv), private: true, ownerOnly: true},
 	{name: "limits", text: described(limits)},
