@@ -50,9 +50,17 @@ func TestEmulatorMountsOnlyForItself(t *testing.T) {
 	expect(t, "a sandbox", emulate(t, nil, "rookery-riscv64", "mkdir root data; echo text >data/file; $Q "+program+"; find root data"), "text\nroot\ndata\ndata/file\n")
 }
 
+// needRootMounts skips a test for a root that may not mount, as in most containers.
+func needRootMounts(t *testing.T) {
+	need.Root(t, "to mount")
+	if err := exec.Command("unshare", "-m", "unshare", "-U", "true").Run(); err != nil {
+		t.Skipf("this host's root may not make namespaces: %v", err)
+	}
+}
+
 func TestRandomMountsDoAsOnLinux(t *testing.T) {
 	t.Parallel()
-	need.Root(t, "to mount")
+	needRootMounts(t)
 	const source = "testdata/random_mounts.c"
 	first, count := seeds.Span(1, 6)
 	args := []string{fmt.Sprint(first), fmt.Sprint(count)}

@@ -33,7 +33,9 @@ func TestGuests(t *testing.T) {
 					if kind == "root" && os.Geteuid() == 0 {
 						kind = "linux"
 					}
-					if kind == "linux" && slices.Contains(onHost, name) {
+					if kind == "mounts" && os.Geteuid() == 0 {
+						t.Run("linux", func(t *testing.T) { needRootMounts(t); runOnHost(t, native, name) })
+					} else if kind == "linux" && slices.Contains(onHost, name) {
 						t.Run("linux", func(t *testing.T) { runOnHost(t, native, name) })
 					} else if kind == "linux" {
 						t.Run("qemu", func(t *testing.T) { runOnHost(t, "qemu-riscv64-static", cross, name) })

@@ -9,7 +9,7 @@
  *
  *     ./subject            runs every case, each in a process of its own
  *     ./subject NAME       runs one, in this very process
- *     ./subject --list     prints "NAME linux", "NAME root" or "NAME chip" for each
+ *     ./subject --list     prints "NAME linux", "NAME root", "NAME mounts" (mounting.h) or "NAME chip" for each
  *
  * A case starts in an empty folder of its own, and passes by returning. The reference is the
  * host's Linux, for which the file is compiled too. Put cases that need RISC-V under

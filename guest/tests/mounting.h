@@ -15,7 +15,7 @@ static inline void own_mounts(void) {
 /* A root's case that runs in a process and a mount namespace of its own, so that it leaves nothing mounted. */
 #define MOUNT_CASE(name) \
     static void apart_##name(void); \
-    CASE_OF(name, "root") { EXITS(CHILD(1, own_mounts(), apart_##name()), 0); } \
+    CASE_OF(name, "mounts") { EXITS(CHILD(1, own_mounts(), apart_##name()), 0); } \
     static void apart_##name(void)
 
 static inline int write_text(const char *path, int flags, const char *text) {

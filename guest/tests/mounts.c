@@ -384,7 +384,11 @@ MOUNT_CASE(devpts_has_terminals_of_its_own) {
         int master = OK(open(i ? "/dev/ptmx" : "/dev/pts/ptmx", O_RDWR | O_NOCTTY));
         OK(unlockpt(master));
         char *name = strdup(ptsname(master));
+        CHECK_STR(name, "/dev/pts/0");
+        ABSENT("/dev/pts/1");
         on_cpu(2 + i);
+        CHECK_STR(ptsname(OK(open("/dev/ptmx", O_RDWR))), "/dev/pts/1");
+        CHECK_EQ(scandir("/dev/pts", &(struct dirent **){0}, NULL, NULL), 5);
         CHECK_STR(ttyname(OK(open(name, O_RDWR | O_NOCTTY))), name);
         OK(mount("devpts", "/dev/pts", "devpts", 0, NULL));
         CHECK_ERR(open(name, O_RDWR | O_NOCTTY), ENOENT);

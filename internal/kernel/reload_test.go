@@ -106,7 +106,7 @@ func TestGuestsReplayFromAnyCheckpoint(t *testing.T) {
 		}
 		return finish()
 	}
-	for subject := range strings.SplitSeq(*subjects+",corners,watch,queue,rare,users,files,names", ",") {
+	for subject := range strings.SplitSeq(*subjects+",corners,watch,queue,rare,users,files,names,mounts,namespaces", ",") {
 		t.Run(subject, func(t *testing.T) {
 			t.Parallel()
 			fewSeeds(t, 3, casesOf(t, subject, func(guest *program, name string, seed uint64, _ int) error {

@@ -23,8 +23,8 @@ type Special struct {
 	PID    int32
 	Opener cred.Owner
 	Name   FIFOName
-	// Terminals is the device of the devpts in which a terminal is, or is to be.
-	Terminals uint64
+	// Terminal is the one to open, or for /dev/ptmx the first of the devpts in which to make one.
+	Terminal TerminalID
 }
 
 // OpenFIFO and OpenTerminal are set, in init, by the package that knows such files. Each makes the
@@ -33,14 +33,15 @@ type Special struct {
 var OpenFIFO, OpenTerminal func(Special) node.Request
 
 // AskTerminal is set in the same way. Its request applies an Edit to /dev/pts/N, unless that is nil, and answers with its cred.File.
-var AskTerminal func(n *node.Node, number int, e Edit) (node.ID, node.Request)
+var AskTerminal func(n *node.Node, id TerminalID, e Edit) (node.ID, node.Request)
 
 // askTerminal returns no request for a file of /dev that is no terminal.
 func askTerminal(n *node.Node, file uint64, e Edit) (node.ID, node.Request) {
-	if file < firstTerminal || AskTerminal == nil {
+	id, is := terminalAt(file)
+	if !is || AskTerminal == nil {
 		return 0, nil
 	}
-	return AskTerminal(n, int(file-firstTerminal), e)
+	return AskTerminal(n, id, e)
 }
 
 // The devices' numbers, which are Linux's.
@@ -92,12 +93,11 @@ const (
 )
 
 // TerminalStat is what stat says of a new /dev/pts/N. ttyname wants fstat to say the same.
-func TerminalStat(number uint32, owner uint32) abi.Stat {
+func TerminalStat(id TerminalID, owner uint32) abi.Stat {
 	const ttyGroup = 5
-	file := firstTerminal + uint64(number)
-	a := devices{}.Attributes(file)
+	a := devices{}.Attributes(id.file().Inode.Serial)
 	a.Links, a.UID, a.GID = 1, owner, ttyGroup
-	return a.stat(Ref{Volume{Kind: Dev}, node.Name{Serial: file}})
+	return a.stat(id.file())
 }
 
 // devices is the Provider of /dev. Nobody knows all the terminals, so /dev/pts lists none of them, has
@@ -108,8 +108,14 @@ func devEntry(file int) Entry {
 	return Entry{node.Name{Serial: uint64(file)}, devFiles[file].mode & abi.S_IFMT, devFiles[file].target}
 }
 
-func (devices) Lookup(_ *node.Task, _ *Query, dir uint64, name string) (Entry, error) {
-	if dir != ptsDirectory {
+func (devices) Lookup(t *node.Task, q *Query, dir uint64, name string) (Entry, error) {
+	if dir >= firstTerminal {
+		names, err := listDevpts(t, q, dir)
+		if i := slices.IndexFunc(names, func(l Listed) bool { return l.Name == name }); i >= 0 {
+			return names[i].Entry, err
+		}
+		return Entry{}, err
+	} else if dir != ptsDirectory {
 		if i := slices.IndexFunc(devFiles[:], func(f devFile) bool { return f.name == name }); i > 0 {
 			return devEntry(i), nil
 		}
@@ -123,7 +129,10 @@ func (devices) Lookup(_ *node.Task, _ *Query, dir uint64, name string) (Entry, e
 	return Entry{}, nil
 }
 
-func (devices) List(_ *node.Task, _ *Query, dir uint64) (names []Listed, _ error) {
+func (devices) List(t *node.Task, q *Query, dir uint64) (names []Listed, _ error) {
+	if dir >= firstTerminal {
+		return listDevpts(t, q, dir)
+	}
 	for i := 1; dir != ptsDirectory && i < len(devFiles); i++ {
 		names = append(names, Listed{Name: devFiles[i].name, Entry: devEntry(i)})
 	}
@@ -131,8 +140,10 @@ func (devices) List(_ *node.Task, _ *Query, dir uint64) (names []Listed, _ error
 }
 
 func (devices) Attributes(file uint64) Attributes {
-	if file >= firstTerminal {
-		return Attributes{Mode: abi.S_IFCHR | 0o620, Device: abi.Device(PtsMajor, uint32(file-firstTerminal))}
+	if id, is := terminalAt(file); is {
+		return Attributes{Mode: abi.S_IFCHR | 0o620, Device: abi.Device(PtsMajor, id.Number())}
+	} else if file >= firstTerminal {
+		file = ptsDirectory
 	}
 	f := devFiles[file]
 	return Attributes{Mode: f.mode, Device: f.device, Size: int64(len(f.target))}
@@ -169,7 +180,7 @@ func (p *Path) openSpecial(t *node.Task, flags uint32) (caps.Ticket, error) {
 	if err != nil {
 		return caps.Ticket{}, err
 	}
-	special := Special{a.stat(p.found.Ref), p.knownPath(n), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}, p.terminals()}
+	special := Special{a.stat(p.found.Ref), p.knownPath(n), flags, p.caller.PID, p.caller.Credentials.Owner(), FIFOName{handle{opened: p.opened()}}, p.terminal(a.Device)}
 	switch major, _ := abi.SplitDevice(a.Device); {
 	case p.found.Type == abi.S_IFIFO && OpenFIFO != nil:
 		return node.Do[caps.Ticket](t, &m.second, p.found.Inode.Home, OpenFIFO(special))

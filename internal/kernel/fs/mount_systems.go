@@ -22,7 +22,8 @@ func (m *MountCall) newSystem(t *node.Task) (made mount, err error) {
 	case "tmpfs":
 		made.Root.Ref, made.System.Options, err = m.newTmpfs(t)
 	case "devpts":
-		made.Root.Ref, err = m.newTerminals(t.Node), onlyOptions(m.Options, "newinstance", "ptmxmode", "mode", "gid")
+		made.Root.Ref = Volume{Kind: Dev, Anchor: t.Node.ID, Number: part.Of(t.Node).newVolumeNumber()}.systemTop()
+		err = onlyOptions(m.Options, "newinstance", "ptmxmode", "mode", "gid")
 	case "proc", "sysfs", "devtmpfs":
 		// As on Linux, only the owner of the processes, the network and the devices that these show may mount them.
 		if !by.Capable(abi.CAP_SYS_ADMIN) {
@@ -54,33 +55,14 @@ func onlyOptions(options string, known ...string) error {
 	})
 }
 
-// newTerminals returns the top of a devpts. It is a /dev/pts with a device of its own, which its terminals remember.
-func (m *MountCall) newTerminals(n *node.Node) Ref {
-	return Volume{Kind: Dev, Anchor: n.ID, Number: part.Of(n).newVolumeNumber()}.systemTop()
-}
-
 // systemTop is the directory from which mountinfo names a mount's root, unless there is nothing above some other.
 func (v Volume) systemTop() Ref {
 	if v.Kind == Dev && v.Number != 0 {
-		return Ref{v, node.Name{Serial: ptsDirectory}}
+		return (devptsOf(v) | wholeDevpts).file()
 	} else if v.computed() {
 		return Ref{Volume: v}
 	}
 	return v.root()
-}
-
-// terminals returns the device of the devpts that the device which was found belongs to. For /dev/ptmx that is the one beside it.
-func (p *Path) terminals() uint64 {
-	first := Volume{Kind: Dev}
-	if v := p.found.Volume; v.Kind == Dev && v != first {
-		return v.device()
-	} else if p.mounts != nil && v == first && p.found.Inode.Serial == ptmxFile {
-		beside := p.mounts.found
-		if beside.Inode.Serial = ptsDirectory; beside.descend() && beside.Volume.Kind == Dev {
-			return beside.Volume.device()
-		}
-	}
-	return first.device()
 }
 
 // keepNamespace returns the mount of a file of /proc/PID/ns. Mount namespaces are refused, since they could keep each other alive.

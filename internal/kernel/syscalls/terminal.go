@@ -178,15 +178,14 @@ type openTerminal struct {
 
 func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	if o.Stat.Rdev == fs.PtmxDevice {
-		return terminal.NewMaster(t.Node, o.Flags, o.Opener.UID, o.Terminals)
+		return node.Do[caps.Ticket](t, &o.open, t.Node.ID, terminal.NewMaster{Devpts: o.Terminal, Flags: o.Flags, Owner: o.Opener.UID})
 	}
 	opener, err := proc.Describe(t, &o.describe, o.PID)
 	if err != nil {
 		return nil, err
 	}
 	a, none := opener.Attributes, node.Name{}
-	_, number := abi.SplitDevice(o.Stat.Rdev)
-	open := terminal.Open{Number: int(number), Device: o.Terminals, Flags: o.Flags, Session: a.Session}
+	open := terminal.Open{ID: o.Terminal, Flags: o.Flags, Session: a.Session}
 	if o.Flags&abi.O_NOCTTY == 0 && a.Session == o.PID && o.Stat.Rdev != fs.TTYDevice {
 		barred, err := o.takeover.barred(t, a.Terminal)
 		if err != nil {
@@ -194,7 +193,7 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 		}
 		open.Adopt = !barred
 	}
-	home := terminal.Home(t.Node, open.Number)
+	home := open.ID.Home(t.Node)
 	if o.Stat.Rdev == fs.TTYDevice {
 		if open.Name, home = a.Terminal, a.Terminal.Home; a.Terminal == none {
 			return nil, abi.ENXIO

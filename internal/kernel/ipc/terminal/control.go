@@ -96,7 +96,7 @@ func (op *Control) query(tty *terminal, onMaster bool) (any, error) {
 	case abi.TIOCOUTQ: // output is at the master as soon as it is written
 		return int32(0), nil
 	case abi.TIOCGPTN:
-		return int32(tty.number), refuseUnless(onMaster, abi.ENOTTY)
+		return int32(tty.id.Number()), refuseUnless(onMaster, abi.ENOTTY)
 	case abi.TIOCGPGRP:
 		return tty.foreground, refuseUnless(onMaster || tty.controls(op.Caller), abi.ENOTTY)
 	case abi.TIOCGSID:

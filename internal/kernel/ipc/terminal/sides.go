@@ -79,7 +79,7 @@ func (m *master) Close(t *node.Task, c *caps.Call) error {
 	tty, s, signals := m.tty, part.Of(t.Node), &progressOf(c).signals
 	if !tty.hungUp {
 		tty.hungUp = true
-		delete(s.numbered, tty.number)
+		delete(s.numbered, tty.id)
 		tty.flushInput(t.Node)
 		tty.output.Clear(t.Node)
 		tty.activity.Changed()

@@ -7,6 +7,8 @@ package terminal
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strconv"
 
 	"rookery/internal/abi"
@@ -19,20 +21,21 @@ import (
 )
 
 func init() {
-	codec.Register(Open{}, Opened{}, editNode{})
-	fs.AskTerminal = func(n *node.Node, number int, e fs.Edit) (node.ID, node.Request) {
-		return Home(n, number), editNode{number, e}
+	codec.Register(Open{}, Opened{}, editNode{}, list{}, NewMaster{})
+	fs.ListTerminals = func(id fs.TerminalID) node.Request { return list{id.Devpts()} }
+	fs.AskTerminal = func(n *node.Node, id fs.TerminalID, e fs.Edit) (node.ID, node.Request) {
+		return id.Home(n), editNode{id, e}
 	}
 }
 
 // state is this package's part of a kernel: the terminals whose master is open. One stays named while its session has a leader.
 type state struct {
-	numbered map[int]*terminal
+	numbered map[fs.TerminalID]*terminal
 	named    map[node.Name]*terminal
 }
 
 var part = node.NewPart(func(*node.Node) *state {
-	return &state{map[int]*terminal{}, map[node.Name]*terminal{}}
+	return &state{map[fs.TerminalID]*terminal{}, map[node.Name]*terminal{}}
 })
 
 // Leftovers is zero on a kernel that is home to no terminal.
@@ -47,7 +50,7 @@ const (
 
 type terminal struct {
 	name     node.Name // for one session: see disown
-	number   int
+	id       fs.TerminalID
 	stat     abi.Stat // of the slave
 	modes    abi.Termios
 	size     abi.Winsize
@@ -95,20 +98,20 @@ var defaultModes = abi.Termios{
 	},
 }
 
-// Home is where the terminal with this number lives, if there is one.
-func Home(n *node.Node, number int) node.ID { return node.ID(number % n.Kernels()) }
-
-func newTerminal(n *node.Node, owner uint32) (*terminal, error) {
+func newTerminal(n *node.Node, devpts fs.TerminalID, owner uint32) (*terminal, error) {
 	s := part.Of(n)
 	if len(s.numbered) >= min(maxTerminals, int(n.Self().Memory/memoryPerTerminal)) {
 		return nil, abi.ENOSPC
 	}
-	tty := &terminal{name: n.NewName(), number: int(n.ID), modes: defaultModes}
-	for s.numbered[tty.number] != nil {
-		tty.number += n.Kernels()
+	tty, step := &terminal{name: n.NewName(), id: devpts, modes: defaultModes}, fs.TerminalID(1)
+	if devpts == 0 {
+		tty.id, step = fs.TerminalID(n.ID), fs.TerminalID(n.Kernels())
 	}
-	tty.stat = fs.TerminalStat(uint32(tty.number), owner)
-	s.numbered[tty.number], s.named[tty.name] = tty, tty
+	for s.numbered[tty.id] != nil {
+		tty.id += step
+	}
+	tty.stat = fs.TerminalStat(tty.id, owner)
+	s.numbered[tty.id], s.named[tty.name] = tty, tty
 	return tty, nil
 }
 
@@ -121,17 +124,34 @@ func (tty *terminal) openSlave(n *node.Node, flags uint32) caps.Ticket {
 		tty.activity.Changed()
 	}
 	tty.slaves, tty.slaveClosed = tty.slaves+1, false
-	return caps.NewRoot(n, &slave{tty}, flags, "/dev/pts/"+strconv.Itoa(tty.number))
+	return caps.NewRoot(n, &slave{tty}, flags, "/dev/pts/"+strconv.Itoa(int(tty.id.Number())))
 }
 
-// NewMaster opens /dev/ptmx, for the devpts that has a device.
-func NewMaster(n *node.Node, flags, owner uint32, device uint64) (caps.Ticket, error) {
-	tty, err := newTerminal(n, owner)
-	if err != nil {
-		return caps.Ticket{}, err
+// NewMaster is the Request that opens /dev/ptmx. Its answer is a caps.Ticket.
+type NewMaster struct {
+	Devpts       fs.TerminalID
+	Flags, Owner uint32
+}
+
+// Serve implements node.Request.
+func (r NewMaster) Serve(t *node.Task) (any, error) {
+	if home := r.Devpts.Home(t.Node); r.Devpts != 0 && home != t.Node.ID {
+		return nil, t.Forward(home)
 	}
-	tty.locked, tty.stat.Dev = true, device
-	return tty.openMaster(n, flags), nil
+	tty, err := newTerminal(t.Node, r.Devpts, r.Owner)
+	if err != nil {
+		return nil, err
+	}
+	tty.locked = true
+	return tty.openMaster(t.Node, r.Flags), nil
+}
+
+// list is the request of fs.ListTerminals.
+type list struct{ Devpts fs.TerminalID }
+
+func (r list) Serve(t *node.Task) (any, error) {
+	all := slices.Sorted(maps.Keys(part.Of(t.Node).numbered))
+	return slices.DeleteFunc(all, func(id fs.TerminalID) bool { return id.Devpts() != r.Devpts }), nil
 }
 
 // A Pair is a terminal that the kernel has made for a job.
@@ -143,7 +163,7 @@ type Pair struct {
 // NewPair makes a terminal on n. Kernel code uses the master through caps.DoCap, with caps.Read,
 // caps.Write and Control.
 func NewPair(n *node.Node, size abi.Winsize, owner uint32) (Pair, error) {
-	tty, err := newTerminal(n, owner)
+	tty, err := newTerminal(n, 0, owner)
 	if err != nil {
 		return Pair{}, err
 	}
@@ -174,12 +194,12 @@ func Assign(n *node.Node, name node.Name, leader int32) {
 
 // editNode is the request of fs.AskTerminal.
 type editNode struct {
-	Number int
-	Edit   fs.Edit
+	ID   fs.TerminalID
+	Edit fs.Edit
 }
 
 func (r editNode) Serve(t *node.Task) (_ any, err error) {
-	tty := part.Of(t.Node).numbered[r.Number]
+	tty := part.Of(t.Node).numbered[r.ID]
 	if tty == nil {
 		return nil, abi.ENOENT
 	} else if r.Edit != nil {
@@ -190,10 +210,9 @@ func (r editNode) Serve(t *node.Task) (_ any, err error) {
 
 // Open is the Request that opens a slave, at its home. Its answer is Opened.
 type Open struct {
-	// Name is the session's terminal, for /dev/tty. If it is zero, Number counts.
+	// Name is the session's terminal, for /dev/tty. If it is zero, ID counts.
 	Name    node.Name
-	Number  int
-	Device  uint64 // of the devpts that has the number
+	ID      fs.TerminalID
 	Flags   uint32
 	Session int32
 	// Adopt says that the caller leads a session that has no terminal, and wants one.
@@ -216,7 +235,7 @@ func (o Open) Serve(t *node.Task) (any, error) {
 		}
 		return nil, abi.ENXIO
 	}
-	if tty := s.numbered[o.Number]; tty != nil && tty.stat.Dev == o.Device {
+	if tty := s.numbered[o.ID]; tty != nil {
 		return o.open(t.Node, tty)
 	}
 	return nil, abi.ENOENT
