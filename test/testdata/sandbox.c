@@ -1,11 +1,14 @@
 /* Makes a tmpfs on ./root its root, with ./data in it read-only, and prints data/file from there. */
 #include "../../guest/base.h"
 
+#include <linux/openat2.h>
 #include <sys/mount.h>
 
 static void set(const char *path, const char *format, int id) { OK(dprintf(OK(open(path, O_WRONLY)), format, id)); }
 
 int main(void) {
+    struct open_how in_root = {.resolve = RESOLVE_IN_ROOT};
+    OK(syscall(SYS_openat2, OK(open("data", O_PATH)), "/file", &in_root, sizeof in_root));
     int uid = geteuid(), gid = getegid();
     OK(unshare(CLONE_NEWUSER | CLONE_NEWNS));
     set("/proc/self/setgroups", "deny", 0);

@@ -178,7 +178,7 @@ func (p *Path) startFrom(t *node.Task, from *Node) error {
 		return abi.ENOTDIR
 	case !absolute && !p.caller.admits(&from.Volume):
 		return abi.EACCES
-	case p.whole[0] == '/' && p.caller.Mounts.isHosts() && *p.root() == p.caller.Mounts.Root:
+	case absolute && p.caller.Mounts.isHosts() && *p.root() == p.caller.Mounts.Root:
 		return p.enterHostRoot(t)
 	default:
 		if p.dir = from.Ref; p.confined != nil {
