@@ -42,6 +42,8 @@ type mountTable struct {
 
 	byID    map[int32]*mount      `codec:"-"`
 	byPoint map[mountPoint]*mount `codec:"-"`
+	// covered has the serial number of each point, which is far quicker to look for.
+	covered map[uint64]bool `codec:"-"`
 }
 
 const (
@@ -140,6 +142,7 @@ func (tb *mountTable) index() {
 		return
 	}
 	tb.byID, tb.byPoint = make(map[int32]*mount, len(tb.Mounts)), make(map[mountPoint]*mount, len(tb.Mounts))
+	tb.covered = make(map[uint64]bool, len(tb.Mounts))
 	for _, m := range tb.Mounts {
 		tb.enter(m)
 	}
@@ -147,7 +150,7 @@ func (tb *mountTable) index() {
 
 func (tb *mountTable) enter(m *mount) {
 	if tb.byID[m.ID] = m; m.Parent != 0 {
-		tb.byPoint[mountPoint{m.Parent, m.Point.Ref}] = m
+		tb.byPoint[mountPoint{m.Parent, m.Point.Ref}], tb.covered[m.Point.Inode.Serial] = m, true
 	}
 }
 
@@ -157,9 +160,16 @@ func (tb *mountTable) find(id int32) *mount {
 	return tb.byID[id]
 }
 
+func (tb *mountTable) mayCover(serial uint64) bool {
+	tb.index()
+	return tb.covered[serial]
+}
+
 // topmost returns the last of the mounts that are stacked on a file of m, or nil.
 func (tb *mountTable) topmost(m *mount, file Ref) (top *mount) {
-	tb.index()
+	if !tb.mayCover(file.Inode.Serial) {
+		return nil
+	}
 	for next := tb.byPoint[mountPoint{m.ID, file}]; next != nil; next = tb.byPoint[mountPoint{top.ID, top.Root.Ref}] {
 		top = next
 	}

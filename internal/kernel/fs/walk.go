@@ -268,7 +268,7 @@ func (p *Path) parent(t *node.Task) error {
 		case p.stage == atName && !p.searched:
 			err = p.maySearch(t)
 		case p.stage == atName && !p.atLast():
-			if p.confined != nil || p.mounts != nil || !p.skim(t.Node) {
+			if p.confined != nil || !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
 		default:
@@ -302,6 +302,12 @@ func (p *Path) skim(n *node.Node) bool {
 	at, found := tree.Lookup(p.dir.node(), p.name)
 	if !found || tree.Mode(at).Type() != image.Dir {
 		return false
+	}
+	if m := p.mounts; m != nil {
+		if m.dir.table.mayCover(uint64(at)) {
+			return false
+		}
+		m.dir.Inode.Serial, m.dir.At.Name = uint64(at), ""
 	}
 	p.dir.Inode.Serial = uint64(at)
 	p.next()
