@@ -47,24 +47,7 @@ func imageCommand() *cobra.Command {
 		Use:   "prune",
 		Short: "Free the disk of old job folders, programs and translations, and of removed images",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			s, err := store.Default()
-			if err != nil {
-				return err
-			}
-			freed, err := s.Prune()
-			if err != nil {
-				return err
-			}
-			say("freed %.1f MiB in %s", float64(freed)/(1<<20), s)
-			names, err := s.Names()
-			for _, name := range names {
-				if strings.HasPrefix(name, store.OrphansPrefix) {
-					say("kept the files of chips that may only have been moved; if those are gone for good, run `rookery image remove %s`, and prune again", name)
-				}
-			}
-			return err
-		},
+		RunE:  func(cmd *cobra.Command, _ []string) error { return prune(cmd.Context()) },
 	})
 	return cmd
 }

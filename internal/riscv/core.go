@@ -84,7 +84,7 @@ type Text struct {
 	Quirks vector.Quirks
 	// Counts is set by the core too, for a translation that counts blocks.
 	Counts bool
-	// Keeper is set by Engine.Keep. Content and its translations last only while it is reachable.
+	// Keeper is the file's *image.Keeper, or is set by Engine.Keep. Content and its translations last only while it is reachable.
 	Keeper any
 }
 

@@ -68,7 +68,8 @@ type Chip struct {
 	// anyHistory has calls made without the decrees, so that no host refuses them. It is for fetching files, which are known by their hashes.
 	anyHistory bool
 
-	owner *supervisor.Owner // in the process with which the chip's instances end, if there is one
+	holding *holding          // of a handle from Holding
+	owner   *supervisor.Owner // in the process with which the chip's instances end, if there is one
 }
 
 // Open returns the chip in a state folder, whether it is running or not.
@@ -87,7 +88,7 @@ func (c *Chip) processes() supervisor.Processes {
 func (c *Chip) peers() rpcClient { return rpcClient{&c.Dir, c.anyHistory} }
 
 // Files are the chip's images and job folders.
-func (c *Chip) Files() Files { return Files{c.peers(), c.IsTemporary()} }
+func (c *Chip) Files() Files { return Files{c.peers(), c.IsTemporary(), c.holding} }
 
 // plan checks that this host can run a chip, and finds its image. It writes no state.
 func plan(state string, opts Options, durability instance.Durability) (c *Chip, err error) {
@@ -138,6 +139,15 @@ func (c *Chip) create() error {
 	}
 	if err := c.KeepBinary(); err != nil {
 		return fmt.Errorf("keeping a copy of this program: %w", err)
+	}
+	if hostfile.IsGone(c.Path("instances")) {
+		claim, err := c.StoreClaim()
+		if err == nil {
+			err = claim.Begin(c.Image)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return errors.Join(c.Store.Sync(), c.ClaimStore(c.NotedTrees()...), hostfile.Write(c.Path(statedir.DescriptionCopy), text), hostfile.Write(c.Path("chip.json"), text),
 		hostfile.SyncDir(filepath.Dir(c.State)))

@@ -25,6 +25,7 @@ import (
 type Files struct {
 	rpcClient
 	temporary bool // Chip.IsTemporary
+	holding   *holding
 }
 
 // cutLimit is how long a job waits for a second host. A kernel waits as long for a client.
@@ -37,6 +38,7 @@ func (f Files) Secure(ctx context.Context, trees ...image.Hash) error {
 	if trees = slices.DeleteFunc(trees, func(h image.Hash) bool { return h == image.Hash{} }); len(trees) == 0 {
 		return nil
 	}
+	f.hold().Trees(trees...)
 	if f.IsOutside() {
 		return outlastCut(ctx, func() error { return f.push(ctx, trees) })
 	}
@@ -55,7 +57,7 @@ func (f Files) secureHere(ctx context.Context, trees []image.Hash) error {
 	}
 	apart, err := f.secureElsewhere(ctx, trees)
 	if err == nil {
-		err = f.ClaimStore(trees...)
+		err = errors.Join(f.hold().Sync(), f.ClaimStore(trees...))
 	}
 	if apart || err != nil {
 		return err
@@ -149,9 +151,11 @@ func (f Files) bringTrees(ctx context.Context, trees []image.Hash, from int) err
 	if slices.Contains(trees, f.Image) {
 		into = f.Store
 	}
+	f.hold().Files(trees...)
 	if err := f.pullFiles(ctx, into, trees, f.Others(from)); err != nil {
 		return err
 	}
+	f.hold().Trees(trees...)
 	files, err := f.Store.Files(trees...)
 	if err != nil {
 		return err
@@ -161,7 +165,7 @@ func (f Files) bringTrees(ctx context.Context, trees []image.Hash, from int) err
 
 // holdTrees answers for trees that have come into the store.
 func (f Files) holdTrees(trees []image.Hash) error {
-	if err := errors.Join(f.Store.Sync(), f.ClaimStore(trees...)); err != nil {
+	if err := errors.Join(f.Store.Sync(), f.hold().Sync(), f.ClaimStore(trees...)); err != nil {
 		return err
 	}
 	return f.NoteTrees(trees)
@@ -172,7 +176,7 @@ func (f Files) holdTrees(trees []image.Hash) error {
 func (f Files) ForFolders() store.ForFolders {
 	const mostReserved = 128 << 20
 	if f.IsOutside() || f.temporary { // there are no logs here, or there is no later job
-		return store.ForFolders{Store: f.Store}
+		return store.ForFolders{Store: f.Store, Hold: f.hold()}
 	}
 	var disk unix.Statfs_t
 	_ = unix.Statfs(string(f.Store), &disk) // or else nothing is reserved
@@ -181,7 +185,7 @@ func (f Files) ForFolders() store.ForFolders {
 	if noted, err := strconv.ParseUint(string(text), 10, 64); err == nil {
 		had = min(had, noted)
 	}
-	return store.ForFolders{Store: f.Store, Reserved: min(had/4, mostReserved)}
+	return store.ForFolders{Store: f.Store, Reserved: min(had/4, mostReserved), Hold: f.hold()}
 }
 
 func (f Files) pullTree(ctx context.Context, tree image.Hash, from int) error {
@@ -280,12 +284,13 @@ func (f Files) push(ctx context.Context, trees []image.Hash) error {
 		return err
 	}
 	return f.onAnyHost(func(host int) error {
-		o, err := f.askRPCServer(ctx, host, rpc{Verb: lacks, Hashes: files})
+		holder := f.leaseFrom(host)
+		o, err := f.askRPCServer(ctx, host, rpc{Verb: lacks, Hashes: files, Holder: holder})
 		if err == nil && len(o.Lacking) > 0 {
 			_, err = f.askWith(ctx, host, rpc{Verb: receive, Hashes: o.Lacking}, func(conn net.Conn) error { return f.Store.Send(conn, o.Lacking) })
 		}
 		if err == nil {
-			_, err = f.askRPCServer(ctx, host, rpc{Verb: secure, Hashes: trees})
+			_, err = f.askRPCServer(ctx, host, rpc{Verb: secure, Hashes: trees, Holder: holder})
 		}
 		return err
 	})

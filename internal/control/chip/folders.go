@@ -120,6 +120,14 @@ type contents struct {
 	chip *Chip
 }
 
+func (c contents) ForServer() folder.Contents {
+	holding := c.chip.Holding()
+	return contents{holding.JobFiles(), holding}
+}
+
+func (c contents) IsHolding() bool           { return c.Hold.Name() != "" }
+func (c contents) CutHold() (release func()) { return c.chip.cutHold() }
+
 // Secure puts the files in trees if there are several hosts, since trees are what those keep track of.
 func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if c.chip.Fleeting {
@@ -149,7 +157,7 @@ func (c contents) secureOnOneHost(files []image.Entry) error {
 		hashes[i] = f.Content
 	}
 	synced := make(chan error, 1)
-	go func() { synced <- c.Sync() }()
+	go func() { synced <- errors.Join(c.Hold.Sync(), c.Sync()) }()
 	spareTurn.Lock()
 	err := c.chip.Spare().KeepUsed(c.Store, hashes)
 	spareTurn.Unlock()

@@ -287,6 +287,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if len(c.Hosts) > 1 {
 		go c.keepStocked(open, st)
 	}
+	go c.keepFreeing(open)
 	return &c, nil
 }
 
@@ -319,6 +320,9 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 		}
 		return err != nil || c.processes().IsDown() || !c.IsDescribed()
 	})
+	if err == nil && len(c.Hosts) > 1 && c.IsDescribed() {
+		c.finishSpares()
+	}
 	return err
 }
 

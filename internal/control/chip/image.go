@@ -63,8 +63,10 @@ func (f Files) remakeImage() {
 	}
 }
 
-// BringImage makes sure that this machine's store has all of the chip's image, or of a job's.
+// BringImage makes sure that this machine's store has all of the chip's image, or of a job's, until this process ends.
 func (f Files) BringImage(ctx context.Context, tree image.Hash) error {
+	f.holding = &holding{Hold: f.Store.HoldForProcess()}
+	defer f.hold().Release()
 	return f.pullTree(ctx, tree, max(f.Here, f.Entry))
 }
 
@@ -84,6 +86,7 @@ func (f Files) TakeImage(nameOrDir string) (image.Hash, error) {
 	if err != nil {
 		return h, err
 	}
+	f.Store.KeepWhileRunning(files...)
 	return h, own.CopyTo(f.Store, files)
 }
 

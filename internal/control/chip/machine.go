@@ -8,6 +8,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/machine"
 	"rookery/internal/replication/instance"
+	"rookery/internal/riscv"
 	"rookery/internal/riscv/jit"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -26,11 +27,8 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 		disk.Vouch()
 		jit.Vouch()
 	}
-	if os.Getenv(EngineVariable) != "interpreter" {
-		if each := c.memoryForTranslations(); each != 0 {
-			jit.LimitPrivateMemory(int64(each))
-		}
-		host.Engine = jit.New(c.Store.Translations())
+	if host.Engine == nil {
+		host.Engine = c.newEngine()
 	}
 	recorder := stamp.Recorder(c.stampsPath(), instance.Date)
 	return func(id int, send machine.Send) machine.Machine {
@@ -38,6 +36,17 @@ func (c *Chip) factoryOn(disk *store.Disk, host kernel.Host) machine.Factory {
 		k.Node().Stamp = recorder
 		return k
 	}
+}
+
+// newEngine returns nil for the interpreter.
+func (c *Chip) newEngine() riscv.Engine {
+	if os.Getenv(EngineVariable) == "interpreter" {
+		return nil
+	}
+	if each := c.memoryForTranslations(); each != 0 {
+		jit.LimitPrivateMemory(int64(each))
+	}
+	return jit.New(c.Store.Translations())
 }
 
 // fewestCores lets threads be seen to spread, even on a small host.

@@ -23,7 +23,7 @@ func Main() {
 	var err error
 	switch os.Args[1] {
 	case process.SupervisorCommand:
-		err = supervisor.Main(state, rest, standSentryAlone)
+		err = supervisor.Main(state, rest, tendAlone)
 	case process.FoldersCommand:
 		err = serveFolders(state, rest)
 	case process.RescuerCommand:

@@ -103,19 +103,19 @@ func (f Files) keepSpares(ctx context.Context, disk *store.Disk) {
 		if time.Since(renewed) > renewEvery {
 			kept, renewed = 0, time.Now()
 		}
-		used := disk.Used()
-		if kept == len(used) || !f.needsSpares() {
+		used, next := disk.UsedSince(kept)
+		if len(used) == 0 || !f.needsSpares() {
 			continue
 		}
-		err := f.Spare().KeepUsed(f.Store, used[kept:])
+		err := f.Spare().KeepUsed(f.Store, used)
 		if err != nil {
 			log.Print(err)
 		}
-		kept = len(used)
+		kept = next
 	}
 }
 
-// needsSpares reports that no host is known to have another store. Hosts that share one have spares of their jobs' files already.
+// needsSpares is false for one of several hosts until that has made spares of its jobs' files.
 func (f Files) needsSpares() bool {
 	_, err := os.Stat(string(f.Spare()))
 	return len(f.Hosts) < 2 || err == nil

@@ -1,10 +1,13 @@
 package chip
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
 
@@ -27,7 +30,18 @@ func (c *Chip) SecuredRoot(key image.Hash) (root JobRoot, found bool) {
 	if err != nil || !whole || root.Tree.UnmarshalText([]byte(tree)) != nil {
 		return root, false
 	}
-	return JobRoot{root.Tree, varPath}, c.Store.Has(root.Tree)
+	c.Files().hold().Trees(root.Tree)
+	return JobRoot{root.Tree, varPath}, hostfile.Exists(c.rootNote(key)) && c.Store.Has(root.Tree)
+}
+
+// forgetRoots comes before a census looks at the holds. Otherwise a root could be taken for secured that other hosts are about to drop.
+func (c *Chip) forgetRoots() error {
+	aside := c.Path("roots.old") // since notes keep coming
+	err := errors.Join(os.RemoveAll(aside), os.Rename(c.Path("roots"), aside), os.RemoveAll(aside))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // NoteSecuredRoot is for a root that Secure has returned for. From outside it notes nothing, since the chip may be put back to a backup.

@@ -28,6 +28,8 @@ type rpc struct {
 	IDs []int
 	// Hashes are files to send, or trees to pull from host From, or the sum of the trees that need not be listed.
 	Hashes []image.Hash
+	// Holder is the name under which those are held for a caller outside (holding.go).
+	Holder string `json:",omitempty"`
 	// From is the caller, too, of one who keeps feeling.
 	From int
 	// Depth is that of a look.
@@ -54,6 +56,8 @@ const (
 	putBack     verb = "put back"
 	receive     verb = "receive" // is followed by the files
 	secure      verb = "secure"
+	endLeases   verb = "end leases"
+	census      verb = "census" // is followed by its steps, and has no outcome
 	checkImage  verb = "check image"
 	disks       verb = "disks" // is answered with an archive, and no outcome
 	look        verb = "look"
@@ -118,14 +122,23 @@ type sighting struct {
 
 // carryOut does an RPC on this host.
 func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
+	c = c.holdingFor(e.Holder)
+	defer c.Release()
 	switch e.Verb {
 	case pull:
 		return outcome{Store: c.Store.Identity()}, c.Files().pullTrees(ctx, e.Hashes, e.From)
 	case bring:
 		return o, c.Files().bringTrees(ctx, e.Hashes, e.From)
 	case lacks:
+		c.Files().hold().Files(e.Hashes...)
 		o.Lacking = c.Store.Lacking(e.Hashes)
 		return o, nil
+	case endLeases:
+		claim, err := c.StoreClaim()
+		if err == nil {
+			err = claim.EndLeases(e.Holder)
+		}
+		return o, err
 	case putBack:
 		for _, h := range e.Hashes {
 			err = errors.Join(err, c.Files().askInstancesFor(h, c.Local()))

@@ -97,6 +97,9 @@ func (o *rpcServer) answer(ctx context.Context, conn net.Conn, toUser bool) {
 		err = errors.New("it has not joined the chip yet")
 	case e.Identity != c.Instances().Identity:
 		err = errors.New("it belongs to another chip")
+	case e.Verb == census:
+		c.takePartAsHost(ctx, conn)
+		return
 	case e.Verb == feel && s == nil:
 	case e.Verb == feel:
 		answer.Heartbeat = s.fullHeartbeat(e.Known)

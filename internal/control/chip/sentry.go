@@ -51,9 +51,10 @@ func (c *Chip) standSentry(ctx context.Context, suspects func() bool) {
 	}
 }
 
-// standSentryAlone is for the supervisor of a chip on one machine.
-func standSentryAlone(d *statedir.Dir) {
+// tendAlone has the supervisor of a chip on one machine do what hosts otherwise do.
+func tendAlone(d *statedir.Dir) {
 	c := &Chip{Dir: *d}
+	go c.keepFreeing(context.Background())
 	c.standSentry(context.Background(), c.missesBackups)
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"rookery/internal/control/chip/statedir"
@@ -70,6 +71,10 @@ func (s *controller) restock(ctx context.Context) (apart bool, failures error) {
 }
 
 func (f Files) stockFrom(ctx context.Context, hosts []int) (apart bool, failures error) {
+	stocking.RLock()
+	defer stocking.RUnlock()
+	f.holding = &holding{Hold: f.Store.HoldFor(f.UsesStore())}
+	defer f.hold().Release()
 	for _, host := range hosts {
 		if f.isLeavingHung(ctx, host) {
 			continue
@@ -89,6 +94,20 @@ func (f Files) stockFrom(ctx context.Context, hosts []int) (apart bool, failures
 		failures = errors.Join(failures, err)
 	}
 	return apart, failures
+}
+
+// stocking is read-locked by whoever fetches the trees that other hosts have noted.
+var stocking sync.RWMutex
+
+// stopStocking lasts until ctx is done, but not for long. If a tree comes back all the same, the next census drops it.
+func (c *Chip) stopStocking(ctx context.Context) {
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if wait.Until(brief, stocking.TryLock) == nil {
+		resume := sync.OnceFunc(stocking.Unlock)
+		context.AfterFunc(ctx, resume)
+		time.AfterFunc(5*time.Second, resume)
+	}
 }
 
 // treesAtOnce share their calls and syncs. A live folder makes a tree whenever a job reads something new, so a chip soon has thousands.
@@ -153,10 +172,27 @@ type inventory struct {
 	whole time.Time
 }
 
+// forgetIfDropped begins again if a census has taken away any of the notes.
+func (v *inventory) forgetIfDropped(noted []image.Hash) (dropped bool) {
+	known := 0
+	for _, tree := range noted {
+		if _, is := v.listed[tree]; is {
+			known++
+		}
+	}
+	if dropped = known < len(v.listed); dropped {
+		clear(v.files)
+		clear(v.listed)
+		clear(v.spared)
+	}
+	return dropped
+}
+
 // missing lists what the store lacks. It fails if there may be more.
 func (v *inventory) missing() ([]image.Hash, error) {
 	began, changed := time.Now(), v.chip.Store.ChangedSince(v.whole)
 	trees, doubt := v.chip.ReadNotes()
+	v.forgetIfDropped(trees)
 	for _, tree := range trees {
 		if v.listed[tree] {
 			continue
@@ -174,7 +210,9 @@ func (v *inventory) missing() ([]image.Hash, error) {
 	}
 	missing := v.chip.Store.Lacking(slices.Collect(maps.Keys(v.files)))
 	if v.whole = began; len(missing) > 0 {
-		v.whole = time.Time{}
+		if v.whole = (time.Time{}); v.forgetIfDropped(v.chip.NotedTrees()) {
+			return v.missing()
+		}
 	}
 	return missing, doubt
 }
@@ -219,7 +257,8 @@ func (v *inventory) refill(ctx context.Context, alarm func()) error {
 	}
 }
 
-// keepSpares is for a host whose store all the others share. That is one copy, and the host that made a job's spares may be gone.
+// keepSpares lets a backup of the state folder do without the files that the store will have freed by the time that it is put back.
+// A host whose store all the others share cannot do without them. That is one copy, and the host that made a job's spares may be gone.
 func (v *inventory) keepSpares() error {
 	c := v.chip
 	trees := slices.DeleteFunc(c.NotedTrees(), func(tree image.Hash) bool { return v.spared[tree] || len(v.lost) > 0 && !c.Store.IsWhole(tree) })
@@ -233,6 +272,16 @@ func (v *inventory) keepSpares() error {
 		v.spared[tree] = true
 	}
 	return nil
+}
+
+// finishSpares is for a host that stops, and may be backed up next. It does not wait for a disk that hangs.
+func (c *Chip) finishSpares() {
+	done := make(chan error, 1)
+	go func() { done <- c.Spare().Keep(c.Store, c.NotedTrees(), c.Image) }()
+	select {
+	case <-done:
+	case <-time.After(3 * time.Second):
+	}
 }
 
 // keepStocked begins when the host has the image, and a supervisor. After each round it tells the controller, if there is one, whether the host is stocked,
@@ -266,6 +315,8 @@ func (c *Chip) keepStocked(ctx context.Context, st *controller) {
 		apart, missed := stock(ctx)
 		if err = errors.Join(err, missed, st.checkMarked()); err == nil && !apart {
 			err = v.keepSpares()
+		} else if err == nil {
+			_ = v.keepSpares() // the next round tries again
 		}
 		switch {
 		case err == nil:

@@ -37,7 +37,7 @@ func (s *session) carry() (image.Hash, error) {
 	if err := b.Add(filepath.Base(program), e); err != nil {
 		return image.Hash{}, err
 	}
-	return s.chip.Store.PutTree(&b)
+	return s.chip.Files().ForFolders().PutTree(&b)
 }
 
 // machineOf reads the start of a regular file on the host. It is ok if that looks like an ELF file.

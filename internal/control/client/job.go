@@ -152,10 +152,16 @@ type Result struct {
 // a job that is not Lasting is killed. Only the failure of a stream lets such a job run on, and is told afterwards.
 func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	failed := Result{Status: message.Failure}
+	c = c.Holding()
+	defer c.Release()
 	s, err := newSession(c, job)
 	defer s.closeFolders()
+	leased := time.Now()
 	if err == nil {
 		err = s.prepare(ctx)
+	}
+	if err == nil && c.IsOutside() && time.Since(leased) > store.LeaseTerm/4 {
+		err = c.Files().Secure(ctx, s.start.Trees()...)
 	}
 	if errors.Is(err, errTimedOut) {
 		return Result{Status: message.TimedOut, Notes: []string{fmt.Sprintf("timed out after %v before the chip took the job's folders", job.Timeout)}}, nil

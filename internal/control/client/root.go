@@ -120,7 +120,7 @@ func (s *session) mountHome(tree *image.Tree) error {
 	if !exists || isHidden(home) || s.start.WritableRoot || !holdsFiles(tree, dir) {
 		return nil
 	}
-	h, err := s.chip.Store.PutTree(image.BuilderOf(tree, dir))
+	h, err := s.chip.Files().ForFolders().PutTree(image.BuilderOf(tree, dir))
 	s.start.Mounts = append(s.start.Mounts, message.Mount{Guest: "/" + home, Folder: h})
 	return err
 }
@@ -204,6 +204,7 @@ func SaveImage(c *chip.Chip, job Job, name string, base image.Hash, edits []stor
 	}
 	files, err := c.Store.Files(h)
 	if err == nil {
+		own.KeepWhileRunning(files...)
 		err = c.Store.CopyTo(own, files)
 	}
 	if err == nil && !own.IsWhole(h) {

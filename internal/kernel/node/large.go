@@ -55,6 +55,14 @@ func (n *Node) unsqueeze(from ID, b []byte) []byte {
 	panic(fmt.Sprintf("kernel %d cannot expand a message of %d bytes from kernel %d: %v", n.ID, size, from, err))
 }
 
+// Plain returns a message between kernels with no compression, so that what it names can be searched for. It may still be a piece or a delta.
+func Plain(b []byte) []byte {
+	if len(b) > 0 && kindOf(b) == kindSqueezed {
+		b, _ = s2.Decode(nil, b[1:]) // or else it halts its receiver
+	}
+	return b
+}
+
 // pieceSize is far below what a channel takes, so that no entry holds its receiver up for long.
 const pieceSize = 1 << 20
 

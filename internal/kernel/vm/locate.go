@@ -135,7 +135,7 @@ func (s *Space) resolveImmutable(m *Mapping, index uint64, access riscv.Access) 
 	found := riscv.Page{Bytes: pageOf(content, index), File: content}
 	if access == riscv.Execute && !m.written && !m.Source.builtin {
 		found.Text = &riscv.Text{
-			File: m.Source.Content, Content: content, Offset: m.Offset,
+			File: m.Source.Content, Content: content, Keeper: m.Source.content.Keeper, Offset: m.Offset,
 			Start: m.Start, End: min(m.End, m.Start+size-m.Offset),
 		}
 	}

@@ -113,6 +113,8 @@ type Config struct {
 	StartRescuer func(conn *os.File) (kill func(), err error) `json:"-"`
 	// MadeFile, if it is set, is called for each new file of the disk, before anything is written to that.
 	MadeFile func() `json:"-"`
+	// Census, if it is set, talks to one who has used CallForCensus.
+	Census func(caller *os.File, on OnNode) `json:"-"`
 	// PutBack, if it is set, answers AskToPutBack. It may take long. held says that it has the file, and the store could not take that.
 	PutBack func(file [32]byte) (held bool) `json:"-"`
 	// LostFile, if it is set, describes a file that a machine waits for and of which no copy is left, or returns nil.

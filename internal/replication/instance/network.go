@@ -22,8 +22,9 @@ type handler interface {
 	lostInstance(id int)
 	lostClient(token uint64, kernel int)
 	status() []byte
-	// inspect is called on a goroutine of its own, and may take long.
+	// inspect and census are called on goroutines of their own, and may take long.
 	inspect() []byte
+	census(caller *os.File) []byte
 	rearrange()
 }
 
@@ -347,6 +348,8 @@ func (n *network) greet(c *conn, frame []byte) {
 		n.queue(c, n.handler.status())
 	case roleInspect:
 		n.answerAside(c, func(*os.File) []byte { return n.handler.inspect() })
+	case roleCensus:
+		n.answerAside(c, n.handler.census)
 	case roleFaults:
 		n.loadFaults()
 		n.handler.rearrange()

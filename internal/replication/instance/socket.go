@@ -53,6 +53,7 @@ const (
 	roleFaults   // the faults have changed; it is sent one frame when they are in force
 	rolePutBack  // it sends a file's hash, and is sent one frame once Config.PutBack has returned
 	roleProfile  // it sends one frame, and is sent one
+	roleCensus   // it is handed to Config.Census
 	roleExchange // only ever the caller's own note of whom it has called
 )
 
@@ -71,7 +72,7 @@ func decodeHello(frame []byte, kernels int) (h hello, ok bool) {
 		return h, false
 	}
 	h = hello{role(frame[0]), replica.Lane(frame[1]), int(binary.LittleEndian.Uint32(frame[2:]))}
-	return h, h.role > roleUnknown && h.role <= roleProfile && h.lane < replica.Lanes && h.id < kernels
+	return h, h.role > roleUnknown && h.role <= roleCensus && h.lane < replica.Lanes && h.id < kernels
 }
 
 // socketDir is the open folder of a chip's sockets. They are named through its descriptor, because

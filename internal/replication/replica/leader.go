@@ -47,6 +47,7 @@ type leader struct {
 	reason, lastReason string
 	// tookOverAt is set from a take-over until the kernel has been replayed.
 	tookOverAt int64
+	listener   Listener // during a FileCensus
 
 	inbox    inbox
 	post     post
@@ -319,6 +320,9 @@ func (l *leader) take(w *Window, inputs []machine.Input) []machine.Input {
 		case inputDisk:
 			inputs = append(inputs, in.ofDisk())
 		default:
+			if l.listener != nil {
+				l.listener(in.from, in.payload)
+			}
 			if l.post.take(in, w.Index) {
 				inputs = append(inputs, machine.Input{From: in.from, Payload: in.payload})
 			}
@@ -348,7 +352,7 @@ func (l *leader) collect() {
 			l.g.retreat = retreat{}
 		}
 		owesChunks := l.tracker.owe(l.saver.chain.Change)
-		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed() && !owesChunks) // a seat that is spared has a longer log
+		l.tracker.offerAll(transient(&l.progress) && !l.saver.room.pressed() && !owesChunks && l.listener == nil) // a seat that is spared has a longer log
 	}
 	clear(outputs)
 	l.spare = outputs

@@ -126,6 +126,27 @@ func (k *Checkpoint) Load(a *Archive, m machine.Machine) (length uint64, err err
 	return man.length, m.Load(root, a.block)
 }
 
+// Show shows the root and each block of the checkpoint. The bytes are valid only during the call.
+func (k *Checkpoint) Show(chain diskio.File, see func([]byte)) error {
+	var man manifest
+	if err := ReadPart(chain, k.Manifest, k.Ledger, &man); err != nil {
+		return err
+	}
+	data, err := s2.Decode(nil, man.root)
+	if err != nil {
+		return err
+	}
+	see(data)
+	a, buf := NewArchive(chain), new(blockBuffer)
+	for _, e := range man.blocks {
+		if data, err = a.read(buf, e.key, &written{at: e.at, size: e.size}, data); err != nil {
+			return err
+		}
+		see(data)
+	}
+	return nil
+}
+
 // Writer appends checkpoints to a chain. It belongs to the engine from the moment that a save
 // is ordered until the engine reports it, and otherwise to the leader, who adds the ledger.
 type Writer struct {

@@ -79,6 +79,9 @@ func (l *Log) Rebased(c snapshot.Checkpoint) *Log {
 	return &Log{Base: c, Before: before, entries: slices.Clone(l.entries[first:]), Stable: l.Stable, synced: l.synced}
 }
 
+// DropMargin forgets the entries that the checkpoint covers.
+func (l *Log) DropMargin() { l.entries, l.Before = l.Since(l.Base.Index), l.Base.Position }
+
 // Continued returns a log with l's entries up to an index, and then others.
 func (l *Log) Continued(index uint64, rest []*pb.Entry) *Log {
 	return &Log{Base: l.Base, Before: l.Before, entries: slices.Concat(l.entries[:index-l.Before.Index], rest), Stable: l.Stable}

@@ -140,3 +140,14 @@ func (e *engine) translationsOf(text *riscv.Text) translations {
 	}
 	return e.files[text.File]
 }
+
+// Forget has an engine from New let go of the translations of some files, and so of their Keepers.
+func Forget(of riscv.Engine, files []disk.Hash) {
+	if e, translates := of.(*engine); translates {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		for _, file := range files {
+			delete(e.files, file)
+		}
+	}
+}

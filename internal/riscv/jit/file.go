@@ -11,11 +11,12 @@ import (
 	"rookery/internal/parallel"
 	"rookery/internal/riscv"
 	"rookery/internal/storage/hostfile"
+	disk "rookery/internal/storage/image"
 )
 
 // A file is the translation of a text. It comes from the cache, or else is made in the background once
 // the text has been interpreted for a while. Later generations are made from samples (profile.go). All
-// are kept for as long as the file is, since a core may still be running them. Only a copy's ever goes (keep.go).
+// are kept for as long as the file is, since a core may still be running them. It goes with its text's Keeper.
 type file struct {
 	text  riscv.Text
 	slot  int
@@ -54,10 +55,15 @@ func (f *file) loadAfter(number int) bool {
 	return false
 }
 
-// own has a new mapping freed with the copy that f translates, if it is one.
+// own has a new mapping freed with the text that f translates.
 func (f *file) own(m image) image {
-	if k, isCopy := f.text.Keeper.(*keeper); isCopy {
+	switch k := f.text.Keeper.(type) {
+	case *keeper:
 		runtime.AddCleanup(k, unmap, []byte(m[:cap(m)]))
+	case *disk.Keeper:
+		if k != nil {
+			runtime.AddCleanup(k, unmap, []byte(m[:cap(m)]))
+		}
 	}
 	return m
 }

@@ -117,7 +117,7 @@ func (f *file) savedProfile() *Profile {
 
 // saveProfile leaves one that is of a later generation.
 func (f *file) saveProfile(generation int, samples map[sample]int64) {
-	if f.entry == "" || f.text.Keeper != nil || f.key.Counts {
+	if _, isCopy := f.text.Keeper.(*keeper); f.entry == "" || isCopy || f.key.Counts {
 		return
 	}
 	if old := f.savedProfile(); old == nil || int(old.header.Generation) < generation {

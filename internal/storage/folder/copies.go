@@ -25,6 +25,12 @@ type Contents interface {
 	StampsFile(folder string) string
 	// Secure returns when files that have been put are as safe as the chip's logs.
 	Secure(context.Context, []image.Entry) error
+
+	// ForServer returns the Contents for one server. What that puts or finds there is held: it stays though the chip does not name it.
+	ForServer() Contents
+	// IsHolding reports whether anything is held. CutHold returns the way to let go of that, for when the chip has been told of it.
+	IsHolding() bool
+	CutHold() (release func())
 }
 
 // copiers is how many files are read at once.
@@ -41,8 +47,6 @@ type fileCopy struct {
 	shared bool
 	// silentChanges counts the times that it has.
 	silentChanges int64
-	// inherited says that an earlier server made the copy, perhaps for another chip. It has yet to be secured.
-	inherited bool
 }
 
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
@@ -191,7 +195,7 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
-		if c := s.copies[r.id]; r.err == nil && r.entry.Size > 0 && (r.entry.Content != c.content || c.inherited) {
+		if r.err == nil && r.entry.Size > 0 { // also one that was secured before, which the chip may have given up since
 			entries = append(entries, r.entry)
 		}
 	}
@@ -226,4 +230,24 @@ func (s *server) noteCopies(readings []*reading) {
 			s.noteLayered(r.name)
 		}
 	}
+}
+
+// releaseLater lets go of what is held, once the chip has heard all that has been sent.
+func (s *server) releaseLater(ctx context.Context) error {
+	if s.largeFetches > 0 {
+		return nil
+	}
+	err := s.askDate(ctx, nil)
+	s.dateQuestions[len(s.dateQuestions)-1].release = s.config.Contents.CutHold()
+	return err
+}
+
+// endHolds is for the end of a session.
+func (s *server) endHolds() {
+	for _, q := range s.dateQuestions {
+		if q.release != nil {
+			q.release()
+		}
+	}
+	s.config.Contents.CutHold()()
 }

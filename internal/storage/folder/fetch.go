@@ -86,6 +86,7 @@ type largeFetch struct {
 
 func (s *server) beginLargeFetch(ctx context.Context, l largeFetch) {
 	contents, on, copied := s.config.Contents, s.systems.of(l.status), s.copied
+	s.largeFetches++
 	s.copying.Go(func() {
 		l.err = contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error { return l.copy(ctx, put, on) })
 		if l.err == nil && l.entry.Size > 0 {
@@ -102,6 +103,7 @@ func (s *server) beginLargeFetch(ctx context.Context, l largeFetch) {
 // endLargeFetch copies the file again if it has changed meanwhile, since the chip may have been told of that.
 func (s *server) endLargeFetch(ctx context.Context, l largeFetch) error {
 	defer l.close()
+	s.largeFetches--
 	now, err := s.systems.stat(l.fd, "")
 	l.err = cmp.Or(l.err, err)
 	if l.err == nil && now.version != l.version {

@@ -58,6 +58,10 @@ type testContents struct{ store.ForFolders }
 
 func (testContents) Secure(context.Context, []image.Entry) error { return nil }
 
+func (c testContents) ForServer() Contents { return c }
+func (testContents) IsHolding() bool       { return false }
+func (testContents) CutHold() func()       { return func() {} }
+
 // markedFolders takes a directory for Rookery's own if it has a file ".own", or a file "trusted" that says "forged".
 type markedFolders struct{}
 

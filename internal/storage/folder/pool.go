@@ -248,6 +248,7 @@ func (p *Pool) startLocked(folder foldermsg.Folder, top file, known systems) *se
 		locks: map[foldermsg.Handle]*lockedFile{},
 	}
 	s.config.Ahead = s.config.Ahead && !folder.Sparse
+	s.config.Contents = s.config.Contents.ForServer()
 	p.servers[folder] = s
 	go func() {
 		err := s.run(ctx)

@@ -113,6 +113,8 @@ type session struct {
 	// copied gets the large fetches whose bytes have been copied, and copying counts the others.
 	copied  chan largeFetch
 	copying sync.WaitGroup
+	// largeFetches counts all that have yet to be answered.
+	largeFetches int
 
 	syncing  sync.WaitGroup
 	syncDone chan syncOutcome
@@ -123,6 +125,8 @@ type dateQuestion struct {
 	asked  time.Time
 	synced uint64
 	shares []*Share // that are ready then
+	// release, if it is set, ends the hold on the contents that had been named.
+	release func()
 }
 
 var (
@@ -171,6 +175,7 @@ func (s *server) endSession(ctx context.Context, goesOn bool) (err error) {
 		s.endLocks()
 	}
 	heard := s.link.Close() == nil && ctx.Err() != nil
+	s.endHolds()
 	s.handles.close()
 	s.mounts.close()
 	go s.watcher.close() // Linux takes milliseconds over that
@@ -223,7 +228,7 @@ func (s *server) converse(ctx context.Context) error {
 		err = s.takeShares(ctx)
 	}
 	// Each of these is nil while it is not running.
-	var gathered, poll, syncDue, lingered <-chan time.Time
+	var gathered, poll, syncDue, releaseDue, lingered <-chan time.Time
 	pollEvery := leastPoll
 	for err == nil {
 		busy := s.serving && !s.idle
@@ -236,6 +241,9 @@ func (s *server) converse(ctx context.Context) error {
 		}
 		if s.applied > s.syncStarted && syncDue == nil {
 			syncDue = time.After(syncDelay)
+		}
+		if releaseDue == nil && s.config.Contents.IsHolding() {
+			releaseDue = time.After(syncDelay)
 		}
 		if !s.idle || s.outlived {
 			lingered = nil
@@ -266,6 +274,8 @@ func (s *server) converse(ctx context.Context) error {
 			if !s.serving {
 				s.dropLocks(anyLock)
 			}
+		case <-releaseDue:
+			releaseDue, err = nil, s.releaseLater(ctx)
 		case <-syncDue:
 			syncDue = nil
 			s.startSync()
@@ -486,7 +496,7 @@ func (s *server) takeShares(ctx context.Context) error {
 
 // askDate has the whole folder fetched when the answer comes, if shares is not nil and the server fetches ahead.
 func (s *server) askDate(ctx context.Context, shares []*Share) error {
-	s.dateQuestions = append(s.dateQuestions, dateQuestion{s.config.Now(), s.synced, shares})
+	s.dateQuestions = append(s.dateQuestions, dateQuestion{asked: s.config.Now(), synced: s.synced, shares: shares})
 	return s.send(ctx, foldermsg.AskDate{})
 }
 
@@ -497,6 +507,9 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	q := s.dateQuestions[0]
 	s.dateQuestions = s.dateQuestions[1:]
 	s.syncHeard = max(s.syncHeard, q.synced)
+	if q.release != nil {
+		go q.release()
+	}
 	if q.shares == nil {
 		return nil
 	}

@@ -30,7 +30,7 @@ func (s *server) readStamps() {
 	for data = data[:end]; len(data) >= stampSize; data = data[stampSize:] {
 		word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(data[8*i:])) }
 		id := foldermsg.FileID{Device: uint64(word(0)), Inode: uint64(word(1)), Birth: word(2)}
-		s.copies[id] = fileCopy{version: foldermsg.Version{Size: word(3), Mtime: word(4), Ctime: word(5)}, content: image.Hash(data[48:]), inherited: true}
+		s.copies[id] = fileCopy{version: foldermsg.Version{Size: word(3), Mtime: word(4), Ctime: word(5)}, content: image.Hash(data[48:])}
 	}
 }
 

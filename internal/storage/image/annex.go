@@ -84,7 +84,7 @@ func (t *Tree) Xattrs(n Node) Xattrs {
 	if row == nil {
 		return ""
 	}
-	return Xattrs(t.annex.text[le.Uint32(row[rowXattrs:]):][:le.Uint32(row[rowXattrsLen:])])
+	return Xattrs(strings.Clone(t.annex.text[le.Uint32(row[rowXattrs:]):][:le.Uint32(row[rowXattrsLen:])]))
 }
 
 // Env is the KEY=VALUE pairs that an image gives its programs.
@@ -92,7 +92,7 @@ func (t *Tree) Env() []string {
 	if t.annex.env == "" {
 		return nil
 	}
-	return strings.Split(t.annex.env, "\x00")
+	return strings.Split(strings.Clone(t.annex.env), "\x00")
 }
 
 // Xattrs is a set of extended attributes, in a form that can be compared: for each, in the order of their names, the

@@ -299,7 +299,7 @@ func (b *Builder) Index() []byte {
 		le.PutUint32(index[slotsAt+slot*4:], uint32(n))
 	}
 	encodeNames(nodes, index[headerSize:])
-	copy(index, magic)
+	copy(index, IndexMagic)
 	le.PutUint32(index[8:], uint32(len(nodes)))
 	le.PutUint32(index[12:], uint32(slots))
 	le.PutUint32(index[16:], uint32(len(text)))

@@ -64,7 +64,7 @@ func (d *MemoryDisk) Tree(h Hash) *Tree {
 }
 
 // Map implements Disk.
-func (d *MemoryDisk) Map(h Hash) *Mapped { return &Mapped{d.Content(h)} }
+func (d *MemoryDisk) Map(h Hash) *Mapped { return &Mapped{Bytes: d.Content(h)} }
 
 // ReadAt implements Disk.
 func (d *MemoryDisk) ReadAt(h Hash, to []byte, offset int64) int {

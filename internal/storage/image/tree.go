@@ -36,11 +36,13 @@ func (m Mode) Type() Mode { return m & TypeMask }
 // Perm is the permissions, with the set-id and sticky bits.
 func (m Mode) Perm() Mode { return m & PermMask }
 
+// IndexMagic begins every index.
+const IndexMagic = "rktree1\n"
+
 // The index is a header, then one record for each node, then a hash table from (parent, name) to
 // node, then all names and link targets, then the annex (annex.go). Nodes are numbered breadth first, so the children of a
 // directory are consecutive, and they are sorted by name. Numbers are little-endian.
 const (
-	magic      = "rktree1\n"
 	headerSize = 24 // magic, nodes, slots, bytes of text, bytes of the annex
 
 	atParent   = 0  // uint32
@@ -72,18 +74,20 @@ func firstNameAt(m Mode) int {
 var le = binary.LittleEndian
 
 // Tree is an immutable file tree. It reads its index in place, so opening one costs nothing
-// however large it is, and the strings that it returns are not copies. It is safe for concurrent use.
+// however large it is. It is safe for concurrent use.
 // A Tree does not belong in saved state: keep its Hash, and ask the Disk again.
 type Tree struct {
 	records []byte
 	slots   []byte // a power of two of uint32; 0 is empty, since Root is nobody's child
 	text    string
 	annex   annex
+	// Keeper is set by a Disk that may unmap the index.
+	Keeper *Keeper
 }
 
 // Open returns the tree whose index a Builder made. The bytes must never change.
 func Open(index []byte) (*Tree, error) {
-	if len(index) < headerSize || string(index[:len(magic)]) != magic {
+	if len(index) < headerSize || string(index[:len(IndexMagic)]) != IndexMagic {
 		return nil, errors.New("not the index of a file tree")
 	}
 	nodes, slots, text := int(le.Uint32(index[8:])), int(le.Uint32(index[12:])), int(le.Uint32(index[16:]))
@@ -122,7 +126,9 @@ func (t *Tree) Len() int { return len(t.records) / recordSize }
 func (t *Tree) Parent(n Node) Node { return Node(le.Uint32(t.record(n)[atParent:])) }
 
 // Name is n's name in its parent. Root's is empty.
-func (t *Tree) Name(n Node) string {
+func (t *Tree) Name(n Node) string { return strings.Clone(t.name(n)) }
+
+func (t *Tree) name(n Node) string {
 	r := t.record(n)
 	return t.text[le.Uint32(r[atName:]):][:le.Uint16(r[atNameLen:])]
 }
@@ -149,7 +155,7 @@ func (t *Tree) Target(n Node) string {
 	if t.Mode(n).Type() != Symlink {
 		return ""
 	}
-	return t.text[le.Uint32(t.record(n)[atFirst:]):][:t.Size(n)]
+	return strings.Clone(t.text[le.Uint32(t.record(n)[atFirst:]):][:t.Size(n)])
 }
 
 // Children returns the nodes in dir, which are first to first+count-1, sorted by name.
@@ -196,7 +202,7 @@ func (t *Tree) Lookup(dir Node, name string) (Node, bool) {
 		if n == Root {
 			return 0, false
 		}
-		if t.Parent(n) == dir && t.Name(n) == name {
+		if t.Parent(n) == dir && t.name(n) == name {
 			return n, true
 		}
 	}
@@ -236,7 +242,7 @@ func (t *Tree) Reach(path string) (Node, bool) {
 func (t *Tree) Path(n Node) string {
 	names := []string{t.Name(n)}
 	for n = t.Parent(n); n != Root; n = t.Parent(n) {
-		names = append(names, t.Name(n))
+		names = append(names, t.name(n))
 	}
 	slices.Reverse(names)
 	return strings.Join(names, "/")

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -31,6 +33,8 @@ type batch struct {
 	wary bool
 	// unsynced is ForFolders'.
 	unsynced bool
+	// hold is given each file before that is looked for or named.
+	hold *Hold
 }
 
 // inBatch calls fill, syncs what it has put, and only then gives those files their names.
@@ -44,6 +48,20 @@ func (s Store) inBatch(fill func(*batch) error) error {
 		os.Remove(tmp)
 	}
 	return s.writeError(err)
+}
+
+// inHeldBatch is inBatch for files that are to stay until this process ends.
+func (s Store) inHeldBatch(fill func(*batch) error) error {
+	hold := s.HoldForProcess()
+	defer hold.Release()
+	err := s.inBatch(func(b *batch) error {
+		b.hold = hold
+		return fill(b)
+	})
+	if err != nil && hold.path != "" {
+		os.Remove(hold.path)
+	}
+	return err
 }
 
 func (b *batch) sync() error {
@@ -61,6 +79,7 @@ func (b *batch) commit() error {
 	if err := b.sync(); err != nil {
 		return err
 	}
+	b.hold.Files(slices.Collect(maps.Keys(b.pending))...)
 	for h, tmp := range b.pending {
 		if err := os.Rename(tmp, b.store.object(h)); err != nil {
 			return err
@@ -74,7 +93,7 @@ func (b *batch) has(h image.Hash) bool {
 	b.mu.Lock()
 	_, ok := b.pending[h]
 	b.mu.Unlock()
-	if !ok && b.wary {
+	if b.hold.Files(h); !ok && b.wary {
 		b.store.removeIfDamaged(h)
 	}
 	return ok || b.store.Has(h)

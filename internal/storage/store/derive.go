@@ -17,12 +17,13 @@ type Edit struct {
 
 // Derive keeps the tree that some edits make of another, and returns its name.
 func (s Store) Derive(base image.Hash, edits []Edit) (h image.Hash, err error) {
+	s.process().hold.Trees(base)
 	tree, err := s.readTree(base)
 	if err != nil {
 		return h, err
 	}
 	b := image.BuilderOf(tree, image.Root)
-	err = s.inBatch(func(files *batch) error {
+	err = s.inHeldBatch(func(files *batch) error {
 		files.wary = true // the job is forgotten next
 		err := parallel.Each(len(edits), copiers, func(i int) error {
 			e := &edits[i]

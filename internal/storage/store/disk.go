@@ -19,7 +19,7 @@ import (
 	"rookery/internal/storage/image"
 )
 
-// Linux gives a process only so many mappings, and a Disk's stay for ever. So it keeps to the store's share,
+// Linux gives a process only so many mappings. So a Disk keeps to the store's share,
 // with half of that for large files, and copies any others into chunks. Those are files with no name, which Linux
 // can evict from memory, for as long as the store's disk or that of temporary files has plenty of room.
 const (
@@ -51,30 +51,31 @@ type Disk struct {
 	spoilt sync.Map // has those that cannot be put back (putback.go)
 
 	mu       sync.RWMutex
-	contents map[image.Hash][]byte
+	contents map[image.Hash]*loadedFile
 	unused   map[image.Hash][]byte // see Hold
-	used     []image.Hash          // has those of contents and unused, in the order in which they were read
+	used     []use                 // has those of contents and unused, in the order in which they were read
+	uses     int                   // ever
 	trees    map[image.Hash]*image.Tree
-	watched  map[image.Hash]*watchedFile // see rot.go
 	mappings *atomic.Int64
-	spare    []byte // the unused end of the newest chunk
+	newest   *chunk
+	spare    []byte // the unused end of that
 	// chunk is the file that that shows, unless it is memory. spareAt is where spare starts in it.
 	chunk       *os.File
 	spareAt     int64
 	chunkGrowth int // the least size of the newest
 }
 
-// Disk returns a new view of the store. What it maps stays until the process ends.
+// Disk returns a new view of the store. What it maps stays until Forget.
 func (s Store) Disk() *Disk {
-	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash][]byte{}, unused: map[image.Hash][]byte{},
-		trees: map[image.Hash]*image.Tree{}, watched: map[image.Hash]*watchedFile{}}
+	return &Disk{store: s, mappings: &processMappings, contents: map[image.Hash]*loadedFile{}, unused: map[image.Hash][]byte{},
+		trees: map[image.Hash]*image.Tree{}}
 }
 
 // Content implements image.Disk.
 func (d *Disk) Content(h image.Hash) []byte {
-	data := insist(d, d.Read, h)
-	d.watchedFile(h).watchForever()
-	return data
+	f := insist(d, d.load, h)
+	f.watched.watchForever()
+	return f.Bytes
 }
 
 // ErrNotYet is in the error of a Fetch that may succeed later.
@@ -136,11 +137,19 @@ func (d *Disk) CanGive(h image.Hash) bool {
 
 // Read is Content for callers that can handle an error. Vouch does not cover what is read from its result.
 func (d *Disk) Read(h image.Hash) ([]byte, error) {
+	f, err := d.load(h)
+	if err != nil {
+		return nil, err
+	}
+	return f.Bytes, nil
+}
+
+func (d *Disk) load(h image.Hash) (*loadedFile, error) {
 	d.mu.RLock()
-	data := d.contents[h]
+	f := d.contents[h]
 	d.mu.RUnlock()
-	if data != nil {
-		return data, nil
+	if f != nil {
+		return f, nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -185,40 +194,41 @@ func (d *Disk) OpenTree(h image.Hash) (*image.Tree, error) {
 	defer d.mu.Unlock()
 	t = image.Empty()
 	if h != (image.Hash{}) {
-		index, err := d.loadLocked(h)
+		f, err := d.loadLocked(h)
 		if err != nil {
 			return nil, err
 		}
+		index := f.Bytes
 		if d.guard == nil { // a client goes by a folder's index when the job has ended, which may be days later
 			mapped := index
 			if index = make([]byte, len(mapped)); !copyIfWhole(index, mapped, h) {
 				return nil, fmt.Errorf("%s: %w", d.store.object(h), errChanged)
 			}
 		}
-		d.watched[h].watchForever()
+		f.watched.watchForever()
 		if t, err = image.Open(index); err != nil {
 			return nil, fmt.Errorf("%s: %w", d.store.object(h), err)
 		}
+		t.Keeper = f.Keeper
 	}
 	d.trees[h] = t
 	return t, nil
 }
 
-func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
-	if data := d.contents[h]; data != nil {
-		return data, nil
+func (d *Disk) loadLocked(h image.Hash) (*loadedFile, error) {
+	if f := d.contents[h]; f != nil {
+		return f, nil
 	}
-	delete(d.watched, h) // that of a file which was only held
-	data, err := d.readLocked(h)
+	f, err := d.readLocked(h)
 	if err != nil && d.unused[h] != nil {
-		if data = make([]byte, len(d.unused[h])); copyIfWhole(data, d.unused[h], h) {
-			err = nil
+		if data := make([]byte, len(d.unused[h])); copyIfWhole(data, d.unused[h], h) {
+			f, err = newLoadedFile(data, func() {}), nil
 		}
 	}
 	delete(d.unused, h)
 	if err != nil && d.Fetch != nil {
 		here := err
-		if data, err = d.fetchLocked(h); err != nil {
+		if f, err = d.fetchLocked(h); err != nil {
 			err = fmt.Errorf("%w; %w", here, err)
 		}
 	}
@@ -228,13 +238,14 @@ func (d *Disk) loadLocked(h image.Hash) ([]byte, error) {
 		return nil, fmt.Errorf("the store %s cannot give file %v (%w): import the image or folder that held it again",
 			d.store, h, err)
 	}
-	d.contents[h], d.used = data, append(d.used, h)
+	d.contents[h] = f
+	d.noteUseLocked(h)
 	d.spoilt.Delete(h) // that was what it held before
-	return data, nil
+	return f, nil
 }
 
 // fetchLocked keeps the file in memory if the store cannot, since a kernel has no way to do without.
-func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
+func (d *Disk) fetchLocked(h image.Hash) (f *loadedFile, err error) {
 	fetch := func(into Receiver) error {
 		d.mu.Unlock() // other kernels want other files
 		defer d.mu.Lock()
@@ -244,8 +255,8 @@ func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
 	case d.contents[h] != nil:
 		return d.contents[h], nil
 	case err == nil:
-		if data, err = d.readLocked(h); err == nil {
-			return data, nil
+		if f, err = d.readLocked(h); err == nil {
+			return f, nil
 		}
 	case !errors.Is(err, ErrCannotKeep):
 		return nil, err
@@ -257,7 +268,7 @@ func (d *Disk) fetchLocked(h image.Hash) (data []byte, err error) {
 	if held.data == nil { // the store had it a moment ago, and so may whoever put it there
 		return nil, ErrNotYet
 	}
-	return held.data, nil
+	return newLoadedFile(held.data, func() { _ = unix.Munmap(held.data[:cap(held.data)]) }), nil // a failure only wastes room
 }
 
 var errDamaged = errors.New("it was damaged, and has been put aside")
@@ -270,7 +281,7 @@ func (d *Disk) holder(h image.Hash) Store {
 	return d.store
 }
 
-func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
+func (d *Disk) readLocked(h image.Hash) (*loadedFile, error) {
 	from := d.holder(h)
 	fd, err := unix.Open(from.object(h), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if isGone(err) {
@@ -280,6 +291,7 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 	}
 	leased := d.guard != nil && lease(fd) // first, so that what stat says stays true
 	var st unix.Stat_t
+	var data []byte
 	var mapped bool
 	var sums hostfile.Sums
 	switch err = unix.Fstat(fd, &st); {
@@ -297,29 +309,39 @@ func (d *Disk) readLocked(h image.Hash) (data []byte, err error) {
 		}
 	}
 	intact := sums != nil
-	if intact && d.guard != nil && (mapped || d.chunk != nil) {
-		d.noteMappingLocked(h, data, sums)
-	}
-	if leased && mapped && intact {
-		d.guard.keep(fd, h, &d.watched[h].watch)
-		return data, nil
+	if !leased || !mapped || !intact {
+		defer unix.Close(fd)
 	}
 	if mapped && !intact {
-		_ = unix.Munmap(data[:cap(data)]) // which would keep the lease
-		d.mappings.Add(-1)
+		d.unmap(data) // which would keep the lease
 	}
-	unix.Close(fd)
 	if err != nil {
 		return nil, unreadable(err)
 	} else if !intact {
 		from.removeDamaged(h)
 		return nil, errDamaged
 	}
-	return data, nil
+	f := newLoadedFile(data, func() { d.unmap(data) })
+	if !mapped {
+		d.newest.users.Add(1)
+		f.free = d.newest.leave
+	}
+	if d.guard != nil && (mapped || d.chunk != nil) {
+		d.watch(f, h, sums)
+	}
+	if leased && mapped {
+		d.guard.keep(fd, h, &f.watched.watch)
+	}
+	return f, nil
+}
+
+func (d *Disk) unmap(data []byte) {
+	_ = unix.Munmap(data[:cap(data)]) // a failure only wastes room
+	d.mappings.Add(-1)
 }
 
 // removeDamaged lets the next import put a file in again. What is left of it may be all that there is, and stays
-// until Prune. If this fails, the next reader finds the damage too.
+// for a day, or until Prune. If this fails, the next reader finds the damage too.
 func (s Store) removeDamaged(h image.Hash) {
 	_ = os.Rename(s.object(h), s.path("tmp", "damaged-"+h.String()))
 }
@@ -392,12 +414,17 @@ func (d *Disk) newChunkLocked(size int) (err error) {
 	if d.chunk != nil {
 		d.chunk.Close() // its mapping keeps it
 	}
+	if d.newest != nil {
+		d.newest.leave()
+	}
 	d.spareAt = 0
 	if d.chunk = d.store.namelessFile(int64(size)); d.chunk != nil {
 		d.spare, err = unix.Mmap(int(d.chunk.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
 	} else {
 		d.spare, err = unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	}
+	d.newest = &chunk{mapping: d.spare}
+	d.newest.users.Add(1)
 	return err
 }
 

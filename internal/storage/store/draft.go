@@ -25,7 +25,7 @@ type Draft struct {
 
 // Compose has fill make an image, and returns the name of its tree.
 func (s Store) Compose(fill func(*Draft) error) (h image.Hash, err error) {
-	err = s.inBatch(func(files *batch) error {
+	err = s.inHeldBatch(func(files *batch) error {
 		files.wary = true // its source may be gone by the time that a chip finds any damage
 		d := &Draft{Builder: new(image.Builder), files: files, leftOut: map[string]bool{}}
 		if err := fill(d); err != nil {

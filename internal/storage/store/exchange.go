@@ -94,13 +94,15 @@ func (s Store) CopyTo(into Receiver, hashes []image.Hash) error {
 // enough: otherwise each new try would take more.
 func (s Store) Receive(r io.Reader, hashes []image.Hash) error { return s.receive(r, hashes, 0) }
 
-// ForFolders is a store that takes the folders of jobs. Those keep coming, and stay for as long as their chip does. A share
+// ForFolders is a store that takes the folders of jobs. Those keep coming. A share
 // of the room that each finds would come to nothing, so it also leaves the chip's logs a fixed amount.
 type ForFolders struct {
 	Store
 	Reserved uint64
 	// Unsynced has PutOpen skip the wait for the disk. It is for a Private store, which nobody reads after a reboot.
 	Unsynced bool
+	// Hold is given all that is put, or that Has is asked about.
+	Hold *Hold
 }
 
 // Receive implements Receiver.

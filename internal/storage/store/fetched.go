@@ -14,13 +14,20 @@ func (s Store) Private(state string) Store {
 	return Store(s.path("tmp", "chip-"+image.Sum([]byte(state)).String()))
 }
 
-// StampsFile is a place to remember what the files of a folder held when they were read. Prune removes it with their copies.
+// StampsFile is a place to remember what the files of a folder held when they were read. Its rows must be as long as
+// the store's own stamps, and end as they do, with the content. It may be removed at any time.
 func (s Store) StampsFile(folder string) string {
 	return s.path("folders", image.Sum([]byte(folder)).String()+"-served")
 }
 
 // OpenCopy opens a file of the store, and does not check it.
 func (s Store) OpenCopy(h image.Hash) (*os.File, error) { return os.Open(s.object(h)) }
+
+// Has is for a caller that will name the file if it is there.
+func (s ForFolders) Has(h image.Hash) bool {
+	s.Hold.Files(h)
+	return s.Store.Has(h)
+}
 
 // PutOpen calls fill, which may have any number of open files copied at once. They are in the store when it returns.
 func (s ForFolders) PutOpen(fill func(put func(*os.File) (image.Entry, error)) error) error {
@@ -70,7 +77,7 @@ func (s ForFolders) inOwnBatch(fill func(*batch) error) error {
 		return s.writeError(err)
 	}
 	return s.inBatch(func(b *batch) error {
-		b.reserved, b.unsynced = s.Reserved, s.Unsynced
+		b.reserved, b.unsynced, b.hold = s.Reserved, s.Unsynced, s.Hold
 		return fill(b)
 	})
 }

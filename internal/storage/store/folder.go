@@ -244,7 +244,7 @@ func unlessGone(err error, path string) error {
 
 // copyAll puts files in the store, and fills in their size and content.
 func (s Store) copyAll(top *os.File, files []*found) error {
-	return s.inBatch(func(b *batch) error {
+	return s.inHeldBatch(func(b *batch) error {
 		return parallel.Each(len(files), copiers, func(i int) error { return files[i].copy(b, top) })
 	})
 }

@@ -32,14 +32,15 @@ type guard struct {
 	started time.Time
 	trusted atomic.Int64 // the time since started until which all leases are known to hold
 
-	mu      sync.Mutex
-	leases  map[int]image.Hash             // by descriptor
-	watches map[image.Hash]*hostfile.Watch // of their mappings
+	mu          sync.Mutex
+	leases      map[int]image.Hash      // by descriptor
+	watches     map[int]*hostfile.Watch // of their mappings
+	descriptors map[*hostfile.Watch]int
 }
 
 // Guard makes the Disk safe from other programs' writes to the store. It comes before the first use.
 func (d *Disk) Guard() {
-	d.guard = &guard{store: d.store, started: time.Now(), leases: map[int]image.Hash{}, watches: map[image.Hash]*hostfile.Watch{}}
+	d.guard = &guard{store: d.store, started: time.Now(), leases: map[int]image.Hash{}, watches: map[int]*hostfile.Watch{}, descriptors: map[*hostfile.Watch]int{}}
 	broken := make(chan os.Signal, 1)
 	signal.Notify(broken, unix.SIGIO)
 	go func() {
@@ -83,12 +84,32 @@ func lease(fd int) bool {
 func (g *guard) keep(fd int, h image.Hash, watch *hostfile.Watch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.leases[fd], g.watches[h] = h, watch
 	watch.Retire = func(fd int) { g.store.renew(map[int]image.Hash{fd: h}) }
+	g.leases[fd], g.watches[fd], g.descriptors[watch] = h, watch, fd
 	watch.SetFile(fd)
 	if isBroken(fd) { // its signal may have come too early
 		g.yieldAllLocked()
 	}
+}
+
+// drop ends a watch and any lease of its file, and has that unmapped. The lock keeps it from being moved meanwhile.
+func (g *guard) drop(watch *hostfile.Watch, unmap func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	watch.Stop()
+	unmap()
+	if fd, leased := g.descriptors[watch]; leased {
+		g.closeLocked(fd)
+	}
+}
+
+func (g *guard) closeLocked(fd int) {
+	if watch := g.watches[fd]; g.descriptors[watch] == fd {
+		delete(g.descriptors, watch)
+	}
+	delete(g.watches, fd)
+	delete(g.leases, fd)
+	unix.Close(fd)
 }
 
 func isBroken(fd int) bool {
@@ -146,12 +167,12 @@ func (g *guard) yieldLocked(broken map[int]image.Hash) error {
 		}
 		log.Printf("another program has opened %s for writing; a copy has taken its place", g.store.object(h))
 		if _, leased := g.leases[moves[fd]]; leased {
-			g.watches[h].SetFile(moves[fd])
+			g.watches[moves[fd]], g.descriptors[g.watches[fd]] = g.watches[fd], moves[fd]
+			g.watches[fd].SetFile(moves[fd])
 		} else {
-			g.watches[h].ForgetFile()
+			g.watches[fd].ForgetFile()
 		}
-		delete(g.leases, fd)
-		unix.Close(fd)
+		g.closeLocked(fd)
 	}
 	return nil
 }

@@ -75,13 +75,13 @@ func (s Store) Named(name string) (h image.Hash, err error) {
 }
 
 // Resolve returns the tree that the argument of --image stands for: a named image, or else a folder,
-// which it takes in. The empty string stands for the bare one.
+// which it takes in. The empty string stands for the bare one. The tree stays until this process ends.
 func (s Store) Resolve(nameOrDir string) (image.Hash, error) {
 	if nameOrDir == "" {
 		return s.bare()
 	}
 	h, err := s.Named(nameOrDir)
-	if err == nil && !s.IsWhole(h) {
+	if s.process().hold.Trees(h); err == nil && !s.IsWhole(h) {
 		return h, fmt.Errorf("image %q has lost files in the store %s: make it again", nameOrDir, s)
 	}
 	if errors.Is(err, ErrNoImage) {

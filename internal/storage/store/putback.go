@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -24,8 +25,9 @@ func (d *Disk) Hold(h image.Hash) {
 	if d.contents[h] != nil {
 		return
 	}
-	if data, err := d.readLocked(h); err == nil {
-		d.unused[h], d.used = data, append(d.used, h)
+	if f, err := d.readLocked(h); err == nil {
+		d.unused[h] = f.Bytes
+		d.noteUseLocked(h)
 	}
 }
 
@@ -34,11 +36,25 @@ func copyIfWhole(to, mapped []byte, h image.Hash) bool {
 	return err == nil && image.Sum(to) == h
 }
 
-// Used lists the files that the Disk has read, oldest first. The list only grows, and the caller must not change it.
-func (d *Disk) Used() []image.Hash {
+// A use is the reading of a file. Uses are numbered from 0.
+type use struct {
+	number int
+	file   image.Hash
+}
+
+func (d *Disk) noteUseLocked(h image.Hash) {
+	d.used, d.uses = append(d.used, use{d.uses, h}), d.uses+1
+}
+
+// UsedSince lists the files that the Disk has read and not forgotten, oldest first. It is given 0, or what it last returned as next.
+func (d *Disk) UsedSince(first int) (files []image.Hash, next int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return slices.Clip(d.used)
+	at, _ := slices.BinarySearchFunc(d.used, first, func(u use, first int) int { return u.number - first })
+	for _, u := range d.used[at:] {
+		files = append(files, u.file)
+	}
+	return files, d.uses
 }
 
 // Unstored lists the files that the Disk has read, and that the store has lost since.
@@ -58,9 +74,9 @@ func (d *Disk) PutBack(reserved uint64, files ...image.Hash) (failure error) {
 	some := false
 	for _, h := range files {
 		d.mu.RLock()
-		data := d.contents[h]
-		if data == nil {
-			data = d.unused[h]
+		data, f := d.unused[h], d.contents[h]
+		if f != nil {
+			data = f.Bytes
 		}
 		d.mu.RUnlock()
 		if data == nil || d.holder(h).Has(h) {
@@ -68,6 +84,7 @@ func (d *Disk) PutBack(reserved uint64, files ...image.Hash) (failure error) {
 		}
 		size := binary.LittleEndian.AppendUint64(nil, uint64(len(data)))
 		err := d.store.receive(io.MultiReader(bytes.NewReader(size), mapping{bytes.NewReader(data)}), []image.Hash{h}, reserved)
+		runtime.KeepAlive(f)
 		if errors.Is(err, errCameWrong) { // the file was damaged in place, which its mapping shows
 			d.spoilt.Store(h, true)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"log"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"unsafe"
 
@@ -21,21 +22,14 @@ type watchedFile struct {
 	users   hostfile.Users[image.Mapped]
 }
 
-// noteMappingLocked is for a file that has just been found right.
-func (d *Disk) noteMappingLocked(h image.Hash, data []byte, sums hostfile.Sums) {
-	f := new(watchedFile)
-	f.watch = hostfile.Watch{Mapping: data, Sums: sums, InUse: f.inUse, Damaged: func() { d.endForRot(h) }}
-	d.watched[h] = f
+// watch is for a file that has just been found right.
+func (d *Disk) watch(loaded *loadedFile, h image.Hash, sums hostfile.Sums) {
+	f, free := new(watchedFile), loaded.free
+	f.watch = hostfile.Watch{Mapping: loaded.Bytes, Sums: sums, InUse: f.inUse, Damaged: func() { d.endForRot(h) }}
+	loaded.watched, loaded.free = f, func() { d.guard.drop(&f.watch, free) }
 }
 
 func (f *watchedFile) inUse() bool { return f.forever.Load() || f.users.Any() }
-
-// watchedFile returns nil for a file that is in memory, and on a Disk with no guard.
-func (d *Disk) watchedFile(h image.Hash) *watchedFile {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return d.watched[h]
-}
 
 func (f *watchedFile) watchForever() {
 	if f != nil {
@@ -46,22 +40,23 @@ func (f *watchedFile) watchForever() {
 
 // Map implements image.Disk.
 func (d *Disk) Map(h image.Hash) *image.Mapped {
-	data := insist(d, d.Read, h)
-	f := d.watchedFile(h)
+	loaded := insist(d, d.load, h)
+	f := loaded.watched
 	if f == nil {
-		return &image.Mapped{Bytes: data}
+		return &loaded.Mapped
 	}
-	mapped := f.users.Join(image.Mapped{Bytes: data})
+	mapped := f.users.Join(loaded.Mapped)
 	f.watch.Start()
 	return mapped
 }
 
 // ReadAt implements image.Disk.
 func (d *Disk) ReadAt(h image.Hash, to []byte, offset int64) int {
-	data := insist(d, d.Read, h)
+	loaded := insist(d, d.load, h)
+	defer runtime.KeepAlive(loaded)
+	data, f := loaded.Bytes, loaded.watched
 	start := int(min(offset, int64(len(data))))
 	end := min(start+len(to), len(data))
-	f := d.watchedFile(h)
 	if f == nil {
 		return copy(to, data[start:end])
 	}
@@ -81,8 +76,8 @@ func (d *Disk) ReadAt(h image.Hash, to []byte, offset int64) int {
 func (d *Disk) VouchFor(part []byte) {
 	address := func(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
 	d.mu.RLock()
-	for _, f := range d.watched {
-		if address(part)-address(f.watch.Mapping) < uintptr(len(f.watch.Mapping)) {
+	for _, loaded := range d.contents {
+		if f := loaded.watched; f != nil && address(part)-address(f.watch.Mapping) < uintptr(len(f.watch.Mapping)) {
 			f.watch.Start()
 		}
 	}

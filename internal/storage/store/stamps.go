@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,6 +66,7 @@ func (s Store) readStamps(dir string) stamps {
 // fill gives each file its remembered content, and returns those that have to be read. Among them are those that the
 // store has lost: it is a cache, which people and their programs clean.
 func (known stamps) fill(s Store, files []found) (unknown []*found) {
+	s.KeepWhileRunning(slices.Collect(maps.Values(known))...)
 	for i := range files {
 		f := &files[i]
 		if f.entry.Mode.Type() != image.Regular || f.entry.Size == 0 {

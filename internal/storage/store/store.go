@@ -14,6 +14,7 @@
 //	rig/           what tests and benchmarks have unpacked, fetched or remembered
 //	tmp/           files on their way in
 //	users/         links to each chip that outlives its command
+//	claims/        what each chip and process needs, so that the rest can be removed
 //	identity       a link to a random name
 package store
 
@@ -96,7 +97,7 @@ func hasPartMode(e os.DirEntry) bool {
 var identityForm = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // parts are the folders of a store.
-var parts = append([]string{"images"}, pruned...)
+var parts = []string{"images", "folders", "histories", "marks", "displaced", "objects", "checked", "translations", "rig", "tmp", "users", "claims"}
 
 // Open opens the store in dir, and makes it if it is missing. It refuses one that another user could change.
 func Open(dir string) (Store, error) {
@@ -110,8 +111,11 @@ func Open(dir string) (Store, error) {
 	if err := Store(dir).makeParts(parts...); err != nil {
 		return "", fmt.Errorf("making the store: %w; set %s to a folder that you can write", err, HomeVariable)
 	}
-	_ = os.Chmod(Store(dir).path("users"), partMode) // it is the lock
-	_ = Store(dir).lock(unix.LOCK_SH)                // where it cannot be had, Prune cannot have its own
+	_ = os.Chmod(Store(dir).path("users"), partMode) // it is a lock
+	if _, err := os.Lstat(Store(dir).path("users", claimsLink)); err != nil {
+		_ = os.Symlink("../claims/.", Store(dir).path("users", claimsLink)) // where it cannot be made, nothing can be pruned
+	}
+	_ = Store(dir).lock(unix.LOCK_SH) // where it cannot be had, Prune cannot have its own
 	return Store(dir), nil
 }
 
@@ -205,9 +209,6 @@ func (s Store) Translations() string { return s.path("translations") }
 // Scratch is a folder for files on their way in.
 func (s Store) Scratch() string { return s.path("tmp") }
 
-// Rig is a place for something that a test or a benchmark could make again.
-func (s Store) Rig(name string) string { return s.path("rig", name) }
-
 // ErrUnreadable is in the error for a file that a store may well have, but cannot read now: for want of descriptors or memory,
 // or for a fault of the disk. Nobody may take that file for lost, absent or empty.
 var ErrUnreadable = errors.New("it cannot be read just now")
@@ -246,7 +247,7 @@ func (s Store) Sync() error { return hostfile.SyncDir(s.path("objects")) }
 
 // Put keeps data, and returns its name.
 func (s Store) Put(data []byte) (h image.Hash, err error) {
-	err = s.inBatch(func(b *batch) error {
+	err = s.inHeldBatch(func(b *batch) error {
 		h, err = b.put(data)
 		return err
 	})
@@ -256,7 +257,7 @@ func (s Store) Put(data []byte) (h image.Hash, err error) {
 // PutFile keeps a copy of the regular file at path, and describes it.
 func (s ForFolders) PutFile(path string) (e image.Entry, err error) {
 	err = s.inBatch(func(b *batch) error {
-		b.reserved = s.Reserved
+		b.reserved, b.hold = s.Reserved, s.Hold
 		e, err = b.putFile(path)
 		return err
 	})

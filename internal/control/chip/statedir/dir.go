@@ -14,7 +14,7 @@
 //	room               has how much of the store's disk was free when the supervisor began
 //	roots/             names the roots that jobs with mounts have had
 //	starts, starts.N   count the starts and stops (starts.go)
-//	uses-store         is what the store's links lead to, which keep it from being pruned
+//	uses-store         is what the store's links lead to, and names the chip's claim there
 //	processes/N.lock   locked by the process of instance N, which is how its pid is found
 //	processes/N.log    what that process has said
 //	processes/N.held   is there while instance N is meant to stay dead

@@ -23,8 +23,9 @@ func Remove(state string) error {
 	if len(HaltReports(state)) == 0 {
 		c, err := readDescription(state, "chip.json")
 		if err == nil { // or else the chip never ran a job
-			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with the next prune
-			c.Store.Release(c.Path("uses-store"))
+			_ = os.RemoveAll(string(c.Store.Private(state))) // what stays goes with a later trim
+			c.Store.Release(c.UsesStore())
+			c.Store.TrimIfDue()
 		}
 		return os.RemoveAll(state)
 	}

@@ -13,13 +13,19 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// ClaimStore keeps the store from being pruned while the chip exists, and its image and some trees while it may. The bare
+// UsesStore is the file by which the store knows the chip.
+func (d *Dir) UsesStore() string { return d.Path("uses-store") }
+
+// StoreClaim lists what the chip needs of the store.
+func (d *Dir) StoreClaim() (store.Claim, error) { return d.Store.ClaimOf(d.UsesStore()) }
+
+// ClaimStore has the store keep what the chip claims while that exists, and its image and some trees while it may. The bare
 // image can always be made again.
 func (d *Dir) ClaimStore(trees ...image.Hash) error {
 	trees = slices.DeleteFunc(slices.Concat(trees, []image.Hash{d.Image}), func(h image.Hash) bool { return h == d.Image && d.ImageName == "" })
-	err := d.Store.NeededBy(d.Path("uses-store"), trees...)
+	err := d.Store.NeededBy(d.UsesStore(), trees...)
 	if err == nil && len(d.Hosts) > 1 { // a state that has no spares takes no copy along, wherever it is moved
-		err = d.Store.KeepFor(d.Path("uses-store"), trees...)
+		err = d.Store.KeepFor(d.UsesStore(), trees...)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,7 +148,10 @@ func refuses(t *testing.T, path, words string) {
 	if _, err := Import(t.Context(), s, path); err == nil || !strings.Contains(err.Error(), words) {
 		t.Errorf("the error is %v, and should say %q", err, words)
 	}
-	if left := must(filepath.Glob(string(s) + "/*/*")); len(left) > 0 {
+	isBookkeeping := func(path string) bool {
+		return slices.Contains([]string{"claims", "users"}, filepath.Base(filepath.Dir(path)))
+	}
+	if left := slices.DeleteFunc(must(filepath.Glob(string(s)+"/*/*")), isBookkeeping); len(left) > 0 {
 		t.Errorf("after %q the store has %v", words, left)
 	}
 }
