@@ -57,6 +57,11 @@ func TestAStoreThatSwellsNothingIsNotRefused(t *testing.T) {
 			run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
 			before := status(t, chip)
 			run(t, on(t, chip, "exec", "--via", "0", stores, beside))
+			if beside == "heap" { // the kernel must still be saved, or its log would fill the disk
+				cmd := on(t, chip, "exec", "--via", "0", "cat")
+				cmd.Stdin, cmd.Stdout = io.LimitReader(rand.Reader, 60<<20), io.Discard
+				must(0, cmd.Run())(t)
+			}
 			unharmed(t, chip, before)
 		})
 	}
@@ -66,7 +71,17 @@ func TestAHeapIsNotTakenForSwollenFiles(t *testing.T) { overwrite(t, "900m", "32
 
 func TestAHeapIsKnownFromFilesOnAFullDisk(t *testing.T) { overwrite(t, "400m", "15") }
 
+func TestOverwritesNeedNoRoomForACheckpoint(t *testing.T) { overwrite(t, "200m", "15") }
+
+func TestAFileIsFilledInAfterStoresThatCompress(t *testing.T) {
+	runOnSmallDisk(t, "200m", "testdata/fill_in.c")
+}
+
 func overwrite(t *testing.T, size, heap string) {
+	runOnSmallDisk(t, size, "testdata/overwrite.c", heap)
+}
+
+func runOnSmallDisk(t *testing.T, size, source string, args ...string) {
 	t.Parallel()
 	needMounts(t)
 	chip := &rig.Chip{Binary: rookery(t), State: must(os.MkdirTemp(scratch, ""))(t)}
@@ -74,6 +89,6 @@ func overwrite(t *testing.T, size, heap string) {
 	smallDisk := "mkdir instances; mount -t tmpfs -o size=" + size + " none instances"
 	run(t, (&book{chip: chip}).up(t, smallDisk, "--kernels", "3", "--host-memory", "8g"))
 	before := status(t, chip)
-	run(t, on(t, chip, "exec", "--via", "0", compile(t, crossCompiler, "testdata/overwrite.c"), heap))
+	run(t, on(t, chip, "exec", append([]string{"--via", "0", compile(t, crossCompiler, source)}, args...)...))
 	unharmed(t, chip, before)
 }

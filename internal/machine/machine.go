@@ -167,6 +167,11 @@ type Archive interface {
 	Read(places ...Place)
 }
 
+// A Packer is an Archive that can tell how many bytes a block would take in it. That is at least 1.
+type Packer interface {
+	PackedSize(block []byte) int
+}
+
 // A Place is where a block is to go.
 type Place struct {
 	Key  uint64
@@ -196,7 +201,7 @@ type Hints struct {
 	// Size is about how many bytes a whole checkpoint would have, and Spare how many Trim would give back to the host.
 	Size, Spare int64
 	// Files is how much of the Size will probably stay as it is, and Lasting how much of that no checkpoint has had.
-	// Rewritten is how much of the rest has changed since the last.
+	// Rewritten is at most what those of the rest will take that have changed since the last.
 	Files, Lasting, Rewritten int64
 	// InRoot is how much of Files is written anew by every checkpoint, which therefore cannot count on it to compress.
 	InRoot int64

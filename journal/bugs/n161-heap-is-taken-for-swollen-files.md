@@ -24,11 +24,12 @@ A wider excuse was tried, which left the logs half their room. Beside a heap tha
 
 **Cost.** A checkpoint looks up each page of a heap once more. No format changes.
 
-**Still open.** That did not mend the cases in which the heap leaves no room for another checkpoint: 15 MiB on a full disk of 200 MB, 40 MiB on one of 400 MB, and 25 MiB on an empty one of 200 MB.
+**What was left.** That did not mend the cases in which the heap leaves no room for another checkpoint: 15 MiB on a full disk of 200 MB, 40 MiB on one of 400 MB, and 25 MiB on an empty one of 200 MB.
 Only a checkpoint can show that rewritten pages have not swollen, and it is admitted only if it would fit though none compressed. So they are refused, which is the safe side.
 To compress each page before and after every write would show it too, and was not tried.
 Stores through a mapping are measured so, but get only 256 KiB for a file in those cases. Beside the heap of 25 MiB, a guest that filled in a mapped file of 3 MiB as a linker does died of `SIGBUS`. It ran before stores were counted at all (n89).
 
-**Reproducers.** test/open/n161-overwrites-are-refused, and test/open/n161b-store-gets-sigbus for the stores.
+**Fix of that.** Where writes are slowed, each page that has been written over is compressed once within a window or so, and counts for what it then takes (`vm/packing.go`). To compress it before the write too was not needed.
+Both reproducers then passed three runs of three. The tests are `TestOverwritesNeedNoRoomForACheckpoint` and `TestAFileIsFilledInAfterStoresThatCompress`. Noise over noise still counts in full.
 
 An independent attack on the last fix ran its tests under load, and found only that stores were refused likewise ([n256](n256-harmless-store-gets-sigbus.md)).

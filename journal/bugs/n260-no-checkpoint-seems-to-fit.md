@@ -10,4 +10,6 @@ So a new chain is put at 63 MB, which is 108 MB more for the three, and 89 MB ar
 
 **Tried.** Pages on trial were counted by their compressed size in the estimate of the next checkpoint, and then all pages were put on trial once writes were held. The kernel crawled all the same, so neither was kept.
 
-**Reproducer.** test/open/n260-no-checkpoint-seems-to-fit.
+**Fix.** Every rewritten page is measured, from when writes are first slowed and not only once they are held: see [n161](n161-heap-is-taken-for-swollen-files.md). The reproducer then passed three runs of three.
+
+**Test.** `TestAStoreThatSwellsNothingIsNotRefused/heap`.

@@ -33,6 +33,7 @@ func (m *Memory) NoteDisk(disk machine.Disk) {
 		m.mostOnDisk = m.onDisk()
 	}
 	m.disk, m.keptBefore, m.onDiskBefore, m.overwritten = disk, m.kept, m.onDisk(), 0
+	m.measureRewrites()
 }
 
 // Keep notes that another package holds so many more bytes, or fewer, which no kill would give back: names, attributes, or a job's output.

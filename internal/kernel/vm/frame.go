@@ -23,6 +23,7 @@ type frame struct {
 	// Caches: whether the frame's block in checkpoints is up to date, and its key. The rest is for shed.go.
 	saved          bool
 	recent, listed bool
+	packsBy        uint8 // see packing.go
 	key            uint64
 	file           *Object // that the page belongs to, if one does
 }
@@ -134,6 +135,7 @@ func (m *Memory) release(f *frame) {
 	} else if f.file != nil && !f.saved {
 		m.rewritten--
 	}
+	m.packing.forget(f)
 	m.frames--
 	if f.file = nil; f.core.Bytes != nil {
 		m.node.Core.Free(&f.core)
@@ -145,6 +147,9 @@ func (m *Memory) release(f *frame) {
 
 // dirty must be called before anything may write to f.
 func (m *Memory) dirty(f *frame) {
+	if f.packsBy != 0 || f.saved && f.file != nil && m.writes != 0 {
+		m.packing.add(f)
+	}
 	if f.saved {
 		f.saved = false
 		m.unsaved++
@@ -155,13 +160,13 @@ func (m *Memory) dirty(f *frame) {
 }
 
 // Unsaved is how many bytes of frames have changed since the last checkpoint, with what has been newly kept.
-func (m *Memory) Unsaved() int64 { return int64(m.unsaved)*PageSize + m.newKept }
+func (m *Memory) Unsaved() int64 { return int64(m.unsaved)*PageSize - m.packing.gain + m.newKept }
 
 // NewInFiles is how many of those count as files, and have been in no checkpoint.
 func (m *Memory) NewInFiles() int64 { return int64(m.newInFiles)*PageSize + m.newKept }
 
 // RewrittenInFiles is how many count as files, and had other contents in the last checkpoint.
-func (m *Memory) RewrittenInFiles() int64 { return int64(max(0, m.rewritten)) * PageSize }
+func (m *Memory) RewrittenInFiles() int64 { return max(0, int64(m.rewritten)*PageSize-m.packing.gain) }
 
 // Saving is the codec's context while a kernel is saved. Frames go to its Saver as blocks.
 type Saving struct {
@@ -179,6 +184,7 @@ func (m *Memory) Save(w machine.Saver, whole bool) *Saving {
 // Done ends the checkpoint. Stores are noticed when the core asks for the page, so it must ask again.
 func (s *Saving) Done() {
 	s.memory.unsaved, s.memory.newInFiles, s.memory.rewritten, s.memory.newKept, s.memory.lastKey = 0, 0, 0, 0, s.LastKey
+	s.memory.packing = packing{}
 	s.memory.node.Core.ProtectAll()
 }
 
@@ -241,7 +247,7 @@ func (f *frame) Encode(e *codec.Encoder) {
 		f.core.Verify()
 		s.Put(f.key, f.core.Bytes[:])
 	}
-	if f.saved = true; f.file == nil && s.heaps != nil {
+	if f.saved, f.packsBy = true, 0; f.file == nil && s.heaps != nil {
 		s.heaps.Heap(f.key)
 	}
 	e.Uint(uint64(f.refs))

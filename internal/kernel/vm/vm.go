@@ -76,6 +76,8 @@ type Memory struct {
 	sweptAt     int64 `codec:"-"`
 	leftBySweep int   `codec:"-"`
 	// The records that were last freed are used again, since fresh ones are never in the processor's caches.
+	packing packing `codec:"-"`
+
 	spareMapping *Mapping `codec:"-"`
 	spareRows    []*row   `codec:"-"`
 	spareFrames  []*frame `codec:"-"`

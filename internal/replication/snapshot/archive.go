@@ -21,6 +21,7 @@ type Archive struct {
 	runs    map[uint64]*[runLength]written
 	lastRun *[runLength]written
 	lastAt  uint64
+	packed  []byte // scratch
 }
 
 const runLength = 32
@@ -78,6 +79,12 @@ func (a *Archive) Read(places ...machine.Place) {
 		return
 	}
 	mustBeWhole(parallel.Each((len(places)+batch-1)/batch, readers, readBatch))
+}
+
+// PackedSize implements machine.Packer.
+func (a *Archive) PackedSize(block []byte) int {
+	a.packed = appendBlock(a.packed[:0], 0, block)
+	return len(a.packed)
 }
 
 var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
