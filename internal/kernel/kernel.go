@@ -51,8 +51,6 @@ type Kernel struct {
 
 	noQuickPaths bool
 	vouch        func()
-	// sent says that a message has been sent since vouch was last called.
-	sent bool
 	// sealedAt is the tick at which the core's frames were last sealed.
 	sealedAt uint64
 	// rootSize is the size of the last checkpoint's root, as a guess at the next.
@@ -68,10 +66,7 @@ func New(config node.Config, id int, host Host, send machine.Send) *Kernel {
 	k := &Kernel{noQuickPaths: host.NoQuickPaths, vouch: host.Vouch}
 	core := riscv.NewCore(config.Cores[id].Extensions, host.Engine)
 	core.SetOverflow(host.Overflow)
-	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Chunks: chunkfile.Memory{}, Core: core, Send: func(to machine.Peer, payload []byte) {
-		k.sent = true
-		send(to, payload)
-	}}))
+	k.adopt(node.New(node.ID(id), node.Host{Config: &config, Disk: host.Disk, Chunks: chunkfile.Memory{}, Core: core, Send: send}))
 	k.node.Boot()
 	if k.memory.Pooled() {
 		k.node.Spawn(new(borrower))
@@ -84,9 +79,8 @@ func (k *Kernel) adopt(n *node.Node) {
 	k.queue = queue.Of(n)
 }
 
-// vouchForReads comes before anything leaves the kernel that may depend on the host's files.
-func (k *Kernel) vouchForReads() {
-	k.sent = false
+// Vouch implements machine.Voucher.
+func (k *Kernel) Vouch() {
 	if k.vouch != nil {
 		k.vouch()
 	}
@@ -106,7 +100,6 @@ func (k *Kernel) Node() *node.Node { return k.node }
 
 // Apply implements machine.Machine.
 func (k *Kernel) Apply(now, set int64, seed uint64, inputs []machine.Input) {
-	defer k.vouchForReads() // a request may be answered from a file, and the hash is taken next
 	n := k.node
 	n.Ticks++
 	n.Urgent = false
@@ -153,7 +146,7 @@ func (k *Kernel) Idle() bool { return !k.wanted() || k.sched.Resting() }
 // Hints implements machine.Machine.
 func (k *Kernel) Hints() machine.Hints {
 	h := k.sched.Hints()
-	h.Urgent = h.Urgent || k.memory.NextReview() != math.MaxUint64
+	h.Urgent = k.urgent()
 	h.Size, h.Spare = int64(k.memory.Charged())+k.memory.Kept(), k.node.Core.Spare()
 	h.Files, h.Lasting = int64(k.memory.FileBytes())+k.memory.Kept(), k.memory.NewInFiles()
 	h.Rewritten, h.InRoot = k.memory.RewrittenInFiles(), ipc.Lasting(k.node)
@@ -164,6 +157,9 @@ func (k *Kernel) Hints() machine.Hints {
 	h.Usage.Jobs, h.Usage.Finished = job.Count(k.node)
 	return h
 }
+
+// urgent is that hint.
+func (k *Kernel) urgent() bool { return k.sched.Urgent() || k.memory.NextReview() != math.MaxUint64 }
 
 // wanted reports whether any thread wants the core.
 func (k *Kernel) wanted() bool { return k.table.Current != nil || k.table.Queue.Len() > 0 }
@@ -190,7 +186,7 @@ func (k *Kernel) Counters() machine.Counters { return k.node.Counters }
 
 // Save implements machine.Machine. Pages and the records of files are in blocks, and everything else is the root.
 func (k *Kernel) Save(w machine.Saver, whole bool) {
-	defer k.vouchForReads()
+	defer k.Vouch()
 	k.queued = queued(k.node) // first, since it may make parts, and a root must not show whether Unsaved has been called
 	saving := k.memory.Save(w, whole)
 	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)

@@ -33,19 +33,12 @@ func (k *Kernel) Run(target uint64) { k.run(target, false) }
 func (k *Kernel) RunUrgent(target uint64) { k.run(target, true) }
 
 func (k *Kernel) run(target uint64, onlyUrgent bool) {
-	returned := false
-	defer func() {
-		if k.sent || !returned { // a panic would halt the kernel for good
-			k.vouchForReads()
-		}
-	}()
 	k.runThreads(target, onlyUrgent)
 	k.sealOverflow()
-	returned = true
 }
 
 func (k *Kernel) runThreads(target uint64, onlyUrgent bool) {
-	for k.Ticks() < target && !k.Idle() && (!onlyUrgent || k.Hints().Urgent) {
+	for k.Ticks() < target && !k.Idle() && (!onlyUrgent || k.urgent()) {
 		switch t := k.table.Current; {
 		case t == nil:
 			k.node.Ticks++

@@ -158,6 +158,13 @@ type Reader interface {
 	Finds(file [32]byte) bool
 }
 
+// A Voucher is a Machine that reads the host's files in place, where they may rot. To look for that is too dear for each call.
+type Voucher interface {
+	// Vouch must be called before anything comes of a message that it has sent, of its Hash after Apply, or of a panic.
+	// It ends the process if what the machine has read until now may have been damaged.
+	Vouch()
+}
+
 // A Check says whether a file is to be taken as readable. The answer is the same on every replay, and for the rest of the window.
 type Check func(file [32]byte) bool
 

@@ -15,6 +15,8 @@ import (
 const (
 	// turnTime is for how long the loop starts slices of a kernel before it looks at its sockets again.
 	turnTime = int64(100 * time.Microsecond)
+	// pacedTurnTime is the same for a kernel with slack, whose mail can wait.
+	pacedTurnTime = int64(time.Millisecond)
 	// mostTurns is how many turns in a row it takes before the kernel goes to its thread.
 	mostTurns = 10
 	// mostOnLoop is how many kernels it runs so. A keeper that stands in for more leaves them all to their threads.
@@ -95,7 +97,7 @@ func (r *runner) takeTurn(busy bool) replica.Effort {
 		if busy || r.engine.Humble() {
 			allowed, r.turns = replica.Nothing, mostTurns
 		} else if r.turnEnds == 0 {
-			r.turnEnds = t + turnTime
+			r.turnEnds = t + r.turnTime()
 		} else if t >= r.turnEnds {
 			allowed = replica.Nothing
 		}
@@ -117,6 +119,13 @@ func (r *runner) takeTurn(busy bool) replica.Effort {
 			return replica.Stalled
 		}
 	}
+}
+
+func (r *runner) turnTime() int64 {
+	if r.engine.Hints().Paced {
+		return pacedTurnTime
+	}
+	return turnTime
 }
 
 func (r *runner) wake() {

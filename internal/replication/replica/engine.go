@@ -19,9 +19,10 @@ const (
 	// sliceTime is about how long one call of Run lasts. Generated code cannot be preempted, so this
 	// bounds how late a cut can be, and how long a message waits to leave a busy kernel.
 	sliceTime = 200 * microsecond
-	// humbleSlice is the same for a computation that gives way between slices (Humble), and finds the caches cold after each.
-	humbleSlice = 700 * microsecond
-	minSlice    = 2_000
+	// pacedSlice is the same for a kernel with slack. Most of its windows then take one slice. Its computations give way
+	// between slices (Humble), and find the caches cold after each.
+	pacedSlice = 700 * microsecond
+	minSlice   = 2_000
 	// firstRate is the ticks a nanosecond that are assumed before any are measured.
 	firstRate = 0.1
 )
@@ -52,6 +53,9 @@ type Engine struct {
 	gatherUntil, clock int64
 
 	reads reads
+	// voucher is the machine, if it is one. vouched is the last window whose hash it has vouched for.
+	voucher machine.Voucher
+	vouched uint64
 
 	mu    sync.Mutex
 	queue []job
@@ -103,6 +107,7 @@ type progress struct {
 	// leaves out what was probably spent waiting for a core.
 	spent, worked int64
 	rate          float64 // ticks a nanosecond
+	ration        ration
 	unsaved       int64
 	chunks        snapshot.ChunkChange
 	counters      machine.Counters
@@ -182,12 +187,12 @@ func (e *Engine) Hints() machine.Hints {
 }
 
 // Humble reports that the next work is a long computation beside threads that are paced by timers. There are then likely
-// to be such threads on all kernels, and the computation should give way to them.
+// to be such threads on all kernels, and the computation should give way to them, once it has had its ration.
 func (e *Engine) Humble() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p := &e.published
-	return p.hints.Paced && !p.hints.Urgent && !p.idle && len(e.queue) == 0 && e.open == p.begun
+	return p.hints.Paced && !p.hints.Urgent && !p.idle && p.ration <= 0 && len(e.queue) == 0 && e.open == p.begun
 }
 
 // Defer says whether long computations are put off. Windows are applied and urgent work is done all the same.
@@ -224,8 +229,14 @@ func (e *Engine) Work(allowed Allowance) (effort Effort) {
 	case e.machine == nil:
 		e.load()
 	case next.window != nil:
-		e.apply(next)
-		return e.publish(!next.early || !e.gathers())
+		if e.apply(next); !next.early || !e.gathers() {
+			break
+		}
+		// The leader has no use for the window without its first slice, so one look for rot serves both.
+		if target, runs := e.planFirstSlice(); runs {
+			return e.publish(e.run(target, true))
+		}
+		return e.publish(false)
 	case next.trim:
 		if s, ok := e.machine.(machine.Shedder); ok && next.shed {
 			s.ShedAll()
@@ -258,7 +269,8 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	case len(e.queue) > 0:
 		end = min(e.queue[0].window.Cut, e.length)
 	case e.open == e.window.Index:
-		end, next.onlyUrgent = e.limit, e.deferred
+		// What a paced kernel has made must not wait for a slice of its computation.
+		end, next.onlyUrgent = e.limit, e.deferred || e.now.hints.Paced && e.now.hints.Urgent
 	}
 	runs := !e.now.idle && e.now.ran < end && (e.now.hints.Urgent || !next.onlyUrgent)
 	switch {
@@ -274,9 +286,7 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	case allowed == Nothing, allowed == Brief && !runs && e.queue[0].save != nil:
 		return next, 0, TooLong
 	case runs:
-		target = min(end, e.now.ran+max(minSlice, uint64(e.now.rate*float64(e.slice()))))
-		e.claimed = target
-		return next, target, Worked
+		return next, e.claimSlice(end), Worked
 	}
 	next, e.queue[0], e.claimed = e.queue[0], job{}, 0
 	if len(e.queue) == 1 {
@@ -287,10 +297,25 @@ func (e *Engine) plan(allowed Allowance) (next job, target uint64, effort Effort
 	return next, 0, Worked
 }
 
+// planFirstSlice is plan for the urgent work of a window that has just been applied.
+func (e *Engine) planFirstSlice() (target uint64, runs bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.dropped || len(e.queue) > 0 || e.open != e.window.Index || e.now.ran >= e.limit {
+		return 0, false
+	}
+	return e.claimSlice(e.limit), true
+}
+
+func (e *Engine) claimSlice(end uint64) (target uint64) {
+	e.claimed = min(end, e.now.ran+max(minSlice, e.now.ticksIn(e.slice())))
+	return e.claimed
+}
+
 // slice is how long the next call of Run should last.
 func (e *Engine) slice() int64 {
-	if h := e.now.hints; h.Paced && !h.Urgent {
-		return humbleSlice
+	if e.now.hints.Paced {
+		return pacedSlice
 	}
 	return sliceTime
 }
@@ -302,6 +327,7 @@ func (e *Engine) load() {
 		}
 		e.outputs = append(e.outputs, output{window: e.window.Index, to: to, payload: bytes.Clone(payload)})
 	})
+	e.voucher, _ = e.machine.(machine.Voucher)
 	if r, ok := e.machine.(machine.Reader); ok {
 		r.CheckWith(e.canRead)
 	}
@@ -381,23 +407,26 @@ func (e *Engine) begin(window wire.Position) {
 // run executes one slice, and reports whether the leader must hear of it.
 func (e *Engine) run(target uint64, onlyUrgent bool) bool {
 	const memory = 4 * millisecond
-	before, began := e.now, e.cfg.Host.Now()
+	ran, timer, wasUrgent, began := e.now.ran, e.now.timer, e.now.hints.Urgent, e.cfg.Host.Now()
 	if onlyUrgent {
 		e.machine.RunUrgent(e.start + target)
 	} else {
 		e.machine.Run(e.start + target)
 	}
 	took := e.account(began)
+	if !wasUrgent {
+		e.now.ration.spend(took)
+	}
 	e.inspect()
 	if e.runTime > float64(memory) {
 		e.runTicks, e.runTime = e.runTicks/2, e.runTime/2
 	}
-	e.runTicks += float64(e.now.ran - before.ran)
+	e.runTicks += float64(e.now.ran - ran)
 	if e.runTime += float64(took); e.runTime > float64(sliceTime) {
 		e.now.rate = e.runTicks / e.runTime
 	}
-	passedHalf := before.ran < e.length/2 && e.now.ran >= e.length/2
-	news := e.untold || len(e.outputs) > 0 || e.now.idle || e.now.timer != before.timer || before.hints.Urgent && !e.now.hints.Urgent
+	passedHalf := ran < e.length/2 && e.now.ran >= e.length/2
+	news := e.untold || len(e.outputs) > 0 || e.now.idle || e.now.timer != timer || wasUrgent && !e.now.hints.Urgent
 	return news && !e.gathers() || passedHalf
 }
 
@@ -411,8 +440,10 @@ func (e *Engine) gathers() bool {
 
 // account charges the time since began, and returns the part of it that counts as work.
 func (e *Engine) account(began int64) int64 {
-	e.clock = e.cfg.Host.Now()
-	took := e.clock - began
+	now := e.cfg.Host.Now()
+	e.now.ration.earn(now - e.clock)
+	e.clock = now
+	took := now - began
 	worked := min(took, 3*e.slice())
 	e.now.spent, e.now.worked = e.now.spent+took, e.now.worked+worked
 	return worked
@@ -425,7 +456,12 @@ func (e *Engine) inspect() {
 	e.now.unsaved, e.now.counters, e.now.clock = m.Unsaved(), m.Counters(), m.Clock()
 }
 
+// publish is the only way by which anything of the machine's reaches the leader.
 func (e *Engine) publish(news bool) Effort {
+	if e.voucher != nil && (len(e.outputs) > 0 || e.now.begun != e.vouched || e.now.failure != nil) {
+		e.voucher.Vouch()
+		e.vouched = e.now.begun
+	}
 	e.mu.Lock()
 	e.claimed = min(e.claimed, e.now.ran+1) // it may have stopped short
 	e.published, e.mail = e.now, append(e.mail, e.outputs...)
@@ -442,7 +478,7 @@ func (e *Engine) release() {
 	e.archive.Close()
 	e.ordered.Close()
 	e.chunks.Release()
-	e.machine, e.archive, e.ordered = nil, nil, nil
+	e.machine, e.voucher, e.archive, e.ordered = nil, nil, nil, nil
 	if m != nil {
 		m.Close()
 	}
