@@ -67,7 +67,7 @@ func (b *binding) hear(word byte) { b.core.Store(max(int32(word)-onCore, anyCore
 func (b *binding) follow(bound int) int {
 	core := int(b.core.Load())
 	if core != bound {
-		bindThread(unix.Gettid(), core)
+		bindThread(unix.Gettid(), only(core))
 	}
 	return core
 }
@@ -86,20 +86,25 @@ func allowedCores() (allowed unix.CPUSet, err error) {
 	return allowed, err
 }
 
-func bindThread(tid, core int) {
+// A coreRange is the cores from first to last. The zero value is any core.
+type coreRange struct{ first, last int }
+
+func only(core int) coreRange { return coreRange{core, core} }
+
+func bindThread(tid int, to coreRange) {
 	allowed, err := allowedCores()
 	if err != nil || tid == unboundThread() {
 		return
 	}
-	if core != anyCore && core <= allowed.Count() {
-		cpu := -1
-		for left := core; left > 0; {
-			if cpu++; allowed.IsSet(cpu) {
-				left--
+	if count := allowed.Count(); to.first != anyCore && to.first <= count {
+		for cpu, core := 0, 0; core < count; cpu++ {
+			if !allowed.IsSet(cpu) {
+				continue
+			}
+			if core++; core < to.first || core > to.last {
+				allowed.Clear(cpu)
 			}
 		}
-		allowed.Zero()
-		allowed.Set(cpu)
 	}
 	_ = unix.SchedSetaffinity(tid, &allowed) // without it, the host is only a little slower
 }

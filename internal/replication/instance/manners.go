@@ -12,7 +12,8 @@ import (
 // so threads fall behind, are hurried, and wake the loops still more often. Two things prevent that (journal/day-beside-builds.md).
 //
 // A paced instance gives way to the keepers. It takes privilege to raise a priority, so it lowers its own, for good. And while the
-// host is full, it keeps its loop on one core, so that each core has as many as the next.
+// host is full, it keeps its loop on a few cores, so that each few have as many as the next. Among those Linux does find one that
+// is idle, so the last computations of a build have their cores to themselves.
 //
 // A long computation stops for each of its kernel's windows. If the loop then queued on another core, the turn's would stand idle.
 // So a loop that is bound goes with its turn (journal/filling-the-cores.md).
@@ -26,24 +27,31 @@ const (
 	fullHost = 0.5
 	// With fewer than leastLoopsOnCore for each core, to deal them out is too coarse.
 	leastLoopsOnCore = 4
+	// neighbourhood is how many cores share their loops.
+	neighbourhood = 4
 )
 
 // manners is how a kernel's own instance has set its threads.
 type manners struct {
 	paced, crowded lasting
 	isNicer        bool
-	// The loop has been dealt to the core home, and is bound to core. Both are anyCore unless it is crowded.
-	home, core int
+	// The loop has been dealt to the core home, and is bound to cores. Both are any core unless it is crowded.
+	home  int
+	cores coreRange
 	// claimedAt is when it last wanted a turn.
 	claimedAt int64
 }
 
-// coreBeside is where the loop belongs, if its kernel's last turn was on a core.
-func (m *manners) coreBeside(turn int, now int64) int {
-	if m.home != anyCore && turn != anyCore && now < m.claimedAt+turnMemory {
-		return turn
+// coresBeside is where the loop belongs, if its kernel's last turn was on a core.
+func (m *manners) coresBeside(turn int, now int64) coreRange {
+	switch {
+	case m.home == anyCore:
+		return coreRange{}
+	case turn != anyCore && now < m.claimedAt+turnMemory:
+		return only(turn)
 	}
-	return m.home
+	first := m.home - (m.home-1)%neighbourhood
+	return coreRange{first, first + neighbourhood - 1}
 }
 
 // lasting is a condition that holds until mannersMemory after it was last seen.
@@ -85,9 +93,9 @@ func (s *server) keepManners() {
 	if s.turn.wants.party != 0 {
 		m.claimedAt = s.poller.woke
 	}
-	if core := m.coreBeside(int(s.binding.core.Load()), s.poller.woke); core != m.core {
-		m.core = core
-		eachOwnThread(func(tid int) { bindThread(tid, core) })
+	if cores := m.coresBeside(int(s.binding.core.Load()), s.poller.woke); cores != m.cores {
+		m.cores = cores
+		eachOwnThread(func(tid int) { bindThread(tid, cores) })
 	}
 }
 

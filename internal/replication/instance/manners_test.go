@@ -34,7 +34,7 @@ func TestAGuestsThreadLeavesTheCoreOfItsLoop(t *testing.T) {
 			counts <- set.Count()
 		}
 		runtime.LockOSThread()
-		bindThread(unix.Gettid(), 1)
+		bindThread(unix.Gettid(), only(1))
 		report()
 		defer becomeGuestThread(false)()
 		report()
@@ -48,11 +48,14 @@ func TestABoundLoopGoesWithItsTurn(t *testing.T) {
 	for _, c := range []struct {
 		home, turn int
 		since      int64
-		want       int
-	}{{1, 2, 0, 2}, {1, 2, turnMemory - 1, 2}, {1, 2, turnMemory, 1}, {1, anyCore, 0, 1}, {anyCore, 2, 0, anyCore}} {
+		want       coreRange
+	}{
+		{1, 2, 0, only(2)}, {1, 7, turnMemory - 1, only(7)}, {1, 7, turnMemory, coreRange{1, 4}},
+		{4, anyCore, 0, coreRange{1, 4}}, {5, anyCore, 0, coreRange{5, 8}}, {anyCore, 2, 0, coreRange{}},
+	} {
 		m := manners{home: c.home}
-		if got := m.coreBeside(c.turn, c.since); got != c.want {
-			t.Errorf("%+v: the loop is on core %d", c, got)
+		if got := m.coresBeside(c.turn, c.since); got != c.want {
+			t.Errorf("%+v: the loop is on cores %v", c, got)
 		}
 	}
 }

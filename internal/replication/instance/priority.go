@@ -66,7 +66,7 @@ func becomeGuestThread(humble bool) (end func()) {
 	runtime.LockOSThread()
 	tid := unix.Gettid()
 	noteGuestThread(tid, true)
-	bindThread(tid, anyCore)
+	bindThread(tid, coreRange{})
 	if humble {
 		forHumbleGuests.set(tid)
 		makeNicer(tid, humbleNice)
