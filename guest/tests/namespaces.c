@@ -1,16 +1,23 @@
-/* User, mount and UTS namespaces. */
+/* User, mount, UTS, IPC and network namespaces. */
 #include "check.h"
 #include "mounting.h"
 
+#include <arpa/inet.h>
 #include <grp.h>
+#include <ifaddrs.h>
 #include <linux/nsfs.h>
+#include <mqueue.h>
+#include <net/if.h>
 #include <sys/auxv.h>
 #include <sys/ioctl.h>
+#include <sys/msg.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/sem.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/sysmacros.h>
+#include <sys/un.h>
 #include <sys/utsname.h>
 
 enum { USER = 1000, GROUP = 2000, NOBODY = 65534 };
@@ -322,8 +329,91 @@ MOUNT_CASE(threads_share_their_namespaces) {
     HOLDS("m/file", "text");
 }
 
+MOUNT_CASE(ipc_namespace_has_its_own_objects) {
+    enum { KEY = 77, NEW = IPC_CREAT | IPC_EXCL | 0600 };
+    struct shm_info usage;
+    OK(unshare(CLONE_NEWIPC)); /* whose end removes them all */
+    int segment = OK(shmget(KEY, PAGE, NEW)), set = OK(semget(KEY, 1, NEW)), queue = OK(msgget(KEY, NEW));
+    char *page = OK(shmat(segment, NULL, 0));
+    OK(mq_open("/queue", O_CREAT | O_EXCL | O_RDWR, 0600, NULL));
+    EXITS(CHILD(2, {
+        CHECK_EQ(semget(KEY, 0, 0), set);
+        OK(unshare(CLONE_NEWIPC));
+        CHECK_ERR(semget(KEY, 0, 0), ENOENT);
+        CHECK_ERR(semop(set, &(struct sembuf){0, 1, 0}, 1), EINVAL);
+        CHECK_ERR(semctl(set, 0, GETVAL), EINVAL);
+        CHECK_ERR(msgsnd(queue, &(long){1}, 0, 0), EINVAL);
+        CHECK_ERR(msgctl(queue, IPC_RMID, NULL), EINVAL);
+        CHECK_ERR(shmat(segment, NULL, 0), EINVAL);
+        CHECK_ERR(mq_unlink("/queue"), ENOENT);
+        OK(mq_open("/queue", O_CREAT | O_EXCL | O_RDWR, 0600, NULL));
+        *(char *)OK(shmat(OK(shmget(KEY, PAGE, NEW)), NULL, 0)) = 1;
+        OK(shmctl(0, SHM_INFO, (void *)&usage));
+        CHECK(usage.used_ids == 1 && *page == 0);
+        *page = 2;
+    }), 0);
+    CHECK_EQ(*page, 2);
+    CHECK_EQ(shmget(KEY, 0, 0), segment);
+    OK(mq_open("/queue", O_RDWR));
+}
+
+static struct sockaddr *web_server(void) {
+    static struct sockaddr_in address = {.sin_family = AF_INET};
+    address.sin_port = htons(80), address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+    return (struct sockaddr *)&address;
+}
+
+static int call_server(void) {
+    int fd = OK(socket(AF_INET, SOCK_STREAM, 0));
+    return connect(fd, web_server(), sizeof(struct sockaddr_in)) ?: fd;
+}
+
+static int serve(void) {
+    int fd = OK(socket(AF_INET, SOCK_STREAM, 0));
+    OK(bind(fd, web_server(), sizeof(struct sockaddr_in)));
+    OK(listen(fd, 4));
+    OK(bind(OK(socket(AF_UNIX, SOCK_STREAM, 0)), (struct sockaddr *)&(struct sockaddr_un){AF_UNIX, "\0name"}, 7));
+    return fd;
+}
+
+static int raise_loopback(void) {
+    return ioctl(OK(socket(AF_INET, SOCK_DGRAM, 0)), SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP | IFF_LOOPBACK});
+}
+
+static int has_address(void) {
+    struct ifaddrs *a;
+    OK(getifaddrs(&a));
+    while (a && !(a->ifa_addr && a->ifa_addr->sa_family == AF_INET)) a = a->ifa_next;
+    return a && a->ifa_flags & IFF_UP;
+}
+
+MOUNT_CASE(network_namespace_has_its_own_loopback) {
+    OK(unshare(CLONE_NEWNET));
+    OK(raise_loopback());
+    int outer = serve(), made_outside = OK(socket(AF_INET, SOCK_STREAM, 0));
+    become_user();
+    CHECK_ERR(raise_loopback(), EPERM);
+    become_root_within(CLONE_NEWNET);
+    on_cpu(2);
+    int datagrams = OK(socket(AF_INET, SOCK_DGRAM, 0));
+    CHECK(!has_address());
+    CHECK_ERR(call_server(), ENETUNREACH);
+    CHECK_ERR(sendto(datagrams, "x", 1, 0, web_server(), sizeof(struct sockaddr_in)), ENETUNREACH);
+    OK(connect(made_outside, web_server(), sizeof(struct sockaddr_in)));
+    OK(write(OK(accept(outer, NULL, NULL)), "x", 1));
+    CHECK(!strstr(contents("/proc/net/tcp"), ":0050 ") && field(contents("/proc/net/dev"), "lo:") == 0);
+    EXITS(CHILD(3, OK(raise_loopback())), 0);
+    CHECK(has_address());
+    OK(sendto(datagrams, "x", 1, 0, web_server(), sizeof(struct sockaddr_in)));
+    CHECK_ERR(call_server(), ECONNREFUSED);
+    int inner = serve();
+    EXITS(CHILD(3, OK(write(OK(call_server()), "x", 1))), 0);
+    CHECK_EQ(read(OK(accept(inner, NULL, NULL)), &(char){0}, 1), 1);
+    CHECK(strstr(contents("/proc/net/tcp"), ":0050 ") && field(contents("/proc/net/dev"), "lo:") > 0);
+}
+
 CHIP_CASE(other_kinds_are_refused) {
-    int kinds[] = {CLONE_NEWPID, CLONE_NEWNET, CLONE_NEWIPC, CLONE_NEWCGROUP};
+    int kinds[] = {CLONE_NEWPID, CLONE_NEWCGROUP};
     for (int i = 0; i < COUNT(kinds); i++) {
         CHECK_ERR(unshare(kinds[i]), EINVAL);
         CHECK_ERR(fork_with(kinds[i]), EINVAL);

@@ -12,16 +12,21 @@ const (
 	UserKind NamespaceKind = iota
 	MountKind
 	UTSKind
+	IPCKind
+	NetworkKind
 	NamespaceKinds
 )
 
 var namespaceKinds = [NamespaceKinds]struct {
 	name string
 	flag uint64
-}{UserKind: {"user", abi.CLONE_NEWUSER}, MountKind: {"mnt", abi.CLONE_NEWNS}, UTSKind: {"uts", abi.CLONE_NEWUTS}}
+}{
+	UserKind: {"user", abi.CLONE_NEWUSER}, MountKind: {"mnt", abi.CLONE_NEWNS}, UTSKind: {"uts", abi.CLONE_NEWUTS},
+	IPCKind: {"ipc", abi.CLONE_NEWIPC}, NetworkKind: {"net", abi.CLONE_NEWNET},
+}
 
 // NamespaceFlags has the Flag of every kind.
-const NamespaceFlags = abi.CLONE_NEWUSER | abi.CLONE_NEWNS | abi.CLONE_NEWUTS
+const NamespaceFlags = abi.CLONE_NEWUSER | abi.CLONE_NEWNS | abi.CLONE_NEWUTS | abi.CLONE_NEWIPC | abi.CLONE_NEWNET
 
 // String is its name in /proc/PID/ns.
 func (k NamespaceKind) String() string { return namespaceKinds[k].name }

@@ -1,4 +1,5 @@
-// Package namespace keeps the state of the namespaces that guests make: a table of mounts, the maps of ids, or the machine's names.
+// Package namespace keeps the state of the namespaces that guests make: a table of mounts, the maps of ids, the machine's names
+// or a network's interface.
 //
 // Each is homed on the kernel where it was made, and its value is granted from there, whole, as package coherence says.
 // It lives while there is a caps.Ticket for it, which each of its processes has. It belongs to one job.
@@ -36,9 +37,9 @@ func idOf(name node.Name, kind cred.NamespaceKind) ID {
 // NewID is for a namespace that is to be made on n.
 func NewID(n *node.Node, kind cred.NamespaceKind) ID { return idOf(n.NewName(), kind) }
 
-// First names the one in which a job begins. Its home is the job's anchor. All jobs begin with the same users.
+// First names the one in which a job begins. Its home is the job's anchor. All jobs begin with the same users, IPC and network.
 func First(job node.Name, kind cred.NamespaceKind) ID {
-	if kind == cred.UserKind {
+	if kind != cred.MountKind && kind != cred.UTSKind {
 		job = node.Name{}
 	}
 	return idOf(job, kind) | firstBit
@@ -129,15 +130,22 @@ func (r *Record) Resize(n *node.Node, bytes int) error {
 // Look returns the record of a namespace that is homed on n, or nil.
 func Look(n *node.Node, id ID) *Record { return part.Of(n).records[id] }
 
+// Peek returns the value of a namespace, if it is homed on n or granted.
+func Peek[V any](n *node.Node, id ID) (value V, known bool) {
+	if r := Look(n, id); r != nil {
+		return r.Value.(V), true
+	}
+	value, known = part.Of(n).granted[id].(V)
+	return value, known
+}
+
 // Value returns that of a namespace, or ErrWait, or ENOENT if it has ended.
-func Value[V any](t *node.Task, id ID) (value V, _ error) {
-	s := part.Of(t.Node)
-	if r := s.records[id]; r != nil {
-		return r.Value.(V), nil
+func Value[V any](t *node.Task, id ID) (V, error) {
+	value, known := Peek[V](t.Node, id)
+	if known {
+		return value, nil
 	} else if Home(id) == t.Node.ID {
 		return value, abi.ENOENT
-	} else if value, granted := s.granted[id].(V); granted {
-		return value, nil
 	}
 	return value, t.Fetch(Home(id), fetch{id})
 }
@@ -202,8 +210,8 @@ func (r *Record) Remove(n *node.Node) {
 	delete(part.Of(n).records, r.ID)
 }
 
-// change is all of a request that edits a value, and waits for nothing else.
-func change[V any](t *node.Task, id ID, edit func(V) (V, error)) error {
+// Change is all of a request that edits a value, and waits for nothing else.
+func Change[V any](t *node.Task, id ID, edit func(V) (V, error)) error {
 	r, err := Lock(t, id)
 	if err != nil {
 		return err
@@ -241,6 +249,7 @@ func (e end) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	r.Remove(t.Node)
+	cleanUp(t.Node, e.ID)
 	return nil, nil
 }
 

@@ -41,7 +41,7 @@ type WriteMap struct {
 
 // Serve implements node.Request.
 func (w WriteMap) Serve(t *node.Task) (any, error) {
-	return nil, change(t, w.ID, func(u *cred.UserNamespace) (*cred.UserNamespace, error) { return u.WithMap(w.Kind, w.Text, w.By) })
+	return nil, Change(t, w.ID, func(u *cred.UserNamespace) (*cred.UserNamespace, error) { return u.WithMap(w.Kind, w.Text, w.By) })
 }
 
 // DenyGroups is the same for the file setgroups.
@@ -53,5 +53,5 @@ type DenyGroups struct {
 
 // Serve implements node.Request.
 func (d DenyGroups) Serve(t *node.Task) (any, error) {
-	return nil, change(t, d.ID, func(u *cred.UserNamespace) (*cred.UserNamespace, error) { return u.WithGroupsDenied(d.Deny, d.By) })
+	return nil, Change(t, d.ID, func(u *cred.UserNamespace) (*cred.UserNamespace, error) { return u.WithGroupsDenied(d.Deny, d.By) })
 }

@@ -35,7 +35,7 @@ type rename struct {
 }
 
 func (r rename) Serve(t *node.Task) (any, error) {
-	return nil, change(t, r.ID, func(names MachineNames) (MachineNames, error) {
+	return nil, Change(t, r.ID, func(names MachineNames) (MachineNames, error) {
 		names[r.Which] = r.Name
 		return names, nil
 	})
@@ -47,7 +47,5 @@ func NewUTS(t *node.Task, job node.Name, by *cred.Credentials) (Held, error) {
 	if err != nil {
 		return Held{}, err
 	}
-	r := &Record{Namespace: cred.Namespace{ID: NewID(t.Node, cred.UTSKind), Owner: by.Users()}, Job: job, Value: names}
-	ticket, err := Create(t.Node, r, 0)
-	return Held{r.Namespace, ticket}, err
+	return newWith(t.Node, cred.UTSKind, job, by, names)
 }

@@ -78,6 +78,8 @@ func (s *Passage) create(t *node.Task, kind cred.NamespaceKind) (namespace.Held,
 		return s.resettling.Unshare(t, s.view, s.credentials)
 	case cred.UTSKind:
 		return namespace.NewUTS(t, job, s.credentials)
+	case cred.IPCKind, cred.NetworkKind:
+		return namespace.NewEmpty(t.Node, kind, job, s.credentials)
 	default:
 		if confined, err := s.chroot.Step(t, s.view, s.credentials); err != nil {
 			return namespace.Held{}, err

@@ -7,8 +7,10 @@ import (
 	"strings"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/socket"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 )
 
@@ -22,8 +24,8 @@ const (
 )
 
 var networkFiles = []fixedFile{
-	{"net/dev", fromTraffic(devices)},
-	{"net/if_inet6", constant("00000000000000000000000000000001 01 80 10 80       lo")},
+	{"net/dev", devices},
+	{"net/if_inet6", addresses6},
 	{"net/tcp", ipTable(abi.AF_INET, abi.SOCK_STREAM, ipv4Heading)},
 	{"net/tcp6", ipTable(abi.AF_INET6, abi.SOCK_STREAM, ipv6Heading)},
 	{"net/udp", ipTable(abi.AF_INET, abi.SOCK_DGRAM, ipv4Heading+udpColumns)},
@@ -74,25 +76,39 @@ func interfaceFiles() []fixedFile {
 	}
 }
 
+// fromTraffic is for /sys, which shows the chip's own network to all.
 func fromTraffic(text func(socket.Traffic) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
-		traffic, err := socket.TotalTraffic(t, &q.Round)
+		traffic, err := socket.TotalTraffic(t, &q.Round, 0)
 		return text(traffic), err
 	}
 }
 
 func fromSockets(text func([]socket.Listed) string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
-		all, err := socket.List(t, &q.Round)
+		all, err := socket.List(t, &q.Round, readersNetwork(q))
+		for i := range all {
+			all[i].UID = q.Credentials.Users().Show(cred.UserIDs, all[i].UID)
+		}
 		return text(all), err
 	}
 }
 
-func devices(t socket.Traffic) string {
+func readersNetwork(q *fs.Query) namespace.ID { return q.Credentials.Namespace(cred.NetworkKind).ID }
+
+func addresses6(t *node.Task, q *fs.Query, _ int) (string, error) {
+	if lo, err := socket.InterfaceOf(t, q.Credentials); !lo.Up {
+		return "", err
+	}
+	return "00000000000000000000000000000001 01 80 10 80       lo\n", nil
+}
+
+func devices(t *node.Task, q *fs.Query, _ int) (string, error) {
+	traffic, err := socket.TotalTraffic(t, &q.Round, readersNetwork(q))
 	return fmt.Sprintf(`Inter-|   Receive                                                |  Transmit
  face |bytes    packets errs drop fifo frame compressed multicast|bytes    packets errs drop fifo colls carrier compressed
 %6s: %7d %7d    0    0    0     0          0         0 %8[2]d %7d    0    0    0     0       0          0
-`, socket.InterfaceName, t.Bytes, t.Packets)
+`, socket.InterfaceName, traffic.Bytes, traffic.Packets), err
 }
 
 func inTable(all []socket.Listed, family, kind int) []socket.Listed {

@@ -210,7 +210,7 @@ func (p processes) Lookup(t *node.Task, q *fs.Query, dir uint64, name string) (f
 		return p.fixed.Lookup(t, q, dir, name)
 	case name == "..":
 		return f.parent(), nil
-	case f.kind == top && name == "net": // all processes have one network
+	case f.kind == top && name == "net": // which shows the reader's network
 		return link(netLink, strings.Repeat("../../", oneIf(f.index != 0))+"../net"), nil
 	case f.kind == top:
 		for k := range kind(len(kinds)) {

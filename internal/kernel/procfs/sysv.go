@@ -25,9 +25,10 @@ var sysvFiles = []fixedFile{
 
 func ipcTable(kind sysv.Kind, row func(sysv.Status) string, heading string) reader {
 	return func(t *node.Task, q *fs.Query, _ int) (string, error) {
-		objects, err := sysv.List(t, &q.Round, kind)
+		objects, err := sysv.List(t, &q.Round, kind, q.Credentials)
 		lines := []string{heading}
 		for _, o := range objects {
+			o.ShowIn(q.Credentials.Users())
 			lines = append(lines, row(o))
 		}
 		return strings.Join(lines, "\n") + "\n", err

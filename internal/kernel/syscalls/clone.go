@@ -77,7 +77,7 @@ func (s *cloning) step(c *Call) (uint64, error) {
 	switch kind := s.Flags &^ extras; {
 	case kind == thread:
 	case kind&^(process|shared) != 0 || kind&shared != 0 && kind&abi.CLONE_VM == 0 || s.Flags&abi.CSIGNAL > uint64(abi.MaxSignal),
-		kind&abi.CLONE_FS != 0 && kind&(abi.CLONE_NEWNS|abi.CLONE_NEWUSER) != 0:
+		kind&abi.CLONE_FS != 0 && kind&(abi.CLONE_NEWNS|abi.CLONE_NEWUSER) != 0, kind&abi.CLONE_NEWIPC != 0 && s.Flags&abi.CLONE_SYSVSEM != 0:
 		return 0, abi.EINVAL
 	case c.needHome() != nil:
 		return 0, ErrGoHome

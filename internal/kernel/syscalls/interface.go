@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 
 	"rookery/internal/abi"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/ipc/socket"
 )
 
-// The ioctls with which any socket describes the chip's one interface.
+// The ioctls with which any socket describes its network's one interface.
 
 func init() {
 	declareIoctl(ofSocket(ioctlListInterfaces), abi.SIOCGIFCONF)
@@ -17,14 +18,15 @@ func init() {
 		abi.SIOCGIFTXQLEN, abi.SIOCSIFFLAGS, abi.SIOCETHTOOL)
 }
 
-func ofSocket(run handler) handler {
+func ofSocket(run func(*Call, socket.Interface) (uint64, error)) handler {
 	return func(c *Call) (uint64, error) {
-		if _, err := apply[any](c, socket.Name{}); err == abi.ENOTSOCK {
+		lo, err := apply[socket.Interface](c, new(socket.Configure))
+		if err == abi.ENOTSOCK {
 			return 0, abi.ENOTTY
 		} else if err != nil {
 			return 0, err
 		}
-		return run(c)
+		return run(c, lo)
 	}
 }
 
@@ -34,13 +36,17 @@ type ifreq struct {
 	Value [24]byte
 }
 
-func describeInterface(command uint32) (r ifreq) {
+func describeInterface(lo socket.Interface, command uint32) (r ifreq) {
 	copy(r.Name[:], socket.InterfaceName)
-	copy(r.Value[:], socket.InterfaceFact(command))
+	copy(r.Value[:], lo.Fact(command))
 	return r
 }
 
-func ioctlInterface(c *Call) (uint64, error) {
+func ioctlInterface(c *Call, lo socket.Interface) (uint64, error) {
+	setting := secondAsk(c)
+	if setting.Begun() {
+		return 0, setting.Do(c.Task, 0, nil)
+	}
 	var asked ifreq
 	if err := c.Load(c.Args[2], &asked); err != nil {
 		return 0, err
@@ -52,17 +58,21 @@ func ioctlInterface(c *Call) (uint64, error) {
 	}
 	if !found {
 		return 0, abi.ENODEV
-	} else if c.Int(1) == abi.SIOCSIFFLAGS { // no guest may change the machine
-		return 0, abi.EPERM
+	} else if c.Int(1) == abi.SIOCSIFFLAGS {
+		op := &socket.Configure{Set: true, Flags: binary.LittleEndian.Uint16(asked.Value[:]), By: c.Thread.Credentials}
+		_, err := caps.Do[any](c.Task, setting, c.Files(), c.Int(0), op)
+		return 0, err
+	} else if !lo.HasIPv4 && (c.Int(1) == abi.SIOCGIFADDR || c.Int(1) == abi.SIOCGIFNETMASK) {
+		return 0, abi.EADDRNOTAVAIL
 	} else if c.Int(1) == abi.SIOCETHTOOL { // loopback has no speed and no driver
 		return 0, abi.EOPNOTSUPP
 	}
-	c.Store(c.Args[2], describeInterface(uint32(c.Args[1])))
+	c.Store(c.Args[2], describeInterface(lo, uint32(c.Args[1])))
 	return 0, nil
 }
 
 // ioctlListInterfaces tells only the length of the list if it is given no buffer.
-func ioctlListInterfaces(c *Call) (uint64, error) {
+func ioctlListInterfaces(c *Call, lo socket.Interface) (uint64, error) {
 	var list struct {
 		Length, _ int32
 		Addr      uint64
@@ -71,10 +81,10 @@ func ioctlListInterfaces(c *Call) (uint64, error) {
 		return 0, err
 	}
 	length := int32(binary.Size(ifreq{}))
-	if list.Addr != 0 && list.Length < length {
+	if list.Addr != 0 && list.Length < length || !lo.HasIPv4 {
 		length = 0
 	} else if list.Addr != 0 {
-		c.Store(list.Addr, describeInterface(abi.SIOCGIFADDR))
+		c.Store(list.Addr, describeInterface(lo, abi.SIOCGIFADDR))
 	}
 	c.Store(c.Args[2], length)
 	return 0, nil

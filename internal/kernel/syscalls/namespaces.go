@@ -20,7 +20,7 @@ func init() {
 	declareIoctl(ioctlNamespace, abi.NS_GET_USERNS, abi.NS_GET_PARENT, abi.NS_GET_NSTYPE, abi.NS_GET_OWNER_UID)
 }
 
-const onlySomeNamespaces = "only user, mount and UTS namespaces"
+const onlySomeNamespaces = "no PID, cgroup or time namespaces"
 
 // requireAlone refuses a thread that would stop sharing what its process's threads must.
 func (c *Call) requireAlone() error {

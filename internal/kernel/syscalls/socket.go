@@ -37,6 +37,9 @@ func sysSocket(c *Call) (uint64, error) {
 		var network *netmsg.Rules
 		if c.Int(0) != abi.AF_UNIX {
 			a, err := c.Attributes()
+			if err == nil {
+				_, err = socket.InterfaceOf(c.Task, c.Thread.Credentials)
+			}
 			if err != nil {
 				return caps.Ticket{}, err
 			}
@@ -169,7 +172,7 @@ func sysBind(c *Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	_, err := caps.DoCap[any](c.Task, &c.Ask, a.socket, &socket.Bind{Address: *a.address, Unprivileged: !c.Thread.Capable(abi.CAP_NET_BIND_SERVICE)})
+	_, err := caps.DoCap[any](c.Task, &c.Ask, a.socket, &socket.Bind{Address: *a.address, By: c.Thread.Credentials})
 	return 0, err
 }
 

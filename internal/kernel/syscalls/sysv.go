@@ -148,9 +148,8 @@ func controlIPC(c *Call, r *sysv.Control, addr uint64) (uint64, error) {
 	if c.Changed = command != abi.IPC_STAT; err != nil || c.Changed {
 		return 0, err
 	}
-	whole, perm := structOf(kind, &status)
-	perm.UID, perm.GID = c.users().Show(cred.UserIDs, perm.UID), c.users().Show(cred.GroupIDs, perm.GID)
-	perm.CUID, perm.CGID = c.users().Show(cred.UserIDs, perm.CUID), c.users().Show(cred.GroupIDs, perm.CGID)
+	status.ShowIn(c.users())
+	whole, _ := structOf(kind, &status)
 	if c.Store(addr, whole); byIndex {
 		return uint64(status.ID), nil
 	}
@@ -164,7 +163,7 @@ func summarizeIPC(c *Call, kind sysv.Kind, addr uint64, usage bool, summarize fu
 	if c.ipcID() < 0 {
 		return 0, abi.EINVAL
 	}
-	objects, err := sysv.List(c.Task, ipcListingOf(c), kind)
+	objects, err := sysv.List(c.Task, ipcListingOf(c), kind, c.Thread.Credentials)
 	if err != nil {
 		return 0, err
 	}

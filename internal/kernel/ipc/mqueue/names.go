@@ -2,6 +2,8 @@ package mqueue
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -11,22 +13,32 @@ import (
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/ipc"
+	"rookery/internal/kernel/namespace"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
 
 func init() {
-	codec.Register(Open{}, Unlink{})
+	codec.Register(Open{}, Unlink{}, unlinkAll{})
+	namespace.Declare(cred.IPCKind, nil, func(id namespace.ID) node.Request { return unlinkAll{id} })
 	proc.QueueBytes = func(n *node.Node, uid uint32) uint64 { return part.Of(n).charged[uid] }
 }
 
+// A key is a name in an IPC namespace.
+type key struct {
+	namespace namespace.ID
+	name      string
+}
+
+func keyOf(name string, by *cred.Credentials) key { return key{by.Namespace(cred.IPCKind).ID, name} }
+
 type state struct {
-	queues map[string]*queue
+	queues map[key]*queue
 	// charged is what counts against the RLIMIT_MSGQUEUE of each user.
 	charged map[uint32]uint64
 }
 
-var part = node.NewPart(func(*node.Node) *state { return &state{map[string]*queue{}, map[uint32]uint64{}} })
+var part = node.NewPart(func(*node.Node) *state { return &state{map[key]*queue{}, map[uint32]uint64{}} })
 
 // Home is where the queue of a name is.
 func Home(n *node.Node, name string) node.ID {
@@ -66,7 +78,7 @@ func (r Open) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	n, a := t.Node, r.Attributes
-	q := part.Of(n).queues[r.Name]
+	q := part.Of(n).queues[keyOf(r.Name, r.By)]
 	switch {
 	case q != nil && r.Flags&exclusive == exclusive:
 		return nil, abi.EEXIST
@@ -89,7 +101,7 @@ func (r Open) Serve(t *node.Task) (any, error) {
 		q = &queue{stat: ipc.NewStat(n, device, abi.S_IFREG|r.Mode, r.By.Owner()), most: int(a.MostMessages), size: int(a.MessageSize), named: true}
 		q.stat.Size, q.maker = statusSize, r.By.Real().UID
 		part.Of(n).charged[q.maker] += charge(a.MostMessages, a.MessageSize)
-		part.Of(n).queues[r.Name] = q
+		part.Of(n).queues[keyOf(r.Name, r.By)] = q
 	}
 	q.opens++
 	return caps.NewRoot(n, &end{queue: q}, r.Flags&(abi.O_ACCMODE|abi.O_NONBLOCK), "/"+r.Name), nil
@@ -103,15 +115,34 @@ type Unlink struct {
 
 // Serve implements node.Request.
 func (r Unlink) Serve(t *node.Task) (any, error) {
-	q := part.Of(t.Node).queues[r.Name]
+	q := part.Of(t.Node).queues[keyOf(r.Name, r.By)]
 	if q == nil {
 		return nil, cmp.Or[error](checkName(r.Name), abi.ENOENT)
 	} else if !r.By.Owns(cred.FileOf(&q.stat)) { // the names are as in a sticky directory
 		return nil, abi.EPERM
 	}
-	delete(part.Of(t.Node).queues, r.Name)
+	unlink(t.Node, keyOf(r.Name, r.By))
+	return nil, nil
+}
+
+func unlink(n *node.Node, k key) {
+	q := part.Of(n).queues[k]
+	delete(part.Of(n).queues, k)
 	q.named, q.stat.Nlink = false, 0
-	q.reap(t.Node)
+	q.reap(n)
+}
+
+// unlinkAll removes a kernel's names of a namespace that has ended.
+type unlinkAll struct{ ID namespace.ID }
+
+func (r unlinkAll) Serve(t *node.Task) (any, error) {
+	for _, k := range slices.SortedFunc(maps.Keys(part.Of(t.Node).queues), func(a, b key) int {
+		return cmp.Or(cmp.Compare(a.namespace, b.namespace), cmp.Compare(a.name, b.name))
+	}) {
+		if k.namespace == r.ID {
+			unlink(t.Node, k)
+		}
+	}
 	return nil, nil
 }
 

@@ -16,8 +16,9 @@ type Address struct {
 	// Endpoint is what the socket node at Path holds, for the caller to fill in if InTree says so.
 	Endpoint node.Name
 
-	ip   ip
-	port uint16
+	ip     ip
+	port   uint16
+	portID uint32 // of netlink
 }
 
 // ip is an IPv6 address, or an IPv4 address mapped to one.
@@ -53,6 +54,8 @@ func ParseAddress(b []byte) (Address, error) {
 	}
 	a := Address{Family: int(le.Uint16(b))}
 	switch {
+	case a.Family == abi.AF_NETLINK && len(b) >= 8:
+		a.portID = le.Uint32(b[4:])
 	case a.Family == abi.AF_UNSPEC, a.Family == abi.AF_NETLINK:
 	case a.Family == abi.AF_UNIX && len(b) <= abi.SockaddrUnSize:
 		if a.Path = string(b[2:]); a.InTree() {
@@ -87,7 +90,7 @@ func (a Address) Bytes() []byte {
 		b = append(binary.BigEndian.AppendUint16(b, a.port), 0, 0, 0, 0)
 		return append(append(b, a.ip[:]...), 0, 0, 0, 0)
 	case abi.AF_NETLINK:
-		return le.AppendUint64(append(b, 0, 0), uint64(a.port))
+		return le.AppendUint64(append(b, 0, 0), uint64(a.portID))
 	}
 	return nil
 }

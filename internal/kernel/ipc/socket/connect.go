@@ -1,9 +1,12 @@
 package socket
 
 import (
+	"cmp"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -22,8 +25,7 @@ type Bind struct {
 	Address Address
 	// Dry only checks that the socket could be bound, which comes before making a node.
 	Dry bool
-	// Unprivileged says that the caller lacks CAP_NET_BIND_SERVICE.
-	Unprivileged bool
+	By  *cred.Credentials
 
 	binder binder
 }
@@ -40,9 +42,12 @@ func (op *Bind) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, abi.EINVAL
 	case !a.ip.local():
 		return nil, abi.EADDRNOTAVAIL
-	case op.Dry, s.netlink():
+	case op.Dry:
 		return nil, nil
-	case op.Unprivileged && a.port != 0 && a.port < firstUnprivilegedPort:
+	case s.netlink():
+		s.own.portID = cmp.Or(a.portID, s.own.portID)
+		return nil, nil
+	case a.port != 0 && a.port < firstUnprivilegedPort && !op.By.CapableIn(s.owner(), abi.CAP_NET_BIND_SERVICE):
 		return nil, abi.EACCES
 	}
 	return nil, op.binder.bind(t, s, op.Address, false)
@@ -152,7 +157,7 @@ func (op *Connect) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, op.follow(t, s, nonblocking, abi.EALREADY)
 	}
 	if !op.begun {
-		if err := op.begin(s); err != nil {
+		if err := op.begin(t, s); err != nil {
 			return nil, err
 		}
 	}
@@ -229,7 +234,7 @@ func (s *socket) breakOff(n *node.Node) {
 	}
 }
 
-func (op *Connect) begin(s *socket) (err error) {
+func (op *Connect) begin(t *node.Task, s *socket) (err error) {
 	switch {
 	case s.datagram():
 	case s.connected, s.listening && s.tcp():
@@ -239,7 +244,7 @@ func (op *Connect) begin(s *socket) (err error) {
 	case s.listening:
 		return abi.EINVAL
 	}
-	if op.To, err = s.destination(op.To); err == nil {
+	if op.To, err = s.reach(t, op.To); err == nil {
 		op.begun, s.connecting = true, !s.datagram()
 		if s.connecting {
 			s.failure = 0
@@ -305,7 +310,7 @@ func (s *socket) dropServer(n *node.Node, server Accepted) {
 func (op *Connect) makeServer(n *node.Node, client *socket, listener found) Accepted {
 	server := newSocket(n, listener.identity, listener.identity.Owner, listener.own.Family, client.kind)
 	server.own, server.options, client.identity = listener.own, listener.options, op.By
-	server.own.ip = op.To.ip
+	server.own.ip, server.member = op.To.ip, client.member
 	client.join(server)
 	server.join(client)
 	server.peerAddress = client.source(op.To).seenBy(server.family)

@@ -29,7 +29,7 @@ func (r *netlinkReply) answerDiag(t *node.Task, round *node.Round) error {
 	if family == abi.AF_NETLINK { // there are such sockets, so an empty list would be false
 		return abi.ENOENT
 	}
-	all, err := List(t, round)
+	all, err := List(t, round, r.socket.namespace())
 	for _, l := range all {
 		switch {
 		case l.Family != family || states>>l.State&1 == 0:

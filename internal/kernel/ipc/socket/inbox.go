@@ -113,8 +113,9 @@ func (s *socket) enqueue(n *node.Node, m message, data []byte) {
 		s.watchCarrier(n)
 	}
 	if !s.unix() && !s.netlink() {
-		traffic := &part.Of(n).traffic
-		traffic.Bytes, traffic.Packets = traffic.Bytes+uint64(len(data)), traffic.Packets+1
+		if traffic := part.Of(n).trafficOf(s.namespace()); traffic != nil {
+			traffic.Bytes, traffic.Packets = traffic.Bytes+uint64(len(data)), traffic.Packets+1
+		}
 	}
 	in.data.Put(n, data)
 	m.length = len(data)

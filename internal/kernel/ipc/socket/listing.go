@@ -7,6 +7,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -40,15 +41,16 @@ type Listed struct {
 	Inode, PeerInode    uint64
 	ReadShut, WriteShut bool
 
-	name    node.Name
-	charges []charge
+	name      node.Name
+	namespace cred.NamespaceID
+	charges   []charge
 }
 
-// List describes every socket on the chip, once. It may return ErrWait.
+// List describes every socket of a network namespace, once. It may return ErrWait.
 //
 // One that moves may be on no kernel just as each is asked. But the kernel that made it knows that it is open,
 // so all are asked for it again, until it has been seen or closed.
-func List(t *node.Task, round *node.Round) ([]Listed, error) {
+func List(t *node.Task, round *node.Round, in cred.NamespaceID) ([]Listed, error) {
 	everyone := t.Node.Everyone()
 	for {
 		if err := round.AskAll(t, everyone, listSockets{}); err != nil {
@@ -56,7 +58,7 @@ func List(t *node.Task, round *node.Round) ([]Listed, error) {
 		}
 		all, missing := joinListings(round, len(everyone))
 		if len(missing) == 0 {
-			return all, nil
+			return slices.DeleteFunc(all, func(l Listed) bool { return l.namespace != in }), nil
 		}
 		for _, id := range everyone {
 			round.Ask(t, id, listSockets{only: slices.Clone(missing)})
@@ -123,7 +125,7 @@ func (s *socket) listed(n *node.Node) Listed {
 	l := Listed{
 		Family: s.family, Kind: s.kind, State: s.state(), Own: s.own, Peer: Address{Family: s.family},
 		Unread: s.inbox.data.Len() + s.activity.Held(), UID: s.stat.UID, Inode: s.stat.Ino, ReadShut: s.readShut, WriteShut: s.writeShut,
-		Unsent: s.corked(), name: s.name, charges: s.charges(),
+		Unsent: s.corked(), name: s.name, namespace: s.namespace(), charges: s.charges(),
 	}
 	if s.listening {
 		l.Unread, l.Unsent = len(s.arrivals), s.backlog
@@ -172,18 +174,20 @@ func (a Address) Port() uint16 { return a.port }
 // Traffic is what has crossed the loopback interface. There are no headers, and a packet is a datagram or what one write has delivered.
 type Traffic struct{ Bytes, Packets uint64 }
 
-// TotalTraffic is the whole chip's. It may return ErrWait.
-func TotalTraffic(t *node.Task, round *node.Round) (sum Traffic, _ error) {
-	each, err := node.Gather[Traffic](t, round, askTraffic{})
+// TotalTraffic is that of a network namespace. It may return ErrWait.
+func TotalTraffic(t *node.Task, round *node.Round, in cred.NamespaceID) (sum Traffic, _ error) {
+	each, err := node.Gather[Traffic](t, round, askTraffic{in})
 	for _, one := range each {
 		sum = Traffic{sum.Bytes + one.Bytes, sum.Packets + one.Packets}
 	}
 	return sum, err
 }
 
-type askTraffic struct{}
+type askTraffic struct{ in cred.NamespaceID }
 
-func (askTraffic) Serve(t *node.Task) (any, error) { return []Traffic{part.Of(t.Node).traffic}, nil }
+func (r askTraffic) Serve(t *node.Task) (any, error) {
+	return []Traffic{*cmp.Or(part.Of(t.Node).trafficOf(r.in), new(Traffic))}, nil
+}
 
 // The limits that /proc/sys/net shows.
 const (

@@ -18,14 +18,21 @@ const (
 	InterfaceMTU   = 65536
 	InterfaceQueue = 1000
 
-	upLoopbackRunning = 0x10049
+	flagUp, flagLoopback, flagsRunning = 0x1, 0x8, 0x10040
 )
 
-// InterfaceFact is what an ioctl tells of the interface.
-func InterfaceFact(command uint32) []byte {
+func (lo Interface) flags() int {
+	if lo.Up {
+		return flagLoopback | flagUp | flagsRunning
+	}
+	return flagLoopback
+}
+
+// Fact is what an ioctl tells of the interface.
+func (lo Interface) Fact(command uint32) []byte {
 	switch command {
 	case abi.SIOCGIFFLAGS:
-		return word(upLoopbackRunning)[:2]
+		return word(lo.flags())[:2]
 	case abi.SIOCGIFADDR:
 		return Address{Family: abi.AF_INET, ip: loopback4}.Bytes()
 	case abi.SIOCGIFNETMASK:
@@ -51,19 +58,26 @@ const linkScope, hostScope = 253, 254
 func (r *netlinkReply) answerRoute(t *node.Task, round *node.Round) error {
 	const verbs, get = 4, 2
 	family := r.body()[0]
+	lo, err := r.socket.loopback(t)
 	switch kind := r.kind(); {
+	case err != nil:
+		return err
 	case kind == getLink:
-		return r.answerLink(t, round)
+		return r.answerLink(t, round, lo)
 	case kind == getAddress:
 		r.multipart = true
-		if family != abi.AF_INET6 {
+		if family != abi.AF_INET6 && lo.HasIPv4 {
 			r.add(newAddress, loopbackAddress(abi.AF_INET, 8, loopback4[12:]))
-			if r.networked { // for AI_ADDRCONFIG, glibc wants some other address than that
+			if r.socket.network != nil { // for AI_ADDRCONFIG, glibc wants some other address than that
 				r.add(newAddress, loopbackAddress(abi.AF_INET, 8, []byte{127, 0, 0, 2}))
 			}
 		}
-		if family != abi.AF_INET {
+		if family != abi.AF_INET && lo.Up {
 			r.add(newAddress, loopbackAddress(abi.AF_INET6, 128, loopback6[:]))
+		}
+	case kind == getRoute && !lo.Up:
+		if !r.isDump() {
+			return abi.ENETUNREACH
 		}
 	case kind == getRoute && r.isDump():
 		if family != abi.AF_INET6 {
@@ -77,31 +91,36 @@ func (r *netlinkReply) answerRoute(t *node.Task, round *node.Round) error {
 	case kind == getRoute:
 		return r.findRoute()
 	case kind == getNeighbour && r.isDump(): // loopback has none
-	case kind%verbs != get: // no guest may change the machine
-		return abi.EPERM
+	case kind%verbs != get:
+		r.multipart = false // its flags mean something else
+		return r.change(t, round)
 	default:
 		return abi.EOPNOTSUPP
 	}
 	return nil
 }
 
+// namesLoopback is about a request that has a whole struct ifinfomsg.
+func (r *netlinkReply) namesLoopback() bool {
+	const headSize, name = 16, 3
+	index, named := le.Uint32(r.body()[4:]), bytes.TrimRight(r.attribute(headSize, name), "\x00")
+	return index == InterfaceIndex || index == 0 && string(named) == InterfaceName
+}
+
 // answerLink adds the counts of traffic only for a caller that could have declined them and has not, as "ip -s" does.
 // They take a question to every kernel, which getifaddrs must not wait for.
-func (r *netlinkReply) answerLink(t *node.Task, round *node.Round) error {
+func (r *netlinkReply) answerLink(t *node.Task, round *node.Round, lo Interface) error {
 	const headSize, address, broadcast, name, mtu, discipline, queue, state, mode, stats, group, wanted, skipStats = 16, 1, 2, 3, 4, 6, 13, 16, 17, 23, 27, 29, 8
-	if !r.isDump() && len(r.body()) >= headSize {
-		index, named := le.Uint32(r.body()[4:]), bytes.TrimRight(r.attribute(headSize, name), "\x00")
-		if index != InterfaceIndex && (index != 0 || string(named) != InterfaceName) {
-			return abi.ENODEV
-		}
+	if !r.isDump() && len(r.body()) >= headSize && !r.namesLoopback() {
+		return abi.ENODEV
 	}
-	b := appendWords(le.AppendUint16([]byte{abi.AF_UNSPEC, 0}, InterfaceType), InterfaceIndex, upLoopbackRunning, 0)
+	b := appendWords(le.AppendUint16([]byte{abi.AF_UNSPEC, 0}, InterfaceType), InterfaceIndex, lo.flags(), 0)
 	b = attribute(attribute(b, name, []byte(InterfaceName+"\x00")), mtu, word(InterfaceMTU))
 	b = attribute(attribute(b, address, make([]byte, 6)), broadcast, make([]byte, 6))
 	b = attribute(attribute(b, discipline, []byte("noqueue\x00")), queue, word(InterfaceQueue))
 	b = attribute(attribute(attribute(b, state, []byte{0}), mode, []byte{0}), group, word(0))
 	if mask := r.attribute(headSize, wanted); len(mask) > 0 && mask[0]&skipStats == 0 {
-		traffic, err := TotalTraffic(t, round)
+		traffic, err := TotalTraffic(t, round, r.socket.namespace())
 		if err != nil {
 			return err
 		}

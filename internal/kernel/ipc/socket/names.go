@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -18,18 +19,21 @@ func init() {
 
 // A key is a name that sockets can be bound to.
 type key struct {
-	kind     int // each type of socket has its own ports and abstract names
-	port     uint16
-	abstract string
-	endpoint node.Name
+	kind      int // each type of socket has its own ports and abstract names
+	port      uint16
+	abstract  string
+	endpoint  node.Name
+	namespace cred.NamespaceID
 }
 
-func keyOf(a Address, kind int) key {
+func keyOf(a Address, kind int, namespace cred.NamespaceID) key {
 	if a.InTree() {
 		return key{endpoint: a.Endpoint}
 	}
-	return key{kind: kind, port: a.port, abstract: a.Path}
+	return key{kind: kind, port: a.port, abstract: a.Path, namespace: namespace}
 }
+
+func (s *socket) keyOf(a Address) key { return keyOf(a, s.kind, s.namespace()) }
 
 // home deals ports out in turn, so that each kernel has some to give without asking.
 func (k key) home(n *node.Node) node.ID {
@@ -120,7 +124,7 @@ type amendKey struct {
 
 // amend waits until the home of the socket's port knows its options, and whether it is to listen.
 func (s *socket) amend(t *node.Task, ask *node.Ask, listening bool) error {
-	k := keyOf(s.own, s.kind)
+	k := s.keyOf(s.own)
 	return ask.Do(t, k.home(t.Node), amendKey{k, s.name, s.options.on(reuseAddress), s.options.on(reusePort), listening})
 }
 
@@ -177,7 +181,7 @@ type found struct {
 }
 
 func (s *socket) find(t *node.Task, ask *node.Ask, to Address) (found, error) {
-	k := keyOf(to, s.kind)
+	k := s.keyOf(to)
 	return node.Do[found](t, ask, k.home(t.Node), &find{key: k, kind: s.kind, ip: to.ip, sender: s.name, from: s.source(to)})
 }
 
@@ -266,7 +270,7 @@ func (b *binder) takeKey(t *node.Task, s *socket, a Address, implicit bool) erro
 	if s.unix() && a.Path == "" {
 		a.Path = fmt.Sprintf("\x00%05x", s.stat.Ino)
 	}
-	c := &bindKey{key: keyOf(a, s.kind), anyPort: !s.unix() && a.port == 0, binding: binding{
+	c := &bindKey{key: s.keyOf(a), anyPort: !s.unix() && a.port == 0, binding: binding{
 		socket: s.name, kind: s.kind, ip: a.ip, only6: s.only6(), outgoing: implicit && s.connecting,
 		reuseAddress: s.options.on(reuseAddress), reusePort: s.options.on(reusePort), owner: s.stat.UID,
 	}}
@@ -303,7 +307,7 @@ func (s *socket) giveUpPort(t *node.Task, ask *node.Ask) error {
 
 // unbind leaves the socket with no port at once, and waits until the port is free.
 func (s *socket) unbind(t *node.Task, ask *node.Ask) error {
-	k := keyOf(s.own, s.kind)
+	k := s.keyOf(s.own)
 	if !ask.Begun() {
 		s.dropPort()
 		s.bound, s.outgoing, s.reuses = false, false, false

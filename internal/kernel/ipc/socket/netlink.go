@@ -42,9 +42,8 @@ func appendWords(b []byte, words ...int) []byte {
 // A netlinkReply collects the messages that answer a request.
 type netlinkReply struct {
 	request   []byte
-	port      uint16
+	socket    *socket
 	multipart bool
-	networked bool // the asker's job has a network
 	datagrams [][]byte
 }
 
@@ -76,7 +75,7 @@ func (r *netlinkReply) add(kind uint16, body []byte) {
 		flags = flagCapped
 	}
 	message := le.AppendUint16(le.AppendUint16(word(netlinkHeaderSize+len(body)), kind), flags)
-	message = append(appendWords(append(message, r.request[8:12]...), int(r.port)), body...)
+	message = append(appendWords(append(message, r.request[8:12]...), int(r.socket.own.portID)), body...)
 	if last := len(r.datagrams) - 1; last >= 0 && len(r.datagrams[last])+len(message) <= netlinkDatagram {
 		r.datagrams[last] = append(r.datagrams[last], message...)
 	} else {
@@ -92,7 +91,7 @@ func (s *socket) answer(t *node.Task, round *node.Round, request []byte) error {
 	if round.Len() == 0 && s.room() <= 0 {
 		return abi.ENOBUFS
 	}
-	r := &netlinkReply{request: request, port: s.own.port, networked: s.network != nil}
+	r := &netlinkReply{request: request, socket: s}
 	r.multipart = r.isDump()
 	serve := r.answerRoute
 	if s.netlinkProtocol == abi.NETLINK_SOCK_DIAG {

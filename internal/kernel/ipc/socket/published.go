@@ -37,7 +37,7 @@ func (c *caller) Serve(t *node.Task) (any, error) {
 			return nil, nil
 		}
 		to := c.untried[0]
-		k := keyOf(to, abi.SOCK_STREAM)
+		k := keyOf(to, abi.SOCK_STREAM, 0)
 		listener, err := node.Do[found](t, &c.find, k.home(n), &find{key: k, kind: abi.SOCK_STREAM, ip: to.ip, sender: c.open.Connection, network: &network})
 		if err == node.ErrWait {
 			return nil, err

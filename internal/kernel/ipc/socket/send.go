@@ -191,7 +191,7 @@ func (s *socket) sender() Address {
 	return s.own
 }
 
-func (op *Send) aim(s *socket) (err error) {
+func (op *Send) aim(t *node.Task, s *socket) (err error) {
 	switch {
 	case s.failure != 0:
 		return s.takeFailure()
@@ -200,7 +200,7 @@ func (op *Send) aim(s *socket) (err error) {
 	case s.cork != nil:
 		op.to = s.cork.to
 	case op.To != nil:
-		op.to, err = s.destination(*op.To)
+		op.to, err = s.reach(t, *op.To)
 	case s.connected:
 		op.to, op.receiver = s.peerAddress, s.peer
 	case s.unix():
@@ -217,7 +217,7 @@ func (op *Send) aim(s *socket) (err error) {
 
 func (op *Send) sendDatagram(t *node.Task, s *socket) error {
 	if !op.aimed {
-		if err := op.aim(s); err != nil {
+		if err := op.aim(t, s); err != nil {
 			return err
 		}
 	}

@@ -21,13 +21,14 @@ func init() { codec.Register((*socket)(nil), Address{}, Name{}, (*Shutdown)(nil)
 
 // state is this package's part of a kernel.
 type state struct {
-	sockets   map[node.Name]*socket // homed here
-	names     map[key][]binding     // homed here
-	abroad    map[node.Name]bool    // sockets that were made here, and are elsewhere or on their way
-	portTurn  int
-	traffic   Traffic    // that these sockets have received
-	queued    int        // descriptors in the inboxes of these sockets
-	collector *collector // while there may be some
+	sockets      map[node.Name]*socket // homed here
+	names        map[key][]binding     // homed here
+	abroad       map[node.Name]bool    // sockets that were made here, and are elsewhere or on their way
+	portTurn     int
+	traffic      Traffic                       // that these sockets have received
+	guestTraffic map[cred.NamespaceID]*Traffic // that of the other namespaces
+	queued       int                           // descriptors in the inboxes of these sockets
+	collector    *collector                    // while there may be some
 
 	uplinks  map[node.Name]*uplink
 	promised int       // bytes that their gateways may still send
@@ -38,14 +39,14 @@ type state struct {
 var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		sockets: map[node.Name]*socket{}, names: map[key][]binding{}, abroad: map[node.Name]bool{},
-		uplinks: map[node.Name]*uplink{}, served: map[machine.Peer]*router{},
+		uplinks: map[node.Name]*uplink{}, served: map[machine.Peer]*router{}, guestTraffic: map[cred.NamespaceID]*Traffic{},
 	}
 })
 
 // Leftovers is zero on a kernel that is home to no socket and no name.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued + len(s.uplinks) + s.promised + len(s.routers) + len(s.served)
+	return len(s.sockets) + len(s.names) + len(s.abroad) + s.queued + len(s.uplinks) + s.promised + len(s.routers) + len(s.served) + len(s.guestTraffic)
 }
 
 const socketDevice = 0x8
@@ -62,6 +63,7 @@ type socket struct {
 	async           asyncEdges
 	locks           fs.StreamLocks
 	network         *netmsg.Rules // of the job that made it, or nil
+	member          *membership   // nil in the chip's own namespace
 	outside         bool          // it is the far end of an uplink
 
 	own      Address
@@ -116,6 +118,7 @@ func New(n *node.Node, pid int32, by *cred.Credentials, network *netmsg.Rules, f
 	if s.network = network; s.netlink() {
 		s.netlinkProtocol = protocol
 	}
+	s.enter(n, by)
 	ticket := s.root(n, uint32(kind))
 	if s.unix() && !s.datagram() {
 		caps.Roam(n, &ticket)
@@ -134,6 +137,8 @@ func NewPair(n *node.Node, pid int32, by *cred.Credentials, family, kind, protoc
 	}
 	a := newSocket(n, Acting(pid, by), by.Owner(), family, kind&abi.SOCK_TYPE_MASK)
 	b := newSocket(n, a.identity, by.Owner(), family, a.kind)
+	a.enter(n, by)
+	b.enter(n, by)
 	a.join(b)
 	b.join(a)
 	ends := []caps.Ticket{a.root(n, uint32(kind)), b.root(n, uint32(kind))}
@@ -180,7 +185,7 @@ func newSocket(n *node.Node, identity Identity, owner cred.Owner, family, kind i
 	case abi.AF_INET:
 		s.own.ip = any4
 	case abi.AF_NETLINK: // no other socket can reach it, so its number need not be unique
-		s.own.port = 1
+		s.own.portID = 1
 	}
 	part.Of(n).sockets[s.name] = s
 	return s
@@ -328,7 +333,7 @@ func (s *socket) Close(t *node.Task, c *caps.Call) error {
 	}
 	var err error
 	if s.bound {
-		k := keyOf(s.own, s.kind)
+		k := s.keyOf(s.own)
 		err = c.Ask.Do(t, k.home(n), unbindKey{k, s.name})
 	}
 	if s.closing.Wait(t) != nil {

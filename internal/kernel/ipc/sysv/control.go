@@ -26,6 +26,14 @@ type Status struct {
 	Resident uint64
 }
 
+// ShowIn gives it the ids of a user namespace.
+func (s *Status) ShowIn(users *cred.UserNamespace) {
+	for _, p := range []*abi.IPCPerm{&s.Queue.Perm, &s.Set.Perm, &s.Segment.Perm} {
+		p.UID, p.GID = users.Show(cred.UserIDs, p.UID), users.Show(cred.GroupIDs, p.GID)
+		p.CUID, p.CGID = users.Show(cred.UserIDs, p.CUID), users.Show(cred.GroupIDs, p.CGID)
+	}
+}
+
 func statusOf(n *node.Node, o object) Status {
 	status := Status{ID: o.common().id}
 	o.describe(n, &status)
@@ -87,6 +95,9 @@ func (c *Control) Serve(t *node.Task) (any, error) {
 }
 
 func (c *Control) permit(h *header) error {
+	if h.namespace != namespaceOf(c.By) {
+		return abi.EINVAL
+	}
 	switch c.Command {
 	case abi.IPC_STAT:
 		if c.Any {
@@ -118,9 +129,9 @@ func (c *Control) set(n *node.Node, o object) error {
 	return nil
 }
 
-// List returns every object of a kind on the chip, in the order of their indexes. It may return ErrWait.
-func List(t *node.Task, round *node.Round, kind Kind) ([]Status, error) {
-	if err := round.AskAll(t, t.Node.Everyone(), &list{kind: kind}); err != nil {
+// List returns every object of a kind in a thread's namespace, in the order of their indexes. It may return ErrWait.
+func List(t *node.Task, round *node.Round, kind Kind, by *cred.Credentials) ([]Status, error) {
+	if err := round.AskAll(t, t.Node.Everyone(), &list{kind: kind, namespace: namespaceOf(by)}); err != nil {
 		return nil, err
 	}
 	var objects []Status
@@ -134,8 +145,9 @@ func List(t *node.Task, round *node.Round, kind Kind) ([]Status, error) {
 }
 
 type list struct {
-	kind   Kind
-	census census
+	kind      Kind
+	namespace cred.NamespaceID
+	census    census
 }
 
 func (l *list) Serve(t *node.Task) (any, error) {
@@ -146,7 +158,9 @@ func (l *list) Serve(t *node.Task) (any, error) {
 	}
 	var objects []Status
 	for _, o := range all(t.Node, l.kind) {
-		objects = append(objects, statusOf(t.Node, o))
+		if o.common().namespace == l.namespace {
+			objects = append(objects, statusOf(t.Node, o))
+		}
 	}
 	return objects, nil
 }

@@ -21,8 +21,9 @@ import (
 func init() { codec.Register((*Get)(nil), (*create)(nil), confirm{}, confirmed{}, forgetKey{}, Got{}) }
 
 type key struct {
-	kind  Kind
-	value int32
+	kind      Kind
+	value     int32
+	namespace cred.NamespaceID
 }
 
 func (k key) home(n *node.Node) node.ID {
@@ -59,17 +60,19 @@ type Got struct {
 	New bool
 }
 
+func (g *Get) key() key { return key{g.Kind, g.Key, namespaceOf(g.By)} }
+
 // Do makes the request, as node.Do would.
 func (g *Get) Do(t *node.Task, ask *node.Ask) (Got, error) {
 	if g.Key == abi.IPC_PRIVATE {
 		return node.Do[Got](t, ask, t.Node.ID, g.creation())
 	}
-	return node.Do[Got](t, ask, key{g.Kind, g.Key}.home(t.Node), g)
+	return node.Do[Got](t, ask, g.key().home(t.Node), g)
 }
 
 // Serve implements node.Request.
 func (g *Get) Serve(t *node.Task) (any, error) {
-	k, keys := key{g.Kind, g.Key}, part.Of(t.Node).keys
+	k, keys := g.key(), part.Of(t.Node).keys
 	if keys[k] == nil {
 		keys[k] = new(keyEntry)
 	}
@@ -87,7 +90,7 @@ func (g *Get) Serve(t *node.Task) (any, error) {
 
 func (g *Get) open(t *node.Task, entry *keyEntry) (Got, error) {
 	if entry.taken || g.confirm.Begun() {
-		found, err := node.Do[confirmed](t, &g.confirm, entry.id.Home(t.Node), confirm{key{g.Kind, g.Key}, entry.id})
+		found, err := node.Do[confirmed](t, &g.confirm, entry.id.Home(t.Node), confirm{g.key(), entry.id})
 		switch {
 		case err == abi.ENOENT:
 			entry.taken = false
@@ -136,7 +139,7 @@ type confirmed struct {
 
 // giveUpKey makes an object private, as it is removed.
 func (h *header) giveUpKey(n *node.Node, kind Kind) {
-	if k := (key{kind, h.perm.Key}); k.value != abi.IPC_PRIVATE {
+	if k := (key{kind, h.perm.Key, h.namespace}); k.value != abi.IPC_PRIVATE {
 		h.perm.Key = abi.IPC_PRIVATE
 		n.Tell(k.home(n), forgetKey{k, h.id})
 	}
@@ -154,19 +157,20 @@ func (f forgetKey) Deliver(n *node.Node, _ node.ID) {
 
 // create makes an object on the first kernel that has a free index, starting with the caller's.
 type create struct {
-	kind   Kind
-	key    int32
-	size   uint64
-	flags  uint32
-	pid    int32
-	owner  cred.Owner
-	limits Limits
-	next   ID
-	tried  int
+	kind      Kind
+	key       int32
+	size      uint64
+	flags     uint32
+	pid       int32
+	owner     cred.Owner
+	limits    Limits
+	next      ID
+	namespace cred.NamespaceID
+	tried     int
 }
 
 func (g *Get) creation() *create {
-	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting(), limits: g.Limits, next: g.Next}
+	return &create{kind: g.Kind, key: g.Key, size: g.Size, flags: g.Flags, pid: g.PID, owner: g.By.Acting(), limits: g.Limits, next: g.Next, namespace: namespaceOf(g.By)}
 }
 
 func (c *create) Serve(t *node.Task) (any, error) {
@@ -198,7 +202,7 @@ func (c *create) Serve(t *node.Task) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	*o.common() = header{id, abi.IPCPerm{Key: c.key, Mode: c.flags & permissions, Seq: uint16(id >> indexBits)}, seconds(n)}
+	*o.common() = header{id, abi.IPCPerm{Key: c.key, Mode: c.flags & permissions, Seq: uint16(id >> indexBits)}, seconds(n), c.namespace}
 	perm := &o.common().perm
 	perm.UID, perm.GID, perm.CUID, perm.CGID = c.owner.UID, c.owner.GID, c.owner.UID, c.owner.GID
 	insert(n, c.kind, o)

@@ -9,13 +9,16 @@ import (
 
 // permit refuses an access, which is made of R_OK, W_OK and X_OK. The object's maker counts as an owner for good.
 func (h *header) permit(by *cred.Credentials, access uint32) error {
+	if h.namespace != namespaceOf(by) {
+		return abi.EINVAL
+	}
 	allowed := h.perm.Mode
 	if h.belongsTo(by) {
 		allowed >>= 6
 	} else if by.InGroup(h.perm.GID) || by.InGroup(h.perm.CGID) {
 		allowed >>= 3
 	}
-	if access&^allowed != 0 && !by.Capable(abi.CAP_IPC_OWNER) {
+	if access&^allowed != 0 && !by.CapableIn(by.Namespace(cred.IPCKind).Owner, abi.CAP_IPC_OWNER) {
 		return abi.EACCES
 	}
 	return nil
@@ -28,7 +31,7 @@ func (h *header) belongsTo(by *cred.Credentials) bool {
 
 // requireOwner refuses all but an owner, and a thread that has a capability.
 func (h *header) requireOwner(by *cred.Credentials, capability int) error {
-	if !h.belongsTo(by) && !by.Capable(capability) {
+	if !h.belongsTo(by) && !by.CapableIn(by.Namespace(cred.IPCKind).Owner, capability) {
 		return abi.EPERM
 	}
 	return nil

@@ -2,6 +2,7 @@ package sysv
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/kernel/cred"
 	"rookery/internal/kernel/node"
 )
 
@@ -40,9 +41,10 @@ type object interface {
 
 // A header is what all objects have.
 type header struct {
-	id    ID
-	perm  abi.IPCPerm
-	ctime int64
+	id        ID
+	perm      abi.IPCPerm
+	ctime     int64
+	namespace cred.NamespaceID
 }
 
 func (h *header) common() *header { return h }
