@@ -492,6 +492,33 @@ MOUNT_CASE(mounts_that_race_all_take_effect) {
     }
 }
 
+/* A call that loses the race may find its mount gone. */
+#define OK_OR_GONE(call) ({ int result = (call); if (result < 0 && errno != ENOENT) FAIL("%s failed: %m", #call); result; })
+
+MOUNT_CASE(tmpfs_comes_and_goes_under_those_who_use_it) {
+    struct baton go = new_baton(), going = new_baton();
+    pid_t users[3];
+    OK(mkdir("m", 0755));
+    for (int i = 0; i < COUNT(users); i++)
+        users[i] = CHILD(2 + i, for (int n = i;; n += COUNT(users)) {
+            char name[32];
+            take(go), pass(going);
+            sprintf(name, "m/%d", n);
+            OK_OR_GONE(mkdir(name, 0755));
+            int dir = OK_OR_GONE(open(name, O_RDONLY));
+            int fd = dir < 0 ? -1 : OK_OR_GONE(openat(dir, "file", O_CREAT | O_RDWR, 0644));
+            if (fd >= 0) OK(write(fd, (char[2 * PAGE]){0}, 2 * PAGE)), OK(fchmod(fd, 0600));
+            close(fd), close(dir);
+        });
+    for (int round = 0; round < 8; round++) {
+        TMPFS("m", 0, NULL);
+        for (int i = 0; i <= round; i++) pass(go);
+        for (int i = 0; i <= round; i++) take(going);
+        if (umount("m")) CHECK_EQ(errno, EBUSY), OK(umount2("m", MNT_DETACH));
+    }
+    for (int i = 0; i < COUNT(users); i++) OK(kill(users[i], SIGKILL)), DIES(users[i], SIGKILL);
+}
+
 CHIP_CASE(image_stays_read_only) {
     CHECK_ERR(mount(NULL, "/", NULL, MS_SHARED, NULL), EINVAL);
     CHECK_ERR(mount(NULL, "/", NULL, MS_REMOUNT, NULL), EPERM);

@@ -34,6 +34,7 @@ func (p *Path) Make(t *node.Task, file NewFile) (Ref, error) {
 
 // vacancy walks to where a name is to be made, and refuses what plainly cannot be.
 func (p *Path) vacancy(t *node.Task, isDir bool) error {
+	p.purpose = toChange
 	if err := p.parent(t); err != nil {
 		return err
 	}

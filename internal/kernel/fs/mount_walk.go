@@ -10,7 +10,8 @@ import (
 	"rookery/internal/storage/image"
 )
 
-// How a walk goes through the mounts that guests have made. It uses each table as that was when it first got there.
+// How a walk goes through the mounts that guests have made. It uses each table as that was when it first got there,
+// until secureMount.
 
 // A station is a file, as it is reached through one mount.
 type station struct {
@@ -219,6 +220,7 @@ type mountWalk struct {
 	jumped bool
 	// dir and found go with those of the Path.
 	dir, found station
+	secured    *mount // see secureMount
 	// up is where a ".." leads, while ascent makes sure that it is still in its mount.
 	up     *Ref
 	ascent ascent

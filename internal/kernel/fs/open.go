@@ -18,6 +18,9 @@ func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 	} else {
 		flags |= abi.O_LARGEFILE
 	}
+	if p.purpose = toKeep; writes(flags) || flags&(abi.O_CREAT|abi.O_TRUNC) != 0 {
+		p.purpose = toChange
+	}
 	if p.flags = 0; flags&abi.O_NOFOLLOW != 0 {
 		p.flags = abi.AT_SYMLINK_NOFOLLOW
 	}

@@ -54,7 +54,7 @@ type watchedExec struct {
 func (o *OpenProgram) Step(t *node.Task, ctx Context, table *caps.Table, dirfd int, path string, flags int) (Program, error) {
 	if o.path == nil {
 		p := NewPath(Caller{Context: ctx, Files: table, PID: o.PID, TID: o.PID, Credentials: o.By, Guardian: o.Guardian}, dirfd, path, flags)
-		o.path = &p
+		o.path, p.purpose = &p, toKeep
 	}
 	for o.program == nil {
 		if err := o.open(t); o.path.stale(err) {

@@ -19,6 +19,7 @@ func (p *Path) Remove(t *node.Task, isDir bool) error {
 }
 
 func (p *Path) remove(t *node.Task, isDir bool) error {
+	p.purpose = toChange
 	if err := p.parent(t); err != nil {
 		return err
 	}

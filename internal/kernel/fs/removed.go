@@ -32,6 +32,7 @@ func (h *Holding) Directory(t *node.Task, dir Ref) (caps.Ticket, error) {
 
 // Enter is Directory, with a reference as from a Holding.
 func (p *Path) Enter(t *node.Task) (Entered, error) {
+	p.purpose = toKeep
 	for {
 		dir, err := p.Directory(t)
 		if err != nil {

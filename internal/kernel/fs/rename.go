@@ -54,6 +54,7 @@ func (p *Path) Rename(t *node.Task, to *Path, flags uint32) error {
 }
 
 func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
+	p.purpose = toChange
 	if err := p.parent(t); err != nil {
 		return err
 	}

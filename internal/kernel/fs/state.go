@@ -61,6 +61,7 @@ type state struct {
 	// changedFirsts are the first mount namespaces that have a table, and mountUsers count the files that are open here on any.
 	changedFirsts map[namespace.ID]bool
 	mountUsers    map[namespace.ID][]*mountUsers
+	callsMounts   []callsMount
 	// mountWatchers poll for a change of a mount namespace that is homed here.
 	mountWatchers node.Queue
 

@@ -17,6 +17,7 @@ func init() { codec.Register((*update)(nil)) }
 
 // Edit changes the file's inode.
 func (p *Path) Edit(t *node.Task, e Edit) error {
+	p.purpose = toChange
 	for {
 		if err := p.find(t, wantName); err != nil {
 			return err

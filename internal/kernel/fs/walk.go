@@ -48,12 +48,13 @@ type Path struct {
 	confined *confinement // or nil
 	mounts   *mountWalk   // nil unless it goes by a table
 
-	stage stage
-	dir   Ref
-	name  string // to be looked up in dir. It is empty for "/"
-	rest  string // what follows name
-	found Node
-	since int64 // see Sighting
+	purpose purpose
+	stage   stage
+	dir     Ref
+	name    string // to be looked up in dir. It is empty for "/"
+	rest    string // what follows name
+	found   Node
+	since   int64 // see Sighting
 	// via is the capability by which found was reached, if that was not by a name.
 	via      caps.Cap
 	links    uint8
@@ -271,6 +272,8 @@ func (p *Path) parent(t *node.Task) error {
 			if p.confined != nil || !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
+		case p.mounts != nil:
+			return p.secureMount(t)
 		default:
 			return nil
 		}
@@ -322,6 +325,10 @@ func (p *Path) pass(t *node.Task, follow bool, w want) error {
 		found, _, err = p.finder.lookupEvenIfRemoved(t, &p.caller, p.dir, p.name, w)
 	} else {
 		found, err = p.lookupByTable(t, w)
+		if err != node.ErrWait && found.Type == 0 && p.mayHaveLostTmpfs(t.Node) {
+			p.restart()
+			return nil
+		}
 	}
 	if err == nil && found.Volume.Base != p.dir.Volume.Base {
 		err = found.Volume.checkIndex(t.Node)
@@ -442,18 +449,25 @@ func (p *Path) identify(t *node.Task, c caps.Cap, op identify) (opened, error) {
 // stale reports whether err says that the file ceased to exist after its name was looked up. The name
 // may stand for another by now, so the walk is then set to start again.
 func (p *Path) stale(err error) bool {
-	if err != abi.ESTALE || !p.byName() || p.restarts == maxRestarts {
+	if err != abi.ESTALE || !p.byName() || p.restarts >= maxRestarts {
 		return false
 	}
+	p.restart()
+	return true
+}
+
+func (p *Path) restart() {
 	seen := p.seen()
 	if p.confined != nil {
 		p.confined.trail = nil
 	}
-	*p = Path{confined: p.confined, caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
+	if p.mounts != nil {
+		*p.mounts = mountWalk{}
+	}
+	*p = Path{purpose: p.purpose, mounts: p.mounts, confined: p.confined, caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
 	if seen != nil {
 		p.progress().seen = seen
 	}
-	return true
 }
 
 func (p *Path) byName() bool { return p.via == caps.Cap{} && !p.namesNoEntry() }

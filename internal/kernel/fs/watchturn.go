@@ -29,6 +29,7 @@ type NameTurn struct {
 func (nt *NameTurn) Take(t *node.Task, paths ...*Path) error {
 	for ; nt.walked < len(paths); nt.walked++ {
 		p := paths[nt.walked]
+		p.purpose = toChange
 		if err := p.parent(t); err == node.ErrWait {
 			return err
 		} else if err != nil {

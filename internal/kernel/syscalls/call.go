@@ -9,6 +9,7 @@ import (
 	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/cred"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/ipc/socket"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
@@ -31,6 +32,7 @@ type Call struct {
 	Changed bool
 	// Yielded is set by a handler that gives up the rest of the thread's slice.
 	Yielded   bool
+	walked    bool  // it has begun on a path
 	knowsMaps bool  // see learnMaps
 	resolve   uint8 // the flags with which openat2 confines its walk
 	// Ask is for the handler that makes one request and needs no other state.
@@ -105,6 +107,9 @@ func (c *Call) Step() (uint64, error) {
 		err = abi.EPIPE
 	}
 	if err != node.ErrWait {
+		if c.walked {
+			fs.EndCall(c.Task)
+		}
 		c.bill.Refund(c.Node)
 		c.countTransfer(row, result, err)
 	}

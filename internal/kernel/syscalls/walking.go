@@ -30,7 +30,7 @@ func starts(view *fs.Context) [2]fs.Ref {
 }
 
 func (c *Call) noteWalk(view *fs.Context) {
-	if c.walk == nil && !c.Thread.Process.Solitary() {
+	if c.walked = true; c.walk == nil && !c.Thread.Process.Solitary() {
 		c.walk = &walkingCall{from: starts(view)}
 	}
 }
