@@ -125,6 +125,7 @@ func TestMountsAndImagesCrossHosts(t *testing.T) {
 	}
 	dir := t.TempDir()
 	onHost(t, dir, "mkdir in out; echo given >in/a")
+	run(t, outside("exec", compile(t, crossCompiler, "../guest/tests/mounts.c"), "job_mounts_in_its_first_namespace"))
 	begin(t, outside("exec", "--save-image", "failed", "sh", "-c", "echo >/a; exit 3")).ends(3, "failed was not saved")
 	id := strings.TrimSpace(run(t, outside("exec", "--detach", "--via", "8", "--mount", dir+"/in:/in:ro", "--mount", dir+"/out:/out", "--save-image", "new",
 		"sh", "-ec", pinned+"read x; pinned 4 cat /in/a >/made; pinned 1 cat /made >/out/b")))

@@ -98,6 +98,10 @@ func TestNetwork(t *testing.T) {
 `)
 		begin(t, on(t, chip, "exec", "--allow-net", hello, user, "send", "b.test:80", "1")).ends(1, `no --allow-net gives: ["b.test"]`)
 	})
+	t.Run("not from a new namespace", func(t *testing.T) {
+		expect(t, "the outcome", run(t, on(t, chip, "exec", "--allow-net", hello, "unshare", "-rn", "bash", "-c", "(: </dev/tcp/"+strings.Replace(hello, ":", "/", 1)+") 2>&1 | head -1")),
+			"bash: connect: Network is unreachable\n")
+	})
 	t.Run("that job alone", func(t *testing.T) {
 		allowed := begin(t, on(t, chip, "exec", "--allow-net", echo, "--publish", "0:7000", user, "talk", echo))
 		allowed.await("talking")
