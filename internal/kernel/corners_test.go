@@ -22,6 +22,7 @@ func TestFilesWhileWatched(t *testing.T) {
 	t.Parallel()
 	for _, subject := range []string{"files", "names"} {
 		t.Run(subject, func(t *testing.T) {
+			t.Parallel()
 			eachSeed(t, 1, casesOf(t, subject, communicate, "testdata/watching.c", "-Wl,--wrap=chdir"))
 		})
 	}

@@ -26,6 +26,7 @@ func TestDescriptorsInSimulation(t *testing.T) {
 		for _, match := range caseName.FindAllSubmatch(text, -1) {
 			if name := string(match[1]); !tooLong[name] {
 				t.Run(name, func(t *testing.T) {
+					t.Parallel()
 					eachSeed(t, 1, func(seed uint64) error { return simulateCase(guest, name, seed) })
 				})
 			}

@@ -23,6 +23,7 @@ func TestEffectsComeFirst(t *testing.T) {
 	guest := compile(t, path)
 	for _, match := range caseName.FindAllStringSubmatch(string(source), -1) {
 		t.Run(match[1], func(t *testing.T) {
+			t.Parallel()
 			eachSeed(t, 1, func(seed uint64) error { return withABrokenLink(guest, match[1], seed) })
 		})
 	}

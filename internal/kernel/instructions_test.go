@@ -25,6 +25,7 @@ func TestCornersOfTheInstructionSet(t *testing.T) {
 	}
 	for _, found := range caseName.FindAllStringSubmatch(string(source), -1) {
 		t.Run(found[1], func(t *testing.T) {
+			t.Parallel()
 			fewSeeds(t, 4, func(seed uint64) error {
 				chip := sim.New(sim.Options{Kernels: 3, Seed: seed, Factory: guest.factoryOf(config)})
 				defer chip.Close()

@@ -28,6 +28,7 @@ func TestEachCase(t *testing.T) {
 		guest := compile(t, path)
 		for _, name := range caseName.FindAllStringSubmatch(string(source), -1) {
 			t.Run(name[1], func(t *testing.T) {
+				t.Parallel()
 				eachSeed(t, 2, func(seed uint64) error { return communicate(guest, name[1], seed, int(seed)) })
 			})
 		}

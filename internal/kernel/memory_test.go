@@ -23,6 +23,7 @@ func TestMemoryOnWideChips(t *testing.T) {
 		{"memory", "truncation_takes_private_copies_away", 4},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			guest := compile(t, "../../guest/tests/"+c.subject+".c")
 			eachSeed(t, 1, func(seed uint64) error { return auditCase(guest, c.name, c.kernels, seed) })
 		})

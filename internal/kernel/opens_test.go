@@ -16,6 +16,7 @@ func TestOpenFilesAcrossKernels(t *testing.T) {
 	guest := compile(t, source)
 	for _, match := range caseName.FindAllStringSubmatch(string(text), -1) {
 		t.Run(match[1], func(t *testing.T) {
+			t.Parallel()
 			eachSeed(t, 1, func(seed uint64) error { return useFiles(guest, match[1], seed, int(seed)) })
 		})
 	}

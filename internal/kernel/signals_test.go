@@ -17,6 +17,7 @@ func TestSignalsThatRace(t *testing.T) {
 		"no_thread_runs_once_the_parent_has_heard_of_a_stop",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			eachSeed(t, 4, func(seed uint64) error { return communicate(guest, name, seed, int(seed)) })
 		})
 	}

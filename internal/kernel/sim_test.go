@@ -181,7 +181,10 @@ func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 
 // eachCase runs the cases of a file of guest/tests in turn, one for each seed.
 func eachCase(t *testing.T, subject string, perCore int, run trial) {
-	t.Run(subject, func(t *testing.T) { eachSeed(t, perCore, casesOf(t, subject, run)) })
+	t.Run(subject, func(t *testing.T) {
+		t.Parallel()
+		eachSeed(t, perCore, casesOf(t, subject, run))
+	})
 }
 
 // A trial runs one case. round counts the times that the case has come up before.

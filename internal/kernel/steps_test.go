@@ -106,6 +106,7 @@ func TestKillAtEveryStep(t *testing.T) {
 	guest := compile(t, "testdata/steps.c")
 	for _, s := range scenes {
 		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
 			calm, err := s.play(guest, kill{})
 			if err != nil || calm.begin == 0 || calm.end <= calm.begin || calm.atHome == (s.name == "thread") {
 				t.Fatalf("with no fault: %v (events %d to %d, at home: %t)", err, calm.begin, calm.end, calm.atHome)

@@ -192,6 +192,7 @@ func TestAJobThatIsStoppedMayRemoveWhatIsHalfMade(t *testing.T) {
 	} {
 		for _, how := range []string{"making", "making apart", "making behind", "making stopped"} {
 			t.Run(name+", "+how, func(t *testing.T) {
+				t.Parallel()
 				job := guest.withFolder(message.Start{Args: []string{how}})
 				if end == nil {
 					job.Timeout = int64(2 * time.Second)

@@ -73,7 +73,7 @@ type task struct {
 	Left   uint64 // ticks at this stop
 }
 
-const pageSize = 4096
+const pageSize, mostSpare = 4096, 256
 
 type state struct {
 	Ticks, Hash, Finished uint64
@@ -92,6 +92,7 @@ type Machine struct {
 	burn        bool
 	send        machine.Send
 	pages       [][]byte
+	spare       [][]byte // freed pages, at most mostSpare
 	dirty       []bool
 	unsaved     int64
 	store       machine.ChunkStore // or nil: see chunks.go
@@ -164,9 +165,12 @@ func (m *Machine) Run(target uint64) {
 		m.compute(step)
 		m.state.Ticks += step + 1
 		m.state.Counters.Instructions += step
+		if t.Left -= step; t.Left > 0 && len(m.Ready) == 1 {
+			continue
+		}
 		first := *t
 		m.Ready = slices.Delete(m.Ready, 0, 1)
-		if first.Left -= step; first.Left > 0 {
+		if first.Left > 0 {
 			m.Ready = append(m.Ready, first)
 		} else {
 			m.touch(first.Job.Pages)
@@ -203,10 +207,11 @@ func (m *Machine) compute(ticks uint64) {
 // touch mixes pages into the hash and then changes them, so a stale page is noticed.
 func (m *Machine) touch(count int) {
 	if count == 0 {
+		m.spare = append(m.spare, m.pages[:min(len(m.pages), mostSpare-len(m.spare))]...)
 		m.pages, m.dirty, m.unsaved = nil, nil, 0
 	}
 	for len(m.pages) < 2*count {
-		m.pages, m.dirty = append(m.pages, make([]byte, pageSize)), append(m.dirty, true)
+		m.pages, m.dirty = append(m.pages, m.blankPage()), append(m.dirty, true)
 		m.unsaved += pageSize
 	}
 	for range count {
@@ -217,6 +222,17 @@ func (m *Machine) touch(count int) {
 		}
 	}
 	m.Pages = len(m.pages)
+}
+
+func (m *Machine) blankPage() []byte {
+	last := len(m.spare) - 1
+	if last < 0 {
+		return make([]byte, pageSize)
+	}
+	page := m.spare[last]
+	m.spare = m.spare[:last]
+	clear(page[:8]) // touch writes no more
+	return page
 }
 
 func (m *Machine) depart(t task) {

@@ -13,7 +13,6 @@
 package sim
 
 import (
-	"container/heap"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -176,7 +175,7 @@ func (c *Chip) Step() bool {
 	if c.err != nil || len(c.events) == 0 {
 		return false
 	}
-	e := heap.Pop(&c.events).(event)
+	e := c.events.pop()
 	c.now, c.busy = e.at, 0
 	if e.do(); c.opts.AfterStep != nil && c.err == nil {
 		if err := c.opts.AfterStep(); err != nil {
@@ -210,7 +209,7 @@ func (c *Chip) After(d time.Duration, f func()) { c.at(c.now+int64(d), f) }
 
 func (c *Chip) at(t int64, f func()) {
 	c.serial++
-	heap.Push(&c.events, event{max(t, c.now), c.serial, f})
+	c.events.push(event{max(t, c.now), c.serial, f})
 }
 
 func (c *Chip) explain(err error) error {
@@ -232,27 +231,4 @@ func (c *Chip) logf(format string, args ...any) {
 // between draws a duration.
 func (c *Chip) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(c.rand.Int64N(int64(most-least)+1))
-}
-
-type event struct {
-	at     int64
-	serial uint64
-	do     func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
-}
-
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = event{}, (*q)[:last]
-	return e
 }

@@ -190,6 +190,9 @@ func (f *file) WriteAt(data []byte, at int64) (int, error) {
 	f.unreadable = f.unreadable && at > 0
 	f.remember(data, int(at))
 	if missing := int(at) + len(data) - len(f.data); missing > 0 {
+		if missing > cap(f.data)-len(f.data) { // append alone would copy a long file five times over
+			f.data = slices.Grow(f.data, max(missing, len(f.data)))
+		}
 		f.data = append(f.data, make([]byte, missing)...)
 	}
 	return copy(f.data[at:], data), err
