@@ -49,17 +49,13 @@ await_lanes() {
 humbly=(chrt --idle 0)
 go_test=(go test -json -vet=off -timeout 75m)
 
-# Each of the simulator's tests has a process of its own: many threads in one make the race detector twice as dear.
-# Kernel code and the models, but for their search, start no goroutine: the race detector would only make them ten times slower.
-race_simulations() {
-	step "race detector, on the search of models" "${humbly[@]}" "${go_test[@]}" -race -short ./spec/search
-	step "race detector, in simulation" "${humbly[@]}" bash -eo pipefail -c '
-		cd internal/replication/sim
-		go test -vet=off -race -c -o "$0"
-		trap "cat $0.*.json" EXIT
-		"$0" -test.list ^Test | GOMAXPROCS=4 xargs -P "$(nproc)" -I {} sh -c \
-			"go tool test2json -t -p internal/replication/sim $0 -test.v=test2json -test.short -test.timeout 60m -test.run ^{}\$ >$0.{}.json"
-	' "$work/sim.test"
+# list_tests FOLDER [race] builds a package's tests, and lists them for test/apart in $work/NAME.tests or $work/NAME.race.tests.
+list_tests() {
+	local binary=$work/${1##*/}${2:+.race}
+	step "building the tests of $1${2:+ for the race detector}" bash -eo pipefail -c '
+		go test -vet=off -c ${2:+-race} -o "$0" "./$1"
+		"$0" -test.list "^(Test|Fuzz|Example)" | grep -vx TestPlantedBugsAreCaught | sed "s,\$, $1 $0${2:+ -test.short}," >"$0.tests"
+	' "$binary" "$@"
 }
 
 lint() {
@@ -70,7 +66,7 @@ lint() {
 lint_fully() {
 	lint
 	step staticcheck "${humbly[@]}" go tool staticcheck ./...
-	step "no cgo" "${humbly[@]}" env CGO_ENABLED=0 go build -o /dev/null ./cmd/rookery
+	step "no cgo" "${humbly[@]}" env CGO_ENABLED=0 go build -trimpath -o /dev/null ./cmd/rookery # as for a release
 }
 
 # The tests of ./test run in groups, each a list of names without their "Test". A test that is named nowhere runs with the rest.
@@ -142,24 +138,61 @@ with_gcc() {
 	fi
 }
 
+# These take a third of the simulations' time, and must not be left for last.
+heaviest='EachCase|KillAtEveryStep|SIGKILLEndsABrawl|Invariants|Communication'
+
+# Each test has a narrow process of its own, which collects its garbage seldom: see journal/the-time-of-the-tests.md.
+# Kernel code starts no goroutine, so the race detector would only make it ten times slower.
+simulations() {
+	lanes=()
+	beside list_tests internal/kernel
+	beside list_tests internal/replication/sim
+	beside with_gcc list_tests internal/replication/sim race
+	await_lanes
+	touch "$work"/{kernel,sim,sim.race}.tests # if one is missing, that has been counted
+	{
+		sed -nE "/^Test($heaviest) /p" "$work/kernel.tests"
+		cat "$work/sim.race.tests"
+		sed -E "/^Test($heaviest) /d" "$work/kernel.tests"
+		cat "$work/sim.tests"
+	} | sed -E '/\.race /!s/^\S+ \S+/& env GOGC=400 GOMEMLIMIT=3GiB/' >"$work/simulations"
+	local cores=$(nproc)
+	step simulations "${humbly[@]}" env GOMAXPROCS=$((cores < 4 ? cores : 4)) test/apart $((cores / 2 + 1)) "$work/simulations"
+}
+
 # None of these steps needs a quiet host.
 computations() {
 	lanes=()
-	beside step "packages in simulation" "${humbly[@]}" "${go_test[@]}" -skip '^TestPlantedBugsAreCaught$' "${simulated[@]}"
+	beside lint_fully
+	beside simulations
+	beside step "models, and parts of the kernel" "${humbly[@]}" "${go_test[@]}" "${modelled[@]}"
+	beside with_gcc step "race detector, on the search of models" "${humbly[@]}" "${go_test[@]}" -race -short ./spec/search
 	# The search for each bug has ten minutes, so it must not give way.
-	beside step "planted bugs" "${go_test[@]}" -run '^TestPlantedBugsAreCaught$' "${simulated[@]}"
-	beside with_gcc step "race detector, on the processor" "${go_test[@]}" -race -short ./internal/riscv/...
-	beside with_gcc race_simulations
+	beside step "planted bugs" "${go_test[@]}" -run '^TestPlantedBugsAreCaught$' "${simulators[@]}"
 	await_lanes
+}
+
+# The tests of these take minutes in a row, and cannot share a process side by side.
+serial=(internal/replication/instance internal/riscv/jit)
+
+# serial_packages [race]
+serial_packages() {
+	local folder list=$work/serial${1:+.race}
+	for folder in "${serial[@]}"; do
+		list_tests "$folder" "$@"
+		cat "$work/${folder##*/}${1:+.race}.tests" >>"$list"
+	done
+	step "${1:+race detector, }serial packages" test/apart $(($(nproc) / 8 + 1)) "$list"
 }
 
 before_chips() {
 	lanes=()
-	mapfile -t others < <(printf '%s\n' "${real[@]}" | grep -v ^rookery/internal/riscv)
-	beside lint_fully
+	mapfile -t others < <(printf '%s\n' "${real[@]}" | grep -vxF "$(printf 'rookery/%s\n' "${serial[@]}")")
 	beside prepare
-	beside step "packages in real time" "${go_test[@]}" "${real[@]}"
+	beside step "packages in real time" "${go_test[@]}" "${others[@]}"
 	beside with_gcc step "race detector, in real time" "${go_test[@]}" -race -short "${others[@]}"
+	beside serial_packages
+	beside with_gcc serial_packages race
 	await_lanes
 }
 
@@ -172,13 +205,12 @@ everything() {
 without_chips() { step rules "${go_test[@]}" -short ./test | grep -v 'runs real chips$'; }
 
 quick() {
-	mapfile -t others < <(printf '%s\n' "${simulated[@]}" | grep -vxE 'rookery/internal/(kernel|replication/sim)')
 	beside lint
 	beside step "packages in real time" "${go_test[@]}" -short "${real[@]}"
 	beside without_chips
-	beside step "packages in simulation" "${humbly[@]}" "${go_test[@]}" -short "${others[@]}"
+	beside step "models, and parts of the kernel" "${humbly[@]}" "${go_test[@]}" -short "${modelled[@]}"
 	beside step "the simulators, with two seeds" "${humbly[@]}" "${go_test[@]}" -short -skip 'KillAtEveryStep|SlowBackup' \
-		./internal/kernel ./internal/replication/sim -seeds 2
+		"${simulators[@]}" -seeds 2
 	await_lanes
 }
 
@@ -200,7 +232,8 @@ work=$(mktemp -d)
 trap 'jobs -pr | xargs -r kill; rm -rf "$work"' EXIT
 go build -o "$work/step" ./test/step
 simulation='^rookery/(internal/kernel|internal/replication/sim|spec)(/|$)'
-mapfile -t simulated < <(go list ./... | grep -E "$simulation")
+simulators=(rookery/internal/kernel rookery/internal/replication/sim)
+mapfile -t modelled < <(go list ./... | grep -E "$simulation" | grep -vxF "$(printf '%s\n' "${simulators[@]}")")
 mapfile -t real < <(go list ./... | grep -vE "$simulation" | grep -vx rookery/test)
 step build go build ./... # once, and not in each lane
 "$mode"

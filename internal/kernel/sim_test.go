@@ -150,7 +150,7 @@ func threadsOf(nodes []*node.Node) (text string) {
 }
 
 // cores has a place for each simulation that is running. All tests share it, so one fills the cores that another's last seeds leave idle.
-var cores = make(chan struct{}, runtime.NumCPU())
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 func onACore(run func() error) error {
 	cores <- struct{}{}

@@ -13,6 +13,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
 )
 
@@ -30,9 +31,17 @@ func main() {
 
 	start := time.Now()
 	r := summarize(exec.Command(command[0], command[1:]...).CombinedOutput())
-	fmt.Printf("== %s took %.0f s\n%s", name, time.Since(start).Seconds(), r.text.String())
+	fmt.Printf("== %s took %.0f s, and %.0f s of CPU, until %s\n%s",
+		name, time.Since(start).Seconds(), childrensCPU().Seconds(), time.Now().Format(time.TimeOnly), r.text.String())
 	_, err = fmt.Fprintln(counts, r.passed, r.failed, r.skipped, name)
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+// childrensCPU leaves out the processes that nobody has waited for, such as those of a chip that stays up.
+func childrensCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage) // it cannot fail
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
