@@ -70,10 +70,12 @@ lint_fully() {
 }
 
 # The tests of ./test run in groups, each a list of names without their "Test". A test that is named nowhere runs with the rest.
-# These need no quiet host. With them goes what the others would otherwise wait for.
-early='KernelIsDeterministic|RulesCatchBreaches|LayersKnowNothingOfEachOther|CheckFindsPlantedBugs|.*Failpoint.*|TheDebianImageIsMade'
+# These need no quiet host.
+early='KernelIsDeterministic|RulesCatchBreaches|LayersKnowNothingOfEachOther|CheckFindsPlantedBugs|.*Failpoint.*'
+# The others would all wait for this.
+image=TheDebianImageIsMade
 # These want sixteen cores on which nothing else runs.
-wide=(Workloads 'ThreadsSpreadWhereCoresAreFree|ThreadsOn64Kernels|MessagesOfAChange|NoJobStarvesAnother|GoInImage|GCCTorture')
+wide=(Workloads 'ThreadsSpreadWhereCoresAreFree|TheWorkloadOfThreads|ThreadsOn64Kernels|MessagesOfAChange|NoJobStarvesAnother|GoInImage|GCCTorture')
 # This has so many subtests that it would hold up any group. It starts first.
 longest=BuildsComeOutAsOnLinux
 # These do not call t.Parallel, so each has its cores to itself. The longest come first, so that the lanes end together.
@@ -81,20 +83,25 @@ alone=(KillAtEveryRealStep OneSceneOfTheAudit PromisesOnHosts Guests Promises 'R
 	'AHostWithTooManyGuestsKeepsToItsMemory|Hogs' 'OpenBugs|GuestsWhileHarried' Demo)
 
 prepare() {
-	step "rules, and the image" "${go_test[@]}" -count=1 -run "^Test($early)\$" ./test
-	step "Go's library for guests" "${humbly[@]}" env GOOS=linux GOARCH=riscv64 CGO_ENABLED=0 go build std
+	lanes=()
+	beside step "the image" "${go_test[@]}" -count=1 -run "^Test$image\$" ./test
+	beside step "Go's library for guests" env GOOS=linux GOARCH=riscv64 CGO_ENABLED=0 go build std
+	await_lanes
 }
 
-# take_groups CORES AT_ONCE GROUP... runs each group that no other lane has taken yet.
-take_groups() {
-	local group name
+# take_groups CORES AT_ONCE GROUP... runs each group that no other lane has taken yet. A group may also be a function.
+take_groups() (
+	taskset -pc "$1" $BASHPID >/dev/null
+	unset IFS
 	for group in "${@:3}"; do
 		name=${group%%|*}
 		mkdir "$work/taken.$name" 2>/dev/null || continue
 		[ "$name" = "$group" ] || name+=" and others"
-		step "real chips, $name" taskset -c "$1" "${go_test[@]}" -count=1 -parallel "$2" -run "^Test($group)\$" ./test
+		if [ "$(type -t "$group")" = function ]; then
+			"$group"
+		else step "real chips, $name" "${go_test[@]}" -count=1 -parallel "$2" -run "^Test($group)\$" ./test; fi
 	done
-}
+)
 
 # in_lanes WIDTH AT_ONCE GROUP... divides the cores into lanes of WIDTH, and runs the groups in those.
 in_lanes() (
@@ -105,25 +112,27 @@ in_lanes() (
 	await_lanes
 )
 
-# Many tests on real chips judge by the real clock, so groups that run at once share no core.
-# Each test starts whole chips, so fewer run at once than there are cores.
-on_real_chips() {
+# Many of these tests judge by the real clock, so groups that run at once share no core.
+# Most start whole chips, so no more run at once than there are cores.
+in_real_time() {
 	local cores most parts i rest=()
-	most=$(awk '/^MemTotal:/ { print int($2 / 2^20 / 1.8) }' /proc/meminfo) # a core's tests need 1.8 GiB
+	most=$(awk '/^MemTotal:/ { print int($2 / 2^20 / 2.4) }' /proc/meminfo) # a core's tests need 2.4 GiB
 	mapfile -t cores < <(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status | tr , '\n' | awk -F- '{ for (i = $1; i <= $NF; i++) print i }')
 	cores=("${cores[@]:0:most}")
 	if [ ${#cores[@]} -lt 16 ]; then
+		(packages_in_real_time)
+		(serial_packages)
 		await_lanes
-		step "real chips" "${go_test[@]}" -count=1 -parallel $((${#cores[@]} / 3 + 2)) -skip "^Test($early)\$" ./test
+		step "real chips" "${go_test[@]}" -count=1 -parallel $((${#cores[@]} / 3 + 2)) -skip "^Test($early|$image)\$" ./test
 		return
 	fi
 
 	go test -vet=off -list . ./test | sed -n 's/^Test//p' |
-		grep -vxE "$(printf '%s\n' "$early" "$longest" "${wide[@]}" "${alone[@]}")" >"$work/rest" ||
+		grep -vxE "$(printf '%s\n' "$early" "$image" "$longest" "${wide[@]}" "${alone[@]}")" >"$work/rest" ||
 		{ echo "0 1 0 listing the tests of ./test" >>"$work/counts" && return; }
 	parts=$((${#cores[@]} / 8))
 	for ((i = 1; i <= parts; i++)); do rest+=("$(sed -n "$i~${parts}p" "$work/rest" | paste -sd '|')"); done
-	in_lanes 8 6 "$longest" "${rest[@]}" "${alone[@]}"
+	in_lanes 8 8 packages_in_real_time serial_packages "$longest" "${rest[@]}" "${alone[@]}"
 	await_lanes # the computations, which have had only the time that the chips left idle
 	in_lanes 16 12 "${wide[@]}"
 }
@@ -173,33 +182,38 @@ computations() {
 }
 
 # The tests of these take minutes in a row, and cannot share a process side by side.
-serial=(internal/replication/instance internal/riscv/jit)
+serial=(internal/riscv/jit internal/replication/instance)
 
-# serial_packages [race]
-serial_packages() {
+# test_serial [race]
+test_serial() {
 	local folder list=$work/serial${1:+.race}
 	for folder in "${serial[@]}"; do
 		list_tests "$folder" "$@"
 		cat "$work/${folder##*/}${1:+.race}.tests" >>"$list"
 	done
-	step "${1:+race detector, }serial packages" test/apart $(($(nproc) / 8 + 1)) "$list"
+	step "${1:+race detector, }serial packages" test/apart $((($(nproc) + 1) / 2)) "$list"
 }
 
-before_chips() {
+serial_packages() {
+	lanes=()
+	beside test_serial
+	beside with_gcc test_serial race
+	await_lanes
+}
+
+packages_in_real_time() {
 	lanes=()
 	mapfile -t others < <(printf '%s\n' "${real[@]}" | grep -vxF "$(printf 'rookery/%s\n' "${serial[@]}")")
-	beside prepare
+	beside step rules "${go_test[@]}" -count=1 -run "^Test($early)\$" ./test
 	beside step "packages in real time" "${go_test[@]}" "${others[@]}"
 	beside with_gcc step "race detector, in real time" "${go_test[@]}" -race -short "${others[@]}"
-	beside serial_packages
-	beside with_gcc serial_packages race
 	await_lanes
 }
 
 everything() {
 	beside computations
-	(before_chips)
-	on_real_chips
+	(prepare)
+	in_real_time
 }
 
 without_chips() { step rules "${go_test[@]}" -short ./test | grep -v 'runs real chips$'; }

@@ -18,35 +18,36 @@ var largeWorkloads = []string{"ninja", "configure", "tree", "toolchains", "model
 // TestWorkloads runs a little of each other benchmark, for its answers. Among them are Lua and zlib against
 // qemu-user byte for byte, and xz and Go's compiler on a chip of many kernels.
 func TestWorkloads(t *testing.T) {
-	s, _ := debian(t)
+	debian(t)
 	for _, w := range bench.Workloads {
-		if slices.Contains(largeWorkloads, w.Name) {
+		if slices.Contains(largeWorkloads, w.Name) || w.Name == "threads" {
 			continue
 		}
 		t.Run(w.Name, func(t *testing.T) {
-			// Threads spread only while that pays, which it does not if other chips have taken the host's cores.
-			if w.Name != "threads" {
-				t.Parallel()
-			}
+			t.Parallel()
 			switch w.Name {
 			case "build", "build-rva23", "failover", "single", "storm", "survive", "vector", "workday":
 				peer(t)
 			}
-			report, err := w.Run(within(t, 6), bench.Options{
-				Binary: rookery(t), Store: s, Image: imageName, Chip: []string{"--kernels", "16", "--durability", "crash"},
-				Seed: 1, Scale: 0.02, Quick: true, Rate: 200_000, Duration: 3 * time.Second,
-			})
-			if err != nil || len(report.Figures) == 0 {
-				t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
-			}
+			figures := runALittle(t, w.Name, 0.02)
 			if w.Name == "bursty" {
-				checkBurstyOffer(t, report.Figures, 200_000*0.02*3)
-			}
-			if w.Name == "threads" && !xzSpread(report.Figures, 8) {
-				t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
+				checkBurstyOffer(t, figures, 200_000*0.02*3)
 			}
 		})
 	}
+}
+
+func runALittle(t *testing.T, workload string, scale float64) []bench.Figure {
+	s, _ := debian(t)
+	w := bench.Workloads[slices.IndexFunc(bench.Workloads, func(w bench.Workload) bool { return w.Name == workload })]
+	report, err := w.Run(within(t, 6), bench.Options{
+		Binary: rookery(t), Store: s, Image: imageName, Chip: []string{"--kernels", "16", "--durability", "crash"},
+		Seed: 1, Scale: scale, Quick: true, Rate: 200_000, Duration: 3 * time.Second,
+	})
+	if err != nil || len(report.Figures) == 0 {
+		t.Fatalf("%d figures, and then: %v", len(report.Figures), err)
+	}
+	return report.Figures
 }
 
 // checkBurstyOffer checks what follows from the seed alone, however fast the chip is.
@@ -68,26 +69,24 @@ func checkBurstyOffer(t *testing.T, figures []bench.Figure, calls float64) {
 	}
 }
 
-// This xz lives longer than TestWorkloads' does.
+// Threads spread only while that pays, which it does not if other chips have taken the host's cores. So this is not parallel.
+func TestTheWorkloadOfThreads(t *testing.T) { expectXZToSpread(t, 0.02) }
+
+// This xz lives longer.
 func TestThreadsSpreadWhereCoresAreFree(t *testing.T) {
 	if runtime.NumCPU() < 16 {
 		t.Skip("it needs a core for each kernel")
 	}
-	s, _ := debian(t)
-	w := bench.Workloads[slices.IndexFunc(bench.Workloads, func(w bench.Workload) bool { return w.Name == "threads" })]
-	report := must(w.Run(within(t, 6), bench.Options{
-		Binary: rookery(t), Store: s, Image: imageName, Chip: []string{"--kernels", "16", "--durability", "crash"},
-		Seed: 1, Scale: 0.1, Quick: true,
-	}))(t)
-	if !xzSpread(report.Figures, 8) {
-		t.Errorf("xz did not run on 8 of the 16 kernels: %v", report.Figures)
-	}
+	expectXZToSpread(t, 0.1)
 }
 
-func xzSpread(figures []bench.Figure, kernels float64) bool {
-	return slices.ContainsFunc(figures, func(f bench.Figure) bool {
-		return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= kernels
-	})
+func expectXZToSpread(t *testing.T, scale float64) {
+	figures := runALittle(t, "threads", scale)
+	if !slices.ContainsFunc(figures, func(f bench.Figure) bool {
+		return f.Phase == "xz -T16 on all kernels" && f.Name == "kernels that it ran on" && f.Value >= 8
+	}) {
+		t.Errorf("xz did not run on 8 of the 16 kernels: %v", figures)
+	}
 }
 
 // TestBuild builds Lua on 16 kernels: the work must be spread, and a second make have nothing to do.
