@@ -216,8 +216,11 @@ func TestATimeoutLosesNoOutputToASlowReader(t *testing.T) {
 	w.Close()
 	time.Sleep(10 * time.Second)
 	got := string(must(io.ReadAll(r))(t))
-	if s.ends(124); strings.Contains(said.String(), "written\n") { // on a crowded host the time can be up before
-		expect(t, "the output's last line", got[max(0, len(got)-6):], "30000\n")
+	s.ends(124)
+	all := onHost(t, "/", "seq 30000")
+	// On a crowded host the time can be up before it has all been written.
+	if !strings.HasPrefix(all, got) || strings.Contains(said.String(), "written\n") && got != all {
+		t.Errorf("the output has %d bytes of %d, and ends with %q", len(got), len(all), got[max(0, len(got)-20):])
 	}
 }
 

@@ -67,6 +67,7 @@ func TestReplayDoesNotWaitForAHostThatIsAway(t *testing.T) {
 	onHost(t, c.root, "rm -f "+objectIn(c.store(0), "telltale\n")+" "+objectIn(c.hosts[0].State+"/files", "telltale\n"))
 	replay := begin(t, on(t, c.hosts[0], "replay"))
 	if replay.cmd.Wait() == nil {
+		expect(t, "the replay", replay.stdout.String(), "kernel 0, on instance 0: replayed to the end of its log without failing\n")
 		t.Skip("a checkpoint has made the file needless")
 	}
 	replay.ends(125, "kernel 0 cannot be replayed", "host h1")

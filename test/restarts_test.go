@@ -58,6 +58,7 @@ func TestAHostWaitsForItsOldSupervisor(t *testing.T) {
 	_ = c.running[2].cmd.Process.Kill()
 	_ = c.running[2].cmd.Wait()
 	c.start(2).awaitSaid("runs 1 of")
+	waitUntil(t, "the host has started a new supervisor", func() bool { return len(supervisorOf(c.hosts[2])) == 2 })
 	time.Sleep(time.Second) // for the new one to give up, if it will
 	must(0, syscall.Kill(old, syscall.SIGKILL))(t)
 	if !eventually(func() bool { now := supervisorOf(c.hosts[2]); return len(now) == 1 && now[0] != old }) {

@@ -153,6 +153,11 @@ func (c *testChip) restart(id int) { c.spawn(id, false) }
 
 func (c *testChip) signal(id int, sig syscall.Signal) { c.must(c.processes[id].Process.Signal(sig)) }
 
+// awaitStopped returns once SIGSTOP has reached all of an instance's threads, or the instance has ended.
+func (c *testChip) awaitStopped(id int) {
+	c.must(unix.Waitid(unix.P_PID, c.processes[id].Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
+}
+
 func (c *testChip) kill(id int) {
 	c.signal(id, syscall.SIGKILL)
 	_ = c.processes[id].Wait()

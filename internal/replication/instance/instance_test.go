@@ -61,7 +61,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 		return func(c *testChip, id int) {
 			image := filepath.Join(c.t.TempDir(), "image")
 			c.signal(id, syscall.SIGSTOP)
-			time.Sleep(50 * time.Millisecond)
+			c.awaitStopped(id)
 			c.must(os.CopyFS(image, os.DirFS(c.Dir(id))))
 			c.signal(id, syscall.SIGCONT)
 			time.Sleep(300 * time.Millisecond)

@@ -34,7 +34,7 @@ func Intact(file *unix.Stat_t, path string, check func() bool) bool {
 		return check()
 	}
 	defer f.Close()
-	AwaitLock(f, checkPatience)
+	AwaitLock(f, CheckPatience)
 	if vouched() {
 		return true
 	}
@@ -58,8 +58,8 @@ func Leave(path string, receipt []byte) {
 	}
 }
 
-// checkPatience is how long a process waits for another's check. That one may have been stopped.
-const checkPatience = 300 * time.Millisecond
+// CheckPatience is how long a process waits for another's check. That one may have been stopped.
+const CheckPatience = 300 * time.Millisecond
 
 // AwaitLock locks a file until it is closed, or gives up after some time.
 func AwaitLock(f *os.File, patience time.Duration) {

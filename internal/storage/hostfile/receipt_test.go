@@ -18,7 +18,7 @@ func TestThoseThatComeTogetherShareOneCheck(t *testing.T) {
 	var all sync.WaitGroup
 	for range callers {
 		all.Go(func() {
-			if !Intact(new(unix.Stat_t), path, func() bool { checks.Add(1); time.Sleep(checkPatience / 30); return true }) {
+			if !Intact(new(unix.Stat_t), path, func() bool { checks.Add(1); time.Sleep(CheckPatience / 30); return true }) {
 				t.Error("a good file was refused")
 			}
 		})
@@ -35,7 +35,7 @@ func TestAStoppedCheckerHoldsNobodyUpAndVouchesForNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer held.Close()
-	AwaitLock(held, checkPatience)
+	AwaitLock(held, CheckPatience)
 	if Intact(new(unix.Stat_t), path, func() bool { return false }) {
 		t.Error("a bad file was accepted")
 	}

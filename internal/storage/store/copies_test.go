@@ -21,7 +21,7 @@ import (
 func stampedFolder(t *testing.T, s Store, content string) (dir string, tree image.Hash) {
 	dir = t.TempDir()
 	check(t, os.WriteFile(dir+"/a", []byte(content), 0o600))
-	time.Sleep(100 * time.Millisecond) // so that it is stamped
+	awaitSettled(t, dir)
 	return dir, must(s.TakeInImage(dir))
 }
 

@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,7 +23,7 @@ func TestADirectoryThatIsSwappedWhileItIsTakenInIsNotRemembered(t *testing.T) {
 		swap := func() {
 			check(t, unix.Renameat2(unix.AT_FDCWD, root+"/p/a", unix.AT_FDCWD, root+"/"+other, unix.RENAME_EXCHANGE))
 		}
-		time.Sleep(100 * time.Millisecond) // for the stamps to settle
+		awaitSettled(t, root)
 		taken := make(chan string, 1)
 		go func() {
 			seen := ""

@@ -1,13 +1,31 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/harness/need"
+	"rookery/internal/wait"
 )
+
+// awaitSettled returns once the store would trust the stamps of all that is in a folder.
+func awaitSettled(t testing.TB, dir string) {
+	check(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		var st unix.Stat_t
+		if err := errors.Join(err, unix.Lstat(path, &st)); err != nil {
+			return err
+		}
+		return wait.Until(t.Context(), func() bool { return stampOf(&st).settled(time.Now()) })
+	}))
+}
 
 func TestAnotherImageOfAFileSystemInTheSamePlaceIsRead(t *testing.T) {
 	need.Root(t, "to mount a loop device")

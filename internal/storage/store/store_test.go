@@ -76,7 +76,7 @@ func TestTakeInSeesEveryWrite(t *testing.T) {
 		check(t, os.WriteFile(dir+"/a", []byte(text), 0o600))
 		check(t, os.Chtimes(dir+"/a", time.Time{}, time.Unix(1, 0)))
 		if i%10 == 0 {
-			time.Sleep(60 * time.Millisecond)
+			awaitSettled(t, dir)
 		}
 		if got := describe(s, must(s.TakeInImage(dir))); got != "a 100600 "+text {
 			t.Fatalf("wrote %s and took in %q", text, got)
@@ -130,7 +130,7 @@ func halfWritten(t *testing.T, dir string) []byte {
 	mapped := must(syscall.Mmap(int(f.Fd()), 0, 4, syscall.PROT_WRITE, syscall.MAP_SHARED))
 	check(t, f.Close())
 	copy(mapped, "half")
-	time.Sleep(60 * time.Millisecond)
+	awaitSettled(t, dir)
 	return mapped
 }
 
@@ -183,7 +183,7 @@ func TestTakeInSeesStoresOnTmpfs(t *testing.T) {
 	defer os.RemoveAll(dir)
 	s := must(Open(t.TempDir()))
 	check(t, os.WriteFile(dir+"/a", []byte("old"), 0o600))
-	time.Sleep(60 * time.Millisecond) // so that its stamp has settled
+	awaitSettled(t, dir)
 	must(s.TakeInImage(dir))
 	f := must(os.OpenFile(dir+"/a", os.O_RDWR, 0))
 	mapped := must(syscall.Mmap(int(f.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
@@ -282,7 +282,7 @@ func BenchmarkTakeInUnchanged(b *testing.B) {
 		check(b, os.MkdirAll(sub, 0o700))
 		check(b, os.WriteFile(fmt.Sprintf("%s/f%d.c", sub, i), fmt.Append(nil, i), 0o600))
 	}
-	time.Sleep(time.Second)
+	awaitSettled(b, dir)
 	began := time.Now()
 	must(s.TakeInImage(dir))
 	first := time.Since(began)
@@ -296,7 +296,7 @@ func TestPruneKeepsWhatIsNeeded(t *testing.T) {
 	s, dir, state := must(Open(t.TempDir())), t.TempDir(), t.TempDir()
 	check(t, s.SetName("x", must(s.importTar(writeTar(t, tar.Header{Name: "a", Size: 1})))))
 	check(t, os.WriteFile(dir+"/b", []byte("job"), 0o600))
-	time.Sleep(60 * time.Millisecond) // so that its stamp is kept
+	awaitSettled(t, dir)
 	job := must(s.TakeInImage(dir))
 
 	check(t, s.NeededBy(state))
@@ -333,7 +333,7 @@ func TestADamagedFileIsRefusedAndCanBeTakenInAgain(t *testing.T) {
 	for _, size := range []int{100, checkedEachTime + 1} {
 		s, dir, content := must(Open(t.TempDir())), t.TempDir(), make([]byte, size)
 		check(t, os.WriteFile(dir+"/a", content, 0o600))
-		time.Sleep(100 * time.Millisecond) // so that the file is stamped
+		awaitSettled(t, dir)
 		must(s.TakeInImage(dir))
 		h := image.Sum(content)
 		must(s.Disk().Read(h))            // which leaves a receipt

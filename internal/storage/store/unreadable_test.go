@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
 
@@ -59,7 +60,7 @@ func TestAFileThatFaultsAsItIsCheckedIsTakenFromAnotherCopy(t *testing.T) {
 	receipt := must(os.Create(s.path("checked", h.String())))
 	check(t, errors.Join(os.Chmod(s.object(h), 0o600), unix.Flock(int(receipt.Fd()), unix.LOCK_EX)))
 	var got []byte
-	done := make(chan error, 1)
+	done, began := make(chan error, 1), time.Now()
 	go func() {
 		var err error
 		got, err = disk.Read(h)
@@ -69,7 +70,7 @@ func TestAFileThatFaultsAsItIsCheckedIsTakenFromAnotherCopy(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	check(t, errors.Join(os.Truncate(s.object(h), 1), receipt.Close()))
-	if err := <-done; err == nil && !fetched {
+	if err := <-done; err == nil && !fetched && time.Since(began) >= hostfile.CheckPatience {
 		t.Skip("the reader gave up on the lock, and checked the file first")
 	} else if err != nil || !bytes.Equal(got, want) {
 		t.Errorf("it reads as %d bytes: %v", len(got), err)
