@@ -120,13 +120,13 @@ func (f *folder) phase() phase {
 	switch {
 	case errors.Is(err, statedir.ErrNoChip), err == nil && !exists(statedir.SwitchMark(f.dir, c.Birth)):
 		return untouched
-	case err == nil && isSurelyThere(f.work(decidedName)):
+	case err == nil && hostfile.Exists(f.work(decidedName)):
 		return committed
 	}
 	return inDoubt
 }
 
-func (f *folder) wasUp() bool { return isSurelyThere(f.work(wasUpName)) }
+func (f *folder) wasUp() bool { return hostfile.Exists(f.work(wasUpName)) }
 
 // clearWork removes what an earlier attempt has left, but for some names.
 func (f *folder) clearWork(keep ...string) error {
@@ -293,12 +293,4 @@ func (f *folder) checkNamesAreFree() error {
 }
 
 // exists is true unless there is sure to be nothing at a path.
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENOTDIR)
-}
-
-func isSurelyThere(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}
+func exists(path string) bool { return !hostfile.IsGone(path) }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/harness/rig"
+	"rookery/internal/wait"
 )
 
 // countingBuild is build.sh, with numbered lines on stdout for as long as it runs.
@@ -122,13 +123,7 @@ func (o *ordeal) buildAndCount() (lines int, err error) {
 	return lines, made.mustEqual(o.want)
 }
 
-func (o *ordeal) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-o.ctx.Done():
-	}
-	return o.ctx.Err() == nil
-}
+func (o *ordeal) sleep(d time.Duration) bool { return wait.Sleep(o.ctx, d) && o.ctx.Err() == nil }
 
 // await polls the chip's status until it is as wanted.
 func (o *ordeal) await(what string, holds func(rig.Status) bool) bool {

@@ -16,6 +16,7 @@ import (
 
 	"rookery/internal/machine"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // AnyInstance lets an attachment find its own way to its kernel.
@@ -232,7 +233,7 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 		}
 	})
 	if errors.Is(err, ErrRefused) {
-		pause(ctx, redialAfter)
+		wait.Sleep(ctx, redialAfter)
 	}
 	if err != nil {
 		return

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // An exchange carries the frames between this host's instances and all others. Each instance has one
@@ -207,7 +208,7 @@ func (x *exchange) keep(ctx context.Context, t *trunk) {
 		if again {
 			began := time.Now()
 			broken = t.carry(lasts, x.connectTrunk(conn, t.host, t.lane), via)
-			pause(lasts, redialAfter-time.Since(began))
+			wait.Sleep(lasts, redialAfter-time.Since(began))
 			continue
 		}
 		if errors.Is(err, ErrRefused) {

@@ -20,6 +20,7 @@ import (
 	"rookery/internal/release"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // A host has one port, and all who call it speak TLS. Other hosts bring trunks, which carry all frames
@@ -333,7 +334,7 @@ func (c Chip) answer(ctx context.Context, plain *wire, config *tls.Config, rpcSe
 		release, passes := x.firewall.admit(plain, req.From)
 		defer release()
 		if !passes {
-			pause(ctx, deadAfter)
+			wait.Sleep(ctx, deadAfter)
 			return
 		}
 	}

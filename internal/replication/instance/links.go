@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rookery/internal/wait"
 )
 
 // The link between two hosts can break while both still reach a third. Every connection between the two then makes a
@@ -136,7 +138,7 @@ func (x *exchange) goRound(ctx context.Context, host int) {
 func (x *exchange) useDetour(ctx context.Context, conn net.Conn, host, via int) {
 	defer conn.Close()
 	x.take(ctx, host, via)
-	for x.links[host].isSilent() && x.readClock(conn, host, 2*doubtAfter) == nil && pause(ctx, soundEvery) {
+	for x.links[host].isSilent() && x.readClock(conn, host, 2*doubtAfter) == nil && wait.Sleep(ctx, soundEvery) {
 	}
 }
 
@@ -186,7 +188,7 @@ func (c Chip) callHost(ctx context.Context, host int, req request) (net.Conn, er
 		via := way(ctx)
 		call, cancel := context.WithCancelCause(ctx)
 		go func() {
-			for pause(call, askAgainEvery) {
+			for wait.Sleep(call, askAgainEvery) {
 				if now := way(call); now != via && now != direct {
 					cancel(errWayChanged)
 				}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rookery/internal/replication/replica"
+	"rookery/internal/wait"
 )
 
 // On several hosts the date is the median of the clocks of those that answer, and the earlier one where two
@@ -146,7 +147,7 @@ func (x *exchange) keepDate(ctx context.Context, chip Chip) {
 	x.readOwnClock()
 	x.reload(ctx)
 	go func() {
-		for pause(ctx, soundEvery) {
+		for wait.Sleep(ctx, soundEvery) {
 			x.readOwnClock()
 			x.tellDate()
 			x.clocks.warn()
@@ -171,7 +172,7 @@ func (x *exchange) tellDate() {
 
 // sound reads another host's clock again and again. The first readings after a connection are told at once.
 func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
-	for again := every; x.awaitConcern(ctx, host); pause(ctx, again) {
+	for again := every; x.awaitConcern(ctx, host); wait.Sleep(ctx, again) {
 		var conn net.Conn
 		connect := func() (err error) {
 			conn, err = x.chip().callVia(ctx, direct, host, request{Clock: true})
@@ -183,7 +184,7 @@ func (x *exchange) sound(ctx context.Context, host int, every time.Duration) {
 				if first {
 					x.tellDate()
 				}
-				if t := time.Now(); !pause(ctx, every-t.Sub(t.Truncate(every))) { // all readings share a wake-up
+				if t := time.Now(); !wait.Sleep(ctx, every-t.Sub(t.Truncate(every))) { // all readings share a wake-up
 					break
 				}
 			}
@@ -234,15 +235,5 @@ func (c Chip) serveClock(conn net.Conn) {
 		if _, err := conn.Write(buf); err != nil {
 			return
 		}
-	}
-}
-
-// pause waits, and reports false if ctx is done first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // A host keeps the decrees that it has learned in a file, which only grows unless the host is found to be of a history that was given up. Its instances, its exchange and its
@@ -233,7 +234,7 @@ func (x *exchange) layout() *replica.Layout { return x.placed.Load() }
 
 // awaitConcern returns when a host is a member or is to become one, and reports false if ctx is done first.
 func (x *exchange) awaitConcern(ctx context.Context, host int) bool {
-	for !x.chip().Membership().Concerns(host) && pause(ctx, soundEvery) {
+	for !x.chip().Membership().Concerns(host) && wait.Sleep(ctx, soundEvery) {
 	}
 	return ctx.Err() == nil
 }
@@ -246,7 +247,7 @@ func (a *Attachment) followMembership() {
 		lookEvery = time.Second
 		askEvery  = 3 * time.Second
 	)
-	for turn, asked := 0, time.Now(); pause(a.life, lookEvery); {
+	for turn, asked := 0, time.Now(); wait.Sleep(a.life, lookEvery); {
 		a.mu.Lock()
 		old, broke, heard := a.chip, a.lineBroke, a.heard
 		a.lineBroke, a.heard = false, map[int]bool{}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"rookery/internal/wait"
 )
 
 // A relay that is frozen closes no connection, and its Linux goes on acknowledging. A client would take that for a silent
@@ -37,7 +39,7 @@ func (c Chip) watchRelay(conn net.Conn, relay int, patience time.Duration) net.C
 	ctx, stop := context.WithCancel(context.Background())
 	r := &relayed{Conn: conn, stop: stop}
 	go func() {
-		for pause(ctx, checkRelayEvery) {
+		for wait.Sleep(ctx, checkRelayEvery) {
 			// On a busy line the question may wait behind the data.
 			if !r.heard.Swap(false) && !c.answers(ctx, relay, patience) && !r.heard.Load() {
 				_ = r.SetReadDeadline(time.Now()) // it fails only if the connection has closed

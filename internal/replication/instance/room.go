@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rookery/internal/storage/hostfile"
+	"rookery/internal/wait"
 )
 
 // An instance whose disk is full or has failed stops its replicas, and stays to say so. When it can write again it ends, and its
@@ -35,9 +36,9 @@ func (s *server) diskFailed(ctx context.Context, err error, journalled int64) {
 		need := roomToStart(dir, journalled)
 		log.Printf("it starts anew when the disk works, and has %d MiB free", need>>20+1)
 		if !hostfile.IsFull(err) {
-			pause(ctx, respite(s.cfg.Relapses))
+			wait.Sleep(ctx, respite(s.cfg.Relapses))
 		}
-		for pause(ctx, roomEvery) {
+		for wait.Sleep(ctx, roomEvery) {
 			if err := os.Mkdir(dir, 0o700); (err == nil || errors.Is(err, fs.ErrExist)) && hasRoom(dir, need) {
 				log.Print("the disk works, and has room: starting anew")
 				s.stop()
