@@ -164,7 +164,7 @@ simulations() {
 		cat "$work/sim.race.tests"
 		sed -E "/^Test($heaviest) /d" "$work/kernel.tests"
 		cat "$work/sim.tests"
-	} | sed -E '/\.race /!s/^\S+ \S+/& env GOGC=400 GOMEMLIMIT=3GiB/' >"$work/simulations"
+	} | sed -E '/\.race /!s/^\S+ \S+/& env GOGC=400 GOMEMLIMIT=6GiB/' >"$work/simulations"
 	local cores=$(nproc)
 	step simulations "${humbly[@]}" env GOMAXPROCS=$((cores < 4 ? cores : 4)) test/apart $((cores / 2 + 1)) "$work/simulations"
 }

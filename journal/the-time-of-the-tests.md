@@ -40,3 +40,32 @@ Processes that run at once could choose the same port, which is free while a hos
 
 In the second run, at a load of 230 to 365, three of the four dealt groups took 222 to 272 s. The fourth took 634 s, of which `TestBuildsComeOutAsOnLinux` spanned 582 (170 in the first run), so that is now a group of its own.
 In that run an idle search for a planted bug got so little time that it met its limit of ten minutes. The limit stays, and those searches now run at the usual priority. `internal/kernel` took over 4,300 s of CPU.
+
+## Narrow processes
+
+With folders, volumes and five seats it took 766 to 856 s on 32 quiet cores. In the run of 766 s, no chip started for 211 s, the lanes took about 330, the last two simulations ran on for 80, and the wide groups took 134.
+The figures below are single runs at a load of 40 to 110, so they count CPU and not time. Each step now prints its own.
+
+| step | s of CPU |
+|---|--:|
+| `internal/kernel`, from 590 s for an eighth of its seeds | about 4,000 |
+| `TestWorkloads`, with all 32 cores | 2,980 |
+| the simulator under the race detector, from 280 s without and a factor of 8 in two tests | about 2,200 |
+| packages in real time, with and without the race detector | 1,470 |
+| the simulator | 660 |
+| the models | 480 |
+| `TestKillAtEveryRealStep`, which takes 120 s | 260 |
+| a build of the tree | 100 |
+
+| what was done | what it gained by itself |
+|---|---|
+| The simulator has a heap that does not allocate, its files grow by doubling, and the toy machine reuses its pages. A seed gives the same run | 7% in four tests of the kernel, 5% in the simulator's |
+| `GOGC=400` for simulations | 14 to 17%. 1600 gained at most 7% more, for two or three times the memory. Under the race detector it gains nothing |
+| Each simulation has a process of four threads, from one queue that begins with the heaviest | 22% against one process of 32 threads, in two tests. With the two above, the simulator's user time went from 645 s to 361 |
+| The kernel's tests run their cases side by side. Each case had waited for its slowest seed, and for its turn behind all other tests | `TestCommunication` had spanned 508 s, for about 130 s of CPU. The gain was not measured |
+| The packages in real time are two groups of the lanes, and the tests of `instance` and `jit` have a process each | The chips need not wait for those 200 s |
+| A lane runs eight parallel tests at once, and not six. The workload `threads` went to the shorter wide group | not measured |
+
+**Not done.** Huge pages for Go's heap gained 6% in one wide process, which narrow ones replace. Fewer seeds under the race detector would save up to 70 s of the whole machine, but they are a fault test's.
+
+**Wrong guesses.** That builds were a large part: the tree is built in about eight ways, but each takes only 100 s of CPU. That the kernel's simulations had a hot spot: the interpreter has 22%, and no test has more than a seventh of that.
