@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Runs many jobs on one chip under faults, checks every answer, and fails if memory, disk, descriptors or latency grow. It needs no root."""
-import argparse, collections, glob, itertools, json, os, random, shutil, socket, statistics, subprocess, sys, tempfile, threading, time, zlib
+import argparse, collections, glob, itertools, json, os, random, shutil, signal, socket, statistics, subprocess, sys, tempfile, threading, time, zlib
 from subprocess import DEVNULL, PIPE
 
 flags = argparse.ArgumentParser(description=__doc__)
@@ -195,6 +195,7 @@ subprocess.run(["riscv64-linux-gnu-gcc", "-static", "-O2", "-s", f"{HERE}/soaker
 PROGRAM = open(f"{WORK}/soaker", "rb").read()
 hosts = [Site(f"h{n}") for n in range(opts.hosts)]
 sites = hosts[:1]  # a client is refused on a host that is down
+for number in (signal.SIGINT, signal.SIGTERM): signal.signal(number, lambda *_: failures.append("interrupted"))
 try:
     if opts.hosts == 1:
         hosts[0].ask("up", "--kernels", opts.kernels, "--host-memory", "4g")

@@ -208,34 +208,33 @@ func (c *Chip) callForCensus(ctx context.Context, host int) (party, error) {
 
 // keepFreeing takes a census whenever one is due, and keeps the store within its bounds.
 func (c *Chip) keepFreeing(ctx context.Context) {
-	// Censuses take at most one part in restShare of the time, or a little more if they are very slow.
-	const lookEvery, restShare, longestRest = 3 * time.Second, 50, 30 * time.Minute
-	const trimEvery = 10 * time.Minute
+	// Unless files come very fast or the disk is short, censuses take at most one part in restShare of the time.
+	const lookEvery, trimEvery, restShare = 3 * time.Second, 10 * time.Minute, 20
 	tally := store.Tally{GrewAt: time.Now()}
-	failures, trimmed := 0, time.Now()
-	for rest := lookEvery; wait.Sleep(ctx, rest) && c.IsDescribed(); {
-		if rest = lookEvery; time.Since(trimmed) > trimEvery {
+	failures, trimmed, rested := 0, time.Now(), time.Now()
+	for pause := lookEvery; wait.Sleep(ctx, pause) && c.IsDescribed(); {
+		if pause = lookEvery; time.Since(trimmed) > trimEvery {
 			c.Store.TrimIfDue()
 			trimmed = time.Now()
 		}
 		claim, err := c.StoreClaim()
-		if err != nil || errors.Is(tally.Merge(claim), store.ErrUnderReview) || !c.isCensusDue(claim, &tally) {
+		if err != nil || errors.Is(tally.Merge(claim), store.ErrUnderReview) || !c.isCensusDue(claim, &tally, time.Now().After(rested)) {
 			continue
 		}
 		began := time.Now()
 		if freed, err := c.FreeUnneeded(ctx); err != nil {
 			log.Printf("nothing can be freed in the store just now: %v", err)
+			pause += rand.N(lookEvery << failures)
 			failures = min(failures+1, 6)
-			rest += rand.N(lookEvery << failures)
 		} else {
 			log.Printf("a census has freed %d MiB in %v", freed>>20, time.Since(began).Round(time.Millisecond))
-			failures, rest = 0, rest+min(restShare*time.Since(began), longestRest)
+			failures, rested = 0, began.Add(restShare*time.Since(began))
 		}
 	}
 }
 
 // isCensusDue weighs what one might free against its cost, which is two checkpoints of each kernel.
-func (c *Chip) isCensusDue(claim store.Claim, tally *store.Tally) bool {
+func (c *Chip) isCensusDue(claim store.Claim, tally *store.Tally, isRested bool) bool {
 	const (
 		leastGrowth, growthPerKernel = 64 << 20, 8 << 20
 		// Less than that is still worth a census once nothing more has come for a while. What the last one kept is looked at again too.
@@ -243,6 +242,12 @@ func (c *Chip) isCensusDue(claim store.Claim, tally *store.Tally) bool {
 	)
 	counted, kept := claim.LastCount()
 	growth, isQuiet := tally.Weight-kept, time.Since(tally.GrewAt) > quiet
-	enough := max(worthwhile, min(max(leastGrowth, kept/4, int64(c.Kernels())*growthPerKernel), int64(c.Store.Room()/4)))
-	return growth >= enough || isQuiet && (growth >= max(worthwhile, enough/8) || !claim.IsKnown()) || tally.Weight >= worthwhile && time.Since(counted) > again && claim.IsKnown()
+	enough := max(leastGrowth, kept/4, int64(c.Kernels())*growthPerKernel)
+	switch {
+	case growth >= max(worthwhile, min(4*enough, int64(c.Store.Room()/4))):
+		return true
+	case !isRested || !claim.IsKnown():
+		return isRested && isQuiet
+	}
+	return growth >= enough || isQuiet && growth >= enough/8 || tally.Weight >= worthwhile && time.Since(counted) > again
 }

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"maps"
 	"os"
 	"time"
 
@@ -250,4 +251,24 @@ func (s *server) endHolds() {
 		}
 	}
 	s.config.Contents.CutHold()()
+}
+
+// forgetOldCopies drops those of files that have gone, once they may be half of all. It is for a folder that no process uses.
+func (s *server) forgetOldCopies() {
+	const slack = 1024
+	if s.outlived || len(s.copies) < 2*s.copiesKept+slack {
+		return
+	}
+	underAnyAlias := func(id foldermsg.FileID) foldermsg.FileID { // see chipID
+		id.Birth = int64(uint32(id.Birth))
+		return id
+	}
+	named := map[foldermsg.FileID]bool{}
+	for _, d := range s.dirs {
+		for _, told := range d.told {
+			named[underAnyAlias(told.id)] = true
+		}
+	}
+	maps.DeleteFunc(s.copies, func(id foldermsg.FileID, _ fileCopy) bool { return !named[underAnyAlias(id)] })
+	s.copiesKept = len(s.copies)
 }

@@ -33,7 +33,7 @@ type Config struct {
 	Locker *Locker
 	// Ahead has a whole folder fetched before each job, for a server that can be lost apart from the chip.
 	Ahead bool
-	// Linger is for how long a server goes on once no job has its folder. If it is 0, a server ends with its last Share.
+	// Linger is for how long a server goes on once no job has its folder, unless many others follow it. If it is 0, a server ends with its last Share.
 	Linger time.Duration
 	// Began, if it is set, is told of each Share, with the top that is served. Ended is told when a server has stopped, with nil if it was not needed.
 	Began func(o Offer, top Top)
@@ -102,6 +102,8 @@ type Pool struct {
 	mu      sync.Mutex
 	closed  bool
 	servers map[foldermsg.Folder]*server
+	// rested has the last servers to have come to rest, the latest last.
+	rested []*server
 }
 
 // NewPool returns one with no server yet.
@@ -220,7 +222,24 @@ func (s *server) rest() {
 		s.restsAt = cmp.Or(topOf(s.top).Path, "/")
 		s.top.close()
 		s.top.fd = -1
+		s.pool.noteRestLocked(s)
 	}
+}
+
+// mostLingering bounds what the folders of past jobs take, which is about a megabyte and five descriptors each.
+const mostLingering = 64
+
+func (p *Pool) noteRestLocked(s *server) {
+	p.forgetRestLocked(s)
+	if p.rested = append(p.rested, s); len(p.rested) > mostLingering {
+		p.rested[0].crowdedOut.Store(true)
+		p.rested[0].nudge()
+		p.rested = slices.Delete(p.rested, 0, 1)
+	}
+}
+
+func (p *Pool) forgetRestLocked(s *server) {
+	p.rested = slices.DeleteFunc(p.rested, func(other *server) bool { return other == s })
 }
 
 // endRest has something to do only for a job whose client was lost just as it started the job, or came with no descriptor.
@@ -269,6 +288,7 @@ func (p *Pool) remove(s *server, failure error) {
 	s.dirty.close()
 	s.top.close()
 	delete(p.servers, s.folder)
+	p.forgetRestLocked(s)
 	if p.closed {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -48,6 +49,8 @@ type server struct {
 	wake, ended chan struct{}
 	life        context.Context
 	stop        context.CancelFunc
+	// crowdedOut says that it is not to linger any longer.
+	crowdedOut atomic.Bool
 
 	// These are guarded by the pool's lock.
 	shares []*Share
@@ -56,17 +59,18 @@ type server struct {
 	restsAt string
 
 	// The rest belongs to the server's goroutine, but that the pool may read the top under its lock.
-	top       file
-	systems   systems
-	guard     *guard
-	guarded   []*Share // whose limits it has
-	abandoned []Limits // see renewGuard
-	clock     clock
-	copies    map[foldermsg.FileID]fileCopy
-	filesRead int // since the stamps were written
-	ledger    *ledger
-	dirty     *dirtySet
-	refuge    string
+	top        file
+	systems    systems
+	guard      *guard
+	guarded    []*Share // whose limits it has
+	abandoned  []Limits // see renewGuard
+	clock      clock
+	copies     map[foldermsg.FileID]fileCopy
+	copiesKept int // by the last forgetOldCopies
+	filesRead  int // since the stamps were written
+	ledger     *ledger
+	dirty      *dirtySet
+	refuge     string
 	// locks outlast a session. Their Handles are those of locksJournal.
 	locks        map[foldermsg.Handle]*lockedFile
 	locksJournal uint64
@@ -245,8 +249,10 @@ func (s *server) converse(ctx context.Context) error {
 		if releaseDue == nil && s.config.Contents.IsHolding() {
 			releaseDue = time.After(syncDelay)
 		}
-		if !s.idle || s.outlived {
+		if crowdedOut := s.crowdedOut.Swap(false); !s.idle || s.outlived {
 			lingered = nil
+		} else if crowdedOut {
+			lingered = time.After(0)
 		} else if lingered == nil && s.config.Linger > 0 {
 			lingered = time.After(s.config.Linger)
 		}
@@ -441,6 +447,7 @@ func (s *server) becomeIdle() error {
 	clear(s.inUse)
 	clear(s.views)
 	clear(s.unlinked)
+	s.forgetOldCopies()
 	s.handles.close()
 	clear(s.ledger.left)
 	s.abandoned, s.guarded = nil, nil
