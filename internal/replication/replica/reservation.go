@@ -76,7 +76,7 @@ func (v *saver) claim(p *progress) Claim {
 // chunkSurcharge has chunks count for at least a part of their pages' size, however well those compress. An endless stream of zeros must end.
 // It also keeps some room in which stored pages can be written over.
 func (v *saver) chunkSurcharge(p *progress) int64 {
-	const part, forRewrites = 8, 96 << 20
+	const part, forRewrites = 8, 16 << 20
 	return max(0, p.hints.InChunks/part-v.chunkBytes(p)) + min(v.chunkBytes(p), forRewrites)
 }
 
