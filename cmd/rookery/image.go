@@ -45,7 +45,7 @@ func imageCommand() *cobra.Command {
 		},
 	}, &cobra.Command{
 		Use:   "prune",
-		Short: "Free the disk of old job folders, programs and translations, and of removed images",
+		Short: "Free the disk of translations, and of all files that no image, chip or job needs",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return prune(cmd.Context()) },
 	})

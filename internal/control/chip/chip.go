@@ -141,11 +141,7 @@ func (c *Chip) create() error {
 		return fmt.Errorf("keeping a copy of this program: %w", err)
 	}
 	if hostfile.IsGone(c.Path("instances")) {
-		claim, err := c.StoreClaim()
-		if err == nil {
-			err = claim.Begin(c.Image)
-		}
-		if err != nil {
+		if err := c.BeginClaim(); err != nil {
 			return err
 		}
 	}

@@ -56,6 +56,9 @@ func (f Files) secureHere(ctx context.Context, trees []image.Hash) error {
 		return nil
 	}
 	apart, err := f.secureElsewhere(ctx, trees)
+	if f.Fleeting { // its owner holds only what it has given it itself
+		err = f.BeginClaim()
+	}
 	if err == nil {
 		err = errors.Join(f.hold().Sync(), f.ClaimStore(trees...))
 	}

@@ -21,7 +21,7 @@ type holding struct {
 
 // Holding returns a handle that holds all that it puts in the store, finds there or secures, until that is released.
 func (c *Chip) Holding() *Chip {
-	if c.IsOutside() || c.Fleeting {
+	if c.IsOutside() || c.IsTemporary() {
 		return c.holdingBy(c.Store.HoldForProcess())
 	}
 	return c.holdingBy(c.Store.HoldFor(c.UsesStore()))

@@ -17,6 +17,7 @@ func CallForCensus(ctx context.Context, chip Chip, id int) (net.Conn, error) {
 }
 
 func (s *server) census(caller *os.File) []byte {
+	defer caller.Close() // so that no frame follows
 	if s.cfg.Census != nil {
 		s.cfg.Census(caller, func(f func(*replica.Node)) {
 			done := make(chan struct{})

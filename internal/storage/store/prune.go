@@ -65,9 +65,7 @@ func (s Store) Prune() (freed int64, _ error) {
 	for _, part := range []string{"folders", "histories", "marks", "displaced", "checked", "translations"} {
 		err = errors.Join(err, w.removeFrom(part, func(os.FileInfo) bool { return false }))
 	}
-	if len(w.chips) == 0 && w.doubt == nil && s.lock(unix.LOCK_EX|unix.LOCK_NB) == nil {
-		w.alone = true
-	}
+	w.alone = len(w.chips) == 0 && w.doubt == nil && s.lock(unix.LOCK_EX|unix.LOCK_NB) == nil
 	err = errors.Join(err, w.removeFrom("tmp", w.mayBeInUse), w.trimRig(0), s.lock(unix.LOCK_SH))
 	return w.freed, err
 }

@@ -38,6 +38,9 @@ func (s Store) NeededBy(path string, trees ...image.Hash) error {
 
 // Release undoes a NeededBy that had a witness, just before the file is removed for good. What it leaves goes with the next Prune.
 func (s Store) Release(path string) {
+	if c, err := s.claimAt(path); err == nil {
+		_ = os.RemoveAll(c.path())
+	}
 	var st unix.Stat_t
 	if unix.Stat(path, &st) == nil && s.witness(path, &st) {
 		_ = os.Remove(s.path("users", fmt.Sprint(witnessPrefix, st.Ino)))

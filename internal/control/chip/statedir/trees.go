@@ -19,6 +19,15 @@ func (d *Dir) UsesStore() string { return d.Path("uses-store") }
 // StoreClaim lists what the chip needs of the store.
 func (d *Dir) StoreClaim() (store.Claim, error) { return d.Store.ClaimOf(d.UsesStore()) }
 
+// BeginClaim is for a chip that needs nothing of the store yet, but its image and what is held.
+func (d *Dir) BeginClaim() error {
+	claim, err := d.StoreClaim()
+	if err != nil {
+		return err
+	}
+	return claim.Begin(d.Image)
+}
+
 // ClaimStore has the store keep what the chip claims while that exists, and its image and some trees while it may. The bare
 // image can always be made again.
 func (d *Dir) ClaimStore(trees ...image.Hash) error {
