@@ -378,7 +378,7 @@ func (tr *trap) reachPage(t *proc.Thread) error {
 			return err
 		}
 	}
-	return t.Mem.Fault(tr.fault.Addr, tr.fault.Access)
+	return t.Mem.FaultAt(t.Registers.PC, t.Ticks, tr.fault.Addr, tr.fault.Access)
 }
 
 // countInTrap counts instructions that a trap has executed for the thread.

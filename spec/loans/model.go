@@ -3,6 +3,7 @@
 // Kernel 0 is home to one page and its mapping, which travel together and are on one kernel at a time. A thread on each of three kernels
 // touches it, protects it, unmaps it and maps it anew. The home lends it to any other kernel that protects it. A holder may surrender
 // it at any time, as when a thread moves. Messages keep their order on each link. Each mapping has a number of its own.
+// A loan may be lasting (vm/lasting.go): its borrower then protects with no message, which makes a new mapping.
 //
 // Safety: no kernel can use any mapping but the one that is there now, so none after an unmap; and the home never answers
 // from a wrong belief. Progress: when nothing more can happen, every call has returned.
@@ -27,6 +28,10 @@ const (
 	UnmapSurrendered
 	// RecallOvertakes sends the recalls of loans by a faster way than loans.
 	RecallOvertakes
+	// UseWhileLasting leaves the home's mapping usable during a lasting loan.
+	UseWhileLasting
+	// ForgetProtection takes a lasting loan back as it was lent.
+	ForgetProtection
 )
 
 const (
@@ -46,12 +51,14 @@ const (
 	done
 	grant
 	lend
+	lendLasting
 	recallPage
 	pageReturned
 	surrender
 	recallLoan
 	endedLive
 	endedUnmapped
+	endedLasting
 )
 
 var names = [...]string{touch: "touches", protect: "protects", unmap: "unmaps", replace: "maps anew"}
@@ -71,6 +78,8 @@ type state struct {
 	// copies are what the other kernels can use, and borrowed is how each would end its loan, if it has one.
 	copies   [kernels]uint8
 	borrowed [kernels]kind
+	// reported is the mapping that the borrower of a lasting loan will give back.
+	reported uint8
 
 	// At the home:
 	mapping, owner, borrower     uint8
@@ -116,11 +125,13 @@ func (v Variant) next(x *search.Stepper[state]) {
 			}
 		}
 		if x.From.up[k][0].kind != none {
-			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { s.receive(k, search.Take(s.up[k][:], 0).kind) })
+			x.Try(search.Step{Format: "the home hears from kernel %d", A: k}, func(s *state) { s.receive(k, search.Take(s.up[k][:], 0)) })
 		}
-		if s := x.Begin(); s.serving[k] != none {
-			if v.serve(s, k); *s != x.From {
-				x.Emit(search.Step{Format: "the home serves kernel %d", A: k}, "")
+		for _, offer := range [...]kind{lend, lendLasting} {
+			if s := x.Begin(); s.serving[k] == protect || s.serving[k] != none && offer == lend {
+				if v.serve(s, k, offer); *s != x.From {
+					x.Emit(search.Step{Format: "the home serves kernel %d", A: k}, "")
+				}
 			}
 		}
 	}
@@ -135,6 +146,16 @@ func (v Variant) begin(s *state, k uint8, call kind) {
 		s.truth, s.copies[k], s.borrowed[k] = 0, 0, endedUnmapped
 		return
 	}
+	if call == protect && s.borrowed[k] == endedLasting {
+		s.made++
+		if s.truth = s.made; s.copies[k] != 0 {
+			s.copies[k] = s.made
+		}
+		if v != ForgetProtection {
+			s.reported = s.made
+		}
+		return
+	}
 	if call != touch {
 		s.endLoan(k)
 	}
@@ -144,8 +165,8 @@ func (v Variant) begin(s *state, k uint8, call kind) {
 
 func (s *state) endLoan(k uint8) {
 	if s.borrowed[k] != none {
-		search.Push(s.up[k][:], message{kind: s.borrowed[k]})
-		s.borrowed[k] = none
+		search.Push(s.up[k][:], message{s.borrowed[k], s.reported})
+		s.borrowed[k], s.reported = none, 0
 	}
 }
 
@@ -158,6 +179,8 @@ func (s *state) hear(k uint8, m message) {
 		search.Push(s.up[k][:], message{kind: pageReturned})
 	case lend:
 		s.busy[k], s.copies[k], s.borrowed[k] = false, m.mapping, endedLive
+	case lendLasting:
+		s.busy[k], s.copies[k], s.borrowed[k], s.reported = false, m.mapping, endedLasting, m.mapping
 	case grant:
 		s.busy[k], s.copies[k] = false, m.mapping
 	case done:
@@ -165,8 +188,10 @@ func (s *state) hear(k uint8, m message) {
 	}
 }
 
-func (s *state) receive(k uint8, m kind) {
-	switch m {
+func (s *state) receive(k uint8, m message) {
+	switch m.kind {
+	case endedLasting:
+		s.mapping, s.borrower, s.recallingLoan = m.mapping, home, false
 	case endedUnmapped:
 		s.mapping, s.owner, s.borrower, s.recallingLoan = 0, home, home, false
 	case endedLive:
@@ -176,12 +201,12 @@ func (s *state) receive(k uint8, m kind) {
 	case surrender:
 		s.owner = home
 	default:
-		s.serving[k] = m
+		s.serving[k] = m.kind
 	}
 }
 
 // serve is one step of kernel k's call at the home.
-func (v Variant) serve(s *state, k uint8) {
+func (v Variant) serve(s *state, k uint8, offer kind) {
 	call, answer := s.serving[k], message{kind: done}
 	heedless := v == GrantWhileLent && call == touch || v == ChangeWhileLent && call != touch
 	switch {
@@ -204,7 +229,10 @@ func (v Variant) serve(s *state, k uint8) {
 		s.truth, s.mapping = s.made, s.made
 	case k == home || s.mapping == 0:
 	case call == protect:
-		answer, s.owner, s.borrower = message{lend, s.mapping}, k, k
+		answer, s.owner, s.borrower = message{offer, s.mapping}, k, k
+		if offer == lendLasting && v != UseWhileLasting {
+			s.mapping = 0
+		}
 	default:
 		answer, s.owner = message{grant, s.mapping}, k
 	}

@@ -12,6 +12,7 @@ func TestWrongVariantsFail(t *testing.T) {
 	for name, variant := range map[string]Variant{
 		"grant while lent": GrantWhileLent, "change while lent": ChangeWhileLent,
 		"unmap surrendered": UnmapSurrendered, "recall overtakes": RecallOvertakes,
+		"use while lasting": UseWhileLasting, "forget the protection": ForgetProtection,
 	} {
 		t.Run(name, func(t *testing.T) { searchtest.Fails(t, Check(variant)) })
 	}

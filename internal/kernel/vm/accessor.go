@@ -35,6 +35,7 @@ type Accessor struct {
 	awaitedFrom   int64
 	history       history
 	retry         retry
+	sharedLoad    sharedLoad
 	remoteAtomics remoteAtomics
 	elisions      elisions
 	writes        []pendingWrite
@@ -98,7 +99,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		write = true
 		o.pages.at(key.Index).set(pageGuessed)
 	}
-	if write {
+	if write = write || x.sharedLoad.faulting && x.sharedLoad.toStore; write {
 		m.holds.want(m.node, key)
 	}
 	x.awaited, x.awaitedFrom, x.Waits.ToWrite = key, m.node.Now(), write

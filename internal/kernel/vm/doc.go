@@ -18,12 +18,12 @@
 //     To follow a munmap, start at Change.Step.
 //   - A whole space: build.go makes one, fork.go copies one, and image.go and parcel.go move one. regain.go brings its pages home.
 //     Its pages travel as diffs (diff.go), and those that fork shared are shared again (merge.go).
-//   - Progress under contention: hold.go and retry.go. Locks that need not be taken: elide.go. Asking ahead: prefetch.go, run.go, program.go, ahead.go and follow.go.
+//   - Progress under contention: hold.go and retry.go. Locks that need not be taken: elide.go. Asking ahead: prefetch.go, intent.go, run.go, program.go, ahead.go and follow.go.
 //   - The quick paths of changes and accesses that concern no other kernel: quick.go. What they will touch: footprint.go.
 //   - Sleeping on a word: futex.go. A debugger's access: intrude.go. NUMA policies: policy.go. The most memory that a space has had: peak.go and touched.go.
 //
 // The rest are short cuts, each of which bends that protocol in one way to save messages: handover.go, pair.go,
-// consign.go, release.go, loan.go, reserve.go, offer.go, vacancy.go and remote_atomic.go. Consignments and releases give pages up through
+// consign.go, release.go, loan.go, lasting.go, reserve.go, offer.go, vacancy.go and remote_atomic.go. Consignments and releases give pages up through
 // surrender.go, and so does a pool that is dry (exile.go). docs/architecture.md lists them all.
 // Audit (audit.go) states what must hold in spite of them all.
 package vm

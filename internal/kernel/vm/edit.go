@@ -20,9 +20,10 @@ type edit struct {
 	Ended []loan
 	travelling
 
-	holed   bool       // a Protect has been cut short at a hole
-	ofFiles node.Round // asks the homes of the files that are mapped
-	after   Aftermath
+	judged, lasts bool       // whether it is to be answered with a lasting loan
+	holed         bool       // a Protect has been cut short at a hole
+	ofFiles       node.Round // asks the homes of the files that are mapped
+	after         Aftermath
 }
 
 // Serve takes its turn, checks, recalls, and only then applies. The turn keeps new grants out meanwhile.
@@ -41,6 +42,9 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	if err := a.callIn(t, spanOf(e.Mapping.Start, e.Mapping.End)); err != nil {
 		return nil, err
 	}
+	if !e.judged {
+		e.judged, e.lasts = true, t.From != t.Node.ID && a.wouldLast(t.From, e)
+	}
 	e.stopAtHole(a)
 	err := e.check(a)
 	if err == nil {
@@ -53,7 +57,10 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	var answer any
 	if err == nil {
 		e.apply(a, m)
-		if e.Action == Protect && !e.holed && t.From != t.Node.ID {
+		if e.lasts {
+			answer = a.lendLasting(t, m.Start, m.End)
+		}
+		if answer == nil && e.Action == Protect && !e.holed && t.From != t.Node.ID {
 			answer = a.grantProtected(t, m.Start, m.End)
 		}
 		if e.holed || e.Terms.PastHoles && !a.covers(m.Start, m.End) {
@@ -141,7 +148,7 @@ func (e *edit) recall(t *node.Task, a *arena) error {
 	case Sync:
 		return a.sync(t, &e.ofFiles, e.Mapping.Start, e.Mapping.End)
 	case Discard:
-		recall.Mappings = false
+		recall.Mappings = e.lasts
 	case Shorten:
 		recall.Pages = returnPages
 	case Protect, privatize:

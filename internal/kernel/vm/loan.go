@@ -27,6 +27,7 @@ type loans struct {
 	// At the home: the tasks that wait for a loan to end, and how many chances to lend are let go after one that was of no use.
 	ended          node.Queue
 	wariness, skip int
+	repeats        repeats
 }
 
 type loan struct {
@@ -37,9 +38,12 @@ type loan struct {
 	// At the borrower: the owner epoch of the last page, and whether the range has been unmapped.
 	ownerEpoch uint64
 	Unmapped   bool
-	// Reserve marks the other kind of loan (reserve.go), of which the borrower has Opened so many pages.
+	// Reserve marks a second kind of loan (reserve.go), of which the borrower has Opened so many pages.
 	Reserve bool
 	Opened  uint64
+	// Lasting marks the third (lasting.go). Prot is what the borrower has made of it, and Used says that it has saved a round trip.
+	Lasting, Used bool
+	Prot          riscv.Access
 }
 
 const (
@@ -49,21 +53,23 @@ const (
 	mostLoansSkipped = 1 << 10
 )
 
-// protected answers a Protect from afar.
+// protected answers a Protect from afar, or a Discard that is given a loan.
 type protected struct {
-	Mapping mappingGrant
-	Pages   []pageGrant
-	Lent    bool
+	Mapping       mappingGrant
+	Pages         []pageGrant
+	Lent, Lasting bool
 }
 
 func (p protected) Install(n *node.Node) {
+	pages := spanOf(p.Mapping.Mapping.Start, p.Mapping.Mapping.End) // before it is joined to a neighbour
 	p.Mapping.Install(n)
 	for _, g := range p.Pages {
 		g.Install(n)
 	}
 	if a := Of(n).arena(p.Mapping.Arena); a != nil && p.Lent {
-		first := p.Pages[0].Page.Index
-		a.openLoan(loan{Pages: span{first, first + uint64(len(p.Pages))}, ownerEpoch: p.Pages[len(p.Pages)-1].OwnerEpoch})
+		a.openLoan(loan{Pages: pages, ownerEpoch: p.Pages[len(p.Pages)-1].OwnerEpoch})
+	} else if a != nil && p.Lasting {
+		a.openLoan(loan{Pages: pages, Lasting: true, Prot: p.Mapping.Mapping.Prot})
 	}
 }
 
@@ -134,6 +140,13 @@ func (a *arena) worthLending(to node.ID, m *Mapping, pages span) bool {
 	case l.skip > 0:
 		l.skip--
 		return false
+	}
+	return a.hasRoomToLend()
+}
+
+// hasRoomToLend makes room for the next loan, if there is none for this.
+func (a *arena) hasRoomToLend() bool {
+	switch l := a.loans; {
 	case l.beingRecalled():
 		return false
 	case len(l.open) >= mostLoans:
@@ -151,11 +164,15 @@ func (l *loans) beingRecalled() bool {
 // callIn, at the home, returns nil if nothing of a range is lent. If not, it recalls that, and returns ErrWait.
 // Only a task that has its turn on the line can be sure that nothing is lent again between its steps.
 func (a *arena) callIn(t *node.Task, pages span) error {
-	if !a.lends(pages) {
+	return a.callInSome(t, func(l loan) bool { return l.Pages.overlaps(pages) })
+}
+
+func (a *arena) callInSome(t *node.Task, picked func(loan) bool) error {
+	if a.loans == nil || !slices.ContainsFunc(a.loans.open, picked) {
 		return nil
 	}
 	for i := range a.loans.open {
-		if l := &a.loans.open[i]; l.Pages.overlaps(pages) {
+		if l := &a.loans.open[i]; picked(*l) {
 			a.recallLoan(l)
 		}
 	}
@@ -207,7 +224,10 @@ func (a *arena) endLoans(pages span) (ended []loan) {
 	a.loans.open = slices.DeleteFunc(a.loans.open, func(l loan) bool {
 		over := l.Unmapped || l.usedUp() || l.Pages.overlaps(pages)
 		if over {
-			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped, Reserve: l.Reserve, Opened: l.Opened})
+			ended = append(ended, loan{Pages: l.Pages, Unmapped: l.Unmapped, Reserve: l.Reserve, Opened: l.Opened, Lasting: l.Lasting, Used: l.Used, Prot: l.Prot})
+			if l.Lasting {
+				a.pages.surrenderEmpty(l.Pages)
+			}
 			if failpoint.On(failpoint.ForgetOpenedReserve) {
 				ended[len(ended)-1].Opened = loan{}.Opened
 			}
@@ -222,7 +242,7 @@ func (a *arena) unmapBorrowed(pages span) bool {
 	if a.loans == nil || a.pages.atHome() {
 		return false
 	}
-	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages && !l.Reserve })
+	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Pages == pages && !l.Reserve && !l.Lasting })
 	if i < 0 {
 		return false
 	}
@@ -258,7 +278,10 @@ func (a *arena) takeBack(ended []loan) {
 		start, end := back.Pages.First<<pageShift, back.Pages.End<<pageShift
 		if back.Reserve {
 			a.takeBackReserve(back)
+		} else if back.Lasting {
+			a.takeBackLasting(back)
 		} else if back.Unmapped {
+			l.repeats.forget(back.Pages)
 			l.wariness /= 2
 			a.pages.dropLines(recallRange{Spans: [2]span{back.Pages}, Pages: discardPages})
 			a.remove(start, end)

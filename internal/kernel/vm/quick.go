@@ -102,9 +102,9 @@ func (s *Space) QuickUnmap(start, end uint64) bool {
 	return true
 }
 
-// AtRest reports that the thread holds no page, and expects none. An access to a page that is here then needs no account.
+// AtRest reports that the thread holds no page, and has asked for none. An access to a page that is here then needs no account.
 func (x *Accessor) AtRest() bool {
-	return len(x.pins) == 0 && len(x.coming) == 0 && x.retry.tries == 0 && x.awaited == pageKey{}
+	return len(x.pins) == 0 && x.retry.tries == 0 && x.awaited == pageKey{}
 }
 
 // QuickStore is Fault for a store to anonymous memory, by an Accessor that is at rest.

@@ -53,7 +53,7 @@ func (r *remap) Serve(t *node.Task) (any, error) {
 	if err := a.lockToChange(t); err != nil {
 		return nil, err
 	}
-	if err := a.callIn(t, everything); err != nil {
+	if err := a.callInSome(t, r.concerns); err != nil {
 		return nil, err
 	}
 	to, err := r.destination(a)
@@ -67,6 +67,11 @@ func (r *remap) Serve(t *node.Task) (any, error) {
 		err = r.after.Wait(t)
 	}
 	return to, err
+}
+
+// concerns reports whether a loan could make a difference. A lasting one stays mapped, and so leaves the search for room as it is.
+func (r *remap) concerns(l loan) bool {
+	return !l.Lasting || r.To != 0 || l.Pages.overlaps(spanOf(r.Start, r.Start+max(r.Size, PageSize)))
 }
 
 func (r *remap) destination(a *arena) (uint64, error) {

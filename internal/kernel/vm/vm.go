@@ -24,6 +24,7 @@ type Memory struct {
 	spaces  map[node.Name]*Space
 	files   shelf.Map[ObjectID, *Object]
 	futexes map[FutexKey][]*sleeper
+	intents intents
 	frames  int
 	// fileFrames counts the frames that hold pages of files, copies among them.
 	fileFrames int

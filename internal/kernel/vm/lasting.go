@@ -1,0 +1,147 @@
+package vm
+
+import (
+	"slices"
+
+	"rookery/internal/kernel/node"
+	"rookery/internal/riscv"
+)
+
+// A thread that has moved goes on protecting and discarding small ranges that it mapped elsewhere. A kernel that
+// repeats such a change is given a lasting loan (loan.go), under which it makes the next ones with no message.
+//
+// Invariant: only the borrower has a copy of the mapping, and the home's allows nothing until the loan ends.
+// A borrower discards only pages that it owns, so to the protocol of pages that is a store of zeros.
+
+// mostRepeats bounds how often a change must be repeated, after loans that were of no use.
+const mostRepeats = 1 << 10
+
+// repeats are the small ranges that other kernels have lately changed, oldest first.
+type repeats struct {
+	seen     []repeat
+	wariness int
+}
+
+type repeat struct {
+	pages span
+	by    node.ID
+	times int
+}
+
+// note counts a change, and reports whether it has become a habit.
+func (r *repeats) note(pages span, by node.ID) bool {
+	next := repeat{pages: pages, by: by}
+	if i := slices.IndexFunc(r.seen, func(s repeat) bool { return s.pages == pages && s.by == by }); i >= 0 {
+		next.times = r.seen[i].times + 1
+	}
+	if r.forget(pages); len(r.seen) == mostLoans {
+		r.seen = slices.Delete(r.seen, 0, 1)
+	}
+	r.seen = append(r.seen, next)
+	return next.times > r.wariness
+}
+
+func (r *repeats) forget(pages span) {
+	r.seen = slices.DeleteFunc(r.seen, func(s repeat) bool { return s.pages.overlaps(pages) })
+}
+
+func (r *repeats) judge(back loan) {
+	if r.forget(back.Pages); back.Used {
+		r.wariness /= 2
+	} else {
+		r.wariness = min(2*r.wariness+1, mostRepeats)
+	}
+}
+
+// mayBeBorrowed reports whether a change is of a kind that a lasting loan serves.
+func mayBeBorrowed(action Action, prot riscv.Access) bool {
+	return action == Discard || action == Protect && prot&riscv.Execute == 0
+}
+
+// wouldLast is asked once for each edit from afar, when that has its turn. It reports whether a lasting loan should answer it.
+func (a *arena) wouldLast(by node.ID, e *edit) bool {
+	start, end := e.Mapping.Start, e.Mapping.End
+	m := a.find(start)
+	if !mayBeBorrowed(e.Action, e.Mapping.Prot) || end-start > smallRange*PageSize || m == nil || end > m.End ||
+		m.Source != nil || !m.written || m.Marks&^Sparse != 0 || m.Prot&riscv.Execute != 0 {
+		if a.loans != nil {
+			a.loans.repeats.forget(spanOf(start, end))
+		}
+		return false
+	}
+	if a.loans == nil {
+		a.loans = new(loans)
+	}
+	return a.loans.repeats.note(spanOf(start, end), by) && a.hasRoomToLend()
+}
+
+// lendLasting follows the edit, which has recalled every copy of the mapping. It returns nil if a third kernel has to do with a page.
+func (a *arena) lendLasting(t *node.Task, start, end uint64) any {
+	o, pages := a.pages, spanOf(start, end)
+	if a.loans.beingRecalled() {
+		return nil
+	}
+	for index := pages.First; index < pages.End; index++ {
+		line := o.pages.get(index).line
+		if o.memory.holds.find(pageKey{o.id, index}) != nil || line != nil &&
+			(line.Busy() || line.state != lineShared && line.state != lineModified || !slices.Equal(line.Holders(), node.Set{t.From})) {
+			return nil
+		}
+	}
+	a.isolate(start, end)
+	m := a.find(start)
+	answer := protected{Mapping: mappingGrant{o.id, m.part(start, end)}, Lasting: true}
+	for index := pages.First; index < pages.End; index++ {
+		answer.Pages = append(answer.Pages, o.grantAtOnce(t, index, true))
+	}
+	m.Prot, m.lent, m.holders = 0, true, node.Set{t.From}
+	o.countGrant(t.From)
+	a.openLoan(loan{Pages: pages, borrower: t.From})
+	return answer
+}
+
+// changeBorrowed makes a change under a lasting loan to this kernel, and reports whether it could.
+func (a *arena) changeBorrowed(action Action, pages span, prot riscv.Access) bool {
+	o := a.pages
+	if a.loans == nil || o.atHome() || !mayBeBorrowed(action, prot) {
+		return false
+	}
+	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Lasting && l.Pages == pages })
+	if i < 0 {
+		return false
+	}
+	l := &a.loans.open[i]
+	if action == Protect {
+		a.protect(pages.First<<pageShift, pages.End<<pageShift, prot)
+		l.Prot, l.Used = prot, true
+		return true
+	}
+	for index := pages.First; index < pages.End; index++ {
+		if p := o.pages.get(index); p.mode != owned || p.stay != notPassed {
+			return false
+		}
+	}
+	o.flush(pages)
+	for _, p := range o.pages.each(pages) {
+		o.setFrame(p, nil)
+		p.clear(pageSpare)
+	}
+	l.Used = true
+	return true
+}
+
+// surrenderEmpty goes before the end of a lasting loan, since the home takes each page that is away to be in use.
+func (o *Object) surrenderEmpty(pages span) {
+	for index, p := range o.pages.each(pages) {
+		if p.mode == owned && p.frame == nil && p.stay == notPassed && o.memory.holds.find(pageKey{o.id, index}) == nil {
+			o.surrender(index, p)
+		}
+	}
+}
+
+// takeBackLasting brings the home's mapping up to date. The borrower keeps its copy, as an ordinary grant.
+func (a *arena) takeBackLasting(back loan) {
+	m := a.find(back.Pages.First << pageShift)
+	m.Prot, m.lent = back.Prot, false
+	a.loans.repeats.judge(back)
+}
