@@ -39,6 +39,25 @@ func (w *Wait) relay(n *node.Node, i *Interest, file caps.File) uint32 {
 	return events
 }
 
+func (r *relayed) interestIn(part caps.Part) Interest {
+	interest := r.interest
+	interest.seen.Arrivals &= part.Counts
+	return interest
+}
+
+// partIsMetHere polls the parts that this kernel knows, each of which will wake t.
+func (w *Wait) partIsMetHere(t *node.Task) bool {
+	for k := range w.relayed {
+		r := &w.relayed[k]
+		for _, part := range r.parts {
+			if interest := r.interestIn(part); part.Home == t.Node.ID && interest.met(readiness(t, part.Poller)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // awaitPart answers with a part's Readiness, once that meets the interest or the wait is over.
 type awaitPart struct {
 	interest Interest
@@ -54,8 +73,17 @@ func (a *awaitPart) Serve(t *node.Task) (any, error) {
 	return nil, t.WakeAt(a.deadline)
 }
 
-// join puts a file's readiness together with the answers of its parts, which begin at first.
-func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool) {
+// join puts a file's readiness together with that of its parts. The answers for the far ones begin at next, which it moves past them.
+func (r *relayed) join(t *node.Task, round *node.Round, next *int) (Found, bool) {
+	parts := make([]caps.Readiness, 0, 4)
+	for _, part := range r.parts {
+		if part.Home == t.Node.ID {
+			parts = append(parts, readiness(t, part.Poller))
+		} else {
+			answer, _ := round.Answer(*next)
+			parts, *next = append(parts, answer.(caps.Readiness)), *next+1
+		}
+	}
 	d, err := caps.Find(t.Node, r.interest.Cap)
 	if err != nil {
 		return Found{}, false // lookHere has seen that
@@ -65,9 +93,7 @@ func (r *relayed) join(t *node.Task, round *node.Round, first int) (Found, bool)
 	if len(r.parts) > 0 && r.parts[0].Counts != 0 {
 		whole.Arrivals = r.interest.seen.Arrivals // a part that has nothing to read makes no edge
 	}
-	for i := range r.parts {
-		answer, _ := round.Answer(first + i)
-		part := answer.(caps.Readiness)
+	for i, part := range parts {
 		whole.Events |= part.Events
 		if part.Events&readable != 0 {
 			whole.Arrivals = whole.Arrivals&^r.parts[i].Counts | part.Arrivals

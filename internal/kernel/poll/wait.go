@@ -81,7 +81,7 @@ type Wait struct {
 	strayed bool       // a file that was here has left
 	hurried bool       // the questions have been told to answer now
 	stale   bool       // they are no longer the ones to ask
-	round   node.Round // a question for each part of a relay, then for each nested epoll, then for each other home
+	round   node.Round // a question for each far part of a relay, then for each nested epoll, then for each other home
 	nested  []Interest
 	relayed []relayed
 }
@@ -110,7 +110,7 @@ func (w *Wait) attempt(t *node.Task, stop bool) ([]Found, error) {
 	}
 	found := w.lookHere(t)
 	over, prompt := w.over(t), stop
-	stop = stop || over || w.stale || w.strayed || len(found) > 0
+	stop = stop || over || w.stale || w.strayed || len(found) > 0 || w.partIsMetHere(t)
 	if !w.begun {
 		w.begun, w.hurried = true, stop
 		w.askElsewhere(t)
@@ -228,9 +228,9 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	}
 	for _, r := range w.relayed {
 		for _, part := range r.parts {
-			interest := r.interest
-			interest.seen.Arrivals &= part.Counts
-			w.round.Ask(t, part.Home, &awaitPart{interest, part.Poller, deadline})
+			if part.Home != t.Node.ID {
+				w.round.Ask(t, part.Home, &awaitPart{r.interestIn(part), part.Poller, deadline})
+			}
 		}
 	}
 	for _, i := range w.nested {
@@ -259,10 +259,9 @@ func (w *Wait) askElsewhere(t *node.Task) {
 func (w *Wait) gather(t *node.Task, found []Found) ([]Found, error) {
 	next := 0
 	for _, r := range w.relayed {
-		if whole, met := r.join(t, &w.round, next); met {
+		if whole, met := r.join(t, &w.round, &next); met {
 			found = slices.Insert(found, 0, whole)
 		}
-		next += len(r.parts)
 	}
 	for i := next; i < w.round.Len(); i++ {
 		answer, err := w.round.Answer(i)
