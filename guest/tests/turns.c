@@ -134,3 +134,41 @@ CASE(quick_turns_lose_and_repeat_nothing) { quick_turns(0, 0), quick_turns(1, 0)
 
 /* Some of the pauses end while a read is on its way. */
 CASE(quick_turns_with_pauses_lose_and_repeat_nothing) { quick_turns(0, 1), quick_turns(1, 1); }
+
+/* A server on CPU 0 replies to each question at once, so on a chip the reply is lent to the CPU from which it was asked. */
+static void reply(void) {
+    for (long word; OK(read(orders[0], &word, sizeof word));) CHECK_EQ(write(ends[1], &word, sizeof word), sizeof word);
+}
+
+static void *sleep_for_ever(void *unused) { return pause(), unused; }
+
+static void ask_and_read_oddly(void) {
+    char *forbidden = OK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    for (int oddity = 0; oddity < 5; oddity++) {
+        on_cpu(0);
+        OK(pipe(orders));
+        OK(pipe(ends));
+        pid_t server = CHILD(0, close(orders[1]); reply());
+        for (long n = 1, word; n < 6; n++) {
+            on_cpu(1 + n % 2);
+            CHECK_EQ(write(orders[1], &n, sizeof n), sizeof n);
+            size_t done = 0;
+            if (n == 4 && oddity == 0) on_cpu(2);
+            if (n == 4 && oddity == 1) on_cpu(0);
+            if (n == 4 && oddity == 2) done = OK(read(ends[0], &word, 1));
+            if (n == 4 && oddity == 3) CHECK_EQ(poll(&(struct pollfd){ends[0], POLLIN, 0}, 1, -1), 1);
+            if (n == 4 && oddity == 4) CHECK_ERR(read(ends[0], forbidden, sizeof word), EFAULT);
+            CHECK_EQ(read(ends[0], (char *)&word + done, sizeof word - done), sizeof word - done);
+            CHECK_EQ(word, n);
+            CHECK_EQ(unread(), 0);
+        }
+        OK(close(orders[1]));
+        EXITS(server, 0);
+    }
+}
+
+CASE(reply_is_read_once_wherever_its_asker_goes) {
+    ask_and_read_oddly();
+    start_thread(sleep_for_ever, 0);
+    ask_and_read_oddly();
+}

@@ -25,7 +25,10 @@ type block struct {
 	lockOwner int32
 	// served counts the calls that it has saved a round trip.
 	served int
-	timer  *node.Task // of a brief one
+	// Of a brief one:
+	timer    *node.Task
+	original int // of which it may have a duplicate
+	spares   []Ticket
 }
 
 // A span is the descriptors from first up to end.
@@ -59,10 +62,11 @@ type blockGrant struct {
 	lockOwner   int32
 	tickets     []Ticket
 	closeOnExec bool
+	original    int
 }
 
 func (g *blockGrant) Install(n *node.Node) {
-	b := &block{span: g.span, slots: make([]slot, g.span.end-g.span.first), lockOwner: g.lockOwner}
+	b := &block{span: g.span, slots: make([]slot, g.span.end-g.span.first), lockOwner: g.lockOwner, original: g.original}
 	if len(g.tickets) == 0 {
 		b.aside = b.bit(b.first)
 	}
@@ -130,7 +134,9 @@ func (c *closeHere) apply(t *node.Task, tb *Table) (any, error) {
 		b := tb.blockOf(c.fd)
 		b.served++
 		if s := b.slot(c.fd); !s.empty() {
-			c.removal.release(t, s.cap, b.lockOwner)
+			if !tb.closeSpare(b) {
+				c.removal.release(t, s.cap, b.lockOwner)
+			}
 			*s, c.answer.count = slot{}, 1
 		}
 		tb.returnIfSpent(b)
@@ -150,7 +156,7 @@ func (tb *Table) giveUp(picked func(*block) bool) {
 		if b.timer != nil {
 			b.timer.Wake()
 		}
-		returned := blockReturned{table: tb.name, first: b.first, served: b.served, aside: b.aside}
+		returned := blockReturned{table: tb.name, first: b.first, served: b.served, aside: b.aside, spares: b.spares}
 		for i, s := range b.slots {
 			if !s.empty() {
 				returned.slots = append(returned.slots, movingSlot{fd: b.first + i, closeOnExec: s.closeOnExec, ticket: s.cap.take(tb.node)})

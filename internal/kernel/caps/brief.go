@@ -21,7 +21,23 @@ const (
 	briefTime = node.Millisecond
 	// leastCloses from afar make a habit of them.
 	leastCloses = 4
+	// So many blocks that come back empty pay for one that does not, and at most mostBriefCredit are counted.
+	briefPrice, mostBriefCredit = 4, 32
 )
+
+// judgeBrief is for a block that has come back.
+func (d *delegations) judgeBrief(empty, swept bool) {
+	switch {
+	case empty:
+		d.briefCredit = min(d.briefCredit+1, mostBriefCredit)
+		d.closing.judge(true)
+	case swept:
+	case d.briefCredit >= briefPrice:
+		d.briefCredit -= briefPrice
+	default:
+		d.closing.judge(false)
+	}
+}
 
 // briefSpan returns the block in which t's asker may have descriptors that it has claimed, or an empty span.
 func (tb *Table) briefSpan(t *node.Task, fds ...int) span {
@@ -81,4 +97,16 @@ func (tb *Table) returnIfSpent(spent *block) {
 		tb.giveUp(func(b *block) bool { return b == spent })
 		tb.sendReturns()
 	}
+}
+
+// closeSpare has the reference of a duplicate go home with its block, if this kernel has a copy of the original. It reports whether so.
+//
+// Invariant: that reference is not the last, and the original is closed only when this kernel has given up its copy, behind the block.
+func (tb *Table) closeSpare(b *block) bool {
+	c := b.slots[0].cap
+	if b.kind != brief || len(b.slots) > 1 || b.lockOwner != 0 || c.Home == tb.node.ID || tb.copies[b.original] != c || tb.closing[b.original] > 0 {
+		return false
+	}
+	b.spares = append(b.spares, c.take(tb.node))
+	return true
 }

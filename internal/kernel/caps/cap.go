@@ -69,6 +69,9 @@ type Description struct {
 	// While it is away, all but the count of its references is lodged with the keeper.
 	away   bool
 	keeper node.ID
+	// farUser is the last kernel that has asked to be told of its revoke.
+	usedAfar bool
+	farUser  node.ID
 
 	references int          // held on this kernel
 	exported   ledger       // held elsewhere, or on their way
@@ -140,6 +143,8 @@ type state struct {
 	borrowers    map[Cap]borrower     // homed elsewhere
 	inflows      map[Cap]*inflow      // likewise: see advance.go
 	guards       map[node.Name]*Guard // of calls that are made here
+	questions    questions            // see reply.go
+	curiosity    int                  // see revoked.go
 	extraSlots   int                  // see quota.go
 	reserved     int                  // likewise
 	finished     *revocation          // stands for every revoke that had nothing to wait for

@@ -48,6 +48,8 @@ func (c *Closing) release(n *node.Node, name Cap) {
 		c.sweep(n, d)
 	} else if h := s.holdings[name]; h.references > 1 {
 		h.references--
+	} else if h.revoked {
+		n.TellAtLeisure(name.Home, dropRevoked{name.take(n)})
 	} else {
 		c.tickets = append(c.tickets, name.take(n))
 	}

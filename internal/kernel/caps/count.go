@@ -59,6 +59,7 @@ type Ticket struct {
 type holding struct {
 	references int
 	ticket     Ticket
+	revoked    bool // see revoked.go
 }
 
 // Share makes a new reference.
@@ -91,7 +92,7 @@ func (t Ticket) Redeem(n *node.Node) {
 	}
 	h := s.holdings[t.Cap]
 	if h == nil {
-		s.holdings[t.Cap] = &holding{1, t}
+		s.holdings[t.Cap] = &holding{references: 1, ticket: t}
 		return
 	}
 	// The older generation stays, so that a process that goes back and forth adds nothing new.

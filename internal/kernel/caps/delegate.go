@@ -27,7 +27,7 @@ const (
 	// derivingBlock is small, so that a thread on each of some hundreds of kernels can have one among the ordinarySlots.
 	derivingBlock = 4
 	openingBlock  = 16
-	// worthwhile is how many calls a block must serve to pay for its recall.
+	// worthwhile is how many calls a block for open must serve to pay for its recall, which holds up others.
 	worthwhile = 4
 	// mostWary is the longest that a habit need last.
 	mostWary = 1 << 10
@@ -40,7 +40,9 @@ type delegations struct {
 	recalling int
 	returned  node.Queue
 
-	fresh []int // see brief.go
+	// See brief.go.
+	fresh       []int
+	briefCredit int
 
 	deriving, opening, closing habit
 	opener                     node.ID // whose opens those were
@@ -50,6 +52,8 @@ type delegation struct {
 	span
 	holder   node.ID
 	recalled bool
+	// swept says that it was recalled with all the others, as for a fork, and not because anybody wanted it.
+	swept bool
 }
 
 // A habit counts requests that a block would have saved. The more blocks come back unused, the more it takes.
@@ -91,7 +95,7 @@ func (tb *Table) reclaim(t *node.Task, first, last int) error {
 	blocks := d.from(first)
 	for i := 0; i < len(blocks) && blocks[i].first <= last; i++ {
 		if b := &blocks[i]; !b.recalled {
-			b.recalled = true
+			b.recalled, b.swept = true, first == 0 && last == MaxDescriptors
 			d.recalling++
 			t.Node.Tell(b.holder, recallBlock{tb.name, b.first})
 		}
@@ -187,7 +191,7 @@ func (tb *Table) grantBlock(t *node.Task, s span, closeOnExec bool, tickets ...T
 	} else if s.kind == brief {
 		tb.freshen(s)
 	}
-	return &blockGrant{tb.name, s, tb.lockOwner, tickets, closeOnExec}
+	return &blockGrant{table: tb.name, span: s, lockOwner: tb.lockOwner, tickets: tickets, closeOnExec: closeOnExec}
 }
 
 // lowSpan returns the vacant block that begins at the lowest free descriptor. It may be empty.
@@ -240,6 +244,8 @@ type blockReturned struct {
 	served int
 	slots  []movingSlot
 	aside  uint16
+	// spares are references that the sender has closed, and that another slot also has: see closeSpare.
+	spares []Ticket
 	// copied says that the sender keeps copies of the slots.
 	copied bool
 }
@@ -259,14 +265,14 @@ func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 	d.out = slices.Delete(d.out, i, i+1)
 	switch ended.kind {
 	case anywhere:
-		d.deriving.judge(r.served >= worthwhile)
+		d.deriving.judge(r.served > 0 || ended.swept)
 	case lowest:
 		d.lowest = span{}
 		d.opening.judge(r.served >= worthwhile)
 	case taken:
 		tb.unsetAside(r.first)
 	case brief:
-		d.closing.judge(len(r.slots) == 0)
+		d.judgeBrief(len(r.slots) == 0, ended.swept)
 	}
 	for fd := ended.first; fd < ended.end; fd++ {
 		if r.aside>>(fd-ended.first)&1 != 0 && !failpoint.On(failpoint.ForgetAside) {
@@ -280,6 +286,10 @@ func (tb *Table) takeBack(r blockReturned, from node.ID) bool {
 		if tb.arrive(s); r.copied {
 			tb.lineOf(s.fd).Add(from)
 		}
+	}
+	for _, spare := range r.spares {
+		spare.Redeem(tb.node)
+		spare.Cap.Release(tb.node)
 	}
 	if ended.recalled {
 		d.recalling--

@@ -157,7 +157,9 @@ func (d *duplicate) apply(t *node.Task, tb *Table) (any, error) {
 		return nil, err
 	}
 	answer := duplicated{fd: d.target}
-	if answer.block = d.block; d.block == nil && !d.exact { // the target of a dup2 is mostly for a program that is yet to start
+	if answer.block = d.block; d.block != nil {
+		answer.grants = tb.volunteer(t, d.fd, nil)
+	} else if !d.exact { // the target of a dup2 is mostly for a program that is yet to start
 		answer.grants = tb.volunteer(t, d.target, nil)
 	}
 	return answer, nil
@@ -200,9 +202,10 @@ func (d *duplicate) place(t *node.Task, tb *Table) error {
 		return abi.EBUSY
 	}
 	c := tb.slots[d.fd].cap
-	if !d.exact && c.Home == t.From { // or the close would have to go there
+	if !d.exact {
 		if s := tb.briefSpan(t, d.target); s.end > s.first {
 			d.block = tb.grantBlock(t, s, d.closeOnExec, c.share(t.Node))
+			d.block.original = d.fd
 			return nil
 		}
 	}
@@ -269,7 +272,10 @@ func (tb *Table) Share(t *node.Task, ask *node.Ask, fd int) (Ticket, error) {
 		if err != nil {
 			return Ticket{}, err
 		}
-		tb.shed(func(b *block) bool { return b.has(fd) })
+		if b := tb.blockOf(fd); b != nil {
+			b.served++
+			ask.Settle(c.share(t.Node))
+		}
 	}
 	return atHome[Ticket](t, ask, tb, share{fd})
 }

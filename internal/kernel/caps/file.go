@@ -92,7 +92,7 @@ func (overLimit) Error() string { return "the file would be larger than its writ
 
 // Caller is what a file needs to know of the thread that makes a call.
 type Caller struct {
-	PID, Group, Session int32
+	PID, TID, Group, Session int32
 	// Terminal is the controlling terminal that it was last given, and may have lost since.
 	Terminal node.Name
 	// Deaf are those of SIGTTIN and SIGTTOU that it blocks or ignores.

@@ -149,6 +149,11 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 		}
 		x.advance(t, len(data))
 		r.long = len(data) >= abi.PIPE_BUF/2
+		if r.Caller.TID != 0 && len(data) > 0 {
+			if stream, ok := d.File().(Stream); ok {
+				stream.ReadAhead().noteClient(d.Cap, r)
+			}
+		}
 	} else if _, refuses := d.File().(Directory); refuses {
 		err = abi.EISDIR
 	}
@@ -215,6 +220,9 @@ type Write struct {
 
 // Use implements User.
 func (w *Write) Use() Use { return WriteUse(len(w.Bytes)) }
+
+// AskedBy implements Asker.
+func (w *Write) AskedBy() int32 { return w.Caller.TID }
 
 // Broken is the answer to a Write whose pipe lost its last reader part of the way. Linux sends SIGPIPE
 // for that, though not if it was a socket.

@@ -57,8 +57,10 @@ const ErrGone = abi.ERESTARTNOINTR
 func DoCap[Answer any](t *node.Task, ask *node.Ask, c Cap, op Operation) (Answer, error) {
 	if ask.Begun() {
 		return node.Do[Answer](t, ask, c.Home, nil)
+	} else if c.knownRevoked(t.Node) {
+		return node.Do[Answer](t, ask, t.Node.ID, refuseRevoked{})
 	}
-	return node.Do[Answer](t, ask, c.Where(t.Node), uses.New(t, use{cap: c, op: op}))
+	return node.Do[Answer](t, ask, c.Where(t.Node), uses.New(t, use{cap: c, op: op, curious: c.curious(t.Node)}))
 }
 
 var uses = node.NewScratch[use]()
@@ -70,6 +72,7 @@ type use struct {
 	cap     Cap
 	op      Operation
 	waiting *Description // once it is among that description's calls
+	curious bool         // its kernel would like to hear of a revoke: see revoked.go
 	relay   *routed      // if it has come to the wrong kernel
 }
 
@@ -92,7 +95,7 @@ func (u *use) Serve(t *node.Task) (any, error) {
 	answer, err := u.op.Apply(t, d)
 	if err == node.ErrWait {
 		u.waiting, d.calls = d, append(d.calls, t)
-	} else if d.Cap.Roams {
+	} else if d.Cap.Roams || t.From != t.Node.ID {
 		u.count(t, d)
 		d.tend(t.Node)
 	}
@@ -100,7 +103,19 @@ func (u *use) Serve(t *node.Task) (any, error) {
 }
 
 func (u *use) count(t *node.Task, d *Description) {
-	if user, ok := u.op.(User); ok {
+	if t.From != t.Node.ID {
+		noteQuestion(t, u.op)
+	}
+	user, ok := u.op.(User)
+	if !ok {
+		return
+	}
+	if u.curious {
+		d.farUser, d.usedAfar = t.From, true
+	}
+	if read, ok := user.(*Read); ok && read.Hold && d.carriesReplies() {
+		d.NoteUse(t.Node, t.From, Reading) // or the server would wait for each
+	} else {
 		d.NoteUse(t.Node, t.From, user.Use())
 	}
 }

@@ -1,6 +1,8 @@
 package caps
 
 import (
+	"math"
+
 	"rookery/internal/abi"
 	"rookery/internal/footprint"
 	"rookery/internal/kernel/node"
@@ -82,10 +84,10 @@ func (tb *Table) QuickRevoke(fd int) bool {
 	return true
 }
 
-// QuickClose is Close, for a descriptor that is not the last thing to keep a capability open.
+// QuickClose is Close, for a descriptor that is not the last thing to keep a file open.
 func (tb *Table) QuickClose(fd int) bool {
 	d := tb.local(fd)
-	if d == nil || d.Lodged(tb.node) || d.references == 1 && d.revoked == nil {
+	if d == nil || d.Lodged(tb.node) || d.references == 1 && d.revoked == nil && len(d.exported) == 0 && !d.endsUnnoticed() {
 		return false
 	}
 	switch b := tb.blockOf(fd); {
@@ -97,13 +99,19 @@ func (tb *Table) QuickClose(fd int) bool {
 		return false
 	}
 	if d.references--; !d.needed() {
-		s := part.Of(tb.node)
-		s.descriptions.remove(d)
-		if d.object == nil && d.Async == nil {
-			s.spare = d
+		var nothing Closing
+		if nothing.sweep(tb.node, d); d.object == nil && d.Async == nil {
+			part.Of(tb.node).spare = d
 		}
 	}
 	return true
+}
+
+// endsUnnoticed reports whether a capability is derived, and to close it would only take it out of its family.
+func (d *Description) endsUnnoticed() bool {
+	_, plain := d.File().(Peeker)
+	return plain && d.Cap.Derived && d.object.open > 1 && (d.object.writers > 1 || !d.Cap.Rights.Has(MayWrite)) &&
+		d.unshared() && !d.Position.Busy() && d.lockName == (node.Name{}) && !d.object.party.due()
 }
 
 // A Peeker is a Sized File that can often be read with no task.
@@ -114,23 +122,30 @@ type Peeker interface {
 	Trace(n *node.Node, f *footprint.Footprint)
 }
 
-// QuickReadAt is Read at an explicit position. The bytes are good only until the next call, and the caller must use them.
-func (tb *Table) QuickReadAt(fd int, offset int64, size int) ([]byte, abi.Errno, bool) {
+// QuickRead is Read, of at most a page. The bytes are good only until the next call, and the caller must use them.
+func (tb *Table) QuickRead(fd int, at Position, size int) ([]byte, abi.Errno, bool) {
 	d := tb.local(fd)
-	if d == nil || d.Cap.PathOnly || !d.Cap.Rights.Has(MayRead) {
+	if d == nil || d.Cap.PathOnly || !d.Cap.Rights.Has(MayRead) || at.Offset < 0 {
 		return nil, 0, false
 	} else if d.revoked != nil {
 		return nil, abi.EKEYREVOKED, true
 	}
 	file, ok := d.File().(Peeker)
+	if !at.Explicit {
+		at.Offset, ok = d.Offset, ok && !d.Position.Busy()
+	}
+	if !ok || at.Offset > math.MaxInt64-int64(size) {
+		return nil, 0, false
+	}
+	data, ok := file.Peek(tb.node, at.Offset, size)
 	if !ok {
 		return nil, 0, false
 	}
-	data, ok := file.Peek(tb.node, offset, size)
-	if tb.node.Charge(len(data)); ok {
-		d.NoteUse(tb.node, tb.node.ID, Reading)
+	if tb.node.Charge(len(data)); !at.Explicit {
+		d.Offset += int64(len(data))
 	}
-	return data, 0, ok
+	d.NoteUse(tb.node, tb.node.ID, Reading)
+	return data, 0, true
 }
 
 // Trace lists the table, and the root that a quick path last used, if that is still open.

@@ -43,6 +43,7 @@ type ReadAhead struct {
 	// These say that the reader has read since the last write, and that anybody has polled.
 	answered, polled bool
 	turns, doublings int
+	client           client
 
 	lent     int // bytes
 	out      outflow
@@ -122,6 +123,9 @@ func (r *ReadAhead) Wrote(n *node.Node, wasEmpty bool) {
 	}
 	// A poll would only recall the loan. If it is the reader's, the bytes go with its answer.
 	if !r.polled {
+		if wasEmpty {
+			r.lendReply(n)
+		}
 		r.lend(n)
 	}
 	r.answered, r.polled = false, false
@@ -141,9 +145,12 @@ func ReadyFor(n *node.Node, c Cap, kernel node.ID) {
 }
 
 func (r *ReadAhead) lend(n *node.Node) {
-	if r.turns < leastTurns<<r.doublings || !r.Settled() {
-		return
+	if r.turns >= leastTurns<<r.doublings && r.Settled() {
+		r.lendAll(n)
 	}
+}
+
+func (r *ReadAhead) lendAll(n *node.Node) {
 	d, err := Find(n, r.reader)
 	if err != nil || len(d.calls) > 0 || d.object.party.due() { // a read that is waiting here is answered as usual
 		return
@@ -171,7 +178,7 @@ func endLoan(n *node.Node, reader Cap, size int) {
 	if size > 0 {
 		stream.Skip(n, min(size, r.lent))
 	} else {
-		r.turns, r.doublings = 0, min(r.doublings+1, mostDoublings)
+		r.turns, r.client.replies, r.doublings = 0, 0, min(r.doublings+1, mostDoublings)
 	}
 	r.answered, r.lent, r.recalled = size > 0, 0, false
 	r.waiters.WakeAll()
@@ -189,7 +196,7 @@ type borrower struct {
 // DoRead is DoCap for a Read, which it may serve from a loan or an advance. Once it has returned data, ask must be set to zero.
 func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 	n := t.Node
-	if c.Derived || c.Rights&(MayRead|MayMap) != MayRead || !ask.Begun() && c.Where(n) == n.ID || c.Home == n.ID && !c.Roams {
+	if !borrows(n, c, ask.Begun()) {
 		return DoCap[Data](t, ask, c, read)
 	}
 	if in := part.Of(n).inflows[c]; in != nil && !ask.Begun() && read.Size > 0 && !read.At.Explicit {
@@ -208,13 +215,18 @@ func DoRead(t *node.Task, ask *node.Ask, c Cap, read *Read) (Data, error) {
 	}
 	if b.loan != nil {
 		delete(borrowers, c)
-		n.Tell(b.lender, returnLoan{c, read.Size})
+		n.TellAtLeisure(b.lender, returnLoan{c, read.Size})
 		return Data{Bytes: b.loan[:min(read.Size, len(b.loan))]}, nil
 	}
 	at := c.Where(n)
 	data, err := node.Do[Data](t, ask, at, &borrowingRead{use: use{cap: c, op: read}})
 	borrowers[c] = borrower{read: *ask, asked: at, size: read.Size}
 	return data, err
+}
+
+// borrows reports whether a read through c may have to do with a loan.
+func borrows(n *node.Node, c Cap, begun bool) bool {
+	return !c.Derived && c.Rights&(MayRead|MayMap) == MayRead && (begun || c.Where(n) != n.ID) && (c.Home != n.ID || c.Roams)
 }
 
 // keep stores the borrower, unless it has nothing to remember.

@@ -153,5 +153,8 @@ func detachVictims(n *node.Node, victims []*Description) {
 	for _, victim := range victims {
 		victim.locker, _ = victim.File().(Locker)
 		none.detach(n, victim)
+		if victim.usedAfar && len(victim.exported) > 0 {
+			n.TellAtLeisure(victim.farUser, revokedAfar{victim.Cap})
+		}
 	}
 }

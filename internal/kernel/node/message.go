@@ -71,6 +71,14 @@ func (n *Node) Tell(to ID, notice Notice) {
 	n.send(to, header{kind: kindNotice}, notice, notice)
 }
 
+// TellAtLeisure is Tell for a notice that nobody is likely to wait for. It never hurries its receiver.
+func (n *Node) TellAtLeisure(to ID, notice Notice) {
+	urgent := n.Urgent
+	n.Urgent = false
+	n.Tell(to, notice)
+	n.Urgent = urgent
+}
+
 // Post has r served at home, and drops the answer.
 func (n *Node) Post(home ID, r Request) { n.pose(home, Name{}, r, false) }
 

@@ -36,6 +36,15 @@ func (b buffers) needsHold(c *Call, size int) (bool, error) {
 	return false, nil
 }
 
+// takesAtOnce reports whether so many bytes, and more than none, can be stored in this very step. They then need no hold.
+func (b buffers) takesAtOnce(c *Call, size int) bool {
+	if size == 0 || uint64(size) > b[0].size {
+		return false
+	}
+	_, ready := c.Mem.QuickTarget(b[0].addr, uint64(size))
+	return ready
+}
+
 // begin follows the writes of so many bytes, which must be the only ones that the call has pending.
 func (d *delivery) begin(size int, held bool) { *d = delivery{begun: true, held: held, size: size} }
 

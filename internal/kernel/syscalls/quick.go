@@ -2,7 +2,6 @@ package syscalls
 
 import (
 	"encoding/binary"
-	"math"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/caps"
@@ -15,6 +14,7 @@ import (
 // The numbers of the calls that have a quick path.
 const (
 	numberClose        = 57
+	numberRead         = 63
 	numberPread        = 67
 	numberClockGettime = 113
 	numberMunmap       = 215
@@ -32,7 +32,9 @@ func Quick(n *node.Node, t *proc.Thread) (done bool) {
 	args := (*[6]uint64)(t.Registers.X[abi.RegA0:])
 	switch t.Registers.X[abi.RegA7] {
 	case numberPread:
-		return quickPread(t, args)
+		return quickRead(t, args, caps.Position{Explicit: true, Offset: int64(args[3])})
+	case numberRead:
+		return quickRead(t, args, caps.Position{})
 	case numberClockGettime:
 		return quickClockGettime(n, t, args)
 	case numberCapDerive:
@@ -108,14 +110,14 @@ func quickDerive(t *proc.Thread, args *[6]uint64) (uint64, bool) {
 	return uint64(fd), done
 }
 
-// quickPread also gives the thread its result, since a read is no state change.
-func quickPread(t *proc.Thread, args *[6]uint64) bool {
-	size, offset := args[2], int64(args[3])
+// quickRead also gives the thread its result, since a read is no state change.
+func quickRead(t *proc.Thread, args *[6]uint64, at caps.Position) bool {
+	size := args[2]
 	to, ready := t.Mem.QuickTarget(args[1], size)
-	if !ready || size == 0 || offset < 0 || offset > math.MaxInt64-vm.PageSize || t.Process.PeekAttributes() == nil {
+	if !ready || size == 0 || t.Process.PeekAttributes() == nil {
 		return false
 	}
-	data, errno, done := t.Process.Files.QuickReadAt(int(int32(args[0])), offset, int(size))
+	data, errno, done := t.Process.Files.QuickRead(int(int32(args[0])), at, int(size))
 	if !done {
 		return false
 	}

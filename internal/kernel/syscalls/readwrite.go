@@ -257,10 +257,13 @@ func (x *transfer) take(c *Call) error {
 	if err != nil {
 		return err
 	}
+	hold = hold && !x.left.takesAtOnce(c, min(x.room, caps.OnLoan(c.Node, x.cap)))
 	faults := x.doomed || x.room < x.left.size(caps.MaxTransfer)
 	read := caps.Read{At: x.at, Size: x.room, Flags: x.flags, Caller: x.caller, Faults: faults, Hold: hold, Series: x.readSeries(c)}
 	data, err := caps.DoRead(c.Task, &c.Ask, x.cap, reads.New(c.Task, read))
-	if wanted, ok := err.(proc.SignalsWanted); ok {
+	if err == abi.EKEYREVOKED {
+		x.cap.NoteRevoked(c.Node)
+	} else if wanted, ok := err.(proc.SignalsWanted); ok {
 		data.Bytes, err = readSignal(c, x.cap, wanted)
 	}
 	if err != nil {

@@ -191,7 +191,7 @@ func (s *sending) sendChunk(c *Call, flags uint32) (more bool, err error) {
 			}
 		}
 	}
-	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls, Continues: s.done > 0}
+	op := &socket.Send{Bytes: s.data, To: s.to.address, Flags: flags, By: s.by, Rights: s.rights, Controls: s.controls, Continues: s.done > 0, Thread: c.Thread.TID}
 	count, err := caps.DoCap[int](c.Task, &c.Ask, s.cap, op)
 	if err != nil {
 		return false, err

@@ -39,7 +39,7 @@ func (c *Call) jobControl() (caps.Caller, error) {
 	if err != nil {
 		return caps.Caller{}, err
 	}
-	caller := caps.Caller{PID: c.Thread.Process.PID, Group: a.Group, Session: a.Session, Terminal: a.Terminal, Credentials: c.Thread.Credentials}
+	caller := caps.Caller{PID: c.Thread.Process.PID, TID: c.Thread.TID, Group: a.Group, Session: a.Session, Terminal: a.Terminal, Credentials: c.Thread.Credentials}
 	for _, signal := range [...]abi.Signal{abi.SIGTTIN, abi.SIGTTOU} {
 		if c.Thread.Mask.Has(signal) || a.Action(signal).Handler == abi.SIG_IGN {
 			caller.Deaf |= signal.Set()

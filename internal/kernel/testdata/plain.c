@@ -76,6 +76,11 @@ static void use_descriptors(int root, int opens) {
         break;
     case 7: heed(pread(fd, any_place() + PAGE - below(16), below(16), below(FILE_SIZE))); break;
     case 8: heed(pwrite(fd, &state, sizeof state, below(16))); break;
+    case 9:
+        if (below(4) == 0) heed(lseek(fd, below(3) * (FILE_SIZE - 4) / 2, SEEK_SET));
+        heed(read(fd, &got, sizeof got));
+        heed(got);
+        break;
     default:
         heed(pread(fd, &got, sizeof got, below(3) * (FILE_SIZE - 4) / 2 + below(16) - 1));
         heed(got);

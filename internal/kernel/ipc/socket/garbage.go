@@ -102,7 +102,7 @@ func (c *collector) begin(n *node.Node) {
 }
 
 func (c *collector) suspect(name caps.Cap) {
-	if !c.listed[name] {
+	if !c.listed[name] && !name.Rights.Has(caps.MayMap) { // no socket can be mapped
 		c.listed[name], c.suspects = true, append(c.suspects, name)
 	}
 }
@@ -110,6 +110,10 @@ func (c *collector) suspect(name caps.Cap) {
 // look makes the passes. The first goes on for as long as it finds more suspects.
 func (c *collector) look(t *node.Task) error {
 	for pass := range c.passes {
+		if pass == 1 && c.passes[pass].Len() == 0 && len(c.sockets(0)) == 0 {
+			c.suspects = nil
+			break
+		}
 		for round := &c.passes[pass]; round.Len() < len(c.suspects) || round.Wait() != nil || c.followed < round.Len(); {
 			for _, name := range c.suspects[round.Len():] {
 				round.Ask(t, name.Home, name.Request(&inspect{visit: visit{c.name, pass}}))

@@ -32,6 +32,8 @@ type Send struct {
 	Controls []Control
 	// Continues is as in caps.Call.
 	Continues bool
+	// Thread is the caller's id, if that is known.
+	Thread int32
 
 	patience patience
 	sent     int // of a stream
@@ -46,6 +48,9 @@ type Send struct {
 	find, deliver node.Ask
 	survey        node.Round // for the answer to a request of netlink, or to a query of DNS
 }
+
+// AskedBy implements caps.Asker.
+func (op *Send) AskedBy() int32 { return op.Thread }
 
 // Apply implements caps.Operation.
 func (op *Send) Apply(t *node.Task, d *caps.Description) (any, error) {

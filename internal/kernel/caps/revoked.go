@@ -1,0 +1,58 @@
+package caps
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/node"
+)
+
+// A revoked capability stays so, and to close it has no effect. So a kernel that has heard of the revoke refuses its
+// uses, and closes it, with no wait. Nothing rests on that: any other kernel hears it from the home.
+// A revoke tells only a kernel that asks to be told, as one does that has lately read through a revoked capability.
+
+// So many uses ask, after each such read.
+const curiousUses = 4
+
+func init() { codec.Register(revokedAfar{}, refuseRevoked{}, dropRevoked{}) }
+
+// NoteRevoked says that a read through the capability has been refused so.
+func (c Cap) NoteRevoked(n *node.Node) {
+	if c.Derived && c.Home != n.ID {
+		part.Of(n).curiosity = curiousUses
+		revokedAfar{c}.Deliver(n, c.Home)
+	}
+}
+
+// curious counts a use, and reports whether that is to ask.
+func (c Cap) curious(n *node.Node) bool {
+	if !c.Derived || c.Home == n.ID || part.Of(n).curiosity == 0 {
+		return false
+	}
+	part.Of(n).curiosity--
+	return true
+}
+
+type revokedAfar struct{ cap Cap }
+
+func (r revokedAfar) Deliver(n *node.Node, _ node.ID) {
+	if h := part.Of(n).holdings[r.cap]; h != nil {
+		h.revoked = true
+	}
+}
+
+func (c Cap) knownRevoked(n *node.Node) bool {
+	if !c.Derived || c.Home == n.ID {
+		return false
+	}
+	h := part.Of(n).holdings[c]
+	return h != nil && h.revoked
+}
+
+type refuseRevoked struct{}
+
+func (refuseRevoked) Serve(*node.Task) (any, error) { return nil, abi.EKEYREVOKED }
+
+// dropRevoked brings the home a reference that has been closed.
+type dropRevoked struct{ ticket Ticket }
+
+func (d dropRevoked) Deliver(n *node.Node, _ node.ID) { d.ticket.Drop(n) }
