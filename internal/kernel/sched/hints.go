@@ -20,8 +20,10 @@ const (
 	farBehind = 2 * patience
 	// A process is bulky from bulkyBytes on, until it has run for bulkyTicks, which is some minutes. By then it may never end.
 	bulkyBytes, bulkyTicks = 64 << 20, 500e9
-	// A thread is fresh for freshTicks, in which a compiler gets through a probe of a configure script.
-	freshTicks = 100 << 20
+	// One that is only as large as a C compiler is bulky for as long as such a compile may take.
+	compilerBytes, compilerTicks = 8 << 20, 30e9
+	// A thread is fresh for freshTicks, in which a compiler gets through a probe of a configure script. GCC's start takes a quarter of that.
+	freshTicks = 256 << 20
 )
 
 // hints is what the Hints are worked out from.
@@ -110,5 +112,6 @@ func (s *Scheduler) bulkySince() int64 {
 
 func isBulky(t *proc.Thread) bool {
 	space := t.Process.Space
-	return t.Ticks < bulkyTicks && space.Resident() >= bulkyBytes && !space.Contested()
+	size := space.Resident()
+	return (size >= bulkyBytes && t.Ticks < bulkyTicks || size >= compilerBytes && t.Ticks < compilerTicks) && !space.Contested()
 }

@@ -7,15 +7,15 @@ import "rookery/internal/kernel/node"
 // those are the ones that have been heard from, but beside other work every kernel hears from every other.
 
 const (
-	// A kernel is warm for warmTime after a process of warmBytes has run there for freshTicks.
+	// A kernel is warm for warmTime after a process of compilerBytes has run there for warmTicks.
 	warmTime  = 120 * node.Second
-	warmBytes = 8 << 20
+	warmTicks = 100 << 20
 	// After warmHops a search no longer prefers them. They are the likeliest to have been taken since they last spoke.
 	warmHops = mostHops - 2
 )
 
 func (s *Scheduler) noteWarmth(now int64) {
-	if t := s.table.Current; t != nil && t.Ticks-t.Plans.Arrived >= freshTicks && t.Process.Space.Resident() >= warmBytes {
+	if t := s.table.Current; t != nil && t.Ticks-t.Plans.Arrived >= warmTicks && t.Process.Space.Resident() >= compilerBytes {
 		s.node.WarmUntil = now + warmTime
 	}
 }

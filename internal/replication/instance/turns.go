@@ -27,7 +27,8 @@ import (
 //
 // Equal turns would let 256 compilers grow side by side, and each hold its memory eight times as long. So a party's bulky
 // computations (machine.Hints) queue: the oldest, as many as there are cores, have turns like all others, and the rest
-// only those that nobody wants, and one now and then.
+// only those that nobody wants, and one now and then. Of their turns the very oldest have most. A long compile then ends while there is
+// other work beside it, and not alone on an idle host.
 //
 // A fresh computation (machine.Hints) goes before the others of its party. A script that runs one short program after another would
 // otherwise wait a round for each, and the work that follows it would begin only when the host had nothing else left to do.
@@ -241,15 +242,28 @@ func (a *arbiter) nextOf(party uint64) int {
 	return next
 }
 
-// nextInOrder finds the first of a party who waits and need not queue, or else the oldest who must.
+// nextInOrder finds the first of a party who waits and need not queue, or else the oldest who must. If the first is bulky and
+// has not waited long, it changes places with the oldest.
 func (a *arbiter) nextInOrder(party uint64) int {
-	last, oldest := a.lastAdmitted(party), -1
+	last, oldest := a.lastAdmitted(party), a.oldestBulky(party)
 	for i, w := range a.waiting {
 		switch {
 		case w.wants.party != party:
-		case w.wants.bulkySince <= last || a.now.Sub(w.since) >= queuedWait:
+		case w.wants.bulkySince == 0 || a.now.Sub(w.since) >= queuedWait:
 			return i
-		case oldest < 0 || w.wants.bulkySince < a.waiting[oldest].wants.bulkySince:
+		case w.wants.bulkySince <= last:
+			a.waiting[i], a.waiting[oldest] = a.waiting[oldest], w
+			return i
+		}
+	}
+	return oldest
+}
+
+// oldestBulky is among those of a party who wait, or -1.
+func (a *arbiter) oldestBulky(party uint64) int {
+	oldest := -1
+	for i, w := range a.waiting {
+		if w.wants.party == party && w.wants.bulkySince != 0 && (oldest < 0 || w.wants.bulkySince < a.waiting[oldest].wants.bulkySince) {
 			oldest = i
 		}
 	}
