@@ -87,20 +87,31 @@ func (s *Scheduler) Hints() machine.Hints {
 	}
 	h.Behind = h.Paced && s.node.Now() < s.hints.behindUntil
 	if !h.Urgent {
-		h.Party, h.BulkySince = s.table.Queue.Party(s.table.Current), s.bulkySince()
-		h.Fresh = s.table.Current != nil && s.table.Current.Ticks < freshTicks
+		h.Party = s.table.Queue.Party(s.table.Current)
+		if t := s.computing(); t != nil {
+			h.Fresh, h.BulkySince = t.Ticks < freshTicks, s.bulkySince(t)
+		}
 	}
 	return h
 }
 
+// computing returns a thread that wants the core, or nil. None is on it after each window that has woken a sleeper.
+func (s *Scheduler) computing() *proc.Thread {
+	if s.table.Current == nil {
+		for t := range s.table.Queue.Waiting {
+			return t
+		}
+	}
+	return s.table.Current
+}
+
 // bulkySince is zero unless all threads that want the core are bulky: the others must not queue with them.
-func (s *Scheduler) bulkySince() int64 {
+func (s *Scheduler) bulkySince(computing *proc.Thread) int64 {
 	const few = 4
-	current := s.table.Current
-	if current == nil || !isBulky(current) || s.table.Queue.Len() > few {
+	if !isBulky(computing) || s.table.Queue.Len() > few {
 		return 0
 	}
-	since := current.Process.Started()
+	since := computing.Process.Started()
 	for t := range s.table.Queue.Waiting {
 		if !isBulky(t) {
 			return 0
