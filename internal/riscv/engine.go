@@ -96,7 +96,7 @@ type State struct {
 	Window     uintptr // the window's Base, or 0
 	WindowSize uint64  // its Size, or the greatest number
 	// Addr is the host's address for ExitFault, with the low bit set for a store, and the guest's for
-	// ExitMiss. Code that is entered at Resume takes it for the host's.
+	// ExitMiss. Code that is entered at Resume takes it for the host's, and any other for Window.
 	Addr       uintptr
 	Resume     uintptr // for ExitMiss, where to go on
 	HostStack  uintptr

@@ -52,6 +52,7 @@ func (s *space) unstall() (code uintptr, pending int64) {
 		if !s.fillWindow(st.addr, st.access) {
 			return 0, 0
 		}
+		s.state.Addr = s.state.Window
 	} else if page := s.page(st.addr, st.access); page != nil {
 		s.state.Addr = uintptr(addend(st.addr, page) + st.addr)
 	} else {

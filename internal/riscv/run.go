@@ -155,7 +155,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 				continue
 			}
 			s.state.returned()
-			s.state.Swaps = 0
+			s.state.Swaps, s.state.Addr = 0, s.state.Window
 		}
 		left = c.enter(s, code, left)
 		switch s.state.Exit {

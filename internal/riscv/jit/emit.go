@@ -249,6 +249,9 @@ func (e *emitter) emitNode(n *node, index int) {
 	default:
 		e.csr(n)
 	}
+	if usesScratch(n.Op) {
+		e.restoreWindow()
+	}
 	e.pass(n)
 	if n.Rd == riscv.SP && n.Op.WritesX() && (n.Op != riscv.ADDI || n.Rs1 != riscv.SP) {
 		e.op(cmp.from()|wide, e.read(riscv.SP, rcx), limit) // see guardSize

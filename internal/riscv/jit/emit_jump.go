@@ -203,6 +203,9 @@ func (e *emitter) guestReturn() {
 		stops := e.skip(notGreater)
 		e.op(cmp.from()|wide, e.guest[riscv.RA].base, at(rsp, 8))
 		unexpected := e.skip(notEqual)
+		if !e.direct {
+			e.loadWindow()
+		}
 		e.retAndDrop()
 		e.land(stops)
 		e.land(unexpected)
@@ -220,8 +223,10 @@ func (e *emitter) indirectCall(n *node) {
 	aside := uint32(len(e.other.code))
 	e.jumpTo(notGreater, toSlow, aside)
 	if targets := e.targets[n.at]; len(targets) > 0 {
-		e.compareTarget(e.targetOffset(), targets[0])
+		e.targetOffset()
+		e.compareTarget(targets[0])
 		e.jumpTo(notEqual, toSlow, aside)
+		e.restoreWindow()
 		e.jumpTo(call, toLabel, targets[0])
 	} else {
 		miss, found := e.lookUp(e.convention)

@@ -40,45 +40,6 @@ func (e *emitter) access(n *node, index int) {
 	}
 }
 
-// An access says that the host's instructions from an offset on, if they fault, do so for a place.
-type access struct {
-	at    uint32
-	place place
-}
-
-// accessWindow does a load or a store in direct code. If the host refuses, nothing has changed.
-func (e *emitter) accessWindow(n *node) {
-	// The code goes on from here after a fault, with nothing in rax or rcx.
-	e.accesses = append(e.accesses, access{uint32(e.here()), placeOf(n.at, e.known.pending)})
-	var memory operand
-	switch n.from {
-	case fromConstant:
-		memory = absolute(int32(n.value))
-	case fromUnit:
-		e.move(rax, e.base())
-		memory = at(rax, int32(n.value))
-	default:
-		if memory = at(e.read(n.Rs1, rax), n.Imm); n.unbounded {
-			e.faultUnlessInWindow(memory.base)
-		}
-	}
-	memory.inWindow = true
-	e.transfer(n, memory)
-}
-
-// boundsTrap is how the handler knows faultUnlessInWindow: its last three bytes, the first lowest.
-const boundsTrap = 0xfd_73_f4
-
-// faultUnlessInWindow is the commonest thing that direct code adds, so it is squeezed into six bytes and
-// has no stub: it jumps back to the last byte of its own comparison, which is also the privileged HLT.
-func (a *assembler) faultUnlessInWindow(r reg) {
-	a.op(cmp.from()|wide, r, limit)
-	if a.code[len(a.code)-1] != boundsTrap&0xff {
-		panic("jit: the limit is not where faultUnlessInWindow needs it")
-	}
-	a.code = append(a.code, boundsTrap>>8&0xff, boundsTrap>>16)
-}
-
 // addressOf puts the guest address of a load or store in rax.
 func (e *emitter) addressOf(n *node) {
 	switch n.from {
@@ -162,8 +123,7 @@ func (e *emitter) transfer(n *node, memory operand) {
 	case n.Op == riscv.FSW || n.Op == riscv.FSD:
 		e.vex(op, e.inVector(mirror(n.Rs2), xmm0), 0, memory)
 	case n.Rs2 == 0:
-		e.constant(rcx, 0)
-		e.op(op, rcx, memory)
+		e.storeZero(memory, n.Op.Size())
 	default:
 		e.op(op, e.read(n.Rs2, rcx), memory)
 	}

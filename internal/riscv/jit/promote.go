@@ -55,28 +55,26 @@ func (u *unit) findTargets(samples map[sample]int64) {
 // jumpToLikely goes to the guest address in rax, with nothing pending, if that is a likely target of n.
 func (e *emitter) jumpToLikely(n *node) {
 	if targets := e.targets[n.at]; e.hot && len(targets) > 0 {
-		offset := e.targetOffset()
+		e.targetOffset()
+		e.restoreWindow()
 		for _, to := range targets {
-			e.compareTarget(offset, to)
+			e.compareTarget(to)
 			e.goTo(equal, int64(to))
 		}
+		e.address(rax, e.source, 0)
+		e.op(add.from()|wide, rax, direct(rcx))
 	}
 }
 
-// targetOffset returns a register that compareTarget can use for the guest address in rax, which stays.
-func (e *emitter) targetOffset() reg {
-	if e.slot == riscv.NoSlot && fits32(int64(e.start)+maxText) && fits32(int64(e.start)) {
-		return rax
+// targetOffset puts in rcx the offset in the unit of the guest address in rax, which stays.
+func (e *emitter) targetOffset() {
+	if e.slot == riscv.NoSlot && fits32(-int64(e.start)) {
+		e.sum(rcx, direct(rax), -int32(e.start))
+		return
 	}
 	e.address(rcx, e.source, 0)
 	e.op(unary|wide, neg, direct(rcx))
 	e.op(add.from()|wide, rcx, direct(rax))
-	return rcx
 }
 
-func (e *emitter) compareTarget(r reg, offset uint32) {
-	if r == rax {
-		offset += uint32(e.start)
-	}
-	e.immediate(cmp, wide, direct(r), int32(offset))
-}
+func (e *emitter) compareTarget(offset uint32) { e.immediate(cmp, wide, direct(rcx), int32(offset)) }

@@ -101,6 +101,7 @@ func (a *assembler) writeRoutines(src *source, convention int) (r routines) {
 	a.immediate(and, wide, direct(rax), -2)
 	a.op(cmp.from()|wide, rax, at(rsp, 8))
 	a.jumpBack(notEqual, r.jump)
+	a.loadWindow()
 	a.retAndDrop()
 
 	for write := range r.translate {
@@ -153,7 +154,9 @@ func (a *assembler) lookUp(convention int) (miss int, found operand) {
 	a.op(load, rcx, direct(rax))
 	a.immediate(and, 0, direct(rcx), 2*(riscv.JumpCacheSize-1))
 	a.op(cmp.from()|wide, rax, jump)
-	return a.jump(notEqual), jump.plus(8)
+	miss = a.jump(notEqual)
+	a.loadWindow()
+	return miss, jump.plus(8)
 }
 
 // translateRoutine keeps the place on the stack, since the spare words may be in use.

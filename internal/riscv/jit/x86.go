@@ -32,13 +32,11 @@ type operand struct {
 	scale       uint8
 	memory      bool
 	inWindow    bool // the address is from the window's base, which is GS's
-	noBase      bool
 	disp        int32
 }
 
 func direct(r reg) operand            { return operand{base: r} }
 func at(base reg, disp int32) operand { return indexed(base, rsp, 0, disp) }
-func absolute(addr int32) operand     { return operand{index: rsp, memory: true, noBase: true, disp: addr} }
 
 func indexed(base, index reg, scale uint8, disp int32) operand {
 	return operand{base: base, index: index, scale: scale, memory: true, disp: disp}
@@ -92,6 +90,7 @@ const (
 	sarx            = 0xf7 | x0F38 | pF3
 	shrx            = 0xf7 | x0F38 | pF2
 	andn            = 0xf2 | x0F38
+	movImm8  opcode = 0xc6
 	movImm   opcode = 0xc7
 	unary    opcode = 0xf7 // with one of the digits below
 	testImm8        = 0xf6 | byteRM
@@ -211,8 +210,6 @@ func appendOperands(code []byte, op byte, r reg, rm operand) []byte {
 	switch {
 	case !rm.memory:
 		return append(code, op, 0xc0|mode|base)
-	case rm.noBase:
-		return binary.LittleEndian.AppendUint32(append(code, op, mode|4, 0x25), uint32(rm.disp))
 	case rm.disp == 0 && base != byte(rbp):
 	case fits8(rm.disp):
 		mode |= 0x40
@@ -280,6 +277,12 @@ func (a *assembler) constant(r reg, v int64) {
 		a.code = append(a.code, 0x48|byte(r>>3), 0xb8|byte(r&7))
 		a.code = binary.LittleEndian.AppendUint64(a.code, uint64(v))
 	}
+}
+
+// storeZero needs no register.
+func (a *assembler) storeZero(memory operand, size int) {
+	a.op([...]opcode{1: movImm8, 2: movImm | p66, 4: movImm, 8: movImm | wide}[size], 0, memory)
+	a.code = append(a.code, make([]byte, min(size, 4))...)
 }
 
 // short writes an instruction that has its register in the opcode.
