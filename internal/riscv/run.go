@@ -139,7 +139,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 		s.openWindowIfDue()
 		s.keepWindowIfFit()
 		var code uintptr
-		if s.stall.resume != 0 {
+		if s.stall.resume != 0 && s.sinceEntry < MaxSlice {
 			var pending int64
 			if code, pending = s.unstall(); code == 0 {
 				left, trap, stopped = c.interpretStall(s, left)
@@ -148,6 +148,7 @@ func (c *Core) dispatch(s *space, left int64) (_ int64, trap Trap) {
 			left += pending
 		} else {
 			var miss miss
+			s.stall.resume, s.sinceEntry = 0, 0
 			if code, miss = s.entry(r.PC); code == 0 {
 				before := left
 				left, trap, stopped = c.interpretCounting(s, r, left, left-miss.stretch())
@@ -234,6 +235,7 @@ func (c *Core) enter(s *space, code uintptr, left int64) int64 {
 		c.engine.Enter(state, code)
 	}
 	c.unsampled += slice - state.Left
+	s.sinceEntry += slice - state.Left
 	s.account(slice - state.Left)
 	return left - slice + state.Left
 }

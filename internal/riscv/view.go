@@ -95,6 +95,8 @@ type space struct {
 	stall   stall
 	elision *elision // during Elide
 	counts  bool     // its generated code counts blocks
+	// sinceEntry is the instructions that generated code has run with only stalls in between. Bounding that bounds how far a tested base can drift.
+	sinceEntry int64
 	// ignoredBits are those of the thread that is running.
 	ignoredBits uint8
 	codeMap

@@ -19,10 +19,26 @@ func (r reach) within(bits reach) bool { return r != anyReach && r <= bits }
 
 // bound decides whether n must test its base. Once is enough for each root.
 func (p *planner) bound(n *node) {
-	root := p.address(n).root
-	if r := p.reaches[n.Rs1]; n.from == fromRegister && r != nearReach && !r.within(maxIndex) && !p.tested(n.Rs1) {
-		n.unbounded, p.bounded[int(root)%len(p.bounded)] = true, root
+	root, r := p.address(n).root, p.reaches[n.Rs1]
+	if n.from != fromRegister || p.tested(n.Rs1) {
+		return
 	}
+	n.unbounded = r != nearReach && !r.within(maxIndex)
+	if x, isFirst := root.register(); isFirst {
+		p.wanted |= 1 << x
+	}
+	p.noteTested(root) // with a test or without: the code goes on only if the access was in the window
+}
+
+func (p *planner) noteTested(r root) { p.bounded[int(r)%len(p.bounded)] = r }
+
+func (p *planner) testedRegisters() (tested registerSet) {
+	for x := range uint8(len(p.values)) {
+		if p.tested(x) {
+			tested |= 1 << x
+		}
+	}
+	return tested
 }
 
 // tested reports whether x is at a modest distance from the window. SP and the unit always are.

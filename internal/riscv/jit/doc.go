@@ -15,7 +15,7 @@
 //   - promote.go lets indirect jumps in traces go straight to their likely targets.
 //   - region.go decodes from one label to the next, and fuses pairs of instructions.
 //   - group.go finds the loads and stores of a region that can share one look at the TLB.
-//   - bounds.go finds those that need no test against the window.
+//   - bounds.go finds those that need no test against the window, and bounds_flow.go does that across labels.
 //   - emit*.go write the host's instructions, with the rare paths out of line; x86.go encodes them.
 //   - count.go has the code of a profiled thread count its blocks.
 //   - shorten.go gives the near jumps of traces their short form.

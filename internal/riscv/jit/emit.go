@@ -65,6 +65,7 @@ type knowledge struct {
 	nearest    bool // FCSR rounds to nearest
 	floats     floatKnowledge
 	vector     vectorKnowledge
+	tested     registerSet // for a jump from here
 }
 
 func (e *emitter) swap() {
@@ -109,7 +110,7 @@ func (e *emitter) emitUntraced(in span) {
 		following := e.nextUntraced(label+2, in.end)
 		e.define(label, fallsIn)
 		e.nodes = e.decodeRun(e.nodes[:0], label, e.beforeLabel)
-		fallsIn = e.emitRegion(e.nodes, 0)
+		fallsIn = e.emitRegion(e.nodes, knowledge{})
 		e.count(0)
 		if next := e.nodes[len(e.nodes)-1].next; fallsIn && (next != following || following == in.end) {
 			e.goTo(always, int64(next))
@@ -139,9 +140,9 @@ func (e *emitter) emitExits() (stubs int) {
 }
 
 // emitRegion returns whether control reaches its end.
-func (e *emitter) emitRegion(nodes []node, pending int32) bool {
-	e.planner.plan(nodes, e.guest, e.direct)
-	e.known, e.serving = knowledge{pending: pending}, nil
+func (e *emitter) emitRegion(nodes []node, known knowledge) bool {
+	e.planner.plan(nodes, e.guest, e.direct, known.tested)
+	e.known, e.serving = known, nil
 	for i := 0; i < len(nodes); {
 		if nodes[i].group != nil {
 			i = e.emitTwice(nodes, i)
@@ -152,9 +153,10 @@ func (e *emitter) emitRegion(nodes []node, pending int32) bool {
 	}
 	e.testResults()
 	if last := &nodes[len(nodes)-1]; last.ends() && !last.followed {
-		e.known.pending = 0
+		e.known = knowledge{}
 		return last.isCall()
 	}
+	e.known.tested = e.planner.testedRegisters()
 	return true
 }
 
@@ -207,6 +209,7 @@ func (e *emitter) emitNode(n *node, index int) {
 	if e.known.floats.untested != 0 && !n.keepsUntested() {
 		e.testResults()
 	}
+	e.known.tested = n.tested
 	if n.needs&^riscv.V != 0 { // for V itself, State.Shapes are tested
 		e.require(n, n.needs)
 	}
@@ -283,10 +286,12 @@ func (e *emitter) write(x uint8, from reg) {
 }
 
 // read returns a host register that holds x: its own, or else scratch.
-func (e *emitter) read(x uint8, scratch reg) reg {
-	if !e.guest[x].memory {
-		return e.guest[x].base
+func (e *emitter) read(x uint8, scratch reg) reg { return e.readFrom(e.guest[x], scratch) }
+
+func (e *emitter) readFrom(place operand, scratch reg) reg {
+	if !place.memory {
+		return place.base
 	}
-	e.move(scratch, e.guest[x])
+	e.move(scratch, place)
 	return scratch
 }

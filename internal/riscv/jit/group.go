@@ -30,6 +30,11 @@ const (
 	unitRoot      // the unit's address
 )
 
+// register returns the one that held r at the start of the region, if any did.
+func (r root) register() (x uint8, ok bool) {
+	return uint8(r - unitRoot), unitRoot < r && r < unitRoot+32
+}
+
 // A symbol is what is known of a register: that it is a root plus an offset.
 type symbol struct {
 	root   root
@@ -50,9 +55,10 @@ type planner struct {
 	values   [32]symbol
 	roots    root
 	branches int
-	current  *group    // the one that rax serves
-	reaches  [32]reach // in direct code
-	bounded  [64]root  // in direct code, some of those that are known to be near the window
+	current  *group      // the one that rax serves
+	reaches  [32]reach   // in direct code
+	bounded  [64]root    // in direct code, some of those that are known to be near the window
+	wanted   registerSet // in direct code, those whose first values have had to be tested
 }
 
 // unknownValues is how a region begins.
@@ -63,13 +69,17 @@ var unknownValues = func() (values [32]symbol) {
 	return values
 }()
 
-func (p *planner) plan(nodes []node, guest *places, direct bool) {
+func (p *planner) plan(nodes []node, guest *places, direct bool, tested registerSet) {
 	if cap(p.groups) < len(nodes) {
 		p.groups = make([]group, 2*len(nodes))
 	}
 	p.groups, p.open, p.branches, p.current = p.groups[:0], p.open[:0], 0, nil
 	p.values, p.roots = unknownValues, unitRoot+root(len(p.values))
 	p.bounded, p.reaches = [len(p.bounded)]root{}, [len(p.reaches)]reach{0: 1}
+	p.wanted = 0
+	for x := range tested.all {
+		p.noteTested(p.values[x].root)
+	}
 	for i := range nodes {
 		n := &nodes[i]
 		switch access := n.Op.IsLoad() || n.Op.IsStore(); {
@@ -84,6 +94,9 @@ func (p *planner) plan(nodes []node, guest *places, direct bool) {
 		}
 		if n.Rd != 0 && n.Op.WritesX() {
 			p.reaches[n.Rd], p.values[n.Rd] = p.reach(n), p.result(n)
+		}
+		if direct && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
+			n.tested = p.testedRegisters()
 		}
 	}
 }

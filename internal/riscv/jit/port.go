@@ -6,6 +6,7 @@ package jit
 type port struct {
 	zone    *zone
 	pending int32
+	tested  registerSet // see bounds_flow.go
 	fixed   bool
 	head    bool // of its trace
 }
@@ -26,15 +27,18 @@ func (e *emitter) openPorts(heads []*block) {
 		for b := head; b != nil; afterCall, b = b.last.isCall(), b.next {
 			if b.defines {
 				counted := afterCall || e.functions.has(int64(b.start)) || b.stopsBefore*4 > b.runs
-				e.ports[b.start] = &port{zone: b.zone, fixed: counted, head: b == head}
+				e.ports[b.start] = &port{zone: b.zone, tested: b.flow.tested(), fixed: counted, head: b == head}
 			}
 		}
 	}
 }
 
-// portAt returns nil unless an offset has a port in the present zone.
+// suits reports whether the code may go to the inner address from here, once it has counted.
+func (e *emitter) suits(p *port) bool { return p.zone == e.zone && p.tested&^e.known.tested == 0 }
+
+// portAt returns nil unless an offset has a port that suits.
 func (e *emitter) portAt(offset int64) *port {
-	if p := e.ports[uint32(offset)]; p != nil && e.labels.has(offset) && p.zone == e.zone {
+	if p := e.ports[uint32(offset)]; p != nil && e.labels.has(offset) && e.suits(p) {
 		return p
 	}
 	return nil
@@ -49,17 +53,17 @@ func (e *emitter) countFor(offset int64) {
 	}
 }
 
-// definePort begins the code for a block of a trace, and returns how much is pending there.
-func (e *emitter) definePort(b *block, fallsIn bool) (pending int32) {
+// definePort begins the code for a block of a trace, and returns what is known there.
+func (e *emitter) definePort(b *block, fallsIn bool) knowledge {
 	p := e.ports[b.start]
-	inside := fallsIn && p.zone == e.zone
+	inside := fallsIn && e.suits(p)
 	if inside {
 		e.countFor(int64(b.start))
 	}
-	if p.fixed = true; inside && (p.zone != nil || p.pending != 0) {
+	if p.fixed = true; inside && (p.zone != nil || p.pending != 0) || (inside || !fallsIn) && p.tested != 0 {
 		e.swap()
 		e.entrances = append(e.entrances, definition{b.start, uint32(e.here()), toLabel})
-		e.enterPort(p)
+		e.enterPort(b.start, p)
 		e.jumpTo(always, toInner, b.start)
 		e.swap()
 	} else {
@@ -67,14 +71,15 @@ func (e *emitter) definePort(b *block, fallsIn bool) (pending int32) {
 			e.cross(e.zone, false)
 		}
 		e.define(b.start, false)
-		e.enterPort(p)
+		e.enterPort(b.start, p)
 	}
 	e.setZone(p.zone)
 	e.defined = append(e.defined, definition{b.start, uint32(e.here()), toInner})
-	return p.pending
+	return knowledge{pending: p.pending, tested: p.tested}
 }
 
-func (e *emitter) enterPort(p *port) {
+func (e *emitter) enterPort(label uint32, p *port) {
+	e.testBases(label, p)
 	if p.zone != nil {
 		e.cross(p.zone, true)
 	}

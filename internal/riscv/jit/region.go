@@ -12,10 +12,11 @@ type node struct {
 	at, next uint32 // offsets in the unit
 	value    int64
 	needs    riscv.Extensions
-	ticks    uint8 // how many instructions it stands for
-	stops    bool  // a stopping place follows, if it jumps
-	followed bool  // the region goes on at its target, so a branch leaves it by not being taken
-	seldom   bool  // a branch seldom leaves the region
+	ticks    uint8       // how many instructions it stands for
+	stops    bool        // a stopping place follows, if it jumps
+	followed bool        // the region goes on at its target, so a branch leaves it by not being taken
+	seldom   bool        // a branch seldom leaves the region
+	tested   registerSet // after a branch or a jump, in direct code
 
 	// The rest is for loads and stores: see group.go.
 	from      addressing

@@ -29,6 +29,7 @@ type block struct {
 	previous bool   // whether there is one
 	otherEnd *block // of its trace, if it is at an end
 	zone     *zone
+	flow     flow
 	depth    int  // for findZones
 	defines  bool // the code for its label is here, and not in the untraced code
 }
@@ -70,6 +71,9 @@ func (u *unit) traces(samples map[sample]int64) []*block {
 	}
 	for _, b := range blocks {
 		t.addLabels(b)
+	}
+	if u.direct {
+		t.flowBounds(blocks)
 	}
 	return order(blocks)
 }
@@ -202,7 +206,7 @@ func (e *emitter) emitTraces(heads []*block) {
 
 func (e *emitter) emitTrace(b *block) {
 	for fallsIn := false; b != nil; fallsIn = true {
-		pending := e.definePort(b, fallsIn)
+		known := e.definePort(b, fallsIn)
 		e.nodes = e.nodes[:0]
 		for {
 			e.nodes = e.decodeRun(e.nodes, b.start, func(n *node) bool { return n.next >= b.last.next })
@@ -217,7 +221,7 @@ func (e *emitter) emitTrace(b *block) {
 				break
 			}
 		}
-		if next := int64(e.nodes[len(e.nodes)-1].next); e.emitRegion(e.nodes, pending) && b == nil {
+		if next := int64(e.nodes[len(e.nodes)-1].next); e.emitRegion(e.nodes, known) && b == nil {
 			e.countFor(next)
 			e.goTo(always, next)
 		}

@@ -24,11 +24,11 @@ import (
 //
 // Direct code tests a base against the window's size, and then adds offsets of at most 2^32 freely, and one index (bounds.go). It
 // never tests SP, which is in the window at every entry and is tested after any change but the addition
-// of an immediate. An entry runs at most MaxSlice instructions and then each of one unit's once, and
-// none adds more than 2^9 for each of its bytes.
+// of an immediate. The same goes for a base that ports count on (bounds_flow.go). With its stalls, an entry runs
+// at most twice MaxSlice instructions and then each of one unit's once, and none adds more than 2^9 for each of its bytes.
 const guardSize = 1 << 37
 
-const _ = uint(guardSize - (maxText<<9 + riscv.MaxSlice<<11 + 1<<maxIndex + 1<<33))
+const _ = uint(guardSize - (maxText<<9 + 2*riscv.MaxSlice<<11 + 1<<maxIndex + 1<<33))
 
 // A window is address space that this process keeps for ever, so nothing else is ever mapped in it.
 //
