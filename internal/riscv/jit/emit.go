@@ -216,6 +216,7 @@ func (e *emitter) emitNode(n *node, index int) {
 	if e.counts && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
 		e.endBlock(n)
 	}
+	usedScratch := usesScratch(n.Op)
 	switch op := n.Op; {
 	case op.IsLoad() || op.IsStore():
 		e.access(n, index)
@@ -248,11 +249,11 @@ func (e *emitter) emitNode(n *node, index int) {
 	case op > riscv.CZERONEZ:
 		e.recent(n)
 	case op.Needs() != 0:
-		e.optional(n)
+		usedScratch = e.optional(n)
 	default:
 		e.csr(n)
 	}
-	if usesScratch(n.Op) {
+	if usedScratch {
 		e.restoreWindow()
 	}
 	e.pass(n)

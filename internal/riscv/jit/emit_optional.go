@@ -18,48 +18,53 @@ func (e *emitter) require(n *node, needs riscv.Extensions) {
 }
 
 // optional does an instruction of Zba, Zbb, Zbs or Zicond.
-func (e *emitter) optional(n *node) {
+func (e *emitter) optional(n *node) (usedScratch bool) {
+	r := e.guest[n.Rd].base
+	if e.guest[n.Rd].memory || n.Rd == n.Rs2 {
+		r = rax
+	}
 	switch a := e.guest[n.Rs1]; n.Op {
 	case riscv.CLZ, riscv.CTZ, riscv.CPOP:
-		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZ]|wide, rax, a)
+		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZ]|wide, r, a)
 	case riscv.CLZW, riscv.CTZW, riscv.CPOPW:
-		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZW], rax, a)
+		e.op([...]opcode{lzcnt, tzcnt, popcnt}[n.Op-riscv.CLZW], r, a)
 	case riscv.SEXTB, riscv.SEXTH, riscv.ZEXTH:
-		e.op([...]opcode{movsx8, movsx16, movzx16}[n.Op-riscv.SEXTB], rax, a)
+		e.op([...]opcode{movsx8, movsx16, movzx16}[n.Op-riscv.SEXTB], r, a)
 	case riscv.ADDUW, riscv.SH1ADDUW, riscv.SH2ADDUW, riscv.SH3ADDUW, riscv.SLLIUW:
-		e.op(load, rax, a)
-		e.finishOptional(n)
+		e.op(load, r, a)
+		e.finishOptional(n, r)
 	default:
-		e.move(rax, a)
-		e.finishOptional(n)
+		e.move(r, a)
+		e.finishOptional(n, r)
 	}
-	e.write(n.Rd, rax)
+	e.write(n.Rd, r)
+	return r == rax
 }
 
-// finishOptional turns the first operand, in rax, into the result.
-func (e *emitter) finishOptional(n *node) {
-	result, b := direct(rax), e.guest[n.Rs2]
+// finishOptional turns the first operand, in r, into the result.
+func (e *emitter) finishOptional(n *node, r reg) {
+	result, b := direct(r), e.guest[n.Rs2]
 	switch op := n.Op; op {
 	case riscv.ADDUW:
-		e.op(add.from()|wide, rax, b)
+		e.op(add.from()|wide, r, b)
 	case riscv.SH1ADD, riscv.SH2ADD, riscv.SH3ADD, riscv.SH1ADDUW, riscv.SH2ADDUW, riscv.SH3ADDUW:
-		e.op(lea|wide, rax, indexed(e.read(n.Rs2, rcx), rax, uint8(op-riscv.SH1ADD)%3+1, 0))
+		e.op(lea|wide, r, indexed(e.read(n.Rs2, rcx), r, uint8(op-riscv.SH1ADD)%3+1, 0))
 	case riscv.SLLIUW:
 		e.shift(shl, wide, result, n.Imm)
 	case riscv.ANDN, riscv.ORN, riscv.XNOR:
 		e.move(rcx, b)
 		e.op(unary|wide, not, direct(rcx))
-		e.op([...]alu{and, or, xor}[op-riscv.ANDN].from()|wide, rax, direct(rcx))
+		e.op([...]alu{and, or, xor}[op-riscv.ANDN].from()|wide, r, direct(rcx))
 	case riscv.MAX, riscv.MAXU, riscv.MIN, riscv.MINU:
-		e.op(cmp.from()|wide, rax, b)
-		e.op(cmov+opcode([...]condition{less, below, greater, above}[op-riscv.MAX])|wide, rax, b)
+		e.op(cmp.from()|wide, r, b)
+		e.op(cmov+opcode([...]condition{less, below, greater, above}[op-riscv.MAX])|wide, r, b)
 	case riscv.ROL, riscv.ROR, riscv.RORI:
 		e.secondOperand(n, op == riscv.RORI)
 		e.op(shiftCL|wide, [...]reg{rol, ror, ror}[op-riscv.ROL], result)
 	case riscv.ROLW, riscv.RORW, riscv.RORIW:
 		e.secondOperand(n, op == riscv.RORIW)
 		e.op(shiftCL, [...]reg{rol, ror, ror}[op-riscv.ROLW], result)
-		e.op(movsxd, rax, result)
+		e.op(movsxd, r, result)
 	case riscv.ORCB:
 		const equalBytes = 0x74 | x0F | p66
 		e.vex(toVector|wide, xmm0, 0, result)
@@ -68,10 +73,10 @@ func (e *emitter) finishOptional(n *node) {
 		e.vex(fromVector|wide, xmm0, 0, result)
 		e.op(unary|wide, not, result)
 	case riscv.REV8:
-		e.code = append(e.code, 0x48, 0x0f, 0xc8) // bswap rax
+		e.code = append(e.code, 0x48|byte(r>>3), 0x0f, 0xc8|byte(r&7)) // bswap
 	case riscv.BEXT, riscv.BEXTI:
 		e.secondOperand(n, op == riscv.BEXTI)
-		e.vex(shrx|wide, rax, rcx, result)
+		e.vex(shrx|wide, r, rcx, result)
 		e.immediate(and, 0, result, 1)
 	case riscv.BCLR, riscv.BINV, riscv.BSET, riscv.BCLRI, riscv.BINVI, riscv.BSETI:
 		e.secondOperand(n, op >= riscv.BCLRI)
@@ -79,7 +84,7 @@ func (e *emitter) finishOptional(n *node) {
 	case riscv.CZEROEQZ, riscv.CZERONEZ:
 		e.constant(rcx, 0)
 		e.op(cmp.from()|wide, rcx, b)
-		e.op(cmov+opcode([...]condition{equal, notEqual}[op-riscv.CZEROEQZ])|wide, rax, direct(rcx))
+		e.op(cmov+opcode([...]condition{equal, notEqual}[op-riscv.CZEROEQZ])|wide, r, direct(rcx))
 	}
 }
 
