@@ -121,6 +121,9 @@ func (t *tracer) addReturns() {
 	}
 }
 
+// An edge joins no blocks of which one runs unlikeHeat times as often as it is taken. The colder would take room among the hot code.
+const unlikeHeat = 8
+
 // chain joins blocks along the heaviest edges first, as Pettis and Hansen do.
 func (t *tracer) chain(blocks []*block) {
 	type edge struct {
@@ -148,6 +151,9 @@ func (t *tracer) chain(blocks []*block) {
 	}
 	slices.SortStableFunc(edges, func(a, b edge) int { return int(b.weight - a.weight) })
 	for _, e := range edges {
+		if !e.from.last.isCall() && e.weight*unlikeHeat < max(e.from.runs, e.to.runs) {
+			continue
+		}
 		if e.from.next == nil && !e.to.previous && e.from.otherEnd != e.to {
 			first, last := e.from.otherEnd, e.to.otherEnd
 			e.from.next, e.to.previous, e.to.entered = e.to, true, e.weight
