@@ -160,3 +160,24 @@ func TestTurnsAreFewerWhileKernelsAreBehind(t *testing.T) {
 		}
 	}
 }
+
+// While fresh computations take half of the cores, the oldest bulky ones keep the others.
+func TestTheOldestComputationsKeepTheirCores(t *testing.T) {
+	const cores = 4
+	a, turns := &arbiter{cores: cores}, map[int64]int{}
+	for _, since := range []int64{60, 50, 40, 30, 20, 10} {
+		a.waiting = append(a.waiting, &claimant{wants: claim{party: 1, bulkySince: since, fresh: since >= 50}})
+	}
+	const rounds = int(overtakenWait/turnLength) - 1
+	for range rounds {
+		for a.running = nil; len(a.running) < cores; {
+			next := a.takeNext()
+			next.since, a.running = a.now, append(a.running, next)
+			turns[next.wants.bulkySince]++
+		}
+		a.now, a.waiting = a.now.Add(turnLength), append(a.waiting, a.running...)
+	}
+	if want := map[int64]int{60: rounds, 50: rounds, 20: rounds, 10: rounds}; !maps.Equal(turns, want) {
+		t.Errorf("the turns went %v, and not %v", turns, want)
+	}
+}
