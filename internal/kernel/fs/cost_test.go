@@ -143,3 +143,16 @@ func BenchmarkCreateRenameRemove(b *testing.B) {
 		t.Node.Drain()
 	}
 }
+
+// Each compiler looks at /tmp first, which would take back the loan of any other's name.
+func TestCostOfACompilersTemporaryFile(t *testing.T) {
+	c := newChip(t, 16, nil, nil)
+	c.must(2, c.path("/tmp/cc1.s").writing(abi.O_EXCL, ""))
+	c.stat(3, "/tmp")
+	c.costs(0, "writing", 2, c.path("/tmp/cc1.s").writing(abi.O_TRUNC, "x"))
+	c.costs(0, "looking", 2, step(c.path("/tmp/cc1.s").Stat))
+	c.must(3, c.path("/tmp/cc1.s").removing(false))
+	if _, err := c.try(2, step(c.path("/tmp/cc1.s").Stat)); err != abi.ENOENT {
+		t.Errorf("its maker looks at a file that another has removed: %v", err)
+	}
+}

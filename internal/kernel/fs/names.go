@@ -26,6 +26,8 @@ type addName struct {
 	New    bool
 	Thread int32
 	Group  inheritedGroup
+	// Temporary says that it was made as mkstemp does, in a top.
+	Temporary bool
 	// Returned is the sender's last loan from this shard, until the first step ends it.
 	Returned *borrowed
 	// In a live folder, a New file has Mode and Mtime and its home would Enrol, and a link is From a name that the sender holds.
@@ -53,7 +55,11 @@ func (r *addName) Serve(t *node.Task) (any, error) {
 		r.enrolled = true
 	}
 	answer, err := r.step(t)
-	if err == nil && answer.Group == nil {
+	switch {
+	case err != nil || answer.Group != nil || answer.Loan != nil:
+	case r.Temporary && !answer.Old.exists():
+		answer.Grant = r.grantTemporary(t)
+	default:
 		answer.Grant = r.grantOpened(t)
 	}
 	if r.claim.release(t, err) == errBusy && r.host != nil && r.From == nil {
@@ -62,6 +68,16 @@ func (r *addName) Serve(t *node.Task) (any, error) {
 	}
 	answer.Enrolled = r.Enrol
 	return answer, err
+}
+
+// grantTemporary is for a name that is not lent, as where every stat of the directory would take it back. A compiler's
+// parts look it up four times before it is removed.
+func (r *addName) grantTemporary(t *node.Task) *grantNames {
+	if t.From == t.Node.ID {
+		return nil
+	}
+	r.claim.shard.grantSingly(t, r.claim.slot)
+	return &grantNames{Dir: r.At.Dir.Inode, Entry: r.Entry, Name: r.claim.slot.name}
 }
 
 // added has what was there already, or the Group with which to ask again, or else perhaps a loan of the new name.

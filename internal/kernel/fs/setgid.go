@@ -95,9 +95,13 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 		}
 		return b.add(t.Node, p.name, e), nil
 	}
+	wantsGrant := p.dir.isTop() && file.OpenFlags&abi.O_EXCL != 0
 	for ; ; p.ask = (node.Ask{}) {
+		if wantsGrant && !p.ask.Begun() {
+			s.asking++
+		}
 		answer, err := changePlace[added](t, &p.ask, p.dir, p.name, func(at place) node.Request {
-			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group}
+			add := &addName{At: at, Entry: e, New: true, Thread: p.caller.TID, Group: p.group, Temporary: wantsGrant}
 			if v := at.Dir.Volume; v.Kind == Live {
 				in := s.inodes.Look(e.Inode)
 				add.OpenFlags, add.Mode, add.Mtime, add.Enrol = file.OpenFlags, in.Mode, in.Mtime, new(newEnrol(t.Node, v.folder()))
@@ -107,6 +111,9 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 		})
 		if err != node.ErrWait && p.dir.Volume.Kind == Live {
 			writerPart.Of(t.Node).naming--
+		}
+		if err != node.ErrWait && wantsGrant {
+			s.asking--
 		}
 		if err != nil || answer.Group == nil {
 			return answer.Old, err
