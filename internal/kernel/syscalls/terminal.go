@@ -15,10 +15,11 @@ import (
 
 func init() {
 	declareIoctl(ioctlTerminal,
-		abi.TCGETS, abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
+		abi.TCSETS, abi.TCSETSW, abi.TCSETSF, abi.TCGETS2, abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2,
 		abi.TCGETA, abi.TCSETA, abi.TCSETAW, abi.TCSETAF,
 		abi.TCSBRK, abi.TCSBRKP, abi.TCXONC, abi.TCFLSH, abi.TIOCGWINSZ, abi.TIOCSWINSZ,
 		abi.TIOCSCTTY, abi.TIOCNOTTY, abi.TIOCGPGRP, abi.TIOCSPGRP, abi.TIOCGSID, abi.TIOCGPTN, abi.TIOCSPTLCK)
+	declareIoctl(ioctlGetModes, abi.TCGETS)
 	declareIoctl(ioctlUnsent, abi.TIOCOUTQ)
 	declareIoctl(ioctlOpenPeer, abi.TIOCGPTPEER)
 
@@ -100,6 +101,32 @@ func (op *outputQueue) Apply(t *node.Task, d *caps.Description) (any, error) {
 }
 
 func ioctlUnsent(c *Call) (uint64, error) { return ioctlNumber(new(outputQueue))(c) }
+
+// noTerminal is the last root that was found to be none, as it then never is.
+type noTerminal struct{ cap caps.Cap }
+
+type askedForModes struct{ cap caps.Cap }
+
+var (
+	noTerminalPart = node.NewPart(func(*node.Node) *noTerminal { return new(noTerminal) })
+	askingForModes = stateOf[askedForModes]()
+)
+
+// ioctlGetModes is isatty, which each part of a compiler asks of the same stderr, mostly on another kernel.
+func ioctlGetModes(c *Call) (result uint64, err error) {
+	known, asked := noTerminalPart.Of(c.Node), askingForModes(c)
+	if !c.Ask.Begun() {
+		if asked.cap, err = c.Files().Lookup(c.Task, c.Int(0)); err != nil {
+			return 0, err
+		} else if asked.cap == known.cap {
+			return 0, abi.ENOTTY
+		}
+	}
+	if result, err = ioctlTerminal(c); err == abi.ENOTTY && !asked.cap.Derived {
+		known.cap = asked.cap
+	}
+	return result, err
+}
 
 func ioctlTerminal(c *Call) (uint64, error) {
 	op := &terminal.Control{Command: uint32(c.Args[1])}
