@@ -49,15 +49,16 @@ var (
 		{"reserve", lenders}, {"pair", partners}, {"stream", lenders}, {"mode", lenders}, {"name", lenders}, {"offer", lenders}, {"vacancy", lenders}, {"series", rovers},
 		{"aside", lenders}, {"brief", lenders}, {"prefix", append(lenders, role{"new shard", 2})}, {"run", lenders}, {"reliance", reliers}, {"stores", lenders}, {"scan", lenders}, {"watch", append(lenders, role{"bystander", 2})},
 		{"allowance", []role{{"borrower", 1}, {"first lender", 2}, {"second lender", 3}, {"third lender", 0}}}, {"atomic", []role{{"home", 0}, {"asker", 1}}},
-		{"lodging", partners}, {"advance", lenders}, {slowReliance, reliers[:1]},
+		{"lodging", partners}, {"advance", lenders}, {"reliance-slow", reliers[:1]}, {"reliance-slower", reliers[:1]},
 	}
 )
 
 const sceneKernels = 4
 
-// slowReliance is that scene with the caller far away until the rename has set out, and the old shard from then on. So the
-// chmod is sure to find the rename under way, which is otherwise up to the seed.
-const slowReliance = "reliance-slow"
+// farShard has the scenes in which the caller is far away until the rename has set out, and the old shard this far from then on.
+// So the chmod finds the rename under way, which is otherwise up to the seed. The other kernels' commits may go through the
+// shard's instance, so only the longer delay would let a chmod that does not wait return first.
+var farShard = map[string]time.Duration{"reliance-slow": 20 * time.Millisecond, "reliance-slower": 150 * time.Millisecond}
 
 // shows has a kind of message that some scenes must have between their stamps, or the short cut was not taken.
 var shows = map[string]string{"aside": "caps.recallBlock", "brief": "caps.blockReturned", "prefix": "*fs.moveLent", "run": "vm.acquireRun", "stores": "fs.unprotect", "allowance": "kernel.askLoan", "atomic": "*vm.remoteAtomic",
@@ -176,8 +177,8 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 				if k.event == 0 && got.begin != 0 && got.end == 0 && !to.IsClient() && shows[s.name] != "" {
 					got.shown = got.shown || fmt.Sprintf("%T", nodetest.BodyOf(payload)) == shows[s.name]
 				}
-				if s.name == slowReliance && !to.IsClient() && id == 1 && fmt.Sprintf("%T", nodetest.BodyOf(payload)) == "*fs.moveFrom" {
-					chip.DelayFrom(20*time.Millisecond, 2)
+				if farShard[s.name] > 0 && !to.IsClient() && id == 1 && fmt.Sprintf("%T", nodetest.BodyOf(payload)) == "*fs.moveFrom" {
+					chip.DelayFrom(farShard[s.name], 2)
 				}
 				send(to, payload)
 			}).(*kernel.Kernel)
@@ -199,10 +200,11 @@ func (s scene) play(guest *program, k kill) (got take, err error) {
 		},
 	})
 	defer chip.Close()
-	if s.name == slowReliance {
+	if farShard[s.name] > 0 {
 		chip.DelayFrom(5*time.Millisecond, 3)
 	}
-	finish, err := start(chip, strings.TrimSuffix(s.name, "-slow"))
+	operation, _, _ := strings.Cut(s.name, "-")
+	finish, err := start(chip, operation)
 	if err != nil {
 		return got, err
 	}
