@@ -42,6 +42,7 @@ Nanoseconds a call, on 8 kernels, as the range over three runs of the best of tw
 | `creat`, `close` and `unlink` in /tmp | 8,020 to 8,170 | 7,530 to 8,820 | 10,700 to 11,600 |
 
 The last column was taken before calls counted as uses. Its `stat` took 3,660 to 4,090 until it skimmed the image's directories, as a plain walk does, and tested a serial number before it hashed a whole `Ref`.
+A quarter of the day, for 6 s on 8 cores, took 8.47 to 8.86 µs of CPU a change in three runs each, both with all this and without.
 On 64 kernels, `bwrap --ro-bind / / --dev /dev --tmpfs /tmp --unshare-user true` took 30 ms, against 3 ms for `true`, and 200 at once took 1.0 s.
 A name in the top directory of a tmpfs costs a round trip: 200 µs to make and remove. A change copies the table, so filling one with 2,048 mounts took 2.3 s.
 
