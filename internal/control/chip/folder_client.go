@@ -31,6 +31,7 @@ type handover struct {
 	chip     *Chip
 	dir      *os.File // or nil
 	offer    folder.Offer
+	mounts   int // as in the last reply
 	conn     *net.UnixConn
 	replies  *gob.Decoder
 	finished atomic.Bool // its job has ended
@@ -45,7 +46,7 @@ func (c *Chip) shareWithServer(ctx context.Context, dir *os.File, o folder.Offer
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
-	shared := SharedFolder{h.offer.Folder, func(finished bool) {
+	shared := SharedFolder{h.offer.Folder, h.mounts, func(finished bool) {
 		h.finished.Store(finished)
 		cancel()
 		<-done
@@ -117,7 +118,7 @@ func (h *handover) connect(ctx context.Context) error {
 	case reply.Failure != "":
 		err = errors.New(reply.Failure)
 	default:
-		h.offer.Folder = reply.Folder
+		h.offer.Folder, h.mounts = reply.Folder, reply.Mounts
 		return nil
 	}
 	h.conn.Close()

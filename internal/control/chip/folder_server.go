@@ -51,6 +51,7 @@ type folderRequest struct {
 
 type folderReply struct {
 	Folder       foldermsg.Folder
+	Mounts       int
 	Failure      string
 	OtherAccount bool
 	NotServed    bool
@@ -170,7 +171,7 @@ func serveFolderClient(pool *folder.Pool, limits *recentLimits, conn *net.UnixCo
 		return
 	}
 	defer share.Close()
-	for err = replies.Encode(folderReply{Folder: share.Folder}); err == nil; {
+	for err = replies.Encode(folderReply{Folder: share.Folder, Mounts: share.Mounts()}); err == nil; {
 		select {
 		case report := <-reports:
 			err = replies.Encode(report)

@@ -25,6 +25,8 @@ import (
 // A SharedFolder is a folder of this machine's that the chip's jobs can be given.
 type SharedFolder struct {
 	Folder foldermsg.Folder
+	// Mounts is as for folder.Share.
+	Mounts int
 	// Close says that this client has no more need of it, and whether its job has ended.
 	Close func(finished bool)
 }
@@ -54,7 +56,7 @@ func (c *Chip) shareItself(ctx context.Context, dir *os.File, o folder.Offer, re
 	if err != nil {
 		return SharedFolder{}, err
 	}
-	return SharedFolder{share.Folder, func(finished bool) {
+	return SharedFolder{share.Folder, share.Mounts(), func(finished bool) {
 		if finished {
 			share.Finish()
 		}

@@ -25,6 +25,7 @@ type hostFolder struct {
 	top     *os.File
 	missing error
 	unshare func(finished bool) // or nil
+	mounts  int                 // as in chip.SharedFolder
 }
 
 // resolveFolder returns the real path of a folder that the user gave.
@@ -83,9 +84,16 @@ func (s *session) shareFolders(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("serving %s: %w", f.mount.Dir, err)
 		}
-		f.mount.Live, f.unshare = shared.Folder, shared.Close
+		f.mount.Live, f.unshare, f.mounts = shared.Folder, shared.Close, shared.Mounts
 		return nil
 	})
+}
+
+// isGatewayCrowded reports whether the folders' gateway anchors enough jobs. The shells and makes of all that it anchors share its one
+// core, which keeps up with one host but not with many. See journal/one-gateway.md.
+func (s *session) isGatewayCrowded() bool {
+	const mostOthers = 1 // such as a shell that was left open
+	return len(s.chip.Hosts) > 1 && slices.ContainsFunc(s.folders, func(f *hostFolder) bool { return f.mounts > len(s.folders)+mostOthers })
 }
 
 func (s *session) missingError(f *hostFolder) error {

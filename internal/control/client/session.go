@@ -151,12 +151,12 @@ func (s *session) askForJob(ctx context.Context) {
 
 // anchors are the kernels on which the job had best start. As a rule those are all the fastest, so that none anchors every job.
 // But each write to a file that the host already has goes to the folder's gateway, so a job with a folder starts there, unless
-// it is detached: those may be many, and each kernel keeps only so many results.
+// that is crowded, or the job is detached: those may be many, and each kernel keeps only so many results.
 func (s *session) anchors() []int {
 	switch {
 	case s.fresh:
 		return s.chip.Fastest()[:1] // the first to start
-	case !s.job.Detach && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):
+	case !s.job.Detach && !s.isGatewayCrowded() && (s.job.Dir != "" || slices.ContainsFunc(s.job.Mounts, func(m Mount) bool { return !m.ReadOnly })):
 		return []int{s.chip.FolderGateway()}
 	}
 	return s.chip.Fastest()

@@ -46,7 +46,7 @@ func ReceiveFromServer(n *node.Node, peer machine.Peer, m any) {
 	case foldermsg.Ping:
 		return
 	case foldermsg.AskDate:
-		n.TellClient(peer, foldermsg.Date{Now: n.Date()})
+		n.TellClient(peer, foldermsg.Date{Now: n.Date(), Mounts: len(g.mounts)})
 		return
 	case foldermsg.GetBacklog:
 		g.tellBacklog(n, peer, m.Folder)

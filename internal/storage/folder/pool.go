@@ -122,6 +122,7 @@ type Share struct {
 	ready    chan struct{}
 	failure  error
 	finished atomic.Bool
+	mounts   atomic.Int64
 	askedIn  *session // belongs to the server's goroutine
 }
 
@@ -327,6 +328,15 @@ func (p *Pool) sharesOf(s *server) []*Share {
 	return slices.Clone(s.shares)
 }
 
+func (p *Pool) countShares() (count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.servers {
+		count += len(s.shares)
+	}
+	return count
+}
+
 // retireIfUnshared reports whether a server has no share. It then gets no other.
 func (p *Pool) retireIfUnshared(s *server) bool {
 	p.mu.Lock()
@@ -351,6 +361,9 @@ func (sh *Share) settle(failure error) {
 		close(sh.ready)
 	}
 }
+
+// Mounts is about how many the folder's gateway has once this share's job has mounted it.
+func (sh *Share) Mounts() int { return int(sh.mounts.Load()) }
 
 // Finish says that the job has ended, so that its limits can go with the share.
 func (sh *Share) Finish() { sh.finished.Store(true) }

@@ -531,7 +531,9 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 	if errors.Is(failure, ErrExpired) || ctx.Err() != nil {
 		return errors.Join(failure, ctx.Err())
 	}
+	mounts := max(m.Mounts+1, s.pool.countShares()) // jobs that start together have no mounts yet
 	for _, share := range q.shares {
+		share.mounts.Store(int64(mounts))
 		share.settle(failure)
 	}
 	return nil

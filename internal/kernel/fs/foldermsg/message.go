@@ -91,7 +91,11 @@ type Serving struct {
 type AskDate struct{}
 
 // Date is by the guests' clock.
-type Date struct{ Now int64 }
+type Date struct {
+	Now int64
+	// Mounts is how many the gateway has, of all jobs and folders.
+	Mounts int
+}
 
 // Ping is sent back at once, whatever the server is busy with.
 type Ping struct{}
