@@ -187,6 +187,9 @@ func (l gatewayLink) Send(ctx context.Context, message any) error {
 
 func (l gatewayLink) Receive(ctx context.Context) (any, error) {
 	message, err := node.ReadAsClient(func() ([]byte, error) { return l.Recv(ctx) })
+	if change, is := message.(foldermsg.Change); is {
+		message = change.Unpacked()
+	}
 	return message, asFolderError(err)
 }
 

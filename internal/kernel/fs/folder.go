@@ -45,6 +45,7 @@ type gateway struct {
 	orphans []node.Name
 	cache   cacheQueue
 	moves   *coherence.Line
+	crowd   crowd
 
 	// clock orders what is asked of servers and what is heard from them.
 	clock uint64

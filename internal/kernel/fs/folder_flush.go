@@ -285,6 +285,12 @@ func (r *flusher) Serve(t *node.Task) (any, error) {
 func (r *flusher) request(n *node.Node) *recordFlush {
 	w, v := writerPart.Of(n), r.dirty.volume
 	request := &recordFlush{File: Ref{v, r.file}, Changes: r.batch}
+	if n.Config.ManyHosts {
+		for i := range r.batch {
+			r.batch[i].Pack()
+		}
+		n.Ticks += uint64(r.bytes)
+	}
 	r.batch, r.bytes = nil, 0
 	if r.left.isClean() && r.dirty.next.isClean() && w.dirtyIn[v.folder()] == 1 && part.Of(n).volumeWriters[v.Name()] == 0 && v.Anchor != n.ID && !w.enrolments[v.folder()].waitedFor {
 		request.Resign = w.resignation(n, v.folder())
@@ -447,6 +453,7 @@ func (r *recordFlush) Serve(t *node.Task) (any, error) {
 		}
 		r.recorded, r.Changes = true, nil
 		r.Resign.Install(n)
+		g.crowd.note(n, t.From)
 	}
 	if f == nil {
 		return nil, nil

@@ -69,7 +69,7 @@ func (*change) Settled() bool { return true }
 func (c *change) size() int {
 	const overhead = 512
 	m := &c.message
-	return overhead + len(m.Data) + len(m.File.Path) + len(m.To.Path) + len(m.LinkTarget) + len(m.Xattrs)
+	return overhead + m.Length() + len(m.File.Path) + len(m.To.Path) + len(m.LinkTarget) + len(m.Xattrs)
 }
 
 func (c *change) targets() [2]*foldermsg.Target {
@@ -386,7 +386,7 @@ func (g *gateway) tellBacklog(n *node.Node, peer machine.Peer, name foldermsg.Fo
 		if c.dispensable {
 			c.message = foldermsg.Change{Number: number, Op: foldermsg.Skip}
 		}
-		part.Changes = append(part.Changes, j.withPresentIDs(c.message))
+		part.Changes = append(part.Changes, j.withPresentIDs(c.message).Unpacked())
 		if bytes += c.size(); bytes >= foldermsg.MostData {
 			n.TellClient(peer, part)
 			part.Changes, bytes = nil, 0

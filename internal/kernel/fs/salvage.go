@@ -128,7 +128,7 @@ func (r Remains) Appended(f Node) (data []byte) {
 		for _, folder := range gatewayPart.Of(n).folders {
 			for number := folder.journal.answered + 1; number <= folder.journal.last; number++ {
 				if c := folder.journal.changes.Look(number); c.files[0] == f.Inode && c.message.Op == foldermsg.Append {
-					data = append(data, c.message.Data...)
+					data = append(data, c.message.Unpacked().Data...)
 				}
 			}
 		}

@@ -23,6 +23,15 @@ type Report struct {
 	Warm bool
 }
 
+// Service is as how many threads the kernel's work for others counts, where programs are placed. It leaves room for a script's brief ones.
+func (n *Node) Service() int {
+	const threads = 3
+	if n.Now() < n.ServingUntil {
+		return threads
+	}
+	return 0
+}
+
 // LoadOf returns what is known of a kernel's load.
 func (n *Node) LoadOf(id ID) Report {
 	if n.loads == nil {
@@ -160,7 +169,7 @@ func (n *Node) encode(h header, body, about any) []byte {
 	b := append(n.buffer[:0], first)
 	b = binary.LittleEndian.AppendUint64(b, uint64(n.Now()))
 	b = binary.AppendVarint(b, n.calendar.ahead)
-	load := uint64(n.Load) << 1
+	load := uint64(n.Load+n.Service()) << 1
 	if n.Now() < n.WarmUntil {
 		load |= 1
 	}

@@ -127,6 +127,8 @@ type Node struct {
 	Load int
 	// WarmUntil is how long messages also say that a large program has lately run here, so that the next would start cheaply.
 	WarmUntil int64
+	// ServingUntil is how long so many kernels depend on this one that new programs should run elsewhere.
+	ServingUntil int64
 	// Watching says that some file of the chip is watched or leased, so that calls must tell what they do (fs/watch.go).
 	Watching bool
 	// Alarms counts the timers that have gone off, and Ringing is set while their tasks are stepped.

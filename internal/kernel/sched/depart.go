@@ -135,7 +135,7 @@ func (s *Scheduler) rivals(t *proc.Thread, newborn bool) int {
 	if !newborn {
 		return 0
 	}
-	return s.table.Queue.Len() - s.passersBy(t.Process.Job)
+	return s.table.Queue.Len() - s.passersBy(t.Process.Job) + s.node.Service()
 }
 
 // A thread fights if it waits for pages more than it computes, for long enough not to be just starting:

@@ -93,7 +93,7 @@ func (s *Scheduler) Fetching(begun bool) {
 // demand is the load as a newcomer from a job would find it.
 func (s *Scheduler) demand(job node.Name) int {
 	s.UpdateLoad()
-	load := s.node.Load - s.passersBy(job)
+	load := s.node.Load - s.passersBy(job) + s.node.Service()
 	if load == 0 && s.node.Now() < s.stalled+stallTime {
 		return 1
 	}

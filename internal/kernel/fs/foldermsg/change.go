@@ -112,6 +112,8 @@ type Change struct {
 
 	Offset, Size int64
 	Data         []byte
+	// Saved is by how many bytes Pack has shortened Data. It is 0 in a Backlog.
+	Saved int
 	// Stored says that a Write is of whole pages that a mapping has changed, so that some of its Data may be as it was before.
 	Stored       bool
 	Sets         Attributes

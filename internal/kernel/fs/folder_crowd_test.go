@@ -1,0 +1,31 @@
+package fs
+
+import (
+	"testing"
+
+	"rookery/internal/kernel/node"
+)
+
+func TestOnlyManyWritersOnManyHostsCrowdAGateway(t *testing.T) {
+	for _, c := range []struct {
+		writers            int
+		gap                int64
+		manyHosts, crowded bool
+	}{
+		{leastCrowd, node.Millisecond, true, true}, {leastCrowd, node.Millisecond, false, false},
+		{leastCrowd - 1, node.Millisecond, true, false}, {4 * leastCrowd, crowdPeriod / 8, true, false},
+	} {
+		n := node.New(0, node.Host{Config: &node.Config{ManyHosts: c.manyHosts, Cores: make([]node.Core, c.writers)}})
+		var crowd crowd
+		for i := range 4 * leastCrowd {
+			n.BeginWindow(node.Second+int64(i)*c.gap, 1)
+			crowd.note(n, node.ID(i%c.writers))
+		}
+		if n.Service() > 0 != c.crowded {
+			t.Errorf("%+v: its service counts as %d threads", c, n.Service())
+		}
+		if n.BeginWindow(n.Now()+4*crowdPeriod, 1); n.Service() > 0 {
+			t.Errorf("%+v: it keeps programs away long after the last flush", c)
+		}
+	}
+}
