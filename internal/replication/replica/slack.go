@@ -16,7 +16,8 @@ const (
 	leastSlack, mostSlack = 6 * millisecond, 13 * millisecond
 	easyBusy, fullyBusy   = 0.35, 0.85
 	crowdedLateness       = millisecond
-	// A hurried kernel's slack grows likewise, from none to hurriedSlack.
+	// A hurried kernel's slack grows from none to hurriedSlack, as its timers become twice as late as that. Until then it would
+	// save few windows, and slow every call of a linker or a script.
 	hurriedSlack = 2 * millisecond
 	// Between hosts a call takes milliseconds whatever the slack, so there a hurried kernel has none. Any other has farSlack, unless
 	// many kernels share a core. It then has slackPerKernel for each of those, or their windows would fill that core.
@@ -76,7 +77,7 @@ func (s *slack) hurried() int64 {
 	if s.n.cfg.Layout.Hosts > 1 {
 		return 0
 	}
-	return int64(s.shortage() * float64(hurriedSlack))
+	return int64(between(s.n.lag.usual, crowdedLateness, 2*crowdedLateness) * float64(hurriedSlack))
 }
 
 // length is the slack now.
