@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"rookery/internal/control/chip/config"
+	"rookery/internal/lazy"
 )
 
 // These rules hold for the flags of every command, so that a flag means the same wherever it appears.
@@ -116,11 +116,11 @@ func readFactor(_ *pflag.Flag, text string) (string, error) {
 	return text, nil
 }
 
-var bareNumber = regexp.MustCompile(`^\s*[0-9.]+\s*$`)
+var bareNumber = lazy.Regexp(`^\s*[0-9.]+\s*$`)
 
 // readDuration takes a bare number for seconds, as timeout(1) does.
 func readDuration(flag *pflag.Flag, text string) (string, error) {
-	if bareNumber.MatchString(text) {
+	if bareNumber().MatchString(text) {
 		text += "s"
 	}
 	d, err := config.ParseDuration(text)
@@ -144,7 +144,7 @@ func (s size) String() string {
 
 func (s size) Set(text string) error {
 	const least config.Bytes = 64 << 10 // no program starts in less
-	if bareNumber.MatchString(text) {
+	if bareNumber().MatchString(text) {
 		text += "B"
 	}
 	err := s.UnmarshalText([]byte(text))

@@ -18,8 +18,11 @@ var registry struct {
 	types map[tag]reflect.Type
 }
 
+// usualTypes is about how many the command registers.
+const usualTypes = 1024
+
 func init() {
-	registry.types = map[tag]reflect.Type{}
+	registry.types = make(map[tag]reflect.Type, usualTypes)
 	Register(false, "", []byte(nil), struct{}{}, float32(0), float64(0),
 		int(0), int8(0), int16(0), int32(0), int64(0), uint(0), uint8(0), uint16(0), uint32(0), uint64(0))
 }
@@ -68,9 +71,9 @@ func tagOf(t reflect.Type) tag {
 }
 
 func fullName(t reflect.Type) string {
-	switch {
-	case t.PkgPath() != "":
-		return t.PkgPath() + "." + t.Name()
+	switch path := t.PkgPath(); {
+	case path != "":
+		return path + "." + t.Name()
 	case t.Kind() == reflect.Pointer:
 		return "*" + fullName(t.Elem())
 	case t.Kind() == reflect.Slice:

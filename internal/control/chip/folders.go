@@ -130,6 +130,19 @@ func (c contents) ForServer() folder.Contents {
 func (c contents) IsHolding() bool           { return c.Hold.Name() != "" }
 func (c contents) CutHold() (release func()) { return c.chip.cutHold() }
 
+func (c contents) PutSecure(ctx context.Context, f *os.File) (e image.Entry, err error) {
+	secured := false
+	if len(c.chip.Hosts) == 0 && !c.chip.Fleeting {
+		e, secured, err = c.PutTwice(f, c.chip.Spare())
+	} else {
+		e, err = c.PutOne(f)
+	}
+	if err != nil || secured || e.Size == 0 {
+		return e, err
+	}
+	return e, c.Secure(ctx, []image.Entry{e})
+}
+
 // Secure puts the files in trees if there are several hosts, since trees are what those keep track of.
 func (c contents) Secure(ctx context.Context, files []image.Entry) error {
 	if c.chip.Fleeting {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +30,16 @@ func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Mounts = []message.Mount{{Guest: "/", Dir: "/"}}
 	s.openFolders()
 	return s.shareFolders(ctx)
+}
+
+// emulatedProgram returns the real path, from the root, of the file that the job is likely to run, or "".
+func (s *session) emulatedProgram() string {
+	path := s.start.Emulated.Program
+	if !filepath.IsAbs(path) {
+		path = s.start.Cwd + "/" + path
+	}
+	real, _ := filepath.EvalSymlinks(path)
+	return strings.TrimPrefix(real, "/")
 }
 
 // Inherited describes the descriptors above 2 that this process was started with, as far as a job can have them: files and

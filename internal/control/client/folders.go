@@ -76,7 +76,7 @@ func (s *session) shareFolders(ctx context.Context) error {
 		f := s.folders[i]
 		offer := folder.Offer{Folder: f.mount.Live, Limits: limits}
 		if s.start.Emulated != nil {
-			offer.Sparse = s.chip.RootAccount()
+			offer.Sparse, offer.Program = s.chip.RootAccount(), s.emulatedProgram()
 		}
 		shared, err := s.chip.ShareFolder(ctx, f.top, offer, s.reports.Add)
 		if err == folder.ErrNotServed {

@@ -157,6 +157,10 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	s, err := newSession(c, job)
 	defer s.closeFolders()
 	leased := time.Now()
+	if err == nil && job.Emulated != nil && !c.IsTemporary() { // such a job may be over in a few commits, so it does not wait for one more
+		s.dial(ctx)
+		defer s.dialling.abandon()
+	}
 	if err == nil {
 		err = s.prepare(ctx)
 	}

@@ -50,6 +50,7 @@ type session struct {
 	// paired says that the outputs are an outputPair.
 	paired bool
 
+	dialling  *dialling // or nil
 	link      currentLink
 	first     machine.Peer // the attachment by which the kernel knows this client
 	latest    machine.Peer // the last on which Attached has come
@@ -162,33 +163,51 @@ func (s *session) anchors() []int {
 	return s.chip.Fastest()
 }
 
+// A dialling is a session's first attempt to attach.
+type dialling struct {
+	cancel context.CancelFunc
+	result chan dialled // is closed after that
+}
+
+func (s *session) dial(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	result, anchor, via, anchors := make(chan dialled), s.job.Anchor, s.job.Via, s.anchors()
+	s.dialling = &dialling{cancel, result}
+	go func() {
+		defer close(result)
+		var d dialled
+		if anchor != nil {
+			d.link, d.err = attachTo(ctx, s.chip, *anchor, nil)
+		} else {
+			d.link, d.err = attach(ctx, s.chip, via, anchors)
+		}
+		result <- d
+	}()
+}
+
+// abandon closes the link, unless that has been taken.
+func (a *dialling) abandon() {
+	a.cancel()
+	if d, left := <-a.result; left && d.err == nil {
+		d.link.Close()
+	}
+}
+
 // connect attaches, unless a signal or the timeout comes first.
 func (s *session) connect(ctx context.Context, timeout <-chan time.Time) (link, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	defer s.job.Waiting("waiting for the chip")()
-	attached := make(chan dialled)
-	go func() {
-		var d dialled
-		if s.job.Anchor != nil {
-			d.link, d.err = attachTo(ctx, s.chip, *s.job.Anchor, nil)
-		} else {
-			d.link, d.err = attach(ctx, s.chip, s.job.Via, s.anchors())
-		}
-		attached <- d
-	}()
+	if s.dialling == nil {
+		s.dial(ctx)
+	}
+	defer s.dialling.abandon()
 	select {
-	case d := <-attached:
+	case d := <-s.dialling.result:
 		return d.link, d.err
 	case <-timeout:
 		s.result.Status = message.TimedOut
 		s.note("timed out after %v before the chip took the job", s.job.Timeout)
 	case sig := <-s.job.Signals:
 		s.result.Status = 128 + int(sig.(syscall.Signal))
-	}
-	cancel()
-	if d := <-attached; d.err == nil {
-		d.link.Close()
 	}
 	return link{}, errOver
 }

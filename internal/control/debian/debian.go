@@ -12,7 +12,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,6 +19,7 @@ import (
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/client"
+	"rookery/internal/lazy"
 	"rookery/internal/progress"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
@@ -77,7 +77,7 @@ func Make(ctx context.Context, opts Options) (notes []string, _ error) {
 }
 
 // chatter is the lines of mmdebstrap's that only tell of progress.
-var chatter = regexp.MustCompile(`(?m)^I: .*\n`)
+var chatter = lazy.Regexp(`(?m)^I: .*\n`)
 
 // lastLine makes the latest line that is written to it the report of progress.
 type lastLine struct{}
@@ -99,7 +99,7 @@ func fetch(ctx context.Context, opts Options, debs string) (image.Hash, error) {
 	cmd.Stderr = io.MultiWriter(&log, lastLine{})
 	return opts.Store.Compose(func(d *store.Draft) error {
 		if err := store.ReadOutput(cmd, d.AddTar); err != nil {
-			return fmt.Errorf("%w\n%s", err, bytes.TrimSpace(chatter.ReplaceAll(log.Bytes(), nil)))
+			return fmt.Errorf("%w\n%s", err, bytes.TrimSpace(chatter().ReplaceAll(log.Bytes(), nil)))
 		}
 		// No package may start a service, since no process would be there to stop it.
 		return cmp.Or(d.NameMachine(), d.AddText("usr/sbin/policy-rc.d", "#!/bin/sh\nexit 101\n", 0o755),

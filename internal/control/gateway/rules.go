@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"rookery/internal/kernel/ipc/socket/netmsg"
+	"rookery/internal/lazy"
 )
 
 // mostRules bounds each of a job's lists, which travel with its processes.
@@ -20,7 +20,7 @@ const mostRules = 256
 // firstStandIn begins the addresses that names resolve to in a guest. RFC 2544 keeps them off the Internet.
 var firstStandIn = netip.MustParseAddr("198.18.0.1")
 
-var hostName = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z0-9_-]{1,63}$`)
+var hostName = lazy.Regexp(`^([a-z0-9_-]{1,63}\.)*[a-z0-9_-]{1,63}$`)
 
 // An endpoint has a name in lower case, or an address in its shortest form.
 type endpoint struct {
@@ -44,7 +44,7 @@ func parseEndpoint(text string) (e endpoint, err error) {
 	}
 	const longestName = 253
 	e.host = strings.ToLower(strings.TrimSuffix(host, "."))
-	if !hostName.MatchString(e.host) || len(e.host) > longestName || strings.Trim(e.host, "0123456789.") == "" {
+	if !hostName().MatchString(e.host) || len(e.host) > longestName || strings.Trim(e.host, "0123456789.") == "" {
 		return e, fmt.Errorf("%q is neither the name nor the address of one host", host)
 	}
 	return e, nil

@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
 
 	"rookery/internal/harness/rig"
+	"rookery/internal/lazy"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -34,7 +34,7 @@ const (
 )
 
 // llvmObject finds the fixed set, of 1,078 objects, in build.ninja.
-var llvmObject = regexp.MustCompile(`(?m)^build (lib/(?:Analysis|CodeGen|DebugInfo|IR|MC|Transforms)/\S*\.o):`)
+var llvmObject = lazy.Regexp(`(?m)^build (lib/(?:Analysis|CodeGen|DebugInfo|IR|MC|Transforms)/\S*\.o):`)
 
 // treeRun is one run of tree.
 type treeRun struct {
@@ -182,7 +182,7 @@ func (r *treeRun) copySource(dir string) error {
 // chooseObjects takes the whole set at scale 1, and below it a sample that follows from the seed.
 func (r *treeRun) chooseObjects() error {
 	rules, err := os.ReadFile(r.prepared + "/build/build.ninja")
-	for _, found := range llvmObject.FindAllSubmatch(rules, -1) {
+	for _, found := range llvmObject().FindAllSubmatch(rules, -1) {
 		r.objects = append(r.objects, string(found[1]))
 	}
 	rand.New(rand.NewPCG(r.Seed, 3)).Shuffle(len(r.objects), func(i, j int) { r.objects[i], r.objects[j] = r.objects[j], r.objects[i] })

@@ -26,6 +26,8 @@ type Contents interface {
 	StampsFile(folder string) string
 	// Secure returns when files that have been put are as safe as the chip's logs.
 	Secure(context.Context, []image.Entry) error
+	// PutSecure is PutOpen and Secure for one file, and may be faster.
+	PutSecure(context.Context, *os.File) (image.Entry, error)
 
 	// ForServer returns the Contents for one server. What that puts or finds there is held: it stays though the chip does not name it.
 	ForServer() Contents
@@ -145,6 +147,7 @@ type reading struct {
 	name              event  // or zero
 	doubtful, written bool   // see judge
 	reused            bool   // from an earlier reading
+	secured           bool   // already, under the present hold
 	err               error
 }
 
@@ -196,7 +199,7 @@ func (r *reading) copy(ctx context.Context, put func(*os.File) (image.Entry, err
 func (s *server) secure(ctx context.Context, readings []*reading) error {
 	var entries []image.Entry
 	for _, r := range readings {
-		if r.err == nil && r.entry.Size > 0 { // also one that was secured before, which the chip may have given up since
+		if r.err == nil && r.entry.Size > 0 && !r.secured { // also one that was secured before, which the chip may have given up since
 			entries = append(entries, r.entry)
 		}
 	}
@@ -222,14 +225,20 @@ func (s *server) noteCopies(readings []*reading) {
 			}
 		}
 		s.copies[r.id] = c
-		if r.written && r.name != (event{}) {
-			s.watcher.noteWriter(r.name)
-		} else if on := s.systems.of(r.status); !on.local || on.layered { // Linux does not tell of all their mappings
-			s.noteUse(r.name)
-		}
-		if s.systems.of(r.status).layered {
-			s.noteLayered(r.name)
-		}
+		s.watchCopy(r, r.name)
+	}
+}
+
+// watchCopy has a file looked at again, by a name, if it can change with no event.
+func (s *server) watchCopy(r *reading, name event) {
+	on := s.systems.of(r.status)
+	if r.written && name != (event{}) {
+		s.watcher.noteWriter(name)
+	} else if !on.local || on.layered { // Linux does not tell of all their mappings
+		s.noteUse(name)
+	}
+	if on.layered {
+		s.noteLayered(name)
 	}
 }
 
@@ -238,6 +247,7 @@ func (s *server) releaseLater(ctx context.Context) error {
 	if s.largeFetches > 0 {
 		return nil
 	}
+	clear(s.programs)
 	err := s.askDate(ctx, nil)
 	s.dateQuestions[len(s.dateQuestions)-1].release = s.config.Contents.CutHold()
 	return err

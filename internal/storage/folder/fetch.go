@@ -24,9 +24,13 @@ func (s *server) fetch(ctx context.Context, questions []foldermsg.Fetch) error {
 	var asked []foldermsg.Fetch
 	for _, q := range questions {
 		r := s.beginFetch(q)
-		if r.err == nil && !r.reused && (r.size() > largeFile || s.folder.Sparse) {
-			s.beginLargeFetch(ctx, largeFetch{q, r})
-		} else {
+		switch {
+		case r.err == nil && s.awaitsProgram(q, s.chipID(r.status)):
+			r.close()
+		case r.err == nil && !r.reused && (r.size() > largeFile || s.folder.Sparse):
+			s.beginLargeFetch(ctx, largeFetch{question: q, reading: r})
+		default:
+			r.secured = r.reused && s.takeProgram(s.chipID(r.status), s.versionOf(r.status)) != nil
 			readings, asked = append(readings, r), append(asked, q)
 		}
 	}
@@ -81,6 +85,7 @@ const largeFile = 16 << 20
 
 type largeFetch struct {
 	question foldermsg.Fetch
+	program  foldermsg.FileID // in its place: see fetchProgram
 	*reading
 }
 
@@ -88,10 +93,7 @@ func (s *server) beginLargeFetch(ctx context.Context, l largeFetch) {
 	contents, on, copied := s.config.Contents, s.systems.of(l.status), s.copied
 	s.largeFetches++
 	s.copying.Go(func() {
-		l.err = contents.PutOpen(func(put func(*os.File) (image.Entry, error)) error { return l.copy(ctx, put, on) })
-		if l.err == nil && l.entry.Size > 0 {
-			l.err = contents.Secure(ctx, []image.Entry{l.entry})
-		}
+		l.err = l.copy(ctx, func(f *os.File) (image.Entry, error) { return contents.PutSecure(ctx, f) }, on)
 		select {
 		case copied <- l:
 		case <-ctx.Done():
@@ -106,6 +108,9 @@ func (s *server) endLargeFetch(ctx context.Context, l largeFetch) error {
 	s.largeFetches--
 	now, err := s.systems.stat(l.fd, "")
 	l.err = cmp.Or(l.err, err)
+	if l.program != (foldermsg.FileID{}) {
+		return s.endProgram(ctx, l, now.version == l.version)
+	}
 	if l.err == nil && now.version != l.version {
 		return s.fetchNow(ctx, []foldermsg.Fetch{l.question}, []*reading{s.beginFetch(l.question)})
 	}

@@ -58,6 +58,10 @@ type testContents struct{ store.ForFolders }
 
 func (testContents) Secure(context.Context, []image.Entry) error { return nil }
 
+func (c testContents) PutSecure(_ context.Context, f *os.File) (image.Entry, error) {
+	return c.PutOne(f)
+}
+
 func (c testContents) ForServer() Contents { return c }
 func (testContents) IsHolding() bool       { return false }
 func (testContents) CutHold() func()       { return func() {} }
@@ -83,6 +87,7 @@ type gateway struct {
 	// skew is that of the chip's clock, and ownSkew that of the server's.
 	skew, ownSkew time.Duration
 	ahead         bool
+	wrap          func(Contents) Contents // or nil
 
 	pipe
 	share        *Share
@@ -112,8 +117,12 @@ func (g *gateway) serve() *gateway {
 	g.toServer <- foldermsg.Serving{Journal: 7, Term: g.term, SameLedgers: g.sameLedgers, Sent: g.number}
 	links := make(chan Link, 1)
 	links <- skewedPipe{g.pipe, g.skew}
+	var contents Contents = testContents{store.ForFolders{Store: g.store, Unsynced: true}}
+	if g.wrap != nil {
+		contents = g.wrap(contents)
+	}
 	pool := NewPool(Config{
-		Contents: testContents{store.ForFolders{Store: g.store, Unsynced: true}}, Own: markedFolders{}, Ahead: g.ahead,
+		Contents: contents, Own: markedFolders{}, Ahead: g.ahead,
 		Now:     func() time.Time { return time.Now().Add(g.ownSkew) },
 		Ledgers: func() (string, error) { return g.ledgers, nil },
 		Dial: func(context.Context, foldermsg.Account) (Link, error) {

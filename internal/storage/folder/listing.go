@@ -131,6 +131,7 @@ func (s *server) list(ctx context.Context, m foldermsg.List) error {
 		s.noteListed(d)
 	}
 	listing.Question = m.Question
+	s.addPrograms(listing)
 	s.addSmallContents(ctx, []foldermsg.Listing{listing})
 	return s.sendListing(ctx, listing)
 }

@@ -75,6 +75,8 @@ type Offer struct {
 	Limits Limits
 	// Sparse, for a new job, is the account that has the folder as a sparse one, or 0.
 	Sparse foldermsg.Account
+	// Program, if it is set, is the path beneath a sparse folder's top of a file that the job is about to read.
+	Program string
 }
 
 // A Report is something that a server has to say to the user: a Note, or the Failure with which it has stopped.
@@ -115,9 +117,10 @@ func NewPool(config Config) *Pool {
 type Share struct {
 	Folder foldermsg.Folder
 
-	server *server
-	limits Limits
-	report func(Report)
+	server  *server
+	limits  Limits
+	program string
+	report  func(Report)
 	// ready is closed when a job may be started, or failure says why not.
 	ready    chan struct{}
 	failure  error
@@ -145,7 +148,7 @@ func (p *Pool) Share(ctx context.Context, dir *os.File, o Offer, report func(Rep
 		o.Folder = foldermsg.Folder{Account: cmp.Or(o.Sparse, p.config.Account), Top: top.id, Sparse: o.Sparse != 0}
 	}
 	known.keepNumber(&top, o.Folder.Top)
-	share := &Share{Folder: o.Folder, limits: o.Limits, report: report, ready: make(chan struct{})}
+	share := &Share{Folder: o.Folder, limits: o.Limits, program: o.Program, report: report, ready: make(chan struct{})}
 	if err := p.join(share, o, top, known); err != nil {
 		return nil, err
 	}

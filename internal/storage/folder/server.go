@@ -38,6 +38,8 @@ const (
 	leastPoll, pollShare = 40 * time.Millisecond, 50
 	// syncDelay is how long a change may stay unsynced if nobody asks.
 	syncDelay = time.Second
+	// dateLife is how long one comparison of the clocks serves for the many jobs of a sparse folder.
+	dateLife = 200 * time.Millisecond
 )
 
 // A server serves one folder, over one Link after another.
@@ -86,6 +88,7 @@ type session struct {
 	stoodBy       <-chan time.Time // or nil
 	outlived      bool             // as Idle.InUse
 	dateQuestions []dateQuestion
+	datedAt       time.Time // when the last that has set the clock was asked
 	watcher       *watcher
 	mounts        *mountTable
 	paths         map[foldermsg.FileID]int // counts the dirs of each hostID
@@ -119,6 +122,7 @@ type session struct {
 	copying sync.WaitGroup
 	// largeFetches counts all that have yet to be answered.
 	largeFetches int
+	programs     map[foldermsg.FileID]*program // by the chip's names
 
 	syncing  sync.WaitGroup
 	syncDone chan syncOutcome
@@ -153,7 +157,7 @@ func (s *server) run(ctx context.Context) error {
 			link: link, watcher: newWatcher(), syncDone: make(chan syncOutcome, 1),
 			dirs: map[foldermsg.FileID]*directory{}, inUse: map[foldermsg.FileID]*directory{}, linking: map[*directory]bool{}, layered: map[*directory]map[string]bool{},
 			mounts: newMountTable(), paths: map[foldermsg.FileID]int{},
-			unlinked:  map[foldermsg.FileID]foldermsg.Version{},
+			unlinked: map[foldermsg.FileID]foldermsg.Version{}, programs: map[foldermsg.FileID]*program{},
 			protected: map[event]bool{}, copied: make(chan largeFetch), views: map[foldermsg.FileID]*view{},
 		}
 		err = s.converse(ctx)
@@ -492,10 +496,17 @@ func (s *server) takeShares(ctx context.Context) error {
 	for _, share := range s.renewGuard() {
 		if share.askedIn != s.session && !share.isReady() {
 			fresh, share.askedIn = append(fresh, share), s.session
+			s.fetchProgram(ctx, share.program)
 		}
 	}
 	if fresh == nil {
 		s.rest()
+		return nil
+	}
+	if s.folder.Sparse && s.serving && s.config.Now().Round(0).Sub(s.datedAt).Abs() < dateLife {
+		for _, share := range fresh {
+			share.settle(nil)
+		}
 		return nil
 	}
 	return s.askDate(ctx, fresh)
@@ -521,6 +532,7 @@ func (s *server) takeDate(ctx context.Context, m foldermsg.Date) error {
 		return nil
 	}
 	s.setClock(m.Now, q.asked)
+	s.datedAt = q.asked
 	var failure error
 	if s.config.Ahead && s.serving {
 		failure = s.endRest()

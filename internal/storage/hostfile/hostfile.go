@@ -77,21 +77,24 @@ func SameContents(one, other string) bool {
 // IsFull reports whether err comes from a disk, or a quota, that has no room left.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// fewFiles returns how many are worth syncing one by one. Syncing the whole file system is faster for
+// areFew reports whether so many files are worth syncing one by one. Syncing the whole file system is faster for
 // more, but it also waits for what other programs have written, such as the logs of a busy chip.
-func fewFiles() int {
+func areFew(files int) bool {
 	const always, kilobytesPerFile = 256, 64
+	if files <= always {
+		return true
+	}
 	var dirty int
 	text, _ := os.ReadFile("/proc/meminfo")
 	_, rest, _ := strings.Cut(string(text), "Dirty:")
 	_, _ = fmt.Sscan(rest, &dirty) // without it, none
-	return always + dirty/kilobytesPerFile
+	return files <= always+dirty/kilobytesPerFile
 }
 
 // SyncAll returns when n files, which open gives one at a time, are on the disk.
 func SyncAll(n int, open func(i int) (*os.File, error)) error {
 	var synced sync.Map // devices
-	few := n <= fewFiles()
+	few := areFew(n)
 	return parallel.Each(n, 32, func(i int) error {
 		f, err := open(i)
 		if err != nil {

@@ -28,14 +28,18 @@ type sparseWriter struct {
 
 func (w *sparseWriter) Write(data []byte) (done int, _ error) {
 	for done < len(data) {
-		piece := data[done:min(done+leastHole, len(data))]
-		if !bytes.Equal(piece, zeros[:]) {
-			if _, err := w.file.WriteAt(piece, w.offset); err != nil {
-				return done, err
-			}
-			w.written = w.offset + int64(len(piece))
+		end := done
+		for end < len(data) && !bytes.HasPrefix(data[end:], zeros[:]) {
+			end = min(end+leastHole, len(data))
 		}
-		done, w.offset = done+len(piece), w.offset+int64(len(piece))
+		if end == done {
+			end += leastHole
+		} else if _, err := w.file.WriteAt(data[done:end], w.offset); err != nil {
+			return done, err
+		} else {
+			w.written = w.offset + int64(end-done)
+		}
+		done, w.offset = end, w.offset+int64(end-done)
 	}
 	return done, nil
 }

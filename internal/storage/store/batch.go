@@ -35,6 +35,8 @@ type batch struct {
 	unsynced bool
 	// hold is given each file before that is looked for or named.
 	hold *Hold
+	// read, if it is set, is shown each file that has been read into memory, once that is held.
+	read func(image.Hash, []byte)
 }
 
 // inBatch calls fill, syncs what it has put, and only then gives those files their names.
@@ -116,8 +118,24 @@ func (b *batch) putReader(r io.Reader, size int64) (image.Hash, int64, error) {
 	if _, err := buf.ReadFrom(r); err != nil {
 		return image.Hash{}, 0, err
 	}
-	h, err := b.put(buf.Bytes())
-	return h, int64(buf.Len()), err
+	h := image.Sum(buf.Bytes())
+	return h, int64(buf.Len()), b.putNamed(h, buf.Bytes())
+}
+
+// putNamed is put for bytes that cannot change, and whose name is known.
+func (b *batch) putNamed(h image.Hash, data []byte) error {
+	had := b.has(h)
+	if b.read != nil && len(data) > 0 {
+		b.read(h, data)
+	}
+	if had {
+		return nil
+	}
+	if b.reserved > 0 && b.store.Room() < b.reserved+uint64(len(data)) {
+		return unix.ENOSPC
+	}
+	_, _, err := b.write(bytes.NewReader(data), func() image.Hash { return h })
+	return err
 }
 
 // CheckHoles fails for a file of some size and number of blocks that is not to be read. A file is named by all its bytes,
@@ -162,18 +180,22 @@ func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
 
 // copyIn names the copy, not the source, so a source that changes cannot break the store's invariant.
 func (b *batch) copyIn(r io.Reader) (image.Hash, int64, error) {
-	tmp, err := os.CreateTemp(b.store.path("tmp"), "")
-	if err != nil {
-		return image.Hash{}, 0, err
-	}
 	if b.reserved > 0 {
 		r = &watchedReader{Reader: r, store: b.store, floor: b.reserved}
 	}
-	var h image.Hash
 	sum := sha256.New()
-	size, err := hostfile.CopySparse(tmp, io.TeeReader(r, sum))
+	return b.write(io.TeeReader(r, sum), func() image.Hash { return image.Hash(sum.Sum(nil)) })
+}
+
+// write adds a pending file, and asks for its name afterwards.
+func (b *batch) write(r io.Reader, name func() image.Hash) (h image.Hash, _ int64, _ error) {
+	tmp, err := os.CreateTemp(b.store.path("tmp"), "")
+	if err != nil {
+		return h, 0, err
+	}
+	size, err := hostfile.CopySparse(tmp, r)
 	if size > 0 {
-		h = image.Hash(sum.Sum(nil))
+		h = name()
 	}
 	err = errors.Join(err, tmp.Chmod(0o444), tmp.Close())
 	b.mu.Lock()

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"os"
+	"sync"
 
 	"rookery/internal/storage/image"
 )
@@ -37,6 +39,35 @@ func (s ForFolders) PutOpen(fill func(put func(*os.File) (image.Entry, error)) e
 			return e, s.writeError(err) // fill may go on without that file
 		})
 	})
+}
+
+// PutOne is PutOpen for one file.
+func (s ForFolders) PutOne(f *os.File) (image.Entry, error) { return s.putOne(f, nil) }
+
+func (s ForFolders) putOne(f *os.File, read func(image.Hash, []byte)) (e image.Entry, err error) {
+	err = s.inOwnBatch(func(b *batch) error {
+		b.read = read
+		e, err = b.putOpen(f)
+		return err
+	})
+	return e, err
+}
+
+// PutTwice puts a small file in the store and in a spare side by side, and returns when both, and the hold, would outlast a loss of power.
+// If it reports false, it has only done as PutOne does.
+func (s ForFolders) PutTwice(f *os.File, spare Spare) (e image.Entry, secured bool, _ error) {
+	var others sync.WaitGroup
+	var spareErr, holdErr error
+	e, err := s.putOne(f, func(h image.Hash, data []byte) {
+		secured = true
+		others.Go(func() { spareErr = spare.keepRead(h, data) })
+		others.Go(func() { holdErr = s.Hold.Sync() })
+	})
+	if err == nil && secured {
+		err = s.Sync()
+	}
+	others.Wait()
+	return e, secured, cmp.Or(err, spareErr, holdErr)
 }
 
 // PutTree keeps the index of what b holds, and returns its name.

@@ -23,14 +23,17 @@ type Hold struct {
 	claim  func() (Claim, error)
 	prefix string
 
-	mu sync.Mutex
+	// syncing is taken before mu. Only that is kept while the disk is waited for.
+	syncing, mu sync.Mutex
 	// These are made at the first use.
 	name, path string
 	file       *os.File
 	// failure is why the file lacks something. Then bar keeps anything from being removed at all.
-	failure            error
-	bar                *os.File
-	synced, nameSynced bool
+	failure error
+	bar     *os.File
+	// added counts additions, of which the first synced are on the disk.
+	added, synced uint64
+	nameSynced    bool
 }
 
 // HoldFor returns a hold on behalf of the chip that has given the file at path to NeededBy.
@@ -70,7 +73,7 @@ func (h *Hold) add(hashes []image.Hash, of kind) {
 		h.name = rand.Text()
 		h.failure = h.create()
 	}
-	if h.synced = false; h.failure == nil {
+	if h.added++; h.failure == nil {
 		_, h.failure = h.file.Write(records)
 	}
 	if h.failure == nil {
@@ -114,15 +117,23 @@ func (h *Hold) Sync() error {
 		return nil
 	}
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.failure != nil || h.file == nil || h.synced {
-		return h.store.writeError(h.failure)
+	wanted := h.added
+	h.mu.Unlock()
+	h.syncing.Lock()
+	defer h.syncing.Unlock()
+	h.mu.Lock()
+	file, added, err := h.file, h.added, h.failure
+	h.mu.Unlock()
+	if err != nil || file == nil || h.synced >= wanted {
+		return h.store.writeError(err)
 	}
-	err := h.file.Sync()
+	err = file.Sync()
 	if err == nil && !h.nameSynced {
 		err = unlessAbsent(hostfile.SyncDir(filepath.Dir(h.path))) // a claim that has gone is for everything
 	}
-	h.synced, h.nameSynced = err == nil, h.nameSynced || err == nil
+	if err == nil {
+		h.synced, h.nameSynced = added, true
+	}
 	return h.store.writeError(err)
 }
 
@@ -134,6 +145,8 @@ func (h *Hold) Cut() (release func()) {
 	if h == nil {
 		return func() {}
 	}
+	h.syncing.Lock()
+	defer h.syncing.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	file, bar := h.file, h.bar

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/lazy"
 	"rookery/internal/storage/image"
 )
 
@@ -35,11 +36,11 @@ func (s Store) lock(how int) error {
 
 // ownNames match what a store puts in those of its parts that are named as a person might name a folder. Earlier builds made a store of
 // any folder, so the user may have files there.
-var ownNames = map[string]*regexp.Regexp{
-	"objects": regexp.MustCompile(`[0-9a-f]{64}`),
-	"folders": regexp.MustCompile(`[0-9a-f]{64}`),
-	"checked": regexp.MustCompile(`[0-9a-f]{64}`),
-	"tmp":     regexp.MustCompile(`[0-9a-f]{64}|^(debs-|\.rookery-[a-z]+-)[0-9]+$|^[0-9]{5,10}$`),
+var ownNames = map[string]func() *regexp.Regexp{
+	"objects": lazy.Regexp(`[0-9a-f]{64}`),
+	"folders": lazy.Regexp(`[0-9a-f]{64}`),
+	"checked": lazy.Regexp(`[0-9a-f]{64}`),
+	"tmp":     lazy.Regexp(`[0-9a-f]{64}|^(debs-|\.rookery-[a-z]+-)[0-9]+$|^[0-9]{5,10}$`),
 }
 
 // Prune removes all that no named image, chip or other process needs, and returns how many bytes that freed.

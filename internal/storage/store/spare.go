@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -55,9 +56,8 @@ func (p Spare) KeepUsed(from Store, files []image.Hash) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-	err := os.Mkdir(string(p), 0o700) // but not its parent, which may have been removed on purpose
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return unlessFull(err)
+	if made, err := p.make(); !made {
+		return err
 	}
 	dir, err := os.Open(string(p))
 	if err != nil {
@@ -69,6 +69,42 @@ func (p Spare) KeepUsed(from Store, files []image.Hash) error {
 }
 
 func (p Spare) keepFiles(from Store, files []image.Hash) error {
+	sizeOf := func(h image.Hash) (int64, error) {
+		info, err := os.Stat(from.object(h))
+		if unlessAbsent(err) != nil {
+			return 0, fmt.Errorf("one of the job's files: %w", unreadable(err))
+		} else if err != nil {
+			return 0, fmt.Errorf("the store has just lost one of the job's files, so it was not started; run it again: %w", err)
+		}
+		return info.Size(), nil
+	}
+	return p.keep(files, sizeOf, func(fits []image.Hash) error { return from.CopyTo(Store(p), fits) })
+}
+
+// keepRead is keepFiles for a file that is in memory.
+func (p Spare) keepRead(h image.Hash, data []byte) error {
+	if made, err := p.make(); !made {
+		return err
+	}
+	sizeOf := func(image.Hash) (int64, error) { return int64(len(data)), nil }
+	return p.keep([]image.Hash{h}, sizeOf, func(fits []image.Hash) error {
+		if len(fits) == 0 {
+			return nil
+		}
+		return Store(p).inBatch(func(b *batch) error { return b.putNamed(h, data) })
+	})
+}
+
+// make makes the folder, if there is room. It does not make its parent, which may have been removed on purpose.
+func (p Spare) make() (made bool, _ error) {
+	if err := os.Mkdir(string(p), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return false, unlessFull(err)
+	}
+	return true, nil
+}
+
+// keep has those of some files copied that it lacks and has room for.
+func (p Spare) keep(files []image.Hash, sizeOf func(image.Hash) (int64, error), copyIn func([]image.Hash) error) error {
 	if err := Store(p).makeParts("objects", "tmp"); err != nil {
 		return unlessFull(err)
 	}
@@ -80,33 +116,55 @@ func (p Spare) keepFiles(from Store, files []image.Hash) error {
 		if p.renew(h) {
 			continue
 		}
-		info, err := os.Stat(from.object(h))
-		if unlessAbsent(err) != nil {
-			return fmt.Errorf("one of the job's files: %w", unreadable(err))
-		} else if err != nil {
-			return fmt.Errorf("the store has just lost one of the job's files, so it was not started; run it again: %w", err)
+		size, err := sizeOf(h)
+		if err != nil {
+			return err
 		}
-		lacking, sizes, need = append(lacking, h), append(sizes, onDisk(info)), need+onDisk(info)
+		lacking, sizes, need = append(lacking, h), append(sizes, onDisk(size)), need+onDisk(size)
 	}
 	if len(lacking) == 0 {
 		return Store(p).Sync() // whoever put them there may not have got so far
 	}
+	booking.Lock()
 	room, fits, used := p.makeRoom(need, files), lacking[:0], int64(0)
 	for i, h := range lacking {
 		if used+sizes[i] <= room {
 			fits, used = append(fits, h), used+sizes[i]
 		}
 	}
-	if err := p.book(os.O_APPEND, used); err != nil {
+	err := p.book(os.O_APPEND, used)
+	booking.Unlock()
+	if err != nil {
 		return unlessFull(err)
 	}
-	switch err := from.CopyTo(Store(p), fits); {
+	switch err := copyIn(fits); {
 	case errors.Is(err, errCameWrong):
 		return fmt.Errorf("the store's copy of one of the job's files was damaged, so it was not started; run it again: %w", err)
 	case err != nil:
 		return unlessFull(err)
 	}
-	return errors.Join(Store(p).Sync(), hostfile.SyncDir(string(p)), hostfile.SyncDir(filepath.Dir(string(p))))
+	return errors.Join(Store(p).Sync(), p.syncFolders())
+}
+
+// booking keeps this process's copies from counting on the same room.
+var booking sync.Mutex
+
+// syncedSpares has the stamp that each Spare had before this process last synced it.
+var syncedSpares sync.Map
+
+// syncFolders returns when the names that lead to the spares' objects are on the disk.
+func (p Spare) syncFolders() error {
+	var st unix.Stat_t
+	now := time.Now()
+	settled := unix.Stat(string(p), &st) == nil && stampOf(&st).settled(now)
+	if synced, _ := syncedSpares.Load(p); settled && synced == stampOf(&st) {
+		return nil
+	}
+	err := errors.Join(hostfile.SyncDir(string(p)), hostfile.SyncDir(filepath.Dir(string(p))))
+	if err == nil && settled {
+		syncedSpares.Store(p, stampOf(&st))
+	}
+	return err
 }
 
 func unlessFull(err error) error {
@@ -117,13 +175,13 @@ func unlessFull(err error) error {
 }
 
 // measure returns what a file counts for. That is at least the disk's free bytes for each free inode, so one bound serves for both.
-func (p Spare) measure() func(fs.FileInfo) int64 {
+func (p Spare) measure() func(size int64) int64 {
 	var disk unix.Statfs_t
 	var least int64
 	if unix.Statfs(string(p), &disk) == nil && disk.Files > 0 {
 		least = int64(disk.Bavail) * disk.Bsize / int64(max(disk.Ffree, 1))
 	}
-	return func(info fs.FileInfo) int64 { return max(least, (info.Size()+blockSize-1)&^(blockSize-1)) }
+	return func(size int64) int64 { return max(least, (size+blockSize-1)&^(blockSize-1)) }
 }
 
 // renew reports whether there is a spare of a file, and notes in its time that it has been wanted.
@@ -171,12 +229,12 @@ func (p Spare) makeRoom(need int64, wanted []image.Hash) int64 {
 	}
 	held = 0
 	for _, info := range all {
-		held += onDisk(info)
+		held += onDisk(info.Size())
 	}
 	most := (free + held) / spareShare
 	for _, info := range all {
 		if held+min(need, most) > most && !keep[info.Name()] && os.Remove(Store(p).path("objects", info.Name())) == nil {
-			held -= onDisk(info)
+			held -= onDisk(info.Size())
 		}
 	}
 	_ = p.book(os.O_TRUNC, held) // or else they are listed again

@@ -27,13 +27,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/lazy"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
@@ -72,14 +72,14 @@ func isFree(dir string) bool {
 		return isGone(err)
 	}
 	identity, _ := os.Readlink(dir + "/identity")
-	wasStore := identityForm.MatchString(identity)
+	wasStore := identityForm().MatchString(identity)
 	return !slices.ContainsFunc(entries, func(e os.DirEntry) bool {
 		inside, err := os.ReadDir(dir + "/" + e.Name())
 		switch name := e.Name(); {
 		case name == "lost+found", wasStore && name == "identity", slices.Contains(parts, name) && hasPartMode(e):
 			return false
 		case wasStore && (name == "objects" || name == "tmp"):
-			inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return ownNames[name].MatchString(e.Name()) })
+			inside = slices.DeleteFunc(inside, func(e os.DirEntry) bool { return ownNames[name]().MatchString(e.Name()) })
 		}
 		return err != nil || len(inside) > 0
 	})
@@ -94,7 +94,7 @@ func hasPartMode(e os.DirEntry) bool {
 	return err == nil && info.Mode() == fs.ModeDir|partMode
 }
 
-var identityForm = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+var identityForm = lazy.Regexp(`^[A-Z2-7]{26,}$`)
 
 // parts are the folders of a store.
 var parts = []string{"images", "folders", "histories", "marks", "displaced", "objects", "checked", "translations", "rig", "tmp", "users", "claims"}

@@ -212,7 +212,7 @@ func (w *sweep) removeObjects(stays func(image.Hash, os.FileInfo) bool) error {
 // removeFrom asks the same about all that the store has put in one of its parts.
 func (w *sweep) removeFrom(part string, stays func(os.FileInfo) bool) (err error) {
 	for _, info := range slices.Backward(Spare(w.store).list(part)) {
-		if own := ownNames[part]; own != nil && !own.MatchString(info.Name()) || stays(info) {
+		if own := ownNames[part]; own != nil && !own().MatchString(info.Name()) || stays(info) {
 			continue
 		}
 		path := w.store.path(part, info.Name())

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"rookery/internal/lazy"
 	"rookery/internal/riscv"
 	"rookery/internal/riscv/vector"
 )
@@ -110,7 +110,7 @@ func (isa *ISA) UnmarshalText(text []byte) error {
 
 // firstExtension matches a name and its version, if it has one. A name that starts with z, s or x runs to
 // the next underscore, and any other is one letter.
-var firstExtension = regexp.MustCompile(`^(?:([zsx][a-z0-9]*?)(?:(\d+)(?:p\d+)?)?(?:_|$)|([a-rt-wy])(?:(\d+)(?:p\d+)?)?)_*`)
+var firstExtension = lazy.Regexp(`^(?:([zsx][a-z0-9]*?)(?:(\d+)(?:p\d+)?)?(?:_|$)|([a-rt-wy])(?:(\d+)(?:p\d+)?)?)_*`)
 
 // splitISA returns the names in an ISA string, without their versions.
 func splitISA(text string) (names []string, err error) {
@@ -125,7 +125,7 @@ func splitISA(text string) (names []string, err error) {
 		return nil, errors.New("must start with rv64, as rv64gc does, or with a profile that Rookery has: " + known)
 	}
 	for rest != "" {
-		match := firstExtension.FindStringSubmatch(rest)
+		match := firstExtension().FindStringSubmatch(rest)
 		if match == nil {
 			return nil, fmt.Errorf("has %q where the name of an extension should be", rest)
 		}

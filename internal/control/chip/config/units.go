@@ -3,11 +3,12 @@ package config
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"rookery/internal/lazy"
 )
 
 // A unit is printed by its name. It is read by that or by one of its aliases, in either case.
@@ -43,13 +44,13 @@ func (u unit) isCalled(name string) bool {
 }
 
 // firstTerm matches a decimal number and its unit.
-var firstTerm = regexp.MustCompile(`^\+?((?:\d+(?:_\d+)*\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)[\s\pZ]*(\pL+)\s*`)
+var firstTerm = lazy.Regexp(`^\+?((?:\d+(?:_\d+)*\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)[\s\pZ]*(\pL+)\s*`)
 
 // parseQuantity reads a number with a unit, or a sum of such in falling units, as in "1h 30m". The result is in the smallest unit.
 func parseQuantity(text string, units []unit, limit uint64, example string) (uint64, error) {
 	sum, allowed := 0.0, units
 	for rest := strings.TrimSpace(text); ; {
-		term := firstTerm.FindStringSubmatch(rest)
+		term := firstTerm().FindStringSubmatch(rest)
 		at := slices.IndexFunc(allowed, func(u unit) bool { return term != nil && u.isCalled(term[2]) })
 		if at < 0 {
 			return 0, notAQuantity(text, example)

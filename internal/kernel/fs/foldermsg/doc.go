@@ -49,7 +49,7 @@
 // that it has been notified of, and looks again at what no watch covers: directories that have none, or are on a file
 // system that others can change, files with several links, files that were lately fetched, and the locked file's directory.
 //
-// A Sparse folder is a whole machine's, for short jobs that die with their clients. Nothing of it is fetched ahead, and a directory
+// A Sparse folder is a whole machine's, for short jobs that die with their clients. Nothing of it is fetched ahead but a job's program, and a directory
 // is listed only for a job that reads it. Other Lists are by name. The server reports changes to each name that it has been asked
 // about, present or not, until it says otherwise by a Listing with an Errno. A job relies on that for what the watch of a directory
 // cannot miss: names that are absent, links, and watched directories. It has any other looked at again, by List or with its Check.
