@@ -79,6 +79,25 @@ CASE(sigchld_names_the_child) {
     CHECK_EQ(waitpid(pid, NULL, WNOHANG), pid);
 }
 
+static void *only_pause(void *unused) { return pause(), unused; }
+
+CASE(first_threads_mask_keeps_sigchld_wherever_that_is) {
+    sigset_t set, pending;
+    sigemptyset(&set);
+    sigaddset(&set, SIGCHLD);
+    on_cpu(0);
+    OK(sigprocmask(SIG_BLOCK, &set, NULL));
+    start_thread(only_pause, 0);
+    on_cpu(1);
+    for (int blocked = 0; blocked < 2; blocked++) {
+        OK(sigprocmask(blocked ? SIG_BLOCK : SIG_UNBLOCK, &set, NULL));
+        EXITS(CHILD(2, _exit(9)), 9);
+        OK(sigprocmask(SIG_BLOCK, &set, NULL));
+        OK(sigpending(&pending));
+        CHECK_EQ(sigismember(&pending, SIGCHLD), blocked);
+    }
+}
+
 CASE(vfork_shares_memory_and_holds_the_parent) {
     static volatile int written;
     pid_t pid = OK(vfork());

@@ -270,3 +270,39 @@ CHIP_CASE(revoke_reaches_what_was_derived_on_the_way) {
         count_on(cpu % CPUS, file);
     }
 }
+
+static void watch(int epoll, int command, int fd, int events) { OK(epoll_ctl(epoll, command, fd, &(struct epoll_event){events, {.fd = fd}})); }
+
+static int only_ready(int epoll) {
+    struct epoll_event events[2] = {{.data.fd = -1}};
+    CHECK(OK(epoll_wait(epoll, events, 2, 0)) < 2);
+    return events[0].data.fd;
+}
+
+/* The pipe is in one epoll or in two, and the first may be in the second. */
+static void *hop_with_epolls(void *unused) {
+    for (int shape = 0; shape < 3; shape++) {
+        int epoll = OK(epoll_create1(0)), second = OK(epoll_create1(0));
+        make_ends(shape);
+        watch(epoll, EPOLL_CTL_ADD, ends[0], EPOLLIN | EPOLLET);
+        int inner = (int[]){-1, ends[0], epoll}[shape];
+        if (inner >= 0) watch(second, EPOLL_CTL_ADD, inner, EPOLLIN);
+        for (int cpu = 1; cpu < 5; cpu += 2) {
+            put("a");
+            on_cpu(cpu % CPUS);
+            CHECK_EQ(only_ready(second), inner);
+            CHECK_EQ(only_ready(epoll), ends[0]);
+            on_cpu((cpu + 1) % CPUS);
+            CHECK_EQ(only_ready(epoll), -1);
+            CHECK_STR(take(), "a");
+        }
+        watch(epoll, EPOLL_CTL_DEL, ends[0], 0);
+        close(epoll), close(second), close(ends[0]), close(ends[1]);
+    }
+    return unused;
+}
+
+CASE(epolls_keep_their_files_and_edges_as_their_user_moves) {
+    hop_with_epolls(NULL);
+    join_thread(start_thread(hop_with_epolls, 0));
+}

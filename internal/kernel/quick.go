@@ -19,6 +19,7 @@ func (k *Kernel) serveQuickly(t *proc.Thread, why riscv.Trap) bool {
 	}
 	k.node.Ticks++ // for the step, which a reading of the clock shows
 	began := k.node.Ticks
+	k.node.Thread = t.TID
 	switch {
 	case why.Cause == riscv.Ecall && syscalls.Quick(k.node, t):
 	case why.Cause == riscv.Fault && why.Access == riscv.Write && t.Mem.QuickStore(why.Addr):

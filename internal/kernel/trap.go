@@ -161,6 +161,7 @@ func (k *Kernel) readCounter(t *proc.Thread, why riscv.Trap) {
 func (tr *trap) Serve(task *node.Task) (any, error) {
 	t, table := tr.thread, proc.Of(task.Node)
 	began := task.Node.Ticks
+	task.Node.Thread = t.TID
 	napping := tr.napping
 	tr.departure.Resume(t)
 	if n := task.Node; table.Current != t && !n.Ringing {

@@ -69,9 +69,9 @@ type Description struct {
 	// While it is away, all but the count of its references is lodged with the keeper.
 	away   bool
 	keeper node.ID
-	// farUser is the last kernel that has asked to be told of its revoke.
-	usedAfar bool
-	farUser  node.ID
+	// farUser has derived it, if it was madeAfar, or is the last kernel that has asked to be told of its revoke, if it was usedAfar.
+	madeAfar, usedAfar bool
+	farUser            node.ID
 
 	references int          // held on this kernel
 	exported   ledger       // held elsewhere, or on their way

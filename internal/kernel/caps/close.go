@@ -30,13 +30,8 @@ type lastClose struct {
 
 // Add uses a ticket up. Wait must follow.
 func (c *Closing) Add(n *node.Node, t Ticket) {
-	if t.Cap.Home != n.ID {
-		c.tickets = append(c.tickets, t)
-		return
-	}
-	d := part.Of(n).descriptions.find(t.Cap.Serial)
-	d.exported.settle(t)
-	c.sweep(n, d)
+	t.Redeem(n) // it need not go home if this kernel has another
+	c.release(n, t.Cap)
 }
 
 // release gives up a reference that is held on n.

@@ -74,6 +74,14 @@ func (t *Ticket) Copy() Ticket {
 	return Ticket{Cap: t.Cap, generation: t.generation + 1}
 }
 
+// Absorb uses up another reference to the same capability, with no message, and leaves that zero. It does nothing to any other.
+func (t *Ticket) Absorb(other *Ticket) {
+	if other.Cap == t.Cap && t.Cap != (Cap{}) {
+		t.unreported.settle(*other)
+		*other = Ticket{}
+	}
+}
+
 // Drop gives the reference up, and does not wait for what comes of it.
 func (t Ticket) Drop(n *node.Node) {
 	var c Closing

@@ -111,16 +111,53 @@ func (tb *Table) packParties() (packed []*party) {
 			uses = map[*Description]int{}
 		}
 		uses[d]++
-		if p := d.object.party; !p.listed && !slices.ContainsFunc(p.members, shared) && p.free(tb.node) && p.holds() <= room {
+		if p := d.object.party; !p.widelyListed && !slices.ContainsFunc(p.members, shared) && p.free(tb.node) && p.holds() <= room {
 			room -= p.holds()
-			p.leave(tb.node)
-			for _, member := range p.members {
-				part.Of(tb.node).descriptions.remove(member)
-			}
 			packed = append(packed, p)
 		}
 	}
+	packed = withTheirListers(packed)
+	for _, p := range packed {
+		p.leave(tb.node)
+		for _, member := range p.members {
+			part.Of(tb.node).descriptions.remove(member)
+		}
+	}
 	return packed
+}
+
+// withTheirListers leaves out each party that is listed, unless that is by one of the others, which is not listed itself.
+func withTheirListers(parties []*party) []*party {
+	var listers []Cap
+	for _, p := range parties {
+		if _, lists := p.members[0].File().(Lister); lists && p.lister == (Cap{}) {
+			listers = append(listers, p.members[0].Cap)
+		}
+	}
+	return slices.DeleteFunc(parties, func(p *party) bool { return p.lister != Cap{} && !slices.Contains(listers, p.lister) })
+}
+
+// christenParties makes n their home.
+func christenParties(n *node.Node, parties []*party) {
+	var names map[Cap]Cap
+	if slices.ContainsFunc(parties, func(p *party) bool { return p.lister != Cap{} }) {
+		names = map[Cap]Cap{}
+	}
+	for _, p := range parties {
+		for _, d := range p.members {
+			old := d.Cap
+			if d.christen(n); names != nil {
+				names[old] = d.Cap
+			}
+		}
+	}
+	for _, p := range parties {
+		if lister, ok := p.members[0].File().(Lister); ok && names != nil {
+			lister.Rename(names)
+		}
+		p.lister = names[p.lister]
+		p.arrive(n)
+	}
 }
 
 // unshared reports whether nothing has to do with d but references that are held here.
@@ -157,12 +194,7 @@ func ImportTable(n *node.Node, image *TableImage) *Table {
 	for _, f := range image.families {
 		f.arrive(n)
 	}
-	for _, p := range image.parties {
-		for _, d := range p.members {
-			d.christen(n)
-		}
-		p.arrive(n)
-	}
+	christenParties(n, image.parties)
 	tb := NewTable(n)
 	tb.lockOwner = image.lockOwner
 	for _, s := range image.slots {

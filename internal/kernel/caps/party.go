@@ -17,6 +17,12 @@ type Roamer interface {
 	Arrive(n *node.Node, root Cap) bool
 }
 
+// A Lister is a Roamer that keeps the names of other capabilities: see Description.List.
+type Lister interface {
+	// Rename is given the new names of those that have come with it, by their old ones.
+	Rename(map[Cap]Cap)
+}
+
 // A Use is a kind of call, as it counts in the choice of a file's kernel. The higher has the better claim: a poll from
 // afar costs the most, and a read little, since bytes can be sent ahead of it.
 type Use uint8
@@ -57,6 +63,8 @@ const (
 	// Both double after each stay that saw fewer than worthwhileUses by the keeper.
 	worthwhileUses    = 3
 	mostMoveDoublings = 5
+
+	severalUsers = -1
 )
 
 // A party is the open files that share some state, such as the two ends of a pipe, and so can only move together.
@@ -64,13 +72,15 @@ type party struct {
 	members []*Description // the roots that are open
 	// busy counts the capabilities that were derived from those, and the Files that are being closed.
 	busy int
-	// listed says that something knows a member by name without having a reference.
-	listed bool
+	// lister knows a member by name without having a reference. If it is widelyListed, others do too.
+	lister       Cap
+	widelyListed bool
 	// tethered says that something knows where its state is.
 	tethered bool
 
 	claims      [Polling + 1]claim
 	usedAt      int64 // by the keeper
+	user        int32 // the one thread that has used it in this stay or brought it, or 0, or severalUsers
 	unfruitful  uint8 // so many more uses by the keeper would make this stay worthwhile
 	doublings   uint8
 	destination claim           // zero unless a move is due
@@ -104,10 +114,10 @@ func (p *party) admit(n *node.Node, ticket *Ticket) {
 	ticket.Cap = d.Cap
 }
 
-// List says that the capability's name is being kept without a reference, as an epoll keeps it. So it must stay the same.
-func (d *Description) List() {
-	if p := d.object.party; p != nil {
-		p.listed = true
+// List says that the capability's name is being kept by a Lister, unless by is zero. So it must stay the same, unless they move together.
+func (d *Description) List(by Cap) {
+	if p := d.object.party; p != nil && by != (Cap{}) {
+		p.lister, p.widelyListed = by, p.widelyListed || p.lister != by && p.lister != Cap{}
 	}
 }
 
@@ -129,6 +139,11 @@ func (d *Description) NoteUse(n *node.Node, by node.ID, use Use) {
 	p := d.object.party
 	if d.Cap.Rights.Has(MayMap) {
 		use = Polling
+	}
+	if by == n.ID && (p.user == 0 || p.user == n.Thread) {
+		p.user = n.Thread
+	} else {
+		p.user = severalUsers
 	}
 	if by == n.ID {
 		clear(p.claims[:use+1])
@@ -200,7 +215,7 @@ func (p *party) holds() (bytes int) {
 }
 
 func (p *party) leave(n *node.Node) {
-	p.claims, p.destination, p.usedAt = [len(p.claims)]claim{}, claim{}, 0
+	p.claims, p.destination, p.usedAt, p.user = [len(p.claims)]claim{}, claim{}, 0, max(p.user, 0)
 	for _, d := range p.members {
 		d.File().(Roamer).Leave(n)
 		d.changed.WakeAll()

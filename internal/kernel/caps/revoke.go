@@ -20,7 +20,11 @@ func (r Derive) Apply(t *node.Task, parent *Description) (any, error) {
 	if !parent.Cap.Rights.Has(r.Rights | MayDerive) {
 		return nil, abi.EPERM
 	}
-	return parent.derive(t.Node, r.Rights, parent.Flags).Share(), nil
+	child := parent.derive(t.Node, r.Rights, parent.Flags)
+	if t.From != t.Node.ID {
+		child.farUser, child.madeAfar = t.From, true
+	}
+	return child.Share(), nil
 }
 
 // Use implements User.
@@ -80,6 +84,7 @@ type Revoke struct {
 	recalls node.Round
 	unlocks Closing
 	earlier []*revocation
+	callers ownRevoked
 }
 
 // A revocation is how the victims of one revoke tell whether it has finished.
@@ -101,6 +106,9 @@ func (r *Revoke) Apply(t *node.Task, d *Description) (any, error) {
 			return nil, other.waiters.Wait(t)
 		}
 	}
+	if r.callers != nil {
+		return r.callers, nil
+	}
 	return nil, nil
 }
 
@@ -120,6 +128,9 @@ func (r *Revoke) mark(t *node.Task, d *Description) {
 			call.Interrupt()
 		}
 		r.victims = append(r.victims, victim)
+		if victim.madeAfar && victim.farUser == t.From && len(r.callers) < mostNamed {
+			r.callers = append(r.callers, victim.Cap)
+		}
 	}
 	r.earlier = slices.Compact(r.earlier)
 	recallGrants(t, &r.recalls, r.victims)

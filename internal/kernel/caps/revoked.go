@@ -10,10 +10,14 @@ import (
 // uses, and closes it, with no wait. Nothing rests on that: any other kernel hears it from the home.
 // A revoke tells only a kernel that asks to be told, as one does that has lately read through a revoked capability.
 
-// So many uses ask, after each such read.
-const curiousUses = 4
+const (
+	// So many uses ask, after each such read.
+	curiousUses = 4
+	// mostNamed bounds an ownRevoked.
+	mostNamed = 16
+)
 
-func init() { codec.Register(revokedAfar{}, refuseRevoked{}, dropRevoked{}) }
+func init() { codec.Register(revokedAfar{}, ownRevoked(nil), refuseRevoked{}, dropRevoked{}) }
 
 // NoteRevoked says that a read through the capability has been refused so.
 func (c Cap) NoteRevoked(n *node.Node) {
@@ -37,6 +41,15 @@ type revokedAfar struct{ cap Cap }
 func (r revokedAfar) Deliver(n *node.Node, _ node.ID) {
 	if h := part.Of(n).holdings[r.cap]; h != nil {
 		h.revoked = true
+	}
+}
+
+// ownRevoked answers a Revoke from afar, with the victims that its caller's kernel had derived.
+type ownRevoked []Cap
+
+func (o ownRevoked) Install(n *node.Node) {
+	for _, c := range o {
+		revokedAfar{c}.Deliver(n, c.Home)
 	}
 }
 

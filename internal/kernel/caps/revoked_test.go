@@ -22,3 +22,16 @@ func TestAKernelThatIsToldOfARevokeNeverWaits(t *testing.T) {
 	r.finish(r.exit(r.tables[1]))
 	r.requireEmpty()
 }
+
+func TestARevokerClosesItsOwnVictimsWithNoWait(t *testing.T) {
+	r := newRig(t, 2)
+	root := r.open(0, new(testFile))
+	child := r.derive(1, root)
+	r.finish(r.apply(1, r.capOf(root), new(Revoke)))
+	if !r.close(1, r.tables[1], child.fd).Done {
+		t.Error("the close waits")
+	}
+	r.finish(r.exit(r.tables[0]))
+	r.finish(r.exit(r.tables[1]))
+	r.requireEmpty()
+}

@@ -65,7 +65,7 @@ func (s *story) name(name string, d descriptor) {
 
 func (s *story) describe(body any) string {
 	switch b := body.(type) {
-	case nil:
+	case nil, ownRevoked:
 		return "done"
 	case abi.Errno:
 		return b.Error()

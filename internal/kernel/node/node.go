@@ -137,6 +137,8 @@ type Node struct {
 	// Urgent says that the present step is taken for somebody who has no time to spare. Its messages then say so, and
 	// the steps that they cause elsewhere are urgent in turn. Whoever begins a step sets it.
 	Urgent bool `codec:"-"`
+	// Thread is the last that has trapped, or gone on with a trap. It is a hint of whose call is being served.
+	Thread int32
 	// Pools is zero until the hosts have changed.
 	Pools Pools
 

@@ -64,7 +64,9 @@ const EventSize, MostEvents = 16, maxItems
 
 // NewEpoll makes an epoll that is homed on n.
 func NewEpoll(n *node.Node) caps.Ticket {
-	return caps.NewRoot(n, &Epoll{name: n.NewName(), items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
+	ticket := caps.NewRoot(n, &Epoll{name: n.NewName(), items: map[itemKey]*item{}}, abi.O_RDWR, "anon_inode:[eventpoll]")
+	caps.Roam(n, &ticket)
+	return ticket
 }
 
 // epollOf returns what d opens, if that is an epoll on which it has the right.
@@ -128,7 +130,7 @@ func (e *Epoll) arm(it *item) {
 }
 
 func (e *Epoll) payForAnother(n *node.Node) bool {
-	if len(e.items) == e.paid && caps.Reserve(n, itemCost) {
+	for len(e.items) >= e.paid && caps.Reserve(n, itemCost) {
 		e.paid++
 	}
 	return len(e.items) < e.paid

@@ -81,8 +81,7 @@ func (p *Probe) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e, isEpoll := d.File().(*Epoll)
 	if _, polls := d.File().(caps.Poller); !isEpoll && !polls {
 		return nil, abi.EPERM
-	} else if !isEpoll {
-		d.List()
+	} else if d.List(p.Into); !isEpoll {
 		return false, nil
 	}
 	if d.Cap == p.Into || p.depth == maxDepth {
@@ -90,7 +89,7 @@ func (p *Probe) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	if p.round.Len() == 0 && p.Into != (caps.Cap{}) {
 		for _, inner := range e.nested() {
-			p.round.Ask(t, inner.Home, inner.Request(&Probe{Into: p.Into, depth: p.depth + 1}))
+			p.round.Ask(t, inner.Where(t.Node), inner.Request(&Probe{Into: p.Into, depth: p.depth + 1}))
 		}
 	}
 	if err := p.round.Wait(); err != nil {

@@ -235,7 +235,7 @@ func (w *Wait) askElsewhere(t *node.Task) {
 	}
 	for _, i := range w.nested {
 		inner := Wait{Deadline: deadline, Waiter: w.Waiter, depth: w.depth + 1, paths: max(w.paths, 1) * len(w.nested)}
-		w.round.Ask(t, i.Cap.Home, i.Cap.Request(&peek{outer: i, wait: inner}))
+		w.round.Ask(t, i.at, i.Cap.Request(&peek{outer: i, wait: inner}))
 	}
 	var far []Interest
 	for _, i := range w.Interests {

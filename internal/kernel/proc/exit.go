@@ -204,6 +204,10 @@ func (r *threadEnded) endProcess(t *node.Task, p *Process) error {
 	if err := r.unmapped.Wait(t); err != nil {
 		return err
 	}
+	if parent := p.table.processes[p.attributes.Parent]; parent != nil {
+		parent.directories.cwd.Absorb(&p.directories.cwd)
+		parent.directories.root.Absorb(&p.directories.root)
+	}
 	if err := p.directories.release(t, &p.attributes.FS, &r.holds); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"slices"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/node"
@@ -12,7 +14,7 @@ import (
 // Invariant: what a thread has left to the first is among the first's claimed signals. When that blocks one
 // of them or ends, the group state changes, and so the others look again.
 
-func init() { codec.Register((*takeLeftSignal)(nil), offerAgain{}) }
+func init() { codec.Register((*takeLeftSignal)(nil), offerAgain{}, (*offerIgnored)(nil)) }
 
 // takeDue removes a pending signal that is wanted, and is this thread's to act on. It returns nil if there is none,
 // and may return ErrWait.
@@ -99,6 +101,34 @@ func (r offerAgain) Deliver(n *node.Node, _ node.ID) {
 		m.Offers++
 		p.setGroupState(m)
 	}
+}
+
+// signalOfChild is signal, for one that is mostly ignored. If the first thread is away, that is asked whether to keep it.
+// To make it pending meanwhile would cost six messages for each member.
+func (p *Process) signalOfChild(info abi.SigInfo) {
+	if info.Signal == abi.SIGCHLD && p.attributes.ignores(info.Signal) && p.table.threads[p.PID] == nil && slices.Contains(p.tids, p.PID) {
+		p.table.send(p.PID, p.Home, &offerIgnored{PID: p.PID, Info: info})
+	} else {
+		p.signal(info)
+	}
+}
+
+// offerIgnored goes to the first thread, and from there to the home if that keeps the signal.
+type offerIgnored struct {
+	PID  PID
+	Info abi.SigInfo
+	Kept bool
+}
+
+func (r *offerIgnored) Serve(t *node.Task) (any, error) {
+	if !r.Kept {
+		first, err := Of(t.Node).FindThread(t, r.PID)
+		if err != abi.ESRCH && (err != nil || !first.keepsIgnored(r.Info.Signal)) {
+			return nil, err
+		}
+		r.Kept = true
+	}
+	return kill{PID: r.PID, Info: r.Info}.Serve(t)
 }
 
 // Disturbed is for a call that was interrupted with a part of its work done. It reports whether the thread has a

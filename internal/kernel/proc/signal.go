@@ -103,7 +103,11 @@ func (p *Process) signal(info abi.SigInfo) error {
 
 func (t *Thread) ignoresNow(signal abi.Signal) bool {
 	a := t.Process.attributes
-	return a != nil && t.Trace == nil && a.ignores(signal) && !t.Mask.Has(signal) && (t.savedMask == nil || !t.savedMask.Has(signal))
+	return a != nil && a.ignores(signal) && !t.keepsIgnored(signal)
+}
+
+func (t *Thread) keepsIgnored(signal abi.Signal) bool {
+	return t.Trace != nil || t.Mask.Has(signal) || t.savedMask != nil && t.savedMask.Has(signal)
 }
 
 func (p *Process) publishPending() {

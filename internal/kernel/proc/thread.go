@@ -91,6 +91,8 @@ type Thread struct {
 	Left node.Queue
 	// Guards are those of the system call that it is in.
 	Guards caps.Guards
+	// Following are the open files that were sent here after it: see caps.Table.SendAfter.
+	Following []caps.Cap
 
 	// interrupted is the error of a call that a signal has cut short, until that is dealt with.
 	interrupted abi.Errno

@@ -87,7 +87,7 @@ func (r report) Serve(t *node.Task) (any, error) {
 		r.Signal = abi.SIGCHLD
 	}
 	if ended || action.Flags&abi.SA_NOCLDSTOP == 0 {
-		p.signal(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, UID: int32(r.UID), Value: value})
+		p.signalOfChild(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, UID: int32(r.UID), Value: value})
 	}
 	return nil, nil
 }

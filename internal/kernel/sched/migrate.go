@@ -3,6 +3,7 @@ package sched
 import (
 	"rookery/internal/codec"
 	"rookery/internal/failpoint"
+	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 )
@@ -26,6 +27,9 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	a.Retreats, a.Deserts = plans.Retreating && to == t.Process.Home, len(t.Process.Threads()) == 1
 	if score := &t.Process.Score; plans.Joined && t.Process.Home == s.node.ID && t.MayRunOn(s.node, s.node.ID) {
 		score.Grace, score.Last = max(score.Grace, min(score.Grace+grace, mostGrace)), t.TID
+	}
+	if plans.Joined {
+		a.Following = t.Process.Files.SendAfter(t.TID, to, t.Following)
 	}
 	a.Parcel = t.Pack(to, !plans.Joined)
 	s.send(to, a)
@@ -60,6 +64,8 @@ type arrival struct {
 	Reservation node.Name
 	Room        uint64
 	Gathering   bool
+	// Following are the open files that have been sent after the thread.
+	Following []caps.Cap
 	// Retreats is as in retreat.go. Deserts says that its process has no thread left at the source.
 	Retreats, Deserts bool
 	// Route is empty unless the process has been turned away. It starts with the source: see turnaway.go.
@@ -83,7 +89,7 @@ func (a *arrival) Deliver(n *node.Node, from node.ID) {
 		t.Process.Space.RegainFrom(from)
 	}
 	t.Credit, t.Plans.Came, t.Plans.TurnedAway = proc.Slice, n.Now(), len(a.Route) > 0
-	t.Plans.CameBehind = n.Now() - t.Rested
+	t.Plans.CameBehind, t.Following = n.Now()-t.Rested, a.Following
 	s.table.Queue.Wake(t)
 	s.UpdateLoad()
 	t.NoteArrival(from)

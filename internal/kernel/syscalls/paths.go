@@ -47,6 +47,8 @@ type pathArgument struct {
 	loaded bool
 	// real says that it is walked with the real ids, as access does.
 	real bool
+	// opened says that it names the file of its descriptor.
+	opened bool
 }
 
 func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
@@ -67,6 +69,7 @@ func (p *pathArgument) load(c *Call, dirfd int, addr uint64, flags int) error {
 		caller.Credentials = caller.Credentials.ForAccess()
 	}
 	p.Path, p.loaded = fs.NewPath(caller, dirfd, path, flags), true
+	p.opened = path == "" && flags&abi.AT_EMPTY_PATH != 0 && dirfd != abi.AT_FDCWD
 	p.Confine(c.resolve)
 	return nil
 }
@@ -169,6 +172,11 @@ func statAt(c *Call, flags int) (abi.Stat, error) {
 	p, err := pathAt(c, flags)
 	if err != nil {
 		return abi.Stat{}, err
+	}
+	if p.opened { // as the C library's fstat asks
+		stat, err := applyAny[abi.Stat](c, new(caps.Stat))
+		c.users().ShowStat(&stat)
+		return stat, err
 	}
 	if w := c.walk; w != nil && w.nameless != nil {
 		return *w.nameless, c.checkWalk()

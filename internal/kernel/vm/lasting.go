@@ -13,8 +13,12 @@ import (
 // Invariant: only the borrower has a copy of the mapping, and the home's allows nothing until the loan ends.
 // A borrower discards only pages that it owns, so to the protocol of pages that is a store of zeros.
 
-// mostRepeats bounds how often a change must be repeated, after loans that were of no use.
-const mostRepeats = 1 << 10
+const (
+	// mostRepeats bounds how often a change must be repeated, after loans that were of no use.
+	mostRepeats = 1 << 10
+	// An arena remembers the changes of so many ranges.
+	mostRanges = 32
+)
 
 // repeats are the small ranges that other kernels have lately changed, oldest first.
 type repeats struct {
@@ -26,19 +30,25 @@ type repeat struct {
 	pages span
 	by    node.ID
 	times int
+	// proven says that a loan of the range has been of use. Its thread has probably moved.
+	proven bool
 }
 
 // note counts a change, and reports whether it has become a habit.
 func (r *repeats) note(pages span, by node.ID) bool {
 	next := repeat{pages: pages, by: by}
-	if i := slices.IndexFunc(r.seen, func(s repeat) bool { return s.pages == pages && s.by == by }); i >= 0 {
-		next.times = r.seen[i].times + 1
+	if i := slices.IndexFunc(r.seen, func(s repeat) bool { return s.pages == pages && (s.by == by || s.proven) }); i >= 0 {
+		next.times, next.proven = r.seen[i].times+1, r.seen[i].proven
 	}
-	if r.forget(pages); len(r.seen) == mostLoans {
+	r.add(next)
+	return next.proven || next.times > r.wariness
+}
+
+func (r *repeats) add(latest repeat) {
+	if r.forget(latest.pages); len(r.seen) == mostRanges {
 		r.seen = slices.Delete(r.seen, 0, 1)
 	}
-	r.seen = append(r.seen, next)
-	return next.times > r.wariness
+	r.seen = append(r.seen, latest)
 }
 
 func (r *repeats) forget(pages span) {
@@ -48,6 +58,7 @@ func (r *repeats) forget(pages span) {
 func (r *repeats) judge(back loan) {
 	if r.forget(back.Pages); back.Used {
 		r.wariness /= 2
+		r.add(repeat{pages: back.Pages, proven: true})
 	} else {
 		r.wariness = min(2*r.wariness+1, mostRepeats)
 	}
