@@ -1,7 +1,7 @@
-// Package sieve finds which of some hashes occur in bytes of any form. It may find one that is not there, once in 2^64 places for each.
+// Package sieve finds which of some hashes occur in bytes of any form. Very rarely it finds one that is not there.
 //
-// A hash is known by either of two marks, which are eight bytes from the middle of each half. So it is found even if it has been cut in two,
-// or if a few bytes at its ends have been left to a delta.
+// A hash is known by any of its marks, which are words from the middle of each half, at every offset that a stride may leave.
+// So it is found even if it has been cut in two, or if a few bytes at its ends have been left to a delta.
 package sieve
 
 import (
@@ -19,13 +19,24 @@ type Mark uint64
 
 func markAt(data []byte) Mark { return Mark(binary.LittleEndian.Uint64(data)) }
 
-func marksOf(h image.Hash) [2]Mark { return [2]Mark{markAt(h[4:]), markAt(h[20:])} }
+// stride is how far apart the words are that Sift looks at.
+const stride = 4
+
+func marksOf(h image.Hash) []Mark {
+	marks := make([]Mark, 0, 2*stride)
+	for at := 2; at < 2+stride; at++ {
+		marks = append(marks, markAt(h[at:]), markAt(h[len(h)/2+at:]))
+	}
+	return marks
+}
 
 // Found is a set of marks.
 type Found map[Mark]bool
 
 // Has reports whether a hash has been found.
-func (f Found) Has(h image.Hash) bool { return f[marksOf(h)[0]] || f[marksOf(h)[1]] }
+func (f Found) Has(h image.Hash) bool {
+	return slices.ContainsFunc(marksOf(h), func(m Mark) bool { return f[m] })
+}
 
 // A Sieve is a set of hashes, in a form that processes can share by mapping it: the size of a filter, the filter, and the marks in order.
 // The filter has a bit for each value of a mark's low bits.
@@ -35,7 +46,7 @@ type Sieve []byte
 func Of(hashes iter.Seq[image.Hash]) Sieve {
 	var marks []Mark
 	for h := range hashes {
-		marks = append(marks, marksOf(h)[0], marksOf(h)[1])
+		marks = append(marks, marksOf(h)...)
 	}
 	slices.Sort(marks)
 	size := max(4<<bits.Len(uint(len(marks))), 16<<10)
@@ -61,7 +72,7 @@ func (s Sieve) Has(h image.Hash) bool { return s.has(marksOf(h)[0]) && s.has(mar
 // Sift adds the marks that occur in data.
 func (s Sieve) Sift(data []byte, into Found) {
 	filter, _ := s.parts()
-	for mask, last := Mark(len(filter)-1), ^Mark(0); len(data) >= 8; data = data[1:] {
+	for mask, last := Mark(len(filter)-1), ^Mark(0); len(data) >= 8; data = data[stride:] {
 		if m := markAt(data); filter[m>>3&mask]&(1<<(m%8)) != 0 && m != last { // zeros may pass the filter
 			if last = m; s.has(m) {
 				into[m] = true

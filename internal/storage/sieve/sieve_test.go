@@ -19,10 +19,11 @@ func someHashes(count int) (hashes []image.Hash) {
 func TestAHashIsFoundWhereverItIsCut(t *testing.T) {
 	hashes := someHashes(1000)
 	s := Of(slices.Values(hashes))
-	for cut := range len(image.Hash{}) + 1 {
+	for place := range stride * (len(image.Hash{}) + 1) {
+		cut, before := place/stride, make([]byte, place%stride)
 		h, found := hashes[cut], Found{}
-		s.Sift(slices.Concat([]byte("odd"), h[:cut]), found)
-		s.Sift(h[cut:], found)
+		s.Sift(slices.Concat(before, h[:cut]), found)
+		s.Sift(slices.Concat(before, h[cut:]), found)
 		if got := slices.DeleteFunc(slices.Clone(hashes), func(h image.Hash) bool { return !found.Has(h) }); !slices.Equal(got, []image.Hash{h}) {
 			t.Errorf("cut at %d, it finds %v", cut, got)
 		}
