@@ -126,10 +126,12 @@ def break_things():
     olds = {}
     while opts.calm and not over.wait(random.uniform(0, 2 * opts.calm)):
         count = await_whole()
-        id, kind = random.randrange(count), random.choice(["kill", "kill all", "pause", "cut", "wipe", "old disk"] + ["kill host"] * (opts.hosts > 1))
+        id, kind = random.randrange(count), random.choice(["kill", "kill all", "pause", "cut", "wipe", "old disk"] + ["kill host" if opts.hosts > 1 else "power"])
         def fault(*args): hosts[0].ask("fault", *args)
         if kind in ("pause", "cut"):
             fault(kind, id), time.sleep(random.uniform(0, 2.5)), fault(*{"pause": ["resume", id], "cut": ["heal"]}[kind])
+        elif kind == "power":
+            fault("power"), hosts[0].ask("up")
         elif kind == "kill host":
             host = random.choice(hosts[1:])
             host.server.kill(), host.server.wait(), host.serve()

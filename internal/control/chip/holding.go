@@ -60,7 +60,11 @@ func (f Files) leaseFrom(host int) (holder string) {
 }
 
 // Release lets go of all that a handle from Holding has held.
-func (c *Chip) Release() { c.cutHold()() }
+func (c *Chip) Release() {
+	if c.cutHold()(); c.IsOutside() { // no chip here may ever trim the store
+		c.Store.TrimIfDue()
+	}
+}
 
 // cutHold is as store.Hold.Cut.
 func (c *Chip) cutHold() (release func()) {
