@@ -167,6 +167,7 @@ def measure(since):
         blocks = subprocess.run(["find", *[getattr(h, part) for h in hosts], "-name", "translations", "-prune", "-o", "-printf", "%k\n"], capture_output=True).stdout.split()
         row[f"{part} MiB"], row["files"] = sum(map(int, blocks)) / 1024, row["files"] + len(blocks)
     row["median ms"] = 1000 * statistics.median(latencies[since:] or [0])
+    row["host load"] = os.getloadavg()[0]
     return row
 
 
@@ -191,7 +192,7 @@ def spawn(work):
 
 
 # The last quarter of the run may pass the second by a quarter, and by so much.
-SLACK, rows = {"memory MiB": 20, "descriptors": 50, "mappings": 200, "state MiB": 20, "store MiB": 20, "files": 300, "median ms": 10}, []
+SLACK, rows = {"memory MiB": 20, "descriptors": 50, "mappings": 200, "state MiB": 20, "store MiB": 20, "files": 300, "median ms": 10, "host load": float("inf")}, []
 if "ROOKERY" not in os.environ: subprocess.run(["go", "build", "-o", ROOKERY, "./cmd/rookery"], cwd=f"{HERE}/../..", check=True)
 subprocess.run(["riscv64-linux-gnu-gcc", "-static", "-O2", "-s", f"{HERE}/soaker.c", "-o", f"{WORK}/soaker"], check=True)
 PROGRAM = open(f"{WORK}/soaker", "rb").read()

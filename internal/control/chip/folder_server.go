@@ -228,7 +228,7 @@ func (c *Chip) recordFolder(o folder.Offer, top folder.Top) {
 }
 
 func (c *Chip) forgetFolder(f foldermsg.Folder, failure error) {
-	if failure != nil {
+	if failure != nil && !errors.As(failure, new(folder.GoneError)) {
 		log.Print(failure)
 		return
 	}

@@ -246,6 +246,11 @@ func (p *Pool) forgetRestLocked(s *server) {
 	p.rested = slices.DeleteFunc(p.rested, func(other *server) bool { return other == s })
 }
 
+// A GoneError ends a server whose folder has been removed or replaced while no job had it.
+type GoneError struct{ error }
+
+func (e GoneError) Unwrap() error { return e.error }
+
 // endRest has something to do only for a job whose client was lost just as it started the job, or came with no descriptor.
 func (s *server) endRest() error {
 	s.pool.mu.Lock()
@@ -255,7 +260,7 @@ func (s *server) endRest() error {
 	}
 	dir, err := Top{s.top.id, s.restsAt}.Reopen()
 	if err != nil {
-		return err
+		return GoneError{err}
 	}
 	defer dir.Close()
 	s.top.fd, err = duplicate(int(dir.Fd()))
