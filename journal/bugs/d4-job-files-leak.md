@@ -12,7 +12,7 @@
 
 **Cost.** The copies take disk in the place of memory, until the instance ends.
 
-Still open: a Disk still forgets nothing, and the store keeps the folders of all jobs while the chip exists. To drop either, it must be known that no kernel and no replay names the file. A fix is possible, and was not tried. It needs a census of every kernel of every chip that shares the store,
+Left open then, and [fixed since](../freeing.md): a Disk still forgets nothing, and the store keeps the folders of all jobs while the chip exists. To drop either, it must be known that no kernel and no replay names the file. A fix is possible, and was not tried. It needs a census of every kernel of every chip that shares the store,
 and of every checkpoint and log on every seat, absent ones too. A file that is dropped too soon halts a kernel ([e15](e15-damaged-store-file-kills-the-chip.md)), which is worse than the disk that it takes.
 
 An instance cannot run out of descriptors by this. It holds one for each file that it has mapped, for its lease, but maps only a share of its limit and copies the rest
