@@ -19,6 +19,9 @@ import (
 const (
 	pieceBlocks = 256
 	packers     = 12
+	// The first plainPieces are packed and written at once, all in one buffer that stays in the cache. Most checkpoints have no more.
+	// The pipeline's buffers would double such an instance's heap, and its threads would wait for cores.
+	plainPieces = 32
 	// To take more threads stops the whole instance for a moment, which is worth it from so many pieces on.
 	manyPieces = 8
 )
@@ -44,9 +47,9 @@ var pieces = sync.Pool{New: func() any { return new(piece) }}
 // packing is a Writer's state during one checkpoint.
 type packing struct {
 	filling *piece
-	// Pieces go round from toWrite to spare, once there is more than one.
+	// Pieces go round from toWrite to spare, once the pipeline runs.
 	toWrite, spare chan *piece
-	sent           int
+	plain, sent    int
 	writer         sync.WaitGroup
 	narrow         func()
 	// extents are those of the blocks that have been written.
@@ -87,6 +90,12 @@ func (w *Writer) Put(key uint64, data []byte) {
 	p := &w.packing
 	full := p.filling
 	if full.blocks = append(full.blocks, putBlock{key: key, data: data, last: w.Archive.find(key)}); len(full.blocks) < pieceBlocks {
+		return
+	}
+	if p.plain < plainPieces {
+		p.plain++
+		full.pack(w.Tip.Chain)
+		w.writePiece(full)
 		return
 	}
 	switch p.sent++; p.sent {

@@ -33,7 +33,7 @@ type hostFile struct{ *os.File }
 func (hostFile) Size() (int64, error) { panic("unused") }
 
 func TestACheckpointOfManyPiecesHasEveryBlockAndIsAlwaysTheSame(t *testing.T) {
-	const blocks = 3*packers*pieceBlocks + 7
+	const blocks = (3*plainPieces/2+3*packers)*pieceBlocks + 7
 	var tips [2]Checkpoint
 	for run := range tips {
 		file, err := os.Create(t.TempDir() + "/chain")
