@@ -58,10 +58,16 @@ func (c *claimant) word() byte {
 	return byte(onCore + c.core)
 }
 
-// binding is the core of an instance's turn. Its loop sets it, and its guests' threads follow.
-type binding struct{ core atomic.Int32 }
+// binding is the core of an instance's turn, or leave for its replays to rush. Its loop sets it, and its guests' threads follow.
+type binding struct {
+	core    atomic.Int32
+	mayRush atomic.Bool
+}
 
-func (b *binding) hear(word byte) { b.core.Store(max(int32(word)-onCore, anyCore)) }
+func (b *binding) hear(word byte) {
+	b.core.Store(max(int32(word)-onCore, anyCore))
+	b.mayRush.Store(word == mayRush)
+}
 
 // follow takes the core that the calling thread is bound to, and returns the one that it is bound to afterwards.
 func (b *binding) follow(bound int) int {

@@ -80,8 +80,12 @@ func (s *server) keepManners() {
 		p.setAll()
 	}
 	if paced && !m.isNicer && chip.Size() > chip.Kernels {
+		r := s.runners[0]
+		r.thread(offeredToPromptThread) // later it would be born nicer
 		for _, tid := range threadIDs() {
-			makeNicer(tid, pacedNice)
+			if tid != r.prompt.tid {
+				makeNicer(tid, pacedNice)
+			}
 		}
 		m.isNicer = true
 	}

@@ -76,10 +76,16 @@ func becomeGuestThread(humble bool) (end func()) {
 	return func() { noteGuestThread(tid, false) }
 }
 
-func makeNicer(tid, by int) {
-	if inverse, err := unix.Getpriority(unix.PRIO_PROCESS, tid); err == nil {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, tid, 20-inverse+by) // without it, waits are only longer
+func niceOf(tid int) int {
+	inverse, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
+	if err != nil { // the thread has ended
+		return 0
 	}
+	return 20 - inverse
+}
+
+func makeNicer(tid, by int) {
+	_ = unix.Setpriority(unix.PRIO_PROCESS, tid, niceOf(tid)+by) // without it, waits are only longer
 }
 
 func (p priority) setAll() { eachOwnThread(p.set) }

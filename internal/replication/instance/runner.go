@@ -26,15 +26,22 @@ const (
 // An engine is the loop's until the loop offers it to one of its threads. A humble thread may wait long for a core before it
 // takes the offer up, and all who need that kernel would wait with it. So the loop takes back an offer for work that has become urgent.
 const (
-	heldByLoop int32 = iota
+	heldByLoop holder = iota
 	offeredToThread
 	offeredToHumbleThread
+	offeredToPromptThread
 	heldByThread // or by a loop that has been relieved
 )
 
-func offerFor(humble bool) int32 {
-	if humble {
+type holder = int32
+
+// offer says which thread the engine's next work is for.
+func (r *runner) offer() holder {
+	switch {
+	case r.engine.Humble():
 		return offeredToHumbleThread
+	case r.engine.Pressing():
+		return offeredToPromptThread
 	}
 	return offeredToThread
 }
@@ -46,8 +53,9 @@ type runner struct {
 	poller  *poller
 	relief  *relief
 	binding *binding
-	// signals wake its two threads, by whether they are humble. Each is nil until it is first needed.
-	signals map[bool]chan struct{}
+	// signals wake its threads, by the offer that each takes up. Each is nil until it is first needed.
+	signals map[holder]chan struct{}
+	prompt  promptThread
 	// holder says who may work the engine.
 	holder atomic.Int32
 	// turnEnds is when the loop's present turn with the engine ends, or zero.
@@ -128,17 +136,27 @@ func (r *runner) turnTime() int64 {
 	return turnTime
 }
 
-func (r *runner) wake() {
-	humble := r.engine.Humble()
-	if r.signals[humble] == nil {
-		r.signals[humble] = make(chan struct{}, 1)
-		go r.run(r.signals[humble], humble)
+// thread returns the signal of the thread that takes up an offer, which it starts if need be.
+func (r *runner) thread(offer holder) chan<- struct{} {
+	if r.signals[offer] == nil {
+		tid := make(chan int, 1)
+		r.signals[offer] = make(chan struct{}, 1)
+		go r.run(r.signals[offer], offer, tid)
+		if offer == offeredToPromptThread {
+			r.prompt.tid = <-tid
+		}
 	}
+	return r.signals[offer]
+}
+
+func (r *runner) wake() {
+	offer := r.offer()
+	signal := r.thread(offer)
 	r.poller.park()
 	r.turns = 0 // what it is given next is other work
-	r.holder.Store(offerFor(humble))
+	r.holder.Store(offer)
 	select {
-	case r.signals[humble] <- struct{}{}:
+	case signal <- struct{}{}:
 	default: // it has yet to see the signal for an offer that was taken back
 	}
 }
@@ -149,16 +167,18 @@ func (r *runner) stop() {
 	}
 }
 
-func (r *runner) run(signal <-chan struct{}, humble bool) {
+func (r *runner) run(signal <-chan struct{}, offer holder, tid chan<- int) {
+	humble := offer == offeredToHumbleThread
 	defer becomeGuestThread(humble)()
+	tid <- unix.Gettid()
 	core := anyCore
 	for range signal {
 		core = r.binding.follow(core) // which may wait for that core
-		for r.holder.CompareAndSwap(offerFor(humble), heldByThread) {
-			if !r.work(humble) {
+		for r.holder.CompareAndSwap(offer, heldByThread) {
+			if !r.work(offer) {
 				break
 			}
-			if r.holder.Store(offerFor(humble)); humble {
+			if r.holder.Store(offer); humble {
 				r.giveWay()
 			}
 			core = r.binding.follow(core)
@@ -167,12 +187,15 @@ func (r *runner) run(signal <-chan struct{}, humble bool) {
 }
 
 // work does one piece on a guests' thread. Unless the next is for that thread too, it hands the engine back to the loop.
-func (r *runner) work(humble bool) (more bool) {
+func (r *runner) work(offer holder) (more bool) {
+	if offer == offeredToPromptThread {
+		r.prompt.keepPace(r.engine.Replaying())
+	}
 	effort := r.engine.Work(replica.Anything)
 	if effort == replica.Reported {
 		r.poller.wake()
 	}
-	if effort != replica.Stalled && effort != replica.Spent && r.engine.Humble() == humble {
+	if effort != replica.Stalled && effort != replica.Spent && r.offer() == offer {
 		return true
 	}
 	// The loop may have fed the engine since it stalled, and left it to this thread.

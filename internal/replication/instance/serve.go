@@ -172,7 +172,10 @@ func (s *server) step() int64 {
 	for {
 		next := s.stepNode()
 		for _, e := range s.node.Started() {
-			s.runners = append(s.runners, &runner{engine: e, began: now(), poller: s.poller, relief: s.relief, binding: &s.binding, signals: map[bool]chan struct{}{}})
+			s.runners = append(s.runners, &runner{
+				engine: e, began: now(), poller: s.poller, relief: s.relief, binding: &s.binding,
+				signals: map[holder]chan struct{}{}, prompt: promptThread{mayRush: &s.binding.mayRush},
+			})
 			if len(s.runners) >= max(s.threads, leastThreads) {
 				s.threads = 2 * len(s.runners)
 				parallel.SetThreads(s.threads)

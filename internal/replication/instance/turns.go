@@ -87,7 +87,7 @@ func claimIn(b [claimSize]byte) claim {
 	return claim{binary.LittleEndian.Uint64(b[:]), int64(binary.LittleEndian.Uint64(b[8:])), int(b[16]), b[17] != 0, b[18] != 0, int(b[19])}
 }
 
-// It is told one byte: one of these, or a core (binding.go).
+// It is told one byte: one of these, mayRush (prompt.go), or a core (binding.go).
 const mustWait, mayGo byte = 'w', 'g'
 
 // theArbiter stands in for an instance, as the other end of a connection.
@@ -100,6 +100,7 @@ type arbiter struct {
 
 	mu               sync.Mutex
 	running, waiting []*claimant
+	replaying        []*claimant
 	replays          int
 	restraint        restraint
 	// now is the time of the last update, and contested when a turn last went out of order.
@@ -155,7 +156,10 @@ func (a *arbiter) update(c *claimant, wants claim) {
 	}
 	is := func(other *claimant) bool { return other == c }
 	if c != nil {
-		a.replays, c.wants = a.replays-c.wants.replays+wants.replays, wants
+		more := wants.replays - c.wants.replays
+		if a.replays, c.wants = a.replays+more, wants; more != 0 {
+			a.directReplays(c)
+		}
 	}
 	turns := max(1, a.restraint.turns(a, now)-a.replays)
 	if turns < a.cores {

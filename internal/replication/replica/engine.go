@@ -176,7 +176,20 @@ func (e *Engine) Computing() (computing, idle bool) {
 func (e *Engine) Replaying() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.published.begun < e.inherited && !e.dropped && e.published.failure == nil
+	return e.replaying()
+}
+
+func (e *Engine) replaying() bool {
+	p := &e.published
+	runsLast := p.begun == e.inherited && e.inherited != 0 && len(e.queue) > 0
+	return (p.begun < e.inherited || runsLast) && !e.dropped && p.failure == nil
+}
+
+// Pressing reports that others wait for the next work: it is a replay, or a checkpoint of threads that are paced by timers.
+func (e *Engine) Pressing() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.replaying() || e.published.hints.Paced && len(e.queue) > 0 && e.queue[0].save != nil
 }
 
 // Hints are the machine's latest.

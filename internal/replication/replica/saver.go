@@ -26,6 +26,10 @@ const (
 	dearRatio    = 4
 	heapDiscount = 16
 
+	// pacedReplay bounds Config.MaxReplay for threads that are paced by timers, which are to stall for at most 2 s on one host. A
+	// standby begins 0.65 s after its leader fell silent.
+	pacedReplay = 1250 * millisecond
+
 	// loadCostPerBlock is what a block adds to a take-over: it may still be on its way, is read, and is faulted in again.
 	loadCostPerBlock = 3 * microsecond
 
@@ -102,8 +106,11 @@ func (v *saver) debt(p *progress) int64 {
 
 // replayAllowed is what loading the last checkpoint leaves of Config.MaxReplay. More checkpoints cannot shorten a load, so
 // beyond a point it no longer counts.
-func (v *saver) replayAllowed() int64 {
+func (v *saver) replayAllowed(p *progress) int64 {
 	most := int64(v.n.cfg.MaxReplay)
+	if p.hints.Paced && !v.n.cfg.FarApart {
+		most = min(most, pacedReplay)
+	}
 	return most - min(v.blocks*loadCostPerBlock, most*2/5)
 }
 
@@ -152,7 +159,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	}
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
 	overdue := func(times, cost int64) bool {
-		return v.debt(p) > times*v.replayAllowed() && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
+		return v.debt(p) > times*v.replayAllowed(p) && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
 	}
 	longest := cfg.longestLog(p.hints.Size)
 	if cfg.tight(v.room.free) {
@@ -161,7 +168,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	if v.logged > 2*cfg.MaxLog+longest || v.room.cramps(v.entered) { // whatever it costs. A backup that cannot keep up stops taking entries
 		return v.fits(p)
 	}
-	free := v.wanted || v.chunksAreDue(p) || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed() || v.couldShed(p))
+	free := v.wanted || v.chunksAreDue(p) || v.couldSaveFiles(p) || owedAnyway(p) && (v.debt(p) > v.replayAllowed(p) || v.couldShed(p))
 	if !free && work < cheapRatio*cost && !overdue(1, dear) && !v.shrunk(p) && !v.pastItsPeak(p) && !v.couldDropGarbage(p) && !v.couldForgetReads(p) {
 		return false
 	}
