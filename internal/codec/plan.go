@@ -245,7 +245,7 @@ func (c *compiler) refuse(format string, args ...any) {
 // savedFields returns the fields of a struct that are written. It leaves out those of no size,
 // whose address may lie past the end of the struct.
 func savedFields(t reflect.Type) []reflect.StructField {
-	var saved []reflect.StructField
+	saved := make([]reflect.StructField, 0, t.NumField())
 	for i := range t.NumField() {
 		if failpoint.On(failpoint.UnsavedSeriesBase) && t.String() == "node.series" && t.Field(i).Name == "sent" {
 			continue

@@ -189,7 +189,8 @@ func (k *Kernel) Save(w machine.Saver, whole bool) {
 	defer k.Vouch()
 	k.queued = queued(k.node) // first, since it may make parts, and a root must not show whether Unsaved has been called
 	saving := k.memory.Save(w, whole)
-	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize), k.node)
+	growth := min(k.rootSize/4, 1<<20)
+	root := (&codec.Encoder{Context: saving}).Append(make([]byte, 0, k.rootSize+growth), k.node)
 	w.Root(root)
 	k.rootSize, k.blocks = len(root), saving.Blocks()
 	saving.Done()

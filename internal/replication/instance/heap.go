@@ -30,7 +30,7 @@ func neighbours(chip Chip) int { return chip.Kernels/max(1, len(chip.Hosts)) + 1
 
 // ballast makes the collector wait for more garbage while the heap is small, as most instances' are.
 // It is never touched, but the garbage is, so there is less of it on a chip with many instances.
-func ballast(chip Chip) []byte { return untouched(min(10<<20, (2500<<20)/chip.Kernels)) }
+func ballast(chip Chip) []byte { return untouched(min(10<<20, (1800<<20)/chip.Kernels)) }
 
 // untouched takes room in the heap and leaves it as it is. make would clear all of it, and so have the host back all of it,
 // whenever its first page happened to have been used before. A Builder is the one way to allocate that never clears.
@@ -43,10 +43,9 @@ func untouched(size int) []byte {
 
 const (
 	scantGarbage, usualGarbage, ampleGarbage = 25, 100, 300 // percent of what is live
-	// Collections are frequent if so many in a row come within frequentGap, and no longer once one takes rareGap.
+	// Collections are frequent if so many in a row come within frequentGap, and no longer once one would not with the usual garbage.
 	frequentRun = 3
 	frequentGap = int64(4 * time.Second)
-	rareGap     = int64(30 * time.Second)
 )
 
 // collections follows the collector, and allows ample garbage while it runs frequently.
@@ -79,22 +78,24 @@ func paceCollections(cfg Config) {
 	afterEachCollection((&collections{allowance: allowance, large: memory / 32, percent: usualGarbage}).collected)
 }
 
+// choose returns the garbage to allow, after a collection that came a gap after the last.
+func (c *collections) choose(gap int64, live uint64) (percent int) {
+	if c.run++; gap >= frequentGap/usualGarbage*int64(max(c.percent, usualGarbage)) {
+		c.run = 0
+	}
+	switch {
+	case live > c.large:
+		return max(int(100*c.large/live), scantGarbage)
+	case c.run >= frequentRun:
+		return min(max(100*int(c.allowance/live), usualGarbage), ampleGarbage)
+	}
+	return usualGarbage
+}
+
 func (c *collections) collected() {
-	switch gap := now() - c.last; {
-	case gap > rareGap:
-		c.run = 0
-	case gap < frequentGap:
-		c.run++
-	case c.run < frequentRun:
-		c.run = 0
-	}
+	live := max(1, readMetric("/gc/heap/live:bytes"))
+	percent := c.choose(now()-c.last, live)
 	c.last = now()
-	percent, live := usualGarbage, max(1, readMetric("/gc/heap/live:bytes"))
-	if live > c.large {
-		percent = max(int(100*c.large/live), scantGarbage)
-	} else if c.run >= frequentRun {
-		percent = min(max(100*int(c.allowance/live), usualGarbage), ampleGarbage)
-	}
 	if percent != c.percent {
 		c.percent = percent
 		debug.SetGCPercent(percent)

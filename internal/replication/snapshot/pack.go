@@ -58,7 +58,7 @@ type packing struct {
 
 func (w *Writer) saveBlocks(m machine.Machine) {
 	p := &w.packing
-	p.filling = pieces.Get().(*piece)
+	p.filling, p.extents = pieces.Get().(*piece), make([]extent, 0, min(w.Count, plainPieces*pieceBlocks))
 	func() {
 		defer p.drain() // after a panic too, since the blocks are the machine's memory
 		m.Save(w, w.Tip.Size == 0)
