@@ -75,4 +75,4 @@ In the offered phase, with all left out and with none: seed 2, 479,764 and 189,5
 - Large writes first counted as reads, and so broke the reader's claim: 3,540 messages where 579 do.
 - With the pipe of reports at its writer, no read crossed a loan any more, and a planted bug went unseen. A case with pauses has 41 crossings in 39 seeds.
 - Quick paths for `read`, `write` and `close` were not built. Their handlers are 0.55, 0.6 and 0.27 of the 25 µs.
-- TCP connections, datagram sockets, FIFOs, terminals and epolls stay where they were made. `recv`, and a reader or writer that polls, get no advance.
+- TCP connections, datagram sockets, FIFOs and terminals stay where they were made. Epolls [came to move later](round-trips-of-a-day.md). `recv`, and a reader or writer that polls, get no advance.

@@ -342,6 +342,10 @@ func (v Variant) serve(s *state, k uint8, offer kind) (fault string) {
 	case call.kind == derive && offer == block && vacant != 0:
 		fd = uint8(bits.Len8(uint8(vacant)) - 1)
 		fault, answer, s.holder[fd] = s.take(derive, fd), message{block, fd}, k
+	case call.kind == derive && offer == none && vacant != 0:
+		fd = (^vacant).lowestFree()
+		fault = s.take(derive, fd)
+		s.occupy(home, derive, fd)
 	default:
 		if v == SkipBlocks {
 			fd = (notFree | s.out()).lowestFree()

@@ -100,8 +100,8 @@ func (b *block) put(n *node.Node, fd int, ticket Ticket, closeOnExec bool) {
 
 // freeAtOnce returns the descriptor that an install can take with no message and no wait, and its block if it has one. Otherwise it returns -1.
 func (tb *Table) freeAtOnce(limit int, anyFree bool) (*block, int) {
-	if tb.atHome() && tb.delegated == nil {
-		if fd := tb.lowestFree(0); tb.admit(fd, limit) == nil {
+	if tb.atHome() && (tb.delegated == nil || anyFree) {
+		if fd := tb.lowestUndelegated(); tb.admit(fd, limit) == nil {
 			return nil, fd
 		}
 	}

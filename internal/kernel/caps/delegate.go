@@ -132,6 +132,15 @@ func (tb *Table) claimLowest(t *node.Task, least int) (int, error) {
 	return fd, tb.reclaim(t, fd, fd)
 }
 
+// lowestUndelegated is the first descriptor that the home knows to be free.
+func (tb *Table) lowestUndelegated() int {
+	fd := tb.lowestFree(0)
+	for d := tb.delegated; d != nil && len(d.from(fd)) > 0 && d.from(fd)[0].has(fd); {
+		fd = tb.lowestFree(d.from(fd)[0].end)
+	}
+	return fd
+}
+
 // Pin has all the slots of a table that is homed here brought home, as Fork needs. Once it has returned nil, they stay until Unpin.
 func (tb *Table) Pin(t *node.Task) error {
 	if err := tb.reclaimAll(t); err != nil {

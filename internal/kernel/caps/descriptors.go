@@ -69,14 +69,22 @@ func (i installed) Install(n *node.Node) {
 }
 
 func (i *install) apply(t *node.Task, tb *Table) (any, error) {
-	block, err := tb.delegate(t, i)
-	if err != nil {
-		return nil, err
-	}
-	if block != nil {
-		return installed{fds: []int{block.span.first}, block: block}, nil
+	var err error
+	anyOne := i.anywhere && len(i.tickets) == 1
+	if !anyOne || t.From != t.Node.ID {
+		if block, err := tb.delegate(t, i); err != nil {
+			return nil, err
+		} else if block != nil {
+			return installed{fds: []int{block.span.first}, block: block}, nil
+		}
 	}
 	answer := installed{fds: make([]int, len(i.tickets))}
+	if anyOne {
+		if _, answer.fds[0] = tb.freeAtOnce(i.limit, true); answer.fds[0] >= 0 {
+			answer.put(t, tb, answer.fds[0], i.tickets[0], i.closeOnExec)
+			return answer, nil
+		}
+	}
 	least := 0
 	for k := range i.tickets {
 		if answer.fds[k], err = tb.claimLowest(t, least); err != nil {

@@ -93,7 +93,7 @@ func (tb *Table) QuickClose(fd int) bool {
 	switch b := tb.blockOf(fd); {
 	case b != nil && b.lockOwner == 0 && (b.kind == anywhere || b.kind == lowest):
 		*b.slot(fd), b.served = slot{}, b.served+1
-	case tb.atHome() && tb.delegated == nil && tb.lockOwner == 0 && tb.lines[fd] == nil:
+	case b == nil && tb.atHome() && (tb.delegated == nil || tb.delegated.lowest.first <= fd) && tb.lockOwner == 0 && tb.lines[fd] == nil:
 		tb.slots[fd], tb.filled = slot{}, min(tb.filled, fd)
 	default:
 		return false

@@ -226,10 +226,11 @@ type SetAction struct {
 	discarding node.Round
 }
 
-// Idle reports whether it would change nothing of a process with these attributes, and discard no signal.
+// Idle reports whether it would change nothing of a thread's process, and discard no signal.
 // Nearly all of those that posix_spawn makes are so.
-func (r *SetAction) Idle(a *Attributes) bool {
-	return a != nil && a.Action(r.Signal) == r.Action && !a.ignores(r.Signal)
+func (r *SetAction) Idle(t *Thread) bool {
+	a, pending := t.Process.PeekAttributes(), t.signals.set|t.Process.groupState.Pending
+	return a != nil && a.Action(r.Signal) == r.Action && (!a.ignores(r.Signal) || !t.accompanied && !pending.Has(r.Signal))
 }
 
 // Serve runs at the process's home.

@@ -219,6 +219,7 @@ func (c *Clone) thread(t *Thread) error {
 	}
 	child := c.start(t, p)
 	child.AltStack, child.Newborn = abi.SignalStack{}, true
+	t.accompanied, child.accompanied = true, true
 	return nil
 }
 

@@ -56,12 +56,13 @@ type Context struct {
 	// UndoAt are the homes of the semaphores on which it has used SEM_UNDO.
 	UndoAt node.Set
 
-	signals    signalQueue
-	stopsAfter uint32     // how many SIGCONTs came before the stop signals in that queue
-	claimed    abi.SigSet // what others have left to it as the first thread, since it last passed signals on
-	timers     []Timer    // on its own CPU clock
-	charged    Cost       // its CPU time, beyond Ticks
-	discounts  discounts
+	accompanied bool // it has made a thread, or is not a first one
+	signals     signalQueue
+	stopsAfter  uint32     // how many SIGCONTs came before the stop signals in that queue
+	claimed     abi.SigSet // what others have left to it as the first thread, since it last passed signals on
+	timers      []Timer    // on its own CPU clock
+	charged     Cost       // its CPU time, beyond Ticks
+	discounts   discounts
 	// deadline is that of the call in progress, or of the one about to start again.
 	deadline  int64
 	visited   node.Set

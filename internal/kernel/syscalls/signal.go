@@ -59,7 +59,7 @@ func sysSigaction(c *Call) (_ uint64, err error) {
 			}
 			r.Action.Mask &^= abi.SIGKILL.Set() | abi.SIGSTOP.Set()
 		}
-		if !c.Ask.Begun() && r.Idle(c.Thread.Process.PeekAttributes()) {
+		if !c.Ask.Begun() && r.Idle(c.Thread) {
 			old = r.Action
 		} else if old, err = node.Do[abi.SigAction](c.Task, &c.Ask, c.Thread.Process.Home, r); err != nil {
 			return 0, err
