@@ -55,8 +55,6 @@ After 2 s it moved their servers too. A newcomer now has its own grace, and a se
 | two derives from an inherited file, a revoke and two closes | 10 | 8 by the protocol, with three waits for five |
 
 ## What it gained, and what did not
-FIGURES
-
 - **Sending a thread's own files after it** gained nothing in `bursty` at first: a thread that moved twice with no use between left them behind. It now carries their names.
 - **Pacing is not why calls are late.** Calls within 50 ms: 85.7% as it is; 81.8% with a patience of 20 ms; 84.1% with no slack when hurried; 86.8% with at most 5 ms of slack.
   A burst needs 12 cores of the 8, and holds a quarter of the calls. The last of those runs made a quarter more commits for 3% more CPU, so one more costs about 60 µs.

@@ -108,7 +108,7 @@ CASE(no_count_is_lost) {
 /* The poll waits for CPU 2's answer about the other file, and meanwhile writes draw this one away. */
 CASE(what_is_ready_stays_so) {
     on_cpu(2);
-    int other = OK(epoll_create1(0));
+    int other = OK(socket(AF_UNIX, SOCK_DGRAM, 0)); /* which never moves */
     for (int round = 0; round < 4; round++) {
         on_cpu(0);
         int counter = OK(eventfd(1, 0));
