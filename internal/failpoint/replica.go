@@ -78,7 +78,7 @@ const (
 	StampOwnWindow Name = "StampOwnWindow"
 	// OneRelay sends mail through one relay, however many a quorum needs.
 	OneRelay Name = "OneRelay"
-	// NarrowFan sends mail through as few backups as if the leader had written its own disk.
+	// NarrowFan has mail taken from as few backups as if the leader had written its own disk.
 	NarrowFan Name = "NarrowFan"
 	// AppendInOldTerm has a seat append for the leader of its last entry, though it has voted since.
 	AppendInOldTerm Name = "AppendInOldTerm"

@@ -9,30 +9,35 @@ import (
 // So it sends a copy of the mail through each, side by side, and the receiver counts them. spec/relay has the model, and
 // journal/hop-between-hosts.md the rules.
 
-// A Fan is the Raft ids of backups that are a quorum without their leader.
+// A Fan is the Raft ids of backups that are a quorum without their leader. It has as many as it can, so that mail does not wait for the slowest.
 type Fan []uint64
 
 // AppendFan appends a fan (N1), or nothing if there is none.
 func (q Quorum) AppendFan(fan Fan) Fan {
-	start, wanted := len(fan), q.relays()+1
-	if failpoint.On(failpoint.NarrowFan) {
-		wanted--
-	}
+	start := len(fan)
 	for _, b := range q.Backups {
-		if wanted > 0 && b.Votes && b.Fit && b.Eager {
-			fan, wanted = append(fan, b.ID), wanted-1
+		if b.Votes && b.Fit && b.Eager {
+			fan = append(fan, b.ID)
 		}
 	}
-	if wanted > 0 {
+	if len(fan)-start < Copies(len(q.Backups)+1) {
 		return fan[:start]
 	}
 	return fan
 }
 
+// Copies is how many of a fan's a receiver must have.
+func Copies(seats int) int {
+	if failpoint.On(failpoint.NarrowFan) {
+		return Relays(seats)
+	}
+	return Relays(seats) + 1
+}
+
 // mostSeats is as many as a Raft id can name.
 const mostSeats = 8
 
-// A Copy says how mail has come through a fan: by which seat, of how many. It is zero for mail that has come along a path.
+// A Copy says how mail has come through a fan: by which seat, of how many that are needed. It is zero for mail that has come along a path.
 type Copy struct{ Seat, Of uint8 }
 
 func (c *Copy) Code(w *wire.Coder) {

@@ -9,6 +9,9 @@ import (
 
 func TestEveryFanIsAQuorumWithoutTheLeader(t *testing.T) {
 	for _, seats := range []int{3, 5} {
+		if copies := Copies(seats); copies != seats/2+1 {
+			t.Errorf("a receiver waits for %d copies, of %d seats", copies, seats)
+		}
 		eachQuorum(seats, func(q Quorum) {
 			var usable Fan
 			for _, b := range q.Backups {
@@ -18,7 +21,7 @@ func TestEveryFanIsAQuorumWithoutTheLeader(t *testing.T) {
 			}
 			var want Fan
 			if 2*len(usable) > seats {
-				want = usable[:seats/2+1]
+				want = usable
 			}
 			if fan := q.AppendFan(nil); !slices.Equal(fan, want) {
 				t.Fatalf("%+v has the fan %v, want %v", q, fan, want)

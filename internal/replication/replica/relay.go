@@ -65,7 +65,7 @@ func (t *tracker) sendThrough(relays []uint64, c *link, b *channel.Batch, lane L
 		return
 	}
 	for i, id := range relays {
-		t.sendAlong(relays[i:i+1], commit.Copy{Seat: uint8(seatOf(id)), Of: uint8(len(relays))}, c, b, lane, leisure)
+		t.sendAlong(relays[i:i+1], commit.Copy{Seat: uint8(seatOf(id)), Of: uint8(commit.Copies(len(t.backups) + 1))}, c, b, lane, leisure)
 	}
 }
 

@@ -190,7 +190,9 @@ func (t *tracker) committed(index uint64) {
 		t.expected = index
 	}
 	if t.keepersSync() {
-		t.chooseKeepers(index)
+		for _, b := range t.backups {
+			b.eager = t.isFit(b)
+		}
 		return
 	}
 	wanted := commit.Relays(t.g.size())
@@ -202,19 +204,6 @@ func (t *tracker) committed(index uint64) {
 	for _, b := range t.backups {
 		if !b.eager && wanted > 0 && b.match >= index && t.isFit(b) {
 			b.eager, wanted = true, wanted-1
-		}
-	}
-}
-
-// chooseKeepers leaves as many eager as are a quorum without the leader. While too few of those keep up, all are eager.
-func (t *tracker) chooseKeepers(committed uint64) {
-	wanted := commit.Relays(t.g.size()) + 1
-	enough := t.keepingUp(committed) >= wanted
-	for _, b := range t.backups {
-		if !enough {
-			b.eager = t.isFit(b)
-		} else if b.eager = wanted > 0 && t.keepsUp(b, committed); b.eager {
-			wanted--
 		}
 	}
 }

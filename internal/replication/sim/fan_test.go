@@ -9,12 +9,12 @@ import (
 	"rookery/internal/replication/sim"
 )
 
-// fanning is a chip whose mail goes through fans: of two keepers for an even seed, and of three for an odd one.
+// fanning is a chip whose mail goes through fans: of two keepers for an even seed, and of four for an odd one.
 func fanning(seed uint64) sim.Options {
 	return sim.Options{Kernels: 10, Hosts: 5, Failures: 1 + int(seed%2), FarApart: true, Seed: seed}
 }
 
-// All but one keeper of the fan sync an entry and pass its mail on. Their disks are then lost, and so is the leader's power.
+// One keeper fewer than a quorum sync an entry and pass its mail on. Their disks are then lost, and so is the leader's power.
 func TestMailThatTooFewKeepersHaveSynced(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds.Each(6) {
@@ -82,5 +82,19 @@ func TestALossAtEachStepOfAFan(t *testing.T) {
 				s.Close()
 			}
 		}
+	}
+}
+
+func TestMailDoesNotWaitForTheSlowestOfFourKeepers(t *testing.T) {
+	t.Parallel()
+	for seat := 1; seat <= 4; seat++ {
+		s, client := crossed(t, fanning(1))
+		job := toy.Job{Hops: 4}
+		usual := s.timeOf(client, job)
+		s.CutLink(0, s.Layout().Seats(0)[seat])
+		if took := s.timeOf(client, job); took > usual+4*crossing {
+			t.Errorf("without seat %d a job takes %v, and with it %v", seat, took, usual)
+		}
+		s.Close()
 	}
 }
