@@ -95,7 +95,8 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 	if habitual {
 		bounds = span{} // to read ahead would take pages that have never been of use
 	}
-	if p.is(pageMigratory) && !write && !p.is(pageCentral) {
+	// Readers that guess wrong get the page in turn, which between hosts can take seconds. So there shared memory goes by intents alone.
+	if p.is(pageMigratory) && !write && !p.is(pageCentral) && !(m.node.Config.ManyHosts && key.Object.isFile()) {
 		write = true
 		o.pages.at(key.Index).set(pageGuessed)
 	}
