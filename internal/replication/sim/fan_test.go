@@ -85,15 +85,16 @@ func TestALossAtEachStepOfAFan(t *testing.T) {
 	}
 }
 
+// Frames and syncs vary, so the last of three copies is still a little later than the third of four.
 func TestMailDoesNotWaitForTheSlowestOfFourKeepers(t *testing.T) {
 	t.Parallel()
 	for seat := 1; seat <= 4; seat++ {
 		s, client := crossed(t, fanning(1))
-		job := toy.Job{Hops: 4}
+		job := toy.Job{Hops: 100}
 		usual := s.timeOf(client, job)
-		s.CutLink(0, s.Layout().Seats(0)[seat])
-		if took := s.timeOf(client, job); took > usual+4*crossing {
-			t.Errorf("without seat %d a job takes %v, and with it %v", seat, took, usual)
+		s.DelayFrom(20*crossing, s.Layout().Seats(0)[seat])
+		if took := s.timeOf(client, job); took > 2*usual {
+			t.Errorf("with seat %d slow a job takes %v, and otherwise %v", seat, took, usual)
 		}
 		s.Close()
 	}
