@@ -23,11 +23,15 @@ func (s registerSet) all(yield func(x uint8) bool) {
 // A flow is what a block does to what is known.
 type flow struct {
 	tests  registerSet // that have been tested at its end, whatever was known before
-	copies registerSet // the others that are then near to what some register held at its start
+	kept   registerSet // the others that are then near to what they held at its start
+	copies registerSet // and those that are near to what another held
 	from   [32]uint8   // which register that is
 
 	known  registerSet // at its start
 	wanted registerSet // at its start, as bases in it or after it
+
+	next, previous []*flow // by the usual ways
+	reached        int64   // how often those were seen to lead here
 }
 
 // tested is what the block's port counts on.
@@ -35,7 +39,7 @@ func (f *flow) tested() registerSet { return f.known & f.wanted }
 
 // after returns what is known at the end of the block.
 func (f *flow) after() registerSet {
-	known := f.tests
+	known := f.tests | f.known&f.kept
 	for x := range f.copies.all {
 		known |= f.known >> f.from[x] & 1 << x
 	}
@@ -47,14 +51,16 @@ func (f *flow) before(wanted registerSet) (needed registerSet) {
 	for x := range (wanted & f.copies).all {
 		needed |= 1 << f.from[x]
 	}
-	return needed
+	return needed | wanted&f.kept
 }
 
 // flow follows plan.
 func (p *planner) flow() (f flow) {
 	f.tests, f.wanted = p.testedRegisters(), p.wanted
 	for x := range (^f.tests).all {
-		if from, isFirst := p.values[x].root.register(); isFirst {
+		if from, isFirst := p.values[x].root.register(); isFirst && from == x {
+			f.kept |= 1 << x
+		} else if isFirst {
 			f.copies, f.from[x] = f.copies|1<<x, from
 		}
 	}
@@ -66,37 +72,55 @@ const rareEntry = 16
 
 // flowBounds decides what each port counts on.
 func (t *tracer) flowBounds(blocks []*block) {
-	type edge struct{ from, to *flow }
-	var edges []edge
 	var p planner
-	reached := make(map[*block]int64, len(blocks))
 	for _, b := range blocks {
-		t.nodes = t.decodeRun(t.nodes[:0], b.start, func(n *node) bool { return n.next >= b.last.next })
-		p.plan(t.nodes, &usual, true, 0)
+		p.plan(t.nodesOf(b), &usual, true, 0)
 		b.flow = p.flow()
+	}
+	for _, b := range blocks {
 		next, weights := t.successors(b)
 		for i, to := range next {
 			if to != nil && (to == b.next || to.defines && weights[i]*2*rareEntry > to.runs) {
-				edges, reached[to] = append(edges, edge{&b.flow, &to.flow}), reached[to]+weights[i]
+				b.flow.next, to.flow.previous = append(b.flow.next, &to.flow), append(to.flow.previous, &b.flow)
+				to.flow.reached += weights[i]
 			}
 		}
 	}
-	for b, runs := range reached {
-		if !b.defines || (b.runs-runs)*rareEntry <= b.runs {
+	for _, b := range blocks {
+		if len(b.flow.previous) > 0 && (!b.defines || (b.runs-b.flow.reached)*rareEntry <= b.runs) {
 			b.flow.known = ^registerSet(1<<0 | 1<<riscv.SP)
 		}
 	}
 	for _, b := range blocks {
-		if after := t.blocks[b.last.next]; b.last.isCall() && after != nil {
+		if !b.last.isCall() {
+			continue
+		}
+		if after := t.blocks[b.last.next]; after != nil {
 			after.flow.known = 0
 		}
 	}
-	for changed := true; changed; {
-		changed = false
-		for _, e := range edges {
-			known, wanted := e.to.known&e.from.after(), e.from.wanted|e.from.before(e.to.wanted&e.to.known)
-			changed = changed || known != e.to.known || wanted != e.from.wanted
-			e.to.known, e.from.wanted = known, wanted
+	for _, b := range blocks {
+		b.flow.spreadKnown()
+	}
+	for _, b := range blocks {
+		b.flow.spreadWanted()
+	}
+}
+
+func (f *flow) spreadKnown() {
+	for _, to := range f.next {
+		if known := to.known & f.after(); known != to.known {
+			to.known = known
+			to.spreadKnown()
+		}
+	}
+}
+
+func (f *flow) spreadWanted() {
+	for _, from := range f.previous {
+		if wanted := from.wanted | from.before(f.tested()); wanted != from.wanted {
+			from.wanted = wanted
+			from.spreadWanted()
 		}
 	}
 }

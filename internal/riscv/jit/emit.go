@@ -141,6 +141,7 @@ func (e *emitter) emitExits() (stubs int) {
 
 // emitRegion returns whether control reaches its end.
 func (e *emitter) emitRegion(nodes []node, known knowledge) bool {
+	e.planner.traced = e.hot
 	e.planner.plan(nodes, e.guest, e.direct, known.tested)
 	e.known, e.serving = known, nil
 	for i := 0; i < len(nodes); {

@@ -55,6 +55,7 @@ type planner struct {
 	values   [32]symbol
 	roots    root
 	branches int
+	traced   bool        // its regions may lead to ports
 	current  *group      // the one that rax serves
 	reaches  [32]reach   // in direct code
 	bounded  [64]root    // in direct code, some of those that are known to be near the window
@@ -95,7 +96,7 @@ func (p *planner) plan(nodes []node, guest *places, direct bool, tested register
 		if n.Rd != 0 && n.Op.WritesX() {
 			p.reaches[n.Rd], p.values[n.Rd] = p.reach(n), p.result(n)
 		}
-		if direct && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
+		if direct && p.traced && (n.Op.IsBranch() || n.Op == riscv.JAL || n.Op == riscv.JALR) {
 			n.tested = p.testedRegisters()
 		}
 	}

@@ -84,7 +84,7 @@ func (h *profileHeader) isValid() bool {
 func (p *Profile) pack() []byte {
 	var saved []savedSample
 	for _, s := range slices.SortedFunc(maps.Keys(p.samples), func(a, b sample) int {
-		return slices.Compare([]uint32{a.offset, a.instructions}, []uint32{b.offset, b.instructions})
+		return a.compare(b)
 	}) {
 		saved = append(saved, savedSample{s.offset, s.instructions, uint32(min(p.samples[s], math.MaxUint32))})
 	}

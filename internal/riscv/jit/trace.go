@@ -16,6 +16,13 @@ import (
 // A sample is a stretch that ran from the target of one jump up to and including the next taken jump.
 type sample struct{ offset, instructions uint32 }
 
+func (s sample) compare(other sample) int {
+	if s.offset != other.offset {
+		return int(s.offset) - int(other.offset)
+	}
+	return int(s.instructions) - int(other.instructions)
+}
+
 // A block is guest code that is entered only at its start, and left only at its end.
 type block struct {
 	start        uint32
