@@ -28,6 +28,8 @@ type Scheduler struct {
 	fetching int
 	// stalled is when a thread with no time to spare last began to wait for another kernel. It will soon want the core again.
 	stalled int64
+	// errand is that of such a thread.
+	errand errand
 
 	balancer balancer
 	nursery  nursery
@@ -77,7 +79,9 @@ func (s *Scheduler) Stalled(t *proc.Thread, calling bool) {
 		extendStreak(t)
 	}
 	if t.Plans.Stalled = t.Ticks; s.Pressed(t) {
-		s.stalled = s.node.Now()
+		if s.stalled = s.node.Now(); calling {
+			s.errand.begin(t, s.stalled)
+		}
 	}
 }
 
@@ -94,7 +98,7 @@ func (s *Scheduler) Fetching(begun bool) {
 func (s *Scheduler) demand(job node.Name) int {
 	s.UpdateLoad()
 	load := s.node.Load - s.passersBy(job) + s.node.Service()
-	if load == 0 && s.node.Now() < s.stalled+stallTime {
+	if now := s.node.Now(); load == 0 && (now < s.stalled+stallTime || s.errand.keepsOut(job, now)) {
 		return 1
 	}
 	return load

@@ -63,6 +63,7 @@ func (s *Scheduler) Blocked(t *proc.Thread) {
 
 // Waited notes that a thread's wait has ended, and was for another kernel.
 func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
+	s.errand.end(t)
 	if !t.Process.Space.Spans() {
 		return
 	}

@@ -1,0 +1,40 @@
+package sched
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/proc"
+)
+
+// A compiler's driver spends its first moments in round trips for names, which take many milliseconds on a full host. If its kernel
+// seemed idle then, it would be sent a second. One of the two compilers would have to leave, and write its output from afar.
+
+// longestErrand bounds one that is no round trip, such as the open of a FIFO.
+const longestErrand = 50 * node.Millisecond
+
+// An errand is a call that waits for another kernel, but not for another process.
+type errand struct {
+	thread proc.PID
+	job    node.Name
+	until  int64
+}
+
+func (e *errand) begin(t *proc.Thread, now int64) {
+	number := t.Registers.X[abi.RegA7]
+	if number >= uint64(len(abi.SyscallNames)) {
+		return
+	}
+	switch abi.SyscallNames[number] {
+	case "openat", "newfstatat", "statx", "faccessat", "readlinkat", "unlinkat", "getcwd", "ioctl", "close":
+		*e = errand{t.TID, t.Process.Job, now + longestErrand}
+	}
+}
+
+func (e *errand) end(t *proc.Thread) {
+	if e.thread == t.TID {
+		*e = errand{}
+	}
+}
+
+// keepsOut reports whether a newcomer from a job should count the core as taken.
+func (e *errand) keepsOut(job node.Name, now int64) bool { return e.job == job && now < e.until }
