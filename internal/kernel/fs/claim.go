@@ -39,13 +39,14 @@ func changePlace[Answer any](t *node.Task, ask *node.Ask, dir Ref, name string, 
 // A claim is a task's turn at one name, at the name's shard. A change goes through lock, prepare, set
 // and release; whoever calls lock must get to release.
 type claim struct {
-	shard    *shard
-	slot     *slot
-	class    *class // set once prepare has begun
-	recalled bool   // the class has been
-	prepared bool
-	report   node.Ask
-	names    listWait
+	shard     *shard
+	slot      *slot
+	class     *class // set once prepare has begun
+	recalled  bool   // the class has been
+	prepared  bool
+	announces bool // see announce.go
+	report    node.Ask
+	names     listWait
 }
 
 // lock returns nil when it is t's turn. The slot then shows the name as it is.
@@ -176,8 +177,10 @@ func (c *claim) set(t *node.Task, e Entry) {
 }
 
 func (c *claim) noteChange(t *node.Task) {
-	c.shard.changed = t.Node.ChangeTime()
-	c.shard.heat.note(c.shard.changed, t.From)
+	now := t.Node.ChangeTime()
+	if c.shard.heat.note(now, t.From); !c.announces {
+		c.shard.changed = now
+	}
 }
 
 // release ends the claim, unless err is ErrWait. It returns err.
@@ -203,10 +206,10 @@ func (c *claim) release(t *node.Task, err error) error {
 }
 
 // inDoubt are the names that exist and are claimed. Such a name may be gone already as far as anyone can tell:
-// renamed to where it has been seen, or that of a directory which has been found removed.
+// renamed to where it has been seen, or that of a directory which has been found removed. In a top, a new name may have been announced.
 func (sh *shard) inDoubt() (names []string) {
 	for _, sl := range sh.claimed {
-		if sl.entry.exists() && sl.name != ".." {
+		if (sl.entry.exists() || sh.dir.isTop()) && sl.name != ".." {
 			names = append(names, sl.name)
 		}
 	}

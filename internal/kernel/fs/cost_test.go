@@ -147,8 +147,10 @@ func BenchmarkCreateRenameRemove(b *testing.B) {
 // Each compiler looks at /tmp first, which would take back the loan of any other's name.
 func TestCostOfACompilersTemporaryFile(t *testing.T) {
 	c := newChip(t, 16, nil, nil)
+	c.costs(4, "making", 2, c.path("/tmp/cc0.s").writing(abi.O_EXCL, ""))
+	c.costs(4, "removing", 2, c.path("/tmp/cc0.s").removing(false))
 	c.must(2, c.path("/tmp/cc1.s").writing(abi.O_EXCL, ""))
-	c.stat(3, "/tmp")
+	c.costs(2, "looking at /tmp", 3, step(c.path("/tmp").Stat))
 	c.costs(0, "writing", 2, c.path("/tmp/cc1.s").writing(abi.O_TRUNC, "x"))
 	c.costs(0, "looking", 2, step(c.path("/tmp/cc1.s").Stat))
 	c.must(3, c.path("/tmp/cc1.s").removing(false))

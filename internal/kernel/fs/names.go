@@ -13,7 +13,7 @@ import (
 // The requests that change one name, at its shard.
 
 func init() {
-	codec.Register((*addName)(nil), added{}, (*removeName)(nil), (*setParent)(nil), (*exposeName)(nil))
+	codec.Register((*addName)(nil), added{}, (*removeName)(nil), removedName{}, (*setParent)(nil), (*exposeName)(nil))
 }
 
 // addName makes a name, unless it is there. Its answer is an added.
@@ -87,7 +87,9 @@ type added struct {
 	Home     node.ID
 	Loan     *borrowed
 	Enrolled *enrol
-	Grant    *grantNames // in a live folder
+	Grant    *grantNames
+	// Announced says that the directory's home knows of the change.
+	Announced bool
 }
 
 func (a added) Install(n *node.Node) {
@@ -126,7 +128,11 @@ func (r *addName) step(t *node.Task) (added, error) {
 			return added{}, err
 		}
 	}
-	if err := c.prepare(t, true); err != nil {
+	announces := r.New && r.Entry.Type == abi.S_IFREG && c.mayAnnounce(t.Node)
+	if err := c.prepare(t, !announces); err != nil {
+		return added{}, err
+	}
+	if err := c.announce(t, true, r.Group); err != nil {
 		return added{}, err
 	}
 	if err := c.mayAdd(t); err != nil {
@@ -135,10 +141,10 @@ func (r *addName) step(t *node.Task) (added, error) {
 	if r.New && r.Group != c.shard.group {
 		return added{Group: new(c.shard.group)}, nil
 	}
-	if r.New && r.At.Dir.Volume.Kind == Shared && !r.At.Dir.Volume.isNamed() { // a tree that may be discarded has no loans
+	if r.New && !c.announces && r.At.Dir.Volume.Kind == Shared && !r.At.Dir.Volume.isNamed() { // a tree that may be discarded has no loans
 		return added{Home: t.Node.ID, Loan: c.setOrLend(t, r.Entry, r.Thread)}, nil
 	}
-	return added{}, r.set(t)
+	return added{Announced: c.announces}, r.set(t)
 }
 
 func (r *addName) set(t *node.Task) error {
@@ -168,7 +174,13 @@ func (r *removeName) Serve(t *node.Task) (any, error) {
 		r.At.Dropped = false
 	}
 	old, err := r.step(t)
-	return old, r.claim.release(t, err)
+	answer := removedName{old, r.claim.announces}
+	return answer, r.claim.release(t, err)
+}
+
+type removedName struct {
+	Old       Entry
+	Announced bool // as in added
 }
 
 func (r *removeName) step(t *node.Task) (Entry, error) {
@@ -188,10 +200,15 @@ func (r *removeName) step(t *node.Task) (Entry, error) {
 	if err := mayReplace(old, r.IsDir); err != nil {
 		return old, err
 	}
-	if err := c.prepare(t, true); err != nil {
+	announces := old.Type == abi.S_IFREG && c.mayAnnounce(t.Node)
+	if err := c.prepare(t, !announces); err != nil {
 		return old, err
 	}
-	if err := mayUnhook(t.Node, r.At, false); err != nil && !r.remove.Begun() {
+	decided := r.remove.Begun() || announces && c.report.Begun()
+	if err := mayUnhook(t.Node, r.At, false); err != nil && !decided {
+		return old, err
+	}
+	if err := c.announce(t, false, inheritedGroup{}); err != nil {
 		return old, err
 	}
 	r.host = cmp.Or(r.host, removal(r.At, old))

@@ -8,7 +8,7 @@ import (
 )
 
 // Every compiler and df look at /tmp, so a stat of a top cannot wait for a blocked shard. The top's home must therefore know its
-// attributes beforehand: a call that has changed a name there has the shard publish them before it returns.
+// attributes beforehand: a call that has changed a name there has the shard publish them before it returns, unless it was announced (announce.go).
 //
 // Invariant: the home has counted the subdirectories of every call that has returned. It has the time of each such call too, or
 // of one that returned at most clockTick earlier, which is how Linux's coarse clock dates changes.
@@ -79,7 +79,7 @@ func (p *publisher) Serve(t *node.Task) (any, error) {
 
 // notePublishable is for a call that has changed the path's last name.
 func (p *Path) notePublishable(n *node.Node, ofDirectory bool) {
-	if !p.dir.isTop() {
+	if !p.dir.isTop() || p.more != nil && p.more.announced {
 		return
 	}
 	later := allocate(&publishersPart.Of(n)[p.dir.node()])

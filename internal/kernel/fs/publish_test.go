@@ -70,3 +70,34 @@ func TestATopIsTrueWithoutAShard(t *testing.T) {
 		}
 	})
 }
+
+// Whoever has seen the time of an announced change must find the name.
+func TestAListingWaitsForAnAnnouncedName(t *testing.T) {
+	t.Parallel()
+	c := newChip(t, 16, nil, nil)
+	top, before := c.directory("/tmp"), c.stat(0, "/tmp")
+	home, shard := top.Inode.Home, part.Of(c.Nodes[0]).route(c.Nodes[0], top, "x")
+	other := (shard + 1) % 16
+	if home == shard || home == other {
+		t.Fatal("the name must be far from the home")
+	}
+	c.Held[nodetest.Link{From: home, To: shard}] = true
+	making := c.Start(other, c.path("/tmp/x").creating())
+	c.Settle()
+	announced := c.stat(home, "/tmp")
+	if making.Done || announced.Mtime == before.Mtime {
+		t.Fatalf("the call has returned: %t. The time has gone from %d to %d", making.Done, before.Mtime, announced.Mtime)
+	}
+	listing := c.Start(other, func(t *node.Task, ask *node.Ask) (any, error) {
+		return node.Do[page](t, ask, shard, &listShard{Dir: top, After: parentPosition, Spread: true})
+	})
+	c.Settle()
+	clear(c.Held)
+	c.Settle()
+	if p, _ := listing.Answer.(page); len(p.Names) != 1 || !making.Done {
+		t.Errorf("the listing has %v", p.Names)
+	}
+	if after := c.stat(home, "/tmp"); after.Mtime != announced.Mtime {
+		t.Errorf("one change has given the times %d and %d", announced.Mtime, after.Mtime)
+	}
+}

@@ -68,13 +68,14 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		if err := m.backoff.wait(t); err != nil {
 			return err
 		}
-		old, err := changePlace[Entry](t, &p.ask, p.dir, p.name, func(at place) node.Request {
+		answer, err := changePlace[removedName](t, &p.ask, p.dir, p.name, func(at place) node.Request {
 			at.Dropped = at.Dropped || at.Dir.Volume.Kind == Live && awaitsNoGrant(t.Node)
 			return &removeName{At: at, IsDir: isDir, Only: only}
 		})
 		switch err {
 		case nil:
-			return dropLink(t, &m.second, p.dir.Volume.node(old), at)
+			m.announced = answer.Announced
+			return dropLink(t, &m.second, p.dir.Volume.node(answer.Old), at)
 		case errBusy:
 			p.ask = node.Ask{}
 			m.backoff.start(t.Node)

@@ -115,6 +115,9 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 		if err != node.ErrWait && wantsGrant {
 			s.asking--
 		}
+		if answer.Announced {
+			p.progress().announced = true
+		}
 		if err != nil || answer.Group == nil {
 			return answer.Old, err
 		}

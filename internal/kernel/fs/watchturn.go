@@ -90,8 +90,8 @@ func (nt *NameTurn) choose(n *node.Node, paths []*Path) bool {
 func (nt *NameTurn) Removed(t *node.Task, p *Path) Subject {
 	s := Subject{file: nt.before[0], at: p.Subject().at}
 	if p.ask.Begun() {
-		old, _ := node.Do[Entry](t, &p.ask, t.Node.ID, nil)
-		s.file = p.dir.Volume.node(old)
+		answer, _ := node.Do[removedName](t, &p.ask, t.Node.ID, nil)
+		s.file = p.dir.Volume.node(answer.Old)
 	}
 	return s
 }
