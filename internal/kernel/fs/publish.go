@@ -79,7 +79,7 @@ func (p *publisher) Serve(t *node.Task) (any, error) {
 
 // notePublishable is for a call that has changed the path's last name.
 func (p *Path) notePublishable(n *node.Node, ofDirectory bool) {
-	if !p.dir.isTop() || p.more != nil && p.more.announced {
+	if !p.dir.isTop() || p.more != nil && p.more.homeKnows {
 		return
 	}
 	later := allocate(&publishersPart.Of(n)[p.dir.node()])

@@ -74,7 +74,7 @@ func (p *Path) remove(t *node.Task, isDir bool) error {
 		})
 		switch err {
 		case nil:
-			m.announced = answer.Announced
+			m.homeKnows = answer.Announced
 			return dropLink(t, &m.second, p.dir.Volume.node(answer.Old), at)
 		case errBusy:
 			p.ask = node.Ask{}

@@ -105,6 +105,9 @@ func (p *Path) rename(t *node.Task, to *Path, flags uint32) (err error) {
 	if err != nil {
 		return err
 	}
+	if done == (renamed{}) { // the names stand for one file. A publication would spare the next calls theirs
+		p.progress().homeKnows, to.progress().homeKnows = true, true
+	}
 	for i, file := range done.Moved {
 		if part.Of(t.Node).stampHere(t.Node, file, what.stamp(i)) {
 			done.Moved[i] = node.Name{}

@@ -116,7 +116,7 @@ func (p *Path) nameNewFile(t *node.Task, e Entry, file *NewFile) (Entry, error) 
 			s.asking--
 		}
 		if answer.Announced {
-			p.progress().announced = true
+			p.progress().homeKnows = true
 		}
 		if err != nil || answer.Group == nil {
 			return answer.Old, err

@@ -79,7 +79,7 @@ type progress struct {
 	renamed     *renamed // once the names have changed
 	departure   *departure
 	publication *node.Ask
-	announced   bool // so the change needs none
+	homeKnows   bool // all that the call has changed, so it needs none
 	stamps      [2]node.Ask
 	linking     *linking
 	refused     error // a link, which only looks at the new name now
