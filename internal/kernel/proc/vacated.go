@@ -15,7 +15,7 @@ import (
 // That also keeps a program that the job has built on the few kernels that have fetched it, however short its runs are.
 
 const (
-	shortComputation = 32 << 20 // ticks
+	shortComputation = 2 << 20  // ticks
 	longComputation  = 1 << 30  // ticks
 	largeProgram     = 16 << 20 // bytes that it has touched
 	mostVacated      = 256

@@ -72,9 +72,10 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	return p.Movable() && size <= mostMovedToBalance && (repays || size <= 1<<20 && !s.isYoungTool(t))
 }
 
+const toolTicks, toolTime = 16 << 20, node.Second
+
 // isYoungTool is for a small program such as ar. It has probably made its output, and will have ended sooner than it could write that from afar.
 func (s *Scheduler) isYoungTool(t *proc.Thread) bool {
-	const toolTicks, toolTime = 16 << 20, node.Second
 	return t.Plans.FileCalls > 0 && t.Ticks < toolTicks && s.node.Now() < t.Process.Started()+toolTime
 }
 

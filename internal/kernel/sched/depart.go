@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/vm"
@@ -191,5 +192,13 @@ func (s *Scheduler) EndTrial(t *proc.Thread) {
 	if t.Plans.Trial == proc.OnTrial {
 		t.Plans.Trial, t.Attention = proc.Tried, true
 		s.table.Queue.Hurry(t)
+	}
+}
+
+// extendTrial is for a call of a program on trial. One that makes a file gets the time of a young tool to fill that.
+func extendTrial(t *proc.Thread, number uint64) {
+	const openat = 56
+	if number == openat && t.Registers.X[abi.RegA0+2]&abi.O_CREAT != 0 && t.Ticks < toolTicks {
+		t.Credit = max(t.Credit, int64(toolTicks-t.Ticks))
 	}
 }

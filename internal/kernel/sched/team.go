@@ -33,6 +33,9 @@ const futexCall = 98
 
 // NoteCall counts the calls that would be round trips away from the home: those on files, sockets and futexes.
 func (s *Scheduler) NoteCall(t *proc.Thread, number uint64) {
+	if t.Plans.Trial == proc.OnTrial {
+		extendTrial(t, number)
+	}
 	const lastFileCall, socket, recvmsg, statx = 88, 198, 212, 291
 	if number <= lastFileCall || number == futexCall || socket <= number && number <= recvmsg || number == statx {
 		t.Plans.HomeCalls++
