@@ -41,6 +41,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [outside-the-commit.md](outside-the-commit.md): the rest of a change's cost: moves, allocation, and the layout of records.
 - [day-beside-builds.md](day-beside-builds.md): why the day collapsed at full size: keepers' priority, loops that are bound to cores, and compilers that give way.
 - [filling-the-cores.md](filling-the-cores.md): loops that go with their turns, and warm kernels first; why more slack, clear cores and gangs lost.
+- [round-trips-of-a-day.md](round-trips-of-a-day.md): what each act of the bursty day costs in messages, and its floor.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -58,6 +59,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [two-failures.md](two-failures.md): five seats, cells, giving kernels up, and hosts' shares.
 - [hop-between-hosts.md](hop-between-hosts.md): mail through several keepers side by side, an idle host's cost, and 16 real hosts.
 - [one-gateway.md](one-gateway.md): why 16 hosts give so few more builds than 4, three changes that did not help, and a design.
+- [waves.md](waves.md): why builds on 16 hosts went in waves.
 
 ## The core
 - [emulating-the-core.md](emulating-the-core.md): emulating RISC-V, against running guests natively.
@@ -115,7 +117,10 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [describing-the-machine.md](describing-the-machine.md): /proc, /sys and netlink, held against Linux and its tools.
 - [clock-within-a-window.md](clock-within-a-window.md): why the clock runs by CPU time, and what a fast host does to that.
 - [volumes.md](volumes.md): files larger than memory, as chunks that belong to a kernel's seats.
+- [freeing.md](freeing.md): how a running chip frees files of the store, and the soak.
+- [tops-without-a-shard.md](tops-without-a-shard.md): a true `stat` of `/tmp` beside a blocked shard.
 - [ptrace.md](ptrace.md): tracing across kernels, the layout of addresses, and `rseq`.
+- [guest-mounts.md](guest-mounts.md): mounts and namespaces for guests, free for a job that has none.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
 
