@@ -49,6 +49,7 @@ After 2 s it moved their servers too. A newcomer now has its own grace, and a se
 |---|--:|--:|
 | an event through one's own epoll | 6 | 0. It goes in its process's parcel, with the files that only it lists, or is lodged |
 | the C library's `fstat` of a far file | 4 | 2. It also kept a memfd from ever moving again |
+| a thread maps and unmaps its own memfd | 6 | 0. The mapping holds a proxy, which is counted where the file is, and the file moves again afterwards |
 | fork, exit and wait | 1 | 0. The child's hold on its working directory joins its parent's |
 | fork; `pthread_create`; `getrusage`; a signal to itself, in a process on 17 kernels | 160; 99; 34; 35 | the same |
 | a write to a named file of one's own; `flock` and unlock | 2; 4 | the same: an inode with a name never moves |

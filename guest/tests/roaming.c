@@ -257,6 +257,21 @@ CASE(mapping_of_a_memory_file_shows_later_writes) {
     CHECK_EQ(*shown, 16);
 }
 
+CASE(memory_file_keeps_what_mappings_did_once_they_are_gone) {
+    int file = make_memory_file();
+    for (int cpu = 1; cpu <= CPUS; cpu++) {
+        volatile char *first = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+        on_cpu(cpu % CPUS);
+        volatile char *second = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+        OK(munmap((void *)first, PAGE));
+        OK(madvise((void *)second, PAGE, MADV_REMOVE));
+        count_on(cpu % CPUS, file), ++*second;
+        OK(munmap((void *)second, PAGE));
+        count_on((cpu + 1) % CPUS, file);
+        CHECK_EQ(first_byte(file), 11);
+    }
+}
+
 CHIP_CASE(revoke_reaches_what_was_derived_on_the_way) {
     int file = make_memory_file();
     for (int cpu = 1; cpu <= CPUS; cpu++) {

@@ -16,7 +16,7 @@ import (
 // is sent, none is sent once the capability is marked, and the recall follows on the same channel.
 
 func init() {
-	codec.Register(fetchGrant{}, grant{}, recall{}, forgetGrant{}, (*mapping)(nil), mapped{}, (*mapRoamer)(nil))
+	codec.Register(fetchGrant{}, grant{}, recall{}, forgetGrant{}, (*mapping)(nil), mapped{})
 }
 
 // Check implements vm.Right.
@@ -113,45 +113,17 @@ func Map(t *node.Task, ask *node.Ask, table *Table, fd int, prot riscv.Access, s
 			return m.source, err
 		}
 	}
-	if op := (&mapping{write: shared && prot&riscv.Write != 0, execute: prot&riscv.Execute != 0, call: Call{Shared: shared, Library: library}}); c.Roams {
-		m, err = node.Do[mapped](t, ask, t.Node.ID, &mapRoamer{cap: c, table: table, fd: fd, op: op})
-	} else {
-		m, err = DoCap[mapped](t, ask, c, op)
-	}
+	m, err = DoCap[mapped](t, ask, c, &mapping{write: shared && prot&riscv.Write != 0, execute: prot&riscv.Execute != 0, call: Call{Shared: shared, Library: library}})
 	return m.source, err
-}
-
-// mapRoamer maps a root that may be lodged. Its keeper can make no reference, so the mapping has one from the table.
-type mapRoamer struct {
-	cap          Cap
-	table        *Table
-	fd           int
-	op           *mapping
-	share, apply node.Ask
-}
-
-func (r *mapRoamer) Serve(t *node.Task) (any, error) {
-	ticket, err := r.table.Share(t, &r.share, r.fd)
-	if err != nil {
-		return nil, err
-	}
-	m, err := mapped{}, error(ErrGone)
-	if ticket.Cap == r.cap {
-		m, err = DoCap[mapped](t, &r.apply, r.cap, r.op)
-	}
-	if err == nil {
-		m.source.Right, m.ticket = r.cap, ticket
-		return m, nil
-	} else if err != node.ErrWait {
-		Discard(t.Node, []Ticket{ticket})
-	}
-	return nil, err
 }
 
 type mapping struct {
 	write, execute bool
 	call           Call
 }
+
+// Use implements User.
+func (*mapping) Use() Use { return Polling }
 
 func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 	file, ok := d.File().(Mapper)
@@ -177,24 +149,23 @@ func (m *mapping) Apply(t *node.Task, d *Description) (any, error) {
 		source.Made(t.Node)
 		return nil, abi.EPERM
 	}
-	return d.mapThrough(t.From, source, t.Node.Watching), nil
+	return d.mapThrough(t.Node, t.From, source), nil
 }
 
 // mapThrough completes a Source for the kernel that asked, which is given a grant at once.
 // Immutable content keeps its file open only while something is watched, so that the close is told when it is unmapped.
-func (d *Description) mapThrough(holder node.ID, source vm.Source, watching bool) mapped {
+func (d *Description) mapThrough(n *node.Node, holder node.ID, source vm.Source) mapped {
 	if !source.Zeros() {
 		source.Path = d.Path()
 	}
 	if !d.Cap.Rights.Has(MayWrite) {
 		source.Denied |= riscv.Write
 	}
-	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) && (!watching || source.Origin == nil) {
+	if !d.Cap.Derived && source.Object == (vm.ObjectID{}) && (!n.Watching || source.Origin == nil) {
 		return mapped{source: source} // nothing to keep alive, and nothing to revoke
 	}
 	if d.Cap.Roams {
-		d.Tether()
-		return mapped{source: source} // see mapRoamer
+		d = d.proxy(n)
 	}
 	if d.Cap.Derived {
 		// The home is listed too, since a thread may come here and use the mapping without a fetch.

@@ -92,6 +92,7 @@ func (u *use) Serve(t *node.Task) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	d = d.principal()
 	answer, err := u.op.Apply(t, d)
 	if err == node.ErrWait {
 		u.waiting, d.calls = d, append(d.calls, t)

@@ -77,6 +77,8 @@ type party struct {
 	widelyListed bool
 	// tethered says that something knows where its state is.
 	tethered bool
+	// proxy is set while its one member is mapped.
+	proxy *Description
 
 	claims      [Polling + 1]claim
 	usedAt      int64 // by the keeper
