@@ -34,7 +34,7 @@ A call whose result another kernel decides, or whose effect must be seen there o
 | An ignored SIGCHLD is offered to a first thread that is away, and not made pending | its messages, in a run in which one had been moved | about 12,000 | 2 for each child |
 | The socket collector stops when it has found no socket | its messages | 3,000 | 700 |
 | Quick paths for `read`, and for the last close of a derived capability | general traps of processes' `read` and `close` | 425,000 | 184,000 |
-| **all but the last two of the next list** | **messages; commits** | **463,000; 175,000** | **368,000; 131,000** |
+| **all of them, with the poll below and files that follow their thread** | **messages; commits** | **463,000; 175,000** | **368,000; 131,000** |
 
 Three more were not counted apart: a poll looks at a signalfd's local parts itself, a derive at the table's home passes over delegated descriptors and so keeps its quick path,
 and a lone thread's `sigaction` that changes nothing is local even for an ignored signal.
@@ -50,12 +50,26 @@ After 2 s it moved their servers too. A newcomer now has its own grace, and a se
 | an event through one's own epoll | 6 | 0. It goes in its process's parcel, with the files that only it lists, or is lodged |
 | the C library's `fstat` of a far file | 4 | 2. It also kept a memfd from ever moving again |
 | a thread maps and unmaps its own memfd | 6 | 0. The mapping holds a proxy, which is counted where the file is, and the file moves again afterwards |
+| a thread maps over a page that it mapped before it moved, and touches it | 7 | 0, under a lasting loan |
 | fork, exit and wait | 1 | 0. The child's hold on its working directory joins its parent's |
 | fork; `pthread_create`; `getrusage`; a signal to itself, in a process on 17 kernels | 160; 99; 34; 35 | the same |
 | a write to a named file of one's own; `flock` and unlock | 2; 4 | the same: an inode with a name never moves |
-| two derives from an inherited file, a revoke and two closes | 10 | 8 by the protocol, with three waits for five |
+| two derives from an inherited file, a revoke and two closes | 10 | 9, with four waits for five |
 
 ## What it gained, and what did not
+`rookery bench` at a quarter for 10 s, in turn. The later build also has other changes of the same hour.
+
+| | before | after |
+|---|--:|--:|
+| `bursty`: µs a change | 27.3, 27.8 | 24.6, 25.9 |
+| messages a call | 0.188, 0.185 | 0.146, 0.147 |
+| calls within 50 ms | 87.6%, 86.9% | 82.1%, 89.0% |
+| p99 of `buffer`, ms | 853, 920 | 492, 276 |
+| flat out: calls a second; µs a change | 387,000, 382,000; 24.0, 23.5 | 346,000, 381,000; 21.7, 21.2 |
+| `day`, in other sittings: µs a change; messages | 9.26; 0.062 | 9.47, 8.88; 0.061 |
+
+So the tail is shorter and the CPU a tenth less, but no more calls are on time, and the aims of 99% and of 2 million changes a second are far off. It was not run at full size.
+
 - **Sending a thread's own files after it** gained nothing in `bursty` at first: a thread that moved twice with no use between left them behind. It now carries their names.
 - **Pacing is not why calls are late.** Calls within 50 ms: 85.7% as it is; 81.8% with a patience of 20 ms; 84.1% with no slack when hurried; 86.8% with at most 5 ms of slack.
   A burst needs 12 cores of the 8, and holds a quarter of the calls. The last of those runs made a quarter more commits for 3% more CPU, so one more costs about 60 µs.

@@ -3,7 +3,7 @@
 // Kernel 0 is home to one page and its mapping, which travel together and are on one kernel at a time. A thread on each of three kernels
 // touches it, protects it, unmaps it and maps it anew. The home lends it to any other kernel that protects it. A holder may surrender
 // it at any time, as when a thread moves. Messages keep their order on each link. Each mapping has a number of its own.
-// A loan may be lasting (vm/lasting.go): its borrower then protects with no message, which makes a new mapping.
+// A loan may be lasting (vm/lasting.go): its borrower then protects or maps anew with no message. Either makes a new mapping.
 //
 // Safety: no kernel can use any mapping but the one that is there now, so none after an unmap; and the home never answers
 // from a wrong belief. Progress: when nothing more can happen, every call has returned.
@@ -146,7 +146,7 @@ func (v Variant) begin(s *state, k uint8, call kind) {
 		s.truth, s.copies[k], s.borrowed[k] = 0, 0, endedUnmapped
 		return
 	}
-	if call == protect && s.borrowed[k] == endedLasting {
+	if (call == protect || call == replace) && s.borrowed[k] == endedLasting {
 		s.made++
 		if s.truth = s.made; s.copies[k] != 0 {
 			s.copies[k] = s.made

@@ -112,7 +112,7 @@ func (c *Change) send(t *node.Task, a *arena, action Action, start, end uint64) 
 	var e *edit
 	if !c.ask.Begun() {
 		a.pages.space.tour.end()
-		if pages := spanOf(start, end); action == Unmap && a.unmapBorrowed(pages) || a.changeBorrowed(action, pages, c.Prot) ||
+		if pages := spanOf(start, end); action == Unmap && a.unmapBorrowed(pages) || a.changeBorrowed(action, pages, &c.Mapping) ||
 			action == Protect && c.Prot == readWrite && a.openBorrowed(pages) {
 			return nil
 		}

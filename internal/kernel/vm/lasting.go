@@ -7,7 +7,7 @@ import (
 	"rookery/internal/riscv"
 )
 
-// A thread that has moved goes on protecting and discarding small ranges that it mapped elsewhere. A kernel that
+// A thread that has moved goes on protecting, discarding and replacing small ranges that it mapped elsewhere. A kernel that
 // repeats such a change is given a lasting loan (loan.go), under which it makes the next ones with no message.
 //
 // Invariant: only the borrower has a copy of the mapping, and the home's allows nothing until the loan ends.
@@ -65,15 +65,18 @@ func (r *repeats) judge(back loan) {
 }
 
 // mayBeBorrowed reports whether a change is of a kind that a lasting loan serves.
-func mayBeBorrowed(action Action, prot riscv.Access) bool {
-	return action == Discard || action == Protect && prot&riscv.Execute == 0
+func mayBeBorrowed(action Action, old, next *Mapping) bool {
+	plain := func(m *Mapping) bool {
+		return m != nil && m.Source == nil && !m.Shared && m.Marks == 0 && m.Policy == nil
+	}
+	return action == Discard || next.Prot&riscv.Execute == 0 && (action == Protect || action == Replace && plain(old) && plain(next))
 }
 
 // wouldLast is asked once for each edit from afar, when that has its turn. It reports whether a lasting loan should answer it.
 func (a *arena) wouldLast(by node.ID, e *edit) bool {
 	start, end := e.Mapping.Start, e.Mapping.End
 	m := a.find(start)
-	if !mayBeBorrowed(e.Action, e.Mapping.Prot) || end-start > smallRange*PageSize || m == nil || end > m.End ||
+	if !mayBeBorrowed(e.Action, m, e.Mapping) || end-start > smallRange*PageSize || m == nil || end > m.End ||
 		m.Source != nil || !m.written || m.Marks&^Sparse != 0 || m.Prot&riscv.Execute != 0 {
 		if a.loans != nil {
 			a.loans.repeats.forget(spanOf(start, end))
@@ -101,6 +104,7 @@ func (a *arena) lendLasting(t *node.Task, start, end uint64) any {
 	}
 	a.isolate(start, end)
 	m := a.find(start)
+	m.written = true
 	answer := protected{Mapping: mappingGrant{o.id, m.part(start, end)}, Lasting: true}
 	for index := pages.First; index < pages.End; index++ {
 		answer.Pages = append(answer.Pages, o.grantAtOnce(t, index, true))
@@ -112,21 +116,25 @@ func (a *arena) lendLasting(t *node.Task, start, end uint64) any {
 }
 
 // changeBorrowed makes a change under a lasting loan to this kernel, and reports whether it could.
-func (a *arena) changeBorrowed(action Action, pages span, prot riscv.Access) bool {
-	o := a.pages
-	if a.loans == nil || o.atHome() || !mayBeBorrowed(action, prot) {
+func (a *arena) changeBorrowed(action Action, pages span, next *Mapping) bool {
+	start, end := pages.First<<pageShift, pages.End<<pageShift
+	if a.loans == nil || a.pages.atHome() {
 		return false
 	}
 	i := slices.IndexFunc(a.loans.open, func(l loan) bool { return l.Lasting && l.Pages == pages })
-	if i < 0 {
+	if i < 0 || !mayBeBorrowed(action, a.find(start), next) || action != Protect && !a.pages.emptyOwned(pages) {
 		return false
 	}
 	l := &a.loans.open[i]
-	if action == Protect {
-		a.protect(pages.First<<pageShift, pages.End<<pageShift, prot)
-		l.Prot, l.Used = prot, true
-		return true
+	if l.Used = true; action != Discard {
+		a.protect(start, end, next.Prot)
+		l.Prot = next.Prot
 	}
+	return true
+}
+
+// emptyOwned empties some pages if this kernel owns them all, and reports whether it does.
+func (o *Object) emptyOwned(pages span) bool {
 	for index := pages.First; index < pages.End; index++ {
 		if p := o.pages.get(index); p.mode != owned || p.stay != notPassed {
 			return false
@@ -137,7 +145,6 @@ func (a *arena) changeBorrowed(action Action, pages span, prot riscv.Access) boo
 		o.setFrame(p, nil)
 		p.clear(pageSpare)
 	}
-	l.Used = true
 	return true
 }
 

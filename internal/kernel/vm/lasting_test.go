@@ -36,13 +36,16 @@ func TestRepeatedProtectsSendNothing(t *testing.T) {
 	}
 }
 
-func TestRepeatedDiscardsSendNothing(t *testing.T) {
+func TestRepeatedDiscardsSendNothing(t *testing.T) { emptyRepeatedly(t, Discard) }
+func TestRepeatedReplacesSendNothing(t *testing.T) { emptyRepeatedly(t, Replace) }
+
+func emptyRepeatedly(t *testing.T, action Action) {
 	r, m := newRig(t, 2), private(address(0, 0), smallRange)
 	r.finish(r.change(0, Fill, m))
 	for round := range uint64(8) {
 		addr := m.Start + round%smallRange*PageSize
 		load := r.load(1, addr)
-		messages := r.finish(load).Messages + r.finish(r.store(1, addr, 7)).Messages + r.finish(r.change(1, Discard, m)).Messages
+		messages := r.finish(load).Messages + r.finish(r.store(1, addr, 7)).Messages + r.finish(r.change(1, action, m)).Messages
 		if round > 1 && messages > 0 || load.Answer != byte(0) {
 			t.Fatalf("round %d took %d messages, and read %v", round, messages, load.Answer)
 		}
@@ -72,7 +75,7 @@ func TestLastingLoansAmongEverything(t *testing.T) {
 			c, next := &Change{Action: Replace, Mapping: private(s.addr, 1)}, view{newCell(false), readWrite}
 			if s.now.cell != nil && m.random.IntN(2) == 0 {
 				c.Action, next = Discard, view{newCell(s.now.cell.ofFile), s.now.prot}
-			} else if s.now.cell != nil {
+			} else if s.now.cell != nil && m.random.IntN(3) > 0 {
 				c.Action, c.Prot = Protect, []riscv.Access{0, riscv.Read, readWrite, readWrite}[m.random.IntN(4)]
 				next = view{s.now.cell, c.Prot}
 			}
@@ -89,7 +92,7 @@ func TestLastingLoansAmongEverything(t *testing.T) {
 		}
 		m.end()
 	}
-	if used[Protect] == 0 || used[Discard] == 0 {
+	if used[Protect] == 0 || used[Discard] == 0 || used[Replace] == 0 {
 		t.Errorf("lasting loans served only %v", used)
 	}
 }
