@@ -49,7 +49,7 @@ After 2 s it moved their servers too. A newcomer now has its own grace, and a se
 |---|--:|--:|
 | an event through one's own epoll | 6 | 0. It goes in its process's parcel, with the files that only it lists, or is lodged |
 | the C library's `fstat` of a far file | 4 | 2. It also kept a memfd from ever moving again |
-| a thread maps and unmaps its own memfd | 6 | 0. The mapping holds a proxy, which is counted where the file is, and the file moves again afterwards |
+| a thread maps and unmaps its own memfd | 6 | 0 if it had used the file before the move: a mapping holds a proxy, which is counted where the file is. Else 4, since a file with a page away cannot follow |
 | a thread maps over a page that it mapped before it moved, and touches it | 7 | 0, under a lasting loan |
 | fork, exit and wait | 1 | 0. The child's hold on its working directory joins its parent's |
 | fork; `pthread_create`; `getrusage`; a signal to itself, in a process on 17 kernels | 160; 99; 34; 35 | the same |
