@@ -254,7 +254,7 @@ func (e *emitter) emitNode(n *node, index int) {
 	default:
 		e.csr(n)
 	}
-	if usedScratch {
+	if beforeVector := index+1 < len(e.nodes) && e.nodes[index+1].Op.IsVector(); usedScratch && !beforeVector {
 		e.restoreWindow()
 	}
 	e.pass(n)

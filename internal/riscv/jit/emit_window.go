@@ -5,8 +5,8 @@ import "rookery/internal/riscv"
 // A load through GS takes one or two cycles longer than any other, and compilers mostly follow pointers. So direct code keeps the
 // window's base in rax, which it seldom needs otherwise.
 //
-// Invariant: in direct code, rax holds the base between the guest's instructions. So does any code when it returns, or goes through
-// the jump cache, since that may lead to direct code.
+// Invariant: in direct code, rax holds the base before each of the guest's instructions but V's, which use the TLB. So does any code
+// when it returns, or goes through the jump cache, since that may lead to direct code.
 const windowReg = rax
 
 // loadWindow changes no flag.
