@@ -128,7 +128,7 @@ func (f *flow) spreadWanted() {
 // testBases writes the part of a port's entrance that makes its registers known. If one is far, the interpreter goes on.
 func (e *emitter) testBases(label uint32, p *port) {
 	for x := range p.tested.all {
-		e.op(cmp.from()|wide, e.readFrom(usual[x], rcx), limit)
+		e.op(cmp.from()|wide, e.readFrom(e.places[x], rcx), limit)
 		e.exitTo(notBelow, placeOf(label, 0))
 	}
 }

@@ -13,11 +13,17 @@ var bait = uint64(0xbad)
 
 // A loop counts on its pointer having been tested. Whoever comes in by another way must not get to the host's memory.
 func TestNoWayIntoAPortSkipsItsTests(t *testing.T) {
+	t.Run("first convention", func(t *testing.T) { testWaysIntoAPort(t, nil) })
+	t.Run("second convention", func(t *testing.T) { testWaysIntoAPort(t, favouringSecond) })
+}
+
+func testWaysIntoAPort(t *testing.T, moreText []byte) {
 	const loop, again = 4, 16
+	const pointer = 15 // the conventions keep it in different places
 	code := rt.Assemble(
-		rt.I(rt.LD, a0, a2, 0),
-		rt.I(rt.LD, a0, a2, 0), rt.I(rt.ADDI, a1, a1, -1), rt.B(rt.BNE, a1, 0, loop-12),
-		rt.I(rt.ADDI, a2, a3, 0), rt.I(rt.ADDI, a1, 0, 1), rt.J(0, loop-24))
+		rt.I(rt.LD, a0, pointer, 0),
+		rt.I(rt.LD, a0, pointer, 0), rt.I(rt.ADDI, a1, a1, -1), rt.B(rt.BNE, a1, 0, loop-12),
+		rt.I(rt.ADDI, pointer, a3, 0), rt.I(rt.ADDI, a1, 0, 1), rt.J(0, loop-24))
 	for name, samples := range map[string]map[sample]int64{
 		"from untraced code": {{0, 4}: 100, {loop, 3}: 1000},
 		"from a trace":       {{0, 4}: 100, {loop, 3}: 1000, {again, 3}: 1},
@@ -27,20 +33,20 @@ func TestNoWayIntoAPortSkipsItsTests(t *testing.T) {
 			s := rt.NewSpace(riscv.NewCore(0, engine))
 			defer s.Core.Close()
 			s.Load(dataAt, []byte{1}, rt.All)
-			text := s.MapText(nearCode, code.Pages())
-			if !countsOn(text, samples, loop, a2) {
+			text := s.MapText(nearCode, append(code.Pages(), moreText...))
+			if !countsOn(text, samples, loop, pointer) {
 				t.Fatal("the loop tests its pointer in each lap")
 			}
 			translateNow(engine, text, samples)
 			openWindow(s)
-			s.Core.Run(s.View, &riscv.Registers{PC: nearCode, X: [32]uint64{a1: 100, a2: dataAt}}, 50)
+			s.Core.Run(s.View, &riscv.Registers{PC: nearCode, X: [32]uint64{a1: 100, pointer: dataAt}}, 50)
 			if engine.window == 0 {
 				t.Skip("this process can have no windows")
 			}
 			far := uint64(uintptr(unsafe.Pointer(&bait))) - engine.window
 			for _, r := range []riscv.Registers{
-				{PC: nearCode + loop, X: [32]uint64{a1: 5, a2: far}},
-				{PC: nearCode, X: [32]uint64{a1: 5, a2: dataAt, a3: far}},
+				{PC: nearCode + loop, X: [32]uint64{a1: 5, pointer: far}},
+				{PC: nearCode, X: [32]uint64{a1: 5, pointer: dataAt, a3: far}},
 			} {
 				if _, trap := s.Core.Run(s.View, &r, 1000); trap.Cause != riscv.Fault || trap.Addr != far || r.X[a0] == bait {
 					t.Errorf("it loaded %#x, and ended with %+v", r.X[a0], trap)
