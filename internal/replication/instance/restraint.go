@@ -5,10 +5,11 @@ import "time"
 // A kernel that has a turn is deaf whenever Linux has set its thread aside in the middle of a slice. On a host that is short of
 // cores that is most of the time, so the turn gets little done, and delays every thread that needs that kernel. Those fall behind,
 // are hurried, and leave the turns still less. So while kernels say that they are Behind (machine.Hints), there are fewer turns.
+// Those that are left have their rations (package replica), so computations never stop.
 const (
 	// The turns shrink to leastTurns of the cores, as the part of the claimants that are behind goes from fewBehind to manyBehind.
 	fewBehind, manyBehind = 1.0 / 32, 1.0 / 8
-	leastTurns            = 0.25
+	leastTurns            = 0.5
 	// That part is a mean over about restraintMemory, so that one stall changes little.
 	restraintMemory = 2 * time.Second
 )
