@@ -19,6 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rookery/internal/machine"
+	"rookery/internal/parallel"
 )
 
 // A Page is what a chunk has in each slot.
@@ -45,35 +46,68 @@ func checksum(number uint64, slot int, stored []byte) uint32 {
 
 // A Builder makes a chunk. Its bytes depend on nothing but its number, its pages and the build.
 type Builder struct {
-	Number      uint64
-	data, index []byte
+	Number uint64
+	pages  []Page
+	parts  []part
+	data   []byte
+}
+
+// A kernel stands still while its chunk is made. So that is compressed in parts of partPages, by up to mostWorkers at once.
+const partPages, mostWorkers = 128, 4
+
+// A part has some pages as they are stored, and where each ends.
+type part struct {
+	data []byte
+	ends []int
 }
 
 // Len is the number of pages so far.
-func (b *Builder) Len() int { return len(b.index) / 4 }
+func (b *Builder) Len() int { return len(b.pages) }
 
-// Add puts a page in the next slot.
-func (b *Builder) Add(page *Page) {
+// Add puts a copy of a page in the next slot.
+func (b *Builder) Add(page *Page) { b.pages = append(b.pages, *page) }
+
+func (p *part) add(number uint64, slot int, page *Page) {
 	const step = 64
 	var zeros [step]byte
 	end := len(page)
 	for end > 0 && bytes.Equal(page[end-step:end], zeros[:]) {
 		end -= step
 	}
-	start := len(b.data)
-	if cap(b.data)-start < mostStored {
-		b.data = slices.Grow(b.data, max(start, 64*mostStored))
-	}
-	b.data = b.data[:start+len(s2.Encode(b.data[start:start+mostStored], page[:end]))]
-	b.data = le.AppendUint32(b.data, checksum(b.Number, b.Len(), b.data[start:]))
-	b.index = le.AppendUint32(b.index, uint32(len(b.data)))
+	start := len(p.data)
+	p.data = slices.Grow(p.data, mostStored)
+	p.data = p.data[:start+len(s2.Encode(p.data[start:start+mostStored], page[:end]))]
+	p.data = le.AppendUint32(p.data, checksum(number, slot, p.data[start:]))
+	p.ends = append(p.ends, len(p.data))
+}
+
+func (b *Builder) compress() []part {
+	count := (b.Len() + partPages - 1) / partPages
+	b.parts = append(b.parts, make([]part, max(0, count-len(b.parts)))...)
+	workers := min(count, mostWorkers)
+	defer parallel.Widen(workers)()
+	_ = parallel.Each(count, workers, func(i int) error { // which never fails
+		p := &b.parts[i]
+		p.data, p.ends = p.data[:0], p.ends[:0]
+		for slot := i * partPages; slot < min((i+1)*partPages, b.Len()); slot++ {
+			p.add(b.Number, slot, &b.pages[slot])
+		}
+		return nil
+	})
+	return b.parts[:count]
 }
 
 // Finish returns the chunk, whose bytes are valid until the next is begun.
 func (b *Builder) Finish() (machine.Chunk, []byte) {
-	data := le.AppendUint32(append(b.data, b.index...), uint32(b.Len()))
-	b.data, b.index = data[:0], b.index[:0]
-	return name(b.Number, data), data
+	data, index := b.data[:0], make([]byte, 0, 4*b.Len())
+	for _, p := range b.compress() {
+		for _, end := range p.ends {
+			index = le.AppendUint32(index, uint32(len(data)+end))
+		}
+		data = append(data, p.data...)
+	}
+	b.data, b.pages = le.AppendUint32(append(data, index...), uint32(b.Len())), b.pages[:0]
+	return name(b.Number, b.data), b.data
 }
 
 // ErrDamaged says that a file is not as its chunk was made.

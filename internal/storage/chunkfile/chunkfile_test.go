@@ -38,3 +38,34 @@ func TestNoDamageGivesAWrongPage(t *testing.T) {
 		data[i] ^= 1 << (i % 8)
 	}
 }
+
+// One builder makes chunks of more parts, and then of fewer.
+func TestAChunkHasItsPartsInOrder(t *testing.T) {
+	var b Builder
+	for _, count := range []int{partPages, 8*partPages + 1, partPages + 1, 1} {
+		b.Number++
+		pageIn := func(slot int) (p Page) {
+			le.PutUint64(p[slot:], b.Number<<32|uint64(slot))
+			return p
+		}
+		for slot := range count {
+			page := pageIn(slot)
+			b.Add(&page)
+			clear(page[:])
+		}
+		chunk, data := b.Finish()
+		r, err := NewReader(bytes.NewReader(data), chunk)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got Page
+		for slot := range count {
+			if err := r.Read(slot, &got); err != nil || got != pageIn(slot) {
+				t.Fatalf("slot %d of %d is wrong: %v", slot, count, err)
+			}
+		}
+		if r.Read(count, &got) == nil {
+			t.Errorf("a chunk of %d pages has one more", count)
+		}
+	}
+}
