@@ -43,10 +43,11 @@ type Layout struct {
 	frames   int // that it has been given, up to fewFrames
 	blocks   map[uint64]*block
 	inBlocks int // the frames that it has there
+	ofFile   bool
 }
 
-// NewLayout is for something that is known to be large.
-func (c *Core) NewLayout() *Layout { return &Layout{pool: &c.frames, frames: fewFrames} }
+// NewLayout is for a file that is known to be large.
+func (c *Core) NewLayout() *Layout { return &Layout{pool: &c.frames, frames: fewFrames, ofFile: true} }
 
 // A pageSet has a bit for each page of a block.
 type pageSet [blockPages / 64]uint64

@@ -188,7 +188,9 @@ func (s *space) fillWindow(addr uint64, access Access) bool {
 	if page.Frame == nil || !s.showBlock(addr, page.Frame, access) {
 		s.showRun(addr, page, access)
 	}
-	s.pay(shown, faultCost)
+	if s.pay(shown, faultCost); access == Write {
+		s.stageFile(addr, page.Frame)
+	}
 	return s.window.Allows(addr)&access != 0
 }
 
@@ -199,7 +201,18 @@ func (v *View) Extended(start, end uint64) {
 	if s == nil || s.window == nil || s.flushes != s.core.flushes || !s.fillWindow(start, Write) {
 		return
 	}
-	b, first := v.blocks[end/blockSize], int(end>>PageShift%blockPages)
+	s.stage(v.blocks[end/blockSize], int(end>>PageShift%blockPages), end)
+}
+
+// stageFile follows a first store to a page. A file gets no frames ahead, so one that is being written in order faults on every page.
+func (s *space) stageFile(addr uint64, f *Frame) {
+	if b := s.core.frames.blockOf(f); b != nil && b.layout.ofFile && s.window.Allows(addr-PageSize)&Write != 0 {
+		s.stage(b, int(f.number)-b.first+1, addr+PageSize)
+	}
+}
+
+// stage stages the free pages of a block, which may be nil, from its page first on and at addr.
+func (s *space) stage(b *block, first int, addr uint64) {
 	if b == nil || !s.core.frames.isInFile(b.first) {
 		return
 	}
@@ -208,7 +221,7 @@ func (v *View) Extended(start, end uint64) {
 		next++
 	}
 	if next > first+1 {
-		s.window.Stage(end, uint64(next-first)*PageSize, s.core.frames.file, int64(b.first+first)*PageSize)
+		s.window.Stage(addr, uint64(next-first)*PageSize, s.core.frames.file, int64(b.first+first)*PageSize)
 		s.pay(s.window.Shown(), 0)
 	}
 }
