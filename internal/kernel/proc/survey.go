@@ -9,9 +9,16 @@ import "rookery/internal/riscv"
 type Survey struct {
 	// Threads take part until their Ticks have reached Plans.SurveyedUntil.
 	Threads []*Thread
-	// Clashes counts the pages that one of them has written and another has used.
-	Clashes int
+	// clashes counts the pages that one of them has written and another has used.
+	clashes int
 	uses    map[uint64]pageUse
+}
+
+// Entangled reports that the threads clash on so many pages that no more need be known. A lock or two are not enough: those
+// may only be taken to read.
+func (s *Survey) Entangled() bool {
+	const leastClashes = 4
+	return s.clashes >= leastClashes
 }
 
 // pageUse is what is known of a page. Its user is manyUsers once a second thread has been there.
@@ -25,13 +32,16 @@ const manyUsers PID = -1
 func (u pageUse) clashes() bool { return u.user == manyUsers && u.written }
 
 func (s *Survey) note(user PID, page uint64, access riscv.Access) {
+	if s.Entangled() {
+		return // the core may go on naming pages until it next stops
+	}
 	was, known := s.uses[page]
 	if known && was.user != user {
 		user = manyUsers
 	}
 	use := pageUse{user, was.written || access == riscv.Write}
 	if use.clashes() && !was.clashes() {
-		s.Clashes++
+		s.clashes++
 	}
 	s.uses[page] = use
 }
@@ -46,7 +56,7 @@ func (p *Process) BeginSurvey(threads []*Thread, ticks uint64) {
 
 // Surveyed reports whether a thread must be run by RunSurveyed.
 func (t *Thread) Surveyed() bool {
-	return t.Ticks < t.Plans.SurveyedUntil && t.Process.Score.Survey != nil
+	return t.Ticks < t.Plans.SurveyedUntil && t.Process.Score.Survey != nil && !t.Process.Score.Survey.Entangled()
 }
 
 // RunSurveyed is Core.RunWithVectors for such a thread. It may stop before the budget is used up.

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"rookery/internal/kernel/proc"
-	"rookery/internal/riscv"
 )
 
 // A thread that waits in a loop keeps the core from the one that it waits for. So one that has been found spinning at the end of a slice
@@ -53,7 +52,7 @@ func (s *Scheduler) discountSpin(t *proc.Thread) {
 		l.next = l.began + firstLoneLook
 		return
 	}
-	if l.next, l.spun = 0, riscv.Spin(t.Registers, t.Process.Space.Look) != 0; l.spun {
+	if l.next, l.spun = 0, t.Process.Space.Spin(t.Registers) != 0; l.spun {
 		score.Ticks -= min(score.Ticks, now-l.last)
 		l.next = now + loneLookGap
 	}
@@ -81,7 +80,7 @@ func (s *Scheduler) GivesWay(t *proc.Thread) bool {
 	if s.table.Queue.Len() == 0 || t.Process.Solitary() && !space.Contested() || t.Observer != 0 || t.Stride != nil || t.Mem.Pinning() {
 		return false
 	}
-	watched := riscv.Spin(t.Registers, space.Look)
+	watched := space.Spin(t.Registers)
 	if watched == 0 {
 		return false
 	}

@@ -16,8 +16,6 @@ import (
 const (
 	// So many threads are surveyed, for so many ticks each. Together that is about as long as two round trips.
 	mostSurveyed, surveyTicks = 4, 256 << 10
-	// They are entangled if they clash on so many pages. A lock or two are not enough: those may only be taken to read.
-	leastClashes = 4
 	// Threads that fight have their quiet moments, and the longer they have run, the more a wrong trial has to move. So it then
 	// takes leastToClear surveys that find few clashes, and one more for each veteranTicks of the eldest, up to mostToClear.
 	leastToClear, mostToClear = 2, 24
@@ -81,7 +79,7 @@ func (s *Scheduler) concludeSurvey(p *proc.Process) {
 		return
 	}
 	switch {
-	case score.Survey.Clashes >= leastClashes:
+	case score.Survey.Entangled():
 		score.Entangled = min(leastToClear+seniority(score.Survey.Threads), mostToClear)
 		score.NextSurvey = now + int64(score.Entangled)*entangledGap
 	case score.Entangled > 1:

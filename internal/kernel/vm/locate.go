@@ -60,6 +60,26 @@ func (s *Space) Look(addr uint64, into []byte, access riscv.Access) error {
 	return nil
 }
 
+// Spin is riscv.Spin through Look. It resolves each page of code once.
+func (s *Space) Spin(r riscv.Registers) (watched uint64) {
+	var code *[PageSize]byte
+	var codeAt uint64
+	return riscv.Spin(r, func(addr uint64, into []byte, access riscv.Access) error {
+		if access != riscv.Execute {
+			return s.Look(addr, into, access)
+		}
+		if code == nil || RoundDown(addr) != codeAt {
+			page, found := s.Resolve(addr, access)
+			if !found {
+				return abi.EFAULT
+			}
+			code, codeAt = page.Bytes, RoundDown(addr)
+		}
+		copy(into, code[addr%PageSize:]) // code is fetched in aligned halves
+		return nil
+	})
+}
+
 // OnlyLoads implements riscv.Memory. To own a page of a file for writing would move the file's times. A mapping that is
 // not here yet is fetched by the Read, and the question is then asked again.
 func (s *Space) OnlyLoads(addr uint64) bool {
