@@ -102,6 +102,11 @@ func TestWorkersThatShareLittleSpreadWidely(t *testing.T) {
 	runOnKernels(t, 16, "testdata/workers.c")
 }
 
+func TestThreadsThatWorkInRoundsAreSpread(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/rounds.c")
+}
+
 func TestThreadsThatOnlyMakeCallsStayAtHome(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/callers.c")

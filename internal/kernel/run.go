@@ -112,7 +112,11 @@ func (k *Kernel) execute(t *proc.Thread, target uint64) {
 		t.StoppedObserved()
 	}
 	if t.Mem.PinnedFor >= pinTicks || t.Mem.PinnedFor > 0 && trap.Cause != riscv.Budget {
-		t.Mem.Unpin()
+		if t.Mem.PinnedFor < pinTicks && trap.Cause == riscv.Fault {
+			t.Mem.UnpinAllButLocks()
+		} else {
+			t.Mem.Unpin()
+		}
 		t.Attention = true // it may have put a move off, or be better off where those pages were
 	}
 	if n.Ticks >= k.memory.NextReview() {
@@ -204,6 +208,7 @@ func (k *Kernel) makeWay(hadInputs bool) {
 		return
 	}
 	if hadInputs {
+		k.sched.Consulted(t)
 		t.Registers.Reservation = 0
 	}
 	if k.table.Queue.Urgent() && !t.Mem.Pinning() {

@@ -194,6 +194,8 @@ type Hints struct {
 	BulkySince int64
 	// Fresh says that the computation has only just begun. Most end soon, and many are links of a chain that others wait for.
 	Fresh bool
+	// Consulted says that the computation shares its memory with other kernels, which have lately been asking for it.
+	Consulted bool
 	// Behind says that it is Paced, and that some of that work has lately been far too late all the same.
 	Behind bool
 	// Paced says that timers start most of its work, so that it can well be late for them, and for messages.

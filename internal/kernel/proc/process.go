@@ -76,6 +76,8 @@ type Score struct {
 	Team   node.Set
 	// GoodReports sets how often a member reports.
 	GoodReports int
+	// Crowded is how many more ticks they have run here while another thread waited than while none did.
+	Crowded uint64
 
 	// The rest is kept at the home. The score was settled at Since, and a member last Heard from.
 	Since, Heard int64

@@ -31,6 +31,7 @@ const (
 	crowdedTicksPerByte = 16
 	// Whatever its size, that is longer than a script's pipeline of brief programs lasts, whose shell belongs with its files.
 	leastCrowded = 2 * proc.BriefTicks
+	mostCrowded  = 1 << 30
 	// Between hosts a move takes farther times as long: each byte is sent, and then twice more as log.
 	farther = 16
 	// A file stays where it was made, so after a move each write of it is a round trip.
@@ -64,7 +65,10 @@ func (s *Scheduler) worthMoving(t *proc.Thread) bool {
 	switch {
 	case !free(t) || p.Gathered() || s.node.Now() < max(truceEnd(p), t.Truce):
 		return false
+	case t.TID == p.PID && p.Home == s.node.ID && len(computing(p, 2)) > 1:
+		return false // it hands out the work, through pages that are homed here
 	case p.Space.Spans() || len(p.Threads()) > 1:
+		crowded = max(crowded, p.Score.Crowded/uint64(s.distance()))
 		return (t.Plans.Quiet && fewFileCalls || p.Home != s.node.ID) && crowded >= baggage(t)*crowdedTicksPerByte
 	}
 	size := p.Space.Resident()
@@ -77,6 +81,17 @@ const toolTicks, toolTime = 16 << 20, node.Second
 // isYoungTool is for a small program such as ar. It has probably made its output, and will have ended sooner than it could write that from afar.
 func (s *Scheduler) isYoungTool(t *proc.Thread) bool {
 	return t.Plans.FileCalls > 0 && t.Ticks < toolTicks && s.node.Now() < t.Process.Started()+toolTime
+}
+
+// noteCrowding follows a slice. Threads that work in rounds leave their kernel all but idle at each barrier, so for them what counts is
+// the balance of all the rounds.
+func (s *Scheduler) noteCrowding(t *proc.Thread) {
+	score, ran := &t.Process.Score, uint64(max(proc.Slice-t.Credit, 0))
+	if others := uint64(s.table.Queue.Len()); others > 0 && !t.Process.Solitary() {
+		score.Crowded = min(score.Crowded+ran*others, mostCrowded)
+	} else {
+		score.Crowded -= min(score.Crowded, ran/2)
+	}
 }
 
 // baggage is about how many bytes must follow a thread that moves without its process, beyond its working set.

@@ -24,6 +24,8 @@ const (
 	compilerBytes, compilerTicks = 8 << 20, 30e9
 	// A thread is fresh for freshTicks, in which a compiler gets through a probe of a configure script. GCC's start takes a quarter of that.
 	freshTicks = 256 << 20
+	// A thread that has siblings elsewhere is consulted for consultedTicks after each message.
+	consultedTicks = 8 * proc.Slice
 )
 
 // hints is what the Hints are worked out from.
@@ -34,6 +36,8 @@ type hints struct {
 	lively     bool
 	// behindUntil is a period after a thread was last seen to be farBehind.
 	behindUntil int64
+	// consultedUntil is a tick.
+	consultedUntil uint64
 }
 
 func (h *hints) beginWindow(n *node.Node, now int64) {
@@ -43,6 +47,13 @@ func (h *hints) beginWindow(n *node.Node, now int64) {
 	}
 	// Work that begins on many kernels at once is at its dearest just then, and must not go a whole period with no slack.
 	h.lively = h.lively || n.Alarms-h.alarms >= manyAlarms
+}
+
+// Consulted notes that a message has come for a thread, or while it had the core. On a kernel with many sleepers, most are for those.
+func (s *Scheduler) Consulted(t *proc.Thread) {
+	if s.node.Sleepers() < manySleepers && t.Process.Space.Spans() {
+		s.hints.consultedUntil = s.node.Ticks + consultedTicks
+	}
 }
 
 // Pressed reports whether a thread has no time to spare: it computes, or has fallen behind its timers.
@@ -85,6 +96,7 @@ func (s *Scheduler) Hints() machine.Hints {
 	h := machine.Hints{
 		Urgent: s.Urgent(), Paced: s.hints.lively && s.napping == 0 && s.node.Sleepers() >= manySleepers,
 	}
+	h.Consulted = !h.Paced && s.node.Ticks < s.hints.consultedUntil
 	h.Behind = h.Paced && s.node.Now() < s.hints.behindUntil
 	if !h.Urgent {
 		h.Party = s.table.Queue.Party(s.table.Current)

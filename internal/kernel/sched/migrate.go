@@ -27,6 +27,7 @@ func (s *Scheduler) handOff(t *proc.Thread) bool {
 	a.Retreats, a.Deserts = plans.Retreating && to == t.Process.Home, len(t.Process.Threads()) == 1
 	if score := &t.Process.Score; plans.Joined && t.Process.Home == s.node.ID && t.MayRunOn(s.node, s.node.ID) {
 		score.Grace, score.Last = max(score.Grace, min(score.Grace+grace, mostGrace)), t.TID
+		score.Grace += moveTime(t)
 	}
 	if plans.Joined {
 		a.Following = t.Process.Files.SendAfter(t.TID, to, t.Following)

@@ -28,11 +28,14 @@ func (s *Scheduler) noteFight(t *proc.Thread, cost int64) {
 	}
 	ran := s.speed.duration(t.Ticks-max(plans.Counted, plans.Arrived)) / s.distance()
 	plans.Debt, plans.Counted = max(plans.Debt-ran, -mostAhead)+cost, t.Ticks
-	if plans.Debt > mostDebt+int64(baggage(t)/vm.PageSize)*pageMove {
+	if plans.Debt > mostDebt+moveTime(t) {
 		plans.Debt, plans.Retreating, t.Attention = 0, true, true
 		t.Truce = s.node.Now() + max(leastRetreat, s.speed.duration(t.Ticks))
 	}
 }
+
+// moveTime is how long a thread's baggage takes to follow it.
+func moveTime(t *proc.Thread) int64 { return int64(baggage(t)/vm.PageSize) * pageMove }
 
 // homeward reports whether a thread should go to its process's home. It does not stay to use the pages that it has
 // waited for, since one that does little but fault would never go. After a refusal it must, for a while.

@@ -67,6 +67,7 @@ func (s *Scheduler) Waited(t *proc.Thread, inCall bool) {
 	if !t.Process.Space.Spans() {
 		return
 	}
+	s.Consulted(t)
 	waited := max(s.node.Now()-t.Plans.Blocked, waitCost)
 	if inCall {
 		waited = min(waited, longestCall*s.distance())

@@ -86,6 +86,7 @@ func (s *Scheduler) Requeue(t *proc.Thread, yielded bool) {
 		score.Ticks -= min(score.Ticks, uint64(max(proc.Slice-t.Credit, 0)))
 	}
 	s.noteSlice(t, yielded)
+	s.noteCrowding(t)
 	s.concludeSurvey(t.Process)
 	t.Plans.Slices, t.Plans.HomeCalls = t.Plans.Slices+1, 0
 	if yielded || t.Plans.Slices >= s.slicesInTurn(t) {

@@ -29,6 +29,7 @@ type Accessor struct {
 
 	task          *node.Task
 	pins          []pageKey
+	carried       int           // faults that those have outlasted
 	coming        []consignment // that were sent after it when it last moved
 	inOrder       bool          // this step has asked for a page, keeping only the pins before it
 	awaited       pageKey
@@ -80,13 +81,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		return p, err
 	}
 	m := x.Space.memory
-	x.pins = slices.DeleteFunc(x.pins, func(pinned pageKey) bool {
-		if pinned.before(key) {
-			return false
-		}
-		m.unpin(pinned)
-		return true
-	})
+	x.unpinThose(func(pinned pageKey) bool { return !pinned.before(key) })
 	var next history
 	habitual := false
 	if p.is(pageLost) {
@@ -96,7 +91,7 @@ func (x *Accessor) need(o *Object, key pageKey, write bool, bounds span) (page, 
 		bounds = span{} // to read ahead would take pages that have never been of use
 	}
 	// Readers that guess wrong get the page in turn, which between hosts can take seconds. So there shared memory goes by intents alone.
-	if p.is(pageMigratory) && !write && !p.is(pageCentral) && !(m.node.Config.ManyHosts && key.Object.isFile()) {
+	if p.is(pageMigratory) && !write && !p.is(pageCentral|pageCounted) && !(m.node.Config.ManyHosts && key.Object.isFile()) {
 		write = true
 		o.pages.at(key.Index).set(pageGuessed)
 	}
@@ -152,7 +147,36 @@ func (x *Accessor) Unpin() {
 	for _, key := range x.pins {
 		x.Space.memory.unpin(key)
 	}
-	x.pins, x.PinnedFor = x.pins[:0], 0
+	x.pins, x.PinnedFor, x.carried = x.pins[:0], 0, 0
+}
+
+// mostCarried is for how many faults in a row a thread may keep the pages of locks.
+const mostCarried = 16
+
+// UnpinAllButLocks is Unpin for a thread that has faulted again at once. If it has just written a lock's page, it is probably
+// in a critical section, and others would only take that page to find the lock held. So the section counts as one access.
+func (x *Accessor) UnpinAllButLocks() {
+	x.unpinThose(func(key pageKey) bool {
+		o := x.Space.memory.object(key.Object)
+		if o == nil || key.Object.isFile() {
+			return true
+		}
+		p := o.pages.get(key.Index)
+		return o.modeOf(p) != owned || !p.hasLock()
+	})
+	if x.carried, x.PinnedFor = x.carried+1, 0; x.carried > mostCarried || !x.Pinning() {
+		x.Unpin()
+	}
+}
+
+func (x *Accessor) unpinThose(goes func(pageKey) bool) {
+	x.pins = slices.DeleteFunc(x.pins, func(pinned pageKey) bool {
+		if !goes(pinned) {
+			return false
+		}
+		x.Space.memory.unpin(pinned)
+		return true
+	})
 }
 
 // Waiting must be called when the thread begins to wait. Any wait but for the next page in order might

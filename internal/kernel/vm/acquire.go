@@ -47,6 +47,8 @@ type acquire struct {
 	Keeps bool
 	// Shuns says that the asker knew the page to be central, and needs it all the same.
 	Shuns bool
+	// Counts says that it wants to write a page on which it has added to a counter.
+	Counts bool
 }
 
 // request returns an acquire for a page. One for ownership need not bring bytes that are here already.
@@ -94,7 +96,7 @@ func (r acquire) Serve(t *node.Task) (any, error) {
 		return nil, t.Fetch(t.Node.ID, withdrawOffer{r.Page})
 	}
 	if !r.Guess && t.From != t.Node.ID && o.space != nil && (r.Shuns || !p.line.Unused()) && !p.line.Queued(t) {
-		p.line.throng.note(t, r.Shuns)
+		p.line.throng.note(t, r.Shuns, r.Counts)
 	}
 	if err := p.line.Lock(t); err != nil {
 		if r.Guess {

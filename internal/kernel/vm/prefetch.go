@@ -95,7 +95,8 @@ func (m *Memory) fetch(t *node.Task, key pageKey, write bool, bounds, near span)
 	}
 	demand := m.request(key, write, false)
 	if o := m.object(key.Object); o != nil && write {
-		demand.Shuns = o.pages.get(key.Index).is(pageCentral)
+		p := o.pages.get(key.Index)
+		demand.Shuns, demand.Counts = p.is(pageCentral), p.is(pageCounted)
 	}
 	if err := t.Fetch(key.Object.home, demand); err != node.ErrWait {
 		return err

@@ -33,10 +33,10 @@ type throng struct {
 }
 
 const (
-	// A rush is so many kernels within so long.
-	rushKernels = 12
-	rushTime    = 4 * node.Millisecond
-	centralTime = 2 * node.Second
+	// A rush is so many kernels within so long. Fewer will do at a counter, since others mostly watch that.
+	rushKernels, countingKernels = 12, 3
+	rushTime                     = 4 * node.Millisecond
+	centralTime                  = 2 * node.Second
 
 	rushCredit, shunCost    = 2, 1
 	leastCredit, mostCredit = -32, 8
@@ -46,7 +46,8 @@ const (
 )
 
 // note counts a request from afar. One that shuns is to own the page, by a kernel that knew it to be central.
-func (g *throng) note(t *node.Task, shuns bool) {
+// One that counts is to write a page that has a counter.
+func (g *throng) note(t *node.Task, shuns, counts bool) {
 	now := t.Node.Now()
 	if shuns {
 		g.credit = max(g.credit-shunCost, leastCredit)
@@ -54,7 +55,7 @@ func (g *throng) note(t *node.Task, shuns bool) {
 	if now-g.from > rushTime {
 		g.askers, g.from = g.askers[:0], now
 	}
-	if g.askers.Add(t.From); len(g.askers) >= rushKernels {
+	if g.askers.Add(t.From); len(g.askers) >= rushKernels || counts && len(g.askers) >= countingKernels {
 		g.askers, g.credit, g.rushed = g.askers[:0], min(g.credit+rushCredit, mostCredit), now
 	}
 }
@@ -88,7 +89,7 @@ func (e *remoteAtomic) Serve(t *node.Task) (any, error) {
 	if e.task == nil {
 		e.task, a.remoteAtomics = t, append(a.remoteAtomics, e)
 		if line := a.pages.pages.get(key.Index).line; line != nil {
-			line.throng.note(t, false)
+			line.throng.note(t, false, e.Op == riscv.AMOADD)
 		}
 	}
 	if a.remoteAtomics[slices.IndexFunc(a.remoteAtomics, alike)] != e {
@@ -173,18 +174,29 @@ func (x *Accessor) RunRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Tr
 
 func (x *Accessor) planRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Trap) *remoteAtomic {
 	a := x.Space.arenaAt(fault.Addr)
-	if a == nil || fault.Access != riscv.Write || a.pages.atHome() {
+	if a == nil || fault.Access != riscv.Write {
 		return nil
 	}
-	if p := a.pages.pages.get(fault.Addr >> pageShift); !p.is(pageCentral) || p.mode == owned {
+	p := a.pages.pages.get(fault.Addr >> pageShift)
+	if !p.is(pageCentral | pageLost) {
+		return nil
+	}
+	in := riscv.Decode(x.Space.instruction(r.PC))
+	e, possible := riscv.RemoteAtomicOf(r, in)
+	if !possible || e.Addr != fault.Addr {
+		return nil
+	}
+	// QuickStore does not come here, so a page that it would serve must be left as it is.
+	if e.Op == riscv.AMOADD && (p.line != nil || !a.pages.atHome()) {
+		a.pages.pages.at(fault.Addr >> pageShift).set(pageCounted)
+	}
+	if a.pages.atHome() || !p.is(pageCentral) || p.mode == owned {
 		return nil
 	}
 	if x.task.Node.Ticks-x.remoteAtomics.tick > fightTicks {
 		x.remoteAtomics.run = 0
 	}
-	in := riscv.Decode(x.Space.instruction(r.PC))
-	e, possible := riscv.RemoteAtomicOf(r, in)
-	if !possible || e.Addr != fault.Addr || x.remoteAtomics.run >= mostRemoteAtomics {
+	if x.remoteAtomics.run >= mostRemoteAtomics {
 		return nil
 	}
 	x.remoteAtomics.run, o.rd = x.remoteAtomics.run+1, in.Rd

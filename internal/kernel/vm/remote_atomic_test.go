@@ -11,15 +11,24 @@ import (
 
 // A crowd of kernels adds to one byte, each with one instruction, all at once.
 func TestCrowdedPageStaysAtHome(t *testing.T) {
-	const kernels, amoadd = 32, 0x00b6252f // amoadd.w a0, a1, (a2)
-	r, data, code := newRig(t, kernels), private(address(0, 0), 1), private(address(0, 1), 1)
+	crowdAPage(t, 32, 4)
+}
+
+// A few kernels take longer, since each must first have lost the page.
+func TestACounterOfAFewKernelsStaysAtHome(t *testing.T) {
+	crowdAPage(t, 6, 5)
+}
+
+func crowdAPage(t *testing.T, kernels node.ID, rushes int) {
+	const amoadd = 0x00b6252f // amoadd.w a0, a1, (a2)
+	r, data, code := newRig(t, int(kernels)), private(address(0, 0), 1), private(address(0, 1), 1)
 	code.Prot |= riscv.Execute
 	r.finish(r.change(0, Fill, data))
 	r.finish(r.change(0, Fill, code))
 	for i := range uint64(4) {
 		r.finish(r.store(0, code.Start+i, byte(uint32(amoadd)>>(8*i))))
 	}
-	for on := range node.ID(kernels) {
+	for on := range kernels {
 		r.finish(r.load(on, code.Start))
 	}
 	add := func(on node.ID) *nodetest.Call {
@@ -51,13 +60,16 @@ func TestCrowdedPageStaysAtHome(t *testing.T) {
 		}
 		return hops
 	}
-	first, _, _, fourth := rush(nil), rush(nil), rush(nil), rush(nil)
-	if first < kernels-1 || fourth != 2 {
-		t.Errorf("the first rush took %d hops and the fourth %d, want a chain and then 2", first, fourth)
+	first, last := rush(nil), 0
+	for range rushes - 1 {
+		last = rush(nil)
+	}
+	if first < int(kernels)-1 || last != 2 {
+		t.Errorf("the first rush took %d hops and the last %d, want a chain and then 2", first, last)
 	}
 	sum := r.load(0, data.Start)
-	if r.finish(sum); sum.Answer != byte(4*(kernels-1)) {
-		t.Errorf("the sum is %v, want %d", sum.Answer, 4*(kernels-1))
+	if r.finish(sum); sum.Answer != byte(rushes*int(kernels-1)) {
+		t.Errorf("the sum is %v, want %d", sum.Answer, rushes*int(kernels-1))
 	}
 	data.Prot = riscv.Read
 	r.finish(r.change(0, Protect, data))

@@ -70,6 +70,9 @@ const (
 	pageElided
 	// pageSpare marks a private page that was given a frame beside pages that hold data, before any store to it (ahead.go).
 	pageSpare
+	// pageCounted marks a page that this kernel has lost, and then wanted for an atomic addition, as at a barrier. Threads also
+	// spin on such a page, so to read it is no sign that they will write it.
+	pageCounted
 )
 
 func (f pageFlags) is(flag pageFlags) bool { return f&flag != 0 }

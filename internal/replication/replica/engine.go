@@ -22,7 +22,10 @@ const (
 	// pacedSlice is the same for a kernel with slack. Most of its windows then take one slice. Its computations give way
 	// between slices (Humble), and find the caches cold after each.
 	pacedSlice = 700 * microsecond
-	minSlice   = 2_000
+	// consultedSlice is the same for a kernel whose pages others keep asking for. Such a page has often just come, for a
+	// few instructions, and so a window's first slice is shorter still.
+	consultedSlice, firstConsultedSlice = 25 * microsecond, 5 * microsecond
+	minSlice                            = 2_000
 	// firstRate is the ticks a nanosecond that are assumed before any are measured.
 	firstRate = 0.1
 )
@@ -321,7 +324,13 @@ func (e *Engine) planFirstSlice() (target uint64, runs bool) {
 }
 
 func (e *Engine) claimSlice(end uint64) (target uint64) {
-	e.claimed = min(end, e.now.ran+max(minSlice, e.now.ticksIn(e.slice())))
+	length := e.slice()
+	if e.now.hints.Consulted {
+		if length = consultedSlice; e.now.ran == 0 {
+			length = firstConsultedSlice
+		}
+	}
+	e.claimed = min(end, e.now.ran+max(minSlice, e.now.ticksIn(length)))
 	return e.claimed
 }
 

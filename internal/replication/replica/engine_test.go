@@ -114,3 +114,32 @@ func TestAComputationHasItsRationAndNoMore(t *testing.T) {
 		}
 	}
 }
+
+// consultedMachine only computes.
+type consultedMachine struct {
+	pacedMachine
+	consulted bool
+}
+
+func (m *consultedMachine) Hints() machine.Hints { return machine.Hints{Consulted: m.consulted} }
+
+func TestAKernelThatOthersConsultRunsInShortSlices(t *testing.T) {
+	m := new(consultedMachine)
+	e := m.start()
+	e.machine, e.now.rate = m, 1
+	for _, consulted := range []bool{false, true} {
+		m.consulted = consulted
+		w := &Window{Term: 1, Index: e.window.Index + 1, previous: e.window, successor: true, Cut: e.cut(0), Length: uint64(second)}
+		e.feed(job{window: w, early: true}, true)
+		e.Work(Brief)
+		for _, want := range []int64{firstConsultedSlice, consultedSlice, consultedSlice} {
+			if !consulted {
+				want = sliceTime
+			}
+			began := m.now
+			if e.Work(Brief); m.now-began != want {
+				t.Errorf("consulted is %v, and a slice took %d ns, not %d", consulted, m.now-began, want)
+			}
+		}
+	}
+}
