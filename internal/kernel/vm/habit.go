@@ -10,9 +10,11 @@ import "slices"
 // unproven, and stays in the history only if it is used. All are guesses, so the protocol is unchanged.
 
 const (
-	historyLength = 256
+	historyLength = 1024
 	// Pages are asked for at most so many ticks before their use. Any sooner, a neighbour may still be writing its part of one.
 	habitTicks = 256 << 10
+	// But a buffer that is gone through in order is asked for however long that takes, within mostFollowing uses.
+	mostFollowing = 128
 )
 
 // A history has a thread's last uses of private pages that its kernel had lost, oldest first.
@@ -42,6 +44,12 @@ func (h *history) note(key pageKey, p page, write bool, tick uint64) {
 
 func (r regained) same(other regained) bool { return r.page == other.page && r.write == other.write }
 
+// continues reports whether r is the same use of the next page.
+func (r regained) continues(other regained) bool {
+	other.page.Index++
+	return r.same(other)
+}
+
 // habit returns what soon followed both of the last two such uses of a page. One would not do: rounds may alternate between
 // two grids, and threads that share a heap never repeat themselves. It also reports whether there have been two.
 func (h history) habit(use regained) (next history, known bool) {
@@ -61,11 +69,15 @@ func (h history) after(use regained) (next, earlier history, found bool) {
 		if !last.same(use) {
 			continue
 		}
-		end := i + 1
-		for !last.lock && end < len(h) && !h[end].lock && h[end].tick-last.tick < habitTicks {
-			end++
+		for _, r := range h[i+1 : min(i+1+mostFollowing, len(h))] {
+			if last.lock || r.lock {
+				break
+			}
+			if r.tick-last.tick < habitTicks || r.continues(last) || slices.ContainsFunc(next, r.continues) {
+				next = append(next, r)
+			}
 		}
-		return h[i+1 : end], h[:i], true
+		return next, h[:i], true
 	}
 	return nil, nil, false
 }

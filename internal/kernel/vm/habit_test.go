@@ -49,3 +49,37 @@ func TestARoundsPagesComeTogether(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// One kernel fills the buffers of a ring, and another empties them. Each computes for long on every page.
+func TestABuffersPagesComeTogether(t *testing.T) {
+	const writer, reader, buffers, pages, laps = 1, 2, 24, 8, 12
+	r, ring := newRig(t, 3), private(address(0, 0), buffers*256)
+	r.finish(r.change(0, Fill, ring))
+	for turn := range uint64(laps * buffers) {
+		value, waits := byte(turn+1), 0
+		for _, on := range []node.ID{writer, reader} {
+			for page := range uint64(pages) {
+				r.Nodes[on].Ticks += habitTicks
+				addr := ring.Start + (turn%buffers*256+page)*PageSize
+				var call *nodetest.Call
+				if on == writer {
+					call = r.store(on, addr, value)
+				} else {
+					call = r.load(on, addr)
+				}
+				if r.finish(call).Messages > 0 {
+					waits++
+				}
+				if on == reader && call.Answer != value {
+					t.Fatalf("turn %d read %v at %#x", turn, call.Answer, addr)
+				}
+			}
+		}
+		if turn >= (laps-1)*buffers && waits != 2 {
+			t.Errorf("in turn %d the two waited %d times, want once each", turn, waits)
+		}
+	}
+	if err := Audit(r.Nodes); err != nil {
+		t.Error(err)
+	}
+}
