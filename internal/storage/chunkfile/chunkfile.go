@@ -65,7 +65,12 @@ type part struct {
 func (b *Builder) Len() int { return len(b.pages) }
 
 // Add puts a copy of a page in the next slot.
-func (b *Builder) Add(page *Page) { b.pages = append(b.pages, *page) }
+func (b *Builder) Add(page *Page) {
+	if len(b.pages) == cap(b.pages) {
+		b.pages = slices.Grow(b.pages, len(b.pages)) // append alone would leave four times as much garbage
+	}
+	b.pages = append(b.pages, *page)
+}
 
 func (p *part) add(number uint64, slot int, page *Page) {
 	const step = 64
