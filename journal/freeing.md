@@ -55,3 +55,36 @@ Censuses were also too rare, at one fiftieth of the time: one freed 420 MiB. A s
 **The second** got 100,000 right answers in 1,270 s, through 110 faults and 26 censuses, and failed on two counts. Files went from 8,556 in the second quarter to 11,346 in the last: a folder that was removed after its job left its record, 5,670 times.
 The median time went from 80 to 147 ms. It had been 130 to 230 ms in the first quarter, so the host's load is the likelier cause, and is now printed too.
 
+**The third** got 100,000 right answers in 1,030 s, through 91 faults, of which 14 were losses of power, and 26 censuses.
+
+| jobs | memory, MiB | descriptors | mappings | state, MiB | store, MiB | files | median, ms | load of the host |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 4769 | 516 | 2256 | 2453 | 322 | 90 | 3873 | 106 | 81 |
+| 9756 | 570 | 2667 | 3000 | 424 | 170 | 6122 | 136 | 100 |
+| 14771 | 593 | 3359 | 3818 | 463 | 201 | 7061 | 88 | 71 |
+| 19765 | 606 | 2984 | 3444 | 465 | 222 | 7898 | 80 | 62 |
+| 24773 | 551 | 2368 | 2524 | 395 | 199 | 6646 | 78 | 56 |
+| 29770 | 604 | 2874 | 3139 | 417 | 164 | 6442 | 45 | 48 |
+| 34767 | 639 | 3626 | 4186 | 449 | 193 | 7305 | 44 | 48 |
+| 39763 | 677 | 3463 | 4048 | 459 | 206 | 7280 | 72 | 60 |
+| 44762 | 555 | 2041 | 2080 | 377 | 204 | 6398 | 132 | 89 |
+| 49766 | 640 | 3168 | 3746 | 448 | 154 | 5604 | 102 | 95 |
+| 54760 | 616 | 2554 | 2840 | 435 | 199 | 7095 | 143 | 76 |
+| 59769 | 633 | 2970 | 3564 | 483 | 203 | 7127 | 111 | 105 |
+| 64762 | 638 | 2704 | 3020 | 365 | 142 | 5234 | 92 | 84 |
+| 69768 | 590 | 2132 | 2185 | 407 | 192 | 6752 | 109 | 81 |
+| 74761 | 608 | 3154 | 3512 | 466 | 224 | 7692 | 67 | 65 |
+| 79762 | 643 | 2584 | 2878 | 430 | 202 | 7248 | 84 | 72 |
+| 84775 | 653 | 3393 | 3861 | 426 | 164 | 6420 | 54 | 75 |
+| 89774 | 648 | 2297 | 2596 | 435 | 184 | 6698 | 134 | 95 |
+| 94758 | 594 | 2376 | 2749 | 443 | 188 | 6719 | 186 | 109 |
+| 99754 | 614 | 2620 | 3046 | 434 | 147 | 5626 | 138 | 109 |
+
+Memory, descriptors, mappings, disk and files are flat. **The run still failed for its latency,** which went from 72 ms in the second quarter to 134 in the last, as the load went from 56 to 95.
+At like loads it is alike: 88 ms at a load of 71 early and 84 at 72 late, 136 at 100 and 134 at 95. It has not been run on a quiet host. Translations have their own bound, and are left out of the table.
+
+**Five hosts,** with half of the clients outside, were stopped for want of time after 5,880 right answers, 41 faults and 10 censuses. From 2,000 jobs to 5,000 their stores had 299, 256, 262 and 299 MiB.
+
+## Small disks
+Room for writing over stored pages was set aside up to 96 MiB a kernel, on each seat. With 16 MiB, a disk of 1,000 MiB takes 168 MiB of noise in place of 105, and then 30 MiB of overwrites in place of 34.
+One of 500 MiB hardly gains, from 53 MiB to 56: there the logs have a quarter, and files that are still in memory count twice.
