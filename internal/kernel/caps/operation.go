@@ -90,6 +90,9 @@ func (u *use) Serve(t *node.Task) (any, error) {
 		u.relay, u.op = &routed{cap: u.cap, origin: t.From, request: u.cap.Request(u.op)}, nil
 		return u.relay.Serve(t)
 	} else if err != nil {
+		if u.curious {
+			t.Node.Tell(t.From, revokedAfar{u.cap})
+		}
 		return nil, err
 	}
 	d = d.principal()

@@ -19,11 +19,10 @@ const (
 
 func init() { codec.Register(revokedAfar{}, ownRevoked(nil), refuseRevoked{}, dropRevoked{}) }
 
-// NoteRevoked says that a read through the capability has been refused so.
+// NoteRevoked says that a read through the capability has failed with EKEYREVOKED. That proves nothing, since a file may pass on another's error.
 func (c Cap) NoteRevoked(n *node.Node) {
 	if c.Derived && c.Home != n.ID {
 		part.Of(n).curiosity = curiousUses
-		revokedAfar{c}.Deliver(n, c.Home)
 	}
 }
 
