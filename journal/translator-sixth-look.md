@@ -1,11 +1,11 @@
 # A sixth look at the translator: the same ideas on a Xeon
 
 Generated code is 72 to 77% of a C build's CPU. The [third](translator-third-look.md), [fourth](translator-fourth-look.md) and [fifth](translator-fifth-look.md) looks found nothing more in it, but all were on AMD's Zen 5.
-On a virtual Emerald Rapids, three changes that had lost there take **0.94 of the time** together. They were not timed on AMD again, where each had been within 2% of no change.
+On a virtual Emerald Rapids, three changes that had lost there take **0.96 of the time** together, on C and C++ that they were not chosen on. They were not timed on AMD again, where each had been within 2% of no change.
 
 ## Method
 Variants ran at once, each on one kernel and one of 8 cores, and changed cores every 100 ms. All had the same samples, and compiled seven files of Lua with `gcc -O2`, to the same bytes.
-A figure is the samples of `perf` in generated code, against the old code's in the same run. Runs of one variant differ by about 1.5%. Lua is also what the samples came from, and C++ was not compared.
+A figure is the samples of `perf` in generated code, against the old code's in the same run. Runs of one variant differ by about 1.5%. Lua is also what the samples came from.
 
 | cycles, in a loop of one instruction | plain | through GS |
 |---|--:|--:|
@@ -23,6 +23,8 @@ In `cc1`, 28% of the samples follow such a load. A third are outside the hottest
 | those two | 0.94, 0.96, 0.96, 0.96 |
 | **and ports count on tested bases** ([bounds_flow.go](../internal/riscv/jit/bounds_flow.go)) | 0.95, 0.94 |
 
+Four copies of each then gave 0.964 for six files of libyaml, and 0.961 for three of Ninja. A whole batch of builds took only 2% less CPU, in one pair of profiles.
+
 ## What lost
 | | time | against |
 |---|---|---|
@@ -38,3 +40,5 @@ In `cc1`, 28% of the samples follow such a load. A third are outside the hottest
 
 **Mistakes.** The entrance of a port used rax as scratch, from before that held the base, and the first compile crashed. And the flow of tested bases went over all edges until nothing changed,
 which took 1.3 s of one core for `cc1plus`. It now goes from each change to its neighbours.
+Worst, that entrance predated the second convention, and tested the wrong registers in Go's programs, so a wild pointer could reach the host's memory. The usual 30 seeds of the comparison
+with the interpreter missed it, and 2 of 250 more found it. A test now has both conventions, and 900 further seeds pass.
