@@ -47,3 +47,26 @@ func TestStoredFiles(t *testing.T) {
 		return nil
 	})
 }
+
+// Even seeds read a file that is stored, and odd ones a file in memory.
+func TestReadingAheadSeesEveryChange(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	guest := compile(t, "testdata/streamed.c")
+	fewSeeds(t, 4, func(seed uint64) error {
+		config := guest.config(kernels, 0)
+		if seed%2 == 0 {
+			config.WarmFiles = 64 * vm.PageSize
+		}
+		chip := sim.New(sim.Options{Kernels: kernels, Seed: seed, Factory: guest.factoryOf(config)})
+		defer chip.Close()
+		finish, err := start(chip, fmt.Sprint(seed))
+		if err != nil {
+			return err
+		}
+		if seed%4 >= 2 {
+			chip.Chaos(time.Second)
+		}
+		return finish()
+	})
+}

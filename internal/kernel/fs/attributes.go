@@ -291,7 +291,7 @@ func (g *grantAttributes) Install(n *node.Node) {
 	}
 	s.attributes[g.Inode] = g.Attributes
 	if g.StretchEnd != 0 {
-		s.installStretch(g.Inode, g.Data, g.StretchEnd)
+		s.installStretch(g.Inode, stretch{g.Data, g.StretchEnd})
 	}
 	if g.Content == nil {
 		return

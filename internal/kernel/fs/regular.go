@@ -85,11 +85,13 @@ func (s *state) read(t *node.Task, c *caps.Call, file Node, size int) ([]byte, e
 		if content, ok := s.contents[file.Inode]; ok && file.Volume.writable() {
 			return window(content, c.Offset, size), nil
 		}
-		if a, ok := s.peekAttributes(t.Node, file); ok && a.Streamed {
-			if data, found := s.readStretch(file.Inode, &a, c.Offset, size); found {
-				return data, nil
+		a, ok := s.peekAttributes(t.Node, file)
+		if st := s.streamFor(t.Node, file.Inode, &a, c.Offset, size); st != nil {
+			data, missing, err := s.readStream(t, st, file.Ref, a.Size, size)
+			if missing == 0 {
+				return data, err
 			}
-			wanted, streams = s.nextStretch(file.Inode, c.Offset, size), true
+			wanted, streams = missing, true
 		} else if ok && !a.Unfetched && (!a.isSmall() || file.Inode.Home == t.Node.ID) {
 			err := awaitCopies(t, c, &a, size)
 			if err == nil {

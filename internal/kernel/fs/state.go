@@ -38,7 +38,8 @@ type state struct {
 	ownerships   map[node.Name]cred.File // see ownership.go
 	contents     map[node.Name][]byte
 	contentBytes int
-	stretches    map[node.Name]stretch
+	streams      map[node.Name]*stream
+	skimmed      []node.Name // see streamFor
 	// asking counts the requests under way whose answers may be grants.
 	asking   int
 	askingIn map[node.Name]int // the lookups among them, by directory
@@ -78,7 +79,7 @@ var part = node.NewPart(func(*node.Node) *state {
 		attributes: map[node.Name]Attributes{}, ownerships: map[node.Name]cred.File{}, contents: map[node.Name][]byte{},
 		uses: map[node.Name]use{}, accesses: map[node.Name]accesses{}, borrowed: map[lender]*borrowed{}, sharedMoves: new(coherence.Line),
 		prefixes: map[lender][]*borrowed{}, volumeWriters: map[node.Name]int32{}, stakes: map[stake]int{},
-		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{}, stretches: map[node.Name]stretch{},
+		reliances: map[node.Name]*reliance{}, openOfBase: map[node.Name]int32{}, streams: map[node.Name]*stream{},
 		changedFirsts: map[namespace.ID]bool{}, mountUsers: map[namespace.ID][]*mountUsers{},
 	}
 })

@@ -30,7 +30,7 @@ func (s *state) forgetAttributes(name node.Name) bool {
 	delete(s.attributes, name)
 	s.contentBytes -= len(s.contents[name])
 	delete(s.contents, name)
-	delete(s.stretches, name)
+	delete(s.streams, name)
 	u, open := s.uses[name]
 	if open {
 		s.uses[name] = use{u.opens, true}
@@ -135,7 +135,7 @@ func (s *state) letGo(n *node.Node, r Ref) {
 		s.uses[r.Inode] = use{u.opens - 1, u.pinned}
 	default:
 		delete(s.uses, r.Inode)
-		delete(s.stretches, r.Inode)
+		delete(s.streams, r.Inode)
 		if u.pinned {
 			n.Tell(r.Inode.Home, pin{r.Inode, false})
 		}

@@ -36,6 +36,9 @@ const (
 	// New files are worth a checkpoint of their own when they are one part in leastLasting.
 	leastLasting = 32
 
+	// The log may grow longer by tailRatio times what a checkpoint leaves of it.
+	tailRatio = 16
+
 	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
 	mostLogs = 8
 
@@ -66,6 +69,8 @@ type saver struct {
 	// before is the engine's progress at the last checkpoint, and logged the bytes logged or sent since.
 	before progress
 	logged int64
+	// tail is about how much of that came while the last was being taken. Each seat has had to write it twice.
+	tail int64
 	// The last checkpoint was ordered at orderedAt, and took took.
 	orderedAt, took int64
 	// It names so many blocks, of live bytes on disk, and the machine had this size.
@@ -159,7 +164,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	}
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
 	overdue := func(times, cost int64) bool {
-		return v.debt(p) > times*v.replayAllowed(p) && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)
+		return v.debt(p) > times*v.replayAllowed(p) && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)+tailRatio*v.tail
 	}
 	longest := cfg.longestLog(p.hints.Size)
 	if cfg.tight(v.room.free) {
@@ -223,6 +228,7 @@ func (v *saver) overfull() bool { return v.syncing != nil && v.logged > mostLogs
 // truncate puts a checkpoint to use that is on the disk.
 func (v *saver) truncate() {
 	v.store.Rebase(v.chain.Tip)
+	v.tail = max(0, v.logged-v.n.cfg.MaxLog/2) // less the head start
 	v.saving, v.syncing = nil, nil
 }
 

@@ -325,11 +325,13 @@ func (j *Journal) write(s *Segment, r *journalRecord) (err error) {
 	if r.row = j.row; j.policy.Mode.Flushes() {
 		r.mark = s.File.watermark(j.chip, s.Size)
 	}
-	j.buf = wire.AppendRecord(j.buf[:0], r)
+	j.buf = slices.Grow(j.buf[:0], len(j.data)+len(j.data)/64+sectorSize)
+	j.buf = wire.Encode(j.buf[:wire.RecordHeader], r)
 	if j.policy.Mode.SavesBySync() {
 		j.buf = padRecord(j.buf)
 		err = s.blanks.overwrite(s.File, j.buf, s.Size)
 	} else {
+		wire.SealRecord(j.buf)
 		_, err = s.File.WriteAt(j.buf, s.Size)
 	}
 	if err != nil {

@@ -57,8 +57,9 @@ func writeEnd(offset int) int {
 
 // labelled returns r as a write to l that begins at an offset. It is valid until the next call.
 func (s *Store) labelled(l *Log, r *logRecord, at int) []byte {
-	buf := wire.AppendRecord(s.buf[:0], r)
-	s.label = label{size: len(buf), fence: s.Fence, reach: l.Last()}
+	const room = 2 * mostLabel // for the label, so that the record need not be moved
+	buf := wire.AppendRecord(slices.Grow(s.buf[:0], room)[:room], r)
+	s.label = label{size: len(buf) - room, fence: s.Fence, reach: l.Last()}
 	s.label.bounded = s.Syncs() && (s.Doubt == "" || s.Doubt == DoubtZeroed)
 	if s.syncsLater() && !l.isJournalled() {
 		s.label.mark = l.File.watermark(nameSum(s.Chip), int64(at))
@@ -70,10 +71,12 @@ func (s *Store) labelled(l *Log, r *logRecord, at int) []byte {
 		s.label.reach = s.Reach
 	}
 	s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.label)
-	buf = slices.Insert(buf, 0, s.labelBuf...)
-	buf = append(buf, make([]byte, writeEnd(at+len(buf))-at-len(buf))...)
+	start := room - len(s.labelBuf)
+	copy(buf[start:], s.labelBuf)
+	end := at + len(buf) - start
+	buf = append(buf, make([]byte, writeEnd(end)-end)...)
 	s.buf = wire.Reuse(buf)
-	return buf
+	return buf[start:]
 }
 
 // readLabelled reads the write that follows an offset of a log file.

@@ -41,6 +41,9 @@ func Decode(data []byte, v Coded) bool {
 
 func (c *Coder) fail() { c.buf, c.bad = nil, true }
 
+// Expect makes room for bytes that are about to be written in many pieces. append would copy a long buffer about five times over.
+func (c *Coder) Expect(bytes int) { c.buf = slices.Grow(c.buf, bytes) }
+
 // Uint codes a number, in as few bytes as it needs.
 func (c *Coder) Uint(v *uint64) {
 	if !c.Reading {
@@ -148,7 +151,7 @@ func Refill[T any](c *Coder, v *[]T, each func(*T)) {
 
 // Reuse returns a scratch buffer for next time, unless one large item has bloated it.
 func Reuse(buf []byte) []byte {
-	if cap(buf) > 1<<20 {
+	if cap(buf) > 3<<19 {
 		return nil
 	}
 	return buf[:0]

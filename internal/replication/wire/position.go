@@ -42,9 +42,15 @@ func NewEntry(term, index uint64, kind pb.EntryType, data []byte) *pb.Entry {
 	return &e.Entry
 }
 
-// CodeEntries copies what it reads, since entries outlive the buffer.
 // CodeEntries codes entries of a log. Those that it reads have their own copy of the data.
 func CodeEntries(c *Coder, entries *[]*pb.Entry) {
+	if !c.Reading && len(*entries) > 1 {
+		size := 0
+		for _, e := range *entries {
+			size += len(e.Data)
+		}
+		c.Expect(size + size/64)
+	}
 	List(c, entries, func(e **pb.Entry) {
 		term, index, kind, data := (*e).GetTerm(), (*e).GetIndex(), (*e).GetType(), (*e).GetData()
 		c.Uint(&term)
