@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,7 @@ func emulatorArguments(argv []string) (args []string, is bool) {
 
 // emulate is the whole of that command.
 func emulate(args []string) error {
+	beginOnOneCore()
 	q, err := parseQemuFlags(args, os.Environ())
 	if err = errors.Join(err, checkEnvironment()); err != nil {
 		return err
@@ -76,6 +78,15 @@ func emulate(args []string) error {
 		return sig.raise()
 	}
 	return err
+}
+
+// beginOnOneCore spares a short test the threads and the caches that Go makes for each core that it uses. See journal/drop-in.md.
+func beginOnOneCore() {
+	const short = 100 * time.Millisecond
+	if os.Getenv(stateVariable) != "" {
+		cores := runtime.GOMAXPROCS(1)
+		time.AfterFunc(short, func() { runtime.GOMAXPROCS(cores) })
+	}
 }
 
 // emulatorChip is the chip for one program: the least that survives a fault, with the image "debian" if the store has one.

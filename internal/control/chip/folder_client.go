@@ -1,6 +1,8 @@
 package chip
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -141,8 +143,8 @@ func (h *handover) offerOnce(ctx context.Context) (reply folderReply, _ error) {
 	}
 	h.conn, h.replies = conn, gob.NewDecoder(conn)
 	_, _, err = conn.WriteMsgUnix([]byte{0}, rights, nil)
-	if err == nil {
-		err = gob.NewEncoder(conn).Encode(folderRequest{folder.OwnAccount(), h.offer})
+	if request := bufio.NewWriter(conn); err == nil { // gob writes each type by itself
+		err = cmp.Or(gob.NewEncoder(request).Encode(folderRequest{folder.OwnAccount(), h.offer}), request.Flush())
 	}
 	if err == nil {
 		err = h.replies.Decode(&reply)

@@ -64,9 +64,10 @@ func newFixed(files []fixedFile, links []fixedLink) (all fixed) {
 	for _, link := range links {
 		all = append(all, fixedNode{fixedFile{path: link.path}, link.target})
 	}
+	implied := map[string]bool{}
 	for _, leaf := range all {
-		for dir := leaf.path; dir != "."; {
-			dir = path.Dir(dir)
+		for dir := path.Dir(leaf.path); !implied[dir]; dir = path.Dir(dir) {
+			implied[dir] = true
 			all = append(all, fixedNode{fixedFile: fixedFile{path: dir}})
 		}
 	}
