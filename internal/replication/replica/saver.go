@@ -36,9 +36,6 @@ const (
 	// New files are worth a checkpoint of their own when they are one part in leastLasting.
 	leastLasting = 32
 
-	// The log may grow longer by tailRatio times what a checkpoint leaves of it.
-	tailRatio = 16
-
 	// mostLogs is how many times Config.MaxLog a seat takes while it waits for a checkpoint.
 	mostLogs = 8
 
@@ -152,6 +149,16 @@ func (cfg *Config) longestLog(size int64) int64 {
 	return max(cfg.LogRoom, size/part)
 }
 
+// streamRoom is how much longer the log may grow just after a checkpoint that has left much of it. Otherwise a kernel that mail streams
+// through would be saved all the time, and every entry would be in some tail.
+func (v *saver) streamRoom() int64 {
+	const tails, lasts = 16, 2 * second
+	if v.tail == 0 || v.n.reached(v.orderedAt+lasts) {
+		return 0
+	}
+	return tails * v.tail
+}
+
 // due reports whether the next window is to be saved.
 func (v *saver) due(p *progress, copying func() bool) bool {
 	if v.saving != nil {
@@ -164,7 +171,7 @@ func (v *saver) due(p *progress, copying func() bool) bool {
 	}
 	dear := cost - unsaved*saveCostPerByte + unsaved*saveCostPerByte/heapDiscount
 	overdue := func(times, cost int64) bool {
-		return v.debt(p) > times*v.replayAllowed(p) && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)+tailRatio*v.tail
+		return v.debt(p) > times*v.replayAllowed(p) && work > times*dearRatio*cost || v.logged > times*(cfg.MaxLog+unsaved/2)+v.streamRoom()
 	}
 	longest := cfg.longestLog(p.hints.Size)
 	if cfg.tight(v.room.free) {
