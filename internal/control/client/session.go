@@ -135,12 +135,22 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	}
 	s.link.Store(&l)
-	defer func() { s.link.Load().Close() }()
+	defer s.hangUp()
 	if s.job.Timeout > 0 {
 		s.start.Timeout = int64(max(s.job.Timeout-time.Since(began), time.Nanosecond))
 	}
 	s.askForJob(ctx)
 	return s.converse(ctx, timeout, nil)
+}
+
+// hangUp does not have a test wait for the chip to forget it. All its processes have ended by then. If the news is lost, the chip soon
+// finds the client gone, which has the same effect.
+func (s *session) hangUp() {
+	if l := s.link.Load(); s.complete && s.start.Emulated != nil && !s.start.Lasting && len(s.chip.Hosts) == 0 {
+		l.Leave()
+	} else {
+		l.Close()
+	}
 }
 
 func (s *session) askForJob(ctx context.Context) {

@@ -225,8 +225,9 @@ func (g *gateway) report(mount uint32, problem, note string) {
 
 // MountFolder returns a volume through which a job sees a live folder, with all that the host has changed until now.
 // It must be given to UnmountFolder. While there is no server it waits, and can be interrupted.
-func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, hostPath string, readOnly bool, owner cred.Owner) (Volume, error) {
-	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name, Path: hostPath}); err != nil {
+// program, if it is set, is a clean path from the top of a sparse folder, which the job is likely to look up next.
+func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, hostPath, program string, readOnly bool, owner cred.Owner) (Volume, error) {
+	if err := round.AskAll(t, node.Set{node.ID(name.Account.Gateway(t.Node.Kernels()))}, &mountFolder{Folder: name, Path: hostPath, Program: program}); err != nil {
 		return Volume{}, err
 	}
 	answer, err := round.Answer(0)
@@ -236,8 +237,9 @@ func MountFolder(t *node.Task, round *node.Round, name foldermsg.Folder, hostPat
 }
 
 type mountFolder struct {
-	Folder foldermsg.Folder
-	Path   string
+	Folder  foldermsg.Folder
+	Path    string
+	Program string
 
 	mount uint32
 	check hostCheck
@@ -251,6 +253,7 @@ func (r *mountFolder) Serve(t *node.Task) (any, error) {
 		r.mount, f.toldIdle, f.path = g.lastNumber, false, r.Path
 		g.mounts[r.mount] = new(FolderReport)
 		f.mounts++
+		g.askEarly(n, f, r.Program)
 	}
 	_, err := r.check.step(t, f)
 	if err == errAbsent {

@@ -170,7 +170,7 @@ func (c *liveChip) mount(s *fakeServer, at string, readOnly bool) Volume {
 	c.t.Helper()
 	round, mounting := new(node.Round), new(Mounting)
 	v := c.must(0, step(func(t *node.Task) (Volume, error) {
-		return MountFolder(t, round, s.folder, s.top, readOnly, cred.Owner{})
+		return MountFolder(t, round, s.folder, s.top, "", readOnly, cred.Owner{})
 	})).(Volume)
 	c.must(0, func(t *node.Task, _ *node.Ask) (any, error) {
 		return nil, mounting.Step(t, c.job, at, func() Volume { return v })

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -74,6 +75,28 @@ func (w *listWait) stepSparse(t *node.Task, f *folder, at place) error {
 	d.want(at.Name)
 	w.lister = g.list(n, f, at.Dir.Inode, false)
 	return g.changed.Wait(t)
+}
+
+// askEarly asks for the first name of a path that has never been asked for. A new job's Check and that List then share a round trip.
+func (g *gateway) askEarly(n *node.Node, f *folder, path string) {
+	if !f.name.Sparse || !f.reachable() {
+		return
+	}
+	dir := f.top
+	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
+		if !g.isDirectory(dir) || len(name) > abi.NAME_MAX {
+			return
+		}
+		switch d := g.files.Look(dir).directory; {
+		case d.vouched == nil || d.frozen || d.evicted || g.packed.Look(g.files.Look(dir).key()) != nil:
+			return
+		case d.vouched[name] == 0:
+			g.files.Get(dir).directory.want(name)
+			g.list(n, f, dir, false)
+			return
+		}
+		dir = part.Of(n).shards.Look(dir).entry(name).Inode
+	}
 }
 
 func (d *hostDirectory) want(name string) {

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -71,7 +72,13 @@ func (l *launch) mountFolders(t *node.Task, j *job, owner cred.Owner) error {
 
 // openFolder returns the volume of a live folder. That waits for its server, unless the job is stopped meanwhile.
 func (l *launch) openFolder(t *node.Task, j *job, m message.Mount, owner cred.Owner) (fs.Volume, error) {
-	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Dir, m.ReadOnly, owner)
+	var program string
+	if e := j.start.Emulated; e != nil && path.IsAbs(e.Program) {
+		program = path.Clean(e.Program)
+	} else if e != nil {
+		program = path.Join("/", j.start.Cwd, e.Program)
+	}
+	v, err := fs.MountFolder(t, &l.folder, m.Live, m.Dir, program, m.ReadOnly, owner)
 	switch err {
 	case nil:
 		if !slices.Contains(j.folders, v) {

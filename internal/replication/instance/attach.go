@@ -61,6 +61,8 @@ type Attachment struct {
 type line struct {
 	outlet
 	hangUp context.CancelFunc
+	// unwritten counts the bytes that it has been given, and its socket has not. The Attachment's lock guards it.
+	unwritten int
 }
 
 // Attach opens a channel to a kernel, through instance via alone or through AnyInstance. It waits,
@@ -132,7 +134,17 @@ func (a *Attachment) Recv(ctx context.Context) (payload []byte, err error) {
 
 // Close detaches, after all that was sent. It waits for at most a second for the kernel to commit
 // that; failing that, the attachment expires.
-func (a *Attachment) Close() error {
+func (a *Attachment) Close() error { return a.closeUntil(func() bool { return false }) }
+
+// Leave is Close for a client to which it does not matter whether its last messages arrive. It waits only until they are on their way.
+func (a *Attachment) Leave() {
+	_ = a.closeUntil(func() bool {
+		l := a.lines[a.client.Route.Instance]
+		return l != nil && l.unwritten == 0 && a.client.Posted >= a.client.Sent
+	})
+}
+
+func (a *Attachment) closeUntil(enough func() bool) error {
 	ctx, cancel := context.WithTimeout(a.life, time.Second)
 	defer cancel()
 	defer a.cancel()
@@ -141,7 +153,7 @@ func (a *Attachment) Close() error {
 	defer a.mu.Unlock()
 	a.closing = true
 	a.client.Close()
-	for a.step(); a.client.Err() == nil && ctx.Err() == nil; {
+	for a.step(); a.client.Err() == nil && ctx.Err() == nil && !enough(); {
 		a.changed.Wait()
 	}
 	if a.client.Err() == nil && a.client.Unacknowledged() > 0 {
@@ -207,7 +219,9 @@ func (a *Attachment) queue(instance int, frame []byte) {
 			})
 		}()
 	}
-	l.put(appendFrame(nil, frame))
+	frame = appendFrame(nil, frame)
+	l.unwritten += len(frame)
+	l.put(frame)
 }
 
 // giveUp has the next frame for an instance go by a new line, unless l has been given up already. The lock is held.
@@ -249,7 +263,25 @@ func (a *Attachment) carry(ctx context.Context, chip Chip, instance int, l *line
 			l.hangUp()
 		}
 	}()
-	l.drain(ctx, conn)
+	l.drain(ctx, lineWriter{a, l, conn})
+}
+
+// A lineWriter keeps a line's count of what is unwritten.
+type lineWriter struct {
+	attachment *Attachment
+	line       *line
+	conn       io.Writer
+}
+
+func (w lineWriter) Write(frames []byte) (int, error) {
+	written, err := w.conn.Write(frames)
+	a := w.attachment
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if w.line.unwritten -= written; a.closing {
+		a.changed.Broadcast()
+	}
+	return written, err
 }
 
 func (a *Attachment) noteDial(instance int, err error) {

@@ -152,11 +152,11 @@ func (cfg *Config) longestLog(size int64) int64 {
 // streamRoom is how much longer the log may grow just after a checkpoint that has left much of it. Otherwise a kernel that mail streams
 // through would be saved all the time, and every entry would be in some tail.
 func (v *saver) streamRoom() int64 {
-	const tails, lasts = 16, 2 * second
+	const tails, lasts, partOfDisk = 16, 2 * second, 128
 	if v.tail == 0 || v.n.reached(v.orderedAt+lasts) {
 		return 0
 	}
-	return tails * v.tail
+	return min(tails*v.tail, v.room.free/partOfDisk)
 }
 
 // due reports whether the next window is to be saved.
