@@ -44,6 +44,7 @@ On eight quiet cores, against the build before, twice each. Other changes came i
 | `run` on three kernels | 58.0, 57.0 ms | 59.9, 59.8 ms |
 
 `image prune` beside an idle chip of 256 kernels takes 1.7 s. A census beside the typical day was not timed. It is due there only after 2 GiB of new files, and never comes unasked on a temporary chip.
+At first the image counted as new files, so a new chip took a census within seconds, which cost a benchmark 4%. The soak has no image, and did not show that.
 Ten jobs on a folder of 100,000 files now keep 4 KiB each.
 
 ## The soak

@@ -210,7 +210,7 @@ func (c *Chip) callForCensus(ctx context.Context, host int) (party, error) {
 func (c *Chip) keepFreeing(ctx context.Context) {
 	// Unless files come very fast or the disk is short, censuses take at most one part in restShare of the time.
 	const lookEvery, trimEvery, restShare = 3 * time.Second, 10 * time.Minute, 20
-	tally := store.Tally{GrewAt: time.Now()}
+	tally := c.newTally()
 	failures, trimmed, rested := 0, time.Now(), time.Now()
 	for pause := lookEvery; wait.Sleep(ctx, pause) && c.IsDescribed(); {
 		if pause = lookEvery; time.Since(trimmed) > trimEvery {
@@ -232,6 +232,8 @@ func (c *Chip) keepFreeing(ctx context.Context) {
 		}
 	}
 }
+
+func (c *Chip) newTally() store.Tally { return store.Tally{Image: c.Image, GrewAt: time.Now()} }
 
 // isCensusDue weighs what one might free against its cost, which is two checkpoints of each kernel.
 func (c *Chip) isCensusDue(claim store.Claim, tally *store.Tally, isRested bool) bool {

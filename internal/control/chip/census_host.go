@@ -161,7 +161,7 @@ func (h *hostCensus) dropRest(ctx context.Context, found store.Needs) (dropped s
 		r.RemoveLinks(c.UsesStore(), needed),
 	)
 	if err == nil {
-		err = errors.Join(r.Keep(needed), c.ClaimStore())
+		err = errors.Join(r.Keep(needed, c.Image), c.ClaimStore())
 	}
 	return dropped, err
 }

@@ -21,7 +21,7 @@ import (
 // A Claim is a folder that lists all the files that one chip or process may need:
 //
 //	kept        what the chip's last census found, and the holds that have been merged since. A chip without it may need any file
-//	counted     the weight of what that census found
+//	counted     the weight of what that census found, but for the chip's image
 //	hold-NAME   a Hold
 //	lease-NAME  one that is kept for another machine
 //

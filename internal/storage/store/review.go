@@ -66,11 +66,12 @@ func (r *Review) Held() (Needs, error) {
 }
 
 // Keep puts what a census has found in the place of what was Claimed.
-func (r *Review) Keep(n Needs) error {
-	if err := r.keep(n); err != nil {
+func (r *Review) Keep(n Needs, chipImage image.Hash) error {
+	ofImage := Needs{chipImage: maybeTree}
+	if err := errors.Join(r.store.Unfold(ofImage), r.keep(n)); err != nil {
 		return err
 	}
-	hostfile.Leave(r.path(countedName), strconv.AppendInt(nil, r.store.Weight(n), 10))
+	hostfile.Leave(r.path(countedName), strconv.AppendInt(nil, r.store.Weight(n.Without(ofImage)), 10))
 	return r.removeEnded()
 }
 
@@ -112,8 +113,10 @@ func (r *Review) RemoveLinks(path string, needed Needs) error {
 	return err
 }
 
-// A Tally follows how a claim grows, and keeps its holds few. Its zero value is ready.
+// A Tally follows how a claim grows, and keeps its holds few.
 type Tally struct {
+	// Image is the chip's. It has no weight, since no census could free it.
+	Image image.Hash
 	// Weight is that of the claim, as of the last Merge.
 	Weight int64
 	// GrewAt is when that last found more.
@@ -140,8 +143,10 @@ func (t *Tally) Merge(c Claim) error {
 	}
 	defer f.Close()
 	if err = unix.Fstat(int(f.Fd()), &st); err == nil && stampOf(&st) != t.of {
-		t.kept, t.Weight = Needs{}, 0
-		_, err = t.add(c, keptName)
+		t.kept, t.Weight = Needs{t.Image: maybeTree}, 0
+		if err = c.store.Unfold(t.kept); err == nil {
+			_, err = t.add(c, keptName)
+		}
 	}
 	t.of = stamp{}
 	more, failure := t.add(c, r.ended...)

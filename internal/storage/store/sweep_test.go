@@ -25,7 +25,7 @@ func newChip(t *testing.T, s Store) (path string, c Claim) {
 func dropAll(t *testing.T, c Claim) {
 	r := must(c.Review())
 	defer r.Close()
-	check(t, r.Keep(Needs{}))
+	check(t, r.Keep(Needs{}, image.Hash{}))
 	must(c.store.Prune())
 }
 
@@ -44,7 +44,7 @@ func TestAFileStaysUntilACensusHasBegunAfterItsHold(t *testing.T) {
 	stays("while it was held")
 	r := must(c.Review())
 	hold.Release()
-	check(t, r.Keep(Needs{}))
+	check(t, r.Keep(Needs{}, image.Hash{}))
 	r.Close()
 	stays("by a census that began while it was held")
 	var tally Tally
