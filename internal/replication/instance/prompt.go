@@ -14,7 +14,7 @@ import (
 // priority than the loops', where the process has the privilege. Many at once would silence those loops, and cause more
 // take-overs. So the arbiter lets replays rush only while they are few. See journal/stalls-in-the-day.md.
 const (
-	rushNice = 8
+	rushNice = 12
 	// Replays may rush on one core in rushPart.
 	rushPart = 4
 	// mayRush is a word of the arbiter's, like mayGo.
