@@ -26,6 +26,8 @@ In `cc1`, 28% of the samples follow such a load. A third are outside the hottest
 Four copies of each then gave 0.964 for six files of libyaml, and 0.961 for three of Ninja. A whole batch of builds took only 2% less CPU, in one pair of profiles.
 
 ## What lost
+The code is in [two patches](experiments/translator-sixth-look).
+
 | | time | against |
 |---|---|---|
 | a test of a base that jumps forward, in case the host guesses backward jumps to be taken | 1.01 | 1 |
@@ -35,6 +37,8 @@ Four copies of each then gave 0.964 for six files of libyaml, and 0.961 for thre
 | classes of heat that differ fourfold, not eightfold | 0.99 | 0.96 |
 | an edge is rare from one in 128, not 32 | 0.97 | 0.96 |
 | saved registers copied in pairs, through a vector register | 0.96, 0.97 | 0.97 |
+| that again, on the final code: libyaml; Ninja | 1.00; 0.99 | 1 |
+| a shift fused with the addition or the shift that follows: libyaml; Ninja | 1.01; 0.98 | 1 |
 | a return that its caller checks, with nothing pushed | half a cycle for each call, in a loop | not built |
 | a window at address 0 | Go's own program lies where `cc1` does | not built |
 
