@@ -66,9 +66,11 @@ After 2 s it moved their servers too. A newcomer now has its own grace, and a se
 | calls within 50 ms | 87.6%, 86.9% | 82.1%, 89.0% |
 | p99 of `buffer`, ms | 853, 920 | 492, 276 |
 | flat out: calls a second; µs a change | 387,000, 382,000; 24.0, 23.5 | 346,000, 381,000; 21.7, 21.2 |
-| `day`, in other sittings: µs a change; messages | 9.26; 0.062 | 9.47, 8.88; 0.061 |
+| seed 3, which had not been looked at, one run: µs a change; within 50 ms; p99 of `buffer` | 27.6; 84.0%; 1,866 | 24.0; 91.8%; 312 |
+| its calls a second flat out | 310,000 | 427,000 |
+| `day`, with only these changes, six runs each: mean µs a change; p99 of `mmap` | 8.60; 88 to 148 | 8.49; 89 to 184 |
 
-So the tail is shorter and the CPU a tenth less, but no more calls are on time, and the aims of 99% and of 2 million changes a second are far off. It was not run at full size.
+So the tail is shorter and the CPU a tenth less, but few more calls are on time, and the aims of 99% and of 2 million changes a second are far off. It was not run at full size.
 
 - **Sending a thread's own files after it** gained nothing in `bursty` at first: a thread that moved twice with no use between left them behind. It now carries their names.
 - **Pacing is not why calls are late.** Calls within 50 ms: 85.7% as it is; 81.8% with a patience of 20 ms; 84.1% with no slack when hurried; 86.8% with at most 5 ms of slack.
