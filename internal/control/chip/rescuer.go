@@ -13,7 +13,10 @@ import (
 
 // startRescuer is instance.Config's StartRescuer.
 func (c *Chip) startRescuer(id int, conn *os.File) (kill func(), err error) {
-	pid, err := process.Launch{Args: []string{process.RescuerCommand, c.State}, Stdin: conn, Output: c.Process(id).Log()}.Start()
+	pid, err := process.Launch{
+		Args: []string{process.RescuerCommand, c.State}, Stdin: conn, Output: c.Process(id).Log(),
+		Env: []string{"GOMAXPROCS=2"}, // or each would start a thread for every core
+	}.Start()
 	return func() {
 		_ = unix.Kill(pid, unix.SIGKILL) // it cannot fail for a child that has not been reaped
 		go process.Reap(pid)             // which takes as long as a sync hangs

@@ -150,13 +150,35 @@ func ServeRescues(chip Chip, conn io.ReadWriter, memo func(id int) replica.Memo)
 			time.Sleep(rescuerPulse)
 		}
 	}()
+	throttles := map[commit.RescueTask]throttle{} // so that no copy waits behind the syncs that it is to replace
 	for orders := json.NewDecoder(conn); ; {
 		var m rescueMessage
 		if orders.Decode(&m) != nil || m.Order == nil {
 			return nil
 		}
-		go func() { _ = tell(rescueMessage{Number: m.Number, Report: r.Do(*m.Order)}) }() // it fails only if nobody waits
+		task := m.Order.Task
+		if throttles[task] == nil {
+			throttles[task] = make(throttle, ordersAtOnce)
+		}
+		go throttles[task].do(func() {
+			_ = tell(rescueMessage{Number: m.Number, Report: r.Do(*m.Order)}) // it fails only if nobody waits
+		})
 	}
+}
+
+// On a slow disk all instances seem silent, and each may have a rescuer sync all the others. Every such call takes a thread, and the
+// host would run out of those. So a rescuer does ordersAtOnce of a kind, beside those that have taken orderPatience and may hang.
+const ordersAtOnce, orderPatience = 8, 10 * time.Second
+
+// A throttle has a place for each order that may be under way.
+type throttle chan struct{}
+
+func (t throttle) do(order func()) {
+	t <- struct{}{}
+	leave := sync.OnceFunc(func() { <-t })
+	defer leave()
+	defer time.AfterFunc(orderPatience, leave).Stop()
+	order()
 }
 
 // rescueFolders is a replica.RescueFolders.
