@@ -40,7 +40,8 @@ Three more were not counted apart: a poll looks at a signalfd's local parts itse
 and a lone thread's `sigaction` that changes nothing is local even for an ignored signal.
 
 **Forced moves fed a collapse.** On cores with a load of 100, a flat-out phase of 2 s took 24. Once few threads ran, every kernel was in arrears, and moved them after each round trip.
-After 2 s it moved their servers too. A newcomer now has its own grace, and a server is spared for 30 s more. That was seen once, and not run again under the same load.
+After 2 s it moved their servers too. That was seen once. d8a122f9 gave a newcomer its own grace, and spared a server for 30 s more.
+**It was taken out:** only benchmarks force moves, so it lightened the workload and gave users nothing. The figures after the changes in this entry were taken with it in.
 
 ## Calls that neither day makes
 [acts.c](experiments/bursty/acts.c) has 46 other acts, in processes and in pinned threads that have moved once. Messages for each act:

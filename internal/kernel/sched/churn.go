@@ -24,7 +24,7 @@ type churn struct {
 const (
 	// churnPeriod is short enough for an invitation to outlast it.
 	churnPeriod = reservationTime * 3 / 4
-	// A thread that leavesLooseEnds is moved only when no other has turned up within churnGrace, and it has been here as long.
+	// A thread that leavesLooseEnds is moved only when no other has turned up within churnGrace.
 	churnGrace = 100 * node.Millisecond
 	afterStall = 1000 // ticks
 	infancy    = 100 * node.Millisecond
@@ -33,9 +33,7 @@ const (
 	mostLight   = 128 << 10
 	lightMemory = 2 * node.Second
 	// A process with more than manyDescriptors is taken to be serving others.
-	// Its move slows all of those, which then leave yet more kernels with nothing light. So it is spared for serverMemory more.
 	manyDescriptors = 32
-	serverMemory    = 30 * node.Second
 )
 
 // An invitation is a reservation for whole processes of so many bytes in all, as the kernel that asked has it.
@@ -73,15 +71,13 @@ func (s *Scheduler) Churn(t *proc.Thread) {
 	// It aims a sixteenth above the rate, since a thread may end before it leaves.
 	gap := node.Second * 15 / 16 * int64(n.Kernels()) / int64(n.Config.LeastMoves)
 	// A thread stays for a while, or the last one that runs would be passed along by kernels in arrears, and get nothing done.
-	if n.Now() < t.Plans.Came+gap/4 || n.Now() < max(c.due, t.Plans.Came)+churnGrace && (leavesLooseEnds(t, n.Now()) || s.isBehind(t)) {
+	if n.Now() < t.Plans.Came+gap/4 || n.Now() < c.due+churnGrace && (leavesLooseEnds(t, n.Now()) || s.isBehind(t)) {
 		return
 	}
 	now, p, partner := n.Now(), t.Process, s.invite()
 	switch size := p.Space.Resident(); {
 	case p.Solitary() && (size > mostMovedOnDemand || !isLight(p) && now < c.lightUntil):
 		return // a compiler, say, which would do little else than fetch its memory
-	case p.Solitary() && p.Files.Span() > manyDescriptors && c.lightUntil != 0 && now < c.lightUntil+serverMemory:
-		return
 	case n.Config.ManyHosts && p.Solitary() && wouldCrawl(t):
 		return
 	case !p.Movable() || size > mostMovedToBalance || !t.MayRunOn(n, partner):
