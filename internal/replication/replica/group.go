@@ -368,7 +368,7 @@ func (g *group) onRaft(seat int, m *raftMessage) {
 			return
 		}
 		if m.index < g.store.Log.LastIndex() {
-			g.passedOver = 0 // the successor cannot win
+			g.stopDeferring()
 		}
 	case pb.MsgVote, pb.MsgTimeoutNow:
 		if !g.mayVote() || m.kind == pb.MsgTimeoutNow && !g.couldRun() {

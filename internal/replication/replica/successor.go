@@ -78,6 +78,15 @@ func (t *tracker) owes(b *backup) bool {
 // isSpared reports that this seat knows that another has a later checkpoint.
 func (g *group) isSpared() bool { return g.passedOver > g.store.Log.Base.Index }
 
+// stopDeferring is for a seat that has found that the successor's log is too short to win. If it has been leaving elections to
+// that seat, it calls one now, since by then its next may be 0.3 s away.
+func (g *group) stopDeferring() {
+	if w := &g.watch; g.isSpared() && w.misses > probeLimit {
+		w.due = min(w.due, g.n.now)
+	}
+	g.passedOver = 0
+}
+
 // tellHeld lets a new leader know how much this seat would have to replay.
 func (g *group) tellHeld() {
 	if index := g.store.Log.Base.Index; index > 0 && g.leaderID != 0 && seatOf(g.leaderID) != g.seat {
