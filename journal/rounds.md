@@ -22,9 +22,23 @@ differed by up to a third. So trust the counts and the logs more than the second
 | **A lock's page stays pinned** through its holder's next 16 faults, in the pins' usual order | A queue of long items sends 3,350 messages for 4,930. Stencil 2.84, 2.85, 2.51; with the last row 2.05, 2.21 |
 | **Slices of 25 µs, and 5 for a window's first,** while other kernels ask for pages (`Hints.Consulted`) | Nothing alone: 3.45, 2.95. With the last two rows 2.03, 1.94, and short items 1.38 for 1.83 |
 | **The first thread stays at its home** while siblings compute there | Not timed alone. It had left in most runs, and its stores then took the central page away |
-| **A habit follows a run of pages** however long that takes, and a history has 1,024 uses | Pipeline 3.50, 3.58 for 6.20, with 35,000 commits for 74,000. It took 7.82 before all these |
+| **A habit follows a run of pages** however long that takes, and a history has 1,024 uses | Pipeline 3.50, 3.58 for 6.20, with 35,000 commits for 74,000. The host was slow for the 6.20 |
 
 All are hints or placement: there is no new message, and `spec/pages` did not change.
+
+## All together
+Five runs in turn, or four of the old code.
+
+| 8 threads, median seconds | qemu-user | before | after | times qemu-user's speed |
+|---|--:|--:|--:|--:|
+| stencil, `s 2000 60` | 1.22 | 2.72 | 2.17 | 0.56 |
+| matrix product, `m 1000 0` | 2.01 | 0.73 | 0.93 | 2.2 |
+| queue of long items, `q 1000 2000000` | 0.74 | 1.22 | 1.10 | 0.67 |
+| queue of short items, `q 10000 100000` | 0.37 | 3.32 | 3.62 | 0.10 |
+| sharded table, `h 16000000 20000` | 0.55 | 1.30 | 1.24 | 0.44 |
+| pipeline, `p 200 300` | 0.77 | 4.28 | 3.36 | 0.23 |
+
+**The matrix product lost a quarter,** in every pair of runs. We have not found which change did that. The short slices are the first suspect.
 
 ## What lost
 | design | |
