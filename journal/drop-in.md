@@ -45,8 +45,42 @@ About 9 ms of the client's 12 are Go's start and the packages' initialisers.
 | and fetches take turns before the spare's lock, which is polled every 33 ms; qemu-user made 64, 268, 36 and 163 in this run | 11 | 111 | 36 | 129 | 225 |
 
 The later threshold cut the chip's time for a static test from 76 ms to 21, but not the wait. The load hides whether fetching side by side gains anything.
-**New static programs are far from half of qemu-user's rate.** The guess that syncs were the cause was wrong, or not all of it: on tmpfs, eight at a time made 125.
+**New static programs were far from half of qemu-user's rate.** The guess that syncs were the cause was wrong, or not all of it: on tmpfs, eight at a time made 125.
 In a profile, a fifth of the chip's time is the copy into the store and the spare, which is made under one lock, and an eighth is SHA-256 of the same bytes three times. All jobs start on the two big cores.
+
+### Where a new program's time went
+Milliseconds, one test at a time on 8 quiet cores: medians of 31 static programs of 500 KB, from a time stamp at each message.
+
+| | before | after | what changed |
+|---|--:|--:|---|
+| Go's start and the initialisers | 8.4 | 7.8 | Rookery's own regular expressions are compiled at their first use |
+| opening the chip | 1.9 | 1.8 | |
+| sharing the root, catching 43 signals, attaching | 4.6 | 2.6 | it attaches meanwhile, and one comparison of the clocks serves for 200 ms |
+| `Check` and `List` | 3.0 | 3.4 | |
+| `Fetch`, and storing the program | 9.2 | 0 | see below |
+| loading and running | 4.6 | 4.1 | a file that is only 100 ms old gets no receipt |
+| detaching and exiting | 1.5 | 1.3 | |
+| all | 33.1 | 21.0 | |
+
+The guess of three hashes was low: there were six, and five syncs one after another. Now the server reads and hashes the program once, and writes the store's copy, the spare and the hold
+side by side. The kernel's instance still hashes what it maps. The client names the program when it shares its root, so all that is over by the time of the `List`, whose answer names the bytes.
+The static libc is not translated again: an empty test is interpreted, in 0.6 ms.
+
+Eight at a time, the cores are a third idle, and a test waits for flushes, which take about 4 ms each beside 250 MB/s of copies. Shares of qemu-user 10's rate, from runs of 3 to 9 rounds in turn. Others used the disk.
+
+| new static programs, 8 at a time | share | the client's CPU, ms |
+|---|--:|--:|
+| before | 0.24, 0.28 | 16.3, 14.6 |
+| as above | 0.42, 0.38 | 15.3, 14.0 |
+| and the client has one core for its first 100 ms: fewer threads, and caches to fault in | 0.38, 0.39 | 12.2, 11.4 |
+| and it does not wait for its detachment to be flushed | 0.48, 0.36 | 12.0, 11.2 |
+| and the program's `List` goes with the `Check` | 0.48, 0.51, 0.42, 0.41 | 10.9 to 11.4 |
+| the same, with `--durability crash` | 0.49 | 11.2 |
+| not kept: several such Lists of one directory under way at once ([the patch](experiments/drop-in/lists-side-by-side.patch)) | 0.40, beside the 0.42 | 11.5 |
+
+**That case is still a little short of half,** and the noise is as large as each of the last steps. Of the chip's 8 to 9 ms, 4 are the folder server's. What is left:
+- Half of the client's time comes before `main`, and 1.5 ms of that is the initialisers of libraries that it never calls. Only a second, small binary would avoid them. `GOGC=off` gained nothing.
+- Four flushes: for the attachment, the `Check`, `Attached` and `Done`. To send `Start` with the request to attach, or `Attached` with `Done`, was not built.
 
 ## A job's CPU
 A job could have been sent to cores that have its extensions, but then `-cpu` would need a chip of its own. Translations test extensions at run time already, so a core takes on a thread's set for each run. Only the vector length and quirks select another translation.

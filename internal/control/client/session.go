@@ -143,8 +143,7 @@ func (s *session) run(ctx context.Context) error {
 	return s.converse(ctx, timeout, nil)
 }
 
-// hangUp does not have a test wait for the chip to forget it. All its processes have ended by then. If the news is lost, the chip soon
-// finds the client gone, which has the same effect.
+// hangUp does not have a test wait for the end of its attachment, since the chip has discarded its job already.
 func (s *session) hangUp() {
 	if l := s.link.Load(); s.complete && s.start.Emulated != nil && !s.start.Lasting && len(s.chip.Hosts) == 0 {
 		l.Leave()
