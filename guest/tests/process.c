@@ -98,6 +98,18 @@ CASE(first_threads_mask_keeps_sigchld_wherever_that_is) {
     }
 }
 
+CASE(ignored_sigchld_is_not_sent_though_it_is_blocked) {
+    sigset_t pending;
+    signal(SIGCHLD, SIG_IGN);
+    block(SIGCHLD);
+    pid_t pid = CHILD(1, raise(SIGSTOP));
+    CHECK_EQ(waitpid(pid, NULL, WUNTRACED), pid);
+    OK(kill(pid, SIGCONT));
+    CHECK_ERR(waitpid(pid, NULL, 0), ECHILD);
+    OK(sigpending(&pending));
+    CHECK(!sigismember(&pending, SIGCHLD));
+}
+
 CASE(vfork_shares_memory_and_holds_the_parent) {
     static volatile int written;
     pid_t pid = OK(vfork());

@@ -80,7 +80,7 @@ func (r traceNews) Serve(t *node.Task) (any, error) {
 	*c = tracee{r.PID, status.Stopped(), r.At, r.Waited}
 	c.news.Traced, p.tracees.reports = true, append(remove(p.tracees.reports, tid), tid)
 	p.childChanged.WakeAll()
-	if !c.stopped || p.attributes.Action(abi.SIGCHLD).Flags&abi.SA_NOCLDSTOP == 0 {
+	if !c.stopped || p.attributes.getsSIGCHLD(false) {
 		info := c.news.Info()
 		if c.stopped {
 			info.Value &= 0x7f

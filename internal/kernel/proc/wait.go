@@ -86,10 +86,16 @@ func (r report) Serve(t *node.Task) (any, error) {
 	if !ended {
 		r.Signal = abi.SIGCHLD
 	}
-	if ended || action.Flags&abi.SA_NOCLDSTOP == 0 {
+	if r.Signal != abi.SIGCHLD || p.attributes.getsSIGCHLD(ended) {
 		p.signalOfChild(abi.SigInfo{Signal: r.Signal, Code: code, PID: r.Child, UID: int32(r.UID), Value: value})
 	}
 	return nil, nil
+}
+
+// getsSIGCHLD reports whether that is sent for a child's end, or else for its stop. With SIG_IGN it is not, even if it is blocked.
+func (a *Attributes) getsSIGCHLD(ended bool) bool {
+	action := a.Action(abi.SIGCHLD)
+	return action.Handler != abi.SIG_IGN && (ended || action.Flags&abi.SA_NOCLDSTOP == 0)
 }
 
 func (p *Process) dropChild(pid PID) {
