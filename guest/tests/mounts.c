@@ -131,6 +131,20 @@ MOUNT_CASE(bind_shows_the_same_files_in_another_place) {
     HOLDS("a b/file", "text");
 }
 
+MOUNT_CASE(removed_directory_is_neither_bound_nor_moved) {
+    OK(mkdir("source", 0755));
+    OK(mkdir("other", 0755));
+    BIND("source", "target", 0);
+    int source = OK(open("source", O_RDONLY));
+    OK(rmdir("source"));
+    on_cpu(2);
+    CHECK_ERR(mount(path_of(source), "other", NULL, MS_BIND, NULL), ENOENT);
+    CHECK_ERR(mount("target", "other", NULL, MS_BIND | MS_REC, NULL), ENOENT);
+    CHECK_ERR(mount("target", "other", NULL, MS_MOVE, NULL), ENOENT);
+    CHECK_ERR(syscall(SYS_pivot_root, "target", "other"), ENOENT);
+    OK(umount("target"));
+}
+
 MOUNT_CASE(bound_file_outlives_its_name) {
     PUT("source", "new");
     PUT("target", "old");

@@ -23,9 +23,9 @@ type MountCall struct {
 	beneath  []int32
 	examined int
 	ascent   ascent
-	// origin and finder are for requireInTree.
-	origin         rootNamer
-	finder         finder
+	// origins and finders are for requireName.
+	origins        [2]rootNamer
+	finders        [2]finder
 	system, change node.Ask
 }
 
@@ -113,16 +113,23 @@ func (m *MountCall) holdPoint(t *node.Task) error {
 // requireInTree refuses to mount on a file that has no name, or whose own mount has been taken away.
 func (m *MountCall) requireInTree(t *node.Task, which int) error {
 	p := m.paths[which]
-	return p.checks().file.of(func() (err error) {
-		on, removed := p.mounts.found, false
-		switch on.descend(); {
-		case p.found.Type == foreign, p.found.Type == abi.S_IFLNK && on.Volume.Kind == Proc, !on.table.isWithin(on.mount, on.table.Root):
-			return abi.ENOENT
-		case on.isMountRoot():
-			err = m.origin.step(t, &on)
-			removed = m.origin.removed
-		case on.IsDir:
-			_, removed, err = m.finder.parent(t, on.table, on.Ref)
+	on := p.mounts.found
+	if on.descend(); p.found.Type == foreign || p.found.Type == abi.S_IFLNK && on.Volume.Kind == Proc || !on.table.isWithin(on.mount, on.table.Root) {
+		return abi.ENOENT
+	}
+	return m.requireName(t, which, on)
+}
+
+// requireName refuses a directory, or the root of a mount, that has been removed.
+func (m *MountCall) requireName(t *node.Task, which int, at station) error {
+	return m.paths[which].checks().file.of(func() (err error) {
+		removed := false
+		switch {
+		case at.isMountRoot():
+			err = m.origins[which].step(t, &at)
+			removed = m.origins[which].removed
+		case at.IsDir:
+			_, removed, err = m.finders[which].parent(t, at.table, at.Ref)
 		}
 		if removed && err == nil {
 			return abi.ENOENT
@@ -189,6 +196,8 @@ func (m *MountCall) planMove(t *node.Task, on *station) (mountEdit, error) {
 		return nil, err
 	} else if !from.isMountRoot() || m.targetOf(from).Mount == 0 || !from.table.isWithin(from.mount, from.table.Root) {
 		return nil, abi.EINVAL
+	} else if err := m.requireName(t, theSource, *from); err != nil {
+		return nil, err
 	}
 	return moveMount{m.mountAt(from), m.targetOf(on)}, m.holdPoint(t)
 }
@@ -222,8 +231,11 @@ func (m *MountCall) planBind(t *node.Task, on *station) (mountEdit, error) {
 			m.beneath = append(m.beneath, child.ID)
 		}
 	}
+	if err = m.requireName(t, theSource, *from); err != nil && err != abi.ENOENT {
+		return nil, err
+	}
 	source := m.paths[theSource]
-	return bindMount{m.targetOf(from), m.targetOf(on), source.found.Type, source.since, m.beneath, m.Flags&abi.MS_REC != 0}, m.hold(t, theSource)
+	return bindMount{m.targetOf(from), m.targetOf(on), source.found.Type, source.since, m.beneath, m.Flags&abi.MS_REC != 0, err != nil}, m.hold(t, theSource)
 }
 
 // Unmount is umount2.
@@ -249,6 +261,8 @@ func (m *MountCall) PivotRoot(t *node.Task) error {
 		} else if !old.IsDir {
 			return nil, abi.ENOTDIR
 		} else if err := m.requireInTree(t, theSource); err != nil {
+			return nil, err
+		} else if err := m.requireName(t, theTarget, *next); err != nil {
 			return nil, err
 		}
 		return pivotRoot{m.targetOf(&m.paths[theTarget].mounts.root.station), m.targetOf(next), m.targetOf(old)}, m.hold(t, theSource)

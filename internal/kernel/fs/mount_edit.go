@@ -68,6 +68,8 @@ type bindMount struct {
 	// Beneath are the children of From's mount whose points are under From.
 	Beneath   []int32
 	Recursive bool
+	// Removed says that From has lost its name. Linux finds that out last.
+	Removed bool
 }
 
 func (e bindMount) apply(tb *mountTable) (none mountsInUse, _ error) {
@@ -94,6 +96,9 @@ func (e bindMount) apply(tb *mountTable) (none mountsInUse, _ error) {
 		case m.Pinned:
 			return none, abi.EINVAL
 		}
+	}
+	if e.Removed {
+		return none, abi.ENOENT
 	}
 	return none, nil
 }
