@@ -30,7 +30,8 @@ Now a kernel with a turn computes for a quarter of the time at its loop's priori
 | the day's p99 there, ms | 294 | 609 | **368** | 4,410 |
 
 With all turns, a day that could have been made falls behind, so we kept half. In a second run with time stolen, it was 5 s behind with half too.
-**They still do not slow down alike:** at full size builds keep about a fifth of their usual 27 G/s, and the day three fifths of its offer. A `make` that was started on a quarter that was already overloaded got no compiler going in 20 s. We did not find why.
+**They still do not slow down alike:** at full size builds keep about a fifth of their usual 27 G/s, and the day three fifths of its offer.
+A `make -j20` that was started on a quarter that was already overloaded ended 40 compiles in 40 s, and could not keep its twenty going. In an earlier run, with a quarter of the turns at first, it got none going in 20 s. We did not find why.
 
 To hold the next window back until the ration is spent [gave nothing](experiments/a-cheaper-day/hold.patch): 0.89 G/s for 0.92.
 
@@ -59,6 +60,15 @@ On that Xeon a load that misses the second cache takes 135 ns, even within 8 MB.
 | a keeper's tick of 1 ms; of 4 | 25.4; 23.8 | |
 | slack of 18 ms | 28.1 | a p99 of 197 ms for 154 |
 | slices of 1.5 ms | 27.7 | |
+
+## The benchmark itself
+`workday` for 60 s at full size, with every output compared, one run each. The later commit has other changes too, to the order of compilers, the translator and checkpoints. The earlier ran first, on a new store.
+
+| | 693b6d90 | f6c216db |
+|---|--:|--:|
+| jobs an hour; against qemu-user's 20,579 | 32,675; 1.6 | 53,188; 2.6 |
+| p99 of a create, ms | 355 | 341 |
+| time that the cores waited for the host's, and the run's length, s | 72; 174 | 60; 108 |
 
 ## What is left
 A quarter that is full costs 6.2 µs a change with 92 changes in a window, and 4.9 with 170. From those, windows are about 1.5 µs of a change, forced moves 0.9, and the calls and their messages 3.8.
