@@ -42,6 +42,9 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [day-beside-builds.md](day-beside-builds.md): why the day collapsed at full size: keepers' priority, loops that are bound to cores, and compilers that give way.
 - [filling-the-cores.md](filling-the-cores.md): loops that go with their turns, and warm kernels first; why more slack, clear cores and gangs lost.
 - [round-trips-of-a-day.md](round-trips-of-a-day.md): what each act of the bursty day costs in messages, and its floor.
+- [a-cheaper-day.md](a-cheaper-day.md): loops on four cores and a ration for builds; prefetching and other tries that gained nothing.
+- [stalls-in-the-day.md](stalls-in-the-day.md): where a take-over's time and an instance's memory go in `workday`.
+- [oldest-first.md](oldest-first.md): the order of a build's compilers, `/tmp`'s round trips, and where a build's CPU goes.
 
 ## Many hosts, and their clocks
 - [many-hosts.md](many-hosts.md): faults and scaling on real hosts, a clock that stood still, and a linker that crawled.
@@ -68,6 +71,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [translator-third-look.md](translator-third-look.md): why better code gains a compiler little, and what windows still wasted.
 - [translator-fourth-look.md](translator-fourth-look.md): where a compile's CPU goes on the whole host; huge pages from the start; the first run.
 - [translator-fifth-look.md](translator-fifth-look.md): overlays for the first run; other registers for Go; Go's monitor thread; why xz stays short of its bar.
+- [translator-sixth-look.md](translator-sixth-look.md): three changes that lost on AMD and gain on a Xeon.
 - [first-builds.md](first-builds.md): profiles that outlive a build of Rookery, and that images carry.
 - [windows-on-memory.md](windows-on-memory.md): letting the host's page tables stand in for the TLB.
 - [small-processes-on-the-core.md](small-processes-on-the-core.md): many small processes take turns in one set of the core's caches.
@@ -123,6 +127,7 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [guest-mounts.md](guest-mounts.md): mounts and namespaces for guests, free for a job that has none.
 - [the-queue.md](the-queue.md): jobs that wait for cores and memory, and going on without a blocked kernel.
 - [habits.md](habits.md): asking together for the pages that a thread regains in every round.
+- [rounds.md](rounds.md): rounds, barriers and pipelines of threads, and what is left of linkers' overhead.
 
 ## The tool
 - [launching.md](launching.md): starting, finding and ending a chip's processes.
