@@ -4,6 +4,7 @@
 #include "../rookery.h"
 
 #include <poll.h>
+#include <pty.h>
 #include <setjmp.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
@@ -572,4 +573,41 @@ CASE(threads_that_open_and_close_at_once_get_the_lowest_descriptors) {
     pthread_barrier_init(&round_ends, NULL, COUNT(threads));
     for (long cpu = 0; cpu < COUNT(threads); cpu++) threads[cpu] = start_thread(open_and_close_at_once, cpu);
     for (int i = 0; i < COUNT(threads); i++) join_thread(threads[i]);
+}
+
+/* MODES asks twice whether a descriptor is a terminal, since a kernel remembers one that is not. */
+#define MODES(fd, error) ({ \
+    for (int time_ = 0; time_ < 2; time_++) CHECK_EQ(ioctl(fd, TCGETS, &(struct termios){0}) ? errno : 0, error); })
+
+static void *put_at_99(void *fd) {
+    on_cpu(0);
+    OK(dup2((long)fd, 99));
+    return NULL;
+}
+
+CHIP_CASE(isatty_follows_the_descriptor) {
+    int root = new_root(), derived = OK(cap_derive(root, ALL)), master, slave;
+    on_cpu(1);
+    MODES(derived, ENOTTY);
+    EXITS(CHILD(0, OK(cap_revoke(root))), 0);
+    MODES(derived, EKEYREVOKED);
+    MODES(root, ENOTTY);
+
+    on_cpu(0);
+    OK(close(root));
+    OK(openpty(&master, &slave, NULL, NULL, NULL));
+    CHECK_EQ(master, root);
+    on_cpu(1);
+    MODES(master, 0);
+
+    OK(dup2(new_root(), 99));
+    MODES(99, ENOTTY);
+    join_thread(start_thread(put_at_99, slave));
+    MODES(99, 0);
+    OK(close(master));
+    MODES(99, EIO);
+    join_thread(start_thread(put_at_99, new_root()));
+    MODES(99, ENOTTY);
+    OK(close(99));
+    MODES(99, EBADF);
 }

@@ -72,6 +72,11 @@ func TestOnlyAProgramThatRunsOnIsPlaced(t *testing.T) {
 	runOnThreeKernels(t, "testdata/newborns.c")
 }
 
+func TestAProgramThatMakesAFileStaysToFillIt(t *testing.T) {
+	t.Parallel()
+	runOnThreeKernels(t, "testdata/archivers.c")
+}
+
 func TestAThreadThatSpinsGivesWay(t *testing.T) {
 	t.Parallel()
 	runOnThreeKernels(t, "testdata/spinners.c")

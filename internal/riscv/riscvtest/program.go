@@ -27,7 +27,7 @@ func (p Program) Pages() []byte { return append(p, make([]byte, -len(p)&(riscv.P
 
 // Instructions with all their operands 0, for the functions below.
 const (
-	LUI, AUIPC, JALR, BEQ, BNE                = 0x37, 0x17, 0x67, 0x63, 0x1063
+	LUI, AUIPC, JALR, BEQ, BNE, BLT           = 0x37, 0x17, 0x67, 0x63, 0x1063, 0x4063
 	LW, LD, FLD, SW, SD, FSD                  = 0x2003, 0x3003, 0x3007, 0x2023, 0x3023, 0x3027
 	ADDI, ADDIW, ADD, CSRRW, CSRRS            = 0x13, 0x1b, 0x33, 0x1073, 0x2073
 	SLLI, SRLI, SRAI, SLLIW, SRLIW, SRAIW     = 0x1013, 0x5013, 0x40005013, 0x101b, 0x501b, 0x4000501b
