@@ -244,6 +244,18 @@ class Errands:
         id = self.history.begin("stunt", name=name, number=(number := random.getrandbits(24)), flags=())
         self.history.end(id, **await self._run(self.anywhere(), f"/{name}", number, rounds))
 
+    async def travels(self):
+        """A scene may have only one of these, since each makes a directory in /tmp and one counts them."""
+        for name in ("follows", "stamps", "mounts", "truths"):
+            id = self.history.begin("stunt", name=name, number=(number := random.getrandbits(24)), flags=())
+            self.history.end(id, **await self._run(self.anywhere(), "/travels", name, number))
+
+    async def counted(self):
+        id, top = self.history.begin("counted"), self._folder()
+        seen = await self._run(self.anywhere(), "--report", f"{top}/report.json", "/loop")
+        self.history.end(id, **seen, instructions=json.loads(texts(top).get("report.json") or "{}").get("counters", {}).get("instructions"))
+        shutil.rmtree(top)
+
     async def maps(self): await self._guest("maps", 8)
     async def lives(self): await self._guest("lives", 2)
     async def swaps(self): await self._guest("swaps", 4)

@@ -1,12 +1,13 @@
 """Clients that share a folder, a stream, a connection or the queue with a running job. Like those of errands.py, they record and do not judge."""
 import asyncio, contextlib, os, random, shutil
 from asyncio.subprocess import PIPE
-from errands import Errands, finish, texts, token
+from errands import Errands, finish, texts, token, write
+from freeing import FreeingErrands
 from record import digest, save
-from rig import HUB, numbers
+from rig import HUB, PATIENCE, now, numbers
 
 
-class LiveErrands(Errands):
+class LiveErrands(Errands, FreeingErrands):
     async def sharers(self):
         """Three jobs and a program of the host run sharer.c in one folder."""
         top, turns, lock = self._folder(), 20, random.choice(["flock", "fcntl"])
@@ -43,6 +44,21 @@ class LiveErrands(Errands):
             right = [f"{name}:{line}" for name, text in texts(top).items() for line in text.split()]
             looks.append(dict(changes=changes, seen=sorted(seen), right=sorted(right)))
         self.history.end(id, **await finish(client, b"\n"), looks=looks)
+        shutil.rmtree(top)
+
+    async def volleys(self):
+        """The host and a job answer each other through the folder alone, with no input, output or lock to hurry the changes. The job's answers go to a file that stays open, or to new names."""
+        top, is_open, count, delays = self._folder(), random.random() < 0.5, 10, []
+        id = self.history.begin("volleys", open=is_open, count=count)
+        client = await self._begin(self.anywhere(), ["--dir", top], f"exec 3>log; echo started; for i in $(seq {count + 1}); do until [ -e ping$i ]; do sleep 0.005; done; "
+                                   f"read n <earlier; [ $n = $i ] || exit 9; {'echo >&3' if is_open else ': >pong$i'}; done")
+        for i in range(1, count + 2):
+            write(f"{top}/earlier", f"{i}\n"), write(f"{top}/ping{i}", "")
+            began, came = now(), lambda: os.path.getsize(f"{top}/log") == i if is_open else os.path.exists(f"{top}/pong{i}")
+            while not came() and now() < began + PATIENCE and client.returncode is None: await asyncio.sleep(0.003)
+            if not came(): break
+            delays.append(round(now() - began, 3))
+        self.history.end(id, **await finish(client), delays=delays[:count])  # the job's end hurries the last
         shutil.rmtree(top)
 
     async def rotations(self):
