@@ -145,6 +145,32 @@ MOUNT_CASE(removed_directory_is_neither_bound_nor_moved) {
     OK(umount("target"));
 }
 
+static void expect_event(int watcher, int watch, int mask) {
+    struct inotify_event event;
+    CHECK_EQ(read(watcher, &event, sizeof event), sizeof event);
+    CHECK_EQ(event.wd, watch);
+    CHECK_EQ(event.mask, mask);
+}
+
+MOUNT_CASE(watches_end_with_their_tmpfs) {
+    TMPFS("m", 0, "");
+    PUT("m/file", "");
+    BIND("m", "again", 0);
+    int of_file = OK(inotify_init()), file = OK(inotify_add_watch(of_file, "m/file", IN_ATTRIB));
+    on_cpu(2);
+    int of_top = OK(inotify_init()), outside = OK(inotify_add_watch(of_top, ".", IN_MOVE_SELF));
+    int top = OK(inotify_add_watch(of_top, "m", IN_CREATE));
+    OK(umount("m"));
+    OK(chmod("again/file", 0600));
+    OK(umount("again"));
+    expect_event(of_file, file, IN_ATTRIB);
+    expect_event(of_file, file, IN_UNMOUNT);
+    expect_event(of_file, file, IN_IGNORED);
+    expect_event(of_top, top, IN_UNMOUNT | IN_ISDIR);
+    expect_event(of_top, top, IN_IGNORED);
+    OK(inotify_rm_watch(of_top, outside));
+}
+
 MOUNT_CASE(bound_file_outlives_its_name) {
     PUT("source", "new");
     PUT("target", "old");

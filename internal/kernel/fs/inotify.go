@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -15,7 +16,9 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}, ListWatches{}) }
+func init() {
+	codec.Register((*inotify)(nil), (*AddWatch)(nil), RemoveWatch{}, ListWatches{}, volumeUnmounted{})
+}
 
 // Linux's limits, by default.
 const (
@@ -45,6 +48,7 @@ type inotify struct {
 type inotifyWatch struct {
 	number int32
 	mask   uint32
+	isDir  bool
 }
 
 // NewInotify makes an instance on n.
@@ -75,6 +79,36 @@ func (in *inotify) remove(n *node.Node, file Ref) {
 	delete(in.files, number)
 	withdraw(n, in.name, file)
 	in.put(n, number, event{Mask: abi.IN_IGNORED})
+}
+
+// endWatches is for a file system that is no longer mounted or used anywhere.
+func endWatches(n *node.Node, v Volume) {
+	if watchPart.Of(n).volumes[v.key()] != 0 {
+		for _, id := range n.Everyone() {
+			n.Post(id, volumeUnmounted{v.key()})
+		}
+	}
+}
+
+type volumeUnmounted struct{ Volume Volume }
+
+func (r volumeUnmounted) Serve(t *node.Task) (any, error) {
+	watchers := watchPart.Of(t.Node).watchers
+	for _, name := range slices.SortedFunc(maps.Keys(watchers), func(a, b node.Name) int { return cmp.Compare(a.Serial, b.Serial) }) {
+		if in, ok := watchers[name].(*inotify); ok {
+			in.unmount(t.Node, r.Volume)
+		}
+	}
+	return nil, nil
+}
+
+func (in *inotify) unmount(n *node.Node, v Volume) {
+	for _, number := range slices.Sorted(maps.Keys(in.files)) {
+		if file := in.files[number]; file.Volume == v {
+			in.put(n, number, event{Mask: abi.IN_UNMOUNT | abi.IN_ISDIR*uint32(count(in.watches[file].isDir))})
+			in.remove(n, file)
+		}
+	}
 }
 
 func encodeEvent(number int32, e event) []byte {
@@ -221,7 +255,7 @@ func (op *AddWatch) add(t *node.Task, in *inotify) error {
 		return abi.ENOSPC
 	case w == nil:
 		in.last++
-		w = &inotifyWatch{number: in.last}
+		w = &inotifyWatch{number: in.last, isDir: op.File.Type == abi.S_IFDIR}
 		in.watches[file], in.files[w.number] = w, file
 	case op.Mask&abi.IN_MASK_ADD == 0:
 		w.mask = 0

@@ -46,6 +46,7 @@ type tmpfsKeeper struct {
 }
 
 func (k *tmpfsKeeper) Close(t *node.Task, _ *caps.Call) error {
+	endWatches(t.Node, k.of.volume)
 	k.of.discard(t.Node)
 	return nil
 }
