@@ -187,6 +187,22 @@ CASE(epoll_one_shot) {
     CHECK_EQ(collected(epoll, PIPES, 0), 1 << 7);
 }
 
+CASE(closed_files_take_no_room_in_an_epoll) {
+    int epoll = epoll_of_pipes(EPOLLONESHOT);
+    put(1);
+    CHECK_EQ(collected(epoll, PIPES, -1), 2);
+    for (int i = 0; i < 20; i++) {
+        on_cpu(i / 3);
+        int inner = OK(epoll_create1(0));
+        OK(control(inner, EPOLL_CTL_ADD, in[1], EPOLLIN, 0));
+        OK(control(epoll, EPOLL_CTL_ADD, inner, EPOLLIN | EPOLLONESHOT, 5));
+        CHECK_EQ(collected(epoll, PIPES, -1), 1 << 5);
+        OK(close(inner));
+    }
+    OK(control(epoll, EPOLL_CTL_MOD, in[1], EPOLLIN, 7));
+    CHECK_EQ(collected(epoll, PIPES, 0), 1 << 7);
+}
+
 CASE(epoll_refuses) {
     struct epoll_event event;
     int epoll = epoll_of_pipes(0), file = OK(open("f", O_RDWR | O_CREAT, 0644));

@@ -11,16 +11,19 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register((*Epoll)(nil), Control{}, (*collect)(nil), Collected{}, Uncollect{}) }
+func init() {
+	codec.Register((*Epoll)(nil), (*Control)(nil), (*collect)(nil), Collected{}, Uncollect{})
+}
 
 // An Epoll is a list of interests that is kept between waits.
 type Epoll struct {
 	caps.Inert
 	fs.AnonymousInode
-	name  node.Name
-	items map[itemKey]*item
-	order []*item // those that are removed stay until the next wait
-	paid  int     // for so many items: the most that it has had, as its memory keeps that size
+	name   node.Name
+	items  map[itemKey]*item
+	order  []*item // those that are removed stay until the next wait
+	paid   int     // for so many items: the most that it has had, as its memory keeps that size
+	pruned int     // how many were left by the last pruning
 	// clock counts changes and deliveries. widened is its value when an interest last grew.
 	clock, widened uint64
 	edges          uint64 // see peek
@@ -88,13 +91,20 @@ type Control struct {
 	Target  caps.Cap
 	IsEpoll bool
 	Event   Event
+
+	pruning pruning
 }
 
 // Apply implements caps.Operation.
-func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
+func (c *Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	e, err := epollOf(d, caps.MayWrite)
 	if err != nil {
 		return nil, err
+	}
+	if c.pruning.begun || c.Command == abi.EPOLL_CTL_ADD && (len(e.items) >= max(leastPruned, 2*e.pruned) || !e.findRoom(t.Node, c.IsEpoll)) {
+		if err := c.pruning.step(t, e); err != nil {
+			return nil, err
+		}
 	}
 	key := itemKey{c.FD, c.Target}
 	it := e.items[key]
@@ -105,7 +115,7 @@ func (c Control) Apply(t *node.Task, d *caps.Description) (any, error) {
 	case c.Command == abi.EPOLL_CTL_ADD && it != nil:
 		return nil, abi.EEXIST
 	case c.Command == abi.EPOLL_CTL_ADD:
-		if len(e.items) == maxItems || c.IsEpoll && len(e.nested()) == maxNested || !e.payForAnother(t.Node) {
+		if !e.findRoom(t.Node, c.IsEpoll) {
 			return nil, abi.ENOSPC
 		}
 		it = e.add(key, c.IsEpoll)
@@ -129,7 +139,11 @@ func (e *Epoll) arm(it *item) {
 	e.waiters.WakeAll()
 }
 
-func (e *Epoll) payForAnother(n *node.Node) bool {
+// findRoom reports whether there may be another item, and pays for it.
+func (e *Epoll) findRoom(n *node.Node, isEpoll bool) bool {
+	if len(e.items) == maxItems || isEpoll && len(e.nested()) == maxNested {
+		return false
+	}
 	for len(e.items) >= e.paid && caps.Reserve(n, itemCost) {
 		e.paid++
 	}

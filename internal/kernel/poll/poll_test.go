@@ -92,7 +92,7 @@ func TestEveryEdgeIsDeliveredAndNoneTwice(t *testing.T) {
 		for step := range 200 {
 			if i := step / 10; step%10 == 0 && i < len(all) {
 				event := Event{Events: abi.POLLIN | abi.EPOLLET, Data: uint64(i)}
-				apply(1, Control{Command: abi.EPOLL_CTL_ADD, FD: i, Target: all[i].cap, Event: event})
+				apply(1, &Control{Command: abi.EPOLL_CTL_ADD, FD: i, Target: all[i].cap, Event: event})
 			} else if random.IntN(5) == 0 || !chip.DeliverAny(random) {
 				all[random.IntN(len(all))].ring()
 			}

@@ -44,4 +44,4 @@ func (e *Epoll) Rename(names map[caps.Cap]caps.Cap) {
 func (*collect) Use() caps.Use { return caps.Polling }
 
 // Use implements caps.User.
-func (Control) Use() caps.Use { return caps.Writing }
+func (*Control) Use() caps.Use { return caps.Writing }

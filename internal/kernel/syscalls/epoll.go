@@ -51,7 +51,7 @@ func sysEpollControl(c *Call) (_ uint64, err error) {
 	if err != nil && (err != abi.EKEYREVOKED || s.control.Command != abi.EPOLL_CTL_DEL) {
 		return 0, err
 	}
-	_, err = caps.DoCap[any](c.Task, &c.Ask, s.epoll, s.control)
+	_, err = caps.DoCap[any](c.Task, &c.Ask, s.epoll, new(s.control))
 	return 0, err
 }
 
