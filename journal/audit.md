@@ -518,7 +518,7 @@ It failed in 13 of 9,000 seeds before the fix, and in none of 96,000 after it.
 
 ### Many seeds for every seeded test
 Most seeded tests could not be told where to begin, and so had only ever seen their first few hundred seeds. All now take `-after`, `-seeds` and `-seed`
-([internal/seeds](../internal/seeds/seeds.go)). New seeds showed three checks to be wrong themselves:
+([internal/seeds](../internal/harness/seeds/seeds.go)). New seeds showed three checks to be wrong themselves:
 
 | check | how often | what was wrong |
 |---|---|---|

@@ -51,7 +51,7 @@ On 256 kernels a replay may be let grow to 2.8 s, so worse runs must be expected
 | 2.8 s | 2.43, 2.48, 2.28 | 3.07, 2.85, 2.51 | 9,398, 12,843, 10,278 |
 | 1.0 s | 1.95, 1.83, 1.75 | 2.84, 2.31, 2.10 | 8,750, 11,189, 8,139 |
 
-Half a second for 7 to 21% of the jobs is a bad trade, and the bound stays. A keeper that begins its replay while it probes hides up to a second for nothing. That has since been built ([standby.go](../internal/replica/standby.go)), and these figures are from before.
+Half a second for 7 to 21% of the jobs is a bad trade, and the bound stays. A keeper that begins its replay while it probes hides up to a second for nothing. That has since been built ([standby.go](../internal/replication/replica/standby.go)), and these figures are from before.
 
 **No more than 5 s beside a slow host.** On hosts of two saturated cores, one whose network was slow had given up its kernels after 3 s. But the last of them, on the busiest of the
 other hosts, was replayed for 8 s, and a guest that visits every kernel waited 6.8 s. A host that is only somewhat slow could hand its kernels over as a stand-in does, with a fresh checkpoint. That is not

@@ -14,7 +14,7 @@ All machines were virtual. There a sync is also processor time, which their hype
 | CPU of each, µs | 123 | 50 | 41 |
 
 We had [declined to preallocate](keepers.md), because a torn record could then not be told from a damaged one. That holds only if the file is filled with zeros.
-It is now filled with a text that no damage leaves ([blank.go](../internal/wal/blank.go)). The simulator's loss of power now undoes overwritten sectors, each by itself.
+It is now filled with a text that no damage leaves ([blank.go](../internal/replication/wal/blank.go)). The simulator's loss of power now undoes overwritten sectors, each by itself.
 
 ## The options
 One run each, in this order, with throwaway switches.

@@ -57,7 +57,7 @@ the rule thought that it cost 0.7, and so waited three.
 |---|---|---|
 | **Load onto huge pages, laid out by address, on eight threads, and check the chain meanwhile** (4ad0106) | 0.25 to 0.4 s for 0.8 to 1.5 GB. About 1 s where the virtual machine has not touched the memory lately | built |
 | **Count a heap's bytes for what they cost** | a checkpoint of 1.5 GB every 2.4 s with a discount of 10. It is now 16, which was not timed | built |
-| **One backup gets the large checkpoints, and the seat with least to replay takes over** ([heir.go](../internal/replica/heir.go), 0b67d42) | a third fewer bytes written, and half as many sent. The old objection, that the stall would depend on the election, is met by yielding | built |
+| **One backup gets the large checkpoints, and the seat with least to replay takes over** (heir.go, 0b67d42) | a third fewer bytes written, and half as many sent. The old objection, that the stall would depend on the election, is met by yielding | built |
 | **Let a heap's chain grow to three times its size, keep the packers' buffers, and number no frame that has one pointer** | under 1% each, by the profile | built |
 | Save no heap: a checkpoint only when it is cheap | 18% less CPU. The stall is as long as the compiler has run, which for LLVM is up to minutes | tried, by a switch that was not kept |
 | Pack with AVX-512, keeping the bytes that are not zero | 3% for packing would go, and half as many bytes again would cost half of that | not built |
@@ -90,7 +90,7 @@ Half an hour into LLVM, six hosts held 90 GB for 60 compilers. A chain was repla
 So every kernel that had ever run one kept it, three times. Now a machine says how large it is, and one that has halved starts a new chain at once. Its free pages go back to the host within a second, unless it computes on.
 
 ## `-j256`
-Equal turns let every compiler grow, and hold its memory for eight times as long. Now those above 64 MiB queue, oldest first ([turns.go](../internal/instance/turns.go)).
+Equal turns let every compiler grow, and hold its memory for eight times as long. Now those above 64 MiB queue, oldest first ([turns.go](../internal/replication/instance/turns.go)).
 It is only an order: a core that is free goes to the next, and each gets a turn every 2 s. Threads that share memory across kernels never queue, since one may hold a lock. Nor does a process that has
 run for minutes, or it could keep its place for ever.
 

@@ -94,7 +94,7 @@ A chip's memory is often larger than its host's disk, and checkpoints keep every
 | option | |
 |---|---|
 | Bound files when the chip is made, by the free disk | Not built. It must assume that nothing compresses: with 45 GB free it would allow 7, where a `cp -r` of 20 GiB of text takes 12. Nor does it see other users of the disk |
-| **Leaders claim what their files may still take, and a window says when the claims do not fit** ([room.go](../internal/replica/room.go)) | Built. The objection to a logged reading, that it cannot say who may have the last gigabyte, is met by the claims, which a host's instances add up |
+| **Leaders claim what their files may still take, and a window says when the claims do not fit** ([room.go](../internal/replication/replica/room.go)) | Built. The objection to a logged reading, that it cannot say who may have the last gigabyte, is met by the claims, which a host's instances add up |
 
 A claim for files that are not yet saved assumes the worst, so writes first wait for a checkpoint to show what they really take. On a disk of 1 GiB and 16 kernels, guests wrote 128 to 192 MiB of random bytes before
 ENOSPC: one writer, four, eight from afar, and through stdin. The disk's peak was 655 MiB. We first only put off the checkpoint of a heap that did not fit. But a heap that is filled through a pipe then fills the disk with its log, so that process is now killed.

@@ -13,6 +13,6 @@ Only the last was built, so there are no figures to compare.
   whichever kernel has it. A lost kernel costs only what was on it, and each such file can be named.
 
 A page or a name may be in a message when the logs end. So the messages that are still queued are applied first, with no thread running and no time passing, between
-those kernels that agree about what has been sent ([replica/salvage.go](../internal/replica/salvage.go)).
+those kernels that agree about what has been sent ([replica/salvage.go](../internal/replication/replica/salvage.go)).
 
 It works on copies of the disks, because reading a keeper's journal starts a new segment, and the originals may be wanted again if a good disk turns up.

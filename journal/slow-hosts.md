@@ -8,7 +8,7 @@ A network of 2 Mbit/s took 20 s.
 **Each host judged its own,** from its round trips to those that it had heard in the last two seconds, and then told the others. Where the network is bad enough it has heard nobody, and cannot tell anybody. And one late answer in a row of prompt ones, which a busy host
 gives all the time, raised the median that it was held against.
 
-**Now the others judge** ([reach.go](../internal/members/reach.go)). Each host keeps the lesser of its last two round trips to each other, complains of one that has been ten times its median for 1.5 s, and a host ails while more than half complain. Nothing has to pass over the slow link.
+**Now the others judge** ([reach.go](../internal/replication/members/reach.go)). Each host keeps the lesser of its last two round trips to each other, complains of one that has been ten times its median for 1.5 s, and a host ails while more than half complain. Nothing has to pass over the slow link.
 - Sending the times themselves, for each host to judge, would let two keepers rest a relapsed host for different lengths.
 - Silence counts too, which bounds a take-over however far a slow network has stretched the probes. But a host that was only silent is forgiven at its first prompt answer, or every pause would cost ten seconds of rest, doubling.
 - TCP's own round trip would tell a slow network from a paused process. We did not build that: the faults of `check` could not show it.

@@ -80,7 +80,7 @@ The fourth look left this. In a `workday` on 32 kernels and 4 cores it was nearl
 | | |
 |---|---|
 | A timer slack of 2 ms for the whole process, inherited from its starter | 0.6% (one run), with no privilege. Not kept: the runtime's other threads sleep for 3 µs before they take over a goroutine, and that would be 2 ms too. We did not measure the harm |
-| **The same for the monitor alone** ([monitor.go](../internal/instance/monitor.go)) | kept. It needs `CAP_SYS_NICE`, and without that nothing changes |
+| **The same for the monitor alone** ([monitor.go](../internal/replication/instance/monitor.go)) | kept. It needs `CAP_SYS_NICE`, and without that nothing changes |
 
 | in turn, on 4 cores | before | after |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 **Found by** CI.
 
-**Cause.** The fix of [p2](p2-host-passes-its-memory.md) had each instance keep a file open for writing, whose length was the memory that it held. The others opened that for a moment to see its length and its lock,
+**Cause.** The fix of [p2](p2-stand-in-exceeds-host-memory.md) had each instance keep a file open for writing, whose length was the memory that it held. The others opened that for a moment to see its length and its lock,
 and a core that grows does so ten times a second. The test sees only the moments at which it looks.
 
 **Fix.** There is one empty file, which every instance opens only for reading. What an instance holds is the length of its read lock in a span of its own (internal/instance/holdings.go).

@@ -8,7 +8,7 @@
 No store sees the chip's own files, and so none can tell whether the second job has written a product there or a source.
 
 ## Still open
-[test/open/n278](../../test/open/n278-product-passes-a-source-in-tmp).
+`test/open/n278-product-passes-a-source-in-tmp`.
 
 **Tried:** what a recipe has written was left in its place. Then it was shown as older than all else instead, unless it looked edited, so that it is built again whichever way the rule goes.
 Each mends a product that a recipe has built, and neither one that a script has. Each leaves stale what is built now: a product in `/tmp`, whose source a recipe has written without reading it. The first does so for `make format` too.

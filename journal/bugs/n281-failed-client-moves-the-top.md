@@ -8,7 +8,7 @@ Any failure does so that comes before the chip has sent all, such as a full disk
 **Cause.** The staging folder moves the time of the top when it is made and when it is removed. The next client is told of an earlier one only if that was sent all (`Done.Again`). Otherwise it takes the moved time for the host's, and keeps it ([n163](n163-directory-time-after-a-kill.md)).
 
 ## Still open
-[test/open/n281](../../test/open/n281-failed-client-moves-the-top). The time is later than the job's, as after a `touch` by the host. No file's bytes or time are affected.
+`test/open/n281-failed-client-moves-the-top`. The time is later than the job's, as after a `touch` by the host. No file's bytes or time are affected.
 
 Two fixes were built, and each made the reproducer pass. Both were dropped, since both hid a `touch` of the folder from `make`, with a rule that depends on it. Without them `make` saw every one of these.
 - The chip told of every earlier client that it had begun to send files to. A `touch` between the two clients was then lost, in 21 of 21 runs.

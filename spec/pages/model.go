@@ -11,9 +11,9 @@
 // on the latest copy and where a store is allowed, and no wake is missed.
 // Progress: when no message is left and no thread has a page to use, nothing waits.
 //
-// steps.go says what may happen. home.go, holder.go, remote atomic.go and reserve.go say what the kernels then do, under the names
+// steps.go says what may happen. home.go, holder.go, remote_atomic.go and reserve.go say what the kernels then do, under the names
 // that vm has in acquire.go, recall.go, handover.go, surrender.go, consign.go, edit.go, reclaim.go, release.go,
-// offer.go, vacancy.go, futex.go, arena.go, remote atomic.go, reserve.go and loan.go. Not modelled:
+// offer.go, vacancy.go, futex.go, arena.go, remote_atomic.go, reserve.go and loan.go. Not modelled:
 //   - the time of a hold or a stake, which only delays a recall as a pin does;
 //   - ranges of several pages, files, and fork;
 //   - forgetting: vm drops an unused line, and the owner epoch of a page whose range is recalled;
