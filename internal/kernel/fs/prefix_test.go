@@ -25,8 +25,17 @@ func (p *Path) by(thread int) *Path {
 	return p
 }
 
-// counting returns how many messages f has sent, beside those that publish a top. Of those it allows one way in each tick to four kernels.
+// counting returns how many messages f has sent.
 func (c *chip) counting(f func()) (messages int) {
+	c.Observe = func(nodetest.Message) { messages++ }
+	f()
+	c.Settle()
+	c.Observe = nil
+	return messages
+}
+
+// countingInATop leaves out the messages that publish a top. It allows each of four kernels one publication in a tick.
+func (c *chip) countingInATop(f func()) (messages int) {
 	began, publishing := c.now, int64(0)
 	c.Observe = func(m nodetest.Message) {
 		if r, is := m.Body().(*publish); !is {
@@ -80,7 +89,11 @@ func TestThreadsWithPrefixesOfTheirOwnSendNothing(t *testing.T) {
 			}
 		}
 		rounds(0, 1200)
-		if messages := c.counting(func() { rounds(2000, 3000) }); messages > 400 {
+		counting := c.counting
+		if names[0] == "/tmp/%d-%d.tmp" {
+			counting = c.countingInATop
+		}
+		if messages := counting(func() { rounds(2000, 3000) }); messages > 400 {
 			t.Errorf("%s: 4,000 files took %d messages", names, messages)
 		}
 	}

@@ -80,7 +80,7 @@ static void use_descriptors(int root, int opens) {
         if (below(4) == 0) heed(lseek(fd, below(3) * (FILE_SIZE - 4) / 2, SEEK_SET));
         heed(read(fd, &got, sizeof got));
         heed(got);
-        break;
+        /* fall through */
     default:
         heed(pread(fd, &got, sizeof got, below(3) * (FILE_SIZE - 4) / 2 + below(16) - 1));
         heed(got);

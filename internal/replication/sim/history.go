@@ -186,7 +186,7 @@ func (h *history) maybeReload(s *shadow) {
 	}
 	s.machine.Close()
 	s.machine = h.newMachine(s)
-	if err := s.machine.Load(saved.root, func(key uint64) []byte { return s.blocks[key] }); err != nil {
+	if err := s.machine.Load(saved.root, func(key uint64) []byte { return bytes.Clone(s.blocks[key]) }); err != nil {
 		panic(err)
 	}
 }

@@ -145,11 +145,12 @@ func TestLayersAreLaidInOrder(t *testing.T) {
 func refuses(t *testing.T, path, words string) {
 	t.Helper()
 	s := must(store.Open(t.TempDir()))
+	before := must(filepath.Glob(string(s) + "/*/*"))
 	if _, err := Import(t.Context(), s, path); err == nil || !strings.Contains(err.Error(), words) {
 		t.Errorf("the error is %v, and should say %q", err, words)
 	}
-	isBookkeeping := func(path string) bool {
-		return slices.Contains([]string{"claims", "users"}, filepath.Base(filepath.Dir(path)))
+	isBookkeeping := func(path string) bool { // a process's claim ends with it
+		return slices.Contains(before, path) || path == string(s)+"/claims/fence" || strings.HasPrefix(path, string(s)+"/claims/process-")
 	}
 	if left := slices.DeleteFunc(must(filepath.Glob(string(s)+"/*/*")), isBookkeeping); len(left) > 0 {
 		t.Errorf("after %q the store has %v", words, left)
