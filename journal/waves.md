@@ -7,3 +7,4 @@ Four real hosts show none either. What do the jobs wait for in the troughs of 16
 Next: beside builds a call of the day takes 42 ms, and alone 16. Is that the checkpoints' bytes in the network, or the slowest keeper of each fan?
 Then: with fans of four, does holding compilers back still help the day, and what does it cost?
 And where does a call wait on a full host: for a core, or in the network?
+Last: do 1,000 kernels on 32 hosts hold the day beside builds?
