@@ -14,6 +14,10 @@ const (
 	restraintMemory = 2 * time.Second
 )
 
+// lacksCores reports whether that is the likely reason for a thread to be behind. Between hosts the busiest are behind for their round
+// trips, however few the turns. So there it takes a host that is full of loops too (manners.go). See journal/waves.md.
+func (s *server) lacksCores() bool { return len(s.cfg.Chip.Hosts) < 2 || s.manners.home != anyCore }
+
 // restraint is the arbiter's reason to give fewer turns than there are cores.
 type restraint struct {
 	behind float64

@@ -201,7 +201,7 @@ func (s *server) awaitTurn() int64 {
 		case computing:
 			hints := e.Hints()
 			wants = claimFor(hints.Party)
-			wants.bulkySince, wants.behind, wants.fresh = hints.BulkySince, hints.Behind, hints.Fresh
+			wants.bulkySince, wants.behind, wants.fresh = hints.BulkySince, hints.Behind && s.lacksCores(), hints.Fresh
 			wants.home = s.manners.home
 		case !idle:
 			wants = s.turn.wants
