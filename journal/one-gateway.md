@@ -5,7 +5,7 @@ On real hosts of 8 cores, 2 ms apart, `bench build` made 101,000 jobs an hour on
 The twelve jobs went in waves of about 60 s: 15 to 20 s with all hosts busy, in which three jobs ran and nine were queued, and then 25 to 30 s with the hosts 70 to 90% idle.
 All were anchored at the one gateway, whose instance averaged 0.49 of a core, against 0.25 for the next. So we guessed that their 48 `configure` scripts queued on that kernel.
 
-**That guess was not confirmed, and the gateway is still one kernel.** Three changes were built here, and none stays. None was measured on real hosts.
+**That guess was not confirmed, and the gateway is still one kernel.** Three changes were built here, and none stays. None was measured on real hosts. [waves.md](waves.md) did that later, found the gateway at fault after all, and has anchors spread again.
 
 ## What the gateway does
 All figures below are from `test/hosts/rack`. The script is zlib's `configure`, of 2.05 billion instructions.

@@ -90,7 +90,7 @@ func (s *session) shareFolders(ctx context.Context) error {
 }
 
 // isGatewayCrowded reports whether the folders' gateway anchors enough jobs. The shells and makes of all that it anchors share its one
-// core, which keeps up with one host but not with many. See journal/one-gateway.md.
+// core, which keeps up with one host but not with many. See journal/waves.md.
 func (s *session) isGatewayCrowded() bool {
 	const mostOthers = 1 // such as a shell that was left open
 	return len(s.chip.Hosts) > 1 && slices.ContainsFunc(s.folders, func(f *hostFolder) bool { return f.mounts > len(s.folders)+mostOthers })
