@@ -69,5 +69,8 @@ So restraint slows the builds and does not save the day. It now needs four kerne
 | restrained, 150 s | 133 to 177 | 93.6% | 58 |
 | restrained, and brief programs not parked, 120 s | 125 to 133 | 93.4% | 51 |
 | the same with 8 turns, on calmer machines | 67 to 83 | 96.1% | 34 |
+| **as kept:** 8 turns, and brief programs parked, 100 s | 81 to 92 | not known | not known |
+
+A batch alone took 45 to 49 s on the last machines, so **builds keep 54% of their rate, for a target of 70.** That run met our limit of 235 s about a minute after its last build, before it had printed the day's figures. The flat-out phase had taken about as long in the others.
 
 1,000 kernels on 32 hosts, still restrained, with 8 builds at once for 100 s: 190,000 jobs an hour, 98.5% made, a p99 of 18 s, and no take-over. A third of the cores were idle, so the limit there is the round trip too.
