@@ -1,13 +1,12 @@
 package kernel_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
 	"rookery/internal/replication/sim"
 )
 
@@ -42,13 +41,10 @@ func simulateCase(guest *program, name string, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
-		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
-	}
-	for _, n := range nodesOf(chip, kernels) {
+	return finishCleanly(chip, kernels, finish, func(n *node.Node) error {
 		if left := caps.Leftovers(n); left != 0 {
 			return fmt.Errorf("kernel %d is left with %d records of capabilities and tables", n.ID, left)
 		}
-	}
-	return nil
+		return nil
+	})
 }

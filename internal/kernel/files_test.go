@@ -2,11 +2,9 @@ package kernel_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/replication/sim"
@@ -32,15 +30,7 @@ func useFiles(guest *program, name string, seed uint64, round int) error {
 	if round%2 == 1 {
 		chip.Chaos(time.Second)
 	}
-	if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
-		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
-	}
-	for _, n := range nodesOf(chip, kernels) {
-		if left, used := fs.Leftovers(n), vm.Of(n).Used(); left != 0 || used != 0 {
-			return fmt.Errorf("kernel %d is left with %d records of files, and %d bytes of frames", n.ID, left, used)
-		}
-	}
-	return nil
+	return finishCleanly(chip, kernels, finish, filesLeft)
 }
 
 // Every simulation checks that no change to a record escapes the checkpoints, and that shed pages come back.

@@ -1,21 +1,12 @@
 package kernel_test
 
 import (
-	"errors"
 	"flag"
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
-	"rookery/internal/kernel/caps"
-	"rookery/internal/kernel/fs"
-	"rookery/internal/kernel/ipc"
-	"rookery/internal/kernel/ipc/socket"
-	"rookery/internal/kernel/ipc/sysv"
-	"rookery/internal/kernel/ipc/terminal"
-	"rookery/internal/kernel/sysctl"
 	"rookery/internal/replication/sim"
 )
 
@@ -44,14 +35,5 @@ func communicate(guest *program, name string, seed uint64, round int) error {
 	if round%3 == 1 {
 		chip.Chaos(time.Second)
 	}
-	if err := errors.Join(finish(), chip.RunFor(time.Second)); err != nil {
-		return fmt.Errorf("%w\n%s", err, threadsOf(nodesOf(chip, kernels)))
-	}
-	for _, n := range nodesOf(chip, kernels) {
-		left := [...]int{caps.Leftovers(n), ipc.Leftovers(n), socket.Leftovers(n), terminal.Leftovers(n), sysv.Leftovers(n), fs.WatchLeftovers(n), sysctl.Leftovers(n)}
-		if left != [len(left)]int{} {
-			return fmt.Errorf("kernel %d is left with %v capabilities, bytes, sockets, terminals, System V objects, watches and settings", n.ID, left)
-		}
-	}
-	return nil
+	return finishCleanly(chip, kernels, finish, channelsLeft)
 }
