@@ -321,3 +321,27 @@ CASE(epolls_keep_their_files_and_edges_as_their_user_moves) {
     hop_with_epolls(NULL);
     join_thread(start_thread(hop_with_epolls, 0));
 }
+
+/* The mapper knows only the file's home, which must pass the call on. */
+CASE(memfd_that_has_left_home_is_mapped_from_elsewhere) {
+    on_cpu(0);
+    start_thread(rest, 0);
+    int file = OK(memfd_create("m", 0));
+    pid_t mapper = CHILD(2, {
+        raise(SIGSTOP);
+        char *page = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        CHECK(page != MAP_FAILED);
+        for (int i = 0; i < 3; i++) EXITS(CHILD(i, CHECK_EQ((*page)++, 'a' + i)), 0);
+    });
+    CHECK_EQ(waitpid(mapper, NULL, WUNTRACED), mapper);
+    CHECK_EQ(write(file, "a", 1), 1);
+    on_cpu(1);
+    OK(kill(mapper, SIGCONT));
+    EXITS(mapper, 0);
+    char path[32];
+    sprintf(path, "/proc/self/fd/%d", file);
+    int other = OK(open(path, O_RDWR));
+    OK(flock(file, LOCK_EX));
+    OK(close(file)); /* which frees the lock, unless a reference has been left somewhere */
+    OK(flock(other, LOCK_EX | LOCK_NB));
+}

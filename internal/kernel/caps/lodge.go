@@ -102,14 +102,14 @@ type routed struct {
 
 func (r *routed) Serve(t *node.Task) (any, error) {
 	if r.onward.Begun() {
-		return node.Do[any](t, &r.onward, 0, nil)
+		return r.passOn(t, 0, nil)
 	}
 	if !r.arrived {
 		r.cap.Correct(t, r.origin)
 		if next := r.cap.Onward(t.Node); next != t.Node.ID {
 			further := &routed{cap: r.cap, origin: r.origin, request: r.request}
 			r.request = nil
-			return node.Do[any](t, &r.onward, next, further)
+			return r.passOn(t, next, further)
 		}
 		r.arrived = true
 	}
@@ -117,6 +117,16 @@ func (r *routed) Serve(t *node.Task) (any, error) {
 	t.From = r.origin
 	answer, err := r.request.Serve(t)
 	t.From = from
+	return answer, err
+}
+
+// passOn asks the next kernel. An answer is installed wherever it passes, so a reference that it has brought must leave with it again.
+func (r *routed) passOn(t *node.Task, next node.ID, further node.Request) (any, error) {
+	answer, err := node.Do[any](t, &r.onward, next, further)
+	if m, ok := answer.(mapped); ok && m.source.Right != nil {
+		m.ticket = m.ticket.Cap.take(t.Node)
+		return m, err
+	}
 	return answer, err
 }
 
