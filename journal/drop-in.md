@@ -58,7 +58,7 @@ Milliseconds, one test at a time on 8 quiet cores: medians of 31 static programs
 | sharing the root, catching 43 signals, attaching | 4.6 | 2.6 | it attaches meanwhile, and one comparison of the clocks serves for 200 ms |
 | `Check` and `List` | 3.0 | 3.4 | |
 | `Fetch`, and storing the program | 9.2 | 0 | see below |
-| loading and running | 4.6 | 4.1 | a file that is only 100 ms old gets no receipt |
+| loading and running | 4.6 | 4.1 | a file that was only 100 ms old got no receipt. **Taken out after these figures:** it passed by the lock with which a test damages a file as it is checked |
 | detaching and exiting | 1.5 | 1.3 | |
 | all | 33.1 | 21.0 | |
 

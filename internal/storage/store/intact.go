@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -17,9 +16,6 @@ import (
 // checkedEachTime is the size up to which hashing a file costs little more than a receipt would.
 const checkedEachTime = 128 << 10
 
-// A file of up to newFileSize is hashed each time too while it is newer than newFileAge. Most are tests, which one instance reads once.
-const newFileSize, newFileAge = 2 << 20, 100 * time.Millisecond
-
 func (s Store) receipt(h image.Hash) string  { return s.path("checked", h.String()) }
 func (s Store) sumsFile(h image.Hash) string { return s.receipt(h) + ".sums" }
 
@@ -27,12 +23,6 @@ func (s Store) sumsFile(h image.Hash) string { return s.receipt(h) + ".sums" }
 func (s Store) check(h image.Hash, file *unix.Stat_t, data []byte) (sums hostfile.Sums) {
 	if len(data) <= checkedEachTime {
 		return s.checkCopy(h, data)
-	}
-	if len(data) <= newFileSize && time.Since(time.Unix(file.Ctim.Unix())).Abs() < newFileAge {
-		if sums = hostfile.SumsOf(0, data); image.Sum(data) != h {
-			return nil
-		}
-		return sums
 	}
 	intact := hostfile.Intact(file, s.receipt(h), func() bool {
 		sums = s.checkCopy(h, data)
