@@ -83,7 +83,7 @@ class Sleeper:
         id, tries = self.rig.history.begin("freed", place=self.place, machine=self.home.name), 0
         while (tries := tries + 1) <= 3 and self.is_stored(): await census(self.rig)
         unfreed[:] = [job for job in [*unfreed, self] if job.is_stored()]
-        self.rig.history.end(id, left=len(unfreed), most=self.rig.kernels if self.rig.least_moves else 0, censuses=tries - 1)
+        self.rig.history.end(id, left=len(unfreed), censuses=tries - 1)
 
 
 class FreeingErrands:

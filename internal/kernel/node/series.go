@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"rookery/internal/codec"
 	"rookery/internal/failpoint"
 	"rookery/internal/machine"
 )
@@ -21,6 +22,7 @@ type series struct {
 	to       ID
 	sent     []byte // empty if there is no series
 	received map[ID][]byte
+	lapses   int64 // when the series ends if nothing follows, or 0 if no seriesLapse is running
 
 	spare []byte `codec:"-"`
 }
@@ -36,15 +38,41 @@ func (n *Node) TellInSeries(to ID, notice Notice) {
 		return
 	}
 	if s.to != to && len(s.sent) > 0 {
-		n.count(notice)
-		n.transmit(machine.Peer(s.to), []byte{byte(kindDelta)<<1 | 1})
-		if !failpoint.On(failpoint.KeepEndedSeries) {
-			s.sent = s.sent[:0]
-		}
+		n.endSeries(notice)
 	}
+	if s.lapses == 0 {
+		n.Spawn(seriesLapse{})
+	}
+	s.lapses = n.Now() + longestGapInSeries
 	s.spare = appendDelta(append(s.spare[:0], byte(kindDelta)<<1), s.sent, b)
 	s.to, s.sent = to, append(s.sent[:0], b...)
 	n.sendEncoded(to, s.spare)
+}
+
+func (n *Node) endSeries(cause any) {
+	s := &n.series
+	n.count(cause)
+	n.transmit(machine.Peer(s.to), []byte{byte(kindDelta)<<1 | 1})
+	if !failpoint.On(failpoint.KeepEndedSeries) {
+		s.sent = s.sent[:0]
+	}
+}
+
+// A seriesLapse ends a series that has fallen silent. Its last message may name files of the store, which a census would keep.
+type seriesLapse struct{}
+
+const longestGapInSeries = Second / 2
+
+func init() { codec.Register(seriesLapse{}) }
+
+func (l seriesLapse) Serve(t *Task) (any, error) {
+	s := &t.Node.series
+	if t.Node.Now() < s.lapses {
+		return nil, t.WakeAt(s.lapses)
+	}
+	s.lapses = 0
+	t.Node.endSeries(l)
+	return nil, nil
 }
 
 // receiveDelta is given the next of a series, or its end.

@@ -64,6 +64,31 @@ func TestSeriesArriveWholeAndCostLittle(t *testing.T) {
 	}
 }
 
+func TestASilentSeriesIsForgotten(t *testing.T) {
+	codec.Register(letter{})
+	chip, text := nodetest.New(2), []byte("the hash of a file of the store")
+	for second := range int64(2) {
+		chip.Nodes[0].TellInSeries(1, letter{text})
+		chip.Nodes[0].Drain()
+		chip.Settle()
+		got := inbox.Of(chip.Nodes[1])
+		if len(*got) != 1 || !bytes.Equal((*got)[0].data, text) {
+			t.Fatalf("in second %d, %q arrived", second, *got)
+		}
+		*got = nil
+		reload(t, chip)
+		chip.Nodes[0].BeginWindow((second+1)*node.Second, 0)
+		chip.Nodes[0].FireTimers()
+		chip.Nodes[0].Drain()
+		chip.Settle()
+		for _, n := range chip.Nodes {
+			if bytes.Contains(codec.Append(nil, n), text) {
+				t.Errorf("after second %d, kernel %d keeps the last letter", second, n.ID)
+			}
+		}
+	}
+}
+
 func reload(t *testing.T, chip *nodetest.Chip) {
 	for i, n := range chip.Nodes {
 		loaded, err := codec.Decode(codec.Append(nil, n))
