@@ -10,6 +10,10 @@ Their jobs count them as slow readers for two minutes, and so wait once they hav
 **Fix.** To take a reset for a death would end the attachments of living clients. So each tunnel has a second connection beside it, on which the client is sent nothing, and which a death therefore closes in good order (instance/liveness.go).
 A client that lives writes a byte before it closes that one, so a tunnel that it gives up behind a cut is no death.
 
-**Cost.** One more TLS handshake for each tunnel, off the critical path. A client that dies before that is done still counts as silent.
+**What failed.** At first the second connection was opened in the background once the tunnel was up, on the guess that no client would die so early. On a loaded host a job can start and print before that handshake is over,
+and `TestStreamsFromOutside` failed once at a load of 250. In a loop of its steps at a load of 210, 2 of 113 clients were still attached after 20 s, and the others were missed within 2.4 s, so it was not slowness.
+Now both are opened side by side, and a tunnel is not used until both are up.
 
-**Test.** `TestStreamsFromOutside`.
+**Cost.** One more TLS handshake for each tunnel, and a client waits for the slower of the two.
+
+**Test.** `TestStreamsFromOutside`, and `TestNoTunnelIsUsedWithoutItsLivenessConnection` in internal/replication/instance.

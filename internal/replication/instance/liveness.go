@@ -12,27 +12,48 @@ import (
 // So a client opens a second connection beside each tunnel, on which it is sent nothing: its liveness connection. A death
 // always closes that one in good order. A client that lives on writes a byte before it closes it.
 
-// callAsClient opens an attachment's tunnel, and in the background its liveness connection.
+// callAsClient opens an attachment's tunnel and its liveness connection side by side. It waits for both, so that
+// no instance knows the client by a tunnel on which its death would not show.
 func (c Chip) callAsClient(ctx context.Context, instance int) (net.Conn, error) {
 	host, req := c.HostOf(instance), request{Instance: instance, Client: true, Patience: clientPatience, Tunnel: rand.Text()}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var end func()
+	begun := make(chan error)
+	go func() {
+		var err error
+		end, err = c.beginLiveness(ctx, host, req)
+		begun <- err
+	}()
 	tunnel, err := c.callHost(ctx, host, req)
+	if err != nil {
+		if cancel(); <-begun == nil {
+			end()
+		}
+		return nil, err
+	}
+	if err := <-begun; err != nil {
+		tunnel.Close()
+		return nil, err
+	}
+	return &clientTunnel{Conn: tunnel, end: end}, nil
+}
+
+// beginLiveness opens the liveness connection for a tunnel's request. end closes it as a living client does.
+func (c Chip) beginLiveness(ctx context.Context, host int, req request) (end func(), err error) {
+	req.Liveness = true
+	conn, err := c.callHost(ctx, host, req)
 	if err != nil {
 		return nil, err
 	}
-	open, end := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		req.Liveness = true
-		conn, err := c.callHost(open, host, req)
-		if err != nil {
-			return // the attachment's expiry still shows a death
-		}
-		defer conn.Close()
-		// A write fails only if the connection has broken, and then the host draws no conclusion.
-		_, _ = conn.Write([]byte{livenessBegins})
-		<-open.Done()
-		_, _ = conn.Write([]byte{livenessEnds})
-	}()
-	return &clientTunnel{Conn: tunnel, end: end}, nil
+	if _, err := conn.Write([]byte{livenessBegins}); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return sync.OnceFunc(func() {
+		_, _ = conn.Write([]byte{livenessEnds}) // it fails only if the connection has broken, and then the host draws no conclusion
+		conn.Close()
+	}), nil
 }
 
 // The bytes of a liveness connection. The first tells it from a call that was given up before it was answered.
