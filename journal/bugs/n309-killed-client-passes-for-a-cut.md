@@ -11,8 +11,8 @@ Their jobs count them as slow readers for two minutes, and so wait once they hav
 A client that lives writes a byte before it closes that one, so a tunnel that it gives up behind a cut is no death.
 
 **What failed.** At first the second connection was opened in the background once the tunnel was up, on the guess that no client would die so early. On a loaded host a job can start and print before that handshake is over,
-and `TestStreamsFromOutside` failed once at a load of 250. In a loop of its steps at a load of 210, 2 of 113 clients were still attached after 20 s, and the others were missed within 2.4 s, so it was not slowness.
-Now both are opened side by side, and a tunnel is not used until both are up.
+and `TestStreamsFromOutside` failed once at a load of 250. In a loop of its steps at a load of 210, 2 of 89 clients were still attached after 20 s, and the others were missed within 2.4 s, so it was not slowness. Both had a tunnel whose second connection had never come up.
+Now both are opened side by side, and a tunnel is not used until both are up. Then all of 488 clients were missed within 2.4 s, at a load that fell from 170 to under 120.
 
 **Cost.** One more TLS handshake for each tunnel, and a client waits for the slower of the two.
 
