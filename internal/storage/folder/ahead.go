@@ -160,6 +160,9 @@ func (s *server) addContents(ctx context.Context, listings []foldermsg.Listing, 
 		if r.err == nil && s.versionOf(r.status) == w.Stat.Version && r.entry.Size == w.Stat.Size && r.entry.Content != (image.Hash{}) {
 			r.giveContent(&w.Stat)
 			delete(w.dir.unfetched, w.Name)
+			if len(all)-i <= recentFiles && !slices.Contains(s.given, r.name) {
+				s.given = append(s.given[max(0, len(s.given)+1-recentFiles):], r.name)
+			}
 		}
 	}
 	return nil

@@ -281,3 +281,34 @@ func TestAWholeListingHasTheNamesThatWereToldSingly(t *testing.T) {
 	ask[foldermsg.Listing](g, foldermsg.List{Question: 1, Path: ".", Names: []string{"b"}})
 	expect(t, "the names", namesIn(g.list(".")), "a b")
 }
+
+// Linux has no event for a file's first name when it gets a second, or is written through that.
+func TestAWriteThroughANameThatHasGoneIsFound(t *testing.T) {
+	sizeOfA := func(g *gateway) (size int64) {
+		ask[foldermsg.Checked](g, foldermsg.Check{Question: 1})
+		for _, l := range g.notices {
+			for _, e := range l.Entries {
+				if e.Name == "a" {
+					size = e.Stat.Size
+				}
+			}
+		}
+		return size
+	}
+	t.Run("the link was seen", func(t *testing.T) {
+		g := serving(t, "echo old >a")
+		g.list(".")
+		g.host("ln a b")
+		g.news()
+		g.host("mv b ..; echo more >>../b")
+		expect(t, "the size", sizeOfA(g), 9)
+	})
+	t.Run("the file was fetched ahead", func(t *testing.T) {
+		g := newGateway(t, "echo old >a")
+		g.ahead = true
+		g.serve().news()
+		g.list(".")
+		g.host("ln a ../b; echo more >>../b; rm ../b")
+		expect(t, "the size", sizeOfA(g), 9)
+	})
+}

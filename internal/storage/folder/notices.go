@@ -30,11 +30,34 @@ func (s *server) report(ctx context.Context, looks []look) error {
 		looks = s.eventLooks()
 		listings = append(listings, s.lookAt(looks)...)
 	}
+	s.noteFirstNames(listings)
 	s.addSmallContents(ctx, listings)
 	for i := range len(listings) - 1 {
 		listings[i].WithNext = true
 	}
 	return s.sendListings(ctx, listings)
+}
+
+// noteFirstNames finds the files in use to which the host has given a second name. No event tells of that at the first.
+func (s *server) noteFirstNames(listings []foldermsg.Listing) {
+	linked := map[foldermsg.FileID]bool{}
+	for _, l := range listings {
+		for _, e := range l.Entries {
+			if e.Stat.Mode&unix.S_IFMT == unix.S_IFREG && e.Stat.Links > 1 {
+				linked[e.Stat.ID] = true
+			}
+		}
+	}
+	if len(linked) == 0 {
+		return
+	}
+	for _, d := range s.inUse {
+		for name, told := range d.told {
+			if told.links == 1 && linked[told.id] {
+				d.linked[name], s.linking[d] = true, true
+			}
+		}
+	}
 }
 
 // lookAt returns the differences that some looks find, in their order. The caller must send them.
@@ -230,6 +253,11 @@ func (s *server) reportUnwatched(ctx context.Context, looks ...look) error {
 			g.rereadUpTo = rereadMaxSize
 		}
 		if g.dir != nil {
+			names[g] = append(names[g], e.name)
+		}
+	}
+	for _, e := range s.given {
+		if g := (group{dir: s.inUse[e.dir]}); g.dir != nil {
 			names[g] = append(names[g], e.name)
 		}
 	}

@@ -97,6 +97,7 @@ type session struct {
 	linking       map[*directory]bool             // has all of those that have linked files
 	protected     map[event]bool                  // the files that the chip has been told it cannot write, because of the guard
 	recent        []event                         // names: see noteUse
+	given         []event                         // the same for files that were fetched unasked, whose use the server never hears of
 	listed        []*directory                    // see noteListed
 	fetches       int                             // since it was last idle
 	handles       handles
