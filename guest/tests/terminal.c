@@ -310,3 +310,33 @@ CASE(echo_waits_while_output_is_stopped) {
     type("\023lost\003\t\177.");
     SHOWS("^C\t\b\b\b\b\b\b.");
 }
+
+static pthread_barrier_t both;
+static struct claim { int cpu, master, slave, error; } claims[2] = {{.cpu = 1}, {.cpu = 2}};
+
+static void *claim_terminal(void *argument) {
+    struct claim *c = argument;
+    on_cpu(c->cpu);
+    pthread_barrier_wait(&both);
+    c->error = ioctl(c->slave, TIOCSCTTY, 0) ? errno : 0;
+    return NULL;
+}
+
+static void race_for_terminals(void) {
+    OK(setsid());
+    signal(SIGHUP, SIG_IGN);
+    pthread_barrier_init(&both, NULL, 2);
+    for (int i = 0; i < 2; i++) OK(openpty(&claims[i].master, &claims[i].slave, NULL, NULL, NULL));
+    for (int round = 0; round < 30; round++) {
+        pthread_t threads[2];
+        for (int i = 0; i < 2; i++) CHECK_EQ(pthread_create(&threads[i], NULL, claim_terminal, &claims[i]), 0);
+        for (int i = 0; i < 2; i++) pthread_join(threads[i], NULL);
+        struct claim *winner = &claims[claims[0].error != 0], *loser = &claims[claims[0].error == 0];
+        CHECK_EQ(winner->error, 0);
+        CHECK_EQ(loser->error, EPERM);
+        CHECK_ERR(ioctl(loser->master, TIOCGSID, &(pid_t){0}), ENOTTY);
+        OK(ioctl(winner->slave, TIOCNOTTY));
+    }
+}
+
+CHIP_CASE(two_threads_take_one_terminal_between_them) { EXITS(CHILD(3, race_for_terminals()), 0); }

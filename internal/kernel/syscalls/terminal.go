@@ -1,6 +1,7 @@
 package syscalls
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"rookery/internal/abi"
@@ -49,10 +50,13 @@ func (c *Call) jobControl() (caps.Caller, error) {
 	return caller, nil
 }
 
-// setTerminal is the Edit that changes the controlling terminal.
-type setTerminal struct{ name node.Name }
+// setTerminal is the Edit that changes the controlling terminal. It fails with EPERM if another thread has taken one since the caller saw last.
+type setTerminal struct{ last, name node.Name }
 
 func (s setTerminal) Apply(a *proc.Attributes) (uint64, error) {
+	if a.Terminal != (node.Name{}) && a.Terminal != s.last && a.Terminal != s.name {
+		return 0, abi.EPERM
+	}
 	a.Terminal = s.name
 	return 0, nil
 }
@@ -63,6 +67,8 @@ var secondAsk = stateOf[node.Ask]()
 type takeover struct {
 	last                node.Name
 	kept, forget, adopt node.Ask
+	// These are for when another of its threads has taken a terminal meanwhile.
+	describe, rivalKept, giveBack node.Ask
 }
 
 var takingOver = stateOf[takeover]()
@@ -78,12 +84,28 @@ func (o *takeover) barred(t *node.Task, last node.Name) (bool, error) {
 	return node.Do[bool](t, &o.kept, o.last.Home, terminal.Kept{Terminal: o.last})
 }
 
-// finish follows the taking of a terminal.
-func (o *takeover) finish(t *node.Task, taken node.Name) error {
-	if o.last == (node.Name{}) || o.last == taken {
-		return nil
+// finish follows the taking of a terminal, and makes it the leader's. If that has another by now, it gives this one back and fails with EPERM.
+func (o *takeover) finish(t *node.Task, leader proc.PID, taken node.Name) error {
+	if o.last != (node.Name{}) && o.last != taken {
+		if err := o.forget.Do(t, o.last.Home, terminal.Forget{Terminal: o.last}); err != nil {
+			return err
+		}
 	}
-	return o.forget.Do(t, o.last.Home, terminal.Forget{Terminal: o.last})
+	if _, err := proc.Change(t, &o.adopt, leader, setTerminal{o.last, taken}); err != abi.EPERM {
+		return err
+	}
+	now, err := proc.Describe(t, &o.describe, leader)
+	if err != nil {
+		return err
+	}
+	rival := now.Attributes.Terminal
+	if kept, err := node.Do[bool](t, &o.rivalKept, rival.Home, terminal.Kept{Terminal: rival}); err != nil {
+		return err
+	} else if kept {
+		return cmp.Or[error](o.giveBack.Do(t, taken.Home, terminal.Forget{Terminal: taken}), abi.EPERM)
+	}
+	*o = takeover{last: rival, kept: o.rivalKept}
+	return o.finish(t, leader, taken)
 }
 
 // outputQueue is the Operation of TIOCOUTQ, whose number is also that of SIOCOUTQ.
@@ -140,12 +162,10 @@ func ioctlTerminal(c *Call) (uint64, error) {
 	case err != nil:
 		return 0, err
 	case op.Command == abi.TIOCSCTTY:
-		if err := takingOver(c).finish(c.Task, reply.Terminal); err != nil {
-			return 0, err
-		}
-		return c.Edit(&takingOver(c).adopt, setTerminal{reply.Terminal})
+		return 0, takingOver(c).finish(c.Task, c.Thread.Process.PID, reply.Terminal)
 	case op.Command == abi.TIOCNOTTY:
-		return c.Edit(secondAsk(c), setTerminal{})
+		_, err := c.Edit(&takingOver(c).adopt, setTerminal{last: takingOver(c).last})
+		return 0, onlyWaiting(err) // a terminal that has been taken since stays
 	}
 	c.Mem.Write(c.Args[2], reply.Bytes)
 	return 0, nil
@@ -158,6 +178,8 @@ func loadTerminalControl(c *Call, op *terminal.Control) (err error) {
 	switch op.Command {
 	case abi.TIOCSCTTY:
 		op.HasTerminal, err = takingOver(c).barred(c.Task, op.Caller.Terminal)
+	case abi.TIOCNOTTY:
+		takingOver(c).last = op.Caller.Terminal
 	case abi.TCSETS2, abi.TCSETSW2, abi.TCSETSF2: // the speeds mean nothing
 		op.Command -= abi.TCSETS2 - abi.TCSETS
 		fallthrough
@@ -228,10 +250,7 @@ func (o *openTerminal) Serve(t *node.Task) (any, error) {
 	}
 	opened, err := node.Do[terminal.Opened](t, &o.open, home, open)
 	if err == nil && opened.Adopted != none {
-		if err := o.takeover.finish(t, opened.Adopted); err != nil {
-			return nil, err
-		}
-		_, err = proc.Change(t, &o.takeover.adopt, o.PID, setTerminal{opened.Adopted})
+		err = onlyWaiting(o.takeover.finish(t, o.PID, opened.Adopted)) // it is open, even if it has been given back
 	}
 	return opened.Ticket, err
 }

@@ -158,12 +158,14 @@ func (d Describe) Serve(t *node.Task) (any, error) {
 	return None, nil
 }
 
-// Forget tells the home of a terminal which was not Kept that its leader has taken another, and so will send no Release.
+// Forget tells the home of a terminal that its leader has taken another, and so will send no Release.
 type Forget struct{ Terminal node.Name }
 
 // Serve implements node.Request.
 func (f Forget) Serve(t *node.Task) (any, error) {
-	delete(part.Of(t.Node).named, f.Terminal)
+	if tty := part.Of(t.Node).named[f.Terminal]; tty != nil {
+		tty.disown(t.Node)
+	}
 	return nil, nil
 }
 
