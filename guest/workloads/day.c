@@ -9,6 +9,8 @@
 
 #include "episodes.h"
 
+#include <sys/resource.h>
+
 enum { PROCESSES = 40000, BURST = 32 /* changes */, STAMPS = 5000 /* a second */ };
 
 /* A wide process has a thread for each such share of the day, and at least one on each kernel. */
@@ -152,7 +154,18 @@ static void give(struct order order) {
     for (int n = 0; n < cpus; n++) CHECK_EQ(write(order_pipes[n], &order, sizeof order), sizeof order);
 }
 
+/* The largest chips have more leaders than the usual soft limit allows pipes. */
+static void allow_a_pipe_for_each_leader(void) {
+    struct rlimit files;
+    rlim_t wanted = cpus + 16;
+    OK(getrlimit(RLIMIT_NOFILE, &files));
+    if (files.rlim_cur >= wanted) return;
+    files.rlim_cur = wanted;
+    OK(setrlimit(RLIMIT_NOFILE, &files));
+}
+
 static void start_leaders(void) {
+    allow_a_pipe_for_each_leader();
     OK(pipe2(results, O_CLOEXEC));
     signal(SIGCHLD, abandon);
     for (int n = 0; n < cpus; n++) {
