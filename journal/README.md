@@ -169,6 +169,8 @@ Entries keep the names and paths of their day. [moving-the-tree.md](moving-the-t
 - [audit.md](audit.md): checking the promises from outside, and what that found.
 - [audit-of-live-folders.md](audit-of-live-folders.md): the audit with live folders, upgrades and shared streams, and each verdict.
 - [audit-of-the-new-commit.md](audit-of-the-new-commit.md): the audit of the gate and the rollback, its five finds, and what it did not check.
+- [audit-of-volumes-and-five-seats.md](audit-of-volumes-and-five-seats.md): the audit of volumes, two lost hosts, the queue and the network.
+- [audit-of-freeing.md](audit-of-freeing.md): the freeing of files under old disks and losses of power; a write that a hard link hid.
 - [faults-on-real-processes.md](faults-on-real-processes.md): a SIGKILL at every step, and three gaps in the survival layer.
 - [the-time-of-the-tests.md](the-time-of-the-tests.md): what runs beside what in `test.sh`, and why the real chips still run alone.
 - [benchmarks.md](benchmarks.md): how workloads are timed, when a guest's clock cannot do it.

@@ -48,3 +48,6 @@ The auditor first loosened the rule to one program for each kernel, and wrote th
 
 ## Not checked
 P11, P12, P26, P50 and P56; P55 with a host that races; and what the list marks "in part".
+
+## `check` on 1,024 kernels
+It failed at once in `--load day`, with `EMFILE`. That was Linux's answer: `day.c` keeps a pipe for each kernel, under a soft limit of 1,024. It now raises that limit where it must, so nothing changes up to 1,008 kernels.

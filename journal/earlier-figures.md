@@ -233,3 +233,50 @@ Again at 92f2dda, on a busier host, the table's rows were 80,500 and 87,600, 194
 
 The second and third are `guest/tests/balance.c` on 64 kernels, by the guest's clock. For the baseline's `day`, its harness was changed to compile the program
 on a chip of one kernel, as it does now. The holders in its `revoke` map nothing, so those waits cannot be compared with today's.
+
+## At 54df3ffc
+**On quiet Xeon cores,** at 59c03166. qemu-user made 20,500 jobs an hour, in one run.
+
+| | 0.2.0 | aim |
+|---|---|---|
+| **`workday` for 60 s,** thousand jobs an hour, with all of the day made | **88, 87, 100** | |
+| against qemu-user | **4.3, 4.2, 4.9** | 4, and then 6 |
+| p99 of the worst kind of call, ms | 146, 146, 138 | 100 |
+| host memory, GiB | 22.7, 22.9, 22.6 | 21 |
+| **`build`,** thousand jobs an hour; against qemu-user | 143; 7.0 | 8 |
+
+**On EPYC cores that other tenants shared,** with the versions in turn. qemu-user made 18,400 and 20,400, and the multiples are of the faster.
+
+| | 0.1.0 | 0.2.0, at f16a1676 | aim |
+|---|---|---|---|
+| time that the cores waited for the host's, s in a run of about 200 | 570, 77, 44 | 89, 474, 152 | |
+| **`workday` for 60 s,** thousand jobs an hour | no build ends | **30, none, 43** | |
+| against qemu-user | | **1.4, none, 2.1** | 4, and then 6 |
+| part of the day that was made, % | 76, 79, 83 | 100, 99.8, 100 | 100 |
+| p99 of the worst kind of call, ms | 41,100, 38,900, 34,100 | 582, 15,700, 226 | 100 |
+| host memory, GiB | 18.8, 19.5, 20.3 | 19.5, 19.1, 20.8 | no more |
+| **`build`,** thousand jobs an hour | 101, 110, 102 | 115, 82, 108 | |
+| host CPU, s | 233, 227, 224 | 248, 300, 260 | |
+| **`day` for 20 s,** µs of CPU a change | 13.7, 13.6, 13.5 | 8.7, 8.9, 8.9 | 5 |
+| p99 of the worst kind of call, ms | 8,860, 8,140, 8,460 | 425, 670, 612 | 50 |
+| flat out, million changes a second | 0.91, 0.91, 0.98 | 2.43, 2.35, 2.26 | |
+
+A round trip between two kernels of an idle chip takes about 230 µs: `go test ./internal/replication/instance -run - -bench Hop`, with 16 kernels on 8 cores of a shared Xeon.
+
+These are single runs. Those with no link were on the shared EPYC cores.
+
+| | measured | aim |
+|---|---|---|
+| `bursty` for 20 s: calls within 50 ms; changes a second flat out | 54%; 220,000 | 99%; 2 million |
+| longest stall in `workday` after a kill, when the day was 3 s behind already | 6.9 s | 2 |
+| [builds on 16 hosts of 8 cores against 4](hop-between-hosts.md#for-real-hosts) | 2.2 times | 3.7 |
+| `workday` on those 16 | no build ends, and 94% of the day is made | 70% of the builds |
+| tiny static tests through `rookery-riscv64`, against qemu-user's rate: one program; each a new one | 0.33 to 0.45; 0.19 to 0.25 | 0.5 |
+| [`tar x` and `rm -r` in a folder](round-trips-to-folders.md), against 0.1.0's time | 5 to 6 | 1 |
+| [a large random file, read from another kernel](volumes.md) | 80 MiB/s | 400 |
+| [scalar floating point](floating-point.md), against native time | 1.1 to 3.9 | 3 |
+
+Threaded linkers are mostly slower than under qemu-user. They and the other workloads have not been timed at full size on this version: [the journal](d59d5dab/performance.md) has their last figures.
+
+On the day of a431c84b that Xeon was half as fast again, by qemu-user. 54df3ffc then made 105,000 jobs an hour in `workday` and 208,000 in `build`, in one run each, between runs of a431c84b.
+So the work in between gained about 30% beside the day, and nothing that shows on an empty chip.

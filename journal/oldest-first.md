@@ -58,3 +58,12 @@ The later runs have the [translator's changes](translator-sixth-look.md) too, an
 | Go's collector, and the rest | 1.5 |
 
 A write to a file that was made on another kernel is still a round trip. So a script that is away from its log pays three for each line: the open, the write and the close. And `ar` fetches its objects one after another, which is 0.2 s beside the day.
+
+## Packages that nothing was tuned to
+These ran on 8 shared Xeon cores with `power`, in turn with qemu-user 7.2. Only `ninja`'s outputs were compared.
+
+| seconds | Rookery | against |
+|---|---|---|
+| libogg: configure, `make -j8` and `make check`, on 256 kernels with translations on disk | 13.7, 12.7; later 10.7, 11.9 | qemu-user: 112.5; later 93.3 |
+| `bench ninja`: with no translations; again | 11.6; 9.9 | qemu-user: 43.5 |
+| libogg's configure: on 64 kernels; on 256 | 9.0, 8.9; 10.9, 9.8, 8.4, 9.3 | one kernel: 8.7, 9.0 |

@@ -66,6 +66,8 @@ The figures below are single runs at a load of 40 to 110, so they count CPU and 
 | The packages in real time are two groups of the lanes, and the tests of `instance` and `jit` have a process each | The chips need not wait for those 200 s |
 | A lane runs eight parallel tests at once, and not six. The workload `threads` went to the shorter wide group | not measured |
 
+The whole then took 639 s, for 750, with an audit beside its first minutes. The simulations ended at 530 s. The last 109 are the two groups that need the whole machine.
+
 **Not done.** Huge pages for Go's heap gained 6% in one wide process, which narrow ones replace. Fewer seeds under the race detector would save up to 70 s of the whole machine, but they are a fault test's.
 
 **Wrong guesses.** That builds were a large part: the tree is built in about eight ways, but each takes only 100 s of CPU. That the kernel's simulations had a hot spot: the interpreter has 22%, and no test has more than a seventh of that.
