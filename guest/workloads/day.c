@@ -6,10 +6,9 @@
 #include "workload.h"
 
 #include <linux/futex.h>
+#include <sys/resource.h>
 
 #include "episodes.h"
-
-#include <sys/resource.h>
 
 enum { PROCESSES = 40000, BURST = 32 /* changes */, STAMPS = 5000 /* a second */ };
 
