@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -165,4 +166,13 @@ func TestJobsOfTwoUsersNeverBothWinAName(t *testing.T) {
 	expect(t, "the names that were won", fmt.Sprint(must(strconv.Atoi(first.done()))(t)+must(strconv.Atoi(second.done()))(t)), fmt.Sprint(tickets))
 	first.exits(0)
 	second.exits(0)
+}
+
+func TestNoNameIsMadeInARemovedDirectory(t *testing.T) {
+	t.Parallel()
+	const script = `top=$PWD; : >old; mkdir gone; cd gone; rmdir ../gone; perl -e '$old = shift;
+		for (sub { link $old, "n" }, sub { rename $old, "n" }, sub { symlink $old, "n" }, sub { mkdir "n" }, sub { open F, ">n" }) {
+			print $_->() ? "made" : $!, "\n" }' "$top/old"`
+	got := run(t, runInImage(t, "--dir", t.TempDir(), "sh", "-ec", script))
+	expect(t, "the errors", got, strings.Repeat("No such file or directory\n", 5))
 }

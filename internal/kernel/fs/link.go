@@ -223,8 +223,8 @@ func (r *linkFrom) Serve(t *node.Task) (any, error) {
 
 func (r *linkFrom) step(t *node.Task) (Entry, error) {
 	m := &r.Names
-	if err := m.claimFrom(t, &r.claim); err == abi.ENOENT { // its directory has gone
-		return Entry{}, abi.ESTALE
+	if err := m.claimFrom(t, &r.claim); err == abi.ENOENT { // a directory has gone. If it is the new name's, that stands
+		return Entry{}, cmp.Or[error](r.claim.awaitNames(t, m.To), abi.ESTALE)
 	} else if err != nil {
 		return Entry{}, err
 	}
