@@ -50,7 +50,7 @@ The auditor first loosened the rule to one program for each kernel, and wrote th
 P11, P12, P26, P50 and P56; P55 with a host that races; and what the list marks "in part".
 
 ## `check` on 1,024 kernels
-It failed in `--load day`, with `EMFILE`. That was Linux's answer: `day.c` keeps a pipe for each kernel, under a soft limit of 1,024. It now raises that limit where it must, so nothing changes up to 1,008 kernels.
+It failed in `--load day`, with `EMFILE`. That was Linux's answer: `day.c` keeps a pipe for each kernel, under a soft limit of 1,024. It now raises that limit where it must, so nothing changes up to 1,008 kernels. With the same seed every promise was then kept.
 
 ## The whole audit at once
 At e25b37cd, with seed 440217 and at a load of up to 680: 53 scenes, 738 faults, 545,156 calls and 3,573 jobs. P44 was not tried, and some scenes had no time for all their faults.
