@@ -56,3 +56,6 @@ It failed in `--load day`, with `EMFILE`. That was Linux's answer: `day.c` keeps
 At e25b37cd, with seed 440217 and at a load of up to 680: 53 scenes, 738 faults, 545,156 calls and 3,573 jobs. P44 was not tried, and some scenes had no time for all their faults.
 One call broke P29. In a live folder, a `link` into a removed directory gave `ESTALE` for `ENOENT`, since it took the missing directory for the old name's. That needs no fault, and 54df3ffc does it too.
 It is fixed, with `TestNoNameIsMadeInARemovedDirectory`.
+
+## A heartbeat with a context
+`TestLiar` once bent an answer to a heartbeat so that it had a context of one byte. Raft reads eight there, and the instance crashed. No seat asks Raft for reads, so such a heartbeat or answer is now dropped.

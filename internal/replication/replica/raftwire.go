@@ -32,7 +32,9 @@ func flatten(m *pb.Message) raftMessage {
 // couldBeFrom reports whether a seat ever sends such a message. Its kind and its sender both index tables.
 func (r *raftMessage) couldBeFrom(seat int) bool {
 	switch r.kind {
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp: // a context would index Raft's pending reads, of which no seat has any
+		return seatOf(r.from) == seat && len(r.context) == 0
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgTimeoutNow,
 		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
 		return seatOf(r.from) == seat
 	}
