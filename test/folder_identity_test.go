@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"rookery/internal/storage/hostfile"
 )
 
 // folderWith returns a new folder in which a script has run.
@@ -55,7 +54,7 @@ func TestAJobsFolderIsTheHosts(t *testing.T) {
 			expect(t, "what is said", job.ends(0)+job.stderr.String(), "")
 			expect(t, "the folder", onHost(t, dir, "ls -A; stat -c %i a"), "a\nb\n"+inode)
 			for _, name := range []string{"", "/a", "/b"} {
-				for attribute := range hostfile.Xattrs(dir + name) {
+				for attribute := range xattrsOf(t, dir+name) {
 					if strings.HasPrefix(attribute, "user.") {
 						t.Errorf("%s has the attribute %s", dir+name, attribute)
 					}

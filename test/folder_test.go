@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"rookery/internal/storage/hostfile"
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.
@@ -80,7 +79,7 @@ func TestExtendedAttributesPassBothWays(t *testing.T) {
 	}
 	begin(t, runInImage(t, "--dir", dir, "sh", "-ec", "echo more >>a; ./setxattr empty user.of job; ./setxattr d trusted.of job")).ends(0, "trusted.of of "+dir+"/d")
 	for name, want := range map[string]string{"a": "a", "d": "d", "empty": "job", "copy/a": "a", "copy/d": "d", "copy/empty": "empty"} {
-		expect(t, name, hostfile.Xattrs(dir + "/" + name)["user.of"], want)
+		expect(t, name, xattrsOf(t, dir+"/"+name)["user.of"], want)
 	}
 }
 

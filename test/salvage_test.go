@@ -15,7 +15,6 @@ import (
 
 	"rookery/internal/harness/rig"
 	"rookery/internal/replication/replica"
-	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 	"rookery/internal/storage/store"
 )
@@ -502,6 +501,6 @@ func TestSalvageKeepsStickyBitsAndExtendedAttributes(t *testing.T) {
 	begin(t, on(t, chip, "salvage", "--into", into)).ends(0)
 	expect(t, "the modes", onHost(t, into, "cd *; stat -c %a open changed"), "1777\n555\n")
 	for _, name := range []string{"/same", "/changed"} {
-		expect(t, "the attribute", hostfile.Xattrs(must(filepath.Glob(into + "/*" + name))(t)[0])["user.key"], name)
+		expect(t, "the attribute", xattrsOf(t, must(filepath.Glob(into + "/*" + name))(t)[0])["user.key"], name)
 	}
 }

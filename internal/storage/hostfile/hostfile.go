@@ -3,17 +3,14 @@
 package hostfile
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
 	"rookery/internal/parallel"
 )
@@ -77,40 +74,17 @@ func SameContents(one, other string) bool {
 // IsFull reports whether err comes from a disk, or a quota, that has no room left.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// areFew reports whether so many files are worth syncing one by one. Syncing the whole file system is faster for
-// more, but it also waits for what other programs have written, such as the logs of a busy chip.
-func areFew(files int) bool {
-	const always, kilobytesPerFile = 256, 64
-	if files <= always {
-		return true
-	}
-	var dirty int
-	text, _ := os.ReadFile("/proc/meminfo")
-	_, rest, _ := strings.Cut(string(text), "Dirty:")
-	_, _ = fmt.Sscan(rest, &dirty) // without it, none
-	return files <= always+dirty/kilobytesPerFile
-}
+// SyncedAtOnce is how many written files are worth keeping open, so that they share the wait for the disk.
+const SyncedAtOnce = 128
 
-// SyncAll returns when n files, which open gives one at a time, are on the disk.
-func SyncAll(n int, open func(i int) (*os.File, error)) error {
-	var synced sync.Map // devices
-	few := areFew(n)
-	return parallel.Each(n, 32, func(i int) error {
-		f, err := open(i)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		if few {
-			return f.Sync()
-		}
-		var st unix.Stat_t
-		if err := unix.Fstat(int(f.Fd()), &st); err != nil {
-			return err
-		}
-		if _, done := synced.LoadOrStore(st.Dev, true); done {
-			return nil
-		}
-		return os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd())))
-	})
+// SyncAndClose returns when some files are on the disk. It closes them all, whatever fails.
+//
+// Each must have been open since before its first write. Linux tells a failed write-back only to such descriptors for sure:
+// a sync through a later one, or of the whole file system, can succeed though the bytes are on no disk.
+func SyncAndClose(files []*os.File) error {
+	err := parallel.Each(len(files), 32, func(i int) error { return files[i].Sync() })
+	for _, f := range files {
+		err = cmp.Or(err, f.Close())
+	}
+	return err
 }

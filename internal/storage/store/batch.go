@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +29,9 @@ type batch struct {
 	store   Store
 	mu      sync.Mutex
 	pending map[image.Hash]string // temporary names
+	// open has the descriptors through which the latest were written. Every file is synced through that one, and a failure sticks.
+	open    []*os.File
+	failure error
 	// reserved is the room that it must leave on the disk.
 	reserved uint64
 	// wary has it read a file that the store has already, before it does without its own copy.
@@ -45,6 +50,9 @@ func (s Store) inBatch(fill func(*batch) error) error {
 	err := fill(b)
 	if err == nil {
 		err = b.commit()
+	}
+	for _, f := range b.open {
+		f.Close()
 	}
 	for _, tmp := range b.pending {
 		os.Remove(tmp)
@@ -66,19 +74,23 @@ func (s Store) inHeldBatch(fill func(*batch) error) error {
 	return err
 }
 
-func (b *batch) sync() error {
-	if b.unsynced {
-		return nil
+// sync syncs and closes the open files, if there are at least so many. It returns the first failure that there has been.
+func (b *batch) sync(least int) error {
+	var files []*os.File
+	b.mu.Lock()
+	if len(b.open) >= least {
+		files, b.open = b.open, nil
 	}
-	paths := make([]string, 0, len(b.pending))
-	for _, tmp := range b.pending {
-		paths = append(paths, tmp)
-	}
-	return hostfile.SyncAll(len(paths), func(i int) (*os.File, error) { return os.Open(paths[i]) })
+	b.mu.Unlock()
+	err := hostfile.SyncAndClose(files)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.failure = cmp.Or(b.failure, err)
+	return b.failure
 }
 
 func (b *batch) commit() error {
-	if err := b.sync(); err != nil {
+	if err := b.sync(0); err != nil {
 		return err
 	}
 	b.hold.Files(slices.Collect(maps.Keys(b.pending))...)
@@ -168,7 +180,8 @@ func (b *batch) putOpen(f *os.File) (e image.Entry, _ error) {
 	if err := CheckHoles(info.Size(), info.Sys().(*syscall.Stat_t).Blocks); err != nil {
 		return e, fmt.Errorf("%s: %w: remove it, or move it out of the folder", f.Name(), err)
 	}
-	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: info.ModTime().UnixNano()}
+	mtime := info.ModTime().Sub(time.Unix(0, 0)) // which stops at the ends of its range
+	e = image.Entry{Mode: image.Regular | image.Mode(info.Mode().Perm()), Mtime: mtime.Nanoseconds()}
 	if info.Size() > wholeInMemory && !b.unsynced { // reading it twice is cheaper than a copy that was not needed
 		if e.Content, e.Size, err = Sum(io.NewSectionReader(f, 0, 1<<62)); err != nil || b.has(e.Content) {
 			return e, err
@@ -197,13 +210,26 @@ func (b *batch) write(r io.Reader, name func() image.Hash) (h image.Hash, _ int6
 	if size > 0 {
 		h = name()
 	}
-	err = errors.Join(err, tmp.Chmod(0o444), tmp.Close())
+	if err = errors.Join(err, tmp.Chmod(0o444)); err == nil && size > 0 && b.unsynced {
+		err = tmp.Close()
+	}
+	if err != nil || size == 0 || !b.add(h, tmp) {
+		tmp.Close()
+		os.Remove(tmp.Name())
+		return h, size, err
+	}
+	return h, size, b.sync(hostfile.SyncedAtOnce)
+}
+
+// add makes a file pending, unless another with its name is.
+func (b *batch) add(h image.Hash, tmp *os.File) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, twice := b.pending[h]; err != nil || twice || size == 0 {
-		os.Remove(tmp.Name())
-	} else {
-		b.pending[h] = tmp.Name()
+	if _, twice := b.pending[h]; twice {
+		return false
 	}
-	return h, size, err
+	if b.pending[h] = tmp.Name(); !b.unsynced {
+		b.open = append(b.open, tmp)
+	}
+	return true
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -154,7 +153,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 			f.entry.Inode = sc.numberOf(f.stamp.inode)
 		}
 		if st.Size == 0 { // it has no stamp, and is never read
-			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
+			if err := f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name), isOwnXattr)); err != nil {
+				return unlessGone(err, path)
+			}
 		}
 		sc.found = append(sc.found, f)
 	case image.Symlink:
@@ -169,7 +170,9 @@ func (sc *scan) visit(parent int, name, path string) error {
 		sc.found = append(sc.found, f)
 	case image.Dir:
 		if path == "." || !slices.Contains(sc.skip, f.stamp.inode) {
-			f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name)))
+			if err := f.noteXattrs(hostfile.Xattrs(hostfile.At(parent, name), isOwnXattr)); err != nil {
+				return unlessGone(err, path)
+			}
 			sc.found = append(sc.found, f)
 			return sc.visitChildren(parent, name, path)
 		}
@@ -276,22 +279,22 @@ func (f *found) copy(b *batch, top *os.File) error {
 	mount := f.stamp.mount
 	f.stamp = stampOf(&st)
 	f.stamp.mount = mount
-	f.noteXattrs(hostfile.XattrsOf(fd))
+	if err := f.noteXattrs(hostfile.XattrsOf(fd, isOwnXattr)); err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
 	e, err := b.putOpen(file)
 	f.entry.Mode, f.entry.Mtime, f.entry.Size, f.entry.Content = image.Mode(st.Mode), f.stamp.mtime, e.Size, e.Content
 	return err
 }
 
 // noteXattrs is for every file that has no remembered stamp. One that has any attributes never gets one.
-func (f *found) noteXattrs(values map[string]string) {
-	f.entry.Xattrs = ownXattrs(values)
+func (f *found) noteXattrs(values map[string]string, err error) error {
+	f.entry.Xattrs = image.MakeXattrs(values)
 	f.unvouched = f.unvouched || f.entry.Xattrs != ""
+	return err
 }
 
-// ownXattrs leaves out what belongs to a host rather than to the file: ACLs, and the labels of its security modules.
-func ownXattrs(values map[string]string) image.Xattrs {
-	maps.DeleteFunc(values, func(name, _ string) bool {
-		return !image.IsXattrName(name) || strings.HasPrefix(name, "security.") && name != "security.capability"
-	})
-	return image.MakeXattrs(values)
+// isOwnXattr leaves out what belongs to a host rather than to the file: ACLs, and the labels of its security modules.
+func isOwnXattr(name string) bool {
+	return image.IsXattrName(name) && (!strings.HasPrefix(name, "security.") || name == "security.capability")
 }

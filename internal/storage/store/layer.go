@@ -16,6 +16,9 @@ const (
 	opaqueWhiteout = ".wh..wh..opq"
 )
 
+// aufsLinks is where aufs keeps files that have several names. Members may be hard links to those, but it is no part of the image.
+const aufsLinks = "/.wh..wh.plnk"
+
 // AddLayer lays a tar archive over what the draft has, by the rules of the OCI image format.
 func (d *Draft) AddLayer(r io.Reader) error {
 	// A whiteout is of the lower layers wherever it comes in the archive, so the rest waits.
@@ -50,6 +53,7 @@ func (d *Draft) AddLayer(r io.Reader) error {
 	for i := 0; i < len(members) && err == nil; i++ {
 		err = d.lay(members[i])
 	}
+	d.Remove(aufsLinks)
 	return err
 }
 

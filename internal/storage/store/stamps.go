@@ -46,7 +46,7 @@ const stampSize = 6*8 + len(image.Hash{})
 
 // stampRules names the rules by which a file is remembered, and is part of the name of each list. Change it whenever they
 // get stricter: what was remembered by laxer ones may be wrong, and would be believed until the file is next written.
-const stampRules = "5"
+const stampRules = "6"
 
 func (s Store) stampsPath(dir string) string {
 	return s.path("folders", image.Sum([]byte(dir)).String()+"-"+stampRules)

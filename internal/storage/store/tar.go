@@ -15,7 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path"
-	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -193,6 +192,7 @@ func (d *Draft) addMember(m member) error {
 // readTar reads no further than the end of the archive.
 func (b *batch) readTar(r io.Reader, size *imageSize, each func(member) error) error {
 	archive := tar.NewReader(r)
+	var global globalRecords
 	for {
 		header, err := archive.Next()
 		if err == io.EOF {
@@ -204,11 +204,20 @@ func (b *batch) readTar(r io.Reader, size *imageSize, each func(member) error) e
 		if err := size.addMember(header); err != nil {
 			return err
 		}
+		if header.Typeflag == tar.TypeXGlobalHeader {
+			if global = header.PAXRecords; global == nil { // which is how package tar tells of a number that it cannot read
+				return errors.New("its global header has a bad record")
+			}
+			continue
+		}
+		if err := global.applyTo(header); err != nil {
+			return err
+		}
 		if min(header.Uid, header.Gid) < math.MinInt32 || max(header.Uid, header.Gid) > math.MaxUint32 { // some systems call nobody -2
 			return fmt.Errorf("%q belongs to %d:%d, which does not fit in 32 bits", header.Name, header.Uid, header.Gid)
 		}
 		mtime := header.ModTime.Sub(time.Unix(0, 0)) // which stops at the ends of its range, as a file system does
-		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: mtime.Nanoseconds(), Xattrs: xattrsOf(header)}
+		e := image.Entry{Mode: image.Mode(header.Mode).Perm(), Mtime: mtime.Nanoseconds(), Xattrs: global.xattrsOf(header)}
 		e.UID, e.GID = uint32(header.Uid), uint32(header.Gid)
 		switch header.Typeflag {
 		case tar.TypeDir, typeDumpDir:
@@ -222,7 +231,7 @@ func (b *batch) readTar(r io.Reader, size *imageSize, each func(member) error) e
 			}
 		case tar.TypeLink, tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
 			e = image.Entry{}
-		case tar.TypeXGlobalHeader, typeLabel:
+		case typeLabel:
 			continue
 		default:
 			return fmt.Errorf("%q is of the unknown type %q", header.Name, header.Typeflag)
@@ -231,14 +240,4 @@ func (b *batch) readTar(r io.Reader, size *imageSize, each func(member) error) e
 			return err
 		}
 	}
-}
-
-func xattrsOf(header *tar.Header) image.Xattrs {
-	values := map[string]string{}
-	for key, value := range header.PAXRecords {
-		if name, is := strings.CutPrefix(key, "SCHILY.xattr."); is {
-			values[name] = value
-		}
-	}
-	return ownXattrs(values)
 }

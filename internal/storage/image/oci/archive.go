@@ -53,7 +53,10 @@ func importFolder(ctx context.Context, s store.Store, dir string) (h image.Hash,
 	case c != nil:
 		return c.keep(ctx, s)
 	}
-	return s.ImportImage(dir + "/" + inner)
+	if h, err = s.ImportImage(dir + "/" + inner); err != nil {
+		return h, err
+	}
+	return s.WithMachineNames(h)
 }
 
 func importArchive(ctx context.Context, d *store.Draft, r io.Reader) error {
@@ -62,15 +65,13 @@ func importArchive(ctx context.Context, d *store.Draft, r io.Reader) error {
 	}
 	d.Builder = d.Below(unwrap(unpacked{d}))
 	c, err := find(d.Opener())
-	switch hosts, exists := d.Get("etc/hosts"); {
+	switch {
 	case err != nil:
 		return err
 	case c != nil:
 		return c.unpack(ctx, d)
-	case exists && hosts.Size == 0: // as `docker export` leaves it
-		return d.NameMachine()
 	}
-	return nil
+	return d.NameMachine()
 }
 
 // find returns the container for riscv64 among some files, or nil if they are a root file system themselves.
