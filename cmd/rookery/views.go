@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +43,9 @@ func logsCommand() *cobra.Command {
 	})
 }
 
+// cleaningTime is how long an interrupted `cp` waits for the chip.
+const cleaningTime = 10 * time.Second
+
 func copyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cp --state DIR JOB:PATH PATH | PATH JOB:PATH",
@@ -68,11 +72,22 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 			return err
 		}
 		defer showProgress("copying " + from)()
+		interrupted, stop := interruptible(cmd, syscall.SIGHUP)
+		defer stop()
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		context.AfterFunc(interrupted, func() {
+			if toJob != "" { // only the chip can remove the drafts there
+				time.Sleep(cleaningTime)
+			}
+			end(context.Cause(interrupted))
+			stop() // a write to a FIFO may still be waiting
+		})
 		err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
 			if fromJob != "" {
 				return p.CopyOut(from, to)
 			}
-			return p.CopyIn(from, to)
+			return p.CopyIn(interrupted, from, to)
 		})
 		if errno, is := errors.AsType[abi.Errno](err); is {
 			return fmt.Errorf("%w (%v)", err, syscall.Errno(errno))

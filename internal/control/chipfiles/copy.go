@@ -1,6 +1,7 @@
 package chipfiles
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path"
 	"strings"
@@ -9,6 +10,14 @@ import (
 // A copy has directories, regular files and symbolic links, with their permissions and times. It belongs to whoever makes it.
 
 const ownBits = 0o777
+
+// A draft is a copy under a hidden name, beside the file that it is to become.
+type draft struct{ file, name string }
+
+func draftOf(file string) draft {
+	dir, _ := path.Split(file)
+	return draft{file, dir + ".rookery-cp-" + rand.Text()}
+}
 
 // destination says where a copy goes, as `cp -R` would. A source that ends in "/." stands for its contents.
 func destination(from, to string, fromDir, toDir bool) (string, error) {

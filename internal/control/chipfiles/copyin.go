@@ -2,14 +2,18 @@ package chipfiles
 
 import (
 	"cmp"
-	"crypto/rand"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"rookery/internal/abi"
 )
@@ -25,8 +29,8 @@ func (p *Proxy) isDir(file string) (is bool, _ error) {
 	return is, err
 }
 
-// CopyIn copies a file or a tree of the host's to an absolute path of the chip's.
-func (p *Proxy) CopyIn(from, to string) error {
+// CopyIn copies a file or a tree of the host's to an absolute path of the chip's. If ctx ends, it removes its drafts and fails.
+func (p *Proxy) CopyIn(ctx context.Context, from, to string) error {
 	info, err := os.Lstat(from)
 	if err != nil {
 		return err
@@ -43,10 +47,20 @@ func (p *Proxy) CopyIn(from, to string) error {
 			return err
 		}
 	}
+	// All are listed before any is made, since the copy may be going into the very tree, through a live folder.
+	sources, err := listHost(nil, from, to)
+	if err != nil {
+		return err
+	}
 	w := chipWriter{Proxy: p}
 	defer w.discard()
-	if err := w.put(from, to); err != nil {
-		return err
+	for _, s := range sources {
+		if err := cmp.Or(context.Cause(ctx), w.failure); err != nil {
+			return err
+		}
+		if err := w.put(ctx, s); err != nil {
+			return err
+		}
 	}
 	if err := w.publish(); err != nil {
 		return err
@@ -86,35 +100,49 @@ type chipWriter struct {
 	skipped error
 }
 
-type draft struct{ file, name string }
-
 type madeDir struct {
 	path string
 	like fs.FileInfo
 }
 
-func (w *chipWriter) put(from, to string) error {
+// A source is a name of the host's, and where its copy goes.
+type source struct {
+	from, to string
+	info     fs.FileInfo
+}
+
+// listHost appends a name, and all that is below it.
+func listHost(sources []source, from, to string) ([]source, error) {
 	info, err := os.Lstat(from)
-	switch {
-	case err != nil || w.failure != nil:
-		return cmp.Or(err, w.failure)
-	case info.IsDir():
-		return w.putDir(from, to, info)
-	case info.Mode().IsRegular():
-		return w.putFile(from, to, info)
-	case info.Mode().Type() == fs.ModeSymlink:
-		target, err := os.Readlink(from)
-		if err == nil {
-			w.call(expect("making", to, nil), sysSymlinkat, target, abi.AT_FDCWD, w.newDraft(to))
-		}
-		return err
+	if sources = append(sources, source{from, to, info}); err != nil || !info.IsDir() {
+		return sources, err
 	}
-	w.skipped = errSpecial(from)
+	entries, err := os.ReadDir(from)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		sources, err = listHost(sources, from+"/"+entries[i].Name(), to+"/"+entries[i].Name())
+	}
+	return sources, err
+}
+
+func (w *chipWriter) put(ctx context.Context, s source) error {
+	switch s.info.Mode().Type() {
+	case fs.ModeDir:
+		w.putDir(s.to, s.info)
+	case 0:
+		return w.putFile(ctx, s.from, s.to)
+	case fs.ModeSymlink:
+		target, err := os.Readlink(s.from)
+		if err != nil {
+			return err
+		}
+		w.call(expect("making", s.to, nil), sysSymlinkat, target, abi.AT_FDCWD, w.newDraft(s.to))
+	default:
+		w.skipped = errSpecial(s.from)
+	}
 	return nil
 }
 
-func (w *chipWriter) putDir(from, to string, info fs.FileInfo) error {
-	entries, err := os.ReadDir(from)
+func (w *chipWriter) putDir(to string, info fs.FileInfo) {
 	w.call(func(_ int64, _ []byte, errno error) error {
 		if errno == abi.EEXIST {
 			return nil
@@ -123,26 +151,30 @@ func (w *chipWriter) putDir(from, to string, info fs.FileInfo) error {
 		return expect("making", to, nil)(0, nil, errno)
 	}, sysMkdirat, abi.AT_FDCWD, to, 0o700)
 	w.enter(to + "/.") // which fails for a file
-	for i := 0; i < len(entries) && err == nil; i++ {
-		err = w.put(from+"/"+entries[i].Name(), to+"/"+entries[i].Name())
-	}
-	return err
 }
 
-func (w *chipWriter) putFile(from, to string, info fs.FileInfo) error {
-	f, err := os.Open(from)
+// putFile takes size, mode and time from the descriptor that it reads: the name may have been given to another file.
+func (w *chipWriter) putFile(ctx context.Context, from, to string) error {
+	f, err := os.OpenFile(from, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	} else if !info.Mode().IsRegular() {
+		return fmt.Errorf("reading %s: %w", from, errNoLongerRegular)
+	}
 	name, writing := w.newDraft(to), expect("writing", to, nil)
 	w.call(writing, sysOpenat, abi.AT_FDCWD, name, abi.O_WRONLY|abi.O_CREAT|abi.O_EXCL, 0o600)
 	w.buffer = slices.Grow(w.buffer, maxTransfer)
+	in := io.LimitReader(f, cmp.Or(info.Size(), math.MaxInt64)) // the files of /proc all have size 0
 	for offset := int64(0); err == nil && w.failure == nil; {
 		var size int
-		size, err = f.Read(w.buffer[:maxTransfer])
+		size, err = in.Read(w.buffer[:maxTransfer])
 		w.writeAt(to, offset, w.buffer[:size])
-		offset += int64(size)
+		offset, err = offset+int64(size), cmp.Or(err, context.Cause(ctx))
 	}
 	w.close(to, firstFD)
 	w.setAttributes(name, to, info)
@@ -155,7 +187,8 @@ func (w *chipWriter) putFile(from, to string, info fs.FileInfo) error {
 func (w *chipWriter) setAttributes(name, shown string, like fs.FileInfo) {
 	set := expect("setting the attributes of", shown, nil)
 	w.call(set, sysFchmodat, abi.AT_FDCWD, name, uint32(like.Mode().Perm()))
-	w.setTimes(set, name, like.ModTime().UnixNano(), like.ModTime().UnixNano())
+	mtime := like.ModTime().Sub(time.Unix(0, 0)).Nanoseconds() // which stops at the ends of its range, as the chip's times do
+	w.setTimes(set, name, mtime, mtime)
 }
 
 // newDraft returns a free path beside a file's.
@@ -172,8 +205,7 @@ func (w *chipWriter) newDraft(file string) string {
 		}
 		return nil
 	}, sysFstatat, abi.AT_FDCWD, file, structOutput(binary.Size(stat{})), abi.AT_SYMLINK_NOFOLLOW)
-	dir, _ := path.Split(file)
-	d := draft{file, dir + ".rookery-cp-" + rand.Text()}
+	d := draftOf(file)
 	w.drafts = append(w.drafts, d)
 	return d.name
 }

@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,7 +38,7 @@ func (p *Proxy) CopyOut(from, to string) error {
 	}
 	if info, err := os.Stat(to); err == nil && files[0].is(abi.S_IFREG) {
 		if isStream(info) {
-			return p.copyToStream(top, to)
+			return p.copyToStream(files[0], to)
 		}
 		if to, err = filepath.EvalSymlinks(to); err != nil {
 			return err
@@ -53,7 +50,7 @@ func (p *Proxy) CopyOut(from, to string) error {
 		return err
 	}
 	defer root.Close()
-	w := hostWriter{root: root, from: top, to: name}
+	w := hostWriter{root: root, from: top, to: name, changed: map[string]bool{}}
 	return w.close(p.readAny(files, &w))
 }
 
@@ -63,12 +60,45 @@ func isStream(info fs.FileInfo) bool {
 	return !info.Mode().IsRegular() || err == nil && os.SameFile(info, stdout)
 }
 
-func (p *Proxy) copyToStream(from, to string) error {
+func (p *Proxy) copyToStream(from *file, to string) error {
 	out, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(p.readToEnd(from, out), out.Close())
+	w := streamWriter{to: out}
+	if err = p.readAny([]*file{from}, &w); err == nil {
+		err = w.fillTo(w.size)
+	}
+	return errors.Join(err, out.Close())
+}
+
+// A streamWriter is the archive.Sink for one regular file that goes where there can be no holes.
+type streamWriter struct {
+	to            io.Writer
+	size, written int64
+}
+
+func (w *streamWriter) Put(record proto.Message) (err error) {
+	switch r := record.(type) {
+	case *archive.Entry:
+		w.size = r.Size
+	case *archive.Data:
+		if err = w.fillTo(r.Offset); err == nil {
+			_, err = w.to.Write(r.Bytes)
+			w.written += int64(len(r.Bytes))
+		}
+	}
+	return err
+}
+
+func (w *streamWriter) fillTo(offset int64) error {
+	for w.written < offset {
+		size, err := w.to.Write(make([]byte, min(offset-w.written, maxTransfer)))
+		if w.written += int64(size); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *Proxy) readToEnd(file string, to io.Writer) error {
@@ -110,93 +140,4 @@ func (p *Proxy) readAny(files []*file, sink archive.Sink) error {
 		}
 	}
 	return cmp.Or(err, p.readFiles(stored, sink))
-}
-
-// A hostWriter is the archive.Sink of CopyOut. No name or link of the job's can lead it out of its root.
-type hostWriter struct {
-	root     *os.Root
-	from, to string
-	// open has the regular file of entry. It gets its name only when it is whole, since the job may have that very file in a live folder.
-	open    *os.File
-	entry   *archive.Entry
-	dirs    []*archive.Entry // that it has made
-	skipped error
-}
-
-func draftOf(name string) string {
-	dir, _ := path.Split(name)
-	return fmt.Sprintf("%s.rookery-cp-%d", dir, os.Getpid())
-}
-
-func (w *hostWriter) name(e *archive.Entry) string {
-	return path.Join(w.to, strings.TrimPrefix(string(e.Path), w.from))
-}
-
-func (w *hostWriter) Put(record proto.Message) (err error) {
-	if data, isData := record.(*archive.Data); isData {
-		_, err := w.open.WriteAt(data.Bytes, data.Offset)
-		return err
-	}
-	if err := w.finishFile(); err != nil {
-		return err
-	}
-	e := record.(*archive.Entry)
-	if info, err := w.root.Lstat(w.name(e)); err == nil && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
-		return errInTheWay(w.name(e))
-	}
-	switch name := w.name(e); e.Type() {
-	case abi.S_IFDIR:
-		if info, err := w.root.Stat(name); err == nil && info.IsDir() {
-			return nil
-		}
-		if err = w.root.Mkdir(name, 0o700); err == nil {
-			w.dirs = append(w.dirs, e)
-		}
-	case abi.S_IFREG:
-		w.entry = e
-		w.open, err = w.root.OpenFile(draftOf(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	case abi.S_IFLNK:
-		err = w.publish(name, w.root.Symlink(string(e.Target), draftOf(name)))
-	default:
-		w.skipped = errSpecial(string(e.Path))
-	}
-	return err
-}
-
-// publish gives a draft its name, or removes it after a failure.
-func (w *hostWriter) publish(name string, err error) error {
-	if err == nil {
-		err = w.root.Rename(draftOf(name), name)
-	}
-	if err != nil {
-		_ = w.root.Remove(draftOf(name)) // it may never have been made
-	}
-	return err
-}
-
-func (w *hostWriter) finishFile() error {
-	f := w.open
-	if f == nil {
-		return nil
-	}
-	w.open = nil
-	name := w.name(w.entry)
-	return w.publish(name, errors.Join(f.Truncate(w.entry.Size), f.Close(), w.setAttributes(draftOf(name), w.entry)))
-}
-
-func (w *hostWriter) setAttributes(name string, e *archive.Entry) error {
-	return errors.Join(w.root.Chmod(name, fs.FileMode(e.Mode&ownBits)), w.root.Chtimes(name, time.Time{}, time.Unix(0, e.Mtime)))
-}
-
-// close keeps the last file only if the copy has not failed.
-func (w *hostWriter) close(err error) error {
-	if err != nil && w.open != nil {
-		w.open.Close()
-		return w.publish(w.name(w.entry), err)
-	}
-	err = errors.Join(err, w.finishFile())
-	for _, dir := range slices.Backward(w.dirs) {
-		err = errors.Join(err, w.setAttributes(w.name(dir), dir))
-	}
-	return errors.Join(err, w.skipped)
 }

@@ -2,14 +2,19 @@ package chipfiles
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/storage/archive"
 )
 
-var errShrunk = errors.New("it has shrunk")
+var (
+	errShrunk          = errors.New("it has shrunk")
+	errNoLongerRegular = errors.New("it is no longer a regular file")
+)
 
 // IsDisturbed reports whether an error of Read shows only that a program on the chip has removed or replaced a file meanwhile.
 func IsDisturbed(err error) bool {
@@ -17,7 +22,7 @@ func IsDisturbed(err error) bool {
 	case abi.ENOENT, abi.ENOTDIR, abi.EISDIR, abi.ELOOP, abi.ENODATA, abi.ERANGE:
 		return true
 	}
-	return errors.Is(err, errShrunk)
+	return errors.Is(err, errShrunk) || errors.Is(err, errNoLongerRegular)
 }
 
 // Read gives a sink all the chip's own files. It returns those that changed meanwhile. If there are none,
@@ -45,15 +50,48 @@ func (p *Proxy) Read(sink archive.Sink, launch Launcher) (changed []string, _ er
 	return differences(files, after), err
 }
 
+// readFiles takes all that it says of a file with bytes from the descriptor that it reads. A program may have put another file at
+// that name since it was listed, and then the sink gets that one, whole.
 func (p *Proxy) readFiles(files []*file, sink archive.Sink) error {
-	for _, f := range files {
-		entry := entryOf(f)
-		p.inTurn(func() error { return sink.Put(entry) })
-		if entry.Size > 0 && entry.Link == nil {
-			p.readFile(f, sink)
+	const openAtOnce = 128
+	for some := range slices.Chunk(files, openAtOnce) {
+		opened, fd := make([]openFile, len(some)), firstFD
+		for i, f := range some {
+			if opened[i].file = *f; f.is(abi.S_IFREG) && f.Size > 0 && f.link == nil {
+				p.openToRead(&opened[i], fd)
+				fd++
+			}
+		}
+		if err := p.flush(); err != nil {
+			return err
+		}
+		for i := range opened {
+			f := &opened[i]
+			p.inTurn(func() error { return sink.Put(entryOf(&f.file)) })
+			if f.fd != 0 {
+				p.readFile(f, sink)
+			}
 		}
 	}
 	return p.flush()
+}
+
+// An openFile has the stat of its descriptor. One with no bytes to read has none, and fd is 0.
+type openFile struct {
+	file
+	fd int
+}
+
+func (p *Proxy) openToRead(f *openFile, fd int) {
+	f.fd = fd
+	p.open(f.path, abi.O_RDONLY, fd)
+	p.call(expect("looking at", f.path, func(_ int64, output []byte) error {
+		_, err := binary.Decode(output, le, &f.stat)
+		if err == nil && !f.is(abi.S_IFREG) {
+			err = fmt.Errorf("reading %s: %w", f.path, errNoLongerRegular)
+		}
+		return err
+	}), sysFstatat, fd, "", structOutput(binary.Size(f.stat)), abi.AT_EMPTY_PATH)
 }
 
 // inTurn does something once the calls queued so far have been handled.
@@ -80,17 +118,16 @@ func entryOf(f *file) *archive.Entry {
 	return entry
 }
 
-func (p *Proxy) readFile(f *file, sink archive.Sink) {
-	p.open(f.path, abi.O_RDONLY, firstFD)
+func (p *Proxy) readFile(f *openFile, sink archive.Sink) {
 	if f.Blocks*512 < f.Size {
 		p.readSparse(f, sink)
 	} else {
 		p.readRange(f, 0, f.Size, func(offset int64, data []byte) error { return sink.Put(&archive.Data{Offset: offset, Bytes: data}) })
 	}
-	p.close(f.path, firstFD)
+	p.close(f.path, f.fd)
 }
 
-func (p *Proxy) readRange(f *file, from, to int64, take func(offset int64, data []byte) error) {
+func (p *Proxy) readRange(f *openFile, from, to int64, take func(offset int64, data []byte) error) {
 	for from < to && p.failure == nil {
 		offset, size := from, min(to-from, maxTransfer)
 		p.call(expect("reading", f.path, func(got int64, data []byte) error {
@@ -98,14 +135,14 @@ func (p *Proxy) readRange(f *file, from, to int64, take func(offset int64, data 
 				return fmt.Errorf("reading %s: %w", f.path, errShrunk)
 			}
 			return take(offset, data)
-		}), sysPread, firstFD, countedOutput(size), size, offset)
+		}), sysPread, f.fd, countedOutput(size), size, offset)
 		from += size
 	}
 }
 
 // readSparse finds all of a file's data before it reads any. A kernel may count the holes that were read ahead as data,
 // and a reader that followed those would never catch up.
-func (p *Proxy) readSparse(f *file, sink archive.Sink) {
+func (p *Proxy) readSparse(f *openFile, sink archive.Sink) {
 	var extents [][2]int64
 	for from := p.seek(f, 0, abi.SEEK_DATA); from < f.Size; {
 		to := max(p.seek(f, from, abi.SEEK_HOLE), from+1)
@@ -118,7 +155,7 @@ func (p *Proxy) readSparse(f *file, sink archive.Sink) {
 }
 
 // seek returns the file's size if there is no such place, or after a failure.
-func (p *Proxy) seek(f *file, from int64, whence int) int64 {
+func (p *Proxy) seek(f *openFile, from int64, whence int) int64 {
 	found := f.Size
 	p.call(func(offset int64, _ []byte, errno error) error {
 		switch errno {
@@ -129,7 +166,7 @@ func (p *Proxy) seek(f *file, from int64, whence int) int64 {
 			return fmt.Errorf("seeking in %s: %w", f.path, errno)
 		}
 		return nil
-	}, sysLseek, firstFD, from, whence)
+	}, sysLseek, f.fd, from, whence)
 	_ = p.flush() // which keeps its error
 	return found
 }

@@ -1,0 +1,133 @@
+package chipfiles
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/abi"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/hostfile"
+)
+
+// A hostWriter is the archive.Sink of CopyOut. No name or link of the job's can lead it out of its root.
+//
+// Invariant: a file gets its name only when it is whole and on the disk. It may replace the only other copy, or the very
+// file that the job has in a live folder.
+type hostWriter struct {
+	root     *os.Root
+	from, to string
+	// drafts have no names yet, and open has those that are regular files.
+	drafts []draft
+	open   []*os.File
+	// entry is set while the last of them is being written.
+	entry   *archive.Entry
+	dirs    []*archive.Entry // that it has made
+	changed map[string]bool  // the directories that have new names
+	skipped error
+}
+
+func (w *hostWriter) name(e *archive.Entry) string {
+	return path.Join(w.to, strings.TrimPrefix(string(e.Path), w.from))
+}
+
+func (w *hostWriter) Put(record proto.Message) error {
+	if data, isData := record.(*archive.Data); isData {
+		_, err := w.open[len(w.open)-1].WriteAt(data.Bytes, data.Offset)
+		return err
+	}
+	if err := w.finishFile(); err != nil {
+		return err
+	}
+	if len(w.drafts) >= hostfile.SyncedAtOnce {
+		if err := w.publish(); err != nil {
+			return err
+		}
+	}
+	return w.create(record.(*archive.Entry))
+}
+
+func (w *hostWriter) create(e *archive.Entry) (err error) {
+	name := w.name(e)
+	if info, err := w.root.Lstat(name); err == nil && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+		return errInTheWay(name)
+	}
+	switch d := draftOf(name); e.Type() {
+	case abi.S_IFDIR:
+		if info, err := w.root.Stat(name); err == nil && info.IsDir() {
+			return nil
+		}
+		if err = w.root.Mkdir(name, 0o700); err == nil {
+			w.dirs, w.changed[path.Dir(name)] = append(w.dirs, e), true
+		}
+	case abi.S_IFREG:
+		var f *os.File
+		if f, err = w.root.OpenFile(d.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			w.drafts, w.open, w.entry = append(w.drafts, d), append(w.open, f), e
+		}
+	case abi.S_IFLNK:
+		if err = w.root.Symlink(string(e.Target), d.name); err == nil {
+			w.drafts = append(w.drafts, d)
+		}
+	default:
+		w.skipped = errSpecial(string(e.Path))
+	}
+	return err
+}
+
+func (w *hostWriter) finishFile() error {
+	if w.entry == nil {
+		return nil
+	}
+	err := cmp.Or(w.open[len(w.open)-1].Truncate(w.entry.Size), w.setAttributes(w.drafts[len(w.drafts)-1].name, w.entry))
+	if err == nil {
+		w.entry = nil
+	}
+	return err
+}
+
+// publish gives the drafts their names. Those that a failure leaves without one are removed.
+func (w *hostWriter) publish() error {
+	err := hostfile.SyncAndClose(w.open)
+	for _, d := range w.drafts {
+		if err == nil {
+			err, w.changed[path.Dir(d.file)] = w.root.Rename(d.name, d.file), true
+		}
+		if err != nil {
+			_ = w.root.Remove(d.name) // the first failure is the one to tell
+		}
+	}
+	w.drafts, w.open = nil, nil
+	return err
+}
+
+func (w *hostWriter) setAttributes(name string, e *archive.Entry) error {
+	return errors.Join(w.root.Chmod(name, fs.FileMode(e.Mode&ownBits)), w.root.Chtimes(name, time.Time{}, time.Unix(0, e.Mtime)))
+}
+
+// close keeps the last file only if the copy has not failed.
+func (w *hostWriter) close(err error) error {
+	if err == nil {
+		err = w.finishFile()
+	}
+	if w.entry != nil {
+		w.open[len(w.open)-1].Close()
+		_ = w.root.Remove(w.drafts[len(w.drafts)-1].name) // the first failure is the one to tell
+		w.drafts, w.open = w.drafts[:len(w.drafts)-1], w.open[:len(w.open)-1]
+	}
+	err = errors.Join(err, w.publish())
+	for name := range w.changed {
+		err = cmp.Or(err, hostfile.SyncDir(w.root.Name()+"/"+name))
+	}
+	for _, dir := range slices.Backward(w.dirs) {
+		err = errors.Join(err, w.setAttributes(w.name(dir), dir))
+	}
+	return errors.Join(err, w.skipped)
+}

@@ -1,0 +1,80 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rookery/internal/storage/hostfile/disktest"
+)
+
+func TestACopyOfAFileThatIsBeingReplacedIsOneVersion(t *testing.T) {
+	t.Parallel()
+	chip, here := up(t, 3), t.TempDir()
+	submit(t, chip, "--name", "j", "perl", "-e", `for ($n = 0; ; $n = 1 - $n) {
+		open F, ">/tmp/new"; print F "x" x (1000 + 4000 * $n), "END"; close F; chmod 0600 + $n, "/tmp/new"; rename "/tmp/new", "/tmp/state" }`)
+	run(t, on(t, chip, "exec", "sh", "-c", "until test -e /tmp/state; do sleep 0.1; done"))
+	for range 30 {
+		run(t, on(t, chip, "cp", "j:/tmp/state", here))
+		if got := onHost(t, here, "stat -c '%s %a' state; tail -c 3 state"); got != "1003 600\nEND" && got != "5003 601\nEND" {
+			t.Fatalf("the copy has the size, mode and end %q", got)
+		}
+	}
+}
+
+func TestCopiesAtTheEdges(t *testing.T) {
+	t.Parallel()
+	chip, here := up(t, 3), t.TempDir()
+	onHost(t, here, "mkdir -p live/sub; cd live; seq 1500 | xargs touch; touch -d @10413792000 ../far")
+	submit(t, chip, "--name", "j", "--dir", here+"/live", "sleep", "1000")
+
+	run(t, on(t, chip, "cp", here+"/far", "j:/tmp"))
+	expect(t, "a time after 2262", run(t, on(t, chip, "exec", "date", "-r", "/tmp/far", "+%Y")), "2262\n")
+
+	run(t, on(t, chip, "cp", here+"/live", "j:sub/copy"))
+	expect(t, "a tree that went into itself", onHost(t, here, "ls live/sub/copy | wc -l; ls live/sub/copy/sub"), "1501\n")
+
+	run(t, on(t, chip, "exec", "sh", "-c", "truncate -s 1M /tmp/sparse; echo middle >>/tmp/sparse; truncate -s 3M /tmp/sparse"))
+	if got := run(t, on(t, chip, "cp", "j:/tmp/sparse", "/dev/stdout")); len(got) != 3<<20 || got[1<<20:][:7] != "middle\n" || strings.Trim(got, "\x00") != "middle\n" {
+		t.Errorf("a stream got %d bytes of a sparse file, with %q", len(got), strings.Trim(got, "\x00"))
+	}
+}
+
+func TestAnInterruptedCopyLeavesNoDraft(t *testing.T) {
+	t.Parallel()
+	chip, here := up(t, 3), t.TempDir()
+	onHost(t, here, "mkdir live out; echo old | tee live/big >out/big; truncate -s 60G big")
+	submit(t, chip, "--name", "j", "--dir", here+"/live", "sleep", "1000")
+	run(t, on(t, chip, "exec", "sh", "-c", "yes | head -c 100M >/tmp/big"))
+	for dir, args := range map[string][]string{"out": {"j:/tmp/big", here + "/out"}, "live": {here + "/big", "j:"}} {
+		cp := begin(t, on(t, chip, "cp", args...))
+		for deadline := time.Now().Add(time.Minute); len(must(filepath.Glob(here+"/"+dir+"/.rookery-cp-*"))(t)) == 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("no draft has come")
+			}
+		}
+		must(0, cp.cmd.Process.Signal(syscall.SIGINT))(t)
+		_ = cp.cmd.Wait() // on a crowded host it may have finished
+		want := "big\nold\n"
+		if cp.cmd.ProcessState.Success() {
+			want = "big\ny\ny\n"
+		}
+		expect(t, "what is left in "+dir, onHost(t, here+"/"+dir, "ls -A; head -c 4 big"), want)
+	}
+}
+
+func TestACopyThatTheDiskRefusesReplacesNothing(t *testing.T) {
+	t.Parallel()
+	disk := disktest.NewFailing(t)
+	chip := up(t, 3)
+	submit(t, chip, "--name", "j", "sh", "-c", "seq 100000 >new")
+	run(t, on(t, chip, "logs", "-f", "j"))
+	must(0, os.WriteFile(disk.Dir+"/kept", []byte("old\n"), 0o600))(t)
+	disk.Fail()
+	begin(t, on(t, chip, "cp", "j:new", disk.Dir+"/kept")).ends(125, "sync")
+	disk.Mend()
+	expect(t, "the folder", onHost(t, disk.Dir, "ls -A; head -c 100 kept"), "kept\nlost+found\nold\n")
+}
