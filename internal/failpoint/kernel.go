@@ -94,6 +94,8 @@ const (
 	ReadShortOfAdvance Name = "ReadShortOfAdvance"
 	// RefuseBehindAdvance refuses a write for want of room that the reader of an advance has made.
 	RefuseBehindAdvance Name = "RefuseBehindAdvance"
+	// LendWhileRelaying lends a stream's bytes although the borrower's read is being relayed.
+	LendWhileRelaying Name = "LendWhileRelaying"
 	// IgnoreCrossedRead takes a read that crossed a loan for a new one.
 	IgnoreCrossedRead Name = "IgnoreCrossedRead"
 	// SkipMappingHolder skips a holder in the recall of a mapping.

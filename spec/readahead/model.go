@@ -3,6 +3,7 @@
 // Kernel 0 is home to a stream of numbered bytes, and has a thread that writes one byte at a time, reads and polls. Two other kernels
 // each have two threads that read one byte or all. The home may lend whenever the stream holds one byte and no read
 // of that kernel is waiting. Messages keep their order on each link. A read may end with nothing, as when it is interrupted.
+// A read that comes just before a moving stream does is relayed: it returns by way of other kernels, and so does its answer.
 //
 // Safety: each byte is read once and in order, a read gets all that was written and that it has room for, and a poll is right.
 // A read takes effect when its data is chosen: one that crosses a loan, as soon as either has arrived.
@@ -25,6 +26,8 @@ const (
 	LendToWaiter
 	// EveryReadBorrows lets a kernel have two borrowing reads under way.
 	EveryReadBorrows
+	// LendWhileRelaying lends although the borrower's read, or its answer, is on its way round.
+	LendWhileRelaying
 )
 
 const (
@@ -59,6 +62,16 @@ type message struct {
 	spent bool
 }
 
+// A leg says how far a relayed read has got.
+type leg uint8
+
+const (
+	direct leg = iota
+	outward
+	served
+	homeward
+)
+
 type state struct {
 	// written and taken count bytes, as a stream with no loans would.
 	written, taken, begun, loans uint8
@@ -74,6 +87,9 @@ type state struct {
 	serving     [borrowers][threads]message
 	front, lent uint8
 	recalled    bool
+	// One read of the first borrower's may be relayed.
+	relayed message
+	leg     leg
 }
 
 // Check visits every state of a variant.
@@ -109,7 +125,16 @@ func (v Variant) next(x *search.Stepper[state]) {
 }
 
 func (v Variant) nextOf(x *search.Stepper[state], k uint8) {
-	if s := &x.From; s.lent == 0 && s.written == s.front+1 && s.loans < mostLoans && (s.serving[k] == [threads]message{} || v == LendToWaiter) {
+	relaying := k == 0 && x.From.leg != direct
+	if relaying && x.From.leg != served {
+		x.Try(search.Step{Format: "the relay for kernel %d goes on", A: k + 1}, (*state).relay)
+	}
+	if s := &x.From; k == 0 && s.up[k][0].kind == borrowingRead && s.lent == 0 && s.leg == direct {
+		x.Try(search.Step{Format: "the home relays a read of kernel %d", A: k + 1}, func(s *state) {
+			s.relayed, s.leg = search.Take(s.up[k][:], 0), outward
+		})
+	}
+	if s := &x.From; (!relaying || v == LendWhileRelaying) && s.lent == 0 && s.written == s.front+1 && s.loans < mostLoans && (s.serving[k] == [threads]message{} || v == LendToWaiter) {
 		x.Try(search.Step{Format: "the home lends to kernel %d", A: k + 1}, func(s *state) {
 			s.lent, s.loans = k+1, s.loans+1
 			search.Push(s.down[k][:], message{kind: loan, size: s.written})
@@ -133,6 +158,17 @@ func (v Variant) nextOf(x *search.Stepper[state], k uint8) {
 	if x.From.up[k][0].kind != none {
 		x.Try(search.Step{Format: "the home hears from kernel %d", A: k + 1}, func(s *state) { s.receive(k, search.Take(s.up[k][:], 0)) })
 	}
+}
+
+// relay brings the relayed read back, as a plain one, or its answer.
+func (s *state) relay() {
+	thread := s.relayed.thread
+	if s.leg == outward {
+		s.serving[0][thread], s.leg = message{kind: read, thread: thread, size: s.relayed.size}, served
+		return
+	}
+	search.Push(s.down[0][:], message{kind: answer, thread: thread})
+	s.relayed, s.leg = message{}, direct
 }
 
 // take is the effect of a read of this size that gets so many bytes from first on.
@@ -213,7 +249,11 @@ func (v Variant) serveRead(s *state, k, thread uint8) {
 	if v == ReadWhileLent || s.settled() {
 		s.readAtHome(s.serving[k][thread].size)
 		s.serving[k][thread] = message{}
-		search.Push(s.down[k][:], message{kind: answer, thread: thread})
+		if k == 0 && s.leg == served && s.relayed.thread == thread {
+			s.leg = homeward
+		} else {
+			search.Push(s.down[k][:], message{kind: answer, thread: thread})
+		}
 	}
 }
 

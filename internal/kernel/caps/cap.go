@@ -141,6 +141,7 @@ type state struct {
 	tables       map[node.Name]*Table // that have a name: homed or attached here
 	lenders      map[Cap]Stream       // homed here, with bytes on loan: see readahead.go
 	borrowers    map[Cap]borrower     // homed elsewhere
+	relaying     map[Cap]int          // counts the borrowingReads that have been passed on, and have no answer yet
 	inflows      map[Cap]*inflow      // likewise: see advance.go
 	guards       map[node.Name]*Guard // of calls that are made here
 	questions    questions            // see reply.go
@@ -155,7 +156,7 @@ var part = node.NewPart(func(*node.Node) *state {
 	return &state{
 		descriptions: register{older: map[uint64]*Description{}}, holdings: map[Cap]*holding{},
 		granted: map[Cap]bool{}, tables: map[node.Name]*Table{}, finished: &revocation{finished: true},
-		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{}, guards: map[node.Name]*Guard{},
+		lenders: map[Cap]Stream{}, borrowers: map[Cap]borrower{}, relaying: map[Cap]int{}, guards: map[node.Name]*Guard{},
 		lodged: map[Cap]*Description{}, guesses: map[Cap]node.ID{}, inflows: map[Cap]*inflow{},
 	}
 })
@@ -164,7 +165,7 @@ var part = node.NewPart(func(*node.Node) *state {
 // has ended.
 func Leftovers(n *node.Node) int {
 	s := part.Of(n)
-	return s.descriptions.count() + len(s.lodged) + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + len(s.inflows) + len(s.guards) + s.extraSlots + s.reserved
+	return s.descriptions.count() + len(s.lodged) + len(s.holdings) + len(s.granted) + len(s.tables) + len(s.lenders) + len(s.borrowers) + len(s.relaying) + len(s.inflows) + len(s.guards) + s.extraSlots + s.reserved
 }
 
 // openOnly are the flags of open that say nothing about the description.

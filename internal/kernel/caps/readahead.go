@@ -16,6 +16,9 @@ import (
 // read. Meanwhile whatever could tell the difference recalls the loan and waits: a read, a write, a poll, a close.
 // So the stream stands still, and the borrower's read may take effect at any moment of the loan.
 //
+// Invariant: nothing is lent through a capability while its kernel relays a borrowingRead for it (lodge.go). The borrower takes a
+// loan for the answer to such a read, so the loan must either cross that read, or come behind its answer.
+//
 // Only a root is lent to, so no revoke has a loan to recall. A read that asks for a hold is never served from one.
 
 func init() { codec.Register((*borrowingRead)(nil), streamLoan{}, recallLoan{}, returnLoan{}) }
@@ -155,6 +158,9 @@ func (r *ReadAhead) lendAll(n *node.Node) {
 	if err != nil || len(d.calls) > 0 || d.object.party.due() { // a read that is waiting here is answered as usual
 		return
 	}
+	if part.Of(n).relaying[r.reader] > 0 && !failpoint.On(failpoint.LendWhileRelaying) {
+		return
+	}
 	stream := d.File().(Stream)
 	if bytes := stream.Lendable(); len(bytes) > 0 && len(bytes) <= abi.PIPE_BUF {
 		r.lent, part.Of(n).lenders[r.reader] = len(bytes), stream
@@ -249,7 +255,15 @@ func (b *borrowingRead) Serve(t *node.Task) (any, error) {
 		endLoan(n, u.cap, u.op.(*Read).Size)
 		return nil, node.ErrPreempted
 	}
+	wasRelayed := u.relay != nil
 	answer, err := u.Serve(t)
+	if relaying := part.Of(n).relaying; u.relay != nil && !wasRelayed && err == node.ErrWait {
+		relaying[u.cap]++
+	} else if wasRelayed && err != node.ErrWait {
+		if relaying[u.cap]--; relaying[u.cap] == 0 {
+			delete(relaying, u.cap)
+		}
+	}
 	if d, missing := Find(n, u.cap); err == nil && missing == nil && u.relay == nil {
 		if stream, ok := d.File().(Stream); ok && stream.ReadAhead().Settled() {
 			stream.ReadAhead().noteReader(u.cap, t.From, u.op.(*Read).Size)
