@@ -370,7 +370,8 @@ func (tr *trap) serveFault(t *proc.Thread) error {
 
 // reachPage brings the page to the instruction, or the instruction to the page.
 func (tr *trap) reachPage(t *proc.Thread) error {
-	if tr.observation == nil { // a debugger's step must end at a trap
+	// A debugger's step must end at a trap. A restartable sequence must be able to abort until its last instruction has run.
+	if tr.observation == nil && (tr.outing.Begun() || !t.MayBeInSequence()) {
 		done, err := t.Mem.RunRemoteAtomic(&tr.outing, &t.Registers, tr.fault)
 		if done {
 			countInTrap(t, 1)

@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -180,8 +179,8 @@ func (e *Exec) commit(t *Thread) {
 	p.Space, p.execed, p.exitSignal = e.loaded.space, true, abi.SIGCHLD
 	p.Settled, p.Gatherings, p.Score, p.sharesFS = 0, 0, Score{}, 0
 	p.Gather(false)
-	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
-	t.timers, t.ownership.execed = nil, k.node.Now()
+	t.endPOSIXTimers()
+	t.ownership.execed = k.node.Now()
 	if t.Credentials = e.loaded.credentials; e.loaded.secure {
 		p.deathWish = 0
 	}

@@ -122,7 +122,7 @@ func wakeOne(t *Thread, ask *node.Ask, addr uint64) error {
 	var key vm.FutexKey
 	if !ask.Begun() {
 		var err error
-		if key, err = t.Mem.FutexKey(addr); err != nil {
+		if key, err = t.Mem.FutexKey(addr, false); err != nil {
 			return err
 		}
 	}

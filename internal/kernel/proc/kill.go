@@ -154,6 +154,9 @@ func (r *killThread) Serve(t *node.Task) (any, error) {
 	if r.PID != 0 && r.PID != thread.Process.PID {
 		return nil, abi.ESRCH
 	}
+	if r.By == nil && thread.isOfEndedTimer(r.Info) {
+		return nil, nil
+	}
 	if p := thread.Process; r.Info.Signal != 0 && thread.leavesToHome(r.Info.Signal) {
 		return nil, r.home.Do(t, p.Home, &killByID{kill: kill{p.PID, r.Info, r.By}})
 	}

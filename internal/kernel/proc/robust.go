@@ -68,11 +68,12 @@ func (w *robustWalk) release(t *Thread, addr uint64) error {
 		if err != nil {
 			return err
 		}
-		// A free lock is woken too: the thread may have died between releasing it and waking.
+		// A lock with no owner is woken too, whatever its flags: the thread may have died between releasing it and waking,
+		// or between being woken and taking it.
 		switch value := le.Uint32(word); {
 		case PID(value&abi.FUTEX_TID_MASK) == t.TID:
 			le.PutUint32(word, value&abi.FUTEX_WAITERS|abi.FUTEX_OWNER_DIED)
-		case value != 0:
+		case value&abi.FUTEX_TID_MASK != 0:
 			return nil
 		}
 		w.marked = true

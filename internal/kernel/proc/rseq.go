@@ -40,13 +40,21 @@ func (t *Thread) RegisterSequences(r Rseq) {
 // BeginTurn is for a thread that has been given the core.
 func (t *Thread) BeginTurn() {
 	k, r := t.Process.table, &t.Rseq
-	if r.Addr != 0 && r.Exposed && k.lastOnCore != t.TID {
-		page, held := t.Process.Space.Resolve(r.Addr, riscv.Read)
-		if !held || le.Uint64(page.Bytes[r.Addr%riscv.PageSize+rseqSection:]) != 0 {
-			r.preempted, t.Attention = true, true
-		}
+	if r.Exposed && k.lastOnCore != t.TID && t.MayBeInSequence() {
+		r.preempted, t.Attention = true, true
 	}
 	k.lastOnCore = t.TID
+}
+
+// MayBeInSequence is false only if the thread is sure to be in no critical section. Otherwise each of its instructions must
+// run on its core, or a commit could take effect while another thread has that.
+func (t *Thread) MayBeInSequence() bool {
+	r := &t.Rseq
+	if r.Addr == 0 {
+		return false
+	}
+	page, held := t.Process.Space.Resolve(r.Addr, riscv.Read)
+	return !held || le.Uint64(page.Bytes[r.Addr%riscv.PageSize+rseqSection:]) != 0
 }
 
 // ResumeSequence is the last thing before a thread that has had Attention runs here. It returns ErrWait or nil.

@@ -61,6 +61,7 @@ type Context struct {
 	stopsAfter  uint32     // how many SIGCONTs came before the stop signals in that queue
 	claimed     abi.SigSet // what others have left to it as the first thread, since it last passed signals on
 	timers      []Timer    // on its own CPU clock
+	firstTimer  int        // the lowest id of a timer that was made since it last called exec
 	charged     Cost       // its CPU time, beyond Ticks
 	discounts   discounts
 	// deadline is that of the call in progress, or of the one about to start again.

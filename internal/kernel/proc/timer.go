@@ -145,6 +145,34 @@ func (p *Process) relayTimerSignal(timer *Timer, info abi.SigInfo, sent int64) {
 	}
 }
 
+// endPOSIXTimers is for an exec, by the process's only thread and at its home. The new program gets no signal of the old one's
+// timers: neither one that is waiting, nor one that is on its way (isOfEndedTimer). Those of setitimer stay, with their signals.
+func (t *Thread) endPOSIXTimers() {
+	p := t.Process
+	p.setTimers(slices.DeleteFunc(p.timers, func(timer *Timer) bool { return timer.ID >= 0 && timer.Owner == 0 }))
+	t.timers, t.firstTimer = nil, p.lastTimer
+	t.signals.discardOfTimers()
+	if p.signals.discardOfTimers() {
+		p.publishPending()
+	}
+}
+
+// discardOfTimers reports whether there were any.
+func (q *signalQueue) discardOfTimers() bool {
+	before := len(q.infos)
+	q.infos = slices.DeleteFunc(q.infos, func(info abi.SigInfo) bool { return info.Code == abi.SI_TIMER })
+	q.set = 0
+	for _, info := range q.infos {
+		q.set |= info.Signal.Set()
+	}
+	return len(q.infos) < before
+}
+
+// isOfEndedTimer is for a signal that no guest has sent.
+func (t *Thread) isOfEndedTimer(info abi.SigInfo) bool {
+	return info.Code == abi.SI_TIMER && int(info.PID) < t.firstTimer
+}
+
 // noteTaken keeps the overruns of a timer's signal, for timer_getoverrun.
 func (p *Process) noteTaken(info abi.SigInfo) {
 	if info.Code == abi.SI_TIMER {

@@ -65,7 +65,7 @@ func futexWait(c *Call, bits uint32, absolute bool) error {
 	if err != nil {
 		return err
 	}
-	key, err := c.Mem.FutexKey(c.Args[0])
+	key, err := c.Mem.FutexKey(c.Args[0], futexIsPrivate(c))
 	if err == nil {
 		err = c.Mem.Expect(c.Args[0], uint32(c.Args[2]))
 	}

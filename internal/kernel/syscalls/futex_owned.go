@@ -98,7 +98,7 @@ func (s *futexLocking) attempt(c *Call, try bool) (taken bool, err error) {
 			return false, absent
 		}
 	}
-	key, err := c.Mem.FutexKey(c.Args[0])
+	key, err := c.Mem.FutexKey(c.Args[0], futexIsPrivate(c))
 	if err != nil {
 		return false, err
 	}
@@ -155,7 +155,7 @@ var unlockingFutex = stateOf[futexUnlocking]()
 func unlockFutex(c *Call) (err error) {
 	s := unlockingFutex(c)
 	if !s.bequest.Begun() {
-		if s.key, err = c.Mem.FutexKey(c.Args[0]); err != nil {
+		if s.key, err = c.Mem.FutexKey(c.Args[0], futexIsPrivate(c)); err != nil {
 			return err
 		}
 		if _, value, err := ownedWord(c); err != nil {

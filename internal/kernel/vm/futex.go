@@ -13,8 +13,8 @@ import (
 
 func init() { codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}) }
 
-// FutexKey names a word by its object, so that all who map it agree. Its sleepers are kept at the home
-// of its page.
+// FutexKey names a word by its object, so that all who map it agree. A private futex is another one, for each address space and
+// address. The sleepers of both are kept at the home of the word's page.
 //
 // Invariant: no wake is missed. A thread checks the word while its kernel holds the page, and asks to
 // sleep in the same step. To change the word, a waker needs the home to recall that copy, and the
@@ -23,13 +23,16 @@ func init() { codec.Register((*FutexWait)(nil), FutexWake{}, FutexBequeath{}) }
 type FutexKey struct {
 	object ObjectID
 	offset uint64
+	// These are zero for a shared futex.
+	space node.Name
+	addr  uint64
 }
 
 // Home is where requests about the futex are served.
 func (k FutexKey) Home() node.ID { return k.object.home }
 
 // FutexKey returns the key of the word at addr. It may return ErrWait.
-func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
+func (x *Accessor) FutexKey(addr uint64, private bool) (FutexKey, error) {
 	if addr%4 != 0 {
 		return FutexKey{}, abi.EINVAL
 	}
@@ -38,9 +41,16 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 		return FutexKey{}, err
 	}
 	if m.Shared && m.Source.Object != (ObjectID{}) {
-		return FutexKey{m.Source.Object, m.Offset + addr - m.Start}, nil
+		return x.futexIn(m.Source.Object, m.Offset+addr-m.Start, addr, private), nil
 	}
-	return FutexKey{a.pages.id, addr}, nil
+	return x.futexIn(a.pages.id, addr, addr, private), nil
+}
+
+func (x *Accessor) futexIn(object ObjectID, offset, addr uint64, private bool) FutexKey {
+	if private {
+		return FutexKey{object, offset, x.Space.name, addr}
+	}
+	return FutexKey{object: object, offset: offset}
 }
 
 // WakeKey is FutexKey for a wake, or for where a requeue leads. As in Linux a shared futex must be in a page that can be
@@ -49,13 +59,13 @@ func (x *Accessor) FutexKey(addr uint64) (FutexKey, error) {
 // It reads the word if that may have been changed on another kernel, from where a request to sleep is still on its
 // way. A waker that has just changed it here has the page already.
 func (x *Accessor) WakeKey(addr uint64, private bool) (FutexKey, error) {
-	key, err := x.FutexKey(addr)
+	key, err := x.FutexKey(addr, private)
 	if err == ErrUnmapped && private && addr < Top {
 		a, err := x.Space.reach(x.task, addr, true)
 		if err != nil {
 			return key, err
 		}
-		return FutexKey{a.pages.id, addr}, nil
+		return x.futexIn(a.pages.id, addr, addr, private), nil
 	}
 	if err != nil || private && !x.Space.Contested() {
 		return key, err

@@ -389,7 +389,7 @@ func (m *medley) sleep(p *player) {
 			return nil, ask.Do(t, 0, nil)
 		}
 		defer x.Unpin()
-		key, err := x.FutexKey(m.common)
+		key, err := x.FutexKey(m.common, true)
 		if *saw = m.word; err == nil {
 			err = x.Expect(m.common, *saw)
 		}

@@ -71,7 +71,7 @@ func TestWakeCannotOvertakeASleepWithinAPair(t *testing.T) {
 			r.finish(r.store(sleeper, addr, 9))
 			Of(r.Nodes[sleeper]).Idle()
 		}
-		key, waker := FutexKey{r.keyOf(addr).Object, addr}, 3-sleeper
+		key, waker := FutexKey{object: r.keyOf(addr).Object, offset: addr}, 3-sleeper
 		slow := nodetest.Link{From: sleeper, To: 0}
 		r.Held[slow] = true
 		wait := &FutexWait{Key: key, Bits: 1, Deadline: machine.Never, Sight: key.Sight(r.Nodes[sleeper])}

@@ -144,6 +144,9 @@ type Outing struct {
 	rd          uint8
 }
 
+// Begun reports whether RunRemoteAtomic has been called, and so must be until it has finished.
+func (o *Outing) Begun() bool { return o.tried }
+
 // RunRemoteAtomic has an instruction that has faulted done at the page's home, if that is the better way.
 // It reports whether the instruction is finished, and may return ErrWait first. If not, Fault comes next.
 func (x *Accessor) RunRemoteAtomic(o *Outing, r *riscv.Registers, fault riscv.Trap) (done bool, err error) {
