@@ -152,7 +152,7 @@ func (s *stage) play(words []string) nodetest.Outcome {
 		s.fill(words[0], uint64(last[0]-'0')<<20)
 		return nil
 	case last == "full":
-		vm.NewObjectOf(s.Nodes[nodetest.Kernel(words[0])], make([]byte, stageMemory/16*15))
+		vm.Packed{Pieces: []vm.Piece{{Bytes: make([]byte, stageMemory/16*15)}}}.Unpack(s.Nodes[nodetest.Kernel(words[0])])
 		return nil
 	}
 	o := s.orderFor(words)
@@ -205,7 +205,7 @@ func (s *stage) fill(who string, size uint64) {
 		space.Map(vm.Mapping{Start: addr, End: addr + size, Prot: riscv.Read | riscv.Write})
 		space.Fill(addr, make([]byte, size))
 	} else {
-		vm.NewObjectOf(s.Nodes[nodetest.Kernel(who)], make([]byte, size))
+		vm.Packed{Pieces: []vm.Piece{{Bytes: make([]byte, size)}}}.Unpack(s.Nodes[nodetest.Kernel(who)])
 	}
 }
 

@@ -218,6 +218,9 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	case len(in.line.Holders()) > 0:
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
 	default:
+		if in.volume != 0 {
+			in.charge(n, -in.weight())
+		}
 		if in.object != nil {
 			in.object.Destroy()
 		}
@@ -225,7 +228,6 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			caps.Unreserve(n, in.xattrs.bytes)
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
-		in.charge(n, -quotaWeight(in.Size))
 		in.cutTrail(n)
 		s.inodes.Delete(name)
 		s.cached -= count(in.live != nil && in.Number != 0)

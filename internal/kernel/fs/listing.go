@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strconv"
+	"unsafe"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -17,9 +19,10 @@ func init() { codec.Register((*listing)(nil), (*List)(nil), Unlist{}) }
 type listing struct {
 	handle
 	context Context
-	// ahead is what follows the position from, as it was a moment ago.
+	// ahead is what follows the position from, as it was a moment ago. Between calls it is kept only if it is paid for.
 	ahead page
 	from  uint64
+	bill  caps.Bill
 	// The last List began at the offset began, and is undone by undo.
 	began int64
 	undo  Unlist
@@ -55,7 +58,8 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 		return nil, err
 	}
 	after := uint64(d.Offset)
-	if after == 0 || after != l.from || len(l.ahead.Names) == 0 && l.ahead.More || op.waiting {
+	fetches := after == 0 || after != l.from || len(l.ahead.Names) == 0 && l.ahead.More || op.waiting
+	if fetches {
 		ahead, err := op.next(t, l, after)
 		if op.waiting = err == node.ErrWait; op.waiting {
 			return nil, err
@@ -67,6 +71,9 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 	}
 	defer d.Position.Unlock(t)
 	records := l.take(op.Size)
+	if fetches || len(l.ahead.Names) == 0 {
+		defer l.payForAhead(t.Node)
+	}
 	if d.Offset = int64(l.from); records == nil && len(l.ahead.Names) > 0 {
 		return nil, abi.EINVAL
 	} else if records != nil {
@@ -75,6 +82,19 @@ func (op *List) Apply(t *node.Task, d *caps.Description) (any, error) {
 		}
 	}
 	return records, nil
+}
+
+// payForAhead drops the names if there is no room for them. They are then fetched again, from the position.
+func (l *listing) payForAhead(n *node.Node) {
+	names, bytes := append([]Listed(nil), l.ahead.Names...), 0 // or those that have been taken would stay too
+	for i := range names {
+		names[i].Entry.Target = ""
+		bytes += int(unsafe.Sizeof(names[i])) + len(names[i].Name)
+	}
+	l.bill.Refund(n)
+	if l.ahead.Names = names; !l.bill.Cover(n, bytes) {
+		l.ahead = page{More: true}
+	}
 }
 
 // Unlist is the Operation that undoes a List whose records could not be stored, unless a later call has moved the offset.
@@ -122,10 +142,7 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	case dir.Volume.computed():
 		op.query.Job = l.context.Job
 		p.Names, err = providers[dir.Volume.Kind].List(t, &op.query, dir.Inode.Serial)
-		for i := range p.Names {
-			p.Names[i].Position = firstChild + uint64(i)
-		}
-		p.Names = p.Names[min(max(after, parentPosition)-parentPosition, uint64(len(p.Names))):]
+		p.Names = placeComputed(p.Names, after)
 	case !dir.isMadeUp():
 		p.addTree(s.tree(n, dir.Volume), dir, after, func(name string, e Entry) Entry {
 			if _, hidden := s.mounted(n, &l.context, dir, name); hidden {
@@ -142,6 +159,23 @@ func (op *List) next(t *node.Task, l *listing, after uint64) (p page, err error)
 	}
 	p.Names = slices.Insert(p.Names, 0, s.listDots(n, dir, p.Names, after)...)
 	return p, nil
+}
+
+// placeComputed gives the names of a computed directory their positions, and returns those that follow one. Names that come and go
+// are numbers, such as of processes and descriptors. Each has a position of its own, so a listing can go on whatever has changed.
+func placeComputed(names []Listed, after uint64) []Listed {
+	const firstNumbered = 1 << 24
+	others := uint64(0)
+	for i := range names {
+		if number, err := strconv.ParseUint(names[i].Name, 10, 31); err == nil {
+			names[i].Position = firstNumbered + number
+		} else {
+			names[i].Position, others = firstChild+others, others+1
+		}
+	}
+	names = slices.DeleteFunc(names, func(l Listed) bool { return l.Position <= after })
+	slices.SortFunc(names, func(a, b Listed) int { return cmp.Compare(a.Position, b.Position) })
+	return names
 }
 
 func (s *state) listMounts(n *node.Node, c *Context, dir Ref, after uint64) (names []Listed) {

@@ -16,8 +16,7 @@ const largestLuggage = 64 << 10
 type luggage struct {
 	file       regular
 	attributes *Attributes // of a memory file, whose inode moves too
-	data       []byte
-	bindings   vm.Bindings
+	pages      vm.Packed
 }
 
 // Pack implements caps.Portable. A file of an immutable tree can be read anywhere. So can one
@@ -54,10 +53,7 @@ func (f *regular) Pack(n *node.Node) caps.Luggage {
 	attributes.Number = attributes.stat(r).Ino
 	packed := &luggage{file: *f, attributes: &attributes}
 	if in.object != nil {
-		packed.data, packed.bindings = make([]byte, in.Size), in.object.Bindings()
-		if _, err := in.object.ReadAt(n.NewTask(), packed.data, 0); err != nil {
-			panic("an object that is whole had to wait")
-		}
+		packed.pages = in.object.Pack()
 	}
 	s.letGo(n, r)
 	return packed
@@ -68,7 +64,7 @@ func (f *regular) MayLeave(n *node.Node) bool {
 	s, r := part.Of(n), f.opened.Ref
 	in := s.inodes.Look(r.Inode)
 	return in != nil && !n.Watching && f.access == onlyReads && in.opens == 1 && !in.Extended && len(in.users) == 0 && in.line.Unused() &&
-		s.locks[r] == nil && in.writeHint == 0 && in.Size <= largestLuggage && (in.object == nil || in.object.Whole())
+		s.locks[r] == nil && in.writeHint == 0 && in.Size <= largestLuggage && (in.object == nil || in.object.Whole() && in.object.Touched() <= largestLuggage)
 }
 
 // Leave implements caps.Roamer.
@@ -86,8 +82,7 @@ func (l *luggage) Unpack(n *node.Node) caps.File {
 	if l.attributes != nil {
 		in := &inode{Attributes: *l.attributes, opens: 1}
 		if in.hasObject() {
-			in.object = vm.NewObjectOf(n, l.data)
-			in.object.SetBindings(l.bindings)
+			in.object = l.pages.Unpack(n)
 			in.Object = in.object.ID()
 		}
 		file.opened.Inode = n.NewName()

@@ -14,7 +14,8 @@ import (
 //
 // Invariant: a kernel's files grow only within its credit, and credit is given only within the quota.
 //
-// A file counts with its length, holes and all, so that no store through a mapping need be refused.
+// A file counts with its length, holes and all, so that no store through a mapping need be refused. If fallocate has reserved
+// pages beyond its end, it counts as if it were that long.
 
 func init() {
 	codec.Register(askCredit{}, (*lendCredit)(nil), creditGrant{}, recallCredit{}, creditInUse{}, closeAccount{})
@@ -33,6 +34,14 @@ type quotaAccount struct{ used, credit int64 }
 // quotaWeight is what a file of some length counts for.
 func quotaWeight(size int64) int64 {
 	return max(1, (size+abi.BlockSize-1)/abi.BlockSize) * abi.BlockSize
+}
+
+// weight is what the file counts for. Only applyWithinQuota changes that.
+func (in *inode) weight() int64 {
+	if in.object == nil {
+		return quotaWeight(in.Size)
+	}
+	return quotaWeight(max(in.Size, in.object.Reach()))
 }
 
 // awaitCredit returns nil if a named volume's files may take so many more bytes here, or ErrWait, or ENOSPC.
@@ -55,14 +64,14 @@ func (in *inode) charge(n *node.Node, bytes int64) {
 
 // applyWithinQuota is Edit.apply for a file of a named volume.
 func (in *inode) applyWithinQuota(t *node.Task, e Edit) (any, error) {
-	before := quotaWeight(in.Size)
+	before := in.weight()
 	if end := in.endOf(e); end <= MaxSize { // or else the edit refuses
 		if err := awaitCredit(t, in.volume, quotaWeight(end)-before); err != nil {
 			return nil, err
 		}
 	}
 	answer, err := e.apply(t, in)
-	in.charge(t.Node, quotaWeight(in.Size)-before)
+	in.charge(t.Node, in.weight()-before)
 	return answer, err
 }
 

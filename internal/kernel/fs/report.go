@@ -408,6 +408,7 @@ func closeEvent(writes bool) uint32 {
 }
 
 func (l *listing) Close(t *node.Task, c *caps.Call) error {
+	l.bill.Refund(t.Node)
 	return l.closeHeld(t, c, abi.IN_CLOSE_NOWRITE)
 }
 

@@ -35,6 +35,7 @@ type Process struct {
 	groupState groupState
 	sizeLimit  sizeLimit
 	quota      Quota
+	tenant     *tenant // if that bounds memory
 	// changed wakes whoever waits for the group state, for a signal or for a thread to end.
 	changed node.Queue
 

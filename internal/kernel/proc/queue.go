@@ -11,6 +11,9 @@ const Slice = 2 << 20
 
 // RunQueue orders the threads that want the core. One that has slept and has some of its slice left
 // goes first. The others take turns job by job, so a job with thousands cannot starve the rest.
+//
+// Invariant: the urgent pass the others over for little more than mostPassedOver. Their own slices would not bound that, since
+// a parent and its children, as in a shell's loop, bring each other new ones.
 type RunQueue struct {
 	urgent []*Thread
 	jobs   []*jobQueue
@@ -21,7 +24,11 @@ type RunQueue struct {
 	dozing   []*Thread
 	dozeEnds uint64
 	length   int
+	// passingEnds is the tick from which the urgent may pass the others over no longer, or 0 while they are not doing so.
+	passingEnds uint64
 }
+
+const mostPassedOver = 2 * Slice
 
 type jobQueue struct {
 	job     node.Name
@@ -135,6 +142,7 @@ func (q *RunQueue) Next() (t *Thread) {
 	if q.length == 0 {
 		return nil
 	}
+	q.limitPassing()
 	if q.length--; q.length < len(q.dozing) {
 		t = q.dozing[q.length] // the last to have been woken is the last to have run
 		q.dozing = slices.Delete(q.dozing, q.length, q.length+1)
@@ -151,6 +159,31 @@ func (q *RunQueue) Next() (t *Thread) {
 		q.jobs = append(q.jobs, j)
 	}
 	return t
+}
+
+// limitPassing sends the urgent to the back once they have had their time.
+func (q *RunQueue) limitPassing() {
+	if len(q.urgent) == 0 || len(q.urgent) == q.length {
+		q.passingEnds = 0
+		return
+	}
+	now := q.urgent[0].Task.Node.Ticks
+	if q.passingEnds == 0 {
+		q.passingEnds = now + mostPassedOver
+	}
+	if now < q.passingEnds {
+		return
+	}
+	urgent := q.urgent
+	q.urgent, q.passingEnds = nil, 0
+	for _, t := range urgent {
+		if t.Mem.Pinning() { // another kernel waits for its pages
+			q.urgent = append(q.urgent, t)
+		} else {
+			q.length--
+			q.Yield(t)
+		}
+	}
 }
 
 // Waiting visits the threads that have used up a slice, those with longest to wait first.

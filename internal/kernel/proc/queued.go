@@ -60,7 +60,7 @@ func (t *Thread) GiveWayIfQueued() {
 func (t *Thread) queued() bool {
 	a := t.Process.Account
 	t.givesWay = t.givesWay && a.awaitsCore
-	return (t.givesWay || a.awaitsMemory) && t.MayRunOn(t.Task.Node, t.Task.Node.ID) // whoever has pinned it waits for its move
+	return (t.givesWay || a.awaitsMemory || t.Process.awaitsVerdict()) && t.MayRunOn(t.Task.Node, t.Task.Node.ID) // whoever has pinned it waits for its move
 }
 
 // WantsCore reports whether a thread of a job runs here, or would.

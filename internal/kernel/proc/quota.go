@@ -13,10 +13,13 @@ import (
 // A job with a Quota has a ledger at its anchor. A job without one sends nothing, and is measured by nobody.
 //
 // Invariant: a thread is in the ledger before it is made, and is out of it before its process's end can be seen.
-// So the limit on threads is exact. That on memory is not: a job is over it for as long as a few messages take.
+// So the limit on threads is exact.
+//
+// Invariant: a job that has grown beyond a kernel's last report runs no further there until it has been found within its quota.
+// So it cannot pass that by more than a step on each kernel, or what one call takes, nor end before it has been judged.
 
 func init() {
-	codec.Register(admitThread{}, discharge{}, usageReport{}, (*inspection)(nil), askHoldings{}, Holdings{}, condemn{})
+	codec.Register(admitThread{}, discharge{}, (*usageReport)(nil), (*reporting)(nil), (*inspection)(nil), askHoldings{}, Holdings{}, condemn{})
 }
 
 // A Quota bounds a whole job, on all kernels together. Zero is no bound.
@@ -43,12 +46,15 @@ type ledger struct {
 	quota   Quota
 	threads int
 	// usage has each kernel's last report, and bound is their sum. Shared pages are in it many times.
-	usage      map[node.ID]usageReport
+	usage      map[node.ID]usage
 	kernels    node.Set
 	bound      uint64
 	inspecting bool
-	refused    bool
-	breaches   []string
+	// grown counts the reports of growth. The job has been found within its quota after the first cleared of them.
+	grown, cleared uint64
+	judged, urged  node.Queue
+	refused        bool
+	breaches       []string
 	// measured is the sum without the reports' margins. Beyond allowed, the job is parked: see queued.go.
 	measured, allowed uint64
 	parked            node.Set
@@ -69,7 +75,7 @@ func (p *Process) openLedger(quota Quota) *ledger {
 	if quota == (Quota{}) {
 		return nil
 	}
-	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]usageReport{}, allowed: quota.Memory}
+	l := &ledger{job: p.Job, quota: quota, threads: 1, usage: map[node.ID]usage{}, allowed: quota.Memory}
 	p.table.ledgers[p.Job] = l
 	return l
 }
@@ -79,6 +85,8 @@ type tenant struct {
 	job       node.Name
 	processes []*Process
 	reported  uint64
+	// unjudged counts its reports of growth that have no answer yet.
+	unjudged int
 }
 
 // setQuota must be called for each new record of a process.
@@ -92,7 +100,7 @@ func (p *Process) setQuota(quota Quota) {
 	if i < 0 {
 		i, k.tenants = len(k.tenants), append(k.tenants, &tenant{job: p.Job})
 	}
-	k.tenants[i].processes = append(k.tenants[i].processes, p)
+	p.tenant, k.tenants[i].processes = k.tenants[i], append(k.tenants[i].processes, p)
 }
 
 // ReportUsage tells anchors of what has changed. It returns by how much memory may grow before the next call, or 0 for any amount.
@@ -107,32 +115,86 @@ func (k *Table) ReportUsage() (step uint64) {
 		for _, p := range t.processes {
 			bytes, part = bytes+p.Space.Weight()+p.Space.SharedWeight(files), p.quota.Memory/usageParts
 		}
-		if bytes > t.reported || bytes+2*part < t.reported {
+		if grown := bytes > t.reported; grown || bytes+2*part < t.reported {
 			t.reported = bytes + part
-			k.node.Tell(t.job.Home, usageReport{t.job, t.reported, bytes})
+			k.node.Spawn(&reporting{tenant: t, report: usageReport{Job: t.job, Usage: usage{t.reported, bytes}, Grown: grown}})
+			if grown {
+				t.hold()
+			}
 		}
 	}
 	k.tenants = slices.DeleteFunc(k.tenants, func(t *tenant) bool { return len(t.processes) == 0 })
 	return usageStep
 }
 
-// usageReport says that a job holds no more than so many Bytes on the sender, and how many were Measured.
-type usageReport struct {
-	Job             node.Name
-	Bytes, Measured uint64
+func (t *tenant) hold() {
+	t.unjudged++
+	for _, p := range t.processes {
+		for _, thread := range p.threads {
+			thread.Attention = true
+		}
+	}
 }
 
-func (r usageReport) Deliver(n *node.Node, from node.ID) {
-	l := Of(n).ledgers[r.Job]
-	if l == nil {
-		return
+// awaitsVerdict reports whether the process's threads are held.
+func (p *Process) awaitsVerdict() bool { return p.tenant != nil && p.tenant.unjudged > 0 }
+
+// reporting makes a report, and then lets a tenant go on that was held for it.
+type reporting struct {
+	tenant *tenant
+	report usageReport
+	ask    node.Ask
+}
+
+func (r *reporting) Serve(t *node.Task) (any, error) {
+	if err := r.ask.Do(t, r.report.Job.Home, new(r.report)); err == node.ErrWait || !r.report.Grown {
+		return nil, err
 	}
-	last := l.usage[from]
-	l.bound, l.measured, l.usage[from] = l.bound+r.Bytes-last.Bytes, l.measured+r.Measured-last.Measured, r
+	if r.tenant.unjudged--; r.tenant.unjudged == 0 {
+		for _, p := range r.tenant.processes {
+			p.Account.released.WakeAll()
+		}
+	}
+	return nil, nil
+}
+
+// A usage says that a job holds no more than so many Bytes on a kernel, and how many were Measured.
+type usage struct{ Bytes, Measured uint64 }
+
+// A usageReport is served at the anchor. If the job has Grown, it is answered only when that is within its quota.
+type usageReport struct {
+	Job   node.Name
+	Usage usage
+	Grown bool
+
+	ledger *ledger
+	number uint64
+}
+
+func (r *usageReport) Serve(t *node.Task) (any, error) {
+	if r.ledger == nil {
+		if r.ledger = Of(t.Node).ledgers[r.Job]; r.ledger == nil {
+			return nil, nil
+		}
+		if r.ledger.note(t.Node, t.From, r.Usage); r.Grown {
+			r.ledger.grown++
+			r.number = r.ledger.grown
+			r.ledger.urged.WakeAll()
+		}
+	}
+	if l := r.ledger; l.inspecting && l.cleared < r.number {
+		return nil, l.judged.Wait(t)
+	}
+	return nil, nil
+}
+
+func (l *ledger) note(n *node.Node, kernel node.ID, now usage) {
+	last := l.usage[kernel]
+	l.bound, l.measured, l.usage[kernel] = l.bound+now.Bytes-last.Bytes, l.measured+now.Measured-last.Measured, now
 	if l.isOutgrown() {
-		l.parkOn(n, from)
+		l.parkOn(n, kernel)
 	}
-	l.kernels.Add(from)
+	l.kernels.Add(kernel)
 	if l.bound > l.quota.Memory && !l.inspecting {
 		l.inspecting = true
 		n.Spawn(&inspection{ledger: l})
@@ -144,6 +206,8 @@ type inspection struct {
 	ledger *ledger
 	round  node.Round
 	next   int64
+	// covers is how many reports of growth had come when the last count began. A later one need not wait for next.
+	covers uint64
 	// dropping says that the last count was too high. Before a kill, this one has the job's kernels drop their copies of its pages.
 	dropping bool
 }
@@ -152,10 +216,15 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	n, l := t.Node, r.ledger
 	if r.round.Len() == 0 && (l.bound <= l.quota.Memory || l.threads == 0) {
 		l.inspecting = false
+		l.judged.WakeAll()
 		return nil, nil
 	}
-	if n.Now() < r.next {
-		return nil, t.WakeAt(r.next)
+	if r.round.Len() == 0 {
+		if n.Now() < r.next && l.grown == r.covers {
+			_ = l.urged.Wait(t)
+			return nil, t.WakeAt(r.next)
+		}
+		r.covers = l.grown
 	}
 	if err := r.round.AskAll(t, l.kernels, askHoldings{l.job, r.dropping}); err != nil {
 		return nil, err
@@ -167,7 +236,12 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	}
 	r.round, r.next = node.Round{}, n.Now()+inspectionGap
 	victim, found := all.Victim()
-	over := found && all.Jobs[0].Bytes > l.quota.Memory
+	within := len(all.Jobs) == 0 || all.Jobs[0].Bytes <= l.quota.Memory
+	if within {
+		l.cleared = r.covers
+		l.judged.WakeAll()
+	}
+	over := found && !within
 	if r.dropping = over && !r.dropping; r.dropping {
 		r.next = n.Now()
 	} else if over {
@@ -179,7 +253,7 @@ func (r *inspection) Serve(t *node.Task) (any, error) {
 	} else if found && all.Jobs[0].Bytes > l.bound-l.bound/4 {
 		r.next = n.Now() + inspectionGap/10 // little is shared, so it is really close to its quota
 	}
-	return nil, t.WakeAt(r.next)
+	return r.Serve(t)
 }
 
 type askHoldings struct {

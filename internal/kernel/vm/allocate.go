@@ -30,7 +30,6 @@ func (a *Allocation) Step(t *node.Task, o *Object, start, end uint64) error {
 		return abi.ENOSPC
 	}
 	if o.tier != inMemory {
-		o.reserved = true
 		o.moveTo(resident)
 	}
 	for pages.First+a.done < pages.End {
@@ -58,12 +57,15 @@ func (a *Allocation) fill(t *node.Task, o *Object, piece span) error {
 		return err
 	}
 	for index := piece.First; index < piece.End; index++ {
-		if o.pages.get(index).frame != nil || o.extents.has(index) {
+		if o.extents.has(index) {
 			continue
 		}
-		o.own(index, o.beneath(index))
-		t.Node.Ticks++
-		a.added = appendPage(a.added, index)
+		if o.pages.get(index).frame == nil {
+			o.own(index, o.beneath(index))
+			t.Node.Ticks++
+			a.added = appendPage(a.added, index)
+		}
+		o.pages.at(index).set(pageReserved)
 	}
 	return nil
 }
@@ -109,6 +111,11 @@ func (o *Object) freeUnwritten(s span) {
 	for _, run := range runs {
 		o.drop(run)
 	}
+}
+
+// Reach is the file's size, or the end of what an Allocation has left beyond that.
+func (o *Object) Reach() int64 {
+	return max(o.size, int64(o.pages.framesEnd(RoundUp(uint64(o.size))>>pageShift)<<pageShift))
 }
 
 // FreeBeyondEnd frees what an Allocation has left beyond the file's end, of the whole pages in [start, end).

@@ -177,16 +177,18 @@ func (m *Memory) StoreFiles(bytes uint64) bool {
 
 // fault comes before a mapping uses a page of a file that may be stored, at its home.
 func (o *Object) fault(through *Mapping, index uint64) {
-	around, tier := alignedAround(index, fileReadAhead), mapped
-	if through.isProgram() { // the core wants all of it
-		around, tier = through.sourcePages(), resident
+	tier := mapped
+	if through.isProgram() {
+		tier = resident
 	}
 	o.moveTo(max(o.tier, tier))
 	if o.pages.get(index).frame != nil || !o.extents.has(index) {
 		return
 	}
-	o.thaw(around)
-	if tier == resident {
-		o.memory.cooling.programThawedAt = o.memory.node.Now()
+	if m := o.memory; tier == resident && m.hasRoomForProgram(through) { // the core wants all of it
+		o.thaw(through.sourcePages())
+		m.cooling.programThawedAt = m.node.Now()
+	} else {
+		o.thaw(alignedAround(index, fileReadAhead))
 	}
 }

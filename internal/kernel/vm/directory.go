@@ -92,7 +92,7 @@ func (o *Object) lined(index uint64) *page {
 	p := o.pages.at(index)
 	if p.line == nil {
 		p.line, p.mode = &pageLine{soundFrom: o.ownerEpochs}, owned
-		if o.lines++; o.lines%256 == 0 && o.space != nil {
+		if o.countLines(1); o.lines%256 == 0 && o.space != nil {
 			o.space.recount()
 		}
 	}
@@ -103,6 +103,6 @@ func (o *Object) lined(index uint64) *page {
 func (o *Object) tidy(p *page) {
 	if p.line.Unused() && p.line.state != lineOffered && !p.line.throng.central(o.memory.node) {
 		p.line, p.mode = nil, absent
-		o.lines--
+		o.countLines(-1)
 	}
 }

@@ -8,7 +8,7 @@
 //
 // # Where things are
 //
-//   - Records: object.go, table.go and frame.go for pages, and directory.go for their states at the home;
+//   - Records: object.go, table.go and frame.go for pages, and directory.go for their states at the home, which trim.go bounds;
 //     space.go, arena.go, mapping.go and source.go for
 //     address spaces; file.go for a file's pages at its home, allocate.go for fallocate, dirty.go for the times of stores to them, and seal.go for who could store.
 //   - Pages on the disk: store.go, extents.go and cooling.go.

@@ -188,15 +188,44 @@ func (o *Object) baseShowing(s span) (bytes uint64) {
 	return bytes
 }
 
-// NewObjectOf makes the pages of a file that has moved here, which cannot be refused.
-func NewObjectOf(n *node.Node, data []byte) *Object {
+// A Packed is the pages of a file on their way to another kernel. Its holes stay holes.
+type Packed struct {
+	size     int64
+	Pieces   []Piece
+	bindings Bindings
+}
+
+// A Piece is whole pages of a file.
+type Piece struct {
+	Offset uint64
+	Bytes  []byte
+}
+
+// Pack is for a file that is Whole, and has nothing beneath it. It includes the pages that are reserved beyond the end.
+func (o *Object) Pack() Packed {
+	packed := Packed{size: o.size, bindings: o.Bindings()}
+	for index, p := range o.pages.each(everything) {
+		if p.frame != nil {
+			packed.Pieces = append(packed.Pieces, Piece{index << pageShift, slices.Clone(p.frame.page()[:])})
+		}
+	}
+	return packed
+}
+
+// Unpack makes the pages at their new home, which cannot refuse them.
+func (p Packed) Unpack(n *node.Node) *Object {
 	o := NewObject(n, image.Hash{}, 0)
-	o.put(data, 0)
+	for _, piece := range p.Pieces {
+		o.put(piece.Bytes, piece.Offset)
+	}
+	o.size = p.size
+	o.SetBindings(p.bindings)
 	return o
 }
 
 // writable returns a file's page that this kernel owns, for the kernel itself to write.
 func (o *Object) writable(index uint64) *[PageSize]byte {
+	o.pages.at(index).clear(pageReserved)
 	return o.memory.modify(o.own(index, o.beneath(index)))
 }
 

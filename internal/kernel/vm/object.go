@@ -79,8 +79,6 @@ type Object struct {
 	// fragments is its part of stored.fragments.
 	fragments uint32
 	tier      tier
-	// reserved says that fallocate has given it frames.
-	reserved bool
 	// overdue is as in SetOverdue.
 	overdue node.Request
 }

@@ -27,6 +27,11 @@ func (m *Mapping) isProgram() bool {
 	return m.Prot&riscv.Execute != 0 && !m.written && !m.Shared && m.Source != nil && m.Source.Object != (ObjectID{})
 }
 
+// hasRoomForProgram reports whether all the pages of such a mapping may be brought at once, though no access needs them.
+func (m *Memory) hasRoomForProgram(code *Mapping) bool {
+	return m.Used()+code.End-code.Start < min(m.Allowance(), m.node.Self().Memory)/2
+}
+
 // fetchProgram comes before the fault of an instruction. It returns ErrWait while a sweep goes on.
 func (x *Accessor) fetchProgram(addr uint64) error {
 	a, memory := x.Space.arenaAt(addr), x.Space.memory
@@ -46,7 +51,7 @@ func (x *Accessor) fetchProgram(addr uint64) error {
 	if s.rest.First == s.rest.End && !memory.has(key, shared) {
 		s.faults++
 		enough := max(size>>pageShift/(fileReadAhead*sweepAfter), 1) << s.count
-		if s.faults >= enough && memory.Used()+size < min(memory.Allowance(), memory.node.Self().Memory)/2 {
+		if s.faults >= enough && memory.hasRoomForProgram(m) {
 			*s = sweep{rest: spanOf(m.Offset, m.Offset+size), count: min(s.count+1, 16)}
 		}
 	}

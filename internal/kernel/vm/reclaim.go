@@ -130,7 +130,7 @@ func (o *Object) dropLines(recall recallRange) {
 			o.noteAway(index, false)
 		}
 		p.line, p.mode = nil, absent
-		o.lines--
+		o.countLines(-1)
 	})
 }
 

@@ -134,7 +134,7 @@ func (b *batchOfPages) take(o *Object) (ended bool) {
 			b.Add(bytes)
 		}
 		o.setFrame(p, nil)
-		if p.clear(pageDirty); p.line == nil {
+		if p.clear(pageDirty | pageReserved); p.line == nil {
 			*p = page{}
 		}
 		b.freed++
@@ -156,7 +156,7 @@ func (o *Object) mayStore(index uint64, p *page) bool {
 		return false
 	case p.line != nil && (p.line.Busy() || p.line.state != lineShared):
 		return false
-	case o.reserved && *p.frame.page() == zeros:
+	case p.is(pageReserved) && *p.frame.page() == zeros:
 		return false
 	}
 	h := o.memory.holds.find(pageKey{o.id, index})

@@ -52,6 +52,8 @@ const (
 	// pageForked marks a private page whose frame a fork had shared on the kernel that it came from. It is a copy already, and
 	// its first store faults only to be counted.
 	pageForked
+	// pageReserved marks a page of a file, at its home, for which fallocate has promised a write that has not been seen yet.
+	pageReserved
 
 	// The rest are hints, which decide only how soon a page is asked for, and in which mode. No answer depends on them.
 
@@ -86,7 +88,7 @@ func (f *pageFlags) setTo(flag pageFlags, on bool) {
 }
 
 func (p *page) forgetHints() {
-	p.pageFlags, p.unelided = p.pageFlags&(pageKept|pageDirty|pageForked), 0
+	p.pageFlags, p.unelided = p.pageFlags&(pageKept|pageDirty|pageForked|pageReserved), 0
 }
 
 // copiesOnWrite reports whether Linux would have to copy the page at the next store.
@@ -286,6 +288,18 @@ func (t *table) each(s span) iter.Seq2[uint64, *page] {
 			}
 		}
 	}
+}
+
+// framesEnd is one more than the last page that has a frame, or 0 if there is none from first on.
+func (t *table) framesEnd(first uint64) uint64 {
+	for i := len(t.chunks) - 1; i >= 0 && t.chunks[i].number >= first/chunkPages; i-- {
+		for rest := t.chunks[i].given; rest != 0; rest &^= 1 << (bits.Len64(rest) - 1) {
+			if index := t.chunks[i].number*chunkPages + uint64(bits.Len64(rest)-1); index >= first && t.chunks[i].record(index).frame != nil {
+				return index + 1
+			}
+		}
+	}
+	return 0
 }
 
 // prune frees the blank chunks in s. One is spared when s is small, since it is likely to be used again.

@@ -47,6 +47,7 @@ type Memory struct {
 	expected  uint64
 	allowance allowance
 	stored    stored
+	fileLines fileLines
 	cooling   cooling
 	// room is the last machine.Input.Room.
 	room    uint64
