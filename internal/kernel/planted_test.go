@@ -105,6 +105,8 @@ var plantedBugs = []struct {
 		failpoints{failpoint.PollLentBytes}},
 	{"taking a read that crossed a loan for a new one", ".", "TestCommunication/turns", "quick_turns|nothing came of waiting",
 		failpoints{failpoint.IgnoreCrossedRead}},
+	{"lending bytes past a read that is being relayed", ".", "TestCrossings/moved", "long_reply_comes_once",
+		failpoints{failpoint.LendWhileRelaying}},
 	{"reading short of what has been written", ".", "TestCommunication/flow", "read_gets_what_was_written_since",
 		failpoints{failpoint.ReadShortOfAdvance}},
 	{"refusing a write for which a reader has made room", ".", "TestCommunication/flow", "write_finds_the_room",
@@ -135,7 +137,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			cmd := tests[bug.pkg].WithFailpoints(bug.failpoints...).Command(t.Context(), "-test.timeout=10m", "-test.run="+bug.test)
-			cmd.Dir = bug.pkg
+			if cmd.Dir = bug.pkg; bug.pkg == "." { // whether a bug is found must not depend on the host. The search ends with the first find
+				cmd.Args = append(cmd.Args, "-width=32")
+			}
 			out, err := cmd.CombinedOutput()
 			if err == nil || !regexp.MustCompile("(?s)--- FAIL.*("+bug.symptom+")").Match(out) {
 				t.Errorf("%s does not report %q:\n%s", bug.test, bug.symptom, out)

@@ -2,6 +2,7 @@ package kernel_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -158,16 +159,19 @@ func onACore(run func() error) error {
 	return run()
 }
 
+var leastWidth = flag.Int("width", 0, "try the seeds that a host with so many cores would, if this one has fewer")
+
 // eachSeed runs a scenario on many seeds, side by side, and names those that fail.
 func eachSeed(t *testing.T, perCore int, scenario func(seed uint64) error) {
 	if testing.Short() {
 		perCore = 1
 	}
-	first, count := seeds.Span(1, perCore*runtime.NumCPU())
+	width := max(runtime.NumCPU(), *leastWidth)
+	first, count := seeds.Span(1, perCore*width)
 	next, last := new(atomic.Uint64), first+uint64(count)-1
 	next.Store(first - 1)
 	var workers sync.WaitGroup
-	for range runtime.NumCPU() {
+	for range width {
 		workers.Go(func() {
 			for seed := next.Add(1); seed <= last && !t.Failed(); seed = next.Add(1) {
 				if err := onACore(func() error { return scenario(seed) }); err != nil {

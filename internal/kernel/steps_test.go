@@ -153,7 +153,7 @@ func (s scene) kills(calm take) (kills []kill) {
 			}
 		}
 	}
-	if *everyEvent || !testing.Short() && runtime.NumCPU() >= 8 {
+	if *everyEvent || !testing.Short() && max(runtime.NumCPU(), *leastWidth) >= 8 {
 		return kills
 	}
 	var few []kill
