@@ -154,7 +154,9 @@ func TestUpRefusesAnotherChip(t *testing.T) {
 	chip := upWith(t, rookery(t), "--chip", described(""))
 	begin(t, on(t, chip, "up", "--chip", described("durability = 'power'"))).ends(125, `has durability "crash"`)
 	begin(t, on(t, chip, "up", "--chip", described("latency = '5us'"))).ends(125, "is not the one")
+	begin(t, on(t, chip, "up", "--chip", described("user_counters = true"))).ends(125, "is not the one")
+	begin(t, on(t, chip, "up", "--chip", described("failures = 2"))).ends(125, "failures")
 	begin(t, on(t, chip, "up", "--least-moves", "100")).ends(125, "has least_moves = 0")
 	begin(t, on(t, chip, "check", "--durability", "power", "--duration", "0")).ends(125, "durability")
-	run(t, on(t, chip, "up", "--chip", described("latency = '1us'"), "--durability", "crash", "--least-moves", "0"))
+	run(t, on(t, chip, "up", "--chip", described("latency = '1us'\nfailures = 1"), "--durability", "crash", "--least-moves", "0"))
 }

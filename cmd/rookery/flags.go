@@ -96,13 +96,17 @@ func (f *chipFlags) description() (d config.Description, err error) {
 // agreeWith fails if a flag asks for another chip than the one that exists.
 func (f *chipFlags) agreeWith(c *chip.Chip) error {
 	d, err := f.description()
+	asked := d
+	asked.Durability, asked.LeastMoves, asked.Failures = c.Durability, c.LeastMoves, c.Failures // which a file may leave open
 	switch {
 	case err != nil:
 		return err
 	case f.cmd.Flags().Changed("kernels") && f.kernels != c.Kernels():
 		return fmt.Errorf("the chip in %s has %d kernels", c.State, c.Kernels())
-	case f.file != "" && (!slices.Equal(d.Cores, c.Cores) || d.Pace != c.Pace || d.MessageLatency() != c.MessageLatency() || d.ModelCosts() != c.ModelCosts()):
+	case f.file != "" && !asked.SameButForHosts(c.Description):
 		return fmt.Errorf("the chip in %s is not the one that %s describes", c.State, f.file)
+	case d.Failures != 0 && d.Failures != c.Layout().Promises():
+		return fmt.Errorf("the chip in %s has failures = %d", c.State, c.Layout().Promises())
 	case len(d.Hosts) > 0 && len(c.Hosts) == 0:
 		return fmt.Errorf("the chip in %s is on this machine alone, and %s names hosts", c.State, f.file)
 	case d.LostAfter != 0 && len(c.Hosts) > 0 && d.Patience() != c.Patience():
