@@ -242,8 +242,12 @@ func TestWhatOutlivesProcessesCannotFillTheDisk(t *testing.T) {
 	stream := func(t *testing.T, chip *rig.Chip) {
 		before := status(t, chip)
 		cmd := on(t, chip, "exec", "--via", "0", "cat")
-		cmd.Stdin, cmd.Stdout = bytes.NewReader(make([]byte, 40<<20)), io.Discard
-		must(0, cmd.Run())(t)
+		var said bytes.Buffer
+		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(make([]byte, 40<<20)), io.Discard, &said
+		if err := cmd.Run(); err != nil {
+			logs, _ := exec.Command("sh", "-c", `tail -n 20 "$0"/*.log "$0"/*/*.log`, chip.State).CombinedOutput()
+			t.Fatalf("%v: %s\n%s", err, &said, logs)
+		}
 		unharmed(t, chip, before)
 	}
 	for _, kind := range []string{"links", "attributes"} {
