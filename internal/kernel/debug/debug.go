@@ -26,6 +26,7 @@ const (
 	WriteRegisters // the same
 	ReadMemory     // up to Size bytes at Addr
 	WriteMemory    // even if it is code
+	ListCovers     // those that an earlier debugger has left
 	SetCovers      // before a new one is written
 	SetSignal      // of TID, before it is resumed
 	ReadProc       // the file of /proc/PID whose name is Data
@@ -66,6 +67,7 @@ type Answer struct {
 	Data    []byte
 	Path    string
 	Threads []int32
+	Covers  []riscv.Cover
 	// Kernel is where the thread is whose registers were read.
 	Kernel int
 }

@@ -215,6 +215,8 @@ func (d *Debug) Serve(t *node.Task) (any, error) {
 	case debug.Detach:
 		m.tracing = tracing{}
 		p.setGroupState(m)
+	case debug.ListCovers:
+		return debug.Answer{Covers: slices.Clone(*cmp.Or(m.Covers, new([]riscv.Cover)))}, nil
 	case debug.SetCovers:
 		p.setCovers(new(d.Covers))
 	case debug.ListThreads:

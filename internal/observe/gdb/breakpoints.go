@@ -33,12 +33,26 @@ func (s *stub) changeBreakpoint(addr uint64, insert bool) string {
 	case !insert && i >= 0:
 		cover := s.planted[i]
 		s.planted = slices.Delete(s.planted, i, i+1)
-		// A library that has been unloaded may have made way for something else.
-		if now, ok := s.halfwordAt(addr); ok && now == riscv.CompressedBreak {
-			return s.writeHalfword(addr, cover.Original)
-		}
+		return s.uncover(cover)
 	}
 	return "OK"
+}
+
+func (s *stub) uncover(cover riscv.Cover) string {
+	// A library that has been unloaded may have made way for something else.
+	if now, ok := s.halfwordAt(cover.Addr); ok && now == riscv.CompressedBreak {
+		return s.writeHalfword(cover.Addr, cover.Original)
+	}
+	return "OK"
+}
+
+// removeLapsed takes out the breakpoints that a lost gdb has left in the process. This one must not stop at them, take one
+// for the program's own instruction, or make the kernel forget them.
+func (s *stub) removeLapsed() {
+	s.told = s.ask(debug.Request{Op: debug.ListCovers}).Covers
+	for _, cover := range s.told {
+		s.uncover(cover)
+	}
 }
 
 func (s *stub) plant(addr uint64) string {

@@ -68,6 +68,7 @@ func Serve(conn io.ReadWriter, target Target) {
 				s.halted, s.first, requests = news, news.PID, packets
 				s.add(s.first, new(breakpoints))
 				s.choose(0, 0)
+				s.removeLapsed()
 				continue
 			}
 			s.hear(news)
