@@ -12,4 +12,4 @@
 
 **Cost.** A field in an edit that is under way.
 
-**Still open.** By the code, and not seen: an `mprotect` that fails with `EACCES` at a later mapping leaves the earlier ones of that arena as they were, where Linux has changed them.
+**Later (K93).** An `mprotect` that failed with `EACCES` at a later mapping also left the earlier ones as they were. It now stops at either obstacle (`edit.stopAtObstacle`), as `guest/tests/refusals.c` checks.

@@ -111,7 +111,40 @@ func compile(raw []bpf.RawInstruction) (*bpf.VM, error) {
 			return nil, abi.EINVAL
 		}
 	}
+	if !storesBeforeLoading(raw, program) {
+		return nil, abi.EINVAL
+	}
 	return bpf.NewVM(program)
+}
+
+// storesBeforeLoading reports whether each word of scratch memory that is loaded has been stored on every way there.
+func storesBeforeLoading(raw []bpf.RawInstruction, program []bpf.Instruction) bool {
+	unset := make([]uint16, len(program)+1) // on some way to each instruction
+	unset[0] = math.MaxUint16
+	lead := func(from int, skip uint32, words uint16) {
+		if to := from + 1 + int(skip); to < len(unset) {
+			unset[to] |= words
+		}
+	}
+	for i := range program {
+		words := unset[i]
+		switch in := program[i].(type) {
+		case bpf.StoreScratch:
+			lead(i, 0, words&^(1<<in.N))
+		case bpf.LoadScratch:
+			if lead(i, 0, words); words&(1<<in.N) != 0 {
+				return false
+			}
+		case bpf.Jump:
+			lead(i, in.Skip, words)
+		case bpf.JumpIf, bpf.JumpIfX:
+			lead(i, uint32(raw[i].Jt), words)
+			lead(i, uint32(raw[i].Jf), words)
+		default:
+			lead(i, 0, words)
+		}
+	}
+	return true
 }
 
 // Judge returns the gravest action that any filter asks for, with its data.

@@ -21,7 +21,7 @@ type edit struct {
 	travelling
 
 	judged, lasts bool       // whether it is to be answered with a lasting loan
-	holed         bool       // a Protect has been cut short at a hole
+	stopped       error      // why a Protect has been cut short
 	ofFiles       node.Round // asks the homes of the files that are mapped
 	after         Aftermath
 }
@@ -45,7 +45,7 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	if !e.judged {
 		e.judged, e.lasts = true, t.From != t.Node.ID && a.wouldLast(t.From, e)
 	}
-	e.stopAtHole(a)
+	e.stopAtObstacle(a)
 	err := e.check(a)
 	if err == nil {
 		err = e.recall(t, a)
@@ -60,10 +60,10 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 		if e.lasts {
 			answer = a.lendLasting(t, m.Start, m.End)
 		}
-		if answer == nil && e.Action == Protect && !e.holed && t.From != t.Node.ID {
+		if answer == nil && e.Action == Protect && e.stopped == nil && t.From != t.Node.ID {
 			answer = a.grantProtected(t, m.Start, m.End)
 		}
-		if e.holed || e.Terms.PastHoles && !a.covers(m.Start, m.End) {
+		if err = e.stopped; e.Terms.PastHoles && !a.covers(m.Start, m.End) {
 			err = abi.ENOMEM
 		}
 		a.recountAtTimes()
@@ -77,13 +77,28 @@ func (e *edit) Serve(t *node.Task) (any, error) {
 	return answer, err
 }
 
-// stopAtHole has a Protect change what lies before its first hole, as on Linux.
-func (e *edit) stopAtHole(a *arena) {
-	if m := e.Mapping; e.Action == Protect {
-		if hole := a.mappedUpTo(m.Start, m.End); m.Start < hole && hole < m.End {
-			m.End, e.holed = hole, true
+// stopAtObstacle has a Protect change what lies before its first hole, or the first mapping that refuses it, as on Linux.
+func (e *edit) stopAtObstacle(a *arena) {
+	m := e.Mapping
+	if e.Action != Protect {
+		return
+	}
+	if hole := a.mappedUpTo(m.Start, m.End); m.Start < hole && hole < m.End {
+		m.End, e.stopped = hole, abi.ENOMEM
+	}
+	if refuser := e.refuser(a); refuser != nil && refuser.Start > m.Start {
+		m.End, e.stopped = refuser.Start, abi.EACCES
+	}
+}
+
+// refuser returns the first mapping that a Protect may not change, or nil.
+func (e *edit) refuser(a *arena) *Mapping {
+	for _, m := range a.within(e.Mapping.Start, e.Mapping.End) {
+		if m.Source != nil && m.Source.denies(m.Shared, e.Mapping.Prot) {
+			return m
 		}
 	}
+	return nil
 }
 
 func (e *edit) check(a *arena) error {
@@ -106,12 +121,8 @@ func (e *edit) check(a *arena) error {
 			}
 		}
 	}
-	if e.Action == Protect {
-		for _, m := range a.within(start, end) {
-			if m.Source != nil && m.Source.denies(m.Shared, e.Mapping.Prot) {
-				return abi.EACCES
-			}
-		}
+	if e.Action == Protect && e.refuser(a) != nil {
+		return abi.EACCES
 	}
 	return nil
 }
