@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
@@ -31,6 +32,9 @@ type journal struct {
 	due uint64
 
 	syncWanted, syncSent uint64
+	// failure is that of the last Unsynced, when failedThrough was the last change that had been answered.
+	failure       abi.Errno
+	failedThrough uint64
 	// bytes is the size of all that are kept, and inFlight of those between heard and sent.
 	bytes, inFlight int
 	// stalled says that the next change waits for one of a folder that has no server, since stalledAt.
@@ -196,6 +200,9 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 	if j.sent > j.answered {
 		c = j.changes.Get(j.sent)
 		g.presumeAll(c)
+		for i, target := range c.targets() {
+			target.Elsewhere = c.previous[i].number != 0 && c.previous[i].folder != f.number
+		}
 	}
 	return j.withPresentIDs(c.message)
 }

@@ -127,6 +127,9 @@ func (r *fromServer) act(t *node.Task, g *gateway, f *folder) error {
 	case foldermsg.Synced:
 		f.journal.dropThrough(n, min(m.Through, f.journal.heard))
 		g.tidy(n, f)
+	case foldermsg.Unsynced:
+		f.journal.failure, f.journal.failedThrough = m.Errno, f.journal.heard
+		g.changed.WakeAll()
 	case foldermsg.Listing:
 		if r.merge == nil {
 			whole := f.assemble(m)

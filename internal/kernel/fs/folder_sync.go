@@ -94,7 +94,7 @@ func (a *gathering) step(t *node.Task, f *folder) error {
 type syncFolder struct {
 	Volume Volume
 	Depth  Depth
-	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there.
+	// File, if it is set, makes it fail if the host has refused bytes that the volume's job wrote there, or its disk has failed.
 	File node.Name
 	// Visiting is as in SyncVisited.
 	Visiting bool
@@ -146,6 +146,8 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	}
 	report, done := g.mounts[r.Volume.Mount], reached >= r.through && f.resending == 0
 	switch {
+	case r.File != (node.Name{}) && !done && j.synced < j.failedThrough:
+		return nil, j.failure
 	case r.Depth == Durable && report != nil && (done || !f.reachable()):
 		return FolderReport{Problems: slices.Clone(report.Problems)}, nil
 	case r.Depth != Durable && report == nil, r.Depth == Durable && !f.reachable(), r.Depth < Final && (done || j.isStuck(t)):

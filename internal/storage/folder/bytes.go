@@ -44,8 +44,11 @@ func (a *attempt) changeBytes() error {
 	}
 	defer func() { f.close() }()
 	known, harmful := false, true
+	if !a.isExpected(a.File, f.status) {
+		a.view = nil
+	}
 	if f.isRegular() {
-		a.view, a.shared = a.viewBefore(f), a.Op != foldermsg.Append && a.isExpected(a.File, f.status) && a.isShared(f)
+		a.shared = a.isExpected(a.File, f.status) && a.isShared(f)
 		known, harmful, err = a.assess(f)
 		if err != nil {
 			return err
@@ -53,7 +56,7 @@ func (a *attempt) changeBytes() error {
 	}
 	if harmful && p.path == "" && f.links > 0 {
 		return errors.New("the host has moved it and changed it too")
-	} else if harmful && p.path != "" && a.shared {
+	} else if harmful && p.path != "" && a.shared && a.Op != foldermsg.Append {
 		if err := a.copyHostVersion(p, f); err != nil {
 			return err
 		}
@@ -114,11 +117,14 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 		return a.isUnwritten(a.File, f.status), false, nil
 	}
 	unseen, err := a.hasUnseenBytes(a.File, f)
-	if err == nil && a.Op == foldermsg.Write && a.view != nil && (unseen || a.shared) {
+	inDoubt := a.shared || a.copies[f.id].mayDiffer()
+	if err == nil && a.Op == foldermsg.Write && a.view != nil && (unseen || inDoubt) {
 		harmful, err = a.mergeWrite(f)
 		if a.merged || err != nil {
 			return !unseen, harmful, err
 		}
+	} else if err == nil && a.view != nil && !unseen && inDoubt {
+		unseen, err = a.destroysStores(f)
 	}
 	if err != nil || !unseen {
 		return true, false, err
@@ -133,6 +139,26 @@ func (a *attempt) assess(f file) (known, harmful bool, _ error) {
 	}
 	there, err := readAt(f, a.Offset, len(a.Data))
 	return false, !bytes.HasPrefix(a.Data, there), err
+}
+
+// destroysStores reports whether a Truncate or a Punch would take away bytes that differ from the view's, though no time shows that.
+func (a *attempt) destroysStores(f file) (bool, error) {
+	start, end := a.Size, f.size()
+	if a.Op == foldermsg.Punch {
+		start, end = a.Offset, min(a.Offset+a.Size, end)
+	}
+	if start >= end {
+		return false, nil
+	}
+	r, err := f.reopen(unix.O_RDONLY)
+	if err == unix.EACCES { // so it is judged by its version alone
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	same, err := a.view.matches(a.config.Contents, r, start, end)
+	return !same, err
 }
 
 // mergeWrite chooses the parts of a Write, unless the chip's view of the file cannot be read.
@@ -159,18 +185,18 @@ func (a *attempt) isHalfMade(f file) bool {
 	if e == nil || !e.Known || e.Found.ID != a.chipID(f.status) || f.version.Ctime > e.Time+longestCall {
 		return false
 	}
-	before, after := e.Found.Version.Size, a.sizeAfter(e.Found.Version.Size)
+	before, after := e.Found.Version.Size, sizeAfter(a.Change, e.Found.Version.Size)
 	return min(before, after) <= f.size() && f.size() <= max(before, after)
 }
 
-func (a *attempt) sizeAfter(before int64) int64 {
-	switch a.Op {
+func sizeAfter(c foldermsg.Change, before int64) int64 {
+	switch c.Op {
 	case foldermsg.Write:
-		return max(before, a.Offset+int64(len(a.Data)))
+		return max(before, c.Offset+int64(len(c.Data)))
 	case foldermsg.Append:
-		return before + int64(len(a.Data))
+		return before + int64(len(c.Data))
 	case foldermsg.Truncate:
-		return a.Size
+		return c.Size
 	}
 	return before
 }
@@ -213,20 +239,23 @@ func (a *attempt) write(p place, f file, known bool) error {
 	if a.earlier != nil && a.earlier.Found.ID == a.intent.Found.ID {
 		a.intent.Found = a.earlier.Found
 	}
+	wasTold := p.path != "" && a.isTold(a.nameOf(p), f.status)
+	if err := a.dirty.addWritten(f); err != nil {
+		return err
+	}
 	c := a.Change
 	if c.Op == foldermsg.Append && a.inDoubt() {
 		from := a.Offset
 		if a.earlier != nil {
 			from = a.intent.Found.Version.Size
 		}
-		done, err := appendedAlready(f, from, c.Data)
+		done, err := a.resumeAppend(f, from)
 		if err != nil {
 			return err
 		}
 		c.Data = c.Data[done:]
 		a.intent.Found.Version.Size = min(from, f.size())
 	}
-	wasTold := p.path != "" && a.isTold(a.nameOf(p), f.status)
 	if err := a.record(); err != nil {
 		return err
 	}
@@ -236,7 +265,6 @@ func (a *attempt) write(p place, f file, known bool) error {
 		}
 		a.result.Note, wasTold = fmt.Sprintf("%s has lost its set-id bits, since the job wrote to it", a.hostPath(a.File.Path)), false
 	}
-	a.dirty.add(f)
 	if !a.merged {
 		a.parts = []span{{0, len(c.Data)}}
 	}
@@ -250,7 +278,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 	if err != nil {
 		return err
 	}
-	size := a.sizeAfter(a.intent.Found.Version.Size)
+	size := sizeAfter(a.Change, a.intent.Found.Version.Size)
 	if known && now.size() == size && !a.isDatedElsewhere(now) {
 		_ = a.setTimes(f, foldermsg.SetsMtime) // a file of another user's keeps the time of the write itself
 		now, err = a.systems.stat(f.fd, "")
@@ -259,14 +287,11 @@ func (a *attempt) write(p place, f file, known bool) error {
 		}
 	}
 	known = known && now.size() == size
-	delete(a.copies, f.id)
-	if known {
-		a.copies[f.id] = fileCopy{version: now.version, doubtful: a.shared, shared: a.shared}
-	}
+	a.noteWritten(now, known)
 	if a.shared && p.path != "" {
 		a.watcher.noteWriter(a.nameOf(p))
 	}
-	a.keepView(f, a.view)
+	a.keepView(f)
 	a.leave(a.nameOf(p), now, known, wasTold && now.mode == f.mode)
 	a.noteUse(a.nameOf(p))
 	a.handles.keep(a.File.Handle, f)
@@ -352,20 +377,35 @@ func readAt(f file, offset int64, size int) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(r, offset, int64(size)))
 }
 
-// appendedAlready returns how much of some data an earlier server has appended, to a file that was at least so long before.
-// The host's own appends may come before the data, and after it.
-func appendedAlready(f file, from int64, data []byte) (int, error) {
+// resumeAppend returns how much of an Append an earlier server has made, to a file that was at least so long before.
+func (a *attempt) resumeAppend(f file, from int64) (int, error) {
+	at, done, err := findAppended(f, from, a.Data)
+	if done == 0 || err != nil {
+		return 0, err
+	}
+	isWhole := done == len(a.Data) || a.Data[done-1] == '\n' // as a program would have written it
+	if a.earlier != nil && isWhole && f.version.Mtime != a.clock.toHost(a.Mtime) {
+		a.note("%s was appended to just as the folder's server was lost, and has those bytes once: "+foldermsg.Undecided, a.hostPath(a.File.Path))
+	}
+	if a.blind { // they may be only in Linux's cache, which does not write again what the disk has refused
+		err = writeBytes(f, foldermsg.Change{Op: foldermsg.Write, Offset: at, Data: a.Data[:done]})
+	}
+	return done, err
+}
+
+// findAppended looks for some data, or for its start at the end of the file. The host's own appends may come before it, and after it.
+func findAppended(f file, from int64, data []byte) (at int64, size int, _ error) {
 	const step = 4 * foldermsg.MostData
 	for offset := from; offset < f.size(); offset += step {
 		there, err := readAt(f, offset, step+len(data))
-		switch {
+		switch i := bytes.Index(there, data); {
 		case err != nil:
-			return 0, err
-		case bytes.Contains(there, data):
-			return len(data), nil
+			return 0, 0, err
+		case i >= 0:
+			return offset + int64(i), len(data), nil
 		case offset == from && bytes.HasPrefix(data, there): // SIGKILL can cut a long write short
-			return len(there), nil
+			return offset, len(there), nil
 		}
 	}
-	return 0, nil
+	return 0, 0, nil
 }

@@ -40,7 +40,7 @@ func (a *attempt) inDoubt() bool { return a.earlier != nil || a.blind }
 func (s *server) change(ctx context.Context, c foldermsg.Change) error {
 	result, done := s.ledger.results[c.Number]
 	if done && result.Errno == 0 {
-		s.dirty.addSystem(s.top) // its server may not have synced it
+		s.syncAgain(c)
 		s.recall(c)
 	} else {
 		if err := s.ledger.lock(ctx); err != nil {
@@ -79,6 +79,7 @@ func (a *attempt) carryOut() error {
 		a.result.Problem, a.result.Resend = a.earlier.Problem, a.earlier.Resend
 		a.recallUsers()
 	}
+	a.alignViews()
 	if err := a.copyDoubted(); err != nil {
 		return err
 	}

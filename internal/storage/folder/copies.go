@@ -39,7 +39,9 @@ type Contents interface {
 // copiers is how many files are read at once.
 const copiers = 8
 
-// A fileCopy records the bytes that a file had when it was fetched.
+// A fileCopy records the bytes that a file had when it was fetched, or that the chip has written there.
+//
+// Invariant: a doubt ends only when the file's bytes have been compared with the chip's, or fetched again. No change of the chip's ends it.
 type fileCopy struct {
 	version foldermsg.Version // as statx gave it before the reading
 	content image.Hash        // zero if the file has changed since, or has the chip's own bytes
@@ -48,8 +50,23 @@ type fileCopy struct {
 	doubtful bool
 	// shared says that the chip has written it while a program on the host had it open for writing.
 	shared bool
-	// silentChanges counts the times that it has.
+	// silentChanges counts the times that it has changed and kept its version, and outdated says that it has not been fetched since.
 	silentChanges int64
+	outdated      bool
+}
+
+// mayDiffer reports whether the chip may have other bytes than the host's, whatever the versions say.
+func (c fileCopy) mayDiffer() bool { return c.doubtful || c.outdated }
+
+// noteWritten follows a change of a file's bytes. known says that the chip is taken to have them all.
+func (a *attempt) noteWritten(now status, known bool) {
+	on := a.systems.of(now)
+	undated := on.local && !on.keepsTimes // so a later mapping can change it with no sign
+	doubtful := a.shared || undated || a.copies[now.id].mayDiffer()
+	delete(a.copies, now.id)
+	if known {
+		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
+	}
 }
 
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
@@ -67,7 +84,7 @@ func (s *server) stateOf(st status) foldermsg.State {
 // keepCopy follows a change of the chip's that has moved a file's times, and none of its bytes.
 func (s *server) keepCopy(before, now status) {
 	if c, fetched := s.copies[now.id]; fetched && c.version == before.version && now.size() == before.size() {
-		c.version = now.version
+		c.version, c.doubtful = now.version, c.mayDiffer()
 		s.copies[now.id] = c
 	}
 }
@@ -105,24 +122,26 @@ func (s *server) reread(p place) error {
 	}
 	defer f.close()
 	r, err := f.reopen(unix.O_RDONLY)
-	if err != nil {
+	if err == unix.EACCES { // the doubt stays until it can be read
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer r.Close()
 	c.doubtful, _ = judge(r, f.status, s.systems.of(f.status))
 	var same bool
-	if v := s.views[f.id]; c.content != (image.Hash{}) {
+	if v := s.views[s.chipID(f.status)]; c.content != (image.Hash{}) {
 		var content image.Hash
 		content, _, err = store.Sum(r)
 		same = content == c.content
-	} else if v != nil && v.size == f.size() { // the chip has written it, beside a program of the host's
-		same, err = v.matches(s.config.Contents, r)
+	} else if v != nil && v.size == f.size() { // the chip has written it
+		same, err = v.matches(s.config.Contents, r, 0, v.size)
 	}
 	if err != nil {
 		return err
 	}
 	if !same {
-		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1}
+		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1, outdated: true}
 	}
 	s.copies[p.found.id] = c
 	return nil

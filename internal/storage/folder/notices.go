@@ -134,7 +134,7 @@ func (s *server) eventLooks() []look {
 		case last >= silent && looks[last].dir == d && looks[last].names != nil:
 			looks[last].names = append(looks[last].names, e.name)
 		default:
-			looks = append(looks, look{d, scope{names: []string{e.name}}})
+			looks = append(looks, look{d, scope{names: []string{e.name}, rereadUpTo: rereadMaxSize}}) // it may be the end of a mapping
 		}
 	}
 	if overflowed { // the others are listed again before any job uses them

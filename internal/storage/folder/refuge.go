@@ -29,7 +29,7 @@ func (a *attempt) rescue(failure error) error {
 	a.result.File = foldermsg.State{ID: a.expected(a.File).ID}
 	a.result.To = foldermsg.State{ID: a.expected(a.To).ID}
 	d, diverted := a.ledger.diverted[a.File.Handle]
-	ofBytes := a.Op == foldermsg.Write || a.Op == foldermsg.Append || a.Op == foldermsg.Truncate || a.Op == foldermsg.Punch
+	ofBytes := a.Op.IsOfBytes()
 	if ofBytes {
 		a.result.Refusal = errnoOf(failure)
 		if diverted {
@@ -118,7 +118,9 @@ func (a *attempt) changeInRefuge(path string) error {
 		return err
 	}
 	defer f.close()
-	a.dirty.add(f)
+	if err := a.dirty.addWritten(f); err != nil {
+		return cause(err)
+	}
 	if a.Op == foldermsg.SetAttributes {
 		_ = a.setAttributes(f, a.Sets) // the bytes are what matters
 		return nil
@@ -148,5 +150,5 @@ func (a *attempt) copyToRefuge() error {
 	}
 	a.problem("there is a copy in %s", printable(kept.Name()))
 	_, err = hostfile.CopySparse(kept, r)
-	return cmp.Or(err, kept.Close())
+	return cmp.Or(err, kept.Sync(), kept.Close())
 }

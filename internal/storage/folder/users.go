@@ -17,11 +17,6 @@ import (
 
 // usersOf tells who else has a regular file open. Unless it is thorough, it neither waits nor searches, and more often cannot tell.
 func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) foldermsg.Users {
-	if s.dirty.files[f.inode()] != nil {
-		if s.dirty.remove(f.status); f.links > 0 {
-			defer s.dirty.add(f)
-		}
-	}
 	var own []*os.File
 	if l := s.locks[handle]; l != nil {
 		own = slices.DeleteFunc([]*os.File{l.flocked, l.ranged}, func(open *os.File) bool { return open == nil })
@@ -30,6 +25,11 @@ func (s *server) usersOf(handle foldermsg.Handle, f file, thorough bool) folderm
 		if st, err := statAt(int(open.Fd()), ""); err == nil && st.inode() == f.inode() {
 			own = append(own, open)
 		}
+	}
+	if open := s.dirty.files[f.inode()]; open != nil && len(own) == 0 {
+		own = append(own, open)
+	} else if open != nil {
+		s.dirty.syncFiles(f.inode())
 	}
 	on, syncing := s.systems.of(f.status), s.syncStarted > s.synced
 	err := trySoleLease(f, own)

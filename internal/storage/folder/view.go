@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -15,51 +16,98 @@ import (
 // A job and a program on the host may write different parts of one file, as databases do. A job that stores through a mapping
 // also sends whole pages, with old bytes of the host's in them. Versions cannot tell any of that from a conflict. So the server
 // follows what the chip takes such a file to hold, and compares three ways.
+//
+// Invariant: a view has just the bytes that the chip has, or there is none. The chip can come by other bytes only between two of its
+// changes, and the second then tells of that in its Target. So every change, of whatever kind, goes through alignView first.
 
 // A view is the bytes that the chip has of a file: those that it fetched, and its own changes since.
 type view struct {
+	handle  foldermsg.Handle
 	base    image.Hash
 	size    int64
 	changes []foldermsg.Change
 	cost    int
+	// last is the number of the file's last change. needed says that the host may change the file with no sign.
+	last   uint64
+	needed bool
 	// conflicted says that the user has been told of a conflict in this file.
 	conflicted bool
 }
 
-// These bound one view, and how many there are. A file with none is judged by its version alone.
-const mostViewBytes, mostViews = 16 << 20, 16
+// These bound all views together. A file with none is judged by its version alone.
+const mostViewBytes, mostViews = 64 << 20, 256
 
-// viewBefore returns the view that a change was made to, or nil.
-func (a *attempt) viewBefore(f file) *view {
-	t, v := a.File, a.views[f.id]
-	switch {
-	case !a.isExpected(t, f.status):
-		v = nil
-	case !t.Follows && t.Content != (image.Hash{}):
-		v = &view{base: t.Content, size: t.Seen.Version.Size, conflicted: v != nil && v.conflicted}
-	case a.expected(t).Version != (foldermsg.Version{}) && a.expected(t).Version.Size == 0 && a.Op != foldermsg.Append:
-		v = new(view)
-	case a.expected(t) != a.ledger.left[t.Handle]: // the chip has taken a version of the host's, and not its bytes
-		v = nil
+// alignViews comes before each change. One of bytes takes its view, and only keepView gives that back.
+func (a *attempt) alignViews() {
+	if v := a.alignView(a.File); v != nil && a.Op.IsOfBytes() {
+		a.view = v
+	} else {
+		a.storeView(a.expected(a.File).ID, v)
 	}
-	delete(a.views, f.id)
+	a.storeView(a.expected(a.To).ID, a.alignView(a.To))
+}
+
+// alignView takes away the view of a Target's file, and returns the one that is true now, or nil.
+func (a *attempt) alignView(t foldermsg.Target) *view {
+	expected := a.expected(t)
+	v := a.views[expected.ID]
+	delete(a.views, expected.ID)
+	switch {
+	case !t.Follows && t.Content != (image.Hash{}):
+		return &view{handle: t.Handle, base: t.Content, size: t.Seen.Version.Size, conflicted: v != nil && v.conflicted}
+	case expected.Version != (foldermsg.Version{}) && expected.Version.Size == 0:
+		return &view{handle: t.Handle}
+	case v == nil, v.handle != t.Handle, t.Elsewhere:
+		return nil
+	case expected != a.ledger.left[t.Handle]: // the chip has taken a version of the host's, and not its bytes
+		return nil
+	}
 	return v
 }
 
 // keepView adds the change to its view.
-func (a *attempt) keepView(f file, v *view) {
-	const overhead = 512
-	if v == nil || a.emptiesFile() {
+func (a *attempt) keepView(f file) {
+	v := a.view
+	if a.emptiesFile() {
+		v = &view{handle: a.File.Handle}
+	} else if v != nil {
+		v.add(a.Change)
+	} else {
 		return
 	}
-	v.changes, v.cost, v.size = append(v.changes, a.Change), v.cost+overhead+len(a.Data), a.sizeAfter(v.size)
-	for id := range a.views {
-		if len(a.views) >= mostViews {
-			delete(a.views, id)
+	v.needed = a.shared || a.copies[f.id].doubtful
+	a.storeView(a.chipID(f.status), v)
+}
+
+func (v *view) add(c foldermsg.Change) {
+	const overhead, lookBack = 512, 64
+	// A file that is shared mostly has the same few pages written again and again.
+	for i := len(v.changes) - 1; i >= max(0, len(v.changes)-lookBack) && c.Op == foldermsg.Write; i-- {
+		if old := v.changes[i]; len(old.Data) > 0 && c.Offset <= old.Offset && old.Offset+int64(len(old.Data)) <= c.Offset+int64(len(c.Data)) {
+			v.changes, v.cost = slices.Delete(v.changes, i, i+1), v.cost-overhead-len(old.Data)
 		}
 	}
-	if v.cost <= mostViewBytes {
-		a.views[f.id] = v
+	v.changes, v.cost, v.size = append(v.changes, c), v.cost+overhead+len(c.Data), sizeAfter(c, v.size)
+}
+
+// storeView makes room by dropping the oldest views, first of those that are not needed.
+func (a *attempt) storeView(id foldermsg.FileID, v *view) {
+	if v == nil || v.cost > mostViewBytes {
+		return
+	}
+	v.last, a.views[id] = a.Number, v
+	for {
+		var least *view
+		cost := 0
+		for other, w := range a.views {
+			if cost += w.cost; least == nil || least.needed && !w.needed || least.needed == w.needed && w.last < least.last {
+				id, least = other, w
+			}
+		}
+		if len(a.views) <= mostViews && cost <= mostViewBytes {
+			return
+		}
+		delete(a.views, id)
 	}
 }
 
@@ -91,12 +139,12 @@ func (v *view) read(from Contents, buf []byte, offset int64) error {
 	return nil
 }
 
-// matches reports whether an open file has just the view's bytes. A view that cannot be read matches nothing.
-func (v *view) matches(from Contents, r *os.File) (bool, error) {
+// matches reports whether a part of an open file has just the view's bytes. A view that cannot be read matches nothing.
+func (v *view) matches(from Contents, r *os.File, start, end int64) (bool, error) {
 	const piece = 1 << 20
-	ours, theirs := make([]byte, min(v.size, piece)), make([]byte, min(v.size, piece))
-	for offset := int64(0); offset < v.size; offset += piece {
-		size := min(v.size-offset, piece)
+	ours, theirs := make([]byte, min(end-start, piece)), make([]byte, min(end-start, piece))
+	for offset := start; offset < end; offset += piece {
+		size := min(end-offset, piece)
 		_, err := r.ReadAt(theirs[:size], offset)
 		if err != nil && err != io.EOF {
 			return false, err

@@ -6,7 +6,7 @@ import (
 	"rookery/internal/storage/image"
 )
 
-func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Backlog{}, GetBacklog{}) }
+func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Unsynced{}, Backlog{}, GetBacklog{}) }
 
 // A Handle is the chip's name for a file. It is never used for another in one Journal.
 type Handle uint64
@@ -29,6 +29,8 @@ type Target struct {
 	Seen   State
 	// Follows says that an earlier change of the file had no Result yet. What that gave for it stands in the place of Seen.
 	Follows bool
+	// Elsewhere says that the file's last change went through another folder, whose server made it.
+	Elsewhere bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
 }
@@ -64,6 +66,9 @@ const (
 	// SetAttributes sets those that Sets names. It never conflicts.
 	SetAttributes
 )
+
+// IsOfBytes reports whether a change can alter what a file holds.
+func (op Op) IsOfBytes() bool { return Write <= op && op <= Punch }
 
 // Skip does nothing. It is sent again in the place of a change that the gateway knows to have failed.
 const Skip = SetAttributes + 1
@@ -157,6 +162,10 @@ type Sync struct{ Through uint64 }
 
 // Synced says that the changes up to a number would outlast the host's loss of power.
 type Synced struct{ Through uint64 }
+
+// Unsynced says that the disk has failed to take some of the changes that are not Synced. The server then leaves, and the next makes
+// them again. Until one has Synced them, each fsync in the folder fails with Errno.
+type Unsynced struct{ Errno abi.Errno }
 
 // GetBacklog, as the first message of an attachment to the gateway, asks for a folder's Backlog. It changes nothing.
 type GetBacklog struct{ Folder Folder }
