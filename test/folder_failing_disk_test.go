@@ -42,3 +42,13 @@ func TestAnFsyncFailsUntilTheDiskHasTheBytes(t *testing.T) {
 	disk.Remount()
 	onHost(t, disk.Dir, "seq 100000 | cmp - result")
 }
+
+// As on Linux, fsync is for all of a file's bytes, whoever wrote them.
+func TestAnFsyncCoversWhatTheHostWrote(t *testing.T) {
+	t.Parallel()
+	disk, m := disktest.NewFailing(t), temporaryMachine(t)
+	onHost(t, disk.Dir, ": >result")
+	disk.Fail()
+	onHost(t, disk.Dir, "seq 100000 >>result")
+	expect(t, "the output", m.job(t, "sync result; echo saved", "--dir", disk.Dir).ends(125, "result could not be written to the disk"), "")
+}

@@ -129,6 +129,7 @@ type Stat struct {
 	Rdev                uint64
 	Size                int64
 	Atime, Mtime, Ctime int64
+	Far                 FarTimes
 	// Holes is how many whole blocks take no room.
 	Holes int64
 }
@@ -152,8 +153,7 @@ func (s *Stat) Bytes() []byte {
 	le.PutUint64(b[48:], uint64(s.Size))
 	le.PutUint32(b[56:], BlockSize)
 	le.PutUint64(b[64:], uint64(s.Blocks()))
-	for i, ns := range [...]int64{s.Atime, s.Mtime, s.Ctime} {
-		t := NewTimespec(ns)
+	for i, t := range [...]Timespec{JoinTime(s.Atime, s.Far.Atime), JoinTime(s.Mtime, s.Far.Mtime), NewTimespec(s.Ctime)} {
 		le.PutUint64(b[72+16*i:], uint64(t.Sec))
 		le.PutUint64(b[80+16*i:], uint64(t.Nsec))
 	}

@@ -142,8 +142,7 @@ func (s *Stat) Statx() []byte {
 	le.PutUint64(b[32:], s.Ino)
 	le.PutUint64(b[40:], uint64(s.Size))
 	le.PutUint64(b[48:], uint64(s.Blocks()))
-	for i, ns := range [...]int64{s.Atime, 0, s.Ctime, s.Mtime} {
-		t := NewTimespec(ns)
+	for i, t := range [...]Timespec{JoinTime(s.Atime, s.Far.Atime), {}, NewTimespec(s.Ctime), JoinTime(s.Mtime, s.Far.Mtime)} {
 		le.PutUint64(b[64+16*i:], uint64(t.Sec))
 		le.PutUint32(b[72+16*i:], uint32(t.Nsec))
 	}

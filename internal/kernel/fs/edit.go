@@ -106,14 +106,14 @@ func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
 }
 
 func chooseTime(given abi.Timespec, old, now int64) int64 {
-	const farthest = (1<<63-1)/node.Second - 1
 	switch given.Nsec {
 	case abi.UTIME_OMIT:
 		return old
 	case abi.UTIME_NOW:
 		return now
 	}
-	return max(-farthest, min(given.Sec, farthest))*node.Second + given.Nsec
+	nearest, _ := abi.SplitTime(given)
+	return nearest
 }
 
 // Resize sets the length of a regular file.

@@ -20,10 +20,10 @@ func init() { codec.Register(rewrite{}) }
 // A liveUpdate is what an update of such a file remembers.
 type liveUpdate struct {
 	// before is a fetch or a flush that it needs, and after the flush that it ends with. It does not have the turn during either.
-	before, after    node.Ask
-	admitted, probed bool
-	refusal          error
-	answer           any
+	before, after              node.Ask
+	admitted, probed, reserved bool
+	refusal                    error
+	answer                     any
 }
 
 // mayReachHost reports whether an edit can leave something to flush.
@@ -138,6 +138,10 @@ func (r *update) admit(n *node.Node, in *inode) node.Request {
 		u.probed = true
 		return &askNotRunning{File: r.File}
 	}
+	if e, allocates := r.Edit.(*Allocate); allocates && in.live.kept && !u.reserved && (e.KeepSize || e.End <= max(in.Size, e.Limit.Bytes())) {
+		u.reserved = true
+		return &reserveRoom{Room: askRoom{File: r.File, Offset: e.Start, Size: e.End - e.Start}}
+	}
 	first := in.prerequisite(n, r)
 	u.admitted = first == nil
 	return first
@@ -171,6 +175,9 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 	if err != nil || !mayReachHost(r.Edit) {
 		return answer, err
 	}
+	if e, dates := r.Edit.(SetTimes); dates {
+		in.noteFarTimes(e)
+	}
 	in.Unfetched = in.Unfetched && in.Size > 0
 	in.live.neverFetched = in.live.neverFetched && in.Unfetched
 	if in.Mode&0o777 != was.Mode&0o777 {
@@ -191,6 +198,16 @@ func (r *update) applyLive(t *node.Task, in *inode) (answer any, err error) {
 		}
 	}
 	return answer, nil
+}
+
+// noteFarTimes keeps all of a time that does not fit in nanoseconds, since the host may be able to.
+func (in *inode) noteFarTimes(e SetTimes) {
+	if e.Atime.Nsec != abi.UTIME_OMIT {
+		_, in.Far.Atime = abi.SplitTime(e.Atime)
+	}
+	if e.Mtime.Nsec != abi.UTIME_OMIT {
+		_, in.Far.Mtime = abi.SplitTime(e.Mtime)
+	}
 }
 
 // deniedBy returns the accesses that the host refuses the owner of a file with a mode.
@@ -235,7 +252,9 @@ func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
 	case *Allocate:
 		d.grows = in.Size > was.Size
 	case PunchHole:
-		d.extents, d.overwrites = []extent{{e.Start, max(e.Start, min(e.End, in.Size))}}, true
+		if e.Start < in.Size {
+			d.extents, d.overwrites = []extent{{e.Start, min(e.End, in.Size)}}, true
+		}
 	case SetMode:
 		d.sets = foldermsg.SetsMode
 	case SetTimes:
@@ -262,8 +281,8 @@ func (in *inode) dirtOf(e Edit, was *Attributes) (d dirt) {
 	if in.Mode != was.Mode {
 		d.sets |= foldermsg.SetsMode
 	}
-	if d.isClean() && in.Mtime != was.Mtime {
-		d.sets = foldermsg.SetsMtime
+	if in.Mtime != was.Mtime && !d.cuts && !d.grows && !d.mayStore && len(d.extents)+len(d.tail) == 0 { // no change of bytes carries the time
+		d.sets |= foldermsg.SetsMtime
 	}
 	return d
 }

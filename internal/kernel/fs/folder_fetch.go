@@ -169,7 +169,7 @@ func (in *inode) takeLinks(stat *foldermsg.Stat) {
 }
 
 func (in *inode) takeVersion(stat *foldermsg.Stat) {
-	in.Size, in.Atime, in.Mtime, in.Ctime = stat.Size, stat.Atime, stat.Mtime, stat.Ctime
+	in.Size, in.Atime, in.Mtime, in.Ctime, in.Far = stat.Size, stat.Atime, stat.Mtime, stat.Ctime, stat.Far
 	if in.userXattrs() == stat.Xattrs {
 		return
 	}

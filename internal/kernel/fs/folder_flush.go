@@ -356,7 +356,7 @@ func (r *flusher) fill(t *node.Task, in *inode) error {
 		r.add(in, foldermsg.Change{Op: foldermsg.Truncate, Size: r.size})
 	}
 	if left.sets != 0 {
-		c := foldermsg.Change{Op: foldermsg.SetAttributes, Sets: left.sets, Atime: in.Atime}
+		c := foldermsg.Change{Op: foldermsg.SetAttributes, Sets: left.sets, Atime: in.Atime, Ctime: in.Ctime}
 		if left.sets&foldermsg.SetsXattrs != 0 {
 			c.Xattrs = in.userXattrs()
 		}
@@ -368,7 +368,7 @@ func (r *flusher) fill(t *node.Task, in *inode) error {
 
 func (r *flusher) add(in *inode, c foldermsg.Change) {
 	const overhead = 256
-	c.Mode, c.Mtime = in.Mode, in.Mtime
+	c.Mode, c.Mtime, c.Far = in.Mode, in.Mtime, in.Far
 	r.batch, r.bytes = append(r.batch, c), r.bytes+overhead+len(c.Data)
 }
 

@@ -238,7 +238,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
 	f.absence.noteMade(result)
 	if c.dispensable {
-		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File}
+		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File, NoRoom: result.NoRoom}
 		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
 			g.blameIfShared(f, c.files[0], mountRead{Mount: c.mount})
 			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
@@ -247,6 +247,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	g.report(c.mount, result.Problem, result.Note)
 	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
 		file.refusal, file.refusedFor = result.Refusal, c.mount
+	}
+	if file := g.files.Get(c.files[0]); file != nil && result.NoRoom != 0 {
+		file.noRoom, file.noRoomAt = result.NoRoom, changeRef{f.number, result.Number}
 	}
 	if result.Resend {
 		g.resend(n, f, c)

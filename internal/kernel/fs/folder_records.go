@@ -51,6 +51,9 @@ type hostFile struct {
 	// refusal is the last of a Result, and refusedFor the mount whose change that was.
 	refusal    abi.Errno
 	refusedFor uint32
+	// noRoom is likewise, and noRoomAt its change.
+	noRoom   abi.Errno
+	noRoomAt changeRef
 	// flushes counts those that have come from its home.
 	flushes uint64
 	// moving counts the changes of its names that are on their way to the host, and have yet to happen on the chip. Meanwhile it has no path.

@@ -124,6 +124,8 @@ func (r *syncFolder) step(t *node.Task) (any, error) {
 	if !r.gathered && !r.Volume.ReadOnly {
 		if err := r.gathering.step(t, f); err != nil {
 			return nil, err
+		} else if r.File != (node.Name{}) && !g.joinSync(t.Node, f, Ref{r.Volume, r.File}) {
+			return nil, g.changed.Wait(t)
 		}
 		r.through = j.last
 	}

@@ -86,7 +86,8 @@ func (in *inode) patchUnread(n *node.Node, e Edit) (any, error) {
 	case *write:
 		return e.writeUnfetched(n, in)
 	case *Allocate:
-		if e.KeepSize {
+		if e.KeepSize || e.End <= in.Size {
+			in.written(n, e.By)
 			return nil, nil
 		}
 		return in.patchUnread(n, Resize{Size: e.End, GrowOnly: true, Limit: e.Limit, By: e.By})
@@ -113,6 +114,9 @@ func (in *inode) patchOf(e Edit, d dirt) dirt {
 	case *write:
 		patch = &foldermsg.Change{Op: foldermsg.Write, Offset: d.tailAt, Data: slices.Clone(d.tail)}
 	case PunchHole:
+		if len(d.extents) == 0 {
+			return d
+		}
 		patch = &foldermsg.Change{Op: foldermsg.Punch, Offset: d.extents[0].start, Size: d.extents[0].end - d.extents[0].start}
 	default:
 		if !d.cuts && !d.grows {

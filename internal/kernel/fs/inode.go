@@ -17,6 +17,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Far is kept only in live folders.
+	Far abi.FarTimes
 	// Holes is at most the number of pages that take no room, less those that do beyond the end (holes.go).
 	Holes int64
 	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
@@ -55,7 +57,7 @@ func (a *Attributes) isSmall() bool {
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
 		Dev: r.Volume.device(), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
-		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Holes: a.Holes,
+		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Far: a.Far, Holes: a.Holes,
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
-	"rookery/internal/storage/hostfile"
 )
 
 // setID are the bits by which a guest could make a program that runs as the host's user.
@@ -30,7 +30,7 @@ func (a *attempt) changeAttributes() error {
 		return err
 	}
 	defer f.close()
-	sets := a.Sets
+	sets := a.keepLaterAttributes(f)
 	if sets&foldermsg.SetsMode != 0 {
 		if why := a.checkMode(f); why != nil {
 			sets &^= foldermsg.SetsMode
@@ -47,10 +47,18 @@ func (a *attempt) changeAttributes() error {
 	if err := a.record(); err != nil {
 		return err
 	}
-	if !known { // an older time would hide the host's later edit from make
+	editedAt := a.editedAt(f.status)
+	if !known && sets&foldermsg.SetsMtime != 0 && editedAt > a.clock.toHost(a.Ctime) { // an older time would hide that from make
 		sets &^= foldermsg.SetsMtime
+		a.note("%s keeps its time, since the host changed it after the job had set another", a.hostPaths())
 	}
 	a.dirty.add(f)
+	if sets == foldermsg.SetsRoom {
+		a.result.NoRoom = errnoOf(reserve(f, a.Offset, a.Size))
+		if known { // the change that follows dates it
+			sets, a.Mtime, a.Far = foldermsg.SetsMtime, a.clock.toChip(f.version.Mtime), f.far
+		}
+	}
 	if err := a.setAttributes(f, sets); err != nil {
 		return err
 	}
@@ -68,9 +76,39 @@ func (a *attempt) changeAttributes() error {
 			return err
 		}
 	}
-	a.keepCopy(f.status, now)
+	if a.keepCopy(f.status, now); !known {
+		a.noteUnseen(now, editedAt)
+	}
 	a.leave(at, now, known && now.size() == f.size(), wasTold && a.result.Note == "")
 	return nil
+}
+
+// syncFile makes a SetAttributes that sets nothing.
+func (a *attempt) syncFile() error {
+	a.result.File = a.expected(a.File)
+	if f, _, err := a.find(a.File); err == nil { // or else it has gone
+		a.dirty.add(f)
+		f.close()
+	}
+	return nil
+}
+
+// reserve only looks at the room that is free, on a file system that cannot set any aside beyond a file's end.
+func reserve(f file, offset, size int64) error {
+	w, err := reopenAsOwner(f, unix.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	err = retry(func() error { return unix.Fallocate(int(w.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, size) })
+	if err != unix.EOPNOTSUPP {
+		return err
+	}
+	disk, err := statfs(f.fd)
+	if err == nil && disk.Blocks > 0 && size-f.blocks*512 > int64(disk.Bavail)*disk.Frsize {
+		return unix.ENOSPC
+	}
+	return err
 }
 
 func (s *server) findByPath(path string) (file, event, error) {
@@ -133,16 +171,16 @@ func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
 	}
 	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Nsec: unix.UTIME_OMIT}}
 	if a.systems.of(f.status).mayFollowLinks { // one made with libfuse 2 takes both times or none
-		times = []unix.Timespec{unix.NsecToTimespec(f.atime), unix.NsecToTimespec(f.version.Mtime)}
+		times = []unix.Timespec{timespec(f.atime, f.far.Atime), timespec(f.version.Mtime, f.far.Mtime)}
 	}
 	if sets&foldermsg.SetsAtime != 0 {
-		times[0] = unix.NsecToTimespec(a.clock.toHost(a.Atime))
+		times[0] = timespec(a.clock.toHost(a.Atime), a.Far.Atime)
 	}
 	mtime := a.clock.toHost(a.Mtime)
 	ahead := time.Unix(0, mtime).Sub(a.now())
-	// A time that the chip cannot hold was shown to the job as the nearest that fits, and stays as it is.
-	if sets&foldermsg.SetsMtime != 0 && !(hostfile.IsFarthest(mtime) && mtime == f.version.Mtime) {
-		times[1] = unix.NsecToTimespec(mtime)
+	// An archive has only the nearest time that fits in nanoseconds. If that is the file's, it stays as it is.
+	if sets&foldermsg.SetsMtime != 0 && !(abi.IsFarthest(mtime) && a.Far.Mtime == 0 && mtime/1e9 == f.version.Mtime/1e9) {
+		times[1] = timespec(mtime, a.Far.Mtime)
 		if ahead < mostAhead {
 			a.dirty.newest = max(a.dirty.newest, shifted(mtime, -int64(a.clock.skew)))
 		}
@@ -152,6 +190,11 @@ func (a *attempt) setTimes(f file, sets foldermsg.Attributes) error {
 		return f.touch()
 	}
 	return err
+}
+
+func timespec(ns, beyond int64) unix.Timespec {
+	t := abi.JoinTime(ns, beyond)
+	return unix.Timespec{Sec: t.Sec, Nsec: t.Nsec}
 }
 
 func (a *attempt) setXattrs(f file) error {

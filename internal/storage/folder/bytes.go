@@ -287,7 +287,7 @@ func (a *attempt) write(p place, f file, known bool) error {
 		}
 	}
 	known = known && now.size() == size
-	a.noteWritten(now, known)
+	a.noteWritten(f.status, now, known)
 	if a.shared && p.path != "" {
 		a.watcher.noteWriter(a.nameOf(p))
 	}

@@ -131,6 +131,9 @@ func (a *attempt) make() error {
 	case foldermsg.Write, foldermsg.Append, foldermsg.Truncate, foldermsg.Punch:
 		return a.changeBytes()
 	case foldermsg.SetAttributes:
+		if a.Sets == 0 {
+			return a.syncFile()
+		}
 		return a.changeAttributes()
 	}
 	return unix.ENOSYS

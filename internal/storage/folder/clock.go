@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
 )
 
 // A clock turns this machine's times into the chip's, and back.
@@ -20,9 +22,9 @@ func (s *server) now() time.Time { return time.Now().Add(s.clock.skew) }
 func (c clock) toChip(t int64) int64 { return shifted(t, -c.offset) }
 func (c clock) toHost(t int64) int64 { return shifted(t, c.offset) }
 
-// shifted leaves a time alone if the sum would overflow.
+// shifted leaves a time alone if the sum would overflow, or if it stands for one that does not fit.
 func shifted(t, by int64) int64 {
-	if sum := t + by; (sum > t) == (by > 0) {
+	if sum := t + by; (sum > t) == (by > 0) && !abi.IsFarthest(t) {
 		return sum
 	}
 	return t

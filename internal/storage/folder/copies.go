@@ -53,19 +53,42 @@ type fileCopy struct {
 	// silentChanges counts the times that it has changed and kept its version, and outdated says that it has not been fetched since.
 	silentChanges int64
 	outdated      bool
+	// unseen is for a file that the chip has changed without having all its bytes.
+	unseen unseenEdit
+}
+
+// An unseenEdit is the ctime of the host's last change of a file, which the chip's own changes have moved since, and the version that those have left.
+type unseenEdit struct {
+	at   int64
+	left foldermsg.Version
+}
+
+// editedAt bounds when the host last changed a file.
+func (s *server) editedAt(st status) int64 {
+	if e := s.copies[st.id].unseen; e.left == st.version {
+		return e.at
+	}
+	return st.version.Ctime
+}
+
+func (s *server) noteUnseen(now status, editedAt int64) {
+	c := s.copies[now.id]
+	c.unseen = unseenEdit{editedAt, now.version}
+	s.copies[now.id] = c
 }
 
 // mayDiffer reports whether the chip may have other bytes than the host's, whatever the versions say.
 func (c fileCopy) mayDiffer() bool { return c.doubtful || c.outdated }
 
 // noteWritten follows a change of a file's bytes. known says that the chip is taken to have them all.
-func (a *attempt) noteWritten(now status, known bool) {
+func (a *attempt) noteWritten(before, now status, known bool) {
 	on := a.systems.of(now)
 	undated := on.local && !on.keepsTimes // so a later mapping can change it with no sign
 	doubtful := a.shared || undated || a.copies[now.id].mayDiffer()
-	delete(a.copies, now.id)
 	if known {
 		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
+	} else {
+		a.copies[now.id] = fileCopy{unseen: unseenEdit{a.editedAt(before), now.version}}
 	}
 }
 

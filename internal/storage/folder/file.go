@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
@@ -20,6 +21,7 @@ type status struct {
 	version               foldermsg.Version
 	mode, links, uid, gid uint32
 	atime, blocks         int64
+	far                   abi.FarTimes
 	immutable             bool
 	mount                 uint64 // through which it was reached
 	device                uint64 // as Linux numbers it now. The one in id may be from before a reboot
@@ -53,6 +55,8 @@ func statAt(dir int, name string) (status, error) {
 		immutable: x.Attributes&unix.STATX_ATTR_IMMUTABLE != 0, mount: x.Mnt_id,
 	}
 	st.device = st.id.Device
+	_, st.far.Atime = abi.SplitTime(abi.Timespec{Sec: x.Atime.Sec})
+	_, st.far.Mtime = abi.SplitTime(abi.Timespec{Sec: x.Mtime.Sec})
 	if x.Mask&unix.STATX_BTIME != 0 {
 		st.id.Birth = nanoseconds(x.Btime)
 	}
@@ -60,7 +64,8 @@ func statAt(dir int, name string) (status, error) {
 }
 
 func nanoseconds(t unix.StatxTimestamp) int64 {
-	return hostfile.Nanoseconds(unix.Timespec{Sec: t.Sec, Nsec: int64(t.Nsec)})
+	nearest, _ := abi.SplitTime(abi.Timespec{Sec: t.Sec, Nsec: int64(t.Nsec)})
+	return nearest
 }
 
 // A system is what is known of a file system.

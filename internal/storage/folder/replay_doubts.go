@@ -16,13 +16,15 @@ import (
 
 // A host that shortens, zeroes or restores a file leaves bytes that a loss of power could have left too, and one that overwrites
 // bytes and calls fdatasync leaves no time. So unless a file is provably as the job's own changes left it, it is copied before
-// they are made again. The copy goes if the replay leaves the same bytes. journal/replay-after-power-loss.md has the argument.
+// they are made again, or at least named. That ends if the replay leaves the same bytes. journal/replay-after-power-loss.md has the argument.
 
 // An author is who may have left a file as a replay finds it.
 type author uint8
 
 const (
 	byJob author = iota
+	// byJobUnlessUndone is for a file that has no byte of the host's own. But the host may have cut off or zeroed some of the job's.
+	byJobUnlessUndone
 	byEither
 	byHost
 )
@@ -31,7 +33,7 @@ const (
 type doubt struct {
 	author   author
 	original file
-	// copyPath is in the refuge, and content names its bytes. They are set before the file's first change.
+	// content names its bytes, and copyPath is in the refuge if it needs a copy. They are set before the file's first change.
 	copyPath string
 	content  image.Hash
 }
@@ -73,8 +75,10 @@ func (s *server) authorOf(f *replayedFile, open file, edited bool) (author, erro
 	}
 	if unproven, err := f.overwritesOldBytes(open, isOld); unproven || err != nil {
 		return byEither, err
+	} else if isOld { // so nothing that the job added has been on the disk, nor has any edit of that
+		return byJob, nil
 	}
-	return byJob, nil
+	return byJobUnlessUndone, nil
 }
 
 // changedAfterJob reports whether a file's ctime is provably later than all of the replayed changes of it.
@@ -109,10 +113,28 @@ func (f *replayedFile) overwritesOldBytes(open file, isOld bool) (bool, error) {
 	return false, nil
 }
 
+// keepLaterAttributes returns those of a replayed change that are to be set. The disk has the change if the inode there is later, so
+// another mode or other extended attributes are then the host's.
+func (a *attempt) keepLaterAttributes(f file) foldermsg.Attributes {
+	const kept = foldermsg.SetsMode | foldermsg.SetsXattrs
+	if a.replay == nil || a.Sets&kept == 0 || f.isDir() {
+		return a.Sets
+	}
+	found := a.replay.files[a.File.Handle]
+	if found == nil || found.path == "" || !a.changedAfterJob(found) {
+		return a.Sets
+	}
+	had, err := userXattrs(pathOf(f.fd), unix.Listxattr, unix.Getxattr)
+	if a.Sets&foldermsg.SetsMode != 0 && a.Mode&^(unix.S_IFMT|setID) != f.perm()&^setID || a.Sets&foldermsg.SetsXattrs != 0 && (err != nil || image.MakeXattrs(had) != a.Xattrs) {
+		a.note("%s keeps its mode and attributes, since it was changed after the job had set others", a.hostPaths())
+	}
+	return a.Sets &^ kept
+}
+
 // copyDoubted comes before a replayed change. It fails if a file that the change may overwrite cannot be copied.
 func (a *attempt) copyDoubted() error {
 	for _, f := range a.replayedFiles() {
-		if f.doubt == nil || f.doubt.copyPath != "" {
+		if f.doubt == nil || f.doubt.content != (image.Hash{}) {
 			continue
 		}
 		err := a.copyFound(f.doubt, f.path)
@@ -140,7 +162,7 @@ func (s *server) copyFound(d *doubt, name string) (err error) {
 	d.content, err = d.original.sum()
 	if isOutOfReach(err) {
 		return errUnreadable
-	} else if err != nil {
+	} else if err != nil || d.author == byJobUnlessUndone {
 		return err
 	}
 	r, err := d.original.reopen(unix.O_RDONLY)
@@ -173,6 +195,10 @@ func (a *attempt) judgeDoubted() {
 			name = f.names[i].path
 		}
 		switch {
+		case found.author == byJobUnlessUndone:
+			if !a.hasLostNothing(f) {
+				a.note("%s lacked some of the job's last bytes, which have been written again. If the host had cut them off or zeroed them, that is undone", a.hostPath(name))
+			}
 		case a.hasLostNothing(f), found.author == byHost && a.keepBeside(name, found) == nil:
 			a.dropFromRefuge(found.copyPath)
 		case found.author == byHost:

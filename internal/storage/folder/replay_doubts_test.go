@@ -102,7 +102,8 @@ func TestAReplayKeepsAnEditThatLeftNoTime(t *testing.T) {
 	}
 }
 
-func TestAReplayOfTheJobsOwnWorkSaysNothing(t *testing.T) {
+// A file that lacks some of the job's bytes is named, since the host may have taken those away. Nothing else is said, and nothing is kept.
+func TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends(t *testing.T) {
 	for how, c := range jobsEdits {
 		damages := []string{":"}
 		if how != "overwritten" {
@@ -114,7 +115,9 @@ func TestAReplayOfTheJobsOwnWorkSaysNothing(t *testing.T) {
 				story := g.editAsJob(how, false)
 				g.host("touch -r f ../time; " + damage + "; touch -r ../time f")
 				heardJustNow(story...)
-				expect(t, "what is said", g.replay(story)+g.notes, "")
+				expect(t, "the problems", g.replay(story), "")
+				expect(t, "there is a note", g.notes != "", damage != ":")
+				expect(t, "the file is named", strings.HasPrefix(g.notes, g.dir+"/f lacked"), damage != ":")
 				expect(t, "the folder", g.host("ls; cat f"), "f\n"+c.leaves)
 				expect(t, "the refuge", g.share.server.refuge, "")
 			})

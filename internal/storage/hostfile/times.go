@@ -1,12 +1,13 @@
 package hostfile
 
 import (
-	"math"
 	"os"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
 )
 
 const zfsMagic = 0x2fc12fc1
@@ -22,20 +23,13 @@ func KeepsTimes(system *unix.Statfs_t) bool {
 	return false
 }
 
-// farthest is how many seconds a time of the chip's can be from 1970.
-const farthest = math.MaxInt64/1_000_000_000 - 1
-
-// IsFarthest reports whether Nanoseconds gives that for a time that does not fit.
-func IsFarthest(nanoseconds int64) bool {
-	return nanoseconds == farthest*1e9 || nanoseconds == -farthest*1e9
-}
-
 // Nanoseconds is a file's time as the chip can hold it. One after 2262 or before 1678 becomes the nearest that fits.
 func Nanoseconds(t unix.Timespec) int64 {
-	if t.Sec > farthest || t.Sec < -farthest {
-		t = unix.Timespec{Sec: max(-farthest, min(t.Sec, farthest))}
+	nearest, beyond := abi.SplitTime(abi.Timespec{Sec: t.Sec, Nsec: t.Nsec})
+	if beyond != 0 { // to the whole second, as stored stamps have it
+		return nearest - t.Nsec
 	}
-	return t.Nano()
+	return nearest
 }
 
 // IsImage reports whether a file system is of a kind that a program makes whole, with whatever times it likes.

@@ -6,7 +6,9 @@ import (
 	"rookery/internal/storage/image"
 )
 
-func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Unsynced{}, Backlog{}, GetBacklog{}) }
+func init() {
+	codec.Register(Change{}, Result{}, Sync{}, Synced{}, Unsynced{}, Backlog{}, GetBacklog{})
+}
 
 // A Handle is the chip's name for a file. It is never used for another in one Journal.
 type Handle uint64
@@ -63,7 +65,7 @@ const (
 	Truncate
 	// Punch turns Size bytes at Offset into zeros, and leaves the length alone.
 	Punch
-	// SetAttributes sets those that Sets names. It never conflicts.
+	// SetAttributes sets those that Sets names. It never conflicts. With none, it only has the file synced.
 	SetAttributes
 )
 
@@ -83,6 +85,8 @@ const (
 	SetsMtime
 	// SetsXattrs replaces all those in the namespace "user".
 	SetsXattrs
+	// SetsRoom, which comes alone, reserves room on the disk for Size bytes at Offset. It leaves the length and the mtime alone.
+	SetsRoom
 )
 
 // MostData bounds the Data of one Change.
@@ -124,8 +128,11 @@ type Change struct {
 	Sets         Attributes
 	Mode         uint32
 	Atime, Mtime int64
-	LinkTarget   string
-	Xattrs       image.Xattrs
+	Far          abi.FarTimes
+	// Ctime is when the job had made a SetAttributes, or 0.
+	Ctime      int64
+	LinkTarget string
+	Xattrs     image.Xattrs
 }
 
 // A Result says that programs on the host can see a Change.
@@ -146,6 +153,8 @@ type Result struct {
 	Problem, Note string
 	// Refusal is why the host has not taken a change of File's bytes. An fsync of that file then fails with it.
 	Refusal abi.Errno
+	// NoRoom is why the host has not reserved what SetsRoom asked for.
+	NoRoom abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.

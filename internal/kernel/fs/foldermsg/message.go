@@ -44,6 +44,7 @@ type Stat struct {
 	// Mode has the type too.
 	Mode, Links               uint32
 	Size, Atime, Mtime, Ctime int64
+	Far                       abi.FarTimes
 	// Denied is made of those of R_OK, W_OK and X_OK that the host refuses the account.
 	Denied uint8
 	// ReadOnly says that W_OK is denied because the file system is read-only.

@@ -1,0 +1,43 @@
+package folder
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rookery/internal/kernel/fs/foldermsg"
+)
+
+// The chip has not seen the host's edit. Of that and the job's call, the later gives the file its time.
+func TestATimeIsSetUnlessTheHostsEditIsLater(t *testing.T) {
+	for _, name := range []string{"earlier", "earlier, and the job appends", "later", "later, and the job appends"} {
+		t.Run(name, func(t *testing.T) {
+			g, later := serving(t, "echo old >a"), strings.HasPrefix(name, "later")
+			c := touching(g.target("a"))
+			c.Ctime = time.Now().UnixNano()
+			awaitFileClock(c.Ctime)
+			g.host("echo edited >a")
+			if !later {
+				c.Ctime = time.Now().UnixNano()
+				awaitFileClock(c.Ctime)
+			}
+			if strings.HasSuffix(name, "appends") {
+				first := writing(foldermsg.Append, c.File, 4, "job\n")
+				g.succeed(first)
+				c.File = following(first)
+			}
+			expect(t, "the file is named", strings.Contains(g.change(c).Note, "/a keeps its time"), later)
+			expect(t, "it has the job's time", g.host("stat -c %Y a") == "9\n", !later)
+		})
+	}
+}
+
+func TestAReplayKeepsTheHostsLaterMode(t *testing.T) {
+	g := serving(t, "echo old >a")
+	c := g.made(&foldermsg.Change{Op: foldermsg.SetAttributes, File: g.target("a"), Sets: foldermsg.SetsMode, Mode: 0o666})
+	awaitFileClock(time.Now().UnixNano() + 2*clockError)
+	g.host("chmod 600 a")
+	expect(t, "the problems", g.replay([]*foldermsg.Change{c}), "")
+	expect(t, "the mode", g.host("stat -c %a a"), "600\n")
+	expect(t, "the file is named", strings.Contains(g.notes, "/a keeps its mode"), true)
+}
