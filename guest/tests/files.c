@@ -206,6 +206,16 @@ CASE(memory_file_and_its_seals) {
     CHECK_ERR(fcntl(OK(memfd_create("n", 0)), F_ADD_SEALS, F_SEAL_GROW), EPERM);
 }
 
+CASE(a_write_that_a_seal_refuses_moves_the_time) {
+    int fd = OK(memfd_create("m", MFD_ALLOW_SEALING));
+    struct stat st;
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_GROW));
+    OK(futimens(fd, (struct timespec[]){{1000}, {1000}}));
+    CHECK_ERR(write(fd, "x", 1), EPERM);
+    OK(fstat(fd, &st));
+    CHECK(st.st_mtime > 1000);
+}
+
 CASE(dev_zero_maps_shared_memory) {
     char *shared = OK(mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_SHARED, OK(open("/dev/zero", O_RDWR)), 0));
     EXITS(CHILD(1, *shared = 5), 0);

@@ -1,6 +1,15 @@
-# A removed file keeps a time that was set
+# A sealed memfd kept a time that was set
 
-**Open.** The audit's scene `mirrors` broke P29 at d041412f. In a live folder, `fstat` of a removed open file gave the mtime that the job had set earlier, where Linux's tmpfs had a later one. No file's bytes differed.
-It needs no fault, and 54df3ffc does it too. Which call should have moved the time is not known.
+**Found by** the audit's scene `mirrors`, at d041412f.
 
-To repeat it, build `test/audit/mirror.c` for both machines. Run `mirror 11415608 300` in a folder on tmpfs that has `a/b`, and files `c`, `d` and `a/c.o` of 300 bytes: on the host with `STAY=1`, and by `rookery run --kernels 6 --dir`. Step 130 differs.
+**Showed** `fstat` of a file with no links gave the mtime that the job had set earlier, where Linux had a later one: step 130 of `mirror 11415608 300`.
+
+**Wrong guess** It was taken for a removed file of a live folder, and then for a hole beyond the end (s22). Mending that changed nothing. The file's mode, 0777, shows that it is a memfd.
+
+**Cause** Step 127 is a `write` that a seal refuses. Linux dates the file before it looks at the seals.
+
+**Fix** So does the chip.
+
+**Test** `a_write_that_a_seal_refuses_moves_the_time` in `guest/tests`.
+
+**Cost** None.

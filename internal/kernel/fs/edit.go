@@ -247,6 +247,7 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 	case end > MaxSize:
 		return nil, abi.EFBIG
 	case in.Seals&writeSeals != 0, end > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
+		in.written(t.Node, e.By) // Linux looks at the seals only after that
 		return nil, abi.EPERM
 	case !t.Node.CanRead(in.Content):
 		return nil, abi.EIO

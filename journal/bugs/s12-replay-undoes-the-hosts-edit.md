@@ -1,0 +1,18 @@
+# s12: a replay undid the host's cut in silence
+
+**Found by** a model that tested live folders at 0b1bbdee. It was known, and admitted only in the journal.
+
+**Showed** The host cut off or zeroed bytes that a job had just added, set the mtime back and synced. After a loss of power the bytes were written again, with status 0 and no message.
+
+**Cause** That edit leaves just what a loss of power leaves, and the replay took such a file for the job's own.
+
+**Fix** No rule can tell the two apart, and the job's bytes must not be lost either. So a file is now the job's own only if its inode is still as it was before the job's changes. Any other whose bytes the replay alters is named.
+It is not copied, since it has no byte of the host's, and a large copy could fail and hold up the replay. A replayed `chmod` or change of extended attributes also undid a later one of the host's: the file now keeps those, and is named.
+
+**Not chosen** Comparing the exact ctime. It would catch a cut, but not one within the same tick of a coarse clock, nor zeros that `fdatasync` has sent without the inode.
+
+**Left** A file whose last link is outside the folder cannot be found, and is not written again.
+
+**Tests** `TestAReplayOfTheJobsOwnWorkNamesOnlyWhatItMends`, which replaces a test that asked for silence in these very states, and `TestAReplayKeepsTheHostsLaterMode`.
+
+**Cost** After a loss of power the command has a note for each file that lacked bytes, and the server reads those files twice.
