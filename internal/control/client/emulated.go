@@ -18,6 +18,7 @@ import (
 // prepareEmulated is the rest of prepare for a job that has this process's root, working directory and user.
 func (s *session) prepareEmulated(ctx context.Context) (err error) {
 	s.start.Emulated, s.start.Env = new(*s.job.Emulated), s.job.Env
+	s.descriptors = sharedDescriptors(s.job.Emulated.Descriptors)
 	if s.start.Emulated.CPU == 0 {
 		s.start.Emulated.CPU = s.chip.EmulatorsCPU()
 	}
@@ -78,7 +79,9 @@ func Inherited() (all []message.Descriptor) {
 		path, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
 		kind := open.Mode & unix.S_IFMT
 		if (kind == unix.S_IFREG || kind == unix.S_IFDIR || path == os.DevNull) && unix.Stat(path, &named) == nil && named.Ino == open.Ino {
-			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & (unix.O_ACCMODE | unix.O_APPEND | unix.O_PATH)), Offset: this.offset})
+			const passedOn = unix.O_ACCMODE | unix.O_APPEND | unix.O_SYNC | unix.O_PATH
+			shared := kind == unix.S_IFREG && flags&unix.O_PATH == 0
+			all = append(all, message.Descriptor{Number: fd, Path: path, Flags: uint32(flags & passedOn), Shared: shared})
 		}
 	}
 	return all
@@ -89,16 +92,4 @@ func isSameDescription(a, b int) bool {
 	const compareFiles = 0
 	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(os.Getpid()), uintptr(os.Getpid()), compareFiles, uintptr(a), uintptr(b), 0)
 	return errno != 0 || order == 0
-}
-
-// moveInherited leaves the descriptors that the job was given where it has.
-func (s *session) moveInherited(offsets map[int]int64) {
-	if s.job.Emulated == nil {
-		return
-	}
-	for _, d := range s.job.Emulated.Descriptors {
-		if offset, moved := offsets[d.Number]; moved {
-			_, _ = unix.Seek(d.Number, offset, io.SeekStart) // not every file has an offset
-		}
-	}
 }

@@ -32,10 +32,8 @@ func (f *fileLocks) lock(m message.FileLock) (obstacle abi.Flock, _ abi.Errno) {
 		return obstacle, 0
 	}
 	file, err := f.lockerFor(m.Owner)
-	if err == nil && m.Whole {
-		err = unix.Flock(int(file.Fd()), [...]int{abi.F_RDLCK: unix.LOCK_SH, abi.F_WRLCK: unix.LOCK_EX, abi.F_UNLCK: unix.LOCK_UN}[m.Type]|unix.LOCK_NB)
-	} else if err == nil {
-		obstacle, err = lockRange(file, m)
+	if err == nil {
+		obstacle, err = lockDescription(file.Fd(), m)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	if err != nil && errno != unix.EAGAIN && errno != unix.EBADF {
@@ -44,15 +42,19 @@ func (f *fileLocks) lock(m message.FileLock) (obstacle abi.Flock, _ abi.Errno) {
 	return obstacle, abi.Errno(errno)
 }
 
-func lockRange(file *os.File, m message.FileLock) (abi.Flock, error) {
+// lockDescription makes a call on the locks that an open file owns.
+func lockDescription(fd uintptr, m message.FileLock) (abi.Flock, error) {
+	if m.Whole {
+		return abi.Flock{}, unix.Flock(int(fd), [...]int{abi.F_RDLCK: unix.LOCK_SH, abi.F_WRLCK: unix.LOCK_EX, abi.F_UNLCK: unix.LOCK_UN}[m.Type]|unix.LOCK_NB)
+	}
 	lock := unix.Flock_t{Type: m.Type, Start: m.First}
 	if m.Last != math.MaxInt64 {
 		lock.Len = m.Last - m.First + 1
 	}
 	if !m.Test {
-		return abi.Flock{}, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock)
+		return abi.Flock{}, unix.FcntlFlock(fd, unix.F_OFD_SETLK, &lock)
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
+	if err := unix.FcntlFlock(fd, unix.F_OFD_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
 		return abi.Flock{}, err
 	}
 	return abi.Flock{Type: lock.Type, Start: lock.Start, Len: lock.Len, PID: -1}, unix.EAGAIN // the host's pids mean nothing on the chip

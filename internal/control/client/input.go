@@ -67,7 +67,18 @@ func describeInput(r io.Reader) message.Source {
 		return message.Source{Some: true, Pipe: pipeID(f)}
 	}
 	offset, _ := f.Seek(0, io.SeekCurrent)
-	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset}
+	return message.Source{Some: info.Size() > offset, Regular: true, Size: info.Size(), Mtime: info.ModTime().UnixNano(), Offset: offset, File: fileID(f, info)}
+}
+
+// fileID has the time of birth, since a new file often gets the number of one that has just been removed.
+func fileID(f *os.File, info fs.FileInfo) message.FileID {
+	stat := info.Sys().(*syscall.Stat_t)
+	id := message.FileID{Device: stat.Dev, Inode: stat.Ino}
+	var more unix.Statx_t
+	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &more) == nil && more.Mask&unix.STATX_BTIME != 0 {
+		id.Born = time.Unix(more.Btime.Sec, int64(more.Btime.Nsec)).UnixNano()
+	}
+	return id
 }
 
 // nullDevice is the number of /dev/null.
@@ -85,13 +96,11 @@ func hasEnded(r io.Reader) bool {
 	return isFile && (&peeker{fd: int(f.Fd())}).endsAfter(0)
 }
 
-// inherit takes the input over from earlier clients. Given the same file as they had, it goes on after what they have sent.
-func (in *input) inherit(r io.Reader, first message.Source, greeting *message.Attached) (sameFile bool) {
+// inherit takes the input over from earlier clients. It reports whether all of it is from one file, which this client has too.
+func (in *input) inherit(first message.Source, greeting *message.Attached) (sameFile bool) {
 	earlier, oneFile := greeting.EarlierInput, first.Regular && !greeting.ForeignInput
-	if in.cutBy = greeting.InputFailure; oneFile && describeInput(r) == first {
-		if _, err := r.(*os.File).Seek(earlier, io.SeekCurrent); err == nil {
-			return true
-		}
+	if in.cutBy = greeting.InputFailure; greeting.Had != nil {
+		return oneFile && greeting.Had.Source == first
 	}
 	whole := oneFile && earlier == first.Size-first.Offset
 	in.unfinished, in.piecewise, in.earlier = !whole && (first.Some || earlier > 0), !first.Some, earlier

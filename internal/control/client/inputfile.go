@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -69,7 +70,7 @@ func (f *inputFile) giveBack(taken int64) {
 var errNotAligned = errors.New("the job moved about in its file, and this client has another input, or another command has read a part of it")
 
 // piece reads at one of the job's positions, and leaves the offset alone.
-func (f *inputFile) piece(offset int64) ([]byte, error) {
+func (f *inputFile) piece(offset, length int64) ([]byte, error) {
 	if f == nil {
 		return nil, errNotAligned
 	}
@@ -78,36 +79,64 @@ func (f *inputFile) piece(offset int64) ([]byte, error) {
 	if !f.aligned {
 		return nil, errNotAligned
 	}
-	return io.ReadAll(io.NewSectionReader(f.file, offset, message.PieceSize))
+	return io.ReadAll(io.NewSectionReader(f.file, offset, length))
 }
 
-// sendPiece answers a Fetch.
-func (s *session) sendPiece(ctx context.Context, offset int64) {
-	data, err := s.inputFile.piece(offset)
+// pieceOfInput has the command fail if it cannot read one.
+func (s *session) pieceOfInput(ctx context.Context, offset, length int64) message.Piece {
+	data, err := s.inputFile.piece(offset, length)
 	piece := message.Piece{Offset: offset, Bytes: data}
 	if err != nil {
 		piece.Failure = err.Error()
 		s.input.update(ctx, func() { s.input.cutBy = piece.Failure })
 	}
-	s.link.send(ctx, piece)
+	return piece
 }
 
-// measureInput answers a Measure. What the job has itself written to the file counts.
+// inspectInput answers an InspectOutput of stdin. The kernel asks only a client that has the job's file.
+func (s *session) inspectInput(ctx context.Context, m message.InspectOutput) message.OutputState {
+	state := message.OutputState{Stream: m.Stream}
+	if m.Lock != nil {
+		state.Obstacle, state.Errno = s.inputFile.locks.lock(*m.Lock)
+		return state
+	}
+	piece := s.pieceOfInput(ctx, m.Position, int64(min(m.Length, message.PieceSize)))
+	state.Known, state.Bytes = piece.Failure == "", piece.Bytes
+	return state
+}
+
+// measureInput answers a Measure.
 func (s *session) measureInput(ctx context.Context) {
-	answer := func(io.Writer) {
-		now := describeInput(s.job.Stdin)
-		grown := s.input.measured(ctx, now)
-		if grown {
-			go s.input.run(ctx, s.inputFile, true)
+	if grown := s.input.measured(ctx, describeInput(s.job.Stdin)); grown {
+		go s.input.run(ctx, s.inputFile, true)
+	}
+}
+
+// goOnAfter moves a file's offset to the end of what the job has had of it. It fails if the file no longer begins with that.
+func goOnAfter(file *os.File, had *message.Extent) error {
+	var sum summer
+	if !had.Settled {
+		if _, err := io.Copy(&sum, io.NewSectionReader(file, had.Source.Offset, had.Length)); err != nil {
+			return fmt.Errorf("reading the job's input: %w", err)
+		}
+		if sum.length != had.Length || sum.sum != had.Sum {
+			return fmt.Errorf("stdin is a file of which the job has had %d bytes, and it no longer begins with those: "+
+				"put them back, or give the input that is to follow them through a pipe", had.Length)
 		}
 	}
-	for stream, file := range s.start.OutputFiles {
-		if file != nil && file.IsStdin {
-			s.outputs[stream].afterQueued(answer)
-			return
-		}
-	}
-	answer(nil)
+	_, err := file.Seek(had.Source.Offset+had.Length, io.SeekStart)
+	return err
+}
+
+// A summer takes the Sum of what is written to it.
+type summer struct {
+	sum    message.Sum
+	length int64
+}
+
+func (s *summer) Write(data []byte) (int, error) {
+	s.sum, s.length = s.sum.With(data), s.length+int64(len(data))
+	return len(data), nil
 }
 
 // measured tells the kernel how the file is now, and reports whether it has grown since its end was read.

@@ -240,6 +240,7 @@ func (s *session) prepare(ctx context.Context) (err error) {
 		s.start.Network = &job.Network.Rules
 	}
 	s.start.Debug, s.start.Lasting, s.start.Detached = job.Debugger != nil, job.Lasting, job.Detach
+	s.start.TemporaryChip = s.chip.IsTemporary()
 	s.start.WritableRoot, s.start.SaveImage = job.WritableRoot || job.SaveImage != "", job.SaveImage
 	if job.SaveImage != "" {
 		if err := store.CheckName(job.SaveImage); err != nil {
@@ -293,12 +294,17 @@ func (s *session) prepare(ctx context.Context) (err error) {
 }
 
 // adopt is prepare for a job that another client has started, perhaps on another host.
-func (s *session) adopt(ctx context.Context, start message.Start) error {
-	if err := s.adoptFolders(ctx, start); err != nil {
+func (s *session) adopt(ctx context.Context, greeting *message.Attached) error {
+	if err := s.adoptFolders(ctx, *greeting.Start); err != nil {
 		return err
 	}
+	if greeting.Had != nil {
+		if err := goOnAfter(s.job.Stdin.(*os.File), greeting.Had); err != nil {
+			return err
+		}
+	}
 	if s.job.Prepared != nil {
-		s.job.Prepared(&s.job, start.Terminal != nil)
+		s.job.Prepared(&s.job, greeting.Start.Terminal != nil)
 	}
 	return nil
 }

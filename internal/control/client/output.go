@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -37,6 +38,12 @@ type output struct {
 	added    chan struct{}
 	told     [message.Streams]int64 // to the kernel, by copy
 
+	// to is where it goes, and failure is the first error that that has given. They are for the goroutine that writes.
+	to      io.Writer
+	failure error
+	// kept says that the chip keeps the output for another client if this one cannot write it.
+	kept bool
+
 	ended atomic.Pointer[message.End] // what the kernel has been told, if anything
 	done  chan struct{}
 	err   error // once done is closed
@@ -48,15 +55,14 @@ type outputStep struct {
 	start, end int
 	edit       message.Edit
 	// answer, if set, replies to a question about where the output goes. It is called even if the output has failed.
-	answer func(w io.Writer)
+	answer func()
 }
 
 func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.Writer) *output {
-	out := &output{added: make(chan struct{}, 1), done: make(chan struct{}), paired: s.paired}
 	if w == nil {
 		w = io.Discard
 	}
-	kept := s.stranger || s.outlivesClient()
+	out := &output{added: make(chan struct{}, 1), done: make(chan struct{}), paired: s.paired, to: w, kept: s.stranger || s.outlivesClient()}
 	go func() {
 		defer close(out.done)
 		defer dropLocks(w)
@@ -64,7 +70,8 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		case out.err == nil:
 		case readerLeft(out.err) && !s.stranger:
 			out.end(ctx, &s.link, message.End{Stream: stream})
-		case kept: // a full disk here must not cost the job its life, nor its output
+		case out.kept: // a full disk here must not cost the job its life, nor its output
+			out.tellUnwritable(ctx, &s.link, stream)
 			nudge(s.broken)
 		default: // no other client will come, so this one must see the job through, and bring its files
 			if out.copy(ctx, &s.link, &drain{left: mostDrained, until: time.Now().Add(longestDrain)}) == errDrained {
@@ -74,6 +81,17 @@ func (s *session) startOutput(ctx context.Context, stream message.Stream, w io.W
 		}
 	}()
 	return out
+}
+
+// tellUnwritable makes the job's fsync wait for a client that can write the output.
+func (out *output) tellUnwritable(ctx context.Context, l *currentLink, stream message.Stream) {
+	if readerLeft(out.err) {
+		return
+	}
+	l.send(ctx, message.Unwritable{Stream: stream})
+	if out.paired {
+		l.send(ctx, message.Unwritable{Stream: message.Stderr})
+	}
 }
 
 func (out *output) end(ctx context.Context, l *currentLink, m message.End) {
@@ -147,7 +165,7 @@ func (out *output) queuePartial() {
 	d := out.partial
 	start, end := len(out.queued), len(out.queued)+len(d.Bytes)
 	if start < end && out.paired && d.Stream != out.last {
-		out.steps, out.last = append(out.steps, outputStep{start: start, end: start, answer: turnTo(d.Stream)}), d.Stream
+		out.steps, out.last = append(out.steps, outputStep{start: start, end: start, answer: turnTo(out.to, d.Stream)}), d.Stream
 	}
 	switch {
 	case start == end:
@@ -163,7 +181,7 @@ func (out *output) queuePartial() {
 }
 
 // afterQueued has answer called once all that is queued has been written.
-func (out *output) afterQueued(answer func(w io.Writer)) {
+func (out *output) afterQueued(answer func()) {
 	out.mu.Lock()
 	out.steps = append(out.steps, outputStep{start: len(out.queued), end: len(out.queued), answer: answer})
 	out.mu.Unlock()
@@ -203,7 +221,7 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 		steps := out.steps
 		out.steps, out.joinedFrom = nil, 0
 		out.mu.Unlock()
-		if err := writeBatch(w, batch, steps); err != nil {
+		if err := out.writeBatch(w, batch, steps); err != nil {
 			return err
 		}
 		// Each message costs the kernel a commit, so credit goes back in lumps.
@@ -217,23 +235,25 @@ func (out *output) copy(ctx context.Context, l *currentLink, w io.Writer) error 
 	return nil
 }
 
-func writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
+func (out *output) writeBatch(w io.Writer, batch []byte, steps []outputStep) (err error) {
 	done := 0
 	for _, step := range steps {
 		if err == nil {
 			err = writeAll(w, batch[done:step.start])
 		}
 		if step.answer != nil {
-			step.answer(w)
+			out.failure = cmp.Or(out.failure, err)
+			step.answer()
 		} else if err == nil && step.edit.Kind != message.NoEdit {
 			err = applyEdit(w, step.edit, batch[step.start:step.end])
 		}
 		done = step.end
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = writeAll(w, batch[done:])
 	}
-	return writeAll(w, batch[done:])
+	out.failure = cmp.Or(out.failure, err)
+	return err
 }
 
 func applyEdit(w io.Writer, e message.Edit, data []byte) error {

@@ -30,8 +30,7 @@ func describeOutput(w io.Writer, stdin io.Reader) *message.OutputFile {
 	described := &message.OutputFile{
 		Offset: source.Offset, Size: source.Size, Mtime: source.Mtime, Permissions: uint32(info.Mode().Perm()),
 		Appends: flags&unix.O_APPEND != 0, Readable: flags&unix.O_ACCMODE == unix.O_RDWR,
-		Device: info.Sys().(*syscall.Stat_t).Dev, Inode: info.Sys().(*syscall.Stat_t).Ino,
-		MayRead: mayRead(f),
+		Syncs: flags&unix.O_DSYNC != 0, MayRead: mayRead(f),
 		Foreign: os.Geteuid() != 0 && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid(),
 	}
 	if input, isFile := stdin.(*os.File); isFile {
@@ -57,14 +56,16 @@ type editor interface {
 }
 
 // writerFor returns an editor of w, or w itself if the job's output is no file. A terminal, too, is simply shown what the job
-// writes in the order in which it does. So is any output whose beginning the chip no longer has.
+// writes in the order in which it does.
 func (s *session) writerFor(stream message.Stream, w io.Writer, greeting *message.Attached) io.Writer {
 	first := s.start.OutputFiles[stream]
 	switch {
-	case w == nil || isDevice(w) || greeting != nil && greeting.Output[stream] > 0:
+	case w == nil || isDevice(w):
 		return w
+	case first != nil && greeting != nil && greeting.Output[stream] > 0:
+		return plainOutput{w, errBeginningGone}
 	case s.inOrder() && !s.paired && !s.start.OneOutput:
-		return joinedOutput{w}
+		return plainOutput{w, ErrNotSequential}
 	case first == nil:
 		return w
 	}
@@ -224,6 +225,7 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 	if pair, isPair := w.(*outputPair); isPair {
 		w = pair.writers[m.Stream]
 	}
+	state.Syncs = syncs(w)
 	f, isFile := w.(*outputFile)
 	if !isFile {
 		return state
@@ -242,6 +244,15 @@ func inspect(w io.Writer, m message.InspectOutput) message.OutputState {
 		state.Bytes, state.Known = state.Bytes[:count], (err == nil || errors.Is(err, io.EOF)) && m.Position+f.shift >= f.floor
 	}
 	return state
+}
+
+// syncs reports whether a Sync edit saves an output on a disk.
+func syncs(w io.Writer) bool {
+	if plain, isPlain := w.(plainOutput); isPlain {
+		return describeOutput(plain.to, nil) != nil
+	}
+	_, isFile := w.(*outputFile)
+	return isFile
 }
 
 func (f *outputFile) readAt(data []byte, position int64) (count int, err error) {
@@ -300,29 +311,45 @@ func (s *sequentialOutput) edit(e message.Edit, data []byte) error {
 	return nil
 }
 
-// A joinedOutput takes both of a job's outputs, which were apart. It can follow neither to another position.
-type joinedOutput struct{ to io.Writer }
+var errBeginningGone = errors.New("the job has moved about in the file that was its output, and the chip no longer has the beginning of that: " +
+	"`rookery logs` gives the rest of what it wrote, in the order in which it did")
 
-func (j joinedOutput) Write(data []byte) (int, error) { return len(data), writeAll(j.to, data) }
+// A plainOutput cannot follow the job to another position: it takes both of its outputs, which were apart, or it lacks the beginning.
+type plainOutput struct {
+	to      io.Writer
+	refusal error
+}
 
-func (j joinedOutput) edit(e message.Edit, data []byte) error {
+func (p plainOutput) Write(data []byte) (int, error) { return len(data), writeAll(p.to, data) }
+
+func (p plainOutput) edit(e message.Edit, data []byte) error {
 	switch {
 	case e.Kind == message.Append, e.Kind == message.AppendAndMove:
-		return writeAll(j.to, data)
+		return writeAll(p.to, data)
+	case e.Kind == message.Sync && syncs(p):
+		return p.to.(*os.File).Sync()
 	case e.KeepsBytes():
 		return nil
 	}
-	return ErrNotSequential
+	return p.refusal
 }
 
 // inspectOutput answers on the link that asked, since the kernel asks anew on another.
 func (s *session) inspectOutput(ctx context.Context, m message.InspectOutput) {
 	asker := s.link.Load()
-	if m.Stream == message.Stdin { // the kernel asks only a client that has the job's file
-		state := message.OutputState{Stream: m.Stream}
-		state.Obstacle, state.Errno = s.inputFile.locks.lock(*m.Lock)
-		asker.send(ctx, state)
+	if m.Stream == message.Stdin {
+		asker.send(ctx, s.inspectInput(ctx, m))
 		return
 	}
-	s.outputs[m.Stream].afterQueued(func(w io.Writer) { asker.send(ctx, inspect(w, m)) })
+	out := s.outputs[m.Stream]
+	out.afterQueued(func() {
+		if out.failure != nil && out.kept { // this client leaves, and the next is asked
+			return
+		}
+		state := inspect(out.to, m)
+		if out.failure != nil {
+			state.Known, state.Failure = false, errnoOf(out.failure)
+		}
+		asker.send(ctx, state)
+	})
 }

@@ -27,8 +27,8 @@ func (p *outputPair) edit(e message.Edit, data []byte) error {
 }
 
 // turnTo returns the step by which an outputPair goes on with another stream.
-func turnTo(stream message.Stream) func(io.Writer) {
-	return func(w io.Writer) {
+func turnTo(w io.Writer, stream message.Stream) func() {
+	return func() {
 		if p, isPair := w.(*outputPair); isPair {
 			p.current = stream
 		}

@@ -132,7 +132,7 @@ func Attach(ctx context.Context, c *chip.Chip, id message.JobID, job Job) (Resul
 	}
 	s.link.Store(&l)
 	defer func() { s.link.Load().Close() }()
-	if err := s.adopt(ctx, *greeting.Start); err != nil {
+	if err := s.adopt(ctx, &greeting); err != nil {
 		return Result{Status: message.Failure}, fmt.Errorf("%w; %s", err, s.kept())
 	}
 	s.first, s.latest, s.greeted = l.Peer(), l.Peer(), true

@@ -50,6 +50,8 @@ type session struct {
 	// paired says that the outputs are an outputPair.
 	paired bool
 
+	descriptors map[int]*descriptor // by number
+
 	dialling  *dialling // or nil
 	link      currentLink
 	first     machine.Peer // the attachment by which the kernel knows this client
@@ -404,11 +406,13 @@ func (s *session) handle(ctx context.Context, m any) error {
 	case message.Taken:
 		s.inputPipe.taken(m)
 	case message.Fetch:
-		s.sendPiece(ctx, m.Offset)
+		s.link.send(ctx, s.pieceOfInput(ctx, m.Offset, message.PieceSize))
 	case message.Measure:
 		s.measureInput(ctx)
 	case message.InspectOutput:
 		s.inspectOutput(ctx, m)
+	case message.DescriptorCall:
+		s.callDescriptor(ctx, m)
 	case message.AwaitsMemory:
 		s.showQueued(bool(m))
 	case message.Signalled:
@@ -461,7 +465,6 @@ func (s *session) showQueued(waits bool) {
 // finish takes the job's last word.
 func (s *session) finish(ctx context.Context, m message.Done) error {
 	s.result.Counters.Counters, s.lastWords = m.Counters, slices.Concat(m.Notes, m.Problems)
-	s.moveInherited(m.Offsets)
 	if len(m.Problems) > 0 {
 		s.result.Status = message.Failure
 	}

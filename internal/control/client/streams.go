@@ -23,7 +23,7 @@ func (s *session) startStreams(ctx context.Context, greeting *message.Attached) 
 	s.input = &input{link: &s.link, granted: make(chan struct{}, 1), interrupted: make(chan struct{}, 1), detached: s.start.Detached}
 	sameFile := greeting == nil
 	if greeting != nil {
-		sameFile = s.input.inherit(s.job.Stdin, s.start.Input, greeting)
+		sameFile = s.input.inherit(s.start.Input, greeting)
 	}
 	if !s.job.Detach { // whose job's input waits for the next client
 		s.startInput(ctx, greeting, sameFile)
@@ -49,19 +49,24 @@ func (s *session) describeOutputs() {
 	}
 	for stream, w := range [...]io.Writer{message.Stdout: s.job.Stdout, message.Stderr: s.job.Stderr} {
 		if file := s.start.OutputFiles[stream]; file != nil {
-			file.Path = s.nameInJob(w.(*os.File))
+			file.FileName = s.nameFile(w.(*os.File))
 		}
 	}
 	var stat unix.Stat_t
 	if f, _ := s.job.Stdin.(*os.File); s.start.Input.Regular && unix.Fstat(int(f.Fd()), &stat) == nil {
-		s.start.InputFile = message.InputFile{Path: s.nameInJob(f), Permissions: stat.Mode & 0o777, Device: stat.Dev, Inode: stat.Ino}
+		s.start.InputFile = message.InputFile{FileName: s.nameFile(f), Permissions: stat.Mode & 0o777}
 	}
+}
+
+func (s *session) nameFile(f *os.File) message.FileName {
+	var stat unix.Stat_t
+	_ = unix.Fstat(int(f.Fd()), &stat) // it has just succeeded
+	return message.FileName{Path: s.nameInJob(f), Device: stat.Dev, Inode: stat.Ino, Linked: stat.Nlink > 1}
 }
 
 // nameInJob is the path of an open file in one of the job's folders. Any other file has no path on the chip, and so is
 // called by the host's, as deleted: a program that opened that one would get another file.
 func (s *session) nameInJob(f *os.File) string {
-	const deleted = " (deleted)"
 	name, err := os.Readlink(descriptorPath(f))
 	if err != nil {
 		return ""
@@ -71,7 +76,7 @@ func (s *session) nameInJob(f *os.File) string {
 			return path.Join(m.Guest, strings.TrimPrefix(name, m.Dir))
 		}
 	}
-	return strings.TrimSuffix(name, deleted) + deleted
+	return strings.TrimSuffix(name, message.Deleted) + message.Deleted
 }
 
 func (s *session) startInput(ctx context.Context, greeting *message.Attached, sameFile bool) {

@@ -159,7 +159,7 @@ func (r *Read) Apply(t *node.Task, d *Description) (any, error) {
 	}
 	_, endless := d.File().(Endless)
 	held := r.Hold && len(data) > 0 && !endless
-	if r.Series.ID.Serial != 0 {
+	if _, shared := d.File().(HostShared); r.Series.ID.Serial != 0 && !shared { // the host must see each chunk move the offset
 		if x.endInSeries(t, d, r.Series.ID, len(data) > 0, held || !endless && r.Series.Rest > 0 && len(data) == r.Size) {
 			return Data{Bytes: data, Sized: true, Unfinished: true, Next: d.Offset}, nil
 		}

@@ -23,6 +23,8 @@ type Status struct {
 	Flags  uint32 // with the access mode
 	Offset int64
 	Sized  bool
+	// HostShared says that programs on the host may have moved the offset, which only a Seek shows.
+	HostShared bool
 }
 
 // Apply implements Operation.
@@ -33,7 +35,8 @@ func (Describe) Apply(_ *node.Task, d *Description) (any, error) {
 		flags |= modes[d.Cap.Rights&(MayRead|MayWrite)]
 	}
 	_, sized := d.File().(Sized)
-	return Status{d.Path(), flags, d.Offset, sized}, nil
+	_, shared := d.File().(HostShared)
+	return Status{d.Path(), flags, d.Offset, sized, shared}, nil
 }
 
 // SetFlags is the Operation that sets the status flags under Mask, as far as fcntl can. It can clear O_ASYNC,

@@ -140,7 +140,8 @@ func (e *EditOpen) applyTo(t *node.Task, file *opened) (any, error) {
 func (e *EditOpen) refusal(d *caps.Description) error {
 	_, inTree := d.File().(*regular)
 	_, resizable := d.File().(Resizable)
-	isRegular := inTree || resizable
+	_, isInherited := d.File().(*inherited)
+	isRegular := inTree || resizable || isInherited
 	mayWrite := d.Cap.Rights.Has(caps.MayWrite) || e.ByPath && !d.Cap.Derived
 	switch e.Edit.(type) {
 	case Resize:

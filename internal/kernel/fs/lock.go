@@ -302,9 +302,9 @@ func (p PtmxInode) Unlock(t *node.Task, c *caps.Call, process int32, through nod
 	return unlock(t, c, p.locked(), lockOwner{process, through})
 }
 
-// lockable returns what the locks of an open file are filed under.
-func lockable(n *node.Node, d *caps.Description) (Ref, error) {
-	if h := handleOf(d); h != nil {
+// lockable returns what the locks of an open file are filed under. pid is their owner, or 0 if the open file is.
+func lockable(n *node.Node, d *caps.Description, pid int32) (Ref, error) {
+	if h := handleOf(d); h != nil && !isLockedOutside(d, pid) {
 		return h.opened.Ref, nil
 	} else if inode, ok := d.File().(interface{ locked() Ref }); ok {
 		return inode.locked(), nil
@@ -332,7 +332,7 @@ type Flock struct {
 
 // Apply implements caps.Operation.
 func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
-	file, err := lockable(t.Node, d)
+	file, err := lockable(t.Node, d, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -342,7 +342,7 @@ func (f *Flock) Apply(t *node.Task, d *caps.Description) (any, error) {
 	l := newLock(t.Node, d, 0, f.Type)
 	l.Whole, l.Taker = true, f.PID
 	request := &setLock{File: file, Lock: l, Wait: f.Wait}
-	if _, outside := d.File().(LockedOutside); outside {
+	if isLockedOutside(d, 0) {
 		f.outside = cmp.Or(f.outside, &outsideLocking{request: *request})
 		return f.outside.step(t, d)
 	}
@@ -363,7 +363,7 @@ type RecordLock struct {
 
 // Apply implements caps.Operation.
 func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
-	file, err := lockable(t.Node, d)
+	file, err := lockable(t.Node, d, r.PID)
 	if err != nil {
 		return nil, err
 	}
@@ -373,7 +373,7 @@ func (r *RecordLock) Apply(t *node.Task, d *caps.Description) (any, error) {
 			return nil, err
 		}
 	}
-	if _, outside := d.File().(LockedOutside); outside {
+	if isLockedOutside(d, r.PID) {
 		r.outside = cmp.Or(r.outside, &outsideLocking{request: *request})
 		return r.outside.step(t, d)
 	}

@@ -13,6 +13,14 @@ import (
 // Open opens the file, with the flags and mode of openat. The ticket must be used up. The Path's own
 // flags do not count.
 func (p *Path) Open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
+	if p.caller.Aliases == nil {
+		return p.open(t, flags, mode)
+	}
+	p.rewrites = flags&abi.O_PATH == 0 && (writes(flags) || flags&abi.O_TRUNC != 0)
+	return p.openAmongAliases(t, flags, mode)
+}
+
+func (p *Path) open(t *node.Task, flags, mode uint32) (caps.Ticket, error) {
 	if flags&abi.O_PATH != 0 {
 		flags &= abi.O_PATH | abi.O_DIRECTORY | abi.O_NOFOLLOW | abi.O_CLOEXEC
 	} else {

@@ -31,6 +31,15 @@ type LockedOutside interface {
 	LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error)
 }
 
+// isLockedOutside reports whether a lock of a process, or with pid 0 of the open file, goes to a LockedOutside.
+func isLockedOutside(d *caps.Description, pid int32) bool {
+	if _, isInherited := d.File().(*inherited); isInherited { // its folder has all other locks
+		return pid == 0 && !d.Cap.Derived
+	}
+	_, outside := d.File().(LockedOutside)
+	return outside
+}
+
 // An outsideLocking is a setLock for such a file, at its home.
 type outsideLocking struct {
 	request      setLock

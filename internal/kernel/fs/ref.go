@@ -207,6 +207,8 @@ type Context struct {
 	Umask               uint32
 	// Network is the job's, if that is open. Like the rest, it is inherited.
 	Network *netmsg.Rules
+	// Aliases is nil unless a stream of the job's may be in its folders (alias.go). It is never changed in place.
+	Aliases *[]Alias
 }
 
 // SetCwd and SetRoot leave the Hold to the caller.

@@ -30,6 +30,7 @@ type regular struct {
 	name    *node.Name   // nil until it is mapped or leased (readers.go)
 	flush   *node.Ask    // see closeLive
 	packed  caps.Luggage // between Leave and Arrive
+	aliases *[]Alias     // that count it as open, or nil
 }
 
 // WasCreated is the Operation of F_CREATED_QUERY. Its answer is a bool.
@@ -220,6 +221,7 @@ func (f *regular) source(a *Attributes) vm.Source {
 }
 
 func (f *regular) Close(t *node.Task, c *caps.Call) error {
+	f.leaveAliases(t.Node)
 	if f.leaveMount(t.Node); f.opened.Volume.Kind == Live && f.access == writing {
 		return f.closeLive(t, c)
 	}

@@ -18,6 +18,7 @@ func init() { codec.Register((*update)(nil)) }
 // Edit changes the file's inode.
 func (p *Path) Edit(t *node.Task, e Edit) error {
 	p.purpose = toChange
+	_, p.rewrites = e.(Resize)
 	for {
 		if err := p.find(t, wantName); err != nil {
 			return err

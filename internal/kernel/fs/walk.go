@@ -60,6 +60,7 @@ type Path struct {
 	links    uint8
 	searched bool // the caller may look name up
 	unsafe   bool // an open has held found, but perhaps too late
+	rewrites bool // the call may change the bytes or the size of what it finds
 	restarts uint16
 	refusal  abi.Errno
 
@@ -94,6 +95,7 @@ type progress struct {
 	seen        *place // see NameTurn.Forgo
 	folderLink  *folderLink
 	detour      *detour
+	aliases     *aliasSearch
 	followed    bool // open is set
 	opensAtHome bool // the file has turned out to be a program
 	holdsMoves  bool // the rename has met errMoves
@@ -237,7 +239,7 @@ func (p *Path) next() {
 	}
 	p.name, p.rest, p.stage, p.via = path[:end], path[end:], atName, caps.Cap{}
 	if p.searched = p.caller.Credentials == nil; p.more != nil {
-		p.more.checks = nil
+		p.more.checks, p.more.aliases = nil, nil
 	}
 }
 
@@ -273,10 +275,11 @@ func (p *Path) parent(t *node.Task) error {
 			if p.confined != nil || !p.skim(t.Node) {
 				err = p.pass(t, true, wantName)
 			}
-		case p.mounts != nil:
-			return p.secureMount(t)
 		default:
-			return nil
+			if err := p.awaitAliases(t); err != nil || p.mounts == nil {
+				return err
+			}
+			return p.secureMount(t)
 		}
 		if err != nil {
 			return err
@@ -465,7 +468,7 @@ func (p *Path) restart() {
 	if p.mounts != nil {
 		*p.mounts = mountWalk{}
 	}
-	*p = Path{purpose: p.purpose, mounts: p.mounts, confined: p.confined, caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
+	*p = Path{purpose: p.purpose, rewrites: p.rewrites, mounts: p.mounts, confined: p.confined, caller: p.caller, dirfd: p.dirfd, whole: p.whole, flags: p.flags, restarts: p.restarts + 1}
 	if seen != nil {
 		p.progress().seen = seen
 	}

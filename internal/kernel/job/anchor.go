@@ -79,8 +79,8 @@ func (r report) Deliver(n *node.Node, _ node.ID) {
 	if i := slices.IndexFunc(s.jobs, func(j *job) bool { return j.view.Job.Name() == r.Top }); i >= 0 {
 		j = s.jobs[i]
 	}
-	if j != nil && !slices.Contains(j.notes, r.Text) {
-		j.notes.add("%s", r.Text)
+	if j != nil {
+		j.notes.addOnce("%s", r.Text)
 	}
 }
 

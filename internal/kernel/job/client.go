@@ -45,9 +45,10 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 	if request.Resumes == 0 {
 		in := j.streams.stdin
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
-		in.other = peer != j.starter && request.Input != j.start.Input
+		in.other = peer != j.starter && !request.Input.Continues(j.start.Input)
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
 		in.setSource(request.Input)
+		in.extents.begin(request.Input)
 	}
 	j.nonce, j.latest = request.Nonce, peer
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
@@ -158,7 +159,7 @@ func (c *client) step(t *node.Task) error {
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{
 		Counters: j.tally.Counters, Notes: append(sent.notes, j.notes...), Failure: sent.failure, Partial: sent.partial,
-		Problems: c.problems, Mounts: fs.MountNumbers(j.folders), Offsets: j.inherited.offsets,
+		Problems: c.problems, Mounts: fs.MountNumbers(j.folders),
 	})
 	if !j.start.Lasting {
 		j.discard(n, 0)
@@ -184,7 +185,7 @@ func (c *client) greet(n *node.Node) {
 	answer.Output, answer.Sums = s.transcript.open(c)
 	answer.EarlierInput, answer.ForeignInput, answer.InputFailure = s.stdin.earlier, s.stdin.foreign, s.stdin.failure
 	if c.stranger {
-		answer.Start = &j.start
+		answer.Start, answer.Had = &j.start, s.had()
 	}
 	n.TellClient(c.peer, answer)
 	c.greeted = true
@@ -205,6 +206,12 @@ func (c *client) receive(n *node.Node, m any) {
 		j.streams.stdin.recall(n)
 	case message.OutputState:
 		j.streams.inspected(m)
+	case message.Unwritable:
+		if out := j.streams.output(m.Stream); out != nil && out.file != nil {
+			out.file.refused = true
+		}
+	case message.DescriptorResult:
+		j.inherited.answered(m)
 	case message.Piece:
 		if file := j.streams.file; file != nil {
 			file.arrive(n, m)

@@ -58,16 +58,21 @@ func (h *hostLocks) lock(t *node.Task, c *caps.Call, f lockedFile, l fs.OutsideL
 		_ = h.released.Wait(t)
 		return abi.Flock{}, f.wait(t)
 	}
-	lock := message.FileLock{Whole: l.Whole, Test: l.Test, Type: l.Type, First: l.First, Last: l.Last}
-	if !l.Root {
-		lock.Owner = message.LockOwner{PID: l.PID, Home: int(l.File.Home), File: l.File.Serial}
-	}
+	lock := fileLockOf(l)
 	if q := f.askLock(t.Node, lock); q != nil {
 		if call.question = q; !l.Root && !slices.Contains(h.owners, lock.Owner) {
 			h.owners = append(h.owners, lock.Owner)
 		}
 	}
 	return abi.Flock{}, f.wait(t)
+}
+
+func fileLockOf(l fs.OutsideLock) message.FileLock {
+	lock := message.FileLock{Whole: l.Whole, Test: l.Test, Type: l.Type, First: l.First, Last: l.Last}
+	if !l.Root {
+		lock.Owner = message.LockOwner{PID: l.PID, Home: int(l.File.Home), File: l.File.Serial}
+	}
+	return lock
 }
 
 // release is for a close, and waits for no client. The locks of the host's own description last as long as that does.
@@ -128,20 +133,7 @@ func (f *inputFile) hasClient() bool { return f.canMeasure() }
 func (f *inputFile) isOver() bool    { return f.in.final }
 
 func (f *inputFile) askLock(n *node.Node, lock message.FileLock) *inspection {
-	if f.lockQuestion != nil || !f.hasClient() {
-		return nil
-	}
-	f.lockQuestion = new(inspection)
-	n.TellClient(f.in.client, message.InspectOutput{Stream: message.Stdin, Lock: &lock})
-	return f.lockQuestion
-}
-
-// locked drops an answer that was not asked for.
-func (f *inputFile) locked(m message.OutputState) {
-	if f.lockQuestion != nil {
-		f.lockQuestion.answer, f.lockQuestion = &m, nil
-		f.answers.WakeAll()
-	}
+	return f.ask(n, message.InspectOutput{Lock: &lock})
 }
 
 func (f *inputFile) wait(t *node.Task) error {

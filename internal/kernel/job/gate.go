@@ -22,8 +22,8 @@ func (j *job) checkFolders(t *node.Task, round *node.Round) error {
 	}
 	current, err := fs.CheckVisited(t, round, j.folders)
 	const note = "the job's folders are out of reach until `rookery attach`, so this had only what the chip has of them"
-	if err == nil && !current && !slices.Contains(j.notes, note) {
-		j.notes.add(note)
+	if err == nil && !current {
+		j.notes.addOnce(note)
 	}
 	return err
 }

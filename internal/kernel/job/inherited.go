@@ -1,9 +1,10 @@
 package job
 
 import (
-	"io"
+	"slices"
 
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/kernel/caps"
 	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
@@ -11,33 +12,28 @@ import (
 	"rookery/internal/kernel/proc"
 )
 
-// inheritance gives a job the descriptors of message.Emulated, and keeps each open until its last offset is known.
-type inheritance struct {
-	next    int
-	path    *fs.Path
-	opened  *caps.Ticket
-	ask     node.Ask
-	kept    []keptDescriptor
-	offsets map[int]int64 // as in Done
-}
+func init() { codec.Register((*hostDescription)(nil), (*hostCall)(nil)) }
 
-type keptDescriptor struct {
-	message.Descriptor
-	ticket caps.Ticket
+// inheritance gives a job the descriptors of message.Emulated.
+type inheritance struct {
+	next int
+	path *fs.Path
+	// calls are those that the client has been sent, and has yet to answer.
+	calls    []*hostCall
+	lastCall uint64
 }
 
 // give leaves closed what cannot be opened: most are descriptors that a harness has only forgotten. Its only error is ErrWait.
-func (in *inheritance) give(t *node.Task, all []message.Descriptor, p *proc.Program) error {
-	for ; in.next < len(all); in.next++ {
-		if err := in.giveOne(t, all[in.next], p); err == node.ErrWait {
+func (in *inheritance) give(t *node.Task, j *job, p *proc.Program) error {
+	for all := j.start.Emulated.Descriptors; in.next < len(all); in.next, in.path = in.next+1, nil {
+		if err := in.giveOne(t, j, all[in.next], p); err == node.ErrWait {
 			return err
 		}
-		in.path, in.opened, in.ask = nil, nil, node.Ask{}
 	}
 	return nil
 }
 
-func (in *inheritance) giveOne(t *node.Task, d message.Descriptor, p *proc.Program) error {
+func (in *inheritance) giveOne(t *node.Task, j *job, d message.Descriptor, p *proc.Program) error {
 	if d.Path == "" {
 		original, err := p.Files.LookupAny(t, d.Of)
 		if err == nil {
@@ -46,20 +42,24 @@ func (in *inheritance) giveOne(t *node.Task, d message.Descriptor, p *proc.Progr
 		return err
 	}
 	if in.path == nil {
-		in.path = new(fs.NewPath(fs.Caller{Context: p.FS, PID: fs.Unborn, TID: fs.Unborn, Credentials: p.Credentials}, abi.AT_FDCWD, d.Path, 0))
+		in.path = newPathFor(p, d.Path)
 	}
-	if in.opened == nil {
-		ticket, err := in.path.Open(t, d.Flags, 0)
-		if err != nil {
-			return err
-		}
-		in.opened = &ticket
+	flags := d.Flags
+	if d.Shared && flags&abi.O_ACCMODE == abi.O_RDWR { // or the folder would fetch the file anew after each write
+		flags = flags&^abi.O_ACCMODE | abi.O_WRONLY
 	}
-	if _, err := caps.DoCap[int64](t, &in.ask, in.opened.Cap, &caps.Seek{Offset: d.Offset}); err == node.ErrWait {
+	ticket, err := in.path.Open(t, flags, 0)
+	if err != nil {
 		return err
 	}
-	addCopy(t.Node, p.Files, in.opened.Cap, d.Number)
-	in.kept = append(in.kept, keptDescriptor{d, *in.opened})
+	given := true
+	if d.Shared {
+		ticket, given = fs.Inherit(t.Node, ticket, d.Flags, &hostDescription{job: j, number: d.Number})
+	}
+	if given {
+		addCopy(t.Node, p.Files, ticket.Cap, d.Number)
+	}
+	ticket.Drop(t.Node)
 	return nil
 }
 
@@ -70,20 +70,148 @@ func addCopy(n *node.Node, table *caps.Table, c caps.Cap, number int) {
 	}
 }
 
-// end notes the offsets, and lets go of the files. Its only error is ErrWait.
-func (in *inheritance) end(t *node.Task) error {
-	for ; len(in.kept) > 0; in.kept, in.ask = in.kept[1:], (node.Ask{}) {
-		k := in.kept[0]
-		offset, err := caps.DoCap[int64](t, &in.ask, k.ticket.Cap, &caps.Seek{Whence: io.SeekCurrent})
-		if err == node.ErrWait {
+// answered drops an answer that was not asked for.
+func (in *inheritance) answered(m message.DescriptorResult) {
+	if i := slices.IndexFunc(in.calls, func(c *hostCall) bool { return c.request.Serial == m.Serial }); i >= 0 {
+		m.Bytes = slices.Clone(m.Bytes)
+		in.calls[i].result = &m
+		in.calls[i].changed.WakeAll()
+		in.calls = slices.Delete(in.calls, i, i+1)
+	}
+}
+
+// A hostCall is the Request that has the client make one call on a descriptor. It also keeps that in order with the job's folders.
+//
+// Invariant: it is sent at most once, and only to the client that has started the job. No other has the descriptor.
+type hostCall struct {
+	job     *job
+	request message.DescriptorCall
+
+	show, check      node.Round
+	sent, withdrawn  bool
+	result           *message.DescriptorResult
+	done             bool
+	changed, waiters node.Queue
+	grace            grace // the caller's
+}
+
+func (h *hostCall) Serve(t *node.Task) (any, error) {
+	if err := h.step(t); err != nil {
+		return nil, err
+	}
+	h.done = true
+	h.waiters.WakeAll()
+	return nil, nil
+}
+
+func (h *hostCall) step(t *node.Task) error {
+	j, in := h.job, &h.job.inherited
+	if !h.sent {
+		if err := j.showFolders(t, &h.show); err != nil {
 			return err
-		} else if err == nil && offset != k.Offset {
-			if in.offsets == nil {
-				in.offsets = map[int]int64{}
-			}
-			in.offsets[k.Number] = offset
 		}
-		k.ticket.Drop(t.Node)
+	}
+	switch {
+	case h.result != nil:
+	case h.withdrawn || j.client == nil || j.client.peer != j.starter:
+		in.calls = slices.DeleteFunc(in.calls, func(other *hostCall) bool { return other == h })
+		h.result = &message.DescriptorResult{Errno: abi.EIO}
+		return nil
+	default:
+		if !h.sent {
+			in.lastCall++
+			h.request.Serial, h.sent, in.calls = in.lastCall, true, append(in.calls, h)
+			t.Node.TellClient(j.starter, h.request)
+		}
+		_ = h.changed.Wait(t)
+		return j.changed.Wait(t)
+	}
+	if h.result.Errno == 0 && (h.request.Kind == message.WriteCall || h.request.Kind == message.LockCall) {
+		return j.checkFolders(t, &h.check)
 	}
 	return nil
+}
+
+// A hostDescription is an fs.HostDescription.
+type hostDescription struct {
+	job    *job
+	number int
+}
+
+// call makes the call once, however often it is stepped. Once that has been sent it cannot begin again, so a signal waits for the client.
+func (d *hostDescription) call(t *node.Task, c *caps.Call, request message.DescriptorCall) (*message.DescriptorResult, error) {
+	if c.State == nil {
+		request.Descriptor, request.Bytes = d.number, slices.Clone(request.Bytes)
+		h := &hostCall{job: d.job, request: request}
+		c.State = h
+		t.Node.Spawn(h)
+	}
+	h := c.State.(*hostCall)
+	switch {
+	case h.done, h.result != nil && h.grace.isSpent(t):
+		if h.result.Errno != 0 {
+			return h.result, h.result.Errno
+		}
+		return h.result, nil
+	case !h.sent && h.grace.isSpent(t):
+		h.withdrawn = true
+		return nil, abi.ERESTARTNOINTR
+	}
+	_ = h.changed.Wait(t)
+	return nil, h.waiters.Wait(t)
+}
+
+func (d *hostDescription) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.ReadCall, Size: int64(size)})
+	if err != nil {
+		return nil, err
+	}
+	data := r.Bytes[:min(size, len(r.Bytes))]
+	c.Offset = max(0, r.Offset-int64(len(data)))
+	return data, nil
+}
+
+func (d *hostDescription) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.WriteCall, Bytes: data, Size: c.Limit.Bytes(), Appends: c.Flags&abi.O_APPEND != 0})
+	if err != nil {
+		return 0, err
+	} else if r.Count <= 0 {
+		return 0, caps.ErrOverLimit
+	}
+	count := min(r.Count, len(data))
+	c.Offset = max(0, r.Offset-int64(count))
+	return count, nil
+}
+
+func (d *hostDescription) Offset(t *node.Task, c *caps.Call) (int64, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.TellCall})
+	if err != nil {
+		return 0, err
+	}
+	return max(0, r.Offset), nil
+}
+
+func (d *hostDescription) SetOffset(t *node.Task, c *caps.Call, offset int64) error {
+	_, err := d.call(t, c, message.DescriptorCall{Kind: message.SeekCall, Size: offset})
+	return err
+}
+
+func (d *hostDescription) Sync(t *node.Task, c *caps.Call) error {
+	_, err := d.call(t, c, message.DescriptorCall{Kind: message.SyncCall})
+	return err
+}
+
+func (d *hostDescription) LockOutside(t *node.Task, c *caps.Call, l fs.OutsideLock) (abi.Flock, error) {
+	r, err := d.call(t, c, message.DescriptorCall{Kind: message.LockCall, Lock: fileLockOf(l)})
+	if r == nil {
+		return abi.Flock{}, err
+	}
+	return r.Obstacle, err
+}
+
+// Close lets the description's locks go, if no program of the host's has it too.
+func (d *hostDescription) Close(n *node.Node) {
+	if d.job.stage == running {
+		n.Spawn(&hostCall{job: d.job, request: message.DescriptorCall{Descriptor: d.number, Kind: message.CloseCall}})
+	}
 }

@@ -15,7 +15,9 @@ import (
 	"rookery/internal/kernel/vm"
 )
 
-func init() { codec.Register((*inputFile)(nil), (*measuring)(nil), (*mappingInput)(nil)) }
+func init() {
+	codec.Register((*inputFile)(nil), (*measuring)(nil), (*rereading)(nil), (*mappingInput)(nil))
+}
 
 // mostBehind is how far back a guest can read again without the client. It covers any one read.
 const mostBehind = 2 * caps.MaxTransfer
@@ -27,7 +29,9 @@ const mostBehind = 2 * caps.MaxTransfer
 // changes nothing on the host, and so can be asked again of the next client.
 type inputFile struct {
 	caps.Inert
+	job    *job
 	in     *input
+	alias  alias
 	source message.Source
 	// outputs are the job's, where they are files. One may be this very file.
 	outputs [2]*outputFile
@@ -46,8 +50,8 @@ type inputFile struct {
 	questioning         bool
 	answers             node.Queue
 
-	hostLocks    *hostLocks
-	lockQuestion *inspection // that the client has yet to answer, or nil
+	hostLocks *hostLocks
+	question  *inspection // that the client has yet to answer, or nil
 
 	// copy is what mappings show: a file in memory, with the first copied bytes. It is nil until one is asked for.
 	copy   *caps.Ticket
@@ -74,7 +78,10 @@ func (f *inputFile) tail() int64 { return f.head() + int64(f.in.data.Len()) }
 
 // measuring is the state of a call that needs the size.
 type measuring struct {
+	order orderWait
+	// earlierQuestions counts those that were asked until the order was given.
 	earlierQuestions int
+	ordered          bool
 	grace            grace
 }
 
@@ -95,9 +102,15 @@ func (f *inputFile) canMeasure() bool {
 // measure returns nil once the client has answered a question that was asked after the call began.
 func (f *inputFile) measure(t *node.Task, c *caps.Call) error {
 	if _, begun := c.State.(*measuring); !begun {
-		c.State = &measuring{earlierQuestions: f.questions}
+		c.State = new(measuring)
 	}
 	m := c.State.(*measuring)
+	if !m.ordered {
+		if err := m.order.forInput(t, f); err != nil {
+			return err
+		}
+		m.earlierQuestions, m.ordered = f.questions, true
+	}
 	if f.answered > m.earlierQuestions {
 		return nil
 	}
@@ -131,7 +144,7 @@ func (f *inputFile) measured(m message.Measured) {
 
 // part forgets what a client that has gone was asked.
 func (f *inputFile) part() {
-	f.asked, f.questioning, f.lockQuestion = false, false, nil
+	f.asked, f.questioning, f.question = false, false, nil
 	f.answers.WakeAll()
 }
 
@@ -159,6 +172,9 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 			return out.Read(t, c, size)
 		}
 	}
+	if f.alias.rewritten && f.own != nil && !f.in.other && !f.in.foreign && !f.in.final {
+		return f.reread(t, c, size)
+	}
 	inStream := c.Offset >= f.head()-int64(f.behind.Len()) && c.Offset <= f.tail()
 	if f.canMeasure() && (inStream && f.in.ended && end > f.tail() || !inStream && end > f.source.Size) {
 		if err := f.measure(t, c); err != nil { // the file may have grown
@@ -172,6 +188,60 @@ func (f *inputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
 		return f.readPiece(t, c.Offset, size)
 	}
 	return f.readStream(t, c.Offset, size)
+}
+
+// rereading is the state of a read that takes nothing which was sent before it began.
+type rereading struct {
+	order    orderWait
+	question *inspection
+	grace    grace
+}
+
+// reread is Read for a file that the job changes by its name.
+func (f *inputFile) reread(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if _, begun := c.State.(*rereading); !begun {
+		c.State = new(rereading)
+	}
+	r := c.State.(*rereading)
+	if err := r.order.forInput(t, f); err != nil {
+		return nil, err
+	}
+	switch q := r.question; {
+	case q.isAnswered() && !q.answer.Known:
+		return nil, abi.EIO
+	case q.isAnswered():
+		return q.answer.Bytes[:min(size, len(q.answer.Bytes))], nil
+	case r.grace.isSpent(t):
+		return nil, abi.ERESTARTNOINTR
+	}
+	if q := f.ask(t.Node, message.InspectOutput{Position: c.Offset, Length: size}); q != nil {
+		r.question = q
+	}
+	return nil, f.wait(t)
+}
+
+// mayBeRewritten reports whether the job may have changed what it has been sent of the file.
+func (f *inputFile) mayBeRewritten() bool {
+	return f.alias.rewritten || slices.ContainsFunc(f.outputs[:], func(out *outputFile) bool { return out.hasOverwritten(0, fs.MaxSize) })
+}
+
+// ask returns nil if the question must wait.
+func (f *inputFile) ask(n *node.Node, m message.InspectOutput) *inspection {
+	if f.question != nil || !f.hasClient() {
+		return nil
+	}
+	f.question, m.Stream = new(inspection), message.Stdin
+	n.TellClient(f.in.client, m)
+	return f.question
+}
+
+// inspected drops an answer that was not asked for.
+func (f *inputFile) inspected(m message.OutputState) {
+	if f.question != nil {
+		m.Bytes = slices.Clone(m.Bytes)
+		f.question.answer, f.question = &m, nil
+		f.answers.WakeAll()
+	}
 }
 
 func (f *inputFile) readStream(t *node.Task, offset int64, size int) ([]byte, error) {

@@ -225,9 +225,6 @@ func (j *job) drain(t *node.Task) error {
 	if err := j.streams.lastRead(t); err != nil {
 		return err
 	}
-	if err := j.inherited.end(t); err != nil {
-		return err
-	}
 	j.exitTime = t.Node.Now()
 	j.streams.orphan(t.Node)
 	j.exited.Input = j.streams.stdin.taken
@@ -301,6 +298,12 @@ func (j *job) releaseView(n *node.Node) {
 type notes []string
 
 const mostNotes = 20
+
+func (ns *notes) addOnce(format string, args ...any) {
+	if !slices.Contains(*ns, fmt.Sprintf(format, args...)) {
+		ns.add(format, args...)
+	}
+}
 
 func (ns *notes) add(format string, args ...any) {
 	if len(*ns) < mostNotes {

@@ -33,6 +33,7 @@ type launch struct {
 	chdir     fs.Chdir
 	search    fs.FolderSearch
 	program   proc.Program // has Files once the working directory is found
+	aliasing  aliasing
 	untried   []string
 	spawn     proc.Spawn
 	refusal   *message.Refused // the best reason so far
@@ -49,8 +50,11 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 			return nil, &message.Refused{Status: message.Failure, Reason: err.Error(), PathTaken: err == errPathTaken}, nil
 		}
 	}
-	if e := j.start.Emulated; e != nil {
-		if err := j.inherited.give(t, e.Descriptors, &l.program); err != nil {
+	if err := l.aliasing.step(t, j, &l.program); err != nil {
+		return nil, nil, err
+	}
+	if j.start.Emulated != nil {
+		if err := j.inherited.give(t, j, &l.program); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -68,9 +72,6 @@ func (l *launch) step(t *node.Task, j *job) (*proc.Root, *message.Refused, error
 			terminal.Assign(t.Node, p.Terminal, root.PID)
 		}
 		return root, nil, err
-	}
-	if err := j.inherited.end(t); err != nil {
-		return nil, nil, err
 	}
 	if err := l.program.Files.CloseAll(t); err != nil {
 		return nil, nil, err
@@ -133,7 +134,7 @@ func (l *launch) prepare(t *node.Task, j *job) error {
 		}
 		carried = !own
 	}
-	tickets, tty, err := j.streams.open(t.Node, start)
+	tickets, tty, err := j.streams.open(t.Node, j)
 	if err != nil {
 		return fmt.Errorf("kernel %d has no terminal left (%w): run the job with its input from a pipe", t.Node.ID, err)
 	}

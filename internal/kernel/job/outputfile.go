@@ -22,6 +22,7 @@ func init() { codec.Register((*outputFile)(nil), (*inspecting)(nil)) }
 // shows the offset or the size asks the client, since those commands may have written too. If no client answers, the
 // job goes on with the figures that follow from its own calls.
 type outputFile struct {
+	job   *job
 	out   *output
 	state message.OutputFile // as it will be once the whole transcript is in the file
 	edits int                // counts those that are no plain writes
@@ -32,6 +33,16 @@ type outputFile struct {
 
 	question *inspection // that the client has yet to answer, or nil
 	answers  node.Queue
+	// wantsClient says that a call has waited for a client since the last one left.
+	wantsClient bool
+
+	// synced is how much of the stream is known to be on the host's disk. refused says that a client has failed to write it since.
+	synced  int64
+	refused bool
+
+	alias alias
+	// inFolder is how much of the stream the job's folders are known to have taken in.
+	inFolder int64
 
 	hostLocks *hostLocks
 }
@@ -42,6 +53,7 @@ type inspection struct {
 	// before and edits are the outputFile's at the time.
 	before message.OutputFile
 	edits  int
+	end    int64 // of its stream
 	// answer is nil while it is awaited, and stays so if the client has left.
 	answer *message.OutputState
 }
@@ -51,7 +63,8 @@ type inspecting struct {
 	// earlier was asked before the call began, so its answer may be too old.
 	earlier, own *inspection
 	grace        grace
-	recorded     bool // the edit of a Sync is in the transcript
+	order        orderWait
+	syncEnd      int64 // of the stream, once the edit of a Sync is in it
 }
 
 func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
@@ -61,8 +74,8 @@ func inspectingOf(f *outputFile, c *caps.Call) *inspecting {
 	return c.State.(*inspecting)
 }
 
-func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ticket {
-	out.file = &outputFile{out: out, state: state, hostLocks: new(hostLocks)}
+func openOutputFile(n *node.Node, j *job, out *output, state message.OutputFile) caps.Ticket {
+	out.file = &outputFile{job: j, out: out, state: state, hostLocks: new(hostLocks)}
 	out.stat.Mode, out.stat.Mtime = abi.S_IFREG|state.Permissions&0o777, state.Mtime
 	// cat, grep and tar refuse to read what they write, which may also be in a live folder.
 	out.stat.Dev, out.stat.Ino = fs.HostDevice(state.Device), state.Inode
@@ -72,6 +85,9 @@ func openOutputFile(n *node.Node, out *output, state message.OutputFile) caps.Ti
 	}
 	if state.Appends {
 		flags |= abi.O_APPEND
+	}
+	if state.Syncs {
+		flags |= abi.O_DSYNC
 	}
 	ticket := caps.NewRoot(n, out.file, flags, cmp.Or(state.Path, out.path()))
 	d, _ := caps.Find(n, ticket.Cap)
@@ -89,6 +105,10 @@ func (f *outputFile) hasClient() bool {
 	return f.out.transcript.reader != nil && !f.out.ended && !f.out.orphaned
 }
 
+func (f *outputFile) isAheadOfFolder() bool {
+	return f.inFolder < f.out.transcript.logs[f.out.which].end
+}
+
 // ask is send, for the state and some bytes.
 func (f *outputFile) ask(n *node.Node, position int64, length int) (asked bool) {
 	return f.send(n, message.InspectOutput{Position: position, Length: length})
@@ -100,7 +120,7 @@ func (f *outputFile) send(n *node.Node, m message.InspectOutput) (asked bool) {
 	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) || f.twin != nil && tr.behind(f.twin.out.which) {
 		return false
 	}
-	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits}
+	f.question, f.wantsClient = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits, end: tr.logs[f.out.which].end}, false
 	m.Stream = f.out.which
 	n.TellClient(tr.reader.client, m)
 	return true
@@ -118,6 +138,10 @@ func (f *outputFile) refresh(t *node.Task, c *caps.Call) error {
 	call := inspectingOf(f, c)
 	if !f.hasClient() || call.own != nil && call.own.answer != nil {
 		return nil
+	}
+	if err := call.order.forOutput(t, f); err != nil {
+		call.earlier = f.question
+		return err
 	}
 	f.ask(t.Node, 0, 0)
 	call.grace.begin(t)
@@ -264,7 +288,16 @@ func (f *outputFile) SetHostOffset(t *node.Task, c *caps.Call, offset int64) err
 }
 
 // Write is never short for want of room, and knows no EAGAIN, as on any file.
-func (f *outputFile) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+func (f *outputFile) Write(t *node.Task, c *caps.Call, data []byte) (count int, err error) {
+	if _, written := c.State.(*concluding); !written {
+		if count, err = f.write(t, c, data); err != nil {
+			return 0, err
+		}
+	}
+	return f.conclude(t, c, count)
+}
+
+func (f *outputFile) write(t *node.Task, c *caps.Call, data []byte) (int, error) {
 	appends := c.Flags&abi.O_APPEND != 0
 	if c.AtRootOffset {
 		c.Offset = f.state.Offset
@@ -296,6 +329,16 @@ func (f *outputFile) Write(t *node.Task, c *caps.Call, data []byte) (int, error)
 
 // EditSpace implements fs.Resizable.
 func (f *outputFile) EditSpace(t *node.Task, c *caps.Call, e fs.Edit) error {
+	if _, edited := c.State.(*concluding); !edited {
+		if err := f.editSpace(t, c, e); err != nil {
+			return err
+		}
+	}
+	_, err := f.conclude(t, c, 0)
+	return err
+}
+
+func (f *outputFile) editSpace(t *node.Task, c *caps.Call, e fs.Edit) error {
 	var edit message.Edit
 	var size int64 // that it gives the file, at least
 	switch e := e.(type) {
@@ -316,31 +359,6 @@ func (f *outputFile) EditSpace(t *node.Task, c *caps.Call, e fs.Edit) error {
 		return abi.EFBIG
 	}
 	return f.record(t, c, edit, nil)
-}
-
-// Sync implements fs.Syncer. It waits until the client has saved the file. With no client, the transcript keeps the output.
-func (f *outputFile) Sync(t *node.Task, c *caps.Call) error {
-	call := inspectingOf(f, c)
-	if !call.recorded {
-		err := f.record(t, c, message.Edit{Kind: message.Sync}, nil)
-		if err != nil {
-			return err
-		}
-		call.recorded = true
-	}
-	switch {
-	case f.out.ended:
-		return abi.EIO
-	case !f.hasClient() || call.own != nil && call.own.answer != nil:
-		return nil
-	case call.grace.isSpent(t):
-		return abi.ERESTARTNOINTR
-	}
-	asked := f.ask(t.Node, 0, 0)
-	if asked {
-		call.own = f.question
-	}
-	return f.wait(t)
 }
 
 // record applies an edit, whole, once the transcript has any room.
@@ -420,6 +438,9 @@ func (f *outputFile) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) 
 		return nil, abi.EIO
 	case call.grace.isSpent(t):
 		return nil, abi.ERESTARTNOINTR
+	}
+	if err := call.order.forOutput(t, f); err != nil {
+		return nil, err
 	}
 	if c.AtRootOffset && call.own == nil {
 		c.Offset = f.state.Offset

@@ -62,6 +62,7 @@ type input struct {
 	other, foreign bool
 	failure        string // see message.End
 	ahead          lookahead
+	extents        extents
 	typed          bool // see message.Source
 	waiting        waitingInput
 	watched        bool // a message.WatchInput has yet to be answered
@@ -98,6 +99,7 @@ func (in *input) arrive(n *node.Node, data []byte) {
 	data = data[:min(len(data), in.credit)]
 	in.received, in.foreign = in.received+int64(len(data)), in.foreign || in.other
 	in.credit -= len(data)
+	in.extents.add(data)
 	if in.typed {
 		in.credit = 0
 	}

@@ -72,7 +72,7 @@ func (s *streams) inspected(m message.OutputState) {
 	if out := s.output(m.Stream); out != nil && out.file != nil {
 		out.file.answered(m)
 	} else if m.Stream == message.Stdin && s.file != nil {
-		s.file.locked(m)
+		s.file.inspected(m)
 	}
 }
 
@@ -96,16 +96,17 @@ func (s *streams) wakeWriters() {
 }
 
 // open returns descriptors 0, 1 and 2, and the terminal if there is one.
-func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Ticket, tty node.Name, err error) {
+func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.Name, err error) {
+	start := &j.start
 	if start.Terminal == nil {
-		return s.openApart(n, start), tty, nil
+		return s.openApart(n, j), tty, nil
 	}
 	pair, err := terminal.NewPair(n, winsize(*start.Terminal), s.stdin.stat.UID)
 	if err != nil {
 		return tickets, tty, err
 	}
 	slave, _ := caps.Find(n, pair.Slave.Cap)
-	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, start, pair.Slave, start.StderrApart)}
+	tickets = [3]caps.Ticket{pair.Slave, slave.Share(), s.openStderr(n, j, pair.Slave, start.StderrApart)}
 	s.master, s.stdout.screened = &pair.Master, true
 	s.keyboard = n.Spawn(&keyboard{stdin: s.stdin, master: pair.Master.Cap})
 	s.screen = n.Spawn(&screen{stdout: s.stdout, master: pair.Master.Cap})
@@ -113,9 +114,10 @@ func (s *streams) open(n *node.Node, start *message.Start) (tickets [3]caps.Tick
 }
 
 // openApart is open for a job with no terminal. Descriptors that are one description on the host are one here.
-func (s *streams) openApart(n *node.Node, start *message.Start) (tickets [3]caps.Ticket) {
-	tickets[1] = s.stdout.open(n, start)
-	tickets[2] = s.openStderr(n, start, tickets[1], !start.OneOutput)
+func (s *streams) openApart(n *node.Node, j *job) (tickets [3]caps.Ticket) {
+	start := &j.start
+	tickets[1] = s.stdout.open(n, j)
+	tickets[2] = s.openStderr(n, j, tickets[1], !start.OneOutput)
 	files := [2]*outputFile{s.stdout.file, s.stderr.file}
 	if start.OpenedTwice && files[0] != nil && files[1] != nil {
 		files[0].twin, files[1].twin = files[1], files[0]
@@ -130,7 +132,7 @@ func (s *streams) openApart(n *node.Node, start *message.Start) (tickets [3]caps
 	tickets[0] = s.openStdin(n, start.Input, start.InputFile)
 	s.stdin.noteWaiting(start.InputWaits)
 	if s.file != nil {
-		s.file.outputs = files
+		s.file.job, s.file.outputs = j, files
 	}
 	return tickets
 }
@@ -143,17 +145,17 @@ func (s *streams) openStdin(n *node.Node, source message.Source, file message.In
 	return stdin
 }
 
-func (out *output) open(n *node.Node, start *message.Start) caps.Ticket {
-	if file := start.OutputFiles[out.which]; file != nil && file.Offset >= 0 && file.Size >= 0 {
-		return openOutputFile(n, out, *file)
+func (out *output) open(n *node.Node, j *job) caps.Ticket {
+	if file := j.start.OutputFiles[out.which]; file != nil && file.Offset >= 0 && file.Size >= 0 {
+		return openOutputFile(n, j, out, *file)
 	}
 	return caps.NewRoot(n, out, abi.O_WRONLY, out.path())
 }
 
 // openStderr returns a stream of its own, or else another reference to stdout.
-func (s *streams) openStderr(n *node.Node, start *message.Start, stdout caps.Ticket, apart bool) caps.Ticket {
+func (s *streams) openStderr(n *node.Node, j *job, stdout caps.Ticket, apart bool) caps.Ticket {
 	if apart {
-		return s.stderr.open(n, start)
+		return s.stderr.open(n, j)
 	}
 	s.stderr.closed = true
 	d, _ := caps.Find(n, stdout.Cap)
@@ -213,10 +215,10 @@ func (s *streams) awaitClose(t *node.Task) (open bool) {
 // stalled reports whether a writer would have to wait for the job's client, or a call waits for its answer.
 func (s *streams) stalled(n *node.Node) bool {
 	full := func(out *output) bool {
-		asking := out.file != nil && out.file.question != nil
+		asking := out.file != nil && (out.file.question != nil || out.file.wantsClient)
 		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
-	return full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.lockQuestion != nil)
+	return full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.question != nil)
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.

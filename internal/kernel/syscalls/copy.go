@@ -41,7 +41,7 @@ type copyEnd struct {
 	at           caps.Position
 	stat         abi.Stat
 	status       caps.Status
-	asks         [2]node.Ask
+	asks         [3]node.Ask
 	offsetLoaded bool
 }
 
@@ -90,6 +90,9 @@ func (e *copyEnd) open(c *Call, fd int, pointer uint64) (err error) {
 		return err
 	}
 	e.status, err = caps.DoCap[caps.Status](c.Task, &e.asks[1], e.cap, caps.Describe{})
+	if err == nil && e.status.HostShared && pointer == 0 {
+		e.status.Offset, err = caps.DoCap[int64](c.Task, &e.asks[2], e.cap, &caps.Seek{Whence: abi.SEEK_CUR})
+	}
 	return err
 }
 

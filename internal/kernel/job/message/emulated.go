@@ -2,8 +2,11 @@ package message
 
 import (
 	"rookery/internal/abi"
+	"rookery/internal/codec"
 	"rookery/internal/riscv"
 )
+
+func init() { codec.Register(DescriptorCall{}, DescriptorResult{}) }
 
 // An Emulated job is started as qemu-user would start its program. Its only Mount is the host's root, at "/".
 type Emulated struct {
@@ -26,9 +29,48 @@ type Emulated struct {
 // A Descriptor is one that the client has inherited.
 type Descriptor struct {
 	Number int
-	// Path is opened again, with Flags and at Offset. If it is empty, the descriptor is a copy of the lower one Of.
-	Path   string
-	Flags  uint32
+	// Path is opened again, with Flags. If it is empty, the descriptor is a copy of the lower one Of.
+	Path  string
+	Flags uint32
+	Of    int
+	// Shared says that it is a regular file, for which the client takes DescriptorCalls.
+	Shared bool
+}
+
+// A DescriptorCall has the client make one system call on a Shared descriptor.
+type DescriptorCall struct {
+	Serial     uint64
+	Descriptor int
+	Kind       CallKind
+	Size       int64
+	Bytes      []byte
+	// Appends is the job's O_APPEND, for a write.
+	Appends bool
+	Lock    FileLock
+}
+
+// CallKind says what a DescriptorCall does.
+type CallKind uint8
+
+// The kinds of DescriptorCall.
+const (
+	ReadCall  CallKind = iota // of up to Size bytes
+	WriteCall                 // of those of the Bytes that go before the position Size
+	TellCall                  // only gives the offset
+	SeekCall                  // to Size
+	SyncCall
+	LockCall
+	CloseCall // of the descriptor and its copies
+)
+
+// A DescriptorResult answers the DescriptorCall with its Serial.
+type DescriptorResult struct {
+	Serial uint64
+	Errno  abi.Errno
+	// Offset is the description's, after the call.
 	Offset int64
-	Of     int
+	// Bytes have been read, or Count of them written. Obstacle is as in OutputState.
+	Bytes    []byte
+	Count    int
+	Obstacle abi.Flock
 }

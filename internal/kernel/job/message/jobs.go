@@ -83,6 +83,8 @@ type Attached struct {
 	EarlierInput int64
 	// ForeignInput says that some of those were not from the first client's Source.
 	ForeignInput bool
+	// Had is what they have sent of this client's Source, if that is a regular file which one of them had too.
+	Had *Extent
 	// InputFailure is that with which one of them has ended it.
 	InputFailure string
 	Lookahead    Lookahead

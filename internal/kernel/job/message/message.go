@@ -78,6 +78,8 @@ type Start struct {
 	Nonce uint64
 	// Lasting makes the job outlive its client. Otherwise it is killed and forgotten when that detaches.
 	Lasting bool
+	// TemporaryChip says that the chip, and all that it keeps, ends with the client.
+	TemporaryChip bool
 	// Sweep kills the processes that are left when the job ends.
 	Sweep bool
 	// Detached says that the client wants nothing after Attached.
@@ -245,8 +247,6 @@ type Done struct {
 	Failure string
 	// Partial says that some files, which Notes name, could not be sent. They may hold what is gone from other paths.
 	Partial bool
-	// Offsets are where it has left those of Emulated.Descriptors that it has moved, by their numbers.
-	Offsets map[int]int64
 	// Mounts are for foldermsg.GetUses.
 	Mounts []uint32
 }

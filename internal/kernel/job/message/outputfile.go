@@ -5,23 +5,21 @@ import (
 	"rookery/internal/codec"
 )
 
-func init() { codec.Register(InspectOutput{}, OutputState{}) }
+func init() { codec.Register(InspectOutput{}, OutputState{}, Unwritable{}) }
 
 // An OutputFile describes a stdout or stderr that is a regular file, as the job's first client found it.
 type OutputFile struct {
 	Offset, Size, Mtime int64
 	Permissions         uint32
-	Appends, Readable   bool
+	// Syncs says that it has O_DSYNC.
+	Appends, Readable, Syncs bool
 	// MayRead says that the client's user could open it for reading.
 	MayRead bool
-	// Path is what /proc calls it.
-	Path string
+	FileName
 	// IsStdin says that stdin is the same file, and MovesStdin that it is the same open description too.
 	IsStdin, MovesStdin bool
 	// Foreign says that it is another user's, so that its mode and times cannot be set.
 	Foreign bool
-	// Device and Inode are the host's.
-	Device, Inode uint64
 }
 
 // An Edit has Data do something else to an OutputFile than a plain write does. Edits are a part of their stream, so they
@@ -66,11 +64,12 @@ func (e Edit) After(count int64) Edit {
 }
 
 // InspectOutput asks for the state of an OutputFile, once all that was sent before is in it, and for Length of its bytes.
+// Of Stdin it asks only for a Lock, or else for bytes.
 type InspectOutput struct {
 	Stream   Stream
 	Position int64
 	Length   int
-	// Lock, if it is set, is to be done first. That is all that can be asked of Stdin.
+	// Lock, if it is set, is to be done first.
 	Lock *FileLock
 }
 
@@ -98,7 +97,13 @@ type OutputState struct {
 	Known               bool
 	Offset, Size, Mtime int64
 	Bytes               []byte
+	// Syncs says that the output is a file, which a Sync saves. Failure is that of the first write or other Edit that has failed.
+	Syncs   bool
+	Failure abi.Errno
 	// Errno is that of a Lock. With EAGAIN, a test tells of the Obstacle.
 	Errno    abi.Errno
 	Obstacle abi.Flock
 }
+
+// Unwritable says that the client cannot write an output, and leaves it to the next.
+type Unwritable struct{ Stream Stream }

@@ -56,17 +56,55 @@ type Source struct {
 	// Regular says that it is a regular file, and not of /proc. Then the rest tell it from another. Offset is where the input begins.
 	Regular             bool
 	Size, Mtime, Offset int64
+	File                FileID
 	// Pipe is set if the client sends it ahead without consuming it.
 	Pipe PipeID
 	// Typed says that it is a terminal, which cannot be looked into. Unless it is the job's own, each Credit is then good for one read.
 	Typed bool
 }
 
+// A FileID tells a file from the others of its host. Born is 0 if the file system does not keep that time.
+type FileID struct {
+	Device, Inode uint64
+	Born          int64
+}
+
+// Continues reports whether a client's input is the one that an earlier client had: the same file, wherever its offset is and however
+// it has grown, or one that looks the same, as it would from another host.
+func (s Source) Continues(earlier Source) bool {
+	if s.Regular && earlier.Regular && s.File == earlier.File {
+		return true
+	}
+	s.File = earlier.File
+	return s == earlier
+}
+
+// An Extent is the part of a regular Source that a job has been sent: Length bytes from its Offset on.
+type Extent struct {
+	Source Source
+	Length int64
+	Sum    Sum
+	// Settled says that the file need not have those bytes any more: the job may have changed them itself, or takes no more input.
+	Settled bool
+}
+
+// A FileName says where a stream's file is.
+type FileName struct {
+	// Path is what /proc calls it: its path in the job's folders, or else the host's with Deleted.
+	Path string
+	// Device and Inode are the host's.
+	Device, Inode uint64
+	// Linked says that it has other names.
+	Linked bool
+}
+
+// Deleted ends the path of a file that cannot be found by it.
+const Deleted = " (deleted)"
+
 // An InputFile is what fstat and /proc tell of the first client's Source.
 type InputFile struct {
-	Path          string
-	Permissions   uint32
-	Device, Inode uint64
+	FileName
+	Permissions uint32
 }
 
 // Fetch asks for a Piece of the first client's Source, which is a regular file.

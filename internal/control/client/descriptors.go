@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/abi"
+	"rookery/internal/kernel/job/message"
+)
+
+// A descriptor is an inherited regular file. The job's calls are made on that very description, since other programs share its offset and its locks.
+type descriptor struct {
+	mu sync.Mutex
+	// numbers are its own and those of its copies. There are none once it is closed.
+	numbers []int
+	appends bool // as the job's last write did
+}
+
+func sharedDescriptors(all []message.Descriptor) map[int]*descriptor {
+	shared := map[int]*descriptor{}
+	for _, d := range all {
+		if d.Shared {
+			shared[d.Number] = &descriptor{numbers: []int{d.Number}, appends: d.Flags&unix.O_APPEND != 0}
+		} else if original := shared[d.Of]; d.Path == "" && original != nil {
+			original.numbers = append(original.numbers, d.Number)
+		}
+	}
+	return shared
+}
+
+// callDescriptor answers on a goroutine of its own, since a disk may be slow.
+func (s *session) callDescriptor(ctx context.Context, m message.DescriptorCall) {
+	asker, d := s.link.Load(), s.descriptors[m.Descriptor]
+	go func() {
+		result := message.DescriptorResult{Serial: m.Serial, Errno: abi.EBADF}
+		if d != nil {
+			result.Errno = errnoOf(d.call(m, &result))
+		}
+		asker.send(ctx, result)
+	}()
+}
+
+// errnoOf is what a guest is told of an error of the host's.
+func errnoOf(err error) abi.Errno {
+	if errno, is := errors.AsType[syscall.Errno](err); is {
+		return abi.Errno(errno)
+	} else if err != nil {
+		return abi.EIO
+	}
+	return 0
+}
+
+func (d *descriptor) call(m message.DescriptorCall, result *message.DescriptorResult) (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.numbers) == 0 {
+		return unix.EBADF
+	}
+	fd := d.numbers[0]
+	switch m.Kind {
+	case message.ReadCall:
+		data := make([]byte, min(m.Size, message.PieceSize))
+		var count int
+		count, err = unix.Read(fd, data)
+		result.Bytes = data[:max(0, count)]
+	case message.WriteCall:
+		result.Count, err = d.write(fd, m)
+	case message.SeekCall:
+		_, err = unix.Seek(fd, m.Size, io.SeekStart)
+	case message.SyncCall:
+		err = unix.Fsync(fd)
+	case message.LockCall:
+		result.Obstacle, err = lockDescription(uintptr(fd), m.Lock)
+	case message.CloseCall:
+		for _, fd := range d.numbers {
+			err = errors.Join(err, unix.Close(fd))
+		}
+		d.numbers = nil
+		return err
+	}
+	if err == nil {
+		result.Offset, err = unix.Seek(fd, 0, io.SeekCurrent)
+	}
+	return err
+}
+
+// write returns 0 if the job's limit lets it write nothing.
+func (d *descriptor) write(fd int, m message.DescriptorCall) (int, error) {
+	if m.Appends != d.appends { // the job has changed the flag, which on Linux it does for all who share the description
+		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+		if flags &^= unix.O_APPEND; m.Appends {
+			flags |= unix.O_APPEND
+		}
+		if err == nil {
+			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
+		}
+		if err != nil {
+			return 0, err
+		}
+		d.appends = m.Appends
+	}
+	position, err := unix.Seek(fd, 0, io.SeekCurrent)
+	if m.Appends {
+		var stat unix.Stat_t
+		err = unix.Fstat(fd, &stat)
+		position = stat.Size
+	}
+	if err != nil || position >= m.Size {
+		return 0, err
+	}
+	return unix.Write(fd, m.Bytes[:min(int64(len(m.Bytes)), m.Size-position)])
+}

@@ -1,0 +1,145 @@
+package fs
+
+import (
+	"rookery/internal/abi"
+	"rookery/internal/codec"
+	"rookery/internal/kernel/caps"
+	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
+)
+
+func init() { codec.Register((*inherited)(nil), (*inheritedCall)(nil)) }
+
+// A HostDescription is an open file description of the host's, which other programs there share. Its methods are steps, as a File's are.
+type HostDescription interface {
+	// Read and Write happen at its offset, and set that of the Call to where that was.
+	Read(t *node.Task, c *caps.Call, size int) ([]byte, error)
+	Write(t *node.Task, c *caps.Call, data []byte) (int, error)
+	Offset(t *node.Task, c *caps.Call) (int64, error)
+	SetOffset(t *node.Task, c *caps.Call, offset int64) error
+	Syncer
+	LockedOutside
+	Close(n *node.Node)
+}
+
+// An inherited is a regular file of a live folder that a job has been given open.
+//
+// Invariant: whatever belongs to the description is done by the host's, and not by a copy: reads and writes at its offset, seeks, and the
+// locks that it owns. Whatever belongs to the file goes through the folder.
+type inherited struct {
+	handle
+	file  *regular
+	keeps caps.Ticket // that open, and on this kernel
+	host  HostDescription
+	locks StreamLocks // of the description
+}
+
+// Inherit returns a capability with these flags, for a host's description of a file that this kernel has just opened. It uses the
+// ticket up. It returns false if that is not of a regular file, and then leaves it alone.
+func Inherit(n *node.Node, file caps.Ticket, flags uint32, host HostDescription) (caps.Ticket, bool) {
+	d, _ := caps.Find(n, file.Cap)
+	if d == nil {
+		return file, false
+	}
+	open, isRegular := d.File().(*regular)
+	if !isRegular {
+		return file, false
+	}
+	return caps.NewRoot(n, &inherited{handle: handle{opened: open.opened}, file: open, keeps: file, host: host}, flags|abi.O_LARGEFILE, d.Path()), true
+}
+
+// An inheritedCall is the state of a call that takes several others, each of which may be stepped again after it has ended.
+type inheritedCall struct {
+	file, host, offset caps.Call
+	size               *int64
+}
+
+func inheritedCallOf(c *caps.Call) *inheritedCall {
+	if c.State == nil {
+		c.State = new(inheritedCall)
+	}
+	return c.State.(*inheritedCall)
+}
+
+func (f *inherited) Read(t *node.Task, c *caps.Call, size int) ([]byte, error) {
+	if c.AtRootOffset {
+		return f.host.Read(t, c, size)
+	}
+	return f.file.Read(t, c, size)
+}
+
+func (f *inherited) Write(t *node.Task, c *caps.Call, data []byte) (int, error) {
+	if c.AtRootOffset {
+		return f.host.Write(t, c, data)
+	}
+	c.Series = caps.Series{} // it is no caps.Excluder, since the host must see each chunk move the offset
+	return f.file.Write(t, c, data)
+}
+
+// Size implements caps.Sized.
+func (f *inherited) Size(t *node.Task, c *caps.Call) (int64, error) {
+	call := inheritedCallOf(c)
+	if call.size == nil {
+		size, err := f.file.Size(t, &call.file)
+		if err != nil {
+			return 0, err
+		}
+		call.size = &size
+	}
+	return *call.size, nil
+}
+
+// SeekHole implements caps.Sparse.
+func (f *inherited) SeekHole(t *node.Task, c *caps.Call, offset int64, hole bool) (int64, error) {
+	return f.file.SeekHole(t, &inheritedCallOf(c).file, offset, hole)
+}
+
+// HostOffset implements caps.HostShared.
+func (f *inherited) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
+	return f.host.Offset(t, &inheritedCallOf(c).offset)
+}
+
+// SetHostOffset implements caps.HostShared. A seek that only asks must not take back what others have done since.
+func (f *inherited) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
+	if found, err := f.HostOffset(t, c); err != nil || found == offset {
+		return err
+	}
+	return f.host.SetOffset(t, &inheritedCallOf(c).host, offset)
+}
+
+// Distant implements caps.Distant.
+func (f *inherited) Distant() {}
+
+// Map implements caps.Mapper.
+func (f *inherited) Map(t *node.Task, c *caps.Call) (vm.Source, error) { return f.file.Map(t, c) }
+
+// Sync implements Syncer.
+func (f *inherited) Sync(t *node.Task, c *caps.Call) error {
+	call := inheritedCallOf(c)
+	if err := f.file.Sync(t, &call.file); err != nil {
+		return err
+	}
+	return f.host.Sync(t, &call.host)
+}
+
+// LockOutside implements LockedOutside.
+func (f *inherited) LockOutside(t *node.Task, c *caps.Call, l OutsideLock) (abi.Flock, error) {
+	return f.host.LockOutside(t, c, l)
+}
+
+// Locks is for lockable.
+func (f *inherited) Locks() *StreamLocks { return &f.locks }
+
+// Unlock implements caps.Locker.
+func (f *inherited) Unlock(t *node.Task, c *caps.Call, process int32, through node.Name) error {
+	if err := f.locks.Unlock(t, process, through); err != nil {
+		return err
+	}
+	return f.handle.Unlock(t, c, process, through)
+}
+
+func (f *inherited) Close(t *node.Task, _ *caps.Call) error {
+	f.keeps.Drop(t.Node)
+	f.host.Close(t.Node)
+	return nil
+}

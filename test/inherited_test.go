@@ -1,0 +1,26 @@
+package test
+
+import "testing"
+
+func TestAnInheritedDescriptorIsTheHostsOwn(t *testing.T) {
+	t.Parallel()
+	chip, program := upWith(t, rookery(t), "--kernels", "3"), compile(t, crossCompiler, "testdata/descriptors.c")
+	for name, script := range map[string]string{
+		"writers side by side":       `{ for i in 1 2 3 4; do d lines sync $i >/dev/null & done; seq 50 >&3; wait; echo end >&3; } 3>f; sort f | cksum; tail -n1 f`,
+		"readers side by side":       `seq 100 399 >f; { for i in 1 2 3; do d records >$i & done; wait; } 3<f; sort 1 2 3 | cksum`,
+		"the host between two calls": `mkfifo go; { d write a wait tell write b <go | { exec 4>go; read x; echo host >&3; echo >&4; cat; }; echo end >&3; } 3>f; cat f`,
+		"offsets":                    `seq 9 >f; { d read 2 tell send seek 8 read 2 end seek 12 write no; cat <&3; } 3<f`,
+		"long reads and copies":      `seq 400000 >f; { read -u 3; d send longread send; head -c 9 <&3; } 3<f; { d longread 3<&0 2>&0 >&4; head -c 9 >&4; } 4>&1 <>f`,
+		"one file":                   `seq 3 >f; d write a pread 0 size pwrite 3 read 3 map truncate 3 write b name f byname f read 9 end long size tell flags 3<>f; cksum f`,
+		"appends":                    `seq 3 >f; d flags write a tell pwrite 0 byname f write b read 1 3>>f; { d append write c; echo d >&3; } 3<>f; cat f`,
+		"with stdout":                `d write a write b 3>>f >>f; cat f; echo 1 >f; d write 2 3>>f <f; cat f`,
+		"a limit":                    `(trap '' XFSZ; ulimit -f 1; seq 200 >f; d end long tell 3<>f)`,
+		"a program":                  `d exec 3<$D >/dev/null; echo $?`,
+		"flock": `(flock 3; d flock; d flock 3>f; d unlock; flock -n f echo free) 3>f
+			(d flock; flock -n f echo free || echo held) 3>f; flock -n f echo free`,
+		"a close": `mkfifo go; : >f; (exec $Q $D flock close wait 3<f) <go | { exec 4>go; read x; flock -w 60 f echo free; echo >&4; }`,
+		"records": `(d ofd; d ofd posix 3>f; d ofd posix) 3>f; d posix 3>f`,
+	} {
+		t.Run(name, func(t *testing.T) { asUnderQemu(t, chip, "D="+program+"; d() { $Q $D \"$@\"; }\n"+script) })
+	}
+}

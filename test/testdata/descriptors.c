@@ -1,0 +1,61 @@
+// Does to descriptor 3 what its arguments say, one word after another, and prints each result.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static long tell(long result) {
+    result < 0 ? printf("%s ", strerrorname_np(errno)) : printf("%ld ", result);
+    return result;
+}
+
+static char buffer[1 << 20];
+
+static void show(long count) { printf("[%.*s] ", tell(count) < 0 ? 0 : (int)count, buffer); }
+
+static void lock(int command) { tell(fcntl(3, command, &(struct flock){.l_type = F_WRLCK})); }
+
+int main(int argc, char **argv) {
+    setvbuf(stdout, NULL, _IONBF, 0);
+    for (char **next = argv + 1, *word; (word = *next++);) {
+#define IS(name) (strcmp(word, name) == 0)
+        struct stat st;
+        if (IS("write")) tell(dprintf(3, "%s\n", *next++));
+        else if (IS("lines"))
+            for (int i = 0; i < 50; i++) dprintf(3, "%d %d\n", atoi(argv[argc - 1]), i);
+        else if (IS("records"))
+            while (read(3, buffer, 4) == 4) printf("%.4s", buffer);
+        else if (IS("long")) tell(write(3, memset(buffer, 'x', sizeof buffer), sizeof buffer));
+        else if (IS("longread")) tell(read(3, buffer, sizeof buffer));
+        else if (IS("read")) show(read(3, buffer, atoi(*next++)));
+        else if (IS("pread")) show(pread(3, buffer, 99, atoi(*next++)));
+        else if (IS("pwrite")) tell(pwrite(3, "P", 1, atoi(*next++)));
+        else if (IS("seek")) tell(lseek(3, atoi(*next++), SEEK_SET));
+        else if (IS("tell")) tell(lseek(3, 0, SEEK_CUR));
+        else if (IS("end")) tell(lseek(3, 0, SEEK_END));
+        else if (IS("size")) tell(fstat(3, &st) ?: st.st_size);
+        else if (IS("truncate")) tell(ftruncate(3, atoi(*next++)));
+        else if (IS("append")) tell(fcntl(3, F_SETFL, O_APPEND));
+        else if (IS("flags")) tell(fcntl(3, F_GETFL) & (O_ACCMODE | O_APPEND));
+        else if (IS("sync")) tell(fsync(3));
+        else if (IS("send")) tell(sendfile(1, 3, NULL, 2));
+        else if (IS("map")) printf("%.3s ", (char *)mmap(NULL, 3, PROT_READ, MAP_SHARED, 3, 0));
+        else if (IS("name")) show(read(open(*next++, O_RDONLY), buffer, 99));
+        else if (IS("byname")) tell(write(open(*next++, O_WRONLY | O_APPEND), "N", 1));
+        else if (IS("flock")) tell(flock(3, LOCK_EX | LOCK_NB));
+        else if (IS("unlock")) tell(flock(3, LOCK_UN));
+        else if (IS("ofd")) lock(F_OFD_SETLK);
+        else if (IS("posix")) lock(F_SETLK);
+        else if (IS("close")) tell(close(3));
+        else if (IS("wait")) puts(""), getchar();
+        else if (IS("exec")) tell(fexecve(3, (char *[]){"again", "flags", NULL}, environ));
+        else break;
+    }
+}
