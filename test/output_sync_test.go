@@ -63,9 +63,10 @@ func TestFsyncWithNoClientCoversOnlyWhatTheChipKeeps(t *testing.T) {
 	chip, dir := up(t, 3), t.TempDir()
 	for size, stands := range map[string]bool{"1M": true, "70M": false} {
 		s := writing(t, dir+"/out", os.O_TRUNC, on(t, chip, "exec", "--name", "j"+size, "sh", "-c",
-			"head -c "+size+" /dev/zero; stat -L /dev/stdout >/dev/null; echo ready >&2; "+awaitGo+"; echo syncing >&2; sync /dev/stdout && mkdir /tmp/"+size))
+			"head -c "+size+" /dev/zero; stat -L /dev/stdout >/dev/null; echo ready >&2; "+awaitGo+"; sync /dev/stdout && mkdir /tmp/"+size))
 		s.awaitSaid("ready")
 		s.kill()
+		waitUntil(t, "the client's loss", func() bool { return !jobsOf(t, chip)[0].Attached })
 		run(t, on(t, chip, "exec", "touch", "/tmp/go"))
 		if stands {
 			run(t, on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "until [ -e /tmp/"+size+" ]; do sleep 0.02; done"))

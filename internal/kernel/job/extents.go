@@ -1,41 +1,38 @@
 package job
 
-import (
-	"slices"
+import "rookery/internal/kernel/job/message"
 
-	"rookery/internal/kernel/job/message"
-)
-
-// mostExtents bounds the files that a job remembers. The first is never forgotten.
-const mostExtents = 64
-
-// extents are what a job has had of each regular file that its clients have had for stdin.
+// extents say what a job has had of the regular files that its clients have had for stdin.
 //
-// Invariant: a client with such a file goes on at the end of its extent, by the job's count alone. Where the host's offset stands
-// tells nothing, since a client that is lost has read ahead.
+// Invariant: a client with the file that the job's latest input is from goes on at the end of that extent, by the job's count alone.
+// Where the host's offset stands tells nothing, since a client that is lost has read ahead.
 type extents struct {
-	all []*message.Extent
-	// present is that of the job's owner, or nil. resumed says that an earlier client has begun it.
-	present *message.Extent
-	resumed bool
+	// present is that of the job's owner, and latest that of the last client to send anything, or else of the first. Either may be nil.
+	present, latest *message.Extent
+	// resumed says that an earlier client has begun the present one.
+	begun, resumed bool
 }
 
 // begin is for a new client.
 func (e *extents) begin(source message.Source) {
-	i := slices.IndexFunc(e.all, func(had *message.Extent) bool { return source.Continues(had.Source) })
-	switch e.present, e.resumed = nil, i >= 0; {
-	case e.resumed:
-		e.present = e.all[i]
-	case source.Regular:
-		if len(e.all) == mostExtents {
-			e.all = slices.Delete(e.all, 1, 2)
+	for _, had := range []*message.Extent{e.latest, e.present} {
+		if e.resumed = had != nil && source.Continues(had.Source); e.resumed {
+			e.present = had
+			return
 		}
+	}
+	if e.present = nil; source.Regular {
 		e.present = &message.Extent{Source: source}
-		e.all = append(e.all, e.present)
+	}
+	if !e.begun {
+		e.begun, e.latest = true, e.present
 	}
 }
 
 func (e *extents) add(data []byte) {
+	if len(data) > 0 {
+		e.latest = e.present
+	}
 	if had := e.present; had != nil {
 		had.Length, had.Sum = had.Length+int64(len(data)), had.Sum.With(data)
 	}
