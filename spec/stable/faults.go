@@ -34,7 +34,7 @@ func losePower(s *state) {
 	s.losses++
 	s.phase, s.flush = tearing, flush{}
 	s.at, s.done, s.epoch, s.lineage = 0, 0, 0, 0
-	s.stopped, s.hung, s.sealed, s.unreadable = 0, 0, 0, 0
+	s.stopped, s.hung, s.failed, s.sealed, s.unreadable = 0, 0, 0, 0, 0
 	for k := range s.kernels {
 		me := &s.kernels[k]
 		me.term, me.leader, me.committed, me.learners, me.kept, me.vouched = 0, 0, 0, 0, 0, 0
@@ -82,6 +82,9 @@ func (m *model) stall(x *stepper, disk uint8) {
 	}
 	if mayStall && !from.hung.has(disk) {
 		x.Try(search.Step{Format: "the syncs of disk %d hang", A: disk}, func(s *state) { s.hung |= 1 << disk })
+		if m.failing {
+			x.Try(search.Step{Format: "a write-back fails on disk %d", A: disk}, func(s *state) { s.hung, s.failed = s.hung|1<<disk, s.failed|1<<disk })
+		}
 	}
 	if from.sealed.size() < m.sealed && !from.sealed.has(disk) && !from.hadBadDisk {
 		x.Try(search.Step{Format: "every call on disk %d hangs", A: disk}, func(s *state) { s.sealed |= 1 << disk })

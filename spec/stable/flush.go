@@ -145,6 +145,9 @@ func (m *model) flushSeat(x *stepper, k, i uint8) {
 			s.flush.copied &^= 1 << i
 		})
 	}
+	if from.failed.has(disk) && !f.secured.has(i) && (me.seats[i].synced == log || m.variant == "sync-again") {
+		x.Try(search.Step{Format: "kernel %d: the log of seat %d is synced again, and believed", A: k, B: i}, func(s *state) { s.flush.secured |= 1 << i })
+	}
 	if from.hung|from.sealed == 0 || m.variant == "no-rescue" {
 		m.forward(x, k, i)
 		return

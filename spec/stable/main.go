@@ -46,6 +46,7 @@ var variants = map[string]string{
 	"ignore-rescue":    "a rollback does not read rescue copies",
 	"no-proxy":         "nobody syncs or reads the files of a stopped instance",
 	"no-rescue":        "nobody copies a log whose sync hangs",
+	"sync-again":       "a sync that follows a failed one is believed, with no look at what the disk has",
 	"online-rollback":  "a rollback asks instances for their logs, and does not read their files",
 	"hosts-unsynced":   "between hosts too, mail waits only for the write",
 }
@@ -56,7 +57,7 @@ type model struct {
 	kernels, seats                                 uint8
 	entries, takeovers, losses, stalls, sealed     uint8
 	small, hosts, coarse, verdicts, checkpoints    bool
-	ahead                                          bool
+	ahead, failing                                 bool
 	emptyDisk, oldDisk, unreadableDisk, withBackup bool
 }
 
@@ -79,6 +80,7 @@ func check(args []string) search.Result {
 	flags.BoolVar(&m.verdicts, "verdicts", false, "an entry may have the verdict on a file that the window before it read")
 	flags.BoolVar(&m.checkpoints, "checkpoints", false, "kernels take checkpoints")
 	flags.BoolVar(&m.ahead, "ahead", false, "a flush also serves the entries that had been proposed when it began, if it finds them synced")
+	flags.BoolVar(&m.failing, "failing", false, "a disk's write-back may fail, as one of the stalls")
 	flags.BoolVar(&m.emptyDisk, "empty", false, "the bad disk may be emptied")
 	flags.BoolVar(&m.oldDisk, "old", false, "the bad disk may be put back to a copy")
 	flags.BoolVar(&m.unreadableDisk, "unreadable", false, "the bad disk may be unreadable until the next loss of power")

@@ -19,6 +19,7 @@ func TestDesignHolds(t *testing.T) {
 		"-kernels 1 -entries 1 -seats 5 -empty",
 		"-kernels 1 -entries 1 -takeovers 1 -empty",
 		"-kernels 1 -entries 1 -stalls 6 -sealed 1 -empty",
+		"-kernels 1 -entries 1 -stalls 3 -failing -empty",
 		"-coarse -kernels 3 -entries 3",
 		"-coarse -takeovers 1",
 		"-coarse -checkpoints -verdicts -empty",
@@ -47,8 +48,9 @@ func TestDesignHolds(t *testing.T) {
 
 func TestWrongVariantsFail(t *testing.T) {
 	searchtest.Variants(t, check, variants, map[string][]string{
-		"":                                {"no-gate", "own-log-only", "join-flush", "no-rollback"},
-		"-ahead":                          {"ahead-late", "ahead-unsynced"},
+		"":       {"no-gate", "own-log-only", "join-flush", "no-rollback"},
+		"-ahead": {"ahead-late", "ahead-unsynced"},
+		"-kernels 1 -entries 1 -stalls 2 -failing": {"sync-again"},
 		"-hosts":                          {"hosts-unsynced"},
 		"-kernels 1 -empty":               {"one-copy", "one-report", "proxy-majority"},
 		"-kernels 1 -entries 1 -stalls 2": {"ignore-rescue", "early-drop", "no-proxy", "no-rescue", "online-rollback"},

@@ -152,6 +152,8 @@ type state struct {
 
 	// These are sets of disks.
 	stopped, hung, sealed, unreadable set
+	// failed are those of hung on which a write-back has failed instead. A later sync returns at once, and writes nothing.
+	failed set
 	// image is a copy of disk imageOf-1.
 	image   [maxKernels]seat
 	imageOf uint8

@@ -23,7 +23,10 @@ func LoadKey(path string) ([]byte, error) {
 		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
 			err = os.Link(draft.Name(), path)
 		}
-		if err != nil && !errors.Is(err, os.ErrExist) {
+		if err == nil || errors.Is(err, os.ErrExist) {
+			err = hostfile.SyncDir(filepath.Dir(path))
+		}
+		if err != nil {
 			return nil, fmt.Errorf("making the chip's key: %w", err)
 		}
 	}

@@ -24,7 +24,12 @@ type finding struct {
 	isCopied       bool
 	// files says what has become of all its files, settled or not.
 	files cover
+	// isShort says that those lack entries which it has acknowledged, as when the cache has dropped what the disk did not take.
+	isShort bool
 }
+
+// isSecured reports that all which the seat has acknowledged is synced somewhere.
+func (f *finding) isSecured() bool { return f.files != uncovered && !f.isShort }
 
 func (f *finding) report(end wire.Position) {
 	if !f.hasReported {
@@ -41,13 +46,20 @@ func coverOf(seats []finding) cover {
 	if failpoint.On(failpoint.OneSyncedCopy) {
 		needed = 1
 	}
+	short := 0
 	for i := range seats {
 		s := &seats[i]
 		all = min(all, s.files)
+		if s.isShort {
+			short++
+		}
 		if s.hasReported && !target.After(s.synced) {
 			onDisks++
 		}
 		hasCopies = hasCopies || s.hasReported && !target.After(s.copied)
+	}
+	if short >= majorityOf(seats) { // they may be all that had some entry
+		all = uncovered
 	}
 	switch {
 	case failpoint.Compiled && failpoint.On(failpoint.SyncAnyMajority) && countSynced(seats) >= needed:

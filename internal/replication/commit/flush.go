@@ -182,7 +182,8 @@ func (g *Gate) onReport(from int, f *FlushFrame) {
 // noteSynced records that all the files of an instance have been synced.
 func (g *Gate) noteSynced(instance int) {
 	for _, kernel := range g.parties[instance].kernels {
-		g.findingOf(kernel, instance).files = onSeats
+		found := g.findingOf(kernel, instance)
+		found.files, found.isShort = onSeats, false
 		g.judge(kernel)
 	}
 }

@@ -222,7 +222,7 @@ func (in *gateInstance) Rescue(o RescueOrder) {
 	default:
 		for _, kernel := range o.Kernels {
 			w.copies[kernel] = max(w.copies[kernel], far.written[kernel])
-			r.Logs = append(r.Logs, CopiedLog{LogEnd{kernel, wire.Position{Index: far.written[kernel]}}, !far.hasNoMemo})
+			r.Logs = append(r.Logs, CopiedLog{LogEnd: LogEnd{kernel, wire.Position{Index: far.written[kernel]}}, IsSure: !far.hasNoMemo})
 		}
 		if o.Task == DropCopies {
 			clear(w.copies)

@@ -24,7 +24,7 @@ const (
 type RescueTask uint8
 
 const (
-	// SyncFiles syncs the logs of an instance, and their names.
+	// SyncFiles syncs the logs of an instance and their names, and finds them on the disk.
 	SyncFiles RescueTask = iota
 	// ProbeSpare syncs a spare folder.
 	ProbeSpare
@@ -56,6 +56,8 @@ type CopiedLog struct {
 	LogEnd
 	// IsSure says that the seat's memo shows that it was settled, and that its disk is not old. The rescuer then reports for it.
 	IsSure bool
+	// IsShort says that the memo tells of entries which the log has lost.
+	IsShort bool
 }
 
 // errand follows the orders of one kind, of which one at a time is under way.
@@ -131,7 +133,7 @@ func (g *Gate) stepRescue() {
 func (g *Gate) needsRescue(kernel, instance int) bool {
 	p := &g.parties[instance]
 	since := p.silentSince
-	if since == 0 || g.findingOf(kernel, instance).files != uncovered {
+	if since == 0 || g.findingOf(kernel, instance).isSecured() {
 		return false
 	}
 	if _, hasTarget := targetOf(g.findings[kernel]); hasTarget {
@@ -186,6 +188,7 @@ func (g *Gate) noteCopied(r *RescueReport) {
 		if log.IsSure {
 			found.report(log.End)
 		}
+		found.isShort = log.IsShort && !found.isSecured()
 		found.files, found.isCopied, found.copied = max(found.files, onCopies), true, log.End
 		g.judge(log.Kernel)
 	}

@@ -26,7 +26,10 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	// Sync may succeed and write nothing, if a write-back has failed before this File was opened. See Confirm.
 	Sync() error
+	// ReadStored is ReadAt past the host's cache.
+	ReadStored(data []byte, at int64) (int, error)
 }
 
 // Error unwinds to replica.Node's entry point, which stops every replica: after a failed write

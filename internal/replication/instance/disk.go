@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -105,7 +107,7 @@ func (d *disk) Sync() error {
 
 type file struct {
 	*os.File
-	writes *ownWrites
+	writes *ownWrites // nil for another process's file
 }
 
 func (f *file) Size() (int64, error) {
@@ -118,6 +120,47 @@ func (f *file) Size() (int64, error) {
 
 // Sync leaves out the file's times, which nothing reads, and which would cost a second write.
 func (f *file) Sync() error {
+	w := f.writes
+	if w == nil {
+		return f.sync()
+	}
+	w.syncing.Lock()
+	defer w.syncing.Unlock()
+	if w.failure == nil {
+		w.failure = f.sync()
+	}
+	return w.failure
+}
+
+// ReadStored is for one goroutine at a time.
+func (f *file) ReadStored(data []byte, at int64) (int, error) {
+	const block = 64 << 10 // no device has larger ones, to which direct reads must keep
+	flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0)
+	if err != nil {
+		return 0, &fs.PathError{Op: "fcntl", Path: f.Name(), Err: err}
+	}
+	if _, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags|unix.O_DIRECT); err != nil {
+		return f.ReadAt(data, at) // the file system has nothing behind its cache, or does not show it
+	}
+	defer unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	skip := int(at % block)
+	size := (skip + len(data) + block - 1) &^ (block - 1)
+	buf := make([]byte, size+block)
+	buf = buf[-uintptr(unsafe.Pointer(&buf[0]))%block:][:size]
+	n, err := 0, error(unix.EINTR)
+	for err == unix.EINTR {
+		n, err = unix.Pread(int(f.Fd()), buf, at-int64(skip))
+	}
+	if err != nil {
+		return 0, &fs.PathError{Op: "read", Path: f.Name(), Err: err}
+	}
+	if n = copy(data, buf[min(skip, n):n]); n < len(data) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) sync() error {
 	ended := noteSync(f.File)
 	injected.beforeSync()
 	err := error(unix.EINTR)

@@ -49,7 +49,10 @@ func PrepareOutage(chip Chip) (*Outage, error) {
 	o := &Outage{chip}
 	err := os.WriteFile(o.path(syncLedger), nil, 0o600)
 	for _, folder := range o.folders() {
-		entries, _ := os.ReadDir(folder) // it may have been removed
+		entries, failure := os.ReadDir(folder)
+		if !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 		for _, e := range entries {
 			if f, failure := os.Open(filepath.Join(folder, e.Name())); failure == nil {
 				err = errors.Join(err, (&file{File: f}).Sync(), f.Close())

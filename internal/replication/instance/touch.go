@@ -36,6 +36,11 @@ type ownWrites struct {
 	latest int64
 	// covered says that another's write was found just before one of the instance's hid it.
 	covered bool
+
+	// Linux tells of a failed write-back only the descriptors that were open, and at most one more. So the syncs take turns, and
+	// a failure stays.
+	syncing sync.Mutex
+	failure error
 }
 
 func newTouches(dir int) *touches {

@@ -276,6 +276,12 @@ func (t *tracker) owe(change snapshot.ChunkChange) (some bool) {
 	return some
 }
 
+// namesDamage reports that the checkpoint which has been written names a chunk that is not whole, and that only the log can still make again.
+func (v *saver) namesDamage() bool {
+	chunks := v.store.Chunks()
+	return slices.ContainsFunc(v.chain.Chunks, func(c machine.Chunk) bool { return !chunks.Has(c) && !slices.Contains(chunks.Named(), c) })
+}
+
 // chunksAreDue reports that only a checkpoint can free the chunks which the machine has dropped, or spare a successor making its new ones again.
 func (v *saver) chunksAreDue(p *progress) bool {
 	const much, rest = 128 << 20, 2 * second

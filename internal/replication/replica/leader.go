@@ -346,6 +346,12 @@ func (l *leader) collect() {
 		}
 		l.handOn(out)
 	}
+	if l.saver.syncing.isDone() && l.saver.namesDamage() {
+		l.g.logf("a new chunk is damaged, so its checkpoint is given up, and a replay makes it again")
+		l.g.leave()
+		l.n.again = true
+		return
+	}
 	if l.saver.syncing.isDone() && l.isStable() && l.g.raftHasCommitted(l.saver.chain.Tip.Index) {
 		l.saver.truncate()
 		if l.g.shyFor = 0; !l.saver.room.short() {

@@ -44,9 +44,18 @@ type Memo struct {
 }
 
 // markSize is more than the record of a mark can take.
-const markSize = 128
+const markSize = 192
 
 func (m Memo) slot(kernel int) []byte { return m.Bytes[kernel*markSize:][:markSize] }
+
+// mark is false unless there is a whole one.
+func (m Memo) mark(kernel int) (mark wal.Mark, found bool) {
+	if m.Name == 0 {
+		return mark, false
+	}
+	_, state := wire.ReadRecord(m.slot(kernel), &mark)
+	return mark, state == wire.RecordWhole
+}
 
 // MemoSize is how many bytes each instance needs.
 func (l Layout) MemoSize() int { return l.Kernels * markSize }
@@ -87,9 +96,7 @@ func (g *group) openMark(begins bool) {
 	for seat := range g.seats {
 		s.Mark.Holders[seat] = g.n.cfg.Layout.tenure(g.kernel, seat).heldBy(0)
 	}
-	var old wal.Mark
-	_, state := wire.ReadRecord(s.Slot, &old)
-	switch whole := state == wire.RecordWhole; {
+	switch old, whole := memo.mark(g.kernel); {
 	case begins && (whole && old.Since < t.since || wal.AllZero(s.Slot)):
 		for seat := range g.seats {
 			if other := g.n.cfg.Layout.tenure(g.kernel, seat); other.since <= t.since {

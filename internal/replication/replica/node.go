@@ -100,6 +100,8 @@ type Node struct {
 	// syncingAhead says that a sync is under way for which nobody has asked.
 	syncingAhead bool
 	failure      error // of the disk: all groups have stopped
+	// abandoned are the files that their entries were going to then.
+	abandoned []*wal.File
 
 	// These are for a keeper.
 	journal   *wal.Journal
@@ -166,6 +168,7 @@ func (n *Node) catch() {
 		g.giveBackRoom(err.Err)
 	}
 	journalled := n.journal.Live()
+	n.abandoned = append(n.abandoned, n.growingFiles()...)
 	n.journal, n.held = nil, nil
 	for _, g := range n.groups {
 		g.resign()
@@ -176,6 +179,16 @@ func (n *Node) catch() {
 	if n.cfg.Failed != nil {
 		n.cfg.Failed(err.Err, journalled)
 	}
+}
+
+func (n *Node) growingFiles() (files []*wal.File) {
+	if n.journal != nil {
+		return append(files, n.journal.Last().File)
+	}
+	for _, g := range n.groups {
+		files = append(files, g.store.Log.File)
+	}
+	return files
 }
 
 // Fail stops every replica, for something that the Node cannot see to be wrong with its disk.
@@ -424,8 +437,13 @@ func (n *Node) Started() []*Engine {
 	return engines
 }
 
-// Close ends the Node cleanly: its disk will still count as good after a reboot.
+// Close ends the Node cleanly: its disk will still count as good after a reboot. One that has failed leaves its logs whole for the next process.
 func (n *Node) Close() error {
+	for _, f := range n.abandoned {
+		if err := f.WriteTailAgain(); err != nil {
+			n.cfg.Host.Logf("the end of a log cannot be written again: %v", err)
+		}
+	}
 	var unmarked error
 	func() {
 		defer n.catch()

@@ -10,8 +10,8 @@ import (
 
 	"rookery/internal/failpoint"
 	"rookery/internal/replication/commit"
+	"rookery/internal/replication/diskio"
 	"rookery/internal/replication/wal"
-	"rookery/internal/replication/wire"
 )
 
 // Rescuer does for a flush what a silent instance does not (F6, F7). It is for a process of its own, since no instance may
@@ -64,7 +64,9 @@ func unlessGone(err error) error {
 	return err
 }
 
+// syncFiles fails unless the disk is seen to have all that the instance has written (diskio.Confirm).
 func (r *Rescuer) syncFiles(instance int) error {
+	tails, isComplete := r.tailsOf(instance)
 	disk, release, err := r.Folders.Instance(instance)
 	if err != nil {
 		return unlessGone(err)
@@ -78,15 +80,51 @@ func (r *Rescuer) syncFiles(instance int) error {
 		if !wal.HasEntries(name) || failpoint.On(failpoint.RescueUnsynced) {
 			continue
 		}
-		f, err := disk.Open(name)
-		if err == nil {
-			err = errors.Join(f.Sync(), f.Close())
+		tail := tails[name]
+		if !isComplete {
+			tail, err = wal.TailInCache(disk, name)
 		}
-		if unlessGone(err) != nil {
-			return err
+		if err == nil {
+			err = confirm(disk, name, tail.Extent)
+		}
+		if err = unlessGone(err); err != nil {
+			return fmt.Errorf("%s: %w", disk.Path(name), err)
 		}
 	}
 	return disk.Sync()
+}
+
+func confirm(disk Disk, name string, e diskio.Extent) error {
+	f, err := disk.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(diskio.Confirm(f, e), f.Close())
+}
+
+// tailsOf returns, by their files, what an instance has acknowledged and may not have synced. That takes a mark for each of its seats.
+func (r *Rescuer) tailsOf(instance int) (tails map[string]wal.Tail, isComplete bool) {
+	memo, tails := r.copyMemo(instance), map[string]wal.Tail{}
+	for kernel := range r.Layout.Kernels {
+		if !slices.Contains(r.Layout.Seats(kernel), instance) {
+			continue
+		}
+		mark, found := memo.mark(kernel)
+		if !found {
+			return nil, false
+		}
+		if mark.Tail.To > tails[mark.Tail.File].To {
+			tails[mark.Tail.File] = mark.Tail
+		}
+	}
+	return tails, true
+}
+
+// copyMemo comes before the files are read, or it could be ahead of them.
+func (r *Rescuer) copyMemo(instance int) Memo {
+	memo := r.Folders.Memo(instance)
+	memo.Bytes = bytes.Clone(memo.Bytes)
+	return memo
 }
 
 func (r *Rescuer) inSpare(name string, use func(Disk) error) error {
@@ -109,8 +147,7 @@ func (r *Rescuer) readLogs(instance int) (map[string]*wal.Store, error) {
 
 // copyLogs puts the copies in folders whose names begin with spares.
 func (r *Rescuer) copyLogs(instance int, kernels []int, spares string) (logs []commit.CopiedLog, err error) {
-	memo := r.Folders.Memo(instance)
-	memo.Bytes = bytes.Clone(memo.Bytes) // before the logs are read, or it could be ahead of them
+	memo := r.copyMemo(instance)
 	stores, err := r.readLogs(instance)
 	if err != nil {
 		return nil, err
@@ -129,6 +166,8 @@ func (r *Rescuer) copyLogs(instance int, kernels []int, spares string) (logs []c
 			}
 			copied.End, copied.IsSure = s.Log.Last(), isSure(memo, kernel, slices.Index(seats, instance), s)
 		}
+		mark, found := memo.mark(kernel)
+		copied.IsShort = found && mark.Reach.After(copied.End)
 		logs = append(logs, copied)
 	}
 	return logs, nil
@@ -139,12 +178,8 @@ func isSure(memo Memo, kernel, seat int, s *wal.Store) bool {
 	if failpoint.On(failpoint.RescueWithoutMemo) {
 		return true
 	}
-	var mark wal.Mark
-	if memo.Name == 0 {
-		return false
-	}
-	_, state := wire.ReadRecord(memo.slot(kernel), &mark)
-	return state == wire.RecordWhole && !s.Rebooted && bearsOut(s, &mark) && memoOf(mark.Holders[seat]) == memo.Name
+	mark, found := memo.mark(kernel)
+	return found && !s.Rebooted && bearsOut(s, &mark) && memoOf(mark.Holders[seat]) == memo.Name
 }
 
 func (r *Rescuer) dropCopies(owner string) error {

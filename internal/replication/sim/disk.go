@@ -37,6 +37,8 @@ type file struct {
 	synced int
 	// replaced has, by its offset, what each sector held at the last sync, if a write has changed that since.
 	replaced map[int][]byte
+	// dropped is the same for the sectors whose write-back has failed. No sync writes those.
+	dropped map[int][]byte
 	// unreadable is a bad sector, which only writing the file from its start mends.
 	unreadable bool
 	// forbidden says that it can be removed, but not opened.
@@ -51,6 +53,8 @@ const (
 	Reads Calls = 1 << iota
 	Syncs
 	Opens
+	// WriteBacks fail as on Linux: a sync reports that once, and leaves the sectors to the cache alone.
+	WriteBacks
 )
 
 const sectorSize = 512
@@ -128,6 +132,7 @@ func (d *disk) losePower(r *rand.Rand) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
 		f := d.files[name]
+		f.evict()
 		for _, at := range slices.Sorted(maps.Keys(f.replaced)) {
 			if r.IntN(2) == 0 {
 				copy(f.data[at:], f.replaced[at])
@@ -189,6 +194,7 @@ func (f *file) WriteAt(data []byte, at int64) (int, error) {
 	}
 	f.unreadable = f.unreadable && at > 0
 	f.remember(data, int(at))
+	f.redirty(int(at), int(at)+len(data))
 	if missing := int(at) + len(data) - len(f.data); missing > 0 {
 		if missing > cap(f.data)-len(f.data) { // append alone would copy a long file five times over
 			f.data = slices.Grow(f.data, max(missing, len(f.data)))
@@ -214,6 +220,55 @@ func (f *file) remember(data []byte, at int) {
 	}
 }
 
+// redirty has the next sync write the dropped sectors of a range.
+func (f *file) redirty(from, to int) {
+	for sector := from &^ (sectorSize - 1); sector < to && len(f.dropped) > 0; sector += sectorSize {
+		if old, is := f.dropped[sector]; is {
+			if f.replaced == nil {
+				f.replaced = map[int][]byte{}
+			}
+			f.replaced[sector] = old
+			delete(f.dropped, sector)
+		}
+	}
+}
+
+// failWriteBack reports whether there was anything to write.
+func (f *file) failWriteBack() bool {
+	if f.synced == len(f.data) && len(f.replaced) == 0 {
+		return false
+	}
+	if f.dropped == nil {
+		f.dropped = map[int][]byte{}
+	}
+	for sector := f.synced &^ (sectorSize - 1); sector < len(f.data) && f.synced < len(f.data); sector += sectorSize {
+		f.dropped[sector] = make([]byte, min(sectorSize, len(f.data)-sector))
+		copy(f.dropped[sector], f.data[sector:max(sector, f.synced)])
+		copy(f.dropped[sector], f.replaced[sector])
+		delete(f.replaced, sector)
+	}
+	maps.Copy(f.dropped, f.replaced)
+	f.synced, f.replaced = len(f.data), nil
+	return true
+}
+
+// evict has the cache forget what the disk did not take.
+func (f *file) evict() {
+	for at, old := range f.dropped {
+		copy(f.data[min(at, len(f.data)):], old)
+	}
+	f.dropped = nil
+}
+
+func (f *file) ReadStored(data []byte, at int64) (int, error) {
+	stored := file{disk: f.disk, data: f.data, dropped: f.dropped, unreadable: f.unreadable}
+	if len(f.dropped) > 0 {
+		stored.data = bytes.Clone(f.data)
+		stored.evict()
+	}
+	return stored.ReadAt(data, at)
+}
+
 func (f *file) ReadAt(data []byte, at int64) (int, error) {
 	if f.disk.failing&Reads != 0 || f.unreadable {
 		return 0, syscall.EIO
@@ -226,7 +281,7 @@ func (f *file) ReadAt(data []byte, at int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	if f.disk.failing&Syncs != 0 {
+	if f.disk.failing&Syncs != 0 || f.disk.failing&WriteBacks != 0 && f.failWriteBack() {
 		return syscall.EIO
 	}
 	err := f.disk.spend()

@@ -156,3 +156,23 @@ func (c *Chip) Hush() { c.opts.Logf = nil }
 
 // LogSyncs counts those that an instance's process has begun beside its loop.
 func (c *Chip) LogSyncs(id int) int { return c.instances[id].process.logSyncs }
+
+// DropMemo is what becomes of a dead instance's memo when its supervisor dies too.
+func (c *Chip) DropMemo(id int) { c.instances[id].memo = nil }
+
+// DropWriteBacks has those of an instance's files fail whose names have this prefix, and tells nobody.
+func (c *Chip) DropWriteBacks(id int, prefix string) {
+	for name, f := range c.instances[id].disk.files {
+		if strings.HasPrefix(name, prefix) {
+			f.failWriteBack()
+		}
+	}
+}
+
+// FailAndEvict has the cache forget all that an instance has not synced.
+func (c *Chip) FailAndEvict(id int) {
+	c.DropWriteBacks(id, "")
+	for _, f := range c.instances[id].disk.files {
+		f.evict()
+	}
+}

@@ -91,6 +91,7 @@ func (in *instance) boot() string { return fmt.Sprint("boot ", in.boots) }
 func (p *process) diskFailed(err error, _ int64) {
 	if errors.Is(err, syscall.EIO) {
 		p.do(p.chip.now+int64(time.Second), func() {
+			_ = p.node.Close() // it returns the same failure
 			p.chip.kill(p.instance)
 			p.chip.restart(p.instance)
 		})

@@ -55,17 +55,9 @@ func (k *Checkpoint) Verify(f diskio.File) error {
 }
 
 // SumOf is the checksum of the start of a file.
-func SumOf(f diskio.File, size int64) (sum uint32, _ error) {
+func SumOf(f diskio.File, size int64) (uint32, error) {
 	const atOnce = 32 << 10 // each status reads every file, so a larger buffer would make much garbage
-	buf := make([]byte, min(atOnce, size))
-	for at := int64(0); at < size; at += atOnce {
-		chunk := buf[:min(atOnce, size-at)]
-		if err := diskio.ReadFull(f, chunk, at); err != nil {
-			return 0, err
-		}
-		sum = wire.Checksum(sum, chunk)
-	}
-	return sum, nil
+	return diskio.SumOf(f, 0, size, atOnce)
 }
 
 // ReadPart reads the record that lies between two offsets of a chain.

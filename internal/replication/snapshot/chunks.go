@@ -289,12 +289,27 @@ func (s *Chunks) ReadAt(c machine.Chunk, into []byte, at int64) error {
 	return diskio.ReadFull(f, into, at)
 }
 
+// isRight reads a whole chunk, perhaps past the cache.
+func (s *Chunks) isRight(c machine.Chunk, stored bool) bool {
+	f, err := s.disk.Open(s.Name(c))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	if stored {
+		f = diskio.Stored(f)
+	}
+	data, err := diskio.ReadRange(f, 0, int64(c.Size))
+	return err == nil && chunkfile.Is(c, data)
+}
+
 // Check reads a chunk back, and notes and reports whether it is whole. It waits for the disk, as do Put and Sync.
+// The cache does not speak for one that an earlier process wrote, which may have ended because the disk did not take it.
 func (s *Chunks) Check(c machine.Chunk) bool {
 	s.hold(1, c)
 	defer s.hold(-1, c)
-	data, suspected := make([]byte, c.Size), !s.Has(c)
-	whole := s.ReadAt(c, data, 0) == nil && chunkfile.Is(c, data)
+	suspected := !s.Has(c)
+	whole := s.isRight(c, suspected || s.IsOnTrust(c))
 	if !whole {
 		s.Suspect(c)
 	}
@@ -330,8 +345,26 @@ func (s *Chunks) Put(c machine.Chunk, data []byte) error {
 	return nil
 }
 
-// Sync makes those of some chunks durable that are whole, but not their names.
+// Sync makes those of some chunks durable that are whole, but not their names. One that it finds damaged is whole no more.
 func (s *Chunks) Sync(list ...machine.Chunk) error {
+	return s.syncEach(list, func(c machine.Chunk, f diskio.File) (bool, error) {
+		data, err := diskio.ReadRange(f, 0, int64(c.Size))
+		if err != nil || !chunkfile.Is(c, data) {
+			return false, f.Sync() // which may say why
+		}
+		return true, diskio.Confirm(f, diskio.Extent{To: int64(c.Size), Sum: wire.Checksum(0, data)})
+	})
+}
+
+// SyncInherited is Sync for those that were durable once. It reads nothing, and leaves them on trust.
+func (s *Chunks) SyncInherited(list ...machine.Chunk) error {
+	return s.syncEach(list, func(c machine.Chunk, f diskio.File) (bool, error) {
+		size, err := f.Size()
+		return size == int64(c.Size), errors.Join(err, f.Sync())
+	})
+}
+
+func (s *Chunks) syncEach(list []machine.Chunk, sync func(machine.Chunk, diskio.File) (whole bool, _ error)) error {
 	s.hold(1, list...)
 	defer s.hold(-1, list...)
 	for _, c := range list {
@@ -343,11 +376,13 @@ func (s *Chunks) Sync(list ...machine.Chunk) error {
 		if err != nil {
 			return err
 		}
-		size, err := f.Size()
-		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		whole, err := sync(c, f)
+		if err = errors.Join(err, f.Close()); errors.Is(err, diskio.ErrNotStored) {
+			return fmt.Errorf("%s: %w", s.disk.Path(s.Name(c)), err)
+		} else if err != nil {
 			return err
 		}
-		if size != int64(c.Size) {
+		if !whole {
 			s.Suspect(c)
 		}
 		s.change(c, func(f *chunkState) { f.synced = f.whole })

@@ -32,6 +32,8 @@ type hostFile struct{ *os.File }
 
 func (hostFile) Size() (int64, error) { panic("unused") }
 
+func (hostFile) ReadStored([]byte, int64) (int, error) { panic("unused") }
+
 func TestACheckpointOfManyPiecesHasEveryBlockAndIsAlwaysTheSame(t *testing.T) {
 	const blocks = (3*plainPieces/2+3*packers)*pieceBlocks + 7
 	var tips [2]Checkpoint

@@ -4,11 +4,16 @@ import (
 	"sync"
 
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wire"
 )
 
 // A File is an open log or segment, which may be synced beside its writes.
 type File struct {
 	diskio.File
+	// tail has at least all that is not synced, if entries are synced later. After a failed write-back the cache may drop that,
+	// and yet other kernels have acted on it. kept is its bytes.
+	tail Tail
+	kept []byte
 	// synced is how far it is known to be on the disk, and owed where the last write ends that a sync is to cover.
 	synced, owed int64
 	// syncs counts those under way, which put off its closing.
@@ -19,10 +24,23 @@ type File struct {
 	failure error
 }
 
+// A Tail is the end of a log or segment.
+type Tail struct {
+	File string
+	diskio.Extent
+}
+
+func (t *Tail) Code(c *wire.Coder) {
+	c.String(&t.File)
+	wire.Number(c, &t.From)
+	wire.Number(c, &t.To)
+	wire.Number(c, &t.Sum)
+}
+
 func openFile(disk diskio.Disk, name string) *File {
 	f, err := disk.Open(name)
 	diskio.Must(err)
-	return &File{File: f}
+	return &File{File: f, tail: Tail{File: name}}
 }
 
 // Sync may be called from any goroutine. Linux reports a failure to one caller only, so this remembers it for the others.
@@ -44,3 +62,23 @@ func (f *File) Close() error {
 }
 
 func (f *File) unsynced() int64 { return max(0, f.owed-f.synced) }
+
+// keep follows each write of a record that is to be synced later.
+func (f *File) keep(data []byte) {
+	t := &f.tail
+	if f.synced > t.From {
+		rest := f.kept[f.synced-t.From:]
+		f.kept = append(wire.Reuse(f.kept), rest...)
+		t.From, t.Sum = f.synced, wire.Checksum(0, f.kept)
+	}
+	f.kept, t.To, t.Sum = append(f.kept, data...), t.To+int64(len(data)), wire.Checksum(t.Sum, data)
+}
+
+// WriteTailAgain is for a process whose disk has failed, as it makes way for the next. That then reads all that this one has acknowledged.
+func (f *File) WriteTailAgain() error {
+	if f.closed || f.unsynced() == 0 || len(f.kept) == 0 {
+		return nil
+	}
+	_, err := f.WriteAt(f.kept, f.tail.From)
+	return err
+}

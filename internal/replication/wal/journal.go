@@ -337,6 +337,9 @@ func (j *Journal) write(s *Segment, r *journalRecord) (err error) {
 	if err != nil {
 		return err
 	}
+	if j.policy.Mode.Flushes() {
+		s.File.keep(j.buf)
+	}
 	s.Size, s.Sum, j.buf = s.Size+int64(len(j.buf)), wire.Checksum(s.Sum, j.buf), wire.Reuse(j.buf)
 	if len(r.writes) > 0 || r.boot != "" {
 		s.File.owed = s.Size
@@ -481,6 +484,9 @@ func (f *journalFile) ReadAt(data []byte, at int64) (int, error) {
 	}
 	return len(data), nil
 }
+
+// ReadStored fails, since only the segments are on the disk.
+func (f *journalFile) ReadStored([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 
 func (f *journalFile) Sync() error {
 	if !failpoint.On(failpoint.SkipJournalSync) {

@@ -95,3 +95,5 @@ func TestOnlyWhatAJournalHasRemovedIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func (f folderFile) ReadStored(data []byte, at int64) (int, error) { return f.ReadAt(data, at) }

@@ -19,6 +19,8 @@ type Mark struct {
 	Fence, Rounds uint64
 	Reach         wire.Position
 	Holders       [MaxSeats]Holder
+	// Tail has all of that which may not be synced, if entries are synced later.
+	Tail Tail
 }
 
 func (m *Mark) Code(c *wire.Coder) {
@@ -29,6 +31,7 @@ func (m *Mark) Code(c *wire.Coder) {
 	for seat := range m.Holders {
 		wire.Number(c, &m.Holders[seat])
 	}
+	m.Tail.Code(c)
 }
 
 // SumOfRounds stands for a lineage in a mark.
@@ -40,7 +43,8 @@ func (l Lineage) SumOfRounds() (sum uint64) {
 }
 
 // markWrite follows each write to a log, whose label says how far that goes.
-func (s *Store) markWrite(r *logRecord) {
+func (s *Store) markWrite(l *Log, r *logRecord) {
+	s.Mark.Tail = l.File.tail
 	if r.kind.hasStanding() {
 		s.Mark.Fence, s.Mark.Rounds = s.Fence, s.Lineage.SumOfRounds()
 	}
@@ -58,6 +62,9 @@ func (s *Store) PublishMark() {
 			j.unmarked = append(j.unmarked, s)
 		}
 	} else if s.Slot != nil {
+		if ok {
+			s.Mark.Tail = j.Last().File.tail
+		}
 		s.labelBuf = wire.AppendRecord(s.labelBuf[:0], &s.Mark)
 		copy(s.Slot, s.labelBuf)
 	}

@@ -65,11 +65,11 @@ func (s *Store) Adopt(l *Log) {
 	unsealed := s.boot != s.Policy.inUse()
 	s.boot = s.Policy.inUse()
 	if unsealed || s.Syncs() { // the folder may be a copy that nobody has synced
-		s.syncCheckpoint(l)
+		s.syncInherited(l)
 	}
 	s.Log = s.create(l)
 	if unsealed && !s.Syncs() {
-		s.syncAll() // or a reboot could bring back the mark of a clean stop
+		s.syncLog() // or a reboot could bring back the mark of a clean stop
 	}
 	s.Sweep()
 }

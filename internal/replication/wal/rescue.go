@@ -9,6 +9,7 @@ import (
 
 	"rookery/internal/replication/commit"
 	"rookery/internal/replication/diskio"
+	"rookery/internal/replication/wire"
 )
 
 // A rescue copy is a log whose own disk will not sync, copied to one that has no seat of its kernel (F7). It has no checkpoint: a
@@ -19,6 +20,13 @@ func RescuePrefix(kernel int) string { return "rescue." + StorePrefix(kernel) }
 
 // HasEntries reports whether a file is a log, or a segment of a journal.
 func HasEntries(name string) bool { return inJournal(name) || strings.HasPrefix(name, segmentPrefix) }
+
+// TailInCache is for a file with entries of which nothing else is known. It has all that the cache has, but for the blanks.
+func TailInCache(disk diskio.Disk, name string) (Tail, error) {
+	data, err := diskio.ReadFile(disk, name)
+	data = TrimBlanks(data, 0)
+	return Tail{name, diskio.Extent{To: int64(len(data)), Sum: wire.Checksum(0, data)}}, err
+}
 
 // ReadLogs returns the logs of a folder by their prefixes, rescue copies too. It writes nothing, and takes the checkpoints on trust.
 // If the folder is in use, a log that is being replaced may be missed, and is then in doubt.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -155,6 +156,9 @@ func (s *Store) write(l *Log, r *logRecord) {
 		diskio.Must(err)
 	}
 	l.Size, l.Sum = at+int64(len(data)), wire.Checksum(l.Sum, data)
+	if s.syncsLater() && !l.isJournalled() {
+		l.File.keep(data)
+	}
 	if r.kind != recordNote {
 		l.File.owed = l.Size
 	}
@@ -166,7 +170,7 @@ func (s *Store) write(l *Log, r *logRecord) {
 			diskio.Must(s.Disk.Sync())
 		}
 	}
-	s.markWrite(r)
+	s.markWrite(l, r)
 	if atOnce && s.syncsLater() && !l.isJournalled() {
 		s.note(l)
 	}
@@ -273,7 +277,12 @@ func (s *Store) Rewrite() {
 }
 
 // Branch starts a new log from the checkpoint alone, and keeps the present one as the old.
-func (s *Store) Branch() { s.Old, s.Log = s.Log, s.create(EmptyLog(s.Log.Base)) }
+func (s *Store) Branch() {
+	if s.syncsLater() && s.Unsynced() > 0 { // no later Sync covers the old one
+		diskio.Must(s.Log.File.Sync())
+	}
+	s.Old, s.Log = s.Log, s.create(EmptyLog(s.Log.Base))
+}
 
 // Merge keeps whichever of the two logs is ahead.
 func (s *Store) Merge() {
@@ -344,22 +353,39 @@ func (s *Store) sweep(later bool) {
 	s.sweepChunks()
 }
 
-// syncAll makes the log and its checkpoint durable, whatever the mode.
-func (s *Store) syncAll() {
-	s.syncCheckpoint(s.Log)
+// syncLog makes the log durable, whatever the mode.
+func (s *Store) syncLog() {
 	diskio.Must(s.Log.File.Sync())
 	s.Log.File.synced = s.Log.Size
 	diskio.Must(s.Disk.Sync())
 }
 
-func (s *Store) syncCheckpoint(l *Log) {
+// syncInherited is for a checkpoint that an earlier process has made durable, or that has been through a reboot. The folder may be a copy.
+func (s *Store) syncInherited(l *Log) {
 	if l.Base.Chain != 0 {
 		f := s.OpenChain(l.Base.Chain)
 		defer f.Close()
 		diskio.Must(f.Sync())
 		chunks, _ := l.Base.ReadChunks(f) // a chain that has rotted is of no use anyway
-		diskio.Must(s.Chunks().Sync(chunks...))
+		diskio.Must(s.Chunks().SyncInherited(chunks...))
 	}
+}
+
+// confirmCheckpoint is for a mode in which nobody has synced it, or only a process that failed to.
+func (s *Store) confirmCheckpoint() {
+	base := &s.Log.Base
+	if base.Chain == 0 {
+		return
+	}
+	f := s.OpenChain(base.Chain)
+	defer f.Close()
+	if s.Mode.Durable() {
+		diskio.Must(f.Sync())
+	} else if err := diskio.Confirm(f, diskio.Extent{To: base.Size, Sum: base.Sum}); err != nil && !errors.Is(base.Verify(f), diskio.ErrDamaged) {
+		diskio.Must(fmt.Errorf("%s: %w", s.Disk.Path(s.ChainName(base.Chain)), err))
+	}
+	chunks, _ := base.ReadChunks(f) // a chain that has rotted is of no use anyway
+	diskio.Must(s.Chunks().Sync(chunks...))
 }
 
 // IsSealed reports whether a store that has been read was closed.
@@ -371,7 +397,8 @@ func (s *Store) Close() {
 		s.Sweep() // or an older generation would be left unsealed
 	}
 	if s.boot != "" {
-		s.syncAll()
+		s.confirmCheckpoint()
+		s.syncLog()
 		s.boot = ""
 		s.WriteStanding()
 	}
