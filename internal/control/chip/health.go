@@ -22,9 +22,13 @@ var errTakenDown = errors.New("the chip was taken down before it was ready")
 // never be. It waits for as long as a fault lasts.
 func (c *Chip) Ready(ctx context.Context) (err error) {
 	waiting := c.All() // spares those that are up from being asked again and again
+	mind := c.processes().Minder(ctx)
 	stopped := wait.Until(ctx, func() bool {
 		if c.processes().IsDown() {
 			err = errTakenDown
+			return true
+		}
+		if err = mind(); err != nil {
 			return true
 		}
 		layout := c.Layout()
@@ -46,6 +50,42 @@ func (c *Chip) Ready(ctx context.Context) (err error) {
 		return fmt.Errorf("the chip is not ready (see `rookery status %s`): %w", c.Flags(), stopped)
 	}
 	return err
+}
+
+// runsWithoutSome is for a chip on one host that will not be ready. It reports whether that is only because a minority of each
+// kernel's seats has failed, and then returns once the kernels run that can be recovered without those.
+func (c *Chip) runsWithoutSome(ctx context.Context) (runs bool) {
+	layout, failed, mind := c.Layout(), map[int]bool{}, c.processes().Minder(ctx)
+	_ = wait.Until(ctx, func() bool { // if it is interrupted, the chip does not run
+		if c.processes().IsDown() || mind() != nil {
+			return true
+		}
+		s, cannotStart, done := c.Inspect(ctx), c.processes().Trouble() != nil, true
+		for _, inst := range s.All() {
+			answers := inst.State == instance.Up || inst.State == instance.CatchingUp
+			switch {
+			case inst.State == instance.Failed || inst.State == Down && cannotStart:
+				failed[inst.ID] = true
+			case c.troubleOf(inst) != nil:
+				return true
+			case inst.State == instance.Up:
+				delete(failed, inst.ID)
+			}
+			done = done && (answers || failed[inst.ID])
+		}
+		for kernel, k := range s.Kernels {
+			seats := layout.Seats(kernel)
+			out := len(slices.DeleteFunc(slices.Clone(seats), func(id int) bool { return !failed[id] }))
+			if 2*out >= len(seats) {
+				return true
+			}
+			recovers := out == 0 || out+1 <= len(seats)/2 // one more disk may be old (replica/absent.go)
+			done = done && (k.State == instance.Running || !recovers)
+		}
+		runs = done && (len(failed) > 0 || !cannotStart)
+		return done || len(failed) == 0 && cannotStart
+	})
+	return runs
 }
 
 // Watch returns the first trouble that will not mend by itself, such as a halted kernel or a full
@@ -97,23 +137,30 @@ func (c *Chip) noteAllWell(second time.Time) {
 // diagnose returns the first trouble among some instances.
 func (c *Chip) diagnose(instances []InstanceStatus) error {
 	for _, inst := range instances {
-		switch inst.State {
-		case instance.Refused:
-			return fmt.Errorf("instance %d refuses to run: %s", inst.ID, inst.Reason)
-		case instance.Failed:
-			if inst.waitsForRoom && len(c.Hosts) >= replica.LeastHosts {
-				continue // the other hosts have disks of their own
-			}
-			return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
-		}
-		if inst.lostFile && len(inst.leads) > 0 {
-			return fmt.Errorf("instance %d waits for %s; the chip then goes on by itself", inst.ID, inst.awaited)
-		}
-		for _, k := range inst.leads {
-			if k.State == instance.Halted {
-				return errors.New(k.Reason)
-			}
+		if err := c.troubleOf(inst); err != nil {
+			return err
 		}
 	}
 	return c.processes().Trouble()
+}
+
+func (c *Chip) troubleOf(inst InstanceStatus) error {
+	switch inst.State {
+	case instance.Refused:
+		return fmt.Errorf("instance %d refuses to run: %s", inst.ID, inst.Reason)
+	case instance.Failed:
+		if inst.waitsForRoom && len(c.Hosts) >= replica.LeastHosts {
+			return nil // the other hosts have disks of their own
+		}
+		return fmt.Errorf("instance %d has failed: %s", inst.ID, inst.Reason)
+	}
+	if inst.lostFile && len(inst.leads) > 0 {
+		return fmt.Errorf("instance %d waits for %s; the chip then goes on by itself", inst.ID, inst.awaited)
+	}
+	for _, k := range inst.leads {
+		if k.State == instance.Halted {
+			return errors.New(k.Reason)
+		}
+	}
+	return nil
 }

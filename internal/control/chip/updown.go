@@ -57,7 +57,7 @@ func New(ctx context.Context, state string, opts Options) (*Chip, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, c.readyOrDown(ctx)
+	return c, c.downOnFailure(ctx, c.Ready(ctx))
 }
 
 // AwaitHost returns once a `rookery host` in the folder, if there is one, has met the others and begun its instances.
@@ -84,6 +84,7 @@ func AwaitHost(ctx context.Context, state string) error {
 }
 
 // Up resumes a chip, lifts every fault, and returns when the chip is ready. Hosts are left slow or skewed.
+// If a few disks have failed it says so in its error, and leaves the rest running.
 func (c *Chip) Up(ctx context.Context) error {
 	if err := cmp.Or(c.CheckBuild(), c.MakePrivate(), c.processes().CheckInReach()); err != nil {
 		return err
@@ -125,7 +126,10 @@ func (c *Chip) Up(ctx context.Context) error {
 	case wasRunning:
 		return c.Ready(ctx)
 	}
-	return c.readyOrDown(ctx)
+	if err = c.Ready(ctx); err != nil && c.runsWithoutSome(ctx) {
+		return fmt.Errorf("%w\nthe chip has been resumed all the same: `rookery status %s` shows whether any kernel waits for that instance", err, c.Flags())
+	}
+	return c.downOnFailure(ctx, err)
 }
 
 // liftOutages lifts on every host those faults that can keep the chip from ever being ready.
@@ -137,9 +141,8 @@ func (c *Chip) liftOutages(ctx context.Context) {
 	_ = c.everywhere(ctx, revive, c.All())
 }
 
-// readyOrDown leaves no processes of a chip that did not start.
-func (c *Chip) readyOrDown(ctx context.Context) error {
-	err := c.Ready(ctx)
+// downOnFailure is given the result of Ready. It leaves no processes of a chip that did not start.
+func (c *Chip) downOnFailure(ctx context.Context, err error) error {
 	if err != nil && err != errTakenDown {
 		err = errors.Join(err, c.Down(context.WithoutCancel(ctx)))
 	}

@@ -49,6 +49,8 @@ type chunkWork struct {
 	// turn counts the pulls that no seat could serve. It does nothing more before restUntil, and removes nothing before removeAt.
 	turn                int
 	restUntil, removeAt int64
+	// unserved is the chunk of the last such pull that was to mend one.
+	unserved machine.Chunk
 	// looked and scrubbed are how far those have gone round (chunkscrub.go).
 	looked, scrubbed int
 }
@@ -116,6 +118,9 @@ func (g *group) askAnotherSeat() {
 	p := &w.pull
 	p.givenUp++
 	if p.givenUp >= len(g.seats)-1 {
+		if p.lacks == 0 {
+			w.unserved = p.chunk
+		}
 		w.pull, w.turn, w.restUntil = chunkPull{}, w.turn+1, g.n.now+pullPatience
 		g.n.reached(w.restUntil) // so that the Node steps then
 		return
@@ -254,6 +259,12 @@ func (g *group) chunkTrouble() string {
 		return fmt.Sprintf("%s is missing or damaged, and no other seat has given a copy yet", g.store.Disk.Path(chunks.Name(c)))
 	}
 	return ""
+}
+
+// lacksChunkForGood reports that the seat's checkpoint lacks a chunk, and that no other seat has given it when asked.
+func (g *group) lacksChunkForGood() bool {
+	c, chunks := g.chunkWork.unserved, g.store.Chunks()
+	return !chunks.Has(c) && slices.Contains(chunks.Named(), c)
 }
 
 // giveUpForChunk is for an engine that has failed to read one. The log is sound, and the seat gets another copy as it joins again.

@@ -34,6 +34,8 @@ type report struct {
 	last     wire.Position // final from passRead on
 	doubt    string
 	reach    wire.Position // with DoubtZeroed
+	// isBarren says that its checkpoint lacks a chunk which no other seat has.
+	isBarren bool
 	lineage  wal.Lineage
 	names    [maxSeats]MemoName
 }
@@ -52,6 +54,7 @@ func (r *report) Code(c *wire.Coder) {
 	r.last.Code(c)
 	c.String(&r.doubt)
 	r.reach.Code(c)
+	c.Bool(&r.isBarren)
 	r.lineage.Code(c)
 	for seat := range r.names {
 		wire.Number(c, &r.names[seat])

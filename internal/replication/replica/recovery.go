@@ -111,7 +111,7 @@ func (g *group) onOrder(coordinator int, o *order) {
 	r := g.report()
 	r.round, r.pass = o.round, o.pass
 	r.last, r.doubt, r.reach = g.store.Log.Last(), g.store.Doubt, g.store.Reach
-	r.lineage, r.names = g.store.Lineage, g.names()
+	r.lineage, r.names, r.isBarren = g.store.Lineage, g.names(), g.lacksChunkForGood()
 	g.send(coordinator, frameReport, r)
 }
 
@@ -209,12 +209,8 @@ func (g *group) endPass() {
 			}
 			r.last, r.lineage, r.doubt = wire.Position{}, nil, wal.DoubtForked
 		}
-		best := rd.reports[g.seat]
-		for _, r := range rd.reports {
-			if r.last.After(best.last) && !failpoint.On(failpoint.RecoverFromFirstLog) {
-				best = r
-			}
-		}
+		g.passOverBarren()
+		best := g.bestReport()
 		o.refusal = refusal(g.kernel, g.n.cfg.Layout.Seats(g.kernel), g.seatedReports(), best.last)
 		if o.refusal != "" {
 			g.startPass(o)
@@ -228,6 +224,33 @@ func (g *group) endPass() {
 	}
 	o.pass++
 	g.startPass(o)
+}
+
+// bestReport is that of the greatest log.
+func (g *group) bestReport() *report {
+	best := g.round.reports[g.seat]
+	for _, r := range g.round.reports {
+		isBetter := r.last.After(best.last) || r.last == best.last && best.isBarren
+		if isBetter && !failpoint.On(failpoint.RecoverFromFirstLog) {
+			best = r
+		}
+	}
+	return best
+}
+
+const doubtBarren = "short of a chunk"
+
+// passOverBarren is for a greatest log that nobody could join or run, since that takes a chunk which only a replay can make again. If the
+// round can bear another bad disk, it counts as one, like that of an absent seat. It keeps its files, and catches up from the winner.
+func (g *group) passOverBarren() {
+	for best := g.bestReport(); best.isBarren && best.doubt != doubtBarren; best = g.bestReport() {
+		was := *best
+		best.last, best.doubt = wire.Position{}, doubtBarren
+		if !g.mayGoOn() || refusal(g.kernel, g.n.cfg.Layout.Seats(g.kernel), g.seatedReports(), g.bestReport().last) != "" {
+			*best = was
+			return
+		}
+	}
 }
 
 // needsRecovery judges a survey.

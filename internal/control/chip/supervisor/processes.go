@@ -178,6 +178,23 @@ func (ps Processes) KeepSupervised(ctx context.Context, isDisowned func() bool) 
 	}
 }
 
+// Minder returns a function for a wait that only a supervisor can end, to call at each look. Instances replace one that has died, but none
+// runs before the rollback is over. The function fails when several have died in a row.
+func (ps Processes) Minder(ctx context.Context) func() error {
+	const mostReplaced = 5
+	replaced := 0
+	return func() error {
+		p := ps.SupervisorProcess()
+		if ps.Owner != nil || len(ps.Hosts) > 0 || ps.Fleeting || p.PID() != 0 || p.IsElsewhere() {
+			return nil
+		}
+		if replaced++; replaced > mostReplaced {
+			return fmt.Errorf("the supervisor has ended %d times, perhaps for want of memory; the last that it said was: %s", replaced, p.LastWords())
+		}
+		return ps.Exclusively(func() error { return ps.replaceSupervisor(ctx) })
+	}
+}
+
 func (ps Processes) replaceSupervisor(ctx context.Context) error {
 	if ps.IsDown() || ctx.Err() != nil || !ps.IsDescribed() {
 		return nil
