@@ -49,6 +49,8 @@ type chunkWork struct {
 	// turn counts the pulls that no seat could serve. It does nothing more before restUntil, and removes nothing before removeAt.
 	turn                int
 	restUntil, removeAt int64
+	// unserved is the chunk of the last such pull that was to mend one.
+	unserved machine.Chunk
 	// looked and scrubbed are how far those have gone round (chunkscrub.go).
 	looked, scrubbed int
 }
@@ -116,6 +118,9 @@ func (g *group) askAnotherSeat() {
 	p := &w.pull
 	p.givenUp++
 	if p.givenUp >= len(g.seats)-1 {
+		if p.lacks == 0 {
+			w.unserved = p.chunk
+		}
 		w.pull, w.turn, w.restUntil = chunkPull{}, w.turn+1, g.n.now+pullPatience
 		g.n.reached(w.restUntil) // so that the Node steps then
 		return
@@ -256,6 +261,12 @@ func (g *group) chunkTrouble() string {
 	return ""
 }
 
+// lacksChunkForGood reports that the seat's checkpoint lacks a chunk, and that no other seat has given it when asked.
+func (g *group) lacksChunkForGood() bool {
+	c, chunks := g.chunkWork.unserved, g.store.Chunks()
+	return !chunks.Has(c) && slices.Contains(chunks.Named(), c)
+}
+
 // giveUpForChunk is for an engine that has failed to read one. The log is sound, and the seat gets another copy as it joins again.
 func (l *leader) giveUpForChunk(err error) {
 	if len(l.g.seats) == 1 {
@@ -274,6 +285,12 @@ func (t *tracker) owe(change snapshot.ChunkChange) (some bool) {
 		some = some || b.chunksOwed > 0
 	}
 	return some
+}
+
+// namesDamage reports that the checkpoint which has been written names a chunk that is not whole, and that only the log can still make again.
+func (v *saver) namesDamage() bool {
+	chunks := v.store.Chunks()
+	return slices.ContainsFunc(v.chain.Chunks, func(c machine.Chunk) bool { return !chunks.Has(c) && !slices.Contains(chunks.Named(), c) })
 }
 
 // chunksAreDue reports that only a checkpoint can free the chunks which the machine has dropped, or spare a successor making its new ones again.
