@@ -103,6 +103,11 @@ func (s *controller) due(ctx context.Context, r *members.Membership, mayPlan boo
 		return replica.Change{}
 	}
 	census := s.census(ctx, layout, layout.Members())
+	for i := range changes {
+		if changes[i].Kind == replica.PlanAdd {
+			changes[i].Stranded = census.Stranded(layout)
+		}
+	}
 	i := slices.IndexFunc(changes, func(c replica.Change) bool { return census.Permits(layout, c) })
 	if i < 0 || changes[i].Kind == replica.PlanRemove && s.chip.stockAll(ctx, changes[i].Host) != nil {
 		return replica.Change{}

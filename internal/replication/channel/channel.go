@@ -24,7 +24,8 @@ const (
 type Flags uint32
 
 const (
-	// FlagPoke asks for an answer. It goes to every seat, and makes the backups check on the leader.
+	// FlagPoke asks for an answer. It goes to every seat, and makes the backups check on the leader. It follows all that has been
+	// transmitted, so the answer is FlagRewind only if some of that is lost, and not if it is merely slow.
 	FlagPoke Flags = 1 << iota
 	// FlagRewind asks for all after got to be sent again.
 	FlagRewind
@@ -42,6 +43,8 @@ const (
 	FlagSlack
 	// FlagHurry says that the receiver should not let these messages wait for its slack.
 	FlagHurry
+	// FlagAnswer says that a poke has found nothing missing.
+	FlagAnswer
 )
 
 // Batch is the one frame of a channel, in either direction: some messages, and where its sender stands.
@@ -59,6 +62,8 @@ type Batch struct {
 	ofTaken           Digest
 	First             uint64 // the number of Messages[0]
 	Messages          [][]byte
+	// pass is that of the sender's stream, and heardPass the last that it has heard of from the other end, or zero.
+	pass, heardPass uint64
 
 	Token   uint64 // names a client's process, and is zero between kernels
 	Failure string // why the kernel will never answer
@@ -69,7 +74,7 @@ func (b *Batch) Code(c *wire.Coder) {
 	wire.Number(c, &b.Flags)
 	c.Uint(&b.Term)
 	wire.Number(c, &b.Hearsay)
-	for _, v := range [...]*uint64{&b.Taken, &b.got, &b.Acked, &b.First, &b.Token} {
+	for _, v := range [...]*uint64{&b.Taken, &b.got, &b.Acked, &b.First, &b.Token, &b.pass, &b.heardPass} {
 		c.Uint(v)
 	}
 	wire.Number(c, &b.ofTaken)
@@ -104,6 +109,10 @@ type End struct {
 	Told       uint64 // Taken, as last transmitted
 	Owed       Flags  // to go in the next batch
 	gapAt      uint64 // got+1 when a gap was last reported
+
+	// Each rewind begins another pass over the stream, and the first is 1. Many batches may show one gap before what fills it can arrive,
+	// so a request to rewind counts only in the pass that it was made for.
+	rewinds, heardPass uint64
 
 	// Shown, if it is set, is as much of this end as its batches may reveal.
 	Shown *View
@@ -160,14 +169,17 @@ func (c *End) Hear(from int, b *Batch) {
 		c.Acked, c.Heard = b.Taken, b.ofTaken
 	}
 	c.Posted = max(c.Posted, c.Acked)
-	if b.Flags&FlagPoke != 0 {
+	if b.Flags&FlagPoke != 0 && b.First > c.Got+1 {
 		c.Owed |= FlagRewind
+	} else if b.Flags&FlagPoke != 0 {
+		c.Owed |= FlagAnswer
 	}
 	if b.Term < c.Route.Term {
 		return // what a deposed leader has merely received counts for nothing
 	}
-	rewound := c.Route != Route{from, b.Term} || b.Flags&FlagRewind != 0
-	if c.Route = (Route{from, b.Term}); rewound {
+	rewound := c.Route != Route{from, b.Term} || b.Flags&FlagRewind != 0 && (b.heardPass == 0 || b.heardPass == c.rewinds+1)
+	if c.Route, c.heardPass = (Route{from, b.Term}), b.pass; rewound {
+		c.rewinds++
 		c.Posted, c.Flying = max(c.Acked, min(b.got, c.Sent)), 0
 		for _, payload := range c.Queue[:c.Posted-c.Acked] {
 			c.Flying += Weight(payload)
@@ -177,7 +189,7 @@ func (c *End) Hear(from int, b *Batch) {
 
 // Answered reports whether b shows that the other end is alive and is not waiting for a lost message.
 func (c *End) Answered(b *Batch) bool {
-	return b.Term >= c.Route.Term && (b.Taken > c.Acked || b.Flags&FlagRewind != 0)
+	return b.Term >= c.Route.Term && (b.Taken > c.Acked || b.Flags&(FlagRewind|FlagAnswer) != 0)
 }
 
 // Accept returns those of b's messages that come next, and counts them as received.
@@ -211,7 +223,7 @@ func (c *End) PendingUpTo(last uint64) bool {
 }
 
 // Rewind has all that is not acknowledged transmitted again.
-func (c *End) Rewind() { c.Posted, c.Flying = c.Acked, 0 }
+func (c *End) Rewind() { c.Posted, c.Flying, c.rewinds = c.Acked, 0, c.rewinds+1 }
 
 // Header returns a batch with no messages.
 func (c *End) Header(f Flags) Batch {
@@ -220,7 +232,7 @@ func (c *End) Header(f Flags) Batch {
 	if failpoint.Compiled && failpoint.On(failpoint.AckUncommitted) {
 		v.Taken = c.Got
 	}
-	return Batch{Flags: f, Taken: v.Taken, got: c.Got, Acked: c.Acked, ofTaken: v.ofTaken, First: c.Posted + 1}
+	return Batch{Flags: f, Taken: v.Taken, got: c.Got, Acked: c.Acked, ofTaken: v.ofTaken, First: c.Posted + 1, pass: c.rewinds + 1, heardPass: c.heardPass}
 }
 
 // Next returns the next batch, and counts its messages as transmitted.

@@ -16,8 +16,9 @@ import (
 // is known by its hash, so any seat may give it, whatever its role or its term.
 
 const (
-	// A seat asks again after pullPatience, and asks another after sourcePatience.
-	pullPatience, sourcePatience = 200 * millisecond, 2 * second
+	// A seat sends a marker after pullPatience (flow.go). It asks another once its source has been silent for sourcePatience, or
+	// has answered and yet sent nothing for queuePatience.
+	pullPatience, sourcePatience, queuePatience = 200 * millisecond, 2 * second, 60 * second
 	// mostRemoved files are removed in each removalGap, since Linux frees their pages meanwhile.
 	mostRemoved, removalGap = 32, 10 * millisecond
 	// mendPatience is how long a leader waits for a copy of a damaged chunk that a backup needs.
@@ -60,10 +61,12 @@ type chunkPull struct {
 	chunk machine.Chunk
 	lacks int64
 	data  []byte
-	// All up to asked has been asked of seat from, and so many seats have been given up before it.
-	asked            int64
-	from, givenUp    int
-	askedAt, heardAt int64
+	// The flow is from a seat, and so many have been given up before that. isMixed says that some of data came from those.
+	flow
+	from, givenUp int
+	isMixed       bool
+	// The source was last asked anything, last answered, and last sent a part or was turned to.
+	askedAt, heardAt, servedAt int64
 }
 
 func (g *group) stepChunks() {
@@ -89,26 +92,32 @@ func (g *group) stepChunks() {
 			return nil
 		})
 	case p.chunk != c || p.data == nil:
-		*p = chunkPull{chunk: c, data: make([]byte, 0, c.Size), from: (g.seat + 1) % len(g.seats), heardAt: n.now}
+		*p = chunkPull{chunk: c, data: make([]byte, 0, c.Size), from: (g.seat + 1) % len(g.seats), flow: p.flow, heardAt: n.now, servedAt: n.now}
+		g.restart(&p.flow, 0)
 		if forOffer {
 			p.from, p.lacks = seatOf(g.fetch.offer.from), chunks.MissingBytes()
 		}
 		g.askForParts()
-	case n.now >= p.heardAt+n.stretch(sourcePatience):
+	case n.now >= p.heardAt+n.stretch(sourcePatience) || n.now >= p.servedAt+queuePatience:
 		g.askAnotherSeat()
 	case n.reached(p.askedAt + n.stretch(pullPatience)):
-		p.asked = int64(len(p.data))
-		g.askForParts()
+		g.sendMarker(p.from, &p.flow)
+		g.awaitParts()
 	}
 }
 
 func (g *group) askForParts() {
 	p := &g.chunkWork.pull
-	for size := int64(p.chunk.Size); p.asked < min(size, int64(len(p.data))+farChunks*snapshot.ChunkSize); {
+	for size := int64(p.chunk.Size); p.asked < min(size, p.reach(int64(len(p.data)), farChunks)); {
 		end := min(size, p.asked+snapshot.ChunkSize)
 		g.send(p.from, framePullPart, &chunkPart{chunk: p.chunk, at: p.asked, end: end, lacks: p.lacks})
 		p.asked = end
 	}
+	g.awaitParts()
+}
+
+func (g *group) awaitParts() {
+	p := &g.chunkWork.pull
 	p.askedAt = g.n.now
 	g.n.reached(p.askedAt + g.n.stretch(pullPatience)) // so that the Node steps then
 }
@@ -129,8 +138,16 @@ func (g *group) askAnotherSeat() {
 	if p.from == g.seat {
 		p.from = (p.from + 1) % len(g.seats)
 	}
-	p.data, p.asked, p.heardAt = p.data[:0], 0, g.n.now
+	p.isMixed, p.heardAt, p.servedAt = len(p.data) > 0, g.n.now, g.n.now
+	g.restart(&p.flow, int64(len(p.data)))
 	g.askForParts()
+}
+
+func (g *group) noteSourceLives() {
+	p := &g.chunkWork.pull
+	if p.heardAt = g.n.now; p.lacks > 0 {
+		g.fetch.heardAt = g.n.now
+	}
 }
 
 func (g *group) onPullPart(seat int, p *chunkPart) {
@@ -177,13 +194,21 @@ func (g *group) onPart(seat int, part *chunkPart) {
 	if p.data == nil || part.chunk != p.chunk || seat != p.from || part.at != int64(len(p.data)) {
 		return
 	}
-	p.data, p.heardAt = append(p.data, part.data...), g.n.now
+	p.data, p.servedAt = append(p.data, part.data...), g.n.now
+	p.noteProgress()
+	g.noteSourceLives()
 	switch c, data := p.chunk, p.data; {
 	case len(part.data) == 0:
 		g.askAnotherSeat()
 	case len(data) < int(c.Size):
 		g.askForParts()
 	case !chunkfile.Is(c, data):
+		if p.data = p.data[:0]; p.isMixed { // it may not be this seat's fault
+			p.isMixed = false
+			g.restart(&p.flow, 0)
+			g.askForParts()
+			return
+		}
 		g.send(seat, frameSuspect, &chunkPart{chunk: c})
 		g.askAnotherSeat()
 	default:
@@ -192,7 +217,7 @@ func (g *group) onPart(seat int, part *chunkPart) {
 			g.logf("%s is replaced by instance %d's copy", disk.Path(chunks.Name(c)), g.seats[seat])
 		}
 		syncs := mends && s.Syncs() // those of an offer are synced with its chain
-		*p = chunkPull{}
+		*p = chunkPull{flow: p.flow}
 		g.workOnChunk(func() error {
 			if err := chunks.Put(c, data); err != nil || !syncs {
 				return err
@@ -213,7 +238,7 @@ func (g *group) workOnChunk(work func() error) {
 		}
 		defer n.catch()
 		if n.cfg.Room != nil && err != nil && n.cfg.Room.Lacked(err) {
-			w.restUntil, err = n.now+second, nil
+			w.restUntil, g.refusedAt, err = n.now+second, n.now, nil
 		}
 		diskio.Must(err)
 		if f := &g.fetch; f.wantsChunks() {

@@ -44,6 +44,8 @@ type group struct {
 	watch     watch
 	fetch     fetch
 	chunkWork chunkWork
+	passes    uint64 // that its flows have begun
+	refusedAt int64  // see lacksRoom
 	// passedOver is the index of the last checkpoint that this seat was spared.
 	passedOver uint64
 	// shyFor is how long the seat waits before it writes to a chain, if the last such write found no room.
@@ -319,6 +321,10 @@ func (g *group) receive(seat int, kind frameKind, body []byte) {
 		handle(body, func(p *chunkPart) { g.onPullPart(seat, p) })
 	case framePart:
 		handle(body, func(p *chunkPart) { g.onPart(seat, p) })
+	case frameMarker:
+		handle(body, func(m *marker) { g.returnMarker(seat, m) })
+	case frameMarked:
+		handle(body, g.onMarked)
 	case frameSuspect:
 		handle(body, func(p *chunkPart) { g.store.Chunks().Suspect(p.chunk) })
 	case frameRotten:

@@ -17,10 +17,12 @@ type mover struct {
 	logs    map[int]int    // by keeper
 	pairs   map[[2]int]int // by the hosts of a kernel and of a backup
 	quotas  quotas
+	// takers, if set, are the only hosts that may get seats.
+	takers []int
 }
 
 func newMover(l Layout, begins tenure) *mover {
-	m := &mover{l, begins, map[int]int{}, map[int]int{}, map[int]int{}, map[[2]int]int{}, l.quotas()}
+	m := &mover{l, begins, map[int]int{}, map[int]int{}, map[int]int{}, map[[2]int]int{}, l.quotas(), nil}
 	for kernel := range l.Kernels {
 		m.count(kernel, 1)
 	}
@@ -76,7 +78,8 @@ func (m *mover) moveBackup(kernel, seat, host int) {
 // freeHosts lists the members that may take a seat of a kernel.
 func (m *mover) freeHosts(kernel int) []int {
 	return slices.DeleteFunc(m.Members(), func(host int) bool {
-		return m.Keepers() > 0 && slices.ContainsFunc(m.Seats(kernel), func(id int) bool { return m.HostOf(id) == host })
+		hasSeat := m.Keepers() > 0 && slices.ContainsFunc(m.Seats(kernel), func(id int) bool { return m.HostOf(id) == host })
+		return hasSeat || m.takers != nil && !slices.Contains(m.takers, host)
 	})
 }
 
@@ -136,8 +139,22 @@ func (m *mover) remove(host int) {
 	}
 }
 
-func (m *mover) add(host int) {
+// add gives a host some seats that must move, and then its share. If there are any such, the others have no room, and get nothing.
+func (m *mover) add(host int, seats []Seat) {
 	m.setMember(host, true)
+	for _, s := range seats {
+		if s.Place == 0 {
+			m.moveOwn(s.Kernel, host)
+		} else {
+			m.moveBackup(s.Kernel, s.Place, host)
+		}
+	}
+	if len(seats) > 0 && m.Keepers() == 0 {
+		return // those were instances, each with a seat of every kernel
+	}
+	if len(seats) > 0 {
+		m.takers = []int{host}
+	}
 	m.level()
 }
 
@@ -152,6 +169,31 @@ func (m *mover) level() (moved bool) {
 			moved = true
 		}
 	}
+	return m.evenLosses() || moved
+}
+
+// excess is how many kernels too many a host would have on the last three, after the loss of another. It takes all those of the lost
+// one of which it has no backup, since they can go nowhere else. It is negative if there is room for more, or if the members are not four.
+func (m *mover) excess(lost, host int) int {
+	if len(m.Members()) != LeastHosts+1 || m.Keepers() == 0 || m.isWide() {
+		return -m.Kernels
+	}
+	return m.kernels[host] + m.kernels[lost] - m.pairs[[2]int{lost, host}] - (m.Kernels-1)/2
+}
+
+// evenLosses keeps four hosts from being lopsided. A host that would get too many of another's kernels gets backups of those instead.
+func (m *mover) evenLosses() (moved bool) {
+	for kernel := range m.Kernels {
+		own, free := m.HostOf(kernel), m.freeHosts(kernel)
+		if len(free) != 1 || m.excess(own, free[0]) <= 0 || m.movesLeft(kernel) <= 0 {
+			continue
+		}
+		from := slices.MinFunc(m.backupHosts(kernel), func(a, b int) int { return m.excess(own, a) - m.excess(own, b) })
+		if m.excess(own, from) < 0 {
+			m.moveBackup(kernel, m.seatOn(kernel, from), free[0])
+			moved = true
+		}
+	}
 	return moved
 }
 
@@ -160,7 +202,7 @@ func (m *mover) levelKernels() (moved bool) {
 	for i, last := 0, 0; i < last+m.Kernels; i++ {
 		kernel := i * stride % m.Kernels
 		from, open := m.HostOf(kernel), m.freeHosts(kernel)
-		if m.Keepers() > 0 && m.movesLeft(kernel) >= 2 { // it can change places with a backup
+		if m.Keepers() > 0 && m.movesLeft(kernel) >= 2 && m.takers == nil { // it can change places with a backup
 			open = append(open, m.backupHosts(kernel)...)
 		}
 		hasMoved := m.Keepers() > 0 && m.hasBegun(m.tenure(kernel, 0))
@@ -187,7 +229,7 @@ func (m *mover) levelBackup(kernel int) bool {
 	from, to := slices.MaxFunc(m.backupHosts(kernel), byLoad), slices.MinFunc(free, byLoad)
 	seat, surplus := m.seatOn(kernel, from), m.pairsWith(kernel, from)-m.pairsWith(kernel, to)
 	better := m.isAstray(kernel, from) || surplus > 1 || surplus == 1 && m.backups[from] > m.backups[to]+1
-	if !better || m.isAstray(kernel, to) || m.hasBegun(m.tenure(kernel, seat)) {
+	if !better || m.isAstray(kernel, to) || m.excess(m.HostOf(kernel), from) >= 0 || m.hasBegun(m.tenure(kernel, seat)) {
 		return false
 	}
 	m.moveBackup(kernel, seat, to)

@@ -57,6 +57,8 @@ const (
 	frameAskRoom  // askRoom
 	frameTellRoom // tellRoom
 	frameFlush    // commit.FlushFrame
+	frameMarker   // marker, as is the next
+	frameMarked
 )
 
 func appendFrame(buf []byte, kind frameKind, kernel int, body wire.Coded) []byte {

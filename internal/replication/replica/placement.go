@@ -24,6 +24,8 @@ type Change struct {
 	Second int `json:"second,omitempty"`
 	// Weights is for PlanAdd and PlanLevel. If there are none, they stay as they are.
 	Weights Weights `json:"weights,omitempty"`
+	// Stranded is for PlanAdd: see Census.Stranded.
+	Stranded SeatList `json:"stranded,omitempty"`
 	// Memos is for Finish: see Census.Finish.
 	Memos Memos `json:"memos,omitempty"`
 }
@@ -162,7 +164,7 @@ func (l Layout) Allows(c Change) bool {
 	case Finish, Cancel:
 		return l.Planning()
 	case PlanAdd:
-		return !l.Planning() && members >= LeastHosts && members < l.Kernels && c.Host >= 0 && !l.IsMember(c.Host)
+		return !l.Planning() && members >= LeastHosts && members < l.Kernels && c.Host >= 0 && !l.IsMember(c.Host) && l.mayMoveToOne(c.Stranded.seats())
 	case PlanLevel:
 		reweighs := c.Weights != "" && c.Weights != l.Weights() && l.Keepers() > 0
 		return !l.Planning() && (reweighs || l.isBadlyPlaced() && newMover(l.successor(), tenure{since: -1}).level())
@@ -183,7 +185,7 @@ func (l Layout) Apply(c Change) Layout {
 	case Lose:
 		newMover(next, tenure{since: next.Version()}).remove(c.Host)
 	case PlanAdd:
-		next.plan(c).add(c.Host)
+		next.plan(c).add(c.Host, c.Stranded.seats())
 	case PlanRemove:
 		next.plan(c).remove(c.Host)
 	case PlanLevel:

@@ -392,7 +392,7 @@ func (p *post) transmit(c *link, instance int, next channel.Batch) {
 // urge returns the lane by which a batch is to reach a kernel. If that may be leaving its mail unread, an urgent batch goes past it.
 func (p *post) urge(c *link, b *channel.Batch) Lane {
 	if len(b.Messages) == 0 {
-		return p.n.atLeisure(Mail, b.Flags&(channel.FlagPoke|channel.FlagRewind) == 0)
+		return p.n.atLeisure(Mail, b.Flags&(channel.FlagPoke|channel.FlagRewind|channel.FlagAnswer) == 0)
 	}
 	if c.hurried && (c.slack || p.leisure) {
 		b.Flags |= channel.FlagHurry

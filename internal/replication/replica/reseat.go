@@ -160,6 +160,9 @@ type Seating struct {
 	// and whose vacant seats may move.
 	Sound   []int `json:"sound,omitempty"`
 	Covered []int `json:"covered,omitempty"`
+	// Behind lists those whose seats have yet to catch up, and LacksRoom says that one of them finds no room for that.
+	Behind    []int `json:"behind,omitempty"`
+	LacksRoom bool  `json:"lacks_room,omitempty"`
 	// Stayers has, by host, the name under which the other seats of those are held, or none if they differ.
 	Stayers map[int]MemoName `json:"stayers,omitempty"`
 }
@@ -169,6 +172,9 @@ func (n *Node) seating() Seating {
 	for _, g := range n.groups {
 		if g.store.Doubt == "" && !g.store.HasRotted() && g.chunkTrouble() == "" && !n.journal.Spoilt() {
 			s.Sound = append(s.Sound, g.kernel)
+		}
+		if g.isBehind() || len(n.touched) > 0 {
+			s.Behind, s.LacksRoom = append(s.Behind, g.kernel), s.LacksRoom || g.lacksRoom()
 		}
 		if g.lead != nil && g.lead.tracker.covers() {
 			s.Covered = append(s.Covered, g.kernel)
@@ -231,12 +237,16 @@ func (c Census) Permits(l Layout, change Change) bool {
 		}
 		return s
 	}
+	stranded := change.Stranded.seats()
 	for kernel := range l.Kernels {
 		seats, bad, lost, up, covered := l.Seats(kernel), 0, 0, 0, false
 		for _, id := range seats {
 			s := tells(id)
 			covered = covered || slices.Contains(s.Seating.Covered, kernel)
-			if s.State == Up || change.drains(l.HostOf(id)) { // it may be leaving because it has failed
+			isStranded := slices.ContainsFunc(stranded, func(moves Seat) bool {
+				return l.bySeat(moves.Kernel)[moves.Place] == id && (moves.Kernel == kernel || l.Keepers() == 0)
+			})
+			if s.State == Up || change.drains(l.HostOf(id)) || isStranded || stranded != nil && s.isUpFor(kernel) { // it may be leaving because it has failed
 				up++
 			}
 			if change.Kind == Lose && l.HostOf(id) == change.Host {

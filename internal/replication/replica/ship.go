@@ -161,17 +161,19 @@ func (l *leader) replaceDamaged(b *backup) {
 
 // fetch is a backup's copy of the chain that is on offer.
 type fetch struct {
-	offer    *offer
-	file     diskio.File
-	size     int64
-	sum      uint32
-	syncing  *chainSync // of all up to size
-	pulledAt int64
+	offer   *offer
+	file    diskio.File
+	size    int64
+	sum     uint32
+	syncing *chainSync // of all up to size
+	// pulledAt is when it last got further, and heardAt when its source last showed that more is on its way.
+	pulledAt, heardAt int64
 	// chunks are those of listed, which is the last checkpoint whose chain has come whole (chunks.go).
 	listed snapshot.Checkpoint
 	chunks []machine.Chunk
-	// All up to asked has been asked for. gapAt is size+1 as it was when a chunk was last found to be lost.
-	asked, gapAt int64
+	flow
+	// gapAt is size+1 as it was when a chunk was last found to be lost.
+	gapAt int64
 	// There is room for all up to reserved. If that is less than is on offer, more is asked for at RetryAt.
 	room              room
 	reserved, retryAt int64
@@ -225,6 +227,7 @@ func (g *group) onOffer(o *offer) {
 		g.dropFetch()
 		s.Growing, f.file, f.pulledAt = wanted.Chain, s.OpenChain(wanted.Chain), g.n.now
 		f.room, f.retryAt = newRoom(g), g.n.now+g.shyFor
+		g.restart(&f.flow, 0)
 		s.Sweep() // of any chain that was given up half way
 		if base := s.Log.Base; base.Chain == wanted.Chain {
 			s.CheckLength() // before the file is lengthened
@@ -234,7 +237,7 @@ func (g *group) onOffer(o *offer) {
 		return
 	}
 	if f.offer != nil && f.offer.checkpoint == *wanted && f.asked > f.size {
-		g.askFor(f.size) // the leader has had no pull for a while. The others may be on their way
+		g.sendMarker(seatOf(o.from), &f.flow) // the leader has had no pull for a while
 	}
 	f.offer = o
 	if g.pull(); f.size == wanted.Size && s.Log.Holds(wanted.Position) {
@@ -243,15 +246,15 @@ func (g *group) onOffer(o *offer) {
 }
 
 func (g *group) pull() {
-	f, ahead := &g.fetch, int64(snapshot.ChunkSize)
+	f, ahead := &g.fetch, int64(1)
 	if g.n.cfg.Layout.Hosts > 1 {
-		ahead *= farChunks
+		ahead = farChunks
 	}
 	if f.waitsForRoom() && g.n.reached(f.retryAt) {
 		g.reserveFetch()
 	}
 	f.asked = max(f.asked, f.size)
-	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.size+ahead) {
+	for !f.waitsForRoom() && f.asked < min(f.offer.checkpoint.Size, f.reach(f.size, ahead)) {
 		f.asked = g.askFor(f.asked)
 	}
 }
@@ -270,7 +273,7 @@ func (g *group) reserveFetch() {
 	if f.room.reserve(bytes, f.pulledAt) {
 		f.reserved, f.pulledAt = size, g.n.now
 	} else {
-		f.retryAt = f.room.retryAt()
+		f.retryAt, g.refusedAt = f.room.retryAt(), g.n.now
 		g.tellOfStarvation()
 	}
 }
@@ -290,7 +293,9 @@ func (g *group) onChunk(k *chunk) {
 	}
 	if k.at > f.size {
 		if f.gapAt != f.size+1 {
-			f.gapAt, f.asked = f.size+1, f.size
+			f.gapAt = f.size + 1
+			f.slowDown()
+			g.restart(&f.flow, f.size)
 			g.pull()
 		}
 		return
@@ -299,6 +304,7 @@ func (g *group) onChunk(k *chunk) {
 	o := f.offer
 	_, err := f.file.WriteAt(k.data, k.at)
 	if f.room.lacked(err) {
+		g.refusedAt = g.n.now
 		g.dropFetch()
 		g.giveUpChain()
 		return
@@ -307,6 +313,7 @@ func (g *group) onChunk(k *chunk) {
 	f.size, f.sum, f.pulledAt = f.size+int64(len(k.data)), wire.Checksum(f.sum, k.data), g.n.now
 	whole := f.size == o.checkpoint.Size
 	f.syncing = nil
+	f.noteProgress()
 	if whole && f.sum != o.checkpoint.Sum {
 		g.send(seatOf(o.from), frameHeld, &held{id: g.id, damaged: k.chain})
 		g.dropFetch()
@@ -323,7 +330,7 @@ func (g *group) tendClaim() {
 		if f.waitsForRoom() {
 			return f.occupied > 0 && f.offer.checkpoint.Chain != g.store.Log.Base.Chain && g.n.now > f.pulledAt+roomWatch
 		}
-		return g.n.reached(f.pulledAt + g.n.stretch(chunkPatience))
+		return g.n.reached(max(f.pulledAt, f.heardAt) + g.n.stretch(chunkPatience))
 	}
 	switch {
 	case f.room.claimed && (f.offer.term != g.term || abandoned()):

@@ -62,7 +62,7 @@ func (n *Node) Status() Status {
 	for _, g := range n.groups {
 		if g.round.refusal != "" {
 			s.State, s.Reason = Refused, g.round.refusal
-		} else if (!g.isAtRest() || g.overfull() || g.store.HasRotted()) && s.State == Up {
+		} else if g.isBehind() && s.State == Up {
 			s.State = CatchingUp
 		}
 		if u := g.store.Unread; u != nil && s.Reason == "" {

@@ -73,6 +73,11 @@ func (l Layout) Weighted(w Weights) Layout {
 			m.placeBackup(kernel, 1+(seat+m.kernels[l.HostOf(kernel)])%(width-1)) // the first stands in, so they take turns at that
 		}
 	}
+	m.begins.since = -1 // or no seat could move, since all have begun with this version
+	m.evenLosses()
+	for _, tenures := range l.placement.tenures {
+		clear(tenures)
+	}
 	return l
 }
 

@@ -124,7 +124,7 @@ func (cl *Client) transmit(to int, frame []byte) {
 		cl.spokeTo = append(cl.spokeTo, to)
 	}
 	frame = bytes.Clone(frame)
-	for _, at := range c.net.arrivals(connection{from: cl.token, to: uint64(to)}) {
+	for _, at := range c.net.arrivals(connection{from: cl.token, to: uint64(to)}, len(frame)) {
 		p.do(at, func() {
 			p.node.ReceiveClient(frame)
 			p.stepSoon()

@@ -176,3 +176,11 @@ func (c *Chip) FailAndEvict(id int) {
 		f.evict()
 	}
 }
+
+// Narrow puts a slow link before some instances, with a queue of some length.
+func (c *Chip) Narrow(bytesEachSecond int64, queue time.Duration, ids ...int) {
+	c.net.narrow, c.net.narrowRate, c.net.narrowQueue = ids, bytesEachSecond, queue
+}
+
+// NarrowBytes counts those that have crossed it.
+func (c *Chip) NarrowBytes() int64 { return c.net.narrowBytes }

@@ -20,6 +20,11 @@ type network struct {
 	// farDelay is added from the instances in far to all others.
 	farDelay time.Duration
 	far      []int
+	// What goes to the instances in narrow, from clients or on the Bulk lane, shares one link of so many bytes a second.
+	// It is busy until narrowFree, and has been given narrowBytes. What would wait for more than narrowQueue is lost.
+	narrow                              []int
+	narrowRate, narrowFree, narrowBytes int64
+	narrowQueue                         time.Duration
 	// clear is when each connection has delivered all that it was given.
 	clear   map[connection]int64
 	blocked map[[2]int]bool
@@ -41,10 +46,17 @@ func (n *network) init(c *Chip) {
 }
 
 // arrivals draws when a frame arrives: once, unless the network is lossy.
-func (n *network) arrivals(conn connection) []int64 {
+func (n *network) arrivals(conn connection, size int) []int64 {
 	c := n.chip
 	n.frames++
 	took := c.between(n.usual/8, n.usual) + n.delay
+	if (conn.lane == replica.Bulk || c.clients[conn.from] != nil) && slices.Contains(n.narrow, int(conn.to)) {
+		if n.narrowFree > c.now+int64(n.narrowQueue) {
+			return nil
+		}
+		n.narrowFree, n.narrowBytes = max(n.narrowFree, c.now)+int64(size)*int64(time.Second)/n.narrowRate, n.narrowBytes+int64(size)
+		took += time.Duration(n.narrowFree - c.now)
+	}
 	if conn.lane == replica.Bulk && slices.Contains(n.slowed, int(conn.to)) {
 		took += n.bulkDelay
 	}
@@ -78,7 +90,7 @@ func (p *process) Send(to int, lane replica.Lane, frame []byte) {
 		p.hearDown(c.now, to)
 	default:
 		frame := bytes.Clone(frame)
-		for _, at := range n.arrivals(connection{uint64(p.id), uint64(to), lane &^ replica.AtLeisure}) {
+		for _, at := range n.arrivals(connection{uint64(p.id), uint64(to), lane &^ replica.AtLeisure}, len(frame)) {
 			q.do(at, func() {
 				q.node.Receive(p.id, frame)
 				q.stepSoon()
@@ -101,7 +113,7 @@ func (p *process) SendClient(token uint64, frame []byte) {
 		return
 	}
 	frame = bytes.Clone(frame)
-	for _, at := range c.net.arrivals(connection{from: uint64(p.id), to: token}) {
+	for _, at := range c.net.arrivals(connection{from: uint64(p.id), to: token}, len(frame)) {
 		c.at(at, func() { client.receive(p.id, frame) })
 	}
 }
