@@ -188,6 +188,8 @@ func (b *borrower) conclude(n *node.Node) {
 		b.deadline = n.Now() + crowdedGap
 	case filesToBlame && !m.Overdrawn():
 		m.Refuse()
+	case sum.Excused+n.ShareOf(n.ID) > n.PoolSize() && !filesToBlame && m.Overdraw(m.Excused()+n.ShareOf(n.ID)):
+		b.kills = 0
 	case !killing:
 		b.dropping, b.killing, b.costs = true, true, costs
 	default:
@@ -231,7 +233,7 @@ type loan struct {
 	Bytes                         uint64
 	Lender                        node.ID
 	Allowance, Charged, Refusable uint64
-	PerOpenFile                   uint64
+	PerOpenFile, Excused          uint64
 	Freeing                       bool
 	Holdings                      proc.Holdings
 }
@@ -251,7 +253,7 @@ func (r askLoan) answer(t *node.Task) loan {
 	countOverhead(t.Node)
 	l := loan{
 		Version: r.Version, Lender: t.Node.ID, Allowance: m.Allowance() - m.Debt(), Charged: m.Charged(), Refusable: m.Refusable(),
-		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Freeing: m.Freeing(),
+		PerOpenFile: caps.Cost(t.Node, ipc.Buffered(t.Node)), Excused: m.Excused(), Freeing: m.Freeing(),
 	}
 	if t.From != t.Node.ID {
 		l.Bytes = m.Lend(r.Bytes, r.ForFiles)
@@ -303,7 +305,7 @@ func (l loan) Install(n *node.Node) {
 func (l *loan) add(other loan) {
 	l.Bytes, l.Allowance = l.Bytes+other.Bytes, l.Allowance+other.Allowance
 	l.Charged, l.Refusable = l.Charged+other.Charged, l.Refusable+other.Refusable
-	l.Freeing = l.Freeing || other.Freeing
+	l.Excused, l.Freeing = l.Excused+other.Excused, l.Freeing || other.Freeing
 	l.Holdings.Add(other.Holdings)
 }
 

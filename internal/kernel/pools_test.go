@@ -80,6 +80,13 @@ func TestALostHostKillsNothing(t *testing.T) {
 			return err
 		})
 	})
+	t.Run("for newcomers", func(t *testing.T) {
+		onTwoHosts(t, share, "newcomers 7", func(chip *sim.Chip, regroup func(message.Regroup)) error {
+			err := chip.RunFor(2 * time.Second)
+			regroup(merged)
+			return err
+		})
+	})
 	t.Run("growing", func(t *testing.T) {
 		onTwoHosts(t, share, "grow_meanwhile 5", func(chip *sim.Chip, regroup func(message.Regroup)) error {
 			err, standingIn := chip.RunFor(2*time.Second), merged

@@ -22,6 +22,8 @@ type Holding struct {
 	Job     node.Name
 	Bytes   uint64
 	Largest Victim
+	// Excused is the part of Bytes that does not count when the pool chooses a victim (vm/regroup.go).
+	Excused uint64
 }
 
 // A Victim is a process, and a kernel on which it holds so many Bytes.
@@ -102,7 +104,11 @@ func (k *Table) Holdings(job node.Name, costs caps.Costs) Holdings {
 			for _, t := range p.threads {
 				bytes += t.Filters.Weight()
 			}
-			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes, Badness(k.node, bytes, p.groupState.OOMAdjust)}})
+			var excused uint64
+			if job == (node.Name{}) {
+				excused = min(bytes, p.Space.Excused())
+			}
+			h.add(Holding{p.Job, bytes, Victim{k.node.ID, p.PID, bytes, Badness(k.node, bytes-excused, p.groupState.OOMAdjust)}, excused})
 		}
 	}
 	return h
@@ -123,6 +129,7 @@ func (h *Holdings) add(one Holding) {
 		return
 	}
 	h.Jobs[i].Bytes += one.Bytes
+	h.Jobs[i].Excused += one.Excused
 	if one.Largest.Badness > h.Jobs[i].Largest.Badness {
 		h.Jobs[i].Largest = one.Largest
 	}
@@ -141,7 +148,7 @@ func (h *Holdings) Victim() (_ Victim, found bool) {
 	if h.Freeing || len(h.Jobs) == 0 {
 		return Victim{}, false
 	}
-	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes, b.Bytes) }).Largest, true
+	return slices.MaxFunc(h.Jobs, func(a, b Holding) int { return cmp.Compare(a.Bytes-a.Excused, b.Bytes-b.Excused) }).Largest, true
 }
 
 // Condemn kills a process for want of memory.

@@ -437,6 +437,21 @@ static void steady(long mib) {
     for (int i = 0; i < 2; i++) EXITS(guests[i], 0);
 }
 
+/* The same, and then others come. Small ones run on every CPU, and one that takes too much is the one to be killed. */
+static void newcomers(long mib) {
+    int ends[2];
+    pid_t guests[2];
+    OK(pipe(ends));
+    long before = total_mib();
+    for (int i = 0; i < 2; i++) guests[i] = HOLDER(2 * i, mib, ends, await_end(ends[0]));
+    AWAIT(total_mib() < before);
+    sleep_ms(1000);
+    for (int cpu = 0; cpu < cpus; cpu++) EXITS(CHILD(cpu, use(1)), 0);
+    DIES(CHILD(1, endless(0)), SIGKILL);
+    close(ends[1]);
+    for (int i = 0; i < 2; i++) EXITS(guests[i], 0);
+}
+
 /* The same, but one of them wants more than it ever had, which only its own pool has room for. */
 static void grow_meanwhile(long mib) {
     int ends[2];
@@ -473,7 +488,7 @@ int main(int argc, char **argv) {
         W(hold), W(use), W(endless), W(endless_shared), W(spread), W(share), W(files), W(too_many_files), W(tasks), W(spin), W(compute),
         W(keep_on), W(total), W(freed), W(inodes), W(pipes), W(copies), W(leave_alone), W(churn), W(reserved),
         W(killed_writer), W(signalled), W(mapped), W(readers), W(fork_afar), W(read_after_fork), W(attach), W(sparse),
-        W(move_in), W(steady), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
+        W(move_in), W(steady), W(newcomers), W(grow_meanwhile), W(draw_in), W(draw_back), W(sent_in), W(move_to_copies), W(grow_on_less), W(grow_afterwards),
     };
     find_cpus();
     for (int i = 0; i < COUNT(ways); i++)

@@ -16,6 +16,9 @@ import (
 // may go back into debt, up to the allowance that it had. That is its last resort. It ends with those processes, or when the pool is
 // again as good as any that they have known.
 //
+// What those processes held at the change counts against nobody. A victim is chosen by what has been taken since. And if it leaves the pool
+// less than one share, each kernel may go into debt for its own.
+//
 // Invariant: in each version, the allowances of a pool less its debts, with what is on its way, add up to its shares.
 // Nothing passes between kernels of different versions. spec/allowance is the model.
 
@@ -36,9 +39,10 @@ func (r Regroup) Deliver(n *node.Node, _ node.ID) {
 		a.ownPool.kernels = slices.DeleteFunc(n.Pool(), n.Pools.Away.Has)
 	}
 	n.Pools = r.Pools
-	share, after := n.ShareOf(n.ID), presentPool(n)
+	share, after, files := n.ShareOf(n.ID), presentPool(n), map[ObjectID]bool{}
 	for _, name := range m.spaceNames() {
-		m.spaces[name].assurance.regroup(before, after, a.bytes+2*a.margin) // it may have been about to borrow
+		s := m.spaces[name]
+		s.assurance.regroup(before, after, a.bytes+2*a.margin, s.Proportional()+s.SharedWeight(files)) // it may have been about to borrow
 	}
 	a.bytes = max(share, m.Charged()+m.expected+2*a.margin)
 	a.debt, a.dryUntil, a.latecomer = a.bytes-share, 0, true // a pass that is under way proves nothing
@@ -63,21 +67,36 @@ func presentPool(n *node.Node) pool { return pool{n.Pool(), n.PoolSize()} }
 // An assurance is the allowance up to which a kernel may go into debt while it has some address space.
 type assurance struct {
 	bytes uint64
+	// held is the most that the space has had at a change for the worse.
+	held uint64
 	// best has the kernels that were in every pool that the space has known, and the largest size. It is zero until one was worse.
 	best pool
 	// pardoned says that Pardon has raised the bytes.
 	pardoned bool
 }
 
-func (a *assurance) regroup(before, after pool, allowance uint64) {
+func (a *assurance) regroup(before, after pool, allowance, held uint64) {
 	if a.best.size != 0 {
 		before = pool{common(before.kernels, a.best.kernels), max(before.size, a.best.size)}
 	}
 	if after.size >= before.size && len(common(after.kernels, before.kernels)) == len(after.kernels) {
 		*a = assurance{}
 	} else {
-		a.bytes, a.best = max(a.bytes, allowance), pool{slices.Clone(before.kernels), before.size}
+		a.bytes, a.held, a.best = max(a.bytes, allowance), max(a.held, held), pool{slices.Clone(before.kernels), before.size}
 	}
+}
+
+// Excused is what the space held when its pool became worse.
+func (s *Space) Excused() uint64 { return s.assurance.held }
+
+// Excused is how much of that all the kernel's spaces still hold.
+func (m *Memory) Excused() (bytes uint64) {
+	for _, name := range m.spaceNames() {
+		if s := m.spaces[name]; s.Excused() > 0 {
+			bytes += min(s.Excused(), s.Weight())
+		}
+	}
+	return bytes
 }
 
 func common(a, b node.Set) node.Set {
