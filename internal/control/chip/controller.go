@@ -106,14 +106,19 @@ func (s *controller) SaveMembership(r *members.Membership) error {
 }
 
 func (s *controller) SaveVote(v members.Vote) error {
-	text, err := json.Marshal(v)
-	if err == nil {
-		err = hostfile.Write(s.chip.voteFile(), hostfile.WithSum(text))
-	}
+	err := s.chip.writeVote(v)
 	if err == nil && s.shun(v) { // before the vote is counted
 		instance.Announce(s.saveAdvice())
 	}
 	return err
+}
+
+func (c *Chip) writeVote(v members.Vote) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return hostfile.Write(c.voteFile(), hostfile.WithSum(text))
 }
 
 func (s *controller) Misses(host int) bool { return s.peer(host).silence() >= s.chip.Patience() }

@@ -59,6 +59,9 @@ func (s Share) Serve(ctx context.Context, state string) error {
 		return err
 	}
 	o := &rpcServer{process: rand.Text(), succession: succession}
+	if err := c.noteCandidacy(o.process); err != nil {
+		return err
+	}
 	o.chip.Store(c)
 	// The RPC server stays open while the instances stop, so that they can still reach each other.
 	open, hangUp := context.WithCancel(context.WithoutCancel(ctx))
@@ -242,7 +245,7 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.create(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
+	if err := errors.Join(c.createShare(), c.publishAddresses(c.Moves), c.processes().LiftHolds(), hostfile.Remove(c.Path("faults.json"))); err != nil {
 		return nil, err
 	}
 	c.CountStart()
