@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/shelf"
@@ -31,6 +32,9 @@ type journal struct {
 	due uint64
 
 	syncWanted, syncSent uint64
+	// failure is that of the last Unsynced, when failedThrough was the last change that had been answered.
+	failure       abi.Errno
+	failedThrough uint64
 	// bytes is the size of all that are kept, and inFlight of those between heard and sent.
 	bytes, inFlight int
 	// stalled says that the next change waits for one of a folder that has no server, since stalledAt.
@@ -196,6 +200,9 @@ func (g *gateway) nextChange(f *folder) foldermsg.Change {
 	if j.sent > j.answered {
 		c = j.changes.Get(j.sent)
 		g.presumeAll(c)
+		for i, target := range c.targets() {
+			target.Elsewhere = c.previous[i].number != 0 && c.previous[i].folder != f.number
+		}
 	}
 	return j.withPresentIDs(c.message)
 }
@@ -231,7 +238,7 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	j.heard, j.inFlight = result.Number, j.inFlight-c.size()
 	f.absence.noteMade(result)
 	if c.dispensable {
-		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File}
+		*result = foldermsg.Result{Number: result.Number, Term: result.Term, File: result.File, NoRoom: result.NoRoom}
 		if file := g.files.Look(c.files[0]); result.File.ID == (foldermsg.FileID{}) && file != nil && !file.released && !isUnfetched(n, c.files[0]) {
 			g.blameIfShared(f, c.files[0], mountRead{Mount: c.mount})
 			g.release(n, c.files[0]) // the host's version lacks this change, and must never replace the chip's
@@ -240,6 +247,9 @@ func (g *gateway) takeResult(n *node.Node, f *folder, result *foldermsg.Result) 
 	g.report(c.mount, result.Problem, result.Note)
 	if file := g.files.Get(c.files[0]); file != nil && result.Refusal != 0 {
 		file.refusal, file.refusedFor = result.Refusal, c.mount
+	}
+	if file := g.files.Get(c.files[0]); file != nil && result.NoRoom != 0 {
+		file.noRoom, file.noRoomAt = result.NoRoom, changeRef{f.number, result.Number}
 	}
 	if result.Resend {
 		g.resend(n, f, c)

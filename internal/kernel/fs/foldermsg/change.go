@@ -6,7 +6,9 @@ import (
 	"rookery/internal/storage/image"
 )
 
-func init() { codec.Register(Change{}, Result{}, Sync{}, Synced{}, Backlog{}, GetBacklog{}) }
+func init() {
+	codec.Register(Change{}, Result{}, Sync{}, Synced{}, Unsynced{}, Backlog{}, GetBacklog{})
+}
 
 // A Handle is the chip's name for a file. It is never used for another in one Journal.
 type Handle uint64
@@ -29,6 +31,8 @@ type Target struct {
 	Seen   State
 	// Follows says that an earlier change of the file had no Result yet. What that gave for it stands in the place of Seen.
 	Follows bool
+	// Elsewhere says that the file's last change went through another folder, whose server made it.
+	Elsewhere bool
 	// Content, if it is not zero, names the bytes of the version that was seen.
 	Content image.Hash
 }
@@ -61,9 +65,12 @@ const (
 	Truncate
 	// Punch turns Size bytes at Offset into zeros, and leaves the length alone.
 	Punch
-	// SetAttributes sets those that Sets names. It never conflicts.
+	// SetAttributes sets those that Sets names. It never conflicts. With none, it only has the file synced.
 	SetAttributes
 )
+
+// IsOfBytes reports whether a change can alter what a file holds.
+func (op Op) IsOfBytes() bool { return Write <= op && op <= Punch }
 
 // Skip does nothing. It is sent again in the place of a change that the gateway knows to have failed.
 const Skip = SetAttributes + 1
@@ -78,6 +85,8 @@ const (
 	SetsMtime
 	// SetsXattrs replaces all those in the namespace "user".
 	SetsXattrs
+	// SetsRoom, which comes alone, reserves room on the disk for Size bytes at Offset. It leaves the length and the mtime alone.
+	SetsRoom
 )
 
 // MostData bounds the Data of one Change.
@@ -119,8 +128,11 @@ type Change struct {
 	Sets         Attributes
 	Mode         uint32
 	Atime, Mtime int64
-	LinkTarget   string
-	Xattrs       image.Xattrs
+	Far          abi.FarTimes
+	// Ctime is when the job had made a SetAttributes, or 0.
+	Ctime      int64
+	LinkTarget string
+	Xattrs     image.Xattrs
 }
 
 // A Result says that programs on the host can see a Change.
@@ -141,6 +153,8 @@ type Result struct {
 	Problem, Note string
 	// Refusal is why the host has not taken a change of File's bytes. An fsync of that file then fails with it.
 	Refusal abi.Errno
+	// NoRoom is why the host has not reserved what SetsRoom asked for.
+	NoRoom abi.Errno
 	// Resend asks for all of File's bytes, as later changes. The chip sends them if it still has them.
 	Resend bool
 	// Mirrored says that the chip knows a directory of this awaited change by a second path too. A Check brings that up to date.
@@ -157,6 +171,10 @@ type Sync struct{ Through uint64 }
 
 // Synced says that the changes up to a number would outlast the host's loss of power.
 type Synced struct{ Through uint64 }
+
+// Unsynced says that the disk has failed to take some of the changes that are not Synced. The server then leaves, and the next makes
+// them again. Until one has Synced them, each fsync in the folder fails with Errno.
+type Unsynced struct{ Errno abi.Errno }
 
 // GetBacklog, as the first message of an attachment to the gateway, asks for a folder's Backlog. It changes nothing.
 type GetBacklog struct{ Folder Folder }
