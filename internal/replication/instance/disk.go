@@ -118,18 +118,23 @@ func (f *file) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// Sync leaves out the file's times, which nothing reads, and which would cost a second write.
+// Sync may be called beside Close. It then either ends as usual, or fails with fs.ErrClosed.
 func (f *file) Sync() error {
-	w := f.writes
-	if w == nil {
-		return f.sync()
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
 	}
+	w := cmp.Or(f.writes, new(ownWrites))
 	w.syncing.Lock()
 	defer w.syncing.Unlock()
-	if w.failure == nil {
-		w.failure = f.sync()
+	if w.failure != nil {
+		return w.failure
 	}
-	return w.failure
+	if conn.Control(func(fd uintptr) { err = f.sync(int(fd)) }) != nil || errors.Is(err, fs.ErrClosed) {
+		return fs.ErrClosed
+	}
+	w.failure = err
+	return err
 }
 
 // ReadStored is for one goroutine at a time.
@@ -160,12 +165,13 @@ func (f *file) ReadStored(data []byte, at int64) (int, error) {
 	return n, nil
 }
 
-func (f *file) sync() error {
+// sync leaves out the file's times, which nothing reads, and which would cost a second write.
+func (f *file) sync(fd int) error {
 	ended := noteSync(f.File)
 	injected.beforeSync()
 	err := error(unix.EINTR)
 	for err == unix.EINTR {
-		err = unix.Fdatasync(int(f.Fd()))
+		err = unix.Fdatasync(fd)
 	}
 	if err = cmp.Or(err, ended(err == nil)); err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}

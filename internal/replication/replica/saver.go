@@ -223,7 +223,7 @@ func (v *saver) finish(p *progress) {
 	}
 	v.heaps = v.chain.Heaps
 	v.blocks, v.live, v.size = v.chain.Count, v.chain.Live, max(v.size, p.hints.Size)
-	v.syncing = v.n.syncChain(v.store, v.chain.Tip.Chain, v.chain.Chunks)
+	v.syncing = v.n.syncChain(v.store, v.chain.File, v.chain.Chunks)
 }
 
 // headStart is what logged begins at. Kernels that are alike would otherwise all stand still at once.

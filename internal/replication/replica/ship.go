@@ -359,7 +359,7 @@ func (g *group) stepFetch() {
 	}
 	k := o.checkpoint
 	if g.fetch.syncing == nil {
-		g.fetch.syncing = g.n.syncChain(s, k.Chain, g.fetch.chunks)
+		g.fetch.syncing = g.n.syncChain(s, g.fetch.file, g.fetch.chunks)
 	}
 	if !g.fetch.syncing.isDone() {
 		return

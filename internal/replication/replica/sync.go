@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"rookery/internal/failpoint"
@@ -15,15 +17,16 @@ type chainSync struct{ done bool }
 
 func (c *chainSync) isDone() bool { return c != nil && c.done }
 
-// syncChain makes a chain, the chunks of its last checkpoint and their names durable, if the store syncs at all.
-func (n *Node) syncChain(s *wal.Store, chain uint64, list []machine.Chunk) *chainSync {
+// syncChain makes a chain, the chunks of its last checkpoint and their names durable, if the store syncs at all. It is given the File
+// that has written the chain, since only that is sure to hear of a failure. If that is closed meanwhile, nobody wants the chain any more.
+func (n *Node) syncChain(s *wal.Store, chain diskio.File, list []machine.Chunk) *chainSync {
 	c := &chainSync{done: !s.Syncs() || failpoint.On(failpoint.SkipCheckpointSync)}
 	if c.done {
 		return c
 	}
-	file, disk, chunks := s.OpenChain(chain), n.realDisk(), s.Chunks()
-	n.cfg.Host.Background(func() error { return errors.Join(chunks.Sync(list...), file.Sync(), file.Close(), disk.Sync()) }, func(err error) {
-		if n.groups == nil {
+	disk, chunks := n.realDisk(), s.Chunks()
+	n.cfg.Host.Background(func() error { return cmp.Or(chunks.Sync(list...), chain.Sync(), disk.Sync()) }, func(err error) {
+		if n.groups == nil || errors.Is(err, fs.ErrClosed) {
 			return
 		}
 		defer n.catch()
