@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
 )
 
 // folderWith returns a new folder in which a script has run.

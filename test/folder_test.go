@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
 )
 
 // The same script must leave the same folder behind, on the chip and on the host.

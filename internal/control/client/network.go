@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"syscall"
+	"time"
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/gateway"
@@ -49,18 +50,30 @@ func (s *session) startNetwork(ctx context.Context) {
 	}()
 }
 
+// lastSending bounds the wait for the peers of a job that has timed out. A gateway gives a peer that stalls a minute.
+const lastSending = time.Minute + patience
+
 // finishNetwork waits until the last that the job sent has left, unless the user wants it over.
 func (s *session) finishNetwork() {
 	n := s.network
 	if n == nil {
 		return
 	}
-	for waits := s.complete && !s.overdue; waits; {
+	var tooLate <-chan time.Time
+	if s.overdue {
+		tooLate = time.After(lastSending)
+	}
+	const cutShort = "not all that the job sent may have arrived: its last connections were reset"
+	for waits := s.complete; waits; {
 		select {
+		case <-tooLate:
+			s.note(cutShort)
+			waits = false
 		case <-n.over:
 			waits = false
 		case sig := <-s.job.Signals:
 			if sig := sig.(syscall.Signal); asksToEnd(sig) {
+				s.note(cutShort)
 				s.result.Status, waits = 128+int(sig), false
 			}
 		}

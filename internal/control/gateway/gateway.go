@@ -175,6 +175,8 @@ func (s *session) run(ctx context.Context, offer netmsg.Offer, anchor node.ID) e
 		switch m := m.(type) {
 		case netmsg.Packet:
 			s.dispatch(ctx, m)
+		case netmsg.Probe:
+			s.send(ctx, m)
 		case netmsg.JobEnded:
 			endJob()
 		case netmsg.Dismissed:

@@ -155,6 +155,8 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		socket.AddGateway(n, from, m)
 	case netmsg.Packet:
 		socket.FromGateway(n, from, m)
+	case netmsg.Probe:
+		socket.TakeProbe(n, from)
 	case message.Attach:
 		s.attach(n, from, m)
 	case message.Kill:

@@ -104,7 +104,7 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start, outer *job)
 		sysctl.Begin(n, j.view.Job.Name())
 	}
 	if start.Network != nil {
-		j.view.Network = socket.OpenNetwork(n, uint64(j.id), *start.Network)
+		j.view.Network = socket.JoinNetworks(socket.OpenNetwork(n, uint64(j.id), *start.Network), j.view.Network)
 	}
 	return j
 }
@@ -153,6 +153,9 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 			part.Of(n).named[j.root.Job] = j
 			j.enqueue(n)
 			socket.OrderNetwork(n, uint64(j.id), j.folders)
+			if j.start.Detached {
+				socket.ExpectGateway(n, uint64(j.id))
+			}
 		}
 		return running, err
 	case running:

@@ -14,6 +14,8 @@ const (
 	silenceLimit = 120 * second
 	// lastCall is how long it then has left, and all that it has once its socket has closed.
 	lastCall = 2 * second
+	// silenceStep is the unit in which silence is counted in the log, so that a new leader goes on counting where the last has stopped.
+	silenceStep = 5 * second
 )
 
 // attachment is the part of a link that only a client's has.
@@ -21,9 +23,12 @@ type attachment struct {
 	token     uint64
 	epoch     uint64 // in which it was issued
 	located   bool   // this leader has heard from the client, so the route is known
-	expiresAt int64
-	warned    bool // its last call has begun
-	closing   bool // its detachment is on its way into the log
+	expiresAt int64  // its present step of silence, or its last call, ends then
+	// silence is how long the log says that it has not been heard. counted is the same with what this leader has proposed, if it counts.
+	silence, counted int64
+	counts           bool
+	warned           bool // its last call has begun
+	closing          bool // its detachment is on its way into the log
 	outlet
 }
 
@@ -73,7 +78,28 @@ func (s *sessions) attach(token, epoch, index uint64) {
 
 func (s *sessions) anchor(c *link, token, epoch uint64) {
 	c.token, c.epoch, s.byToken[token] = token, epoch, c
-	s.setExpiry(c, silenceLimit, false)
+	s.setExpiry(c, silenceStep, false)
+	s.expireAt = s.n.now // its socket may be known to have closed
+}
+
+func (c *link) silentFor() int64 {
+	if c.counts {
+		return c.counted
+	}
+	return c.silence
+}
+
+// count has the log say how long a client has been silent.
+func (s *sessions) count(c *link, silence int64) {
+	if silence != c.silentFor() && !c.closing {
+		c.counted, c.counts = silence, true
+		s.post.inbox.arrive(input{kind: inputSilence, from: c.Peer, number: uint64(silence)})
+	}
+}
+
+// awaitsLastCall reports whether some client is about to be expired, which only this leader may know.
+func (s *sessions) awaitsLastCall() bool {
+	return slices.ContainsFunc(s.post.links, func(c *link) bool { return c.warned })
 }
 
 func (s *sessions) setExpiry(c *link, after int64, warned bool) {
@@ -130,7 +156,8 @@ func (s *sessions) onBatch(from int, b *channel.Batch) {
 		}
 	case c != nil && (b.Peer == c.Peer || b.Peer == 0):
 		c.located = true
-		s.setExpiry(c, silenceLimit, false)
+		s.count(c, 0)
+		s.setExpiry(c, silenceStep, false)
 		if c.closing {
 			b.Messages = nil
 		}
@@ -168,8 +195,8 @@ func (p *post) disown(s stray) {
 	}
 }
 
-// step expires the clients that have fallen silent. The last call is timed from now, in
-// case it was this instance that was not listening.
+// step expires the clients that have fallen silent. The last call is timed from now, and a step that
+// ends long after its time does not count, in case it was this instance that was not listening.
 func (s *sessions) step() {
 	if !s.n.fire(&s.expireAt) {
 		return
@@ -177,14 +204,44 @@ func (s *sessions) step() {
 	for _, c := range s.post.links {
 		switch {
 		case !c.Peer.IsClient() || c.closing:
+		case !c.located && !c.warned && s.n.departures.has(c.token):
+			s.setExpiry(c, s.n.stretch(lastCall), true)
 		case s.n.now < c.expiresAt:
 			s.expireAt = min(s.expireAt, c.expiresAt)
 		case c.warned && s.n.now-c.expiresAt < lastCall:
 			s.post.close(c)
-		default:
+		case c.warned || c.silentFor()+silenceStep >= silenceLimit:
 			s.setExpiry(c, s.n.stretch(lastCall), true)
+		default:
+			if s.n.now-c.expiresAt < silenceStep {
+				s.count(c, c.silentFor()+silenceStep)
+			}
+			s.setExpiry(c, silenceStep, false)
 		}
 	}
+}
+
+// departures are the clients of which the last that this instance has heard is that a socket has closed. Every seat keeps them, since
+// that is told once, and perhaps when the kernel has no leader. A client that lives pokes every seat, and so is soon taken off.
+type departures struct {
+	// recent and older are by token. One is forgotten after silenceLimit at the earliest.
+	recent, older map[uint64]bool
+	since         int64 // of recent
+}
+
+func (d *departures) has(token uint64) bool { return d.recent[token] || d.older[token] }
+
+// note is given every batch about a client.
+func (d *departures) note(now int64, b *channel.Batch) {
+	if b.Flags&channel.FlagGone == 0 {
+		delete(d.recent, b.Token)
+		delete(d.older, b.Token)
+		return
+	}
+	if d.recent == nil || now-d.since > silenceLimit {
+		d.recent, d.older, d.since = map[uint64]bool{}, d.recent, now
+	}
+	d.recent[b.Token] = true
 }
 
 // ReceiveClient takes a frame from a client, and returns the token under which the Host is to send

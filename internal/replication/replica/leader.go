@@ -139,7 +139,7 @@ func (l *leader) step() {
 		if l.windows.unproven && !l.windows.begun(&l.progress) {
 			l.tracker.yield(&l.progress)
 		}
-		l.handback.step(&l.tracker, &l.saver, &l.progress, proven)
+		l.handback.step(&l.tracker, &l.saver, &l.progress, proven && !l.sessions.awaitsLastCall())
 	}
 	l.maybePropose()
 	shed := l.trimmer.shedDue(l.n, &l.progress, l.windows.proposedAt)
@@ -315,6 +315,10 @@ func (l *leader) take(w *Window, inputs []machine.Input) []machine.Input {
 			if c := l.post.link(in.from); c != nil {
 				l.sessions.detach(c)
 				inputs = append(inputs, machine.Input{From: in.from, Detached: true})
+			}
+		case inputSilence:
+			if c := l.post.link(in.from); c != nil {
+				c.silence = int64(in.number)
 			}
 		case inputLoss, inputFind: // the engine knows of it already
 		case inputDisk:

@@ -16,6 +16,7 @@ type ledger struct {
 type ledgerLine struct {
 	peer         machine.Peer
 	token, epoch uint64
+	silence      int64
 	taken, sent  uint64
 	queue        [][]byte // the last messages sent, which were not known to be committed
 	// OfTaken is the digest of the messages taken, and made of those that were sent before the queue.
@@ -31,6 +32,7 @@ func (g *ledger) Code(c *wire.Coder) {
 		wire.Number(c, &line.peer)
 		c.Uint(&line.token)
 		c.Uint(&line.epoch)
+		wire.Number(c, &line.silence)
 		c.Uint(&line.taken)
 		c.Uint(&line.sent)
 		wire.List(c, &line.queue, c.Bytes)
@@ -43,7 +45,7 @@ func (g *ledger) Code(c *wire.Coder) {
 func (l *leader) ledgerOfInputs() *ledger {
 	g := &ledger{commits: l.commits, takeovers: l.takeovers, issued: l.sessions.issued, lastReason: l.lastReason}
 	for _, c := range l.post.links {
-		g.lines = append(g.lines, ledgerLine{peer: c.Peer, token: c.token, epoch: c.epoch, taken: c.Taken, ofTaken: c.OfTaken})
+		g.lines = append(g.lines, ledgerLine{peer: c.Peer, token: c.token, epoch: c.epoch, silence: c.silence, taken: c.Taken, ofTaken: c.OfTaken})
 	}
 	return g
 }
@@ -72,6 +74,7 @@ func (l *leader) restore(g *ledger) {
 		l.post.queued += c.Queued
 		if c.Peer.IsClient() {
 			l.sessions.anchor(c, line.token, line.epoch)
+			c.silence = line.silence
 			*c.Shown, c.isKnown = c.View(), true // a checkpoint is stable (G3)
 		}
 	}

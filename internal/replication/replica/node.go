@@ -85,16 +85,17 @@ func splitFrame(frame []byte, kernels int) (kind frameKind, kernel int, body []b
 // Node is the survival layer of one instance. It is used by one goroutine, which gives it what has
 // arrived, then calls Step, and then sees that its Engines get their Work done.
 type Node struct {
-	cfg      Config
-	groups   []*group
-	byKernel []*group // the same, with nil where it has no seat
-	majority majority
-	detours  detours
-	gate     *commit.Gate
-	routes   map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
-	tallies  []commit.Tally        // by kernel, once mail has come through a fan
-	started  []*Engine
-	ailing   []int // hosts
+	cfg        Config
+	groups     []*group
+	byKernel   []*group // the same, with nil where it has no seat
+	majority   majority
+	detours    detours
+	departures departures
+	gate       *commit.Gate
+	routes     map[int]channel.Route // of kernels that have lately spoken to this instance's clients, or moved
+	tallies    []commit.Tally        // by kernel, once mail has come through a fan
+	started    []*Engine
+	ailing     []int // hosts
 	// touched names the files that are being read back because another program has written to them.
 	touched []string
 	// syncingAhead says that a sync is under way for which nobody has asked.

@@ -13,6 +13,9 @@ func (n *Node) onBatch(from, kernel int, b *channel.Batch) {
 	if g != nil {
 		g.drain()
 	}
+	if b.Token != 0 {
+		n.departures.note(n.now, b)
+	}
 	switch {
 	case b.Token == 0 && (b.Peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.Peer) == kernel):
 	case b.Token != 0 && n.obituary(g) != "":

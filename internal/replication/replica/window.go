@@ -55,13 +55,14 @@ const (
 	inputDisk
 	inputLoss
 	inputFind
+	inputSilence
 )
 
 type input struct {
 	kind inputKind
 	from machine.Peer
 	// number is a message's place on its channel, or the token of a client that asks to attach, or a machine.Disk,
-	// or the window in which the file that payload names was missed or found.
+	// or the window in which the file that payload names was missed or found, or how long a client has been silent.
 	number  uint64
 	payload []byte
 }

@@ -17,28 +17,52 @@ func init() { codec.Register(outbound{}) }
 type router struct {
 	job         uint64
 	rules       *netmsg.Rules
-	gateways    []*gateway // the last gets new connections
+	gateways    []*gateway // in the order in which they came
 	connections map[node.Name]*gateway
-	waiting     []netmsg.Packet // Opens, while there is no gateway
-	unknown     []string        // names that it has looked up in vain
-	ended       bool
+	waiting     []netmsg.Packet // Opens, until they have a gateway
+	// stayerDue is when they stop waiting for a gateway that stays, to come or to answer a probe. timer, unless it is nil, sees to that.
+	stayerDue int64
+	timer     *stayerTimer
+	unknown   []string // names that it has looked up in vain
+	ended     bool
 
 	folders []fs.Volume // the job's live ones
 	out, in *barrier    // while they hold packets
 }
 
 type gateway struct {
-	peer        machine.Peer
-	stays       bool
-	connections int
+	peer machine.Peer
+	// probed says that it has yet to answer a netmsg.Probe.
+	stays, probed bool
+	connections   int
 }
 
 // OpenNetwork is called at a new job's anchor. The result is for the sockets that the job makes.
 func OpenNetwork(n *node.Node, job uint64, rules netmsg.Rules) *netmsg.Rules {
-	rules.Name = n.NewName()
+	rules.Name, rules.Outer = n.NewName(), node.Name{}
 	state := part.Of(n)
 	state.routers = append(state.routers, &router{job: job, rules: &rules, connections: map[node.Name]*gateway{}})
 	return &rules
+}
+
+// JoinNetworks returns the rules for the sockets of a visitor that has opened a network of its own. outer may be nil.
+func JoinNetworks(own, outer *netmsg.Rules) *netmsg.Rules {
+	if outer == nil {
+		return own
+	}
+	joined := *own
+	joined.Allowed, joined.Outer, joined.OuterFrom = slices.Concat(own.Allowed, outer.Allowed), outer.Name, len(own.Allowed)
+	for i, route := range own.Allowed { // each list has given its names addresses from 198.18.0.1 on
+		if route.Host == "" || route.IP == loopback4 {
+			continue
+		}
+		if same := slices.IndexFunc(outer.Allowed, func(r netmsg.Route) bool { return r.Host == route.Host }); same >= 0 {
+			joined.Allowed[i].IP = outer.Allowed[same].IP
+		} else {
+			joined.Allowed[i].IP[13]++
+		}
+	}
+	return &joined
 }
 
 // OrderNetwork keeps a job's packets in order with the changes to these folders, if it has a network.
@@ -56,6 +80,7 @@ func CloseNetwork(n *node.Node, job uint64) []string {
 		return nil
 	}
 	r.ended = true
+	r.stopExpecting()
 	for _, g := range r.gateways {
 		n.TellClient(g.peer, netmsg.JobEnded{})
 	}
@@ -99,7 +124,9 @@ func (r *router) dismiss(n *node.Node, which func(*gateway) bool) {
 	for i := slices.IndexFunc(r.gateways, which); i >= 0; i = slices.IndexFunc(r.gateways, which) {
 		g := r.gateways[i]
 		r.gateways = slices.Delete(r.gateways, i, i+1)
-		delete(part.Of(n).served, g.peer)
+		if delete(part.Of(n).served, g.peer); g.stays {
+			r.stopExpecting()
+		}
 		n.TellClient(g.peer, netmsg.Dismissed{})
 		for _, name := range sortedNames(r.connections) {
 			if r.connections[name] == g {
@@ -123,7 +150,7 @@ func AddGateway(n *node.Node, from machine.Peer, offer netmsg.Offer) {
 	}
 	at := 0
 	if !offer.Again {
-		r.dismiss(n, func(g *gateway) bool { return !g.stays })
+		r.dismiss(n, func(g *gateway) bool { return !g.stays && !offer.Stays })
 		at = len(r.gateways)
 	}
 	r.gateways, part.Of(n).served[from] = slices.Insert(r.gateways, at, &gateway{peer: from, stays: offer.Stays}), r
@@ -134,6 +161,7 @@ func AddGateway(n *node.Node, from machine.Peer, offer netmsg.Offer) {
 func RemoveGateway(n *node.Node, peer machine.Peer) {
 	if r := part.Of(n).served[peer]; r != nil {
 		r.dismiss(n, func(g *gateway) bool { return g.peer == peer })
+		r.sendWaiting(n)
 		r.retire(n)
 	}
 }
@@ -185,19 +213,23 @@ func (r *router) pass(n *node.Node, tr transit) {
 func (r *router) toGateway(n *node.Node, p netmsg.Packet) {
 	switch g := r.connections[p.Connection]; {
 	case g != nil:
-		n.TellClient(g.peer, p)
-		r.account(n, g, p)
+		r.give(n, g, p)
 	case p.Kind != netmsg.Open:
 		r.waiting = slices.DeleteFunc(r.waiting, func(open netmsg.Packet) bool { return p.Last() && open.Connection == p.Connection })
 	case r.ended:
 		refuse(n, p.Connection, abi.ENETUNREACH)
-	case len(r.gateways) == 0:
-		r.waiting = append(r.waiting, p)
 	default:
-		g = r.gateways[len(r.gateways)-1]
-		n.TellClient(g.peer, p)
-		r.account(n, g, p)
+		if g = r.choose(n); g != nil {
+			r.give(n, g, p)
+		} else {
+			r.waiting = append(r.waiting, p)
+		}
 	}
+}
+
+func (r *router) give(n *node.Node, g *gateway, p netmsg.Packet) {
+	n.TellClient(g.peer, p)
+	r.account(n, g, p)
 }
 
 func (r *router) toGuest(n *node.Node, from *gateway, p netmsg.Packet) {

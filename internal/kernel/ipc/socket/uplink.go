@@ -53,6 +53,9 @@ func (s *socket) dial(n *node.Node, to Address, rule int) {
 	far.join(s)
 	s.retrying, s.unreported = true, true
 	u := &uplink{name: far.name, network: s.network.Name, near: s, far: far, deadline: n.Now() + synTimeout}
+	if s.network.Outer != (node.Name{}) && rule >= s.network.OuterFrom {
+		u.network, rule = s.network.Outer, rule-s.network.OuterFrom
+	}
 	u.begin(n, netmsg.Packet{Kind: netmsg.Open, Rule: rule})
 }
 

@@ -3,7 +3,7 @@
 //
 //	gateway                      anchor
 //	Offer                   ->
-//	Packet                 <->   Packet, JobEnded
+//	Packet, Probe          <->   Packet, Probe, JobEnded
 //	                        <-   Dismissed
 //
 // Either side begins a connection with Open, and the other answers with Opened or Reset. Then each sends Data against the
@@ -18,7 +18,7 @@ import (
 	"rookery/internal/kernel/node"
 )
 
-func init() { codec.Register(Offer{}, Packet{}, JobEnded{}, Dismissed{}) }
+func init() { codec.Register(Offer{}, Packet{}, Probe{}, JobEnded{}, Dismissed{}) }
 
 // Rules say how a job's network is open. They never change.
 type Rules struct {
@@ -26,6 +26,9 @@ type Rules struct {
 	Published []Port
 	// Name is given by the anchor, which is its home.
 	Name node.Name
+	// Outer, unless it is zero, is the network of the job that this one visits. The anchor sets it, and Allowed has its routes from OuterFrom on.
+	Outer     node.Name
+	OuterFrom int
 }
 
 // A Route leads to one server.
@@ -42,7 +45,7 @@ type Route struct {
 // A Port of the host's loopback leads to one of the job's.
 type Port struct{ Host, Guest uint16 }
 
-// Offer makes an attachment a gateway. The latest gets the job's new connections.
+// Offer makes an attachment a gateway. The job's new connections go to one that Stays, if that answers a Probe, and else to the latest.
 type Offer struct {
 	Job uint64
 	// Stays keeps it from being dismissed when another comes.
@@ -50,6 +53,9 @@ type Offer struct {
 	// Again says that it has been one before, and so yields to any that has come since.
 	Again bool
 }
+
+// A Probe is sent back by a gateway, to show that it is in touch.
+type Probe struct{}
 
 // JobEnded says that only what the job has already written is still to come.
 type JobEnded struct{}

@@ -1,0 +1,84 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// bashAddress is how bash names a TCP server.
+func bashAddress(address string) string { return "/dev/tcp/" + strings.Replace(address, ":", "/", 1) }
+
+func TestAConnectionOfADetachedJobOutlastsWhoeverAttaches(t *testing.T) {
+	t.Parallel()
+	chip, echo := up(t, 3), serveTCP(t, echoTCP)
+	program := "read go; exec 3<>" + bashAddress(echo) + "; echo connected; read go; echo back >&3; head -n1 <&3"
+	id := detach(t, chip, "--allow-net", echo, "bash", "-ec", program)
+	look := begin(t, on(t, chip, "attach", id))
+	look.enter("\n")
+	look.await("connected")
+	look.kill()
+	last := begin(t, on(t, chip, "attach", id))
+	last.enter("\n")
+	expect(t, "the output", last.ends(0), "connected\nback\n")
+}
+
+func TestAttachStandsInForAGatewayThatIsSilent(t *testing.T) {
+	t.Parallel()
+	chip, hello := up(t, 3), serveTCP(t, greetTCP)
+	id := detach(t, chip, "--allow-net", hello, "bash", "-ec", "for n in 1 2; do cat <"+bashAddress(hello)+"; read go || :; done")
+	waitUntil(t, "the first connection", func() bool { return run(t, on(t, chip, "logs", id)) == "hello" })
+	for _, pid := range processesNaming(chip.State) {
+		if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.Contains(string(args), "_gateway") {
+			must(0, syscall.Kill(pid, syscall.SIGSTOP))(t)
+			defer syscall.Kill(pid, syscall.SIGKILL)
+		}
+	}
+	s := begin(t, on(t, chip, "attach", id))
+	s.enter("\n\n")
+	expect(t, "the output", s.ends(0), "hellohello")
+}
+
+func TestATimeoutLetsOutWhatAJobHadSent(t *testing.T) {
+	t.Parallel()
+	ended, got := make(chan struct{}), make(chan string, 1)
+	sink := serveTCP(t, func(conn *net.TCPConn) {
+		<-ended
+		count, err := io.Copy(io.Discard, conn)
+		got <- fmt.Sprint(count, err)
+	})
+	chip := up(t, 3)
+	// It writes until nothing more fits, and says how much that was.
+	s := begin(t, on(t, chip, "exec", "--timeout", "10s", "--allow-net", sink, "bash", "-c", `exec perl -MFcntl -e 'open S, ">&=3"; fcntl S, F_SETFL, O_NONBLOCK;
+		until ($idle > 20) { if ($n = syswrite S, "x" x 65536) { $sent += $n; $idle = 0 } else { $idle++; select undef, undef, undef, 0.02 } }
+		close S; syswrite STDOUT, "$sent <nil>"; sleep' 3<>`+bashAddress(sink)))
+	waitUntil(t, "the job's end", func() bool {
+		jobs := jobsOf(t, chip)
+		return s.stdout.String() != "" && len(jobs) == 0
+	})
+	close(ended)
+	expect(t, "what the server got", <-got, s.ends(124))
+}
+
+func TestAVisitorWithANetworkKeepsThatOfItsJob(t *testing.T) {
+	t.Parallel()
+	chip, user := up(t, 3), netuser(t)
+	says := func(text string) string {
+		return serveTCP(t, func(conn *net.TCPConn) { _, _ = io.WriteString(conn, text) })
+	}
+	outer := begin(t, on(t, chip, "exec", "--name", "outer", "--publish", "0:7000", "--allow-net", "a.test:80="+says("a")+",both.test:80="+says("outer"), "sh", "-c", "echo ready; read x"))
+	outer.await("ready")
+	got := run(t, on(t, chip, "exec", "--in", "outer", "--allow-net", "b.test:80="+says("b")+",both.test:81="+says("own"),
+		user, "dial", "a.test:80", "b.test:80", "both.test:80", "both.test:81"))
+	expect(t, "the answers", strings.ReplaceAll(got, " <nil>\n", ""), `"a""b""outer""own"`)
+	server := begin(t, on(t, chip, "exec", "--in", "outer", "--publish", "0:7000", user, "serve", ":7000"))
+	for _, address := range []string{server.publishedAt(), outer.publishedAt()} {
+		waitUntil(t, "the port answers", func() bool { return echoed(address, 100) == nil })
+	}
+	outer.enter("\n")
+	outer.ends(0)
+}
