@@ -33,8 +33,8 @@ func TestNoSyncSucceedsForOutputThatAFullDiskHasRefused(t *testing.T) {
 	// A job that outlives its client waits for one that has room.
 	const program = `dd bs=64k conv=fsync status=none count=50 </dev/zero && mkdir /tmp/saved`
 	writing(t, disk+"/copy", os.O_TRUNC, on(t, chip, "exec", "--name", "kept", "sh", "-c", program)).ends(125, "the chip keeps job")
-	waitUntil(t, "the fsync", func() bool { return len(run(t, on(t, chip, "logs", "kept"))) == 50<<16 })
-	begin(t, on(t, chip, "exec", "sh", "-c", "sleep 0.3; test -e /tmp/saved")).ends(1)
+	waitUntil(t, "the fsync", func() bool { return jobsOf(t, chip)[0].State != "running" })
+	begin(t, on(t, chip, "exec", "test", "-e", "/tmp/saved")).ends(1)
 	dir := t.TempDir()
 	writing(t, dir+"/copy", os.O_TRUNC, on(t, chip, "attach", "kept")).ends(0)
 	expect(t, "the size", onHost(t, dir, "wc -c <copy"), "3276800\n")
@@ -71,7 +71,8 @@ func TestFsyncWithNoClientCoversOnlyWhatTheChipKeeps(t *testing.T) {
 		if stands {
 			run(t, on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "until [ -e /tmp/"+size+" ]; do sleep 0.02; done"))
 		} else {
-			begin(t, on(t, chip, "exec", "sh", "-c", "while [ -e /tmp/go ]; do sleep 0.02; done; sleep 1; test -e /tmp/"+size)).ends(1)
+			waitUntil(t, "the fsync", func() bool { return jobsOf(t, chip)[0].State != "running" })
+			begin(t, on(t, chip, "exec", "test", "-e", "/tmp/"+size)).ends(1)
 		}
 		writing(t, dir+"/out", os.O_APPEND, on(t, chip, "attach", "j"+size)).ends(0)
 	}

@@ -55,6 +55,8 @@ int main(int argc, char **argv) {
         else if (IS("posix")) lock(F_SETLK);
         else if (IS("close")) tell(close(3));
         else if (IS("wait")) puts(""), getchar();
+        else if (IS("pause"))
+            for (puts(""), next++; access(next[-1], F_OK);) usleep(10000);
         else if (IS("exec")) tell(fexecve(3, (char *[]){"again", "flags", NULL}, environ));
         else break;
     }

@@ -12,7 +12,8 @@ import (
 
 // A bookmark is a file that tells the next client of a job how far this one has consumed their pipe, should it be killed before
 // the kernel has heard. The bytes alone cannot tell that where they repeat. It needs no sync, since the pipe ends with the host.
-// Without one, as on a full disk, the next client goes by the bytes. All its methods take nil for that of a job which has no next client.
+// Without one, as on a full disk, the next client goes by the bytes, and fails if they fit two places.
+// All its methods take nil for that of a job which has no next client.
 type bookmark struct {
 	path string
 	file *os.File
@@ -40,12 +41,20 @@ func (b *bookmark) put(p place) {
 	}
 }
 
-// get returns the zero place if there is none.
-func (b *bookmark) get() (p place) {
-	if b != nil && hostfile.CheckSecret(b.path) == nil {
-		_, _ = binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(p)), binary.LittleEndian, &p) // a short file leaves p alone
+// begin comes before bytes are sent ahead, so that the lack of a bookmark never means that nothing was consumed.
+func (b *bookmark) begin(position int64) {
+	if b != nil && b.file == nil {
+		b.put(place{position, position})
 	}
-	return p
+}
+
+// get returns the zero place if there is none.
+func (b *bookmark) get() (p place, found bool) {
+	if b == nil || hostfile.CheckSecret(b.path) != nil {
+		return p, false
+	}
+	_, err := binary.Decode(hostfile.ReadUpTo(b.path, binary.Size(p)), binary.LittleEndian, &p) // a short file leaves p alone
+	return p, err == nil
 }
 
 func (b *bookmark) close() {

@@ -16,16 +16,19 @@ import (
 //
 // Invariant: the offset never goes back over a byte that another command has read, unless the job has moved it to before where it began.
 type inputFile struct {
-	mu       sync.Mutex
-	file     *os.File
-	locks    *fileLocks // are used only by the session's goroutine
-	supplied int64      // to the job, by all its clients
+	mu        sync.Mutex
+	file      *os.File
+	locks     *fileLocks // are used only by the session's goroutine
+	supplied  int64      // to the job, by all its clients
+	inherited int64      // of that, by the earlier ones
 	// aligned says that the job's positions are this file's: all that was supplied lies in it in one run, from origin on.
 	aligned bool
 	origin  int64
 	// What lies between from and to has been read by this client alone.
 	from, to  int64
 	givenBack bool
+	// dropped says that bytes which the job did not take could not be given back.
+	dropped bool
 }
 
 var errGivenBack = errors.New("the job has ended")
@@ -63,8 +66,27 @@ func (f *inputFile) giveBack(taken int64) {
 		_, _ = f.file.Seek(taken-f.supplied, io.SeekCurrent)
 	case unread > 0 && f.offset() == f.to:
 		_, _ = f.file.Seek(-unread, io.SeekCurrent)
+		f.dropped = unread < f.supplied-max(taken, f.inherited)
+	default:
+		f.dropped = f.supplied > max(taken, f.inherited)
 	}
 	f.givenBack = true
+}
+
+var errDroppedInput = errors.New("another program read the job's input while the job did, and bytes that the job had been sent ahead went to neither: " +
+	"do not trust what they made, and give each an input of its own")
+
+// failure is not nil if bytes were skipped. f may be nil.
+func (f *inputFile) failure() error {
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.dropped {
+		return errDroppedInput
+	}
+	return nil
 }
 
 var errNotAligned = errors.New("the job moved about in its file, and this client has another input, or another command has read a part of it")

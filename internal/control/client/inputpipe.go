@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,7 +27,7 @@ const (
 var errSharedInput = errors.New("another program read the job's input at the same moment as the job, so both may have got the same bytes: " +
 	"do not trust what they made, and give each an input of its own")
 
-var errLostPlace = errors.New("the job's last client was killed just as it read from the pipe, whose bytes repeat, " +
+var errLostPlace = errors.New("the pipe's bytes repeat, and the job's last client was killed just as it read from it, or left no note in this $TMPDIR, " +
 	"so the job may have missed some: do not trust what it made")
 
 // An inputPipe sends a stdin that is a pipe or a stream socket. It sends ahead what waits there, and consumes only what the
@@ -125,6 +126,7 @@ func (p *inputPipe) sendAhead(ctx context.Context, room int) {
 			}
 			return
 		}
+		p.bookmark.begin(p.position)
 		p.ahead, p.some, p.confirmed = append(p.ahead, data...), true, p.position
 		room = p.in.update(ctx, func() {
 			p.in.recent, p.in.consumed = append(p.in.recent, data...), p.position
@@ -165,8 +167,8 @@ func (p *inputPipe) findPlace() {
 	}
 	p.inherited = nil
 	p.peeker.widen() // as the earlier client may have
-	left := p.bookmark.get()
-	for _, mark := range earlier.Marks {
+	left, noted := p.bookmark.get()
+	for i, mark := range earlier.Marks {
 		if mark.Position < left.From {
 			continue
 		}
@@ -177,7 +179,8 @@ func (p *inputPipe) findPlace() {
 		data, _ := p.peeker.peek(0, size) // sendAhead meets any error again
 		if len(data) == size && bytes.HasPrefix(data, mark.Sample) {
 			p.position, p.ahead, p.some = mark.Position, bytes.Clone(data), true
-			p.unsure = mark.Position < left.To && p.fitsLater(earlier, left.To)
+			p.unsure = mark.Position < left.To && p.fitsLater(earlier, left.To) ||
+				!noted && slices.ContainsFunc(earlier.Marks[i+1:], func(m message.Mark) bool { return p.fitsLater(earlier, m.Position) })
 			break
 		}
 	}

@@ -90,20 +90,24 @@ func (s *session) skip(m message.Attached) {
 	}
 }
 
-// collectWait is how long a client whose link has just expired tries to tell the chip that it has the results.
+// collectWait is how long a client tries to tell the chip that it has the results, if its link has not brought that word.
 const collectWait = 5 * time.Second
 
-// collect lets the chip forget the job. If that word is lost, the job is only listed until it is collected again.
+// collect lets the chip forget the job. If that word is lost, the job is listed, and keeps its name, until it is collected again.
 func (s *session) collect(ctx context.Context) {
-	if err := s.link.Load().Send(ctx, codec.Append(nil, message.Collected{})); errors.Is(err, instance.ErrExpired) {
-		ctx, cancel := context.WithTimeout(ctx, collectWait)
-		defer cancel()
-		if l, _, err := question[message.Killed](ctx, s.chip, s.id, message.Kill{Job: s.id, Discard: true, Nonce: s.nonce}); err == nil {
-			l.Close()
-		}
+	old := s.link.Load()
+	if err := old.Send(ctx, codec.Append(nil, message.Collected{})); !errors.Is(err, instance.ErrExpired) && (!s.outlivesClient() || old.Close() == nil) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectWait)
+	defer cancel()
+	l, _, err := question[message.Killed](ctx, s.chip, s.id, message.Kill{Job: s.id, Discard: true, Nonce: s.nonce, IfThere: true})
+	if err == nil {
+		l.Close()
+	} else if s.outlivesClient() {
+		s.note("the chip does not answer, and may still list job %d: remove it with `rookery kill --discard`", s.id)
 	}
 }
-
 // outlivesClient reports whether another client could take the job up.
 func (s *session) outlivesClient() bool { return s.start.Lasting && !s.chip.IsTemporary() }
 

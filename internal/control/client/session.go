@@ -349,7 +349,7 @@ func (s *session) close(ctx context.Context, err error) error {
 		if seam := s.input.seam(); seam != "" {
 			s.note("%s", seam)
 		}
-		return cmp.Or(s.input.failure(), s.inputPipe.failure(), errOver)
+		return cmp.Or(s.input.failure(), s.inputPipe.failure(), s.inputFile.failure(), errOver)
 	}
 	return errOver
 }

@@ -85,7 +85,11 @@ func (s *session) startInput(ctx context.Context, greeting *message.Attached, sa
 		s.inputFile = &inputFile{file: s.job.Stdin.(*os.File), origin: s.start.Input.Offset, aligned: sameFile}
 		s.inputFile.locks = newFileLocks(s.inputFile.file, os.O_RDONLY)
 		if greeting != nil {
-			s.inputFile.supplied = greeting.EarlierInput
+			s.inputFile.supplied, s.inputFile.inherited = greeting.EarlierInput, greeting.EarlierInput
+		}
+		if s.start.SharesInput() {
+			s.descriptors[0], s.inputFile.givenBack = &descriptor{numbers: []int{int(s.inputFile.file.Fd())}}, true
+			return
 		}
 		go s.input.run(ctx, s.inputFile, false)
 	case source.Pipe != message.PipeID{}:

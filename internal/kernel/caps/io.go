@@ -380,7 +380,7 @@ func (s *Seek) move(t *node.Task, d *Description, file Sized) (int64, error) {
 	}
 	d.Offset = offset
 	offset, err = s.target(t, d, file)
-	if err != nil || offset < 0 {
+	if err != nil || offset < 0 || offset == d.Offset { // a seek that only asks must not take back what others have done since
 		return offset, err
 	}
 	return offset, shared.SetHostOffset(t, &s.call, offset)

@@ -99,11 +99,8 @@ func (f *inherited) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
 	return f.host.Offset(t, &inheritedCallOf(c).offset)
 }
 
-// SetHostOffset implements caps.HostShared. A seek that only asks must not take back what others have done since.
+// SetHostOffset implements caps.HostShared.
 func (f *inherited) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
-	if found, err := f.HostOffset(t, c); err != nil || found == offset {
-		return err
-	}
 	return f.host.SetOffset(t, &inheritedCallOf(c).host, offset)
 }
 

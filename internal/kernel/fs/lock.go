@@ -274,6 +274,12 @@ type StreamLocks struct {
 // Used reports whether a lock has ever been asked for.
 func (s *StreamLocks) Used() bool { return s.name != node.Name{} }
 
+// Held reports whether anybody has a lock.
+func (s *StreamLocks) Held(n *node.Node) bool {
+	lt := part.Of(n).locks[s.file()]
+	return s.Used() && lt != nil && len(lt.locks) > 0
+}
+
 func (s *StreamLocks) file() Ref { return Ref{Volume{Kind: Anonymous}, s.name} }
 
 // Unlock is as in caps.Locker.

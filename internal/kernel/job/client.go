@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"slices"
 
 	"rookery/internal/abi"
 	"rookery/internal/codec"
@@ -44,13 +45,14 @@ func (j *job) attach(n *node.Node, peer machine.Peer, request message.Attach) *c
 	}
 	if request.Resumes == 0 {
 		in := j.streams.stdin
+		j.lostLocks = j.lostLocks || j.leftLocks
 		j.owner, j.signals, in.earlier, in.received = peer, 0, in.earlier+in.received, 0
 		in.other = peer != j.starter && !request.Input.Continues(j.start.Input)
 		request.Input.Typed = request.Input.Typed && j.start.Terminal == nil
 		in.setSource(request.Input)
 		in.extents.begin(request.Input)
 	}
-	j.nonce, j.latest = request.Nonce, peer
+	j.nonce, j.latest, j.leftLocks = request.Nonce, peer, false
 	j.client = &client{job: j, peer: peer, request: request, sending: sending{credit: message.Window}}
 	j.serving++
 	part.Of(n).clients[peer] = j.client
@@ -75,7 +77,7 @@ func (c *client) leave(n *node.Node) {
 		return
 	}
 	c.gate.releaseAll(n)
-	c.gone, c.job.client = true, nil
+	c.gone, c.job.client, c.job.leftLocks = true, nil, c.job.streams.holdLocks(n)
 	delete(part.Of(n).clients, c.peer)
 	c.job.streams.part()
 	if c.job.start.Debug && c.peer == c.job.starter {
@@ -155,6 +157,9 @@ func (c *client) step(t *node.Task) error {
 	}
 	if !j.unsettled {
 		c.problems = j.problems
+	}
+	if j.lostLocks {
+		c.problems = append(slices.Clip(c.problems), lostLock)
 	}
 	sent := &c.sending
 	n.TellClient(c.peer, message.Done{

@@ -12,7 +12,8 @@ import (
 )
 
 // The locks of a stream that is a file are questions to the client, so each takes effect after all that was written before it.
-// With no client nothing reaches the file, and only the job's own processes exclude each other.
+//
+// Invariant: no lock is granted while the job has no client. Those that it holds end with their client, and the job has then failed.
 
 func init() { codec.Register((*releasingLocks)(nil), (*locking)(nil)) }
 
@@ -20,6 +21,8 @@ func init() { codec.Register((*releasingLocks)(nil), (*locking)(nil)) }
 type lockedFile interface {
 	// hasClient reports whether anyone could answer a question, and isOver whether nobody ever will.
 	hasClient() bool
+	// awaitClient is for a file that has none. It reports false if the stream is no longer that file, and needs no lock of the host's.
+	awaitClient() bool
 	isOver() bool
 	// askLock returns nil if the question must wait.
 	askLock(n *node.Node, lock message.FileLock) *inspection
@@ -50,7 +53,7 @@ func (h *hostLocks) lock(t *node.Task, c *caps.Call, f lockedFile, l fs.OutsideL
 	switch q := call.question; {
 	case q.isAnswered() && q.answer.Errno != 0:
 		return q.answer.Obstacle, q.answer.Errno
-	case q.isAnswered(), !f.hasClient():
+	case q.isAnswered(), !f.hasClient() && (l.Type == abi.F_UNLCK || !f.awaitClient()):
 		return abi.Flock{}, nil
 	case call.grace.isSpent(t):
 		return abi.Flock{}, abi.ERESTARTNOINTR
@@ -74,6 +77,15 @@ func fileLockOf(l fs.OutsideLock) message.FileLock {
 	}
 	return lock
 }
+
+// holdLocks reports whether the job has a lock on a stream that is a file.
+func (s *streams) holdLocks(n *node.Node) bool {
+	holds := func(out *output) bool { return out.file != nil && !out.orphaned && out.locks.Held(n) }
+	return holds(s.stdout) || holds(s.stderr) || s.file != nil && s.file.own != nil && !s.stdin.other && s.stdin.locks.Held(n)
+}
+
+const lostLock = "the job had a lock on one of its standard streams when its client was lost, and went on as if it still had it: " +
+	"other programs were no longer kept out, so do not trust what it made"
 
 // release is for a close, and waits for no client. The locks of the host's own description last as long as that does.
 func (h *hostLocks) release(n *node.Node, f lockedFile, process int32, through node.Name) {
@@ -108,6 +120,13 @@ func (r *releasingLocks) Serve(t *node.Task) (any, error) {
 
 func (f *outputFile) isOver() bool { return f.out.ended || f.out.orphaned }
 
+func (f *outputFile) awaitClient() bool {
+	if !f.isOver() {
+		f.job.wantClient()
+	}
+	return !f.isOver()
+}
+
 func (f *outputFile) askLock(n *node.Node, lock message.FileLock) *inspection {
 	if !f.send(n, message.InspectOutput{Lock: &lock}) {
 		return nil
@@ -131,6 +150,14 @@ func (f *outputFile) Unlock(t *node.Task, c *caps.Call, process int32, through n
 
 func (f *inputFile) hasClient() bool { return f.canMeasure() }
 func (f *inputFile) isOver() bool    { return f.in.final }
+
+func (f *inputFile) awaitClient() bool {
+	waits := f.in.client == 0 && !f.in.final && !f.in.foreign
+	if waits {
+		f.job.wantClient()
+	}
+	return waits
+}
 
 func (f *inputFile) askLock(n *node.Node, lock message.FileLock) *inspection {
 	return f.ask(n, message.InspectOutput{Lock: &lock})

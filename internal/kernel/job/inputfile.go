@@ -60,13 +60,18 @@ type inputFile struct {
 }
 
 // openInputFile also returns descriptor 0.
-func openInputFile(n *node.Node, in *input, source message.Source, file message.InputFile) (*inputFile, caps.Ticket) {
-	f := &inputFile{in: in, source: source, hostLocks: new(hostLocks)}
+func openInputFile(n *node.Node, j *job, in *input) (*inputFile, caps.Ticket) {
+	source, file := j.start.Input, j.start.InputFile
+	f := &inputFile{job: j, in: in, source: source, hostLocks: new(hostLocks)}
 	in.stat.Mtime = source.Mtime
 	if file.Inode != 0 { // cat, grep and tar refuse to read what they write
 		in.stat.Mode, in.stat.Dev, in.stat.Ino = abi.S_IFIFO|file.Permissions&0o777, fs.HostDevice(file.Device), file.Inode
 	}
-	ticket := caps.NewRoot(n, f, abi.O_RDONLY, cmp.Or(file.Path, in.path()))
+	var opened caps.File = f
+	if j.start.SharesInput() {
+		opened = &sharedInput{f, hostDescription{job: j, number: 0}}
+	}
+	ticket := caps.NewRoot(n, opened, abi.O_RDONLY, cmp.Or(file.Path, in.path()))
 	d, _ := caps.Find(n, ticket.Cap)
 	d.Offset, f.own = source.Offset, new(d.Share())
 	return f, ticket

@@ -46,6 +46,8 @@ type job struct {
 	interrupted, terminated bool
 	discarded               bool
 	collected               bool // by the starter
+	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
+	leftLocks, lostLocks bool
 
 	view      fs.Context
 	volumes   []openedVolume // the named ones

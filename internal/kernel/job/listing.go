@@ -116,8 +116,16 @@ func (j *job) describe(n *node.Node, room int) message.Job {
 	return d
 }
 
+// wantClient is for a call that cannot go on without one.
+func (j *job) wantClient() {
+	if !j.streams.wantClient {
+		j.streams.wantClient = true
+		j.changed.WakeAll()
+	}
+}
+
 func (j *job) isBlocked(n *node.Node) bool {
-	return j.client == nil && j.streams.transcript.room(n, message.Stdout) < j.streams.leastRoom()
+	return j.client == nil && (j.streams.transcript.room(n, message.Stdout) < j.streams.leastRoom() || j.streams.wantClient)
 }
 
 // Count returns how many jobs a kernel anchors, and how many of those have ended. It changes nothing.

@@ -33,8 +33,6 @@ type outputFile struct {
 
 	question *inspection // that the client has yet to answer, or nil
 	answers  node.Queue
-	// wantsClient says that a call has waited for a client since the last one left.
-	wantsClient bool
 
 	// synced is how much of the stream is known to be on the host's disk. refused says that a client has failed to write it since.
 	synced  int64
@@ -120,7 +118,7 @@ func (f *outputFile) send(n *node.Node, m message.InspectOutput) (asked bool) {
 	if f.question != nil || !f.hasClient() || tr.behind(f.out.which) || f.twin != nil && tr.behind(f.twin.out.which) {
 		return false
 	}
-	f.question, f.wantsClient = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits, end: tr.logs[f.out.which].end}, false
+	f.question = &inspection{askedAt: n.Now(), before: f.state, edits: f.edits, end: tr.logs[f.out.which].end}
 	m.Stream = f.out.which
 	n.TellClient(tr.reader.client, m)
 	return true
@@ -281,9 +279,6 @@ func (f *outputFile) HostOffset(t *node.Task, c *caps.Call) (int64, error) {
 
 // SetHostOffset implements caps.HostShared.
 func (f *outputFile) SetHostOffset(t *node.Task, c *caps.Call, offset int64) error {
-	if offset == f.state.Offset {
-		return nil
-	}
 	return f.record(t, c, message.Edit{Kind: message.Seek, Position: offset}, nil)
 }
 

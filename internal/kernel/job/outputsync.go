@@ -44,7 +44,9 @@ func (f *outputFile) Sync(t *node.Task, c *caps.Call) error {
 	if f.ask(t.Node, 0, 0) {
 		call.own = f.question
 	}
-	f.wantsClient = !f.hasClient()
+	if !f.hasClient() {
+		f.job.wantClient()
+	}
 	return f.wait(t)
 }
 

@@ -22,6 +22,8 @@ type streams struct {
 	file           *inputFile // through which guests read stdin, or nil
 	stdout, stderr *output
 	transcript     *transcript
+	// wantClient says that an fsync or a lock has waited for a client since the last one left.
+	wantClient bool
 
 	master           *caps.Ticket
 	keyboard, screen *node.Task
@@ -39,7 +41,7 @@ func newStreams(n *node.Node, lasting bool, owner cred.Owner) *streams {
 
 // join starts the streams flowing to and from a client, for which the transcript has been opened.
 func (s *streams) join(n *node.Node, client machine.Peer) {
-	s.stdin.client = client
+	s.stdin.client, s.wantClient = client, false
 	s.stdin.report(n, mostMarks)
 	s.stdin.activity.Changed() // so that those who wait ask it for input
 	s.transcript.send(n)
@@ -129,19 +131,19 @@ func (s *streams) openApart(n *node.Node, j *job) (tickets [3]caps.Ticket) {
 			return tickets
 		}
 	}
-	tickets[0] = s.openStdin(n, start.Input, start.InputFile)
+	tickets[0] = s.openStdin(n, j)
 	s.stdin.noteWaiting(start.InputWaits)
 	if s.file != nil {
-		s.file.job, s.file.outputs = j, files
+		s.file.outputs = files
 	}
 	return tickets
 }
 
-func (s *streams) openStdin(n *node.Node, source message.Source, file message.InputFile) (stdin caps.Ticket) {
-	if !source.Regular || source.Offset < 0 {
+func (s *streams) openStdin(n *node.Node, j *job) (stdin caps.Ticket) {
+	if source := j.start.Input; !source.Regular || source.Offset < 0 {
 		return caps.NewRoot(n, s.stdin, abi.O_RDONLY, s.stdin.path())
 	}
-	s.file, stdin = openInputFile(n, s.stdin, source, file)
+	s.file, stdin = openInputFile(n, j, s.stdin)
 	return stdin
 }
 
@@ -215,10 +217,10 @@ func (s *streams) awaitClose(t *node.Task) (open bool) {
 // stalled reports whether a writer would have to wait for the job's client, or a call waits for its answer.
 func (s *streams) stalled(n *node.Node) bool {
 	full := func(out *output) bool {
-		asking := out.file != nil && (out.file.question != nil || out.file.wantsClient)
+		asking := out.file != nil && out.file.question != nil
 		return out.isOpen() && !out.ended && (asking || s.transcript.room(n, out.which) < s.leastRoom())
 	}
-	return full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.question != nil)
+	return s.wantClient || full(s.stdout) || full(s.stderr) || s.file != nil && (s.file.questioning || s.file.question != nil)
 }
 
 // lastRead returns nil once the screen, if there is one, has shown all that has been written.

@@ -128,6 +128,9 @@ type Start struct {
 	Crashes bool
 }
 
+// SharesInput reports whether the client takes DescriptorCalls for stdin, in place of sending it.
+func (s *Start) SharesInput() bool { return s.Emulated != nil && !s.Lasting && s.Input.Regular }
+
 // Trees lists those that kernels read. Some may be zero.
 func (s *Start) Trees() []image.Hash {
 	trees := []image.Hash{s.Folder, s.Carried, s.Root, s.Image}
