@@ -4,6 +4,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"rookery/internal/harness/need"
 )
 
 // inFolder is the start of a script for likeTheHost, in which `job` runs its stdin's worth of shell in the script's folder.
@@ -88,4 +90,17 @@ func TestAnOutputWaitsForItsClientOnlyWhileItIsOpenByName(t *testing.T) {
 	run(t, on(t, chip, "exec", "--timeout", "1m", "sh", "-c", "touch /tmp/go; until [ -e /tmp/past ]; do sleep 0.02; done"))
 	must(0, s.cmd.Process.Signal(syscall.SIGCONT))(t)
 	s.ends(0, "one\ntwo\n")
+}
+
+func TestStreamsAndTheirNamesStayInOrderWhileHarried(t *testing.T) {
+	t.Parallel()
+	const kernels = 3
+	const script = `echo 1 >list; $job sh -ec 'exec 3>>log; while read x; do echo out $x; echo name $x >&3; wc -l <log; [ $x = 40 ] || echo $((x + 1)) >>list; done' <list >>log
+		seq 100 399 >f; { for i in 1 2; do $Q $D records >$i <&3 & done; wait; $Q $D records 3<&0 >3 <list; } 3<f; sort 1 2 3 | cksum; cksum log`
+	chip, program := up(t, kernels), compile(t, crossCompiler, "testdata/descriptors.c")
+	need.Programs(t, "qemu-riscv64")
+	want := emulate(t, nil, "qemu-riscv64", "D="+program+"\n"+script)
+	for faults := harry(t, chip, kernels); faults.Load() < 4 && !t.Failed(); {
+		expect(t, "the files", emulate(t, chip, "rookery-riscv64", "job='rookery exec --dir . --' D="+program+"\n"+script), want)
+	}
 }

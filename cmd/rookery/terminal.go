@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
+	"rookery/internal/abi"
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 )
@@ -72,6 +73,8 @@ func lendTerminal(job *client.Job) (restore func()) {
 		}
 	}()
 	job.Terminal = &client.Terminal{Kind: os.Getenv("TERM"), Size: terminalSize(), Resized: resized, StderrApart: !sameTerminal(os.Stdin, os.Stderr), Take: take}
+	job.Terminal.Modes = &abi.Termios{Input: found.Iflag, Output: found.Oflag, Control: found.Cflag, Local: found.Lflag}
+	copy(job.Terminal.Modes.Keys[:], found.Cc[:])
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()

@@ -2,16 +2,11 @@ package main
 
 import (
 	"bytes"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	endOfFileKey = 'D' & 0x1f
-	quoteKey     = 'V' & 0x1f
-	// specialKeys mean something to the job's terminal. One that the host's has let into a line was quoted, and must be again.
-	specialKeys = "\x03\x04\n\r\x11\x12\x13\x15\x16\x17\x1a\x1c\x7f"
 	// terminalQueue is how many keys Linux edits at once. The rest of a long paste waits behind those.
 	terminalQueue = 4095
 )
@@ -29,6 +24,7 @@ func readTypedAhead(fd int) (keys []byte) {
 	if err != nil || modes.Lflag&unix.ICANON == 0 {
 		return nil
 	}
+	usual := *modes
 	edited, _ := unix.IoctlGetInt(fd, unix.TIOCINQ) // so many bytes are in lines that were typed while every key had its meaning
 	modes.Cc[unix.VEOF], modes.Lflag = 0, modes.Lflag&^unix.ISIG
 	if err := unix.IoctlSetTermios(fd, unix.TCSETS, modes); err != nil {
@@ -42,9 +38,9 @@ func readTypedAhead(fd int) (keys []byte) {
 		}
 		text, complete := bytes.CutSuffix(line, []byte("\n"))
 		early := min(max(edited, 0), len(text))
-		keys = append(appendQuoted(keys, text[:early]), line[early:]...)
+		keys = append(appendQuoted(keys, text[:early], &usual), line[early:]...)
 		if !complete {
-			keys = append(keys, endOfFileKey)
+			keys = append(keys, usual.Cc[unix.VEOF])
 		}
 		edited, taken = edited-len(line), taken+len(text)+1
 	}
@@ -59,7 +55,7 @@ func readTypedAhead(fd int) (keys []byte) {
 	if stillArriving { // so its special keys may have come after they lost their meaning here
 		return append(keys, begun...)
 	}
-	return appendQuoted(keys, begun)
+	return appendQuoted(keys, begun, &usual)
 }
 
 // readWaiting makes one read, if that will not block.
@@ -76,10 +72,16 @@ func readWaiting(fd int) (data []byte, ready bool) {
 	return data[:max(n, 0)], err == nil
 }
 
-func appendQuoted(keys, text []byte) []byte {
+// appendQuoted is for text that a terminal with these modes has let into a line. A key there that means something to it was quoted, and
+// must be again for the job's, which begins with the same modes.
+func appendQuoted(keys, text []byte, modes *unix.Termios) []byte {
+	quote, special := modes.Cc[unix.VLNEXT], []byte("\n\r")
+	for _, role := range []int{unix.VINTR, unix.VQUIT, unix.VSUSP, unix.VEOF, unix.VERASE, unix.VWERASE, unix.VKILL, unix.VREPRINT, unix.VLNEXT, unix.VSTART, unix.VSTOP} {
+		special = append(special, modes.Cc[role])
+	}
 	for _, key := range text {
-		if strings.IndexByte(specialKeys, key) >= 0 {
-			keys = append(keys, quoteKey)
+		if key != 0 && quote != 0 && modes.Lflag&unix.IEXTEN != 0 && bytes.IndexByte(special, key) >= 0 {
+			keys = append(keys, quote)
 		}
 		keys = append(keys, key)
 	}

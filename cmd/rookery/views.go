@@ -32,7 +32,9 @@ func logsCommand() *cobra.Command {
 		say("%d bytes of the job's %s are left out here: its client has had them, and the chip keeps at most %d MiB",
 			bytes, [...]string{message.Stdout: "stdout", message.Stderr: "stderr"}[stream], message.MostOutput>>20)
 	}}
-	log.Blocked = func() { say("the job has written all that the chip keeps, or must sync or lock its output, and waits for `rookery attach`") }
+	log.Blocked = func() {
+		say("the job has written all that the chip keeps, or must sync or lock its output, and waits for `rookery attach`")
+	}
 	// Off, as in Docker, because the command then lasts as long as the job. It gains no speed. See journal/views.md.
 	cmd.Flags().BoolVarP(&log.Follow, "follow", "f", false, "go on until the job has ended")
 	return onJob(cmd, func(ctx context.Context, c *chip.Chip, id message.JobID) error {

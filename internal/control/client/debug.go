@@ -21,6 +21,7 @@ type debugger struct {
 	answers chan debug.Answer
 	halted  chan debug.Halted
 	exited  chan message.Exited
+	ended   chan struct{} // closed with that, since the stub may ask more after it has taken it
 	over    chan struct{} // closed when gdb has been told all
 	awaited atomic.Bool   // gdb has yet to connect
 }
@@ -29,7 +30,8 @@ type debugger struct {
 const mostHalts = 4096
 
 func newDebugger() *debugger {
-	d := &debugger{answers: make(chan debug.Answer, 1), halted: make(chan debug.Halted, mostHalts), exited: make(chan message.Exited, 1), over: make(chan struct{})}
+	d := &debugger{answers: make(chan debug.Answer, 1), halted: make(chan debug.Halted, mostHalts), exited: make(chan message.Exited, 1)}
+	d.ended, d.over = make(chan struct{}), make(chan struct{})
 	d.awaited.Store(true)
 	return d
 }
@@ -43,8 +45,7 @@ func (d *debugger) serve(ctx context.Context, listener net.Listener, send func(c
 		select {
 		case answer := <-d.answers:
 			return answer
-		case exit := <-d.exited:
-			d.exited <- exit
+		case <-d.ended:
 		case <-ctx.Done():
 		}
 		return debug.Answer{Failed: true}
@@ -58,13 +59,13 @@ func (d *debugger) serve(ctx context.Context, listener net.Listener, send func(c
 	gdb.Serve(conn, target)
 }
 
-func (s *session) startDebugger(ctx context.Context) *debugger {
-	d := newDebugger()
+// startDebugger is for a job that has started. One that is refused may be asked for again, with the same listener.
+func (s *session) startDebugger(ctx context.Context) {
+	d := s.debugger
 	go d.serve(ctx, s.job.Debugger, s.link.send, gdb.Target{
 		Exited: d.exited, ReadFile: s.readForDebugger,
 		Kill: func() { s.link.send(ctx, message.Signal{Number: int(abi.SIGKILL)}) },
 	})
-	return d
 }
 
 func (s *session) readForDebugger(name string) debug.Reader {
@@ -110,11 +111,16 @@ func Debug(ctx context.Context, c *chip.Chip, pid int32, listener net.Listener, 
 	}
 }
 
-// finish gives gdb a moment to hear how the process ended.
-func (d *debugger) finish(listener net.Listener) {
-	listener.Close()
+// finishDebugger gives gdb a moment to hear how the process ended.
+func (s *session) finishDebugger() {
+	if s.asksAgain() {
+		return
+	}
+	if s.job.Debugger.Close(); !s.greeted {
+		return
+	}
 	select {
-	case <-d.over:
+	case <-s.debugger.over:
 	case <-time.After(time.Second):
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chip/config"
 	"rookery/internal/control/gateway"
@@ -122,6 +123,8 @@ type Terminal struct {
 	Kind    string
 	Size    message.Size
 	Resized <-chan message.Size
+	// Modes, unless it is nil, are those with which a new job's terminal begins.
+	Modes *abi.Termios
 	// StderrApart keeps stderr a pipe.
 	StderrApart bool
 	// Take, if set, makes the terminal raw. It is called once the job has started, and perhaps again. It returns
@@ -184,7 +187,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 		s.start.Input.Some = false
 	}
 	if t := s.job.Terminal; t != nil {
-		s.start.Terminal, s.start.StderrApart = &t.Size, t.StderrApart
+		s.start.Terminal, s.start.TerminalModes, s.start.StderrApart = &t.Size, t.Modes, t.StderrApart
 		if t.Kind != "" && job.Emulated == nil && !slices.ContainsFunc(job.Env, hasKey("TERM")) {
 			s.start.Env = append(slices.DeleteFunc(s.start.Env, hasKey("TERM")), "TERM="+t.Kind)
 		}
@@ -197,7 +200,7 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	if result, err := s.conclude(s.run(ctx)); err != nil {
 		return result, err
 	}
-	if s.pathTaken && job.folderNumber == "" {
+	if s.asksAgain() {
 		return Run(ctx, c, s.atAnotherPath())
 	}
 	s.result.Wall = time.Since(began)
@@ -209,6 +212,9 @@ func Run(ctx context.Context, c *chip.Chip, job Job) (Result, error) {
 	}
 	return s.result, nil
 }
+
+// asksAgain reports whether the job has been refused for its path, and is to be given another.
+func (s *session) asksAgain() bool { return s.pathTaken && s.job.folderNumber == "" }
 
 // errTimedOut ends the preparation of a job whose timeout has passed.
 var errTimedOut = errors.New("timed out")
@@ -320,7 +326,7 @@ func environment(start *message.Start, pairs []string) ([]string, error) {
 		env[0] += ":/usr/sbin:/sbin"
 	}
 	if start.User == "" {
-		env = append(env, "HOME=/root")
+		env, start.DefaultHome = append(env, "HOME=/root"), !slices.ContainsFunc(pairs, hasKey("HOME"))
 	}
 	return overlay(env, pairs)
 }

@@ -108,6 +108,7 @@ func (s *session) collect(ctx context.Context) {
 		s.note("the chip does not answer, and may still list job %d: remove it with `rookery kill --discard`", s.id)
 	}
 }
+
 // outlivesClient reports whether another client could take the job up.
 func (s *session) outlivesClient() bool { return s.start.Lasting && !s.chip.IsTemporary() }
 

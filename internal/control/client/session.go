@@ -240,9 +240,9 @@ func (s *session) converse(ctx context.Context, timeout <-chan time.Time, greeti
 		s.skip(*greeting)
 		s.goOn(ctx, *greeting)
 	}
-	if s.job.Debugger != nil {
-		s.debugger = s.startDebugger(ctx)
-		defer s.debugger.finish(s.job.Debugger)
+	if s.job.Debugger != nil && greeting == nil {
+		s.debugger = newDebugger()
+		defer s.finishDebugger()
 	}
 	s.listen(ctx, *s.link.Load())
 	for err == nil {
@@ -388,6 +388,9 @@ func (s *session) handle(ctx context.Context, m any) error {
 		s.refuse(m)
 		return errOver
 	case message.Attached:
+		if !s.greeted && s.debugger != nil {
+			s.startDebugger(ctx)
+		}
 		if s.greeted, s.latest, s.result.ID = true, s.link.Load().Peer(), s.id; s.job.Detach {
 			return errOver
 		}
@@ -496,6 +499,7 @@ func (s *session) exit(m message.Exited) {
 	}
 	if s.exited, s.result.Status, s.result.Signal = true, m.Status(), m.Signal; s.debugger != nil {
 		offer(s.debugger.exited, m)
+		close(s.debugger.ended)
 	}
 	if s.overdue = m.TimedOut && !s.stranger; m.TimedOut {
 		s.noteTimeout()

@@ -111,8 +111,23 @@ func accountOf(n *node.Node, start *message.Start) (account, error) {
 
 // environment adds HOME, unless the client has set it.
 func (a account) environment(env []string) []string {
-	if a.home == "" || slices.ContainsFunc(env, func(pair string) bool { return strings.HasPrefix(pair, "HOME=") }) {
+	if a.home == "" || slices.ContainsFunc(env, isHome) {
 		return env
 	}
 	return append(slices.Clip(env), "HOME="+a.home)
+}
+
+func isHome(pair string) bool { return strings.HasPrefix(pair, "HOME=") }
+
+// enterAsUser is enter. A visitor that names a user has that user's HOME, unless somebody has asked for another.
+func (s *state) enterAsUser(start *message.Start) (*job, error) {
+	namesUser, namesHome := start.User != "", slices.ContainsFunc(start.Env, isHome)
+	outer, err := s.enter(start)
+	if err != nil {
+		return nil, err
+	}
+	if start.DefaultHome = !namesHome && s.find(start.In).start.DefaultHome; start.DefaultHome && namesUser {
+		start.Env, start.DefaultHome = slices.DeleteFunc(start.Env, isHome), false
+	}
+	return outer, nil
 }

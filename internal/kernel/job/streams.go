@@ -103,7 +103,7 @@ func (s *streams) open(n *node.Node, j *job) (tickets [3]caps.Ticket, tty node.N
 	if start.Terminal == nil {
 		return s.openApart(n, j), tty, nil
 	}
-	pair, err := terminal.NewPair(n, winsize(*start.Terminal), s.stdin.stat.UID)
+	pair, err := terminal.NewPair(n, winsize(*start.Terminal), start.TerminalModes, s.stdin.stat.UID)
 	if err != nil {
 		return tickets, tty, err
 	}

@@ -160,14 +160,16 @@ type Pair struct {
 	Master, Slave caps.Ticket
 }
 
-// NewPair makes a terminal on n. Kernel code uses the master through caps.DoCap, with caps.Read,
+// NewPair makes a terminal on n. modes may be nil. Kernel code uses the master through caps.DoCap, with caps.Read,
 // caps.Write and Control.
-func NewPair(n *node.Node, size abi.Winsize, owner uint32) (Pair, error) {
+func NewPair(n *node.Node, size abi.Winsize, modes *abi.Termios, owner uint32) (Pair, error) {
 	tty, err := newTerminal(n, 0, owner)
 	if err != nil {
 		return Pair{}, err
 	}
-	tty.size, tty.lent = size, true
+	if tty.size, tty.lent = size, true; modes != nil {
+		tty.modes = *modes
+	}
 	return Pair{tty.name, tty.openMaster(n, abi.O_RDWR), tty.openSlave(n, abi.O_RDWR)}, nil
 }
 

@@ -20,6 +20,7 @@
 package message
 
 import (
+	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/ipc/socket/netmsg"
@@ -38,6 +39,8 @@ type Start struct {
 	Args, Env []string
 	// User is USER or USER:GROUP, each a name in the image or a number. It owns the job's folders. Empty is root.
 	User string
+	// DefaultHome says that the HOME in Env is root's only because nobody has given another.
+	DefaultHome bool
 	// Name, unless it is empty, stands for the job's id until it has been collected.
 	Name string
 	// Owner is the user whose key has started it, or empty for the administrator. The kernel sets it.
@@ -98,6 +101,8 @@ type Start struct {
 	// to be kept apart.
 	Terminal    *Size
 	StderrApart bool
+	// TerminalModes, unless it is nil, are those of the user's terminal.
+	TerminalModes *abi.Termios
 	// Input is what the first client has for stdin, for a client that attaches later.
 	Input Source
 	// InputFile says more of that, if it is a regular file.
