@@ -106,14 +106,14 @@ func (e SetTimes) apply(t *node.Task, in *inode) (any, error) {
 }
 
 func chooseTime(given abi.Timespec, old, now int64) int64 {
-	const farthest = (1<<63-1)/node.Second - 1
 	switch given.Nsec {
 	case abi.UTIME_OMIT:
 		return old
 	case abi.UTIME_NOW:
 		return now
 	}
-	return max(-farthest, min(given.Sec, farthest))*node.Second + given.Nsec
+	nearest, _ := abi.SplitTime(given)
+	return nearest
 }
 
 // Resize sets the length of a regular file.
@@ -247,6 +247,7 @@ func (e *write) apply(t *node.Task, in *inode) (any, error) {
 	case end > MaxSize:
 		return nil, abi.EFBIG
 	case in.Seals&writeSeals != 0, end > in.Size && in.Seals&abi.F_SEAL_GROW != 0:
+		in.written(t.Node, e.By) // Linux looks at the seals only after that
 		return nil, abi.EPERM
 	case !t.Node.CanRead(in.Content):
 		return nil, abi.EIO

@@ -17,6 +17,8 @@ type Attributes struct {
 	Mode, Links, UID, GID uint32
 	Size                  int64
 	Atime, Mtime, Ctime   int64
+	// Far is kept only in live folders.
+	Far abi.FarTimes
 	// Holes is at most the number of pages that take no room, less those that do beyond the end (holes.go).
 	Holes int64
 	// A regular file's bytes are in Object. Until it needs one, they are the immutable Content.
@@ -55,7 +57,7 @@ func (a *Attributes) isSmall() bool {
 func (a *Attributes) stat(r Ref) abi.Stat {
 	return abi.Stat{
 		Dev: r.Volume.device(), Ino: cmp.Or(a.Number, r.number()), Mode: a.Mode, Nlink: a.Links, UID: a.UID, GID: a.GID,
-		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Holes: a.Holes,
+		Rdev: a.Device, Size: a.Size, Atime: a.Atime, Mtime: a.Mtime, Ctime: a.Ctime, Far: a.Far, Holes: a.Holes,
 	}
 }
 
@@ -218,6 +220,9 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 	case len(in.line.Holders()) > 0:
 		n.Spawn(&update{File: Ref{Inode: name}, Edit: dropAllLinks{}})
 	default:
+		if in.volume != 0 {
+			in.charge(n, -in.weight())
+		}
 		if in.object != nil {
 			in.object.Destroy()
 		}
@@ -225,7 +230,6 @@ func (s *state) reap(n *node.Node, name node.Name, in *inode) {
 			caps.Unreserve(n, in.xattrs.bytes)
 			vm.Of(n).Keep(-int64(in.xattrs.bytes))
 		}
-		in.charge(n, -quotaWeight(in.Size))
 		in.cutTrail(n)
 		s.inodes.Delete(name)
 		s.cached -= count(in.live != nil && in.Number != 0)

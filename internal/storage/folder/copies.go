@@ -39,7 +39,9 @@ type Contents interface {
 // copiers is how many files are read at once.
 const copiers = 8
 
-// A fileCopy records the bytes that a file had when it was fetched.
+// A fileCopy records the bytes that a file had when it was fetched, or that the chip has written there.
+//
+// Invariant: a doubt ends only when the file's bytes have been compared with the chip's, or fetched again. No change of the chip's ends it.
 type fileCopy struct {
 	version foldermsg.Version // as statx gave it before the reading
 	content image.Hash        // zero if the file has changed since, or has the chip's own bytes
@@ -48,8 +50,46 @@ type fileCopy struct {
 	doubtful bool
 	// shared says that the chip has written it while a program on the host had it open for writing.
 	shared bool
-	// silentChanges counts the times that it has.
+	// silentChanges counts the times that it has changed and kept its version, and outdated says that it has not been fetched since.
 	silentChanges int64
+	outdated      bool
+	// unseen is for a file that the chip has changed without having all its bytes.
+	unseen unseenEdit
+}
+
+// An unseenEdit is the ctime of the host's last change of a file, which the chip's own changes have moved since, and the version that those have left.
+type unseenEdit struct {
+	at   int64
+	left foldermsg.Version
+}
+
+// editedAt bounds when the host last changed a file.
+func (s *server) editedAt(st status) int64 {
+	if e := s.copies[st.id].unseen; e.left == st.version {
+		return e.at
+	}
+	return st.version.Ctime
+}
+
+func (s *server) noteUnseen(now status, editedAt int64) {
+	c := s.copies[now.id]
+	c.unseen = unseenEdit{editedAt, now.version}
+	s.copies[now.id] = c
+}
+
+// mayDiffer reports whether the chip may have other bytes than the host's, whatever the versions say.
+func (c fileCopy) mayDiffer() bool { return c.doubtful || c.outdated }
+
+// noteWritten follows a change of a file's bytes. known says that the chip is taken to have them all.
+func (a *attempt) noteWritten(before, now status, known bool) {
+	on := a.systems.of(now)
+	undated := on.local && !on.keepsTimes // so a later mapping can change it with no sign
+	doubtful := a.shared || undated || a.copies[now.id].mayDiffer()
+	if known {
+		a.copies[now.id] = fileCopy{version: now.version, doubtful: doubtful, shared: a.shared}
+	} else {
+		a.copies[now.id] = fileCopy{unseen: unseenEdit{a.editedAt(before), now.version}}
+	}
 }
 
 // versionOf is the version that the chip is told. It differs from the host's after a change that has left that alone.
@@ -67,7 +107,7 @@ func (s *server) stateOf(st status) foldermsg.State {
 // keepCopy follows a change of the chip's that has moved a file's times, and none of its bytes.
 func (s *server) keepCopy(before, now status) {
 	if c, fetched := s.copies[now.id]; fetched && c.version == before.version && now.size() == before.size() {
-		c.version = now.version
+		c.version, c.doubtful = now.version, c.mayDiffer()
 		s.copies[now.id] = c
 	}
 }
@@ -105,24 +145,26 @@ func (s *server) reread(p place) error {
 	}
 	defer f.close()
 	r, err := f.reopen(unix.O_RDONLY)
-	if err != nil {
+	if err == unix.EACCES { // the doubt stays until it can be read
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer r.Close()
 	c.doubtful, _ = judge(r, f.status, s.systems.of(f.status))
 	var same bool
-	if v := s.views[f.id]; c.content != (image.Hash{}) {
+	if v := s.views[s.chipID(f.status)]; c.content != (image.Hash{}) {
 		var content image.Hash
 		content, _, err = store.Sum(r)
 		same = content == c.content
-	} else if v != nil && v.size == f.size() { // the chip has written it, beside a program of the host's
-		same, err = v.matches(s.config.Contents, r)
+	} else if v != nil && v.size == f.size() { // the chip has written it
+		same, err = v.matches(s.config.Contents, r, 0, v.size)
 	}
 	if err != nil {
 		return err
 	}
 	if !same {
-		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1}
+		c = fileCopy{version: c.version, silentChanges: c.silentChanges + 1, outdated: true}
 	}
 	s.copies[p.found.id] = c
 	return nil
