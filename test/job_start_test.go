@@ -1,6 +1,13 @@
 package test
 
-import "testing"
+import (
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"testing"
+
+	control "rookery/internal/control/chip"
+)
 
 func TestATerminalComesWithItsModes(t *testing.T) {
 	t.Parallel()
@@ -41,4 +48,20 @@ func TestGDBFindsAJobThatWasGivenAnotherPath(t *testing.T) {
 	detach(t, chip, "--dir", dir+"/build", "sleep", "1000")
 	onHost(t, dir, "mv build old; mkdir build")
 	debugCommand(t, on(t, chip, "exec", "--dir", dir+"/build", "--gdb", "0", "true"), 0, "exited normally", "continue")
+}
+
+func TestAJobStartsThoughTheHomeOfItsPathIsBlocked(t *testing.T) {
+	t.Parallel()
+	const kernels, keeper = 8, "9" // of kernels 1 and 7
+	chip, blocked := up(t, kernels), uint32(7)
+	if must(control.Open(chip.State))(t).FolderGateway() == 7 {
+		blocked = 1
+	}
+	top, dir := must(filepath.EvalSymlinks(t.TempDir()))(t), ""
+	for n := 0; dir == "" || crc32.ChecksumIEEE([]byte(dir))%kernels != blocked; n++ {
+		dir = fmt.Sprint(top, "/", n)
+	}
+	onHost(t, top, "mkdir "+dir+"; echo found >"+dir+"/f")
+	run(t, on(t, chip, "fault", "kill", fmt.Sprint(blocked), keeper))
+	expect(t, "the file", run(t, on(t, chip, "exec", "--via", "0", "--dir", dir, "cat", "f")), "found\n")
 }

@@ -83,7 +83,7 @@ func (s *session) placeFolders(root *image.Tree) error {
 			return fmt.Errorf("--dir: %w", err)
 		}
 		s.start.Dir, s.start.JobPath = dir, path.Join(displacedFolders, s.job.folderNumber, dir)
-		s.start.ClaimsPath = !s.chip.IsTemporary()
+		s.start.ClaimsPath = !s.chip.IsTemporary() && s.job.folderNumber == "" // no other folder has that number
 		if s.job.folderNumber == "" && isFreePath(dir, root, mounts) {
 			s.start.JobPath = dir
 		}

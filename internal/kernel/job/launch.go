@@ -24,8 +24,7 @@ const carriedDir = "/host/"
 // launch starts a job's first process.
 type launch struct {
 	name      node.Ask
-	claim     node.Ask
-	claimed   bool
+	claim     *claiming
 	release   node.Ask
 	folder    node.Round
 	openedFor string // the mount point of the last named volume

@@ -16,7 +16,7 @@ import (
 //
 // Invariant: all the jobs that have claimed a path have the same directory there.
 
-func init() { codec.Register(claimPath{}, releasePath{}) }
+func init() { codec.Register(claimPath{}, releasePath{}, (*claiming)(nil)) }
 
 var errPathTaken = errors.New("another job has another folder at that path")
 
@@ -71,15 +71,42 @@ func (r releasePath) Serve(t *node.Task) (any, error) {
 // claimPath returns nil once the job has its path, if it needs one.
 func (l *launch) claimPath(t *node.Task, j *job) error {
 	i := slices.IndexFunc(j.start.Mounts, func(m message.Mount) bool { return m.Guest == j.start.JobPath && m.Dir != "" })
-	if !j.start.ClaimsPath || i < 0 || l.claimed {
+	if !j.start.ClaimsPath || i < 0 {
 		return nil
 	}
-	granted, err := node.Do[bool](t, &l.claim, hashedHome(t.Node, j.start.JobPath), claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id})
-	if err == nil && !granted {
+	if l.claim == nil {
+		l.claim = &claiming{job: j, claim: claimPath{j.start.JobPath, j.start.Mounts[i].Live.Top, j.id}, suspectAt: t.Node.Now() + node.Second}
+		t.Node.Spawn(l.claim)
+	}
+	switch c := l.claim; {
+	case c.granted:
+		return nil
+	case c.answered:
+		return errPathTaken
+	case t.Node.Now() < c.suspectAt:
+		return t.WakeAt(c.suspectAt)
+	case t.Silence(hashedHome(t.Node, j.start.JobPath)) >= node.LongPatience: // nobody can tell who has the path, so the job does without it
 		return errPathTaken
 	}
-	l.claimed = err == nil
-	return err
+	return node.ErrWait
+}
+
+// claiming is the Request that makes a job's claim. It has a task of its own, which can outlast the job. The release comes after it.
+type claiming struct {
+	job               *job
+	claim             claimPath
+	ask               node.Ask
+	answered, granted bool
+	suspectAt         int64 // from then on the home is pinged
+}
+
+func (c *claiming) Serve(t *node.Task) (_ any, err error) {
+	if c.granted, err = node.Do[bool](t, &c.ask, hashedHome(t.Node, c.claim.Path), c.claim); err == node.ErrWait {
+		return nil, err
+	}
+	c.answered = true
+	c.job.changed.WakeAll()
+	return nil, nil
 }
 
 func (j *job) releasePath(n *node.Node) {
