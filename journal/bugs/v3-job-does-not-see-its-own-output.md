@@ -13,3 +13,4 @@
 **Cost.** A job with such a stream looks up each last name in a live folder before it uses it. One that uses the file's name waits for a client that is stopped.
 
 **Left.** With no client the output reaches no file. The job goes on, and gets a note if it opens the name.
+A truncation by name that races with another process's writes to the stream is still a conflict, with status 125 and both versions kept.

@@ -6,7 +6,7 @@
 
 **Cause.** That a socket had closed, and how long a client had been silent, were only in the leader's memory.
 
-**Fix.** Every seat remembers a closed socket until it hears that client again, and a kernel is not handed back during a last call. Silence is counted in the log, in steps of five seconds.
+**Fix.** Every seat remembers that the socket by which it heard a client has closed, until it hears that client again, and a kernel is not handed back during a last call. Silence is counted in the log, in steps of five seconds.
 
 **Test.** `TestAClientThatDiesAroundATakeOverExpiresSoon` and `TestTakeOversDoNotRestartTheCountOfAClientsSilence`, in the simulator.
 

@@ -221,27 +221,41 @@ func (s *sessions) step() {
 	}
 }
 
-// departures are the clients of which the last that this instance has heard is that a socket has closed. Every seat keeps them, since
-// that is told once, and perhaps when the kernel has no leader. A client that lives pokes every seat, and so is soon taken off.
+// departures knows the clients whose socket, by which this instance has heard them, has closed. Every seat keeps that, since it is told
+// once, and perhaps when the kernel has no leader. A client that lives pokes every seat, and so is soon taken off.
 type departures struct {
-	// recent and older are by token. One is forgotten after silenceLimit at the earliest.
-	recent, older map[uint64]bool
+	// recent and older are by token. A client is forgotten silenceLimit after the last news of it, at the earliest.
+	recent, older map[uint64]sighting
 	since         int64 // of recent
 }
 
-func (d *departures) has(token uint64) bool { return d.recent[token] || d.older[token] }
+// A sighting is the last news of a client, and the instance that has brought it.
+type sighting struct {
+	from int
+	gone bool
+}
+
+func (d *departures) find(token uint64) (last sighting, known bool) {
+	if last, known = d.recent[token]; !known {
+		last, known = d.older[token]
+	}
+	return last, known
+}
+
+func (d *departures) has(token uint64) bool {
+	last, _ := d.find(token)
+	return last.gone
+}
 
 // note is given every batch about a client.
-func (d *departures) note(now int64, b *channel.Batch) {
-	if b.Flags&channel.FlagGone == 0 {
-		delete(d.recent, b.Token)
-		delete(d.older, b.Token)
-		return
-	}
+func (d *departures) note(now int64, from int, b *channel.Batch) {
 	if d.recent == nil || now-d.since > silenceLimit {
-		d.recent, d.older, d.since = map[uint64]bool{}, d.recent, now
+		d.recent, d.older, d.since = map[uint64]sighting{}, d.recent, now
 	}
-	d.recent[b.Token] = true
+	gone := b.Flags&channel.FlagGone != 0
+	if last, known := d.find(b.Token); !gone || !known || last.from == from { // another socket may have ended with its host
+		d.recent[b.Token] = sighting{from, gone}
+	}
 }
 
 // ReceiveClient takes a frame from a client, and returns the token under which the Host is to send

@@ -14,7 +14,7 @@ func (n *Node) onBatch(from, kernel int, b *channel.Batch) {
 		g.drain()
 	}
 	if b.Token != 0 {
-		n.departures.note(n.now, b)
+		n.departures.note(n.now, from, b)
 	}
 	switch {
 	case b.Token == 0 && (b.Peer >= machine.Peer(n.cfg.Layout.Kernels) || int(b.Peer) == kernel):
