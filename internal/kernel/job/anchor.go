@@ -155,6 +155,8 @@ func (s *state) open(n *node.Node, from machine.Peer, m any) {
 		socket.AddGateway(n, from, m)
 	case netmsg.Packet:
 		socket.FromGateway(n, from, m)
+	case netmsg.Probe:
+		socket.TakeProbe(n, from)
 	case message.Attach:
 		s.attach(n, from, m)
 	case message.Kill:
@@ -246,7 +248,7 @@ func (s *state) start(n *node.Node, from machine.Peer, start message.Start) {
 	var outer *job
 	if start.In != 0 || start.Copies {
 		var err error
-		if outer, err = s.enter(&start); err != nil {
+		if outer, err = s.enterAsUser(&start); err != nil {
 			refuse(n, from, "%v", err)
 			return
 		}

@@ -46,6 +46,8 @@ type job struct {
 	interrupted, terminated bool
 	discarded               bool
 	collected               bool // by the starter
+	// leftLocks says that its owner has left while it had a lock on a stream, and lostLocks that another has come since.
+	leftLocks, lostLocks bool
 
 	view      fs.Context
 	volumes   []openedVolume // the named ones
@@ -104,7 +106,7 @@ func newJob(n *node.Node, starter machine.Peer, start message.Start, outer *job)
 		sysctl.Begin(n, j.view.Job.Name())
 	}
 	if start.Network != nil {
-		j.view.Network = socket.OpenNetwork(n, uint64(j.id), *start.Network)
+		j.view.Network = socket.JoinNetworks(socket.OpenNetwork(n, uint64(j.id), *start.Network), j.view.Network)
 	}
 	return j
 }
@@ -153,6 +155,9 @@ func (j *job) step(t *node.Task) (next stage, err error) {
 			part.Of(n).named[j.root.Job] = j
 			j.enqueue(n)
 			socket.OrderNetwork(n, uint64(j.id), j.folders)
+			if j.start.Detached {
+				socket.ExpectGateway(n, uint64(j.id))
+			}
 		}
 		return running, err
 	case running:
