@@ -17,6 +17,7 @@ import (
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/control/giveup"
 	"rookery/internal/control/salvage"
+	"rookery/internal/storage/hostfile"
 )
 
 func init() { commands = append(commands, giveUpCommand) }
@@ -39,7 +40,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 	// --yes only skips a question, so it has no measured gain. It is off because the missing hosts may yet come back, with all that
 	// was confirmed. Turn it on where there is no terminal. See journal/two-failures.md.
 	state, yes := addStateFlag(cmd), cmd.Flags().Bool("yes", false, "do not ask")
-	var opts giveup.Options
+	opts := giveup.Options{Say: sayLine}
 	cmd.Flags().StringVar(&opts.Into, "into", "", "a new or empty folder, `DIR`")
 	must(cmd.MarkFlagDirname("into"))
 	cmd.RunE = func(cmd *cobra.Command, others []string) error {
@@ -78,7 +79,7 @@ The old chip stays in DIR/given-up. A host that was missing can come back only w
 			for _, trouble := range r.Troubles {
 				printText(&report, "%s\n", trouble)
 			}
-			return os.WriteFile(filepath.Join(opts.Into, "report.txt"), report.Bytes(), 0o600)
+			return hostfile.Write(filepath.Join(opts.Into, "report.txt"), report.Bytes())
 		}
 		err = giveup.Run(ctx, c, opts)
 		if done(); err == nil {

@@ -75,7 +75,7 @@ func bringUp(ctx context.Context, state *stateFlag, flags *chipFlags) error {
 		return fmt.Errorf("%w: leave the flag out to resume it, or use another folder for a new chip", err)
 	}
 	defer showProgress(fmt.Sprintf("resuming %d kernels", c.Kernels()))()
-	return c.Up(ctx)
+	return c.UpToStay(ctx)
 }
 
 func downCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -89,8 +90,9 @@ func exportCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 "rookery up --from FILE" makes a chip from it, in this release or any later one. A FILE of - is stdout.
-It waits for running jobs, and leaves the chip as it is. One that is down is started for the time.
-If something on the chip changes a file while it is read, the archive is written, the file is named, and the status is 1.`
+It waits for running jobs, and leaves the chip as it is. One that is down is started for the time, and stays up only if others come to use it.
+If something on the chip changes a file while it is read, the archive is written, the file is named, and the status is 1.
+That archive replaces no earlier one: it is then called FILE.changed.`
 	state, exporter := addStateFlag(cmd), backup.Exporter{Say: sayLine}
 	addEndJobsFlag(cmd, &exporter.EndJobs)
 	cmd.Flags().BoolVar(&exporter.Final, "final", false, "for the upgrade of a later release")
@@ -107,28 +109,29 @@ If something on the chip changes a file while it is read, the archive is written
 		defer stop()
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // so that a write fails, and the chip is left as it was found
 		defer showProgress("exporting the chip")()
-		if err := c.CheckUsable(); errors.Is(err, chip.ErrDown) {
-			if err := c.Up(ctx); err != nil {
-				return err
-			}
-			defer func() { _ = c.Down(context.WithoutCancel(ctx)) }() // one that stays up has lost nothing
-		} else if err != nil {
+		giveBack, err := c.Borrow(ctx)
+		if err != nil {
 			return err
 		}
+		exporter.Source = backup.ThisRelease(c)
+		defer giveBack(func() bool { return exporter.HasNewJobs(context.WithoutCancel(ctx)) })
 		watched, stopWatching := watch(ctx, c, nil)
 		defer stopWatching()
-		exporter.Source = backup.ThisRelease(c)
 		var changed []string
+		written := args[0]
 		if args[0] == "-" {
-			changed, err = exporter.Export(watched, os.Stdout)
+			changed, err = exporter.ExportTo(watched, os.Stdout)
 		} else {
-			changed, err = exporter.ExportFile(watched, args[0])
+			written, changed, err = exporter.ExportFile(watched, args[0])
 		}
 		if err != nil || len(changed) == 0 {
 			return err
 		}
 		for _, path := range changed[:min(len(changed), 10)] {
 			say("%s changed while it was read", path)
+		}
+		if strings.HasSuffix(written, backup.ChangedSuffix) && written != args[0] {
+			say("so %s is left as it was, and the new archive is %s", args[0], written)
 		}
 		say("the archive is written, but those files (%d in all) may be in it half changed", len(changed))
 		return exitStatus(1)
@@ -150,7 +153,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 	if path == "-" {
 		path = "/dev/stdin"
 	}
-	contents, err := backup.Open(path)
+	contents, err := backup.Open(path, sayLine)
 	if err != nil {
 		return nil, chip.Options{}, fmt.Errorf("--from: %w", err)
 	}
@@ -174,7 +177,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 		opts.Store, err = store.Default()
 	}
 	if err == nil && f.image == "" {
-		err = contents.UseImage(&opts, opts.Store, sayLine)
+		err = contents.UseImage(&opts, opts.Store)
 	}
 	if err != nil {
 		contents.Close()

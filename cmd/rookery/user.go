@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -58,7 +59,18 @@ func addUser(ctx context.Context, c *chip.Chip, args []string) error {
 
 func revokeUser(ctx context.Context, c *chip.Chip, args []string) error {
 	defer showProgress("telling every kernel")()
-	return client.RevokeUser(ctx, c, args[0])
+	if err := checkAdministrator(c); err != nil {
+		return err
+	}
+	users, err := client.Users(ctx, c)
+	if err != nil {
+		return err
+	}
+	var unrecorded error
+	if i := slices.IndexFunc(users, func(u message.User) bool { return u.Name == args[0] }); i >= 0 { // first, since only the list has the key
+		unrecorded = c.RecordRevoked(ctx, users[i].PublicKey)
+	}
+	return errors.Join(client.RevokeUser(ctx, c, args[0]), unrecorded)
 }
 
 func userListCommand() *cobra.Command {

@@ -67,6 +67,13 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 		if err != nil {
 			return err
 		}
+		inJob := from
+		if toJob != "" {
+			inJob = to
+		}
+		if err := backup.CheckCopy(ctx, c, id, inJob, toJob != ""); err != nil {
+			return err
+		}
 		defer showProgress("copying " + from)()
 		err = backup.WithJobFiles(ctx, c, id, func(p *chipfiles.Proxy) error {
 			if fromJob != "" {

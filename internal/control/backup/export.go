@@ -1,5 +1,7 @@
 // Package backup moves a running chip's contents into an archive, and those of an archive into a new chip: its own files, and
 // the finished jobs that nobody has collected. docs/upgrades.md is its manual.
+//
+// Invariant: the new chip gives a user all that the old one would have, and an export changes nothing of what that would give.
 package backup
 
 import (
@@ -30,15 +32,17 @@ type Source interface {
 	Chip() *chip.Chip
 	// Jobs lists the chip's jobs in the order of their ids.
 	Jobs(ctx context.Context) ([]message.Job, error)
-	Volumes(ctx context.Context) ([]*archive.Volume, error)
+	Volumes(ctx context.Context) ([]message.Volume, error)
 	Users(ctx context.Context) ([]message.User, error)
 	Processes(ctx context.Context) ([]message.Process, error)
 	// Kill ends a job, and keeps its results.
 	Kill(ctx context.Context, id message.JobID) error
-	// Exec runs a program of the host's on a kernel.
+	// Exec runs a program of the host's on a kernel, where it sees all the chip's own files.
 	Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error
 	// UnusedJobID is greater than the ids of all the jobs that a kernel has started, less the chip's JobBase.
 	UnusedJobID(ctx context.Context, kernel int) (message.JobID, error)
+	// ReadView gives a sink the view and the own files of a finished job, if it has any. The archive has the files of some volumes.
+	ReadView(ctx context.Context, id message.JobID, volumes []string, sink archive.Sink) error
 	// ReadJob gives a sink the output and the folders of a finished job, and leaves the job on the chip.
 	ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error)
 	// Backlogs lists the live folders that lack some of the chip's changes.
@@ -59,6 +63,8 @@ type Exporter struct {
 	Say func(string)
 
 	ended []message.JobID
+	// found has the jobs that the chip had when it was first asked.
+	found map[message.JobID]bool
 }
 
 const pollEvery = 100 * time.Millisecond
@@ -72,32 +78,69 @@ func (e *Exporter) Export(ctx context.Context, to io.Writer) (changed []string, 
 	if err != nil {
 		return nil, err
 	}
-	header, err := describeChip(ctx, e.Source)
-	if err != nil {
-		return nil, err
-	}
 	behind, err := e.Source.Backlogs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	lastID := header.LastJobId
-	header.LastJobId += uint64(len(behind))
-	w, err := archive.NewWriter(to, header)
+	volumes, err := e.Source.Volumes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	changed, err = e.read(ctx, jobs, header.Volumes, w)
-	if err == nil {
-		err = e.readUnowned(ctx, behind, lastID, w)
+	w := &lateWriter{to: to}
+	for {
+		if w.header, err = describeChip(ctx, e.Source, volumes); err != nil {
+			return nil, err
+		}
+		if w.header.LastJobId += uint64(len(behind)); len(jobs) > 0 {
+			w.header.RequiredFeatures = append(w.header.RequiredFeatures, archive.FeatureViews)
+		}
+		if changed, err = e.ReadFiles(ctx, jobs, usedNames(volumes), w); err == nil {
+			break
+		}
+		// A volume may be removed until the proxy has it. Then that does not start, and nothing has been written.
+		now, unlisted := e.Source.Volumes(ctx)
+		if w.Writer != nil || unlisted != nil || slices.Equal(usedNames(now), usedNames(volumes)) {
+			return nil, err
+		}
+		volumes = now
 	}
-	if err != nil {
+	if err := e.readJobs(ctx, jobs, usedNames(volumes), w); err != nil {
+		return nil, err
+	}
+	if err := e.readUnowned(ctx, behind, w.header.LastJobId-uint64(len(behind)), w); err != nil {
 		return nil, err
 	}
 	return changed, w.Close()
 }
 
-// read gives a sink the chip's files with those of its volumes, and some finished jobs.
-func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*archive.Volume, sink archive.Sink) (changed []string, _ error) {
+// A lateWriter begins an archive with its first record.
+type lateWriter struct {
+	*archive.Writer
+	to     io.Writer
+	header *archive.Header
+}
+
+func (w *lateWriter) Put(record proto.Message) (err error) {
+	if w.Writer == nil {
+		if w.Writer, err = archive.NewWriter(w.to, w.header); err != nil {
+			return err
+		}
+	}
+	return w.Writer.Put(record)
+}
+
+// usedNames lists the volumes that have files. Any other is left for its first job to own.
+func usedNames(volumes []message.Volume) (names []string) {
+	for _, v := range volumes {
+		if !v.Unused {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// ReadFiles gives a sink the chip's files with those of some volumes, and returns those that changed meanwhile. The chip has some jobs.
+func (e *Exporter) ReadFiles(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) (changed []string, _ error) {
 	sink = countingSink{sink, progress.Count("fetched", 0)}
 	err := withProxy(ctx, e.Source, jobs, volumes, func(p *chipfiles.Proxy) (err error) {
 		changed, err = p.Read(sink, func(number int, use func(*chipfiles.Proxy) error) error {
@@ -105,16 +148,17 @@ func (e *Exporter) read(ctx context.Context, jobs []message.Job, volumes []*arch
 		})
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
+	return changed, err
+}
+
+func (e *Exporter) readJobs(ctx context.Context, jobs []message.Job, volumes []string, sink archive.Sink) error {
 	for i, j := range jobs {
 		progress.Say("job %d of %d", i+1, len(jobs))
-		if err := e.readJob(ctx, j, sink); err != nil {
-			return nil, fmt.Errorf("reading job %d: %w", j.ID, err)
+		if err := e.readJob(ctx, j, volumes, sink); err != nil {
+			return fmt.Errorf("reading job %d: %w", j.ID, err)
 		}
 	}
-	return changed, nil
+	return nil
 }
 
 // A countingSink counts the bytes of files.
@@ -130,10 +174,13 @@ func (s countingSink) Put(record proto.Message) error {
 	return s.Sink.Put(record)
 }
 
-func (e *Exporter) readJob(ctx context.Context, j message.Job, sink archive.Sink) error {
+func (e *Exporter) readJob(ctx context.Context, j message.Job, volumes []string, sink archive.Sink) error {
 	listing := &archive.Job{Id: uint64(j.ID), Args: AsBytes(j.Args), Dir: []byte(j.Dir), Status: int32(*j.Status), Seconds: j.Seconds, OutputBytes: j.Output}
 	listing.Name, listing.Owner = j.Name, j.Owner
 	if err := sink.Put(listing); err != nil {
+		return err
+	}
+	if err := e.Source.ReadView(ctx, j.ID, volumes, sink); err != nil {
 		return err
 	}
 	outcome, err := e.Source.ReadJob(ctx, j.ID, sink)
@@ -154,6 +201,12 @@ func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
 		jobs, err := e.Source.Jobs(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if e.found == nil {
+			e.found = map[message.JobID]bool{}
+			for _, j := range jobs {
+				e.found[j.ID] = true
+			}
 		}
 		var awaited []string
 		for _, j := range jobs {
@@ -180,6 +233,17 @@ func (e *Exporter) AwaitJobs(ctx context.Context) ([]message.Job, error) {
 			return nil, err
 		}
 	}
+}
+
+// HasNewJobs reports whether somebody has started a job since the export began, which still needs the chip. It is false if the chip does not say.
+func (e *Exporter) HasNewJobs(ctx context.Context) bool {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	jobs, _ := e.Source.Jobs(ctx)
+	return e.found != nil && slices.ContainsFunc(jobs, func(j message.Job) bool {
+		return !e.found[j.ID] && (j.State != message.Finished || j.Attached) && !isProxy(j)
+	})
 }
 
 // kill ends jobs side by side, since each may take a second. One that has just been collected is no failure,
@@ -219,11 +283,11 @@ func (e *Exporter) endProcesses(ctx context.Context, jobs []message.Job) error {
 	}
 }
 
-func describeChip(ctx context.Context, s Source) (*archive.Header, error) {
+func describeChip(ctx context.Context, s Source, list []message.Volume) (*archive.Header, error) {
 	c := s.Chip()
-	volumes, err := s.Volumes(ctx)
-	if err != nil {
-		return nil, err
+	var volumes []*archive.Volume
+	for _, v := range list {
+		volumes = append(volumes, &archive.Volume{Name: v.Name, Quota: v.Quota})
 	}
 	users, err := s.Users(ctx)
 	if err != nil {

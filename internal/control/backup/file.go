@@ -2,13 +2,16 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"rookery/internal/control/chip"
 	"rookery/internal/control/chipfiles"
@@ -19,51 +22,78 @@ import (
 	"rookery/internal/storage/store"
 )
 
-// ExportFile is Export to a path. A regular file is replaced only by a whole archive that is on the disk.
-func (e *Exporter) ExportFile(ctx context.Context, path string) (changed []string, err error) {
-	write := func(f *os.File) error {
-		out := bufio.NewWriterSize(f, 1<<20)
-		changed, err = e.Export(ctx, out)
-		if err != nil {
-			return err
-		}
-		return out.Flush()
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // such as /dev/stdout
+// ChangedSuffix is added to the name of an archive that has half-changed files, in place of replacing an earlier one with that.
+const ChangedSuffix = ".changed"
+
+var errKeptApart = errors.New("the archive has been given another name")
+
+// ExportFile is Export to a path, and returns the one that it has written. A regular file is replaced only by a whole archive that
+// is on the disk, and in which no file has changed.
+func (e *Exporter) ExportFile(ctx context.Context, path string) (written string, changed []string, err error) {
+	info, err := os.Stat(path)
+	replaces := err == nil && info.Size() > 0
+	if err == nil && !info.Mode().IsRegular() { // such as /dev/stdout
 		f, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
-			return nil, err
+			return path, nil, err
 		}
-		err = errors.Join(write(f), f.Close())
-		return changed, err
+		changed, err = e.ExportTo(ctx, f)
+		return path, changed, errors.Join(err, f.Close())
 	}
 	if real, err := filepath.EvalSymlinks(path); err == nil {
 		path = real
 	}
 	const tries = 3
 	for range tries {
-		err = hostfile.WriteWith(path, 0o600, write)
-		if !chipfiles.IsDisturbed(err) && !errors.As(err, new(Refusal)) {
-			return changed, err
+		err = hostfile.WriteWith(path, 0o600, func(f *os.File) (err error) {
+			if changed, err = e.ExportTo(ctx, f); err != nil || len(changed) == 0 || !replaces {
+				return err
+			}
+			return cmp.Or(os.Rename(f.Name(), path+ChangedSuffix), errKeptApart)
+		})
+		if errors.Is(err, errKeptApart) {
+			return path + ChangedSuffix, changed, hostfile.SyncDir(filepath.Dir(path))
+		} else if !chipfiles.IsDisturbed(err) && !errors.As(err, new(Refusal)) {
+			return path, changed, err
 		}
 	}
-	return nil, fmt.Errorf("%w; something on the chip kept changing it through %d tries", err, tries)
+	return path, nil, fmt.Errorf("%w; something on the chip kept changing it through %d tries", err, tries)
+}
+
+// ExportTo is Export to an open file. If that is on a disk, it returns when the archive is.
+func (e *Exporter) ExportTo(ctx context.Context, f *os.File) (changed []string, _ error) {
+	out := bufio.NewWriterSize(f, 1<<20)
+	changed, err := e.Export(ctx, out)
+	if err == nil {
+		err = out.Flush()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := f.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) { // as for a pipe
+		return nil, err
+	}
+	return changed, nil
 }
 
 // A File is an archive on the host that has been read once, and found whole.
 type File struct {
+	// Say is told of what a new chip cannot be given.
+	Say func(string)
+
 	header    *archive.Header
 	file      *os.File
 	inventory archive.Inventory
+	sum       []byte
 }
 
 // Open checks an archive. One that comes through a pipe is kept in the temporary folder until Close.
-func Open(path string) (_ *File, err error) {
+func Open(path string, say func(string)) (_ *File, err error) {
 	given, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: given}
+	f := &File{Say: say, file: given}
 	var from io.Reader = given
 	if _, err := given.Seek(0, io.SeekStart); err != nil {
 		defer given.Close()
@@ -77,6 +107,7 @@ func Open(path string) (_ *File, err error) {
 	if err == nil {
 		f.header = r.Header
 		err = r.CopyTo(&f.inventory)
+		f.sum = r.Sum
 	}
 	if err != nil {
 		f.Close()
@@ -93,6 +124,9 @@ func spoolFile(dir string) (*os.File, error) {
 	}
 	return f, os.Remove(f.Name())
 }
+
+// Sum tells the archive from any other.
+func (f *File) Sum() string { return hex.EncodeToString(f.sum) }
 
 // Close closes the file.
 func (f *File) Close() { f.file.Close() }
@@ -116,7 +150,7 @@ func (f *File) Options() (opts chip.Options, _ error) {
 }
 
 // UseImage gives opts the image that the exported chip had. If the store has only another of that name, it takes that and says so.
-func (f *File) UseImage(opts *chip.Options, s store.Store, say func(string)) error {
+func (f *File) UseImage(opts *chip.Options, s store.Store) error {
 	opts.Image = string(f.header.ImageName)
 	if opts.Image == "" {
 		return nil
@@ -132,7 +166,7 @@ func (f *File) UseImage(opts *chip.Options, s store.Store, say func(string)) err
 		return fmt.Errorf("the chip had an image, which an archive does not include: %w, or give another with --image", err)
 	}
 	if now != had {
-		say(fmt.Sprintf("the store lacks the image %q as the chip had it, so the new chip gets the one that has that name now", opts.Image))
+		f.Say(fmt.Sprintf("the store lacks the image %q as the chip had it, so the new chip gets the one that has that name now", opts.Image))
 	}
 	opts.Tree = now
 	return nil

@@ -1,11 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -15,7 +15,6 @@ import (
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
-	"rookery/internal/storage/image"
 )
 
 // isJobFolder reports whether a folder is the one that --dir gave. The job saw that at /job, or at a path that ends in the host's.
@@ -98,17 +97,15 @@ func (c *collector) openFolder(completes bool) (*folderWriter, error) {
 	limits.Fix(given)
 	limits.Fix("/proc/self/exe")
 
-	journal, name := f.Journal, fmt.Sprint("journal ", f.Journal.GetId())
-	if journal == nil { // no directory has this id
-		journal, name = &archive.Journal{Top: &archive.FileId{Birth: -1}}, fmt.Sprint("job ", c.listing.Id, " folder ", len(c.folders))
-	}
+	// No directory has the id of the second.
+	journal, carried := cmp.Or(f.Journal, &archive.Journal{Top: &archive.FileId{Birth: -1}}), f.Progress
 	if completes {
-		journal, name = &archive.Journal{Top: journal.Top}, "whole files of "+name
+		journal, carried = &archive.Journal{Top: journal.Top}, f.ProgressOfWholes
 	}
-	key := image.Sum([]byte(name + " in " + real)).String()
-	r, err := beginReplay(c.ctx, c.chip.FolderConfig(false), limits, top, journal, filepath.Join(c.chip.State, "collected", key))
+	name := ReplayName(c.listing.Id, len(c.folders), f, completes)
+	r, err := beginReplay(c.ctx, c.chip, limits, top, journal, name, carried)
 	if err != nil {
 		return nil, err
 	}
-	return &folderWriter{replay: r, completes: completes, key: key, handles: map[string]foldermsg.Handle{}}, nil
+	return &folderWriter{replay: r, completes: completes, key: name, handles: map[string]foldermsg.Handle{}}, nil
 }

@@ -17,13 +17,18 @@ import (
 	"rookery/internal/storage/image/utilities"
 )
 
+const proxyName = "rookery-files"
+
+func isProxy(j message.Job) bool { return len(j.Args) == 1 && filepath.Base(j.Args[0]) == proxyName }
+
 // withProxy runs the system call proxy, with some volumes, on a chip that has some jobs, for as long as use takes.
-func withProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*archive.Volume, use func(*chipfiles.Proxy) error) error {
+// It makes no volume, and is not the first job of any.
+func withProxy(ctx context.Context, s Source, jobs []message.Job, volumes []string, use func(*chipfiles.Proxy) error) error {
 	return withNthProxy(ctx, s, jobs, volumes, 0, use)
 }
 
 // withNthProxy is for one of several that run at once. They get different kernels, where they can.
-func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*archive.Volume, n int, use func(*chipfiles.Proxy) error) error {
+func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []string, n int, use func(*chipfiles.Proxy) error) error {
 	// A kernel that holds too many finished jobs refuses new ones.
 	held := make([]int, s.Chip().Kernels())
 	for _, j := range jobs {
@@ -38,14 +43,16 @@ func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []*
 	}
 	kernel := roomiest[n%len(roomiest)]
 
-	var names []string
-	var mounts []client.VolumeMount
-	for _, v := range volumes {
-		names, mounts = append(names, v.Name), append(mounts, client.VolumeMount{Name: v.Name, Guest: archive.VolumesDir + v.Name})
-	}
-	return runProxy(s.Chip(), names, use, func(program string, stdin io.Reader, stdout io.Writer) error {
-		return s.Exec(ctx, program, kernel, mounts, stdin, stdout)
+	return runProxy(s.Chip(), volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+		return s.Exec(ctx, program, kernel, volumeMounts(volumes, true), stdin, stdout)
 	})
+}
+
+func volumeMounts(names []string, existing bool) (mounts []client.VolumeMount) {
+	for _, name := range names {
+		mounts = append(mounts, client.VolumeMount{Name: name, Guest: archive.VolumesDir + name, Existing: existing})
+	}
+	return mounts
 }
 
 // runProxy has exec run the proxy's program, which has some volumes, for as long as use takes.
@@ -55,7 +62,7 @@ func runProxy(c *chip.Chip, names []string, use func(*chipfiles.Proxy) error, ex
 		return err
 	}
 	defer os.RemoveAll(dir)
-	program := filepath.Join(dir, "rookery-files")
+	program := filepath.Join(dir, proxyName)
 	if err := os.WriteFile(program, utilities.SyscallProxy(), 0o700); err != nil {
 		return err
 	}

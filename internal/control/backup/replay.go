@@ -1,24 +1,20 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs/foldermsg"
+	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
 	"rookery/internal/storage/folder"
-	"rookery/internal/storage/hostfile"
 )
 
 // A replay makes archived changes in a folder. It runs the server of live folders in this process, and plays the kernel to it.
@@ -29,8 +25,8 @@ type replay struct {
 	stop     context.CancelCauseFunc
 	share    *folder.Share
 	toServer chan any
-	lock     *os.File
-	path     string // of the progress
+	// record leads to the kernel that keeps the progress.
+	record link
 
 	last    uint64 // the number of the last change that was added
 	inDoubt uint64 // changes up to this one may have been made before
@@ -43,14 +39,6 @@ type replay struct {
 	unanswered map[uint64][2]foldermsg.Target
 }
 
-// replayProgress is what a kernel would remember of a folder's journal. With the server's ledger, it lets a client go on where one
-// that was killed has stopped. It also keeps jobs that shared a folder from making its changes twice.
-type replayProgress struct {
-	Journal, Term, Sent, Synced uint64
-	Problems                    []string
-	Partial                     map[foldermsg.Handle]partialFile
-}
-
 const (
 	// sentStride is how far progress.Sent is set ahead at a time, so that it need not be synced for each change.
 	sentStride = 4096
@@ -59,12 +47,19 @@ const (
 
 var errReplayed = errors.New("all changes have been made")
 
-// beginReplay starts a server for an open folder. The file at path has the progress of any earlier replay of this journal there.
-func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits, top *os.File, journal *archive.Journal, path string) (*replay, error) {
-	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), path: path, last: journal.Done}
-	r.unanswered, r.progress.Partial = map[uint64][2]foldermsg.Target{}, map[foldermsg.Handle]partialFile{}
+// beginReplay starts a server for an open folder. It waits for any other replay with this name, and goes on from where the last
+// has got: on this chip, or else as carried says, which may be nil.
+func beginReplay(ctx context.Context, c *chip.Chip, limits folder.Limits, top *os.File, journal *archive.Journal, name string, carried *archive.Progress) (*replay, error) {
+	record, kept, err := askProgress(ctx, c, message.GetProgress{Key: name})
+	if err != nil {
+		return nil, err
+	}
+	r := &replay{toServer: make(chan any, 16), synced: make(chan struct{}, 1), record: record, last: journal.Done}
+	r.unanswered, r.progress = map[uint64][2]foldermsg.Target{}, liveProgress(cmp.Or(kept, carried, &archive.Progress{Ledger: rand.Uint64()}))
 	r.serving, r.stop = context.WithCancelCause(ctx)
-	if err := r.loadProgress(journal); err != nil {
+	r.progress.Term++
+	r.progress.Synced, r.progress.Sent = max(r.progress.Synced, journal.Done), max(r.progress.Sent, journal.MaybeDone, journal.Done)
+	if err := r.saveLocked(); err != nil {
 		r.close()
 		return nil, err
 	}
@@ -72,7 +67,7 @@ func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits
 	r.inDoubt = p.Sent
 	r.toServer <- foldermsg.Serving{Journal: p.Journal, Term: p.Term, Synced: p.Synced, Sent: p.Sent, Date: time.Now().UnixNano()}
 
-	dialled := false
+	config, dialled := c.FolderConfig(false), false
 	config.Now, config.Ended = time.Now, func(_ foldermsg.Folder, err error) { r.stop(err) }
 	config.Dial = func(context.Context, foldermsg.Account) (folder.Link, error) {
 		if dialled {
@@ -83,7 +78,6 @@ func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits
 	}
 	// A top of another id has the server treat the folder as a copy, where inode numbers and ctimes mean nothing.
 	offer := folder.Offer{Folder: foldermsg.Folder{Account: 1, Top: liveID(journal.Top)}, Limits: limits}
-	var err error
 	r.share, err = folder.NewPool(config).Share(ctx, top, offer, func(report folder.Report) { r.take(foldermsg.Result{Note: report.Note}) })
 	if err != nil {
 		r.close()
@@ -92,41 +86,7 @@ func beginReplay(ctx context.Context, config folder.Config, limits folder.Limits
 	return r, nil
 }
 
-func (r *replay) loadProgress(journal *archive.Journal) (err error) {
-	if err := hostfile.MakePrivate(filepath.Dir(r.path)); err != nil {
-		return err
-	}
-	r.lock, err = os.OpenFile(r.path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := unix.Flock(int(r.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another client is putting these files in place (%w)", err)
-	}
-	p := &r.progress
-	text, err := os.ReadFile(r.path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		p.Journal = rand.Uint64()
-	case err != nil:
-		return err
-	default:
-		if err := hostfile.UnmarshalSummed(text, p); err != nil {
-			return fmt.Errorf("%s is damaged (%w): remove it, and some files may then be kept twice", r.path, err)
-		}
-	}
-	p.Term++
-	p.Synced, p.Sent = max(p.Synced, journal.Done), max(p.Sent, journal.MaybeDone, journal.Done)
-	return r.saveLocked()
-}
-
-func (r *replay) saveLocked() error {
-	text, err := json.Marshal(r.progress)
-	if err != nil {
-		return err
-	}
-	return hostfile.Write(r.path, hostfile.WithSum(text))
-}
+func (r *replay) saveLocked() error { return saveProgress(r.serving, r.record, r.progress.archived()) }
 
 // add queues the next change. If that fails, failure says why.
 func (r *replay) add(c foldermsg.Change) {
@@ -192,7 +152,7 @@ func (r *replay) close() {
 	if r.share != nil {
 		r.share.Close()
 	}
-	r.lock.Close()
+	r.record.Close()
 }
 
 func (r *replay) take(result foldermsg.Result) {

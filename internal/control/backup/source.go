@@ -15,6 +15,7 @@ import (
 	"rookery/internal/kernel/node"
 	"rookery/internal/replication/instance"
 	"rookery/internal/storage/archive"
+	"rookery/internal/storage/image"
 )
 
 // ThisRelease is the Source for a chip of this program's own version.
@@ -31,12 +32,8 @@ func (s *thisRelease) Jobs(ctx context.Context) ([]message.Job, error) {
 	return client.Jobs(ctx, s.chip)
 }
 
-func (s *thisRelease) Volumes(ctx context.Context) (volumes []*archive.Volume, _ error) {
-	list, err := client.Volumes(ctx, s.chip)
-	for _, v := range list {
-		volumes = append(volumes, &archive.Volume{Name: v.Name, Quota: v.Quota})
-	}
-	return volumes, err
+func (s *thisRelease) Volumes(ctx context.Context) ([]message.Volume, error) {
+	return client.Volumes(ctx, s.chip)
 }
 
 func (s *thisRelease) Users(ctx context.Context) ([]message.User, error) {
@@ -53,8 +50,15 @@ func (s *thisRelease) Kill(ctx context.Context, id message.JobID) error {
 }
 
 func (s *thisRelease) Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
-	return runToSuccess(ctx, s.chip, client.Job{Args: []string{program}, Anchor: &kernel, Volumes: volumes, Stdin: stdin, Stdout: stdout})
+	bare, err := bareImage(s.chip)
+	if err != nil {
+		return err
+	}
+	return runToSuccess(ctx, s.chip, client.Job{Args: []string{program}, Image: bare, Anchor: &kernel, Volumes: volumes, Stdin: stdin, Stdout: stdout})
 }
+
+// bareImage is that of a chip with none. Any other may hide some of the chip's files.
+func bareImage(c *chip.Chip) (image.Hash, error) { return c.Store.Resolve("") }
 
 func runToSuccess(ctx context.Context, c *chip.Chip, job client.Job) error {
 	result, err := client.Run(ctx, c, job)
@@ -81,7 +85,13 @@ func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archiv
 	}
 	defer l.Close()
 	if IsImported(s.chip, id) {
-		return readImported(&partReader{ctx: ctx, link: l, job: id}, sink)
+		return readImported(&partReader{ctx: ctx, link: l, job: id}, &ProgressSink{Sink: sink, Job: uint64(id), Find: func(name string, _ *archive.Folder) (*archive.Progress, error) {
+			record, progress, err := askProgress(ctx, s.chip, message.GetProgress{Key: name, Peek: true})
+			if err == nil {
+				record.Close()
+			}
+			return progress, err
+		}})
 	}
 	l.send(ctx, message.Attach{Job: id, InOrder: true, Peek: true})
 	r := JobRecorder{Chip: s.chip, Sink: sink}

@@ -64,6 +64,8 @@ type Chip struct {
 	flags        string
 	// entryUnfilled is what that host said of IsUnfilled. fills says that this is the handle by which the chip is filled.
 	entryUnfilled, fills bool
+	// archive and filler are as in a host's greeting.
+	archive, filler string
 
 	// anyHistory has calls made without the decrees, so that no host refuses them. It is for fetching files, which are known by their hashes.
 	anyHistory bool
@@ -152,7 +154,7 @@ func (c *Chip) create() error {
 // CheckUsable fails unless this program can give the chip work.
 func (c *Chip) CheckUsable() error {
 	if c.IsUnfilled() && !c.fills {
-		return errors.New("`rookery give-up` has yet to fill this chip with the last one's files: wait for it or, if it was interrupted, run it again")
+		return errUnfilled
 	}
 	if c.IsOutside() {
 		return c.Store.CheckPrivate()

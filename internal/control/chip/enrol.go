@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +125,8 @@ func (o *rpcServer) enrol(ctx context.Context, waiting func(string)) (Chip, erro
 		}
 		o.sought.Store(&record.Founders[0])
 		if known, err := c.adopt(record, self.Name); known || err != nil {
-			return c, err
+			c.filler, c.fills = record.Filler, record.Filler == o.process
+			return c, cmp.Or(err, c.markUnfilled(record.Unfilled))
 		}
 		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
 		wait.Sleep(ctx, heartbeatEvery)

@@ -50,6 +50,8 @@ type greeting struct {
 	// Succession is the last that the host had recorded when it started. Unfilled is its IsUnfilled.
 	Succession Succession `json:",omitzero"`
 	Unfilled   bool
+	// Archive is the sum of the one that this host was given for a new chip. Filler is the Process that gives the chip its own.
+	Archive, Filler string
 	// Weights are the chip's first. They come from the Cores of each founder.
 	Weights replica.Weights
 	Cores   int
@@ -76,6 +78,9 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 		}
 		if founded := slices.DeleteFunc(slices.Clone(heard), func(g greeting) bool { return g.Founders == nil }); len(founded) > 0 {
 			record, _ = mostAgreed(founded)
+		} else if len(silent) == 0 && haveOtherArchives(heard) {
+			err = errors.New("the hosts have been given different archives with --from: give that to one host, or the same to all")
+			return true
 		} else if len(silent) == 0 && c.Here == 0 {
 			if record = newRecord(heard); !c.IsUnfilled() { // a successor must make do with the hosts that are left
 				err = c.CheckSpread()
@@ -99,6 +104,10 @@ func newRecord(all []greeting) (record greeting) {
 		record.HostMemory = append(record.HostMemory, g.HostMemory...)
 		record.FounderCores = append(record.FounderCores, g.Cores)
 		record.JobBase = max(record.JobBase, g.JobBase)
+		if record.Filler == "" && g.Archive != "" {
+			record.Filler = g.Process
+		}
+		record.Unfilled = record.Unfilled || g.Unfilled || g.Archive != ""
 		if record.ImageName == "" {
 			record.ImageName, record.Image = g.ImageName, g.Image
 		}

@@ -37,9 +37,10 @@ type Share struct {
 	KeyFile string
 	// Say is told how things stand.
 	Say func(string)
-	// Prepare, if it is set, is called once the chip runs, before the user is told that it is ready.
-	// founded says that the chip is new, and this process one of its founders.
-	Prepare func(ctx context.Context, c *Chip, founded bool) error
+	// Archive is the sum of one that a new chip is to begin with, if this host has been given any. Fill is called on just one such
+	// host, once the chip runs. It must end with Filled.
+	Archive string
+	Fill    func(ctx context.Context, c *Chip) error
 }
 
 // Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
@@ -130,7 +131,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
-			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
+			c.Here, c.OwnMemory, c.archive = s.Here, c.HostMemory[0], s.Archive
 		}
 	} else if err == nil {
 		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
@@ -155,6 +156,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if isNew {
 		// New looks for the claim and writes its chip under this lock. So it has either seen the claim, or has finished.
 		err = c.Exclusively(c.checkStillEmpty)
+		if err == nil && hostfile.IsGone(c.Path(statedir.SuccessionFile)) { // the folder may have begun to join another chip
+			err = hostfile.Remove(c.Path(statedir.UnfilledFile))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -235,8 +239,6 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, process.FirstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
-		} else if err == nil && c.IsUnfilled() && !slices.ContainsFunc(c.peers().greetings(ctx, c.Others(c.Here)), func(g greeting) bool { return g.Unfilled }) {
-			err = hostfile.Remove(c.Path(statedir.UnfilledFile)) // it has come too late to be told
 		}
 	}
 	if err != nil {
@@ -300,10 +302,18 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.HostName(c.Here), len(c.Local()), len(c.All())))
 		err := c.Ready(ctx)
-		if err == nil && s.Prepare != nil {
-			err = s.Prepare(ctx, c, founded)
+		if err == nil && c.fills {
+			err = s.Fill(ctx, c)
+		} else if err == nil && c.archive != "" && !founded {
+			s.Say("the other hosts have a chip already, so --from is passed over")
 		}
 		if err == nil {
+			err = c.awaitFilled(ctx, s.Say)
+		}
+		if err == nil {
+			if err := c.revokeAgain(ctx, s.Say); unlessStopped(ctx, err) != nil { // this host refuses such keys all the same
+				s.Say(err.Error())
+			}
 			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)
 			err = c.watch(ctx, c.Local, nil)

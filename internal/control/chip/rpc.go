@@ -16,7 +16,6 @@ import (
 	"rookery/internal/replication/instance"
 	"rookery/internal/replication/members"
 	"rookery/internal/replication/replica"
-	"rookery/internal/storage/hostfile"
 	"rookery/internal/storage/image"
 )
 
@@ -71,6 +70,7 @@ const (
 	down        verb = "down"
 	giveUp      verb = "give up"
 	filled      verb = "filled"
+	revoked     verb = "revoked" // has public keys for its Hashes
 	listTrees   verb = "list trees"
 	stock       verb = "stock"
 	stamps      verb = "stamps"
@@ -181,7 +181,12 @@ func (c *Chip) carryOut(ctx context.Context, e rpc) (o outcome, err error) {
 	case giveUp:
 		return o, c.recordSuccession(*e.Succession)
 	case filled:
-		return o, errors.Join(hostfile.Remove(c.Path(statedir.UnfilledFile)), hostfile.SyncDir(c.State))
+		return o, c.markUnfilled(false)
+	case revoked:
+		for _, key := range e.Hashes {
+			err = errors.Join(err, c.recordRevokedHere(key))
+		}
+		return o, err
 	case resume:
 		return o, cmp.Or(c.processes().CheckInReach(), c.processes().Resume(e.IDs))
 	case down:

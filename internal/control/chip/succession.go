@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"rookery/internal/control/chip/statedir"
@@ -157,14 +156,8 @@ func (s Share) succeed(state string, last Succession) (Share, error) {
 		s.Store, s.HostMemory = c.Store, c.memoryHere()
 	}
 	last.Next.Store, last.Next.HostMemory = s.Store, s.HostMemory
-	s.Options, s.Here, s.Prepare = last.Next, here, nil
+	s.Options, s.Here, s.Archive = last.Next, here, ""
 	return s, nil
-}
-
-// IsChips reports whether a name in a state folder is the chip's own. Users keep chip files and keys there too.
-func IsChips(name string) bool {
-	return !slices.Contains([]string{statedir.UpgradeFolder, statedir.PreviousFolder, statedir.GivenUpFolder, statedir.SuccessionFile, statedir.UnfilledFile, "lost+found", "key"}, name) &&
-		!strings.HasSuffix(name, ".key") && !strings.HasSuffix(name, ".toml")
 }
 
 // SetStateAside moves a chip that has stopped into the GivenUpFolder. If it is cut short, it can be done again.
@@ -174,9 +167,11 @@ func (c *Chip) SetStateAside() error {
 	if err := errors.Join(err, os.MkdirAll(aside, 0o700), hostfile.SyncDir(filepath.Dir(aside))); err != nil {
 		return err
 	}
-	for _, describes := range []bool{false, true} {
+	// The disks go first, so that a chip of which anything has been moved cannot run.
+	isDisks, isRest := func(name string) bool { return name == "instances" }, func(name string) bool { return !statedir.IsDescriptionName(name) }
+	for _, isDue := range []func(string) bool{isDisks, isRest, statedir.IsDescriptionName} {
 		for _, e := range entries {
-			if name := e.Name(); IsChips(name) && statedir.IsDescriptionName(name) == describes {
+			if name := e.Name(); IsChips(name) && isDue(name) {
 				if err := os.Rename(c.Path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 					return fmt.Errorf("setting the old chip aside: %w", err)
 				}
@@ -189,21 +184,10 @@ func (c *Chip) SetStateAside() error {
 	return nil
 }
 
-// IsUnfilled reports whether the chip succeeds one that was given up, and has yet to get what was saved of that.
-func (c *Chip) IsUnfilled() bool {
-	return c.entryUnfilled || len(c.Hosts) > 0 && !c.IsOutside() && hostfile.Exists(c.Path(statedir.UnfilledFile))
-}
-
-// IsFilledAnywhere reports whether Filled has reached some host.
-func (c *Chip) IsFilledAnywhere(ctx context.Context) bool {
-	return slices.ContainsFunc(c.peers().greetings(ctx, c.Layout().Members()), func(g greeting) bool { return g.Succession.Ends != nil && !g.Unfilled })
-}
-
-// Filled lets every client use the chip.
-func (c *Chip) Filled(ctx context.Context) error {
-	hosts := c.Layout().Members()
-	return parallel.Each(len(hosts), len(hosts), func(i int) error {
-		_, err := c.ask(ctx, hosts[i], rpc{Verb: filled})
-		return err
-	})
+// IsGivenUp reports whether the chip is past going on: some host has recorded its end, or SetStateAside has begun.
+func (c *Chip) IsGivenUp(ctx context.Context) bool {
+	if moved, _ := os.ReadDir(filepath.Join(c.State, statedir.GivenUpFolder, c.Name())); len(moved) > 0 || c.isGivenUp() {
+		return true
+	}
+	return len(c.Hosts) > 0 && slices.ContainsFunc(c.peers().greetings(ctx, c.Others(c.Here)), func(g greeting) bool { return g.Succession.ends(c.Founders) })
 }

@@ -53,6 +53,9 @@ func (o *rpcServer) Admit(ctx context.Context, user instance.User) (instance.Pas
 	if c.Founders == nil {
 		return instance.Pass{}, errors.New("it is still waiting for the chip's other hosts")
 	}
+	if c.WasRevoked(user.PublicKey) {
+		return instance.Pass{}, instance.ErrRevoked
+	}
 	key := o.passes.use(ctx, c, user)
 	select {
 	case <-key.checked:

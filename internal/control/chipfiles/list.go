@@ -24,15 +24,12 @@ func (f *file) is(kind uint32) bool { return f.Mode&abi.S_IFMT == kind }
 // list returns all the chip's own files with their stats, in the order of their paths. It goes a level at a time, so that
 // the number of round trips depends on the depth of the tree and not on its directories.
 func (p *Proxy) list() ([]*file, error) {
-	shared, err := p.rootIsShared()
-	if err != nil {
+	if err := p.checkRootIsShared(); err != nil {
 		return nil, err
 	}
 	var level []*file
 	for _, top := range archive.Tops {
-		if shared || top != "/root" {
-			level = append(level, &file{path: top})
-		}
+		level = append(level, &file{path: top})
 	}
 	for _, name := range p.volumes {
 		level = append(level, &file{path: archive.VolumesDir + name})

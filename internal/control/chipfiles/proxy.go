@@ -287,11 +287,26 @@ func (p *Proxy) lstat(file string, into *stat) {
 	}), sysFstatat, abi.AT_FDCWD, name, structOutput(unsafe.Sizeof(*into)), abi.AT_SYMLINK_NOFOLLOW)
 }
 
-// rootIsShared reports whether /root is the chip's. Where the image has files there, each job has a copy of those in its place.
-func (p *Proxy) rootIsShared() (bool, error) {
+// RootIsShared reports whether /root is the chip's. Where the image has files there, each job has a copy of those in its place.
+func (p *Proxy) RootIsShared() (bool, error) {
 	var root, tmp stat
 	p.lstat("/root", &root)
 	p.lstat("/tmp", &tmp)
 	err := p.flush()
 	return root.Device == tmp.Device, err
+}
+
+// checkRootIsShared fails for a proxy that cannot see all the chip's own files.
+func (p *Proxy) checkRootIsShared() error {
+	shared, err := p.RootIsShared()
+	if err == nil && !shared {
+		return errors.New("the image hides the chip's /root")
+	}
+	return err
+}
+
+// AwaitStart returns once the program runs, and so has its volumes.
+func (p *Proxy) AwaitStart() error {
+	p.lstat("/.", new(stat))
+	return p.flush()
 }

@@ -2,11 +2,9 @@ package chipfiles
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +20,7 @@ const (
 
 // A Writer is the archive.Sink that makes files on a chip which has none of their names yet.
 type Writer struct {
-	proxy        *Proxy
-	rootIsShared bool
+	proxy *Proxy
 
 	kernels, kernel int
 	bytesHere       int
@@ -31,12 +28,13 @@ type Writer struct {
 	open *archive.Entry // the regular file whose Data comes
 	// dirs get their attributes last: new names would change their times, and inherit their groups and default ACLs.
 	dirs []*archive.Entry
+	// hasDir has those that a ViewWriter has seen to.
+	hasDir map[string]bool
 }
 
 // NewWriter is for a chip of so many kernels.
 func NewWriter(p *Proxy, kernels int) (*Writer, error) {
-	shared, err := p.rootIsShared()
-	return &Writer{proxy: p, rootIsShared: shared, kernels: kernels}, err
+	return &Writer{proxy: p, kernels: kernels}, p.checkRootIsShared()
 }
 
 // Put takes an Entry or its Data. A failure may be reported only by a later call, or by Close.
@@ -44,12 +42,6 @@ func (w *Writer) Put(record proto.Message) error {
 	switch r := record.(type) {
 	case *archive.Entry:
 		w.finishFile()
-		if !w.rootIsShared && string(r.Path) == "/root" {
-			break
-		}
-		if !w.rootIsShared && strings.HasPrefix(string(r.Path), "/root/") {
-			return errors.New("the image has files of its own in /root, which would hide those of the archive: give another --image")
-		}
 		w.spread()
 		w.create(r)
 	case *archive.Data:
@@ -93,7 +85,7 @@ func (w *Writer) create(e *archive.Entry) {
 	name := p.enter(file)
 	switch e.Type() {
 	case abi.S_IFDIR:
-		if !archive.IsTop(file) {
+		if !archive.IsTop(file) && !w.hasDir[file] {
 			p.call(made, sysMkdirat, abi.AT_FDCWD, name, 0o700)
 		}
 		w.dirs = append(w.dirs, e)

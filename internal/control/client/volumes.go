@@ -19,13 +19,15 @@ type VolumeMount struct {
 	// Guest is a clean and absolute path.
 	Guest    string
 	ReadOnly bool
+	// Existing is as in message.Mount.
+	Existing bool
 }
 
 // ParseVolumeMount reads NAME:PATH[:ro].
 func ParseVolumeMount(text string) (VolumeMount, error) {
 	name, rest, _ := strings.Cut(text, ":")
 	guest, option, hasOption := strings.Cut(rest, ":")
-	m := VolumeMount{name, path.Clean(guest), option == "ro"}
+	m := VolumeMount{Name: name, Guest: path.Clean(guest), ReadOnly: option == "ro"}
 	switch {
 	case strings.Contains(name, "/") || name == "." || name == "..":
 		return m, errors.New("a volume has a name, and lives on the chip: give a folder of the host's with --mount")
@@ -47,7 +49,7 @@ func (j *Job) volumeMounts() (mounts []message.Mount, _ error) {
 		if slices.ContainsFunc(mounts, func(m message.Mount) bool { return m.Volume == v.Name }) {
 			return nil, fmt.Errorf("--volume: %s can be mounted only once in a job", v.Name)
 		}
-		mounts = append(mounts, message.Mount{Guest: v.Guest, ReadOnly: v.ReadOnly, Volume: v.Name})
+		mounts = append(mounts, message.Mount{Guest: v.Guest, ReadOnly: v.ReadOnly, Volume: v.Name, Existing: v.Existing})
 	}
 	return mounts, nil
 }

@@ -12,8 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
 	"rookery/internal/control/salvage"
@@ -32,12 +30,15 @@ type Options struct {
 	Saved func(salvage.Result) error
 	// Step is told of each thing that takes time.
 	Step func(string)
+	// Say is told what the user should know.
+	Say func(string)
 }
 
 // unfinishedName is in the folder Into, with the chip.Succession, from when all is saved until the next chip has it.
 const unfinishedName = "unfinished.json"
 
-// Run gives up a chip. It goes on from where an earlier Run with the same folder was interrupted, unless that HasSetAside the chip.
+// Run gives up a chip. It goes on from where an earlier Run with the same folder was interrupted, if that had ended the chip. It is not for
+// one that HasSetAside.
 func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 	if o.Into, err = hostfile.Abs(o.Into); err != nil {
 		return err
@@ -46,13 +47,14 @@ func Run(ctx context.Context, c *chip.Chip, o Options) (err error) {
 		return fmt.Errorf("%s is in the state folder, which is to be replaced: give --into another", o.Into)
 	}
 	s, err := readUnfinished(o.Into)
-	if errors.Is(err, os.ErrNotExist) {
+	// Until the chip has been given up it can run on, and then an earlier salvage is out of date.
+	if errors.Is(err, os.ErrNotExist) || err == nil && slices.Contains(s.Ends, c.Name()) && !c.IsGivenUp(ctx) {
 		s, err = o.stopAndSave(ctx, c)
 	}
 	if err != nil {
 		return err
 	}
-	contents, err := backup.Open(filepath.Join(o.Into, salvage.ArchiveName))
+	contents, err := backup.Open(filepath.Join(o.Into, salvage.ArchiveName), o.Say)
 	if err != nil {
 		return err
 	}
@@ -73,7 +75,7 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	if c.IsUnfilled() {
 		return s, errors.New("this chip has yet to get the files of one that was given up: give the same --into as then")
 	}
-	again := isFolder(filepath.Join(o.Into, attemptsName))
+	again := isFolder(filepath.Join(o.Into, attemptsName)) || hostfile.Exists(filepath.Join(o.Into, unfinishedName))
 	losses, err := findLosses(ctx, c, again)
 	if err == nil && !again {
 		err = salvage.CheckFolder(o.Into)
@@ -99,6 +101,9 @@ func (o Options) stopAndSave(ctx context.Context, c *chip.Chip) (s chip.Successi
 	saved, err := salvage.CopyOut(ctx, c, o.Others, o.Into)
 	if err == nil {
 		err = o.Saved(saved)
+	}
+	if err == nil && saved.LacksRoom {
+		err = fmt.Errorf("%s has no room for some of the files: make room, or give --into a folder on another disk", o.Into)
 	}
 	if err == nil {
 		s, err = c.PlanSuccession(losses.Survivors, saved.LastJobID)
@@ -138,14 +143,6 @@ func (o Options) record(s chip.Succession) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(o.Into)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := unix.Syncfs(int(dir.Fd())); err != nil {
-		return fmt.Errorf("syncing %s: %w", o.Into, err)
-	}
 	return hostfile.Write(filepath.Join(o.Into, unfinishedName), text)
 }
 
@@ -156,11 +153,16 @@ func (o Options) replaceAlone(ctx context.Context, c *chip.Chip, s chip.Successi
 	if err := c.Down(ctx); err != nil {
 		return err
 	}
-	if err := c.SetStateAside(); err != nil {
-		return err
-	}
-	if err := upgrade.Restore(ctx, c.State, contents, s.Next, o.Step); err != nil {
-		return fmt.Errorf("%w; go on with `rookery up --state %s --from %s`", err, c.State, filepath.Join(o.Into, salvage.ArchiveName))
+	err := upgrade.Replace(ctx, c.State, contents, s.Next, o.Step, func() error {
+		return c.Exclusively(func() error {
+			if c.CheckUsable() == nil {
+				return errors.New("the chip has been started again")
+			}
+			return c.SetStateAside()
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("%w; what was saved is in %s, and the same command tries again", err, o.Into)
 	}
 	return nil
 }

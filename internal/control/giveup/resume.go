@@ -78,7 +78,7 @@ func Finish(ctx context.Context, state string, o Options) error {
 	if err := errors.Join(err, upgrade.FinishSwitch(state)); err != nil {
 		return err
 	}
-	contents, err := backup.Open(filepath.Join(o.Into, salvage.ArchiveName))
+	contents, err := backup.Open(filepath.Join(o.Into, salvage.ArchiveName), o.Say)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 // Package salvage copies out the jobs' files, and the chip's own, from what is left of a chip that cannot start.
 //
-// Invariant: a file is written whole, as its kernels had it, or is named as lost. None is given with a gap in it.
+// Invariant: a file is written whole and synced by its writer, as its kernels had it, or is named as lost. None is given with a gap in it.
 package salvage
 
 import (
@@ -38,6 +38,8 @@ type Job struct {
 	Files  int
 	// Lost says, for each path that is missing or incomplete, why.
 	Lost []string
+
+	lacksRoom bool
 }
 
 // Result is what has been copied out, and what the user must be told.
@@ -50,6 +52,8 @@ type Result struct {
 	Files     int
 	Lost      []string
 	LastJobID uint64
+	// LacksRoom says that some job's file is lost only for want of room where it was to go.
+	LacksRoom bool
 }
 
 // Run copies the whole of each job's folder into a folder of its own, under into, which must be empty or missing. Those of any other
@@ -96,7 +100,8 @@ func CopyOut(ctx context.Context, c *chip.Chip, others []string, into string) (r
 			}
 		}
 	}
-	return r, nil
+	r.LacksRoom = slices.ContainsFunc(r.Jobs, func(j Job) bool { return j.lacksRoom })
+	return r, errors.Join(hostfile.SyncDir(into), hostfile.SyncDir(filepath.Dir(into)))
 }
 
 // CheckFolder fails unless Run could write to it.
@@ -129,7 +134,7 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 		if n == nil {
 			continue
 		}
-		if err := r.copyImported(n, into); err != nil {
+		if err := r.copyImported(ctx, n, writer{remains: kernels, disk: disk, top: top}, into); err != nil {
 			return err
 		}
 		for _, d := range job.Anchored(n) {
@@ -144,19 +149,26 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 			r.Jobs = append(r.Jobs, w.Job)
 		}
 	}
-	return nil
+	return hostfile.SyncDir(into)
 }
 
-// copyImported writes each job that came from an archive as the kernel has it, which is as an archive.
-func (r *Result) copyImported(n *node.Node, into string) error {
-	jobs, parts := job.Imported(n)
-	for i, j := range jobs {
-		folder := filepath.Join(into, fmt.Sprint(j.ID))
-		file := filepath.Join(folder, "job.archive")
-		if err := errors.Join(os.Mkdir(folder, 0o700), os.WriteFile(file, slices.Concat(parts[i]...), 0o600)); err != nil {
+// copyImported writes the own /job of each job that came from an archive, and the rest as the kernel has it, which is as an archive.
+func (r *Result) copyImported(ctx context.Context, n *node.Node, like writer, into string) error {
+	for _, j := range job.Imported(n) {
+		w, name := like, fmt.Sprint(j.ID)
+		w.Job, w.seen, w.linked = Job{Job: j.Job, Folder: filepath.Join(into, name), Files: 1}, map[fs.Ref]bool{}, map[fs.Ref]string{}
+		var err error
+		if j.Top != nil {
+			err = w.copy(ctx, place{w.top, name, "."}, fs.Node{Ref: *j.Top, Type: abi.S_IFDIR})
+		}
+		file := filepath.Join(w.Folder, "job.archive")
+		if !hostfile.IsGone(file) { // the job has made that
+			file = w.Folder + ".archive"
+		}
+		if err := cmp.Or(err, os.MkdirAll(w.Folder, 0o700), hostfile.Write(file, slices.Concat(j.Parts...))); err != nil {
 			return err
 		}
-		r.Jobs = append(r.Jobs, Job{Job: j, Folder: folder, Files: 1})
+		r.Jobs = append(r.Jobs, w.Job)
 		r.Notes = append(r.Notes, fmt.Sprintf("job %d is from an earlier chip: make one with `rookery up --from %s`, and attach to it there", j.ID, file))
 	}
 	return nil
@@ -276,7 +288,12 @@ func (w *writer) copyAppended(at place, f fs.Node) error {
 		return nil
 	}
 	w.Files++
-	return at.dir.WriteFile(at.name+".rookery-appended", data, 0o600)
+	file, err := at.dir.OpenFile(at.name+".rookery-appended", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // copyXattrs sets only the user's own, since others can grant privileges too.
@@ -320,7 +337,11 @@ func (w *writer) copyDirectory(ctx context.Context, at place, dir fs.Node) error
 			return err
 		}
 	}
-	return nil
+	written, err := inside.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(written.Sync(), written.Close())
 }
 
 // copyFile leaves nothing of a file that it cannot write whole. One that is too large for the disk is lost, and the next may fit.
@@ -334,11 +355,13 @@ func (w *writer) copyFile(at place, a fs.Attributes) (whole bool, _ error) {
 			_ = at.dir.Remove(at.name) // it has been named as lost
 		}
 	}()
-	if err := errors.Join(w.fill(f, a), f.Truncate(a.Size), f.Close()); err != nil {
+	if err := errors.Join(w.fill(f, a), f.Truncate(a.Size)); err != nil {
+		w.lacksRoom = w.lacksRoom || hostfile.IsFull(err)
 		w.lose(at.path, err)
 		return false, nil
 	}
-	return true, nil
+	err = errors.Join(f.Sync(), f.Close())
+	return err == nil, err
 }
 
 // fill leaves holes for pages of zeros.

@@ -210,6 +210,9 @@ func (*oldChip) Backlogs(context.Context) ([]foldermsg.Behind, error) { return n
 // HasCarried implements backup.Source.
 func (*oldChip) HasCarried(foldermsg.Folder) bool { return false }
 
+// ReadView implements backup.Source. The first release had no way into a finished job's files.
+func (*oldChip) ReadView(context.Context, message.JobID, []string, archive.Sink) error { return nil }
+
 // ReadJob implements backup.Source.
 func (o *oldChip) ReadJob(ctx context.Context, id message.JobID, sink archive.Sink) (*archive.Outcome, error) {
 	a, err := firstwire.Attach(ctx, o.chip.State, int(uint64(id)%uint64(o.chip.Kernels())))

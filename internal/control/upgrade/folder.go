@@ -3,7 +3,6 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,7 +78,7 @@ func lockFolder(state string, step func(string)) (_ *folder, err error) {
 	if err := hostfile.MakePrivate(f.work()); err != nil {
 		return nil, err
 	}
-	f.lock, err = flock(f.work(lockName), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, unix.LOCK_EX|unix.LOCK_NB)
+	f.lock, err = hostfile.Flock(f.work(lockName), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, unix.LOCK_EX|unix.LOCK_NB)
 	if err == nil && !exists(f.work(lockName)) { // its last holder has just removed it
 		f.lock.Close()
 		err = unix.EWOULDBLOCK
@@ -90,23 +89,8 @@ func lockFolder(state string, step func(string)) (_ *folder, err error) {
 	if err != nil {
 		return nil, err
 	}
-	f.processLock, err = flock(f.work(), os.O_RDONLY, unix.LOCK_EX)
+	f.processLock, err = hostfile.Flock(f.work(), os.O_RDONLY, unix.LOCK_EX)
 	return f, err
-}
-
-func flock(path string, flags, how int) (*os.File, error) {
-	file, err := os.OpenFile(path, flags, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	for err = unix.EINTR; err == unix.EINTR; {
-		err = unix.Flock(int(file.Fd()), how)
-	}
-	if err != nil {
-		file.Close()
-		return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
-	}
-	return file, nil
 }
 
 func (f *folder) unlock() {
@@ -212,7 +196,7 @@ func (f *folder) moveIn() error {
 			return err
 		}
 	}
-	if err := f.moveAll(f.work(stagedName), f.dir); err != nil {
+	if err := f.moveAll(stagedNames, f.work(stagedName), f.dir); err != nil {
 		return err
 	}
 	f.step("ending the switch")
@@ -221,7 +205,7 @@ func (f *folder) moveIn() error {
 
 // moveOut ends with a rename, after which no name in the folder is the old chip's.
 func (f *folder) moveOut() error {
-	if err := f.moveAll(f.dir, f.work(retiredName)); err != nil {
+	if err := f.moveAll(chipNames, f.dir, f.work(retiredName)); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(f.path(previousName)); err != nil {
@@ -234,8 +218,8 @@ func (f *folder) moveOut() error {
 	return errors.Join(hostfile.SyncDir(f.dir), hostfile.SyncDir(f.work()))
 }
 
-func (f *folder) moveAll(from, to string) error {
-	names, err := chipNames(from)
+func (f *folder) moveAll(list func(dir string) ([]string, error), from, to string) error {
+	names, err := list(from)
 	if err != nil {
 		return err
 	}
@@ -248,22 +232,32 @@ func (f *folder) moveAll(from, to string) error {
 	return errors.Join(hostfile.SyncDir(to), hostfile.SyncDir(from))
 }
 
-// chipNames lists what a switch moves. Which names an old release used is not known, so that is all but this package's own,
-// and the chip files and keys that a user may keep here for `rookery host`.
-func chipNames(dir string) (names []string, _ error) {
+// stagedNames lists all in a folder but the description, which a switch copies.
+func stagedNames(dir string) (names []string, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if name := e.Name(); name != descriptionName && chip.IsChips(name) {
-			names = append(names, name)
+		if e.Name() != descriptionName {
+			names = append(names, e.Name())
 		}
 	}
 	return names, err
+}
+
+// chipNames leaves out what the operator keeps there too.
+func chipNames(dir string) ([]string, error) {
+	names, err := stagedNames(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !chip.IsChips(name) }), err
 }
 
 // checkMovable fails before anything is done, for a folder whose switch could not be completed.
 func (f *folder) checkMovable() error {
 	if _, err := chip.Open(f.path(previousName)); exists(f.path(previousName)) && err != nil {
 		return fmt.Errorf("%s is in the way, and holds no chip: move it", f.path(previousName))
+	}
+	if names, _ := stagedNames(f.path(previousName)); len(names) > 0 { // release 0.2.0 moved them there with the chip
+		if i := slices.IndexFunc(names, func(name string) bool { return !chip.IsChips(name) }); i >= 0 {
+			return fmt.Errorf("%s is no part of the chip before this one, and would be removed with that: move it", filepath.Join(f.path(previousName), names[i]))
+		}
 	}
 	if hasProcesses(f.path(previousName)) {
 		return fmt.Errorf("the chip in %s is running, and would be removed: stop it first", f.path(previousName))
@@ -281,12 +275,12 @@ func (f *folder) checkMovable() error {
 	return nil
 }
 
-// checkNamesAreFree fails if the staged chip would replace something in a folder that has no chip.
+// checkNamesAreFree fails if the staged chip would replace something that is not of the folder's chip, if that has one.
 func (f *folder) checkNamesAreFree() error {
-	names, err := chipNames(f.work(stagedName))
+	names, err := stagedNames(f.work(stagedName))
 	for _, name := range names {
-		if exists(f.path(name)) {
-			return fmt.Errorf("%s is in the way: give --state a new folder", f.path(name))
+		if exists(f.path(name)) && !(chip.IsChips(name) && exists(f.path(descriptionName))) {
+			return fmt.Errorf("%s is in the way: move it, or give --state a new folder", f.path(name))
 		}
 	}
 	return err

@@ -63,7 +63,7 @@ func (h *host) perform(ctx context.Context, o order) error {
 	case startNew:
 		err = h.startNew(ctx, *o.New)
 	case stopNew:
-		err = errors.Join(h.stop(), h.restoreKey())
+		err = errors.Join(h.stop(), h.restoreKey(), h.checkNamesAreFree())
 	case fence:
 		err = h.fence()
 	case finish:
@@ -106,12 +106,20 @@ func (h *host) stopOld(ctx context.Context) error {
 	if h.place() < 0 {
 		return errors.New("this host is no member of the chip now: upgrade the members, and give this one an empty folder")
 	}
-	if err := errors.Join(h.clearWork(wasUpName), h.checkMovable()); err != nil {
+	if err := errors.Join(h.clearWork(wasUpName), h.checkMovable(), CheckRestored(h.dir)); err != nil {
 		return err
+	}
+	if h.old.chip.IsUnfilled() {
+		return errors.New("the chip has yet to get its files: first finish `give-up` or `host --from` with the old release")
 	}
 	running := h.old.isRunning()
 	if !running && !h.EndJobs && !h.manyHosts() && !release.IsFirst(h.old.chip.Build) { // whose jobs can finish on the copy
 		h.Step("starting the old chip")
+		defer func() {
+			if ctx.Err() != nil { // it is left as it was found
+				_ = h.old.run(context.WithoutCancel(ctx), nil, "down")
+			}
+		}()
 		if err := h.old.run(ctx, nil, "up"); err != nil {
 			return err
 		}
@@ -155,7 +163,7 @@ func (h *host) lockOld() error {
 			return errors.New("`rookery host` still runs here: stop it, and what restarts it")
 		}
 	}
-	commands, err := flock(h.path("processes"), os.O_RDONLY, unix.LOCK_EX)
+	commands, err := hostfile.Flock(h.path("processes"), os.O_RDONLY, unix.LOCK_EX)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,6 @@ import (
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/release"
-	"rookery/internal/storage/archive"
 	"rookery/internal/storage/hostfile"
 )
 
@@ -136,7 +135,7 @@ func (o *oldChip) hostArguments(dir string, members []config.Host, place int) ([
 func (o *oldChip) export(ctx context.Context, path string, endJobs bool, say func(string)) error {
 	if release.IsFirst(o.chip.Build) {
 		e := backup.Exporter{Source: o, EndJobs: endJobs, Final: true, Say: say}
-		changed, err := e.ExportFile(ctx, path)
+		_, changed, err := e.ExportFile(ctx, path)
 		if len(changed) > 0 {
 			return fmt.Errorf("%s changed while it was read", changed[0])
 		}
@@ -173,8 +172,8 @@ func (o *oldChip) Kill(ctx context.Context, id message.JobID) error {
 }
 
 // Volumes came after the first release.
-func (o *oldChip) Volumes(context.Context) ([]*archive.Volume, error) { return nil, nil }
-func (o *oldChip) Users(context.Context) ([]message.User, error)      { return nil, nil }
+func (o *oldChip) Volumes(context.Context) ([]message.Volume, error) { return nil, nil }
+func (o *oldChip) Users(context.Context) ([]message.User, error)     { return nil, nil }
 
 func (o *oldChip) Exec(ctx context.Context, program string, kernel int, _ []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
 	// Package exec would wait for the end of stdin even if the command had died.

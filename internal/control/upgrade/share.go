@@ -9,30 +9,29 @@ import (
 
 	"rookery/internal/control/backup"
 	"rookery/internal/control/chip"
+	"rookery/internal/release"
 	"rookery/internal/storage/hostfile"
 )
 
-// restoringName is in the state folder of a host from before it founds a chip until that has all of an archive.
+// restoringName is in the state folder of a host while it fills its chip from an archive.
 const restoringName = "restoring"
 
-// ServeFrom is share.Serve for a host that founds a chip with the others, and gives it the contents of an archive.
+// ServeFrom is share.Serve for a host that founds a chip with the others, which is to have the contents of an archive.
 func ServeFrom(ctx context.Context, share chip.Share, state string, contents *backup.File) error {
-	mark := filepath.Join(state, restoringName)
-	if err := hostfile.MakePrivate(state); err != nil {
-		return fmt.Errorf("the state folder: %w", err)
-	}
-	if err := hostfile.Write(mark, nil); err != nil {
-		return err
-	}
-	failure := make(chan error, 1)
-	share.Prepare = func(ctx context.Context, c *chip.Chip, founded bool) error {
-		if !founded {
-			share.Say("the other hosts have a chip already, so --from is passed over")
-		} else if err := contents.ImportInto(ctx, c); err != nil { // nobody must take a part for the whole
-			failure <- fmt.Errorf("filling the chip: %w; start every host again with an empty folder", err)
-			return errors.Join(err, c.Down(context.WithoutCancel(ctx)))
+	mark, failure := filepath.Join(state, restoringName), make(chan error, 1)
+	share.Archive = contents.Sum()
+	share.Fill = func(ctx context.Context, c *chip.Chip) error {
+		err := hostfile.Write(mark, nil)
+		if err == nil {
+			err = contents.ImportInto(ctx, c)
 		}
-		return errors.Join(os.Remove(mark), hostfile.SyncDir(state))
+		if err == nil {
+			if err = c.Filled(ctx); !c.IsUnfilled() { // the other hosts will learn of it
+				return os.Remove(mark)
+			}
+		}
+		failure <- fmt.Errorf("filling the chip: %w; start every host again with an empty folder", err)
+		return errors.Join(err, c.Down(context.WithoutCancel(ctx)))
 	}
 	err := share.Serve(ctx, state)
 	select {
@@ -44,14 +43,23 @@ func ServeFrom(ctx context.Context, share chip.Share, state string, contents *ba
 
 // CheckRestored fails for a host that was stopped while it filled its chip from an archive.
 func CheckRestored(state string) error {
-	if _, err := chip.Open(state); err == nil && exists(filepath.Join(state, restoringName)) {
-		return fmt.Errorf("the chip in %s has only a part of the archive that --from gave: start every host again with an empty folder", state)
+	mark := filepath.Join(state, restoringName)
+	c, err := chip.Open(state)
+	switch {
+	case err != nil || !exists(mark):
+		return nil
+	case c.Build == release.Version() && !c.IsUnfilled(): // it was stopped at the very end
+		return hostfile.Remove(mark)
 	}
-	return nil
+	return fmt.Errorf("the chip in %s has only a part of the archive that --from gave: start every host again with an empty folder", state)
 }
 
-// AwaitRestored returns once the host that runs in a folder has filled its chip, if it was given an archive.
+// AwaitRestored returns once a chip that some host is filling from an archive has that.
 func AwaitRestored(ctx context.Context, state string) error {
-	err := poll(ctx, func() bool { return !exists(filepath.Join(state, restoringName)) || !hasProcesses(state) })
-	return errors.Join(err, CheckRestored(state))
+	if c, err := chip.Open(state); err == nil && c.Build == release.Version() {
+		if err := c.AwaitFiller(ctx); err != nil {
+			return err
+		}
+	}
+	return CheckRestored(state)
 }

@@ -107,14 +107,14 @@ func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err err
 	if err := h.copy.export(ctx, h.work(archiveName), h.EndJobs, h.Say); err != nil {
 		return fmt.Errorf("exporting the old chip: %w", err)
 	}
-	contents, err := backup.Open(h.work(archiveName))
+	contents, err := backup.Open(h.work(archiveName), h.Say)
 	if err != nil {
 		return err
 	}
 	defer contents.Close()
 	opts, err := contents.Options()
 	if err == nil {
-		err = contents.UseImage(&opts, h.old.chip.Store, h.Say)
+		err = contents.UseImage(&opts, h.old.chip.Store)
 	}
 	if err != nil {
 		return err
@@ -211,12 +211,17 @@ func (h *host) conclude(ctx context.Context) error {
 // Restore makes a chip on this host from an archive, in a folder that has none, and starts it. If it is interrupted,
 // the folder has the whole chip or still none.
 func Restore(ctx context.Context, state string, contents *backup.File, opts chip.Options, step func(string)) error {
+	return Replace(ctx, state, contents, opts, step, nil)
+}
+
+// Replace is Restore for a folder whose chip setAside takes away. That is called only once the new chip has been filled and checked.
+func Replace(ctx context.Context, state string, contents *backup.File, opts chip.Options, step func(string), setAside func() error) error {
 	f, err := lockFolder(state, step)
 	if err != nil {
 		return err
 	}
 	defer f.unlock()
-	if exists(f.path(descriptionName)) || exists(f.path("instances")) || exists(f.path("processes/host.lock")) {
+	if setAside == nil && (exists(f.path(descriptionName)) || exists(f.path("instances")) || exists(f.path("processes/host.lock"))) {
 		return errors.Join(fmt.Errorf("%s already holds all or part of a chip: choose another folder", f.dir), f.discardWork())
 	}
 	h := &host{Options: Options{Step: step}, folder: f}
@@ -235,6 +240,9 @@ func Restore(ctx context.Context, state string, contents *backup.File, opts chip
 	h.release()
 	if err == nil {
 		err = f.checkNamesAreFree()
+	}
+	if err == nil && setAside != nil {
+		err = setAside()
 	}
 	if err != nil {
 		return errors.Join(err, f.discardWork())

@@ -87,11 +87,17 @@ func (v *namedVolume) discard(n *node.Node) {
 type OpenVolume struct {
 	Name     string
 	ReadOnly bool
+	// Existing makes nothing: it fails with ENOENT unless the volume has its top directory.
+	Existing bool
 	Owner    cred.Owner
 }
 
 // Serve implements node.Request.
 func (r OpenVolume) Serve(t *node.Task) (any, error) {
+	s := volumePart.Of(t.Node)
+	if named := s.volumes[s.numbers[r.Name]]; r.Existing && (named == nil || named.volume.Top == 0) {
+		return nil, abi.ENOENT
+	}
 	named := volumeCalled(t.Node, r.Name)
 	if named.volume.Top == 0 {
 		named.makeTop(t.Node, r.Name, 0o755, r.Owner)
@@ -167,6 +173,7 @@ type VolumeUsage struct {
 	Name        string
 	Used, Quota int64
 	Jobs        int
+	Unused      bool
 }
 
 // measureVolume answers with a VolumeUsage that has no Name, or with ENOENT.
@@ -184,7 +191,7 @@ func (r *measureVolume) Serve(t *node.Task) (any, error) {
 		return nil, err
 	}
 	named := r.recall.of
-	return VolumeUsage{Used: named.lent(), Quota: named.quota, Jobs: named.jobs}, nil
+	return VolumeUsage{Used: named.lent(), Quota: named.quota, Jobs: named.jobs, Unused: named.volume.Top == 0}, nil
 }
 
 // ListVolumes answers with a VolumeList.

@@ -3,16 +3,21 @@ package job
 import (
 	"slices"
 
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
 	"rookery/internal/kernel/shelf"
 	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
+func init() { codec.Register(releaseFiles{}) }
+
 // imports holds the jobs that came from an archive. They have no process, stream or folder, so they share nothing with other jobs
-// but their place in the listing. message/imported.go has their protocol.
+// but their place in the listing, and their own files. message/imported.go has their protocol.
 type imports struct{ jobs []*importedJob }
 
 var importsPart = node.NewPart(func(*node.Node) *imports { return new(imports) })
@@ -22,6 +27,11 @@ type importedJob struct {
 	parts   shelf.Map[uint64, *importedPart]
 	size    int64
 	whole   bool
+	// files is the job that has made its own files again, which it outlasts. It is nil if the view is Absent.
+	files *job
+	view  message.View
+	// images are only named here, so that a census finds them.
+	images []image.Hash
 	// client is importing it, or else reading it, or is zero.
 	client machine.Peer
 }
@@ -39,7 +49,15 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 			refuse(n, from, "this chip cannot take job %d: that id is in use, or is for a new job", m.Job.ID)
 			break
 		}
-		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from})
+		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from, view: message.View{Absent: true}})
+	case message.KeepFiles:
+		j, maker := s.begunBy(from), part.Of(n).find(m.Of)
+		if j == nil || j.files != nil || maker == nil || maker.root == nil || maker.outer != nil || maker.viewKept {
+			refuse(n, from, "the job that was to hold an imported one's files has gone")
+			break
+		}
+		j.files, j.view, maker.viewKept, maker.start.User = maker, m.View, true, m.User
+		n.TellClient(from, message.Imported{})
 	case message.PutPart:
 		if j := s.begunBy(from); j != nil {
 			j.parts.Set(uint64(j.parts.Len()), &importedPart{m.Bytes})
@@ -48,7 +66,7 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 		}
 	case message.EndImport:
 		if j := s.begunBy(from); j != nil {
-			j.whole, j.client = true, 0
+			j.whole, j.client, j.images = true, 0, m.Images
 			if name := j.listing.Name; name != "" {
 				n.Post(hashedHome(n, name), &claimName{Name: name, Job: j.listing.ID})
 			}
@@ -66,7 +84,7 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 		}
 		n.TellClient(from, message.Killed{Already: true})
 	default:
-		return false
+		return viewReadersPart.Of(n).receive(n, from, m) || progressPart.Of(n).receive(n, from, m)
 	}
 	return true
 }
@@ -87,6 +105,8 @@ func (s *imports) sendPart(n *node.Node, to machine.Peer, m message.GetPart) {
 
 // detach is for an attachment that has ended.
 func (s *imports) detach(n *node.Node, client machine.Peer) {
+	viewReadersPart.Of(n).detach(client)
+	progressPart.Of(n).detach(n, client)
 	if j := s.begunBy(client); j != nil {
 		s.drop(n, j)
 	}
@@ -119,6 +139,20 @@ func (s *imports) drop(n *node.Node, j *importedJob) {
 	vm.Of(n).Keep(-j.size)
 	giveUpName(n, j.listing.Name, j.listing.ID)
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *importedJob) bool { return other == j })
+	if j.files != nil {
+		n.Spawn(releaseFiles{j.files})
+	}
+}
+
+// releaseFiles waits until nobody uses those of an imported job that has been dropped.
+type releaseFiles struct{ of *job }
+
+func (r releaseFiles) Serve(t *node.Task) (any, error) {
+	if j := r.of; j.stage != over || j.serving > 0 || len(j.visitors) > 0 {
+		return nil, j.changed.Wait(t)
+	}
+	r.of.releaseView(t.Node)
+	return nil, nil
 }
 
 func (s *imports) list(n *node.Node) (list []message.Job) {
@@ -133,16 +167,26 @@ func (s *imports) list(n *node.Node) (list []message.Job) {
 	return list
 }
 
-// Imported returns the imported jobs of a kernel that has stopped, and the parts of each.
-func Imported(n *node.Node) (jobs []message.Job, parts [][][]byte) {
+// A StoppedImport is an imported job of a kernel that has stopped.
+type StoppedImport struct {
+	message.Job
+	Parts [][]byte
+	// Top is its own /job, if it has one.
+	Top *fs.Ref
+}
+
+// Imported returns those of such a kernel.
+func Imported(n *node.Node) (jobs []StoppedImport) {
 	s := importsPart.Of(n)
-	jobs = s.list(n)
-	parts = make([][][]byte, len(jobs))
-	for i, d := range jobs {
-		j := s.find(d.ID)
+	for _, d := range s.list(n) {
+		j, stopped := s.find(d.ID), StoppedImport{Job: d}
 		for index := range uint64(j.parts.Len()) {
-			parts[i] = append(parts[i], j.parts.Look(index).bytes)
+			stopped.Parts = append(stopped.Parts, j.parts.Look(index).bytes)
 		}
+		if j.files != nil && !slices.Contains(j.view.Folders, "/job") {
+			stopped.Top = new(j.files.view.Top())
+		}
+		jobs = append(jobs, stopped)
 	}
-	return jobs, parts
+	return jobs
 }

@@ -59,6 +59,8 @@ type job struct {
 
 	outer    *job // whose files it has, or nil: see visit.go
 	visitors []*job
+	// viewKept says that an imported job has taken its files over, and will release them.
+	viewKept bool
 
 	reservation *queue.Reservation // if its memory is limited
 
@@ -277,7 +279,7 @@ func (j *job) forget(n *node.Node) {
 	case j.outlived:
 		n.Spawn(&proc.Tally{Job: j.root.Job})
 	}
-	if j.outer == nil {
+	if j.outer == nil && !j.viewKept {
 		j.releaseView(n)
 	}
 	socket.OrderNetwork(n, uint64(j.id), nil)

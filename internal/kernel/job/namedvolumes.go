@@ -1,6 +1,8 @@
 package job
 
 import (
+	"fmt"
+
 	"rookery/internal/abi"
 	"rookery/internal/codec"
 	"rookery/internal/kernel/cred"
@@ -19,11 +21,14 @@ type openedVolume struct {
 
 // openVolume returns a named volume, which the job keeps until closeVolumes.
 func (l *launch) openVolume(t *node.Task, j *job, m message.Mount, owner cred.Owner) (fs.Volume, error) {
-	request := fs.OpenVolume{Name: m.Volume, ReadOnly: m.ReadOnly, Owner: owner}
+	request := fs.OpenVolume{Name: m.Volume, ReadOnly: m.ReadOnly, Existing: m.Existing, Owner: owner}
 	if err := l.folder.AskAll(t, node.Set{fs.Registrar(t.Node)}, request); err != nil {
 		return fs.Volume{}, err
 	}
-	answer, _ := l.folder.Answer(0)
+	answer, err := l.folder.Answer(0)
+	if err != nil {
+		return fs.Volume{}, fmt.Errorf("the volume %q has been removed", m.Volume)
+	}
 	v := answer.(fs.Volume)
 	if l.openedFor != m.Guest {
 		l.openedFor, j.volumes = m.Guest, append(j.volumes, openedVolume{m.Volume, v})

@@ -62,6 +62,10 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, s.checkOwner(n, user, m.Job)
 	case message.GetPart:
 		return m, s.checkOwner(n, user, m.Job)
+	case message.ReadView:
+		return m, s.checkOwner(n, user, m.Job)
+	case message.GetProgress, message.Progress:
+		return m, nil
 	case netmsg.Offer:
 		return m, s.checkOwner(n, user, message.JobID(m.Job))
 	case message.HoldKey, message.FindJob, message.List, message.ListJobs, message.ListVolumes, message.ListUsers, event.Receipt, netmsg.Packet,

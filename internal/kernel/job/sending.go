@@ -59,12 +59,13 @@ func (s *sending) step(t *node.Task, c *client) error {
 	if !j.savesRoot() {
 		return nil
 	}
-	return s.sendRoot(t, c)
+	return s.sendTree(t, j.view.Mounts.Root, c.peer, c.gone)
 }
 
-func (s *sending) sendRoot(t *node.Task, c *client) error {
+// sendTree sends the changes below the top of one of a job's volumes to a client, which may have gone.
+func (s *sending) sendTree(t *node.Task, top fs.Ref, to machine.Peer, gone bool) error {
 	if !s.surveyed {
-		changes, err := s.survey.Step(t, c.job.view.Mounts.Root)
+		changes, err := s.survey.Step(t, top)
 		if err == node.ErrWait {
 			return err
 		} else if err != nil {
@@ -74,7 +75,7 @@ func (s *sending) sendRoot(t *node.Task, c *client) error {
 		s.next = s.changes.Take(t.Node)
 	}
 	for {
-		if c.gone {
+		if gone {
 			if s.seek.Begun() && !s.skipHole(t) {
 				return node.ErrWait
 			}
@@ -91,10 +92,10 @@ func (s *sending) sendRoot(t *node.Task, c *client) error {
 		for _, p := range s.pieces {
 			p.fetch(t)
 		}
-		if p := s.pieces[0]; p.size > 0 || s.credit <= 0 && !c.gone {
+		if p := s.pieces[0]; p.size > 0 || s.credit <= 0 && !gone {
 			return node.ErrWait
 		}
-		s.send(t.Node, c.peer, s.pieces[0])
+		s.send(t.Node, to, s.pieces[0])
 		s.pieces = s.pieces[1:]
 	}
 }

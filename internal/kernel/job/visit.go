@@ -18,9 +18,16 @@ import (
 // Invariant: a job is not forgotten while a visitor may use its files.
 
 // enter returns the job that a Start is to visit, and fills in what the visitor inherits.
-func (s *state) enter(start *message.Start) (*job, error) {
-	outer := s.find(start.In)
+func (s *state) enter(n *node.Node, start *message.Start) (*job, error) {
+	outer, imported := s.find(start.In), importsPart.Of(n).find(start.In)
+	if imported != nil {
+		outer = imported.files
+	}
 	switch {
+	case imported != nil && !start.Copies:
+		return nil, fmt.Errorf("job %d has ended", start.In)
+	case imported != nil && outer == nil:
+		return nil, fmt.Errorf("job %d came from an archive that has no files of it, but for those that `rookery attach` puts in place", start.In)
 	case outer == nil:
 		return nil, errors.New(unknown(start.In).Reason)
 	case outer.stage == launching:

@@ -94,6 +94,8 @@ func wrap(record proto.Message) *Record {
 		return &Record{Kind: &Record_Whole{r}}
 	case *Use:
 		return &Record{Kind: &Record_Use{r}}
+	case *View:
+		return &Record{Kind: &Record_View{r}}
 	case *Outcome:
 		return &Record{Kind: &Record_Outcome{r}}
 	case *End:

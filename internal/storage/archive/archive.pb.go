@@ -104,7 +104,7 @@ func (x OutputEdit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutputEdit_Kind.Descriptor instead.
 func (OutputEdit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{12, 0}
+	return file_archive_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Change_Op int32
@@ -183,12 +183,13 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{15, 0}
+	return file_archive_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Records come in this order:
 //
-//	Header (Entry Data*)* (Job Streams (Folder Contents)* Outcome)* End
+//	Header (Entry Data*)* (Job Own? Streams (Folder Contents)* Outcome)* End
+//	Own      = View (Entry Data*)*
 //	Streams  = OutputFile* (Output | OutputEdit)*
 //	Contents = (Entry Data*)* | Use* | Change* (Whole Data*)*
 //
@@ -210,6 +211,7 @@ type Record struct {
 	//	*Record_OutputEdit
 	//	*Record_Whole
 	//	*Record_Use
+	//	*Record_View
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,6 +371,15 @@ func (x *Record) GetUse() *Use {
 	return nil
 }
 
+func (x *Record) GetView() *View {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_View); ok {
+			return x.View
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -425,6 +436,10 @@ type Record_Use struct {
 	Use *Use `protobuf:"bytes,13,opt,name=use,proto3,oneof"`
 }
 
+type Record_View struct {
+	View *View `protobuf:"bytes,14,opt,name=view,proto3,oneof"`
+}
+
 func (*Record_Header) isRecord_Kind() {}
 
 func (*Record_Entry) isRecord_Kind() {}
@@ -450,6 +465,8 @@ func (*Record_OutputEdit) isRecord_Kind() {}
 func (*Record_Whole) isRecord_Kind() {}
 
 func (*Record_Use) isRecord_Kind() {}
+
+func (*Record_View) isRecord_Kind() {}
 
 // Header describes the chip that was exported.
 type Header struct {
@@ -613,7 +630,7 @@ func (x *User) GetPublicKey() []byte {
 	return nil
 }
 
-// Volume is a named tree. Its files are among the chip's own, below /volumes/NAME.
+// Volume is a named tree. Its files are among the chip's own, below /volumes/NAME. If no job has had it, even that has no Entry.
 type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -670,9 +687,9 @@ func (x *Volume) GetQuota() int64 {
 // Entry says what is at a path. A directory comes before what is made in it, and after what is removed from it.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absolute for the chip's files. In a Folder it is relative, and empty for the top.
+	// Absolute for the chip's files. In a Folder it is relative, and empty for the top. After a View it is from the job's root in that way.
 	Path []byte `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// As in Linux's stat. In a Folder, 0 says that the job has removed the path.
+	// As in Linux's stat. In a Folder or after a View, 0 says that the job has removed the path.
 	Mode uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid  uint32 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid  uint32 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
@@ -1172,6 +1189,158 @@ func (x *Job) GetOwner() string {
 	return ""
 }
 
+// View says which files the job saw. The entries that follow are those that only it had: its /job, and what it changed of its image.
+// An archive that may have any requires the feature "job-views".
+type View struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The image's files are not in the archive. It is empty if the image is not known.
+	ImageHash []byte `protobuf:"bytes,1,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
+	// As --user gave it.
+	User []byte `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// Some files outside /job were the job's own. Then /root was not the chip's.
+	OwnRoot bool           `protobuf:"varint,3,opt,name=own_root,json=ownRoot,proto3" json:"own_root,omitempty"`
+	Volumes []*VolumeMount `protobuf:"bytes,4,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// Where it saw folders of the host's.
+	Folders [][]byte `protobuf:"bytes,5,rep,name=folders,proto3" json:"folders,omitempty"`
+	// Its root is to become an image, by the entries of a Folder.
+	SavesImage    bool `protobuf:"varint,6,opt,name=saves_image,json=savesImage,proto3" json:"saves_image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *View) GetImageHash() []byte {
+	if x != nil {
+		return x.ImageHash
+	}
+	return nil
+}
+
+func (x *View) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *View) GetOwnRoot() bool {
+	if x != nil {
+		return x.OwnRoot
+	}
+	return false
+}
+
+func (x *View) GetVolumes() []*VolumeMount {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *View) GetFolders() [][]byte {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *View) GetSavesImage() bool {
+	if x != nil {
+		return x.SavesImage
+	}
+	return false
+}
+
+// VolumeMount is a Volume as a job had it.
+type VolumeMount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	GuestPath     []byte                 `protobuf:"bytes,2,opt,name=guest_path,json=guestPath,proto3" json:"guest_path,omitempty"`
+	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeMount) Reset() {
+	*x = VolumeMount{}
+	mi := &file_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeMount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeMount) ProtoMessage() {}
+
+func (x *VolumeMount) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeMount.ProtoReflect.Descriptor instead.
+func (*VolumeMount) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VolumeMount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VolumeMount) GetGuestPath() []byte {
+	if x != nil {
+		return x.GuestPath
+	}
+	return nil
+}
+
+func (x *VolumeMount) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 // Output is the next bytes that the job wrote.
 type Output struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1352,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1364,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1377,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{10}
+	return file_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Output) GetStderr() bool {
@@ -1240,7 +1409,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1421,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1434,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{11}
+	return file_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutputFile) GetStderr() bool {
@@ -1317,7 +1486,7 @@ type OutputEdit struct {
 
 func (x *OutputEdit) Reset() {
 	*x = OutputEdit{}
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1498,7 @@ func (x *OutputEdit) String() string {
 func (*OutputEdit) ProtoMessage() {}
 
 func (x *OutputEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[12]
+	mi := &file_archive_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1511,7 @@ func (x *OutputEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputEdit.ProtoReflect.Descriptor instead.
 func (*OutputEdit) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{12}
+	return file_archive_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutputEdit) GetStderr() bool {
@@ -1392,14 +1561,17 @@ type Folder struct {
 	ImageHash []byte `protobuf:"bytes,3,opt,name=image_hash,json=imageHash,proto3" json:"image_hash,omitempty"`
 	SaveImage []byte `protobuf:"bytes,4,opt,name=save_image,json=saveImage,proto3" json:"save_image,omitempty"`
 	// With this, the folder was live, and Changes follow. Without it, the job had a private copy, and Entries follow.
-	Journal       *Journal `protobuf:"bytes,5,opt,name=journal,proto3" json:"journal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Journal *Journal `protobuf:"bytes,5,opt,name=journal,proto3" json:"journal,omitempty"`
+	// How far clients have got with those Changes or Entries, and with the Wholes, since they were first exported. Only "job-views" has them.
+	Progress         *Progress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	ProgressOfWholes *Progress `protobuf:"bytes,7,opt,name=progress_of_wholes,json=progressOfWholes,proto3" json:"progress_of_wholes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1583,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[13]
+	mi := &file_archive_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1596,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{13}
+	return file_archive_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Folder) GetGuestPath() []byte {
@@ -1462,6 +1634,109 @@ func (x *Folder) GetJournal() *Journal {
 	return nil
 }
 
+func (x *Folder) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Folder) GetProgressOfWholes() *Progress {
+	if x != nil {
+		return x.ProgressOfWholes
+	}
+	return nil
+}
+
+// Progress is what a client needs in order to make each change once, whoever has begun.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the ledger that the folder's server keeps, and counts the servers.
+	Ledger uint64 `protobuf:"varint,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// As in Journal.
+	Done      uint64 `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	MaybeDone uint64 `protobuf:"varint,4,opt,name=maybe_done,json=maybeDone,proto3" json:"maybe_done,omitempty"`
+	// The conflicts so far.
+	Problems [][]byte `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The files that a conflict has left with only the bytes that the job wrote, as they are now, in the order of their handles.
+	Partial       []*Target `protobuf:"bytes,6,rep,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_archive_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Progress) GetLedger() uint64 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *Progress) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Progress) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Progress) GetMaybeDone() uint64 {
+	if x != nil {
+		return x.MaybeDone
+	}
+	return 0
+}
+
+func (x *Progress) GetProblems() [][]byte {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *Progress) GetPartial() []*Target {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
 // Journal is the sequence of all jobs' changes to a live folder. Each job that had the folder carries it, and it is applied once.
 type Journal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1478,7 +1753,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1765,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[14]
+	mi := &file_archive_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1778,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{14}
+	return file_archive_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Journal) GetId() uint64 {
@@ -1559,7 +1834,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1846,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[15]
+	mi := &file_archive_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1859,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{15}
+	return file_archive_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetOp() Change_Op {
@@ -1708,7 +1983,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1995,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[16]
+	mi := &file_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2008,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{16}
+	return file_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Target) GetPath() []byte {
@@ -1778,7 +2053,7 @@ type Whole struct {
 
 func (x *Whole) Reset() {
 	*x = Whole{}
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2065,7 @@ func (x *Whole) String() string {
 func (*Whole) ProtoMessage() {}
 
 func (x *Whole) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[17]
+	mi := &file_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2078,7 @@ func (x *Whole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whole.ProtoReflect.Descriptor instead.
 func (*Whole) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{17}
+	return file_archive_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Whole) GetPath() []byte {
@@ -1859,7 +2134,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2146,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[18]
+	mi := &file_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2159,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{18}
+	return file_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Use) GetPath() []byte {
@@ -1935,7 +2210,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_archive_proto_msgTypes[19]
+	mi := &file_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2222,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[19]
+	mi := &file_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2235,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{19}
+	return file_archive_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetNotes() [][]byte {
@@ -1988,7 +2263,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_archive_proto_msgTypes[20]
+	mi := &file_archive_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2275,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[20]
+	mi := &file_archive_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2288,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{20}
+	return file_archive_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *End) GetSha256() []byte {
@@ -2027,7 +2302,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\x0frookery.archive\"\x9d\x05\n" +
+	"\rarchive.proto\x12\x0frookery.archive\"\xca\x05\n" +
 	"\x06Record\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.rookery.archive.HeaderH\x00R\x06header\x12.\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.rookery.archive.EntryH\x00R\x05entry\x12+\n" +
@@ -2044,7 +2319,8 @@ const file_archive_proto_rawDesc = "" +
 	"\voutput_edit\x18\v \x01(\v2\x1b.rookery.archive.OutputEditH\x00R\n" +
 	"outputEdit\x12.\n" +
 	"\x05whole\x18\f \x01(\v2\x16.rookery.archive.WholeH\x00R\x05whole\x12(\n" +
-	"\x03use\x18\r \x01(\v2\x14.rookery.archive.UseH\x00R\x03useB\x06\n" +
+	"\x03use\x18\r \x01(\v2\x14.rookery.archive.UseH\x00R\x03use\x12+\n" +
+	"\x04view\x18\x0e \x01(\v2\x15.rookery.archive.ViewH\x00R\x04viewB\x06\n" +
 	"\x04kind\"\xa6\x02\n" +
 	"\x06Header\x12+\n" +
 	"\x11required_features\x18\x01 \x03(\tR\x10requiredFeatures\x12\x1d\n" +
@@ -2105,7 +2381,21 @@ const file_archive_proto_rawDesc = "" +
 	"\aseconds\x18\x05 \x01(\x01R\aseconds\x12!\n" +
 	"\foutput_bytes\x18\x06 \x01(\x03R\voutputBytes\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x14\n" +
-	"\x05owner\x18\b \x01(\tR\x05owner\"6\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"\xc7\x01\n" +
+	"\x04View\x12\x1d\n" +
+	"\n" +
+	"image_hash\x18\x01 \x01(\fR\timageHash\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\fR\x04user\x12\x19\n" +
+	"\bown_root\x18\x03 \x01(\bR\aownRoot\x126\n" +
+	"\avolumes\x18\x04 \x03(\v2\x1c.rookery.archive.VolumeMountR\avolumes\x12\x18\n" +
+	"\afolders\x18\x05 \x03(\fR\afolders\x12\x1f\n" +
+	"\vsaves_image\x18\x06 \x01(\bR\n" +
+	"savesImage\"]\n" +
+	"\vVolumeMount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"guest_path\x18\x02 \x01(\fR\tguestPath\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"6\n" +
 	"\x06Output\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\fR\x05bytes\"~\n" +
@@ -2138,7 +2428,7 @@ const file_archive_proto_rawDesc = "" +
 	"\tSET_ATIME\x10\t\x12\r\n" +
 	"\tSET_MTIME\x10\n" +
 	"\x12\x13\n" +
-	"\x0fAPPEND_AND_MOVE\x10\v\"\xb6\x01\n" +
+	"\x0fAPPEND_AND_MOVE\x10\v\"\xb6\x02\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"guest_path\x18\x01 \x01(\fR\tguestPath\x12\x1b\n" +
@@ -2147,7 +2437,17 @@ const file_archive_proto_rawDesc = "" +
 	"image_hash\x18\x03 \x01(\fR\timageHash\x12\x1d\n" +
 	"\n" +
 	"save_image\x18\x04 \x01(\fR\tsaveImage\x122\n" +
-	"\ajournal\x18\x05 \x01(\v2\x18.rookery.archive.JournalR\ajournal\"w\n" +
+	"\ajournal\x18\x05 \x01(\v2\x18.rookery.archive.JournalR\ajournal\x125\n" +
+	"\bprogress\x18\x06 \x01(\v2\x19.rookery.archive.ProgressR\bprogress\x12G\n" +
+	"\x12progress_of_wholes\x18\a \x01(\v2\x19.rookery.archive.ProgressR\x10progressOfWholes\"\xb8\x01\n" +
+	"\bProgress\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\x04R\x06ledger\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\x04R\x04done\x12\x1d\n" +
+	"\n" +
+	"maybe_done\x18\x04 \x01(\x04R\tmaybeDone\x12\x1a\n" +
+	"\bproblems\x18\x05 \x03(\fR\bproblems\x121\n" +
+	"\apartial\x18\x06 \x03(\v2\x17.rookery.archive.TargetR\apartial\"w\n" +
 	"\aJournal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x1d\n" +
@@ -2228,7 +2528,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_archive_proto_goTypes = []any{
 	(OutputEdit_Kind)(0), // 0: rookery.archive.OutputEdit.Kind
 	(Change_Op)(0),       // 1: rookery.archive.Change.Op
@@ -2242,51 +2542,59 @@ var file_archive_proto_goTypes = []any{
 	(*FileId)(nil),       // 9: rookery.archive.FileId
 	(*Data)(nil),         // 10: rookery.archive.Data
 	(*Job)(nil),          // 11: rookery.archive.Job
-	(*Output)(nil),       // 12: rookery.archive.Output
-	(*OutputFile)(nil),   // 13: rookery.archive.OutputFile
-	(*OutputEdit)(nil),   // 14: rookery.archive.OutputEdit
-	(*Folder)(nil),       // 15: rookery.archive.Folder
-	(*Journal)(nil),      // 16: rookery.archive.Journal
-	(*Change)(nil),       // 17: rookery.archive.Change
-	(*Target)(nil),       // 18: rookery.archive.Target
-	(*Whole)(nil),        // 19: rookery.archive.Whole
-	(*Use)(nil),          // 20: rookery.archive.Use
-	(*Outcome)(nil),      // 21: rookery.archive.Outcome
-	(*End)(nil),          // 22: rookery.archive.End
+	(*View)(nil),         // 12: rookery.archive.View
+	(*VolumeMount)(nil),  // 13: rookery.archive.VolumeMount
+	(*Output)(nil),       // 14: rookery.archive.Output
+	(*OutputFile)(nil),   // 15: rookery.archive.OutputFile
+	(*OutputEdit)(nil),   // 16: rookery.archive.OutputEdit
+	(*Folder)(nil),       // 17: rookery.archive.Folder
+	(*Progress)(nil),     // 18: rookery.archive.Progress
+	(*Journal)(nil),      // 19: rookery.archive.Journal
+	(*Change)(nil),       // 20: rookery.archive.Change
+	(*Target)(nil),       // 21: rookery.archive.Target
+	(*Whole)(nil),        // 22: rookery.archive.Whole
+	(*Use)(nil),          // 23: rookery.archive.Use
+	(*Outcome)(nil),      // 24: rookery.archive.Outcome
+	(*End)(nil),          // 25: rookery.archive.End
 }
 var file_archive_proto_depIdxs = []int32{
 	3,  // 0: rookery.archive.Record.header:type_name -> rookery.archive.Header
 	6,  // 1: rookery.archive.Record.entry:type_name -> rookery.archive.Entry
 	10, // 2: rookery.archive.Record.data:type_name -> rookery.archive.Data
 	11, // 3: rookery.archive.Record.job:type_name -> rookery.archive.Job
-	12, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
-	15, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
-	21, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
-	22, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
-	17, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
-	13, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
-	14, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
-	19, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
-	20, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
-	5,  // 13: rookery.archive.Header.volumes:type_name -> rookery.archive.Volume
-	4,  // 14: rookery.archive.Header.users:type_name -> rookery.archive.User
-	7,  // 15: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
-	8,  // 16: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
-	9,  // 17: rookery.archive.Version.id:type_name -> rookery.archive.FileId
-	0,  // 18: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
-	16, // 19: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
-	9,  // 20: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
-	1,  // 21: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
-	18, // 22: rookery.archive.Change.file:type_name -> rookery.archive.Target
-	18, // 23: rookery.archive.Change.to:type_name -> rookery.archive.Target
-	7,  // 24: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
-	8,  // 25: rookery.archive.Target.seen:type_name -> rookery.archive.Version
-	8,  // 26: rookery.archive.Use.seen:type_name -> rookery.archive.Version
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 4: rookery.archive.Record.output:type_name -> rookery.archive.Output
+	17, // 5: rookery.archive.Record.folder:type_name -> rookery.archive.Folder
+	24, // 6: rookery.archive.Record.outcome:type_name -> rookery.archive.Outcome
+	25, // 7: rookery.archive.Record.end:type_name -> rookery.archive.End
+	20, // 8: rookery.archive.Record.change:type_name -> rookery.archive.Change
+	15, // 9: rookery.archive.Record.output_file:type_name -> rookery.archive.OutputFile
+	16, // 10: rookery.archive.Record.output_edit:type_name -> rookery.archive.OutputEdit
+	22, // 11: rookery.archive.Record.whole:type_name -> rookery.archive.Whole
+	23, // 12: rookery.archive.Record.use:type_name -> rookery.archive.Use
+	12, // 13: rookery.archive.Record.view:type_name -> rookery.archive.View
+	5,  // 14: rookery.archive.Header.volumes:type_name -> rookery.archive.Volume
+	4,  // 15: rookery.archive.Header.users:type_name -> rookery.archive.User
+	7,  // 16: rookery.archive.Entry.xattrs:type_name -> rookery.archive.Xattr
+	8,  // 17: rookery.archive.Entry.seen:type_name -> rookery.archive.Version
+	9,  // 18: rookery.archive.Version.id:type_name -> rookery.archive.FileId
+	13, // 19: rookery.archive.View.volumes:type_name -> rookery.archive.VolumeMount
+	0,  // 20: rookery.archive.OutputEdit.kind:type_name -> rookery.archive.OutputEdit.Kind
+	19, // 21: rookery.archive.Folder.journal:type_name -> rookery.archive.Journal
+	18, // 22: rookery.archive.Folder.progress:type_name -> rookery.archive.Progress
+	18, // 23: rookery.archive.Folder.progress_of_wholes:type_name -> rookery.archive.Progress
+	21, // 24: rookery.archive.Progress.partial:type_name -> rookery.archive.Target
+	9,  // 25: rookery.archive.Journal.top:type_name -> rookery.archive.FileId
+	1,  // 26: rookery.archive.Change.op:type_name -> rookery.archive.Change.Op
+	21, // 27: rookery.archive.Change.file:type_name -> rookery.archive.Target
+	21, // 28: rookery.archive.Change.to:type_name -> rookery.archive.Target
+	7,  // 29: rookery.archive.Change.xattrs:type_name -> rookery.archive.Xattr
+	8,  // 30: rookery.archive.Target.seen:type_name -> rookery.archive.Version
+	8,  // 31: rookery.archive.Use.seen:type_name -> rookery.archive.Version
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -2308,6 +2616,7 @@ func file_archive_proto_init() {
 		(*Record_OutputEdit)(nil),
 		(*Record_Whole)(nil),
 		(*Record_Use)(nil),
+		(*Record_View)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2315,7 +2624,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

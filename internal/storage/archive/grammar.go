@@ -24,6 +24,9 @@ const (
 	FeatureVolumes = "named-volumes"
 )
 
+// FeatureViews is required by an archive that may have a View or a Progress.
+const FeatureViews = "job-views"
+
 // IsTop reports whether a clean path is one of the Tops, or that of a volume.
 func IsTop(name string) bool {
 	dir, _ := path.Split(name)
@@ -45,6 +48,8 @@ type section int
 const (
 	atStart section = iota
 	inChipFiles
+	atJob
+	inView
 	inOutput
 	inFolder
 	inJournal
@@ -72,6 +77,13 @@ func (g *grammar) accept(record proto.Message) error {
 		return nil
 	}
 	g.dataFrom, g.dataTo = 0, 0
+	switch record.(type) {
+	case *View, *Entry:
+	default:
+		if g.at == atJob || g.at == inView { // both the view and the output may be missing
+			g.at = inOutput
+		}
+	}
 	switch r := record.(type) {
 	case *Header:
 		if r.LastJobId > maxJobID || !isHashOrEmpty(r.ImageHash) {
@@ -92,7 +104,12 @@ func (g *grammar) accept(record proto.Message) error {
 			return fmt.Errorf("job %d is out of order", r.Id)
 		}
 		g.job = r.Id
-		return g.move(inOutput, inChipFiles, betweenJobs)
+		return g.move(atJob, inChipFiles, betweenJobs)
+	case *View:
+		if !isHashOrEmpty(r.ImageHash) || slices.ContainsFunc(r.Volumes, func(m *VolumeMount) bool { return !g.volumes[m.Name] || !path.IsAbs(string(m.GuestPath)) }) {
+			return errors.New("a job's view is not valid")
+		}
+		return g.move(inView, atJob)
 	case *OutputEdit:
 		if _, known := OutputEdit_Kind_name[int32(r.Kind)]; !known {
 			return errors.New("an edit of an output is of no known kind")
@@ -136,23 +153,23 @@ func (g *grammar) acceptEntry(e *Entry) error {
 	if !g.isValidPath(string(e.Path), e.Type() == abi.S_IFDIR) || len(e.Link) > 0 && !g.isValidPath(string(e.Link), false) {
 		return fmt.Errorf("%q is no valid path there, or is a link to none", e.Path)
 	}
-	if e.Size < 0 || e.Type() == 0 && g.at != inFolder {
+	if e.Size < 0 || e.Type() == 0 && g.at == inChipFiles {
 		return fmt.Errorf("%q has no valid size and type", e.Path)
 	}
 	if e.Type() == abi.S_IFREG && len(e.Link) == 0 {
 		g.dataTo = e.Size
 	}
-	return g.move(g.at, inChipFiles, inFolder)
+	return g.move(g.at, inChipFiles, inView, inFolder)
 }
 
 // isValidPath accepts any bytes in a name, as Linux does, but no way out of the tree.
 func (g *grammar) isValidPath(name string, mayBeTop bool) bool {
 	switch {
 	case name == "":
-		return mayBeTop && g.at == inFolder
+		return mayBeTop && g.at != inChipFiles
 	case name == "." || path.Clean(name) != name || strings.Contains(name, "\x00"):
 		return false
-	case g.at == inFolder:
+	case g.at != inChipFiles:
 		return filepath.IsLocal(name)
 	}
 	if rest, inVolume := strings.CutPrefix(name, VolumesDir); inVolume {

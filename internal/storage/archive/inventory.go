@@ -8,14 +8,19 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
+
+	"rookery/internal/abi"
 )
 
 // An Inventory is a Sink that keeps a checksum of each file and job, by which two exports can be compared.
 // It does not matter whether zeros are data or a hole, nor at which page boundaries data is cut into records.
 type Inventory struct {
 	sums    map[string]uint64 // by what the user calls each
+	dirs    map[string]bool   // among the chip's own files
 	current string
 	inJob   bool
+	job     string // the last
+	inView  bool
 }
 
 // PageSize is the unit in which files have holes.
@@ -24,18 +29,29 @@ const PageSize = 4096
 // Put implements Sink.
 func (inv *Inventory) Put(record proto.Message) error {
 	if inv.sums == nil {
-		inv.sums = map[string]uint64{}
+		inv.sums, inv.dirs = map[string]uint64{}, map[string]bool{}
 	}
 	switch r := record.(type) {
 	case *Entry:
-		if !inv.inJob {
-			inv.current = string(r.Path)
+		if inv.inView {
+			inv.putOwn(r)
+			return nil
+		} else if !inv.inJob {
+			if inv.current = string(r.Path); r.Type() == abi.S_IFDIR {
+				inv.dirs[inv.current] = true
+			}
 		}
 	case *Job:
-		inv.current, inv.inJob = fmt.Sprint("job ", r.Id), true
+		inv.job = fmt.Sprint("job ", r.Id)
+		inv.current, inv.inJob = inv.job, true
+	case *View: // the chip may lack its image, and then has another
+		inv.inView = true
+		return nil
 	case *Data:
 		inv.sums[inv.current] += sumPages(r)
 		return nil
+	default:
+		inv.current, inv.inView = inv.job, false
 	}
 	// Fields of a later release are not carried, and need not be.
 	known := record.ProtoReflect().New().Interface()
@@ -49,6 +65,21 @@ func (inv *Inventory) Put(record proto.Message) error {
 	inv.sums[inv.current] = xxh3.HashSeed(encoded, inv.sums[inv.current])
 	return err
 }
+
+// putOwn takes one of a job's own files. Which directories and removals are listed, and in which order, depends on how they came about.
+func (inv *Inventory) putOwn(e *Entry) {
+	name := func(path []byte) string { return fmt.Sprintf("/%s of %s", path, inv.job) }
+	switch inv.current = name(e.Path); {
+	case e.Type() == 0 || e.Type() == abi.S_IFDIR:
+	case len(e.Link) > 0:
+		inv.sums[inv.current] = inv.sums[name(e.Link)]
+	default:
+		inv.sums[inv.current] = xxh3.Hash(fmt.Appendln(nil, e.Mode, e.Uid, e.Gid, e.Mtime, e.Size, e.Target))
+	}
+}
+
+// HasDir reports whether a directory is among the chip's own files.
+func (inv *Inventory) HasDir(path string) bool { return inv.dirs[path] }
 
 func sumPages(d *Data) (sum uint64) {
 	for offset, rest := d.Offset, d.Bytes; len(rest) > 0; {
@@ -65,7 +96,6 @@ func sumPages(d *Data) (sum uint64) {
 func (inv *Inventory) Check(got *Inventory) error {
 	for name, want := range inv.sums {
 		switch sum, exists := got.sums[name]; {
-		case !exists && name == "/root": // an image may have its own in the place of an empty one
 		case !exists:
 			return fmt.Errorf("%s is missing", name)
 		case sum != want:

@@ -28,6 +28,8 @@ var (
 // they are known to be those that were written only once Next has returned io.EOF.
 type Reader struct {
 	Header *Header
+	// Sum tells the archive from any other. It is set at the end.
+	Sum []byte
 
 	source *watchedReader
 	stream *bufio.Reader
@@ -55,7 +57,7 @@ func NewReader(from io.Reader) (*Reader, error) {
 	}
 	r.Header = first.(*Header) // the grammar allows nothing else
 	for _, feature := range r.Header.RequiredFeatures {
-		if feature != FeatureVolumes {
+		if feature != FeatureVolumes && feature != FeatureViews {
 			return nil, fmt.Errorf("%w: it was written by %q, and requires the feature %q", ErrTooNew, r.Header.WrittenBy, feature)
 		}
 	}
@@ -90,6 +92,7 @@ func (r *Reader) Next() (proto.Message, error) {
 	if end, isEnd := record.(*End); isEnd && err == nil {
 		err = r.checkEnd(end, sumBefore)
 		if err == nil {
+			r.Sum = end.Sha256
 			return nil, io.EOF
 		}
 	}

@@ -54,7 +54,7 @@ func Open(state string) (*Dir, error) {
 
 const (
 	SuccessionFile = "succession.json"
-	// UnfilledFile is there from when a host records a Succession until the next chip has all that was saved of the last.
+	// UnfilledFile is there from when a host records a Succession, or joins a chip that is to begin with an archive, until the chip has its files.
 	UnfilledFile = "unfilled"
 	// PreviousFolder has the chip that an upgrade has replaced.
 	PreviousFolder = "previous"

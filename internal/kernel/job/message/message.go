@@ -146,6 +146,8 @@ type Mount struct {
 	Offered foldermsg.Account
 	// Volume, unless it is empty, is the name of the chip's volume that appears there.
 	Volume string
+	// Existing refuses the job unless some earlier one has had that volume.
+	Existing bool
 	// Folder is the tree that any other starts as. Its changes go nowhere.
 	Folder image.Hash
 }

@@ -30,6 +30,8 @@ type Volume struct {
 	Used  int64  `json:"used_bytes"`
 	Quota int64  `json:"quota_bytes"`
 	Jobs  int    `json:"jobs"`
+	// Unused says that no job has had it, so that its top directory has no owner yet.
+	Unused bool `json:"-"`
 }
 
 // Flag is the one by which users ask for such a mount.

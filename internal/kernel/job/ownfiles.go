@@ -1,0 +1,132 @@
+package job
+
+import (
+	"cmp"
+	"slices"
+
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/kernel/node"
+	"rookery/internal/machine"
+)
+
+// This file gives an export the files that only one job has. message/ownfiles.go has the protocol. It starts no process, so it
+// needs no folder's server, and changes nothing.
+
+func init() { codec.Register((*viewReader)(nil)) }
+
+type viewReaders struct{ of map[machine.Peer]*viewReader }
+
+var viewReadersPart = node.NewPart(func(*node.Node) *viewReaders { return &viewReaders{map[machine.Peer]*viewReader{}} })
+
+// A viewReader is counted among its job's serving.
+type viewReader struct {
+	job     *job
+	peer    machine.Peer
+	trees   []ownTree // that are left
+	begun   bool      // the first of those
+	sending sending
+	done    message.Done
+	gone    bool
+}
+
+type ownTree struct {
+	guest string
+	top   fs.Ref
+}
+
+// receive reports whether a client's message was for a reader.
+func (s *viewReaders) receive(n *node.Node, from machine.Peer, m any) bool {
+	switch m := m.(type) {
+	case message.ReadView:
+		s.open(n, from, m)
+	case message.Credit:
+		if r := s.of[from]; r != nil {
+			r.sending.credit += m.Bytes
+			r.job.changed.WakeAll()
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) {
+	j, view := part.Of(n).find(m.Job), message.View{Absent: true}
+	switch imported := importsPart.Of(n).find(m.Job); {
+	case imported != nil:
+		j, view = imported.files, imported.view
+	case j == nil:
+		n.TellClient(from, unknown(m.Job))
+		return
+	case j.root != nil && j.outer == nil && j.start.Emulated == nil:
+		view = j.describeView(n)
+	}
+	if n.TellClient(from, view); m.Files && !view.Absent {
+		j.serving++
+		s.of[from] = &viewReader{job: j, peer: from, trees: j.ownTrees(), sending: sending{credit: message.Window}}
+		n.Spawn(s.of[from])
+	}
+}
+
+func (s *viewReaders) detach(client machine.Peer) {
+	if r := s.of[client]; r != nil {
+		r.gone = true
+		r.job.changed.WakeAll()
+	}
+}
+
+func (j *job) describeView(n *node.Node) message.View {
+	view := message.View{Image: cmp.Or(j.start.Image, n.Config.Image), User: j.start.User, SavesImage: j.savesRoot()}
+	view.UID, view.GID = j.view.Job.Owner.UID, j.view.Job.Owner.GID
+	view.OwnRoot = slices.ContainsFunc(j.ownTrees(), func(tree ownTree) bool { return tree.top != j.view.Top() })
+	for _, m := range j.start.Mounts {
+		if m.Volume != "" {
+			view.Volumes = append(view.Volumes, m)
+		} else if m.Dir != "" {
+			view.Folders = append(view.Folders, m.Guest)
+		}
+	}
+	if j.start.JobPath != "" {
+		view.Folders = append(view.Folders, "/job")
+	}
+	return view
+}
+
+// ownTrees has each before those that are mounted in it.
+func (j *job) ownTrees() (trees []ownTree) {
+	if j.start.WritableRoot {
+		trees = append(trees, ownTree{"/", j.view.Mounts.Root})
+	}
+	if j.start.JobPath == "" {
+		trees = append(trees, ownTree{"/job", j.view.Top()})
+	}
+	for i, top := range j.mounted {
+		if m := j.start.Mounts[i]; m.Dir+m.Volume == "" && !m.ReadOnly {
+			trees = append(trees, ownTree{m.Guest, top})
+		}
+	}
+	return trees
+}
+
+// Serve implements node.Request.
+func (r *viewReader) Serve(t *node.Task) (any, error) {
+	n := t.Node
+	for ; len(r.trees) > 0; r.trees = r.trees[1:] {
+		if !r.begun {
+			n.TellClient(r.peer, message.OwnTree{Guest: r.trees[0].guest})
+			r.begun = true
+		}
+		if err := r.sending.sendTree(t, r.trees[0].top, r.peer, r.gone); err != nil {
+			return nil, r.job.changed.Wait(t)
+		}
+		r.done.Failure, r.done.Partial = cmp.Or(r.done.Failure, r.sending.failure), r.done.Partial || r.sending.partial
+		r.sending, r.begun = sending{credit: r.sending.credit}, false
+	}
+	n.TellClient(r.peer, r.done)
+	delete(viewReadersPart.Of(n).of, r.peer)
+	r.job.serving--
+	r.job.changed.WakeAll()
+	return nil, nil
+}
