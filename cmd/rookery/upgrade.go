@@ -159,7 +159,7 @@ func (f *chipFlags) openArchive(path string) (*backup.File, chip.Options, error)
 	}
 	opts, err := contents.Options()
 	d := &opts.Description
-	d.Failures = 0 // it was for hosts, which the archive does not have
+	d.Failures, d.WasLarge = 0, false // those were for hosts, which the archive does not have
 	switch {
 	case f.file != "":
 		*d = asked

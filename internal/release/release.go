@@ -23,6 +23,9 @@ const Name = "0.3.0"
 // First is the first release. It identified itself by Go's build id, kept no copy of its binary, and had no `export`.
 const First = "0.1.0"
 
+// Second is the release whose `export` left some things out.
+const Second = "0.2.0"
+
 // Version is Name and a hash of the source, as in 0.3.0+5f3a9c0e12d47b86.
 var Version = sync.OnceValue(func() string {
 	sum, err := hashSource(rookery.Source)
@@ -56,6 +59,9 @@ func hashSource(source fs.FS) (uint64, error) {
 
 // IsFirst reports whether what a chip or a host gives as its version comes from release First.
 func IsFirst(version string) bool { return !strings.Contains(version, "+") }
+
+// IsSecond reports whether it comes from release Second.
+func IsSecond(version string) bool { return strings.HasPrefix(version, Second+"+") }
 
 // Describe words a chip's or a host's version for the user.
 func Describe(version string) string {

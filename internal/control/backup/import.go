@@ -112,7 +112,7 @@ func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive
 
 // runImportProxy is withProxy for a chip that has yet to get its volumes.
 func runImportProxy(ctx context.Context, c *chip.Chip, volumes []string, use func(*chipfiles.Proxy) error) error {
-	return runProxy(c, volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+	return RunProxy(c, volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
 		return ThisRelease(c).Exec(ctx, program, 0, volumeMounts(volumes, false), stdin, stdout)
 	})
 }

@@ -171,7 +171,7 @@ func (f *File) importView(ctx context.Context, c *chip.Chip, l link, id message.
 		}
 		return err
 	}
-	err = runProxy(c, nil, fill, func(program string, stdin io.Reader, stdout io.Writer) error {
+	err = RunProxy(c, nil, fill, func(program string, stdin io.Reader, stdout io.Writer) error {
 		job := job
 		job.Args, job.Stdin, job.Stdout = []string{program}, stdin, stdout
 		return runToSuccess(ctx, c, job)

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -43,7 +44,7 @@ func withNthProxy(ctx context.Context, s Source, jobs []message.Job, volumes []s
 	}
 	kernel := roomiest[n%len(roomiest)]
 
-	return runProxy(s.Chip(), volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+	return RunProxy(s.Chip(), volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
 		return s.Exec(ctx, program, kernel, volumeMounts(volumes, true), stdin, stdout)
 	})
 }
@@ -55,15 +56,16 @@ func volumeMounts(names []string, existing bool) (mounts []client.VolumeMount) {
 	return mounts
 }
 
-// runProxy has exec run the proxy's program, which has some volumes, for as long as use takes.
-func runProxy(c *chip.Chip, names []string, use func(*chipfiles.Proxy) error, exec func(program string, stdin io.Reader, stdout io.Writer) error) error {
+// RunProxy has exec run the proxy's program, which has some volumes, for as long as use takes.
+func RunProxy(c *chip.Chip, names []string, use func(*chipfiles.Proxy) error, exec func(program string, stdin io.Reader, stdout io.Writer) error) error {
 	dir, err := os.MkdirTemp(c.Store.Scratch(), "")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
 	program := filepath.Join(dir, proxyName)
-	if err := os.WriteFile(program, utilities.SyscallProxy(), 0o700); err != nil {
+	// Any user of the chip's may have to run it.
+	if err := errors.Join(os.WriteFile(program, utilities.SyscallProxy(), 0o700), os.Chmod(program, 0o755)); err != nil {
 		return err
 	}
 	stdin, requests := io.Pipe()

@@ -15,7 +15,7 @@ import (
 
 // WithJobFiles runs the system call proxy among the files of a job, as its user, for as long as use takes.
 func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, use func(*chipfiles.Proxy) error) error {
-	return runProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+	return RunProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) error {
 		return runToSuccess(ctx, c, client.Job{Args: []string{program}, In: id, Copies: true, Cwd: "/", Stdin: stdin, Stdout: stdout})
 	})
 }

@@ -64,12 +64,15 @@ func (c *Chip) PlanSuccession(hosts []int, lastJob uint64) (Succession, error) {
 	s, err := readSuccession(c.State)
 	s.Ends = append(s.Ends, c.Name())
 	s.Next = Options{Description: c.Description, Image: c.ImageName, Tree: c.Image, Store: c.Store, HostMemory: c.memoryHere(), LastJobID: lastJob}
-	s.Next.Description.Hosts = nil
+	s.Next.Description.Hosts, s.Next.Description.WasLarge = nil, c.HasBeenLarge()
 	for _, host := range hosts {
 		s.Next.Description.Hosts = append(s.Next.Description.Hosts, c.AllHosts()[host])
 	}
 	return s, err
 }
+
+// HasBeenLarge is the WasLarge of a chip that is to take this one's place on fewer hosts.
+func (c *Chip) HasBeenLarge() bool { return c.Failures == 0 && c.Layout().Promises() > 1 }
 
 // GiveUp ends a chip on hosts, and returns the next once that is ready. Only that handle can give it work until Filled.
 func (c *Chip) GiveUp(ctx context.Context, s Succession) (next *Chip, _ error) {

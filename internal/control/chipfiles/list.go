@@ -38,12 +38,20 @@ func (p *Proxy) list() ([]*file, error) {
 }
 
 // listBelow is list for some paths, and all that is in them.
-func (p *Proxy) listBelow(level []*file) (all []*file, err error) {
+func (p *Proxy) listBelow(level []*file) ([]*file, error) {
+	return p.listWithin(level, func(*file) bool { return true })
+}
+
+// listWithin is listBelow for only the files that are wanted. It asks about each before it has its stat, and afterwards.
+func (p *Proxy) listWithin(level []*file, wanted func(*file) bool) (all []*file, err error) {
+	unwanted := func(f *file) bool { return !wanted(f) }
 	for len(level) > 0 && err == nil {
+		level = slices.DeleteFunc(level, unwanted)
 		for _, f := range level {
 			p.lstat(f.path, &f.stat)
 		}
 		err = p.flush()
+		level = slices.DeleteFunc(level, unwanted)
 		all = append(all, level...)
 		dirs := slices.DeleteFunc(level, func(f *file) bool { return !f.is(abi.S_IFDIR) })
 		level = nil
@@ -54,6 +62,18 @@ func (p *Proxy) listBelow(level []*file) (all []*file, err error) {
 	}
 	slices.SortFunc(all, func(a, b *file) int { return strings.Compare(a.path, b.path) })
 	return all, p.flush()
+}
+
+// noteLinks is for files in the order in which they are to be read.
+func noteLinks(files []*file) {
+	firstNames := map[uint64]string{} // by inode
+	for _, f := range files {
+		if first, known := firstNames[f.Inode]; known {
+			f.link = []byte(first)
+		} else if f.Links > 1 && !f.is(abi.S_IFDIR) {
+			firstNames[f.Inode] = f.path
+		}
+	}
 }
 
 // children reads some directories side by side. A failure is left for the next flush.

@@ -35,14 +35,7 @@ func (p *Proxy) Read(sink archive.Sink, launch Launcher) (changed []string, _ er
 	if err != nil {
 		return nil, err
 	}
-	firstNames := map[uint64]string{} // by inode
-	for _, f := range files {
-		if first, known := firstNames[f.Inode]; known {
-			f.link = []byte(first)
-		} else if f.Links > 1 && !f.is(abi.S_IFDIR) {
-			firstNames[f.Inode] = f.path
-		}
-	}
+	noteLinks(files)
 	if err := p.readRuns(splitIntoRuns(files), launch, sink); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -75,8 +76,15 @@ func TestARefusedArchiveLeavesNoChip(t *testing.T) {
 		check(t, os.WriteFile(dir+"/bad", data, 0o600))
 		s.start("up", "--from", dir+"/bad").ends(125, words)
 	}
-	check(t, shell(`mkdir -p "$0/image/root"; echo >"$0/image/root/own"`, dir))
-	s.start("up", "--from", good, "--host-memory", "1GiB", "--image", dir+"/image").ends(125, "would hide")
+	// This one is refused only once the new chip runs: no name can be so long.
+	var unfit bytes.Buffer
+	r, err := archive.NewReader(bytes.NewReader(whole))
+	check(t, err)
+	w, err := archive.NewWriter(&unfit, r.Header)
+	check(t, err)
+	check(t, errors.Join(w.Put(&archive.Entry{Path: []byte("/tmp/" + strings.Repeat("n", 256)), Mode: 0o100644}), w.Close()))
+	check(t, os.WriteFile(dir+"/bad", unfit.Bytes(), 0o600))
+	s.start("up", "--from", dir+"/bad", "--host-memory", "1GiB").ends(125, "filling the new chip", "ENAMETOOLONG")
 	s.start("status").ends(125, "there is no chip")
 	if left, _ := os.ReadDir(s.state); len(left) > 0 {
 		t.Errorf("it has left %v", left)

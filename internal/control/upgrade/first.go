@@ -152,8 +152,6 @@ func newFirstMessage(tag uint32) any {
 		return new(firstWithdrawn)
 	case firstwire.Tag(firstMessages + "Done"):
 		return new(firstDone)
-	case firstwire.Tag("rookery/internal/kernel/node.clientPiece"):
-		return new(firstPiece)
 	}
 	return nil
 }
@@ -165,22 +163,29 @@ func (l firstLink) send(name string, m any) {
 }
 
 func (l firstLink) receive(ctx context.Context) (any, error) {
-	var whole []byte
-	for {
+	whole, err := l.receiveWhole(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return decodeFirst(whole)
+}
+
+// receiveWhole puts the pieces of a long message together.
+func (l firstLink) receiveWhole(ctx context.Context) (whole []byte, _ error) {
+	for piece := (firstPiece{}); !piece.Last; whole = append(whole, piece.Bytes...) {
 		payload, err := l.Receive(ctx)
-		if err != nil {
+		if err != nil || !hasTag(payload, "rookery/internal/kernel/node.clientPiece") {
+			return payload, err
+		}
+		if err := firstwire.Decode(payload[4:], &piece); err != nil {
 			return nil, err
 		}
-		m, err := decodeFirst(payload)
-		piece, isPiece := m.(*firstPiece)
-		if !isPiece {
-			return m, err
-		}
-		whole = append(whole, piece.Bytes...)
-		if piece.Last {
-			return decodeFirst(whole)
-		}
 	}
+	return whole, nil
+}
+
+func hasTag(payload []byte, name string) bool {
+	return len(payload) >= 4 && binary.LittleEndian.Uint32(payload) == firstwire.Tag(name)
 }
 
 func decodeFirst(payload []byte) (any, error) {

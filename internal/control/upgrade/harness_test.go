@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,8 +27,8 @@ import (
 // It has the step's number, or its name and which of those so named it is, as in "switching#1".
 const dieAt = "ROOKERY_TEST_DIE_AT"
 
-// firstRelease is the commit of release.First.
-const firstRelease = "d59d5dab"
+// These are the commits of release.First and release.Second.
+const firstRelease, secondRelease = "d59d5dab", "0b1bbdee"
 
 var scratch string
 
@@ -86,7 +87,7 @@ func built(name string, build func(path string) error) func(*testing.T) string {
 	}
 }
 
-var errNoHistory = errors.New("this checkout has no git history to build the first release from")
+var errNoHistory = errors.New("this checkout has no git history to build an earlier release from")
 
 func shell(script string, args ...string) error {
 	_, err := rig.Output(exec.Command("sh", append([]string{"-ec", script}, args...)...))
@@ -99,17 +100,23 @@ var (
 		_, err := rig.Output(rig.GoForGuests(context.Background(), "build", "-o", path, "./testdata/guest"))
 		return err
 	})
-	firstVersion = built("first", func(path string) error {
-		if shell(`git cat-file -e "$0^{commit}"`, firstRelease) != nil {
-			return errNoHistory
-		}
-		return shell(`mkdir "$0.src"; git -C ../../.. archive "$1" go.mod go.sum chips cmd guest internal | tar -xC "$0.src"
-			cd "$0.src"; go build -trimpath -o "$0" ./cmd/rookery`, path, firstRelease)
-	})
-	patched = built("other", func(path string) error { return rig.WriteOtherVersion(filepath.Join(scratch, "rookery"), path) })
+	firstVersion  = builtAt(firstRelease, "go.mod go.sum chips cmd guest internal")
+	secondVersion = builtAt(secondRelease, ".")
+	patched       = built("other", func(path string) error { return rig.WriteOtherVersion(filepath.Join(scratch, "rookery"), path) })
 )
 
-// otherVersion stands for any release after the first.
+// builtAt builds some paths of a commit.
+func builtAt(commit, paths string) func(*testing.T) string {
+	return built(commit, func(path string) error {
+		if shell(`git cat-file -e "$0^{commit}"`, commit) != nil {
+			return errNoHistory
+		}
+		return shell(`mkdir "$0.src"; git -C ../../.. archive "$1" $2 | tar -xC "$0.src"
+			cd "$0.src"; go build -trimpath -o "$0" ./cmd/rookery`, path, commit, paths)
+	})
+}
+
+// otherVersion stands for any release after the second.
 func otherVersion(t *testing.T) string {
 	thisVersion(t)
 	return patched(t)
@@ -152,7 +159,7 @@ func (s site) bare(args ...string) *exec.Cmd {
 }
 
 func (s site) command(name string, args ...string) *exec.Cmd {
-	return s.bare(append([]string{name, "--state", s.state}, args...)...)
+	return s.bare(slices.Concat(strings.Fields(name), []string{"--state", s.state}, args)...)
 }
 
 // do runs a command that must succeed, and returns its stdout.

@@ -272,7 +272,7 @@ func (h *host) startNew(ctx context.Context, opts chip.Options) error {
 	if !h.manyHosts() {
 		return h.startAlone(ctx, opts)
 	}
-	opts.Description.Hosts = h.members()
+	opts.Description.Hosts, opts.Description.WasLarge = h.members(), old.HasBeenLarge()
 	listener, err := chip.Listen(h.members()[h.place()].Address)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -33,6 +34,8 @@ import (
 type oldChip struct {
 	path string // of the binary
 	chip *chip.Chip
+	// bareImage is an empty folder, for the jobs that read a chip of release.Second.
+	bareImage string
 }
 
 // findOldBinary checks that a binary, or else the one in the state folder, is the version that made a chip.
@@ -59,7 +62,7 @@ func findOldBinary(ctx context.Context, c *chip.Chip, given string) (*oldChip, e
 	case version != c.Build:
 		return nil, fmt.Errorf("%s is %s, and the chip in %s was made by %s", path, release.Describe(version), c.State, release.Describe(c.Build))
 	}
-	return &oldChip{path, c}, nil
+	return &oldChip{path: path, chip: c}, nil
 }
 
 // versionOf returns a binary's version, in the form that another has.
@@ -83,7 +86,7 @@ func (o *oldChip) isRunning() bool { return hasProcesses(o.chip.State) }
 
 // command prepares one of the old binary's commands. It ends with this process, and Ctrl-C reaches it only through ctx.
 func (o *oldChip) command(ctx context.Context, name string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, o.path, append([]string{name, "--state", o.chip.State}, args...)...)
+	cmd := exec.CommandContext(ctx, o.path, slices.Concat(strings.Fields(name), []string{"--state", o.chip.State}, args)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 10 * time.Second
@@ -141,6 +144,13 @@ func (o *oldChip) export(ctx context.Context, path string, endJobs bool, say fun
 		}
 		return err
 	}
+	if release.IsSecond(o.chip.Build) {
+		return o.exportSecond(ctx, path, endJobs, say)
+	}
+	return o.runExport(ctx, path, endJobs, say)
+}
+
+func (o *oldChip) runExport(ctx context.Context, path string, endJobs bool, say func(string)) error {
 	cmd := o.command(ctx, "export", "--final", "--end-jobs="+strconv.FormatBool(endJobs), path)
 	stderr, err := cmd.StderrPipe()
 	if err == nil {
@@ -175,7 +185,18 @@ func (o *oldChip) Kill(ctx context.Context, id message.JobID) error {
 func (o *oldChip) Volumes(context.Context) ([]message.Volume, error) { return nil, nil }
 func (o *oldChip) Users(context.Context) ([]message.User, error)     { return nil, nil }
 
-func (o *oldChip) Exec(ctx context.Context, program string, kernel int, _ []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
+func (o *oldChip) Exec(ctx context.Context, program string, kernel int, volumes []client.VolumeMount, stdin io.Reader, stdout io.Writer) error {
+	flags := []string{"--via", strconv.Itoa(kernel)}
+	if o.bareImage != "" { // --via would want that kernel's instance to be on this host
+		flags = []string{"--image", o.bareImage}
+	}
+	for _, v := range volumes {
+		flags = append(flags, "--volume", v.Name+":"+v.Guest)
+	}
+	return o.exec(ctx, flags, program, stdin, stdout)
+}
+
+func (o *oldChip) exec(ctx context.Context, flags []string, program string, stdin io.Reader, stdout io.Writer) error {
 	// Package exec would wait for the end of stdin even if the command had died.
 	theirs, ours, err := os.Pipe()
 	if err != nil {
@@ -186,7 +207,7 @@ func (o *oldChip) Exec(ctx context.Context, program string, kernel int, _ []clie
 		defer ours.Close()
 		_, _ = io.Copy(ours, stdin) // the command's own end says what went wrong
 	}()
-	cmd := o.command(ctx, "exec", "--via", strconv.Itoa(kernel), "--", program)
+	cmd := o.command(ctx, "exec", append(flags, "--", program)...)
 	cmd.Stdin, cmd.Stdout = theirs, stdout
 	return explained(ctx, cmd)
 }

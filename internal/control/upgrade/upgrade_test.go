@@ -9,12 +9,16 @@ import (
 	"testing"
 )
 
-// eachOldVersion runs a test for a chip of the first release, whose binary must be named, and for one of a later release.
+// eachOldVersion runs a test for a chip of the first release, whose binary must be named, and for those of later releases.
 func eachOldVersion(t *testing.T, test func(t *testing.T, old string, flags ...string)) {
 	t.Parallel()
 	t.Run("first release", func(t *testing.T) {
 		t.Parallel()
 		test(t, firstVersion(t), "--old", firstVersion(t))
+	})
+	t.Run("second release", func(t *testing.T) {
+		t.Parallel()
+		test(t, secondVersion(t))
 	})
 	t.Run("later release", func(t *testing.T) {
 		t.Parallel()

@@ -42,6 +42,8 @@ type Description struct {
 	Cores []CoreType `toml:"cores" json:"cores"`
 	// Failures is how many hosts may be lost at once: 1 or 2. Zero is the default, which depends on the number of hosts.
 	Failures int `toml:"failures,omitzero" json:"failures,omitempty"`
+	// WasLarge says that the chip succeeds one whose default was 2. No chip file has it, so hosts need not agree in it.
+	WasLarge bool `toml:"-" json:"was_large,omitempty"`
 	// LostAfter is how long a host must be silent before the others remove it. Zero is the default.
 	LostAfter Duration `toml:"lost_after,omitzero" json:"lost_after,omitempty"`
 	Hosts     []Host   `toml:"hosts" json:"hosts"`

@@ -17,6 +17,9 @@ import (
 func (d *Dir) Instances() instance.Chip {
 	chip := instance.Chip{State: d.State, Kernels: d.Kernels(), Durability: d.Durability, Here: d.Here, Entry: d.Entry, EntryAddress: d.EntryAddress, Key: d.Key, Build: d.Build}
 	chip.Birth, chip.Moves, chip.Failures, chip.Weights = d.Birth, d.Moves, d.Failures, d.Weights
+	if d.WasLarge && d.Failures == 0 {
+		chip.Failures = 2
+	}
 	for _, h := range d.Hosts {
 		chip.Hosts = append(chip.Hosts, h.Address)
 	}

@@ -1,4 +1,4 @@
-// Package firstwire speaks to a kernel of the first release, as that release's clients do: its sockets, the frames of an
+// Package firstwire speaks to a kernel of the first release, or of the second, as their clients do: its sockets, the frames of an
 // attachment, and the encoding of messages. It imports nothing of Rookery's, so that all of those are free to change.
 package firstwire
 

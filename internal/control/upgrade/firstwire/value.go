@@ -66,6 +66,15 @@ func Decode(data []byte, ptr any) error {
 	return nil
 }
 
+// DecodeStart is Decode for a value that has only the first fields of what was sent.
+func DecodeStart(data []byte, ptr any) error {
+	d := decoder{rest: data}
+	if d.value(reflect.ValueOf(ptr).Elem()); d.failed {
+		return fmt.Errorf("%w: %d bytes do not begin with a %T", errMalformed, len(data), ptr)
+	}
+	return nil
+}
+
 var errMalformed = errors.New("the old chip sent a malformed message")
 
 // A decoder gives zeros once it has failed.

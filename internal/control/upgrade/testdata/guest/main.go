@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -120,6 +121,24 @@ func main() {
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))
 		}
+	case "noise": // more than a pipe and the buffers of an export hold
+		noise := make([]byte, 6<<20)
+		must(rand.NewChaCha8([32]byte{}).Read(noise))
+		write(args[0], string(noise))
+	case "leave":
+		for _, dir := range args {
+			leave(dir)
+		}
+	case "rework-image":
+		reworkImage()
+	case "churn":
+		for f, i := must(os.Create("/tmp/churning")), 0; ; i++ {
+			must(f.WriteAt(fmt.Append(nil, i), 0))
+			time.Sleep(time.Millisecond)
+		}
+	case "leave-churner":
+		check(exec.Command("/proc/self/exe", "churn").Start())
+		await("/tmp/churning")
 	case "build":
 		build()
 	}
@@ -290,4 +309,37 @@ func build() {
 	check(sparse.Truncate(2 << 20))
 	write("/data/out", "in the mount")
 	fmt.Println("built")
+}
+
+// leave makes files of the kinds that `cp` copies, and one that it does not.
+func leave(dir string) {
+	check(os.MkdirAll(dir+"/left/inner", 0o750))
+	write(dir+"/left/inner/result", "of "+dir)
+	write(dir+"/left/odd \xff", "")
+	write(dir+"/left/large", strings.Repeat("0123456789abcdef!", 100_000))
+	check(os.Link(dir+"/left/large", dir+"/left/large-too"))
+	check(os.Symlink("inner/result", dir+"/left/link"))
+	check(os.Chmod(dir+"/left/inner/result", 0o400))
+	check(os.Chtimes(dir+"/left/large", time.Unix(1e9, 0), time.Unix(1e9, 5)))
+	sparse := must(os.Create(dir + "/left/sparse"))
+	must(sparse.WriteAt([]byte("island"), 1<<20))
+	check(sparse.Truncate(3 << 20))
+	check(unix.Mkfifo(dir+"/fifo", 0o600))
+}
+
+// reworkImage changes /opt in every way. The tests make what it expects there.
+func reworkImage() {
+	check(os.Chdir("/opt"))
+	write("edited", "the job's")
+	check(os.Remove("removed"))
+	check(os.RemoveAll("tree"))
+	check(os.Rename("renamed", "moved"))
+	check(os.Chmod("script", 0o755))
+	check(os.Remove("becomes-dir"))
+	check(os.MkdirAll("becomes-dir/sub", 0o755))
+	check(os.RemoveAll("becomes-file"))
+	write("becomes-file", "a file now")
+	check(unix.Renameat2(unix.AT_FDCWD, "one", unix.AT_FDCWD, "other", unix.RENAME_EXCHANGE))
+	leave("/new")
+	leave("/root")
 }

@@ -1,0 +1,209 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"rookery/internal/control/backup"
+	"rookery/internal/control/chipfiles"
+	"rookery/internal/control/upgrade/firstwire"
+	"rookery/internal/kernel/job/message"
+	"rookery/internal/storage/archive"
+	"rookery/internal/storage/image"
+)
+
+// No command of release.Second tells what a job has mounted. It has the sockets and the encoding of the first, so a kernel is asked, by
+// these copies of its messages. Their fields go by position, and must never change.
+
+type (
+	secondAttach struct {
+		Input struct {
+			Some, Regular       bool
+			Size, Mtime, Offset int64
+			Pipe                struct{ Device, Inode uint64 }
+			Typed               bool
+		}
+		Job, Resumes, Nonce, Latest uint64
+		Output                      [4]int64
+		Sums                        [4]uint32
+		Exited                      *struct{}
+		InputGone                   int64
+		InOrder, Serves, Peek       bool
+	}
+	// secondAttached and secondStart are only the beginnings of those.
+	secondAttached struct{ Start *secondStart }
+	secondStart    struct {
+		Args, Env         []string
+		User, Name, Owner string
+		In                uint64
+		Copies            bool
+		Image             image.Hash
+		Umask             *uint32
+		Cwd               string
+		Folder            image.Hash
+		Dir, JobPath      string
+		ClaimsPath        bool
+		Root              image.Hash
+		Var               string
+		Mounts            []secondMount
+		WritableRoot      bool
+		SaveImage         string
+		IsEmulated        bool // the first byte of a pointer
+	}
+	secondMount struct {
+		Guest    string
+		ReadOnly bool
+		Live     secondFolder
+		Dir      string
+		Offered  uint64
+		Volume   string
+		Folder   image.Hash
+	}
+	secondFolder struct {
+		Account uint64
+		Top     secondFileID
+		Sparse  bool
+	}
+	secondFileID struct {
+		Device, Inode uint64
+		Birth         int64
+	}
+	secondServe struct {
+		Folder              secondFolder
+		Privileged, Lingers bool
+		Ledgers             secondFileID
+	}
+)
+
+// askSecond sends one of a kernel's messages, and returns the first payload that comes back.
+func (o *oldChip) askSecond(ctx context.Context, kernel uint64, name string, m any) ([]byte, error) {
+	a, err := firstwire.Attach(ctx, o.chip.State, int(kernel%uint64(o.chip.Kernels())))
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	a.Send(firstwire.Append(binary.LittleEndian.AppendUint32(nil, firstwire.Tag(name)), m))
+	return firstLink{a}.receiveWhole(ctx)
+}
+
+// readSecondView is backup.Source's ReadView.
+func (o *oldChip) readSecondView(ctx context.Context, id message.JobID, succeeded bool, volumes []string, sink archive.Sink) error {
+	answer, err := o.askSecond(ctx, uint64(id), firstMessages+"Attach", secondAttach{Job: uint64(id), InOrder: true, Peek: true})
+	if err != nil {
+		return err
+	}
+	var attached secondAttached
+	if !hasTag(answer, firstMessages+"Attached") || firstwire.DecodeStart(answer[4:], &attached) != nil || attached.Start == nil {
+		return errors.New("its kernel does not say what it has mounted")
+	}
+	start := attached.Start
+	if start.In != 0 || start.IsEmulated {
+		return nil
+	}
+	view, tops, bases := start.describe(o.chip.Image)
+	view.SavesImage = start.SaveImage != "" && succeeded
+	if err := sink.Put(backup.ArchivedView(view, volumes)); err != nil || len(tops) == 0 {
+		return err
+	}
+	for _, m := range start.Mounts {
+		// A job that enters another waits for the servers of its folders, unless the last has left for good.
+		if m.Dir != "" {
+			if _, err := o.askSecond(ctx, m.Live.Account, "rookery/internal/kernel/fs/foldermsg.Serve", secondServe{Folder: m.Live}); err != nil {
+				return err
+			}
+		}
+	}
+	return o.enterFinished(ctx, id, func(p *chipfiles.Proxy) error {
+		disk := o.chip.Files().Disk()
+		for i, top := range tops {
+			base, err := disk.OpenTree(bases[i])
+			if err == nil {
+				err = p.ReadOwn(top, base, func(file string) bool { return backup.IsCovered(view, file) }, sink)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// describe also lists where the job has file systems of its own, and the trees that those began as.
+func (s *secondStart) describe(chips image.Hash) (view message.View, tops []string, bases []image.Hash) {
+	view = message.View{Image: cmp.Or(s.Image, chips), User: s.User}
+	if s.JobPath != "" {
+		view.Folders = append(view.Folders, "/job")
+	}
+	for _, m := range s.Mounts {
+		if m.Dir != "" {
+			view.Folders = append(view.Folders, m.Guest)
+		} else if m.Volume != "" {
+			view.Volumes = append(view.Volumes, message.Mount{Guest: m.Guest, ReadOnly: m.ReadOnly, Volume: m.Volume})
+		}
+	}
+	add := func(top string, base image.Hash) {
+		if !backup.IsCovered(view, top) {
+			tops, bases, view.OwnRoot = append(tops, top), append(bases, base), view.OwnRoot || top != "/job"
+		}
+	}
+	if s.WritableRoot {
+		add("/", s.Root)
+	}
+	add("/job", s.Folder)
+	for _, m := range s.Mounts {
+		add(m.Guest, m.Folder)
+	}
+	return view, tops, bases
+}
+
+// enterFinished runs the proxy as root among the files of a finished job. Only `cp` may enter one, but `exec --in` may enter a `cp`.
+// So one is begun, which waits for ever to write to a FIFO.
+func (o *oldChip) enterFinished(ctx context.Context, id message.JobID, use func(*chipfiles.Proxy) error) error {
+	fifo, job := filepath.Join(filepath.Dir(o.bareImage), "unread"), strconv.FormatUint(uint64(id), 10)
+	if err := unix.Mkfifo(fifo, 0o600); err != nil {
+		return &os.PathError{Op: "mkfifo", Path: fifo, Err: err}
+	}
+	defer os.Remove(fifo)
+	copying, stop := context.WithCancelCause(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		cmd := o.command(copying, "cp", job+":/proc/version", fifo)
+		cmd.Cancel = func() error { return cmd.Process.Kill() }
+		stop(cmp.Or(explained(copying, cmd), errors.New("the old release's `cp` has not waited")))
+	}()
+	defer func() {
+		stop(nil)
+		<-ended
+	}()
+	// The job of the `cp` is listed before it has started, and is then refused.
+	for started := false; ; {
+		jobs, err := o.Jobs(copying)
+		if i := slices.IndexFunc(jobs, func(j message.Job) bool { return j.In == id && j.State != message.Finished }); i >= 0 {
+			flags := []string{"--in", strconv.FormatUint(uint64(jobs[i].ID), 10), "--user", "0"}
+			err = o.withProxy(copying, flags, func(p *chipfiles.Proxy) error {
+				if err := p.AwaitStart(); err != nil {
+					return err
+				}
+				started = true
+				return use(p)
+			})
+			if started || !isNotStartedYet(err) {
+				return err
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func isNotStartedYet(err error) bool { return strings.Contains(err.Error(), "has not started yet") }
