@@ -73,6 +73,7 @@ type collector struct {
 	folders  []*archive.Folder                // that have begun
 	current  *folderWriter                    // of the last of those, once it has had a change
 	used     *os.Root                         // the same folder, once it has had a Use
+	renames  *renames                         // of all its folders, once it has had a Use
 	partial  map[foldermsg.Handle]partialFile // what its journal has left so, and no Whole has come for
 	skipping bool                             // the Data that comes is of a Whole that is not needed
 	image    *imageSaver                      // waits until it is known that the job has not failed

@@ -8,6 +8,8 @@ import (
 	"path"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"rookery/internal/abi"
 	"rookery/internal/control/chip"
 	"rookery/internal/kernel/fs/foldermsg"
@@ -55,8 +57,15 @@ func (c *collector) checkUse(u *archive.Use) error {
 			return err
 		}
 	}
-	if wasStale(c.used, u) {
-		name := path.Join(string(c.folders[len(c.folders)-1].HostPath), string(u.Path))
+	if c.renames == nil {
+		c.renames = &renames{byFolder: map[string][]*archive.Change{}}
+		if err := peekAtImported(c.ctx, c.chip, message.JobID(c.listing.Id), c.renames); err != nil {
+			return err
+		}
+	}
+	f := c.folders[len(c.folders)-1]
+	if onHost := c.renames.undo(f, string(u.Path)); wasStale(c.used, onHost, u) {
+		name := path.Join(string(f.HostPath), onHost)
 		c.conflicted = true
 		c.notes = withNote(c.notes, fmt.Sprintf("%q was changed on the host while the folder was out of the job's reach, "+
 			"and the job went by what was there before: touch it, and run the job again", name))
@@ -65,8 +74,8 @@ func (c *collector) checkUse(u *archive.Use) error {
 }
 
 // wasStale reports whether the host had changed something before the job last used it.
-func wasStale(top *os.Root, u *archive.Use) bool {
-	name, seen := string(u.Path), u.Seen
+func wasStale(top *os.Root, name string, u *archive.Use) bool {
+	seen := u.Seen
 	now, err := top.Lstat(name)
 	if err != nil {
 		for err != nil && name != "." { // it went no later than the last change of the directory that is left
@@ -76,8 +85,9 @@ func wasStale(top *os.Root, u *archive.Use) bool {
 		return err == nil && seen != nil && u.Since < ctimeOf(now) && ctimeOf(now) < u.Until
 	}
 	switch changed := ctimeOf(now); {
-	case changed >= u.Until:
-		return false
+	case changed >= u.Until: // which hides any earlier change, unless that has made the file
+		born := birthOf(top, name)
+		return u.Since < born && born < u.Until && (seen == nil || seen.Id.GetInode() != now.Sys().(*syscall.Stat_t).Ino)
 	case seen == nil || seen.Ctime == 0:
 		return changed > u.Since && (u.Listed || seen.Type() != abi.S_IFDIR)
 	case seen.Type() == abi.S_IFDIR && now.IsDir():
@@ -87,3 +97,17 @@ func wasStale(top *os.Root, u *archive.Use) bool {
 }
 
 func ctimeOf(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
+
+// birthOf is 0 if the file system does not say.
+func birthOf(top *os.Root, name string) int64 {
+	dir, err := top.Open(path.Dir(name))
+	if err != nil {
+		return 0
+	}
+	defer dir.Close()
+	var st unix.Statx_t
+	if unix.Statx(int(dir.Fd()), path.Base(name), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &st) != nil || st.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return st.Btime.Sec*1e9 + int64(st.Btime.Nsec)
+}

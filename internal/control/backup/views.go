@@ -22,12 +22,17 @@ func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, use func(
 
 // CopyLog is log.Copy for a job that IsImported.
 func CopyLog(ctx context.Context, c *chip.Chip, log client.Log) error {
-	l, err := dial(ctx, c, log.Job.Anchor(c.Kernels()))
+	return peekAtImported(ctx, c, log.Job, logSink(log))
+}
+
+// peekAtImported gives a sink a job's records, and leaves its client alone.
+func peekAtImported(ctx context.Context, c *chip.Chip, id message.JobID, sink archive.Sink) error {
+	l, err := dial(ctx, c, id.Anchor(c.Kernels()))
 	if err != nil {
 		return err
 	}
 	defer l.Close()
-	_, err = readImported(&partReader{ctx: ctx, link: l, job: log.Job, peeks: true}, logSink(log))
+	_, err = readImported(&partReader{ctx: ctx, link: l, job: id, peeks: true}, sink)
 	return err
 }
 

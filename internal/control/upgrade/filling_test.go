@@ -117,3 +117,25 @@ func TestARevokedKeyStaysRevoked(t *testing.T) {
 	founder.says("the user ann is left out")
 	onlyBob()
 }
+
+// A service gives the same flags for ever.
+func TestAReplacementHostPassesOverItsArchive(t *testing.T) {
+	t.Parallel()
+	f, binary, file := newFleet(t, 3), thisVersion(t), "testdata/format-1.archive"
+	first := f.host(binary, 0, "--from", file)
+	f.serve(binary, 1, 2)
+	f.sites[1].guest("write", "/root/plain", "newer")
+	check(t, first.cmd.Process.Signal(syscall.SIGTERM))
+	first.ends(0)
+	check(t, os.RemoveAll(f.sites[0].state))
+
+	stopped := f.host(binary, 0, "--from", file)
+	await(t, "its enrolment", func() bool { _, err := chip.Open(f.sites[0].state); return err == nil })
+	check(t, stopped.cmd.Process.Signal(syscall.SIGTERM))
+	_ = stopped.wait()
+	again := f.host(binary, 0, "--from", file)
+	await(t, "its start", func() bool {
+		return strings.Contains(again.String(), "is ready") || strings.Contains(again.String(), "empty folder")
+	})
+	same(t, "the file", f.sites[0].do("exec", "cat", "/root/plain"), "newer")
+}

@@ -8,6 +8,7 @@ import (
 	"rookery/internal/abi"
 	"rookery/internal/kernel/fs/foldermsg"
 	"rookery/internal/kernel/node"
+	"rookery/internal/kernel/vm"
 	"rookery/internal/storage/image"
 )
 
@@ -54,6 +55,17 @@ func (r Remains) List(dir Node) (names []string, files []Node, whole bool) {
 
 // addLentNames lays what the borrowers know over a shard's entries, and reports whether all of them were there.
 func (r Remains) addLentNames(sh *shard, home node.ID, entries map[string]Entry) (whole bool) {
+	return r.eachBorrowed(sh, home, func(b *borrowed) {
+		if b.Prefix != nil {
+			maps.Copy(entries, b.Prefix.Now)
+		} else if b.Name != "" {
+			entries[b.Name] = b.Entry
+		}
+	})
+}
+
+// eachBorrowed visits the loans of a shard at their borrowers, and reports whether all of those were there.
+func (r Remains) eachBorrowed(sh *shard, home node.ID, visit func(*borrowed)) (whole bool) {
 	whole = true
 	var borrowers node.Set
 	for _, l := range sh.loans {
@@ -65,11 +77,11 @@ func (r Remains) addLentNames(sh *shard, home node.ID, entries map[string]Entry)
 			continue
 		}
 		s, from := part.Of(r[id]), lender{sh.dir.Inode, home}
-		if b := s.borrowed[from]; b != nil && b.Name != "" {
-			entries[b.Name] = b.Entry
+		if b := s.borrowed[from]; b != nil {
+			visit(b)
 		}
 		for _, b := range s.prefixes[from] {
-			maps.Copy(entries, b.Prefix.Now)
+			visit(b)
 		}
 	}
 	return whole
@@ -152,12 +164,36 @@ func (r Remains) Xattrs(f Node) []Xattr {
 	}
 }
 
+// withLatestTimes adds what a stat would collect from other kernels: the stores to a file, and the changes of a directory's names.
+func (r Remains) withLatestTimes(f Ref, in *inode) Attributes {
+	a := in.Attributes
+	if a.Storing {
+		a.noteStores(vm.SalvageStoreTime(r, a.Object))
+	}
+	if in.directory == nil {
+		return a
+	}
+	latest := in.directory.stamped
+	note := func(changed, onHost int64) {
+		if changed > latest {
+			latest, a.Mtime = changed, cmp.Or(onHost, changed)
+		}
+	}
+	for _, home := range in.directory.changing {
+		if sh := r.shard(home, f); sh != nil {
+			note(sh.changed, sh.changedOnHost)
+			r.eachBorrowed(sh, home, func(b *borrowed) { note(b.Changed, 0) })
+		}
+	}
+	return a
+}
+
 // Attributes returns a file's, unless its home is lost or has never heard of it.
 func (r Remains) Attributes(f Node) (Attributes, bool) {
 	n := r[f.Inode.Home]
 	if n != nil {
 		if in := part.Of(n).inodes.Look(f.Inode); in != nil {
-			return in.Attributes, true
+			return r.withLatestTimes(f.Ref, in), true
 		}
 	}
 	if f.isTop() {

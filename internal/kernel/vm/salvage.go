@@ -24,3 +24,15 @@ func SalvageNext(nodes []*node.Node, id ObjectID, index uint64) uint64 {
 	}
 	return index
 }
+
+// SalvageStoreTime is the Last of a file's Stores, as far as the kernels that are left know it.
+func SalvageStoreTime(nodes []*node.Node, id ObjectID) (last int64) {
+	for _, n := range nodes {
+		if n != nil {
+			if o := Of(n).peek(id); o != nil {
+				last = max(last, o.storedAt)
+			}
+		}
+	}
+	return last
+}

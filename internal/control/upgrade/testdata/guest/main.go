@@ -125,6 +125,20 @@ func main() {
 		noise := make([]byte, 6<<20)
 		must(rand.NewChaCha8([32]byte{}).Read(noise))
 		write(args[0], string(noise))
+	case "store":
+		f := must(os.OpenFile(args[0], os.O_RDWR, 0))
+		must(unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_WRITE, unix.MAP_SHARED))[0]++
+	case "rename-later":
+		for _, name := range []string{"config", "config.new", "src/main.c", "replaced"} {
+			must(os.ReadFile(name))
+		}
+		write("/tmp/fetched", "")
+		await("/tmp/go")
+		check(os.Rename("config.new", "config"))
+		for _, name := range []string{"config", "src/main.c", "replaced"} {
+			must(os.ReadFile(name))
+		}
+		check(os.Rename("src", "built"))
 	case "leave":
 		for _, dir := range args {
 			leave(dir)
