@@ -12,7 +12,7 @@ An archive had none of them ([t2](bugs/t2-export-drops-a-jobs-own-files.md)). Th
 ## Keeping them
 | option | outcome |
 |---|---|
-| In the imported job's blob, with `cp` served from the records | Rejected. The blob is in memory, and a `/job` is bounded only by the disk. `cp` into the job, links that lead to `/tmp`, and volumes would each need code of their own |
+| In the imported job's blob, with `cp` served from the records | Rejected. Each `cp` would unpack all of it. And `cp` into the job, links that lead to `/tmp`, and volumes would each need code of their own |
 | A wholly ordinary finished job | Rejected. Its changes to folders must outlast releases, and those are records, not a gateway's state |
 | An ordinary job writes them, and the imported one takes over its file systems | Chosen. `cp` and the next export then need no second way |
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestEverythingGoesThroughBackups` and `TestEverythingGoesThroughUpgrades`.
 
-**Cost.** An import starts one more job for each that it carries. The root of a `--save-image` job is in the archive twice. 0.2.0 refuses an archive that has jobs, as one of a later release.
+**Cost.** An import starts two more jobs for each that it carries. The root of a `--save-image` job is in the archive twice. 0.2.0 refuses an archive that has jobs, as one of a later release.

@@ -29,7 +29,7 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 		return result, err
 	}
 	defer l.Close()
-	r, err := archive.NewReader(&partReader{ctx: ctx, link: l, job: id})
+	r, err := archive.NewReader(readRecords(ctx, l, message.ReadRecords{Job: id}))
 	if err != nil {
 		return result, err
 	}
@@ -50,6 +50,9 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 		return result, nil
 	case err != nil:
 		return result, fmt.Errorf("%w; the chip keeps job %d: get it back with `rookery attach %s %[2]d`", err, id, c.Flags())
+	}
+	if err := r.CopyTo(nil); err != nil { // as when another client has taken the job
+		return result, err
 	}
 	l.send(ctx, message.Kill{Job: id, Discard: true})
 	_, _ = expect[message.Killed](ctx, l) // without that, the job is only listed until it is collected again

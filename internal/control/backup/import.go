@@ -1,8 +1,9 @@
 package backup
 
 import (
-	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -138,36 +139,56 @@ func (f *File) importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *a
 	if err != nil {
 		return err
 	}
-	parts := bufio.NewWriterSize(partWriter{ctx, l}, message.PartSize)
-	w, err := archive.NewWriter(parts, r.Header)
-	if err == nil {
-		err = w.Put(j)
-	}
-	var end message.EndImport
-	for ; err == nil; record, err = r.Next() {
-		if folder, is := record.(*archive.Folder); is && len(folder.SaveImage) > 0 && len(end.Images) == 0 {
-			end.Images = make([]image.Hash, 1)
-			copy(end.Images[0][:], folder.ImageHash)
-			if c.Files().BringImage(ctx, end.Images[0]) != nil {
-				f.Say(fmt.Sprintf("the store lacks the image on which job %d builds %s: import that again before you attach to the job", id, folder.SaveImage))
-			} else if err := c.Files().Secure(ctx, end.Images...); err != nil {
-				return err
+	return withMaker(ctx, c, id, client.Job{}, func(p *chipfiles.Proxy, maker message.JobID) error {
+		end, file := message.EndImport{Records: maker}, p.Create("/job/"+message.RecordsName)
+		w, err := archive.NewWriter(file, r.Header)
+		if err == nil {
+			err = w.Put(j)
+		}
+		for ; err == nil; record, err = r.Next() {
+			if folder, is := record.(*archive.Folder); is && len(folder.SaveImage) > 0 && len(end.Images) == 0 {
+				end.Images = make([]image.Hash, 1)
+				copy(end.Images[0][:], folder.ImageHash)
+				if c.Files().BringImage(ctx, end.Images[0]) != nil {
+					f.Say(fmt.Sprintf("the store lacks the image on which job %d builds %s: import that again before you attach to the job", id, folder.SaveImage))
+				} else if err := c.Files().Secure(ctx, end.Images...); err != nil {
+					return err
+				}
+			}
+			err = w.Put(record)
+			if _, isLast := record.(*archive.Outcome); isLast || err != nil {
+				break
 			}
 		}
-		err = w.Put(record)
-		if _, isLast := record.(*archive.Outcome); isLast || err != nil {
-			break
+		if err != nil {
+			return err
 		}
-	}
-	if err != nil {
+		if err := errors.Join(w.Close(), file.Close()); err != nil {
+			return err
+		}
+		l.send(ctx, end)
+		_, err = expect[message.Imported](ctx, l)
 		return err
-	}
-	if err := errors.Join(w.Close(), parts.Flush()); err != nil {
-		return err
-	}
-	l.send(ctx, end)
-	_, err = expect[message.Imported](ctx, l)
-	return err
+	})
+}
+
+// withMaker runs the proxy as a job at the anchor of an imported one, to which it is to leave its files.
+func withMaker(ctx context.Context, c *chip.Chip, imported message.JobID, job client.Job, use func(p *chipfiles.Proxy, maker message.JobID) error) error {
+	job.Name, job.Anchor, job.Cwd = "import-"+rand.Text(), new(imported.Anchor(c.Kernels())), "/"
+	name := job.Name
+	return RunProxy(c, nil, func(p *chipfiles.Proxy) error {
+		if err := p.AwaitStart(); err != nil {
+			return err
+		}
+		maker, err := client.FindJob(ctx, c, name)
+		if err != nil {
+			return err
+		}
+		return use(p, maker)
+	}, func(program string, stdin io.Reader, stdout io.Writer) error {
+		job.Args, job.Stdin, job.Stdout = []string{program}, stdin, stdout
+		return runToSuccess(ctx, c, job)
+	})
 }
 
 // copyJob gives a sink the records between a Job and its Outcome.
@@ -202,45 +223,56 @@ func readImported(from io.Reader, sink archive.Sink) (*archive.Outcome, error) {
 // IsImported reports whether an id is from before the chip was made from an archive.
 func IsImported(c *chip.Chip, id message.JobID) bool { return uint64(id) < c.JobBase }
 
-type partWriter struct {
+// A recordsReader reads the archive of an imported job from its anchor.
+type recordsReader struct {
 	ctx  context.Context
 	link link
+
+	// It has read up to offset. Zeros come from there to next, and after the last Data up to size.
+	offset, size int64
+	next         message.Data
+	done         bool
 }
 
-func (w partWriter) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, message.PartSize) {
-		w.link.send(w.ctx, message.PutPart{Bytes: part})
-	}
-	return len(data), context.Cause(w.ctx)
+func readRecords(ctx context.Context, l link, request message.ReadRecords) io.Reader {
+	l.send(ctx, request)
+	return &recordsReader{ctx: ctx, link: l}
 }
 
-// A partReader reads an imported job from its anchor.
-type partReader struct {
-	ctx   context.Context
-	link  link
-	job   message.JobID
-	peeks bool
-
-	count, asked, received int // parts
-	unread                 []byte
-}
-
-func (r *partReader) Read(into []byte) (int, error) {
-	const partsAhead = 256
-	if len(r.unread) == 0 {
-		if r.received > 0 && r.received == r.count {
+func (r *recordsReader) Read(into []byte) (int, error) {
+	for r.offset >= r.next.Offset && len(r.next.Bytes) == 0 {
+		if r.done {
 			return 0, io.EOF
 		}
-		for ; r.asked < min(max(r.count, 1), r.received+partsAhead); r.asked++ {
-			r.link.send(r.ctx, message.GetPart{Job: r.job, Index: r.asked, Peek: r.peeks})
-		}
-		part, err := expect[message.Part](r.ctx, r.link)
-		if err != nil {
+		if err := r.receive(); err != nil {
 			return 0, err
 		}
-		r.count, r.received, r.unread = part.Count, r.received+1, part.Bytes
 	}
-	size := copy(into, r.unread)
-	r.unread = r.unread[size:]
+	size := int(min(int64(len(into)), r.next.Offset-r.offset))
+	if size > 0 {
+		clear(into[:size])
+	} else {
+		size = copy(into, r.next.Bytes)
+		r.next.Bytes = r.next.Bytes[size:]
+	}
+	r.offset += int64(size)
 	return size, nil
+}
+
+func (r *recordsReader) receive() error {
+	m, err := r.link.receive(r.ctx)
+	switch m := m.(type) {
+	case message.Change:
+		r.link.send(r.ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+		r.size = m.Size // the file comes after its directory
+	case message.Data:
+		r.link.send(r.ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+		r.next = m
+	case message.Done:
+		if m.Failure != "" || m.Partial {
+			return errors.New(cmp.Or(m.Failure, "the chip cannot read the job's results"))
+		}
+		r.next, r.done = message.Data{Offset: r.size}, true
+	}
+	return err
 }

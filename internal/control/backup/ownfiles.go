@@ -2,10 +2,8 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"slices"
 	"strings"
@@ -131,7 +129,7 @@ func (r *JobRecorder) putOwn(top string, c message.Change) error {
 func (f *File) importView(ctx context.Context, c *chip.Chip, l link, id message.JobID, v *archive.View, r *archive.Reader) (next proto.Message, _ error) {
 	view := message.View{User: string(v.User), OwnRoot: v.OwnRoot, Folders: asStrings(v.Folders), SavesImage: v.SavesImage}
 	copy(view.Image[:], v.ImageHash)
-	job := client.Job{Name: "import-" + rand.Text(), Anchor: new(id.Anchor(c.Kernels())), Image: view.Image, WritableRoot: v.OwnRoot, Cwd: "/"}
+	job := client.Job{Image: view.Image, WritableRoot: v.OwnRoot}
 	for _, m := range v.Volumes {
 		if guest := string(m.GuestPath); f.hasMountPoint(view, guest) {
 			view.Volumes = append(view.Volumes, message.Mount{Guest: guest, ReadOnly: m.ReadOnly, Volume: m.Name})
@@ -154,27 +152,19 @@ func (f *File) importView(ctx context.Context, c *chip.Chip, l link, id message.
 			return nil, err
 		}
 	}
-	fill := func(p *chipfiles.Proxy) (err error) {
+	err = withMaker(ctx, c, id, job, func(p *chipfiles.Proxy, maker message.JobID) (err error) {
 		w := chipfiles.NewViewWriter(p, c.Kernels(), base)
 		for next, err = r.Next(); isOfFile(next); next, err = r.Next() {
 			if err := w.Put(next); err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(err, w.Close(), p.AwaitStart()); err != nil {
+		if err := errors.Join(err, w.Close()); err != nil {
 			return err
 		}
-		maker, err := client.FindJob(ctx, c, job.Name)
-		if err == nil {
-			l.send(ctx, message.KeepFiles{Of: maker, User: user, View: view})
-			_, err = expect[message.Imported](ctx, l)
-		}
+		l.send(ctx, message.KeepFiles{Of: maker, User: user, View: view})
+		_, err = expect[message.Imported](ctx, l)
 		return err
-	}
-	err = RunProxy(c, nil, fill, func(program string, stdin io.Reader, stdout io.Writer) error {
-		job := job
-		job.Args, job.Stdin, job.Stdout = []string{program}, stdin, stdout
-		return runToSuccess(ctx, c, job)
 	})
 	return next, err
 }

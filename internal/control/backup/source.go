@@ -85,7 +85,7 @@ func (s *thisRelease) ReadJob(ctx context.Context, id message.JobID, sink archiv
 	}
 	defer l.Close()
 	if IsImported(s.chip, id) {
-		return readImported(&partReader{ctx: ctx, link: l, job: id}, &ProgressSink{Sink: sink, Job: uint64(id), Find: func(name string, _ *archive.Folder) (*archive.Progress, error) {
+		return readImported(readRecords(ctx, l, message.ReadRecords{Job: id, Peek: true}), &ProgressSink{Sink: sink, Job: uint64(id), Find: func(name string, _ *archive.Folder) (*archive.Progress, error) {
 			record, progress, err := askProgress(ctx, s.chip, message.GetProgress{Key: name, Peek: true})
 			if err == nil {
 				record.Close()

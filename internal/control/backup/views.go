@@ -32,7 +32,7 @@ func peekAtImported(ctx context.Context, c *chip.Chip, id message.JobID, sink ar
 		return err
 	}
 	defer l.Close()
-	_, err = readImported(&partReader{ctx: ctx, link: l, job: id, peeks: true}, sink)
+	_, err = readImported(readRecords(ctx, l, message.ReadRecords{Job: id, Peek: true}), sink)
 	return err
 }
 

@@ -66,6 +66,8 @@ type Chip struct {
 	entryUnfilled, fills bool
 	// archive and filler are as in a host's greeting.
 	archive, filler string
+	// succeeds is as in Share.
+	succeeds bool
 
 	// anyHistory has calls made without the decrees, so that no host refuses them. It is for fetching files, which are known by their hashes.
 	anyHistory bool

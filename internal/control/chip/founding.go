@@ -78,11 +78,11 @@ func (o *rpcServer) found(ctx context.Context, waiting func(string)) (record gre
 		}
 		if founded := slices.DeleteFunc(slices.Clone(heard), func(g greeting) bool { return g.Founders == nil }); len(founded) > 0 {
 			record, _ = mostAgreed(founded)
-		} else if len(silent) == 0 && haveOtherArchives(heard) {
+		} else if len(silent) == 0 && c.Here == 0 && haveOtherArchives(heard) {
 			err = errors.New("the hosts have been given different archives with --from: give that to one host, or the same to all")
 			return true
 		} else if len(silent) == 0 && c.Here == 0 {
-			if record = newRecord(heard); !c.IsUnfilled() { // a successor must make do with the hosts that are left
+			if record = newRecord(heard); !c.succeeds {
 				err = c.CheckSpread()
 			}
 		} else if len(silent) > 0 {

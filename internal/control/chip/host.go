@@ -37,6 +37,10 @@ type Share struct {
 	KeyFile string
 	// Say is told how things stand.
 	Say func(string)
+	// Succeeds says that a new chip takes the place of another, and so must make do with the hosts that that had. The Description then has their
+	// present addresses, and Filed those that this host's chip file last gave.
+	Succeeds bool
+	Filed    map[string]string
 	// Archive is the sum of one that a new chip is to begin with, if this host has been given any. Fill is called on just one such
 	// host, once the chip runs. It must end with Filled.
 	Archive string
@@ -131,7 +135,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
-			c.Here, c.OwnMemory, c.archive = s.Here, c.HostMemory[0], s.Archive
+			c.Here, c.OwnMemory, c.archive, c.succeeds = s.Here, c.HostMemory[0], s.Archive, s.Succeeds
 		}
 	} else if err == nil {
 		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
@@ -143,7 +147,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, c.replacedError()
 	}
 	c.KeyFile = s.KeyFile
-	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
+	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, c.changedIn(s.Description.Hosts)), s.Description.LostAfter
 	if err := c.MakePrivate(); err != nil {
 		return nil, err
 	}
@@ -236,6 +240,9 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 	} else {
 		if c, err = o.enrol(ctx, waiting); err == nil {
 			err = instance.BeginMembership(c.Instances())
+		}
+		if s.Succeeds {
+			c.Filed = s.Filed
 		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, process.FirstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"rookery/internal/control/chip/config"
 	"rookery/internal/control/chip/statedir"
 	"rookery/internal/parallel"
 	"rookery/internal/storage/hostfile"
@@ -159,6 +160,12 @@ func (s Share) succeed(state string, last Succession) (Share, error) {
 		s.Store, s.HostMemory = c.Store, c.memoryHere()
 	}
 	last.Next.Store, last.Next.HostMemory = s.Store, s.HostMemory
+	if !s.Succeeds {
+		s.Succeeds, s.Filed = true, map[string]string{}
+		for _, h := range s.Description.Hosts {
+			s.Filed[h.Name] = h.Address
+		}
+	}
 	s.Options, s.Here, s.Archive = last.Next, here, ""
 	return s, nil
 }
@@ -193,4 +200,10 @@ func (c *Chip) IsGivenUp(ctx context.Context) bool {
 		return true
 	}
 	return len(c.Hosts) > 0 && slices.ContainsFunc(c.peers().greetings(ctx, c.Others(c.Here)), func(g greeting) bool { return g.Succession.ends(c.Founders) })
+}
+
+// changedIn returns the hosts to which a chip file gives other addresses than it last did. A successor is founded with those that
+// the hosts have, which the file may have never had.
+func (c *Chip) changedIn(file []config.Host) []config.Host {
+	return slices.DeleteFunc(slices.Clone(file), func(h config.Host) bool { return h.Address == c.Filed[h.Name] })
 }

@@ -3,6 +3,7 @@ package chipfiles
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 
@@ -148,4 +149,27 @@ func (w *Writer) setAttributes(e *archive.Entry) {
 func (p *Proxy) setTimes(set handler, name string, atime, mtime int64) {
 	times, _ := binary.Append(nil, le, [2]abi.Timespec{abi.NewTimespec(atime), abi.NewTimespec(mtime)}) // they have a fixed size
 	p.call(set, sysUtimensat, abi.AT_FDCWD, name, times, abi.AT_SYMLINK_NOFOLLOW)
+}
+
+// Create makes one file from a stream. A failure may be reported only by a later Write, or by Close.
+func (p *Proxy) Create(file string) io.WriteCloser {
+	p.open(file, abi.O_WRONLY|abi.O_CREAT|abi.O_EXCL, firstFD)
+	return &newFile{proxy: p, file: file}
+}
+
+type newFile struct {
+	proxy  *Proxy
+	file   string
+	offset int64
+}
+
+func (w *newFile) Write(data []byte) (int, error) {
+	w.proxy.writeAt(w.file, w.offset, data)
+	w.offset += int64(len(data))
+	return len(data), w.proxy.failure
+}
+
+func (w *newFile) Close() error {
+	w.proxy.close(w.file, firstFD)
+	return w.proxy.flush()
 }

@@ -152,24 +152,21 @@ func (r *Result) copyJobs(ctx context.Context, kernels []*node.Node, disk *store
 	return hostfile.SyncDir(into)
 }
 
-// copyImported writes the own /job of each job that came from an archive, and the rest as the kernel has it, which is as an archive.
+// copyImported writes each job that came from an archive as the kernel has it, which is as an archive, and its own /job below that.
 func (r *Result) copyImported(ctx context.Context, n *node.Node, like writer, into string) error {
 	for _, j := range job.Imported(n) {
 		w, name := like, fmt.Sprint(j.ID)
-		w.Job, w.seen, w.linked = Job{Job: j.Job, Folder: filepath.Join(into, name), Files: 1}, map[fs.Ref]bool{}, map[fs.Ref]string{}
-		var err error
-		if j.Top != nil {
-			err = w.copy(ctx, place{w.top, name, "."}, fs.Node{Ref: *j.Top, Type: abi.S_IFDIR})
+		w.Job, w.seen, w.linked = Job{Job: j.Job, Folder: filepath.Join(into, name)}, map[fs.Ref]bool{}, map[fs.Ref]string{}
+		err := w.copy(ctx, place{w.top, name, "."}, fs.Node{Ref: j.Records, Type: abi.S_IFDIR})
+		if err == nil && j.Top != nil {
+			err = w.copy(ctx, place{w.top, name + "/job", "job"}, fs.Node{Ref: *j.Top, Type: abi.S_IFDIR})
 		}
-		file := filepath.Join(w.Folder, "job.archive")
-		if !hostfile.IsGone(file) { // the job has made that
-			file = w.Folder + ".archive"
-		}
-		if err := cmp.Or(err, os.MkdirAll(w.Folder, 0o700), hostfile.Write(file, slices.Concat(j.Parts...))); err != nil {
+		if err != nil {
 			return err
 		}
 		r.Jobs = append(r.Jobs, w.Job)
-		r.Notes = append(r.Notes, fmt.Sprintf("job %d is from an earlier chip: make one with `rookery up --from %s`, and attach to it there", j.ID, file))
+		r.Notes = append(r.Notes, fmt.Sprintf("job %d is from an earlier chip: make one with `rookery up --from %s`, and attach to it there",
+			j.ID, filepath.Join(w.Folder, message.RecordsName)))
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 
 func newBackup(t *testing.T, text string) string {
 	s, file := newChip(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
-	s.guest("noise", "/root/noise")
+	s.guest("noise", "/root/noise", "6")
 	s.guest("write", "/var/tmp/data", text)
 	s.do("export", file)
 	s.do("down")

@@ -278,6 +278,7 @@ func (h *host) startNew(ctx context.Context, opts chip.Options) error {
 		return err
 	}
 	share := chip.Share{Options: opts, Here: h.place(), Listener: listener, Key: deriveKey(old.Key, "staged"), Say: func(string) {}}
+	share.Succeeds, share.Filed = true, old.Filed
 	ctx = h.serve(ctx, func(ctx context.Context) error { return share.Serve(ctx, state) })
 	_, err = awaitShare(ctx, state)
 	return err

@@ -44,20 +44,3 @@ func TestWhatACarriedJobUsedIsFoundUnderTheHostsNames(t *testing.T) {
 }
 
 func hasBirthTimes(dir string) bool { return shell(`[ "$(stat -c %W "$0")" != 0 ]`, dir) == nil }
-
-func TestAChipThatHasBeenLargeKeepsItsSeats(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 8)
-	check(t, shell(`sed -i 's/count = 6/count = 8/' "$0"`, f.file))
-	f.serve(otherVersion(t), 0, 1, 2, 3, 4, 5, 6, 7)
-	f.sites[0].with(otherVersion(t)).do("hosts remove", "h7")
-	var upgrades []*process
-	for _, s := range f.sites[:7] {
-		upgrades = append(upgrades, s.start("upgrade"))
-	}
-	allEnd(0, upgrades)
-	f.serve(thisVersion(t), 0, 1, 2, 3, 4, 5, 6)
-	if status := f.sites[3].do("status", "--json"); !strings.Contains(status, `"seats": 5`) || !strings.Contains(status, `"failures": 2`) {
-		t.Errorf("the status is:\n%.600s", status)
-	}
-}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -60,7 +62,7 @@ func (s site) slowExport() (finish func()) {
 func TestAnExportStopsOnlyAChipThatNobodyElseUses(t *testing.T) {
 	t.Parallel()
 	s := newChip(t, thisVersion(t))
-	s.guest("noise", "/tmp/noise")
+	s.guest("noise", "/tmp/noise", "6") // more than a pipe and the buffers of an export hold
 
 	s.do("down")
 	first := s.slowExport()
@@ -178,5 +180,29 @@ func TestAnOldSalvageReplacesNoChipThatHasGoneOn(t *testing.T) {
 	same(t, "the file, after another loss", s.do("exec", "cat", "/root/data"), "friday")
 	if _, err := os.Stat(saved + "/earlier-give-ups/1/chip.archive"); err != nil {
 		t.Errorf("the first salvage is not kept: %v", err)
+	}
+}
+
+func TestACarriedJobIsBoundedByTheDisk(t *testing.T) {
+	t.Parallel()
+	const mebibytes = 96
+	first, file := newChip(t, thisVersion(t)), filepath.Join(t.TempDir(), "backup")
+	first.detach("--save-image", "saved", guest(t), "noise", "/noise", strconv.Itoa(mebibytes))
+	first.do("export", file)
+	first.do("down")
+	s := newSite(t, first.binary)
+	s.home = first.home
+	s.do("up", "--from", file, "--host-memory", "256MiB")
+	s.do("down")
+	s.do("up")
+	pids := regexp.MustCompile(`"pid": (\d+)`).FindAllStringSubmatch(s.do("status", "--json"), -1)
+	if len(pids) == 0 {
+		t.Fatal("the status has no pid")
+	}
+	for _, pid := range pids {
+		kibibytes := regexp.MustCompile(`RssAnon:\s*(\d+)`).FindStringSubmatch(read(t, "/proc/"+pid[1]+"/status"))[1]
+		if number(t, kibibytes)>>10 >= mebibytes {
+			t.Errorf("an idle instance has %s KiB", kibibytes)
+		}
 	}
 }

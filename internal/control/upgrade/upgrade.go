@@ -99,7 +99,12 @@ func (h *host) lead(ctx context.Context, abort context.CancelCauseFunc) (err err
 	if err != nil {
 		return err
 	}
-	defer func() { t.dismiss(err) }()
+	defer func() {
+		if err != nil { // so that the loss of the followers does not pass for the cause
+			abort(err)
+		}
+		t.dismiss(err)
+	}()
 	if err := t.orderAll(ctx, order{Do: copyOld}, order{Do: startCopy}); err != nil {
 		return err
 	}

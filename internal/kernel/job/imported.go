@@ -8,8 +8,6 @@ import (
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/shelf"
-	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
 	"rookery/internal/storage/image"
 )
@@ -24,22 +22,16 @@ var importsPart = node.NewPart(func(*node.Node) *imports { return new(imports) }
 
 type importedJob struct {
 	listing message.Job
-	parts   shelf.Map[uint64, *importedPart]
-	size    int64
 	whole   bool
-	// files is the job that has made its own files again, which it outlasts. It is nil if the view is Absent.
-	files *job
-	view  message.View
+	// records and files are jobs that it outlasts. The /job of the first has its archive, and the second has made its own files again.
+	// That is nil if the view is Absent.
+	records, files *job
+	view           message.View
 	// images are only named here, so that a census finds them.
 	images []image.Hash
 	// client is importing it, or else reading it, or is zero.
 	client machine.Peer
 }
-
-type importedPart struct{ bytes []byte }
-
-// Settled implements shelf.Record.
-func (*importedPart) Settled() bool { return true }
 
 // receive reports whether a client's message was about an imported job.
 func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
@@ -51,29 +43,18 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 		}
 		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from, view: message.View{Absent: true}})
 	case message.KeepFiles:
-		j, maker := s.begunBy(from), part.Of(n).find(m.Of)
-		if j == nil || j.files != nil || maker == nil || maker.root == nil || maker.outer != nil || maker.viewKept {
-			refuse(n, from, "the job that was to hold an imported one's files has gone")
-			break
-		}
-		j.files, j.view, maker.viewKept, maker.start.User = maker, m.View, true, m.User
-		n.TellClient(from, message.Imported{})
-	case message.PutPart:
-		if j := s.begunBy(from); j != nil {
-			j.parts.Set(uint64(j.parts.Len()), &importedPart{m.Bytes})
-			j.size += int64(len(m.Bytes))
-			vm.Of(n).Keep(int64(len(m.Bytes)))
+		if j, maker := s.takeOver(n, from, m.Of); j != nil {
+			j.files, j.view, maker.start.User = maker, m.View, m.User
 		}
 	case message.EndImport:
-		if j := s.begunBy(from); j != nil {
-			j.whole, j.client, j.images = true, 0, m.Images
+		if j, maker := s.takeOver(n, from, m.Records); j != nil {
+			j.whole, j.client, j.records, j.images = true, 0, maker, m.Images
 			if name := j.listing.Name; name != "" {
 				n.Post(hashedHome(n, name), &claimName{Name: name, Job: j.listing.ID})
 			}
-			n.TellClient(from, message.Imported{})
 		}
-	case message.GetPart:
-		s.sendPart(n, from, m)
+	case message.ReadRecords:
+		s.sendRecords(n, from, m)
 	case message.Kill:
 		j := s.find(m.Job)
 		if j == nil {
@@ -89,18 +70,32 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 	return true
 }
 
-func (s *imports) sendPart(n *node.Node, to machine.Peer, m message.GetPart) {
-	switch j := s.find(m.Job); {
-	case j == nil || m.Index < 0 || m.Index >= j.parts.Len():
-		n.TellClient(to, unknown(m.Job))
-	case m.Index > 0 && j.client != to && !m.Peek:
-		refuse(n, to, "another client has attached to job %d, and gets its results", m.Job)
-	default:
-		if !m.Peek {
-			j.client = to
-		}
-		n.TellClient(to, message.Part{Bytes: j.parts.Look(uint64(m.Index)).bytes, Count: j.parts.Len()})
+// takeOver has the files of a job that runs outlast it, for the one that a client is importing. It answers the client, and returns both or nil.
+func (s *imports) takeOver(n *node.Node, client machine.Peer, id message.JobID) (*importedJob, *job) {
+	j, maker := s.begunBy(client), part.Of(n).find(id)
+	if j == nil || maker == nil || maker.root == nil || maker.outer != nil || maker.viewKept {
+		refuse(n, client, "the job that was to hold an imported one's files has gone")
+		return nil, nil
 	}
+	maker.viewKept = true
+	n.TellClient(client, message.Imported{})
+	return j, maker
+}
+
+func (s *imports) sendRecords(n *node.Node, to machine.Peer, m message.ReadRecords) {
+	j, readers := s.find(m.Job), viewReadersPart.Of(n)
+	if j == nil {
+		n.TellClient(to, unknown(m.Job))
+		return
+	}
+	if !m.Peek {
+		if j.client != 0 {
+			refuse(n, j.client, "another client has attached to job %d, and gets its results", m.Job)
+			readers.detach(j.client)
+		}
+		j.client = to
+	}
+	readers.begin(n, to, j.records)
 }
 
 // detach is for an attachment that has ended.
@@ -136,11 +131,12 @@ func (s *imports) begunBy(client machine.Peer) *importedJob {
 }
 
 func (s *imports) drop(n *node.Node, j *importedJob) {
-	vm.Of(n).Keep(-j.size)
 	giveUpName(n, j.listing.Name, j.listing.ID)
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *importedJob) bool { return other == j })
-	if j.files != nil {
-		n.Spawn(releaseFiles{j.files})
+	for _, maker := range []*job{j.records, j.files} {
+		if maker != nil {
+			n.Spawn(releaseFiles{maker})
+		}
 	}
 }
 
@@ -170,7 +166,8 @@ func (s *imports) list(n *node.Node) (list []message.Job) {
 // A StoppedImport is an imported job of a kernel that has stopped.
 type StoppedImport struct {
 	message.Job
-	Parts [][]byte
+	// Records is the directory that has its archive.
+	Records fs.Ref
 	// Top is its own /job, if it has one.
 	Top *fs.Ref
 }
@@ -179,10 +176,8 @@ type StoppedImport struct {
 func Imported(n *node.Node) (jobs []StoppedImport) {
 	s := importsPart.Of(n)
 	for _, d := range s.list(n) {
-		j, stopped := s.find(d.ID), StoppedImport{Job: d}
-		for index := range uint64(j.parts.Len()) {
-			stopped.Parts = append(stopped.Parts, j.parts.Look(index).bytes)
-		}
+		j := s.find(d.ID)
+		stopped := StoppedImport{Job: d, Records: j.records.view.Top()}
 		if j.files != nil && !slices.Contains(j.view.Folders, "/job") {
 			stopped.Top = new(j.files.view.Top())
 		}

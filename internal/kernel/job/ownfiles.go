@@ -64,15 +64,22 @@ func (s *viewReaders) open(n *node.Node, from machine.Peer, m message.ReadView) 
 		view = j.describeView(n)
 	}
 	if n.TellClient(from, view); m.Files && !view.Absent {
-		j.serving++
-		s.of[from] = &viewReader{job: j, peer: from, trees: j.ownTrees(), sending: sending{credit: message.Window}}
-		n.Spawn(s.of[from])
+		s.begin(n, from, j)
 	}
+}
+
+// begin sends a client the own files of a job.
+func (s *viewReaders) begin(n *node.Node, to machine.Peer, j *job) {
+	s.detach(to)
+	j.serving++
+	s.of[to] = &viewReader{job: j, peer: to, trees: j.ownTrees(), sending: sending{credit: message.Window}}
+	n.Spawn(s.of[to])
 }
 
 func (s *viewReaders) detach(client machine.Peer) {
 	if r := s.of[client]; r != nil {
 		r.gone = true
+		delete(s.of, client)
 		r.job.changed.WakeAll()
 	}
 }
@@ -124,8 +131,10 @@ func (r *viewReader) Serve(t *node.Task) (any, error) {
 		r.done.Failure, r.done.Partial = cmp.Or(r.done.Failure, r.sending.failure), r.done.Partial || r.sending.partial
 		r.sending, r.begun = sending{credit: r.sending.credit}, false
 	}
-	n.TellClient(r.peer, r.done)
-	delete(viewReadersPart.Of(n).of, r.peer)
+	if !r.gone {
+		n.TellClient(r.peer, r.done)
+		delete(viewReadersPart.Of(n).of, r.peer)
+	}
 	r.job.serving--
 	r.job.changed.WakeAll()
 	return nil, nil

@@ -60,7 +60,7 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, s.checkOwner(n, user, m.Job)
 	case message.ReadLog:
 		return m, s.checkOwner(n, user, m.Job)
-	case message.GetPart:
+	case message.ReadRecords:
 		return m, s.checkOwner(n, user, m.Job)
 	case message.ReadView:
 		return m, s.checkOwner(n, user, m.Job)

@@ -5,17 +5,18 @@ import (
 	"rookery/internal/storage/image"
 )
 
-// An imported job has finished on an earlier chip. Its kernel keeps it as numbered parts, which only clients can interpret.
+// An imported job has finished on an earlier chip. Its kernel keeps it as a file, which only clients can interpret. That is bounded by
+// the disk like any other: an ordinary job writes it as RecordsName in its /job, and leaves that to the imported one.
 //
 //	client                            kernel
 //	Import                        ->
 //	KeepFiles, if it has a view   ->
 //	                              <-  Imported
-//	PutPart..., EndImport         ->
+//	EndImport                     ->
 //	                              <-  Imported
 //
-//	GetPart                       ->
-//	                              <-  Part, or Refused
+//	ReadRecords                   ->
+//	Credit                       <->  that file, as for ReadView; or Refused, which may come at any time
 //
 //	GetProgress                   ->
 //	                              <-  Progress, once no other attachment has that record
@@ -25,7 +26,7 @@ import (
 // ListJobs and Kill treat it as any finished job. A client that has had it all discards it by Kill.
 
 func init() {
-	codec.Register(Import{}, KeepFiles{}, PutPart{}, EndImport{}, Imported{}, GetPart{}, Part{}, GetProgress{}, Progress{})
+	codec.Register(Import{}, KeepFiles{}, EndImport{}, Imported{}, ReadRecords{}, GetProgress{}, Progress{})
 }
 
 // Import begins a job at its anchor.
@@ -39,33 +40,25 @@ type KeepFiles struct {
 	View View
 }
 
-// PutPart adds a part to the job that the attachment has begun.
-type PutPart struct{ Bytes []byte }
-
-// PartSize is the most that a part should have.
-const PartSize = 16 << 10
+// RecordsName is that of its archive.
+const RecordsName = "job.archive"
 
 // EndImport makes that job visible. If the attachment ends first, the job is dropped.
 type EndImport struct {
-	// Images are those that its parts name. The chip needs them until the job is collected.
+	// Records is the job, at the same anchor, that has written its archive, and still runs.
+	Records JobID
+	// Images are those that the archive names. The chip needs them until the job is collected.
 	Images []image.Hash
 }
 
 // Imported answers KeepFiles and EndImport.
 type Imported struct{}
 
-// GetPart asks for a part. Whoever asks for part 0 becomes the job's client, in place of any that it has.
-type GetPart struct {
-	Job   JobID
-	Index int
+// ReadRecords makes the client the job's, in place of any that it has.
+type ReadRecords struct {
+	Job JobID
 	// Peek leaves the job's client as it is.
 	Peek bool
-}
-
-// Part answers GetPart. Count is how many parts the job has.
-type Part struct {
-	Bytes []byte
-	Count int
 }
 
 // GetProgress asks how far clients have got with some changes that imported jobs carry. All must ask the same kernel.

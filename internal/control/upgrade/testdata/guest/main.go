@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -121,10 +123,8 @@ func main() {
 		for i := range 3000 {
 			write(fmt.Sprint("file-", i), fmt.Sprint(i))
 		}
-	case "noise": // more than a pipe and the buffers of an export hold
-		noise := make([]byte, 6<<20)
-		must(rand.NewChaCha8([32]byte{}).Read(noise))
-		write(args[0], string(noise))
+	case "noise": // of so many MiB
+		must(io.CopyN(must(os.Create(args[0])), rand.NewChaCha8([32]byte{}), int64(must(strconv.Atoi(args[1])))<<20))
 	case "store":
 		f := must(os.OpenFile(args[0], os.O_RDWR, 0))
 		must(unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_WRITE, unix.MAP_SHARED))[0]++
