@@ -32,3 +32,6 @@ An upgrade runs the old binary's export, which drops these files.
 
 The old kernel has no survey for that, so the proxy walks the job's root. A file is unchanged if it has the inode number and the ctime that the image gives it.
 All of this is done to the copy, which is thrown away.
+
+## Not carried
+A `tmpfs` that the job has mounted itself. The manual says that such mounts end with the job, but `cp` still sees them until it is collected. A try with a real image showed that afterwards it does not.

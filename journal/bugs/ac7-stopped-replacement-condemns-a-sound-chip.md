@@ -6,7 +6,7 @@
 
 **Cause.** The mark `restoring` was written before the host knew whether it would import.
 
-**Fix.** It is written as the import begins, and counts only while the chip is unfilled.
+**Fix.** It is written as the import begins, and removed before any host is told that the chip is filled.
 
 **Test.** `TestAReplacementHostPassesOverItsArchive`.
 

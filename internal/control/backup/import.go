@@ -49,6 +49,9 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	if _, err := e.ReadFiles(ctx, nil, used, got); err != nil {
 		return fmt.Errorf("checking the new chip: %w", err)
 	}
+	if err := f.noteHiddenRoot(ctx, c); err != nil {
+		return err
+	}
 	for j := first; j != nil; {
 		if err := f.importJob(ctx, c, j, r); err != nil {
 			return fmt.Errorf("job %d: %w", j.Id, err)
@@ -72,6 +75,20 @@ func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 		return fmt.Errorf("checking the new chip against the archive: %w", err)
 	}
 	return nil
+}
+
+// noteHiddenRoot tells the user if another image than the exported chip's hides files that the archive has in /root.
+func (f *File) noteHiddenRoot(ctx context.Context, c *chip.Chip) error {
+	if slices.Equal(c.Image[:], f.header.ImageHash) || !f.inventory.HasFilesIn("/root") {
+		return nil
+	}
+	return withMaker(ctx, c, 0, client.Job{}, func(p *chipfiles.Proxy, _ message.JobID) error {
+		shared, err := p.RootIsShared()
+		if err == nil && !shared {
+			f.Say("the image has files of its own in /root, so only a job with another --image sees those of the archive there")
+		}
+		return err
+	})
 }
 
 // importSettings comes after the files, since a quota may have been lowered below what its volume holds.

@@ -42,7 +42,9 @@ func (c *Chip) Borrow(ctx context.Context) (giveBack func(inUse func() bool), _ 
 	}
 	if err == nil && errors.Is(c.CheckUsable(), ErrDown) {
 		if err = hostfile.Touch(c.Path(borrowedMark)); err == nil {
-			err = c.Up(ctx)
+			if err = c.Up(ctx); c.CheckUsable() == nil { // it may run in spite of a failed disk
+				err = nil
+			}
 		}
 	}
 	if err != nil {

@@ -239,3 +239,27 @@ func (s site) loseDisks() (away string) {
 	check(s.t, shell(`mv "$0/instances/1" "$0/instances/2" "$1"`, s.state, away))
 	return away
 }
+
+func TestAnImageThatHidesTheArchivesRootIsNamed(t *testing.T) {
+	t.Parallel()
+	s, images := newSite(t, thisVersion(t)), t.TempDir()
+	check(t, shell(`mkdir -p "$0/hiding/root" "$0/plain/etc"; echo >"$0/hiding/root/own"`, images))
+	s.start("up", "--from", "testdata/format-1.archive", "--host-memory", "1GiB", "--image", images+"/hiding").ends(0, "only a job with another --image")
+	s.do("exec", "--image", images+"/plain", guest(t), "extents", "/root/plain")
+}
+
+// The sample stands for what users have stored, and must never be written again. Its store is gone, and with it the job's image.
+func TestAnArchiveWithJobViewsOpens(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t, thisVersion(t)), t.TempDir()
+	s.start("up", "--from", "testdata/job-views.archive", "--host-memory", "1GiB").ends(0, "the store lacks the image of job")
+	for from, want := range map[string]string{"own:left/inner/result": "of /job", "own:/ws/left/link": "", "own:/new/left/inner/result": "of /new"} {
+		if s.do("cp", from, dir); want != "" {
+			same(t, from, read(t, dir+"/result"), want)
+		}
+	}
+	s.start("attach", "--dir", dir, "second").ends(0) // the first has made its changes
+	if _, err := os.Stat(dir + "/log"); err == nil {
+		t.Error("changes have been made again")
+	}
+}

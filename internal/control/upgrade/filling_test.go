@@ -124,6 +124,7 @@ func TestAReplacementHostPassesOverItsArchive(t *testing.T) {
 	f, binary, file := newFleet(t, 3), thisVersion(t), "testdata/format-1.archive"
 	first := f.host(binary, 0, "--from", file)
 	f.serve(binary, 1, 2)
+	first.says("the chip is ready")
 	f.sites[1].guest("write", "/root/plain", "newer")
 	check(t, first.cmd.Process.Signal(syscall.SIGTERM))
 	first.ends(0)

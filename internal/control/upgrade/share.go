@@ -25,10 +25,12 @@ func ServeFrom(ctx context.Context, share chip.Share, state string, contents *ba
 		if err == nil {
 			err = contents.ImportInto(ctx, c)
 		}
+		if err == nil { // before any host takes a job: whoever finds the mark advises throwing the chip away
+			err = errors.Join(os.Remove(mark), hostfile.SyncDir(state))
+		}
 		if err == nil {
-			if err = c.Filled(ctx); !c.IsUnfilled() { // the other hosts will learn of it
-				return os.Remove(mark)
-			}
+			_ = c.Filled(ctx) // each host that it misses learns of it from the others
+			return nil
 		}
 		failure <- fmt.Errorf("filling the chip: %w; start every host again with an empty folder", err)
 		return errors.Join(err, c.Down(context.WithoutCancel(ctx)))
@@ -43,15 +45,10 @@ func ServeFrom(ctx context.Context, share chip.Share, state string, contents *ba
 
 // CheckRestored fails for a host that was stopped while it filled its chip from an archive.
 func CheckRestored(state string) error {
-	mark := filepath.Join(state, restoringName)
-	c, err := chip.Open(state)
-	switch {
-	case err != nil || !exists(mark):
-		return nil
-	case c.Build == release.Version() && !c.IsUnfilled(): // it was stopped at the very end
-		return hostfile.Remove(mark)
+	if _, err := chip.Open(state); err == nil && exists(filepath.Join(state, restoringName)) {
+		return fmt.Errorf("the chip in %s has only a part of the archive that --from gave: start every host again with an empty folder", state)
 	}
-	return fmt.Errorf("the chip in %s has only a part of the archive that --from gave: start every host again with an empty folder", state)
+	return nil
 }
 
 // AwaitRestored returns once a chip that some host is filling from an archive has that.

@@ -112,7 +112,7 @@ func TestCarriedChangesAreMadeOnce(t *testing.T) {
 			t.Parallel()
 			s, dir, file := newChip(t, binary(t)), t.TempDir(), filepath.Join(t.TempDir(), "backup")
 			var jobs []string
-			for range 3 {
+			for range 4 {
 				jobs = append(jobs, s.detach("--dir", dir, guest(t), "append-later", "log", "once "))
 			}
 			s.loseFolders()
@@ -127,13 +127,16 @@ func TestCarriedChangesAreMadeOnce(t *testing.T) {
 			}
 			carry()
 			s.do("attach", jobs[0])
-			same(t, "the file", read(t, dir+"/log"), "once once once ")
+			same(t, "the file", read(t, dir+"/log"), "once once once once ")
 			s = s.with(thisVersion(t))
 			s.do("upgrade")
 			carry()
 			check(t, os.Rename(dir, dir+"-moved"))
-			allEnd(0, []*process{s.start("attach", "--dir", dir+"-moved", jobs[1]), s.start("attach", "--dir", dir+"-moved", jobs[2])})
-			same(t, "the folder", describeFolder(t, dir+"-moved"), "log -rw-r--r-- once once once\n")
+			attach := func(job string) *process { return s.start("attach", "--dir", dir+"-moved", job) }
+			attach(jobs[1]).ends(0)
+			same(t, "the file, after another job", read(t, dir+"-moved/log"), "once once once once ")
+			allEnd(0, []*process{attach(jobs[2]), attach(jobs[3])})
+			same(t, "the folder", describeFolder(t, dir+"-moved"), "log -rw-r--r-- once once once once\n")
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -68,7 +69,7 @@ func (inv *Inventory) Put(record proto.Message) error {
 
 // putOwn takes one of a job's own files. Which directories and removals are listed, and in which order, depends on how they came about.
 func (inv *Inventory) putOwn(e *Entry) {
-	name := func(path []byte) string { return fmt.Sprintf("/%s of %s", path, inv.job) }
+	name := func(path []byte) string { return fmt.Sprintf("%s's /%s", inv.job, path) }
 	switch inv.current = name(e.Path); {
 	case e.Type() == 0 || e.Type() == abi.S_IFDIR:
 	case len(e.Link) > 0:
@@ -80,6 +81,16 @@ func (inv *Inventory) putOwn(e *Entry) {
 
 // HasDir reports whether a directory is among the chip's own files.
 func (inv *Inventory) HasDir(path string) bool { return inv.dirs[path] }
+
+// HasFilesIn reports whether anything is below such a directory.
+func (inv *Inventory) HasFilesIn(dir string) bool {
+	for name := range inv.sums {
+		if strings.HasPrefix(name, dir+"/") {
+			return true
+		}
+	}
+	return false
+}
 
 func sumPages(d *Data) (sum uint64) {
 	for offset, rest := d.Offset, d.Bytes; len(rest) > 0; {
