@@ -73,6 +73,13 @@ A job's PATH is from /job unless it begins with a slash. Write ./ before a name 
 		if err != nil {
 			return err
 		}
+		inJob := from
+		if toJob != "" {
+			inJob = to
+		}
+		if err := backup.CheckCopy(ctx, c, id, inJob, toJob != ""); err != nil {
+			return err
+		}
 		defer showProgress("copying " + from)()
 		interrupted, stop := interruptible(cmd, syscall.SIGHUP)
 		defer stop()

@@ -29,7 +29,7 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 		return result, err
 	}
 	defer l.Close()
-	r, err := archive.NewReader(&partReader{ctx: ctx, link: l, job: id})
+	r, err := archive.NewReader(readRecords(ctx, l, message.ReadRecords{Job: id}))
 	if err != nil {
 		return result, err
 	}
@@ -50,6 +50,9 @@ func Collect(ctx context.Context, c *chip.Chip, id message.JobID, job client.Job
 		return result, nil
 	case err != nil:
 		return result, fmt.Errorf("%w; the chip keeps job %d: get it back with `rookery attach %s %[2]d`", err, id, c.Flags())
+	}
+	if err := r.CopyTo(nil); err != nil { // as when another client has taken the job
+		return result, err
 	}
 	l.send(ctx, message.Kill{Job: id, Discard: true})
 	_, _ = expect[message.Killed](ctx, l) // without that, the job is only listed until it is collected again
@@ -73,6 +76,7 @@ type collector struct {
 	folders  []*archive.Folder                // that have begun
 	current  *folderWriter                    // of the last of those, once it has had a change
 	used     *os.Root                         // the same folder, once it has had a Use
+	renames  *renames                         // of all its folders, once it has had a Use
 	partial  map[foldermsg.Handle]partialFile // what its journal has left so, and no Whole has come for
 	skipping bool                             // the Data that comes is of a Whole that is not needed
 	image    *imageSaver                      // waits until it is known that the job has not failed

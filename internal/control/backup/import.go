@@ -1,8 +1,9 @@
 package backup
 
 import (
-	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,29 +17,83 @@ import (
 	"rookery/internal/control/client"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/storage/archive"
+	"rookery/internal/storage/image"
 )
 
-// ImportInto gives a new chip the archive's contents. It then reads all of them back, and fails if any differs.
+// ImportInto gives a new chip the archive's contents. It reads all of them back, and fails if any differs.
 // The chip must have been made with the LastJobID of Options.
 func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
+	err := f.importAndCheck(ctx, c)
+	if errors.Is(err, abi.ENOSPC) {
+		return fmt.Errorf("%w: the new chip needs more memory, or more room on its disk", err)
+	}
+	return err
+}
+
+func (f *File) importAndCheck(ctx context.Context, c *chip.Chip) error {
 	r, err := f.reader()
 	if err != nil {
 		return err
 	}
-	record, err := importFiles(ctx, c, r)
-	if errors.Is(err, abi.ENOSPC) {
-		return fmt.Errorf("%w: the new chip needs more memory, or more room on its disk", err)
-	}
-	for err == nil {
-		err = importJob(ctx, c, record.(*archive.Job), r)
-		if err == nil {
-			record, err = r.Next()
+	var used []string
+	for _, v := range f.header.Volumes {
+		if f.inventory.HasDir(archive.VolumesDir + v.Name) {
+			used = append(used, v.Name)
 		}
 	}
-	if err != io.EOF {
+	first, err := importFiles(ctx, c, used, r)
+	if err != nil {
 		return err
 	}
-	for _, v := range f.header.Volumes { // only now, since a quota may have been lowered below what its volume holds
+	e, got := Exporter{Source: ThisRelease(c)}, new(archive.Inventory)
+	if _, err := e.ReadFiles(ctx, nil, used, got); err != nil {
+		return fmt.Errorf("checking the new chip: %w", err)
+	}
+	if err := f.noteHiddenRoot(ctx, c); err != nil {
+		return err
+	}
+	for j := first; j != nil; {
+		if err := f.importJob(ctx, c, j, r); err != nil {
+			return fmt.Errorf("job %d: %w", j.Id, err)
+		}
+		next, err := r.Next()
+		if j, _ = next.(*archive.Job); err != nil && err != io.EOF {
+			return err
+		}
+	}
+	if err := f.importSettings(ctx, c); err != nil {
+		return err
+	}
+	jobs, err := e.Source.Jobs(ctx)
+	if err == nil {
+		err = e.readJobs(ctx, slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) }), used, got)
+	}
+	if err == nil {
+		err = f.inventory.Check(got)
+	}
+	if err != nil {
+		return fmt.Errorf("checking the new chip against the archive: %w", err)
+	}
+	return nil
+}
+
+// noteHiddenRoot tells the user if another image than the exported chip's hides files that the archive has in /root.
+func (f *File) noteHiddenRoot(ctx context.Context, c *chip.Chip) error {
+	if slices.Equal(c.Image[:], f.header.ImageHash) || !f.inventory.HasFilesIn("/root") {
+		return nil
+	}
+	return withMaker(ctx, c, 0, client.Job{}, func(p *chipfiles.Proxy, _ message.JobID) error {
+		shared, err := p.RootIsShared()
+		if err == nil && !shared {
+			f.Say("the image has files of its own in /root, so only a job with another --image sees those of the archive there")
+		}
+		return err
+	})
+}
+
+// importSettings comes after the files, since a quota may have been lowered below what its volume holds.
+func (f *File) importSettings(ctx context.Context, c *chip.Chip) error {
+	for _, v := range f.header.Volumes {
 		if err := client.CreateVolume(ctx, c, v.Name, v.Quota); err != nil {
 			return err
 		}
@@ -46,37 +101,44 @@ func (f *File) ImportInto(ctx context.Context, c *chip.Chip) error {
 	for _, u := range f.header.Users {
 		user := message.User{Name: u.Name}
 		copy(user.PublicKey[:], u.PublicKey)
-		if err := client.AddUser(ctx, c, user); err != nil {
+		if c.WasRevoked(user.PublicKey) {
+			f.Say(fmt.Sprintf("the user %s is left out, since that key has been revoked", user.Name))
+		} else if err := client.AddUser(ctx, c, user); err != nil {
 			return err
 		}
-	}
-	if err := f.compare(ctx, c); err != nil {
-		return fmt.Errorf("checking the new chip against the archive: %w", err)
 	}
 	return nil
 }
 
-// importFiles returns the first job, or io.EOF.
-func importFiles(ctx context.Context, c *chip.Chip, r *archive.Reader) (next proto.Message, end error) {
-	err := withProxy(ctx, ThisRelease(c), nil, r.Header.Volumes, func(p *chipfiles.Proxy) error {
+// importFiles returns the first job, if there is one.
+func importFiles(ctx context.Context, c *chip.Chip, volumes []string, r *archive.Reader) (first *archive.Job, _ error) {
+	err := runImportProxy(ctx, c, volumes, func(p *chipfiles.Proxy) error {
 		w, err := chipfiles.NewWriter(p, c.Kernels())
 		for err == nil {
-			next, end = r.Next()
-			if _, isJob := next.(*archive.Job); isJob || end != nil {
+			var next proto.Message
+			next, err = r.Next()
+			if first, _ = next.(*archive.Job); first != nil || err == io.EOF {
 				return w.Close()
+			} else if err == nil {
+				err = w.Put(next)
 			}
-			err = w.Put(next)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return next, end
+	return first, err
 }
 
-// importJob gives a job's anchor an archive that holds only that job. Its records after the first come from r.
-func importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Reader) error {
+// runImportProxy is withProxy for a chip that has yet to get its volumes.
+func runImportProxy(ctx context.Context, c *chip.Chip, volumes []string, use func(*chipfiles.Proxy) error) error {
+	return RunProxy(c, volumes, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+		return ThisRelease(c).Exec(ctx, program, 0, volumeMounts(volumes, false), stdin, stdout)
+	})
+}
+
+// importJob gives a job's anchor its own files, and an archive with the rest of it. Its records after the first come from r.
+func (f *File) importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Reader) error {
+	c = c.Holding()
+	defer c.Release()
 	id := message.JobID(j.Id)
 	l, err := dial(ctx, c, id.Anchor(c.Kernels()))
 	if err != nil {
@@ -87,24 +149,63 @@ func importJob(ctx context.Context, c *chip.Chip, j *archive.Job, r *archive.Rea
 		ID: id, State: message.Finished, Status: new(int(j.Status)), Seconds: j.Seconds, Output: j.OutputBytes, Dir: string(j.Dir), Args: asStrings(j.Args),
 		Name: j.Name, Owner: j.Owner,
 	}})
-	parts := bufio.NewWriterSize(partWriter{ctx, l}, message.PartSize)
-	w, err := archive.NewWriter(parts, r.Header)
-	if err == nil {
-		err = w.Put(j)
+	record, err := r.Next()
+	if view, isView := record.(*archive.View); isView {
+		record, err = f.importView(ctx, c, l, id, view, r)
 	}
 	if err != nil {
 		return err
 	}
-	outcome, err := copyJob(r, w)
-	if err != nil {
+	return withMaker(ctx, c, id, client.Job{}, func(p *chipfiles.Proxy, maker message.JobID) error {
+		end, file := message.EndImport{Records: maker}, p.Create("/job/"+message.RecordsName)
+		w, err := archive.NewWriter(file, r.Header)
+		if err == nil {
+			err = w.Put(j)
+		}
+		for ; err == nil; record, err = r.Next() {
+			if folder, is := record.(*archive.Folder); is && len(folder.SaveImage) > 0 && len(end.Images) == 0 {
+				end.Images = make([]image.Hash, 1)
+				copy(end.Images[0][:], folder.ImageHash)
+				if c.Files().BringImage(ctx, end.Images[0]) != nil {
+					f.Say(fmt.Sprintf("the store lacks the image on which job %d builds %s: import that again before you attach to the job", id, folder.SaveImage))
+				} else if err := c.Files().Secure(ctx, end.Images...); err != nil {
+					return err
+				}
+			}
+			err = w.Put(record)
+			if _, isLast := record.(*archive.Outcome); isLast || err != nil {
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(w.Close(), file.Close()); err != nil {
+			return err
+		}
+		l.send(ctx, end)
+		_, err = expect[message.Imported](ctx, l)
 		return err
-	}
-	if err := errors.Join(w.Put(outcome), w.Close(), parts.Flush()); err != nil {
-		return err
-	}
-	l.send(ctx, message.EndImport{})
-	_, err = expect[message.Imported](ctx, l)
-	return err
+	})
+}
+
+// withMaker runs the proxy as a job at the anchor of an imported one, to which it is to leave its files.
+func withMaker(ctx context.Context, c *chip.Chip, imported message.JobID, job client.Job, use func(p *chipfiles.Proxy, maker message.JobID) error) error {
+	job.Name, job.Anchor, job.Cwd = "import-"+rand.Text(), new(imported.Anchor(c.Kernels())), "/"
+	name := job.Name
+	return RunProxy(c, nil, func(p *chipfiles.Proxy) error {
+		if err := p.AwaitStart(); err != nil {
+			return err
+		}
+		maker, err := client.FindJob(ctx, c, name)
+		if err != nil {
+			return err
+		}
+		return use(p, maker)
+	}, func(program string, stdin io.Reader, stdout io.Writer) error {
+		job.Args, job.Stdin, job.Stdout = []string{program}, stdin, stdout
+		return runToSuccess(ctx, c, job)
+	})
 }
 
 // copyJob gives a sink the records between a Job and its Outcome.
@@ -136,62 +237,59 @@ func readImported(from io.Reader, sink archive.Sink) (*archive.Outcome, error) {
 	return outcome, r.CopyTo(nil)
 }
 
-func (f *File) compare(ctx context.Context, c *chip.Chip) error {
-	e := Exporter{Source: ThisRelease(c)}
-	jobs, err := e.Source.Jobs(ctx)
-	if err != nil {
-		return err
-	}
-	jobs = slices.DeleteFunc(jobs, func(j message.Job) bool { return !IsImported(c, j.ID) })
-	var got archive.Inventory
-	if _, err := e.read(ctx, jobs, f.header.Volumes, &got); err != nil {
-		return err
-	}
-	return f.inventory.Check(&got)
-}
-
 // IsImported reports whether an id is from before the chip was made from an archive.
 func IsImported(c *chip.Chip, id message.JobID) bool { return uint64(id) < c.JobBase }
 
-type partWriter struct {
+// A recordsReader reads the archive of an imported job from its anchor.
+type recordsReader struct {
 	ctx  context.Context
 	link link
+
+	// It has read up to offset. Zeros come from there to next, and after the last Data up to size.
+	offset, size int64
+	next         message.Data
+	done         bool
 }
 
-func (w partWriter) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, message.PartSize) {
-		w.link.send(w.ctx, message.PutPart{Bytes: part})
-	}
-	return len(data), context.Cause(w.ctx)
+func readRecords(ctx context.Context, l link, request message.ReadRecords) io.Reader {
+	l.send(ctx, request)
+	return &recordsReader{ctx: ctx, link: l}
 }
 
-// A partReader reads an imported job from its anchor.
-type partReader struct {
-	ctx   context.Context
-	link  link
-	job   message.JobID
-	peeks bool
-
-	count, asked, received int // parts
-	unread                 []byte
-}
-
-func (r *partReader) Read(into []byte) (int, error) {
-	const partsAhead = 256
-	if len(r.unread) == 0 {
-		if r.received > 0 && r.received == r.count {
+func (r *recordsReader) Read(into []byte) (int, error) {
+	for r.offset >= r.next.Offset && len(r.next.Bytes) == 0 {
+		if r.done {
 			return 0, io.EOF
 		}
-		for ; r.asked < min(max(r.count, 1), r.received+partsAhead); r.asked++ {
-			r.link.send(r.ctx, message.GetPart{Job: r.job, Index: r.asked, Peek: r.peeks})
-		}
-		part, err := expect[message.Part](r.ctx, r.link)
-		if err != nil {
+		if err := r.receive(); err != nil {
 			return 0, err
 		}
-		r.count, r.received, r.unread = part.Count, r.received+1, part.Bytes
 	}
-	size := copy(into, r.unread)
-	r.unread = r.unread[size:]
+	size := int(min(int64(len(into)), r.next.Offset-r.offset))
+	if size > 0 {
+		clear(into[:size])
+	} else {
+		size = copy(into, r.next.Bytes)
+		r.next.Bytes = r.next.Bytes[size:]
+	}
+	r.offset += int64(size)
 	return size, nil
+}
+
+func (r *recordsReader) receive() error {
+	m, err := r.link.receive(r.ctx)
+	switch m := m.(type) {
+	case message.Change:
+		r.link.send(r.ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+		r.size = m.Size // the file comes after its directory
+	case message.Data:
+		r.link.send(r.ctx, message.Credit{Stream: message.Files, Bytes: m.Cost()})
+		r.next = m
+	case message.Done:
+		if m.Failure != "" || m.Partial {
+			return errors.New(cmp.Or(m.Failure, "the chip cannot read the job's results"))
+		}
+		r.next, r.done = message.Data{Offset: r.size}, true
+	}
+	return err
 }

@@ -15,19 +15,24 @@ import (
 
 // WithJobFiles runs the system call proxy among the files of a job, as its user, for as long as use takes.
 func WithJobFiles(ctx context.Context, c *chip.Chip, id message.JobID, use func(*chipfiles.Proxy) error) error {
-	return runProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) error {
+	return RunProxy(c, nil, use, func(program string, stdin io.Reader, stdout io.Writer) error {
 		return runToSuccess(ctx, c, client.Job{Args: []string{program}, In: id, Copies: true, Cwd: "/", Stdin: stdin, Stdout: stdout})
 	})
 }
 
 // CopyLog is log.Copy for a job that IsImported.
 func CopyLog(ctx context.Context, c *chip.Chip, log client.Log) error {
-	l, err := dial(ctx, c, log.Job.Anchor(c.Kernels()))
+	return peekAtImported(ctx, c, log.Job, logSink(log))
+}
+
+// peekAtImported gives a sink a job's records, and leaves its client alone.
+func peekAtImported(ctx context.Context, c *chip.Chip, id message.JobID, sink archive.Sink) error {
+	l, err := dial(ctx, c, id.Anchor(c.Kernels()))
 	if err != nil {
 		return err
 	}
 	defer l.Close()
-	_, err = readImported(&partReader{ctx: ctx, link: l, job: log.Job, peeks: true}, logSink(log))
+	_, err = readImported(readRecords(ctx, l, message.ReadRecords{Job: id, Peek: true}), sink)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package chip
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (c *Chip) learnMoves(ctx context.Context, r *members.Membership, file []con
 func (c *Chip) adopt(record greeting, name string) (bool, error) {
 	c.Founders, c.ImageName, c.Image = record.Founders, record.ImageName, record.Image
 	c.HostMemory, c.Booted, c.JobBase, c.Weights = record.HostMemory, record.Booted, record.JobBase, record.Weights
-	c.FounderCores = record.FounderCores
+	c.FounderCores, c.WasLarge = record.FounderCores, record.Description.WasLarge
 	file := c.Hosts
 	c.Hosts, c.Filed, c.Moves = readdressed(record.Description.Hosts, file), record.Filed, record.Moves
 	if len(record.Decrees) > c.Membership().Len() {
@@ -124,7 +125,8 @@ func (o *rpcServer) enrol(ctx context.Context, waiting func(string)) (Chip, erro
 		}
 		o.sought.Store(&record.Founders[0])
 		if known, err := c.adopt(record, self.Name); known || err != nil {
-			return c, err
+			c.filler, c.fills = record.Filler, record.Filler == o.process
+			return c, cmp.Or(err, c.markUnfilled(record.Unfilled))
 		}
 		waiting(fmt.Sprintf("waiting for `rookery hosts add %s %s` on one of the chip's hosts", self.Name, self.Address))
 		wait.Sleep(ctx, heartbeatEvery)

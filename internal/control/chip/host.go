@@ -37,9 +37,14 @@ type Share struct {
 	KeyFile string
 	// Say is told how things stand.
 	Say func(string)
-	// Prepare, if it is set, is called once the chip runs, before the user is told that it is ready.
-	// founded says that the chip is new, and this process one of its founders.
-	Prepare func(ctx context.Context, c *Chip, founded bool) error
+	// Succeeds says that a new chip takes the place of another, and so must make do with the hosts that that had. The Description then has their
+	// present addresses, and Filed those that this host's chip file last gave.
+	Succeeds bool
+	Filed    map[string]string
+	// Archive is the sum of one that a new chip is to begin with, if this host has been given any. Fill is called on just one such
+	// host, once the chip runs. It must end with Filled.
+	Archive string
+	Fill    func(ctx context.Context, c *Chip) error
 }
 
 // Serve runs the share, with its state in a folder of this machine, until ctx is done or the chip is
@@ -133,7 +138,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 	isNew := errors.Is(err, statedir.ErrNoChip)
 	if isNew {
 		if c, err = plan(state, s.Options, instance.Power); err == nil {
-			c.Here, c.OwnMemory = s.Here, c.HostMemory[0]
+			c.Here, c.OwnMemory, c.archive, c.succeeds = s.Here, c.HostMemory[0], s.Archive, s.Succeeds
 		}
 	} else if err == nil {
 		err = errors.Join(cmp.Or(c.CheckBuild(), instance.CheckMembership(c.Instances()), s.agreesWith(c)), limits.Check(c.Description))
@@ -145,7 +150,7 @@ func (s Share) open(state string) (c *Chip, err error) {
 		return nil, c.replacedError()
 	}
 	c.KeyFile = s.KeyFile
-	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, s.Description.Hosts), s.Description.LostAfter
+	c.Key, c.Hosts, c.LostAfter = s.Key, readdressed(c.Hosts, c.changedIn(s.Description.Hosts)), s.Description.LostAfter
 	if err := c.MakePrivate(); err != nil {
 		return nil, err
 	}
@@ -158,6 +163,9 @@ func (s Share) open(state string) (c *Chip, err error) {
 	if isNew {
 		// New looks for the claim and writes its chip under this lock. So it has either seen the claim, or has finished.
 		err = c.Exclusively(c.checkStillEmpty)
+		if err == nil && hostfile.IsGone(c.Path(statedir.SuccessionFile)) { // the folder may have begun to join another chip
+			err = hostfile.Remove(c.Path(statedir.UnfilledFile))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -236,10 +244,11 @@ func (s Share) join(ctx, open context.Context, o *rpcServer) (_ *Chip, err error
 		if c, err = o.enrol(ctx, waiting); err == nil {
 			err = instance.BeginMembership(c.Instances())
 		}
+		if s.Succeeds {
+			c.Filed = s.Filed
+		}
 		if slices.Contains(c.Founders, o.process) {
 			flags, err = append(flags, process.FirstFlag), cmp.Or(err, instance.MarkUnborn(c.Instances()))
-		} else if err == nil && c.IsUnfilled() && !slices.ContainsFunc(c.peers().greetings(ctx, c.Others(c.Here)), func(g greeting) bool { return g.Unfilled }) {
-			err = hostfile.Remove(c.Path(statedir.UnfilledFile)) // it has come too late to be told
 		}
 	}
 	if err != nil {
@@ -303,10 +312,18 @@ func (s Share) watch(ctx context.Context, c *Chip, st *controller, founded bool)
 	go func() {
 		s.Say(fmt.Sprintf("host %s runs %d of the %d instances", c.HostName(c.Here), len(c.Local()), len(c.All())))
 		err := c.Ready(ctx)
-		if err == nil && s.Prepare != nil {
-			err = s.Prepare(ctx, c, founded)
+		if err == nil && c.fills {
+			err = s.Fill(ctx, c)
+		} else if err == nil && c.archive != "" && !founded {
+			s.Say("the other hosts have a chip already, so --from is passed over")
 		}
 		if err == nil {
+			err = c.awaitFilled(ctx, s.Say)
+		}
+		if err == nil {
+			if err := c.revokeAgain(ctx, s.Say); unlessStopped(ctx, err) != nil { // this host refuses such keys all the same
+				s.Say(err.Error())
+			}
 			c.dropAside()
 			s.Say("the chip is ready: use it with --state " + c.State)
 			err = c.watch(ctx, c.Local, nil)

@@ -120,9 +120,9 @@ func (a account) environment(env []string) []string {
 func isHome(pair string) bool { return strings.HasPrefix(pair, "HOME=") }
 
 // enterAsUser is enter. A visitor that names a user has that user's HOME, unless somebody has asked for another.
-func (s *state) enterAsUser(start *message.Start) (*job, error) {
+func (s *state) enterAsUser(n *node.Node, start *message.Start) (*job, error) {
 	namesUser, namesHome := start.User != "", slices.ContainsFunc(start.Env, isHome)
-	outer, err := s.enter(start)
+	outer, err := s.enter(n, start)
 	if err != nil {
 		return nil, err
 	}

@@ -3,33 +3,35 @@ package job
 import (
 	"slices"
 
+	"rookery/internal/codec"
+	"rookery/internal/kernel/fs"
 	"rookery/internal/kernel/job/message"
 	"rookery/internal/kernel/node"
 	"rookery/internal/kernel/proc"
-	"rookery/internal/kernel/shelf"
-	"rookery/internal/kernel/vm"
 	"rookery/internal/machine"
+	"rookery/internal/storage/image"
 )
 
+func init() { codec.Register(releaseFiles{}) }
+
 // imports holds the jobs that came from an archive. They have no process, stream or folder, so they share nothing with other jobs
-// but their place in the listing. message/imported.go has their protocol.
+// but their place in the listing, and their own files. message/imported.go has their protocol.
 type imports struct{ jobs []*importedJob }
 
 var importsPart = node.NewPart(func(*node.Node) *imports { return new(imports) })
 
 type importedJob struct {
 	listing message.Job
-	parts   shelf.Map[uint64, *importedPart]
-	size    int64
 	whole   bool
+	// records and files are jobs that it outlasts. The /job of the first has its archive, and the second has made its own files again.
+	// That is nil if the view is Absent.
+	records, files *job
+	view           message.View
+	// images are only named here, so that a census finds them.
+	images []image.Hash
 	// client is importing it, or else reading it, or is zero.
 	client machine.Peer
 }
-
-type importedPart struct{ bytes []byte }
-
-// Settled implements shelf.Record.
-func (*importedPart) Settled() bool { return true }
 
 // receive reports whether a client's message was about an imported job.
 func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
@@ -39,23 +41,20 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 			refuse(n, from, "this chip cannot take job %d: that id is in use, or is for a new job", m.Job.ID)
 			break
 		}
-		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from})
-	case message.PutPart:
-		if j := s.begunBy(from); j != nil {
-			j.parts.Set(uint64(j.parts.Len()), &importedPart{m.Bytes})
-			j.size += int64(len(m.Bytes))
-			vm.Of(n).Keep(int64(len(m.Bytes)))
+		s.jobs = append(s.jobs, &importedJob{listing: m.Job, client: from, view: message.View{Absent: true}})
+	case message.KeepFiles:
+		if j, maker := s.takeOver(n, from, m.Of); j != nil {
+			j.files, j.view, maker.start.User = maker, m.View, m.User
 		}
 	case message.EndImport:
-		if j := s.begunBy(from); j != nil {
-			j.whole, j.client = true, 0
+		if j, maker := s.takeOver(n, from, m.Records); j != nil {
+			j.whole, j.client, j.records, j.images = true, 0, maker, m.Images
 			if name := j.listing.Name; name != "" {
 				n.Post(hashedHome(n, name), &claimName{Name: name, Job: j.listing.ID})
 			}
-			n.TellClient(from, message.Imported{})
 		}
-	case message.GetPart:
-		s.sendPart(n, from, m)
+	case message.ReadRecords:
+		s.sendRecords(n, from, m)
 	case message.Kill:
 		j := s.find(m.Job)
 		if j == nil {
@@ -66,27 +65,43 @@ func (s *imports) receive(n *node.Node, from machine.Peer, m any) bool {
 		}
 		n.TellClient(from, message.Killed{Already: true})
 	default:
-		return false
+		return viewReadersPart.Of(n).receive(n, from, m) || progressPart.Of(n).receive(n, from, m)
 	}
 	return true
 }
 
-func (s *imports) sendPart(n *node.Node, to machine.Peer, m message.GetPart) {
-	switch j := s.find(m.Job); {
-	case j == nil || m.Index < 0 || m.Index >= j.parts.Len():
-		n.TellClient(to, unknown(m.Job))
-	case m.Index > 0 && j.client != to && !m.Peek:
-		refuse(n, to, "another client has attached to job %d, and gets its results", m.Job)
-	default:
-		if !m.Peek {
-			j.client = to
-		}
-		n.TellClient(to, message.Part{Bytes: j.parts.Look(uint64(m.Index)).bytes, Count: j.parts.Len()})
+// takeOver has the files of a job that runs outlast it, for the one that a client is importing. It answers the client, and returns both or nil.
+func (s *imports) takeOver(n *node.Node, client machine.Peer, id message.JobID) (*importedJob, *job) {
+	j, maker := s.begunBy(client), part.Of(n).find(id)
+	if j == nil || maker == nil || maker.root == nil || maker.outer != nil || maker.viewKept {
+		refuse(n, client, "the job that was to hold an imported one's files has gone")
+		return nil, nil
 	}
+	maker.viewKept = true
+	n.TellClient(client, message.Imported{})
+	return j, maker
+}
+
+func (s *imports) sendRecords(n *node.Node, to machine.Peer, m message.ReadRecords) {
+	j, readers := s.find(m.Job), viewReadersPart.Of(n)
+	if j == nil {
+		n.TellClient(to, unknown(m.Job))
+		return
+	}
+	if !m.Peek {
+		if j.client != 0 {
+			refuse(n, j.client, "another client has attached to job %d, and gets its results", m.Job)
+			readers.detach(j.client)
+		}
+		j.client = to
+	}
+	readers.begin(n, to, j.records)
 }
 
 // detach is for an attachment that has ended.
 func (s *imports) detach(n *node.Node, client machine.Peer) {
+	viewReadersPart.Of(n).detach(client)
+	progressPart.Of(n).detach(n, client)
 	if j := s.begunBy(client); j != nil {
 		s.drop(n, j)
 	}
@@ -116,9 +131,24 @@ func (s *imports) begunBy(client machine.Peer) *importedJob {
 }
 
 func (s *imports) drop(n *node.Node, j *importedJob) {
-	vm.Of(n).Keep(-j.size)
 	giveUpName(n, j.listing.Name, j.listing.ID)
 	s.jobs = slices.DeleteFunc(s.jobs, func(other *importedJob) bool { return other == j })
+	for _, maker := range []*job{j.records, j.files} {
+		if maker != nil {
+			n.Spawn(releaseFiles{maker})
+		}
+	}
+}
+
+// releaseFiles waits until nobody uses those of an imported job that has been dropped.
+type releaseFiles struct{ of *job }
+
+func (r releaseFiles) Serve(t *node.Task) (any, error) {
+	if j := r.of; j.stage != over || j.serving > 0 || len(j.visitors) > 0 {
+		return nil, j.changed.Wait(t)
+	}
+	r.of.releaseView(t.Node)
+	return nil, nil
 }
 
 func (s *imports) list(n *node.Node) (list []message.Job) {
@@ -133,16 +163,25 @@ func (s *imports) list(n *node.Node) (list []message.Job) {
 	return list
 }
 
-// Imported returns the imported jobs of a kernel that has stopped, and the parts of each.
-func Imported(n *node.Node) (jobs []message.Job, parts [][][]byte) {
+// A StoppedImport is an imported job of a kernel that has stopped.
+type StoppedImport struct {
+	message.Job
+	// Records is the directory that has its archive.
+	Records fs.Ref
+	// Top is its own /job, if it has one.
+	Top *fs.Ref
+}
+
+// Imported returns those of such a kernel.
+func Imported(n *node.Node) (jobs []StoppedImport) {
 	s := importsPart.Of(n)
-	jobs = s.list(n)
-	parts = make([][][]byte, len(jobs))
-	for i, d := range jobs {
+	for _, d := range s.list(n) {
 		j := s.find(d.ID)
-		for index := range uint64(j.parts.Len()) {
-			parts[i] = append(parts[i], j.parts.Look(index).bytes)
+		stopped := StoppedImport{Job: d, Records: j.records.view.Top()}
+		if j.files != nil && !slices.Contains(j.view.Folders, "/job") {
+			stopped.Top = new(j.files.view.Top())
 		}
+		jobs = append(jobs, stopped)
 	}
-	return jobs, parts
+	return jobs
 }

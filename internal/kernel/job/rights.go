@@ -60,9 +60,11 @@ func (s *state) permit(n *node.Node, from machine.Peer, user string, m any) (any
 		return m, s.checkOwner(n, user, m.Job)
 	case message.ReadLog:
 		return m, s.checkOwner(n, user, m.Job)
-	case message.GetPart:
+	case message.ReadRecords:
 		return m, s.checkOwner(n, user, m.Job)
-	case netmsg.Probe:
+	case message.ReadView:
+		return m, s.checkOwner(n, user, m.Job)
+	case message.GetProgress, message.Progress, netmsg.Probe:
 		return m, nil
 	case netmsg.Offer:
 		return m, s.checkOwner(n, user, message.JobID(m.Job))
